@@ -1,0 +1,40 @@
+//go:build pinned_dependencies
+
+// Package puddlewick pins module versions until their importers exist.
+package puddlewick
+
+import (
+	_ "filippo.io/edwards25519"
+	_ "github.com/attestantio/go-eth2-client/http"
+	_ "github.com/cockroachdb/pebble/v2"
+	_ "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	_ "github.com/dgraph-io/badger/v4"
+	_ "github.com/ferranbt/fastssz"
+	_ "github.com/getkin/kin-openapi/openapi3filter"
+	_ "github.com/gofrs/flock"
+	_ "github.com/golang/snappy"
+	_ "github.com/google/renameio/v2"
+	_ "github.com/google/uuid"
+	_ "github.com/hdevalence/ed25519consensus"
+	_ "github.com/klauspost/compress/zstd"
+	_ "github.com/klauspost/reedsolomon"
+	_ "github.com/libp2p/go-libp2p"
+	_ "github.com/libp2p/go-libp2p-pubsub"
+	_ "github.com/mattn/go-sqlite3"
+	_ "github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	_ "github.com/pk910/dynamic-ssz"
+	_ "github.com/pk910/hashtree-bindings"
+	_ "github.com/prometheus/client_golang/prometheus/promhttp"
+	_ "github.com/prometheus/procfs"
+	_ "github.com/prysmaticlabs/gohashtree"
+	_ "github.com/spf13/cobra"
+	_ "github.com/spf13/pflag"
+	_ "github.com/supranational/blst/bindings/go"
+	_ "github.com/wealdtech/go-eth2-wallet-encryptor-keystorev4"
+	_ "go.etcd.io/bbolt"
+	_ "go.yaml.in/yaml/v3"
+	_ "golang.org/x/sync/errgroup"
+	_ "golang.org/x/term"
+	_ "golang.org/x/time/rate"
+	_ "pgregory.net/rapid"
+)
