@@ -1,0 +1,95 @@
+// Package bls implements BLS12-381 signature verification with public keys in G1 and the
+// proof-of-possession ciphersuite, on the curve arithmetic of gnark-crypto.
+package bls
+
+import (
+	"errors"
+	"fmt"
+
+	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+)
+
+const (
+	signatureTag  = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
+	possessionTag = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
+)
+
+// PublicKey is a point of G1.
+type PublicKey struct{ point curve.G1Affine }
+
+// Signature is a point of G2. The zero value is the empty aggregate.
+type Signature struct{ point curve.G2Affine }
+
+// Message is a message hashed to G2. Hashing costs a quarter of a verification, so callers keep it.
+type Message struct{ point curve.G2Affine }
+
+// ParsePublicKey decodes a compressed key and rejects points outside the subgroup and the point at infinity.
+func ParsePublicKey(encoded [48]byte) (PublicKey, error) {
+	var key PublicKey
+	if _, err := key.point.SetBytes(encoded[:]); err != nil {
+		return PublicKey{}, fmt.Errorf("decode BLS public key: %w", err)
+	}
+	if key.point.IsInfinity() {
+		return PublicKey{}, errors.New("decode BLS public key: point at infinity")
+	}
+	return key, nil
+}
+
+// ParseSignature decodes a compressed signature and rejects points outside the subgroup.
+func ParseSignature(encoded [96]byte) (Signature, error) {
+	var signature Signature
+	if _, err := signature.point.SetBytes(encoded[:]); err != nil {
+		return Signature{}, fmt.Errorf("decode BLS signature: %w", err)
+	}
+	return signature, nil
+}
+
+// Bytes returns the compressed encoding.
+func (k *PublicKey) Bytes() [48]byte { return k.point.Bytes() }
+
+// IsInfinity reports whether the key is the point at infinity, which only a sum can be.
+func (k *PublicKey) IsInfinity() bool { return k.point.IsInfinity() }
+
+// Bytes returns the compressed encoding.
+func (s *Signature) Bytes() [96]byte { return s.point.Bytes() }
+
+// Add aggregates other into s.
+func (s *Signature) Add(other *Signature) { s.point.Add(&s.point, &other.point) }
+
+// KeySum accumulates public keys. The zero value is the empty sum.
+type KeySum struct{ point curve.G1Jac }
+
+// Add adds key to the sum.
+func (s *KeySum) Add(key *PublicKey) { s.point.AddMixed(&key.point) }
+
+// GetKey returns the sum as a public key.
+func (s *KeySum) GetKey() (key PublicKey) {
+	key.point.FromJacobian(&s.point)
+	return key
+}
+
+// HashMessage hashes a message under the signature tag.
+func HashMessage(message []byte) *Message { return hashToCurve(message, signatureTag) }
+
+// HashPossession returns the message that a key's proof of possession signs.
+func HashPossession(encodedKey [48]byte) *Message { return hashToCurve(encodedKey[:], possessionTag) }
+
+func hashToCurve(message []byte, tag string) *Message {
+	point, err := curve.HashToG2(message, []byte(tag))
+	if err != nil {
+		panic(err) // Only a tag longer than 255 bytes fails.
+	}
+	return &Message{point}
+}
+
+// Verify checks one signature. The key at infinity never verifies.
+func Verify(key *PublicKey, message *Message, signature *Signature) bool {
+	return !key.point.IsInfinity() && checkPairings([]curve.G1Affine{key.point}, []curve.G2Affine{message.point}, &signature.point)
+}
+
+// checkPairings reports whether the product of e(keys[i], messages[i]) equals e(generator, signature).
+func checkPairings(keys []curve.G1Affine, messages []curve.G2Affine, signature *curve.G2Affine) bool {
+	_, _, generator, _ := curve.Generators()
+	isValid, err := curve.PairingCheck(append(keys, *generator.Neg(&generator)), append(messages, *signature))
+	return err == nil && isValid
+}

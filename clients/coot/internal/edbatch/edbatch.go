@@ -1,0 +1,76 @@
+// Package edbatch verifies Ed25519 signatures under the ZIP-215 rules, in batches in which
+// all signatures of one public key share one term of the multi-scalar multiplication.
+package edbatch
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+)
+
+const (
+	// maxSegmentLength bounds one equation and so the scratch memory, about 800 bytes a signature.
+	maxSegmentLength = 4096
+	// minSegmentLength is the length below which the fixed cost of an equation outweighs another core.
+	minSegmentLength = 256
+)
+
+var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}
+
+// Item is one signature to verify. The verifier does not retain or modify it.
+type Item struct {
+	PublicKey *[32]byte
+	Message   []byte
+	Signature *[64]byte
+}
+
+// Verify checks one signature.
+func Verify(publicKey [32]byte, message []byte, signature [64]byte) bool {
+	return ed25519.VerifyWithOptions(publicKey[:], message, signature[:], zip215Options)
+}
+
+// Verifier verifies batches and caches decompressed public keys. It is safe for concurrent use.
+type Verifier struct {
+	keys     keyCache
+	segments sync.Pool
+}
+
+// NewVerifier returns a verifier with an empty key cache.
+func NewVerifier() *Verifier {
+	return &Verifier{keys: newKeyCache(), segments: sync.Pool{New: func() any { return newSegment() }}}
+}
+
+// FindInvalid returns the indices of the items whose signature is invalid, in ascending order.
+// One invalid signature doubles the multi-scalar multiplication of its own segment only.
+func (v *Verifier) FindInvalid(items []Item) []int {
+	if len(items) == 0 {
+		return nil
+	}
+	order := make([]int32, len(items))
+	for index := range order {
+		order[index] = int32(index)
+	}
+	slices.SortFunc(order, func(left, right int32) int {
+		return bytes.Compare(items[left].PublicKey[:], items[right].PublicKey[:])
+	})
+	segmentCount := max(divideRoundingUp(len(items), maxSegmentLength), min(runtime.GOMAXPROCS(0), len(items)/minSegmentLength))
+	var mutex sync.Mutex
+	var invalid []int
+	parallel.RunRanges(len(items), divideRoundingUp(len(items), segmentCount), func(start, end int) {
+		scratch := v.segments.Get().(*segment)
+		found := scratch.findInvalid(&v.keys, items, order[start:end])
+		v.segments.Put(scratch)
+		mutex.Lock()
+		defer mutex.Unlock()
+		invalid = append(invalid, found...)
+	})
+	slices.Sort(invalid)
+	return invalid
+}
+
+func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -1,0 +1,118 @@
+package edbatch
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/testvectors"
+)
+
+// makeItems signs itemCount messages with Zipf-distributed keys.
+func makeItems(itemCount int) []Item {
+	senders := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, 99_999)
+	keys := map[uint64]ed25519.PrivateKey{}
+	items := make([]Item, itemCount)
+	for index := range items {
+		sender := senders.Uint64()
+		if keys[sender] == nil {
+			keys[sender] = ed25519.NewKeyFromSeed(binary.LittleEndian.AppendUint64(make([]byte, 24), sender))
+		}
+		message := binary.LittleEndian.AppendUint64(make([]byte, 24), uint64(index))
+		items[index] = Item{(*[32]byte)(keys[sender][32:]), message, (*[64]byte)(ed25519.Sign(keys[sender], message))}
+	}
+	return items
+}
+
+func TestPublicVectors(t *testing.T) {
+	var items []Item
+	for line := range strings.Lines(string(testvectors.ReadFile(t, testvectors.GetPath(t, "ed25519", "sign.input")))) {
+		fields := strings.Split(line, ":")
+		items = append(items, Item{
+			PublicKey: (*[32]byte)(testvectors.DecodeHex(t, fields[1])),
+			Message:   testvectors.DecodeHex(t, fields[2]),
+			Signature: (*[64]byte)(testvectors.DecodeHex(t, fields[3])),
+		})
+	}
+	if invalid := NewVerifier().FindInvalid(items); len(items) != 1024 || invalid != nil {
+		t.Fatalf("item_count=%d invalid=%v, expected 1024 valid items", len(items), invalid)
+	}
+}
+
+func TestFindInvalidReturnsExactlyTheCorruptedItems(t *testing.T) {
+	items := makeItems(5000)
+	expected := []int{0, 1, 777, 4096, 4999}
+	items[0].Signature[0] ^= 1
+	items[1].Signature[63] |= 0xe0 // Non-canonical s.
+	items[777].Message[0] ^= 1
+	items[4096].PublicKey = &[32]byte{2} // Not on the curve.
+	items[4999].Signature[40] ^= 1
+	verifier := NewVerifier()
+	for range 2 { // The second pass uses cached keys.
+		if invalid := verifier.FindInvalid(items); !slices.Equal(invalid, expected) {
+			t.Fatalf("invalid=%v, expected %v", invalid, expected)
+		}
+	}
+}
+
+func TestSmallOrderPointsAreAccepted(t *testing.T) {
+	var encodings [][32]byte
+	for _, point := range curve.EIGHT_TORSION {
+		encodings = append(encodings, *curve.NewCompressedEdwardsY().SetEdwardsPoint(point))
+	}
+	identityWithSignBit := [32]byte{0: 1, 31: 0x80}
+	identityAboveModulus := [32]byte(testvectors.DecodeHex(t, "ee"+strings.Repeat("ff", 30)+"7f"))
+	encodings = append(encodings, identityWithSignBit, identityAboveModulus)
+	var items []Item
+	for _, publicKey := range encodings {
+		for _, commitment := range encodings {
+			var signature [64]byte
+			copy(signature[:], commitment[:])
+			if !Verify(publicKey, []byte("Zcash"), signature) {
+				t.Errorf("Verify(A=%x, R=%x)=false, expected true", publicKey, commitment)
+			}
+			items = append(items, Item{&publicKey, []byte("Zcash"), &signature})
+		}
+	}
+	if invalid := NewVerifier().FindInvalid(items); invalid != nil {
+		t.Fatalf("invalid=%v, expected none", invalid)
+	}
+}
+
+func FuzzBatchAgreesWithSingle(f *testing.F) {
+	valid := makeItems(2)
+	f.Add(valid[0].PublicKey[:], valid[0].Message, valid[0].Signature[:])
+	verifier := NewVerifier()
+	f.Fuzz(func(t *testing.T, publicKey, message, signature []byte) {
+		item := Item{new([32]byte), message, new([64]byte)}
+		copy(item.PublicKey[:], publicKey)
+		copy(item.Signature[:], signature)
+		isValidInBatch := verifier.FindInvalid([]Item{valid[1], item}) == nil
+		if expected := Verify(*item.PublicKey, message, *item.Signature); isValidInBatch != expected {
+			t.Fatalf("batch=%t, expected %t", isValidInBatch, expected)
+		}
+	})
+}
+
+func BenchmarkFindInvalid(b *testing.B) {
+	for _, itemCount := range []int{2000, 20_000} {
+		for invalidCount := range 2 {
+			b.Run(fmt.Sprintf("items=%d/invalid=%d", itemCount, invalidCount), func(b *testing.B) {
+				items := makeItems(itemCount)
+				items[7].Message[0] ^= byte(invalidCount)
+				for b.Loop() {
+					if invalid := NewVerifier().FindInvalid(items); len(invalid) != invalidCount {
+						b.Fatalf("invalid=%v, expected %d entries", invalid, invalidCount)
+					}
+				}
+				b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*itemCount), "µs/signature")
+			})
+		}
+	}
+}

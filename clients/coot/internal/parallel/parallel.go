@@ -1,0 +1,31 @@
+// Package parallel runs independent tasks on all available cores.
+package parallel
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+)
+
+// Run calls task(0) to task(taskCount-1) on up to GOMAXPROCS goroutines and returns when all have finished.
+func Run(taskCount int, task func(index int)) {
+	var next atomic.Int64
+	work := func() {
+		for index := int(next.Add(1)) - 1; index < taskCount; index = int(next.Add(1)) - 1 {
+			task(index)
+		}
+	}
+	var workers sync.WaitGroup
+	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
+		workers.Go(work)
+	}
+	work()
+	workers.Wait()
+}
+
+// RunRanges splits [0, itemCount) into consecutive ranges of at most rangeLength items and runs task on each.
+func RunRanges(itemCount, rangeLength int, task func(start, end int)) {
+	Run((itemCount+rangeLength-1)/rangeLength, func(index int) {
+		task(index*rangeLength, min(itemCount, (index+1)*rangeLength))
+	})
+}
