@@ -1,0 +1,116 @@
+// Package bls verifies BLS12-381 signatures of the proof-of-possession ciphersuite, with public
+// keys in G1.
+package bls
+
+import (
+	"crypto/rand"
+	"errors"
+
+	blst "github.com/supranational/blst/bindings/go"
+)
+
+// Domain separation tags of the ciphersuite.
+const (
+	SignatureTag  = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
+	PossessionTag = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
+)
+
+const coefficientBits = 64
+
+type (
+	// PublicKey is a point of G1.
+	PublicKey = blst.P1Affine
+	// Signature is a point of G2.
+	Signature = blst.P2Affine
+	// Message is a message hashed to G2, for reuse among verifications.
+	Message struct{ point blst.P2Affine }
+)
+
+var negatedGenerator = *new(blst.P1).Sub(blst.P1Generator()).ToAffine()
+
+// ParsePublicKey decompresses a key and rejects infinity and points outside G1.
+func ParsePublicKey(data []byte) (*PublicKey, error) {
+	key := new(PublicKey).Uncompress(data)
+	if key == nil || !key.KeyValidate() {
+		return nil, errors.New("BLS public key is not a compressed point of G1 other than infinity")
+	}
+	return key, nil
+}
+
+// ParseSignature decompresses a signature and rejects points outside G2.
+func ParseSignature(data []byte) (*Signature, error) {
+	signature := new(Signature).Uncompress(data)
+	if signature == nil || !signature.SigValidate(false) {
+		return nil, errors.New("BLS signature is not a compressed point of G2")
+	}
+	return signature, nil
+}
+
+// HashMessage hashes data to G2 under SignatureTag.
+func HashMessage(data []byte) *Message {
+	return &Message{*blst.HashToG2(data, []byte(SignatureTag)).ToAffine()}
+}
+
+// SumPublicKeys adds keys, which must not be empty.
+func SumPublicKeys(keys []PublicKey) *PublicKey { return blst.P1Affines(keys).Add().ToAffine() }
+
+// SumSignatures adds signatures, which must not be empty.
+func SumSignatures(signatures []Signature) *Signature {
+	return blst.P2Affines(signatures).Add().ToAffine()
+}
+
+// IsInfinity reports whether key is the identity of G1.
+func IsInfinity(key *PublicKey) bool { return *key == PublicKey{} }
+
+// Verify checks one signature. It is false for the infinity key.
+func Verify(key *PublicKey, message *Message, signature *Signature) bool {
+	if IsInfinity(key) || *signature == (Signature{}) {
+		return false
+	}
+	product := blst.Fp12MillerLoopN([]blst.P2Affine{message.point, *signature}, []blst.P1Affine{*key, negatedGenerator})
+	product.FinalExp()
+	one := blst.Fp12One()
+	return product.Equals(&one)
+}
+
+// VerifyEncoded is Verify for a compressed signature.
+func VerifyEncoded(key *PublicKey, message *Message, encoded []byte) bool {
+	signature, err := ParseSignature(encoded)
+	return err == nil && Verify(key, message, signature)
+}
+
+// VerifyPossession checks the proof of possession of key.
+func VerifyPossession(key *PublicKey, encoded []byte) bool {
+	proof, err := ParseSignature(encoded)
+	return err == nil && Verify(key, &Message{*blst.HashToG2(key.Compress(), []byte(PossessionTag)).ToAffine()}, proof)
+}
+
+// VerifyEach reports for each i whether signatures[i] is the signature of message by keys[i]. It
+// checks one random linear combination, and bisects if that fails.
+func VerifyEach(keys []PublicKey, message *Message, signatures []Signature) []bool {
+	isValid := make([]bool, len(keys))
+	if len(keys) > 0 {
+		verifyRange(keys, message, signatures, isValid)
+	}
+	return isValid
+}
+
+func verifyRange(keys []PublicKey, message *Message, signatures []Signature, isValid []bool) {
+	if len(keys) == 1 {
+		isValid[0] = Verify(&keys[0], message, &signatures[0])
+		return
+	}
+	coefficients := make([]byte, len(keys)*coefficientBits/8)
+	rand.Read(coefficients)
+	key := blst.P1Affines(keys).Mult(coefficients, coefficientBits).ToAffine()
+	signature := blst.P2Affines(signatures).Mult(coefficients, coefficientBits).ToAffine()
+	if Verify(key, message, signature) {
+		for index := range isValid {
+			isValid[index] = !IsInfinity(&keys[index])
+		}
+		return
+	}
+	half := len(keys) / 2
+	verifyRange(keys[:half], message, signatures[:half], isValid[:half])
+	verifyRange(keys[half:], message, signatures[half:], isValid[half:])
+}

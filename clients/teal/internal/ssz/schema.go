@@ -1,0 +1,146 @@
+// Package ssz encodes, decodes and hashes Go values as Simple Serialize.
+//
+// Unsigned integers and bool are basic types, arrays are vectors, structs are containers of their
+// exported fields, a slice field tagged `max:"N"` is a list, a Bitlist field tagged `max:"N"` is a
+// bitlist, and a byte array tagged `bits:"N"` is a bitvector. A malformed type definition is a
+// programming error and panics.
+package ssz
+
+import (
+	"fmt"
+	"reflect"
+	"strconv"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
+)
+
+const offsetSize = 4
+
+type kind int
+
+const (
+	kindUint kind = iota
+	kindBool
+	kindVector
+	kindList
+	kindBitvector
+	kindBitlist
+	kindContainer
+	kindRecords
+)
+
+// Records is implemented by a byte slice type that holds a list of fixed-size containers in
+// encoded form, so that decoding it copies nothing. Every byte pattern must be a valid record.
+type Records interface {
+	// GetRecordSize returns the encoded size of one element.
+	GetRecordSize() int
+	// ComputeRecordRoots returns the hash tree root of each element.
+	ComputeRecordRoots() []merkle.Node
+}
+
+type field struct {
+	name   string
+	index  int
+	schema *schema
+}
+
+type schema struct {
+	kind       kind
+	size       int // The encoded size, or 0 for a variable-size type.
+	length     int // The length of a vector or the limit of a list, in elements or bits.
+	recordSize int
+	element    *schema
+	fields     []field
+}
+
+// getHeadSize returns the bytes that the type takes in the fixed part of its parent.
+func (s *schema) getHeadSize() int {
+	if s.size == 0 {
+		return offsetSize
+	}
+	return s.size
+}
+
+func (s *schema) isBasic() bool { return s.kind == kindUint || s.kind == kindBool }
+
+func (s *schema) hasByteElements() bool { return s.element.kind == kindUint && s.element.size == 1 }
+
+var schemas sync.Map // From reflect.Type to *schema; derived from immutable type information.
+
+func resolvePointer(pointer any) (*schema, reflect.Value) {
+	value := reflect.ValueOf(pointer).Elem()
+	cached, found := schemas.Load(value.Type())
+	if !found {
+		cached, _ = schemas.LoadOrStore(value.Type(), buildSchema(value.Type(), ""))
+	}
+	return cached.(*schema), value
+}
+
+func parseTag(goType reflect.Type, tag reflect.StructTag, key string) int {
+	number, err := strconv.Atoi(tag.Get(key))
+	if err != nil {
+		panic(fmt.Sprintf("ssz: field of type %s has tag %q, expected an integer for %q", goType, tag, key))
+	}
+	return number
+}
+
+func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
+	switch goType.Kind() {
+	case reflect.Bool:
+		return &schema{kind: kindBool, size: 1}
+	case reflect.Uint8, reflect.Uint16, reflect.Uint32, reflect.Uint64:
+		return &schema{kind: kindUint, size: int(goType.Size())}
+	case reflect.Array:
+		if tag.Get("bits") != "" {
+			return &schema{kind: kindBitvector, size: goType.Len(), length: parseTag(goType, tag, "bits")}
+		}
+		element := buildSchema(goType.Elem(), "")
+		return &schema{kind: kindVector, size: element.size * goType.Len(), length: goType.Len(), element: element}
+	case reflect.Slice:
+		limit := parseTag(goType, tag, "max")
+		switch zero := reflect.Zero(goType).Interface().(type) {
+		case Bitlist:
+			return &schema{kind: kindBitlist, length: limit}
+		case Records:
+			return &schema{kind: kindRecords, length: limit, recordSize: zero.GetRecordSize()}
+		}
+		return &schema{kind: kindList, length: limit, element: buildSchema(goType.Elem(), "")}
+	case reflect.Struct:
+		return buildContainerSchema(goType)
+	}
+	panic(fmt.Sprintf("ssz: type %s has no SSZ equivalent", goType))
+}
+
+func buildContainerSchema(goType reflect.Type) *schema {
+	container := &schema{kind: kindContainer}
+	isFixed := true
+	for index := range goType.NumField() {
+		if member := goType.Field(index); member.IsExported() {
+			child := buildSchema(member.Type, member.Tag)
+			container.fields = append(container.fields, field{member.Name, index, child})
+			container.size += child.size
+			isFixed = isFixed && child.size > 0
+		}
+	}
+	if !isFixed {
+		container.size = 0
+	}
+	return container
+}
+
+// countChildren returns the number of fields or elements of a composite value.
+func (s *schema) countChildren(value reflect.Value) int {
+	if s.kind == kindContainer {
+		return len(s.fields)
+	}
+	return value.Len()
+}
+
+// getChild returns a field or an element of a composite value.
+func (s *schema) getChild(value reflect.Value, index int) (*schema, reflect.Value) {
+	if s.kind == kindContainer {
+		return s.fields[index].schema, value.Field(s.fields[index].index)
+	}
+	return s.element, value.Index(index)
+}
