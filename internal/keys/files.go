@@ -1,0 +1,67 @@
+// Package keys derives and stores key material: EIP-2333 derivation of a
+// group's BLS keys, EIP-2335 keystores, and Ed25519 seed files.
+package keys
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+)
+
+// maxFileBytes bounds every key, keystore and password file. A keystore is about 800 bytes.
+const maxFileBytes = 64 << 10
+
+// Durability selects whether a new key file is fsynced.
+type Durability bool
+
+const (
+	// Durable fsyncs the file and its directory before returning.
+	Durable Durability = false
+	// Unsynced skips both fsyncs. Use it only for keys that can be derived again, such as a
+	// development network's, which has thousands of files (journal/group-keys.md).
+	Unsynced Durability = true
+)
+
+// createSecretFile creates path with mode 0600. It never replaces an existing file.
+func createSecretFile(path string, content []byte, durability Durability) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err == nil && durability == Durable {
+		err = errors.Join(file.Sync(), SyncDirectory(filepath.Dir(path)))
+	}
+	if err = errors.Join(err, file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	return nil
+}
+
+// SyncDirectory fsyncs a directory, which makes the creation or renaming of its entries durable.
+func SyncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// readSmallFile reads a file of at most maxFileBytes.
+func readSmallFile(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileBytes+1))
+	if err != nil {
+		return nil, err
+	}
+	if len(content) > maxFileBytes {
+		return nil, fmt.Errorf("%s: size exceeds the limit of %d bytes", path, maxFileBytes)
+	}
+	return content, nil
+}
