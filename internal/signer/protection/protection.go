@@ -1,0 +1,109 @@
+// Package protection holds the rules that decide whether a signature is safe: the watermarks, the
+// lock, the commit bit and the start-up fence. It performs no I/O and reads no clock. The signer
+// and the model check in spec/model run this same code.
+package protection
+
+import "cmp"
+
+// RecentRootCount is RECENT_ROOTS.
+const RecentRootCount = 64
+
+// Record is the state that must be on stable storage before a signature is released.
+type Record struct {
+	LastBlockSlot uint64
+	LastVoteSlot  uint64
+	LockSlot      uint64
+}
+
+// Rank orders blocks (FC-HEAD-1).
+type Rank struct {
+	JustifiedSlot uint64
+	Height        uint64
+	Slot          uint64
+}
+
+// Compare returns -1, 0 or 1 if r ranks below, equal to or above other.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.JustifiedSlot, other.JustifiedSlot), cmp.Compare(r.Height, other.Height), cmp.Compare(r.Slot, other.Slot))
+}
+
+// Block is what the voting rule reads of a block. Rank.JustifiedSlot is its vote's source.slot.
+type Block struct {
+	Rank        Rank
+	Root        [32]byte
+	RecentRoots *[RecentRootCount][32]byte
+}
+
+// FindCheckpoint returns the root of the block's latest ancestor at or before boundary(slot). It
+// returns false if that boundary is older than RecentRoots.
+func (b *Block) FindCheckpoint(slot, slotsPerCheckpoint uint64) ([32]byte, bool) {
+	boundary := slot - slot%slotsPerCheckpoint
+	switch {
+	case boundary >= b.Rank.Slot:
+		return b.Root, true
+	case b.Rank.Slot-boundary > RecentRootCount:
+		return [32]byte{}, false
+	default:
+		return b.RecentRoots[boundary%RecentRootCount], true
+	}
+}
+
+// Refusal names the condition that forbids a vote.
+type Refusal uint8
+
+// The conditions of a vote, in order of precedence.
+const (
+	Allowed Refusal = iota
+	SlotNotAboveLastVote
+	SourceBelowLock
+	RankNotAboveLastVote
+)
+
+// State is a signer's voting state. A restart keeps Record and zeroes the other fields.
+type State struct {
+	Record
+	// LastRank is zero before the first vote; every block that has vote data outranks that.
+	LastRank      Rank
+	LastTarget    [32]byte
+	HasLastTarget bool
+	BreakSlot     uint64
+}
+
+// CheckVote reports whether a vote for a block of this rank is allowed.
+func (s *State) CheckVote(rank Rank) Refusal {
+	switch {
+	case rank.Slot <= s.LastVoteSlot:
+		return SlotNotAboveLastVote
+	case rank.JustifiedSlot < s.LockSlot:
+		return SourceBelowLock
+	case rank.Compare(s.LastRank) <= 0:
+		return RankNotAboveLastVote
+	default:
+		return Allowed
+	}
+}
+
+// RecordVote records a vote for block and returns its commit bit. On a refusal s is unchanged.
+// The caller must persist s.Record before it releases the signature.
+func (s *State) RecordVote(block *Block, slotsPerCheckpoint uint64) (commit bool, refusal Refusal) {
+	if refusal := s.CheckVote(block.Rank); refusal != Allowed {
+		return false, refusal
+	}
+	checkpoint, isKnown := block.FindCheckpoint(s.LastVoteSlot, slotsPerCheckpoint)
+	if !isKnown || !s.HasLastTarget || checkpoint != s.LastTarget {
+		s.BreakSlot = s.LastVoteSlot
+	}
+	s.LastVoteSlot, s.LockSlot, s.LastRank = block.Rank.Slot, block.Rank.JustifiedSlot, block.Rank
+	s.LastTarget, s.HasLastTarget = block.FindCheckpoint(block.Rank.Slot, slotsPerCheckpoint)
+	return block.Rank.JustifiedSlot >= s.BreakSlot, Allowed
+}
+
+// RecordBlock records a block signature and reports whether it is allowed. The caller must persist
+// s.Record before it releases the signature.
+func (s *State) RecordBlock(slot uint64) bool {
+	if slot <= s.LastBlockSlot {
+		return false
+	}
+	s.LastBlockSlot = slot
+	return true
+}
