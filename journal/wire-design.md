@@ -1,0 +1,30 @@
+# Wire design: votes, routes and the direct port
+
+## Problem
+A node and its signer may spend 120 ms of CPU a slot. Earlier measurements of gossipsub at 600 processes gave 53 to 60 ms for the base traffic, 0.3 to 1.5 ms for each small global message, and 1.1 ms for each BLS verification. Transfer signatures take another 20 ms. So every global message and every signature in a slot has to be justified. The figures in this entry are arithmetic from those measurements, made before any node ran.
+
+## Aggregators
+| Option | Global messages a slot | With 30% of nodes down |
+|---|---|---|
+| 3 fixed aggregators for each of 16 subnets, each signing its aggregate | 48, and 96 verifications | a subnet is lost with probability 0.027, so 35% of slots lose one, and 70% participation cannot spare any |
+| Votes sent straight to 3 aggregators | 48 | the same, and a fallback needs a second mechanism |
+| **Every node of the subnet, in rotating turns, speaking only to improve** | 20 when healthy, no aggregator signature | one step (250 ms) for each dead aggregator in a row |
+
+An aggregate needs no author: it is either valid and heavier, or dropped. That also handles a dishonest aggregator, which can only be outdone. A subnet aggregate carries both values of `commit`, because a group that signs both would otherwise make two honest aggregates overlap, and overlapping BLS aggregates cannot be combined.
+
+Known limit: "heavier" is one number, the summed stake. During a set change, faulty groups that are only in one of the two sets could make a heavier aggregate that is less useful for the other set. That can delay a certificate, not forge one.
+
+## Subnets follow the member, not the group
+The first idea was `group_id mod subnets`. But a signer fails over to its member's other nodes, which would then be in other subnets, and nodes would have to change subscriptions as signers come and go. With `member mod subnets`, a node's subnet is in its credential and all of a member's nodes can carry any of its votes.
+
+## Routes are published just in time
+A table of 600 signed records costs 0.7 s of verification at each start, needs a sync protocol, and is stale exactly when a node has failed. A route signed four slots and one slot before the proposal costs two messages a slot, names nodes that were usable a moment ago, and is absent when the proposer is.
+
+## Transfers and signers use a plain TLS port
+Forwarders connect to up to three new nodes in every slot. Over libp2p each of those would become a gossip peer, with identify, subscriptions, statuses and mesh churn. A signer as a libp2p host would cost about 24 MiB, times 600. One TLS port with the same credentials serves both.
+
+## Clocks on the wire
+The consensus rules exchange clock slots. Statuses carry milliseconds instead: a slot number is up to a slot stale when it is read, and cannot say "two slots before genesis". With negative slots the start-up fence costs a new network nothing; with slots clamped to zero it would lose slots 1 and 2.
+
+## Healing a partition
+After a long partition both sides have their full number of peers and no reason to dial. Nodes therefore dial random known addresses while their head lacks recent certificates, and drop their oldest link, which also remixes the gossip mesh.
