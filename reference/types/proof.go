@@ -1,0 +1,72 @@
+package types
+
+// FinalityProof is a quorum of commit votes. It finalizes Data.Source.Root.
+type FinalityProof struct {
+	Data   VoteData  `json:"data"`
+	Commit Aggregate `json:"commit"`
+}
+
+// SetDelta describes a pending set by its difference from the active set.
+type SetDelta struct {
+	Removed []uint64   `json:"removed" limit:"32768"`
+	Added   []SetEntry `json:"added" limit:"1024"`
+}
+
+// FinalizedRecord is a finality proof with what a verifier needs besides the active set.
+type FinalizedRecord struct {
+	Proof        FinalityProof `json:"proof"`
+	SourceHeader BlockHeader   `json:"source_header"`
+	SetNumber    uint64        `json:"set_number"`
+	Delta        SetDelta      `json:"delta"`
+}
+
+// Handoffs lists the records that finalize each set change, from set 0.
+type Handoffs struct {
+	Records []FinalizedRecord `json:"records" limit:"65536"`
+}
+
+// StateManifest is a state whose two long lists are replaced by the roots of their chunks.
+type StateManifest struct {
+	Core                StateCore `json:"core"`
+	ValidatorCount      uint64    `json:"validator_count"`
+	AccountCount        uint64    `json:"account_count"`
+	ValidatorChunkRoots []Root    `json:"validator_chunk_roots" limit:"256"`
+	AccountChunkRoots   []Root    `json:"account_chunk_roots" limit:"65536"`
+}
+
+// CheckpointAnchor proves that a manifest describes the state of a finalized checkpoint.
+type CheckpointAnchor struct {
+	Record   FinalizedRecord `json:"record"`
+	Headers  []BlockHeader   `json:"headers" limit:"32"`
+	Manifest StateManifest   `json:"manifest"`
+}
+
+// CheckpointBundle is everything that a new node needs to start from a finalized checkpoint.
+type CheckpointBundle struct {
+	Version  uint64           `json:"version"`
+	Handoffs Handoffs         `json:"handoffs"`
+	Anchor   CheckpointAnchor `json:"anchor"`
+	Block    SignedBlock      `json:"block"`
+	Chunks   [][]byte         `json:"chunks" limit:"65792,294912"`
+}
+
+// AncestorLink proves that Header is in the recent roots of a later block.
+type AncestorLink struct {
+	Header BlockHeader `json:"header"`
+	Index  uint64      `json:"index"`
+	Branch [6]Root     `json:"branch"`
+}
+
+// Receipt proves the finalized result of one transfer to anyone who knows the genesis.
+type Receipt struct {
+	Version        uint64          `json:"version"`
+	GenesisRoot    Root            `json:"genesis_root"`
+	Handoffs       Handoffs        `json:"handoffs"`
+	Record         FinalizedRecord `json:"record"`
+	Links          []AncestorLink  `json:"links" limit:"65536"`
+	Transfer       SignedTransfer  `json:"transfer"`
+	TransferIndex  uint64          `json:"transfer_index"`
+	TransferBranch [23]Root        `json:"transfer_branch"`
+	ResultsChunk   [32]byte        `json:"results_chunk"`
+	ResultsBranch  [18]Root        `json:"results_branch"`
+}

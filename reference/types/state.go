@@ -1,0 +1,87 @@
+package types
+
+// Member is a bank of the consortium.
+type Member struct {
+	PublicKey EdKey    `json:"public_key"`
+	Name      [32]byte `json:"name"`
+	Nonce     uint64   `json:"nonce"`
+	IsActive  bool     `json:"is_active"`
+}
+
+// Group is the registry record of a key group. PublicKey is the sum of its validators' keys.
+type Group struct {
+	Member         uint64 `json:"member"`
+	PublicKey      BLSKey `json:"public_key"`
+	Stake          uint64 `json:"stake"`
+	FirstValidator uint64 `json:"first_validator"`
+	ValidatorCount uint64 `json:"validator_count"`
+	IsConvicted    bool   `json:"is_convicted"`
+}
+
+// Validator is the registry record of one validator.
+type Validator struct {
+	PublicKey BLSKey `json:"public_key"`
+	Stake     uint64 `json:"stake"`
+	GroupID   uint64 `json:"group_id"`
+	Member    uint64 `json:"member"`
+}
+
+// Account is a ledger account. Balance is in minor units.
+type Account struct {
+	PublicKey    EdKey   `json:"public_key"`
+	Balance      uint64  `json:"balance"`
+	Nonce        uint64  `json:"nonce"`
+	PreviousHash [8]byte `json:"previous_hash"`
+	Member       uint64  `json:"member"`
+}
+
+// Revocation names a revoked credential.
+type Revocation struct {
+	Member uint64 `json:"member"`
+	Serial uint64 `json:"serial"`
+}
+
+// SetEntry is a key group's entry in a validator set.
+type SetEntry struct {
+	GroupID   uint64 `json:"group_id"`
+	Member    uint64 `json:"member"`
+	PublicKey BLSKey `json:"public_key"`
+	Stake     uint64 `json:"stake"`
+}
+
+// Sets holds the active validator set and the pending one, which is empty if there is none.
+type Sets struct {
+	SetNumber uint64     `json:"set_number"`
+	Active    []SetEntry `json:"active" limit:"32768"`
+	Pending   []SetEntry `json:"pending" limit:"32768"`
+}
+
+// Justified is the slot of the latest certificate and the checkpoint block for that slot.
+type Justified struct {
+	Slot uint64 `json:"slot"`
+	Root Root   `json:"root"`
+}
+
+// StateCore is the state without its two long lists.
+type StateCore struct {
+	ConfigRoot      Root                  `json:"config_root"`
+	Slot            uint64                `json:"slot"`
+	Height          uint64                `json:"height"`
+	Justified       Justified             `json:"justified"`
+	RecentRoots     [RecentRootCount]Root `json:"recent_roots"`
+	Sets            Sets                  `json:"sets"`
+	PendingSlot     uint64                `json:"pending_slot"`
+	TotalSupply     uint64                `json:"total_supply"`
+	GovernanceNonce uint64                `json:"governance_nonce"`
+	Members         []Member              `json:"members" limit:"256"`
+	Groups          []Group               `json:"groups" limit:"32768"`
+	Participation   []uint64              `json:"participation" limit:"32768"`
+	Revocations     []Revocation          `json:"revocations" limit:"65536"`
+}
+
+// State is the post-state of a block.
+type State struct {
+	Core       StateCore   `json:"core"`
+	Validators []Validator `json:"validators" limit:"1048576"`
+	Accounts   []Account   `json:"accounts" limit:"268435456"`
+}
