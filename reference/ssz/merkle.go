@@ -43,7 +43,12 @@ func HashTreeRoot(value any) Root {
 // Merkleize returns the root of a tree of the given depth whose leaves are
 // chunks followed by zero chunks.
 func Merkleize(chunks []Root, depth int) Root {
-	return reduceNodes(slices.Clone(chunks), 0, depth)
+	return MerkleizeSubtrees(chunks, 0, depth)
+}
+
+// MerkleizeSubtrees is Merkleize given the roots of the tree's first subtrees of depth subtreeDepth.
+func MerkleizeSubtrees(subtreeRoots []Root, subtreeDepth, depth int) Root {
+	return reduceNodes(slices.Clone(subtreeRoots), subtreeDepth, depth)
 }
 
 // MixInLength returns the root of a list, given the root of its contents.

@@ -1,0 +1,189 @@
+// Package transition is the executable form of spec/transition.md: validator
+// sets, genesis and the state transition. It has no caches and does no I/O.
+// Every rejection is a *rule.Error.
+package transition
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/reference/rule"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Chain identifies a network.
+type Chain struct {
+	Config      types.Config
+	GenesisRoot types.Root
+}
+
+// Snapshot is a block with its post-state. Neither is modified after it is returned.
+type Snapshot struct {
+	Block *types.SignedBlock
+	State *types.State
+}
+
+// GetVoteData implements STF-VOTE-1.
+func (s Snapshot) GetVoteData() types.VoteData {
+	return types.VoteData{Slot: s.Block.Header.Slot, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
+}
+
+// blockTransition is one run of the state transition on a copy of the parent state.
+type blockTransition struct {
+	Chain
+	state   *types.State
+	core    *types.StateCore
+	block   *types.SignedBlock
+	signers Signers
+	// isProposal is true in CompleteBlock: results are written instead of compared, and signatures are not verified.
+	isProposal bool
+}
+
+func (c Chain) newBlockTransition(parent Snapshot, block *types.SignedBlock) *blockTransition {
+	state := ssz.Clone(parent.State)
+	return &blockTransition{Chain: c, state: state, core: &state.Core, block: block}
+}
+
+// ApplyBlock runs the state transition. It reads only the header of parent.Block.
+func (c Chain) ApplyBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
+	if err := c.CheckCorrectlySigned(parent, block); err != nil {
+		return Snapshot{}, err
+	}
+	t := c.newBlockTransition(parent, block)
+	if err := t.processBody(); err != nil {
+		return Snapshot{}, err
+	}
+	if err := t.checkCommitments(); err != nil {
+		return Snapshot{}, err
+	}
+	return Snapshot{Block: block, State: t.state}, nil
+}
+
+// CompleteBlock fills in the results and the header of a block on parent, given
+// its slot and the rest of its body. It verifies no signature and signs nothing.
+// If the body breaks a rule, it returns that error and the state at the point
+// of failure, and still fills in the header, so that tests can sign invalid blocks.
+func (c Chain) CompleteBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
+	block.Header.ParentRoot = parent.Block.Root()
+	block.Header.Proposer = c.GetProposer(parent.State.Core.Sets.Active, block.Header.Slot)
+	block.Body.Results = make([]uint8, len(block.Body.Transfers))
+	t := c.newBlockTransition(parent, block)
+	t.isProposal = true
+	err := checkSlot(parent, block.Header)
+	if err == nil {
+		err = t.processBody()
+	}
+	setCommitments(block, t.state)
+	return Snapshot{Block: block, State: t.state}, err
+}
+
+// CheckCorrectlySigned implements STF-HEADER-1 to STF-HEADER-5.
+func (c Chain) CheckCorrectlySigned(parent Snapshot, block *types.SignedBlock) error {
+	header := block.Header
+	if parentRoot := parent.Block.Root(); header.ParentRoot != parentRoot {
+		return rule.Errorf("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
+	}
+	if err := checkSlot(parent, header); err != nil {
+		return err
+	}
+	if proposer := c.GetProposer(parent.State.Core.Sets.Active, header.Slot); header.Proposer != proposer {
+		return rule.Errorf("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer)
+	}
+	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, c.GenesisRoot, block.Signature) {
+		return rule.Errorf("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of group=%d", header.Proposer)
+	}
+	if bodyRoot := ssz.HashTreeRoot(&block.Body); header.BodyRoot != bodyRoot {
+		return rule.Errorf("STF-HEADER-5", "wrong_body_root", "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
+	}
+	return nil
+}
+
+func checkSlot(parent Snapshot, header types.BlockHeader) error {
+	if parentSlot := parent.Block.Header.Slot; header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
+		return rule.Errorf("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's slot=%d and below 2^40", header.Slot, parentSlot)
+	}
+	return nil
+}
+
+// processBody runs STF-SLOT-1 and steps 2 to 6.
+func (t *blockTransition) processBody() error {
+	body := &t.block.Body
+	advanceSlot(t.core, t.block.Header.ParentRoot, t.block.Header.Slot)
+	for _, certificate := range body.Certificates {
+		if err := t.processCertificate(certificate); err != nil {
+			return err
+		}
+	}
+	for index, evidence := range body.BlockEvidence {
+		if err := t.processEvidence(DescribeBlockEvidence(evidence)); err != nil {
+			return fmt.Errorf("block_evidence[%d]: %w", index, err)
+		}
+	}
+	for index, evidence := range body.VoteEvidence {
+		if err := t.processEvidence(DescribeVoteEvidence(evidence)); err != nil {
+			return fmt.Errorf("vote_evidence[%d]: %w", index, err)
+		}
+	}
+	if err := t.processTransfers(); err != nil {
+		return err
+	}
+	for index, operation := range body.Operations {
+		if err := t.processOperation(operation); err != nil {
+			return fmt.Errorf("operations[%d]: %w", index, err)
+		}
+	}
+	t.removeConvictedGroups()
+	return nil
+}
+
+// advanceSlot implements STF-SLOT-1. On entry, core.Slot is the parent's slot.
+func advanceSlot(core *types.StateCore, parentRoot types.Root, slot uint64) {
+	if core.Height == 0 {
+		core.Justified.Root = parentRoot
+	}
+	for pastSlot := max(core.Slot, slot-min(slot, types.RecentRootCount)); pastSlot < slot; pastSlot++ {
+		core.RecentRoots[pastSlot%types.RecentRootCount] = parentRoot
+	}
+	core.Slot = slot
+	core.Height++
+}
+
+// removeConvictedGroups implements STF-REMOVE-1.
+func (t *blockTransition) removeConvictedGroups() {
+	sets := &t.core.Sets
+	remaining := slices.DeleteFunc(slices.Clone(sets.Active), func(entry types.SetEntry) bool { return t.core.Groups[entry.GroupID].IsConvicted })
+	if len(sets.Pending) == 0 && len(remaining) > 0 && len(remaining) < len(sets.Active) && t.signers.HoldTwoThirds(remaining) {
+		sets.Pending = remaining
+		t.core.PendingSlot = t.core.Slot
+	}
+}
+
+// summarizeState returns header with the five fields that commit to state replaced.
+func summarizeState(header types.BlockHeader, state *types.State) types.BlockHeader {
+	header.StateRoot = ssz.HashTreeRoot(state)
+	header.Height = state.Core.Height
+	header.JustifiedSlot = state.Core.Justified.Slot
+	header.SetsRoot = ssz.HashTreeRoot(&state.Core.Sets)
+	header.RecentRootsRoot = ssz.HashTreeRoot(&state.Core.RecentRoots)
+	return header
+}
+
+func setCommitments(block *types.SignedBlock, state *types.State) {
+	block.Header = summarizeState(block.Header, state)
+	block.Header.BodyRoot = ssz.HashTreeRoot(&block.Body)
+}
+
+func (t *blockTransition) checkCommitments() error {
+	header := t.block.Header
+	expected := summarizeState(header, t.state)
+	if header.Height != expected.Height || header.JustifiedSlot != expected.JustifiedSlot || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
+		return rule.Errorf("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
+			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
+			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
+	}
+	if header.StateRoot != expected.StateRoot {
+		return rule.Errorf("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", header.StateRoot, expected.StateRoot)
+	}
+	return nil
+}

@@ -1,0 +1,96 @@
+package transition
+
+import (
+	"puddlewick.example/puddlewick/reference/rule"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// CheckCertificateContext applies STF-CERT-1 to STF-CERT-3 to the vote data of a certificate in a block at slot on parent.
+func CheckCertificateContext(parent Snapshot, slot uint64, data types.VoteData) error {
+	core := parent.State.Core
+	advanceSlot(&core, parent.Block.Root(), slot)
+	return checkCertificateContext(&core, data)
+}
+
+func checkCertificateContext(core *types.StateCore, data types.VoteData) error {
+	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
+		return rule.Errorf("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1 to %d slots before slot=%d", data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
+	}
+	if getRecentRoot(core, data.Slot) != data.BlockRoot || getRecentRoot(core, data.Slot-1) == data.BlockRoot {
+		return rule.Errorf("STF-CERT-2", "wrong_certificate_block", "data.block_root=%s, expected this chain's block at exactly slot=%d", data.BlockRoot, data.Slot)
+	}
+	if setsRoot := ssz.HashTreeRoot(&core.Sets); data.SetsRoot != setsRoot {
+		return rule.Errorf("STF-CERT-3", "wrong_certificate_sets", "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
+	}
+	return nil
+}
+
+func getRecentRoot(core *types.StateCore, slot uint64) types.Root {
+	return core.RecentRoots[slot%types.RecentRootCount]
+}
+
+// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+func (c Chain) VerifyCertificate(sets types.Sets, certificate types.Certificate) error {
+	if err := checkCertificateSigners(sets, certificate); err != nil {
+		return err
+	}
+	return c.checkCertificateSignatures(sets, certificate)
+}
+
+func checkCertificateSigners(sets types.Sets, certificate types.Certificate) error {
+	committee := GetCommittee(sets)
+	commit, plain := certificate.Commit, certificate.Plain
+	if len(commit.Bits) != len(committee) || len(plain.Bits) != len(committee) {
+		return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit counts=(%d, %d), expected %d", len(commit.Bits), len(plain.Bits), len(committee))
+	}
+	for index := range committee {
+		if commit.Bits[index] && plain.Bits[index] {
+			return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit=%d is set in both aggregates", index)
+		}
+	}
+	if signers := GetSigners(committee, commit, plain); !signers.AreQuorum(sets) {
+		return rule.Errorf("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
+	}
+	return nil
+}
+
+func (c Chain) checkCertificateSignatures(sets types.Sets, certificate types.Certificate) error {
+	committee := GetCommittee(sets)
+	if !c.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, certificate.Commit) {
+		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the commit aggregate does not verify")
+	}
+	if !c.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, certificate.Plain) {
+		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the plain aggregate does not verify")
+	}
+	return nil
+}
+
+func (t *blockTransition) processCertificate(certificate types.Certificate) error {
+	core, data := t.core, certificate.Data
+	if err := checkCertificateContext(core, data); err != nil {
+		return err
+	}
+	if err := checkCertificateSigners(core.Sets, certificate); err != nil {
+		return err
+	}
+	if !t.isProposal {
+		if err := t.checkCertificateSignatures(core.Sets, certificate); err != nil {
+			return err
+		}
+	}
+
+	// STF-CERT-7
+	core.Justified = types.Justified{Slot: data.Slot, Root: getRecentRoot(core, t.Config.Boundary(data.Slot))}
+	t.signers = GetSigners(GetCommittee(core.Sets), certificate.Commit, certificate.Plain)
+	for groupID := range t.signers {
+		core.Participation[groupID]++
+	}
+
+	// STF-CERT-8
+	if ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
+		core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
+		core.PendingSlot = 0
+	}
+	return nil
+}
