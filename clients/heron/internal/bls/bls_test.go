@@ -1,0 +1,111 @@
+package bls
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	blst "github.com/supranational/blst/bindings/go"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/publicvectors"
+)
+
+type hexBytes []byte
+
+func (h *hexBytes) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.DecodeString(strings.TrimPrefix(string(text), "0x"))
+	return err
+}
+
+func runVectors[Input, Output any](t *testing.T, directory string, check func(name string, input Input, output Output) bool) {
+	paths, _ := filepath.Glob(publicvectors.GetPath(t, "bls12-381", directory, "*.json"))
+	if len(paths) == 0 {
+		t.Fatalf("directory %s has no vectors", directory)
+	}
+	for _, path := range paths {
+		var vector struct {
+			Input  Input
+			Output Output
+		}
+		data, err := os.ReadFile(path)
+		if err == nil {
+			err = json.Unmarshal(data, &vector)
+		}
+		if err != nil || !check(filepath.Base(path), vector.Input, vector.Output) {
+			t.Errorf("%s failed: error=%v", path, err)
+		}
+	}
+}
+
+func TestPublicVectors(t *testing.T) {
+	type input struct {
+		Pubkey, Message, Signature hexBytes
+		Pubkeys                    []hexBytes
+	}
+	for _, directory := range []string{"verify", "fast_aggregate_verify"} {
+		runVectors(t, directory, func(_ string, in input, expected bool) bool {
+			if in.Pubkey != nil {
+				in.Pubkeys = []hexBytes{in.Pubkey}
+			}
+			var keys []*PublicKey
+			for _, key := range in.Pubkeys {
+				keys = append(keys, ParsePublicKey((*[48]byte)(key)))
+			}
+			return Verify(SumKeys(keys), in.Message, (*[96]byte)(in.Signature)) == expected
+		})
+	}
+	runVectors(t, "deserialization_G1", func(name string, in input, expected bool) bool {
+		isValidKey := expected && !strings.Contains(name, "infinity") // CRYPTO-BLS-1
+		return (len(in.Pubkey) == 48 && ParsePublicKey((*[48]byte)(in.Pubkey)) != nil) == isValidKey
+	})
+	runVectors(t, "deserialization_G2", func(_ string, in input, expected bool) bool {
+		return (len(in.Signature) == 96 && ParseSignature((*[96]byte)(in.Signature)) != nil) == expected
+	})
+	runVectors(t, "aggregate", func(_ string, in []hexBytes, expected hexBytes) bool {
+		var signatures []*Signature
+		for _, signature := range in {
+			signatures = append(signatures, ParseSignature((*[96]byte)(signature)))
+		}
+		if expected == nil {
+			return SumSignatures(signatures) == InfinitySignature() // SET-4
+		}
+		return SumSignatures(signatures) == [96]byte(expected)
+	})
+}
+
+func signMany(count int, message []byte) (keys []*PublicKey, signatures []*Signature) {
+	for i := range count {
+		secret := blst.KeyGen(append(make([]byte, 32), byte(i)))
+		keys = append(keys, new(PublicKey).From(secret))
+		signatures = append(signatures, new(Signature).Sign(secret, message, []byte(SignatureTag)))
+	}
+	return keys, signatures
+}
+
+func TestVerifyEachFindsSwappedAndInvalidSignatures(t *testing.T) {
+	keys, signatures := signMany(7, []byte("vote"))
+	signatures[1], signatures[2] = signatures[2], signatures[1]
+	keys[4], signatures[6] = nil, new(Signature)
+	expected := []bool{true, false, false, true, false, true, false}
+	if actual := HashMessage([]byte("vote"), SignatureTag).VerifyEach(keys, signatures); !slices.Equal(actual, expected) {
+		t.Fatalf("results=%v, expected %v", actual, expected)
+	}
+}
+
+func TestKeysThatSumToInfinityAreRejected(t *testing.T) {
+	if sum := SumKeys([]*PublicKey{&negatedGenerator, blst.P1Generator().ToAffine()}); sum != nil {
+		t.Fatalf("sum=%x, expected nil", sum.Compress())
+	}
+}
+
+func BenchmarkVerifyEach(b *testing.B) {
+	keys, signatures := signMany(30, []byte("vote"))
+	message := HashMessage([]byte("vote"), SignatureTag)
+	for b.Loop() {
+		message.VerifyEach(keys, signatures)
+	}
+}

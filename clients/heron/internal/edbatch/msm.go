@@ -1,0 +1,138 @@
+package edbatch
+
+import (
+	"encoding/binary"
+
+	"filippo.io/edwards25519"
+)
+
+const (
+	// minPippengerTerms is where the bucket method overtakes the library's Straus method.
+	minPippengerTerms = 48
+	// maxWindowBits keeps the buckets (160 bytes each) in the L2 cache.
+	maxWindowBits = 12
+)
+
+// term is one product of a multi-scalar multiplication.
+type term struct {
+	point  *affinePoint
+	scalar [4]uint64
+	carry  uint32
+}
+
+func newTerm(point *affinePoint, scalar *edwards25519.Scalar) term {
+	result := term{point: point}
+	encoding := scalar.Bytes()
+	for i := range result.scalar {
+		result.scalar[i] = binary.LittleEndian.Uint64(encoding[8*i:])
+	}
+	return result
+}
+
+func (t *term) getLibraryScalar() *edwards25519.Scalar {
+	var encoding [32]byte
+	for i, limb := range t.scalar {
+		binary.LittleEndian.PutUint64(encoding[8*i:], limb)
+	}
+	scalar, err := edwards25519.NewScalar().SetCanonicalBytes(encoding[:])
+	if err != nil {
+		panic("edbatch: a term's scalar is not reduced: " + err.Error())
+	}
+	return scalar
+}
+
+// takeDigit returns the signed digit at bit offset. Digits must be taken in ascending order.
+func (t *term) takeDigit(offset, windowBits uint) int {
+	limb, shift := offset/64, offset%64
+	var window uint64
+	if limb < 4 {
+		window = t.scalar[limb] >> shift
+		if limb < 3 && shift != 0 {
+			window |= t.scalar[limb+1] << (64 - shift)
+		}
+	}
+	digit := int(window&(1<<windowBits-1)) + int(t.carry)
+	t.carry = uint32((digit + 1<<(windowBits-1) - 1) >> windowBits)
+	return digit - int(t.carry)<<windowBits
+}
+
+// chooseWindowBits minimizes the estimated number of field multiplications.
+func chooseWindowBits(shortCount, longCount int) uint {
+	bestBits, bestCost := 0, 0
+	for bits := 4; bits <= maxWindowBits; bits++ {
+		cost := 7*(shortCount*(shortScalarBits/bits+1)+longCount*(253/bits+1)) + 12*(253/bits+1)<<(bits-1)
+		if bestBits == 0 || cost < bestCost {
+			bestBits, bestCost = bits, cost
+		}
+	}
+	return uint(bestBits)
+}
+
+// sumTerms returns the sum of scalar*point in variable time. The first shortCount scalars
+// have at most shortScalarBits bits.
+func sumTerms(terms []term, shortCount int) *edwards25519.Point {
+	if len(terms) < minPippengerTerms {
+		return sumTermsByLibrary(terms)
+	}
+	windowBits := chooseWindowBits(shortCount, len(terms)-shortCount)
+	buckets := make([]extendedPoint, 1<<(windowBits-1))
+	isUsed := make([]bool, len(buckets))
+	windowSums := make([]extendedPoint, 253/windowBits+1)
+	for window := range windowSums {
+		offset := uint(window) * windowBits
+		activeTerms := terms
+		if offset > shortScalarBits {
+			activeTerms = terms[shortCount:]
+		}
+		clear(isUsed)
+		for i := range activeTerms {
+			digit := activeTerms[i].takeDigit(offset, windowBits)
+			if digit == 0 {
+				continue
+			}
+			if index := max(digit, -digit) - 1; isUsed[index] {
+				buckets[index].addAffine(activeTerms[i].point, digit < 0)
+			} else {
+				buckets[index].setAffine(activeTerms[i].point, digit < 0)
+				isUsed[index] = true
+			}
+		}
+		sumBuckets(&windowSums[window], buckets, isUsed)
+	}
+	total := edwards25519.NewIdentityPoint()
+	for window := len(windowSums) - 1; window >= 0; window-- {
+		for range windowBits {
+			total.Double(total)
+		}
+		total.Add(total, windowSums[window].toLibraryPoint())
+	}
+	return total
+}
+
+// sumBuckets sets sum to the sum of (i+1)*buckets[i].
+func sumBuckets(sum *extendedPoint, buckets []extendedPoint, isUsed []bool) {
+	var running extendedPoint
+	running.setIdentity()
+	sum.setIdentity()
+	hasStarted := false
+	for i := len(buckets) - 1; i >= 0; i-- {
+		if isUsed[i] {
+			running.add(&buckets[i])
+			hasStarted = true
+		}
+		if hasStarted {
+			sum.add(&running)
+		}
+	}
+}
+
+func sumTermsByLibrary(terms []term) *edwards25519.Point {
+	scalars := make([]*edwards25519.Scalar, len(terms))
+	points := make([]*edwards25519.Point, len(terms))
+	for i := range terms {
+		var point extendedPoint
+		point.setAffine(terms[i].point, false)
+		scalars[i], points[i] = terms[i].getLibraryScalar(), point.toLibraryPoint()
+	}
+	return edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
+}

@@ -1,0 +1,138 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sort"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Committee is an immutable Sets value with its root, its union (SET-1) and its parsed keys.
+// All states between two set changes share one.
+type Committee struct {
+	Sets types.Sets
+	Root types.Root
+	// Entries is the union of the active and the pending set, in ascending group id.
+	Entries []types.SetEntry
+	// cumulativeStakes[i] is the stake of Sets.Active[:i+1].
+	cumulativeStakes []uint64
+	// weights[i] is entry i's stake in the active and in the pending set.
+	weights      [][2]uint64
+	totalWeights [2]uint64
+	keys         []lazyKey
+}
+
+type lazyKey struct {
+	once sync.Once
+	key  *bls.PublicKey
+}
+
+// NewCommittee derives the committee of sets. It parses each key on first use.
+func NewCommittee(sets types.Sets) *Committee {
+	committee := &Committee{Sets: sets, Root: ssz.Root(&sets), Entries: sets.Active}
+	if len(sets.Pending) > 0 {
+		entries := slices.Concat(sets.Active, sets.Pending)
+		slices.SortStableFunc(entries, func(a, b types.SetEntry) int { return cmp.Compare(a.GroupID, b.GroupID) })
+		committee.Entries = slices.CompactFunc(entries, func(a, b types.SetEntry) bool { return a.GroupID == b.GroupID })
+	}
+	committee.keys, committee.weights = make([]lazyKey, len(committee.Entries)), make([][2]uint64, len(committee.Entries))
+	for setIndex, set := range [][]types.SetEntry{sets.Active, sets.Pending} {
+		for _, entry := range set {
+			if index, isFound := committee.FindGroup(entry.GroupID); isFound {
+				committee.weights[index][setIndex] = entry.Stake
+			}
+			committee.totalWeights[setIndex] += entry.Stake
+			if setIndex == 0 {
+				committee.cumulativeStakes = append(committee.cumulativeStakes, committee.totalWeights[0])
+			}
+		}
+	}
+	return committee
+}
+
+// FindEntry returns the index of a group in a set.
+func FindEntry(set []types.SetEntry, groupID uint64) (int, bool) {
+	index := sort.Search(len(set), func(i int) bool { return set[i].GroupID >= groupID })
+	return index, index < len(set) && set[index].GroupID == groupID
+}
+
+// FindGroup returns a group's committee index.
+func (c *Committee) FindGroup(groupID uint64) (int, bool) { return FindEntry(c.Entries, groupID) }
+
+// GetKey returns the key of entry index, or nil if it is invalid (GEN-KEYS-1).
+func (c *Committee) GetKey(index int) *bls.PublicKey {
+	lazy := &c.keys[index]
+	lazy.once.Do(func() { lazy.key = bls.ParsePublicKey(&c.Entries[index].PublicKey) })
+	return lazy.key
+}
+
+// SumKeys returns the sum of the keys that well-formed signers selects.
+func (c *Committee) SumKeys(signers ssz.Bitlist) *bls.PublicKey {
+	keys := make([]*bls.PublicKey, 0, signers.Count())
+	for index := range signers.Indices() {
+		keys = append(keys, c.GetKey(index))
+	}
+	return bls.SumKeys(keys)
+}
+
+// IsWellFormed implements SET-4.
+func (c *Committee) IsWellFormed(signers ssz.Bitlist) bool { return signers.Len() == len(c.Entries) }
+
+// IsTwoThirds reports whether 3*part >= 2*total, without overflow.
+func IsTwoThirds(part, total uint64) bool { return part >= total-total/3 }
+
+// IsQuorum implements SET-2 for well-formed signers.
+func (c *Committee) IsQuorum(signers ssz.Bitlist) bool {
+	var activeStake, pendingStake uint64
+	for index := range signers.Indices() {
+		activeStake += c.weights[index][0]
+		pendingStake += c.weights[index][1]
+	}
+	return IsTwoThirds(activeStake, c.totalWeights[0]) && IsTwoThirds(pendingStake, c.totalWeights[1])
+}
+
+// GetProposer implements SET-3.
+func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) uint64 {
+	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+	var draw uint64
+	for word := range slices.Chunk(seed[:], 8) {
+		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.totalWeights[0])
+	}
+	return c.Sets.Active[sort.Search(len(c.cumulativeStakes), func(i int) bool { return draw < c.cumulativeStakes[i] })].GroupID
+}
+
+// GetDelta describes the pending set as a FinalizedRecord does.
+func (c *Committee) GetDelta() (delta types.SetDelta) {
+	if len(c.Sets.Pending) == 0 {
+		return delta
+	}
+	for _, entry := range c.Entries {
+		if _, isPending := FindEntry(c.Sets.Pending, entry.GroupID); !isPending {
+			delta.Removed = append(delta.Removed, entry.GroupID)
+		} else if _, isActive := FindEntry(c.Sets.Active, entry.GroupID); !isActive {
+			delta.Added = append(delta.Added, entry)
+		}
+	}
+	return delta
+}
+
+// RemoveEntries returns set without the groups in removed. It reports false unless removed is
+// ascending and all in set.
+func RemoveEntries(set []types.SetEntry, removed []uint64) ([]types.SetEntry, bool) {
+	var remaining []types.SetEntry
+	for _, entry := range set {
+		if len(removed) > 0 && removed[0] == entry.GroupID {
+			removed = removed[1:]
+		} else {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining, len(removed) == 0
+}

@@ -1,0 +1,138 @@
+// Package state holds the working form of a state: copy-on-write lists with cached roots.
+package state
+
+import (
+	"encoding/binary"
+	"io"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/pagedlist"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// State is one version of the state. After Commit it is immutable and safe for concurrent
+// reads; to change it, Clone it. The slices of Core are shared between versions, so they are
+// changed only through the Edit methods and SetSets.
+type State struct {
+	Core       types.StateCore
+	Committee  *Committee
+	Validators pagedlist.List[types.Validator]
+	Accounts   pagedlist.List[types.Account]
+	// A zero root marks a list that this version owns and has changed since Commit.
+	membersRoot, groupsRoot, participationRoot, revocationsRoot types.Root
+}
+
+// New builds a committed state from its parts.
+func New(core *types.StateCore, validators pagedlist.List[types.Validator], accounts pagedlist.List[types.Account]) *State {
+	s := &State{Core: *core, Committee: NewCommittee(core.Sets), Validators: validators, Accounts: accounts}
+	s.Commit()
+	return s
+}
+
+// Decode builds a committed state from its SSZ encoding.
+func Decode(encoding []byte) (*State, error) {
+	decoded, err := ssz.Decode[types.State](encoding)
+	if err != nil {
+		return nil, err
+	}
+	return New(&decoded.Core, pagedlist.New(types.ValidatorsDepth, decoded.Validators), pagedlist.New(types.AccountsDepth, decoded.Accounts)), nil
+}
+
+// Clone returns an independent version of a committed state.
+func (s *State) Clone() *State {
+	clone := *s
+	return &clone
+}
+
+func editList[T any](list *[]T, cachedRoot *types.Root) *[]T {
+	if *cachedRoot != (types.Root{}) {
+		*list, *cachedRoot = slices.Clone(*list), types.Root{}
+	}
+	return list
+}
+
+// EditMembers returns Core.Members for modification until the next Commit.
+func (s *State) EditMembers() *[]types.Member { return editList(&s.Core.Members, &s.membersRoot) }
+
+// EditGroups returns Core.Groups for modification until the next Commit.
+func (s *State) EditGroups() *[]types.Group { return editList(&s.Core.Groups, &s.groupsRoot) }
+
+// EditParticipation returns Core.Participation for modification until the next Commit.
+func (s *State) EditParticipation() *[]uint64 {
+	return editList(&s.Core.Participation, &s.participationRoot)
+}
+
+// EditRevocations returns Core.Revocations for modification until the next Commit.
+func (s *State) EditRevocations() *[]types.Revocation {
+	return editList(&s.Core.Revocations, &s.revocationsRoot)
+}
+
+// SetSets replaces Core.Sets and the committee.
+func (s *State) SetSets(sets types.Sets) { s.Core.Sets, s.Committee = sets, NewCommittee(sets) }
+
+// Commit hashes what has changed and returns root(state). On a committed state it writes nothing.
+func (s *State) Commit() types.Root {
+	getCachedRoot := func(cachedRoot *types.Root, fieldName string) types.Root {
+		if *cachedRoot == (types.Root{}) {
+			*cachedRoot = ssz.FieldRoot(&s.Core, fieldName)
+		}
+		return *cachedRoot
+	}
+	// A Root is its own hash tree root, so this container has the root of StateCore.
+	summary := struct {
+		ConfigRoot                                  types.Root
+		Slot, Height                                uint64
+		Justified                                   types.Justified
+		RecentRoots, Sets                           types.Root
+		PendingSlot, TotalSupply, GovernanceNonce   uint64
+		Members, Groups, Participation, Revocations types.Root
+	}{
+		s.Core.ConfigRoot, s.Core.Slot, s.Core.Height, s.Core.Justified, ssz.Root(&s.Core.RecentRoots), s.Committee.Root,
+		s.Core.PendingSlot, s.Core.TotalSupply, s.Core.GovernanceNonce,
+		getCachedRoot(&s.membersRoot, "Members"), getCachedRoot(&s.groupsRoot, "Groups"),
+		getCachedRoot(&s.participationRoot, "Participation"), getCachedRoot(&s.revocationsRoot, "Revocations"),
+	}
+	return combineRoots(ssz.Root(&summary), s.Validators.Commit(), s.Accounts.Commit())
+}
+
+func combineRoots(core, validators, accounts ssz.Hash) types.Root {
+	return ssz.Merkleize([]ssz.Hash{core, validators, accounts}, 0, 2)
+}
+
+// GetAccount returns the account at index, or nil if there is none. The caller must not modify it.
+func (s *State) GetAccount(index uint64) *types.Account {
+	if index >= uint64(s.Accounts.Len()) {
+		return nil
+	}
+	return s.Accounts.Get(int(index))
+}
+
+// IsActiveMember reports whether member exists and is active.
+func (s *State) IsActiveMember(member uint64) bool {
+	return member < uint64(len(s.Core.Members)) && s.Core.Members[member].IsActive
+}
+
+// GetVoteData implements STF-VOTE-1 for the block whose post-state is s.
+func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
+	return types.VoteData{Slot: s.Core.Slot, BlockRoot: blockRoot, Source: s.Core.Justified, SetsRoot: s.Committee.Root}
+}
+
+// WriteTo streams the SSZ encoding, one chunk at a time.
+func (s *State) WriteTo(writer io.Writer) (byteCount int64, err error) {
+	const fixedPartBytes = 12
+	core := ssz.Marshal(&s.Core)
+	var buffer []byte
+	for _, offset := range []int{0, len(core), len(core) + s.Validators.Len()*validatorBytes} {
+		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(fixedPartBytes+offset))
+	}
+	buffer = append(buffer, core...)
+	chunks := s.GetChunks()
+	for index := 0; ; index++ {
+		writtenCount, err := writer.Write(buffer)
+		if byteCount += int64(writtenCount); err != nil || index == chunks.Count() {
+			return byteCount, err
+		}
+		buffer = chunks.AppendChunk(buffer[:0], index)
+	}
+}

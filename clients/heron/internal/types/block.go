@@ -1,0 +1,108 @@
+package types
+
+import (
+	"cmp"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+)
+
+// BlockHeader commits to a block's body and post-state.
+type BlockHeader struct {
+	Slot            uint64
+	Proposer        uint64
+	ParentRoot      Root
+	StateRoot       Root
+	BodyRoot        Root
+	Height          uint64
+	JustifiedSlot   uint64
+	SetsRoot        Root
+	RecentRootsRoot Root
+}
+
+// Root returns the block's root.
+func (h *BlockHeader) Root() Root { return ssz.Root(h) }
+
+// Outranks compares the ranks of two blocks (FC-HEAD-1).
+func (h *BlockHeader) Outranks(other *BlockHeader) bool {
+	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height), cmp.Compare(h.Slot, other.Slot)) > 0
+}
+
+// SignedBlockHeader is a header with its proposer's signature.
+type SignedBlockHeader struct {
+	Header    BlockHeader
+	Signature BLSSignature
+}
+
+// BlockEvidence shows two headers of one proposer for one slot.
+type BlockEvidence struct{ First, Second SignedBlockHeader }
+
+// VoteEvidence shows two votes of one group for one slot.
+type VoteEvidence struct{ First, Second SignedVote }
+
+// BlockBody is the content of a block.
+type BlockBody struct {
+	Certificates  []Certificate     `limit:"1"`
+	BlockEvidence []BlockEvidence   `limit:"16"`
+	VoteEvidence  []VoteEvidence    `limit:"16"`
+	Operations    []SignedOperation `limit:"4"`
+	Transfers     []SignedTransfer  `limit:"524288" alias:"true"`
+	Results       []uint8           `limit:"524288" alias:"true"`
+}
+
+// ComputeRoot returns root(body), given HashTransfers(b.Transfers).
+func (b *BlockBody) ComputeRoot(transferHashes []ssz.Hash) Root {
+	return ssz.Merkleize([]ssz.Hash{
+		ssz.FieldRoot(b, "Certificates"), ssz.FieldRoot(b, "BlockEvidence"), ssz.FieldRoot(b, "VoteEvidence"),
+		ssz.FieldRoot(b, "Operations"), computeTransfersRoot(b.Transfers, transferHashes), ssz.FieldRoot(b, "Results"),
+	}, 0, 3)
+}
+
+// SignedBlock is a block as it is encoded.
+type SignedBlock struct {
+	Header    BlockHeader
+	Signature BLSSignature
+	Body      BlockBody
+}
+
+// Block is an immutable SignedBlock that computes each derived value at most once.
+type Block struct {
+	SignedBlock
+	Root Root
+	// GetEncoding returns the SSZ bytes, which the caller must not modify.
+	GetEncoding func() []byte
+	// GetTransferHashes returns HashTransfers(Body.Transfers).
+	GetTransferHashes func() []ssz.Hash
+	// GetBodyRoot returns root(Body), which may differ from Header.BodyRoot.
+	GetBodyRoot func() Root
+}
+
+// NewBlock wraps signed. transferHashes may be nil.
+func NewBlock(signed *SignedBlock, transferHashes []ssz.Hash) *Block {
+	block := &Block{SignedBlock: *signed, Root: signed.Header.Root()}
+	block.GetEncoding = sync.OnceValue(func() []byte { return ssz.Marshal(&block.SignedBlock) })
+	block.GetBodyRoot = sync.OnceValue(func() Root { return block.Body.ComputeRoot(block.GetTransferHashes()) })
+	block.GetTransferHashes = sync.OnceValue(func() []ssz.Hash {
+		if transferHashes != nil {
+			return transferHashes
+		}
+		return HashTransfers(block.Body.Transfers)
+	})
+	return block
+}
+
+// DecodeBlock decodes a SignedBlock. The block keeps and shares encoding.
+func DecodeBlock(encoding []byte) (*Block, error) {
+	signed, err := ssz.Decode[SignedBlock](encoding)
+	if err != nil {
+		return nil, err
+	}
+	block := NewBlock(signed, nil)
+	block.GetEncoding = func() []byte { return encoding }
+	return block, nil
+}
+
+// GetSignedHeader returns the block without its body.
+func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
+	return SignedBlockHeader{Header: b.Header, Signature: b.Signature}
+}

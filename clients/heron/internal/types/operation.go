@@ -1,0 +1,93 @@
+package types
+
+// Operation kinds. Kinds up to KindRotateMemberKey need the consortium's authority.
+const (
+	KindIssue uint8 = iota + 1
+	KindRedeem
+	KindAdmitMember
+	KindRemoveMember
+	KindChangeSet
+	KindRotateMemberKey
+	KindOpenAccounts
+	KindRotateAccountKey
+	KindRevokeCredential
+)
+
+// Operation is a governance or member action.
+type Operation struct {
+	Kind       uint8
+	Member     uint64
+	Nonce      uint64
+	ExpirySlot uint64
+	Payload    []byte `limit:"262144"`
+}
+
+// IsConsortium reports whether the operation needs two thirds of the members.
+func (o *Operation) IsConsortium() bool { return o.Kind <= KindRotateMemberKey }
+
+// Approval is one member's signature of an operation.
+type Approval struct {
+	Member    uint64
+	Signature EdSignature
+}
+
+// SignedOperation is an operation with its approvals.
+type SignedOperation struct {
+	Operation Operation
+	Approvals []Approval `limit:"256"`
+}
+
+// NewValidator is a validator that a set change registers.
+type NewValidator struct {
+	PublicKey       BLSKey
+	Stake           uint64
+	PossessionProof BLSSignature
+}
+
+// NewGroup is a key group that a set change registers.
+type NewGroup struct {
+	Member     uint64
+	Validators []NewValidator `limit:"1024"`
+}
+
+// Issue is the payload of KindIssue.
+type Issue struct{ Account, Amount uint64 }
+
+// Redeem is the payload of KindRedeem.
+type Redeem struct{ Account, Amount uint64 }
+
+// AdmitMember is the payload of KindAdmitMember.
+type AdmitMember struct {
+	PublicKey EdKey
+	Name      [32]byte
+}
+
+// RemoveMember is the payload of KindRemoveMember.
+type RemoveMember struct{ Member uint64 }
+
+// ChangeSet is the payload of KindChangeSet.
+type ChangeSet struct {
+	SetNumber uint64
+	Removed   []uint64   `limit:"32768"`
+	Added     []NewGroup `limit:"1024"`
+}
+
+// RotateMemberKey is the payload of KindRotateMemberKey.
+type RotateMemberKey struct {
+	Member    uint64
+	PublicKey EdKey
+}
+
+// OpenAccounts is the payload of KindOpenAccounts.
+type OpenAccounts struct {
+	PublicKeys []EdKey `limit:"4096"`
+}
+
+// RotateAccountKey is the payload of KindRotateAccountKey.
+type RotateAccountKey struct {
+	Account   uint64
+	PublicKey EdKey
+}
+
+// RevokeCredential is the payload of KindRevokeCredential.
+type RevokeCredential struct{ Serial uint64 }
