@@ -38,6 +38,8 @@ type blockTransition struct {
 	signers Signers
 	// isProposal is true in CompleteBlock: results are written instead of compared, and signatures are not verified.
 	isProposal bool
+	// isPooledOperation is true in CheckPooledOperation, where there is no block and so no signer.
+	isPooledOperation bool
 }
 
 func (c Chain) newBlockTransition(parent Snapshot, block *types.SignedBlock) *blockTransition {
@@ -50,6 +52,11 @@ func (c Chain) ApplyBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, 
 	if err := c.CheckCorrectlySigned(parent, block); err != nil {
 		return Snapshot{}, err
 	}
+	return c.ApplyCorrectlySignedBlock(parent, block)
+}
+
+// ApplyCorrectlySignedBlock runs the state transition of a block that passed CheckCorrectlySigned.
+func (c Chain) ApplyCorrectlySignedBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
 	t := c.newBlockTransition(parent, block)
 	if err := t.processBody(); err != nil {
 		return Snapshot{}, err

@@ -35,11 +35,11 @@ func (c Chain) VerifyCertificate(sets types.Sets, certificate types.Certificate)
 	if err := checkCertificateSigners(sets, certificate); err != nil {
 		return err
 	}
-	return c.checkCertificateSignatures(sets, certificate)
+	return c.CheckCertificateSignatures(sets, certificate)
 }
 
-func checkCertificateSigners(sets types.Sets, certificate types.Certificate) error {
-	committee := GetCommittee(sets)
+// CheckCertificateBits implements STF-CERT-4.
+func CheckCertificateBits(committee []types.SetEntry, certificate types.Certificate) error {
 	commit, plain := certificate.Commit, certificate.Plain
 	if len(commit.Bits) != len(committee) || len(plain.Bits) != len(committee) {
 		return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit counts=(%d, %d), expected %d", len(commit.Bits), len(plain.Bits), len(committee))
@@ -49,13 +49,22 @@ func checkCertificateSigners(sets types.Sets, certificate types.Certificate) err
 			return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit=%d is set in both aggregates", index)
 		}
 	}
-	if signers := GetSigners(committee, commit, plain); !signers.AreQuorum(sets) {
+	return nil
+}
+
+func checkCertificateSigners(sets types.Sets, certificate types.Certificate) error {
+	committee := GetCommittee(sets)
+	if err := CheckCertificateBits(committee, certificate); err != nil {
+		return err
+	}
+	if signers := GetSigners(committee, certificate.Commit, certificate.Plain); !signers.AreQuorum(sets) {
 		return rule.Errorf("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
 	}
 	return nil
 }
 
-func (c Chain) checkCertificateSignatures(sets types.Sets, certificate types.Certificate) error {
+// CheckCertificateSignatures implements STF-CERT-6 for a certificate that passed STF-CERT-4.
+func (c Chain) CheckCertificateSignatures(sets types.Sets, certificate types.Certificate) error {
 	committee := GetCommittee(sets)
 	if !c.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, certificate.Commit) {
 		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the commit aggregate does not verify")
@@ -75,7 +84,7 @@ func (t *blockTransition) processCertificate(certificate types.Certificate) erro
 		return err
 	}
 	if !t.isProposal {
-		if err := t.checkCertificateSignatures(core.Sets, certificate); err != nil {
+		if err := t.CheckCertificateSignatures(core.Sets, certificate); err != nil {
 			return err
 		}
 	}

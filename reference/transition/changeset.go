@@ -54,7 +54,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		newSet = append(newSet, registerGroup(t.state, group.Member, groupKey, validators))
 	}
 
-	if len(newSet) == 0 || !t.signers.HoldTwoThirds(newSet) {
+	if len(newSet) == 0 || !t.isPooledOperation && !t.signers.HoldTwoThirds(newSet) {
 		return rule.Errorf("GOV-SET-7", "new_set_not_live", "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)", len(t.signers), len(newSet))
 	}
 	sets.Pending = newSet

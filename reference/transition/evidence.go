@@ -31,44 +31,54 @@ func DescribeVoteEvidence(evidence types.VoteEvidence) (result Evidence) {
 	return result
 }
 
-// CheckEvidence implements STF-EVIDENCE-1 to STF-EVIDENCE-4.
-func (c Chain) CheckEvidence(groups []types.Group, evidence Evidence) error {
-	if err := checkOffence(groups, evidence); err != nil {
-		return err
+// GetOffender returns the group that the evidence accuses.
+func (e Evidence) GetOffender() uint64 { return e[0].Offender }
+
+// CheckConflict implements STF-EVIDENCE-1.
+func (e Evidence) CheckConflict() error {
+	first, second := e[0], e[1]
+	if first.Offender != second.Offender || first.Slot != second.Slot || first.Object == second.Object {
+		return rule.Errorf("STF-EVIDENCE-1", "not_conflicting", "(group, slot)=(%d, %d) and (%d, %d), expected two different messages of one group for one slot", first.Offender, first.Slot, second.Offender, second.Slot)
 	}
-	for index, message := range evidence {
-		if !types.VerifyBLS(groups[message.Offender].PublicKey, message.Object, c.GenesisRoot, message.Signature) {
+	return nil
+}
+
+// CheckOffender implements STF-EVIDENCE-2 and STF-EVIDENCE-3.
+func (e Evidence) CheckOffender(groups []types.Group) error {
+	if e.GetOffender() >= uint64(len(groups)) {
+		return rule.Errorf("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", e.GetOffender(), len(groups))
+	}
+	if groups[e.GetOffender()].IsConvicted {
+		return rule.Errorf("STF-EVIDENCE-3", "already_convicted", "group=%d is convicted", e.GetOffender())
+	}
+	return nil
+}
+
+// CheckSignatures implements STF-EVIDENCE-4.
+func (e Evidence) CheckSignatures(groups []types.Group, genesisRoot types.Root) error {
+	for index, message := range e {
+		if !types.VerifyBLS(groups[message.Offender].PublicKey, message.Object, genesisRoot, message.Signature) {
 			return rule.Errorf("STF-EVIDENCE-4", "bad_evidence_signature", "signature %d does not verify under the key of group=%d", index, message.Offender)
 		}
 	}
 	return nil
 }
 
-func checkOffence(groups []types.Group, evidence Evidence) error {
-	first, second := evidence[0], evidence[1]
-	if first.Offender != second.Offender || first.Slot != second.Slot || first.Object == second.Object {
-		return rule.Errorf("STF-EVIDENCE-1", "not_conflicting", "(group, slot)=(%d, %d) and (%d, %d), expected two different messages of one group for one slot", first.Offender, first.Slot, second.Offender, second.Slot)
-	}
-	if first.Offender >= uint64(len(groups)) {
-		return rule.Errorf("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", first.Offender, len(groups))
-	}
-	if groups[first.Offender].IsConvicted {
-		return rule.Errorf("STF-EVIDENCE-3", "already_convicted", "group=%d is convicted", first.Offender)
-	}
-	return nil
-}
-
 func (t *blockTransition) processEvidence(evidence Evidence) error {
-	check := t.CheckEvidence
-	if t.isProposal {
-		check = checkOffence
-	}
-	if err := check(t.core.Groups, evidence); err != nil {
+	if err := evidence.CheckConflict(); err != nil {
 		return err
+	}
+	if err := evidence.CheckOffender(t.core.Groups); err != nil {
+		return err
+	}
+	if !t.isProposal {
+		if err := evidence.CheckSignatures(t.core.Groups, t.GenesisRoot); err != nil {
+			return err
+		}
 	}
 
 	// STF-EVIDENCE-5
-	group := &t.core.Groups[evidence[0].Offender]
+	group := &t.core.Groups[evidence.GetOffender()]
 	group.IsConvicted, group.Stake = true, 0
 	for index := range group.ValidatorCount {
 		t.state.Validators[group.FirstValidator+index].Stake = 0

@@ -13,8 +13,16 @@ func isActiveMember(core *types.StateCore, member uint64) bool {
 	return member < uint64(len(core.Members)) && core.Members[member].IsActive
 }
 
-// CheckOperation applies GOV-1 to GOV-6 to an operation in a block at slot, and returns its payload.
-func (c Chain) CheckOperation(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
+// CheckPooledOperation runs every check of an operation in a block at slot on
+// state, except the signer condition of GOV-SET-7. It does not modify state.
+func (c Chain) CheckPooledOperation(state *types.State, slot uint64, signed types.SignedOperation) error {
+	t := c.newBlockTransition(Snapshot{State: state}, nil)
+	t.core.Slot, t.isPooledOperation = slot, true
+	return t.processOperation(signed)
+}
+
+// checkOperation applies GOV-1 to GOV-6 to an operation in a block at slot, and returns its payload.
+func (c Chain) checkOperation(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
 	payload, err := checkUnsignedOperation(core, slot, signed)
 	if err != nil {
 		return nil, err
@@ -59,6 +67,12 @@ func checkUnsignedOperation(core *types.StateCore, slot uint64, signed types.Sig
 	return payload, checkApprovers(core, signed)
 }
 
+// IsNonceUsed reports whether the nonce of an existing authority has passed operation.
+func IsNonceUsed(core *types.StateCore, operation types.Operation) bool {
+	hasAuthority := types.IsConsortiumKind(operation.Kind) || operation.Member < uint64(len(core.Members))
+	return hasAuthority && *getOperationNonce(core, operation) > operation.Nonce
+}
+
 // getOperationNonce returns the state's counter for the authority of operation.
 func getOperationNonce(core *types.StateCore, operation types.Operation) *uint64 {
 	if types.IsConsortiumKind(operation.Kind) {
@@ -94,7 +108,7 @@ func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
 }
 
 func (t *blockTransition) processOperation(signed types.SignedOperation) error {
-	check := t.CheckOperation
+	check := t.checkOperation
 	if t.isProposal {
 		check = checkUnsignedOperation
 	}

@@ -23,6 +23,12 @@ func (Transfer) SigningTag() string { return "puddlewick/1/transfer" }
 // SigningTag implements Signable.
 func (Operation) SigningTag() string { return "puddlewick/1/operation" }
 
+// SigningTag implements Signable.
+func (Route) SigningTag() string { return "puddlewick/1/route" }
+
+// SigningTag implements Signable.
+func (Credential) SigningTag() string { return "puddlewick/1/credential" }
+
 // ComputeDomain returns sha256(tag ++ genesisRoot) (SIGN-1).
 func ComputeDomain(tag string, genesisRoot Root) Root {
 	return sha256.Sum256(append([]byte(tag), genesisRoot[:]...))

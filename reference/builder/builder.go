@@ -1,0 +1,131 @@
+// Package builder constructs signed blocks, votes, certificates, transfers,
+// operations and evidence for tests. It holds every key and applies no signer
+// rule, so it can build invalid and conflicting objects too. It panics on
+// misuse, and is not safe for concurrent use.
+package builder
+
+import (
+	"fmt"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Builder builds objects for one chain, and remembers the blocks that it has built.
+type Builder struct {
+	transition.Chain
+	Keys    *Keyring
+	Genesis *types.Genesis
+	// Origin is the genesis block and state.
+	Origin    transition.Snapshot
+	snapshots map[types.Root]transition.Snapshot
+}
+
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+// New returns a builder for a genesis with the given layout and keys derived from seed.
+func New(seed uint64, layout Layout) *Builder {
+	keys := NewKeyring(seed)
+	return NewForGenesis(keys, keys.NewGenesis(layout))
+}
+
+// NewForGenesis returns a builder for a valid genesis whose keys are in keys.
+func NewForGenesis(keys *Keyring, genesis *types.Genesis) *Builder {
+	chain, origin, err := transition.BuildGenesis(genesis)
+	if err != nil {
+		panic(err)
+	}
+	return &Builder{Chain: chain, Keys: keys, Genesis: genesis, Origin: origin, snapshots: map[types.Root]transition.Snapshot{chain.GenesisRoot: origin}}
+}
+
+// GetSnapshot returns the genesis block or a block that TryExtend built, by its root.
+func (b *Builder) GetSnapshot(root types.Root) (transition.Snapshot, error) {
+	snapshot, ok := b.snapshots[root]
+	if !ok {
+		return snapshot, fmt.Errorf("block=%s was not built", root)
+	}
+	return snapshot, nil
+}
+
+// GetHeader returns the header of the block that GetSnapshot returns.
+func (b *Builder) GetHeader(root types.Root) (types.BlockHeader, error) {
+	snapshot, err := b.GetSnapshot(root)
+	if err != nil {
+		return types.BlockHeader{}, err
+	}
+	return snapshot.Block.Header, nil
+}
+
+// TryExtend returns a correctly signed block on parent with the given slot and
+// body, and computes its results. If the body breaks a rule other than a
+// signature check, it returns the block together with that error.
+func (b *Builder) TryExtend(parent transition.Snapshot, slot uint64, body types.BlockBody) (transition.Snapshot, error) {
+	snapshot, err := b.CompleteBlock(parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
+	snapshot.Block.Signature = b.SignHeader(parent.State, snapshot.Block.Header).Signature
+	b.snapshots[snapshot.Block.Root()] = snapshot
+	return snapshot, err
+}
+
+// Extend is TryExtend for a valid body.
+func (b *Builder) Extend(parent transition.Snapshot, slot uint64, body types.BlockBody) transition.Snapshot {
+	return must(b.TryExtend(parent, slot, body))
+}
+
+// ExtendCertified is Extend with a certificate for parent in which every group commits. The genesis block gets none.
+func (b *Builder) ExtendCertified(parent transition.Snapshot, slot uint64, body types.BlockBody) transition.Snapshot {
+	if parent.Block.Header.Slot > 0 {
+		body.Certificates = []types.Certificate{b.CertifyAll(parent)}
+	}
+	return b.Extend(parent, slot, body)
+}
+
+// Alter returns a copy of a block that this builder built, changed by edit and then signed again by its
+// proposer. If edit leaves the header's body root unchanged, it is computed again.
+func (b *Builder) Alter(original *types.SignedBlock, edit func(*types.SignedBlock)) *types.SignedBlock {
+	block := ssz.Clone(original)
+	edit(block)
+	if block.Header.BodyRoot == original.Header.BodyRoot {
+		block.Header.BodyRoot = ssz.HashTreeRoot(&block.Body)
+	}
+	block.Signature = b.SignHeader(must(b.GetSnapshot(original.Header.ParentRoot)).State, block.Header).Signature
+	return block
+}
+
+// SignAsGroup signs object with the key that state has for a group, or with an unrelated key if it has no such group.
+func (b *Builder) SignAsGroup(state *types.State, groupID uint64, object types.Signable) types.BLSSignature {
+	var key types.BLSKey
+	if groupID < uint64(len(state.Core.Groups)) {
+		key = state.Core.Groups[groupID].PublicKey
+	}
+	return types.SignBLS(b.Keys.GetBLSKey(key), object, b.GenesisRoot)
+}
+
+// SignAsMember signs object with the key that state has for a member, or with an unrelated key if it has no such member.
+func (b *Builder) SignAsMember(state *types.State, member uint64, object types.Signable) types.EdSignature {
+	var key types.EdKey
+	if member < uint64(len(state.Core.Members)) {
+		key = state.Core.Members[member].PublicKey
+	}
+	return types.SignEd(b.Keys.GetEdKey(key), object, b.GenesisRoot)
+}
+
+// SignHeader signs header as its proposer.
+func (b *Builder) SignHeader(state *types.State, header types.BlockHeader) types.SignedBlockHeader {
+	return types.SignedBlockHeader{Header: header, Signature: b.SignAsGroup(state, header.Proposer, header)}
+}
+
+// SignRoute signs route as its group.
+func (b *Builder) SignRoute(state *types.State, route types.Route) types.SignedRoute {
+	return types.SignedRoute{Route: route, Signature: b.SignAsGroup(state, route.GroupID, route)}
+}
+
+// SignCredential signs credential as its member.
+func (b *Builder) SignCredential(state *types.State, credential types.Credential) types.SignedCredential {
+	return types.SignedCredential{Credential: credential, Signature: b.SignAsMember(state, credential.Member, credential)}
+}

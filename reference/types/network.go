@@ -1,0 +1,120 @@
+package types
+
+// The roles of a credential.
+const (
+	RoleNode uint8 = iota + 1
+	RoleSigner
+	RoleAPIToken
+)
+
+// Credential admits a node, a signer or an API token to the network. ExpiryTime is in Unix seconds.
+type Credential struct {
+	Member     uint64   `json:"member"`
+	Role       uint8    `json:"role"`
+	Subject    [32]byte `json:"subject"`
+	Serial     uint64   `json:"serial"`
+	ExpiryTime uint64   `json:"expiry_time"`
+}
+
+// SignedCredential is a credential with the issuing member's signature.
+type SignedCredential struct {
+	Credential Credential  `json:"credential"`
+	Signature  EdSignature `json:"signature"`
+}
+
+// Hello is the first frame of a session and of a direct connection.
+type Hello struct {
+	GenesisRoot   Root             `json:"genesis_root"`
+	Config        Config           `json:"config"`
+	Credential    SignedCredential `json:"credential"`
+	Client        []byte           `json:"client" limit:"64"`
+	PeerAddress   []byte           `json:"peer_address" limit:"128"`
+	DirectAddress []byte           `json:"direct_address" limit:"128"`
+}
+
+// Status is a peer's clock, head and finalized boundary.
+type Status struct {
+	ClockMs           uint64      `json:"clock_ms"`
+	Head              BlockHeader `json:"head"`
+	FinalizedBoundary uint64      `json:"finalized_boundary"`
+	EarliestSlot      uint64      `json:"earliest_slot"`
+	IsReady           bool        `json:"is_ready"`
+}
+
+// Goodbye is the last frame of a session.
+type Goodbye struct {
+	Reason  uint8  `json:"reason"`
+	Message []byte `json:"message" limit:"256"`
+}
+
+// PeerRecord is an entry of the address book.
+type PeerRecord struct {
+	PublicKey   EdKey  `json:"public_key"`
+	Member      uint64 `json:"member"`
+	PeerAddress []byte `json:"peer_address" limit:"128"`
+}
+
+// PeerRecords is the response to a peers request.
+type PeerRecords struct {
+	Records []PeerRecord `json:"records" limit:"128"`
+}
+
+// BlocksAfterRequest asks for the blocks that follow the first locator root on the server's chain.
+type BlocksAfterRequest struct {
+	Count   uint64 `json:"count"`
+	Locator []Root `json:"locator" limit:"64"`
+}
+
+// AncestorsRequest asks for a block and its ancestors.
+type AncestorsRequest struct {
+	Root  Root   `json:"root"`
+	Count uint64 `json:"count"`
+}
+
+// HandoffsRequest asks for consecutive handoffs.
+type HandoffsRequest struct {
+	FirstSetNumber uint64 `json:"first_set_number"`
+}
+
+// ChunksRequest asks for chunks of a checkpoint state.
+type ChunksRequest struct {
+	StateRoot Root     `json:"state_root"`
+	Indices   []uint64 `json:"indices" limit:"16"`
+}
+
+// SubnetAggregate is a message of the aggregate topic.
+type SubnetAggregate struct {
+	Subnet      uint64      `json:"subnet"`
+	Certificate Certificate `json:"certificate"`
+}
+
+// RouteNode is a node through which a group proposes.
+type RouteNode struct {
+	PublicKey     EdKey  `json:"public_key"`
+	DirectAddress []byte `json:"direct_address" limit:"128"`
+}
+
+// Route lists the nodes through which a group will propose in Slot.
+type Route struct {
+	GroupID  uint64      `json:"group_id"`
+	Slot     uint64      `json:"slot"`
+	Sequence uint64      `json:"sequence"`
+	Nodes    []RouteNode `json:"nodes" limit:"3"`
+}
+
+// SignedRoute is a route with the group's signature.
+type SignedRoute struct {
+	Route     Route        `json:"route"`
+	Signature BLSSignature `json:"signature"`
+}
+
+// TransferBatch carries transfers to a node of the proposer of Slot.
+type TransferBatch struct {
+	Slot      uint64           `json:"slot"`
+	Transfers []SignedTransfer `json:"transfers" limit:"524288"`
+}
+
+// Headers is the response of the API's headers endpoint.
+type Headers struct {
+	Headers []SignedBlockHeader `json:"headers" limit:"1024"`
+}
