@@ -1,15 +1,16 @@
 // Package ssz encodes, decodes and hashes Go values as Simple Serialize.
 //
 // Unsigned integers and bool are basic types, arrays are vectors, structs are containers of their
-// exported fields, a slice field tagged `max:"N"` is a list, a Bitlist field tagged `max:"N"` is a
-// bitlist, and a byte array tagged `bits:"N"` is a bitvector. A malformed type definition is a
-// programming error and panics.
+// exported fields, a slice field tagged `max:"N"` is a list (`max:"N,M"` a list of lists), a
+// Bitlist field tagged `max:"N"` is a bitlist, and a byte array tagged `bits:"N"` is a bitvector.
+// A malformed type definition is a programming error and panics.
 package ssz
 
 import (
 	"fmt"
 	"reflect"
 	"strconv"
+	"strings"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
@@ -78,7 +79,8 @@ func resolvePointer(pointer any) (*schema, reflect.Value) {
 }
 
 func parseTag(goType reflect.Type, tag reflect.StructTag, key string) int {
-	number, err := strconv.Atoi(tag.Get(key))
+	first, _, _ := strings.Cut(tag.Get(key), ",")
+	number, err := strconv.Atoi(first)
 	if err != nil {
 		panic(fmt.Sprintf("ssz: field of type %s has tag %q, expected an integer for %q", goType, tag, key))
 	}
@@ -105,7 +107,9 @@ func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
 		case Records:
 			return &schema{kind: kindRecords, length: limit, recordSize: zero.GetRecordSize()}
 		}
-		return &schema{kind: kindList, length: limit, element: buildSchema(goType.Elem(), "")}
+		_, innerLimits, _ := strings.Cut(tag.Get("max"), ",")
+		innerTag := reflect.StructTag(fmt.Sprintf("max:%q", innerLimits))
+		return &schema{kind: kindList, length: limit, element: buildSchema(goType.Elem(), innerTag)}
 	case reflect.Struct:
 		return buildContainerSchema(goType)
 	}

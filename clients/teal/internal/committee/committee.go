@@ -1,0 +1,156 @@
+// Package committee implements validator sets (SET-1 to SET-4) and the verification of group
+// signatures.
+package committee
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Committee is a Sets value with its root and its committee order (SET-1). It is immutable.
+type Committee struct {
+	Sets    types.Sets
+	Root    types.Root
+	Entries []types.SetEntry
+
+	// activeStakes and pendingStakes hold each entry's stake in that set, or zero.
+	activeStakes, pendingStakes []uint64
+	activeTotal, pendingTotal   uint64
+}
+
+// New derives the committee of sets.
+func New(sets types.Sets) *Committee {
+	c := &Committee{Sets: sets, Root: ssz.ComputeRoot(&sets), Entries: sets.Active}
+	if len(sets.Pending) > 0 {
+		c.Entries = slices.Concat(sets.Active, sets.Pending)
+		slices.SortStableFunc(c.Entries, func(a, b types.SetEntry) int { return cmp.Compare(a.GroupID, b.GroupID) })
+		c.Entries = slices.CompactFunc(c.Entries, func(a, b types.SetEntry) bool { return a.GroupID == b.GroupID })
+	}
+	c.activeStakes, c.activeTotal = c.collectStakes(sets.Active)
+	c.pendingStakes, c.pendingTotal = c.collectStakes(sets.Pending)
+	return c
+}
+
+func (c *Committee) collectStakes(set []types.SetEntry) (stakes []uint64, total uint64) {
+	stakes = make([]uint64, len(c.Entries))
+	for _, entry := range set {
+		index, _ := c.FindIndex(entry.GroupID)
+		stakes[index] = entry.Stake
+		total += entry.Stake
+	}
+	return stakes, total
+}
+
+// FindEntry returns the index of a group in an ascending set.
+func FindEntry(set []types.SetEntry, groupID uint64) (index int, found bool) {
+	return slices.BinarySearchFunc(set, groupID, func(entry types.SetEntry, id uint64) int { return cmp.Compare(entry.GroupID, id) })
+}
+
+// FindIndex returns the committee index of a group.
+func (c *Committee) FindIndex(groupID uint64) (index int, found bool) {
+	return FindEntry(c.Entries, groupID)
+}
+
+func isTwoThirds(stake, total uint64) bool { return stake >= total-total/3 }
+
+// IsQuorum implements SET-2 for the union of well-formed, disjoint bitlists.
+func (c *Committee) IsQuorum(bitlists ...ssz.Bitlist) bool {
+	var activeStake, pendingStake uint64
+	for _, bitlist := range bitlists {
+		for index := range bitlist.Indices() {
+			activeStake += c.activeStakes[index]
+			pendingStake += c.pendingStakes[index]
+		}
+	}
+	return isTwoThirds(activeStake, c.activeTotal) && isTwoThirds(pendingStake, c.pendingTotal)
+}
+
+// HoldsTwoThirds reports whether the groups with the ascending ids hold two thirds of set (SET-2).
+func HoldsTwoThirds(groupIDs []uint64, set []types.SetEntry) bool {
+	var stake, total uint64
+	for _, entry := range set {
+		total += entry.Stake
+		if _, found := slices.BinarySearch(groupIDs, entry.GroupID); found {
+			stake += entry.Stake
+		}
+	}
+	return isTwoThirds(stake, total)
+}
+
+// GetSigners returns the ascending group ids of a well-formed certificate's signers.
+func (c *Committee) GetSigners(certificate *types.Certificate) []uint64 {
+	var groupIDs []uint64
+	for index := range c.Entries {
+		if certificate.Commit.Bits.Get(index) || certificate.Plain.Bits.Get(index) {
+			groupIDs = append(groupIDs, c.Entries[index].GroupID)
+		}
+	}
+	return groupIDs
+}
+
+// GetProposer implements SET-3.
+func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
+	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+	var draw uint64
+	for word := range slices.Chunk(seed[:], 8) {
+		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.activeTotal)
+	}
+	index := 0
+	for ; draw >= c.Sets.Active[index].Stake; index++ {
+		draw -= c.Sets.Active[index].Stake
+	}
+	return &c.Sets.Active[index]
+}
+
+// NewEmptyAggregate returns the well-formed aggregate with no bit set.
+func (c *Committee) NewEmptyAggregate() types.Aggregate {
+	return types.Aggregate{Bits: ssz.NewBitlist(len(c.Entries)), Signature: types.InfinitySignature}
+}
+
+// HasWellFormedBits implements the check of STF-CERT-4.
+func (c *Committee) HasWellFormedBits(certificate *types.Certificate) bool {
+	if certificate.Commit.Bits.Len() != len(c.Entries) || certificate.Plain.Bits.Len() != len(c.Entries) {
+		return false
+	}
+	for index := range certificate.Plain.Bits.Indices() {
+		if certificate.Commit.Bits.Get(index) {
+			return false
+		}
+	}
+	return true
+}
+
+// ComputeDelta returns the SetDelta that describes the pending set.
+func (c *Committee) ComputeDelta() (delta types.SetDelta) {
+	if len(c.Sets.Pending) == 0 {
+		return delta
+	}
+	for index, entry := range c.Entries {
+		if c.pendingStakes[index] == 0 {
+			delta.Removed = append(delta.Removed, entry.GroupID)
+		} else if c.activeStakes[index] == 0 {
+			delta.Added = append(delta.Added, entry)
+		}
+	}
+	return delta
+}
+
+// RemoveEntries returns a copy of set without the groups in removed. It reports false unless
+// removed is ascending and all in set.
+func RemoveEntries(set []types.SetEntry, removed []uint64) ([]types.SetEntry, bool) {
+	remaining := make([]types.SetEntry, 0, len(set))
+	for _, entry := range set {
+		if len(removed) > 0 && removed[0] == entry.GroupID {
+			removed = removed[1:]
+		} else {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining, len(removed) == 0
+}

@@ -1,0 +1,151 @@
+package committee
+
+import (
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/bls"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	messageCacheEntries   = 64
+	signatureCacheEntries = 1024
+)
+
+type signatureKey struct {
+	key         bls.PublicKey
+	signingRoot types.Root
+	signature   types.BLSSignature
+}
+
+// Verifier checks the BLS signatures of one chain. It caches parsed keys, hashed messages and
+// successful verifications, so that a signature seen twice costs one pairing. It is safe for
+// concurrent use.
+type Verifier struct {
+	*types.Network
+	keyMutex sync.Mutex
+	keys     map[types.BLSKey]*bls.PublicKey // The value is nil for an invalid key.
+	messages *lru.Cache[types.Root, *bls.Message]
+	verified *lru.Cache[signatureKey, struct{}]
+}
+
+// NewVerifier returns a verifier with empty caches.
+func NewVerifier(network *types.Network) *Verifier {
+	return &Verifier{
+		Network: network, keys: map[types.BLSKey]*bls.PublicKey{},
+		messages: lru.New[types.Root, *bls.Message](messageCacheEntries),
+		verified: lru.New[signatureKey, struct{}](signatureCacheEntries),
+	}
+}
+
+// GetKey returns the parsed form of a group key, or nil if it is invalid (GEN-KEYS-1).
+func (v *Verifier) GetKey(encoded *types.BLSKey) *bls.PublicKey {
+	v.keyMutex.Lock()
+	defer v.keyMutex.Unlock()
+	key, found := v.keys[*encoded]
+	if !found {
+		if len(v.keys) >= 2*types.MaxGroups {
+			clear(v.keys)
+		}
+		key, _ = bls.ParsePublicKey(encoded[:])
+		v.keys[*encoded] = key
+	}
+	return key
+}
+
+// GetMessage returns the curve point of a signing root.
+func (v *Verifier) GetMessage(signingRoot types.Root) *bls.Message {
+	message, found := v.messages.Get(signingRoot)
+	if !found {
+		message = bls.HashMessage(signingRoot[:])
+		v.messages.Put(signingRoot, message)
+	}
+	return message
+}
+
+// MarkVerified records a signature that the caller has verified or summed from verified ones.
+func (v *Verifier) MarkVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) {
+	v.verified.Put(signatureKey{*key, signingRoot, *signature}, struct{}{})
+}
+
+// IsVerified reports whether the signature is in the cache of successful verifications.
+func (v *Verifier) IsVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) bool {
+	return v.verified.Contains(signatureKey{*key, signingRoot, *signature})
+}
+
+func (v *Verifier) verifyRoot(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) bool {
+	if key == nil {
+		return false
+	}
+	if v.IsVerified(key, signingRoot, signature) {
+		return true
+	}
+	isValid := bls.VerifyEncoded(key, v.GetMessage(signingRoot), signature[:])
+	if isValid {
+		v.MarkVerified(key, signingRoot, signature)
+	}
+	return isValid
+}
+
+// VerifyObject checks a group's signature of *pointer (SIGN-1).
+func (v *Verifier) VerifyObject(key *types.BLSKey, domain types.Domain, pointer any, signature *types.BLSSignature) bool {
+	return v.verifyRoot(v.GetKey(key), domain.ComputeSigningRoot(pointer), signature)
+}
+
+// VerifyHeader checks a header's signature.
+func (v *Verifier) VerifyHeader(key *types.BLSKey, signed *types.SignedBlockHeader) bool {
+	return v.VerifyObject(key, v.BlockDomain, &signed.Header, &signed.Signature)
+}
+
+// VerifyVote checks a vote's signature.
+func (v *Verifier) VerifyVote(key *types.BLSKey, signed *types.SignedVote) bool {
+	return v.VerifyObject(key, v.VoteDomain, &signed.Vote, &signed.Signature)
+}
+
+// SumKeys returns the sum of the keys of the set bits, or nil if there is none or one is invalid.
+func (v *Verifier) SumKeys(committee *Committee, bits ssz.Bitlist) *bls.PublicKey {
+	keys := make([]bls.PublicKey, 0, bits.Count())
+	for index := range bits.Indices() {
+		key := v.GetKey(&committee.Entries[index].PublicKey)
+		if key == nil {
+			return nil
+		}
+		keys = append(keys, *key)
+	}
+	if len(keys) == 0 {
+		return nil
+	}
+	return bls.SumPublicKeys(keys)
+}
+
+// VerifyAggregate implements SET-4 for a well-formed aggregate.
+func (v *Verifier) VerifyAggregate(committee *Committee, vote types.Vote, aggregate *types.Aggregate) bool {
+	if aggregate.Bits.Count() == 0 {
+		return aggregate.Signature == types.InfinitySignature
+	}
+	return v.verifyRoot(v.SumKeys(committee, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature)
+}
+
+// VerifyBothAggregates reports whether both well-formed aggregates of certificate verify.
+func (v *Verifier) VerifyBothAggregates(committee *Committee, certificate *types.Certificate) bool {
+	return v.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, &certificate.Commit) &&
+		v.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, &certificate.Plain)
+}
+
+// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+func (v *Verifier) VerifyCertificate(committee *Committee, certificate *types.Certificate) error {
+	if !committee.HasWellFormedBits(certificate) {
+		return types.Reject("STF-CERT-4", "wrong_certificate_bits", "bit lengths=%d and %d, expected %d each and no common bit",
+			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
+	}
+	if !committee.IsQuorum(certificate.Commit.Bits, certificate.Plain.Bits) {
+		return types.Reject("STF-CERT-5", "no_quorum", "signers=%d of %d groups, expected two thirds of the stake",
+			certificate.Commit.Bits.Count()+certificate.Plain.Bits.Count(), len(committee.Entries))
+	}
+	if !v.VerifyBothAggregates(committee, certificate) {
+		return types.Reject("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+	}
+	return nil
+}

@@ -1,0 +1,112 @@
+package proof
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+var chunkDepth = merkle.GetDepth(types.ChunkElements)
+
+// VerifyAnchor verifies the anchor's record, then CHECKPOINT-1 and CHECKPOINT-2.
+func (h *SetHistory) VerifyAnchor(anchor *types.CheckpointAnchor) error {
+	if _, err := h.VerifyRecord(&anchor.Record); err != nil {
+		return err
+	}
+	epochStart := h.verifier.GetEpochStart(anchor.Record.GetSource().Slot)
+	current := &anchor.Record.SourceHeader
+	for index := range anchor.Headers {
+		if current.Slot <= epochStart || anchor.Headers[index].ComputeRoot() != current.ParentRoot {
+			return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "headers[%d] is not the parent of a header above slot=%d", index, epochStart)
+		}
+		current = &anchor.Headers[index]
+	}
+	if current.Slot > epochStart {
+		return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
+	}
+	return VerifyManifest(&anchor.Manifest, current.StateRoot)
+}
+
+// VerifyManifest implements CHECKPOINT-2.
+func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
+	fieldRoots := []types.Root{ssz.ComputeRoot(&manifest.Core)}
+	for _, list := range []struct {
+		count, limit uint64
+		roots        []types.Root
+	}{
+		{manifest.ValidatorCount, types.MaxValidators, manifest.ValidatorChunkRoots},
+		{manifest.AccountCount, types.MaxAccounts, manifest.AccountChunkRoots},
+	} {
+		if list.count > list.limit || uint64(len(list.roots)) != (list.count+types.ChunkElements-1)/types.ChunkElements {
+			return types.Reject("CHECKPOINT-2", "wrong_manifest", "count=%d with %d chunk roots, expected at most %d and one root for each chunk", list.count, len(list.roots), list.limit)
+		}
+		root := merkle.ComputeUpperRoot(slices.Clone(list.roots), chunkDepth, merkle.GetDepth(list.limit))
+		fieldRoots = append(fieldRoots, merkle.MixLength(root, int(list.count)))
+	}
+	if root := ssz.CombineFieldRoots(fieldRoots); root != stateRoot {
+		return types.Reject("CHECKPOINT-2", "wrong_manifest", "the manifest gives state_root=%#x, expected %#x", root, stateRoot)
+	}
+	return nil
+}
+
+// VerifyChunk implements CHECKPOINT-3 for an index below the verified manifest's chunk count.
+func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
+	if start, end := manifest.GetChunkRange(index); len(chunk) != end-start {
+		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
+	}
+	var records ssz.Records
+	var expected types.Root
+	if accountIndex := index - len(manifest.ValidatorChunkRoots); accountIndex < 0 {
+		records, expected = types.Validators(chunk), manifest.ValidatorChunkRoots[index]
+	} else {
+		records, expected = types.Accounts(chunk), manifest.AccountChunkRoots[accountIndex]
+	}
+	if root := merkle.ComputeRoot(records.ComputeRecordRoots(), chunkDepth); root != expected {
+		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has root=%#x, expected %#x", index, root, expected)
+	}
+	return nil
+}
+
+// VerifyAnchorBlock implements CHECKPOINT-4 for a verified anchor.
+func VerifyAnchorBlock(verifier *committee.Verifier, anchor *types.CheckpointAnchor, block *types.SignedBlock) error {
+	if block.Header != *anchor.GetAnchorHeader() || block.Body.GetRoot() != block.Header.BodyRoot ||
+		!HasValidSignature(verifier, anchor.Manifest.Core.Groups, block) {
+		return types.Reject("CHECKPOINT-4", "wrong_anchor_block", "the block at slot=%d lacks the header, body or signature of the anchor at slot=%d",
+			block.Header.Slot, anchor.GetAnchorHeader().Slot)
+	}
+	return nil
+}
+
+// HasValidSignature reports whether block is the genesis block or its header's signature verifies
+// under the key that groups has for its proposer.
+func HasValidSignature(verifier *committee.Verifier, groups []types.Group, block *types.SignedBlock) bool {
+	header := &block.Header
+	return header.ComputeRoot() == verifier.GenesisRoot ||
+		header.Proposer < uint64(len(groups)) && verifier.VerifyHeader(&groups[header.Proposer].PublicKey, new(block.GetSignedHeader()))
+}
+
+// VerifyBundle verifies a whole checkpoint, adds its handoffs to a history that has none, and
+// returns its concatenated chunks.
+func (h *SetHistory) VerifyBundle(bundle *types.CheckpointBundle) ([]byte, error) {
+	if bundle.Version != 1 {
+		return nil, types.Reject("SSZ-2", "malformed", "bundle version=%d, expected 1", bundle.Version)
+	}
+	if err := h.AddHandoffs(bundle.Handoffs.Records...); err != nil {
+		return nil, err
+	}
+	if err := h.VerifyAnchor(&bundle.Anchor); err != nil {
+		return nil, err
+	}
+	if expected := bundle.Anchor.Manifest.GetChunkCount(); len(bundle.Chunks) != expected {
+		return nil, types.Reject("CHECKPOINT-3", "wrong_chunk", "chunks=%d, expected %d", len(bundle.Chunks), expected)
+	}
+	for index, chunk := range bundle.Chunks {
+		if err := VerifyChunk(&bundle.Anchor.Manifest, index, chunk); err != nil {
+			return nil, err
+		}
+	}
+	return slices.Concat(bundle.Chunks...), VerifyAnchorBlock(h.verifier, &bundle.Anchor, &bundle.Block)
+}

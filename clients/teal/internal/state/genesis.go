@@ -1,0 +1,108 @@
+package state
+
+import (
+	"math/bits"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// BuildGenesis checks the genesis inputs and returns the genesis state and block (GEN-STATE-1,
+// GEN-BLOCK-1).
+func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
+	for _, check := range []func(*types.Genesis) error{checkConfig, checkMembers, checkGroups, checkAccounts} {
+		if err := check(genesis); err != nil {
+			return nil, nil, err
+		}
+	}
+	s := New(&types.State{
+		Core:       types.StateCore{ConfigRoot: ssz.ComputeRoot(&genesis.Config)},
+		Validators: make([]byte, 0, len(genesis.Validators)*types.ValidatorSize),
+		Accounts:   make([]byte, len(genesis.Accounts)*types.AccountSize),
+	})
+	for _, member := range genesis.Members {
+		s.Core.Members = append(s.Core.Members, types.Member{PublicKey: member.PublicKey, Name: member.Name, IsActive: true})
+	}
+	for _, group := range genesis.Groups {
+		validators := genesis.Validators[s.validators.getCount():][:group.ValidatorCount]
+		s.Core.Sets.Active = append(s.Core.Sets.Active, s.appendGroup(group.Member, group.PublicKey, validators))
+	}
+	for index := range genesis.Accounts {
+		account := &genesis.Accounts[index]
+		var carry uint64
+		if s.Core.TotalSupply, carry = bits.Add64(s.Core.TotalSupply, account.Balance, 0); carry != 0 {
+			return nil, nil, types.Reject("GEN-SUPPLY-1", "supply_overflow", "balances up to account=%d sum to 2^64 or more", index)
+		}
+		s.editAccount(uint64(index)).Initialize(&account.PublicKey, account.Balance, account.Member)
+	}
+	block := &types.SignedBlock{}
+	s.fillSummary(&block.Header)
+	block.Header.StateRoot, block.Header.BodyRoot = s.ComputeRoot(), block.Body.GetRoot()
+	return s, block, nil
+}
+
+func checkConfig(genesis *types.Genesis) error {
+	config := &genesis.Config
+	for _, parameter := range []struct {
+		name             string
+		value, low, high uint64
+	}{
+		{"genesis_time", config.GenesisTime, 0, 1 << 40},
+		{"slot_duration_ms", config.SlotDurationMs, 100, 60_000},
+		{"slots_per_epoch", config.SlotsPerEpoch, 1, 32},
+		{"slots_per_checkpoint", config.SlotsPerCheckpoint, 1, config.SlotsPerEpoch},
+		{"max_transfers_per_block", config.MaxTransfersPerBlock, 1, types.MaxTransfers},
+		{"vote_subnet_count", config.VoteSubnetCount, 1, 64},
+		{"currency_decimals", uint64(config.CurrencyDecimals), 0, 18},
+	} {
+		if parameter.value < parameter.low || parameter.value > parameter.high {
+			return types.Reject("GEN-CONFIG-1", "invalid_config", "%s=%d, expected %d..%d", parameter.name, parameter.value, parameter.low, parameter.high)
+		}
+	}
+	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
+		return types.Reject("GEN-CONFIG-1", "invalid_config", "slots_per_checkpoint=%d, expected a divisor of %d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+	}
+	return nil
+}
+
+func checkMembers(genesis *types.Genesis) error {
+	keys := map[types.EdKey]bool{}
+	for _, member := range genesis.Members {
+		keys[member.PublicKey] = true
+	}
+	if len(keys) == 0 || len(keys) != len(genesis.Members) {
+		return types.Reject("GEN-MEMBER-1", "invalid_members", "members=%d with %d distinct keys, expected at least one member and no shared key", len(genesis.Members), len(keys))
+	}
+	return nil
+}
+
+func checkGroups(genesis *types.Genesis) error {
+	var validatorCount uint64
+	for index, group := range genesis.Groups {
+		if group.Member >= uint64(len(genesis.Members)) || group.ValidatorCount == 0 || group.ValidatorCount > types.MaxValidators {
+			return types.Reject("GEN-GROUP-1", "invalid_groups", "group=%d has member=%d and validator_count=%d, expected an existing member and 1..%d",
+				index, group.Member, group.ValidatorCount, types.MaxValidators)
+		}
+		validatorCount += group.ValidatorCount
+	}
+	if validatorCount == 0 || validatorCount != uint64(len(genesis.Validators)) {
+		return types.Reject("GEN-GROUP-1", "invalid_groups", "validator counts sum to %d, expected %d and at least one group", validatorCount, len(genesis.Validators))
+	}
+	for index, validator := range genesis.Validators {
+		if !isValidStake(validator.Stake) {
+			return types.Reject("GEN-STAKE-1", "invalid_stake", "validator=%d has stake=%d, expected 1..%d", index, validator.Stake, types.MaxValidatorStake)
+		}
+	}
+	return nil
+}
+
+func isValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxValidatorStake }
+
+func checkAccounts(genesis *types.Genesis) error {
+	for index := range genesis.Accounts {
+		if member := genesis.Accounts[index].Member; member >= uint64(len(genesis.Members)) {
+			return types.Reject("GEN-ACCOUNT-1", "invalid_accounts", "account=%d has member=%d, expected below %d", index, member, len(genesis.Members))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,259 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// effect checks and applies a decoded payload. On error the state is unchanged.
+type effect func(t *transition, member uint64) error
+
+func bindPayload[T any](apply func(*transition, uint64, *T) error) func([]byte) (effect, error) {
+	return func(data []byte) (effect, error) {
+		payload := new(T)
+		return func(t *transition, member uint64) error { return apply(t, member, payload) }, ssz.Decode(data, payload)
+	}
+}
+
+var payloadDecoders = map[uint8]func([]byte) (effect, error){
+	types.KindIssue:            bindPayload((*transition).issueMoney),
+	types.KindRedeem:           bindPayload((*transition).redeemMoney),
+	types.KindAdmitMember:      bindPayload((*transition).admitMember),
+	types.KindRemoveMember:     bindPayload((*transition).removeMember),
+	types.KindChangeSet:        bindPayload((*transition).changeSet),
+	types.KindRotateMemberKey:  bindPayload((*transition).rotateMemberKey),
+	types.KindOpenAccounts:     bindPayload((*transition).openAccounts),
+	types.KindRotateAccountKey: bindPayload((*transition).rotateAccountKey),
+	types.KindRevokeCredential: bindPayload((*transition).revokeCredential),
+}
+
+// decodePayload implements GOV-1.
+func decodePayload(operation *types.Operation) (effect, error) {
+	decode, found := payloadDecoders[operation.Kind]
+	if !found {
+		return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d, expected 1..9", operation.Kind)
+	}
+	apply, err := decode(operation.Payload)
+	if err != nil {
+		return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d: %v", operation.Kind, err)
+	}
+	return apply, nil
+}
+
+// GetOperationNonce returns the next nonce of an operation's authority (GOV-2).
+func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint64, error) {
+	switch {
+	case operation.IsConsortium() && operation.Member == 0:
+		return core.GovernanceNonce, nil
+	case !operation.IsConsortium() && core.IsActiveMember(operation.Member):
+		return core.Members[operation.Member].Nonce, nil
+	}
+	return 0, types.Reject("GOV-2", "wrong_authority", "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
+}
+
+// CheckOperation implements GOV-1 to GOV-6 for a block at slot.
+func CheckOperation(network *types.Network, core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
+	operation := &signed.Operation
+	if _, err := decodePayload(operation); err != nil {
+		return err
+	}
+	nonce, err := GetOperationNonce(core, operation)
+	if err != nil {
+		return err
+	}
+	if operation.Nonce != nonce {
+		return types.Reject("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, nonce)
+	}
+	if slot > operation.ExpirySlot {
+		return types.Reject("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
+	}
+	if !hasRequiredApprovers(core, signed) {
+		return types.Reject("GOV-5", "wrong_approvals", "approvals=%d, expected ascending active members: two thirds of them for a consortium kind, otherwise only member=%d",
+			len(signed.Approvals), operation.Member)
+	}
+	message := network.OperationDomain.ComputeSigningRoot(operation)
+	if !edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
+		return &core.Members[signed.Approvals[index].Member].PublicKey, message[:], &signed.Approvals[index].Signature
+	}) {
+		return types.Reject("GOV-6", "bad_approval_signature", "one of approvals=%d does not verify under its member's key", len(signed.Approvals))
+	}
+	return nil
+}
+
+func hasRequiredApprovers(core *types.StateCore, signed *types.SignedOperation) bool {
+	approvals := signed.Approvals
+	for index, approval := range approvals {
+		if !core.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
+			return false
+		}
+	}
+	if !signed.Operation.IsConsortium() {
+		return len(approvals) == 1 && approvals[0].Member == signed.Operation.Member
+	}
+	return 3*len(approvals) >= 2*countMatches(core.Members, func(member types.Member) bool { return member.IsActive })
+}
+
+func countMatches[T any](items []T, matches func(T) bool) (count int) {
+	for _, item := range items {
+		if matches(item) {
+			count++
+		}
+	}
+	return count
+}
+
+// applyOperation implements step 5 for one operation. On error the state is unchanged.
+func (t *transition) applyOperation(signed *types.SignedOperation) error {
+	operation := &signed.Operation
+	if !t.options.SkipSignatures {
+		if err := CheckOperation(t.verifier.Network, &t.Core, t.Core.Slot, signed); err != nil {
+			return err
+		}
+	}
+	apply, err := decodePayload(operation)
+	if err != nil {
+		return err
+	}
+	if err := apply(t, operation.Member); err != nil {
+		return err
+	}
+	if operation.IsConsortium() {
+		t.Core.GovernanceNonce++
+	} else {
+		t.editRegistry().Members[operation.Member].Nonce++
+	}
+	return nil
+}
+
+func (t *transition) requireAccount(rule string, index uint64) (*types.AccountRecord, error) {
+	if account := t.GetAccount(index); account != nil {
+		return account, nil
+	}
+	return nil, types.Reject(rule, "unknown_account", "account=%d, expected below %d", index, t.GetAccountCount())
+}
+
+func (t *transition) editLoggedAccount(index uint64) *types.AccountRecord {
+	account := t.editAccount(index)
+	t.undo.Accounts = append(t.undo.Accounts, accountChange{index, *account})
+	return account
+}
+
+func (t *transition) issueMoney(_ uint64, payload *types.SupplyChange) error {
+	account, err := t.requireAccount("GOV-ISSUE-1", payload.Account)
+	if err != nil {
+		return err
+	}
+	if limit := math.MaxUint64 - t.Core.TotalSupply; payload.Amount > limit {
+		return types.Reject("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", payload.Amount, limit)
+	}
+	t.editLoggedAccount(payload.Account).SetBalance(account.GetBalance() + payload.Amount)
+	t.Core.TotalSupply += payload.Amount
+	return nil
+}
+
+func (t *transition) redeemMoney(_ uint64, payload *types.SupplyChange) error {
+	account, err := t.requireAccount("GOV-REDEEM-1", payload.Account)
+	if err != nil {
+		return err
+	}
+	if payload.Amount > account.GetBalance() {
+		return types.Reject("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", payload.Amount, account.GetBalance())
+	}
+	t.editLoggedAccount(payload.Account).SetBalance(account.GetBalance() - payload.Amount)
+	t.Core.TotalSupply -= payload.Amount
+	return nil
+}
+
+func (t *transition) requireUnusedMemberKey(rule string, key types.EdKey) error {
+	if index := slices.IndexFunc(t.Core.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
+		return types.Reject(rule, "duplicate_key", "public_key=%#x is the key of member=%d", key, index)
+	}
+	return nil
+}
+
+func (t *transition) requireActiveMember(rule string, member uint64) error {
+	if !t.Core.IsActiveMember(member) {
+		return types.Reject(rule, "unknown_member", "member=%d does not exist or is not active", member)
+	}
+	return nil
+}
+
+func (t *transition) admitMember(_ uint64, payload *types.AdmitMember) error {
+	if len(t.Core.Members) >= types.MaxMembers {
+		return types.Reject("GOV-ADMIT-1", "registry_full", "members=%d, expected fewer than %d", len(t.Core.Members), types.MaxMembers)
+	}
+	if err := t.requireUnusedMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
+		return err
+	}
+	core := t.editRegistry()
+	core.Members = append(core.Members, types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
+	return nil
+}
+
+func (t *transition) removeMember(_ uint64, payload *types.RemoveMember) error {
+	if err := t.requireActiveMember("GOV-REMOVE-1", payload.Member); err != nil {
+		return err
+	}
+	for _, entry := range t.GetCommittee().Entries {
+		if entry.Member == payload.Member {
+			return types.Reject("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a set", payload.Member, entry.GroupID)
+		}
+	}
+	t.editRegistry().Members[payload.Member].IsActive = false
+	return nil
+}
+
+func (t *transition) rotateMemberKey(_ uint64, payload *types.RotateMemberKey) error {
+	if err := t.requireActiveMember("GOV-MEMBERKEY-1", payload.Member); err != nil {
+		return err
+	}
+	if err := t.requireUnusedMemberKey("GOV-MEMBERKEY-2", payload.PublicKey); err != nil {
+		return err
+	}
+	t.editRegistry().Members[payload.Member].PublicKey = payload.PublicKey
+	return nil
+}
+
+func (t *transition) openAccounts(member uint64, payload *types.OpenAccounts) error {
+	first, count := t.GetAccountCount(), uint64(len(payload.PublicKeys))
+	if count == 0 {
+		return types.Reject("GOV-OPEN-1", "empty_operation", "public_keys is empty, expected at least one key")
+	}
+	if first+count > types.MaxAccounts {
+		return types.Reject("GOV-OPEN-2", "registry_full", "accounts=%d, expected at most %d", first+count, types.MaxAccounts)
+	}
+	t.accounts.resize(first + count)
+	for index := range count {
+		t.editAccount(first+index).Initialize(&payload.PublicKeys[index], 0, member)
+	}
+	return nil
+}
+
+func (t *transition) rotateAccountKey(member uint64, payload *types.RotateAccountKey) error {
+	account, err := t.requireAccount("GOV-ACCOUNTKEY-1", payload.Account)
+	if err != nil {
+		return err
+	}
+	if account.GetMember() != member {
+		return types.Reject("GOV-ACCOUNTKEY-2", "not_account_owner", "member=%d, expected the owner %d of account=%d", member, account.GetMember(), payload.Account)
+	}
+	*t.editLoggedAccount(payload.Account).GetKey() = payload.PublicKey
+	return nil
+}
+
+func (t *transition) revokeCredential(member uint64, payload *types.RevokeCredential) error {
+	revocation := types.Revocation{Member: member, Serial: payload.Serial}
+	if slices.Contains(t.Core.Revocations, revocation) {
+		return types.Reject("GOV-REVOKE-1", "already_revoked", "serial=%d of member=%d is already revoked", payload.Serial, member)
+	}
+	if count := countMatches(t.Core.Revocations, func(other types.Revocation) bool { return other.Member == member }); count >= types.MaxRevocationsPerMember {
+		return types.Reject("GOV-REVOKE-2", "registry_full", "member=%d has revocations=%d, expected fewer than %d", member, count, types.MaxRevocationsPerMember)
+	}
+	core := t.editRegistry()
+	core.Revocations = append(core.Revocations, revocation)
+	return nil
+}

@@ -1,0 +1,99 @@
+package state
+
+import (
+	"sync/atomic"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/bls"
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/parallel"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// changeSet implements GOV-SET-1 to GOV-SET-8.
+func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
+	sets := &t.Core.Sets
+	if change.SetNumber != sets.SetNumber {
+		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
+	}
+	if len(sets.Pending) > 0 {
+		return types.Reject("GOV-SET-2", "set_change_pending", "a set is pending since slot=%d", t.Core.PendingSlot)
+	}
+	newSet, isSubset := committee.RemoveEntries(sets.Active, change.Removed)
+	if !isSubset || len(change.Removed)+len(change.Added) == 0 {
+		return types.Reject("GOV-SET-3", "invalid_set_change", "removed=%v with added=%d groups, expected a non-empty change and ascending ids of active groups", change.Removed, len(change.Added))
+	}
+	if err := t.checkAddedGroups(change.Added); err != nil {
+		return err
+	}
+	keptCount := len(newSet)
+	for index, group := range change.Added {
+		entry := types.SetEntry{GroupID: uint64(len(t.Core.Groups) + index), Member: group.Member}
+		var isValid bool
+		if entry.PublicKey, isValid = t.sumValidatorKeys(group.Validators); !isValid {
+			return types.Reject("GOV-SET-6", "bad_possession_proof", "added[%d] has an invalid key or proof of possession, or its keys sum to infinity", index)
+		}
+		for _, validator := range group.Validators {
+			entry.Stake += validator.Stake
+		}
+		newSet = append(newSet, entry)
+	}
+	if len(newSet) == 0 || !committee.HoldsTwoThirds(t.signers, newSet) {
+		return types.Reject("GOV-SET-7", "new_set_not_live", "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups", len(t.signers), len(newSet))
+	}
+	t.setPending(newSet)
+	for index, group := range change.Added {
+		validators := make([]types.GenesisValidator, len(group.Validators))
+		for position, validator := range group.Validators {
+			validators[position] = types.GenesisValidator{PublicKey: validator.PublicKey, Stake: validator.Stake}
+		}
+		t.appendGroup(group.Member, newSet[keptCount+index].PublicKey, validators)
+	}
+	return nil
+}
+
+// checkAddedGroups implements the part of GOV-SET-3 about added, GOV-SET-4 and GOV-SET-5.
+func (t *transition) checkAddedGroups(added []types.NewGroup) error {
+	newKeys, newCount := map[types.BLSKey]bool{}, 0
+	for index, group := range added {
+		newCount += len(group.Validators)
+		isValid := t.Core.IsActiveMember(group.Member) && len(group.Validators) > 0 && newCount <= types.MaxNewValidators
+		for _, validator := range group.Validators {
+			isValid = isValid && isValidStake(validator.Stake)
+			newKeys[validator.PublicKey] = true
+		}
+		if !isValid {
+			return types.Reject("GOV-SET-3", "invalid_set_change", "added[%d] has member=%d and validators=%d, expected an active member, 1..%d validators in all and stakes in 1..2^40",
+				index, group.Member, len(group.Validators), types.MaxNewValidators)
+		}
+	}
+	groupCount, validatorCount := len(t.Core.Groups)+len(added), t.validators.getCount()+uint64(newCount)
+	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
+		return types.Reject("GOV-SET-4", "registry_full", "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+	}
+	for index := range t.validators.getCount() {
+		delete(newKeys, types.BLSKey(t.validators.getRecord(index)))
+	}
+	if len(newKeys) != newCount {
+		return types.Reject("GOV-SET-5", "duplicate_key", "distinct unregistered keys=%d, expected %d", len(newKeys), newCount)
+	}
+	return nil
+}
+
+// sumValidatorKeys returns a new group's key and whether the group passes GOV-SET-6.
+func (t *transition) sumValidatorKeys(validators []types.NewValidator) (types.BLSKey, bool) {
+	keys := make([]bls.PublicKey, len(validators))
+	var hasFailed atomic.Bool
+	parallel.ForRanges(len(validators), 1, 1, func(index, _ int) {
+		key, err := bls.ParsePublicKey(validators[index].PublicKey[:])
+		if err != nil || hasFailed.Load() || !t.options.SkipSignatures && !bls.VerifyPossession(key, validators[index].PossessionProof[:]) {
+			hasFailed.Store(true)
+			return
+		}
+		keys[index] = *key
+	})
+	if hasFailed.Load() {
+		return types.BLSKey{}, false
+	}
+	sum := bls.SumPublicKeys(keys)
+	return types.BLSKey(sum.Compress()), !bls.IsInfinity(sum)
+}

@@ -1,0 +1,110 @@
+// Package state holds the mutable chain state and implements genesis and the state transition.
+// A block is applied in place and reverted with its undo log. The package performs no I/O.
+package state
+
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// State is the post-state of one block. It is not safe for concurrent use.
+type State struct {
+	// Core is read-only for other packages. A copy of it stays valid when the state changes.
+	Core       types.StateCore
+	validators table
+	accounts   table
+
+	// committee and registryRoots are derived from Core on demand; nil means stale.
+	committee     *committee.Committee
+	registryRoots map[string]types.Root
+}
+
+// New returns a state that takes ownership of the lists in encoded.
+func New(encoded *types.State) *State {
+	return &State{Core: encoded.Core, validators: newValidatorTable(encoded.Validators), accounts: newAccountTable(encoded.Accounts)}
+}
+
+// NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks.
+func NewFromChunks(manifest *types.StateManifest, data []byte) *State {
+	split := manifest.ValidatorCount * types.ValidatorSize
+	return New(&types.State{Core: manifest.Core, Validators: data[:split:split], Accounts: data[split:]})
+}
+
+// Clone returns an independent copy.
+func (s *State) Clone() *State {
+	return &State{s.Core, s.validators.clone(), s.accounts.clone(), s.committee, s.registryRoots}
+}
+
+// GetView returns the state as an SSZ container, which is valid until the state changes.
+func (s *State) GetView() *types.State {
+	return &types.State{Core: s.Core, Validators: s.validators.data, Accounts: s.accounts.data}
+}
+
+// GetAccountCount returns the number of accounts.
+func (s *State) GetAccountCount() uint64 { return s.accounts.getCount() }
+
+// GetAccount returns a read-only account, valid until the state changes, or nil if it is unknown.
+func (s *State) GetAccount(index uint64) *types.AccountRecord {
+	if index >= uint64(len(s.accounts.data))/types.AccountSize {
+		return nil
+	}
+	return (*types.AccountRecord)(s.accounts.data[index*types.AccountSize:])
+}
+
+func (s *State) editAccount(index uint64) *types.AccountRecord {
+	return (*types.AccountRecord)(s.accounts.editRecord(index))
+}
+
+// GetCommittee returns the committee of the state's sets.
+func (s *State) GetCommittee() *committee.Committee {
+	if s.committee == nil {
+		s.committee = committee.New(s.Core.Sets)
+	}
+	return s.committee
+}
+
+// ComputeRoot returns root(state), at a cost that follows the changes since the previous call.
+func (s *State) ComputeRoot() types.Root {
+	if s.registryRoots == nil {
+		roots := ssz.ComputeFieldRoots(&registry{s.Core.Members, s.Core.Groups, s.Core.Revocations}, nil)
+		s.registryRoots = map[string]types.Root{"Sets": s.GetCommittee().Root, "Members": roots[0], "Groups": roots[1], "Revocations": roots[2]}
+	}
+	coreRoot := ssz.CombineFieldRoots(ssz.ComputeFieldRoots(&s.Core, s.registryRoots))
+	return ssz.CombineFieldRoots([]types.Root{coreRoot, s.validators.computeRoot(), s.accounts.computeRoot()})
+}
+
+// registry lists the fields of the core that, like sets, most blocks leave unchanged.
+type registry struct {
+	Members     []types.Member     `max:"256"`
+	Groups      []types.Group      `max:"32768"`
+	Revocations []types.Revocation `max:"65536"`
+}
+
+// ComputeChunkRoots returns the roots of the state's chunks (CHECKPOINT-CHUNK-1).
+func (s *State) ComputeChunkRoots() types.ChunkRoots {
+	return types.ChunkRoots{
+		ValidatorCount: s.validators.getCount(), AccountCount: s.accounts.getCount(),
+		Validators: s.validators.computeChunkRoots(), Accounts: s.accounts.computeChunkRoots(),
+	}
+}
+
+// fillSummary sets the header fields of STF-POST-1.
+func (s *State) fillSummary(header *types.BlockHeader) {
+	header.Height, header.JustifiedSlot = s.Core.Height, s.Core.Justified.Slot
+	header.SetsRoot, header.RecentRootsRoot = s.GetCommittee().Root, ssz.ComputeRoot(&s.Core.RecentRoots)
+}
+
+// appendGroup registers a group and its validators. The caller owns Groups and Participation.
+func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.GenesisValidator) types.SetEntry {
+	groupID, first := uint64(len(s.Core.Groups)), s.validators.getCount()
+	group := types.Group{Member: member, PublicKey: key, FirstValidator: first, ValidatorCount: uint64(len(validators))}
+	s.validators.resize(first + group.ValidatorCount)
+	for index, validator := range validators {
+		group.Stake += validator.Stake
+		record := types.Validator{PublicKey: validator.PublicKey, Stake: validator.Stake, GroupID: groupID, Member: member}
+		copy(s.validators.editRecord(first+uint64(index)), ssz.Encode(&record))
+	}
+	s.Core.Groups, s.Core.Participation = append(s.Core.Groups, group), append(s.Core.Participation, 0)
+	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
+}

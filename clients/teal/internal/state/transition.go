@@ -1,0 +1,207 @@
+package state
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Options selects what ApplyBlock may skip.
+type Options struct {
+	// SkipSignatures is for a block whose signatures this node verified on the same parent.
+	SkipSignatures bool
+	// SkipCommitments omits step 7, for the replay of a block that this node imported.
+	SkipCommitments bool
+	// IsTransferVerified reports that a transfer's signature is known to verify under key.
+	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
+	// InspectFailure receives the state at the point of failure, before it is reverted.
+	InspectFailure func(*State)
+}
+
+// transition is one block in the course of being applied or built.
+type transition struct {
+	*State
+	verifier      *committee.Verifier
+	options       Options
+	undo          Undo
+	signers       []uint64
+	transferCount int
+}
+
+// CheckHeader implements STF-HEADER-1 to STF-HEADER-3 and returns the proposer's entry.
+func CheckHeader(network *types.Network, parent *types.BlockHeader, parentCommittee *committee.Committee, header *types.BlockHeader) (*types.SetEntry, error) {
+	if parentRoot := parent.ComputeRoot(); header.ParentRoot != parentRoot {
+		return nil, types.Reject("STF-HEADER-1", "wrong_parent", "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)
+	}
+	if header.Slot <= parent.Slot || header.Slot >= types.MaxSlot {
+		return nil, types.Reject("STF-HEADER-2", "wrong_slot", "slot=%d, expected above %d and below 2^40", header.Slot, parent.Slot)
+	}
+	proposer := parentCommittee.GetProposer(network.GenesisRoot, header.Slot)
+	if header.Proposer != proposer.GroupID {
+		return nil, types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer.GroupID)
+	}
+	return proposer, nil
+}
+
+// CheckBodyRoot implements STF-HEADER-5.
+func CheckBodyRoot(block *types.SignedBlock) error {
+	if root := block.Body.GetRoot(); block.Header.BodyRoot != root {
+		return types.Reject("STF-HEADER-5", "wrong_body_root", "body_root=%#x, expected %#x", block.Header.BodyRoot, root)
+	}
+	return nil
+}
+
+// CheckSigned implements step 1 of the transition: a block that passes is correctly signed.
+func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, parentCommittee *committee.Committee, block *types.SignedBlock) error {
+	proposer, err := CheckHeader(verifier.Network, parent, parentCommittee, &block.Header)
+	if err != nil {
+		return err
+	}
+	if !verifier.VerifyHeader(&proposer.PublicKey, new(block.GetSignedHeader())) {
+		return types.Reject("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of proposer=%d", proposer.GroupID)
+	}
+	return CheckBodyRoot(block)
+}
+
+// ApplyBlock implements the transition after the checks of CheckSigned. On error the state is
+// unchanged.
+func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBlock, options Options) (*Undo, error) {
+	t := s.beginTransition(verifier, &block.Header, options)
+	err := t.applyBody(&block.Body)
+	if err == nil && !options.SkipCommitments {
+		err = s.checkCommitments(&block.Header)
+	}
+	if err != nil {
+		if options.InspectFailure != nil {
+			options.InspectFailure(s)
+		}
+		s.revertPrefix(&t.undo, &block.Body, t.transferCount)
+		return nil, err
+	}
+	if !t.undo.HasRegistry {
+		copyRegistry(&t.undo.Core, &types.StateCore{})
+	}
+	return &t.undo, nil
+}
+
+// beginTransition implements STF-SLOT-1.
+func (s *State) beginTransition(verifier *committee.Verifier, header *types.BlockHeader, options Options) *transition {
+	t := &transition{State: s, verifier: verifier, options: options,
+		undo: Undo{Core: s.Core, ValidatorCount: s.validators.getCount(), AccountCount: s.accounts.getCount()}}
+	core := &s.Core
+	if core.Height == 0 {
+		core.Justified.Root = header.ParentRoot
+	}
+	for slot := max(core.Slot, header.Slot-min(header.Slot, types.RecentRootCount)); slot < header.Slot; slot++ {
+		core.RecentRoots[slot%types.RecentRootCount] = header.ParentRoot
+	}
+	core.Slot, core.Participation = header.Slot, slices.Clone(core.Participation)
+	core.Height++
+	return t
+}
+
+// editRegistry must precede every change to members, groups, revocations or sets.
+func (t *transition) editRegistry() *types.StateCore {
+	core := &t.Core
+	if !t.undo.HasRegistry {
+		core.Members, core.Groups, core.Revocations = slices.Clone(core.Members), slices.Clone(core.Groups), slices.Clone(core.Revocations)
+	}
+	t.undo.HasRegistry, t.registryRoots = true, nil
+	return core
+}
+
+func (t *transition) replaceSets(sets types.Sets, pendingSlot uint64) {
+	core := t.editRegistry()
+	core.Sets, core.PendingSlot, t.committee = sets, pendingSlot, nil
+}
+
+func (t *transition) setPending(pending []types.SetEntry) {
+	t.replaceSets(types.Sets{SetNumber: t.Core.Sets.SetNumber, Active: t.Core.Sets.Active, Pending: pending}, t.Core.Slot)
+}
+
+func applyEach[T any](items []T, apply func(*T) error) error {
+	for index := range items {
+		if err := apply(&items[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transition) applyBody(body *types.BlockBody) error {
+	if err := applyEach(body.Certificates, t.applyCertificate); err != nil {
+		return err
+	}
+	if err := applyEach(body.BlockEvidence, t.applyBlockEvidence); err != nil {
+		return err
+	}
+	if err := applyEach(body.VoteEvidence, t.applyVoteEvidence); err != nil {
+		return err
+	}
+	if err := t.applyTransfers(body); err != nil {
+		return err
+	}
+	if err := applyEach(body.Operations, t.applyOperation); err != nil {
+		return err
+	}
+	t.removeConvicted()
+	return nil
+}
+
+// applyCertificate implements step 2. On error the state is unchanged.
+func (t *transition) applyCertificate(certificate *types.Certificate) error {
+	core, data, voters := &t.Core, &certificate.Data, t.GetCommittee()
+	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
+		return types.Reject("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
+			data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
+	}
+	if core.RecentRoots[data.Slot%types.RecentRootCount] != data.BlockRoot || core.RecentRoots[(data.Slot-1)%types.RecentRootCount] == data.BlockRoot {
+		return types.Reject("STF-CERT-2", "wrong_certificate_block", "block_root=%#x is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
+	}
+	if data.SetsRoot != voters.Root {
+		return types.Reject("STF-CERT-3", "wrong_certificate_sets", "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
+	}
+	if !t.options.SkipSignatures {
+		if err := t.verifier.VerifyCertificate(voters, certificate); err != nil {
+			return err
+		}
+	}
+	// STF-CERT-7
+	core.Justified = types.Justified{Slot: data.Slot, Root: core.RecentRoots[t.verifier.GetBoundary(data.Slot)%types.RecentRootCount]}
+	t.signers = voters.GetSigners(certificate)
+	for _, groupID := range t.signers {
+		core.Participation[groupID]++
+	}
+	// STF-CERT-8
+	if len(core.Sets.Pending) > 0 && t.verifier.GetBoundary(data.Source.Slot) >= core.PendingSlot && voters.IsQuorum(certificate.Commit.Bits) {
+		t.replaceSets(types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}, 0)
+	}
+	return nil
+}
+
+// removeConvicted implements STF-REMOVE-1.
+func (t *transition) removeConvicted() {
+	sets := &t.Core.Sets
+	isConvicted := func(entry types.SetEntry) bool { return t.Core.Groups[entry.GroupID].IsConvicted }
+	if len(sets.Pending) > 0 || !slices.ContainsFunc(sets.Active, isConvicted) {
+		return
+	}
+	if remaining := slices.DeleteFunc(slices.Clone(sets.Active), isConvicted); len(remaining) > 0 && committee.HoldsTwoThirds(t.signers, remaining) {
+		t.setPending(remaining)
+	}
+}
+
+// checkCommitments implements step 7.
+func (s *State) checkCommitments(header *types.BlockHeader) error {
+	expected := *header
+	if s.fillSummary(&expected); expected != *header {
+		return types.Reject("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
+			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
+			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
+	}
+	if root := s.ComputeRoot(); header.StateRoot != root {
+		return types.Reject("STF-POST-2", "wrong_state_root", "state_root=%#x, expected %#x", header.StateRoot, root)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package types
+
+import (
+	"cmp"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+)
+
+// VoteData is what all votes for one block share (STF-VOTE-1).
+type VoteData struct {
+	Slot      uint64
+	BlockRoot Root
+	Source    Justified
+	SetsRoot  Root
+}
+
+// Vote is the object that a group signs.
+type Vote struct {
+	Data   VoteData
+	Commit bool
+}
+
+// SignedVote is one group's vote.
+type SignedVote struct {
+	Vote      Vote
+	GroupID   uint64
+	Signature BLSSignature
+}
+
+// Aggregate is the sum of the signatures of the committee entries in Bits.
+type Aggregate struct {
+	Bits      ssz.Bitlist `max:"32768"`
+	Signature BLSSignature
+}
+
+// InfinitySignature is the signature of an aggregate with no bit set (SET-4).
+var InfinitySignature = BLSSignature{0xc0}
+
+// Certificate holds the votes for one block, by the value of their commit bit.
+type Certificate struct {
+	Data   VoteData
+	Commit Aggregate
+	Plain  Aggregate
+}
+
+// BlockHeader commits to a block and summarizes its post-state.
+type BlockHeader struct {
+	Slot            uint64
+	Proposer        uint64
+	ParentRoot      Root
+	StateRoot       Root
+	BodyRoot        Root
+	Height          uint64
+	JustifiedSlot   uint64
+	SetsRoot        Root
+	RecentRootsRoot Root
+}
+
+// ComputeRoot returns the block's root.
+func (h *BlockHeader) ComputeRoot() Root { return ssz.ComputeRoot(h) }
+
+// Outranks reports whether the block's rank is better than other's (FC-HEAD-1).
+func (h *BlockHeader) Outranks(other *BlockHeader) bool {
+	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height),
+		cmp.Compare(h.Slot, other.Slot)) > 0
+}
+
+// SignedBlockHeader is a header with its proposer's signature.
+type SignedBlockHeader struct {
+	Header    BlockHeader
+	Signature BLSSignature
+}
+
+// BlockEvidence shows two blocks by one group for one slot.
+type BlockEvidence struct {
+	First  SignedBlockHeader
+	Second SignedBlockHeader
+}
+
+// VoteEvidence shows two votes by one group for one slot.
+type VoteEvidence struct {
+	First  SignedVote
+	Second SignedVote
+}
+
+// BlockBody holds a block's contents.
+type BlockBody struct {
+	Certificates  []Certificate     `max:"1"`
+	BlockEvidence []BlockEvidence   `max:"16"`
+	VoteEvidence  []VoteEvidence    `max:"16"`
+	Operations    []SignedOperation `max:"4"`
+	Transfers     Transfers         `max:"524288"`
+	Results       []byte            `max:"524288"`
+
+	hashes []Root
+	root   *Root
+}
+
+// GetTransferHashes returns the hash of each transfer. It is memoized: the body must not change
+// afterwards, and the first call must not be concurrent with another.
+func (b *BlockBody) GetTransferHashes() []Root {
+	if b.hashes == nil {
+		b.hashes = b.Transfers.ComputeHashes()
+	}
+	return b.hashes
+}
+
+// GetRoot returns root(body). It is memoized like GetTransferHashes.
+func (b *BlockBody) GetRoot() Root {
+	if b.root == nil {
+		roots := b.Transfers.computeSignedRoots(b.GetTransferHashes())
+		transfersRoot := merkle.MixLength(merkle.ComputeRoot(roots, merkle.GetDepth(MaxTransfers)), len(roots))
+		b.root = new(ssz.CombineFieldRoots(ssz.ComputeFieldRoots(b, map[string]Root{"Transfers": transfersRoot})))
+	}
+	return *b.root
+}
+
+// SignedBlock is a whole block.
+type SignedBlock struct {
+	Header    BlockHeader
+	Signature BLSSignature
+	Body      BlockBody
+}
+
+// GetSignedHeader returns the block without its body.
+func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
+	return SignedBlockHeader{b.Header, b.Signature}
+}

@@ -1,0 +1,39 @@
+package types
+
+import (
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+)
+
+// RuleError is a rejection by a rule of the specification.
+type RuleError struct {
+	Rule   string
+	Code   string
+	Detail string
+}
+
+func (e *RuleError) Error() string { return fmt.Sprintf("%s (%s): %s", e.Code, e.Rule, e.Detail) }
+
+// Reject returns a RuleError with a formatted detail.
+func Reject(rule, code, format string, arguments ...any) error {
+	return &RuleError{rule, code, fmt.Sprintf(format, arguments...)}
+}
+
+// GetCode returns the rejection code of err, or "" if err is not a RuleError.
+func GetCode(err error) string {
+	if ruleError, found := errors.AsType[*RuleError](err); found {
+		return ruleError.Code
+	}
+	return ""
+}
+
+// Decode decodes data as T and reports a failure with the code of SSZ-2.
+func Decode[T any](data []byte) (*T, error) {
+	value := new(T)
+	if err := ssz.Decode(data, value); err != nil {
+		return nil, Reject("SSZ-2", "malformed", "%v", err)
+	}
+	return value, nil
+}

@@ -1,0 +1,131 @@
+package types
+
+// GenesisMember is a member bank at genesis.
+type GenesisMember struct {
+	PublicKey EdKey
+	Name      [32]byte
+}
+
+// GenesisGroup is a key group at genesis.
+type GenesisGroup struct {
+	Member         uint64
+	PublicKey      BLSKey
+	ValidatorCount uint64
+}
+
+// GenesisValidator is a validator at genesis.
+type GenesisValidator struct {
+	PublicKey BLSKey
+	Stake     uint64
+}
+
+// GenesisAccount is an account at genesis.
+type GenesisAccount struct {
+	PublicKey EdKey
+	Balance   uint64
+	Member    uint64
+}
+
+// Genesis holds the inputs from which every node computes the genesis state.
+type Genesis struct {
+	Config     Config
+	Members    []GenesisMember    `max:"256"`
+	Groups     []GenesisGroup     `max:"32768"`
+	Validators []GenesisValidator `max:"1048576"`
+	Accounts   []GenesisAccount   `max:"268435456"`
+}
+
+// Member is a member bank.
+type Member struct {
+	PublicKey EdKey
+	Name      [32]byte
+	Nonce     uint64
+	IsActive  bool
+}
+
+// Group is a key group: validators that sign with the sum of their keys.
+type Group struct {
+	Member         uint64
+	PublicKey      BLSKey
+	Stake          uint64
+	FirstValidator uint64
+	ValidatorCount uint64
+	IsConvicted    bool
+}
+
+// Validator is one element of Validators.
+type Validator struct {
+	PublicKey BLSKey
+	Stake     uint64
+	GroupID   uint64
+	Member    uint64
+}
+
+// Account is the decoded form of an AccountRecord.
+type Account struct {
+	PublicKey    EdKey
+	Balance      uint64
+	Nonce        uint64
+	PreviousHash [8]byte
+	Member       uint64
+}
+
+// Revocation names a revoked credential.
+type Revocation struct {
+	Member uint64
+	Serial uint64
+}
+
+// SetEntry is a group in a validator set.
+type SetEntry struct {
+	GroupID   uint64
+	Member    uint64
+	PublicKey BLSKey
+	Stake     uint64
+}
+
+// Sets holds the active validator set and the pending one, if any.
+type Sets struct {
+	SetNumber uint64
+	Active    []SetEntry `max:"32768"`
+	Pending   []SetEntry `max:"32768"`
+}
+
+// Justified is the slot of the latest certificate and the checkpoint at that slot.
+type Justified struct {
+	Slot uint64
+	Root Root
+}
+
+// RecentRoots holds the latest block root at each of the previous 64 slots.
+type RecentRoots [RecentRootCount]Root
+
+// StateCore is the state without its two large lists. Its slices are shared between copies, so a
+// writer replaces them instead of modifying them.
+type StateCore struct {
+	ConfigRoot      Root
+	Slot            uint64
+	Height          uint64
+	Justified       Justified
+	RecentRoots     RecentRoots
+	Sets            Sets
+	PendingSlot     uint64
+	TotalSupply     uint64
+	GovernanceNonce uint64
+	Members         []Member     `max:"256"`
+	Groups          []Group      `max:"32768"`
+	Participation   []uint64     `max:"32768"`
+	Revocations     []Revocation `max:"65536"`
+}
+
+// IsActiveMember reports whether member exists and is active.
+func (c *StateCore) IsActiveMember(member uint64) bool {
+	return member < uint64(len(c.Members)) && c.Members[member].IsActive
+}
+
+// State is the encoding of a whole state.
+type State struct {
+	Core       StateCore
+	Validators Validators `max:"1048576"`
+	Accounts   Accounts   `max:"268435456"`
+}
