@@ -1,0 +1,229 @@
+package sdk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+)
+
+const (
+	// DefaultTimeout bounds a request, including the transfer of its response.
+	DefaultTimeout = 30 * time.Second
+
+	maxJSONBytes  = 64 << 20 // A batch of 10,000 statuses takes about 3 MiB.
+	maxSSZBytes   = 1 << 30  // A state with 10 million accounts takes 640 MB.
+	maxErrorBytes = 64 << 10
+
+	mediaTypeJSON = "application/json"
+	mediaTypeSSZ  = "application/octet-stream"
+)
+
+// Options configures a Client. The zero value suits a node on loopback.
+type Options struct {
+	// Token is the member's API token (API-AUTH-1).
+	Token string
+	// RootCAs verifies the node's certificate. Nil means the system's roots.
+	RootCAs *x509.CertPool
+	// Timeout bounds each request except an event stream. Zero means DefaultTimeout.
+	Timeout time.Duration
+	// Transport replaces the default transport, which uses RootCAs and no proxy.
+	Transport http.RoundTripper
+}
+
+// ReadOptions reads a token file and a PEM file of certificates. Either path may be empty.
+func ReadOptions(tokenPath, certificatePath string) (options Options, err error) {
+	if tokenPath != "" {
+		content, err := os.ReadFile(tokenPath)
+		if err != nil {
+			return options, fmt.Errorf("read token: %w", err)
+		}
+		options.Token = strings.TrimSpace(string(content))
+	}
+	if certificatePath != "" {
+		content, err := os.ReadFile(certificatePath)
+		if err != nil {
+			return options, fmt.Errorf("read certificate: %w", err)
+		}
+		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(content) {
+			return options, fmt.Errorf("%s has no certificate, expected PEM", certificatePath)
+		}
+	}
+	return options, nil
+}
+
+// Client calls the API of one node. It never retries, and is safe for concurrent use.
+type Client struct {
+	baseURL string
+	token   string
+	timeout time.Duration
+	http    *http.Client
+}
+
+// NewClient returns a client for a URL such as http://127.0.0.1:5052. It does not connect.
+func NewClient(nodeURL string, options Options) (*Client, error) {
+	parsed, err := url.Parse(nodeURL)
+	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
+		return nil, fmt.Errorf("node URL=%q, expected http://HOST:PORT or https://HOST:PORT", nodeURL)
+	}
+	if options.Token != "" && parsed.Scheme == "http" && !isLoopback(parsed.Hostname()) {
+		return nil, fmt.Errorf("node URL=%q would expose the token, expected https", nodeURL)
+	}
+	transport := options.Transport
+	if transport == nil {
+		transport = &http.Transport{
+			DialContext:         (&net.Dialer{Timeout: 5 * time.Second}).DialContext,
+			TLSClientConfig:     &tls.Config{RootCAs: options.RootCAs, MinVersion: tls.VersionTLS12},
+			TLSHandshakeTimeout: 10 * time.Second,
+			MaxIdleConnsPerHost: 8,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		}
+	}
+	return &Client{
+		baseURL: strings.TrimRight(nodeURL, "/"),
+		token:   options.Token,
+		timeout: cmp.Or(options.Timeout, DefaultTimeout),
+		http: &http.Client{
+			Transport:     transport,
+			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+		},
+	}, nil
+}
+
+func isLoopback(host string) bool {
+	address, err := netip.ParseAddr(host)
+	return host == "localhost" || err == nil && address.IsLoopback()
+}
+
+// URL returns the node's base URL.
+func (c *Client) URL() string { return c.baseURL }
+
+// Close closes the idle connections. The client remains usable.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// request describes one call. It is a POST if it has a contentType.
+type request struct {
+	path        string
+	accept      string
+	contentType string
+	body        []byte
+}
+
+// open sends a request and returns a response with a 2xx status, or an error.
+func (c *Client) open(ctx context.Context, r request) (*http.Response, error) {
+	method := http.MethodGet
+	if r.contentType != "" {
+		method = http.MethodPost
+	}
+	httpRequest, err := http.NewRequestWithContext(ctx, method, c.baseURL+r.path, bytes.NewReader(r.body))
+	if err != nil {
+		return nil, err
+	}
+	httpRequest.Header.Set("Accept", r.accept)
+	if r.contentType != "" {
+		httpRequest.Header.Set("Content-Type", r.contentType)
+		// Every POST is idempotent. This lets net/http repeat one that met a closed idle connection.
+		httpRequest.Header["Idempotency-Key"] = nil
+	}
+	if c.token != "" {
+		httpRequest.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.http.Do(httpRequest)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		return nil, readError(response)
+	}
+	return response, nil
+}
+
+// reply is a complete successful response.
+type reply struct {
+	statusCode int
+	header     http.Header
+	body       []byte
+}
+
+func (c *Client) fetch(ctx context.Context, r request, maxBytes int64) (reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.timeout)
+	defer cancel()
+	response, err := c.open(ctx, r)
+	if err != nil {
+		return reply{}, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
+	if err != nil {
+		return reply{}, c.wrapResponseError(r.path, err)
+	}
+	return reply{response.StatusCode, response.Header, body}, nil
+}
+
+func (c *Client) wrapResponseError(path string, cause error) error {
+	return fmt.Errorf("response of %s%s: %w", c.baseURL, path, cause)
+}
+
+// envelope is a successful JSON response (API-JSON-1).
+type envelope[T any] struct {
+	Data      *T   `json:"data"`
+	Finalized bool `json:"finalized"`
+	// The feed's fields.
+	NextCursor *Cursor `json:"next_cursor"`
+	IsComplete bool    `json:"is_complete"`
+}
+
+func fetchEnvelope[T any](ctx context.Context, c *Client, r request) (result envelope[T], err error) {
+	r.accept = mediaTypeJSON
+	response, err := c.fetch(ctx, r, maxJSONBytes)
+	if err == nil {
+		if err = json.Unmarshal(response.body, &result); err != nil {
+			err = c.wrapResponseError(r.path, err)
+		} else if result.Data == nil {
+			err = c.wrapResponseError(r.path, fmt.Errorf("API-JSON-1: no data in %.100q", response.body))
+		}
+	}
+	if err != nil {
+		return envelope[T]{Data: new(T)}, err
+	}
+	return result, nil
+}
+
+func getData[T any](ctx context.Context, c *Client, path string) (T, error) {
+	result, err := fetchEnvelope[T](ctx, c, request{path: path})
+	return *result.Data, err
+}
+
+// GetBytes returns the undecoded body of an SSZ endpoint, such as
+// /puddlewick/v1/states/head, and its Puddlewick-Finalized header.
+func (c *Client) GetBytes(ctx context.Context, path string) (body []byte, isFinalized bool, err error) {
+	response, err := c.fetch(ctx, request{path: path, accept: mediaTypeSSZ}, maxSSZBytes)
+	return response.body, response.header.Get("Puddlewick-Finalized") == "true", err
+}
+
+func getSSZ[T any](ctx context.Context, c *Client, path string) (value *T, isFinalized bool, err error) {
+	body, isFinalized, err := c.GetBytes(ctx, path)
+	if err != nil {
+		return nil, false, err
+	}
+	value = new(T)
+	if err := ssz.Unmarshal(body, value); err != nil {
+		return nil, false, c.wrapResponseError(path, err)
+	}
+	return value, isFinalized, nil
+}

@@ -1,0 +1,94 @@
+package sdk
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+)
+
+// Code identifies an API error (API-ERROR-1) or the refusal of one transfer
+// (SUBMIT-1 to SUBMIT-9). Test for one with errors.Is(err, sdk.ErrSyncing).
+type Code string
+
+func (c Code) Error() string { return string(c) }
+
+// The codes of spec/api.md and spec/transfers.md.
+const (
+	ErrMalformedRequest   Code = "malformed_request"
+	ErrUnauthorized       Code = "unauthorized"
+	ErrNotFound           Code = "not_found"
+	ErrTransferNotFound   Code = "transfer_not_found"
+	ErrHistoryUnavailable Code = "history_unavailable"
+	ErrBatchTooLarge      Code = "batch_too_large"
+	ErrRateLimited        Code = "rate_limited"
+	ErrInternal           Code = "internal_error"
+	ErrSyncing            Code = "syncing"
+	ErrDiverged           Code = "diverged"
+
+	ErrMalformedTransfer Code = "malformed_transfer"
+	ErrAmountOverflow    Code = "amount_overflow"
+	ErrUnknownSender     Code = "unknown_sender"
+	ErrNonceReused       Code = "nonce_reused"
+	ErrBadSignature      Code = "bad_signature"
+	ErrNonceConflict     Code = "nonce_conflict"
+	ErrUnknownRecipient  Code = "unknown_recipient"
+	ErrNonceGap          Code = "nonce_gap"
+	ErrWrongPreviousHash Code = "wrong_previous_hash"
+	ErrPoolFull          Code = "pool_full"
+	ErrStaleKey          Code = "stale_key"
+)
+
+// Error is a response whose HTTP status is not 2xx.
+type Error struct {
+	URL        string        `json:"-"`
+	StatusCode int           `json:"code"`
+	Code       Code          `json:"error"` // Empty if the body is not an API error.
+	Message    string        `json:"message"`
+	RetryAfter time.Duration `json:"-"` // Zero if the node gave none.
+}
+
+func (e *Error) Error() string {
+	return fmt.Sprintf("%s: HTTP %d %s: %s", e.URL, e.StatusCode, e.Code, e.Message)
+}
+
+// Unwrap returns the code.
+func (e *Error) Unwrap() error { return e.Code }
+
+func readError(response *http.Response) *Error {
+	result := &Error{URL: response.Request.URL.Redacted()}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // A partial body is still reported.
+	if json.Unmarshal(body, result) != nil {
+		result.Message = fmt.Sprintf("%.200q", body)
+	}
+	result.StatusCode = response.StatusCode
+	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
+		result.RetryAfter = time.Duration(seconds) * time.Second
+	}
+	return result
+}
+
+// GetRetryAfter returns the delay that the node asked for with err, or zero.
+func GetRetryAfter(err error) time.Duration {
+	if apiError, ok := errors.AsType[*Error](err); ok {
+		return apiError.RetryAfter
+	}
+	return 0
+}
+
+// IsPermanent reports whether repeating the request that gave err cannot
+// succeed, because the request itself or its token is wrong.
+func IsPermanent(err error) bool {
+	apiError, ok := errors.AsType[*Error](err)
+	if !ok {
+		return false
+	}
+	switch apiError.StatusCode {
+	case http.StatusNotFound, http.StatusGone, http.StatusTooManyRequests, http.StatusRequestTimeout:
+		return false
+	}
+	return apiError.StatusCode < http.StatusInternalServerError
+}

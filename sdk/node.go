@@ -1,0 +1,106 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// NodeState is the state of a node's sync machine.
+type NodeState string
+
+// The states of a node.
+const (
+	NodeSyncing  NodeState = "syncing"
+	NodeReady    NodeState = "ready"
+	NodeDiverged NodeState = "diverged"
+)
+
+// SyncStatus is the response of node/syncing.
+type SyncStatus struct {
+	HeadSlot        uint64    `json:"head_slot,string"`
+	SyncDistance    uint64    `json:"sync_distance,string"`
+	IsSyncing       bool      `json:"is_syncing"`
+	State           NodeState `json:"state"`
+	Phase           string    `json:"phase"`
+	ProgressPercent uint64    `json:"progress_percent,string"`
+	SecondsLeft     uint64    `json:"seconds_left,string"`
+	ClockMs         int64     `json:"clock_ms,string"`
+	PeerClockMs     int64     `json:"peer_clock_ms,string"`
+	FinalizedSlot   uint64    `json:"finalized_slot,string"`
+	FinalizedEpoch  uint64    `json:"finalized_epoch,string"`
+	EarliestSlot    uint64    `json:"earliest_slot,string"`
+}
+
+// Identity is the response of node/identity.
+type Identity struct {
+	PeerID        string      `json:"peer_id"`
+	P2PAddresses  []string    `json:"p2p_addresses"`
+	PublicKey     types.EdKey `json:"public_key"`
+	Member        uint64      `json:"member,string"`
+	PeerAddress   string      `json:"peer_address"`
+	DirectAddress string      `json:"direct_address"`
+}
+
+// Peer is an authenticated peer of a node.
+type Peer struct {
+	PeerID    string `json:"peer_id"`
+	Address   string `json:"last_seen_p2p_address"`
+	Direction string `json:"direction"`
+	Client    string `json:"client"`
+	Member    uint64 `json:"member,string"`
+}
+
+// GetHealth returns the node's state. It needs no token.
+func (c *Client) GetHealth(ctx context.Context) (NodeState, error) {
+	response, err := c.fetch(ctx, request{path: "/eth/v1/node/health", accept: "*/*"}, maxErrorBytes)
+	if apiError, ok := errors.AsType[*Error](err); ok && apiError.StatusCode == http.StatusServiceUnavailable {
+		return NodeDiverged, nil
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case response.statusCode == http.StatusOK:
+		return NodeReady, nil
+	}
+	return NodeSyncing, nil
+}
+
+// GetVersion returns the client's name and version, as name/version.
+func (c *Client) GetVersion(ctx context.Context) (string, error) {
+	data, err := getData[struct {
+		Version string `json:"version"`
+	}](ctx, c, "/eth/v1/node/version")
+	return data.Version, err
+}
+
+// GetSyncStatus returns the node's head, finality and sync progress.
+func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
+	return getData[SyncStatus](ctx, c, "/eth/v1/node/syncing")
+}
+
+// GetIdentity returns the node's key, member and addresses.
+func (c *Client) GetIdentity(ctx context.Context) (Identity, error) {
+	return getData[Identity](ctx, c, "/eth/v1/node/identity")
+}
+
+// GetPeers returns the node's authenticated peers.
+func (c *Client) GetPeers(ctx context.Context) ([]Peer, error) {
+	return getData[[]Peer](ctx, c, "/eth/v1/node/peers")
+}
+
+// GetPeerCount returns the number of connected peers.
+func (c *Client) GetPeerCount(ctx context.Context) (uint64, error) {
+	data, err := getData[struct {
+		Connected uint64 `json:"connected,string"`
+	}](ctx, c, "/eth/v1/node/peer_count")
+	return data.Connected, err
+}
+
+// GetMetrics returns /metrics in Prometheus's text format.
+func (c *Client) GetMetrics(ctx context.Context) ([]byte, error) {
+	response, err := c.fetch(ctx, request{path: "/metrics", accept: "text/plain"}, maxJSONBytes)
+	return response.body, err
+}

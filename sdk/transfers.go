@@ -1,0 +1,101 @@
+package sdk
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"fmt"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// MaxBatchSize is the largest number of transfers or ids in one request (API-LIMIT-1).
+const MaxBatchSize = 10_000
+
+// Status is the state of a transfer (STATUS-1).
+type Status string
+
+// The statuses. The last three are given only for finalized transfers.
+const (
+	StatusPending  Status = "pending"
+	StatusIncluded Status = "included"
+	StatusSettled  Status = "settled"
+	StatusRejected Status = "rejected"
+	StatusExpired  Status = "expired"
+)
+
+// ReasonSuperseded is the reason of a transfer that another finalized one made impossible.
+const ReasonSuperseded = "superseded"
+
+// TransferStatus is a node's answer about one transfer: a status, or an item
+// error, which has an empty Status. Neither ErrTransferNotFound nor
+// ErrHistoryUnavailable permits paying again.
+type TransferStatus struct {
+	ID        types.TransferID `json:"id,omitzero"`
+	Status    Status           `json:"status,omitempty"`
+	Finalized bool             `json:"finalized"`
+	Reason    string           `json:"reason,omitempty"`
+
+	// BlockSlot is zero if no block includes the transfer. Index is its position in the block.
+	BlockSlot uint64     `json:"block_slot,string,omitzero"`
+	BlockRoot types.Root `json:"block_root,omitzero"`
+	Index     *uint64    `json:"index,string,omitempty"`
+
+	// Code is the item error, or ErrStaleKey beside StatusPending.
+	Code          Code   `json:"error,omitempty"`
+	Message       string `json:"message,omitempty"`
+	Retryable     bool   `json:"retryable,omitempty"`
+	ExpectedNonce uint64 `json:"expected_nonce,string,omitzero"` // For ErrNonceGap.
+}
+
+// Err returns nil, or an error that wraps Code.
+func (s TransferStatus) Err() error {
+	if s.Code == "" {
+		return nil
+	}
+	return fmt.Errorf("transfer id=%s: %w: %s", s.ID, s.Code, s.Message)
+}
+
+// SignTransfer signs transfer with its sender's key for the chain that genesisRoot names.
+func SignTransfer(key ed25519.PrivateKey, transfer types.Transfer, genesisRoot types.Root) types.SignedTransfer {
+	return types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(key, transfer, genesisRoot)}
+}
+
+// SubmitTransfers submits 1 to MaxBatchSize transfers and returns one answer for
+// each, in order. Submitting a transfer again is safe. After an error, the node
+// may or may not hold the transfers.
+func (c *Client) SubmitTransfers(ctx context.Context, transfers []types.SignedTransfer) ([]TransferStatus, error) {
+	body := ssz.MarshalUnchecked(transferList(transfers))
+	return c.postBatch(ctx, request{path: "/puddlewick/v1/transfers", contentType: mediaTypeSSZ, body: body}, len(transfers))
+}
+
+// transferList encodes as concatenated transfers.
+type transferList []types.SignedTransfer
+
+func (transferList) Limit() uint64 { return MaxBatchSize }
+
+// GetTransferStatus returns the status of one transfer, or ErrTransferNotFound.
+func (c *Client) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
+	return getData[TransferStatus](ctx, c, "/puddlewick/v1/transfers/"+id.String())
+}
+
+// GetTransferStatuses returns one answer for each of 1 to MaxBatchSize ids, in order.
+func (c *Client) GetTransferStatuses(ctx context.Context, ids []types.TransferID) ([]TransferStatus, error) {
+	body, err := json.Marshal(ids)
+	if err != nil {
+		return nil, err
+	}
+	return c.postBatch(ctx, request{path: "/puddlewick/v1/transfers/status", contentType: mediaTypeJSON, body: body}, len(ids))
+}
+
+func (c *Client) postBatch(ctx context.Context, r request, itemCount int) ([]TransferStatus, error) {
+	result, err := fetchEnvelope[[]TransferStatus](ctx, c, r)
+	if err != nil {
+		return nil, err
+	}
+	if len(*result.Data) != itemCount {
+		return nil, c.wrapResponseError(r.path, fmt.Errorf("answer count=%d, expected %d", len(*result.Data), itemCount))
+	}
+	return *result.Data, nil
+}
