@@ -1,11 +1,10 @@
 package keys
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"encoding/hex"
-	"errors"
 	"fmt"
+	"os"
 )
 
 // WriteEd25519File creates path, with mode 0600, holding the key's seed as 64 hex digits and a
@@ -17,8 +16,12 @@ func WriteEd25519File(path string, key ed25519.PrivateKey, durability Durability
 	return nil
 }
 
-// ReadEd25519File reads a file in the format of WriteEd25519File.
+// ReadEd25519File reads a file in the format of WriteEd25519File. It refuses a file that its group
+// or others can read.
 func ReadEd25519File(path string) (ed25519.PrivateKey, error) {
+	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o044 != 0 {
+		return nil, fmt.Errorf("read Ed25519 key %s: mode=%04o, expected no read permission for group or others (chmod 600)", path, info.Mode().Perm())
+	}
 	content, err := readSmallFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read Ed25519 key: %w", err)
@@ -30,15 +33,13 @@ func ReadEd25519File(path string) (ed25519.PrivateKey, error) {
 	return key, nil
 }
 
-// parseEd25519Seed accepts surrounding white space and either letter case. Its errors never quote the content.
 func parseEd25519Seed(content []byte) (ed25519.PrivateKey, error) {
-	digits := bytes.TrimSpace(content)
-	if len(digits) != 2*ed25519.SeedSize {
-		return nil, fmt.Errorf("length=%d characters, expected %d hex digits", len(digits), 2*ed25519.SeedSize)
-	}
-	seed, err := hex.AppendDecode(nil, digits)
+	seed, err := decodeHexFile(content)
 	if err != nil {
-		return nil, errors.New("the seed contains a character that is not a hex digit")
+		return nil, err
+	}
+	if len(seed) != ed25519.SeedSize {
+		return nil, fmt.Errorf("length=%d hex digits, expected %d", 2*len(seed), 2*ed25519.SeedSize)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
 }

@@ -1,8 +1,10 @@
 // Package keys derives and stores key material: EIP-2333 derivation of a
-// group's BLS keys, EIP-2335 keystores, and Ed25519 seed files.
+// group's BLS keys, EIP-2335 keystores, Ed25519 seed files and credential files.
 package keys
 
 import (
+	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -64,4 +66,13 @@ func readSmallFile(path string) ([]byte, error) {
 		return nil, fmt.Errorf("%s: size exceeds the limit of %d bytes", path, maxFileBytes)
 	}
 	return content, nil
+}
+
+// decodeHexFile accepts a 0x prefix, upper case and surrounding white space. Its error never quotes the content.
+func decodeHexFile(content []byte) ([]byte, error) {
+	decoded, err := hex.AppendDecode(nil, bytes.TrimPrefix(bytes.ToLower(bytes.TrimSpace(content)), []byte("0x")))
+	if err != nil {
+		return nil, errors.New("the content is not an even number of hex digits")
+	}
+	return decoded, nil
 }

@@ -15,6 +15,7 @@ import (
 	keystorev4 "github.com/wealdtech/go-eth2-wallet-encryptor-keystorev4"
 
 	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/reference/types"
 )
 
 var testSeed = bytes.Repeat([]byte{7}, 32)
@@ -168,10 +169,28 @@ func TestEd25519FileFormat(t *testing.T) {
 	if readKey, err := ReadEd25519File(path); err != nil || !readKey.Equal(key) {
 		t.Fatalf("err=%v, or the key differs from the original", err)
 	}
+	requireNoError(t, os.Chmod(path, 0o640))
+	if _, err := ReadEd25519File(path); err == nil || !strings.Contains(err.Error(), "mode=0640") {
+		t.Errorf("err=%v, expected a refusal of mode=0640", err)
+	}
 	for _, content := range []string{"", strings.Repeat("07", 31), strings.Repeat("zz", 32)} {
 		if _, err := parseEd25519Seed([]byte(content)); err == nil {
 			t.Errorf("%q was accepted", content)
 		}
+	}
+}
+
+func TestCredentialFileRoundTrip(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credential")
+	expected := types.SignedCredential{Credential: types.Credential{Member: 3, Role: 2, Serial: 9}, Signature: types.EdSignature{1}}
+	requireNoError(t, WriteCredentialFile(path, expected, Durable))
+	requireNoError(t, os.WriteFile(path, append(readFile(t, path), "\r\n0x"+strings.ToUpper(string(readFile(t, path)))...), 0o600))
+	if credentials, err := ReadCredentialFile(path); err != nil || len(credentials) != 2 || credentials[0] != expected || credentials[1] != expected {
+		t.Fatalf("credentials=%+v err=%v, expected %+v twice", credentials, err, expected)
+	}
+	requireNoError(t, os.WriteFile(path, readFile(t, path)[2:], 0o600))
+	if _, err := ReadCredentialFile(path); err == nil {
+		t.Fatal("a truncated credential was accepted")
 	}
 }
 
@@ -188,9 +207,9 @@ func FuzzDecryptKey(f *testing.F) {
 }
 
 func FuzzParseEd25519Seed(f *testing.F) {
-	f.Add([]byte(strings.Repeat("aB", 32) + "\r\n"))
+	f.Add([]byte("0x" + strings.Repeat("aB", 32) + "\r\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if key, err := parseEd25519Seed(content); err == nil && !strings.EqualFold(hex.EncodeToString(key.Seed()), string(bytes.TrimSpace(content))) {
+		if key, err := parseEd25519Seed(content); err == nil && !strings.Contains(strings.ToLower(string(content)), hex.EncodeToString(key.Seed())) {
 			t.Fatalf("seed=%x differs from content=%q", key.Seed(), content)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/reference/types"
 )
 
 // blockMask is a set of block indices. Index 0 is the genesis block.
@@ -21,7 +22,7 @@ type sets struct{ number, active, pending int }
 // block is a block with the consensus fields of its post-state.
 type block struct {
 	view        protection.Block
-	recentRoots [protection.RecentRootCount][32]byte // a root's first byte is the block's index plus 1
+	recentRoots [types.RecentRootCount]types.Root // a root's first byte is the block's index plus 1
 	parent      int
 	certified   int // the block whose certificate this block carries, or none
 	ancestors   blockMask
@@ -51,7 +52,7 @@ type tree struct {
 func (t *tree) initialize(bounds *Bounds) {
 	t.bounds = bounds
 	for index := range t.blocks {
-		t.blocks[index].view = protection.Block{Root: [32]byte{byte(index + 1)}, RecentRoots: &t.blocks[index].recentRoots}
+		t.blocks[index].view = protection.Block{Root: types.Root{byte(index + 1)}, RecentRoots: &t.blocks[index].recentRoots}
 	}
 	genesis := &t.blocks[0]
 	genesis.ancestors, genesis.sets, genesis.usedSetCount = 1, sets{pending: none}, 1

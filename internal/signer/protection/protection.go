@@ -3,16 +3,24 @@
 // and the model check in spec/model run this same code.
 package protection
 
-import "cmp"
+import (
+	"cmp"
 
-// RecentRootCount is RECENT_ROOTS.
-const RecentRootCount = 64
+	"puddlewick.example/puddlewick/reference/types"
+)
 
-// Record is the state that must be on stable storage before a signature is released.
+// Record is the state that must be on stable storage before a signature is released (SIGNER-RECORD-1).
 type Record struct {
 	LastBlockSlot uint64
 	LastVoteSlot  uint64
 	LockSlot      uint64
+}
+
+// Merge raises each field of r to at least other's.
+func (r *Record) Merge(other Record) {
+	r.LastBlockSlot = max(r.LastBlockSlot, other.LastBlockSlot)
+	r.LastVoteSlot = max(r.LastVoteSlot, other.LastVoteSlot)
+	r.LockSlot = max(r.LockSlot, other.LockSlot)
 }
 
 // Rank orders blocks (FC-HEAD-1).
@@ -20,6 +28,11 @@ type Rank struct {
 	JustifiedSlot uint64
 	Height        uint64
 	Slot          uint64
+}
+
+// GetRank returns the rank of the block that has this header.
+func GetRank(header *types.BlockHeader) Rank {
+	return Rank{JustifiedSlot: header.JustifiedSlot, Height: header.Height, Slot: header.Slot}
 }
 
 // Compare returns -1, 0 or 1 if r ranks below, equal to or above other.
@@ -30,21 +43,21 @@ func (r Rank) Compare(other Rank) int {
 // Block is what the voting rule reads of a block. Rank.JustifiedSlot is its vote's source.slot.
 type Block struct {
 	Rank        Rank
-	Root        [32]byte
-	RecentRoots *[RecentRootCount][32]byte
+	Root        types.Root
+	RecentRoots *[types.RecentRootCount]types.Root
 }
 
 // FindCheckpoint returns the root of the block's latest ancestor at or before boundary(slot). It
 // returns false if that boundary is older than RecentRoots.
-func (b *Block) FindCheckpoint(slot, slotsPerCheckpoint uint64) ([32]byte, bool) {
+func (b *Block) FindCheckpoint(slot, slotsPerCheckpoint uint64) (types.Root, bool) {
 	boundary := slot - slot%slotsPerCheckpoint
 	switch {
 	case boundary >= b.Rank.Slot:
 		return b.Root, true
-	case b.Rank.Slot-boundary > RecentRootCount:
-		return [32]byte{}, false
+	case b.Rank.Slot-boundary > types.RecentRootCount:
+		return types.Root{}, false
 	default:
-		return b.RecentRoots[boundary%RecentRootCount], true
+		return b.RecentRoots[boundary%types.RecentRootCount], true
 	}
 }
 
@@ -64,12 +77,12 @@ type State struct {
 	Record
 	// LastRank is zero before the first vote; every block that has vote data outranks that.
 	LastRank      Rank
-	LastTarget    [32]byte
+	LastTarget    types.Root
 	HasLastTarget bool
 	BreakSlot     uint64
 }
 
-// CheckVote reports whether a vote for a block of this rank is allowed.
+// CheckVote reports whether a vote for a block of this rank is allowed (SIGNER-VOTE-1).
 func (s *State) CheckVote(rank Rank) Refusal {
 	switch {
 	case rank.Slot <= s.LastVoteSlot:
@@ -83,8 +96,8 @@ func (s *State) CheckVote(rank Rank) Refusal {
 	}
 }
 
-// RecordVote records a vote for block and returns its commit bit. On a refusal s is unchanged.
-// The caller must persist s.Record before it releases the signature.
+// RecordVote records a vote for block and returns its commit bit (SIGNER-VOTE-2). On a refusal s is
+// unchanged. The caller must persist s.Record before it releases the signature.
 func (s *State) RecordVote(block *Block, slotsPerCheckpoint uint64) (commit bool, refusal Refusal) {
 	if refusal := s.CheckVote(block.Rank); refusal != Allowed {
 		return false, refusal
@@ -98,8 +111,8 @@ func (s *State) RecordVote(block *Block, slotsPerCheckpoint uint64) (commit bool
 	return block.Rank.JustifiedSlot >= s.BreakSlot, Allowed
 }
 
-// RecordBlock records a block signature and reports whether it is allowed. The caller must persist
-// s.Record before it releases the signature.
+// RecordBlock records a block signature and reports whether it is allowed (SIGNER-BLOCK-3). The
+// caller must persist s.Record before it releases the signature.
 func (s *State) RecordBlock(slot uint64) bool {
 	if slot <= s.LastBlockSlot {
 		return false
