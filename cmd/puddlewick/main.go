@@ -26,7 +26,8 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
-	// One line for each top-level command.
+		// One line for each top-level command.
+		newDevnetCommand(),
 	)
 	return root
 }

@@ -1,0 +1,36 @@
+// Package credential issues what admits a node, a signer or a bank's software to a network:
+// the credentials of spec/network.md, API tokens and the API's TLS certificates.
+package credential
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Issuer signs one member's credentials for one chain.
+type Issuer struct {
+	Member      uint64
+	Key         ed25519.PrivateKey
+	GenesisRoot types.Root
+	// ExpiryTime is in Unix seconds.
+	ExpiryTime uint64
+}
+
+// Issue signs a credential for subject.
+func (i Issuer) Issue(role uint8, subject [32]byte, serial uint64) types.SignedCredential {
+	credential := types.Credential{Member: i.Member, Role: role, Subject: subject, Serial: serial, ExpiryTime: i.ExpiryTime}
+	return types.SignedCredential{Credential: credential, Signature: types.SignEd(i.Key, credential, i.GenesisRoot)}
+}
+
+// IssueToken returns a new API token (API-AUTH-1), which is a secret.
+func (i Issuer) IssueToken(serial uint64) string {
+	var secret [32]byte
+	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
+	signed := i.Issue(types.RoleAPIToken, sha256.Sum256(secret[:]), serial)
+	return hex.EncodeToString(append(ssz.MarshalUnchecked(signed), secret[:]...))
+}

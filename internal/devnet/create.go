@@ -1,0 +1,193 @@
+package devnet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Create writes a new network into path, which must be empty or absent, and starts nothing. The
+// genesis time is fixed here, so call StartAll next. On failure it removes what it wrote.
+func Create(ctx context.Context, path string, options Options, runOptions RunOptions) (*Network, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return nil, err
+	}
+	directory := &devnetdir.Directory{Path: path, Manifest: devnetdir.Manifest{
+		FormatVersion: devnetdir.FormatVersion, Seed: options.Seed, MemberCount: options.MemberCount,
+		ValidatorCount: options.ValidatorCount, AccountCount: options.AccountCount, InitialBalance: options.InitialBalance,
+		Clients: options.Clients, UsesFaultBuilds: options.UsesFaultBuilds, IsDeployment: len(options.Placements) > 0,
+	}}
+	if err := planNodes(directory, options); err != nil {
+		return nil, err
+	}
+	if !directory.IsDeployment {
+		if err := runOptions.checkMachine(directory, options.GetConfig(), directory.Nodes); err != nil {
+			return nil, err
+		}
+	}
+	if err := claimDirectory(directory); err != nil {
+		return nil, err
+	}
+	if err := writeNetwork(ctx, directory, options); err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory.GetNetworkPath()), os.RemoveAll(filepath.Dir(directory.GetNodePath(0))))
+	}
+	return Open(path, runOptions)
+}
+
+// claimDirectory fails unless the directory is empty, and for all but one of several concurrent callers.
+func claimDirectory(directory *devnetdir.Directory) error {
+	if err := os.MkdirAll(directory.Path, 0o755); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory.Path)
+	if err != nil {
+		return err
+	}
+	if len(entries) > 0 {
+		return fmt.Errorf("directory %s contains %s, expected an empty directory for a new network", directory.Path, entries[0].Name())
+	}
+	return os.Mkdir(directory.GetNetworkPath(), 0o755)
+}
+
+func planNodes(directory *devnetdir.Directory, options Options) (err error) {
+	placements := options.Placements
+	if len(placements) == 0 {
+		if placements, err = placeOnLoopback(options.NodeCount); err != nil {
+			return err
+		}
+	}
+	bootNodes := options.chooseBootNodes()
+	for index, placement := range placements {
+		node := planNode(directory, index, placement)
+		node.GroupID, node.IsBootNode = new(uint64(index)), bootNodes[index]
+		if !node.IsBootNode {
+			node.RetainEpochs = options.getRetainEpochs()
+		}
+		directory.Nodes = append(directory.Nodes, node)
+	}
+	return nil
+}
+
+// planNode returns the manifest entry of a node without stake.
+func planNode(directory *devnetdir.Directory, index int, placement Placement) devnetdir.Node {
+	node := devnetdir.Node{
+		Index: index, Client: directory.Clients[index%len(directory.Clients)], Member: uint64(index) % directory.MemberCount,
+		PublicKey: ed25519.GetPublicKey(directory.Seed.DeriveProcessKey(index, devnetdir.NodeProcess)),
+		Host:      placement.Host, Site: placement.Site,
+		PeerPort: placement.FirstPort, DirectPort: placement.FirstPort + 1, HTTPPort: placement.FirstPort + 2,
+	}
+	node.APIURL = "http://" + node.GetAddress(node.HTTPPort)
+	if directory.IsDeployment {
+		node.APIURL = "https://" + node.GetAddress(node.HTTPPort)
+	}
+	return node
+}
+
+func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options Options) error {
+	genesis, signingKeys, err := deriveGenesis(ctx, options)
+	if err != nil {
+		return err
+	}
+	delay := options.GenesisDelay
+	if delay == 0 {
+		delay = estimateStartupTime(options) + 2*options.SlotDuration
+	}
+	genesis.Config.GenesisTime = uint64(time.Now().Add(delay).Unix()) + 1
+
+	var bootNodes []networkdir.NodeAddress
+	for _, node := range directory.Nodes {
+		if node.IsBootNode {
+			bootNodes = append(bootNodes, getPeerAddress(node))
+		}
+	}
+	if directory.Network, err = networkdir.Create(directory.GetNetworkPath(), genesis, bootNodes); err != nil {
+		return err
+	}
+	directory.GenesisTime, directory.GenesisRoot = genesis.Config.GenesisTime, directory.Network.GenesisRoot
+	err = runInParallel(ctx, len(directory.Nodes), func(index int) error {
+		if err := writeNodeFiles(directory, index, nil); err != nil {
+			return err
+		}
+		return writeSignerFiles(directory, index, signingKeys[index])
+	})
+	if err != nil {
+		return err
+	}
+	return WriteManifest(directory)
+}
+
+// deriveGenesis returns the genesis without its time, and each group's signing key.
+func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls.SecretKey, error) {
+	genesis := &types.Genesis{
+		Config: options.GetConfig(), Members: make([]types.GenesisMember, options.MemberCount),
+		Groups: make([]types.GenesisGroup, options.NodeCount), Accounts: make([]types.GenesisAccount, options.AccountCount),
+	}
+	for index := range genesis.Members {
+		genesis.Members[index].PublicKey = ed25519.GetPublicKey(options.Seed.DeriveMemberKey(uint64(index)))
+		copy(genesis.Members[index].Name[:], fmt.Sprintf("Bank %d", index))
+	}
+
+	signingKeys, validatorKeys := make([]*bls.SecretKey, options.NodeCount), make([][]*bls.SecretKey, options.NodeCount)
+	err := runInParallel(ctx, options.NodeCount, func(index int) error {
+		size := getGroupSize(options.ValidatorCount, options.NodeCount, index)
+		group, err := options.Seed.DeriveGroup(index, size)
+		if err != nil {
+			return err
+		}
+		signingKeys[index], validatorKeys[index] = group.SigningKey, group.ValidatorKeys
+		genesis.Groups[index] = types.GenesisGroup{Member: uint64(index) % options.MemberCount, PublicKey: group.SigningKey.PublicKey(), ValidatorCount: uint64(size)}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+
+	secretKeys := slices.Concat(validatorKeys...)
+	genesis.Validators = make([]types.GenesisValidator, len(secretKeys))
+	err = runInParallel(ctx, len(secretKeys), func(index int) error {
+		genesis.Validators[index] = types.GenesisValidator{PublicKey: secretKeys[index].PublicKey(), Stake: validatorStake}
+		return nil
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return genesis, signingKeys, runInParallel(ctx, len(genesis.Accounts), func(index int) error {
+		publicKey := ed25519.GetPublicKey(options.Seed.DeriveAccountKey(uint64(index)))
+		genesis.Accounts[index] = types.GenesisAccount{PublicKey: publicKey, Balance: options.InitialBalance, Member: uint64(index) % options.MemberCount}
+		return nil
+	})
+}
+
+// runInParallel calls run for each index below count on every core, until the first error.
+func runInParallel(ctx context.Context, count int, run func(index int) error) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	workerCount := runtime.GOMAXPROCS(0)
+	for worker := range workerCount {
+		group.Go(func() error {
+			for index := worker * count / workerCount; index < (worker+1)*count/workerCount; index++ {
+				if err := errors.Join(groupContext.Err(), run(index)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}

@@ -1,0 +1,13 @@
+package devnet
+
+import (
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// getAvailableMemory returns the installed memory, because macOS reports no available amount.
+func getAvailableMemory() (uint64, error) { return unix.SysctlUint64("hw.memsize") }
+
+// newProcessAttributes gives a child its own session. macOS has no parent-death signal.
+func newProcessAttributes(bool) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }

@@ -1,0 +1,140 @@
+package devnet
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+const (
+	// Above largeNodeCount nodes, most keep only largeRetainEpochs of history (journal/devnet-processes.md).
+	largeNodeCount    = 100
+	largeRetainEpochs = 8
+	maxNodeCount      = 4096
+	maxBootNodeCount  = 6
+	validatorStake    = 32
+)
+
+var clientNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]*$`)
+
+// Options describes a new network. Start from NewOptions.
+type Options struct {
+	NodeCount      int
+	ValidatorCount uint64
+	MemberCount    uint64
+	AccountCount   uint64
+	InitialBalance uint64
+	SlotDuration   time.Duration
+	SlotsPerEpoch  uint64
+	// SlotsPerCheckpoint is SlotsPerEpoch if 0.
+	SlotsPerCheckpoint   uint64
+	MaxTransfersPerBlock uint64
+	// Node i runs Clients[i mod len(Clients)].
+	Clients []string
+	Seed    devnetdir.Seed
+	// UsesFaultBuilds selects the programs of spec/faults.md.
+	UsesFaultBuilds bool
+	// RetainEpochs applies to all but the boot nodes, which keep everything. 0 keeps everything
+	// on every node; nil means 0 up to 100 nodes and 8 above.
+	RetainEpochs *uint64
+	// GenesisDelay is the time from the end of key generation to genesis. If 0, it is an estimate
+	// of the start-up time plus two slots, so that the signers miss no slot (SIGNER-FENCE-1).
+	GenesisDelay time.Duration
+	// Placements, if not empty, makes the network a deployment, with one element for each node.
+	Placements []Placement
+}
+
+// Placement is where a node of a deployment runs. It uses FirstPort and the next two ports.
+type Placement struct {
+	Host, Site string
+	FirstPort  int
+}
+
+// NewOptions returns the production parameters with six nodes.
+func NewOptions() Options {
+	preset, err := types.LoadPreset("production")
+	if err != nil {
+		panic(err) // The preset is embedded.
+	}
+	return Options{
+		NodeCount: 6, ValidatorCount: 20_000, MemberCount: 40, AccountCount: 100_000, InitialBalance: 100_000_000_000,
+		SlotDuration:  time.Duration(preset.SlotDurationMs) * time.Millisecond,
+		SlotsPerEpoch: preset.SlotsPerEpoch, MaxTransfersPerBlock: preset.MaxTransfersPerBlock,
+		Clients: []string{"heron", "coot", "teal"}, Seed: devnetdir.DefaultSeed,
+	}
+}
+
+// GetConfig returns the chain's configuration without its genesis time.
+func (o Options) GetConfig() types.Config {
+	return types.Config{
+		SlotDurationMs: uint64(o.SlotDuration.Milliseconds()), SlotsPerEpoch: o.SlotsPerEpoch,
+		SlotsPerCheckpoint: cmp.Or(o.SlotsPerCheckpoint, o.SlotsPerEpoch), MaxTransfersPerBlock: o.MaxTransfersPerBlock,
+		VoteSubnetCount: uint64(min(max(o.NodeCount/30, 1), 20)),
+		Currency:        [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
+	}
+}
+
+// Validate checks everything that does not depend on the machine.
+func (o Options) Validate() error {
+	switch {
+	case o.NodeCount < 1 || o.NodeCount > maxNodeCount:
+		return fmt.Errorf("nodes=%d, expected 1 to %d", o.NodeCount, maxNodeCount)
+	case o.ValidatorCount < uint64(o.NodeCount) || o.ValidatorCount > types.MaxValidators:
+		return fmt.Errorf("validators=%d, expected %d (one for each node) to %d", o.ValidatorCount, o.NodeCount, types.MaxValidators)
+	case o.MemberCount < 1 || o.MemberCount > types.MaxMembers:
+		return fmt.Errorf("members=%d, expected 1 to %d", o.MemberCount, types.MaxMembers)
+	case o.AccountCount > types.MaxAccounts:
+		return fmt.Errorf("accounts=%d, expected at most %d", o.AccountCount, types.MaxAccounts)
+	case o.AccountCount > 0 && o.InitialBalance > ^uint64(0)/o.AccountCount:
+		return fmt.Errorf("GEN-SUPPLY-1: initial-balance=%d, expected at most %d for accounts=%d", o.InitialBalance, ^uint64(0)/o.AccountCount, o.AccountCount)
+	case o.SlotDuration <= 0 || o.SlotDuration%time.Millisecond != 0:
+		return fmt.Errorf("slot-duration=%s, expected a positive whole number of milliseconds", o.SlotDuration)
+	case o.GenesisDelay < 0:
+		return fmt.Errorf("genesis-delay=%s, expected at least 0", o.GenesisDelay)
+	case o.RetainEpochs != nil && *o.RetainEpochs == 1:
+		return fmt.Errorf("retain-epochs=1, expected 0 or at least 2")
+	case len(o.Clients) == 0 || slices.ContainsFunc(o.Clients, func(name string) bool { return !clientNamePattern.MatchString(name) }):
+		return fmt.Errorf("clients=%q, expected one or more program names in lower case, such as heron,coot,teal", o.Clients)
+	case len(o.Placements) != 0 && len(o.Placements) != o.NodeCount:
+		return fmt.Errorf("placement count=%d, expected nodes=%d", len(o.Placements), o.NodeCount)
+	}
+	return transition.CheckConfig(o.GetConfig())
+}
+
+func (o Options) getRetainEpochs() uint64 {
+	switch {
+	case o.RetainEpochs != nil:
+		return *o.RetainEpochs
+	case o.NodeCount > largeNodeCount:
+		return largeRetainEpochs
+	default:
+		return 0
+	}
+}
+
+// chooseBootNodes spreads the boot nodes over the index range and over the clients, so that
+// neither a killed range of nodes nor a broken client removes all of them.
+func (o Options) chooseBootNodes() map[int]bool {
+	count, clientCount := min(max(o.NodeCount/4, 3), maxBootNodeCount, o.NodeCount), len(o.Clients)
+	bootNodes := map[int]bool{}
+	for position := range count {
+		index := position*o.NodeCount/count/clientCount*clientCount + position%clientCount
+		bootNodes[min(index, o.NodeCount-1)] = true
+	}
+	return bootNodes
+}
+
+// getGroupSize returns the validator count of a genesis group.
+func getGroupSize(validatorCount uint64, nodeCount, index int) int {
+	size := int(validatorCount) / nodeCount
+	if index < int(validatorCount)%nodeCount {
+		size++
+	}
+	return size
+}

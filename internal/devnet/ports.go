@@ -1,0 +1,65 @@
+package devnet
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/gofrs/flock"
+)
+
+const (
+	loopbackHost = "127.0.0.1"
+	// PortsPerNode counts the peer port, the direct port and the HTTP port.
+	PortsPerNode = 3
+	// The range ends below the ephemeral ports of Linux (32768) and macOS (49152), so that no
+	// outgoing connection takes the port of a node that is restarting.
+	firstPort      = 10240
+	portBlockCount = (32768 - firstPort) / PortsPerNode
+)
+
+// placeOnLoopback allocates ports for nodeCount nodes. All of a user's devnets advance one cursor
+// through the range, so ports that are allocated but not yet bound are not allocated again
+// (journal/devnet-processes.md).
+func placeOnLoopback(nodeCount int) ([]Placement, error) {
+	cursorPath := filepath.Join(os.TempDir(), fmt.Sprintf("puddlewick-ports-%d", os.Getuid()))
+	lock := flock.New(cursorPath)
+	if err := lock.Lock(); err != nil {
+		return nil, fmt.Errorf("lock the port cursor: %w", err)
+	}
+	defer lock.Close()
+	content, err := os.ReadFile(cursorPath)
+	if err != nil {
+		return nil, err
+	}
+	cursor, err := strconv.ParseUint(string(content), 10, 16)
+	if err != nil { // The file is new.
+		cursor = rand.Uint64N(portBlockCount)
+	}
+
+	var placements []Placement
+	for attempt := 0; attempt < portBlockCount && len(placements) < nodeCount; attempt++ {
+		cursor = (cursor + 1) % portBlockCount
+		if port := firstPort + int(cursor)*PortsPerNode; isPortBlockFree(port) {
+			placements = append(placements, Placement{Host: loopbackHost, FirstPort: port})
+		}
+	}
+	if len(placements) < nodeCount {
+		return nil, fmt.Errorf("ports %d to 32767 have room for %d nodes, expected %d", firstPort, len(placements), nodeCount)
+	}
+	return placements, os.WriteFile(cursorPath, strconv.AppendUint(nil, cursor, 10), 0o600)
+}
+
+func isPortBlockFree(blockStart int) bool {
+	for port := blockStart; port < blockStart+PortsPerNode; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
+		if err != nil {
+			return false
+		}
+		_ = listener.Close()
+	}
+	return true
+}

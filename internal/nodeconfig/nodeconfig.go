@@ -1,0 +1,85 @@
+// Package nodeconfig reads and writes the files that configure a node and its signer, and names
+// the files of a node directory. Devnets, deployments and real members share that layout.
+package nodeconfig
+
+import (
+	"os"
+	"path/filepath"
+
+	"go.yaml.in/yaml/v3"
+
+	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+)
+
+// The files of a node directory.
+const (
+	NodeFileName             = "node.yaml"
+	NodeKeyFileName          = "node.key"
+	NodeCredentialFileName   = "node.credential"
+	SignerFileName           = "signer.yaml"
+	SignerKeyFileName        = "signer.key"
+	SignerCredentialFileName = "signer.credential"
+	KeystoreFileName         = "group.json"
+	PasswordFileName         = "group.password"
+	CertificateFileName      = "api-cert.pem"
+	CertificateKeyFileName   = "api-key.pem"
+)
+
+// Node is the part of a node's configuration file (NODE-FLAGS-1) that the tools write or check.
+type Node struct {
+	NetworkDirectory string                   `yaml:"network-dir"`
+	DataDirectory    string                   `yaml:"datadir"`
+	NodeKey          string                   `yaml:"node-key"`
+	Credential       string                   `yaml:"credential"`
+	ListenAddress    string                   `yaml:"listen-address,omitempty"`
+	AdvertiseAddress string                   `yaml:"advertise-address,omitempty"`
+	PeerPort         int                      `yaml:"port"`
+	DirectPort       int                      `yaml:"direct-port"`
+	BootNodes        []networkdir.NodeAddress `yaml:"boot-nodes,omitempty"`
+	HTTPAddress      string                   `yaml:"http-address,omitempty"`
+	HTTPPort         int                      `yaml:"http-port"`
+	TLSCertificate   string                   `yaml:"http-tls-cert,omitempty"`
+	TLSKey           string                   `yaml:"http-tls-key,omitempty"`
+	RetainEpochs     uint64                   `yaml:"retain-epochs,omitempty"`
+}
+
+// NewNode returns a configuration with the standard file names and the default ports.
+func NewNode(networkPath, dataPath string) Node {
+	return Node{
+		NetworkDirectory: networkPath, DataDirectory: dataPath, NodeKey: NodeKeyFileName, Credential: NodeCredentialFileName,
+		PeerPort: 9000, DirectPort: 9001, HTTPPort: 5052,
+	}
+}
+
+// NewSigner returns a configuration with the standard file names. It requires two clients unless
+// nodes has only one (SIGNER-AGREE-1).
+func NewSigner(networkPath, dataPath string, groupID uint64, nodes []signerconfig.Node) signerconfig.File {
+	clients := map[string]bool{}
+	for _, node := range nodes {
+		clients[node.Client] = true
+	}
+	return signerconfig.File{
+		NetworkDirectory: networkPath, DataDirectory: dataPath, GroupID: &groupID,
+		Keystore: KeystoreFileName, PasswordFile: PasswordFileName, SignerKey: SignerKeyFileName, Credential: SignerCredentialFileName,
+		RequiredClients: min(len(clients), 2), Nodes: nodes,
+	}
+}
+
+// WriteNode writes node.yaml in nodePath.
+func WriteNode(nodePath string, config Node) error {
+	return writeYAML(filepath.Join(nodePath, NodeFileName), config)
+}
+
+// WriteSigner writes signer.yaml in nodePath.
+func WriteSigner(nodePath string, config signerconfig.File) error {
+	return writeYAML(filepath.Join(nodePath, SignerFileName), config)
+}
+
+func writeYAML(path string, value any) error {
+	content, err := yaml.Marshal(value)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}
