@@ -1,0 +1,253 @@
+package load
+
+import (
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// maxSigningBatch keeps a bulk file's first rows from waiting for its last signature.
+const maxSigningBatch = 2048
+
+// entry is a signed transfer without a final result. Its first five fields are immutable.
+type entry struct {
+	signed types.SignedTransfer
+	id     types.TransferID
+	row    uint64
+	offset time.Duration // The intended submit time. Times are relative to the run's start.
+	phase  trace.Phase
+
+	isAcknowledged bool
+	acknowledgedAt time.Duration // The latest acknowledgement.
+	includedIn     *block        // The latest head block that included it, or nil.
+	includedAt     time.Duration
+}
+
+// senderQueue has one account's entries. firstNonce <= includedNonce, and sendNonce may be anywhere.
+type senderQueue struct {
+	entries       []*entry // Consecutive nonces from firstNonce on.
+	firstNonce    uint64
+	includedNonce uint64 // The first that the bank's head does not include.
+	sendNonce     uint64 // The next to submit.
+	retryAt       time.Duration
+	isScheduled   bool // It is in bank.scheduled or in a request.
+}
+
+func (q *senderQueue) getEntry(nonce uint64) *entry {
+	if index := nonce - q.firstNonce; index < uint64(len(q.entries)) {
+		return q.entries[index]
+	}
+	return nil
+}
+
+// accountSigner is the end of one account's chain of transfers.
+type accountSigner struct {
+	key          ed25519.PrivateKey
+	nonce        uint64
+	previousHash [8]byte
+}
+
+type numberedRow struct {
+	trace.Row
+	number uint64
+}
+
+// session is a bank's use of one node. Its context ends when the bank fails over.
+type session struct {
+	Node
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+}
+
+// bank is one member. It has four goroutines: signRows, submitEntries, followChain and superviseNode.
+type bank struct {
+	*run
+	member      uint64
+	nodes       []Node
+	rowSignal   chan struct{}
+	entrySignal chan struct{}
+	signers     map[uint64]*accountSigner // Only signRows uses it.
+
+	mutex          sync.Mutex // Guards the fields below, and the entries and queues.
+	rows           []numberedRow
+	queues         map[uint64]*senderQueue
+	scheduled      []*senderQueue // Those that may have entries to submit, in round-robin order.
+	session        *session
+	nodePosition   int
+	finalizedRoot  types.Root
+	finalizedSlot  uint64
+	branch         []*block // The head's chain after the finalized block.
+	idleBlockCount int      // Consecutive head blocks that included none of the bank's waiting transfers.
+	uncheckedRows  []statusCheck
+}
+
+func newBank(ctx context.Context, r *run, member uint64) *bank {
+	b := &bank{
+		run: r, member: member, nodes: r.BankNodes[member], rowSignal: make(chan struct{}, 1), entrySignal: make(chan struct{}, 1),
+		signers: map[uint64]*accountSigner{}, queues: map[uint64]*senderQueue{},
+		finalizedRoot: r.Initial.Block.Root(), finalizedSlot: r.Initial.Block.Header.Slot,
+	}
+	b.openSession(ctx)
+	return b
+}
+
+func notify(signal chan struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
+// addRow never blocks: the load is open-loop.
+func (b *bank) addRow(row numberedRow) {
+	b.mutex.Lock()
+	b.rows = append(b.rows, row)
+	b.mutex.Unlock()
+	notify(b.rowSignal)
+}
+
+func (b *bank) signRows(ctx context.Context) {
+	for {
+		select {
+		case <-b.rowSignal:
+		case <-ctx.Done():
+			return
+		}
+		b.mutex.Lock()
+		rows := b.rows
+		b.rows = nil
+		b.mutex.Unlock()
+		for batch := range slices.Chunk(rows, maxSigningBatch) {
+			if ctx.Err() == nil {
+				b.enqueueEntries(b.signBatch(batch))
+			}
+		}
+	}
+}
+
+// signBatch chains the hashes in order and signs in parallel.
+func (b *bank) signBatch(rows []numberedRow) []*entry {
+	entries, keys := make([]*entry, len(rows)), make([]ed25519.PrivateKey, len(rows))
+	for index, row := range rows {
+		signer := b.signers[row.Sender]
+		if signer == nil {
+			account := b.headAccounts[row.Sender]
+			signer = &accountSigner{b.GetAccountKey(row.Sender), account.Nonce, account.PreviousHash}
+			b.signers[row.Sender] = signer
+		}
+		transfer := types.Transfer{
+			Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, Nonce: signer.nonce,
+			PreviousHash: signer.previousHash, ExpirySlot: b.ExpirySlot, Reference: b.getReference(row.number),
+		}
+		e := &entry{signed: types.SignedTransfer{Transfer: transfer}, id: transfer.ID(), row: row.number, offset: row.Offset, phase: row.Phase}
+		signer.nonce, signer.previousHash = signer.nonce+1, e.id.NextPreviousHash()
+		entries[index], keys[index] = e, signer.key
+	}
+	var workers sync.WaitGroup
+	workerCount := min(1+len(rows)/128, runtime.GOMAXPROCS(0))
+	signShare := func(worker int) {
+		for index := worker; index < len(entries); index += workerCount {
+			entries[index].signed = sdk.SignTransfer(keys[index], entries[index].signed.Transfer, b.Chain.GenesisRoot)
+		}
+	}
+	for worker := 1; worker < workerCount; worker++ {
+		workers.Go(func() { signShare(worker) })
+	}
+	signShare(0)
+	workers.Wait()
+	return entries
+}
+
+// getReference returns a version 4 UUID that is unique to the run and the row.
+func (r *run) getReference(row uint64) (reference [16]byte) {
+	binary.BigEndian.PutUint64(reference[:], r.referencePrefix&^0xf000|0x4000)
+	binary.BigEndian.PutUint64(reference[8:], row|1<<63)
+	return reference
+}
+
+func (b *bank) enqueueEntries(entries []*entry) {
+	if b.Hooks.OnSigned != nil {
+		for _, e := range entries {
+			b.Hooks.OnSigned(Signed{Row: e.row, Transfer: e.signed, ID: e.id, IntendedTime: b.Start.Add(e.offset)})
+		}
+	}
+	delay := Seconds((time.Since(b.Start) - entries[0].offset).Seconds())
+	b.statistics.update(func(s *statistics) { s.report.MaxSigningDelay = max(s.report.MaxSigningDelay, delay) })
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, e := range entries {
+		queue := b.queues[e.id.Sender()]
+		if queue == nil {
+			queue = &senderQueue{firstNonce: e.id.Nonce(), includedNonce: e.id.Nonce(), sendNonce: e.id.Nonce()}
+			b.queues[e.id.Sender()] = queue
+		}
+		queue.entries = append(queue.entries, e)
+		b.scheduleQueue(queue)
+	}
+}
+
+// scheduleQueue needs the mutex.
+func (b *bank) scheduleQueue(queue *senderQueue) {
+	if !queue.isScheduled {
+		queue.isScheduled, b.scheduled = true, append(b.scheduled, queue)
+		notify(b.entrySignal)
+	}
+}
+
+// rewindQueue makes the bank submit again from nonce on. It needs the mutex.
+func (b *bank) rewindQueue(queue *senderQueue, nonce uint64) {
+	if !b.DisableResubmission && nonce < queue.sendNonce {
+		queue.sendNonce = nonce
+		b.scheduleQueue(queue)
+	}
+}
+
+// openSession needs the mutex.
+func (b *bank) openSession(ctx context.Context) {
+	b.session = &session{Node: b.nodes[b.nodePosition]}
+	b.session.ctx, b.session.cancel = context.WithCancelCause(ctx)
+}
+
+func (b *bank) getSession() *session {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.session
+}
+
+// failOver leaves the node of failed, unless the bank has left it already. It then
+// pauses briefly, which bounds the rate of attempts when every node is down.
+func (b *bank) failOver(ctx context.Context, failed *session, cause error) {
+	b.mutex.Lock()
+	isCurrent := b.session == failed && ctx.Err() == nil
+	if isCurrent {
+		failed.cancel(cause)
+		b.nodePosition, b.idleBlockCount = (b.nodePosition+1)%len(b.nodes), 0
+		b.openSession(ctx)
+		for _, queue := range b.queues {
+			b.rewindQueue(queue, queue.includedNonce)
+		}
+	}
+	next := b.session
+	b.mutex.Unlock()
+	if isCurrent {
+		b.statistics.update(func(s *statistics) { s.report.FailoverCount++ })
+		if b.Hooks.OnFailover != nil {
+			b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: failed.Index, ToNode: next.Index, Cause: cause})
+		}
+	}
+	_ = sdk.Sleep(ctx, batchInterval) // The caller's loop tests ctx.
+}
+
+func (b *bank) reportAnswer(at time.Time, node int, row uint64, source AnswerSource, status sdk.TransferStatus) {
+	if b.Hooks.OnAnswer != nil {
+		b.Hooks.OnAnswer(Answer{Time: at, Node: node, Row: row, Source: source, TransferStatus: status})
+	}
+}
