@@ -108,8 +108,7 @@ func IsValidPublicKey(key PublicKey) bool {
 	return point != nil && point.KeyValidate()
 }
 
-// SumPublicKeys adds points of the curve, without a subgroup check of each.
-// The sum may be the identity, under which no signature verifies.
+// SumPublicKeys adds valid keys. The sum may be the identity, under which nothing verifies.
 func SumPublicKeys(keys []PublicKey) (PublicKey, error) {
 	if len(keys) == 0 {
 		return PublicKey{}, errors.New("public key count=0, expected at least 1")
@@ -117,8 +116,8 @@ func SumPublicKeys(keys []PublicKey) (PublicKey, error) {
 	var sum blst.P1Aggregate
 	for index, key := range keys {
 		point := new(blst.P1Affine).Uncompress(key[:])
-		if point == nil {
-			return PublicKey{}, fmt.Errorf("public key %d=%s, expected a compressed curve point", index, key)
+		if point == nil || !point.KeyValidate() {
+			return PublicKey{}, fmt.Errorf("public key %d=%s, expected a compressed point of G1 other than the identity", index, key)
 		}
 		sum.Add(point, false)
 	}
@@ -145,8 +144,8 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return verify(key, message, signature, signatureTag)
 }
 
-// VerifyAggregate implements FastAggregateVerify: Verify under the sum of keys,
-// each of which must have a verified proof of possession. It is false for no keys.
+// VerifyAggregate is Verify under the sum of keys, each of which must have a
+// verified proof of possession. It is false for no keys and for an invalid key.
 func VerifyAggregate(keys []PublicKey, message []byte, signature Signature) bool {
 	sum, err := SumPublicKeys(keys)
 	return err == nil && Verify(sum, message, signature)

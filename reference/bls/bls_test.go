@@ -4,7 +4,6 @@ import (
 	"encoding/hex"
 	"math/big"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -49,9 +48,7 @@ func TestPublicVectors(t *testing.T) {
 		return sum
 	})
 	checkPublicCases(t, "fast_aggregate_verify", func(in input) bool {
-		// VerifyAggregate requires that each key was validated when it was registered.
-		return !slices.ContainsFunc(in.Pubkeys, func(key PublicKey) bool { return !IsValidPublicKey(key) }) &&
-			VerifyAggregate(in.Pubkeys, in.Message[:], in.Signature)
+		return VerifyAggregate(in.Pubkeys, in.Message[:], in.Signature)
 	})
 	checkPublicCases(t, "deserialization_G1", func(in struct{ Pubkey string }) bool {
 		var key PublicKey

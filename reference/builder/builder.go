@@ -6,6 +6,7 @@ package builder
 
 import (
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
@@ -60,6 +61,15 @@ func (b *Builder) GetHeader(root types.Root) (types.BlockHeader, error) {
 		return types.BlockHeader{}, err
 	}
 	return snapshot.Block.Header, nil
+}
+
+// GetAncestry returns the blocks from the child of the genesis block to tip.
+func (b *Builder) GetAncestry(tip transition.Snapshot) (blocks []*types.SignedBlock) {
+	for ; tip.Block.Root() != b.GenesisRoot; tip = must(b.GetSnapshot(tip.Block.Header.ParentRoot)) {
+		blocks = append(blocks, tip.Block)
+	}
+	slices.Reverse(blocks)
+	return blocks
 }
 
 // TryExtend returns a correctly signed block on parent with the given slot and

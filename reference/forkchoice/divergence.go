@@ -1,0 +1,93 @@
+package forkchoice
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// The limits of FC-DIVERGE-1.
+const (
+	maxFailedRoots   = 64
+	maxFollowerRoots = 1024
+)
+
+// suspect is a failed block or a follower.
+type suspect struct {
+	root types.Root
+	// failedHeader is the header of the block itself, or of a follower's failed ancestor.
+	failedHeader types.BlockHeader
+}
+
+type divergence struct {
+	failed, followers []suspect
+	// cause is the suspect that a certificate named, or nil if the node is not diverged.
+	cause         *suspect
+	recoveryCount int
+}
+
+// IsDiverged reports whether FC-DIVERGE-2 applies.
+func (s *Store) IsDiverged() bool { return s.cause != nil }
+
+// GetRecoveryCount returns how often FC-DIVERGE-3 has ended a divergence. A real node then returns to syncing.
+func (s *Store) GetRecoveryCount() int { return s.recoveryCount }
+
+func (s *Store) findSuspect(root types.Root) *suspect {
+	for _, candidate := range slices.Concat(s.failed, s.followers) {
+		if candidate.root == root {
+			return &candidate
+		}
+	}
+	return nil
+}
+
+// addSuspect appends to list, which keeps its latest limit elements, and applies FC-DIVERGE-2.
+func (s *Store) addSuspect(list *[]suspect, limit int, added suspect) {
+	if s.findSuspect(added.root) == nil {
+		*list = append((*list)[max(0, len(*list)+1-limit):], added)
+	}
+	for _, held := range s.held {
+		s.checkDivergence(held.Data)
+	}
+	if s.waiting != nil {
+		s.checkDivergence(s.waiting.Data)
+	}
+}
+
+func (s *Store) recordFailure(block *types.SignedBlock) {
+	s.addSuspect(&s.failed, maxFailedRoots, suspect{block.Root(), block.Header})
+}
+
+// RecordFollower applies FC-DIVERGE-1 to a block whose parent is not in the tree.
+func (s *Store) RecordFollower(block *types.SignedBlock) {
+	header, groups, parent := block.Header, s.GetHead().State.Core.Groups, s.findSuspect(block.Header.ParentRoot)
+	if parent == nil || header.Proposer >= uint64(len(groups)) || !types.VerifyBLS(groups[header.Proposer].PublicKey, header, s.GenesisRoot, block.Signature) {
+		return
+	}
+	s.addSuspect(&s.followers, maxFollowerRoots, suspect{block.Root(), parent.failedHeader})
+	for _, certificate := range block.Body.Certificates {
+		if sets, found := s.FindSets(certificate.Data.SetsRoot); found && s.VerifyCertificate(sets, certificate) == nil {
+			s.handleCertificate(sets, certificate)
+		}
+	}
+}
+
+// checkDivergence applies FC-DIVERGE-2 to the data of a verified certificate or finality proof.
+func (s *Store) checkDivergence(data types.VoteData) {
+	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
+		if s.cause == nil {
+			s.cause = s.findSuspect(root)
+		}
+	}
+	s.checkRecovery()
+}
+
+// checkRecovery implements FC-DIVERGE-3. The transition is deterministic, so a retry never succeeds here.
+func (s *Store) checkRecovery() {
+	if s.cause == nil {
+		return
+	}
+	if _, canDescend := s.FindBlock(s.cause.failedHeader.ParentRoot); !canDescend {
+		s.divergence = divergence{recoveryCount: s.recoveryCount + 1}
+	}
+}

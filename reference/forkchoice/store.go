@@ -1,0 +1,161 @@
+// Package forkchoice is the executable form of spec/fork-choice.md: import, the
+// head, finality, the choice of a proposal's parent, and divergence. It keeps
+// every state in memory and forgets nothing before finality removes it.
+package forkchoice
+
+import (
+	"puddlewick.example/puddlewick/reference/proofs"
+	"puddlewick.example/puddlewick/reference/rule"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Store is one node's view of the chain. It is not safe for concurrent use.
+type Store struct {
+	transition.Chain
+	nowMs int64
+	// tree is in import order, so tree[0] is the finalized block.
+	tree []transition.Snapshot
+	// history holds the header of the finalized block and of each of its ancestors, oldest first.
+	history []types.BlockHeader
+	// finalizedProof is the zero value at first, whose source slot is 0 (FC-FINAL-1).
+	finalizedProof types.FinalityProof
+	waiting        *verifiedProof
+	// held is in the order in which each vote data was first held.
+	held     []heldCertificate
+	verifier *proofs.Verifier
+	divergence
+}
+
+// NewStore returns a store that has only the genesis block, with its clock at the start of slot 0.
+func NewStore(chain transition.Chain, genesis transition.Snapshot) *Store {
+	return &Store{
+		Chain:    chain,
+		nowMs:    chain.Config.SlotStartMs(0),
+		tree:     []transition.Snapshot{genesis},
+		history:  []types.BlockHeader{genesis.Block.Header},
+		verifier: proofs.NewVerifier(chain, genesis.State.Core.Sets.Active),
+	}
+}
+
+// SetClock advances the clock to nowMs, which is not before its current value.
+func (s *Store) SetClock(nowMs int64) {
+	s.nowMs = nowMs
+	s.dropOldCertificates()
+}
+
+// GetClockSlot returns the current slot.
+func (s *Store) GetClockSlot() uint64 { return uint64(s.Config.SlotAt(s.nowMs)) }
+
+// IsFutureSlot implements CLOCK-2.
+func (s *Store) IsFutureSlot(slot uint64) bool { return s.Config.IsFutureSlot(slot, s.nowMs) }
+
+// IsOldSlot reports whether slot < clock_slot - MAX_CERTIFICATE_AGE.
+func (s *Store) IsOldSlot(slot uint64) bool {
+	return slot < s.GetClockSlot() && s.GetClockSlot()-slot > types.MaxCertificateAge
+}
+
+// GetTree returns the finalized block and its imported descendants, in import order. The caller must not modify it.
+func (s *Store) GetTree() []transition.Snapshot { return s.tree }
+
+// FindBlock returns the block of the tree with the given root.
+func (s *Store) FindBlock(root types.Root) (transition.Snapshot, bool) {
+	for _, snapshot := range s.tree {
+		if snapshot.Block.Root() == root {
+			return snapshot, true
+		}
+	}
+	return transition.Snapshot{}, false
+}
+
+// FindSets implements FC-SETS-1.
+func (s *Store) FindSets(setsRoot types.Root) (types.Sets, bool) {
+	for _, snapshot := range s.tree {
+		if snapshot.Block.Header.SetsRoot == setsRoot {
+			return snapshot.State.Core.Sets, true
+		}
+	}
+	return types.Sets{}, false
+}
+
+// GetHead implements FC-HEAD-1.
+func (s *Store) GetHead() transition.Snapshot {
+	head := s.tree[0]
+	for _, snapshot := range s.tree {
+		if snapshot.Block.Header.Outranks(head.Block.Header) {
+			head = snapshot
+		}
+	}
+	return head
+}
+
+// ImportBlock implements FC-IMPORT-1 to FC-IMPORT-5 and their effects. The store keeps block.
+func (s *Store) ImportBlock(block *types.SignedBlock) error {
+	header := block.Header
+	if s.IsFutureSlot(header.Slot) {
+		return rule.Errorf("FC-IMPORT-1", "future_slot", "slot=%d is in the future at clock_slot=%d", header.Slot, s.GetClockSlot())
+	}
+	if finalizedSlot := s.GetFinalized().Block.Header.Slot; header.Slot <= finalizedSlot {
+		return rule.Errorf("FC-IMPORT-2", "finalized_slot", "slot=%d, expected above the finalized block's slot=%d", header.Slot, finalizedSlot)
+	}
+	if _, found := s.FindBlock(block.Root()); found {
+		return rule.Errorf("FC-IMPORT-3", "duplicate", "block=%s is in the tree", block.Root())
+	}
+	parent, found := s.FindBlock(header.ParentRoot)
+	if !found {
+		s.RecordFollower(block)
+		return rule.Errorf("FC-IMPORT-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot)
+	}
+	if err := s.CheckCorrectlySigned(parent, block); err != nil {
+		return err
+	}
+	return s.ImportCorrectlySignedBlock(parent, block)
+}
+
+// ImportCorrectlySignedBlock is the rest of ImportBlock, for a block that is not in the tree and passed STF-HEADER-1 to STF-HEADER-5.
+func (s *Store) ImportCorrectlySignedBlock(parent transition.Snapshot, block *types.SignedBlock) error {
+	snapshot, err := s.ApplyCorrectlySignedBlock(parent, block)
+	if err != nil {
+		s.recordFailure(block)
+		return err
+	}
+	s.tree = append(s.tree, snapshot)
+	if waiting := s.waiting; waiting != nil {
+		s.waiting = nil
+		s.handleProof(*waiting)
+	}
+	for _, certificate := range block.Body.Certificates {
+		s.HoldCertificate(parent.State.Core.Sets, certificate)
+	}
+	return nil
+}
+
+// Proposal is the parent of a new block, with the certificate that the block includes.
+type Proposal struct {
+	Parent transition.Snapshot
+	// Certificates has at most one element.
+	Certificates []types.Certificate
+}
+
+// ChooseProposal implements FC-BUILD-1 and FC-BUILD-2. ok is false if there is no proposal.
+func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
+	proposal.Parent = s.GetHead()
+	for _, held := range s.held {
+		if block, found := s.FindBlock(held.Data.BlockRoot); found && held.Data.Slot+1 == slot {
+			proposal.Parent = block
+			break
+		}
+	}
+	if proposal.Parent.Block.Header.Slot >= slot {
+		return Proposal{}, false
+	}
+	var highestSlot uint64
+	for _, held := range s.held {
+		// A held certificate passed STF-CERT-4 to STF-CERT-6 under the sets that STF-CERT-3 compares.
+		if held.Data.Slot > highestSlot && transition.CheckCertificateContext(proposal.Parent, slot, held.Data) == nil {
+			highestSlot, proposal.Certificates = held.Data.Slot, []types.Certificate{*ssz.Clone(&held.Certificate)}
+		}
+	}
+	return proposal, true
+}

@@ -1,0 +1,117 @@
+// Package gossip is the executable form of the validation rules of
+// spec/gossip.md and of AGG-4, for a node that has no subnet of its own.
+package gossip
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"puddlewick.example/puddlewick/reference/forkchoice"
+	"puddlewick.example/puddlewick/reference/rule"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// ErrUnknownTopic is returned for a topic name that the specification does not define.
+var ErrUnknownTopic = errors.New("unknown topic")
+
+// Verdict is the outcome of validating a message. The zero value accepts it.
+type Verdict struct {
+	// Cause is the *rule.Error for which the message is not accepted.
+	Cause error
+	// IsRejected distinguishes reject from ignore.
+	IsRejected bool
+}
+
+// String returns "accept", "ignore:<code>" or "reject:<code>".
+func (v Verdict) String() string {
+	_, code := rule.Identify(v.Cause)
+	switch {
+	case v.Cause == nil:
+		return "accept"
+	case v.IsRejected:
+		return "reject:" + code
+	}
+	return "ignore:" + code
+}
+
+func ignore(id, code, format string, arguments ...any) Verdict {
+	return Verdict{Cause: rule.Errorf(id, code, format, arguments...)}
+}
+
+func reject(id, code, format string, arguments ...any) Verdict {
+	return Verdict{Cause: rule.Errorf(id, code, format, arguments...), IsRejected: true}
+}
+
+// cite returns the error of a gossip rule that takes its code from the transition rule that failed with err.
+func cite(id string, err error) error {
+	_, code := rule.Identify(err)
+	return rule.Errorf(id, code, "%v", err)
+}
+
+type slotAndGroup struct{ slot, groupID uint64 }
+
+// Node validates gossip against a store and applies the effects of accepted messages.
+type Node struct {
+	Store      *forkchoice.Store
+	blocks     map[slotAndGroup][]types.Root
+	votes      map[slotAndGroup][]types.Vote
+	aggregates map[slotAndSubnet][]*keptAggregates
+	// routes holds the sequence numbers of the accepted routes, which ascend.
+	routes     map[slotAndGroup][]uint64
+	operations []types.Operation
+	// accused is never pruned: once the finalized state has the conviction, GOSSIP-EVIDENCE-2 applies first.
+	accused map[uint64]bool
+}
+
+// NewNode returns a node that has accepted nothing.
+func NewNode(store *forkchoice.Store) *Node {
+	return &Node{
+		Store:      store,
+		blocks:     map[slotAndGroup][]types.Root{},
+		votes:      map[slotAndGroup][]types.Vote{},
+		aggregates: map[slotAndSubnet][]*keptAggregates{},
+		routes:     map[slotAndGroup][]uint64{},
+		accused:    map[uint64]bool{},
+	}
+}
+
+// HandleMessage validates data on the topic with the given name. It fails only with ErrUnknownTopic.
+func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
+	defer n.PruneOperations()
+	switch topic {
+	case "block":
+		return decodeAndValidate(data, n.validateBlock), nil
+	case "aggregate":
+		return decodeAndValidate(data, n.validateAggregate), nil
+	case "route":
+		return decodeAndValidate(data, n.validateRoute), nil
+	case "operation":
+		return decodeAndValidate(data, n.validateOperation), nil
+	case "block_evidence":
+		return decodeAndValidate(data, func(evidence *types.BlockEvidence) Verdict {
+			return n.validateEvidence(transition.DescribeBlockEvidence(*evidence))
+		}), nil
+	case "vote_evidence":
+		return decodeAndValidate(data, func(evidence *types.VoteEvidence) Verdict {
+			return n.validateEvidence(transition.DescribeVoteEvidence(*evidence))
+		}), nil
+	}
+	number, isVoteTopic := strings.CutPrefix(topic, "vote_")
+	subnet, err := strconv.ParseUint(number, 10, 64)
+	if !isVoteTopic || err != nil || subnet >= n.Store.Config.VoteSubnetCount {
+		return Verdict{}, fmt.Errorf("%w: %q", ErrUnknownTopic, topic)
+	}
+	return decodeAndValidate(data, func(vote *types.SignedVote) Verdict { return n.validateVote(subnet, vote) }), nil
+}
+
+func decodeAndValidate[Message any](data []byte, validate func(*Message) Verdict) Verdict {
+	var message Message
+	if err := ssz.Unmarshal(data, &message); err != nil {
+		return reject("GOSSIP-4", "malformed", "%v", err)
+	}
+	return validate(&message)
+}
