@@ -78,8 +78,13 @@ func (b *Builder) GetAncestry(tip transition.Snapshot) (blocks []*types.SignedBl
 func (b *Builder) TryExtend(parent transition.Snapshot, slot uint64, body types.BlockBody) (transition.Snapshot, error) {
 	snapshot, err := b.CompleteBlock(parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
 	snapshot.Block.Signature = b.SignHeader(parent.State, snapshot.Block.Header).Signature
-	b.snapshots[snapshot.Block.Root()] = snapshot
-	return snapshot, err
+	return b.Remember(snapshot.Block, snapshot.State), err
+}
+
+// Remember records state as the post-state of block, so that even an invalid block can be extended and certified.
+func (b *Builder) Remember(block *types.SignedBlock, state *types.State) transition.Snapshot {
+	b.snapshots[block.Root()] = transition.Snapshot{Block: block, State: state}
+	return b.snapshots[block.Root()]
 }
 
 // Extend is TryExtend for a valid body.

@@ -34,6 +34,12 @@ func GenerateFiles() ([]File, error) {
 		newSuite("proposers", addProposerCases),
 		newSuite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases),
 		newSuite("operation", addAuthorityCases, addSupplyCases, addMemberCases, addAccountCases, addSetChangeCases, addPromotionCases, addRemovalCases),
+		newSuite("credential", addCredentialCases),
+		newSuite("record", addRecordCases),
+		newSuite("bundle", addBundleCases),
+		newSuite("receipt", addReceiptCases),
+		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases),
+		newSuite("gossip", addBlockTopicCases, addVoteTopicCases, addAggregateTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
 	}
 	var workers sync.WaitGroup
 	for _, s := range suites {

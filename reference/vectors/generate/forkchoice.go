@@ -1,0 +1,332 @@
+package generate
+
+import (
+	"math"
+
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/reference/vectors"
+)
+
+func addImportCases(s *suite) {
+	n := s.newNetwork()
+	first := n.extendThrough(n.Origin, 1)
+	second := n.extendThrough(first, 2)
+	n.addScript("import/checks", 0, listRules("FC-IMPORT", 1, 5), func(s script) {
+		s.run.SetClock(n.Config.SlotStartMs(1) - 501)
+		s.importBlock(first.Block, "future_slot")
+		s.importBlock(second.Block, "future_slot")
+		s.importBlock(n.buildBlock(first, math.MaxUint64, body{}), "future_slot")
+		s.importBlock(n.Origin.Block, "finalized_slot")
+		s.run.SetClock(n.Config.SlotStartMs(1) - 500)
+		s.importBlock(first.Block, "ok")
+		s.importBlock(&signedBlock{Header: first.Block.Header}, "duplicate")
+		s.setSlot(3)
+		s.importBlock(n.extendThrough(second, 3).Block, "unknown_parent")
+		s.importBlock(n.buildBlock(first, 1, body{}), "wrong_slot")
+		s.importBlock(n.buildFailed(first, 2).Block, "wrong_state_root")
+		s.citeFailure("FC-IMPORT-5")
+		s.expect("result", s.run.ImportBlock(encodeTruncated(second.Block, 1)), "malformed")
+		s.expectHead(first)
+	})
+	n.addScript("import/forged_copy_does_not_block_the_real_one", 3, "FC-IMPORT-5", func(s script) {
+		s.importChain(first)
+		s.importBlock(&signedBlock{Header: second.Block.Header, Body: second.Block.Body}, "bad_block_signature")
+		s.importBlock(&signedBlock{Header: second.Block.Header, Signature: second.Block.Signature}, "wrong_body_root")
+		s.publishQuorum(second, false)
+		s.expectDiverged(false)
+		s.importChain(second)
+	})
+	n.addScript("head/rank", 12, "FC-HEAD-1", func(s script) {
+		tall := n.Extend(n.Extend(n.Extend(first, 2, body{}), 3, body{}), 4, body{})
+		s.importChain(tall)
+		s.importChain(n.Extend(first, 9, body{}))
+		s.expectHead(tall)
+		later := n.Extend(n.getAncestor(tall, 3), 5, body{})
+		s.importChain(later)
+		s.expectHead(later)
+		s.importChain(n.Extend(n.getAncestor(tall, 3), 5, n.withPayment(first, 1)))
+		s.expectHead(later)
+		s.importChain(second)
+		s.expectHead(second)
+		overtaking := n.Extend(tall, 6, withCertificate(n.CertifyAll(first)))
+		s.importChain(overtaking)
+		s.expectHead(overtaking)
+	})
+	n.addScript("head/votes_have_no_weight", 3, "FC-HEAD-1", func(s script) {
+		rival := n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1))
+		s.importChain(first)
+		s.importChain(rival)
+		s.publishQuorum(rival, true)
+		s.expectHead(first)
+	})
+	n.addScript("head/reorg_between_ledgers_and_sets", 30, "FC-HEAD-1 FC-IMPORT-5", func(s script) {
+		left := n.applyOperation(n.replaceGroup(first, 1), 1, types.OpenAccounts{PublicKeys: []types.EdKey{n.Keys.NewEdKey()}})
+		right := n.ExtendCertified(first, 4, n.withConvictions(first, 2))
+		for slot := uint64(5); slot < 17; slot += 2 {
+			for _, tip := range []*snapshot{&left, &right} {
+				transfers := n.ChainTransfers(tip.State, builder.NewTransfer(0, 8, 100), builder.NewTransfer(1, 0, slot))
+				*tip = n.Extend(*tip, max(slot, left.Block.Header.Slot+1), body{Transfers: transfers, Certificates: []types.Certificate{n.Certify(*tip, nil, ids{0, 1, 2, 3, 4, 5, 6})}})
+				s.importChain(*tip)
+				s.expectHead(*tip)
+			}
+		}
+	})
+}
+
+func addFinalityCases(s *suite) {
+	n := s.newNetwork()
+	tip := n.extendTo(n.Origin, 14)
+	at := func(slot uint64) snapshot { return n.getAncestor(tip, slot) }
+	const rules = "FC-FINAL-1 FC-FINAL-2 FC-FINAL-4 "
+	n.addScript("finality/from_blocks", 14, rules, func(s script) {
+		s.importChain(at(5))
+		s.expectFinalized(n.Origin, 0, n.Origin)
+		s.importChain(at(6))
+		s.expectFinalized(at(4), 4, n.Origin)
+		s.importChain(tip)
+		s.expectFinalized(at(12), 12, at(8))
+		s.importBlock(at(12).Block, "finalized_slot")
+		s.importBlock(n.Extend(at(11), 13, body{}).Block, "unknown_parent")
+	})
+	n.addScript("finality/certificates_too_old_to_hold", 1000, rules, func(s script) {
+		s.importChain(at(10))
+		s.expectFinalized(at(8), 8, at(8))
+	})
+	n.addScript("finality/plain_votes_do_not_finalize", 14, rules, func(s script) {
+		s.importChain(n.extendPlain(n.Origin, 1, 4, 5, 6, 8, 9, 10))
+		s.expectFinalized(n.Origin, 0, n.Origin)
+	})
+	n.addScript("finality/empty_boundaries_and_epochs", 60, rules, func(s script) {
+		sparse := n.extendThrough(n.Origin, 5, 6, 7)
+		s.importChain(sparse)
+		s.expectFinalized(n.Origin, 4, n.Origin)
+		later := n.extendThrough(sparse, 30, 31, 32)
+		s.importChain(later)
+		s.expectFinalized(sparse, 28, sparse)
+		s.importChain(n.Extend(sparse, 8, body{}))
+		s.expectHead(later)
+	})
+	n.addScript("finality/prunes_the_head", 14, rules+"FC-HEAD-1", func(s script) {
+		rival := n.extendPlain(at(3), 6, 7, 8)
+		s.importChain(at(5))
+		s.importChain(rival)
+		s.expectHead(rival)
+		s.addRecord(n.buildFullRecord(at(5)), "ok")
+		s.expectFinalized(at(4), 4, n.Origin)
+		s.expectHead(at(5))
+		s.importBlock(n.extendPlain(rival, 9).Block, "unknown_parent")
+		s.importBlock(rival.Block, "unknown_parent")
+	})
+	n.addScript("finality/from_votes_for_an_unknown_block", 6, rules+"AGG-4", func(s script) {
+		s.importChain(at(4))
+		s.publishQuorum(at(5), true)
+		s.expectFinalized(at(4), 4, n.Origin)
+	})
+	n.addScript("finality/only_the_highest_proof_waits", 14, rules, func(s script) {
+		s.addRecord(n.buildFullRecord(at(5)), "ok")
+		s.addRecord(n.buildFullRecord(at(13)), "ok")
+		s.addRecord(n.buildFullRecord(at(9)), "ok")
+		s.importChain(at(5))
+		s.expectFinalized(n.Origin, 0, n.Origin)
+		s.importChain(at(8))
+		s.expectFinalized(at(4), 4, n.Origin)
+		s.importChain(at(12))
+		s.expectFinalized(at(12), 12, at(8))
+		s.addRecord(n.buildFullRecord(at(9)), "ok")
+		s.expectFinalized(at(12), 12, at(8))
+	})
+	n.addScript("finality/first_proof_of_a_boundary_waits", 14, rules, func(s script) {
+		rival := n.extendThrough(n.Origin, 4, 5)
+		s.addRecord(n.buildFullRecord(at(5)), "ok")
+		s.addRecord(n.buildFullRecord(rival), "ok")
+		s.importChain(rival)
+		s.expectFinalized(n.Origin, 0, n.Origin)
+		s.importChain(at(4))
+		s.expectFinalized(at(4), 4, n.Origin)
+	})
+	n.addScript("finality/invalid_records", 14, "", func(s script) {
+		s.importChain(at(5))
+		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), "no_quorum")
+		s.expect("result", s.run.AddRecord(vectors.Bytes{1}), "malformed")
+		s.expectFinalized(n.Origin, 0, n.Origin)
+	})
+
+	changed, handoffs := n.buildTwoHandoffs()
+	latest := n.buildFullRecord(changed)
+	n.addScript("handoff/from_records", 18, "PROOF-HANDOFF-2", func(s script) {
+		s.addRecord(handoffs[1], "unknown_set")
+		s.addRecord(n.buildFullRecord(n.getAncestor(changed, 3)), "ok")
+		s.addRecord(handoffs[1], "unknown_set")
+		s.addRecord(handoffs[0], "ok")
+		s.addRecord(latest, "unknown_set")
+		s.addRecord(handoffs[1], "ok")
+		s.addRecord(latest, "ok")
+		s.importChain(n.getAncestor(changed, 16))
+		s.expectFinalized(n.getAncestor(changed, 16), 16, n.getAncestor(changed, 16))
+	})
+	n.addScript("handoff/from_blocks", 18, "PROOF-HANDOFF-2", func(s script) {
+		s.importChain(n.getAncestor(changed, 9))
+		s.addRecord(latest, "unknown_set")
+		s.importChain(n.getAncestor(changed, 10))
+		s.addRecord(latest, "ok")
+	})
+	n.addScript("handoff/from_votes", 18, "PROOF-HANDOFF-2 AGG-4", func(s script) {
+		fifth := n.getAncestor(changed, 5)
+		s.importChain(fifth)
+		s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(fifth, ids{0, 2, 3, 5}, nil)}, "accept")
+		s.addRecord(handoffs[1], "ok")
+	})
+
+	n = s.newNetwork(func(layout *builder.Layout) { layout.Config.SlotsPerCheckpoint = 1 })
+	tip = n.extendThrough(n.Origin, 1, 2, 3, 7, 9, 10, 11)
+	n.addScript("finality/checkpoint_in_every_slot", 11, rules, func(s script) {
+		s.importChain(tip)
+		s.expectFinalized(at(9), 9, at(7))
+	})
+}
+
+func addProposalCases(s *suite) {
+	n := s.newNetwork()
+	first := n.extendThrough(n.Origin, 1)
+	second, rival := n.Extend(first, 2, body{}), n.Extend(n.Origin, 2, body{})
+	const rules = "FC-BUILD-1 FC-BUILD-2 FC-CERT-1"
+	n.addScript("propose/on_the_head", 2, rules, func(s script) {
+		s.expect("proposal", s.run.Propose(0), "none")
+		s.expectProposal(1, n.Origin, 0)
+		s.importChain(second)
+		s.expect("proposal", s.run.Propose(2), "none")
+		s.expectProposal(3, second, 0)
+		s.publishQuorum(first, false)
+		s.expectProposal(3, second, 1)
+		s.expectProposal(2, first, 1)
+		s.publishQuorum(second, false)
+		s.expectProposal(4, second, 2)
+	})
+	n.addScript("propose/on_the_certified_block_of_the_previous_slot", 2, rules, func(s script) {
+		s.importChain(second)
+		s.publishQuorum(rival, false)
+		s.expectProposal(3, second, 0)
+		s.importChain(rival)
+		s.expectProposal(3, rival, 2)
+		s.expectProposal(4, second, 0)
+		s.publishQuorum(second, true)
+		s.expectProposal(3, rival, 2)
+		s.publishQuorum(rival, true)
+		s.expectProposal(3, rival, 2)
+		s.expectProposal(4, second, 2)
+	})
+	n.addScript("propose/certificate_from_an_orphan", 5, rules, func(s script) {
+		s.importChain(n.extendPlain(first, 3))
+		s.expectProposal(2, first, 1)
+		s.expectProposal(5, n.extendPlain(first, 3), 0)
+	})
+	n.addScript("propose/certificate_age", 1, rules, func(s script) {
+		s.importChain(first)
+		s.publishQuorum(first, false)
+		s.expectProposal(33, first, 1)
+		s.expectProposal(34, first, 0)
+		s.setSlot(33)
+		s.expectProposal(33, first, 1)
+		s.setSlot(34)
+		s.expectProposal(33, first, 0)
+	})
+	n.addScript("propose/certificate_under_other_sets", 3, rules, func(s script) {
+		unchanged := n.Extend(first, 2, body{})
+		changed := n.Extend(unchanged, 3, body{Certificates: []types.Certificate{n.CertifyAll(first)}, VoteEvidence: n.withConvictions(first, 1).VoteEvidence})
+		s.importChain(changed)
+		s.publishQuorum(unchanged, false)
+		s.expectProposal(4, changed, 0)
+	})
+}
+
+func addDivergenceCases(s *suite) {
+	n := s.newNetwork()
+	first := n.extendThrough(n.Origin, 1)
+	failed := n.buildFailed(first, 2)
+	follower := n.Extend(failed, 3, body{})
+	grandchild := n.Extend(follower, 4, body{})
+	add := func(name string, isDiverged bool, write func(s script)) {
+		n.addScript("diverge/"+name, 9, "FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
+			s.importChain(first)
+			write(s)
+			s.expectDiverged(isDiverged)
+		})
+	}
+	fail := func(s script) {
+		s.expectDiverged(false)
+		s.importBlock(failed.Block, "wrong_state_root")
+	}
+	add("not_without_a_certificate", false, func(s script) {
+		fail(s)
+		fail(s)
+		s.importBlock(follower.Block, "unknown_parent")
+		s.publish("vote_0", n.SignVote(first.State, 0, types.Vote{Data: failed.GetVoteData()}), "accept")
+		s.publishAggregate(0, failed.GetVoteData(), ids{0, 2}, ids{3}, "accept")
+		s.expectProposal(2, first, 0)
+	})
+	add("certificate_after_the_block", true, func(s script) {
+		s.publish("block", failed.Block, "accept")
+		s.publishQuorum(failed, false)
+		s.expectDiverged(true)
+		s.importChain(n.Extend(first, 5, body{}))
+	})
+	add("certificate_before_the_block", true, func(s script) {
+		s.publishQuorum(failed, false)
+		fail(s)
+	})
+	add("not_by_a_certificate_that_is_no_longer_held", false, func(s script) {
+		s.publishQuorum(failed, false)
+		s.setSlot(35)
+		fail(s)
+	})
+	add("certificate_in_a_follower", true, func(s script) {
+		fail(s)
+		s.publish("block", n.extendPlain(failed, 3).Block, "ignore:unknown_parent")
+	})
+	add("body_of_a_follower_is_not_checked", true, func(s script) {
+		fail(s)
+		s.importBlock(&signedBlock{Header: follower.Block.Header, Signature: follower.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, "unknown_parent")
+	})
+	add("not_by_an_invalid_certificate_in_a_follower", false, func(s script) {
+		fail(s)
+		s.importBlock(n.buildBlock(failed, 3, withCertificate(n.Certify(failed, ids{0, 1, 2}, nil))), "unknown_parent")
+		forged := n.CertifyAll(failed)
+		forged.Commit.Signature = n.CertifyAll(first).Commit.Signature
+		s.importBlock(n.buildBlock(failed, 3, withCertificate(forged)), "unknown_parent")
+	})
+	add("certificate_for_a_second_follower", true, func(s script) {
+		fail(s)
+		s.publishQuorum(grandchild, false)
+		s.importBlock(grandchild.Block, "unknown_parent")
+		s.importBlock(follower.Block, "unknown_parent")
+		s.expectDiverged(false)
+		s.importBlock(grandchild.Block, "unknown_parent")
+	})
+	add("not_by_an_unsigned_follower", false, func(s script) {
+		fail(s)
+		s.importBlock(&signedBlock{Header: follower.Block.Header, Body: follower.Block.Body}, "unknown_parent")
+		s.publishQuorum(follower, false)
+	})
+	finalizing := n.buildFullRecord(n.extendPlain(n.Extend(failed, 5, body{}), 6))
+	add("source_of_a_record", true, func(s script) {
+		fail(s)
+		s.addRecord(finalizing, "ok")
+	})
+	add("source_of_the_waiting_proof", true, func(s script) {
+		s.addRecord(finalizing, "ok")
+		fail(s)
+	})
+	n.addScript("diverge/certificate_of_a_follower_finalizes_but_is_not_held", 9, "FC-DIVERGE-1 FC-FINAL-2", func(s script) {
+		fifth := n.extendThrough(n.Origin, 4, 5)
+		s.importChain(fifth)
+		meant := n.extendThrough(fifth, 6)
+		bad := n.Remember(n.Alter(meant.Block, func(b *signedBlock) { b.Header.Height++ }), meant.State)
+		s.importBlock(bad.Block, "wrong_header_summary")
+		s.expectFinalized(n.Origin, 0, n.Origin)
+		s.importBlock(n.buildBlock(bad, 7, meant.Block.Body), "unknown_parent")
+		s.expectFinalized(n.getAncestor(fifth, 4), 4, n.Origin)
+		s.expectProposal(8, fifth, 0)
+		s.expectDiverged(false)
+	})
+}

@@ -1,0 +1,169 @@
+package generate
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"puddlewick.example/puddlewick/reference/vectors"
+)
+
+const specDirectory = "../../../spec"
+
+var (
+	generateOnce = sync.OnceValues(GenerateFiles)
+	// A rule is defined in bold. One at the start of a table row is a check, which can fail.
+	definitionPattern = regexp.MustCompile(`(?m)(^\| )?\*\*([A-Z]+(?:-[A-Z]+)*-\d+)\*\*`)
+	citationPattern   = regexp.MustCompile(`\b(?:SSZ|CRYPTO|SIGN|CLOCK|SET|GEN|STF|GOV|FC|PROOF|CHECKPOINT|RECEIPT|CRED|GOSSIP|AGG)(?:-[A-Z]+)*-\d+\b`)
+)
+
+// rulesWithoutVectors gives the reason for each rule of the covered chapters that no vector can express.
+var rulesWithoutVectors = map[string]string{
+	"GEN-KEYS-1":   "nodes do not apply it",
+	"FC-FINAL-3":   "it is about stable storage",
+	"FC-BUILD-3":   "a proposal step reports only the parent and the certificate",
+	"FC-DIVERGE-3": "the runner neither retries nor returns to syncing",
+	"GOSSIP-1":     "it is about the transport", "GOSSIP-2": "it is about the transport", "GOSSIP-3": "it is about subscriptions",
+	"AGG-1": "the runner never aggregates", "AGG-2": "the runner never aggregates",
+	"AGG-3": "the runner never aggregates", "AGG-5": "the runner never aggregates",
+}
+
+// checksWithoutFailingVectors gives the reason for each check that a vector can show only passing.
+var checksWithoutFailingVectors = map[string]string{"GOV-OPEN-2": "a state with 2^28 accounts takes 16 GiB"}
+
+func getFiles(t *testing.T) []File {
+	t.Helper()
+	files, err := generateOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return files
+}
+
+func readFile(t *testing.T, path string) []byte {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data
+}
+
+// readRules maps each rule id of the specification to whether it is a check.
+func readRules(t *testing.T) map[string]bool {
+	isCheck := map[string]bool{}
+	paths, _ := filepath.Glob(filepath.Join(specDirectory, "*.md"))
+	for _, path := range paths {
+		for _, match := range definitionPattern.FindAllSubmatch(readFile(t, path), -1) {
+			isCheck[string(match[2])] = len(match[1]) > 0
+		}
+	}
+	if len(isCheck) == 0 {
+		t.Fatalf("%s defines no rule", specDirectory)
+	}
+	return isCheck
+}
+
+func TestCommittedVectorsAreCurrent(t *testing.T) {
+	const advice = "run: go run ./reference/cmd/generate-vectors spec/vectors"
+	files := getFiles(t)
+	if paths, _ := filepath.Glob(filepath.Join(specDirectory, "vectors", "*.jsonl.gz")); len(paths) != len(files) {
+		t.Errorf("file count=%d, expected %d; %s", len(paths), len(files), advice)
+	}
+	for _, file := range files {
+		committed, err := vectors.DecodeFile(bytes.NewReader(readFile(t, filepath.Join(specDirectory, "vectors", file.Name))))
+		if err != nil || !reflect.DeepEqual(committed, file.Cases) {
+			t.Errorf("%s is not what the generator produces (error=%v); %s", file.Name, err, advice)
+		}
+	}
+}
+
+func TestEncodedInputsGiveTheExpectedOutputs(t *testing.T) {
+	for _, file := range getFiles(t) {
+		t.Run(file.Name, func(t *testing.T) {
+			t.Parallel()
+			var input, output bytes.Buffer
+			for _, c := range file.Cases {
+				input.WriteString(`{"kind":"` + c.Kind + `","input":` + string(c.Input) + "}\n")
+			}
+			if err := vectors.Serve(&input, &output); err != nil {
+				t.Fatal(err)
+			}
+			for _, c := range file.Cases {
+				if line, _ := output.ReadBytes('\n'); !c.IsExpected(line) {
+					t.Errorf("%s: output=%.200s, expected %.200s", c.Name, line, c.Expected)
+				}
+			}
+		})
+	}
+}
+
+func TestEveryRuleHasVectors(t *testing.T) {
+	rules, names := readRules(t), map[string]bool{}
+	var passing, failing []string
+	for _, file := range getFiles(t) {
+		for _, c := range file.Cases {
+			if names[c.Name] {
+				t.Errorf("case name=%s is used twice", c.Name)
+			}
+			names[c.Name] = true
+			passing, failing = append(passing, c.Passes...), append(failing, c.Fails...)
+			for _, id := range slices.Concat(c.Passes, c.Fails) {
+				if _, exists := rules[id]; !exists {
+					t.Errorf("%s cites rule=%s, which the specification does not define", c.Name, id)
+				}
+			}
+		}
+	}
+	for id, isCheck := range rules {
+		if citationPattern.FindString(id) != id {
+			continue
+		}
+		if actual, expected := slices.Contains(passing, id), rulesWithoutVectors[id] == ""; actual != expected {
+			t.Errorf("rule=%s has a passing case=%t, expected %t", id, actual, expected)
+		}
+		if actual, expected := slices.Contains(failing, id), checksWithoutFailingVectors[id] == ""; isCheck && actual != expected {
+			t.Errorf("rule=%s has a failing case=%t, expected %t", id, actual, expected)
+		}
+	}
+}
+
+// TestCodeAgreesWithRuleTables checks the rule ids that reference/ cites, and the codes that it gives them.
+func TestCodeAgreesWithRuleTables(t *testing.T) {
+	rules, codes := readRules(t), map[string]string{}
+	chapters, _ := filepath.Glob(filepath.Join(specDirectory, "*.md"))
+	rowPattern := regexp.MustCompile("(?m)^\\| \\*\\*([A-Z0-9-]+)\\*\\*.*\\| `(\\w+)` \\|$")
+	for _, path := range chapters {
+		for _, match := range rowPattern.FindAllStringSubmatch(string(readFile(t, path)), -1) {
+			codes[match[1]] = match[2]
+		}
+	}
+	errorPattern := regexp.MustCompile(`(?:Errorf|ignore|reject)\("([A-Z][A-Z0-9-]+)", "(\w+)"`)
+	paths, _ := filepath.Glob("../../*/*.go")
+	checkedCount := 0
+	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
+		source := string(readFile(t, path))
+		for _, id := range citationPattern.FindAllString(source, -1) {
+			if _, exists := rules[id]; !exists {
+				t.Errorf("%s cites rule=%s, which the specification does not define", path, id)
+			}
+		}
+		for _, match := range errorPattern.FindAllStringSubmatch(source, -1) {
+			if expected, ok := codes[match[1]]; ok {
+				checkedCount++
+				if match[2] != expected {
+					t.Errorf("%s: rule=%s has code=%s, expected %s", path, match[1], match[2], expected)
+				}
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("found no rejection code to check")
+	}
+}

@@ -1,0 +1,109 @@
+package generate
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/reference/vectors"
+)
+
+// script writes one fork-choice case. Each step states its expected result.
+type script struct {
+	network
+	caseName string
+	run      *vectors.ForkChoiceRun
+}
+
+// addScript adds a case whose clock starts in clockSlot and whose steps write applies.
+func (n network) addScript(name string, clockSlot uint64, passingRules string, write func(s script)) {
+	s := script{n, name, vectors.StartForkChoice(n.encodedGenesis)}
+	s.setSlot(clockSlot)
+	write(s)
+	s.expect("recovery count", s.run.Store.GetRecoveryCount(), 0)
+	n.appendCase(vectors.AssembleCase(n.name+"/"+name, s.run.Input, s.run.GetOutput(), s.run.Failures), passingRules)
+}
+
+func (s script) expect(property string, actual, expected any) {
+	s.require(fmt.Sprintf("%s: %s after step %d", s.caseName, property, len(s.run.Input.Steps)-1), actual, expected)
+}
+
+func (s script) setSlot(slot uint64) { s.run.SetClock(s.Config.SlotStartMs(slot)) }
+
+func (s script) importBlock(block *signedBlock, result string) {
+	s.expect("result", s.run.ImportBlock(vectors.Encode(block)), result)
+}
+
+// importChain imports those ancestors of tip that are after the finalized block and not in the tree.
+func (s script) importChain(tip snapshot) {
+	for _, block := range s.GetAncestry(tip) {
+		if _, found := s.run.Store.FindBlock(block.Root()); !found && block.Header.Slot > s.run.Store.GetFinalized().Block.Header.Slot {
+			s.importBlock(block, "ok")
+		}
+	}
+}
+
+func (s script) addRecord(r record, result string) {
+	s.expect("result", s.run.AddRecord(vectors.Encode(r)), result)
+}
+
+func (s script) publish(topic string, message any, result string) {
+	s.expect("result", s.run.Publish(topic, vectors.Encode(message)), result)
+}
+
+// publishAggregate publishes an aggregate for data under the genesis sets.
+func (s script) publishAggregate(subnet uint64, data types.VoteData, commitIDs, plainIDs ids, result string) {
+	s.publish("aggregate", types.SubnetAggregate{Subnet: subnet, Certificate: s.CertifyData(s.Origin.State.Core.Sets, data, commitIDs, plainIDs)}, result)
+}
+
+// publishQuorum publishes the votes of subnet 0 for target, which are exactly a quorum of the genesis set.
+func (s script) publishQuorum(target snapshot, commit bool) {
+	commitIDs, plainIDs := ids{0, 2, 3, 5}, ids(nil)
+	if !commit {
+		commitIDs, plainIDs = plainIDs, commitIDs
+	}
+	s.publishAggregate(0, target.GetVoteData(), commitIDs, plainIDs, "accept")
+}
+
+func (s script) expectProposal(slot uint64, parent snapshot, certificateSlot uint64) {
+	s.expect("proposal", s.run.Propose(slot), fmt.Sprintf("%s:%d", parent.Block.Root(), certificateSlot))
+}
+
+func (s script) expectHead(head snapshot) {
+	s.expect("head", s.run.Store.GetHead().Block.Root(), head.Block.Root())
+}
+
+func (s script) expectFinalized(finalized snapshot, boundary uint64, checkpoint snapshot) {
+	s.expect("finalized block", s.run.Store.GetFinalized().Block.Root(), finalized.Block.Root())
+	s.expect("finalized boundary", s.run.Store.GetFinalizedBoundary(), boundary)
+	s.expect("checkpoint", s.run.Store.GetCheckpoint().Root(), checkpoint.Block.Root())
+}
+
+func (s script) expectDiverged(isDiverged bool) {
+	s.expect("is_diverged", s.run.Store.IsDiverged(), isDiverged)
+}
+
+// citeFailure marks a rule that passes on another rule's code as shown failing.
+func (s script) citeFailure(id string) {
+	if !slices.Contains(s.run.Failures, id) {
+		s.run.Failures = append(s.run.Failures, id)
+	}
+}
+
+// extendPlain is extendThrough with certificates that contain no finality proof.
+func (n network) extendPlain(tip snapshot, slots ...uint64) snapshot {
+	for _, slot := range slots {
+		var content body
+		if tip.Block.Header.Slot > 0 {
+			content = withCertificate(n.Certify(tip, nil, ids{0, 1, 2, 3, 4, 5, 6}))
+		}
+		tip = n.Extend(tip, slot, content)
+	}
+	return tip
+}
+
+// buildFailed returns a correctly signed block on parent with a wrong state root, and the state that its proposer meant.
+func (n network) buildFailed(parent snapshot, slot uint64) snapshot {
+	meant := n.extendPlain(parent, slot)
+	return n.Remember(n.Alter(meant.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }), meant.State)
+}
