@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/pflag"
+
+	"puddlewick.example/puddlewick/internal/signer"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+)
+
+const usage = `Usage:
+  puddlewick-signer --config-file FILE [flags]
+  puddlewick-signer slashing-protection export|import FILE --config-file FILE [flags]
+
+Signs the blocks and votes of one key group. Flags override the configuration file.
+Exit status 3 means that another copy is running: do not restart automatically.
+
+Flags:
+`
+
+// commandLine is the parsed arguments, with the configuration file already read and overridden.
+type commandLine struct {
+	config             *signerconfig.File
+	operands           []string
+	faults             signer.FaultOptions
+	logFormat          string
+	logLevel           string
+	isVersionRequested bool
+}
+
+func parseCommandLine(arguments []string) (*commandLine, error) {
+	line := &commandLine{}
+	flags := pflag.NewFlagSet(programName, pflag.ContinueOnError)
+	flags.SortFlags = false
+	flags.Usage = func() { fmt.Print(usage + flags.FlagUsages()) }
+	configPath := flags.String("config-file", "", "YAML configuration (required: only it can list the nodes)")
+	for _, key := range new(signerconfig.File).ListPathKeys() {
+		flags.String(key.Name, "", key.Usage)
+	}
+	groupID := flags.Uint64("group-id", 0, "the key group's id")
+	requiredClients := flags.Int("required-clients", 0, "different clients that must agree: 2 (default), or 1 where only one is deployed")
+	flags.StringVar(&line.logFormat, "log-format", "text", "text or json")
+	flags.StringVar(&line.logLevel, "debug-level", "info", "debug, info, warn or error")
+	flags.BoolVar(&line.isVersionRequested, "version", false, "print the version")
+	line.faults.AddFlags(flags)
+	if err := flags.Parse(arguments); err != nil || line.isVersionRequested {
+		return line, err
+	}
+	line.operands = flags.Args()
+	if *configPath == "" {
+		return nil, fmt.Errorf("--config-file is required; see %s --help", programName)
+	}
+	var err error
+	if line.config, err = signerconfig.ReadFile(*configPath); err != nil {
+		return nil, err
+	}
+	for _, key := range line.config.ListPathKeys() {
+		if flag := flags.Lookup(key.Name); flag.Changed {
+			*key.Value = flag.Value.String()
+		}
+	}
+	if flags.Changed("group-id") {
+		line.config.GroupID = groupID
+	}
+	if flags.Changed("required-clients") {
+		line.config.RequiredClients = *requiredClients
+	}
+	return line, nil
+}
+
+func (l *commandLine) newLogger() (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(l.logLevel)); err != nil {
+		return nil, fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", l.logLevel)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch l.logFormat {
+	case "text":
+		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(os.Stderr, options)), nil
+	default:
+		return nil, fmt.Errorf("--log-format=%q, expected text or json", l.logFormat)
+	}
+}

@@ -1,0 +1,135 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+const (
+	reportLifetimeSlots = 8
+	// maxReportCount bounds one connection's reports to about 160 KiB. A correct node reports at
+	// most two blocks for each slot, except while it catches up.
+	maxReportCount = 64
+)
+
+// report is a header that one node has reported, by a status or an offer.
+type report struct {
+	header types.BlockHeader
+	timeMs int64
+	offer  *direct.Offer // nil if only a status had the header
+	// isVoteSubmitted is true once the signer's vote for offer has gone to this node.
+	isVoteSubmitted bool
+}
+
+// checkHeader refuses a header that no valid block has, so that its slots are safe to add to and to persist.
+func checkHeader(header *types.BlockHeader) error {
+	if header.Slot >= types.MaxSlot || header.JustifiedSlot > 0 && header.JustifiedSlot >= header.Slot {
+		return fmt.Errorf("SIGNER-AGREE-1: header has slot=%d and justified_slot=%d, expected justified_slot < slot < %d",
+			header.Slot, header.JustifiedSlot, types.MaxSlot)
+	}
+	return nil
+}
+
+func newProtectionBlock(offer *direct.Offer) *protection.Block {
+	return &protection.Block{Rank: protection.GetRank(&offer.Header), Root: offer.Data.BlockRoot, RecentRoots: &offer.RecentRoots}
+}
+
+// checkOffer implements the last sentence of SIGNER-AGREE-1. Two offers that pass it are
+// byte-identical if their data are equal, because block_root commits to everything else.
+func (c *Core) checkOffer(offer *direct.Offer) error {
+	header := &offer.Header
+	if err := checkHeader(header); err != nil {
+		return err
+	}
+	if root := ssz.HashTreeRoot(&offer.RecentRoots); root != header.RecentRootsRoot {
+		return fmt.Errorf("SIGNER-AGREE-1: root(recent_roots)=%s, expected the header's %s", root, header.RecentRootsRoot)
+	}
+	expected := types.VoteData{Slot: header.Slot, BlockRoot: header.Root(), SetsRoot: header.SetsRoot,
+		Source: types.Justified{Slot: header.JustifiedSlot, Root: offer.Data.Source.Root}}
+	// The header determines source.root only while recent_roots reaches its boundary (STF-CERT-7).
+	if root, isKnown := newProtectionBlock(offer).FindCheckpoint(header.JustifiedSlot, c.config.Chain.SlotsPerCheckpoint); isKnown {
+		expected.Source.Root = root
+	}
+	if offer.Data != expected {
+		return fmt.Errorf("SIGNER-AGREE-1: offer has data=%+v, expected %+v", offer.Data, expected)
+	}
+	return nil
+}
+
+func (c *Core) handleOffer(conn *connection, offer *direct.Offer) error {
+	if offer.Header.Slot == 0 {
+		return nil // STF-VOTE-1: the genesis block has no vote data.
+	}
+	if err := c.checkOffer(offer); err != nil {
+		return err
+	}
+	reported := c.addReport(conn, &offer.Header)
+	// A node repeats an offer when it becomes ready again, and may have dropped the vote meanwhile.
+	reported.offer, reported.isVoteSubmitted = offer, false
+	return nil
+}
+
+// addReport makes header the node's newest report.
+func (c *Core) addReport(conn *connection, header *types.BlockHeader) *report {
+	reported := conn.findReport(header)
+	if reported == nil {
+		reported = &report{header: *header}
+	}
+	reported.timeMs = c.now.MonotonicMs
+	conn.reports = append(slices.DeleteFunc(conn.reports, func(other *report) bool { return other == reported }), reported)
+	if len(conn.reports) > maxReportCount {
+		conn.reports = slices.Delete(conn.reports, 0, 1)
+	}
+	return reported
+}
+
+func (conn *connection) findReport(header *types.BlockHeader) *report {
+	for _, reported := range slices.Backward(conn.reports) {
+		if reported.header == *header {
+			return reported
+		}
+	}
+	return nil
+}
+
+// findOffer returns the node's report of the offer with this data, or nil.
+func (conn *connection) findOffer(data *types.VoteData) *report {
+	for _, reported := range slices.Backward(conn.reports) {
+		if reported.offer != nil && reported.offer.Data == *data {
+			return reported
+		}
+	}
+	return nil
+}
+
+func (c *Core) hasReportedAgreedHead(conn *connection) bool {
+	return c.agreedHead != nil && conn.findReport(c.agreedHead) != nil
+}
+
+// updateAgreement expires reports and finds the best-ranked agreed header (SIGNER-AGREE-1).
+func (c *Core) updateAgreement() {
+	for _, conn := range c.connections {
+		// Every status renews the head's report, so a usable node's latest header never expires.
+		conn.reports = slices.DeleteFunc(conn.reports, func(reported *report) bool {
+			return c.now.MonotonicMs-reported.timeMs > reportLifetimeSlots*c.slotMs
+		})
+	}
+	c.agreedHead = nil
+	usable := c.listUsableConnections()
+	for _, conn := range usable {
+		for _, reported := range slices.Backward(conn.reports) {
+			header := &reported.header
+			if c.agreedHead != nil && !header.Outranks(*c.agreedHead) {
+				continue
+			}
+			if c.hasRequiredClients(filterConnections(usable, func(other *connection) bool { return other.findReport(header) != nil })) {
+				c.agreedHead = header
+			}
+		}
+	}
+}

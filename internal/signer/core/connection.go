@@ -1,0 +1,167 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+const (
+	maxStatusAgeSlots = 2
+	// maxPeerClockMs keeps arithmetic on an untrusted peer_clock_ms within int64.
+	maxPeerClockMs = 1 << 62
+)
+
+// connection is the signer's view of one node, from Dial until the connection ends.
+type connection struct {
+	node          int
+	list          *failoverList
+	position      int // the index in list.nodes
+	isEstablished bool
+	isClosed      bool
+	// startTimeMs is the monotonic time of the Dial and then of its completion.
+	startTimeMs int64
+
+	status       *direct.NodeStatus // the latest, or nil
+	statusTimeMs int64
+	reports      []*report // oldest first, at most maxReportCount
+	foreignVotes []types.Vote
+	// loggedProblem is the latest reason for being unusable that was logged.
+	loggedProblem string
+}
+
+func (c *Core) findConnection(node int) *connection {
+	for _, conn := range c.connections {
+		if conn.node == node {
+			return conn
+		}
+	}
+	return nil
+}
+
+func (c *Core) describeNode(conn *connection) string {
+	node := c.config.Nodes[conn.node]
+	return node.Client + "@" + node.Address
+}
+
+func (c *Core) openConnection(list *failoverList, position int) *connection {
+	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs}
+	c.connections = append(c.connections, conn)
+	slices.SortFunc(c.connections, func(a, b *connection) int { return a.node - b.node })
+	c.emit(Dial{Node: conn.node})
+	return conn
+}
+
+func (c *Core) establishConnection(conn *connection, helloClient string) {
+	if name, _, _ := strings.Cut(helloClient, "/"); name != c.config.Nodes[conn.node].Client {
+		c.logger.Warn("SIGNER-NODES-1: the node runs another client than the configured one", "node", c.describeNode(conn), "client", helloClient)
+		c.closeConnection(conn)
+		return
+	}
+	conn.isEstablished, conn.startTimeMs = true, c.now.MonotonicMs
+	c.sendMessage(&direct.Attach{GroupID: c.config.GroupID}, conn)
+}
+
+func (c *Core) closeConnection(conn *connection) {
+	c.emit(Close{Node: conn.node})
+	c.removeConnection(conn)
+}
+
+func (c *Core) removeConnection(conn *connection) {
+	conn.isClosed = true
+	conn.list.removeConnection(conn)
+	c.connections = slices.DeleteFunc(c.connections, func(other *connection) bool { return other == conn })
+}
+
+// dispatchMessage returns an error for a message that no correct node sends.
+func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
+	switch message := message.(type) {
+	case *direct.NodeStatus:
+		return c.handleStatus(conn, message)
+	case *direct.Offer:
+		return c.handleOffer(conn, message)
+	case *direct.BuildResponse:
+		c.handleBuildResponse(conn, message)
+	case *direct.ConfirmResponse:
+		c.handleConfirmResponse(conn, message)
+	case *direct.ObservedVote:
+		return c.handleObservedVote(conn, (*types.SignedVote)(message))
+	default:
+		return fmt.Errorf("DIRECT-2: frame kind=%d, expected one that a node sends to a signer", message.FrameKind())
+	}
+	return nil
+}
+
+func (c *Core) handleStatus(conn *connection, status *direct.NodeStatus) error {
+	if status.PeerClockMs > maxPeerClockMs {
+		return fmt.Errorf("SERVE-1: peer_clock_ms=%d, expected at most %d", status.PeerClockMs, maxPeerClockMs)
+	}
+	if err := checkHeader(&status.Head); err != nil {
+		return err
+	}
+	conn.status, conn.statusTimeMs = status, c.now.MonotonicMs
+	if status.State == direct.StateReady {
+		c.addReport(conn, &status.Head)
+	}
+	if problem := c.findProblem(conn); problem != conn.loggedProblem {
+		conn.loggedProblem = problem
+		if problem != "" {
+			c.logger.Warn("SIGNER-NODES-1: node is not usable", "node", c.describeNode(conn), "reason", problem,
+				"clock_slot", c.clockSlot, "peer_slot", c.getPeerSlot(conn))
+		}
+	}
+	return nil
+}
+
+// getPeerSlot returns the node's peer_slot, advanced by the age of its status.
+func (c *Core) getPeerSlot(conn *connection) int64 {
+	return c.config.Chain.SlotAt(int64(conn.status.PeerClockMs) + c.now.MonotonicMs - conn.statusTimeMs)
+}
+
+// findProblem returns why a node is not usable (SIGNER-NODES-1), or "" if it is.
+func (c *Core) findProblem(conn *connection) string {
+	switch {
+	case conn.isClosed || conn.status == nil || c.hasReached(conn.statusTimeMs+maxStatusAgeSlots*c.slotMs+1):
+		return "no recent status"
+	case conn.status.State == direct.StateDiverged:
+		return "diverged"
+	case conn.status.State != direct.StateReady:
+		return "syncing"
+	case !protection.IsClockPlausible(c.clockSlot, c.getPeerSlot(conn)):
+		return "its peers' clock and the signer's differ by more than 4 slots"
+	default:
+		return ""
+	}
+}
+
+func (c *Core) isUsable(conn *connection) bool { return c.findProblem(conn) == "" }
+
+// listUsableConnections returns a new slice in order of preference.
+func (c *Core) listUsableConnections() []*connection {
+	return filterConnections(c.connections, c.isUsable)
+}
+
+func filterConnections(connections []*connection, isKept func(*connection) bool) []*connection {
+	var kept []*connection
+	for _, conn := range connections {
+		if isKept(conn) {
+			kept = append(kept, conn)
+		}
+	}
+	return kept
+}
+
+// hasRequiredClients reports whether the connections cover required_clients different clients.
+func (c *Core) hasRequiredClients(connections []*connection) bool {
+	clientCount := 0
+	for _, list := range c.lists {
+		if slices.ContainsFunc(connections, func(conn *connection) bool { return conn.list == list }) {
+			clientCount++
+		}
+	}
+	return clientCount >= c.config.RequiredClients
+}

@@ -1,0 +1,215 @@
+package core
+
+import (
+	"math"
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+)
+
+const (
+	// A search dials at most maxDialBurst entries at once, and then dialsPerSlot in each slot.
+	maxDialBurst = 32
+	dialsPerSlot = 8
+	// minTimeoutMs keeps very short slots from cancelling handshakes on a loaded machine.
+	minTimeoutMs = 1000
+	// maxSilenceSlots without a status close a connection, which may be half-open.
+	maxSilenceSlots = 4
+	distantPastMs   = math.MinInt64 / 2
+)
+
+// health orders connections by how well they serve the signer.
+type health int
+
+const (
+	unusable health = iota
+	// lacksAgreedHead also applies while no header is agreed.
+	lacksAgreedHead
+	// behindOtherNode has the agreed head, but another node's head is better. With only
+	// required_clients clients alive, this is how a stuck node shows: it holds the agreed head back.
+	behindOtherNode
+	healthy
+)
+
+// failoverList is one client's nodes (SIGNER-NODES-1). The current connection stays open while one
+// candidate at a time is tried, so a search never costs a node that works.
+type failoverList struct {
+	nodes              []int // indices into Config.Nodes
+	current, candidate *connection
+	// isUnhealthy is true from unhealthySinceMs until current is next seen healthy.
+	isUnhealthy      bool
+	unhealthySinceMs int64
+
+	// nextPosition is where the sweep through the entries continues.
+	nextPosition    int
+	lastPosition    int
+	firstDialTimeMs int64 // when entry 0 was last dialled
+	lastDialTimeMs  int64
+	// paceTimeMs is when the dial budget will be full again.
+	paceTimeMs int64
+}
+
+func newFailoverLists(nodes []signerconfig.Node) []*failoverList {
+	var lists []*failoverList
+	for index, node := range nodes {
+		listIndex := slices.IndexFunc(lists, func(list *failoverList) bool { return nodes[list.nodes[0]].Client == node.Client })
+		if listIndex < 0 {
+			listIndex = len(lists)
+			lists = append(lists, &failoverList{lastPosition: -1, firstDialTimeMs: distantPastMs, lastDialTimeMs: distantPastMs, paceTimeMs: distantPastMs})
+		}
+		lists[listIndex].nodes = append(lists[listIndex].nodes, index)
+	}
+	return lists
+}
+
+func (l *failoverList) removeConnection(conn *connection) {
+	if l.current == conn {
+		l.current, l.isUnhealthy = nil, false
+		l.nextPosition = conn.position + 1
+	}
+	if l.candidate == conn {
+		l.candidate = nil
+	}
+}
+
+func (c *Core) getHealth(conn *connection) health {
+	switch {
+	case !c.isUsable(conn):
+		return unusable
+	case !c.hasReportedAgreedHead(conn):
+		return lacksAgreedHead
+	case slices.ContainsFunc(c.connections, func(other *connection) bool { return c.isUsable(other) && other.status.Head.Outranks(conn.status.Head) }):
+		return behindOtherNode
+	default:
+		return healthy
+	}
+}
+
+func (c *Core) advanceFailover(l *failoverList) {
+	if l.current != nil && c.hasReached(l.current.getLastActivityMs()+maxSilenceSlots*max(c.slotMs, minTimeoutMs)) {
+		c.logger.Warn("SIGNER-NODES-1: closing a silent connection", "node", c.describeNode(l.current))
+		c.closeConnection(l.current)
+	}
+	if l.candidate != nil {
+		c.judgeCandidate(l)
+	}
+	// isSearching also sets the timer, so it runs even while a candidate is being tried.
+	if isSearching := c.isSearching(l); l.candidate == nil {
+		if isSearching {
+			c.dialSearchCandidate(l)
+		} else if l.current.position > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
+			c.dialCandidate(l, l.current.position) // A probe of the earlier entries.
+		}
+	}
+}
+
+func (conn *connection) getLastActivityMs() int64 {
+	if conn.status == nil {
+		return conn.startTimeMs
+	}
+	return conn.statusTimeMs
+}
+
+// isSearching reports whether the list has no connection, or one that has not been healthy for a slot.
+func (c *Core) isSearching(l *failoverList) bool {
+	if l.current == nil {
+		return true
+	}
+	if c.getHealth(l.current) == healthy {
+		l.isUnhealthy = false
+		return false
+	}
+	if !l.isUnhealthy {
+		l.isUnhealthy, l.unhealthySinceMs = true, c.now.MonotonicMs
+	}
+	return c.hasReached(l.unhealthySinceMs + c.slotMs)
+}
+
+// judgeCandidate promotes the candidate, closes it, or leaves it for a later event.
+func (c *Core) judgeCandidate(l *failoverList) {
+	candidate := l.candidate
+	if candidate.isEstablished && c.isCandidateBetter(l) {
+		if c.isInProposal(l.current) {
+			return
+		}
+		if l.current != nil {
+			c.closeConnection(l.current)
+		}
+		l.current, l.candidate, l.nextPosition = candidate, nil, 0
+		c.logger.Info("using node", "node", c.describeNode(candidate))
+		return
+	}
+	if c.hasReached(c.getCandidateDeadlineMs(candidate)) && !c.isInProposal(candidate) {
+		c.closeConnection(candidate)
+	}
+}
+
+// getCandidateDeadlineMs gives a candidate one timeout to connect, and then one slot to prove better.
+func (c *Core) getCandidateDeadlineMs(candidate *connection) int64 {
+	if candidate.status == nil {
+		return candidate.startTimeMs + max(c.slotMs, minTimeoutMs)
+	}
+	return candidate.startTimeMs + c.slotMs
+}
+
+func (c *Core) isCandidateBetter(l *failoverList) bool {
+	if l.current == nil {
+		return true
+	}
+	candidateHealth, currentHealth := c.getHealth(l.candidate), c.getHealth(l.current)
+	if l.candidate.position < l.current.position {
+		return candidateHealth > unusable && candidateHealth >= currentHealth
+	}
+	return candidateHealth > currentHealth && c.isSearching(l)
+}
+
+// isInProposal reports whether closing conn could lose the block that is being built or confirmed.
+func (c *Core) isInProposal(conn *connection) bool {
+	p := c.proposal
+	if p == nil || conn == nil || !c.isUsable(conn) {
+		return false
+	}
+	return slices.Contains(p.unanswered, conn) || p.block != nil && (slices.Contains(p.holders, conn) || slices.Contains(p.pendingConfirmers, conn))
+}
+
+// dialSearchCandidate tries any other entry, within the dial budget.
+func (c *Core) dialSearchCandidate(l *failoverList) {
+	if l.current != nil && len(l.nodes) == 1 {
+		return
+	}
+	intervalMs := c.slotMs / dialsPerSlot
+	if !c.hasReached(l.paceTimeMs - int64(min(len(l.nodes), maxDialBurst)-1)*intervalMs) {
+		return
+	}
+	l.paceTimeMs = max(l.paceTimeMs, c.now.MonotonicMs) + intervalMs
+	c.dialCandidate(l, len(l.nodes))
+}
+
+// dialCandidate dials the next of the first entryCount entries, other than the current one. A
+// long sweep is interrupted once a slot for entry 0, which is the preferred node.
+func (c *Core) dialCandidate(l *failoverList, entryCount int) {
+	isCurrent := func(position int) bool { return l.current != nil && l.current.position == position }
+	position := 0
+	if isCurrent(0) || l.lastPosition == 0 || c.now.MonotonicMs < l.firstDialTimeMs+c.slotMs {
+		position = l.advanceSweep(entryCount)
+		if isCurrent(position) {
+			position = l.advanceSweep(entryCount)
+		}
+	} else {
+		l.nextPosition = max(l.nextPosition, 1)
+	}
+	l.lastPosition, l.lastDialTimeMs = position, c.now.MonotonicMs
+	if position == 0 {
+		l.firstDialTimeMs = c.now.MonotonicMs
+	}
+	l.candidate = c.openConnection(l, position)
+	c.setTimer(c.getCandidateDeadlineMs(l.candidate))
+}
+
+func (l *failoverList) advanceSweep(entryCount int) int {
+	if l.nextPosition >= entryCount {
+		l.nextPosition = 0
+	}
+	l.nextPosition++
+	return l.nextPosition - 1
+}

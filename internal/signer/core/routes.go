@@ -1,0 +1,80 @@
+package core
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+const (
+	maxRouteNodes = 3
+	// maxRoutesPerSlot and maxRouteLeadSlots are the limits of GOSSIP-ROUTE-3 and GOSSIP-ROUTE-1.
+	maxRoutesPerSlot  = 8
+	maxRouteLeadSlots = 8
+	// reservedRouteCount routes are saved for the slot before the proposal, when forwarding nodes use them.
+	reservedRouteCount = 2
+)
+
+// routeState is what has been published for one proposal slot.
+type routeState struct {
+	slot        uint64
+	signedCount int
+	connections []*connection // those of the latest route
+	// isRepeated is true once a route has been signed in the slot before the proposal or later.
+	isRepeated bool
+}
+
+// publishRoutes implements SIGNER-ROUTE-1.
+func (c *Core) publishRoutes() {
+	c.routes = slices.DeleteFunc(c.routes, func(route *routeState) bool { return !c.isRouteSlot(route.slot) })
+	usable := c.listUsableConnections()
+	for _, conn := range usable {
+		for _, slot := range conn.status.ProposalSlots {
+			if c.isRouteSlot(slot) {
+				c.publishRoute(c.getRouteState(slot), usable)
+			}
+		}
+	}
+}
+
+func (c *Core) isRouteSlot(slot uint64) bool {
+	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= c.clockSlot+maxRouteLeadSlots
+}
+
+func (c *Core) getRouteState(slot uint64) *routeState {
+	for _, route := range c.routes {
+		if route.slot == slot {
+			return route
+		}
+	}
+	route := &routeState{slot: slot}
+	c.routes = append(c.routes, route)
+	return route
+}
+
+func (c *Core) publishRoute(state *routeState, usable []*connection) {
+	// The builder is chosen in this same order. A list's candidate stands in for an unusable current node.
+	connections := filterConnections(usable, func(conn *connection) bool {
+		current := conn.list.current
+		return conn == current || current == nil || !c.isUsable(current)
+	})
+	connections = connections[:min(len(connections), maxRouteNodes)]
+	isImminent := c.clockSlot+1 >= int64(state.slot)
+	limit := maxRoutesPerSlot - reservedRouteCount
+	if isImminent {
+		limit = maxRoutesPerSlot
+	}
+	if state.signedCount >= limit || slices.Equal(connections, state.connections) && (state.isRepeated || !isImminent) {
+		return
+	}
+	state.signedCount++
+	state.connections, state.isRepeated = connections, isImminent
+	c.lastRouteSequence = max(c.lastRouteSequence+1, uint64(max(0, c.now.UnixMs)))
+	route := types.Route{GroupID: c.config.GroupID, Slot: state.slot, Sequence: c.lastRouteSequence}
+	for _, conn := range connections {
+		node := c.config.Nodes[conn.node]
+		route.Nodes = append(route.Nodes, types.RouteNode{PublicKey: node.PublicKey, DirectAddress: []byte(node.Address)})
+	}
+	c.sendMessage(&direct.SubmitRoute{Route: route, Signature: types.SignBLS(c.config.Key, route, c.config.GenesisRoot)}, connections...)
+}

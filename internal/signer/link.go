@@ -1,0 +1,138 @@
+package signer
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// maxQueuedFrames bounds what waits for a slow node. At most a few of them are blocks, because a
+// node that does not answer stops being usable.
+const maxQueuedFrames = 64
+
+var errQueueFull = fmt.Errorf("more than %d frames are queued for the node", maxQueuedFrames)
+
+// dialer holds what every connection presents. It is safe for concurrent use.
+type dialer struct {
+	identity       *direct.Identity
+	credentialPath string
+	// credentialIndex selects a line of the credential file, modulo their number.
+	credentialIndex atomic.Uint64
+}
+
+func newDialer(config *signerconfig.File, network *signerconfig.Network, client string) (*dialer, error) {
+	key, err := keys.ReadEd25519File(config.SignerKey)
+	if err != nil {
+		return nil, err
+	}
+	credentials, err := keys.ReadCredentialFile(config.Credential)
+	if err != nil {
+		return nil, err
+	}
+	publicKey := types.EdKey(key.Public().(ed25519.PublicKey))
+	for _, signed := range credentials {
+		if credential := signed.Credential; credential.Role != types.RoleSigner || credential.Subject != publicKey {
+			return nil, fmt.Errorf("CRED-1: %s has role=%d subject=%#x, expected role %d and signer-key's public key %s",
+				config.Credential, credential.Role, credential.Subject, types.RoleSigner, publicKey)
+		}
+	}
+	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client)})
+	return &dialer{identity: identity, credentialPath: config.Credential}, err
+}
+
+// link is one attempt to connect to a node, and the resulting connection.
+type link struct {
+	node   int
+	frames chan []byte
+	// fail ends the link, which then reports the cause as its last event.
+	fail context.CancelCauseFunc
+	// detach ends the link without a further event.
+	detach context.CancelFunc
+}
+
+// linkEvent has one of hello, message and err.
+type linkEvent struct {
+	link    *link
+	hello   *direct.Hello
+	message direct.Message
+	err     error
+}
+
+func (l *link) queueFrame(frame []byte) {
+	select {
+	case l.frames <- frame:
+	default:
+		l.fail(errQueueFull)
+	}
+}
+
+func (p *process) openLink(ctx context.Context, node int) {
+	attached, detach := context.WithCancel(ctx)
+	running, fail := context.WithCancelCause(attached)
+	l := &link{node: node, frames: make(chan []byte, maxQueuedFrames), fail: fail, detach: detach}
+	p.links[node] = l
+	p.faults.failIfBlocked(l, p.config.Nodes[node].PublicKey)
+	postEvent := func(event linkEvent) {
+		event.link = l
+		select {
+		case p.events <- event:
+		case <-attached.Done():
+		}
+	}
+	p.goroutines.Go(func() {
+		fail(p.dialer.runLink(running, l, p.config.Nodes[node], postEvent))
+		postEvent(linkEvent{err: context.Cause(running)})
+	})
+}
+
+func (p *process) closeLink(node int) {
+	p.links[node].detach()
+	delete(p.links, node)
+}
+
+// runLink connects and then reads messages until the connection fails or ctx ends.
+func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, postEvent func(linkEvent)) error {
+	credentials, err := keys.ReadCredentialFile(d.credentialPath)
+	if err != nil {
+		return err
+	}
+	credentialIndex := d.credentialIndex.Load()
+	conn, err := d.identity.WithCredential(credentials[credentialIndex%uint64(len(credentials))]).Dial(ctx, node.Address, node.PublicKey)
+	if err == nil {
+		context.AfterFunc(ctx, conn.Close)
+		go writeFrames(ctx, conn, l.frames)
+		postEvent(linkEvent{hello: conn.RemoteHello})
+	}
+	for err == nil {
+		var message direct.Message
+		if message, err = conn.Receive(); err == nil {
+			postEvent(linkEvent{message: message})
+		}
+	}
+	if goodbye, isGoodbye := errors.AsType[*direct.GoodbyeError](err); isGoodbye && goodbye.Reason == direct.ReasonBadCredential {
+		// Several links may be refused for one credential; only the first advances the index.
+		d.credentialIndex.CompareAndSwap(credentialIndex, credentialIndex+1)
+	}
+	return err
+}
+
+// writeFrames leaves a write error to the reader, which sees the same failure after any Goodbye that preceded it.
+func writeFrames(ctx context.Context, conn *direct.Conn, frames <-chan []byte) {
+	for {
+		select {
+		case frame := <-frames:
+			if conn.SendFrame(frame) != nil {
+				return
+			}
+		case <-ctx.Done():
+			return
+		}
+	}
+}

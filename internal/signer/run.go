@@ -1,0 +1,186 @@
+package signer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/core"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/internal/signer/store"
+	"puddlewick.example/puddlewick/reference/ssz"
+)
+
+// ErrDuplicate reports that another process signs with this group's key.
+var ErrDuplicate = errors.New("SIGNER-DUPLICATE-1: another copy of this signer is running")
+
+// Options are the inputs of Run.
+type Options struct {
+	Config *signerconfig.File
+	// Client is the signer's name/version in Hello.
+	Client string
+	Logger *slog.Logger
+	Faults FaultOptions
+}
+
+// process executes a core's actions. One goroutine, that of Run, owns all its fields.
+type process struct {
+	config       *signerconfig.File
+	logger       *slog.Logger
+	core         *core.Core
+	store        *store.Store
+	signatureLog *store.SignatureLog // nil if there is none
+	dialer       *dialer
+	faults       *faultInjector
+	startTime    time.Time
+
+	links      map[int]*link // by node index
+	events     chan linkEvent
+	goroutines sync.WaitGroup
+	// lastFailures is the latest logged error for each node, so that a retry does not repeat it.
+	lastFailures map[int]string
+}
+
+// Run signs until ctx is cancelled, and then returns nil. Any failure to write is returned at once.
+func Run(ctx context.Context, options Options) (err error) {
+	config := options.Config
+	p := &process{config: config, logger: options.Logger, startTime: time.Now(),
+		links: map[int]*link{}, events: make(chan linkEvent), lastFailures: map[int]string{}}
+	group, err := loadGroup(config)
+	if err != nil {
+		return err
+	}
+	if p.faults, err = newFaultInjector(options.Faults, group.network.Config); err != nil {
+		return err
+	}
+	defer p.faults.stop()
+	if p.dialer, err = newDialer(config, group.network, options.Client); err != nil {
+		return err
+	}
+	if p.store, err = store.Open(config.DataDirectory, group.owner); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.store.Close()) }()
+	if config.SignatureLog != "" {
+		if p.signatureLog, err = store.OpenSignatureLog(config.SignatureLog); err != nil {
+			return err
+		}
+		defer func() { err = errors.Join(err, p.signatureLog.Close()) }()
+	}
+	record := p.store.GetRecord()
+	p.core = core.New(core.Config{
+		Chain: group.network.Config, GenesisRoot: group.network.GenesisRoot, GroupID: *config.GroupID, Key: group.key,
+		RequiredClients: config.RequiredClients, Nodes: config.Nodes, Logger: options.Logger,
+	}, record)
+	p.logger.Info("signer started", "group_id", *config.GroupID, "public_key", group.owner.GroupKey, "required_clients", config.RequiredClients,
+		"last_block_slot", record.LastBlockSlot, "last_vote_slot", record.LastVoteSlot, "lock_slot", record.LockSlot)
+	if group.network.Config.IsDevelopment {
+		p.logger.Warn("this is a development network: its keys are public")
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer p.goroutines.Wait()
+	defer cancel()
+	return p.runEventLoop(ctx)
+}
+
+func (p *process) readTime() core.Time {
+	now := time.Now()
+	return core.Time{UnixMs: now.UnixMilli() + p.faults.getClockOffsetMs(), MonotonicMs: now.Sub(p.startTime).Milliseconds()}
+}
+
+func (p *process) runEventLoop(ctx context.Context) error {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	p.faults.apply(p)
+	for {
+		var actions []core.Action
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-timer.C:
+			actions = p.core.HandleTimer(p.readTime())
+		case event := <-p.events:
+			actions = p.handleLinkEvent(event)
+		case <-p.faults.getTicks():
+			if p.faults.reload(p) {
+				actions = p.core.HandleTimer(p.readTime())
+			}
+		}
+		for _, action := range actions {
+			if err := p.executeAction(ctx, action); err != nil {
+				return err
+			}
+		}
+		timer.Reset(time.Until(p.startTime.Add(time.Duration(p.core.GetWakeTimeMs()) * time.Millisecond)))
+	}
+}
+
+func (p *process) handleLinkEvent(event linkEvent) []core.Action {
+	node := event.link.node
+	switch {
+	case p.links[node] != event.link:
+		return nil // The core has closed that link.
+	case event.err != nil:
+		p.closeLink(node)
+		if text := event.err.Error(); text != p.lastFailures[node] {
+			p.lastFailures[node] = text
+			p.logger.Warn("connection failed", "node", p.config.Nodes[node].Client+"@"+p.config.Nodes[node].Address, "error", text)
+		}
+		return p.core.HandleDisconnected(p.readTime(), node)
+	case event.hello != nil:
+		return p.core.HandleConnected(p.readTime(), node, string(event.hello.Client))
+	default:
+		delete(p.lastFailures, node)
+		return p.core.HandleMessage(p.readTime(), node, event.message)
+	}
+}
+
+func (p *process) executeAction(ctx context.Context, action core.Action) error {
+	switch action := action.(type) {
+	case core.Dial:
+		p.openLink(ctx, action.Node)
+	case core.Close:
+		p.closeLink(action.Node)
+	case core.Send:
+		frame, err := direct.EncodeFrame(action.Message)
+		if err != nil {
+			return err
+		}
+		for _, node := range action.Nodes {
+			p.links[node].queueFrame(frame)
+		}
+	case core.Persist:
+		if err := p.store.Save(action.Record); err != nil {
+			return err
+		}
+		if action.IsForSignature {
+			p.faults.crashAfterRecord()
+		}
+	case core.LogSignature:
+		return p.logSignature(action)
+	case core.Stop:
+		return fmt.Errorf("%w: nodes report a vote by group %d for slot %d that this process did not sign",
+			ErrDuplicate, action.Vote.GroupID, action.Vote.Vote.Data.Slot)
+	}
+	return nil
+}
+
+func (p *process) logSignature(action core.LogSignature) error {
+	if p.signatureLog == nil {
+		return nil
+	}
+	entry := store.LogEntry{TimeMs: p.readTime().UnixMs, GroupID: *p.config.GroupID}
+	if action.Header != nil {
+		entry.Kind, entry.Slot, entry.Message = "block", action.Header.Header.Slot, ssz.FormatHex(ssz.MarshalUnchecked(action.Header))
+	} else {
+		entry.Kind, entry.Slot, entry.Message = "vote", action.Vote.Vote.Data.Slot, ssz.FormatHex(ssz.MarshalUnchecked(action.Vote))
+	}
+	for _, node := range action.Nodes {
+		entry.Nodes = append(entry.Nodes, p.config.Nodes[node].PublicKey)
+	}
+	return p.signatureLog.Append(entry)
+}

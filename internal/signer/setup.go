@@ -1,0 +1,91 @@
+// Package signer runs a signer process: it connects the decision logic of package core to
+// sockets, files and the system clock.
+package signer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/signer/interchange"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/internal/signer/store"
+	"puddlewick.example/puddlewick/reference/bls"
+)
+
+// group is a validated configuration's network and unlocked key.
+type group struct {
+	network *signerconfig.Network
+	key     *bls.SecretKey
+	owner   store.Owner
+}
+
+func loadGroup(config *signerconfig.File) (*group, error) {
+	if err := config.Validate(); err != nil {
+		return nil, err
+	}
+	network, err := signerconfig.ReadNetwork(config.NetworkDirectory, *config.GroupID)
+	if err != nil {
+		return nil, err
+	}
+	key, err := keys.ReadKeystore(config.Keystore, config.PasswordFile)
+	if err != nil {
+		return nil, err
+	}
+	owner := store.Owner{GenesisRoot: network.GenesisRoot, GroupKey: key.PublicKey()}
+	if network.GroupKey != nil && *network.GroupKey != owner.GroupKey {
+		return nil, fmt.Errorf("keystore %s has public key %s, expected %s, which the genesis has for group-id=%d",
+			config.Keystore, owner.GroupKey, *network.GroupKey, *config.GroupID)
+	}
+	return &group{network: network, key: key, owner: owner}, nil
+}
+
+// ExportRecord writes the record to path in the EIP-3076 format. The signer must be stopped.
+func ExportRecord(config *signerconfig.File, path string) (record protection.Record, err error) {
+	group, err := loadGroup(config)
+	if err != nil {
+		return record, err
+	}
+	// An export of zeros from a mistyped datadir would look like a successful migration.
+	if _, err := os.Stat(filepath.Join(config.DataDirectory, store.RecordFileName)); err != nil {
+		return record, fmt.Errorf("no record to export: %w", err)
+	}
+	recordStore, err := store.Open(config.DataDirectory, group.owner)
+	if err != nil {
+		return record, err
+	}
+	defer func() { err = errors.Join(err, recordStore.Close()) }()
+	content, err := interchange.EncodeRecord(group.owner, recordStore.GetRecord())
+	if err != nil {
+		return record, err
+	}
+	return recordStore.GetRecord(), renameio.WriteFile(path, content, 0o600)
+}
+
+// ImportRecord raises the record to the EIP-3076 file at path, and returns the result. It never
+// lowers a value. The signer must be stopped.
+func ImportRecord(config *signerconfig.File, path string) (record protection.Record, err error) {
+	group, err := loadGroup(config)
+	if err != nil {
+		return record, err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return record, err
+	}
+	imported, err := interchange.DecodeRecord(content, group.owner)
+	if err != nil {
+		return record, fmt.Errorf("import %s: %w", path, err)
+	}
+	recordStore, err := store.Open(config.DataDirectory, group.owner)
+	if err != nil {
+		return record, err
+	}
+	err = errors.Join(recordStore.Save(imported), recordStore.Close())
+	return recordStore.GetRecord(), err
+}

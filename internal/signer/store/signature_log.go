@@ -1,0 +1,87 @@
+package store
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// maxLogLineBytes is far above the longest line, which has about 1,200 bytes with three clients.
+const maxLogLineBytes = 64 << 10
+
+// logLinePrefix starts every line.
+const logLinePrefix = `{"time_ms":"`
+
+// LogEntry is one line of the signature log (SIGNER-LOG-1).
+type LogEntry struct {
+	TimeMs int64 `json:"time_ms,string"`
+	// Kind is "block" or "vote".
+	Kind    string `json:"kind"`
+	GroupID uint64 `json:"group_id,string"`
+	Slot    uint64 `json:"slot,string"`
+	// Message is the SSZ of a SignedBlockHeader or a SignedVote in 0x hex.
+	Message string        `json:"message"`
+	Nodes   []types.EdKey `json:"nodes"`
+}
+
+// SignatureLog is an append-only file of LogEntry lines.
+type SignatureLog struct{ file *os.File }
+
+// OpenSignatureLog opens or creates the log. It removes an incomplete last line, which a crash can
+// leave and whose signature was never released.
+func OpenSignatureLog(path string) (*SignatureLog, error) {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return nil, fmt.Errorf("SIGNER-LOG-1: %w", err)
+	}
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, fmt.Errorf("SIGNER-LOG-1: %w", err)
+	}
+	if err := errors.Join(removeIncompleteLine(file), keys.SyncDirectory(filepath.Dir(path))); err != nil {
+		return nil, errors.Join(fmt.Errorf("SIGNER-LOG-1: %s: %w", path, err), file.Close())
+	}
+	return &SignatureLog{file: file}, nil
+}
+
+func removeIncompleteLine(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	tail := make([]byte, min(info.Size(), maxLogLineBytes))
+	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+		return err
+	}
+	incomplete := tail[bytes.LastIndexByte(tail, '\n')+1:]
+	if len(incomplete) == 0 {
+		return nil
+	}
+	// A power loss can leave zeros in place of any part of the line. Anything else that is not the
+	// start of an entry means that the path names some other file, which must not be cut.
+	written, _, _ := bytes.Cut(incomplete, []byte{0})
+	if written = written[:min(len(written), len(logLinePrefix))]; len(incomplete) == maxLogLineBytes || !bytes.HasPrefix([]byte(logLinePrefix), written) {
+		return errors.New("the file does not end with a line of a signature log")
+	}
+	return file.Truncate(info.Size() - int64(len(incomplete)))
+}
+
+// Append returns once the entry is on stable storage.
+func (l *SignatureLog) Append(entry LogEntry) error {
+	err := json.NewEncoder(l.file).Encode(entry)
+	if err == nil {
+		err = l.file.Sync()
+	}
+	if err != nil {
+		return fmt.Errorf("SIGNER-LOG-1: append: %w", err)
+	}
+	return nil
+}
+
+// Close closes the file.
+func (l *SignatureLog) Close() error { return l.file.Close() }
