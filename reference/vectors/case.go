@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"reflect"
 )
 
 // Case is one line of a vector file.
@@ -41,12 +40,6 @@ func encodeJSON(value any) json.RawMessage {
 		panic(err) // Inputs and outputs contain only types that always encode.
 	}
 	return data
-}
-
-// IsExpected reports whether output is JSON with the same value as c.Expected.
-func (c Case) IsExpected(output []byte) bool {
-	var actual, expected any
-	return json.Unmarshal(output, &actual) == nil && json.Unmarshal(c.Expected, &expected) == nil && reflect.DeepEqual(actual, expected)
 }
 
 // EncodeFile returns the contents of a .jsonl.gz file that holds cases.
