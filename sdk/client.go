@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
 )
 
 const (
@@ -40,6 +41,8 @@ type Options struct {
 	RootCAs *x509.CertPool
 	// Timeout bounds each request except an event stream. Zero means DefaultTimeout.
 	Timeout time.Duration
+	// GenesisRoot, unless zero, makes a Pool refuse a node of another chain.
+	GenesisRoot types.Root
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
 	Transport http.RoundTripper
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -40,6 +41,9 @@ const (
 	ErrWrongPreviousHash Code = "wrong_previous_hash"
 	ErrPoolFull          Code = "pool_full"
 	ErrStaleKey          Code = "stale_key"
+
+	// ErrWrongChain comes from a Pool, not from a node.
+	ErrWrongChain Code = "wrong_chain"
 )
 
 // Error is a response whose HTTP status is not 2xx.
@@ -71,6 +75,12 @@ func readError(response *http.Response) *Error {
 	return result
 }
 
+// nodeFailures has the errors of several nodes for one call.
+type nodeFailures []error
+
+func (f nodeFailures) Error() string   { return errors.Join(f...).Error() }
+func (f nodeFailures) Unwrap() []error { return f }
+
 // GetRetryAfter returns the delay that the node asked for with err, or zero.
 func GetRetryAfter(err error) time.Duration {
 	if apiError, ok := errors.AsType[*Error](err); ok {
@@ -80,15 +90,28 @@ func GetRetryAfter(err error) time.Duration {
 }
 
 // IsPermanent reports whether repeating the request that gave err cannot
-// succeed, because the request itself or its token is wrong.
+// succeed, because the request itself, its token or the node's chain is wrong.
+// An error of Call is permanent if it is so for every node.
 func IsPermanent(err error) bool {
+	if failures, ok := errors.AsType[nodeFailures](err); ok {
+		return !slices.ContainsFunc(failures, func(failure error) bool { return !IsPermanent(failure) })
+	}
 	apiError, ok := errors.AsType[*Error](err)
 	if !ok {
-		return false
+		return errors.Is(err, ErrWrongChain)
 	}
 	switch apiError.StatusCode {
 	case http.StatusNotFound, http.StatusGone, http.StatusTooManyRequests, http.StatusRequestTimeout:
 		return false
 	}
 	return apiError.StatusCode < http.StatusInternalServerError
+}
+
+// AllFailedWith reports whether every node that a Call tried answered with code.
+// errors.Is reports whether any did.
+func AllFailedWith(err error, code Code) bool {
+	if failures, ok := errors.AsType[nodeFailures](err); ok {
+		return !slices.ContainsFunc(failures, func(failure error) bool { return !errors.Is(failure, code) })
+	}
+	return errors.Is(err, code)
 }

@@ -111,3 +111,16 @@ func (p *FeedPage) checkOrder(start Cursor) error {
 	}
 	return nil
 }
+
+// NewFeedItem describes the transfer at index in the finalized block that has header.
+func NewFeedItem(transfer types.Transfer, header types.BlockHeader, index uint64, result uint8) FeedItem {
+	status, reason := types.DescribeResult(result)
+	return FeedItem{
+		Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, Nonce: transfer.Nonce,
+		PreviousHash: transfer.PreviousHash, ExpirySlot: transfer.ExpirySlot, Reference: transfer.Reference,
+		TransferStatus: TransferStatus{
+			ID: transfer.ID(), Status: Status(status), Finalized: true, Reason: reason,
+			BlockSlot: header.Slot, BlockRoot: header.Root(), Index: &index,
+		},
+	}
+}

@@ -16,8 +16,11 @@ const PollInterval = 200 * time.Millisecond
 // Pool fails over between nodes. It stays with a node until that node fails,
 // and is safe for concurrent use.
 type Pool struct {
-	clients []*Client
-	current atomic.Int64
+	clients     []*Client
+	current     atomic.Int64
+	genesisRoot types.Root
+	// isChainChecked[i] is set from a successful check of node i until its next failure.
+	isChainChecked []atomic.Bool
 }
 
 // NewPool returns a pool of the nodes at nodeURLs, in order of preference.
@@ -25,7 +28,7 @@ func NewPool(nodeURLs []string, options Options) (*Pool, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("no node URL, expected at least one")
 	}
-	pool := &Pool{}
+	pool := &Pool{genesisRoot: options.GenesisRoot, isChainChecked: make([]atomic.Bool, len(nodeURLs))}
 	for _, nodeURL := range nodeURLs {
 		client, err := NewClient(nodeURL, options)
 		if err != nil {
@@ -53,15 +56,19 @@ func (p *Pool) Close() {
 // returns the first error of each kind, joined. A rate limit is returned at
 // once: it is the member's, not a failure of the node.
 func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
-	var failures []error
+	var failures nodeFailures
 	seenCodes := map[Code]bool{}
 	first := int(p.current.Load())
 	for offset := range p.clients {
 		index := (first + offset) % len(p.clients)
-		if result, err = call(p.clients[index]); err == nil {
-			p.current.Store(int64(index))
+		if err = p.checkChain(ctx, index); err == nil {
+			result, err = call(p.clients[index])
+		}
+		if err == nil {
+			p.current.CompareAndSwap(int64(first), int64(index))
 			return result, nil
 		}
+		p.isChainChecked[index].Store(false)
 		if ctx.Err() != nil || errors.Is(err, ErrRateLimited) {
 			return result, err
 		}
@@ -69,7 +76,37 @@ func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (r
 			seenCodes[code], failures = true, append(failures, err)
 		}
 	}
-	return result, errors.Join(failures...)
+	return result, failures
+}
+
+func (p *Pool) checkChain(ctx context.Context, index int) error {
+	if p.genesisRoot == (types.Root{}) || p.isChainChecked[index].Load() {
+		return nil
+	}
+	genesis, err := p.clients[index].GetGenesis(ctx)
+	if err == nil && genesis.Root != p.genesisRoot {
+		err = fmt.Errorf("%s: %w: genesis_root=%s, expected %s", p.clients[index].URL(), ErrWrongChain, genesis.Root, p.genesisRoot)
+	}
+	p.isChainChecked[index].Store(err == nil)
+	return err
+}
+
+// GetGenesisRoot returns Options.GenesisRoot.
+func (p *Pool) GetGenesisRoot() types.Root { return p.genesisRoot }
+
+// GetAccount is Client.GetAccount with failover.
+func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
+	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetAccount(ctx, index) })
+}
+
+// GetHeadAccount is Client.GetHeadAccount with failover.
+func (p *Pool) GetHeadAccount(ctx context.Context, index uint64) (Account, error) {
+	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetHeadAccount(ctx, index) })
+}
+
+// GetTransferStatus is Client.GetTransferStatus with failover.
+func (p *Pool) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
+	return Call(ctx, p, func(c *Client) (TransferStatus, error) { return c.GetTransferStatus(ctx, id) })
 }
 
 // Sleep waits for duration, or returns the context's error.
@@ -87,7 +124,7 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 // When ctx ends, it returns the last status with an error.
 func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFinalized bool) (last TransferStatus, err error) {
 	for {
-		status, err := Call(ctx, p, func(c *Client) (TransferStatus, error) { return c.GetTransferStatus(ctx, id) })
+		status, err := p.GetTransferStatus(ctx, id)
 		if err == nil {
 			last, err = status, status.Err()
 		}
@@ -118,4 +155,35 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 			return cursor, nil
 		}
 	}
+}
+
+const (
+	// followInterval is the pause between two reads of a feed that has reached its end.
+	followInterval = 500 * time.Millisecond
+	// followStallTimeout without a new cursor moves to the next node: one that is cut off gives no error.
+	followStallTimeout = 30 * time.Second
+)
+
+// FollowFeed is ReadFeed without an end. It outlasts failures of the nodes, and returns
+// when ctx ends, handle fails, or no node will ever serve the request.
+func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
+	for advancedAt := time.Now(); ctx.Err() == nil; {
+		var err, handleError error
+		previous := cursor
+		cursor, err = p.ReadFeed(ctx, member, cursor, func(page FeedPage) error {
+			handleError = handle(page)
+			return handleError
+		})
+		if handleError != nil || IsPermanent(err) || AllFailedWith(err, ErrHistoryUnavailable) || AllFailedWith(err, ErrNotFound) {
+			return err
+		}
+		if cursor != previous {
+			advancedAt = time.Now()
+		} else if time.Since(advancedAt) > followStallTimeout {
+			p.Rotate()
+			advancedAt = time.Now()
+		}
+		_ = Sleep(ctx, max(followInterval, GetRetryAfter(err))) // The loop tests ctx.
+	}
+	return ctx.Err()
 }

@@ -1,0 +1,88 @@
+package sdk
+
+import (
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// ErrKeyNotFound reports that the private key for an account's public key is missing.
+var ErrKeyNotFound = errors.New("no private key")
+
+// Keys finds private keys. Implementations are safe for concurrent use.
+type Keys interface {
+	// GetKey returns the private half of publicKey, which is the key of account, or ErrKeyNotFound.
+	GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error)
+}
+
+// KeyFiles finds keys by their public half, so an old and a new key may lie side by side during a rotation.
+type KeyFiles struct {
+	paths []string
+
+	mutex      sync.Mutex
+	keys       map[types.EdKey]ed25519.PrivateKey
+	isFileRead map[string]bool
+}
+
+// OpenKeyFiles reads key files, and every *.key file of the paths that are directories. A
+// file has an Ed25519 seed as 64 hex digits, and is readable only by its owner. A key that
+// is not found later makes it read the files that are new in those directories.
+func OpenKeyFiles(paths ...string) (*KeyFiles, error) {
+	files := &KeyFiles{paths: paths, keys: map[types.EdKey]ed25519.PrivateKey{}, isFileRead: map[string]bool{}}
+	return files, files.readNewFiles()
+}
+
+func (f *KeyFiles) readNewFiles() error {
+	for _, path := range f.paths {
+		filePaths, err := listKeyFiles(path)
+		if err != nil {
+			return fmt.Errorf("read keys: %w", err)
+		}
+		for _, filePath := range filePaths {
+			if f.isFileRead[filePath] {
+				continue
+			}
+			key, err := keys.ReadEd25519File(filePath)
+			if err != nil {
+				return err
+			}
+			f.keys[types.EdKey(key[ed25519.SeedSize:])], f.isFileRead[filePath] = key, true
+		}
+	}
+	return nil
+}
+
+func listKeyFiles(path string) (filePaths []string, err error) {
+	if info, err := os.Stat(path); err != nil || !info.IsDir() {
+		return []string{path}, err
+	}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), ".key") {
+			filePaths = append(filePaths, filepath.Join(path, entry.Name()))
+		}
+	}
+	return filePaths, err
+}
+
+// GetKey implements Keys.
+func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if f.keys[publicKey] == nil {
+		if err := f.readNewFiles(); err != nil {
+			return nil, err
+		}
+	}
+	if key := f.keys[publicKey]; key != nil {
+		return key, nil
+	}
+	return nil, fmt.Errorf("%w for account=%d with public_key=%s in %s", ErrKeyNotFound, account, publicKey, strings.Join(f.paths, ", "))
+}

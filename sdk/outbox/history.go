@@ -1,0 +1,114 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// readHistory brings the tips of a member's accounts up to the end of the finalized chain.
+//
+// History that no node keeps is skipped. That is safe, because a tip never moves over a
+// gap, and it lets an account that sent nothing in that time carry on.
+func (o *Outbox) readHistory(ctx context.Context, member uint64) error {
+	var cursor sdk.Cursor
+	if err := o.store.view(func(t *transaction) error { cursor = t.getCursor(member); return nil }); err != nil {
+		return err
+	}
+	cursor, err := o.readFeed(ctx, member, cursor)
+	if !errors.Is(err, sdk.ErrHistoryUnavailable) {
+		return err
+	}
+	status, statusError := o.getSyncStatus(ctx)
+	if statusError != nil || status.EarliestSlot <= cursor.Slot {
+		return err
+	}
+	_, err = o.readFeed(ctx, member, sdk.Cursor{Slot: status.EarliestSlot})
+	return err
+}
+
+func (o *Outbox) getSyncStatus(ctx context.Context) (sdk.SyncStatus, error) {
+	return sdk.Call(ctx, o.options.Nodes, func(c *sdk.Client) (sdk.SyncStatus, error) { return c.GetSyncStatus(ctx) })
+}
+
+func (o *Outbox) readFeed(ctx context.Context, member uint64, cursor sdk.Cursor) (sdk.Cursor, error) {
+	return o.options.Nodes.ReadFeed(ctx, member, cursor, func(page sdk.FeedPage) error {
+		if len(page.Items) == 0 && !page.IsComplete {
+			return nil // The next page stores a later cursor.
+		}
+		return o.store.update(func(t *transaction) error {
+			for index := range page.Items {
+				if err := t.absorbItem(&page.Items[index]); err != nil {
+					return err
+				}
+			}
+			if page.NextCursor.Compare(t.getCursor(member)) > 0 {
+				t.putCursor(member, page.NextCursor)
+			}
+			return nil
+		})
+	})
+}
+
+// absorbItem moves the sender's tip over item if item is its next transfer. The hash is
+// computed here, so a node that alters or omits a transfer can only make later ones invalid.
+func (t *transaction) absorbItem(item *sdk.FeedItem) error {
+	account := t.getAccount(item.Sender)
+	if item.Nonce != account.Nonce || item.PreviousHash != account.PreviousHash {
+		return nil // It is known already, or follows a gap, as most incoming transfers do.
+	}
+	result, isKnown := findResult(item.Status, item.Reason)
+	id := item.GetTransfer().ID()
+	if !isKnown || id != item.ID {
+		return fmt.Errorf("feed item has id=%s status=%q reason=%q, expected id=%s and a final result", item.ID, item.Status, item.Reason, id)
+	}
+	account.Nonce, account.PreviousHash, account.Cursor = account.Nonce+1, id.NextPreviousHash(), position(item.GetNextCursor())
+	t.putAccount(item.Sender, account)
+
+	previous, exists := t.getRecord(UETR(item.Reference), item.Sender)
+	switch {
+	case exists && !previous.isFinalized():
+		t.dequeueRecord(previous)
+	case exists && (previous.Result == types.ResultSettled || result != types.ResultSettled):
+		// Other software has used the UETR twice. The first settled transfer is its result.
+		return nil
+	}
+	t.putRecord(record{
+		Payment: storedPayment{UETR(item.Reference), item.Sender, item.Recipient, item.Amount, item.ExpirySlot},
+		ID:      id, Result: result, Position: position{item.BlockSlot, *item.Index}, BlockRoot: item.BlockRoot,
+	})
+	return nil
+}
+
+func findResult(status sdk.Status, reason string) (result uint8, isKnown bool) {
+	for ; result <= types.ResultInactiveMember; result++ {
+		if knownStatus, knownReason := types.DescribeResult(result); sdk.Status(knownStatus) == status && knownReason == reason {
+			return result, true
+		}
+	}
+	return 0, false
+}
+
+// repairTip reads the feed again from a sender's tip if the finalized account is ahead
+// of it. It returns sdk.ErrHistoryUnavailable if no node has the transfers between them.
+func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
+	finalized, err := o.options.Nodes.GetAccount(ctx, sender)
+	if err != nil {
+		return err
+	}
+	var tip accountState
+	if err := o.store.view(func(t *transaction) error { tip = t.getAccount(sender); return nil }); err != nil {
+		return err
+	}
+	if finalized.Nonce <= tip.Nonce {
+		return nil
+	}
+	if _, err := o.readFeed(ctx, tip.Member, sdk.Cursor(tip.Cursor)); err != nil {
+		return fmt.Errorf("account=%d has finalized nonce=%d, but the outbox knows only %d of its transfers and needs a node that has the history from slot=%d: %w",
+			sender, finalized.Nonce, tip.Nonce, tip.Cursor.Slot, err)
+	}
+	return nil
+}

@@ -1,0 +1,159 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/reference/proofs"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// ErrNoReceipt reports a transfer that no finalized block includes.
+var ErrNoReceipt = errors.New("no receipt")
+
+// Verifier checks what a node says against finality proofs (spec/finality-proofs.md).
+// It trusts only the genesis, and is safe for concurrent use.
+type Verifier struct {
+	chain   transition.Chain
+	genesis *types.State
+	proofs  *proofs.Verifier
+}
+
+// NewVerifier computes the genesis of network and checks it against the pinned root.
+func NewVerifier(network *Network) (*Verifier, error) {
+	_, origin, err := network.BuildGenesis()
+	if err != nil {
+		return nil, err
+	}
+	chain := network.GetChain()
+	return &Verifier{chain, origin.State, proofs.NewVerifier(chain, origin.State.Core.Sets.Active)}, nil
+}
+
+// VerifyReceipt checks an encoded receipt offline, and returns the transfer and the result that it proves.
+func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
+	var receipt types.Receipt
+	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
+		return FeedItem{}, fmt.Errorf("%d bytes are not a receipt: %w", len(encoded), err)
+	}
+	outcome, err := v.proofs.VerifyReceipt(&receipt)
+	if err != nil {
+		return FeedItem{}, err
+	}
+	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), nil
+}
+
+// GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
+// verifies it. It returns the encoded receipt and what it proves.
+func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.TransferID) ([]byte, FeedItem, error) {
+	receipt, err := v.buildReceipt(ctx, client, id)
+	if err != nil {
+		return nil, FeedItem{}, err
+	}
+	encoded := ssz.MarshalUnchecked(receipt)
+	proven, err := v.VerifyReceipt(encoded)
+	if err == nil && proven.ID != id {
+		err = fmt.Errorf("it proves id=%s, expected %s", proven.ID, id)
+	}
+	if err != nil {
+		return nil, FeedItem{}, fmt.Errorf("the data of %s gives an invalid receipt: %w", client.URL(), err)
+	}
+	return encoded, proven, nil
+}
+
+func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.TransferID) (*types.Receipt, error) {
+	status, err := client.GetTransferStatus(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if !status.Finalized || status.Index == nil {
+		return nil, fmt.Errorf("%w: transfer has status=%s reason=%q, expected a finalized block to include it", ErrNoReceipt, status.Status, status.Reason)
+	}
+	block, err := client.GetBlockByRoot(ctx, status.BlockRoot)
+	if err != nil {
+		return nil, err
+	}
+	if *status.Index >= uint64(len(block.Body.Transfers)) || len(block.Body.Results) != len(block.Body.Transfers) {
+		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers and %d results", client.URL(), *status.Index, len(block.Body.Transfers), len(block.Body.Results))
+	}
+	record, err := client.GetFinalityProof(ctx, block.Header.Slot)
+	if err != nil {
+		return nil, err
+	}
+	handoffs, err := client.GetHandoffsBefore(ctx, record.SetNumber)
+	if err != nil {
+		return nil, err
+	}
+	return proofs.BuildReceipt(v.chain, handoffs, *record, block, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
+		header, err := client.GetHeader(ctx, AtRoot(root))
+		return header.Header, err
+	})
+}
+
+// GetHandoffsBefore returns the handoffs that lead from the genesis set to setNumber.
+func (c *Client) GetHandoffsBefore(ctx context.Context, setNumber uint64) (handoffs types.Handoffs, err error) {
+	for count := uint64(0); count < setNumber; count = uint64(len(handoffs.Records)) {
+		records, err := c.GetHandoffs(ctx, count)
+		if err == nil && len(records) == 0 {
+			err = fmt.Errorf("%s has %d handoffs, expected %d", c.baseURL, count, setNumber)
+		}
+		handoffs.Records = append(handoffs.Records, records[:min(uint64(len(records)), setNumber-count)]...)
+		if err := errors.Join(err, ssz.Validate(&handoffs)); err != nil {
+			return types.Handoffs{}, err
+		}
+	}
+	return handoffs, nil
+}
+
+// GetAccount returns an account as of the node's latest finalized epoch checkpoint, proved by a
+// record, a manifest and one chunk. A node cannot falsify it but can serve an old one: check Slot.
+func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64) (Account, error) {
+	anchor, err := client.GetAnchor(ctx)
+	if errors.Is(err, ErrNotFound) && index < uint64(len(v.genesis.Accounts)) {
+		return newAccount(index, v.genesis.Accounts[index], 0), nil
+	}
+	if err != nil {
+		return Account{}, err
+	}
+	handoffs, err := client.GetHandoffsBefore(ctx, anchor.Record.SetNumber)
+	if err == nil {
+		err = v.proofs.VerifyFromGenesis(handoffs, &anchor.Record)
+	}
+	if err != nil {
+		return Account{}, err
+	}
+	header, err := proofs.CheckAnchor(v.chain.Config, anchor)
+	if err != nil {
+		return Account{}, err
+	}
+	manifest, chunkIndex := &anchor.Manifest, index/types.ChunkElements
+	if index >= manifest.AccountCount {
+		return Account{}, fmt.Errorf("%w: account=%d, but the checkpoint at slot=%d has %d accounts", ErrNotFound, index, header.Slot, manifest.AccountCount)
+	}
+	chunk, err := client.GetChunk(ctx, AtRoot(header.StateRoot), uint64(len(manifest.ValidatorChunkRoots))+chunkIndex)
+	if err != nil {
+		return Account{}, err
+	}
+	var accounts accountChunk
+	expectedCount, expectedRoot := min(manifest.AccountCount-chunkIndex*types.ChunkElements, types.ChunkElements), manifest.AccountChunkRoots[chunkIndex]
+	if ssz.Unmarshal(chunk, &accounts) != nil || uint64(len(accounts)) != expectedCount || ssz.Merkleize(ssz.GetLeaves(accounts), chunkDepth) != expectedRoot {
+		return Account{}, fmt.Errorf("CHECKPOINT-3: %s sent a wrong chunk, expected %d accounts with root=%s", client.URL(), expectedCount, expectedRoot)
+	}
+	return newAccount(index, accounts[index%types.ChunkElements], header.Slot), nil
+}
+
+// accountChunk is a chunk of CHECKPOINT-CHUNK-1, a tree of chunkDepth levels.
+type accountChunk []types.Account
+
+const chunkDepth = 12
+
+func (accountChunk) Limit() uint64 { return types.ChunkElements }
+
+func newAccount(index uint64, account types.Account, slot uint64) Account {
+	return Account{
+		Index: index, Member: account.Member, PublicKey: account.PublicKey, Balance: account.Balance,
+		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: slot, Finalized: true,
+	}
+}
