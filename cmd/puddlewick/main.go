@@ -28,6 +28,13 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line for each top-level command.
 		newDevnetCommand(),
+		newTransferCommand(),
+		newAccountCommand(),
+		newStatementCommand(),
+		newFeedCommand(),
+		newReceiptCommand(),
+		newAuditCommand(),
+		newLoadCommand(),
 	)
 	return root
 }

@@ -1,0 +1,71 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/audit"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func newAuditCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "audit",
+		Short: "Replay a node's finalized history with the reference implementation",
+		Long: "Verify a node's latest finality proof, and every signature, result and state root from the genesis on.\n" +
+			"The node is the first one that answers and has the whole history. The exit status is 0 only if everything is right.",
+		Args: cobra.NoArgs,
+	}
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		summary, err := c.runAudit(command)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), summary)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s\nblock root    %s\nstate root    %s\ntotal supply  %s\n", describeAudit(summary), summary.BlockRoot, summary.StateRoot, c.formatMoney(summary.TotalSupply))
+		return err
+	}
+	return command
+}
+
+// runAudit does not fail over once it has chosen a node: another node's right history must not hide a wrong one.
+func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
+	nodes, err := c.openPool(0)
+	if err != nil {
+		return audit.Summary{}, err
+	}
+	client, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (*sdk.Client, error) {
+		status, err := client.GetSyncStatus(command.Context())
+		if err == nil && status.EarliestSlot > 1 {
+			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis", client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)
+		}
+		return client, err
+	})
+	if err != nil {
+		return audit.Summary{}, err
+	}
+	bar := newProgressBar(command, 1, "replaying blocks")
+	summary, err := audit.Run(command.Context(), c.network, client, func(count, total uint64) {
+		bar.ChangeMax(int(total) + 1)
+		_ = bar.Set(int(count)) // A failure to draw does not stop the audit.
+	})
+	_ = bar.Finish()
+	if err != nil {
+		return summary, errors.Join(fmt.Errorf("the audit of %s failed after %d blocks", client.URL(), summary.BlockCount), err)
+	}
+	return summary, nil
+}
+
+func describeAudit(summary audit.Summary) string {
+	return fmt.Sprintf("the reference reproduced every root of %s up to the finalized slot %d: %d blocks, %d transfers, %d operations",
+		summary.Node, summary.Slot, summary.BlockCount, summary.TransferCount, summary.OperationCount)
+}

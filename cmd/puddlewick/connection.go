@@ -1,0 +1,151 @@
+package main
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+const defaultNodeURL = "http://127.0.0.1:5052"
+
+// connectionFlags select a network, its nodes and a bank's keys and outbox. --devnet gives a default for each.
+type connectionFlags struct {
+	devnetPath, networkPath string
+	nodeURLs                []string
+	tokenPath, caPath       string
+	keyPaths                []string
+	outboxPath              string
+}
+
+// addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
+func addNetworkFlags(command *cobra.Command) *connectionFlags {
+	flags := &connectionFlags{}
+	command.Flags().StringVar(&flags.devnetPath, "devnet", "", "`directory` of a development network; stands for the network, node, key and outbox options")
+	command.Flags().StringVar(&flags.networkPath, "network-dir", "", "`directory` with genesis.ssz and network.yaml")
+	command.MarkFlagsMutuallyExclusive("devnet", "network-dir")
+	return flags
+}
+
+// addConnectionFlags also defines --node, --token-file and --ca-file.
+func addConnectionFlags(command *cobra.Command) *connectionFlags {
+	flags := addNetworkFlags(command)
+	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "API `URL` of a node; repeat it for failover (default "+defaultNodeURL+")")
+	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the member's API token")
+	command.Flags().StringVar(&flags.caPath, "ca-file", "", "PEM `file` that verifies the nodes' certificates (default: the system's roots)")
+	return flags
+}
+
+// addOutboxFlags also defines --key and --outbox.
+func addOutboxFlags(command *cobra.Command) *connectionFlags {
+	flags := addConnectionFlags(command)
+	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "`path` of an account key file, or of a directory of *.key files; may be repeated")
+	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`; created if it does not exist")
+	return flags
+}
+
+// connection is an opened network. devnet is nil for a real one.
+type connection struct {
+	*connectionFlags
+	network *sdk.Network
+	devnet  *devnetdir.Directory
+}
+
+// openConnection reads the network's files. It contacts no node.
+func (f *connectionFlags) openConnection() (c *connection, err error) {
+	c = &connection{connectionFlags: f}
+	switch {
+	case f.devnetPath != "":
+		if c.devnet, err = devnetdir.Open(f.devnetPath); err == nil {
+			c.network = c.devnet.Network
+		}
+	case f.networkPath != "":
+		c.network, err = sdk.OpenNetwork(f.networkPath)
+	default:
+		err = errors.New("no network, expected --network-dir DIR or --devnet DIR")
+	}
+	return c, err
+}
+
+// openPool returns the nodes. In a devnet, those of member come first.
+func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
+	nodeURLs, tokenPath, caPath := c.nodeURLs, c.tokenPath, c.caPath
+	if c.devnet != nil {
+		tokenPath, caPath = cmp.Or(tokenPath, c.devnet.GetTokenPath(member%c.devnet.MemberCount)), cmp.Or(caPath, c.devnet.GetAuthorityPath())
+		if len(c.nodeURLs) == 0 {
+			for _, node := range c.devnet.GetMemberNodes(member) {
+				nodeURLs = append(nodeURLs, node.APIURL)
+			}
+		}
+	} else if len(nodeURLs) == 0 {
+		nodeURLs = []string{defaultNodeURL}
+	}
+	options, err := sdk.ReadOptions(tokenPath, caPath)
+	if err != nil {
+		return nil, err
+	}
+	options.GenesisRoot = c.network.GenesisRoot
+	return sdk.NewPool(nodeURLs, options)
+}
+
+// openAccountPool is openPool for the member that owns account.
+func (c *connection) openAccountPool(account uint64) (*sdk.Pool, error) {
+	if c.devnet == nil {
+		return c.openPool(0)
+	}
+	return c.openPool(c.devnet.GetAccountMember(account))
+}
+
+// openOutbox uses the nodes of the member that owns account, and writes warnings to log.
+func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, error) {
+	path := c.outboxPath
+	var keys sdk.Keys
+	keys, err := sdk.OpenKeyFiles(c.keyPaths...)
+	if err != nil {
+		return nil, err
+	}
+	if c.devnet != nil {
+		path, keys = cmp.Or(path, filepath.Join(c.devnet.Path, "outbox.db")), devnetKeys{c.devnet.Seed, keys}
+	} else if path == "" || len(c.keyPaths) == 0 {
+		return nil, errors.New("--key and --outbox are required without --devnet")
+	}
+	nodes, err := c.openAccountPool(account)
+	if err != nil {
+		return nil, err
+	}
+	return outbox.Open(path, outbox.Options{Config: c.network.Config, Nodes: nodes, Keys: keys, Logger: slog.New(slog.NewTextHandler(log, nil))})
+}
+
+func (c *connection) getCurrency() payments.Currency {
+	return payments.Currency{Code: string(c.network.Config.Currency[:]), Decimals: c.network.Config.CurrencyDecimals}
+}
+
+// formatMoney returns minor units as major units with the currency's code.
+func (c *connection) formatMoney(minorUnits uint64) string {
+	currency := c.getCurrency()
+	return fmt.Sprintf("%s %s", payments.FormatAmount(minorUnits, currency.Decimals), currency.Code)
+}
+
+// devnetKeys derives the genesis accounts' keys, and takes rotated or new ones from --key.
+type devnetKeys struct {
+	seed  devnetdir.Seed
+	files sdk.Keys
+}
+
+func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+	if key := k.seed.DeriveAccountKey(account); types.EdKey(key[ed25519.SeedSize:]) == publicKey {
+		return key, nil
+	}
+	return k.files.GetKey(account, publicKey)
+}

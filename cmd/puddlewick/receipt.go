@@ -1,0 +1,119 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// maxReceiptBytes allows tens of thousands of set changes. A receipt without any has about 2 KiB.
+const maxReceiptBytes = 64 << 20
+
+func newReceiptCommand() *cobra.Command {
+	return newCommandGroup("receipt", "Prove the final result of a transfer", newReceiptGetCommand(), newReceiptVerifyCommand())
+}
+
+// provenTransfer is a verified receipt with what it proves.
+type provenTransfer struct {
+	sdk.FeedItem
+	receipt []byte
+}
+
+func (c *connection) fetchReceipt(ctx context.Context, nodes *sdk.Pool, id types.TransferID) (provenTransfer, error) {
+	verifier, err := sdk.NewVerifier(c.network)
+	if err != nil {
+		return provenTransfer{}, err
+	}
+	return sdk.Call(ctx, nodes, func(client *sdk.Client) (provenTransfer, error) {
+		receipt, item, err := verifier.GetReceipt(ctx, client, id)
+		return provenTransfer{item, receipt}, err
+	})
+}
+
+func (c *connection) printProvenTransfer(output io.Writer, item sdk.FeedItem, isJSON bool) error {
+	if isJSON {
+		return printJSON(output, newFeedItemOutput(item))
+	}
+	_, err := fmt.Fprintf(output, "valid receipt for %s\n%s\n", item.ID, c.describeFeedItem(item))
+	return err
+}
+
+func newReceiptGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get ID --output FILE", Short: "Build and verify the receipt of a finalized transfer", Args: cobra.ExactArgs(1)}
+	outputPath := command.Flags().String("output", "", "receipt `file` to write")
+	requireFlags(command, "output")
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, err := parseTransferID(arguments[0])
+		if err != nil {
+			return err
+		}
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		nodes, err := c.openAccountPool(id.Sender())
+		if err != nil {
+			return err
+		}
+		proven, err := c.fetchReceipt(command.Context(), nodes, id)
+		if err != nil {
+			return err
+		}
+		err = writeOutput(command, *outputPath, func(output io.Writer) error {
+			_, err := output.Write(proven.receipt)
+			return err
+		})
+		if err != nil || *outputPath == "-" {
+			return err
+		}
+		return c.printProvenTransfer(command.OutOrStdout(), proven.FeedItem, *isJSON)
+	}
+	return command
+}
+
+func newReceiptVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify FILE",
+		Short: "Verify a receipt offline, from the genesis alone",
+		Long:  "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\nA valid receipt may prove a rejection or an expiry: read the status.",
+		Args:  cobra.ExactArgs(1),
+	}
+	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		file, err := os.Open(arguments[0])
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		encoded, err := io.ReadAll(io.LimitReader(file, maxReceiptBytes+1))
+		if err != nil {
+			return err
+		}
+		if len(encoded) > maxReceiptBytes {
+			return fmt.Errorf("invalid receipt %s: larger than %d bytes", arguments[0], maxReceiptBytes)
+		}
+		verifier, err := sdk.NewVerifier(c.network)
+		if err != nil {
+			return err
+		}
+		item, err := verifier.VerifyReceipt(encoded)
+		if err != nil {
+			return fmt.Errorf("invalid receipt %s: %w", arguments[0], err)
+		}
+		return c.printProvenTransfer(command.OutOrStdout(), item, *isJSON)
+	}
+	return command
+}

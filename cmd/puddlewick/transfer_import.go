@@ -1,0 +1,263 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+// batchFlags are shared by the commands that deliver many payments.
+type batchFlags struct {
+	*connectionFlags
+	wait, outputPath, format *string
+	isJSON                   *bool
+	applyTimeout             func() (context.Context, context.CancelFunc)
+}
+
+func addBatchFlags(command *cobra.Command) *batchFlags {
+	return &batchFlags{
+		connectionFlags: addOutboxFlags(command), wait: addWaitFlag(command), isJSON: addJSONFlag(command), applyTimeout: addTimeoutFlag(command),
+		outputPath: command.Flags().String("output", "", "write each payment's result to this `file`, or - for standard output"),
+		format:     addChoiceFlag(command, "format", "csv", "format of --output", "csv", "pacs.002"),
+	}
+}
+
+// batchSummary counts a file's payments. Known ones were in the outbox or on the chain before this run.
+type batchSummary struct {
+	IsDryRun     bool   `json:"dry_run"`
+	PaymentCount int    `json:"payments"`
+	Total        string `json:"total"`
+	NewCount     int    `json:"new"`
+	KnownCount   int    `json:"known"`
+	// Statuses is empty in a dry run.
+	Statuses map[sdk.Status]int `json:"statuses,omitempty"`
+}
+
+func newTransferImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Send the payments of a CSV, pacs.008 or pacs.009 file",
+		Long: "Check a whole payment file, store it in the outbox and send it. One invalid row refuses the file.\n" +
+			"Running the command again is safe: a UETR is paid once, and the rerun reports its result.",
+		Example: "  puddlewick transfer import payments.csv --devnet DIR --wait finalized --output results.csv",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := addBatchFlags(command)
+	isDryRun := command.Flags().Bool("dry-run", false, "check the file, the accounts, the keys and the UETRs, and send nothing")
+	mappingPath := command.Flags().String("mapping", "", "CSV `file` that maps BICs and IBANs to accounts")
+	separator := addDecimalSeparatorFlag(command)
+	parties := addChoiceFlag(command, "parties", "", "elements of a pacs message that identify the accounts", "agents", "accounts")
+	allowsFutureDates := command.Flags().Bool("allow-future-dates", false, "settle now even if IntrBkSttlmDt is after today")
+	command.MarkFlagsMutuallyExclusive("dry-run", "output")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		options := payments.Options{Currency: c.getCurrency(), DecimalSeparator: payments.DecimalSeparator(*separator), Parties: payments.Parties(*parties), AllowFutureDates: *allowsFutureDates}
+		if *mappingPath != "" {
+			if options.Mapping, err = readInputFile(*mappingPath, payments.ReadMapping); err != nil {
+				return err
+			}
+		}
+		file, err := readInputFile(arguments[0], func(input io.Reader) (*payments.File, error) { return payments.Read(input, options) })
+		if err != nil {
+			return err
+		}
+		box, err := c.openOutbox(file.Payments[0].Sender, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		if err := flags.checkOutputPath(arguments[0], *mappingPath); err != nil {
+			return err
+		}
+		return flags.runBatch(command, c, box, file, *isDryRun)
+	}
+	return command
+}
+
+func addDecimalSeparatorFlag(command *cobra.Command) *string {
+	return addChoiceFlag(command, "decimal-separator", "", "resolves CSV numbers such as 1,234", "point", "comma")
+}
+
+func readInputFile[T any](path string, read func(io.Reader) (T, error)) (value T, err error) {
+	input, err := os.Open(path)
+	if err != nil {
+		return value, err
+	}
+	defer input.Close()
+	if value, err = read(input); err != nil {
+		return value, fmt.Errorf("%s is invalid, and nothing was sent:\n%w", path, err)
+	}
+	return value, nil
+}
+
+// checkOutputPath refuses to replace an input or the outbox with the results.
+func (f *batchFlags) checkOutputPath(inputPaths ...string) error {
+	output, err := os.Stat(*f.outputPath)
+	if err != nil {
+		return nil // It does not exist, or createOutput reports why it is unusable.
+	}
+	for _, path := range append(inputPaths, f.outboxPath) {
+		if input, err := os.Stat(path); err == nil && os.SameFile(input, output) {
+			return fmt.Errorf("--output=%q would replace %s, expected another file", *f.outputPath, path)
+		}
+	}
+	return nil
+}
+
+func newTransferResumeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "resume", Short: "Send every payment of the outbox that has no final result", Args: cobra.NoArgs}
+	flags := addBatchFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		box, err := c.openOutbox(0, command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		queued, err := box.ListQueued()
+		if err := errors.Join(err, flags.checkOutputPath()); err != nil {
+			return err
+		}
+		file := &payments.File{Format: payments.FormatCSV}
+		for _, payment := range queued {
+			file.Payments = append(file.Payments, payments.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount})
+		}
+		return flags.runBatch(command, c, box, file, false)
+	}
+	return command
+}
+
+// runBatch enqueues and delivers a file. After an interrupt or a timeout it still writes the results so far.
+func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox.Outbox, file *payments.File, isDryRun bool) (err error) {
+	var output *outputFile
+	if *f.outputPath != "" {
+		if output, err = createOutput(command, *f.outputPath); err != nil {
+			return err
+		}
+		defer output.discard()
+	}
+	ctx, cancel := f.applyTimeout()
+	defer cancel()
+	batch, summary, err := admitFile(ctx, box, file, isDryRun)
+	if err != nil {
+		return err
+	}
+	if file.Total != 0 {
+		summary.Total = c.formatMoney(file.Total)
+	}
+	if isDryRun {
+		return f.printSummary(command, summary)
+	}
+
+	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch), "")
+	results, deliveryError := box.Deliver(ctx, batch, stage, func(progress outbox.Progress) {
+		bar.Describe(fmt.Sprintf("%d acknowledged, %d included, %d finalized", progress.Acknowledged, progress.Included, progress.Finalized))
+		_ = bar.Set(progress.GetCount(stage)) // A failure to draw does not stop the payments.
+	})
+	_ = bar.Finish()
+	if deliveryError != nil {
+		deliveryError = fmt.Errorf("%w\nthe payments are in the outbox and may still settle; run the command again to continue", deliveryError)
+		if results == nil {
+			return deliveryError
+		}
+	}
+	summary.Statuses = map[sdk.Status]int{}
+	for _, result := range results {
+		summary.Statuses[result.Status]++
+	}
+	if output != nil {
+		if err = f.writeResults(output, c, file, results); err == nil {
+			err = output.commit()
+		}
+	}
+	return errors.Join(f.printSummary(command, summary), deliveryError, err)
+}
+
+// admitFile names the lines of the payments that the outbox refuses.
+func admitFile(ctx context.Context, box *outbox.Outbox, file *payments.File, isDryRun bool) ([]outbox.Payment, batchSummary, error) {
+	batch := make([]outbox.Payment, len(file.Payments))
+	for index, payment := range file.Payments {
+		batch[index] = outbox.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
+	}
+	admit := box.Enqueue
+	if isDryRun {
+		admit = box.Check
+	}
+	results, err := admit(ctx, batch)
+	if refusals, ok := errors.AsType[outbox.PaymentErrors](err); ok {
+		var lineErrors payments.ValidationErrors
+		for _, refusal := range refusals {
+			lineErrors = append(lineErrors, payments.LineError{Line: file.Payments[refusal.Index].Line, Cause: refusal})
+		}
+		err = lineErrors
+	}
+	if err != nil {
+		return nil, batchSummary{}, fmt.Errorf("nothing was sent:\n%w", err)
+	}
+	summary := batchSummary{IsDryRun: isDryRun, PaymentCount: len(batch)}
+	for _, result := range results {
+		if result.IsNew {
+			summary.NewCount++
+		}
+	}
+	summary.KnownCount = len(batch) - summary.NewCount
+	return batch, summary, nil
+}
+
+func (f *batchFlags) writeResults(output io.Writer, c *connection, file *payments.File, results []outbox.Result) error {
+	rows := make([]payments.Result, len(results))
+	for index, result := range results {
+		rows[index] = payments.Result{Payment: file.Payments[index], Status: payments.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
+		if result.ID != (types.TransferID{}) {
+			rows[index].TransferID = result.ID.String()
+		}
+		if result.BlockSlot != 0 {
+			rows[index].Time = statement.GetSlotTime(c.network.Config, result.BlockSlot)
+		}
+	}
+	if *f.format == "csv" {
+		return payments.WriteResultsCSV(output, c.getCurrency(), rows)
+	}
+	return payments.WriteResultsPacs002(output, c.getCurrency(), newMessageHeader(), file, rows)
+}
+
+func (f *batchFlags) printSummary(command *cobra.Command, summary batchSummary) error {
+	output := command.OutOrStdout()
+	if *f.outputPath == "-" {
+		output = command.ErrOrStderr()
+	}
+	if *f.isJSON {
+		return printJSON(output, summary)
+	}
+	text := fmt.Sprintf("payments  %d (%d new, %d known from an earlier run)\n", summary.PaymentCount, summary.NewCount, summary.KnownCount)
+	if summary.Total != "" {
+		text += fmt.Sprintf("total     %s\n", summary.Total)
+	}
+	for _, status := range []sdk.Status{sdk.StatusSettled, sdk.StatusRejected, sdk.StatusExpired, sdk.StatusIncluded, sdk.StatusPending} {
+		if count := summary.Statuses[status]; count > 0 {
+			text += fmt.Sprintf("%-9s %d\n", status, count)
+		}
+	}
+	if summary.IsDryRun {
+		text += "dry run: the file is valid, and nothing was sent\n"
+	} else if summary.Statuses[sdk.StatusIncluded]+summary.Statuses[sdk.StatusPending] > 0 {
+		text += "not all are finalized: run the command again with --wait finalized for the results\n"
+	}
+	_, err := io.WriteString(output, text)
+	return err
+}

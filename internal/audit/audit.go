@@ -1,0 +1,101 @@
+// Package audit replays a node's finalized history with the reference implementation.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"puddlewick.example/puddlewick/reference/proofs"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// Summary describes a history in which every signature, result and root is right.
+type Summary struct {
+	Node           string     `json:"node"`
+	BlockCount     uint64     `json:"block_count"`
+	TransferCount  uint64     `json:"transfer_count"`
+	OperationCount uint64     `json:"operation_count"`
+	Slot           uint64     `json:"slot"`
+	BlockRoot      types.Root `json:"block_root"`
+	StateRoot      types.Root `json:"state_root"`
+	TotalSupply    uint64     `json:"total_supply,string"`
+}
+
+// Run verifies the node's latest finality proof, and replays the chain from the genesis to the block
+// that it finalizes. onBlock, if not nil, gets the number of blocks replayed and their total.
+func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock func(count, total uint64)) (Summary, error) {
+	summary := Summary{Node: client.URL()}
+	genesis, origin, err := network.BuildGenesis()
+	if err != nil {
+		return summary, err
+	}
+	target, err := fetchFinalizedHeader(ctx, client, network.GetChain(), origin)
+	if err != nil {
+		return summary, err
+	}
+	last, err := transition.Replay(genesis, readBlocksAfterGenesis(ctx, client, target.Slot), func(snapshot transition.Snapshot) error {
+		summary.BlockCount = snapshot.Block.Header.Height
+		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
+		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
+		if onBlock != nil {
+			onBlock(summary.BlockCount, target.Height)
+		}
+		return checkSupply(snapshot.State)
+	})
+	if err != nil {
+		return summary, err
+	}
+	if last.Block.Header != target {
+		return summary, fmt.Errorf("the history of %s ends with block=%s at slot=%d, expected the finalized block=%s at slot=%d", client.URL(), last.Block.Root(), last.Block.Header.Slot, target.Root(), target.Slot)
+	}
+	summary.Slot, summary.BlockRoot, summary.StateRoot, summary.TotalSupply = target.Slot, target.Root(), target.StateRoot, last.State.Core.TotalSupply
+	return summary, nil
+}
+
+// fetchFinalizedHeader returns the source of the node's verified record, or the genesis header if it reports nothing else as finalized.
+func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain transition.Chain, origin transition.Snapshot) (types.BlockHeader, error) {
+	reported, err := client.GetHeader(ctx, sdk.Finalized)
+	if err != nil || reported.Header == origin.Block.Header {
+		return reported.Header, err
+	}
+	record, err := client.GetLatestFinalityProof(ctx)
+	if err != nil {
+		return types.BlockHeader{}, err
+	}
+	if record.SourceHeader.Slot <= reported.Header.Slot && record.SourceHeader != reported.Header {
+		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one", client.URL(), record.SourceHeader.Root(), reported.Root)
+	}
+	handoffs, err := client.GetHandoffsBefore(ctx, record.SetNumber)
+	if err != nil {
+		return types.BlockHeader{}, err
+	}
+	return record.SourceHeader, proofs.NewVerifier(chain, origin.State.Core.Sets.Active).VerifyFromGenesis(handoffs, record)
+}
+
+func readBlocksAfterGenesis(ctx context.Context, client *sdk.Client, lastSlot uint64) iter.Seq2[*types.SignedBlock, error] {
+	return func(yield func(*types.SignedBlock, error) bool) {
+		for block, err := range client.ReadBlocks(ctx, 1, lastSlot) {
+			if errors.Is(err, sdk.ErrHistoryUnavailable) {
+				err = fmt.Errorf("an audit needs a node that has every block since the genesis: %w", err)
+			}
+			if !yield(block, err) {
+				return
+			}
+		}
+	}
+}
+
+func checkSupply(state *types.State) error {
+	var sum uint64
+	for index := range state.Accounts {
+		sum += state.Accounts[index].Balance
+	}
+	if sum != state.Core.TotalSupply {
+		return fmt.Errorf("the balances at slot=%d add up to %d, expected total_supply=%d", state.Core.Slot, sum, state.Core.TotalSupply)
+	}
+	return nil
+}
