@@ -104,8 +104,8 @@ func TestEachMutationFinalizesConflictingBlocks(t *testing.T) {
 	}
 }
 
-// Without a certificate of its own, block n has n possible parents, and certificates add to that.
-// Counted by hand: 1 tree of one block; 3 of two (on genesis, on block 1, on block 1 with its certificate).
+// The trees of up to two blocks can be enumerated directly:
+// 1 tree of one block; 3 of two (on genesis, on block 1, on block 1 with its certificate).
 func TestTreeCountIsIndependentOfWorkerScheduling(t *testing.T) {
 	bounds := oneSet
 	bounds.BlockCount, bounds.SlotsPerCheckpoint = 2, 1

@@ -135,7 +135,7 @@ func (c *Core) judgeCandidate(l *failoverList) {
 		if l.current != nil {
 			c.closeConnection(l.current)
 		}
-		l.current, l.candidate, l.nextPosition = candidate, nil, 0
+		l.current, l.candidate, l.nextPosition = candidate, nil, candidate.position+1
 		c.logger.Info("using node", "node", c.describeNode(candidate))
 		return
 	}
@@ -158,7 +158,8 @@ func (c *Core) isCandidateBetter(l *failoverList) bool {
 	}
 	candidateHealth, currentHealth := c.getHealth(l.candidate), c.getHealth(l.current)
 	if l.candidate.position < l.current.position {
-		return candidateHealth > unusable && candidateHealth >= currentHealth
+		// Equal health suffices only with the agreed head: current lacks it for a moment in most slots.
+		return candidateHealth > currentHealth || candidateHealth == currentHealth && candidateHealth > lacksAgreedHead
 	}
 	return candidateHealth > currentHealth && c.isSearching(l)
 }

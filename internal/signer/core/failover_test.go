@@ -1,0 +1,129 @@
+package core
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/direct"
+)
+
+// SIGNER-NODES-1. Nodes 0, 3 and 6 are one client's list. Node 0 fails and then recovers.
+func TestFailoverAndReturn(t *testing.T) {
+	for name, test := range map[string]struct {
+		fail func(*harness)
+		// slotCount slots later the signer uses node 3, and not one slot earlier.
+		slotCount int
+	}{
+		"connection_fails": {func(h *harness) { h.killNode(0) }, 0},
+		"syncing":          {func(h *harness) { h.nodes[0].state = direct.StateSyncing }, 1},
+		"diverged":         {func(h *harness) { h.nodes[0].state = direct.StateDiverged }, 1},
+		"wrong_peer_clock": {func(h *harness) { h.nodes[0].clockOffsetMs = -5 * testSlotMs }, 1},
+		"lagging":          {func(h *harness) { h.nodes[0].isStuck = true }, 2},
+		"paused":           {func(h *harness) { h.nodes[0].isPaused = true }, 2},
+		"another_client": {func(h *harness) {
+			h.nodes[0].helloClient = "heronry/0.1.0"
+			h.killNode(0)
+			h.nodes[0].isDown = false
+		}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newVotingHarness(t, 9, 3)
+			original := *h.nodes[0]
+			test.fail(h)
+			h.sendStatuses()
+			for range test.slotCount {
+				h.requireCurrentNodes(0, 1, 2)
+				h.produceBlocks(1)
+			}
+			h.requireCurrentNodes(3, 1, 2)
+			for range 10 {
+				h.produceBlocks(1)
+				h.requireCurrentNodes(3, 1, 2)
+			}
+			node := h.nodes[0]
+			node.isDown, node.isPaused, node.isStuck, node.clockOffsetMs = false, false, false, 0
+			node.state, node.helloClient = original.state, original.helloClient
+			h.produceBlocks(2)
+			h.requireCurrentNodes(0, 1, 2)
+			if voteCount := len(h.listVotes()); voteCount != int(h.getSlot())-12 || h.nodes[3].isConnected {
+				t.Fatalf("votes=%d by slot %d, node 3 connected=%v; expected a vote in every slot from 13 and no spare connection",
+					voteCount, h.getSlot(), h.nodes[3].isConnected)
+			}
+		})
+	}
+}
+
+func TestHealthySignerDialsOnlyOnce(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	h.produceBlocks(20)
+	h.advanceTime(20 * testSlotMs) // Empty slots are no reason to move either.
+	requireCounts[*direct.Attach](h, 1, 1, 1, 0, 0, 0)
+}
+
+func TestSearchPassesEveryKindOfBadNode(t *testing.T) {
+	h := newVotingHarness(t, 6, 1)
+	h.nodes[1].isDown, h.nodes[2].isPaused, h.nodes[3].state, h.nodes[4].state = true, true, direct.StateSyncing, direct.StateDiverged
+	h.killNode(0)
+	h.produceBlocks(3)
+	h.requireCurrentNodes(5)
+	h.nodes[3].state = direct.StateReady
+	h.produceBlocks(10)
+	h.requireCurrentNodes(3)
+}
+
+// With one client dead, a stuck node holds the agreed head back, so it never lags behind it.
+func TestStuckNodeIsReplacedWhenOnlyTwoClientsLive(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	h.killNode(5)
+	h.killNode(2)
+	h.nodes[0].isStuck = true
+	h.produceBlocks(3)
+	h.requireCurrentNodes(3, 1, -1)
+	h.requireVoteSlots(13, 14, 15, 16)
+}
+
+func TestFurtherEntriesAreTriedWhileNoHeaderIsAgreed(t *testing.T) {
+	h := newHarness(t, 4, 2, func(h *harness) {
+		h.nodes[0].head, h.nodes[2].head = h.head.Extend(2, 0, 1), h.head.Extend(2, 0, 2)
+		h.nodes[1].head, h.nodes[3].head = h.head.Extend(2, 0, 2), h.head.Extend(2, 0, 3)
+	})
+	h.advanceTime(testSlotMs)
+	h.requireCurrentNodes(2, 1)
+	h.advanceTime(10 * testSlotMs) // Node 0 is usable, but returning to it would end the agreement.
+	h.requireCurrentNodes(2, 1)
+}
+
+func TestDeadClientCostsFewDials(t *testing.T) {
+	const slotCount = 50
+	h := newHarness(t, 255, 3, func(h *harness) {
+		for index := 0; index < 255; index += 3 {
+			h.nodes[index].isDown = true
+		}
+	})
+	h.produceBlocks(slotCount)
+	dialCount := 0
+	for index := 0; index < 255; index += 3 {
+		if dialCount += h.nodes[index].dialCount; h.nodes[index].dialCount == 0 {
+			t.Fatalf("node %d was never dialled", index)
+		}
+	}
+	if limit := maxDialBurst + slotCount*dialsPerSlot; dialCount > limit {
+		t.Fatalf("dialCount=%d, expected at most %d", dialCount, limit)
+	}
+	h.nodes[0].isDown = false // The own node is retried once a slot, however long the list.
+	h.produceBlocks(1)
+	h.requireCurrentNodes(0, 1, 2)
+}
+
+func TestHalfOpenConnectionToOnlyNodeIsRedialled(t *testing.T) {
+	h := newVotingHarness(t, 1, 1)
+	h.nodes[0].isConnected = false // The node has lost the connection, and the signer is not told.
+	h.produceBlocks(5)
+	h.requireVoteSlots(13, 16, 17, 18)
+}
+
+func TestVoteIsResubmittedThroughReplacementNode(t *testing.T) {
+	h := newVotingHarness(t, 2, 1)
+	h.killNode(0)
+	h.requireVoteSlots(13)
+	requireCounts[*direct.SubmitVote](h, 1, 1)
+}

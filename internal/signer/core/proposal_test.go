@@ -1,0 +1,204 @@
+package core
+
+import (
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// SIGNER-BLOCK-1 to SIGNER-BLOCK-3. Each case proposes in slot 14 with one node of each client.
+func TestProposal(t *testing.T) {
+	const none = -1
+	editBuild := func(node *mockNode, edit func(*direct.BuildResponse)) {
+		build := node.build
+		node.build = func(slot uint64) *direct.BuildResponse {
+			response := build(slot)
+			edit(response)
+			return response
+		}
+	}
+	for name, test := range map[string]struct {
+		prepare func(*harness)
+		builder int
+		delayMs int64
+		headers []int // the number of signed headers that each node gets
+	}{
+		"confirmed":           {func(*harness) {}, 0, 0, []int{1, 1, 0}},
+		"own_node_down":       {func(h *harness) { h.killNode(0) }, 1, 0, []int{0, 1, 1}},
+		"builder_silent":      {func(h *harness) { h.nodes[0].build = neverBuild }, 1, testTimeoutMs, []int{1, 1, 0}},
+		"two_builders_silent": {func(h *harness) { h.nodes[0].build, h.nodes[1].build = neverBuild, neverBuild }, 2, 2 * testTimeoutMs, []int{1, 0, 1}},
+		"empty_response":      {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks = nil }) }, 1, 0, []int{1, 1, 0}},
+		"wrong_slot":          {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Header.Slot++ }) }, 1, 0, []int{1, 1, 0}},
+		"wrong_proposer": {func(h *harness) {
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Header.Proposer++ })
+		}, 1, 0, []int{1, 1, 0}},
+		"wrong_body_root": {func(h *harness) {
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Body.Results = []uint8{0} })
+		}, 1, 0, []int{1, 1, 0}},
+		"own_node_lacks_agreed_head": {func(h *harness) {
+			h.killNode(0)
+			h.nodes[0].isDown, h.nodes[0].head = false, h.head.Parent
+			h.advanceTime(testSlotMs / 2)
+		}, 1, 0, []int{1, 1, 0}},
+		"one_mismatch_one_confirmation": {func(h *harness) { h.nodes[1].confirm = answerWith(direct.VerdictMismatch) }, 0, 0, []int{1, 0, 1}},
+		"builder_diverges":              {func(h *harness) { setDivergentClient(h, 0) }, 1, 0, []int{0, 1, 1}},
+		"mismatch_and_silence": {func(h *harness) {
+			h.nodes[1].confirm, h.nodes[2].confirm = answerWith(direct.VerdictMismatch), neverConfirm
+		}, 1, testTimeoutMs, []int{1, 1, 0}},
+		"every_block_mismatches": {func(h *harness) {
+			for _, node := range h.nodes {
+				node.confirm = answerWith(direct.VerdictMismatch)
+			}
+		}, none, 0, []int{0, 0, 0}},
+		"no_answer": {func(h *harness) { h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm }, 0, testTimeoutMs, []int{1, 0, 0}},
+		"cannot_tell": {func(h *harness) {
+			h.nodes[1].confirm, h.nodes[2].confirm = answerWith(direct.VerdictCannotTell), answerWith(direct.VerdictCannotTell)
+		}, 0, 0, []int{1, 0, 0}},
+		"confirmation_of_another_block": {func(h *harness) {
+			h.nodes[1].confirm = func(types.Root) *direct.ConfirmResponse { return &direct.ConfirmResponse{} }
+			h.nodes[2].confirm = neverConfirm
+		}, 0, testTimeoutMs, []int{1, 0, 0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newVotingHarness(t, 3, 3)
+			h.scheduleProposal(14)
+			test.prepare(h)
+			h.advanceTime(h.config.Chain.SlotStartMs(14) + test.delayMs - 1 - h.timeMs)
+			h.requireBuilders()
+			expected := slices.DeleteFunc([]int{test.builder}, func(builder int) bool { return builder == none })
+			h.advanceTime(1)
+			h.requireBuilders(expected...)
+			h.advanceTime(3 * testSlotMs)
+			h.requireBuilders(expected...)
+			requireCounts[*direct.PublishHeader](h, test.headers...)
+			requireCounts[*direct.PublishBlock](h, 0, 0, 0)
+		})
+	}
+}
+
+// setDivergentClient makes one node and the others report a mismatch for each other's blocks of slot 14.
+func setDivergentClient(h *harness, divergentIndex int) {
+	divergentRoot := h.nodes[divergentIndex].build(14).Blocks[0].Root()
+	for index, node := range h.nodes {
+		node.confirm = func(root types.Root) *direct.ConfirmResponse {
+			if index == divergentIndex || root == divergentRoot {
+				return answerWith(direct.VerdictMismatch)(root)
+			}
+			return answerWith(direct.VerdictConfirmed)(root)
+		}
+	}
+}
+
+func TestSingleClientSignsWithoutConfirmation(t *testing.T) {
+	h := newVotingHarness(t, 2, 1)
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs)
+	requireCounts[*direct.ConfirmRequest](h, 0, 0)
+	requireCounts[*direct.PublishHeader](h, 1, 0)
+	if signed := listReceived[*direct.PublishHeader](h.nodes[0])[0]; !types.VerifyBLS(h.config.Key.PublicKey(), signed.Header, h.config.GenesisRoot, signed.Signature) {
+		t.Fatal("the block's signature does not verify")
+	}
+}
+
+func TestBuilderThatDiesIsReplacedWithinSlot(t *testing.T) {
+	h := newVotingHarness(t, 2, 1)
+	h.nodes[0].build = neverBuild
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs + 10)
+	h.killNode(0)
+	h.requireBuilders(1)
+}
+
+func TestLateBlockIsUsedIfNoOtherArrives(t *testing.T) {
+	h := newVotingHarness(t, 1, 1)
+	response := h.nodes[0].build(14)
+	h.nodes[0].build = neverBuild
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs + 3*testTimeoutMs)
+	h.sendMessage(0, response)
+	h.requireBuilders(0)
+}
+
+func TestWholeBlockIsSentIfNoHolderIsConnected(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs)
+	h.killNode(0)
+	h.advanceTime(testTimeoutMs)
+	h.requireBuilders(0)
+	requireCounts[*direct.PublishBlock](h, 0, 1, 1)
+}
+
+func TestSlotListedLateIsProposedOnlyDuringThatSlot(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.advanceTime(2*testSlotMs - 1)
+	h.scheduleProposal(13)
+	h.requireBuilders()
+	h.scheduleProposal(14)
+	h.requireBuilders(0)
+}
+
+func TestUnsolicitedBlockIsNotSigned(t *testing.T) {
+	h := newVotingHarness(t, 1, 1)
+	h.advanceTime(testSlotMs)
+	h.sendMessage(0, h.nodes[0].build(14))
+	h.requireBuilders()
+}
+
+func TestCrashAtEachActionOfProposalSignsAtMostOnce(t *testing.T) {
+	var signatureCounts []int
+	for actionCount := 1; actionCount <= 6; actionCount++ {
+		h := newVotingHarness(t, 3, 3)
+		h.scheduleProposal(14)
+		h.actionsUntilCrash = actionCount
+		h.advanceTime(2 * testSlotMs)
+		signatureCounts = append(signatureCounts, len(h.logged)-1)
+	}
+	// The actions are BuildRequest, ConfirmRequest, Persist, LogSignature and PublishHeader.
+	if expected := []int{0, 0, 0, 0, 1, 1}; !slices.Equal(signatureCounts, expected) {
+		t.Fatalf("block signatures by crash point=%v, expected %v", signatureCounts, expected)
+	}
+}
+
+// SIGNER-ROUTE-1.
+func TestRoutes(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	requireLastRoute := func(count int, expectedNodes ...int) {
+		t.Helper()
+		routes := listReceived[*direct.SubmitRoute](h.nodes[1])
+		last := routes[len(routes)-1]
+		var nodes []int
+		for _, node := range last.Route.Nodes {
+			nodes = append(nodes, int(node.PublicKey[0]))
+		}
+		if len(routes) != count || !slices.Equal(nodes, expectedNodes) || last.Route.Slot != 17 ||
+			!types.VerifyBLS(h.config.Key.PublicKey(), last.Route, h.config.GenesisRoot, last.Signature) {
+			t.Fatalf("%d routes, the last %+v; expected %d, the last signed, for slot 17, with nodes %v", len(routes), last.Route, count, expectedNodes)
+		}
+		for index := 1; index < len(routes); index++ {
+			if routes[index].Route.Sequence <= routes[index-1].Route.Sequence {
+				t.Fatalf("route %d does not raise the sequence", index)
+			}
+		}
+	}
+	h.scheduleProposal(17)
+	requireLastRoute(1, 0, 1, 2)
+	requireCounts[*direct.SubmitRoute](h, 1, 1, 1, 0, 0, 0)
+	h.killNode(0)
+	requireLastRoute(3, 1, 2, 3) // One without heron, then one with its second node.
+	for range 10 {
+		h.nodes[2].state ^= direct.StateReady
+		h.sendStatuses()
+	}
+	requireLastRoute(6, 1, 3)
+	h.produceBlocks(3)
+	requireLastRoute(7, 1, 2, 3) // The changes have left a route for the slot before the proposal.
+	for range 10 {
+		h.nodes[2].state ^= direct.StateReady
+		h.sendStatuses()
+	}
+	requireLastRoute(8, 1, 3)
+}

@@ -1,0 +1,96 @@
+package signerconfig
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+var validYAML = `network-dir: ../network
+datadir: data
+group-id: 0
+keystore: group.json
+password-file: group.password
+signer-key: signer.key
+credential: signer.credential
+nodes:
+  - {client: heron, address: "127.0.0.1:9001", public-key: "0x` + strings.Repeat("aa", 32) + `"}
+  - {client: coot, address: "[::1]:9002", public-key: 0x` + strings.Repeat("bb", 32) + `}
+`
+
+func checkContent(content []byte) (*File, error) {
+	file, err := parseFile(content)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.Validate()
+}
+
+func TestFileValidation(t *testing.T) {
+	if file, err := checkContent([]byte(validYAML)); err != nil || file.RequiredClients != 2 || file.Nodes[1].PublicKey[31] != 0xbb {
+		t.Fatalf("file=%+v err=%v, expected required-clients 2 by default and both keys", file, err)
+	}
+	for _, test := range []struct{ old, new, expectedText string }{
+		{"datadir", "data-dir", "line 2: field data-dir not found"},
+		{"group-id: 0", "", "group-id is required"},
+		{"group-id: 0", "group-id: 32768", "group-id=32768"},
+		{"keystore: group.json", "", "keystore is required"},
+		{"client: coot", "client: heron", "required-clients=2"},
+		{"nodes:", "required-clients: 0\nnodes:", "required-clients=0"},
+		{"client: coot", "client: coot/0.1.0", "nodes[1]: client"},
+		{":9001", "", "nodes[0]: address"},
+		{":9001", ":65536", "nodes[0]: address"},
+		{strings.Repeat("bb", 32), strings.Repeat("aa", 32), "repeats nodes[0]"},
+		{", public-key: 0x" + strings.Repeat("bb", 32), "", "nodes[1]: public-key is required"},
+	} {
+		if _, err := checkContent([]byte(strings.Replace(validYAML, test.old, test.new, 1))); err == nil || !strings.Contains(err.Error(), test.expectedText) {
+			t.Errorf("err=%v, expected it to contain %q", err, test.expectedText)
+		}
+	}
+}
+
+var testGenesis = types.Genesis{
+	Config:     types.Config{SlotDurationMs: 6000, SlotsPerCheckpoint: 32},
+	Members:    make([]types.GenesisMember, 3),
+	Groups:     []types.GenesisGroup{{PublicKey: types.BLSKey{1}}, {PublicKey: types.BLSKey{2}}},
+	Validators: make([]types.GenesisValidator, 5),
+}
+
+func TestParseGenesis(t *testing.T) {
+	encoded := ssz.MarshalUnchecked(&testGenesis)
+	if network, err := parseGenesis(bytes.NewReader(encoded), 1); err != nil || network.Config != testGenesis.Config || *network.GroupKey != (types.BLSKey{2}) {
+		t.Fatalf("network=%+v err=%v, expected the config and the key of group 1", network, err)
+	}
+	if network, err := parseGenesis(bytes.NewReader(encoded), 2); err != nil || network.GroupKey != nil {
+		t.Fatalf("network=%+v err=%v, expected no key for a group that was added later", network, err)
+	}
+	for _, damaged := range [][]byte{encoded[:20], encoded[:300], encoded[1:], ssz.MarshalUnchecked(&types.Genesis{})} {
+		if _, err := parseGenesis(bytes.NewReader(damaged), 1); err == nil {
+			t.Errorf("a damaged genesis of %d bytes was accepted", len(damaged))
+		}
+	}
+}
+
+func FuzzParseFile(f *testing.F) {
+	f.Add([]byte(validYAML))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if file, err := checkContent(content); err == nil && (file.RequiredClients < 1 || len(file.Nodes) < file.RequiredClients) {
+			t.Fatalf("accepted %+v", file)
+		}
+	})
+}
+
+func FuzzParseGenesis(f *testing.F) {
+	f.Add(ssz.MarshalUnchecked(&testGenesis), uint16(1))
+	f.Fuzz(func(t *testing.T, encoded []byte, groupID uint16) {
+		network, err := parseGenesis(bytes.NewReader(encoded), uint64(groupID))
+		var genesis types.Genesis
+		if err == nil && ssz.Unmarshal(encoded, &genesis) == nil &&
+			(network.Config != genesis.Config || (network.GroupKey != nil) != (int(groupID) < len(genesis.Groups))) {
+			t.Fatalf("network=%+v differs from the fully decoded genesis", network)
+		}
+	})
+}

@@ -1,0 +1,62 @@
+// Package signertest builds the synthetic blocks that the signer's tests offer. Their headers, vote
+// data and recent roots are consistent, which is all that a signer can check; they have no state.
+package signertest
+
+import (
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Block is an immutable block with a link to its parent.
+type Block struct {
+	Header types.BlockHeader
+	Root   types.Root
+	Parent *Block
+
+	slotsPerCheckpoint uint64
+	recentRoots        [types.RecentRootCount]types.Root
+}
+
+// NewGenesis returns the first block of a chain.
+func NewGenesis(slotsPerCheckpoint uint64) *Block {
+	return &Block{Root: types.BlockHeader{}.Root(), slotsPerCheckpoint: slotsPerCheckpoint}
+}
+
+// Extend returns a child with an empty body, proposed by group 0. Children that differ only in variant are different blocks.
+func (b *Block) Extend(slot, justifiedSlot uint64, variant byte) *Block {
+	child := &Block{Parent: b, slotsPerCheckpoint: b.slotsPerCheckpoint, recentRoots: b.recentRoots}
+	for earlierSlot := max(b.Header.Slot, slot-min(slot, types.RecentRootCount)); earlierSlot < slot; earlierSlot++ {
+		child.recentRoots[earlierSlot%types.RecentRootCount] = b.Root
+	}
+	child.Header = types.BlockHeader{
+		Slot: slot, ParentRoot: b.Root, StateRoot: types.Root{variant}, BodyRoot: ssz.HashTreeRoot(&types.BlockBody{}),
+		Height: b.Header.Height + 1, JustifiedSlot: justifiedSlot, RecentRootsRoot: ssz.HashTreeRoot(&child.recentRoots),
+	}
+	child.Root = child.Header.Root()
+	return child
+}
+
+// ExtendCertified returns a child that justifies b.
+func (b *Block) ExtendCertified(slot uint64, variant byte) *Block {
+	return b.Extend(slot, b.Header.Slot, variant)
+}
+
+// FindCheckpoint follows parent links to the latest ancestor at or before boundary(slot).
+func (b *Block) FindCheckpoint(slot uint64) *Block {
+	for b.Header.Slot > slot/b.slotsPerCheckpoint*b.slotsPerCheckpoint {
+		b = b.Parent
+	}
+	return b
+}
+
+// NewOffer returns the offer that a node sends for b.
+func (b *Block) NewOffer() *direct.Offer {
+	source := types.Justified{Slot: b.Header.JustifiedSlot, Root: b.FindCheckpoint(b.Header.JustifiedSlot).Root}
+	return &direct.Offer{Header: b.Header, Data: types.VoteData{Slot: b.Header.Slot, BlockRoot: b.Root, Source: source}, RecentRoots: b.recentRoots}
+}
+
+// NewBuildResponse returns the response of a node that has built b.
+func (b *Block) NewBuildResponse() *direct.BuildResponse {
+	return &direct.BuildResponse{Slot: b.Header.Slot, Blocks: []types.SignedBlock{{Header: b.Header}}}
+}
