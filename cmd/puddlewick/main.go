@@ -35,6 +35,8 @@ func newRootCommand() *cobra.Command {
 		newReceiptCommand(),
 		newAuditCommand(),
 		newLoadCommand(),
+		newStateCommand(),
+		newFuzzCommand(),
 	)
 	return root
 }

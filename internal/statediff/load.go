@@ -1,0 +1,154 @@
+package statediff
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// The files that a diverged node saves (FC-DIVERGE-2).
+const (
+	preStateFileName  = "pre_state.ssz"
+	blockFileName     = "block.ssz"
+	postStateFileName = "post_state.ssz"
+)
+
+// LoadPair returns the states of two sources. A source is a node's URL, an SSZ
+// file, or a directory that a diverged node saved, which stands for its post-state.
+// Nodes are asked for stateID. If that is empty, two nodes are asked for the latest
+// epoch checkpoint that both have finalized, and one node for the slot of the file.
+func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sdk.Options) (states [2]*types.State, err error) {
+	var clients [2]*sdk.Client
+	for index, source := range sources {
+		if !strings.Contains(source, "://") {
+			states[index], err = readState(source)
+		} else if clients[index], err = sdk.NewClient(source, options); err == nil {
+			defer clients[index].Close()
+		}
+		if err != nil {
+			return states, err
+		}
+	}
+	for index, client := range clients {
+		if client == nil {
+			continue
+		}
+		switch other := states[1-index]; {
+		case stateID != "":
+		case other != nil:
+			stateID = sdk.AtSlot(other.Core.Slot)
+		default:
+			return loadCommonCheckpoint(ctx, clients)
+		}
+		if states[index], err = downloadState(ctx, client, stateID); err != nil {
+			return states, err
+		}
+	}
+	return states, nil
+}
+
+func downloadState(ctx context.Context, client *sdk.Client, stateID sdk.ID) (*types.State, error) {
+	state, _, err := client.GetState(ctx, stateID)
+	if err != nil {
+		return nil, fmt.Errorf("get state=%s (a node may keep only its head, its finalized block and two checkpoints): %w", stateID, err)
+	}
+	return state, nil
+}
+
+// loadCommonCheckpoint asks for the states by slot, because two nodes that disagree have different roots.
+func loadCommonCheckpoint(ctx context.Context, clients [2]*sdk.Client) (states [2]*types.State, err error) {
+	var checkpoints [2]sdk.Checkpoint
+	for index, client := range clients {
+		if checkpoints[index], err = client.GetFinalizedCheckpoint(ctx); err != nil {
+			return states, err
+		}
+	}
+	for index, client := range clients {
+		checkpoint, err := client.GetCheckpoint(ctx, min(checkpoints[0].Epoch, checkpoints[1].Epoch))
+		if err != nil {
+			return states, err
+		}
+		if states[index], err = downloadState(ctx, client, sdk.AtSlot(checkpoint.Slot)); err != nil {
+			return states, err
+		}
+	}
+	return states, nil
+}
+
+func readState(path string) (*types.State, error) {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		path = filepath.Join(path, postStateFileName)
+	}
+	return readFile[types.State](path)
+}
+
+func readFile[T any](path string) (*T, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var value T
+	if err := ssz.Unmarshal(data, &value); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return &value, nil
+}
+
+// LoadDivergence returns the post-state in a directory that a diverged node saved, and the executable spec's.
+func LoadDivergence(chain transition.Chain, directory string) (states [2]*types.State, err error) {
+	if states[0], err = readFile[types.State](filepath.Join(directory, postStateFileName)); err == nil {
+		states[1], err = replayDivergence(chain, directory)
+	}
+	return states, err
+}
+
+// replayDivergence returns the executable spec's post-state for the pre-state and the block in a
+// directory that a diverged node saved. The directory lacks the parent's header, so STF-HEADER-1 to
+// STF-HEADER-5, which a failed block has passed, are not checked again.
+func replayDivergence(chain transition.Chain, directory string) (*types.State, error) {
+	preState, err := readFile[types.State](filepath.Join(directory, preStateFileName))
+	if err != nil {
+		return nil, err
+	}
+	block, err := readFile[types.SignedBlock](filepath.Join(directory, blockFileName))
+	if err != nil {
+		return nil, err
+	}
+	if configRoot := ssz.HashTreeRoot(chain.Config); preState.Core.ConfigRoot != configRoot {
+		return nil, fmt.Errorf("%s has config_root=%s, expected the network's %s", preStateFileName, preState.Core.ConfigRoot, configRoot)
+	}
+	if err := checkRegistry(preState); err != nil {
+		return nil, fmt.Errorf("%s is inconsistent: %w", preStateFileName, err)
+	}
+	post, err := chain.ApplyCorrectlySignedBlock(transition.Snapshot{State: preState}, block)
+	if err != nil {
+		return nil, fmt.Errorf("the executable spec also rejects %s on %s: %w", blockFileName, preStateFileName, err)
+	}
+	return post.State, nil
+}
+
+// checkRegistry checks the indices that the transition trusts in a parent state, since a faulty client wrote this one.
+func checkRegistry(state *types.State) error {
+	core, validatorCount := &state.Core, uint64(len(state.Validators))
+	if len(core.Participation) != len(core.Groups) {
+		return fmt.Errorf("participation length=%d, expected %d", len(core.Participation), len(core.Groups))
+	}
+	for index, group := range core.Groups {
+		if group.FirstValidator > validatorCount || group.ValidatorCount > validatorCount-group.FirstValidator {
+			return fmt.Errorf("groups[%d] has %d validators from index=%d, expected them below %d", index, group.ValidatorCount, group.FirstValidator, validatorCount)
+		}
+	}
+	for _, entry := range transition.GetCommittee(core.Sets) {
+		if entry.GroupID >= uint64(len(core.Groups)) {
+			return fmt.Errorf("a set has group_id=%d, expected below %d", entry.GroupID, len(core.Groups))
+		}
+	}
+	return nil
+}

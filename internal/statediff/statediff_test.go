@@ -1,0 +1,121 @@
+package statediff
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func TestCompare(t *testing.T) {
+	first := builder.New(1, builder.NewSmallLayout()).Origin.State
+	if result := Compare(first, ssz.Clone(first), 5); result.DifferenceCount != 0 {
+		t.Errorf("differences=%v, expected none", result.Differences)
+	}
+	second := ssz.Clone(first)
+	second.Core.RecentRoots[3][0] = 0xab
+	second.Core.Members[1].IsActive = false
+	second.Core.Revocations = []types.Revocation{{Member: 1, Serial: 2}, {}}
+	second.Accounts[7].Balance++
+	expected := []Difference{
+		{"core.recent_roots[3]", types.Root{}.String(), types.Root{0xab}.String()},
+		{"core.members[1].is_active", "true", "false"},
+		{"core.revocations.length", "0", "2"},
+		{"core.revocations[0]", Absent, "{member:1,serial:2}"},
+		{"accounts[7].balance", "1000", "1001"},
+	}
+	for _, limit := range []int{2, 5} {
+		if result := Compare(first, second, limit); !slices.Equal(result.Differences, expected[:limit]) || result.DifferenceCount != 5 {
+			t.Errorf("limit=%d: result=%v, expected %v of 5", limit, result, expected[:limit])
+		}
+	}
+}
+
+func writeFile(t *testing.T, path string, value any) string {
+	t.Helper()
+	if err := os.WriteFile(path, ssz.MarshalUnchecked(value), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+// startNode serves, for any slot, a state whose height is the node's finalized epoch. Epochs have 8 slots.
+func startNode(t *testing.T, finalizedEpoch uint64) string {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/puddlewick/v1/checkpoints/{epoch}", func(w http.ResponseWriter, r *http.Request) {
+		epoch, err := strconv.ParseUint(r.PathValue("epoch"), 10, 64)
+		if err != nil {
+			epoch = finalizedEpoch
+		}
+		w.Header().Set("Content-Type", "application/json")
+		fmt.Fprintf(w, `{"finalized":true,"data":{"epoch":"%d","slot":"%d","block_root":"%s","state_root":"%[3]s"}}`, epoch, 8*epoch, types.Root{})
+	})
+	mux.HandleFunc("/puddlewick/v1/states/{slot}", func(w http.ResponseWriter, r *http.Request) {
+		slot, _ := strconv.ParseUint(r.PathValue("slot"), 10, 64)
+		w.Header().Set("Content-Type", "application/octet-stream")
+		w.Header().Set("Puddlewick-Finalized", "true")
+		_, _ = w.Write(ssz.MarshalUnchecked(types.State{Core: types.StateCore{Slot: slot, Height: finalizedEpoch}}))
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestLoadPairSelectsComparableStates(t *testing.T) {
+	directory := t.TempDir()
+	file := writeFile(t, filepath.Join(directory, postStateFileName), types.State{Core: types.StateCore{Slot: 21}})
+	ahead, behind := startNode(t, 3), startNode(t, 2)
+	for _, c := range []struct {
+		sources  [2]string
+		stateID  sdk.ID
+		expected string
+	}{
+		{[2]string{ahead, behind}, "", "16/3 16/2"},
+		{[2]string{behind, ahead}, "5", "5/2 5/3"},
+		{[2]string{ahead, file}, "", "21/3 21/0"},
+		{[2]string{directory, behind}, "", "21/0 21/2"},
+	} {
+		states, err := LoadPair(t.Context(), c.sources, c.stateID, sdk.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if actual := fmt.Sprintf("%d/%d %d/%d", states[0].Core.Slot, states[0].Core.Height, states[1].Core.Slot, states[1].Core.Height); actual != c.expected {
+			t.Errorf("sources=%v: slot/height=%s, expected %s", c.sources, actual, c.expected)
+		}
+	}
+	notAState := writeFile(t, filepath.Join(directory, blockFileName), types.SignedBlock{})
+	if _, err := LoadPair(t.Context(), [2]string{file, notAState}, "", sdk.Options{}); !strings.Contains(fmt.Sprint(err), notAState) {
+		t.Errorf("error=%v, expected it to name %s", err, notAState)
+	}
+}
+
+func TestReplayDivergence(t *testing.T) {
+	b, directory := builder.New(1, builder.NewSmallLayout()), t.TempDir()
+	first := b.Extend(b.Origin, 1, types.BlockBody{})
+	second := b.ExtendCertified(first, 2, types.BlockBody{Transfers: b.ChainTransfers(first.State, builder.NewTransfer(0, 1, 5))})
+	writeFile(t, filepath.Join(directory, blockFileName), second.Block)
+	for expectedError, edit := range map[string]func(*types.State){
+		"<nil>":            func(*types.State) {},
+		"wrong_state_root": func(s *types.State) { s.Accounts[5].Balance++ },
+		"config_root":      func(s *types.State) { s.Core.ConfigRoot[0] ^= 1 },
+		"inconsistent":     func(s *types.State) { s.Core.Participation = nil },
+	} {
+		preState := ssz.Clone(first.State)
+		edit(preState)
+		writeFile(t, filepath.Join(directory, preStateFileName), preState)
+		state, err := replayDivergence(b.Chain, directory)
+		if !strings.Contains(fmt.Sprint(err), expectedError) || err == nil && ssz.HashTreeRoot(state) != second.Block.Header.StateRoot {
+			t.Errorf("error=%v, expected %s and otherwise the block's post-state", err, expectedError)
+		}
+	}
+}
