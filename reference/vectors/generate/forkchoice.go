@@ -145,6 +145,13 @@ func addFinalityCases(s *suite) {
 		s.importChain(at(4))
 		s.expectFinalized(at(4), 4, n.Origin)
 	})
+	n.addScript("finality/proof_for_the_finalized_boundary_changes_nothing", 14, rules, func(s script) {
+		skipping := n.extendThrough(at(3), 5)
+		s.importChain(at(5))
+		s.addRecord(n.buildFullRecord(n.extendThrough(skipping, 6)), "ok")
+		s.addRecord(n.buildFullRecord(at(5)), "ok")
+		s.expectFinalized(at(3), 4, n.Origin)
+	})
 	n.addScript("finality/invalid_records", 14, "", func(s script) {
 		s.importChain(at(5))
 		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), "no_quorum")
@@ -231,6 +238,10 @@ func addProposalCases(s *suite) {
 		s.setSlot(34)
 		s.expectProposal(33, first, 0)
 	})
+	n.addScript("propose/certificate_too_old_when_imported", 34, rules, func(s script) {
+		s.importChain(n.extendPlain(first, 3))
+		s.expect("proposal", s.run.Propose(2), "none")
+	})
 	n.addScript("propose/certificate_under_other_sets", 3, rules, func(s script) {
 		unchanged := n.Extend(first, 2, body{})
 		changed := n.Extend(unchanged, 3, body{Certificates: []types.Certificate{n.CertifyAll(first)}, VoteEvidence: n.withConvictions(first, 1).VoteEvidence})
@@ -306,7 +317,22 @@ func addDivergenceCases(s *suite) {
 	add("not_by_an_unsigned_follower", false, func(s script) {
 		fail(s)
 		s.importBlock(&signedBlock{Header: follower.Block.Header, Body: follower.Block.Body}, "unknown_parent")
+		s.importBlock(n.Alter(follower.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), "unknown_parent")
 		s.publishQuorum(follower, false)
+	})
+	fifth := n.extendThrough(first, 4, 5)
+	add("not_by_an_adopted_proof", false, func(s script) {
+		lateFailed := n.buildFailed(fifth, 6)
+		s.addRecord(n.buildFullRecord(lateFailed), "ok")
+		s.importChain(fifth)
+		s.importBlock(lateFailed.Block, "wrong_state_root")
+	})
+	add("not_by_a_discarded_proof", false, func(s script) {
+		failedSource := n.buildFailed(first, 4)
+		s.addRecord(n.buildFullRecord(n.extendPlain(failedSource, 5)), "ok")
+		s.addRecord(n.buildFullRecord(n.extendPlain(first, 5, 6)), "ok")
+		s.expectFinalized(first, 4, n.Origin)
+		s.importBlock(failedSource.Block, "wrong_state_root")
 	})
 	finalizing := n.buildFullRecord(n.extendPlain(n.Extend(failed, 5, body{}), 6))
 	add("source_of_a_record", true, func(s script) {

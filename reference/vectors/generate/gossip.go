@@ -163,6 +163,37 @@ func addAggregateTopicCases(s *suite) {
 		s.publishAggregate(0, data, ids{0}, nil, "accept")
 		s.publishAggregate(0, data, ids{2, 3, 5}, nil, "accept")
 		s.expectProposal(6, fifth, 0)
+		s.publishAggregate(0, data, nil, ids{0, 2, 3, 5}, "accept")
+		s.expectProposal(6, fifth, 5)
+	})
+
+	// Subnet 1 has groups 1 (active only), 4 (in both sets) and 6 (pending only). With groups 0, 2 and 3, only 4 makes a quorum.
+	changing := n.extendTo(n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1), 5)
+	addDuringChange := func(name string, subnetVotes [][2]ids, finalized snapshot) {
+		n.addScript("aggregate/set_change/"+name, 5, rules, func(s script) {
+			s.importChain(changing)
+			for _, votes := range subnetVotes {
+				s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, votes[0], votes[1])}, "accept")
+			}
+			s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(changing, ids{0, 2, 3}, nil)}, "accept")
+			s.expectProposal(6, changing, 5)
+			s.expectFinalized(finalized, finalized.Block.Header.Slot, n.Origin)
+		})
+	}
+	n.addScript("aggregate/set_change/equal_signer_weight_does_not_replace", 5, rules, func(s script) {
+		s.importChain(changing)
+		s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, nil, ids{1})}, "accept")
+		s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, ids{4}, nil)}, "accept")
+		s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(changing, nil, ids{0, 2, 3})}, "accept")
+		s.expectProposal(6, changing, 0)
+	})
+	addDuringChange("equal_commit_weight_does_not_replace", [][2]ids{{{1}, nil}, {{4}, {6}}, {nil, {1, 4, 6}}}, n.Origin)
+	addDuringChange("proof_in_the_second_combination", [][2]ids{{{1}, nil}, {{4}, {6}}}, n.getAncestor(changing, 4))
+	n.addScript("aggregate/genesis_block_has_no_vote_data", 5, rules, func(s script) {
+		for label := range byte(4) {
+			s.publishAggregate(0, types.VoteData{BlockRoot: types.Root{label}, SetsRoot: data.SetsRoot}, ids{0}, nil, "accept")
+		}
+		s.publishAggregate(0, n.Origin.GetVoteData(), ids{0}, nil, "ignore:no_improvement")
 	})
 	n.addScript("aggregate/limit_of_unattached_data", 5, rules, func(s script) {
 		unattached := func(label byte) types.VoteData {

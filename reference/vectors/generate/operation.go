@@ -116,7 +116,7 @@ func addMemberCases(s *suite) {
 	n.rejectBody("admit/raises_the_threshold_at_once", n.Origin, withOperations(n.BuildOperation(n.Origin.State, 0, admit),
 		n.ApproveAs(admitted.State, builder.NewOperation(admitted.State, 0, types.Issue{}), 0, 1, 2)), "GOV-5")
 	removed := n.acceptOperation("remove/valid", n.Origin, 0, types.RemoveMember{Member: 3}, "GOV-REMOVE-1 GOV-REMOVE-2")
-	n.rejectOperation("admit/key_of_active_member", n.Origin, 0, types.AdmitMember{PublicKey: members[2].PublicKey}, "GOV-ADMIT-2")
+	n.rejectOperation("admit/key_of_active_member", n.Origin, 0, types.AdmitMember{PublicKey: members[0].PublicKey}, "GOV-ADMIT-2")
 	n.rejectOperation("admit/key_of_inactive_member", removed, 0, types.AdmitMember{PublicKey: members[3].PublicKey}, "GOV-ADMIT-2")
 	n.rejectOperation("remove/unknown", n.Origin, 0, types.RemoveMember{Member: 4}, "GOV-REMOVE-1")
 	n.rejectOperation("remove/twice", removed, 0, types.RemoveMember{Member: 3}, "GOV-REMOVE-1")

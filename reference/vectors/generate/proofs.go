@@ -99,6 +99,7 @@ func addRecordCases(s *suite) {
 	reject("added_repeats", "PROOF-2", func(r *record) { r.Delta.Added = slices.Repeat(r.Delta.Added, 2) })
 	reject("added_zero_stake", "PROOF-2", func(r *record) { r.Delta.Added[0].Stake = 0 })
 	reject("added_stake_too_high", "PROOF-2", func(r *record) { r.Delta.Added[0].Stake = 1<<50 + 1 })
+	reject("added_lowest_stake", "PROOF-3", func(r *record) { r.Delta.Added[0].Stake = 1 })
 	reject("added_highest_stake", "PROOF-3", func(r *record) { r.Delta.Added[0].Stake = 1 << 50 })
 	reject("empty_pending", "PROOF-2", func(r *record) { r.Delta = types.SetDelta{Removed: ids{0, 1, 2, 3, 4, 5}} })
 	reject("delta_omitted", "PROOF-3", func(r *record) { r.Delta = types.SetDelta{} })
@@ -177,6 +178,9 @@ func addBundleCases(s *suite) {
 	reject("other_block", "CHECKPOINT-4", func(b *bundle) { b.Block = *n.getAncestor(tip, 12).Block })
 	reject("wrong_body", "CHECKPOINT-4", func(b *bundle) { b.Block.Body.Certificates = nil })
 	reject("wrong_block_signature", "CHECKPOINT-4", func(b *bundle) { b.Block.Signature = tip.Block.Signature })
+	meant := n.extendThrough(n.Origin, 8)
+	valid = n.buildBundle(n.extendThrough(n.Remember(n.Alter(meant.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), meant.State), 9))
+	reject("unknown_proposer", "CHECKPOINT-4", func(*bundle) {})
 
 	for _, size := range []struct {
 		name                           string
@@ -219,6 +223,10 @@ func addReceiptCases(s *suite) {
 	reject("other_chain", "RECEIPT-1", func(r *receipt) { r.GenesisRoot[0] ^= 1 })
 	reject("forged_proof", "PROOF-7", func(r *receipt) { r.Record.Proof.Commit.Bits[0] = false })
 	reject("link_index_wraps", "RECEIPT-2", func(r *receipt) { r.Links[0].Index += 64 })
+	reject("link_index_64", "RECEIPT-2", func(r *receipt) {
+		proof := must(ssz.Prove(&must(n.GetSnapshot(r.Record.SourceHeader.Root())).State.Core.RecentRoots, 0))
+		r.Links[0] = types.AncestorLink{Header: n.Origin.Block.Header, Index: 64, Branch: [6]types.Root(proof.Branch)}
+	})
 	reject("link_to_another_header", "RECEIPT-2", func(r *receipt) { r.Links[0].Header.Slot++ })
 	reject("link_omitted", "RECEIPT-3", func(r *receipt) { r.Links = nil })
 	reject("other_amount", "RECEIPT-3", func(r *receipt) { r.Transfer.Transfer.Amount++ })
