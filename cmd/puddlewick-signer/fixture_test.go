@@ -93,8 +93,9 @@ func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, directory: t.TempDir(), head: signertest.NewGenesis(4), conns: map[*direct.Conn]int{},
 		votes: map[uint64]types.SignedVote{}, headers: map[uint64]types.SignedBlockHeader{}, offenceCounts: map[string]int{},
-		chain: types.Config{GenesisTime: uint64(time.Now().Unix()) - 10, SlotDurationMs: testSlotMs, SlotsPerCheckpoint: 4, MaxTransfersPerBlock: 10_000, IsDevelopment: true},
-		key:   must(keys.DeriveGroup(make([]byte, 32), 0, 2)).SigningKey,
+		chain: types.Config{GenesisTime: uint64(time.Now().Unix()) - 10, SlotDurationMs: testSlotMs, SlotsPerEpoch: 8, SlotsPerCheckpoint: 4,
+			MaxTransfersPerBlock: 10_000, VoteSubnetCount: 1, IsDevelopment: true},
+		key: must(keys.DeriveGroup(make([]byte, 32), 0, 2)).SigningKey,
 		config: signerconfig.File{NetworkDirectory: ".", DataDirectory: "data", GroupID: new(uint64), Keystore: "group.json", PasswordFile: "group.password",
 			SignerKey: "signer.key", Credential: "signer.credential", RequiredClients: 2, SignatureLog: "signatures.jsonl"}}
 	for index, client := range []string{"heron", "coot", "teal", "heron"} {

@@ -9,6 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/reference/types"
 )
@@ -27,7 +28,7 @@ type dialer struct {
 	credentialIndex atomic.Uint64
 }
 
-func newDialer(config *signerconfig.File, network *signerconfig.Network, client string) (*dialer, error) {
+func newDialer(config *signerconfig.File, network *networkdir.Network, client string) (*dialer, error) {
 	key, err := keys.ReadEd25519File(config.SignerKey)
 	if err != nil {
 		return nil, err

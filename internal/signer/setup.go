@@ -11,6 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/signer/interchange"
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
@@ -20,7 +21,7 @@ import (
 
 // group is a validated configuration's network and unlocked key.
 type group struct {
-	network *signerconfig.Network
+	network *networkdir.Network
 	key     *bls.SecretKey
 	owner   store.Owner
 }
@@ -29,7 +30,12 @@ func loadGroup(config *signerconfig.File) (*group, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	network, err := signerconfig.ReadNetwork(config.NetworkDirectory, *config.GroupID)
+	// The signer does not recompute the genesis root. Nodes do, and NET-SESSION-2 refuses one whose Config or root differs.
+	network, err := networkdir.Open(config.NetworkDirectory)
+	if err != nil {
+		return nil, err
+	}
+	genesisKey, err := signerconfig.ReadGenesisGroupKey(config.NetworkDirectory, *config.GroupID)
 	if err != nil {
 		return nil, err
 	}
@@ -38,9 +44,9 @@ func loadGroup(config *signerconfig.File) (*group, error) {
 		return nil, err
 	}
 	owner := store.Owner{GenesisRoot: network.GenesisRoot, GroupKey: key.PublicKey()}
-	if network.GroupKey != nil && *network.GroupKey != owner.GroupKey {
+	if genesisKey != nil && *genesisKey != owner.GroupKey {
 		return nil, fmt.Errorf("keystore %s has public key %s, expected %s, which the genesis has for group-id=%d",
-			config.Keystore, owner.GroupKey, *network.GroupKey, *config.GroupID)
+			config.Keystore, owner.GroupKey, *genesisKey, *config.GroupID)
 	}
 	return &group{network: network, key: key, owner: owner}, nil
 }

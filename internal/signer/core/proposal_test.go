@@ -148,6 +148,63 @@ func TestUnsolicitedBlockIsNotSigned(t *testing.T) {
 	h.requireBuilders()
 }
 
+// SIGNER-CLOCK-1: nothing is signed on the word of a node that has stopped being usable.
+func TestAnswersOfUnusableNodesDoNotCount(t *testing.T) {
+	startProposal := func(prepare func(*harness)) *harness {
+		h := newVotingHarness(t, 3, 3)
+		h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm
+		prepare(h)
+		h.scheduleProposal(14)
+		h.advanceTime(testSlotMs)
+		return h
+	}
+	setDiverged := func(h *harness, indices ...int) {
+		for _, index := range indices {
+			h.nodes[index].state = direct.StateDiverged
+		}
+		h.sendStatuses()
+	}
+
+	h := startProposal(func(h *harness) { h.nodes[0].build = neverBuild })
+	setDiverged(h, 0)
+	h.sendMessage(0, h.head.ExtendCertified(14, 100).NewBuildResponse())
+	h.advanceTime(testSlotMs)
+	h.requireBuilders(1)
+
+	h = startProposal(func(*harness) {})
+	setDiverged(h, 1)
+	h.sendMessage(1, &direct.ConfirmResponse{BlockRoot: h.core.proposal.root})
+	h.requireBuilders()
+	setDiverged(h, 0, 2)
+	h.advanceTime(3 * testSlotMs)
+	h.requireBuilders()
+}
+
+func TestClockSteppedBackAbandonsProposal(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs)
+	h.skewMs = -2 * testSlotMs
+	h.advanceTime(testTimeoutMs)
+	h.requireBuilders()
+}
+
+func TestReturnToEarlierNodeWaitsForProposal(t *testing.T) {
+	h := newVotingHarness(t, 2, 1)
+	response := h.nodes[1].build(14)
+	h.nodes[1].build = neverBuild
+	h.advanceTime(testTimeoutMs / 2)
+	h.killNode(0)
+	h.nodes[0].isDown = false // The probe comes one slot later, while node 1 is building.
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs + 1)
+	h.requireCurrentNodes(1)
+	h.sendMessage(1, response)
+	h.requireBuilders(1)
+	h.requireCurrentNodes(0)
+}
+
 func TestCrashAtEachActionOfProposalSignsAtMostOnce(t *testing.T) {
 	var signatureCounts []int
 	for actionCount := 1; actionCount <= 6; actionCount++ {

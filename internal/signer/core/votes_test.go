@@ -111,6 +111,19 @@ func TestAgreementIsTestedAgainWhenNodeBecomesUsable(t *testing.T) {
 	}
 }
 
+// SIGNER-NODES-1.
+func TestOfferCountsOnlyWithRecentStatus(t *testing.T) {
+	for ageMs, expected := range map[int64][]uint64{2 * testSlotMs: {13, 14}, 2*testSlotMs + 1: {13}} {
+		h := newVotingHarness(t, 2, 2)
+		block := h.head.ExtendCertified(14, 0)
+		h.sendMessage(1, block.NewOffer())
+		h.nodes[1].isPaused = true
+		h.advanceTime(ageMs)
+		h.importBlock(block, 0)
+		h.requireVoteSlots(expected...)
+	}
+}
+
 func TestInvalidMessageClosesConnection(t *testing.T) {
 	editOffer := func(edit func(*direct.Offer)) func(*harness) direct.Message {
 		return func(h *harness) direct.Message {

@@ -59,16 +59,16 @@ var testGenesis = types.Genesis{
 	Validators: make([]types.GenesisValidator, 5),
 }
 
-func TestParseGenesis(t *testing.T) {
+func TestFindGroupKey(t *testing.T) {
 	encoded := ssz.MarshalUnchecked(&testGenesis)
-	if network, err := parseGenesis(bytes.NewReader(encoded), 1); err != nil || network.Config != testGenesis.Config || *network.GroupKey != (types.BLSKey{2}) {
-		t.Fatalf("network=%+v err=%v, expected the config and the key of group 1", network, err)
+	if key, err := findGroupKey(bytes.NewReader(encoded), 1); err != nil || *key != (types.BLSKey{2}) {
+		t.Fatalf("key=%v err=%v, expected the key of group 1", key, err)
 	}
-	if network, err := parseGenesis(bytes.NewReader(encoded), 2); err != nil || network.GroupKey != nil {
-		t.Fatalf("network=%+v err=%v, expected no key for a group that was added later", network, err)
+	if key, err := findGroupKey(bytes.NewReader(encoded), 2); err != nil || key != nil {
+		t.Fatalf("key=%v err=%v, expected no key for a group that was added later", key, err)
 	}
-	for _, damaged := range [][]byte{encoded[:20], encoded[:300], encoded[1:], ssz.MarshalUnchecked(&types.Genesis{})} {
-		if _, err := parseGenesis(bytes.NewReader(damaged), 1); err == nil {
+	for _, damaged := range [][]byte{encoded[:20], encoded[:300], encoded[1:]} {
+		if _, err := findGroupKey(bytes.NewReader(damaged), 1); err == nil {
 			t.Errorf("a damaged genesis of %d bytes was accepted", len(damaged))
 		}
 	}
@@ -83,14 +83,14 @@ func FuzzParseFile(f *testing.F) {
 	})
 }
 
-func FuzzParseGenesis(f *testing.F) {
+func FuzzFindGroupKey(f *testing.F) {
 	f.Add(ssz.MarshalUnchecked(&testGenesis), uint16(1))
 	f.Fuzz(func(t *testing.T, encoded []byte, groupID uint16) {
-		network, err := parseGenesis(bytes.NewReader(encoded), uint64(groupID))
+		key, err := findGroupKey(bytes.NewReader(encoded), uint64(groupID))
 		var genesis types.Genesis
-		if err == nil && ssz.Unmarshal(encoded, &genesis) == nil &&
-			(network.Config != genesis.Config || (network.GroupKey != nil) != (int(groupID) < len(genesis.Groups))) {
-			t.Fatalf("network=%+v differs from the fully decoded genesis", network)
+		if ssz.Unmarshal(encoded, &genesis) == nil &&
+			(err != nil || (key != nil) != (int(groupID) < len(genesis.Groups)) || key != nil && *key != genesis.Groups[groupID].PublicKey) {
+			t.Fatalf("key=%v err=%v differs from the fully decoded genesis", key, err)
 		}
 	})
 }

@@ -6,14 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
 
+	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/reference/types"
 )
 
@@ -129,8 +128,7 @@ func (n Node) validate() error {
 	if n.Client == "" || strings.Contains(n.Client, "/") {
 		return fmt.Errorf("client=%q, expected a client's name without a version", n.Client)
 	}
-	host, port, splitErr := net.SplitHostPort(n.Address)
-	if portNumber, err := strconv.ParseUint(port, 10, 16); splitErr != nil || err != nil || portNumber == 0 || host == "" || len(n.Address) > maxAddressBytes {
+	if networkdir.CheckAddress(n.Address) != nil || len(n.Address) > maxAddressBytes {
 		return fmt.Errorf("address=%q, expected host:port of at most %d bytes", n.Address, maxAddressBytes)
 	}
 	if n.PublicKey == (types.EdKey{}) {
