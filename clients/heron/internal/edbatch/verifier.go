@@ -63,13 +63,6 @@ func Verify(publicKey *[32]byte, message []byte, signature *[64]byte) bool {
 	return hasSmallOrder(sum.Subtract(sum, r))
 }
 
-// IsPoint reports whether publicKey decodes to a curve point under ZIP-215, and whether the
-// order of that point divides 8.
-func IsPoint(publicKey *[32]byte) (isPoint, isSmallOrder bool) {
-	point, err := new(edwards25519.Point).SetBytes(publicKey[:])
-	return err == nil, err == nil && hasSmallOrder(point)
-}
-
 func setChallenge(challenge *edwards25519.Scalar, input []byte) {
 	digest := sha512.Sum512(input)
 	_, _ = challenge.SetUniformBytes(digest[:]) // The only error is a length other than 64.

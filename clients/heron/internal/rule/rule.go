@@ -33,3 +33,10 @@ func GetCode(err error) string {
 	}
 	return ""
 }
+
+// ErrReject is in the error chain of a gossip message whose sender is penalized. Any other error
+// of gossip validation means "ignore".
+var ErrReject = errors.New("rejected")
+
+// Reject marks a validation error with ErrReject.
+func Reject(err error) error { return fmt.Errorf("%w: %w", ErrReject, err) }

@@ -56,7 +56,7 @@ func allocateChunks(manifest *types.StateManifest) *Chunks {
 		Manifest:   manifest,
 		validators: make([]pagedlist.Chunk[types.Validator], len(manifest.ValidatorChunkRoots)),
 		accounts:   make([]pagedlist.Chunk[types.Account], len(manifest.AccountChunkRoots)),
-		isPresent:  make([]bool, len(manifest.ValidatorChunkRoots)+len(manifest.AccountChunkRoots)),
+		isPresent:  make([]bool, CountChunks(manifest)),
 	}
 }
 
@@ -133,15 +133,14 @@ func (c *Chunks) Add(index int, data []byte) error {
 		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has size=%d, expected %d", index, len(data), c.GetChunkSize(index))
 	}
 	if index < len(c.validators) {
-		return addChunk(c, index, &c.validators[index], c.Manifest.ValidatorChunkRoots[index], data)
+		return addChunk(c, index, &c.validators[index], data)
 	}
-	accountIndex := index - len(c.validators)
-	return addChunk(c, index, &c.accounts[accountIndex], c.Manifest.AccountChunkRoots[accountIndex], data)
+	return addChunk(c, index, &c.accounts[index-len(c.validators)], data)
 }
 
-func addChunk[T any](c *Chunks, index int, target *pagedlist.Chunk[T], expectedRoot types.Root, data []byte) error {
+func addChunk[T any](c *Chunks, index int, target *pagedlist.Chunk[T], data []byte) error {
 	chunk := pagedlist.NewChunk(ssz.FromBytes[T](data))
-	if root := types.Root(chunk.Root()); root != expectedRoot {
+	if root, expectedRoot := types.Root(chunk.Root()), c.GetChunkRoot(index); root != expectedRoot {
 		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has root=%s, expected %s", index, root, expectedRoot)
 	}
 	c.mutex.Lock()
@@ -157,4 +156,20 @@ func (c *Chunks) BuildState() *State {
 	return New(&c.Manifest.Core,
 		pagedlist.FromChunks(types.ValidatorsDepth, c.validators, int(c.Manifest.ValidatorCount)),
 		pagedlist.FromChunks(types.AccountsDepth, c.accounts, int(c.Manifest.AccountCount)))
+}
+
+// GetChunkOffset returns the total size of the chunks before index.
+func (c *Chunks) GetChunkOffset(index int) int {
+	if index < len(c.validators) {
+		return index * MaxChunkBytes
+	}
+	return int(c.Manifest.ValidatorCount)*validatorBytes + (index-len(c.validators))*accountBytes*pagedlist.ChunkLength
+}
+
+// GetChunkRoot returns the manifest's root for chunk index < Count().
+func (c *Chunks) GetChunkRoot(index int) types.Root {
+	if index < len(c.validators) {
+		return c.Manifest.ValidatorChunkRoots[index]
+	}
+	return c.Manifest.AccountChunkRoots[index-len(c.validators)]
 }

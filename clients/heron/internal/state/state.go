@@ -2,8 +2,6 @@
 package state
 
 import (
-	"encoding/binary"
-	"io"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pagedlist"
@@ -28,15 +26,6 @@ func New(core *types.StateCore, validators pagedlist.List[types.Validator], acco
 	s := &State{Core: *core, Committee: NewCommittee(core.Sets), Validators: validators, Accounts: accounts}
 	s.Commit()
 	return s
-}
-
-// Decode builds a committed state from its SSZ encoding.
-func Decode(encoding []byte) (*State, error) {
-	decoded, err := ssz.Decode[types.State](encoding)
-	if err != nil {
-		return nil, err
-	}
-	return New(&decoded.Core, pagedlist.New(types.ValidatorsDepth, decoded.Validators), pagedlist.New(types.AccountsDepth, decoded.Accounts)), nil
 }
 
 // Clone returns an independent version of a committed state.
@@ -116,23 +105,4 @@ func (s *State) IsActiveMember(member uint64) bool {
 // GetVoteData implements STF-VOTE-1 for the block whose post-state is s.
 func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
 	return types.VoteData{Slot: s.Core.Slot, BlockRoot: blockRoot, Source: s.Core.Justified, SetsRoot: s.Committee.Root}
-}
-
-// WriteTo streams the SSZ encoding, one chunk at a time.
-func (s *State) WriteTo(writer io.Writer) (byteCount int64, err error) {
-	const fixedPartBytes = 12
-	core := ssz.Marshal(&s.Core)
-	var buffer []byte
-	for _, offset := range []int{0, len(core), len(core) + s.Validators.Len()*validatorBytes} {
-		buffer = binary.LittleEndian.AppendUint32(buffer, uint32(fixedPartBytes+offset))
-	}
-	buffer = append(buffer, core...)
-	chunks := s.GetChunks()
-	for index := 0; ; index++ {
-		writtenCount, err := writer.Write(buffer)
-		if byteCount += int64(writtenCount); err != nil || index == chunks.Count() {
-			return byteCount, err
-		}
-		buffer = chunks.AppendChunk(buffer[:0], index)
-	}
 }

@@ -52,24 +52,3 @@ type CheckpointBundle struct {
 	Block    SignedBlock
 	Chunks   [][]byte `limit:"65792,294912"`
 }
-
-// AncestorLink proves that a header is among another header's recent roots.
-type AncestorLink struct {
-	Header BlockHeader
-	Index  uint64
-	Branch [6][32]byte
-}
-
-// Receipt proves a transfer's finalized result.
-type Receipt struct {
-	Version        uint64
-	GenesisRoot    Root
-	Handoffs       Handoffs
-	Record         FinalizedRecord
-	Links          []AncestorLink `limit:"65536"`
-	Transfer       SignedTransfer
-	TransferIndex  uint64
-	TransferBranch [23][32]byte
-	ResultsChunk   [32]byte
-	ResultsBranch  [18][32]byte
-}

@@ -1,0 +1,107 @@
+package bls
+
+import (
+	"crypto/sha256"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+)
+
+const (
+	maxHashedMessages = 32
+	maxValidClaims    = 1024
+)
+
+// Check is one signature to verify over a signing root.
+type Check struct {
+	Message   [32]byte
+	Key       *PublicKey
+	Signature *Signature
+}
+
+// Claim identifies a verification by everything that determines its result.
+type Claim [32]byte
+
+// NewClaim hashes the inputs of a verification. At most one part may vary in length.
+func NewClaim(kind byte, parts ...[]byte) Claim {
+	hasher := sha256.New()
+	hasher.Write([]byte{kind})
+	for _, part := range parts {
+		hasher.Write(part)
+	}
+	return Claim(hasher.Sum(nil))
+}
+
+// Verifier remembers recently hashed messages and valid claims, so that nothing is verified
+// twice. It is safe for concurrent use.
+type Verifier struct {
+	mutex       sync.Mutex
+	messages    *bounded.Map[[32]byte, Message]
+	validClaims *bounded.Map[Claim, struct{}]
+}
+
+// NewVerifier returns a verifier with empty caches.
+func NewVerifier() *Verifier {
+	return &Verifier{messages: bounded.NewMap[[32]byte, Message](maxHashedMessages), validClaims: bounded.NewMap[Claim, struct{}](maxValidClaims)}
+}
+
+func (v *Verifier) hashMessage(signingRoot [32]byte) Message {
+	v.mutex.Lock()
+	message, isCached := v.messages.Get(signingRoot)
+	v.mutex.Unlock()
+	if !isCached {
+		message = HashMessage(signingRoot[:], SignatureTag)
+		v.mutex.Lock()
+		v.messages.Put(signingRoot, message)
+		v.mutex.Unlock()
+	}
+	return message
+}
+
+// VerifyChecks returns the result of each check. Checks of one message share a pairing check.
+func (v *Verifier) VerifyChecks(checks []Check) []bool {
+	indicesByMessage := map[[32]byte][]int{}
+	for index, check := range checks {
+		indicesByMessage[check.Message] = append(indicesByMessage[check.Message], index)
+	}
+	results := make([]bool, len(checks))
+	for signingRoot, indices := range indicesByMessage {
+		keys, signatures := make([]*PublicKey, len(indices)), make([]*Signature, len(indices))
+		for i, index := range indices {
+			keys[i], signatures[i] = checks[index].Key, checks[index].Signature
+		}
+		for i, isValid := range v.hashMessage(signingRoot).VerifyEach(keys, signatures) {
+			results[indices[i]] = isValid
+		}
+	}
+	return results
+}
+
+// VerifyOnce returns true for a claim that is known to be valid, and otherwise calls verify.
+func (v *Verifier) VerifyOnce(claim Claim, verify func() bool) bool {
+	v.mutex.Lock()
+	isKnown := v.validClaims.Has(claim)
+	v.mutex.Unlock()
+	if isKnown {
+		return true
+	}
+	if !verify() {
+		return false
+	}
+	v.MarkValid(claim)
+	return true
+}
+
+// MarkValid records a claim that follows from verified ones.
+func (v *Verifier) MarkValid(claim Claim) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	v.validClaims.Put(claim, struct{}{})
+}
+
+// GetUsage reports the caches' memory.
+func (v *Verifier) GetUsage() []bounded.Usage {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return []bounded.Usage{v.messages.GetUsage("bls_messages", 384), v.validClaims.GetUsage("bls_claims", 160)}
+}

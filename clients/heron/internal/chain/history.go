@@ -1,0 +1,248 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/proof"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// maxFinalizedSnapshots covers the two latest epoch checkpoints (REQ-CHUNKS-2).
+	maxFinalizedSnapshots = 2
+	// maxUnfinalizedSnapshots covers the checkpoints that the end of a stall finalizes.
+	maxUnfinalizedSnapshots = 3
+	// maxBlocksPerStep bounds the time for which history maintenance delays an import.
+	maxBlocksPerStep = 1024
+	maxLocatorRoots  = 62
+)
+
+// FindBlockAtOrBefore returns the head's latest ancestor at or before slot, or nil if the node
+// lacks that history. For an unfinalized slot, call it inside Read.
+func (c *Chain) FindBlockAtOrBefore(slot uint64) *store.Entry {
+	entry, next := c.Store.FindCanonical(slot)
+	if entry.Header.Slot == slot || next == nil || next.Header.ParentRoot == entry.Root {
+		return entry
+	}
+	if record := c.Store.FindRecord(entry.Header.Slot); record != nil && record.Proof.Data.Source.Root == entry.Root && c.getBoundary(record) >= slot {
+		return entry
+	}
+	return nil
+}
+
+// ListChain returns up to count consecutive blocks of the head's chain after the canonical block
+// previous. It stops at a gap.
+func (c *Chain) ListChain(previous *store.Entry, count int) (entries []*store.Entry) {
+	c.Store.ScanCanonical(previous.Header.Slot+1, func(entry *store.Entry) bool {
+		if entry.Header.ParentRoot != previous.Root {
+			return false
+		}
+		previous, entries = entry, append(entries, entry)
+		return len(entries) < count
+	})
+	return entries
+}
+
+// BuildLocator lists the head, ancestors at growing distances, and the finalized block (SYNC-FETCH-2).
+// Distances are in slots, which the store indexes.
+func (c *Chain) BuildLocator() (roots []types.Root) {
+	c.Read(func(view *View) {
+		entry := view.Head
+		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots) < maxLocatorRoots; distance *= 2 {
+			roots = append(roots, entry.Root)
+			entry, _ = c.Store.FindCanonical(min(entry.Header.Slot-1, view.Head.Header.Slot-min(distance, view.Head.Header.Slot)))
+		}
+		roots = append(roots, view.Finalized.Root)
+	})
+	return roots
+}
+
+// ListCheckpoints returns the two latest finalized epoch checkpoints that the node has, newest first.
+func (c *Chain) ListCheckpoints(view *View) []*store.Entry {
+	checkpoints := []*store.Entry{view.Checkpoint}
+	if epoch := c.GetFinalizedEpoch(view); epoch > 0 {
+		if previous := c.FindBlockAtOrBefore((epoch - 1) * c.Rules.Config.SlotsPerEpoch); previous != nil {
+			checkpoints = append(checkpoints, previous)
+		}
+	}
+	return checkpoints
+}
+
+// BuildAnchor implements REQ-ANCHOR-1. It returns nil if there is none.
+func (c *Chain) BuildAnchor() *types.CheckpointAnchor {
+	view := c.GetView()
+	if view.Record == nil || view.IsPinPending {
+		return nil
+	}
+	if anchor := c.buildAnchorFor(view.Record); anchor != nil {
+		return anchor
+	}
+	if checkpoints := c.ListCheckpoints(view); len(checkpoints) > 1 {
+		return c.buildAnchorFor(c.Store.FindRecord(checkpoints[1].Header.Slot))
+	}
+	return nil
+}
+
+func (c *Chain) buildAnchorFor(record *types.FinalizedRecord) *types.CheckpointAnchor {
+	epochStart := c.Rules.Config.EpochStart(record.Proof.Data.Source.Slot)
+	anchor := &types.CheckpointAnchor{Record: *record}
+	entry := c.Store.GetEntry(record.Proof.Data.Source.Root)
+	for entry != nil && entry.Header.Slot > epochStart {
+		if entry = c.Store.GetEntry(entry.Header.ParentRoot); entry != nil {
+			anchor.Headers = append(anchor.Headers, entry.Header)
+		}
+	}
+	if entry == nil || epochStart == 0 {
+		return nil
+	}
+	source := c.OpenState(entry)
+	if source == nil {
+		return nil
+	}
+	defer source.Close()
+	anchor.Manifest = *source.GetManifest()
+	return anchor
+}
+
+// MaintainStorage writes and deletes snapshots (NODE-STORE-4) and applies the retention limit.
+// The node calls it in the background after each change.
+func (c *Chain) MaintainStorage() {
+	c.snapshots.Lock()
+	defer c.snapshots.Unlock()
+	var view *View
+	var expected []*store.Entry
+	c.Read(func(current *View) {
+		view, expected = current, c.ListCheckpoints(current)
+		headCheckpoint, _ := c.Store.FindCanonical(c.Rules.Config.EpochStart(view.Head.Header.Slot))
+		expected = append(expected, headCheckpoint)
+	})
+	snapshots := c.Store.ListSnapshots()
+	for _, entry := range slices.Backward(expected) {
+		isBeforeJump := len(snapshots) > 0 && entry.Header.Slot < snapshots[len(snapshots)-1].Slot && entry.Root != view.Checkpoint.Root
+		if isBeforeJump || slices.Contains(snapshots, entry.GetSnapshotID()) {
+			continue
+		}
+		postState, err := c.replayState(entry)
+		if err != nil {
+			c.Logger.Debug("cannot prepare a snapshot", "slot", entry.Header.Slot, "error", err)
+			continue
+		}
+		c.Store.WriteSnapshot(entry.GetSnapshotID(), postState)
+		snapshots = c.Store.ListSnapshots()
+	}
+	c.states.releaseSaved(snapshots)
+	c.pruneHistory(min(c.deleteSpareSnapshots(view, snapshots), c.getRetentionSlot(view)))
+}
+
+// deleteSpareSnapshots returns the slot of the oldest finalized snapshot that it keeps.
+func (c *Chain) deleteSpareSnapshots(view *View, snapshots []store.SnapshotID) (oldestSlot uint64) {
+	finalizedCount, unfinalizedCount := 0, 0
+	for _, id := range snapshots {
+		isCanonical := c.Store.IsCanonical(id.Root, id.Slot)
+		switch {
+		case isCanonical && id.Slot > view.Finalized.Header.Slot && unfinalizedCount < maxUnfinalizedSnapshots:
+			unfinalizedCount++
+		case isCanonical && id.Slot <= view.Finalized.Header.Slot && finalizedCount < maxFinalizedSnapshots:
+			finalizedCount++
+			oldestSlot = id.Slot
+		default:
+			c.Store.DeleteSnapshot(id)
+		}
+	}
+	return oldestSlot
+}
+
+// getRetentionSlot returns the slot from which the node keeps history.
+func (c *Chain) getRetentionSlot(view *View) uint64 {
+	epoch := c.GetFinalizedEpoch(view)
+	if c.RetainEpochs == 0 || view.IsPinPending || epoch <= c.RetainEpochs {
+		return 0
+	}
+	return (epoch - c.RetainEpochs) * c.Rules.Config.SlotsPerEpoch
+}
+
+// pruneHistory deletes the blocks before the latest one at or before slot, except the genesis block.
+func (c *Chain) pruneHistory(slot uint64) {
+	if slot == 0 {
+		return
+	}
+	kept, _ := c.Store.FindCanonical(slot)
+	for {
+		_, oldest := c.Store.FindCanonical(0)
+		if oldest == nil || oldest.Header.Slot >= kept.Header.Slot {
+			break
+		}
+		_, following := c.Store.FindCanonical(oldest.Header.Slot)
+		block, readErr := c.Store.ReadBlock(oldest)
+		c.editHistory(func(batch *store.Batch) {
+			if readErr == nil { // Otherwise the index entries stay, and lookups skip them.
+				batch.DeleteIndex(block)
+			}
+			batch.DeleteCanonical(oldest.Header.Slot)
+			batch.DeleteEntry(oldest.Root)
+			batch.DeleteRecords(oldest.Header.Slot)
+			if c.next.Earliest.Header.Slot <= oldest.Header.Slot {
+				c.next.Earliest = following
+			}
+		})
+	}
+	c.Store.DeleteSegments(kept.Header.Slot)
+}
+
+func (c *Chain) editHistory(edit func(batch *store.Batch)) {
+	c.writer.Lock()
+	defer c.writer.Unlock()
+	c.change(nil, func() {
+		c.Store.Write(func(batch *store.Batch) {
+			edit(batch)
+			c.putFinality(batch)
+		})
+	})
+}
+
+// NeedsBackfill reports whether the block before view.Earliest is missing and within the retention limit.
+func (c *Chain) NeedsBackfill(view *View) bool {
+	return view.Earliest.Header.Slot > c.getRetentionSlot(view)
+}
+
+// JoinStoredHistory extends Earliest over history that the store has from before a jump. It
+// reports whether it did.
+func (c *Chain) JoinStoredHistory() bool {
+	start := c.GetView().Earliest
+	earliest := start
+	for range maxBlocksPerStep {
+		parent := c.Store.GetEntry(earliest.Header.ParentRoot)
+		if parent == nil || !c.Store.IsCanonical(parent.Root, parent.Header.Slot) {
+			break
+		}
+		earliest = parent
+	}
+	if earliest == start {
+		return false
+	}
+	c.editHistory(func(*store.Batch) {
+		if c.next.Earliest.Root == start.Root && c.Store.GetEntry(earliest.Root) != nil {
+			c.next.Earliest = earliest
+		}
+	})
+	return true
+}
+
+// Backfill verifies and stores the parent of child, the earliest block (SYNC-BACKFILL-1).
+func (c *Chain) Backfill(child *store.Entry, block *types.Block) error {
+	if err := proof.VerifyAnchorBlock(c.Rules, block, child.Header.ParentRoot, c.GetView().FinalizedState); err != nil {
+		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
+	}
+	entry := c.Store.AppendBlock(block)
+	entry.ChildCount = 1
+	c.editHistory(func(batch *store.Batch) {
+		if c.next.Earliest.Root == child.Root {
+			batch.PutEntry(entry)
+			batch.PutCanonical(entry, block)
+			c.next.Earliest = entry
+		}
+	})
+	return nil
+}

@@ -1,0 +1,191 @@
+// Package core joins the chain, gossip validation, the transfer pool and the sync machine into a
+// node without sockets, timers or goroutines. The running node and the simulation drive it.
+package core
+
+import (
+	"errors"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/votes"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Environment is what a Core needs of its owner. No method may block on the Core.
+type Environment interface {
+	syncer.Network
+	// Publish gossips a message that has passed validation.
+	Publish(topic string, data []byte)
+	// ArePeersConfigured implements the definition in SYNC-ROUND-2.
+	ArePeersConfigured() bool
+	// OnChainChange is chain.Hooks.OnChange.
+	OnChainChange(previous, current *chain.View, imported *chain.Import)
+	// OnFailedBlock is chain.Hooks.OnFailure.
+	OnFailedBlock()
+	// OnStateChange follows each change of the sync state.
+	OnStateChange()
+	// OnMessage follows each accepted gossip message. origin is what the caller of Submit passed, or nil.
+	OnMessage(topic string, message *gossip.Message, origin any)
+}
+
+// Options configures New.
+type Options struct {
+	Chain         *chain.Chain
+	Environment   Environment
+	NodeKey       types.EdKey
+	PoolTransfers int
+}
+
+// Core is safe for concurrent use.
+type Core struct {
+	Chain   *chain.Chain
+	Config  *types.Config
+	Gossip  *gossip.Validator
+	Pool    *pool.Pool
+	Sync    *syncer.Machine
+	Fetcher *syncer.Fetcher
+
+	environment Environment
+	holding     holdingArea
+}
+
+// New takes over the hooks of options.Chain.
+func New(options Options) *Core {
+	environment := options.Environment
+	c := &Core{Chain: options.Chain, Config: &options.Chain.Rules.Config, Pool: pool.New(options.Chain, options.PoolTransfers), environment: environment}
+	c.Gossip = gossip.NewValidator(votes.NewPool(votes.Options{Chain: c.Chain, IsAggregator: true, DefaultTurn: votes.MaxSignerTurn + uint64(options.NodeKey[0]%8)}))
+	c.Sync = syncer.NewMachine(syncer.Options{Chain: c.Chain, ArePeersConfigured: environment.ArePeersConfigured, OnStateChange: environment.OnStateChange})
+	c.Fetcher = syncer.NewFetcher(c.Sync, environment)
+	c.holding.limitBytes = max(8<<20, 2*c.Config.MaxBlockBytes())
+	c.Chain.Hooks = chain.Hooks{
+		OnChange: func(previous, current *chain.View, imported *chain.Import) {
+			c.Gossip.Operations.Prune()
+			environment.OnChainChange(previous, current, imported)
+		},
+		OnProof: c.Sync.NoteProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.SetDiverged, ListUnverified: c.Pool.ListUnverified,
+	}
+	if c.Chain.GetClockSlot() < 0 {
+		c.Chain.Store.MarkSynced() // SYNC-ROUND-2
+	}
+	return c
+}
+
+// IsReady reports whether the node may serve signers, head queries and submissions.
+func (c *Core) IsReady() bool { return c.Sync.GetState() == syncer.Ready }
+
+// BuildStatus returns the status for peers (NET-STATUS-1).
+func (c *Core) BuildStatus() *wire.Status {
+	view := c.Chain.GetView()
+	status := &wire.Status{
+		ClockMs: uint64(max(c.Chain.Clock.NowMs(), 0)), Head: view.Head.Header,
+		FinalizedBoundary: view.Boundary, EarliestSlot: view.Earliest.Header.Slot, IsReady: c.IsReady(),
+	}
+	if view.IsPinPending {
+		status.FinalizedBoundary = 0
+	}
+	return status
+}
+
+// ValidateGossip validates a peer's message. If it accepts a block, the caller forwards it and
+// then calls ImportAccepted.
+func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte, verify votes.VerifyFunc) (gossip.Message, error) {
+	message, err := c.Gossip.Validate(topic, data, verify)
+	switch code := rule.GetCode(err); {
+	case err == nil:
+		c.finishAccepted(topic, &message, nil)
+	case code == "unknown_parent" && !c.Chain.IsFailedOrFollower(message.Block.Header.ParentRoot):
+		c.holdBlock(peer, message.Block)
+	case code == "wrong_proposer" && topic == gossip.TopicRoute:
+		c.addRouteIfDiverged(data)
+	}
+	return message, err
+}
+
+// AddFetchedRoute validates an answer to a routes request (FORWARD-1).
+func (c *Core) AddFetchedRoute(data []byte) error {
+	_, err := c.ValidateGossip(types.EdKey{}, gossip.TopicRoute, data, nil)
+	if errors.Is(err, rule.ErrReject) {
+		return err
+	}
+	return nil
+}
+
+func (c *Core) addRouteIfDiverged(data []byte) {
+	if route, err := ssz.Decode[wire.SignedRoute](data); err == nil && c.Chain.IsDiverged() {
+		_ = c.Gossip.Routes.AddWithoutProposerCheck(route) // The message is ignored either way.
+	}
+}
+
+func (c *Core) finishAccepted(topic string, message *gossip.Message, origin any) {
+	c.environment.OnMessage(topic, message, origin)
+	if message.Evidence != nil {
+		c.Chain.Logger.Warn("found evidence of double signing", "topic", message.EvidenceTopic)
+		_ = c.Submit(message.EvidenceTopic, message.Evidence, nil) // Evidence against this group may be held already.
+	}
+}
+
+// Submit validates a message of this node or of one of its signers as gossip, and publishes it.
+func (c *Core) Submit(topic string, data []byte, origin any) error {
+	message, err := c.Gossip.Validate(topic, data, c.Chain.Rules.BLS.VerifyChecks)
+	if message.Vote != nil {
+		c.Gossip.Votes.NoteSubmittedVote(message.Vote)
+	}
+	if err == nil {
+		c.environment.Publish(topic, data)
+		c.finishAccepted(topic, &message, origin)
+	}
+	return err
+}
+
+// SubmitBlock validates and publishes a signer's block. On success the caller calls ImportAccepted.
+func (c *Core) SubmitBlock(block *types.Block) error {
+	message, err := c.Gossip.ValidateBlock(block)
+	if err == nil {
+		c.environment.Publish(gossip.TopicBlock, block.GetEncoding())
+		c.finishAccepted(gossip.TopicBlock, &message, nil)
+	}
+	return err
+}
+
+// ImportAccepted imports a block that gossip validation accepted or that was held.
+func (c *Core) ImportAccepted(block *types.Block) {
+	if c.Chain.IsFailedOrFollower(block.Root) {
+		return
+	}
+	if err := c.Chain.Import(block); err != nil {
+		c.Chain.Logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
+	}
+}
+
+// PublishAggregate publishes this node's candidate if it still improves. Its votes are verified.
+func (c *Core) PublishAggregate(aggregate *wire.SubnetAggregate) {
+	if c.Gossip.Votes.AddAggregate(aggregate, votes.AssumeValid) == nil {
+		c.environment.Publish(gossip.TopicAggregate, ssz.Marshal(aggregate))
+	}
+}
+
+// RunSlotDuties does what is due once a slot: FC-DIVERGE-3, expiry, and republishing operations.
+func (c *Core) RunSlotDuties() {
+	c.Chain.RetryFailedBlock()
+	c.Pool.Update()
+	c.ImportHeldBlocks()
+	if c.IsReady() {
+		for _, operation := range c.Gossip.Operations.TakeDueForRepublication() {
+			c.environment.Publish(gossip.TopicOperation, ssz.Marshal(operation))
+		}
+	}
+}
+
+// GetUsage reports every cache, pool and queue of the core (NODE-MEMORY-1).
+func (c *Core) GetUsage() []bounded.Usage {
+	keyCacheBytes := c.Chain.Rules.GetKeyCacheBytes()
+	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(),
+		[]bounded.Usage{c.holding.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
+}

@@ -1,0 +1,183 @@
+package core
+
+import (
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// maxBlockResponseBytes ends a block response early (REQ-LIMIT-1).
+const maxBlockResponseBytes = 4 << 20
+
+// SendFunc writes one data frame of a response.
+type SendFunc func(data []byte) error
+
+func newInvalidRequestError(format string, arguments ...any) error {
+	return rule.NewError("REQ-LIMIT-1", "invalid_request", format, arguments...)
+}
+
+func serveDecoded[Request any](payload []byte, send SendFunc, serve func(*Request, SendFunc) error) error {
+	request, err := ssz.Decode[Request](payload)
+	if err != nil {
+		return newInvalidRequestError("%v", err)
+	}
+	return serve(request, send)
+}
+
+func sendIfPresent[T any](value *T, send SendFunc) error {
+	if value == nil {
+		return wire.ErrUnavailable
+	}
+	return send(ssz.Marshal(value))
+}
+
+// ServeRequest answers every request but "peers". It returns wire.ErrUnavailable, an error with
+// the code invalid_request, send's error, or a server error.
+func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
+	switch kind {
+	case wire.RequestBlocksAfter:
+		return serveDecoded(payload, send, c.serveBlocksAfter)
+	case wire.RequestAncestors:
+		return serveDecoded(payload, send, c.serveAncestors)
+	case wire.RequestChunks:
+		return serveDecoded(payload, send, c.serveChunks)
+	case wire.RequestHandoffs:
+		return serveDecoded(payload, send, func(request *wire.HandoffsRequest, send SendFunc) error {
+			return send(ssz.Marshal(c.Chain.ListHandoffs(request.FirstSetNumber)))
+		})
+	}
+	switch view := c.Chain.GetView(); {
+	case len(payload) > 0:
+	case kind == wire.RequestRecord && view.IsPinPending:
+		return wire.ErrUnavailable
+	case kind == wire.RequestRecord:
+		return sendIfPresent(view.Record, send)
+	case kind == wire.RequestAnchor:
+		return sendIfPresent(c.Chain.BuildAnchor(), send)
+	case kind == wire.RequestRoutes:
+		routes := c.Gossip.Routes.List()
+		for _, route := range routes[:min(len(routes), wire.MaxRoutesPerRequest)] {
+			if err := send(ssz.Marshal(route)); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	return newInvalidRequestError("kind=%d with a payload of %d bytes is not a request", kind, len(payload))
+}
+
+func checkBlockCount(count uint64) error {
+	if count < 1 || count > wire.MaxBlocksPerRequest {
+		return newInvalidRequestError("count=%d, expected 1..%d", count, wire.MaxBlocksPerRequest)
+	}
+	return nil
+}
+
+// sendBlocks returns wire.ErrUnavailable if it cannot send the first block.
+func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
+	sentBytes := 0
+	for _, entry := range entries {
+		block, err := c.Chain.Store.ReadBlock(entry)
+		if err != nil {
+			c.Chain.Logger.Warn("cannot read a requested block", "error", err)
+			break
+		}
+		if err := send(block.GetEncoding()); err != nil {
+			return err
+		}
+		if sentBytes += len(block.GetEncoding()); sentBytes >= maxBlockResponseBytes {
+			break
+		}
+	}
+	if sentBytes == 0 {
+		return wire.ErrUnavailable
+	}
+	return nil
+}
+
+// serveBlocksAfter implements REQ-BLOCKS-1.
+func (c *Core) serveBlocksAfter(request *wire.BlocksAfterRequest, send SendFunc) error {
+	if err := checkBlockCount(request.Count); err != nil {
+		return err
+	}
+	var entries []*store.Entry
+	isHead := false
+	c.Chain.Read(func(view *chain.View) {
+		for _, root := range request.Locator {
+			if entry := c.Chain.Store.GetEntry(root); entry != nil && c.Chain.Store.IsCanonical(root, entry.Header.Slot) {
+				entries, isHead = c.Chain.ListChain(entry, int(request.Count)), root == view.Head.Root
+				return
+			}
+		}
+	})
+	if isHead {
+		return nil
+	}
+	return c.sendBlocks(entries, send)
+}
+
+// serveAncestors implements REQ-BLOCKS-2.
+func (c *Core) serveAncestors(request *wire.AncestorsRequest, send SendFunc) error {
+	if err := checkBlockCount(request.Count); err != nil {
+		return err
+	}
+	var entries []*store.Entry
+	for entry := c.Chain.Store.GetEntry(request.Root); entry != nil && entry.Header.Slot > 0 && uint64(len(entries)) < request.Count; {
+		entries, entry = append(entries, entry), c.Chain.Store.GetEntry(entry.Header.ParentRoot)
+	}
+	return c.sendBlocks(entries, send)
+}
+
+func (c *Core) openCheckpointState(stateRoot types.Root) state.Source {
+	if chunks := c.Fetcher.FindDownload(stateRoot); chunks != nil {
+		return chunks
+	}
+	for _, checkpoint := range c.Chain.ListCheckpoints(c.Chain.GetView()) {
+		if checkpoint.Header.StateRoot == stateRoot {
+			return c.Chain.OpenState(checkpoint)
+		}
+	}
+	return nil
+}
+
+// serveChunks implements REQ-CHUNKS-1.
+func (c *Core) serveChunks(request *wire.ChunksRequest, send SendFunc) error {
+	source := c.openCheckpointState(request.StateRoot)
+	if source == nil {
+		return wire.ErrUnavailable
+	}
+	defer source.Close()
+	for _, index := range request.Indices {
+		if count := state.CountChunks(source.GetManifest()); index >= uint64(count) {
+			return newInvalidRequestError("chunk index=%d, expected below %d", index, count)
+		}
+	}
+	for _, index := range request.Indices {
+		data, err := source.ReadChunk(int(index))
+		if err != nil {
+			return fmt.Errorf("%w: %w", wire.ErrUnavailable, err)
+		}
+		if err := send(data); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetResponseKind returns the frame kind that reports an error of ServeRequest.
+func GetResponseKind(err error) byte {
+	switch {
+	case errors.Is(err, wire.ErrUnavailable):
+		return wire.ResponseUnavailable
+	case rule.GetCode(err) == "invalid_request":
+		return wire.ResponseInvalidRequest
+	}
+	return wire.ResponseServerError
+}

@@ -1,0 +1,107 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const maxBlockAgeSlots = 32
+
+type acceptedHeader struct {
+	root   types.Root
+	signed types.SignedBlockHeader
+}
+
+// BlockFilter remembers the headers that were accepted on the block topic, by slot.
+type BlockFilter struct {
+	chain    *chain.Chain
+	mutex    sync.Mutex
+	accepted map[uint64][]acceptedHeader
+}
+
+// IsAccepted reports whether a block with root was accepted.
+func (f *BlockFilter) IsAccepted(root types.Root) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, headers := range f.accepted {
+		if slices.ContainsFunc(headers, func(header acceptedHeader) bool { return header.root == root }) {
+			return true
+		}
+	}
+	return false
+}
+
+// checkNew implements GOSSIP-BLOCK-3, and returns the proposer's other header, if any.
+func (f *BlockFilter) checkNew(block *types.Block) (other *types.SignedBlockHeader, err error) {
+	for _, header := range f.accepted[block.Header.Slot] {
+		if header.signed.Header.Proposer != block.Header.Proposer {
+			continue
+		}
+		if header.root == block.Root || other != nil {
+			return nil, rule.NewError("GOSSIP-BLOCK-3", "duplicate", "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
+		}
+		other = &header.signed
+	}
+	return other, nil
+}
+
+// add implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5. It returns evidence for a second header.
+func (f *BlockFilter) add(block *types.Block) (*types.BlockEvidence, error) {
+	slot, clockSlot := block.Header.Slot, f.chain.GetClockSlot()
+	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
+		return nil, rule.NewError("GOSSIP-BLOCK-1", "future_slot", "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
+	}
+	if finalizedSlot := f.chain.GetView().Finalized.Header.Slot; slot <= finalizedSlot || types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
+		return nil, rule.NewError("GOSSIP-BLOCK-2", "old_slot", "slot=%d, expected above %d and at least %d", slot, finalizedSlot, clockSlot-maxBlockAgeSlots)
+	}
+	f.mutex.Lock()
+	_, err := f.checkNew(block)
+	f.mutex.Unlock()
+	if err == nil {
+		err = f.checkHeader(block)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	other, err := f.checkNew(block)
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(f.accepted, func(slot uint64, _ []acceptedHeader) bool { return types.IsOlder(slot, clockSlot, maxBlockAgeSlots) })
+	f.accepted[slot] = append(f.accepted[slot], acceptedHeader{block.Root, block.GetSignedHeader()})
+	if other == nil {
+		return nil, nil
+	}
+	return &types.BlockEvidence{First: *other, Second: block.GetSignedHeader()}, nil
+}
+
+func (f *BlockFilter) checkHeader(block *types.Block) error {
+	parent := f.chain.FindInTree(block.Header.ParentRoot)
+	if parent == nil {
+		f.chain.NoteFollower(block)
+		return rule.NewError("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", block.Header.ParentRoot)
+	}
+	committee := f.chain.FindCommittee(parent.Header.SetsRoot)
+	if committee == nil {
+		return rule.NewError("GOSSIP-BLOCK-5", "unknown_sets", "the parent's sets_root=%s is unknown", parent.Header.SetsRoot)
+	}
+	if err := f.chain.Rules.CheckHeader(parent.Header.Slot, committee, block, transition.Options{}); err != nil {
+		return rule.Reject(err)
+	}
+	return nil
+}
+
+func (f *BlockFilter) getUsage() bounded.Usage {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return bounded.NewUsage("accepted_headers", len(f.accepted), maxBlockAgeSlots+6, 1024)
+}

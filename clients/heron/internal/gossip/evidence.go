@@ -1,0 +1,74 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// heldEvidence has exactly one of its fields set.
+type heldEvidence struct {
+	block *types.BlockEvidence
+	vote  *types.VoteEvidence
+}
+
+// EvidencePool holds one item for each offender until the finalized state convicts it (FC-BUILD-3).
+type EvidencePool struct {
+	chain *chain.Chain
+	mutex sync.Mutex
+	held  map[uint64]heldEvidence
+}
+
+func (p *EvidencePool) prune() {
+	groups := p.chain.GetView().FinalizedState.Core.Groups
+	maps.DeleteFunc(p.held, func(offender uint64, _ heldEvidence) bool {
+		return offender < uint64(len(groups)) && groups[offender].IsConvicted
+	})
+}
+
+// add implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4.
+func (p *EvidencePool) add(conflict *transition.Conflict, evidence heldEvidence) error {
+	headState := p.chain.GetView().HeadState
+	if err := conflict.Check(headState); rule.GetCode(err) == "not_conflicting" {
+		return rule.Reject(err)
+	} else if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.prune()
+	if _, isHeld := p.held[conflict.GetOffender()]; isHeld {
+		return rule.NewError("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.GetOffender())
+	}
+	if err := p.chain.Rules.VerifyConflict(headState, conflict); err != nil {
+		return err
+	}
+	p.held[conflict.GetOffender()] = evidence
+	return nil
+}
+
+// AddTo appends the held evidence to a proposal, in the order of the offenders.
+func (p *EvidencePool) AddTo(proposal *transition.Proposal) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.prune()
+	for _, offender := range slices.Sorted(maps.Keys(p.held)) {
+		if evidence := p.held[offender]; evidence.block != nil {
+			proposal.BlockEvidence = append(proposal.BlockEvidence, *evidence.block)
+		} else {
+			proposal.VoteEvidence = append(proposal.VoteEvidence, *evidence.vote)
+		}
+	}
+}
+
+func (p *EvidencePool) getUsage() bounded.Usage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return bounded.NewUsage("evidence", len(p.held), len(p.chain.GetView().HeadState.Core.Groups), 640)
+}

@@ -1,0 +1,171 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	maxHeldPerAuthority = 4
+	// maxSubmittedPerAuthority bounds the operations that wait for finality at the node that took them.
+	maxSubmittedPerAuthority = 32
+	republishIntervalSlots   = 16
+	maxOperationBytes        = 280 << 10
+)
+
+type heldOperation struct {
+	root   types.Root
+	signed *types.SignedOperation
+	// publishedSlot is the slot in which the node accepted or last published it.
+	publishedSlot uint64
+}
+
+// OperationPool holds operations by authority: 0 for the consortium, and member+1 for a member.
+type OperationPool struct {
+	chain *chain.Chain
+	mutex sync.Mutex
+	held  map[uint64][]*heldOperation
+	// submitted holds what came over the API, until the finalized nonce passes it.
+	submitted map[uint64][]*heldOperation
+}
+
+func getAuthority(operation *types.Operation) uint64 {
+	if operation.IsConsortium() {
+		return 0
+	}
+	return operation.Member + 1
+}
+
+func (p *OperationPool) getNextSlot() uint64 { return uint64(max(p.chain.GetClockSlot(), 0)) + 1 }
+
+func findOperation(operations []*heldOperation, root types.Root) *heldOperation {
+	if index := slices.IndexFunc(operations, func(held *heldOperation) bool { return held.root == root }); index >= 0 {
+		return operations[index]
+	}
+	return nil
+}
+
+// appendOperation adds an operation unless it is there; past limit, it replaces the oldest.
+func appendOperation(pool map[uint64][]*heldOperation, operation *heldOperation, limit int) {
+	authority := getAuthority(&operation.signed.Operation)
+	if operations := pool[authority]; findOperation(operations, operation.root) == nil {
+		pool[authority] = append(slices.Delete(operations, 0, max(0, len(operations)+1-limit)), operation)
+	}
+}
+
+// Prune drops the operations that have expired or whose nonce is used. The node calls it on each head change.
+func (p *OperationPool) Prune() {
+	view, nextSlot := p.chain.GetView(), p.getNextSlot()
+	prune := func(pool map[uint64][]*heldOperation, s *state.State) {
+		for authority := range pool {
+			pool[authority] = slices.DeleteFunc(pool[authority], func(held *heldOperation) bool {
+				operation := &held.signed.Operation
+				return nextSlot > operation.ExpirySlot || transition.GetOperationNonce(s, operation) > operation.Nonce
+			})
+		}
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	prune(p.held, view.HeadState)
+	prune(p.submitted, view.FinalizedState)
+}
+
+// Add implements GOSSIP-OPERATION-1 to GOSSIP-OPERATION-3.
+func (p *OperationPool) Add(signed *types.SignedOperation) error {
+	if err := transition.CheckOperationForm(&signed.Operation); err != nil {
+		return rule.Reject(err)
+	}
+	p.Prune()
+	operation := &heldOperation{root: ssz.Root(&signed.Operation), signed: signed, publishedSlot: p.getNextSlot()}
+	p.mutex.Lock()
+	isHeld := findOperation(p.held[getAuthority(&signed.Operation)], operation.root) != nil
+	p.mutex.Unlock()
+	if isHeld {
+		return rule.NewError("GOSSIP-OPERATION-2", "duplicate", "operation %s is held", operation.root)
+	}
+	return p.holdIfValid(operation)
+}
+
+func (p *OperationPool) holdIfValid(operation *heldOperation) error {
+	if err := p.chain.Rules.CheckOperation(p.chain.GetView().HeadState, p.getNextSlot(), operation.signed); err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	appendOperation(p.held, operation, maxHeldPerAuthority)
+	return nil
+}
+
+// KeepUntilFinal marks the held copy of an operation as one that came over the API.
+func (p *OperationPool) KeepUntilFinal(operation *types.Operation) {
+	root := ssz.Root(operation)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if held := findOperation(p.held[getAuthority(operation)], root); held != nil {
+		appendOperation(p.submitted, held, maxSubmittedPerAuthority)
+	}
+}
+
+func listOperations(pool map[uint64][]*heldOperation) (operations []*heldOperation) {
+	for _, authority := range slices.Sorted(maps.Keys(pool)) {
+		operations = append(operations, pool[authority]...)
+	}
+	return operations
+}
+
+// TakeDueForRepublication returns the operations that are valid on the head and were last
+// published 16 slots ago.
+func (p *OperationPool) TakeDueForRepublication() (due []*types.SignedOperation) {
+	p.Prune()
+	nextSlot := p.getNextSlot()
+	var old []*heldOperation
+	p.mutex.Lock()
+	for _, operation := range slices.Concat(listOperations(p.held), listOperations(p.submitted)) {
+		if nextSlot >= operation.publishedSlot+republishIntervalSlots {
+			operation.publishedSlot, old = nextSlot, append(old, operation)
+		}
+	}
+	p.mutex.Unlock()
+	for _, operation := range old {
+		if p.holdIfValid(operation) == nil {
+			due = append(due, operation.signed)
+		}
+	}
+	return due
+}
+
+// List returns the held operations: the consortium's first, then the members' in an order that
+// rotates with the slot, so that no member waits for ever.
+func (p *OperationPool) List(slot uint64) (operations []*types.SignedOperation) {
+	p.Prune()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, held := range listOperations(p.held) {
+		operations = append(operations, held.signed)
+	}
+	if members := operations[len(p.held[0]):]; len(members) > 0 {
+		start := slot % uint64(len(members))
+		copy(members, slices.Concat(members[start:], members[:start]))
+	}
+	return operations
+}
+
+func (p *OperationPool) getUsage() bounded.Usage {
+	authorityCount := len(p.chain.GetView().HeadState.Core.Members) + 1
+	usage := bounded.Usage{Name: "operations", LimitBytes: authorityCount * (maxHeldPerAuthority + maxSubmittedPerAuthority) * maxOperationBytes}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, operation := range slices.Concat(listOperations(p.held), listOperations(p.submitted)) {
+		usage.Bytes += ssz.GetSize(operation.signed)
+	}
+	return usage
+}

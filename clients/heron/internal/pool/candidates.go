@@ -1,0 +1,126 @@
+package pool
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+type candidate struct {
+	entry
+	// slot is the latest slot for which it was forwarded.
+	slot uint64
+}
+
+// candidateList is a sender's candidates, ordered by nonce.
+type candidateList struct {
+	member uint64
+	key    types.EdKey
+	items  []candidate
+}
+
+// listAt returns the candidates with nonce.
+func (l *candidateList) listAt(nonce uint64) []candidate {
+	start := l.search(nonce)
+	end := start
+	for end < len(l.items) && l.items[end].Transfer.Nonce == nonce {
+		end++
+	}
+	return l.items[start:end]
+}
+
+func (l *candidateList) search(nonce uint64) int {
+	return sort.Search(len(l.items), func(i int) bool { return l.items[i].Transfer.Nonce >= nonce })
+}
+
+type quotaKey struct {
+	node types.EdKey
+	slot uint64
+}
+
+// maxCompetitors bounds the candidates for one nonce, and so the time of a lookup.
+const maxCompetitors = 16
+
+// candidateSet holds forwarded transfers (FORWARD-4).
+type candidateSet struct {
+	lists    map[uint64]*candidateList
+	count    int
+	capacity int
+	// receivedCounts counts the new transfers that each node has sent for a slot.
+	receivedCounts map[quotaKey]uint64
+}
+
+func (s *candidateSet) initialize(config *types.Config) {
+	s.lists, s.receivedCounts = map[uint64]*candidateList{}, map[quotaKey]uint64{}
+	s.capacity = max(4*int(config.MaxTransfersPerBlock), 65536)
+}
+
+func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
+	if list := s.lists[transfer.Sender]; list != nil && list.key == *key {
+		competitors := list.listAt(transfer.Nonce)
+		for i := range competitors {
+			if competitors[i].Transfer == *transfer {
+				return &competitors[i]
+			}
+		}
+	}
+	return nil
+}
+
+func (s *candidateSet) add(added candidate, account *types.Account) {
+	list := s.lists[added.Transfer.Sender]
+	if list == nil {
+		list = &candidateList{member: account.Member, key: account.PublicKey}
+		s.lists[added.Transfer.Sender] = list
+	}
+	if competitors := list.listAt(added.Transfer.Nonce); len(competitors) < maxCompetitors && s.find(&added.Transfer, &list.key) == nil {
+		list.items = slices.Insert(list.items, list.search(added.Transfer.Nonce)+len(competitors), added)
+		s.count++
+	}
+}
+
+func (s *candidateSet) setItems(sender uint64, items []candidate) {
+	list := s.lists[sender]
+	s.count += len(items) - len(list.items)
+	if list.items = items; len(items) == 0 {
+		delete(s.lists, sender)
+	}
+}
+
+// dropIncluded drops the candidates whose nonce the head has passed, or whose key has changed.
+func (s *candidateSet) dropIncluded(head *state.State) {
+	for sender, list := range s.lists {
+		if account := head.GetAccount(sender); account == nil || account.PublicKey != list.key || account.Member != list.member {
+			s.setItems(sender, nil)
+		} else {
+			s.setItems(sender, list.items[list.search(account.Nonce):])
+		}
+	}
+}
+
+func (s *candidateSet) dropExpired(clockSlot int64) {
+	maps.DeleteFunc(s.receivedCounts, func(key quotaKey, _ uint64) bool { return int64(key.slot) < clockSlot })
+	for sender, list := range s.lists {
+		s.setItems(sender, slices.DeleteFunc(list.items, func(item candidate) bool { return clockSlot > int64(item.slot)+1 }))
+	}
+}
+
+// dropExcess drops from the members that have the most, highest nonces first.
+func (s *candidateSet) dropExcess(memberCount int) {
+	if s.count <= s.capacity {
+		return
+	}
+	var runs []run
+	for sender, list := range s.lists {
+		runs = append(runs, run{list.member, sender, len(list.items)})
+	}
+	shareFairly(runs, s.capacity, 0, memberCount)
+	for _, r := range runs {
+		if items := s.lists[r.sender].items; r.count < len(items) {
+			s.setItems(r.sender, slices.Clone(items[:r.count]))
+		}
+	}
+}

@@ -1,0 +1,187 @@
+// Package pool holds transfers: those that this node has acknowledged, and the candidates that
+// other nodes forward to it (transfers.md). It touches no file except through the chain's store.
+package pool
+
+import (
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// entryBytes allows for the slack of a growing slice and for a list of one entry.
+const entryBytes = 384
+
+// entry is a transfer whose signature verifies under the key of the list that holds it.
+type entry struct {
+	types.SignedTransfer
+	hash types.Root
+}
+
+// position is the nonce and previous hash that an account's next transfer must have.
+type position struct {
+	nonce        uint64
+	previousHash [8]byte
+}
+
+func getAccountPosition(account *types.Account) position {
+	return position{account.Nonce, account.PreviousHash}
+}
+func getTransferPosition(transfer *types.Transfer) position {
+	return position{transfer.Nonce, transfer.PreviousHash}
+}
+func (e *entry) getNextPosition() position { return position{e.Transfer.Nonce + 1, [8]byte(e.hash[:])} }
+
+// Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
+type Pool struct {
+	chain *chain.Chain
+	// capacity is --pool-transfers.
+	capacity int
+
+	mutex sync.Mutex
+	// view is the chain that the queues and candidates continue; nil before the first use.
+	view         *chain.View
+	queues       map[uint64]*queue
+	queuedCount  int
+	memberCounts [types.MaxMembers]int
+	// lastAcceptedSlot is the clock slot of the latest accepted transfer, if hasAccepted.
+	lastAcceptedSlot int64
+	hasAccepted      bool
+	// forwardSlot is the slot for which the queues' sentCount counts.
+	forwardSlot uint64
+	// unsent holds the queues that may have entries past sentCount.
+	unsent     map[uint64]*queue
+	candidates candidateSet
+}
+
+// New returns the pool of the transfers in the chain's store.
+func New(c *chain.Chain, capacity int) *Pool {
+	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
+	p.candidates.initialize(&c.Rules.Config)
+	return p
+}
+
+// access calls use with the pool locked and brought up to date with a chain that does not change.
+func (p *Pool) access(use func(view *chain.View)) {
+	p.chain.Read(func(view *chain.View) {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		if p.view == nil || view.ReorgCount != p.view.ReorgCount {
+			p.view = view
+			p.reloadQueues()
+			p.candidates.dropIncluded(view.HeadState)
+		} else if view.Head.Root != p.view.Head.Root {
+			p.view = view
+			p.advanceQueues()
+			p.candidates.dropIncluded(view.HeadState)
+		}
+		p.view = view
+		use(view)
+	})
+}
+
+// Update releases the memory of what the head includes and of expired candidates.
+func (p *Pool) Update() {
+	p.access(func(*chain.View) { p.candidates.dropExpired(p.chain.GetClockSlot()) })
+}
+
+// GetQueuedCount returns the number of transfers in the queues.
+func (p *Pool) GetQueuedCount() (count int) {
+	p.access(func(*chain.View) { count = p.queuedCount })
+	return count
+}
+
+// IsActive implements the condition of FORWARD-2.
+func (p *Pool) IsActive() (isActive bool) {
+	p.access(func(*chain.View) {
+		isActive = p.queuedCount > 0 || p.hasAccepted && p.chain.GetClockSlot()-p.lastAcceptedSlot <= 32
+	})
+	return isActive
+}
+
+// isVerified reports whether the pool has verified these bytes under key.
+func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool {
+	if q := p.queues[transfer.Transfer.Sender]; q != nil && q.key == *key {
+		if queued := q.find(transfer.Transfer.Nonce); queued != nil && queued.SignedTransfer == *transfer {
+			return true
+		}
+	}
+	candidate := p.candidates.find(&transfer.Transfer, key)
+	return candidate != nil && candidate.Signature == transfer.Signature
+}
+
+// ListUnverified implements transition.Options.ListUnverified. It does not read the chain.
+func (p *Pool) ListUnverified(parent *state.State, transfers []types.SignedTransfer) []int {
+	indices := make([]int, 0, len(transfers))
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for index := range transfers {
+		if account := parent.GetAccount(transfers[index].Transfer.Sender); account != nil && !p.isVerified(&transfers[index], &account.PublicKey) {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}
+
+// ReleaseFinalized deletes the held transfers whose nonce is finalized (HOLD-2), and marks those
+// that are superseded (HOLD-3). Calls must not overlap.
+func (p *Pool) ReleaseFinalized() {
+	const maxBatchWrites = 4096
+	finalized := p.chain.GetView().FinalizedState
+	cursor := p.chain.Store.NewHeldCursor()
+	defer cursor.Close()
+	// superseded holds the positions that follow a superseded transfer of the current sender.
+	superseded := map[position]bool{}
+	for held := cursor.Seek(types.TransferID{}); held != nil; {
+		p.chain.Store.Write(func(batch *store.Batch) {
+			for writeCount := 0; held != nil && writeCount < maxBatchWrites; writeCount++ {
+				sender := held.Transfer.Sender
+				if releaseHeld(batch, held, finalized.GetAccount(sender), superseded) {
+					held = cursor.Next()
+				} else {
+					held = cursor.Seek(types.TransferID{Sender: sender + 1})
+				}
+				if held != nil && held.Transfer.Sender != sender {
+					clear(superseded)
+				}
+			}
+		})
+	}
+	p.access(func(*chain.View) { p.dropEmptyQueues() })
+}
+
+// releaseHeld deletes or marks one transfer. It returns false if the sender's later ones need neither.
+func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, superseded map[position]bool) bool {
+	current := getTransferPosition(&held.Transfer)
+	switch {
+	case account == nil || current.nonce > account.Nonce && len(superseded) == 0:
+		return false
+	case current.nonce < account.Nonce:
+		batch.DeleteHeld(held.GetID())
+	case isSuperseded(held, account) || superseded[current]:
+		superseded[position{current.nonce + 1, [8]byte(held.Hash[:])}] = true
+		if !held.IsSuperseded {
+			held.IsSuperseded = true
+			batch.PutHeld(held)
+		}
+	}
+	return true
+}
+
+// isSuperseded also covers a transfer that ReleaseFinalized has not marked yet.
+func isSuperseded(held *store.Held, finalized *types.Account) bool {
+	return held.IsSuperseded || finalized != nil && held.Transfer.Nonce == finalized.Nonce && held.Transfer.PreviousHash != finalized.PreviousHash
+}
+
+// GetUsage reports the pool's memory.
+func (p *Pool) GetUsage() []bounded.Usage {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return []bounded.Usage{
+		bounded.NewUsage("transfer_queues", p.queuedCount, p.capacity, entryBytes),
+		bounded.NewUsage("transfer_candidates", p.candidates.count, p.candidates.capacity, entryBytes),
+	}
+}

@@ -1,0 +1,56 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+)
+
+// run is some consecutive transfers of one sender.
+type run struct {
+	member, sender uint64
+	count          int
+}
+
+// shareEvenly lowers the counts so that they add up to at most limit. The result is that of
+// taking one from each in turn, starting at firstIndex.
+func shareEvenly(counts []int, limit, firstIndex int) {
+	sumCapped := func(level int) (sum int) {
+		for _, count := range counts {
+			sum += min(count, level)
+		}
+		return sum
+	}
+	if sumCapped(limit+1) <= limit {
+		return
+	}
+	level := sort.Search(limit+1, func(level int) bool { return sumCapped(level+1) > limit })
+	spare := limit - sumCapped(level)
+	for offset := range counts {
+		if count := &counts[(firstIndex+offset)%len(counts)]; *count > level {
+			*count = level + min(spare, 1)
+			spare = max(spare-1, 0)
+		}
+	}
+}
+
+// shareFairly sorts the runs and lowers their counts to a total of at most limit: evenly among
+// the members, then among each member's senders (FORWARD-5). The slot rotates who gets a remainder.
+func shareFairly(runs []run, limit int, slot uint64, memberCount int) {
+	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.sender, b.sender)) })
+	memberShares, senderShares := make([]int, memberCount), make([]int, len(runs))
+	for index, r := range runs {
+		memberShares[r.member] += r.count
+		senderShares[index] = r.count
+	}
+	shareEvenly(memberShares, limit, int(slot%uint64(memberCount)))
+	for start, end := 0, 0; start < len(runs); start = end {
+		for end < len(runs) && runs[end].member == runs[start].member {
+			end++
+		}
+		shareEvenly(senderShares[start:end], memberShares[runs[start].member], int(slot%uint64(end-start)))
+	}
+	for index := range runs {
+		runs[index].count = senderShares[index]
+	}
+}

@@ -1,0 +1,133 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Stage is how far a transfer has come.
+type Stage uint8
+
+// The stages of STATUS-1.
+const (
+	StagePending Stage = iota
+	StageIncluded
+	StageFinalized
+	StageSuperseded
+)
+
+// Status answers a submission or a status query. If Err is set, only ID and ExpectedNonce are valid.
+type Status struct {
+	ID    types.TransferID
+	Stage Stage
+	// IsStale is the mark of HOLD-4.
+	IsStale bool
+	// Inclusion is set for StageIncluded and StageFinalized.
+	Inclusion *store.Inclusion
+	Err       error
+	// ExpectedNonce is set with the code nonce_gap.
+	ExpectedNonce uint64
+}
+
+// lookup reads the head's chain and the held transfers for one batch.
+type lookup struct {
+	*Pool
+	transfers *store.TransferReader
+	cursor    *store.HeldCursor
+}
+
+func (p *Pool) newLookup() *lookup {
+	return &lookup{Pool: p, transfers: p.chain.Store.NewTransferReader()}
+}
+
+func (l *lookup) close() {
+	l.transfers.Close()
+	if l.cursor != nil {
+		l.cursor.Close()
+	}
+}
+
+func (l *lookup) getCursor() *store.HeldCursor {
+	if l.cursor == nil {
+		l.cursor = l.chain.Store.NewHeldCursor()
+	}
+	return l.cursor
+}
+
+func (l *lookup) findHeld(id types.TransferID) *store.Held {
+	if held := l.getCursor().Seek(id); held != nil && held.GetID() == id {
+		return held
+	}
+	return nil
+}
+
+// findIncluded returns the head's chain's transfer with id's nonce, if any, and whether it has id's hash.
+func (l *lookup) findIncluded(id types.TransferID) (inclusion *store.Inclusion, isSame bool) {
+	if account := l.view.HeadState.GetAccount(id.Sender); account != nil && id.Nonce < account.Nonce {
+		inclusion = l.transfers.Find(id.Sender, id.Nonce)
+	}
+	return inclusion, inclusion != nil && ssz.Root(&inclusion.Transfer.Transfer) == id.Hash
+}
+
+func isNonceFinalized(view *chain.View, sender, nonce uint64) bool {
+	account := view.FinalizedState.GetAccount(sender)
+	return account != nil && nonce < account.Nonce
+}
+
+// getFinalizedStatus implements the first three rows of STATUS-1 for a finalized nonce.
+func (l *lookup) getFinalizedStatus(id types.TransferID) Status {
+	switch inclusion, isSame := l.findIncluded(id); {
+	case inclusion == nil:
+		return Status{ID: id, Err: rule.NewError("STATUS-1", "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
+	case isSame:
+		return Status{ID: id, Stage: StageFinalized, Inclusion: inclusion}
+	}
+	return Status{ID: id, Stage: StageSuperseded}
+}
+
+// GetStatuses implements STATUS-1. notReady is nil for a ready node, and otherwise the error for
+// every answer that is not final.
+func (p *Pool) GetStatuses(ids []types.TransferID, notReady error) []Status {
+	// A large batch releases the locks between its parts, so that it does not delay an import.
+	const partLength = 512
+	statuses := make([]Status, len(ids))
+	for start := 0; start < len(ids); start += partLength {
+		p.access(func(*chain.View) {
+			l := p.newLookup()
+			defer l.close()
+			for index := start; index < min(start+partLength, len(ids)); index++ {
+				statuses[index] = l.getStatus(ids[index], notReady)
+			}
+		})
+	}
+	return statuses
+}
+
+func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
+	if l.view.IsPinPending {
+		return Status{ID: id, Err: rule.NewError("SYNC-PIN-1", "syncing", "the pinned checkpoint is not established yet")}
+	}
+	if isNonceFinalized(l.view, id.Sender, id.Nonce) {
+		return l.getFinalizedStatus(id)
+	}
+	status := Status{ID: id, Err: notReady}
+	if q := l.queues[id.Sender]; q != nil && q.find(id.Nonce) != nil && q.find(id.Nonce).hash == id.Hash {
+		return status
+	}
+	if inclusion, isSame := l.findIncluded(id); isSame {
+		status.Stage, status.Inclusion = StageIncluded, inclusion
+		return status
+	}
+	switch held, account := l.findHeld(id), l.view.HeadState.GetAccount(id.Sender); {
+	case held != nil && isSuperseded(held, l.view.FinalizedState.GetAccount(id.Sender)):
+		return Status{ID: id, Stage: StageSuperseded}
+	case held != nil:
+		status.IsStale = account != nil && l.isStale(held, &account.PublicKey)
+	case notReady == nil:
+		status.Err = rule.NewError("STATUS-1", "transfer_not_found", "this node neither holds nor includes this transfer with nonce=%d of sender=%d", id.Nonce, id.Sender)
+	}
+	return status
+}

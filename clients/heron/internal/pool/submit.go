@@ -1,0 +1,155 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// signatureVerdict is the result of verifying a submission before the pool is locked.
+type signatureVerdict uint8
+
+const (
+	verdictUnknown signatureVerdict = iota
+	verdictValid
+	verdictInvalid
+)
+
+// submission is one batch in progress.
+type submission struct {
+	*lookup
+	batch *store.Batch
+	// verifiedState holds the keys under which the verdicts were reached.
+	verifiedState *state.State
+	needsSync     bool
+}
+
+// Submit implements SUBMIT-2 to SUBMIT-9. Whatever it acknowledges is fsynced (HOLD-1).
+func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
+	hashes := types.HashTransfers(transfers)
+	s := &submission{}
+	verdicts := p.verifySubmitted(s, transfers, hashes)
+	statuses := make([]Status, len(transfers))
+	p.access(func(*chain.View) {
+		s.lookup = p.newLookup()
+		defer s.close()
+		p.chain.Store.Write(func(batch *store.Batch) {
+			s.batch = batch
+			for index := range transfers {
+				statuses[index] = s.submit(&entry{transfers[index], hashes[index]}, verdicts[index])
+			}
+		})
+	})
+	if s.needsSync {
+		p.chain.Store.Sync()
+	}
+	return statuses
+}
+
+// verifySubmitted verifies, in one batch and without a lock, the signatures that are needed and new.
+func (p *Pool) verifySubmitted(s *submission, transfers []types.SignedTransfer, hashes []ssz.Hash) []signatureVerdict {
+	verdicts := make([]signatureVerdict, len(transfers))
+	var indices []int
+	p.access(func(view *chain.View) {
+		s.verifiedState = view.HeadState
+		for index := range transfers {
+			transfer := &transfers[index].Transfer
+			if account := view.HeadState.GetAccount(transfer.Sender); account != nil && !isNonceFinalized(view, transfer.Sender, transfer.Nonce) {
+				if verdicts[index] = verdictValid; !p.isVerified(&transfers[index], &account.PublicKey) {
+					indices = append(indices, index)
+				}
+			}
+		}
+	})
+	for _, index := range p.chain.Rules.FindInvalidTransfers(s.verifiedState, transfers, hashes, indices) {
+		verdicts[index] = verdictInvalid
+	}
+	return verdicts
+}
+
+func (s *submission) isSignatureValid(submitted *entry, account *types.Account, verdict signatureVerdict) bool {
+	if verdict != verdictUnknown && s.verifiedState.GetAccount(submitted.Transfer.Sender).PublicKey == account.PublicKey {
+		return verdict == verdictValid
+	}
+	return s.chain.Rules.VerifyTransfer(&account.PublicKey, submitted.hash, &submitted.Signature)
+}
+
+func (s *submission) hold(submitted *entry, verifiedKey types.EdKey) {
+	s.batch.PutHeld(&store.Held{SignedTransfer: submitted.SignedTransfer, Hash: submitted.hash, VerifiedKey: verifiedKey})
+	s.needsSync = true
+}
+
+func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
+	transfer, head := &submitted.Transfer, s.view.HeadState
+	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: submitted.hash}
+	refuse := func(ruleID, code, format string, arguments ...any) Status {
+		return Status{ID: id, Err: rule.NewError(ruleID, code, format, arguments...)}
+	}
+	account := head.GetAccount(id.Sender)
+	if account == nil {
+		return refuse("SUBMIT-2", "unknown_sender", "sender=%d, expected below %d", id.Sender, head.Accounts.Len())
+	}
+	if isNonceFinalized(s.view, id.Sender, id.Nonce) {
+		if status := s.getFinalizedStatus(id); status.Stage != StageSuperseded {
+			return status
+		}
+		return refuse("SUBMIT-3", "nonce_reused", "a different finalized transfer has nonce=%d", id.Nonce)
+	}
+	inclusion, isIncluded := s.findIncluded(id)
+	isValid := s.isSignatureValid(submitted, account, verdict)
+	if !isValid && (!isIncluded || inclusion.Transfer.Signature != submitted.Signature) {
+		return refuse("SUBMIT-4", "bad_signature", "the signature does not verify under the key of sender=%d on this chain", id.Sender)
+	}
+	if isIncluded {
+		if s.needsSync = true; isValid {
+			s.hold(submitted, account.PublicKey)
+		} else if s.findHeld(id) == nil {
+			s.hold(submitted, unknownKey)
+		}
+		return Status{ID: id, Stage: StageIncluded, Inclusion: inclusion}
+	}
+	q := s.queues[id.Sender]
+	if q == nil {
+		q = newQueue(id.Sender, account)
+	}
+	expected := q.getEnd()
+	if queued := q.find(id.Nonce); queued != nil && queued.hash == id.Hash || q.isTruncated && s.isHeldAndValid(id, account) {
+		s.needsSync = true // The request that stored it may not have fsynced yet.
+		return Status{ID: id}
+	}
+	switch {
+	case id.Nonce < expected.nonce:
+		return refuse("SUBMIT-5", "nonce_conflict", "a different transfer has nonce=%d; the expected nonce is %d", id.Nonce, expected.nonce)
+	case head.GetAccount(transfer.Recipient) == nil:
+		return refuse("SUBMIT-6", "unknown_recipient", "recipient=%d, expected below %d", transfer.Recipient, head.Accounts.Len())
+	case q.isTruncated:
+		return refuse("SUBMIT-9", "pool_full", "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.capacity)
+	case id.Nonce > expected.nonce:
+		status := refuse("SUBMIT-7", "nonce_gap", "nonce=%d, expected %d", id.Nonce, expected.nonce)
+		status.ExpectedNonce = expected.nonce
+		return status
+	case transfer.PreviousHash != expected.previousHash:
+		return refuse("SUBMIT-8", "wrong_previous_hash", "previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
+	case s.queuedCount >= s.capacity || s.memberCounts[q.member] >= s.capacity/2:
+		return refuse("SUBMIT-9", "pool_full", "the queues hold %d transfers and member=%d has %d, expected fewer than %d and %d",
+			s.queuedCount, q.member, s.memberCounts[q.member], s.capacity, s.capacity/2)
+	}
+	s.hold(submitted, account.PublicKey)
+	s.appendEntries(q, *submitted)
+	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
+	if q.hasOthers {
+		s.extendQueue(q, s.getCursor())
+	}
+	return Status{ID: id}
+}
+
+// unknownKey is stored for a signature that only an earlier key verified; isStale verifies it again.
+var unknownKey types.EdKey
+
+func (s *submission) isHeldAndValid(id types.TransferID, account *types.Account) bool {
+	held := s.findHeld(id)
+	return held != nil && !held.IsSuperseded && !s.isStale(held, &account.PublicKey)
+}

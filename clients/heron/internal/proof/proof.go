@@ -1,0 +1,144 @@
+// Package proof verifies finalized records, handoffs and checkpoints (finality-proofs.md). It performs no I/O.
+package proof
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const maxGroupStake = 1 << 50
+
+// SetHistory is the genesis set and the deltas of the verified handoffs. It is not safe for concurrent use.
+type SetHistory struct {
+	rules   *transition.Rules
+	genesis []types.SetEntry
+	deltas  []types.SetDelta
+	// FindCommittee, if set, returns a committee whose keys may be parsed already, or nil.
+	FindCommittee func(setsRoot types.Root) *state.Committee
+}
+
+// NewSetHistory starts from active[0].
+func NewSetHistory(rules *transition.Rules, genesisSet []types.SetEntry) *SetHistory {
+	return &SetHistory{rules: rules, genesis: genesisSet}
+}
+
+// GetHandoffCount returns the number of verified handoffs, which is the highest known set number.
+func (h *SetHistory) GetHandoffCount() uint64 { return uint64(len(h.deltas)) }
+
+// AppendVerified records the next handoff, which the caller has verified.
+func (h *SetHistory) AppendVerified(handoff *types.FinalizedRecord) {
+	h.deltas = append(h.deltas, handoff.Delta)
+}
+
+// applyDelta implements PROOF-2 and returns the pending set.
+func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntry, error) {
+	if delta.IsEmpty() {
+		return nil, nil
+	}
+	pending, isValid := state.RemoveEntries(active, delta.Removed)
+	lastID := active[len(active)-1].GroupID
+	for _, entry := range delta.Added {
+		isValid = isValid && entry.GroupID > lastID && entry.Stake >= 1 && entry.Stake <= maxGroupStake
+		lastID = entry.GroupID
+	}
+	if pending = append(pending, delta.Added...); !isValid || len(pending) == 0 || len(pending) > types.MaxGroups {
+		return nil, rule.NewError("PROOF-2", "invalid_delta", "removing %d and adding %d groups does not give a valid set from %d groups", len(delta.Removed), len(delta.Added), len(active))
+	}
+	return pending, nil
+}
+
+// VerifyRecord implements PROOF-1 to PROOF-7.
+func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
+	if record.SetNumber > h.GetHandoffCount() {
+		return rule.NewError("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, h.GetHandoffCount())
+	}
+	active := h.genesis
+	for i := range record.SetNumber {
+		active, _ = applyDelta(active, &h.deltas[i]) // These deltas were verified.
+	}
+	pending, err := applyDelta(active, &record.Delta)
+	if err != nil {
+		return err
+	}
+	data, commit := &record.Proof.Data, &record.Proof.Commit
+	committee := state.NewCommittee(types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending})
+	if committee.Root != data.SetsRoot {
+		return rule.NewError("PROOF-3", "wrong_sets_root", "data.sets_root=%s, expected %s", data.SetsRoot, committee.Root)
+	}
+	if h.FindCommittee != nil {
+		if known := h.FindCommittee(committee.Root); known != nil {
+			committee = known
+		}
+	}
+	switch sourceRoot := record.SourceHeader.Root(); {
+	case sourceRoot != data.Source.Root:
+		return rule.NewError("PROOF-4", "wrong_source_header", "source_header has root=%s, expected %s", sourceRoot, data.Source.Root)
+	case !committee.IsWellFormed(commit.Bits):
+		return rule.NewError("PROOF-5", "wrong_certificate_bits", "bit count=%d, expected %d", commit.Bits.Len(), len(committee.Entries))
+	case !committee.IsQuorum(commit.Bits):
+		return rule.NewError("PROOF-6", "no_quorum", "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
+	case !h.rules.VerifyAggregate(committee, data, true, commit):
+		return rule.NewError("PROOF-7", "bad_certificate_signature", "the aggregate for slot=%d does not verify", data.Slot)
+	}
+	return nil
+}
+
+// IsHandoff reports whether a record has the form of handoff record.SetNumber (PROOF-HANDOFF-1).
+func IsHandoff(record *types.FinalizedRecord) bool {
+	return !record.Delta.IsEmpty() && record.SourceHeader.SetsRoot == record.Proof.Data.SetsRoot
+}
+
+// VerifyHandoff implements PROOF-HANDOFF-1 for handoff setNumber.
+func (h *SetHistory) VerifyHandoff(setNumber uint64, record *types.FinalizedRecord) error {
+	if record.SetNumber != setNumber || !IsHandoff(record) {
+		return rule.NewError("PROOF-HANDOFF-1", "not_a_handoff", "set_number=%d, expected %d with a delta and a source under the same sets", record.SetNumber, setNumber)
+	}
+	return h.VerifyRecord(record)
+}
+
+// VerifyAnchor implements CHECKPOINT-1 and CHECKPOINT-2 for an anchor whose record is verified.
+// It returns the anchor block's header and the state's empty chunk set.
+func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.BlockHeader, *state.Chunks, error) {
+	epochStart := config.EpochStart(anchor.Record.Proof.Data.Source.Slot)
+	headers := slices.Concat([]types.BlockHeader{anchor.Record.SourceHeader}, anchor.Headers)
+	for i := range headers {
+		if (headers[i].Slot <= epochStart) != (i == len(headers)-1) || i > 0 && headers[i].Root() != headers[i-1].ParentRoot {
+			return nil, nil, rule.NewError("CHECKPOINT-1", "wrong_anchor_headers", "header %d of %d has slot=%d, expected a chain that ends with the first slot at or below %d", i+1, len(headers), headers[i].Slot, epochStart)
+		}
+	}
+	header := &headers[len(headers)-1]
+	chunks, err := state.NewChunks(&anchor.Manifest, header.StateRoot)
+	return header, chunks, err
+}
+
+// VerifyAnchorBlock implements CHECKPOINT-4; with a later state as registry, it implements the checks
+// of SYNC-BACKFILL-1.
+func VerifyAnchorBlock(rules *transition.Rules, block *types.Block, expectedRoot types.Root, registry *state.State) error {
+	if block.Root != expectedRoot || block.GetBodyRoot() != block.Header.BodyRoot ||
+		block.Root != rules.GenesisRoot && !rules.VerifyBlockSignature(registry, block) {
+		return rule.NewError("CHECKPOINT-4", "wrong_anchor_block", "block has root=%s, expected %s with its body and a valid signature", block.Root, expectedRoot)
+	}
+	return nil
+}
+
+// VerifyBundle verifies the anchor, chunks and block of a bundle whose record is verified.
+func VerifyBundle(rules *transition.Rules, bundle *types.CheckpointBundle) (*types.Block, *state.State, error) {
+	header, chunks, err := VerifyAnchor(&rules.Config, &bundle.Anchor)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(bundle.Chunks) != chunks.Count() {
+		return nil, nil, rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk count=%d, expected %d", len(bundle.Chunks), chunks.Count())
+	}
+	for index, data := range bundle.Chunks {
+		if err := chunks.Add(index, data); err != nil {
+			return nil, nil, err
+		}
+	}
+	block, anchorState := types.NewBlock(&bundle.Block, nil), chunks.BuildState()
+	return block, anchorState, VerifyAnchorBlock(rules, block, header.Root(), anchorState)
+}

@@ -1,0 +1,157 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// slotsPerSegment slots share one segment file, which is the unit of deletion.
+const slotsPerSegment = 32
+
+// Entry is a stored block's header, its position in its segment file and its place in the tree.
+type Entry struct {
+	Root          types.Root
+	Header        types.BlockHeader
+	Signature     types.BLSSignature
+	Offset        uint64
+	Length        uint64
+	TransferCount uint64
+	// ImportOrder breaks ties between tips of equal rank (FC-HEAD-1).
+	ImportOrder uint64
+	Checksum    uint32
+	ChildCount  uint32
+}
+
+func (s *Store) getSegmentPath(slot uint64) string {
+	return s.getPath(segmentDirectory, fmt.Sprintf("%012d", slot-slot%slotsPerSegment))
+}
+
+// AppendBlock durably writes a block's bytes and returns an entry that is not stored yet. The
+// bytes are thus always durable before an entry that refers to them.
+func (s *Store) AppendBlock(block *types.Block) *Entry {
+	encoding := block.GetEncoding()
+	entry := &Entry{
+		Root: block.Root, Header: block.Header, Signature: block.Signature, Length: uint64(len(encoding)),
+		TransferCount: uint64(len(block.Body.Transfers)), Checksum: computeChecksum(encoding),
+	}
+	if block.Header.Slot == 0 {
+		return entry
+	}
+	s.appendMutex.Lock()
+	defer s.appendMutex.Unlock()
+	file, err := s.FS.OpenReadWrite(s.getSegmentPath(block.Header.Slot), vfs.WriteCategoryUnspecified)
+	s.check("open a segment", err)
+	info, err := file.Stat()
+	s.check("stat a segment", err)
+	if entry.Offset = uint64(info.Size()); entry.Offset == 0 {
+		s.syncDirectory(s.getPath(segmentDirectory))
+	}
+	_, err = file.WriteAt(encoding, int64(entry.Offset))
+	s.check("append a block", errors.Join(err, file.SyncData(), file.Close()))
+	return entry
+}
+
+// ReadBlock reads and checks a block (NODE-STORE-3).
+func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
+	if entry.Header.Slot == 0 {
+		return types.NewBlock(&types.SignedBlock{Header: entry.Header}, nil), nil
+	}
+	path := s.getSegmentPath(entry.Header.Slot)
+	file, err := s.FS.Open(path)
+	if err != nil {
+		return nil, fmt.Errorf("read block %s: %w", entry.Root, err)
+	}
+	defer file.Close()
+	encoding, err := readRange(file, entry.Offset, entry.Length, entry.Checksum)
+	if err != nil {
+		return nil, fmt.Errorf("read block %s from %s: %w", entry.Root, path, err)
+	}
+	return types.DecodeBlock(encoding)
+}
+
+// DeleteSegments deletes the segment files whose slots are all below slot.
+func (s *Store) DeleteSegments(slot uint64) {
+	for _, name := range s.listDirectory(segmentDirectory) {
+		if firstSlot, err := strconv.ParseUint(name, 10, 64); err == nil && firstSlot+slotsPerSegment <= slot {
+			s.Sync()
+			s.check("delete a segment", s.FS.Remove(s.getSegmentPath(firstSlot)))
+		}
+	}
+}
+
+func makeRootKey(prefix byte, root types.Root) []byte { return append(makeKey(prefix), root[:]...) }
+
+// GetEntry returns nil if the block is not stored.
+func (s *Store) GetEntry(root types.Root) *Entry {
+	return load[Entry](s, makeRootKey(prefixEntry, root))
+}
+
+// PutEntry stores or replaces an entry.
+func (b *Batch) PutEntry(entry *Entry) { b.put(makeRootKey(prefixEntry, entry.Root), entry) }
+
+// DeleteEntry forgets a block. Its bytes stay until its segment is deleted.
+func (b *Batch) DeleteEntry(root types.Root) { b.delete(makeRootKey(prefixEntry, root)) }
+
+// PutTip records that a block has no child.
+func (b *Batch) PutTip(root types.Root) { b.put(makeRootKey(prefixTip, root), &root) }
+
+// DeleteTip reverses PutTip.
+func (b *Batch) DeleteTip(root types.Root) { b.delete(makeRootKey(prefixTip, root)) }
+
+// ListTips returns the blocks without a child.
+func (s *Store) ListTips() (tips []*Entry) {
+	s.scan([]byte{prefixTip}, func(_, value []byte) bool {
+		if entry := s.GetEntry(types.Root(value)); entry != nil {
+			tips = append(tips, entry)
+		}
+		return true
+	})
+	return tips
+}
+
+// PutCanonical puts a block on the head's chain and indexes its transfers.
+func (b *Batch) PutCanonical(entry *Entry, block *types.Block) {
+	b.put(makeKey(prefixCanonical, entry.Header.Slot), entry)
+	b.indexTransfers(entry, block)
+}
+
+// DeleteCanonical takes the block at slot off the head's chain, which invalidates its index entries.
+func (b *Batch) DeleteCanonical(slot uint64) { b.delete(makeKey(prefixCanonical, slot)) }
+
+// GetCanonical returns the head's chain's block at exactly slot, or nil. Like ScanCanonical and
+// FindCanonical, it returns a copy whose ChildCount is not maintained.
+func (s *Store) GetCanonical(slot uint64) *Entry {
+	return load[Entry](s, makeKey(prefixCanonical, slot))
+}
+
+// IsCanonical reports whether a block is on the head's chain.
+func (s *Store) IsCanonical(root types.Root, slot uint64) bool {
+	entry := s.GetCanonical(slot)
+	return entry != nil && entry.Root == root
+}
+
+// ScanCanonical visits the stored blocks of the head's chain from slot on, until visit returns
+// false. History may have gaps.
+func (s *Store) ScanCanonical(slot uint64, visit func(*Entry) bool) {
+	s.scan(makeKey(prefixCanonical, slot), func(_, value []byte) bool { return visit(decodeValue[Entry](s, value)) })
+}
+
+// FindCanonical returns the latest stored block of the head's chain at or before slot, and the
+// stored block after it or nil. The genesis block is always stored.
+func (s *Store) FindCanonical(slot uint64) (entry, next *Entry) {
+	iterator := s.newIterator(prefixCanonical)
+	defer iterator.Close()
+	if !s.checkPosition(iterator, iterator.SeekLT(append(makeKey(prefixCanonical, slot), 0))) {
+		s.check("find a block", errors.New("the genesis block is missing"))
+	}
+	entry = decodeValue[Entry](s, s.getValue(iterator))
+	if s.checkPosition(iterator, iterator.Next()) {
+		next = decodeValue[Entry](s, s.getValue(iterator))
+	}
+	return entry, next
+}

@@ -1,0 +1,161 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// An index value is the block's slot and offset as varints, then one item for each of the
+// sender's transfers in the block: position<<3|result, and the transfer's checksum. The checksum
+// lets a lookup read 128 bytes instead of the block.
+const indexItemBytes = 8
+
+func appendIndexKey(key []byte, sender, nonce uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(key, prefixIndex), uint32(sender)), nonce)
+}
+
+// groupBySender yields each sender's index key and its positions (in the low 32 bits), ascending.
+func groupBySender(transfers []types.SignedTransfer) iter.Seq2[[]byte, []uint64] {
+	return func(yield func([]byte, []uint64) bool) {
+		order := make([]uint64, len(transfers))
+		for position := range transfers {
+			order[position] = transfers[position].Transfer.Sender<<32 | uint64(position)
+		}
+		slices.Sort(order)
+		var key []byte
+		for start, end := 0, 0; start < len(order); start = end {
+			for end < len(order) && order[end]>>32 == order[start]>>32 {
+				end++
+			}
+			last := &transfers[uint32(order[end-1])].Transfer
+			if key = appendIndexKey(key[:0], last.Sender, last.Nonce); !yield(key, order[start:end]) {
+				return
+			}
+		}
+	}
+}
+
+func (b *Batch) indexTransfers(entry *Entry, block *types.Block) {
+	encoding := ssz.AsBytes(block.Body.Transfers)
+	value := binary.AppendUvarint(binary.AppendUvarint(nil, entry.Header.Slot), entry.Offset)
+	prefixLength := len(value)
+	for key, positions := range groupBySender(block.Body.Transfers) {
+		value = value[:prefixLength]
+		for _, packed := range positions {
+			position := uint32(packed)
+			value = binary.LittleEndian.AppendUint32(value, position<<3|uint32(block.Body.Results[position]))
+			value = binary.LittleEndian.AppendUint32(value, computeChecksum(encoding[position*types.SignedTransferBytes:][:types.SignedTransferBytes]))
+		}
+		b.putBytes(key, value)
+	}
+}
+
+// DeleteIndex deletes the index entries of a finalized block.
+func (b *Batch) DeleteIndex(block *types.Block) {
+	for key := range groupBySender(block.Body.Transfers) {
+		b.delete(key)
+	}
+}
+
+// Inclusion is a transfer on the head's chain.
+type Inclusion struct {
+	Transfer  types.SignedTransfer
+	BlockSlot uint64
+	BlockRoot types.Root
+	Position  uint32
+	Result    uint8
+}
+
+// TransferReader looks up transfers while the head's chain does not change. It is not safe for
+// concurrent use.
+type TransferReader struct {
+	store    *Store
+	iterator *pebble.Iterator
+	entries  map[uint64]*Entry
+	segments map[uint64]vfs.File
+}
+
+// maxOpenSegments bounds the file descriptors of one TransferReader.
+const maxOpenSegments = 16
+
+// NewTransferReader returns a reader that the caller closes.
+func (s *Store) NewTransferReader() *TransferReader {
+	return &TransferReader{store: s, entries: map[uint64]*Entry{}, segments: map[uint64]vfs.File{}}
+}
+
+// Close releases the reader.
+func (r *TransferReader) Close() {
+	if r.iterator != nil {
+		_ = r.iterator.Close()
+	}
+	r.closeSegments()
+}
+
+func (r *TransferReader) closeSegments() {
+	for _, file := range r.segments {
+		_ = file.Close()
+	}
+	clear(r.segments)
+}
+
+// Find returns the transfer that used a nonce of an existing sender on the head's chain, or nil
+// if the store lacks its block. It skips the entries of blocks that have left that chain.
+func (r *TransferReader) Find(sender, nonce uint64) *Inclusion {
+	if r.iterator == nil {
+		r.iterator = r.store.newIterator(prefixIndex)
+	}
+	start := appendIndexKey(nil, sender, nonce)
+	for isValid := r.iterator.SeekGE(start); r.store.checkPosition(r.iterator, isValid); isValid = r.iterator.Next() {
+		key, value := r.iterator.Key(), r.store.getValue(r.iterator)
+		if string(key[:5]) != string(start[:5]) {
+			break
+		}
+		slot, slotLength := binary.Uvarint(value)
+		offset, offsetLength := binary.Uvarint(value[slotLength:])
+		entry, isCached := r.entries[slot]
+		if !isCached {
+			entry = r.store.GetCanonical(slot)
+			r.entries[slot] = entry
+		}
+		if entry == nil || entry.Offset != offset {
+			continue
+		}
+		items, laterCount := value[slotLength+offsetLength:], binary.BigEndian.Uint64(key[5:])-nonce
+		if laterCount >= uint64(len(items)/indexItemBytes) {
+			break
+		}
+		return r.readInclusion(entry, items[len(items)-int(laterCount+1)*indexItemBytes:])
+	}
+	return nil
+}
+
+func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
+	packed, slot := binary.LittleEndian.Uint32(item), entry.Header.Slot
+	inclusion := &Inclusion{BlockSlot: slot, BlockRoot: entry.Root, Position: packed >> 3, Result: uint8(packed & 7)}
+	file := r.segments[slot/slotsPerSegment]
+	if file == nil {
+		if len(r.segments) == maxOpenSegments {
+			r.closeSegments()
+		}
+		var err error
+		file, err = r.store.FS.Open(r.store.getSegmentPath(slot))
+		r.store.check("open a segment", err)
+		r.segments[slot/slotsPerSegment] = file
+	}
+	// The transfers and their one-byte results end the block's encoding.
+	firstOffset := entry.Offset + entry.Length - entry.TransferCount*(types.SignedTransferBytes+1)
+	data, err := readRange(file, firstOffset+uint64(inclusion.Position)*types.SignedTransferBytes, types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
+	if err != nil {
+		r.store.check(fmt.Sprintf("block %s is damaged", entry.Root), err)
+	}
+	inclusion.Transfer = ssz.FromBytes[types.SignedTransfer](data)[0]
+	return inclusion
+}

@@ -1,0 +1,122 @@
+package store
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Network is what a node needs of the genesis after its first start.
+type Network struct {
+	Config        types.Config
+	GenesisHeader types.BlockHeader
+	GenesisSet    []types.SetEntry `limit:"32768"`
+}
+
+// Finality names the finalized block and the start of the history without gaps.
+type Finality struct {
+	Root         types.Root
+	Boundary     uint64
+	EarliestRoot types.Root
+}
+
+// Pin is a trusted checkpoint (SYNC-PIN-1).
+type Pin struct {
+	Root  types.Root
+	Epoch uint64
+}
+
+type addressBook struct {
+	Records []wire.PeerRecord `limit:"2048"`
+}
+
+// GetNetwork returns nil for an empty store.
+func (s *Store) GetNetwork() *Network { return load[Network](s, []byte{keyNetwork}) }
+
+// PutNetwork marks the store as initialized.
+func (b *Batch) PutNetwork(network *Network) { b.put([]byte{keyNetwork}, network) }
+
+// GetFinality returns nil for an empty store.
+func (s *Store) GetFinality() *Finality { return load[Finality](s, []byte{keyFinality}) }
+
+// PutFinality replaces the finalized block.
+func (b *Batch) PutFinality(finality *Finality) { b.put([]byte{keyFinality}, finality) }
+
+// GetJumpRecord returns the record of the latest checkpoint jump, or nil.
+func (s *Store) GetJumpRecord() *types.FinalizedRecord {
+	return load[types.FinalizedRecord](s, []byte{keyJumpRecord})
+}
+
+// PutJumpRecord stores the record of a checkpoint jump (SYNC-JUMP-3).
+func (b *Batch) PutJumpRecord(record *types.FinalizedRecord) { b.put([]byte{keyJumpRecord}, record) }
+
+// GetPin returns the pin that was last established, or nil.
+func (s *Store) GetPin() *Pin { return load[Pin](s, []byte{keyPin}) }
+
+// PutPin records that a pin is established.
+func (b *Batch) PutPin(pin *Pin) { b.put([]byte{keyPin}, pin) }
+
+// WasSynced reports whether MarkSynced was ever called (SYNC-ROUND-2).
+func (s *Store) WasSynced() bool { return load[bool](s, []byte{keyWasSynced}) != nil }
+
+// MarkSynced durably records that the node has been synced.
+func (s *Store) MarkSynced() {
+	if !s.WasSynced() {
+		s.Write(func(batch *Batch) { batch.put([]byte{keyWasSynced}, new(true)) })
+		s.Sync()
+	}
+}
+
+// GetAddressBook returns the saved peer records.
+func (s *Store) GetAddressBook() []wire.PeerRecord {
+	if book := load[addressBook](s, []byte{keyAddressBook}); book != nil {
+		return book.Records
+	}
+	return nil
+}
+
+// SaveAddressBook durably replaces the saved peer records.
+func (s *Store) SaveAddressBook(records []wire.PeerRecord) {
+	s.Write(func(batch *Batch) { batch.put([]byte{keyAddressBook}, &addressBook{records}) })
+	s.Sync()
+}
+
+// PutRecord stores an adopted record (NODE-STORE-5).
+func (b *Batch) PutRecord(record *types.FinalizedRecord, boundary uint64) {
+	b.put(makeKey(prefixRecord, record.SourceHeader.Slot, boundary), record)
+}
+
+// GetRecord returns the record that was adopted for a source block and boundary, or nil.
+func (s *Store) GetRecord(sourceBlockSlot, boundary uint64) *types.FinalizedRecord {
+	return load[types.FinalizedRecord](s, makeKey(prefixRecord, sourceBlockSlot, boundary))
+}
+
+// FindRecord returns the first adopted record whose source block's slot is at least slot, or nil.
+func (s *Store) FindRecord(slot uint64) (record *types.FinalizedRecord) {
+	s.scan(makeKey(prefixRecord, slot), func(_, value []byte) bool {
+		record = decodeValue[types.FinalizedRecord](s, value)
+		return false
+	})
+	return record
+}
+
+// DeleteRecords deletes the records whose source block has slot.
+func (b *Batch) DeleteRecords(slot uint64) {
+	end := string(makeKey(prefixRecord, slot+1))
+	b.store.scan(makeKey(prefixRecord, slot), func(key, _ []byte) bool {
+		if string(key) >= end {
+			return false
+		}
+		b.delete(key)
+		return true
+	})
+}
+
+// GetHandoff returns the handoff from setNumber, or nil.
+func (s *Store) GetHandoff(setNumber uint64) *types.FinalizedRecord {
+	return load[types.FinalizedRecord](s, makeKey(prefixHandoff, setNumber))
+}
+
+// PutHandoff stores a verified handoff.
+func (b *Batch) PutHandoff(record *types.FinalizedRecord) {
+	b.put(makeKey(prefixHandoff, record.SetNumber), record)
+}

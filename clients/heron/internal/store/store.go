@@ -1,0 +1,250 @@
+// Package store keeps a node's data: indices and held transfers in Pebble, blocks in
+// append-only segment files, and states in snapshot files (journal/heron-store.md).
+//
+// The file system is a parameter, so tests run in memory and can drop unsynced writes. A failed
+// write, or a read that Pebble cannot verify, ends the node through Options.Fatal (NODE-STORE-2).
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+)
+
+const (
+	formatVersion   = 1
+	memTableBytes   = 4 << 20
+	blockCacheBytes = 2 << 20
+	// maxMemTables counts the table being written and those being flushed.
+	maxMemTables = 2
+)
+
+// The first byte of each Pebble key. Integers in keys are big-endian.
+const (
+	keyVersion      = 'v'
+	keyNetwork      = 'n'
+	keyFinality     = 'f'
+	keyJumpRecord   = 'j'
+	keyWasSynced    = 's'
+	keyAddressBook  = 'a'
+	keyPin          = 'p'
+	prefixEntry     = 'b' // block root
+	prefixTip       = 't' // block root
+	prefixCanonical = 'c' // slot
+	prefixRecord    = 'r' // source block's slot, boundary
+	prefixHandoff   = 'o' // set number
+	prefixIndex     = 'i' // sender, its last nonce in the block
+	prefixHeld      = 'h' // transfer id
+)
+
+const (
+	databaseDirectory = "index"
+	segmentDirectory  = "blocks"
+	snapshotDirectory = "states"
+	chunkDirectory    = "chunks"
+	divergedDirectory = "diverged"
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
+
+// Options configures Open.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Fatal reports an unrecoverable error and does not return.
+	Fatal func(error)
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	Options
+	db *pebble.DB
+	// appendMutex serializes appends to segment files.
+	appendMutex sync.Mutex
+}
+
+// pebbleLogger drops Pebble's progress messages and turns its errors into fatal ones.
+type pebbleLogger struct{ fatal func(error) }
+
+func (pebbleLogger) Infof(string, ...any)  {}
+func (pebbleLogger) Errorf(string, ...any) {}
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.fatal(fmt.Errorf("store: "+format, arguments...))
+}
+
+// Open locks and opens the store, and creates it if it is missing (NODE-STORE-1).
+func Open(options Options) (*Store, error) {
+	s := &Store{Options: options}
+	for _, name := range []string{segmentDirectory, snapshotDirectory, chunkDirectory} {
+		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
+			return nil, err
+		}
+	}
+	pebbleOptions := &pebble.Options{
+		FS: s.FS, Logger: pebbleLogger{s.Fatal},
+		// This format tells a damaged log from a torn final write (NODE-STORE-3).
+		FormatMajorVersion: pebble.FormatWALSyncChunks,
+		// Pebble charges the memtables to the cache.
+		CacheSize:    blockCacheBytes + maxMemTables*memTableBytes,
+		MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTables,
+		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, MaxOpenFiles: 256,
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) { s.Fatal(fmt.Errorf("store: %w", err)) }},
+	}
+	pebbleOptions.Experimental.FileCacheShards = 1
+	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
+	pebbleOptions.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	var err error
+	if s.db, err = pebble.Open(s.getPath(databaseDirectory), pebbleOptions); err != nil {
+		return nil, fmt.Errorf("open the store in %s (is it damaged, or in use by another node?): %w", s.Directory, err)
+	}
+	if version := load[uint64](s, []byte{keyVersion}); version == nil {
+		s.syncDirectory(s.Directory)
+		s.syncDirectory(s.FS.PathDir(s.Directory))
+		s.Write(func(batch *Batch) { batch.put([]byte{keyVersion}, new(uint64(formatVersion))) })
+	} else if *version != formatVersion {
+		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected %d", s.Directory, *version, formatVersion), s.db.Close())
+	}
+	return s, nil
+}
+
+// Close releases the store. Nothing may use it concurrently or afterwards.
+func (s *Store) Close() error { return s.db.Close() }
+
+func (s *Store) getPath(elements ...string) string {
+	return s.FS.PathJoin(s.Directory, s.FS.PathJoin(elements...))
+}
+
+func (s *Store) check(operation string, err error) {
+	if err != nil {
+		s.Fatal(fmt.Errorf("store in %s: %s: %w", s.Directory, operation, err))
+	}
+}
+
+// Batch collects writes that take effect atomically, and in order with other batches.
+type Batch struct {
+	store *Store
+	batch *pebble.Batch
+}
+
+// Write commits the batch that fill builds. It is durable after the next Sync.
+func (s *Store) Write(fill func(batch *Batch)) {
+	batch := s.db.NewBatch()
+	fill(&Batch{s, batch})
+	s.check("commit a batch", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
+}
+
+// Sync makes all earlier writes durable.
+func (s *Store) Sync() { s.check("fsync the log", s.db.LogData(nil, pebble.Sync)) }
+
+func (b *Batch) putBytes(key, value []byte) { b.store.check("put", b.batch.Set(key, value, nil)) }
+func (b *Batch) put(key []byte, value any)  { b.putBytes(key, ssz.Marshal(value)) }
+func (b *Batch) delete(key []byte)          { b.store.check("delete", b.batch.Delete(key, nil)) }
+
+func makeKey(prefix byte, numbers ...uint64) []byte {
+	key := append(make([]byte, 0, 49), prefix)
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+func decodeValue[T any](s *Store, data []byte) *T {
+	value, err := ssz.Decode[T](data)
+	s.check("decode a value", err)
+	return value
+}
+
+// load returns nil for a missing key.
+func load[T any](s *Store, key []byte) *T {
+	data, closer, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	s.check("read a value", err)
+	defer closer.Close()
+	return decodeValue[T](s, data)
+}
+
+func (s *Store) newIterator(prefix byte) *pebble.Iterator {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{prefix}, UpperBound: []byte{prefix + 1}})
+	s.check("open an iterator", err)
+	return iterator
+}
+
+// checkPosition passes on the result of a seek. A seek that failed is fatal, so that damage
+// never looks like a missing key.
+func (s *Store) checkPosition(iterator *pebble.Iterator, isValid bool) bool {
+	if !isValid {
+		s.check("iterate", iterator.Error())
+	}
+	return isValid
+}
+
+func (s *Store) getValue(iterator *pebble.Iterator) []byte {
+	value, err := iterator.ValueAndErr()
+	s.check("read a value", err)
+	return value
+}
+
+// scan visits the keys with start's prefix from start on, until visit returns false.
+func (s *Store) scan(start []byte, visit func(key, value []byte) bool) {
+	iterator := s.newIterator(start[0])
+	defer iterator.Close()
+	for isValid := iterator.SeekGE(start); s.checkPosition(iterator, isValid) && visit(iterator.Key(), s.getValue(iterator)); {
+		isValid = iterator.Next()
+	}
+}
+
+func (s *Store) syncDirectory(path string) {
+	directory, err := s.FS.OpenDir(path)
+	s.check("open a directory", err)
+	s.check("fsync "+path, errors.Join(directory.Sync(), directory.Close()))
+}
+
+func (s *Store) writeFile(path string, isDurable bool, write func(io.Writer) error) {
+	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
+	s.check("create a file", err)
+	if err = write(file); err == nil && isDurable {
+		err = file.Sync()
+	}
+	s.check("write "+path, errors.Join(err, file.Close()))
+}
+
+func (s *Store) listDirectory(name string) []string {
+	names, err := s.FS.List(s.getPath(name))
+	s.check("list a directory", err)
+	return names
+}
+
+// readRange reads length bytes at offset, and checks their checksum.
+func readRange(file vfs.File, offset, length uint64, checksum uint32) ([]byte, error) {
+	data := make([]byte, length)
+	if count, err := file.ReadAt(data, int64(offset)); count < len(data) {
+		return nil, fmt.Errorf("read %d bytes at offset=%d: %w", length, offset, errors.Join(io.ErrUnexpectedEOF, err))
+	}
+	if actual := computeChecksum(data); actual != checksum {
+		return nil, fmt.Errorf("%d bytes at offset=%d have checksum=%#x, expected %#x", length, offset, actual, checksum)
+	}
+	return data, nil
+}
+
+// GetUsage reports Pebble's memory.
+func (s *Store) GetUsage() []bounded.Usage {
+	metrics := s.db.Metrics()
+	return []bounded.Usage{{
+		Name: "store", Bytes: int(metrics.MemTable.Size+metrics.MemTable.ZombieSize) + int(metrics.BlockCache.Size),
+		LimitBytes: blockCacheBytes + (maxMemTables+1)*memTableBytes,
+	}}
+}

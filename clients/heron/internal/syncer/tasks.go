@@ -1,0 +1,218 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Task is the fetching that one peer's status calls for.
+type Task struct {
+	Peer   types.EdKey
+	Status wire.Status
+	// MissingRoot, unless zero, is a block of the peer's chain that the node needs whatever its rank.
+	MissingRoot types.Root
+	// IsHistoryUnavailable is set if no peer could serve the next blocks in the last round (SYNC-JUMP-1).
+	IsHistoryUnavailable bool
+	round                *round
+	isSource             bool
+}
+
+// Result is the outcome of a Task.
+type Result struct {
+	// HasImported is set if a block or a state was imported.
+	HasImported bool
+	// IsUnavailable is set if the peer could not serve the next blocks.
+	IsUnavailable bool
+	// HasFailedBlock is set if the peer's chain has a failed block.
+	HasFailedBlock bool
+
+	// lastRoot and lastSlot name the last block received.
+	lastRoot      types.Root
+	lastSlot      uint64
+	followerCount int
+}
+
+// round is one round of SYNC-ROUND-1.
+type round struct {
+	startedAt time.Duration
+	remaining []*Task
+	// Result accumulates the tasks' results.
+	Result
+	isCompleted bool
+}
+
+// syncingPeriod is the state of one stay in the syncing state.
+type syncingPeriod struct {
+	hasStatus            bool
+	firstStatusAt        time.Duration
+	round                *round
+	nextRoundAt          time.Duration
+	hasNewPeer           bool
+	isHistoryUnavailable bool
+}
+
+func getWaitingBoundary(c *chain.Chain) (boundary uint64, isWaiting bool) {
+	if waiting := c.GetWaitingRecord(); waiting != nil {
+		return c.Rules.Config.Boundary(waiting.Proof.Data.Source.Slot), true
+	}
+	return 0, false
+}
+
+// needsRecord implements the condition of SYNC-FETCH-1.
+func needsRecord(c *chain.Chain, status *wire.Status) bool {
+	waitingBoundary, _ := getWaitingBoundary(c)
+	return status.FinalizedBoundary > max(c.GetView().Boundary, waitingBoundary)
+}
+
+func isMissing(c *chain.Chain, root types.Root) bool {
+	return root != types.Root{} && !c.IsFailedOrFollower(root) && c.FindInTree(root) == nil
+}
+
+// needsBlocks implements the conditions of SYNC-FETCH-2.
+func needsBlocks(c *chain.Chain, status *wire.Status) bool {
+	if boundary, isWaiting := getWaitingBoundary(c); isWaiting && status.FinalizedBoundary >= boundary {
+		return true
+	}
+	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && isMissing(c, status.Head.Root())
+}
+
+// needsHandoffs implements the last sentence of PROOF-HANDOFF-2.
+func needsHandoffs(c *chain.Chain) bool {
+	record := c.GetView().Record
+	return record != nil && record.SetNumber > c.GetHandoffCount()
+}
+
+func (m *Machine) callsForFetch(peer *peerState) bool {
+	return needsRecord(m.Chain, &peer.status) || peer.headRoot != m.failedHead && needsBlocks(m.Chain, &peer.status)
+}
+
+func (m *Machine) isTaskNeeded(task *Task) bool {
+	return m.callsForFetch(&peerState{status: task.Status, headRoot: task.Status.Head.Root()})
+}
+
+// NextTask returns the next task. Without one, it returns how long to wait at most before asking
+// again; a status or a state change should end the wait. Only one task runs at a time.
+func (m *Machine) NextTask() (*Task, time.Duration) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for m.state == Syncing {
+		if m.period.round == nil {
+			if wait := m.startRound(); wait > 0 {
+				return nil, wait
+			}
+		}
+		current := m.period.round
+		for len(current.remaining) > 0 {
+			task := current.remaining[0]
+			_, isConnected := m.peers[task.Peer]
+			if current.remaining = current.remaining[1:]; isConnected && m.isTaskNeeded(task) {
+				return task, 0
+			}
+			current.isCompleted = current.isCompleted || isConnected && !task.isSource
+		}
+		m.finishRound(current)
+	}
+	if m.state == Ready {
+		return m.nextReadyTask()
+	}
+	return nil, m.config.Slots(1)
+}
+
+// nextReadyTask implements SYNC-FETCH-3.
+func (m *Machine) nextReadyTask() (*Task, time.Duration) {
+	wait := m.config.Slots(1)
+	for _, peer := range m.listUsablePeers() {
+		task := &Task{Peer: peer.key, Status: peer.status, MissingRoot: peer.missingRoot}
+		if peer.missingRoot = (types.Root{}); isMissing(m.Chain, task.MissingRoot) {
+			return task, 0
+		}
+		if peer.isAttempted || !m.callsForFetch(peer) && !needsHandoffs(m.Chain) {
+			continue
+		}
+		remaining := peer.announcedAt + m.config.Slots(1)/6 - m.getNow()
+		if remaining <= 0 {
+			peer.isAttempted = true
+			return task, 0
+		}
+		wait = min(wait, remaining)
+	}
+	return nil, wait
+}
+
+// CompleteTask records the result of the task that NextTask returned.
+func (m *Machine) CompleteTask(task *Task, result Result) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if result.HasFailedBlock {
+		m.failedHead = task.Status.Head.Root()
+	}
+	if current := task.round; current != nil {
+		current.HasImported = current.HasImported || result.HasImported
+		current.IsUnavailable = current.IsUnavailable || result.IsUnavailable
+		current.isCompleted = current.isCompleted || !task.isSource && !m.isTaskNeeded(task)
+	}
+}
+
+// startRound returns 0 if it has started a round, and otherwise the time to wait.
+func (m *Machine) startRound() time.Duration {
+	period, peers, now := &m.period, m.listUsablePeers(), m.getNow()
+	if m.ArePeersConfigured() && (!period.hasStatus || len(peers) == 0) {
+		return m.config.Slots(1)
+	}
+	if now < period.nextRoundAt && !period.hasNewPeer {
+		return period.nextRoundAt - now
+	}
+	period.round, period.hasNewPeer = &round{startedAt: now}, false
+	for _, peer := range peers {
+		period.round.remaining = append(period.round.remaining, &Task{
+			Peer: peer.key, Status: peer.status, IsHistoryUnavailable: period.isHistoryUnavailable, round: period.round, isSource: peer.isSource,
+		})
+	}
+	return 0
+}
+
+func (m *Machine) finishRound(finished *round) {
+	period := &m.period
+	wasHistoryUnavailable := period.isHistoryUnavailable
+	period.round, period.nextRoundAt = nil, finished.startedAt+m.config.Slots(1)
+	period.isHistoryUnavailable = finished.IsUnavailable && !finished.HasImported
+	if finished.HasImported || period.isHistoryUnavailable && !wasHistoryUnavailable {
+		period.nextRoundAt = 0
+	}
+	if cause := m.findExit(finished); cause != "" {
+		m.Chain.Store.MarkSynced()
+		m.lastTickSlot = m.Chain.GetClockSlot()
+		m.setState(Ready, cause)
+	}
+}
+
+// findExit implements SYNC-ROUND-2. It returns "" if syncing continues.
+func (m *Machine) findExit(finished *round) string {
+	view, isAlone := m.Chain.GetView(), !m.ArePeersConfigured()
+	if !finished.isCompleted && !isAlone || m.Chain.GetWaitingRecord() != nil || view.IsPinPending {
+		return ""
+	}
+	livePeers, unusableHeadCount := m.listLivePeers(), 0
+	for _, peer := range livePeers {
+		// Before genesis, the genesis block is no sign of a wrong clock.
+		isFuture := peer.status.Head.Slot > 0 && m.config.IsFuture(peer.status.Head.Slot, m.Chain.Clock.NowMs())
+		if isFuture || peer.headRoot == m.failedHead || m.Chain.IsFailedOrFollower(peer.headRoot) {
+			unusableHeadCount++
+		}
+	}
+	switch {
+	case 2*unusableHeadCount > len(livePeers):
+		return ""
+	case !types.IsOlder(view.Head.Header.Slot, m.Chain.GetClockSlot(), maxHeadLagSlots):
+		return "SYNC-ROUND-2: the head is recent"
+	case finished.HasImported || !m.Chain.Store.WasSynced() || !isAlone && finished.startedAt < m.period.firstStatusAt+m.config.Slots(1):
+		return ""
+	case slices.ContainsFunc(m.listUsablePeers(), func(peer *peerState) bool { return !peer.isSource && m.callsForFetch(peer) }):
+		return ""
+	}
+	return "SYNC-ROUND-2: no peer has a better head"
+}

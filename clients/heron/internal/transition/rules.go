@@ -1,0 +1,129 @@
+// Package transition is the block transition (transition.md). It performs no I/O.
+package transition
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Kinds of bls.Claim.
+const (
+	claimSingle byte = iota
+	claimAggregate
+	claimPossession
+)
+
+// Rules holds one chain's parameters and its signature verifiers. It is safe for concurrent use.
+type Rules struct {
+	Config      types.Config
+	GenesisRoot types.Root
+	Domains     types.Domains
+	BLS         *bls.Verifier
+	Ed25519     *edbatch.Verifier
+	// DistortStateRoot is nil except in the test build, where it may replace a computed state root.
+	DistortStateRoot func(postState *state.State, stateRoot types.Root) types.Root
+}
+
+// NewRules returns the rules of the chain with genesisRoot.
+func NewRules(config types.Config, genesisRoot types.Root) *Rules {
+	rules := &Rules{Config: config, GenesisRoot: genesisRoot, Domains: types.NewDomains(genesisRoot), BLS: bls.NewVerifier()}
+	rules.Ed25519 = edbatch.NewVerifier(rules.GetKeyCacheBytes())
+	return rules
+}
+
+// GetKeyCacheBytes returns the size of the Ed25519 key cache: two keys for each transfer of a full block.
+func (r *Rules) GetKeyCacheBytes() int { return min(128*int(r.Config.MaxTransfersPerBlock), 16<<20) }
+
+// VerifyGroupSignature verifies a signature under a group's key. committee supplies the parsed
+// key if the group is in it.
+func (r *Rules) VerifyGroupSignature(committee *state.Committee, groupID uint64, key *types.BLSKey, message types.Root, signature *types.BLSSignature) bool {
+	return r.BLS.VerifyOnce(bls.NewClaim(claimSingle, key[:], message[:], signature[:]), func() bool {
+		check := bls.Check{Message: message, Signature: bls.ParseSignature(signature)}
+		if index, isFound := committee.FindGroup(groupID); isFound && committee.Entries[index].PublicKey == *key {
+			check.Key = committee.GetKey(index)
+		} else {
+			check.Key = bls.ParsePublicKey(key)
+		}
+		return r.BLS.VerifyChecks([]bls.Check{check})[0]
+	})
+}
+
+// VerifyRegistrySignature verifies a signature under the key that s registers for groupID, if any.
+func (r *Rules) VerifyRegistrySignature(s *state.State, groupID uint64, message types.Root, signature *types.BLSSignature) bool {
+	return groupID < uint64(len(s.Core.Groups)) && r.VerifyGroupSignature(s.Committee, groupID, &s.Core.Groups[groupID].PublicKey, message, signature)
+}
+
+// VerifyBlockSignature verifies a block's signature under the key that s registers for its proposer.
+func (r *Rules) VerifyBlockSignature(s *state.State, block *types.Block) bool {
+	return r.VerifyRegistrySignature(s, block.Header.Proposer, r.Domains.Block.ComputeMessage(block.Root), &block.Signature)
+}
+
+// ComputeVoteMessage returns the signing root of a vote.
+func (r *Rules) ComputeVoteMessage(data *types.VoteData, isCommit bool) types.Root {
+	return r.Domains.Vote.ComputeMessage(ssz.Root(&types.Vote{Data: *data, Commit: isCommit}))
+}
+
+// NewAggregateClaim identifies the verification of an aggregate. message covers the sets.
+func NewAggregateClaim(message types.Root, aggregate *types.Aggregate) bls.Claim {
+	return bls.NewClaim(claimAggregate, message[:], aggregate.Signature[:], aggregate.Bits)
+}
+
+// VerifyAggregate implements SET-4 for a well-formed aggregate; data.SetsRoot is committee's root.
+func (r *Rules) VerifyAggregate(committee *state.Committee, data *types.VoteData, isCommit bool, aggregate *types.Aggregate) bool {
+	if aggregate.Bits.Count() == 0 {
+		return aggregate.Signature == bls.InfinitySignature()
+	}
+	message := r.ComputeVoteMessage(data, isCommit)
+	return r.BLS.VerifyOnce(NewAggregateClaim(message, aggregate), func() bool {
+		return r.BLS.VerifyChecks([]bls.Check{{Message: message, Key: committee.SumKeys(aggregate.Bits), Signature: bls.ParseSignature(&aggregate.Signature)}})[0]
+	})
+}
+
+// HasWellFormedBits implements STF-CERT-4.
+func HasWellFormedBits(committee *state.Committee, certificate *types.Certificate) bool {
+	return committee.IsWellFormed(certificate.Commit.Bits) && committee.IsWellFormed(certificate.Plain.Bits) &&
+		certificate.Commit.Bits.CountCommon(certificate.Plain.Bits) == 0
+}
+
+// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
+	if !HasWellFormedBits(committee, certificate) {
+		return rule.NewError("STF-CERT-4", "wrong_certificate_bits", "aggregates have %d and %d bits, expected %d each and none set in both",
+			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
+	}
+	if signers := certificate.Commit.Bits.Union(certificate.Plain.Bits); !committee.IsQuorum(signers) {
+		return rule.NewError("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake", signers.Count(), len(committee.Entries))
+	}
+	if !r.VerifyAggregate(committee, &certificate.Data, true, &certificate.Commit) || !r.VerifyAggregate(committee, &certificate.Data, false, &certificate.Plain) {
+		return rule.NewError("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+	}
+	return nil
+}
+
+// FindInvalidTransfers returns the members of indices whose transfer's signature fails under its
+// sender's key in s. The senders exist.
+func (r *Rules) FindInvalidTransfers(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) []int {
+	invalid := r.Ed25519.FindInvalid(len(indices), r.newItemGetter(s, transfers, hashes, indices))
+	for i := range invalid {
+		invalid[i] = indices[invalid[i]]
+	}
+	return invalid
+}
+
+func (r *Rules) newItemGetter(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) func(int, *edbatch.Item) {
+	return func(i int, item *edbatch.Item) {
+		transfer := &transfers[indices[i]]
+		item.PublicKey, item.Signature = s.GetAccount(transfer.Transfer.Sender).PublicKey, transfer.Signature
+		item.Message = r.Domains.Transfer.ComputeMessage(hashes[indices[i]])
+	}
+}
+
+// VerifyTransfer verifies one transfer's signature under key.
+func (r *Rules) VerifyTransfer(key *types.EdKey, hash types.Root, signature *types.EdSignature) bool {
+	message := r.Domains.Transfer.ComputeMessage(hash)
+	return edbatch.Verify(key, message[:], signature)
+}

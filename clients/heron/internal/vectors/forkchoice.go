@@ -1,0 +1,114 @@
+package vectors
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/votes"
+)
+
+type step struct {
+	ClockMs *number `json:"clock_ms"`
+	Block   *hexBytes
+	Record  *hexBytes
+	Topic   string
+	Data    hexBytes
+	Propose *number
+}
+
+// node is the chain and the gossip validator of a running node, over a store in memory.
+type node struct {
+	clock     types.ManualClock
+	chain     *chain.Chain
+	validator *gossip.Validator
+}
+
+func withNode(encodedGenesis []byte, use func(*node) error) error {
+	h, err := startHistory(encodedGenesis)
+	if err != nil {
+		return err
+	}
+	database, err := store.Open(store.Options{FS: vfs.NewMem(), Directory: "/node", Fatal: func(err error) { panic(err) }})
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	chain.Initialize(database, &h.rules.Config, h.state, h.block)
+	n := &node{clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)}}
+	if n.chain, err = chain.Open(chain.Options{Rules: h.rules, Store: database, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}, h.state); err != nil {
+		return err
+	}
+	n.validator = gossip.NewValidator(votes.NewPool(votes.Options{Chain: n.chain}))
+	n.chain.Hooks.OnChange = func(_, _ *chain.View, _ *chain.Import) { n.validator.Operations.Prune() }
+	return use(n)
+}
+
+func runForkChoice(in *input) (object, error) {
+	outputs := make([]object, len(in.Steps))
+	err := withNode(in.Genesis, func(n *node) error {
+		for i := range in.Steps {
+			result := n.runStep(&in.Steps[i])
+			view := n.chain.GetView()
+			outputs[i] = object{
+				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_boundary": formatNumber(view.Boundary),
+				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.IsDiverged(),
+			}
+		}
+		return nil
+	})
+	return object{"steps": outputs}, err
+}
+
+func (n *node) runStep(s *step) string {
+	switch {
+	case s.ClockMs != nil:
+		n.clock.UnixMs = int64(*s.ClockMs)
+		return "ok"
+	case s.Block != nil:
+		block, err := types.DecodeBlock(*s.Block)
+		if err == nil {
+			err = n.chain.Import(block)
+		}
+		return formatResult(err)
+	case s.Record != nil:
+		record, err := ssz.Decode[types.FinalizedRecord](*s.Record)
+		if err == nil {
+			err = n.chain.AddRecord(record)
+		}
+		return formatResult(err)
+	case s.Propose != nil:
+		return n.propose(uint64(*s.Propose))
+	}
+	message, err := n.validator.Validate(s.Topic, s.Data, n.chain.Rules.BLS.VerifyChecks)
+	switch {
+	case errors.Is(err, rule.ErrReject):
+		return "reject:" + rule.GetCode(err)
+	case err != nil:
+		return "ignore:" + rule.GetCode(err)
+	case message.Block != nil:
+		_ = n.chain.Import(message.Block) // The step's result is the validation's.
+	}
+	return "accept"
+}
+
+func (n *node) propose(slot uint64) string {
+	parent, parentState := n.chain.ChooseParent(slot)
+	if parent == nil {
+		return "none"
+	}
+	var certificateSlot uint64
+	for _, certificate := range n.chain.Build(parent, parentState, slot, &transition.Proposal{}).Body.Certificates {
+		certificateSlot = certificate.Data.Slot
+	}
+	return fmt.Sprintf("%s:%d", parent.Root, certificateSlot)
+}

@@ -1,0 +1,96 @@
+package wire
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Roles of a credential.
+const (
+	RoleNode uint8 = iota + 1
+	RoleSigner
+	RoleToken
+)
+
+// Credential admits a node, a signer or an API client on a member's authority.
+type Credential struct {
+	Member     uint64
+	Role       uint8
+	Subject    [32]byte
+	Serial     uint64
+	ExpiryTime uint64
+}
+
+// SignedCredential is a credential with its member's signature.
+type SignedCredential struct {
+	Credential Credential
+	Signature  types.EdSignature
+}
+
+// CredentialChecker checks one credential repeatedly, and verifies its signature again only
+// after the member's key has changed. It is not safe for concurrent use.
+type CredentialChecker struct {
+	Signed      SignedCredential
+	Role        uint8
+	Subject     [32]byte
+	verifiedKey *types.EdKey
+}
+
+// Check implements CRED-1 to CRED-5 on the head state.
+func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, nowMs int64) error {
+	credential := &c.Signed.Credential
+	switch {
+	case credential.Role != c.Role || credential.Subject != c.Subject:
+		return rule.NewError("CRED-1", "wrong_subject", "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role, c.Subject)
+	case uint64(max(nowMs, 0)/1000) > credential.ExpiryTime:
+		return rule.NewError("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
+	case !head.IsActiveMember(credential.Member):
+		return rule.NewError("CRED-3", "unknown_member", "member=%d, expected an existing, active member", credential.Member)
+	}
+	if key := head.Core.Members[credential.Member].PublicKey; c.verifiedKey == nil || *c.verifiedKey != key {
+		if message := domains.Credential.ComputeMessage(ssz.Root(credential)); !edbatch.Verify(&key, message[:], &c.Signed.Signature) {
+			return rule.NewError("CRED-4", "bad_credential_signature", "the signature does not verify for member=%d", credential.Member)
+		}
+		c.verifiedKey = &key
+	}
+	if slices.Contains(head.Core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
+		return rule.NewError("CRED-5", "credential_revoked", "member=%d has revoked serial=%d", credential.Member, credential.Serial)
+	}
+	return nil
+}
+
+var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
+
+// CheckSameNetwork implements the first part of NET-SESSION-2: it names the first difference.
+func (h *Hello) CheckSameNetwork(remote *Hello) error {
+	own, other := reflect.ValueOf(h.Config), reflect.ValueOf(remote.Config)
+	for i := range own.NumField() {
+		if !own.Field(i).Equal(other.Field(i)) {
+			name, format := strings.ToLower(wordBoundary.ReplaceAllString(own.Type().Field(i).Name, "${1}_$2")), "%s=%v, expected %v"
+			if name == "currency" {
+				format = "%s=%q, expected %q"
+			}
+			return rule.NewError("NET-SESSION-2", "wrong_network", format, name, other.Field(i).Interface(), own.Field(i).Interface())
+		}
+	}
+	if h.GenesisRoot != remote.GenesisRoot {
+		return rule.NewError("NET-SESSION-2", "wrong_network", "genesis_root=%s, expected %s", remote.GenesisRoot, h.GenesisRoot)
+	}
+	return nil
+}
+
+// NewGoodbye returns the Goodbye for a failed CheckSameNetwork or credential check.
+func NewGoodbye(cause error) *Goodbye {
+	if code := rule.GetCode(cause); code != "wrong_network" {
+		return &Goodbye{Reason: ReasonBadCredential, Message: []byte(code)}
+	}
+	return &Goodbye{Reason: ReasonWrongNetwork, Message: TruncateText(rule.GetError(cause).Detail)}
+}
