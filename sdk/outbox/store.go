@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"maps"
 	"path/filepath"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"time"
@@ -127,8 +128,9 @@ func (s *store) runTransaction(isWritable bool, body func(*transaction) error) e
 	defer s.mutex.Unlock()
 	var bodyError error
 	err := func() (err error) {
+		// bbolt panics on a damaged page and faults on a truncated file, and decodeValue panics too.
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 		defer func() {
-			// bbolt panics on a damaged page, and so does decodeValue.
 			if cause := recover(); cause != nil {
 				err = fmt.Errorf("the file is damaged (%v); restore a backup or delete it", cause)
 			}

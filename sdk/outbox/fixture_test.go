@@ -1,0 +1,133 @@
+package outbox_test
+
+import (
+	"context"
+	"encoding/binary"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// fixture is a network of three nodes in a synctest bubble, where waiting takes no real time.
+type fixture struct {
+	*sdktest.Network
+	t    *testing.T
+	keys sdk.Keys
+}
+
+func runFixture(t *testing.T, test func(*fixture)) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 3)
+		test(&fixture{network, t, network})
+	})
+}
+
+func (f *fixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) newPath() string { return filepath.Join(f.t.TempDir(), "outbox.db") }
+
+func (f *fixture) openThrough(path string, node int, transport http.RoundTripper) *outbox.Outbox {
+	f.t.Helper()
+	box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.NewPool(node, transport), Keys: f.keys})
+	f.requireNoError(err)
+	return box
+}
+
+func (f *fixture) open(path string, node int) *outbox.Outbox {
+	f.t.Helper()
+	return f.openThrough(path, node, f.Network)
+}
+
+// copyFile stands for a backup, a restore or a second copy.
+func (f *fixture) copyFile(from, to string) string {
+	content, err := os.ReadFile(from)
+	f.requireNoError(err)
+	f.requireNoError(os.WriteFile(to, content, 0o600))
+	return to
+}
+
+// newPayments returns payments number first to first+count-1. A number determines the UETR and the amount.
+func newPayments(sender uint64, first, count int) (batch []outbox.Payment) {
+	for number := first; number < first+count; number++ {
+		payment := outbox.Payment{Sender: sender, Recipient: uint64(number % sdktest.AccountCount), Amount: uint64(number + 1)}
+		binary.BigEndian.PutUint64(payment.UETR[:], uint64(number+1)*0x9e3779b97f4a7c15)
+		batch = append(batch, payment)
+	}
+	return batch
+}
+
+// trySend enqueues and delivers within 200 slots. The caller runs the slots, if the stage needs any.
+func (f *fixture) trySend(box *outbox.Outbox, batch []outbox.Payment, stage outbox.Stage) ([]outbox.Result, error) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), 200*time.Second)
+	defer cancel()
+	if _, err := box.Enqueue(ctx, batch); err != nil {
+		return nil, err
+	}
+	return box.Deliver(ctx, batch, stage, nil)
+}
+
+func (f *fixture) acknowledge(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
+	f.t.Helper()
+	results, err := f.trySend(box, batch, outbox.StageAcknowledged)
+	f.requireNoError(err)
+	return results
+}
+
+func (f *fixture) runHealthySlots() (stop func()) { return f.RunSlots(func(int) { f.Advance() }) }
+
+// finalize sends a batch on a healthy network, and checks the results against the chain.
+func (f *fixture) finalize(box *outbox.Outbox, batch []outbox.Payment) []outbox.Result {
+	f.t.Helper()
+	defer f.runHealthySlots()()
+	results, err := f.trySend(box, batch, outbox.StageFinalized)
+	f.requireNoError(err)
+	f.requirePaidOnce(results)
+	return results
+}
+
+func (f *fixture) advanceSlots(count int) {
+	for range count {
+		f.Advance()
+	}
+}
+
+// requirePaidOnce first finalizes whatever any node still holds. No account may have used a
+// UETR twice, and each result must be that of the chain's transfer.
+func (f *fixture) requirePaidOnce(results []outbox.Result) {
+	f.t.Helper()
+	f.advanceSlots(len(f.Nodes) + 2)
+	type key struct {
+		uetr   outbox.UETR
+		sender uint64
+	}
+	items := map[key]sdk.FeedItem{}
+	for _, snapshot := range f.GetFinalizedChain() {
+		body := snapshot.Block.Body
+		for index, signed := range body.Transfers {
+			k := key{signed.Transfer.Reference, signed.Transfer.Sender}
+			if first, exists := items[k]; exists {
+				f.t.Fatalf("uetr=%s was paid in slot %d and again in slot %d", k.uetr, first.BlockSlot, snapshot.Block.Header.Slot)
+			}
+			items[k] = sdk.NewFeedItem(signed.Transfer, snapshot.Block.Header, uint64(index), body.Results[index])
+		}
+	}
+	for _, result := range results {
+		item, exists := items[key{result.UETR, result.Sender}]
+		if !exists || !result.Finalized || item.Amount != result.Amount || item.Recipient != result.Recipient ||
+			item.ID != result.ID || item.Status != result.Status || item.Reason != result.Reason || item.BlockRoot != result.BlockRoot || *item.Index != *result.Index {
+			f.t.Fatalf("result=%+v, expected that of the chain's transfer %+v", result, item)
+		}
+	}
+}

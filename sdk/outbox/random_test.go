@@ -1,0 +1,116 @@
+package outbox_test
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+var seedCount = flag.Uint64("seeds", 24, "number of random schedules")
+
+// TestRandomSchedulesNeverPayTwice interleaves three copies of an outbox with crashes after any
+// request, restores of any backup, lost disks, reorgs and key rotations. Every final result
+// that any copy reported must be the chain's, and at the end every payment must be made.
+func TestRandomSchedulesNeverPayTwice(t *testing.T) {
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runFixture(t, func(f *fixture) {
+				s := &schedule{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), paths: []string{f.newPath(), f.newPath(), f.newPath()}}
+				s.payments = slices.Concat(newPayments(0, 0, 40), newPayments(4, 40, 10), newPayments(1, 50, 10))
+				for _, path := range s.paths {
+					f.open(path, 0)
+				}
+				for range 60 {
+					s.runStep()
+				}
+				for _, node := range f.Nodes {
+					node.SetBehavior(sdktest.Behavior{})
+				}
+				f.finalize(f.open(s.paths[0], 0), s.payments)
+				f.requirePaidOnce(s.reported)
+			})
+		})
+	}
+}
+
+type schedule struct {
+	*fixture
+	random         *rand.Rand
+	payments       []outbox.Payment
+	paths, backups []string
+	reported       []outbox.Result
+}
+
+func pickElement[T any](random *rand.Rand, elements []T) T {
+	return elements[random.IntN(len(elements))]
+}
+
+func (s *schedule) runStep() {
+	path, node := pickElement(s.random, s.paths), pickElement(s.random, s.Nodes)
+	switch s.random.IntN(16) {
+	case 0:
+		s.backups = append(s.backups, s.copyFile(path, s.newPath()))
+	case 1:
+		if len(s.backups) > 0 {
+			s.copyFile(pickElement(s.random, s.backups), path)
+		}
+	case 2:
+		node.Wipe()
+	case 3:
+		s.Reorganize()
+	case 4:
+		s.RotateAccountKey(0)
+	case 5:
+		node.SetBehavior(pickElement(s.random, []sdktest.Behavior{{}, {}, {IsDown: true}, {IsSyncing: true}, {LosesResponses: true}, {PoolSize: 2}}))
+	case 6, 7:
+		s.AddBlock()
+	case 8, 9:
+		s.Advance()
+	default:
+		s.sendUntilCrash(path)
+	}
+}
+
+// sendUntilCrash loses the response of a random POST, or stops after a few slots. The chain may advance between any two requests.
+func (s *schedule) sendUntilCrash(path string) {
+	ctx, crash := context.WithTimeout(s.t.Context(), 3*time.Second)
+	defer crash()
+	postsLeft := s.random.IntN(6)
+	box := s.openThrough(path, s.random.IntN(len(s.Nodes)), sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		// Account queries run concurrently, so they do not draw.
+		if !strings.Contains(request.URL.Path, "/accounts/") && !strings.HasSuffix(request.URL.Path, "/genesis") && s.random.IntN(12) == 0 {
+			s.Advance()
+		}
+		response, err := s.RoundTrip(request)
+		if request.Method == http.MethodPost && err == nil {
+			if postsLeft--; postsLeft < 0 {
+				response.Body.Close()
+				crash()
+				return nil, ctx.Err()
+			}
+		}
+		return response, err
+	}))
+	var batch []outbox.Payment
+	for range 1 + s.random.IntN(6) {
+		batch = append(batch, pickElement(s.random, s.payments))
+	}
+	if _, err := box.Enqueue(ctx, batch); err != nil {
+		if _, isRefused := err.(outbox.PaymentErrors); isRefused { //nolint:errorlint // Enqueue does not wrap it.
+			s.t.Fatal(err)
+		}
+		return
+	}
+	results, _ := box.Deliver(ctx, batch, pickElement(s.random, []outbox.Stage{outbox.StageAcknowledged, outbox.StageFinalized}), nil)
+	s.reported = append(s.reported, slices.DeleteFunc(results, func(result outbox.Result) bool { return !result.Finalized })...)
+}

@@ -1,0 +1,173 @@
+package sdktest
+
+import (
+	"maps"
+	"net/http"
+	"slices"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// Behavior is a node's failures. The zero value is a healthy node.
+type Behavior struct {
+	// IsDown fails every request. The node keeps its transfers but does not forward them.
+	IsDown bool
+	// IsPaused makes every request hang until it times out, and stops events.
+	IsPaused bool
+	// IsSyncing answers only for finalized data.
+	IsSyncing bool
+	// LosesResponses processes a submission and then fails the request.
+	LosesResponses bool
+	// WithholdsTransfers acknowledges transfers but never forwards them.
+	WithholdsTransfers bool
+	// PoolSize, unless zero, limits each sender's queue (SUBMIT-9).
+	PoolSize int
+	// EarliestSlot is where its history starts.
+	EarliestSlot uint64
+	// AlterResponse may replace the body of a successful response.
+	AlterResponse func(path string, body []byte) []byte
+}
+
+// Node is one node. It is an http.Handler; Network.NewPool reaches it without sockets.
+type Node struct {
+	network     *Network
+	index       int
+	router      *http.ServeMux
+	behavior    Behavior
+	held        map[uint64][]heldTransfer // By sender, in order of arrival.
+	subscribers map[chan []byte]bool
+}
+
+type heldTransfer struct {
+	types.SignedTransfer
+	id  types.TransferID
+	key types.EdKey // The one under which it was verified.
+}
+
+func newNode(network *Network, index int) *Node {
+	node := &Node{network: network, index: index, held: map[uint64][]heldTransfer{}, subscribers: map[chan []byte]bool{}}
+	node.router = node.newRouter()
+	return node
+}
+
+// SetBehavior replaces the node's failures.
+func (n *Node) SetBehavior(behavior Behavior) {
+	defer n.network.lock()()
+	if n.behavior = behavior; behavior.IsDown {
+		for subscriber := range n.subscribers {
+			close(subscriber)
+		}
+		clear(n.subscribers)
+	}
+}
+
+func (n *Node) getBehavior() Behavior {
+	defer n.network.lock()()
+	return n.behavior
+}
+
+// Wipe loses the transfers that the node has acknowledged.
+func (n *Node) Wipe() {
+	defer n.network.lock()()
+	clear(n.held)
+}
+
+func (n *Node) dropFinalizedTransfers() {
+	accounts := n.network.chain[n.network.finalizedIndex].State.Accounts
+	for sender := range maps.Keys(n.held) {
+		n.held[sender] = slices.DeleteFunc(n.held[sender], func(h heldTransfer) bool { return h.id.Nonce() < accounts[sender].Nonce })
+	}
+}
+
+// walkQueue returns the held transfers that continue the head state, and the account as it is after them.
+func (n *Node) walkQueue(sender uint64) (queue []heldTransfer, end types.Account) {
+	end = n.network.getHead().State.Accounts[sender]
+	for previousLength := -1; previousLength != len(queue); {
+		previousLength = len(queue)
+		for _, h := range n.held[sender] {
+			if h.Transfer.Nonce == end.Nonce && h.Transfer.PreviousHash == end.PreviousHash && h.key == end.PublicKey {
+				queue, end.Nonce, end.PreviousHash = append(queue, h), end.Nonce+1, h.id.NextPreviousHash()
+			}
+		}
+	}
+	return queue, end
+}
+
+func (n *Node) getQueue(sender uint64) (transfers []types.SignedTransfer) {
+	queue, _ := n.walkQueue(sender)
+	for _, h := range queue {
+		transfers = append(transfers, h.SignedTransfer)
+	}
+	return transfers
+}
+
+func refuseTransfer(id types.TransferID, code sdk.Code) sdk.TransferStatus {
+	isRetryable := slices.Contains([]sdk.Code{sdk.ErrPoolFull, sdk.ErrNonceGap, sdk.ErrHistoryUnavailable, sdk.ErrSyncing}, code)
+	return sdk.TransferStatus{ID: id, Code: code, Message: string(code), Retryable: isRetryable}
+}
+
+// getStatus follows STATUS-1, except that it marks no held transfer as superseded.
+func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
+	if blockIndex, position, exists := n.network.findTransfer(id.Sender(), id.Nonce()); exists {
+		status := n.network.describeTransfer(blockIndex, position).TransferStatus
+		switch {
+		case status.Finalized && status.BlockSlot < n.behavior.EarliestSlot:
+			return refuseTransfer(id, sdk.ErrHistoryUnavailable)
+		case status.Finalized && status.ID != id:
+			return sdk.TransferStatus{ID: id, Status: sdk.StatusRejected, Reason: sdk.ReasonSuperseded, Finalized: true}
+		case status.ID == id && (status.Finalized || !n.behavior.IsSyncing):
+			return status
+		}
+	}
+	if n.behavior.IsSyncing {
+		return refuseTransfer(id, sdk.ErrSyncing)
+	}
+	for _, h := range n.held[id.Sender()] {
+		if h.id == id {
+			status := sdk.TransferStatus{ID: id, Status: sdk.StatusPending}
+			if h.key != n.network.getHead().State.Accounts[id.Sender()].PublicKey {
+				status.Code = sdk.ErrStaleKey
+			}
+			return status
+		}
+	}
+	return refuseTransfer(id, sdk.ErrTransferNotFound)
+}
+
+// submitTransfer follows SUBMIT-2 to SUBMIT-9.
+func (n *Node) submitTransfer(signed types.SignedTransfer) sdk.TransferStatus {
+	transfer, id, accounts := signed.Transfer, signed.Transfer.ID(), n.network.getHead().State.Accounts
+	if transfer.Sender >= uint64(len(accounts)) {
+		return refuseTransfer(id, sdk.ErrUnknownSender)
+	}
+	status := n.getStatus(id)
+	if status.Reason == sdk.ReasonSuperseded {
+		return refuseTransfer(id, sdk.ErrNonceReused)
+	}
+	if status.Finalized || status.Code == sdk.ErrHistoryUnavailable {
+		return status
+	}
+	queue, end := n.walkQueue(transfer.Sender)
+	isKnown := status.Status == sdk.StatusIncluded || slices.ContainsFunc(queue, func(h heldTransfer) bool { return h.id == id })
+	switch {
+	case !types.VerifyEd(end.PublicKey, transfer, n.network.GenesisRoot, signed.Signature):
+		return refuseTransfer(id, sdk.ErrBadSignature)
+	case isKnown:
+	case transfer.Nonce < end.Nonce:
+		return refuseTransfer(id, sdk.ErrNonceConflict)
+	case transfer.Recipient >= uint64(len(accounts)):
+		return refuseTransfer(id, sdk.ErrUnknownRecipient)
+	case transfer.Nonce > end.Nonce:
+		status = refuseTransfer(id, sdk.ErrNonceGap)
+		status.ExpectedNonce = end.Nonce
+		return status
+	case transfer.PreviousHash != end.PreviousHash:
+		return refuseTransfer(id, sdk.ErrWrongPreviousHash)
+	case n.behavior.PoolSize > 0 && len(queue) >= n.behavior.PoolSize:
+		return refuseTransfer(id, sdk.ErrPoolFull)
+	}
+	others := slices.DeleteFunc(n.held[transfer.Sender], func(h heldTransfer) bool { return h.id == id })
+	n.held[transfer.Sender] = append(others, heldTransfer{signed, id, end.PublicKey})
+	return n.getStatus(id)
+}
