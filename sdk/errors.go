@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -80,6 +81,17 @@ type nodeFailures []error
 
 func (f nodeFailures) Error() string   { return errors.Join(f...).Error() }
 func (f nodeFailures) Unwrap() []error { return f }
+
+// classifyError gives the same text for the same failure of different nodes.
+func classifyError(err error) string {
+	if code, ok := errors.AsType[Code](err); ok {
+		return string(code)
+	}
+	if _, ok := errors.AsType[*url.Error](err); ok {
+		return "transport"
+	}
+	return err.Error()
+}
 
 // GetRetryAfter returns the delay that the node asked for with err, or zero.
 func GetRetryAfter(err error) time.Duration {

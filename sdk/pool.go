@@ -57,7 +57,7 @@ func (p *Pool) Close() {
 // once: it is the member's, not a failure of the node.
 func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
 	var failures nodeFailures
-	seenCodes := map[Code]bool{}
+	isKindSeen := map[string]bool{}
 	first := int(p.current.Load())
 	for offset := range p.clients {
 		index := (first + offset) % len(p.clients)
@@ -72,8 +72,8 @@ func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (r
 		if ctx.Err() != nil || errors.Is(err, ErrRateLimited) {
 			return result, err
 		}
-		if code, _ := errors.AsType[Code](err); !seenCodes[code] {
-			seenCodes[code], failures = true, append(failures, err)
+		if kind := classifyError(err); !isKindSeen[kind] {
+			isKindSeen[kind], failures = true, append(failures, err)
 		}
 	}
 	return result, failures

@@ -1,0 +1,177 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+const bankPaymentFile = `uetr,sender,recipient,amount
+11111111-1111-4111-8111-111111111111,0,1,12.50
+22222222-2222-4222-8222-222222222222,0,4,0.07
+33333333-3333-4333-8333-333333333333,4,0,99999.00
+`
+
+// bankFixture runs commands with the options of a real bank. Its first node is down.
+type bankFixture struct {
+	sdktest.Bank
+	t       *testing.T
+	network *sdktest.Network
+}
+
+func newBankFixture(t *testing.T) *bankFixture {
+	t.Parallel()
+	network := sdktest.NewNetwork(1, 2)
+	network.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+	network.Nodes[1].AdvanceOnSubmission()
+	return &bankFixture{network.ServeBank(t), t, network}
+}
+
+func (f *bankFixture) tryCommand(format string, values ...any) (string, error) {
+	arguments := append(strings.Fields(fmt.Sprintf(format, values...)), "--network-dir", f.NetworkPath)
+	root, output := newRootCommand(), &bytes.Buffer{}
+	command, _, err := root.Find(arguments)
+	if err != nil {
+		return "", err
+	}
+	for name, value := range map[string]string{"node": strings.Join(f.NodeURLs, ","), "key": f.KeyPath, "outbox": f.OutboxPath, "timeout": "1m"} {
+		if command.Flags().Lookup(name) != nil {
+			arguments = append(arguments, "--"+name, value)
+		}
+	}
+	root.SetArgs(arguments)
+	root.SetOut(output)
+	root.SetErr(&bytes.Buffer{})
+	err = root.ExecuteContext(f.t.Context())
+	return output.String(), err
+}
+
+// runCommand requires success, and each expected text in the output.
+func (f *bankFixture) runCommand(line string, expected ...string) string {
+	f.t.Helper()
+	output, err := f.tryCommand("%s", line)
+	if err != nil || slices.ContainsFunc(expected, func(text string) bool { return !strings.Contains(output, text) }) {
+		f.t.Fatalf("%s: error=%v and output:\n%s\nexpected %q", line, err, output, expected)
+	}
+	return output
+}
+
+func (f *bankFixture) requireFailure(line, expected string) {
+	f.t.Helper()
+	if output, err := f.tryCommand("%s", line); err == nil || !strings.Contains(err.Error(), expected) {
+		f.t.Errorf("%s: error=%v and output=%q, expected an error with %q", line, err, output, expected)
+	}
+}
+
+func (f *bankFixture) writeFile(content string) string {
+	path := filepath.Join(f.t.TempDir(), "file")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		f.t.Fatal(err)
+	}
+	return path
+}
+
+func TestSendStatusAndReceipt(t *testing.T) {
+	f := newBankFixture(t)
+	const send = "transfer send --from 0 --to 1 --uetr 11111111-1111-4111-8111-111111111111 --json --amount "
+	f.runCommand(send+"0100", `"status": "pending"`, `"finalized": false`, `"block_slot": null`, `"amount": "100"`)
+	var result struct{ ID string }
+	if err := json.Unmarshal([]byte(f.runCommand(send+"100 --wait finalized", `"status": "settled"`, `"block_slot": "1"`)), &result); err != nil {
+		t.Fatal(err)
+	}
+	f.requireFailure(send+"101", "belongs to another payment")
+	f.requireFailure(send+"1.00", "expected a whole number")
+	f.requireFailure("transfer send --from 1 --to 0 --amount 1", "no private key for account=1")
+	f.requireFailure("transfer send --from 0 --to 16 --amount 1", "recipient=16, expected an index below 16")
+	f.runCommand("account show 1", "10001.00 EUR", "(finalized)")
+	f.runCommand("account show 1 --verify --json", `"balance": "1000000"`, `"slot": "0"`)
+	f.runCommand("transfer status --verify "+result.ID, "settled (finalized in slot 1)")
+	f.requireFailure("transfer status 0x"+strings.Repeat("1", 96), "repeat it only with the same UETR")
+
+	path := f.writeFile("")
+	f.runCommand("receipt get " + result.ID + " --output " + path)
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
+	f.runCommand("receipt verify "+path, "1.00 EUR from account 0 to account 1  settled")
+	receipt, _ := os.ReadFile(path)
+	receipt[len(receipt)/2] ^= 1
+	f.requireFailure("receipt verify "+f.writeFile(string(receipt)), "invalid receipt")
+}
+
+func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
+	f := newBankFixture(t)
+	path := f.writeFile(bankPaymentFile)
+	f.requireFailure("transfer import "+f.writeFile(bankPaymentFile+"44444444-4444-4444-8444-444444444444,0,99,1\n"), "line 5: uetr=44444444")
+	f.requireFailure("transfer import "+path+" --output "+path, "would replace")
+	f.requireFailure("transfer import "+path+" --output "+filepath.Join(path, "missing", "results"), "create")
+	f.runCommand("transfer import --dry-run "+path, "3 new", "100011.57 EUR")
+	f.runCommand("transfer resume", "payments  0")
+
+	f.runCommand("transfer import "+path, "3 new", "pending   3")
+	f.runCommand("transfer resume --wait finalized", "settled   2", "rejected  1")
+	results := f.runCommand("transfer import --output - "+path, "settled,,1,", "rejected,insufficient_funds,1,")
+	if err := os.Remove(f.OutboxPath); err != nil {
+		t.Fatal(err)
+	}
+	f.runCommand("transfer import --json "+path, `"new": 0`)
+	f.runCommand("transfer import --output - "+path, results)
+	f.runCommand("transfer import --output - --format pacs.002 "+path, "ACSC", "AM04")
+	f.runCommand("account show 0", "9987.43 EUR", "nonce       2")
+}
+
+func TestStatementFeedAndAudit(t *testing.T) {
+	f := newBankFixture(t)
+	f.runCommand("transfer import --wait finalized " + f.writeFile(bankPaymentFile))
+	cursorPath := filepath.Join(t.TempDir(), "cursor.json")
+	if lines := f.runCommand("feed --member 0 --cursor-file " + cursorPath); strings.Count(lines, "\n") != 3 {
+		t.Errorf("feed=%q, expected 3 lines", lines)
+	}
+	f.network.ApplyOperation(0, types.Issue{Account: 0, Amount: 500})
+	f.network.ApplyOperation(0, types.Redeem{Account: 0, Amount: 500})
+	f.network.ReplaceGroup()
+	f.runCommand("transfer send --from 4 --to 0 --amount 3 --wait finalized")
+	if lines := f.runCommand("feed --member 0 --json --cursor-file "+cursorPath, `"amount":"3"`, `"cursor":"6-1"`); strings.Count(lines, "\n") != 1 {
+		t.Errorf("feed=%q, expected only the new transfer", lines)
+	}
+	f.requireFailure("feed --member 1 --cursor-file "+cursorPath, "member=0")
+
+	f.runCommand("statement --account 0", "opening_balance,0,,,,,,10000.00", "issuance,", "redemption,", "closing_balance,0,,,,,,9987.46")
+	f.runCommand("statement --account 0 --from-slot 2 --to-slot 3", "opening_balance,0,,,,,,9987.43", "closing_balance,0,,,,,,9992.43")
+	f.runCommand("statement --account 0 --format camt.053", "CLBD", "9987.46")
+	f.runCommand("statement --account 0 --json", `"balance": "998746"`)
+	f.requireFailure("statement --account 0 --to-slot 99", "finalized slot=6")
+	for range 3 {
+		f.network.Advance()
+	}
+	f.runCommand("audit", "9 blocks, 4 transfers, 3 operations")
+
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+		if strings.Contains(path, "/blocks/") {
+			body[len(body)-1] ^= 1
+		}
+		return bytes.ReplaceAll(body, []byte(`"amount":"7"`), []byte(`"amount":"8"`))
+	}})
+	f.requireFailure("audit", "STF-HEADER-5")
+	f.requireFailure("statement --account 4", "does not reconcile")
+}
+
+func TestDayPeriodsTileTheSlots(t *testing.T) {
+	config := types.Config{GenesisTime: uint64(time.Date(2030, 1, 1, 23, 59, 50, 0, time.UTC).Unix()), SlotDurationMs: 5000}
+	for date, expected := range map[string]statement.Period{"2030-01-01": {ToSlot: 1}, "2030-01-02": {FromSlot: 2, ToSlot: 17281}} {
+		if period, err := getDayPeriod(config, date); err != nil || period != expected {
+			t.Errorf("date=%s has period=%+v and error=%v, expected %+v", date, period, err, expected)
+		}
+	}
+	if _, err := getDayPeriod(config, "2029-12-31"); err == nil {
+		t.Error("a day before the genesis was accepted")
+	}
+}
