@@ -42,7 +42,7 @@ func verifyBatch(items []Item) bool {
 	signatureTerms := make([]weighted[curve.G2Affine], len(items))
 	keyTerms := map[*Message][]weighted[curve.G1Affine]{}
 	for index, item := range items {
-		weight := binary.LittleEndian.Uint64(random[8*index:]) | 1
+		weight := binary.LittleEndian.Uint64(random[8*index:])
 		signatureTerms[index] = weighted[curve.G2Affine]{&item.Signature.point, weight}
 		keyTerms[item.Message] = append(keyTerms[item.Message], weighted[curve.G1Affine]{&item.Key.point, weight})
 	}

@@ -7,7 +7,9 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/curve"
 )
 
-// keyCacheLength entries of 200 bytes take 1.6 MiB.
+// KeyCacheBytes is the fixed size of the key cache.
+const KeyCacheBytes = keyCacheLength * 200
+
 const keyCacheLength = 8192
 
 // maxKeyHits is the number of misses that a frequently used entry survives.

@@ -70,11 +70,9 @@ func (s *segment) prepareTerm(target *term, item *Item) bool {
 	}
 	s.hashInput = append(append(append(s.hashInput[:0], commitment...), item.PublicKey[:]...), item.Message...)
 	digest := sha512.Sum512(s.hashInput)
-	// A weight has 127 bits, so that its signed radix-256 form has 16 digits, and is never zero.
+	// CRYPTO-BATCH-1: a weight has 128 random bits.
 	var weight [32]byte
 	_, _ = s.random.Read(weight[:16])
-	weight[0] |= 1
-	weight[15] &= 0x7f
 	// These setters fail only on a wrong input length.
 	_, _ = target.weight.SetBits(weight[:])
 	_, _ = target.weightedChallenge.SetBytesModOrderWide(digest[:])

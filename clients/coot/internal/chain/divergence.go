@@ -1,0 +1,148 @@
+package chain
+
+import (
+	"fmt"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	maxFailedBlocks = 64
+	maxFollowers    = 1024
+)
+
+// Failure is a correctly signed block that the rest of the transition rejects. Its body is on disk.
+type Failure struct {
+	Entry
+	Cause error
+}
+
+func (f *Failure) Error() string {
+	return fmt.Sprintf("block root=%s at slot=%d failed: %v", f.Root, f.Header.Slot, f.Cause)
+}
+
+func (f *Failure) Unwrap() error { return f.Cause }
+
+// failureSet maps failed blocks and followers to their failed ancestor (FC-DIVERGE-1).
+type failureSet struct {
+	failed, followers *lru.Cache[types.Root, *Failure]
+	diverged          atomic.Pointer[Failure]
+}
+
+func newFailureSet() failureSet {
+	return failureSet{failed: limits.NewCache[types.Root, *Failure](maxFailedBlocks), followers: limits.NewCache[types.Root, *Failure](maxFollowers)}
+}
+
+// FindFailure returns the failure of a failed block or a follower, and otherwise nil.
+func (c *Chain) FindFailure(root types.Root) *Failure {
+	failure, isFailed := c.failures.failed.Peek(root)
+	if !isFailed {
+		failure, _ = c.failures.followers.Peek(root)
+	}
+	return failure
+}
+
+// GetLatestFollowers returns the roots of the latest follower and the latest failed block, as far as there are any.
+func (c *Chain) GetLatestFollowers() (roots []types.Root) {
+	for _, keys := range [][]types.Root{c.failures.followers.Keys(), c.failures.failed.Keys()} {
+		roots = append(roots, keys[max(0, len(keys)-1):]...)
+	}
+	return roots
+}
+
+// GetDivergence returns the failed block that a certificate supports, or nil (FC-DIVERGE-2).
+func (c *Chain) GetDivergence() *Failure { return c.failures.diverged.Load() }
+
+func (c *Chain) testDivergence(data *types.VoteData) {
+	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
+		if failure := c.FindFailure(root); failure != nil && c.failures.diverged.CompareAndSwap(nil, failure) && c.observer != nil {
+			c.observer.HandleDivergence(failure)
+		}
+	}
+}
+
+func (c *Chain) testHeldCertificates() {
+	for _, certificate := range c.listCertificates() {
+		c.testDivergence(&certificate.Data)
+	}
+	if waiting := c.GetView().Waiting; waiting != nil {
+		c.testDivergence(&waiting.Proof.Data)
+	}
+}
+
+func (c *Chain) noteFailure(block *types.Block, cause error) *Failure {
+	failure, isKnown := c.failures.failed.Peek(block.Root)
+	if !isKnown {
+		failure = &Failure{Entry{block.Header, block.Signature, block.Root, c.tree.AppendBlock(block, KindFailed)}, cause}
+		c.failures.failed.Add(block.Root, failure)
+		if c.observer != nil {
+			c.observer.HandleFailedBlock(failure)
+		}
+	}
+	c.testHeldCertificates()
+	return failure
+}
+
+// TestFollower notes a block with an unknown parent if it is a follower, and reports whether it is one.
+func (c *Chain) TestFollower(block *types.SignedBlock, root types.Root) bool {
+	if c.FindFailure(block.Header.ParentRoot) == nil {
+		return false
+	}
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	return c.testFollower(block, root)
+}
+
+func (c *Chain) testFollower(block *types.SignedBlock, root types.Root) bool {
+	failure := c.FindFailure(block.Header.ParentRoot)
+	if failure == nil || !c.VerifyProposerSignature(c.GetView().HeadState.Groups, &block.Header, block.Signature) {
+		return false
+	}
+	c.failures.followers.Add(root, failure)
+	c.testHeldCertificates()
+	for _, certificate := range block.Body.Certificates {
+		committee := c.GetCommittee(certificate.Data.SetsRoot)
+		if committee == nil || c.VerifyCertificate(committee, &certificate) != nil {
+			continue
+		}
+		c.testDivergence(&certificate.Data)
+		if record := extractProof(&certificate, committee); record != nil {
+			c.change(func(edit *edit) { edit.handleProof(record, false) })
+		}
+	}
+	return true
+}
+
+// RetryDivergence implements FC-DIVERGE-3.
+func (c *Chain) RetryDivergence() {
+	failure := c.GetDivergence()
+	if failure == nil {
+		return
+	}
+	if c.GetTreeEntry(failure.Header.ParentRoot) != nil {
+		block, err := c.ReadBlock(&failure.Entry)
+		if err == nil && c.Import(block) != nil && c.GetTreeEntry(failure.Root) == nil {
+			return
+		}
+	}
+	c.failures.failed.Purge()
+	c.failures.followers.Purge()
+	c.failures.diverged.Store(nil)
+}
+
+// ReproduceFailure returns a failed block, its pre-state and the state at the point of failure.
+func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, post *state.State, err error) {
+	if block, err = c.ReadBlock(&failure.Entry); err != nil {
+		return nil, nil, nil, err
+	}
+	if pre = c.GetTreeState(failure.Header.ParentRoot); pre == nil {
+		return nil, nil, nil, fmt.Errorf("parent_root=%s is not in the tree", failure.Header.ParentRoot)
+	}
+	post, _ = c.ApplyBody(pre, block)
+	return block, pre, post, nil
+}

@@ -1,0 +1,118 @@
+package chain
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// Pin is a checkpoint that the operator trusts (SYNC-PIN-1).
+type Pin struct {
+	Root  types.Root
+	Epoch uint64
+}
+
+func (p *Pin) String() string { return fmt.Sprintf("%s:%d", p.Root, p.Epoch) }
+
+// IsPinEstablished reports whether there is no pin or the finalized chain is known to have it.
+func (c *Chain) IsPinEstablished() bool { return c.isPinEstablished.Load() }
+
+// CheckPin tries to establish the pin. It returns an error if the finalized chain has another checkpoint.
+func (c *Chain) CheckPin() error {
+	if c.IsPinEstablished() {
+		return nil
+	}
+	pin := c.options.Pin
+	checkpoint, _ := c.GetCheckpoint(pin.Epoch)
+	if checkpoint == nil {
+		return nil
+	}
+	if checkpoint.Root != pin.Root {
+		return types.Reject("SYNC-PIN-1", "wrong_checkpoint", "the checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", pin.Epoch, checkpoint.Root, pin.Root)
+	}
+	c.SetFlag(pin.String())
+	c.isPinEstablished.Store(true)
+	return nil
+}
+
+// getRetainedSlot returns the slot whose latest block is the oldest that the node keeps.
+func (c *Chain) getRetainedSlot(view *View) uint64 {
+	epoch := c.GetEpoch(view.SourceSlot)
+	if !c.IsPinEstablished() {
+		return min(epoch, c.options.Pin.Epoch) * c.SlotsPerEpoch
+	}
+	if c.options.RetainEpochs == 0 {
+		return 0
+	}
+	return (epoch - min(epoch, c.options.RetainEpochs)) * c.SlotsPerEpoch
+}
+
+// GetMissingAncestor returns the root of the next block to backfill, if there is one (SYNC-BACKFILL-1).
+func (c *Chain) GetMissingAncestor() (root types.Root, isMissing bool) {
+	view := c.GetView()
+	return view.Earliest.Header.ParentRoot, view.Earliest.Header.Slot > c.getRetainedSlot(view)
+}
+
+// AddAncestor verifies and stores the block that GetMissingAncestor names.
+func (c *Chain) AddAncestor(block *types.Block) error {
+	if err := transition.CheckBodyRoot(block); err != nil {
+		return err
+	}
+	if !c.VerifyProposerSignature(c.GetView().FinalizedState.Groups, &block.Header, block.Signature) {
+		return types.Reject("SYNC-BACKFILL-1", "bad_block_signature", "the signature at slot=%d does not verify", block.Header.Slot)
+	}
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	if root, isMissing := c.GetMissingAncestor(); isMissing && root == block.Root {
+		entry := &Entry{block.Header, block.Signature, block.Root, c.tree.AppendBlock(block, KindBackfilled)}
+		c.uncommittedCount++
+		c.change(func(edit *edit) {
+			c.tree.addCanonical(entry)
+			edit.setEarliest(entry)
+			edit.needsCommit = edit.Earliest.Header.Slot <= c.getRetainedSlot(edit.View)
+		})
+	}
+	return nil
+}
+
+// setEarliest extends the gapless part of the history from a finalized block down through what is stored.
+func (e *edit) setEarliest(entry *Entry) {
+	for ; entry != nil; entry = e.chain.tree.getEntry(entry.Header.ParentRoot) {
+		e.Earliest = entry
+	}
+}
+
+// pruneHistory applies --retain-epochs when the finalized epoch has risen, and returns the slot below which blocks are gone.
+func (e *edit) pruneHistory() (prunedSlot uint64) {
+	c := e.chain
+	if c.options.RetainEpochs == 0 || !c.IsPinEstablished() || c.GetEpoch(e.SourceSlot) == c.GetEpoch(e.update.Old.SourceSlot) {
+		return 0
+	}
+	// The finalized state must remain reachable from a durable snapshot.
+	var snapshotSlot uint64
+	for id, isDurable := range c.tree.ListSnapshots() {
+		if entry := c.tree.getEntry(id.BlockRoot); isDurable && entry != nil && entry.Header.Slot <= e.Finalized.Header.Slot {
+			snapshotSlot = max(snapshotSlot, entry.Header.Slot)
+		}
+	}
+	oldest := c.tree.findAtOrBefore(min(snapshotSlot, c.getRetainedSlot(e.View)))
+	for entry := range c.tree.scanEntries(makeKey(prefixCanonical, 1)) {
+		if entry.Header.Slot >= oldest.Header.Slot {
+			break
+		}
+		c.tree.Delete(makeKey(prefixCanonical, entry.Header.Slot))
+		c.tree.Delete(makeEntryKey(entry.Root))
+	}
+	for key := range c.tree.scan([]byte{prefixRecord}) {
+		if binary.BigEndian.Uint64(key[1:]) >= oldest.Header.Slot {
+			break
+		}
+		c.tree.Delete(key)
+	}
+	if oldest.Header.Slot > e.Earliest.Header.Slot {
+		e.Earliest = oldest
+	}
+	return oldest.Header.Slot
+}

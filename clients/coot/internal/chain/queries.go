@@ -1,0 +1,230 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// readTree runs a query that sees no partial change.
+func readTree[T any](c *Chain, query func(view *View) T) T {
+	c.treeMutex.RLock()
+	defer c.treeMutex.RUnlock()
+	return query(c.GetView())
+}
+
+// GetEntry returns a block of the tree or of the finalized history, or nil.
+func (c *Chain) GetEntry(root types.Root) *Entry {
+	return readTree(c, func(*View) *Entry { return c.tree.getEntry(root) })
+}
+
+// GetTreeEntry returns a block of the tree, or nil.
+func (c *Chain) GetTreeEntry(root types.Root) *Entry {
+	return readTree(c, func(view *View) *Entry { return c.tree.getTreeEntry(root, view.Finalized) })
+}
+
+// GetStanding reports whether a block is on the head's chain, and whether it is finalized.
+func (c *Chain) GetStanding(entry *Entry) (isCanonical, isFinalized bool) {
+	c.treeMutex.RLock()
+	defer c.treeMutex.RUnlock()
+	isCanonical = c.tree.isCanonical(entry)
+	return isCanonical, isCanonical && entry.Header.Slot <= c.GetView().Finalized.Header.Slot
+}
+
+// GetAncestorAt returns the latest block of the head's chain up to slot, or ErrHistoryUnavailable.
+func (c *Chain) GetAncestorAt(slot uint64) (*Entry, error) {
+	if entry := readTree(c, func(*View) *Entry { return c.tree.findAncestorAt(slot) }); entry != nil {
+		return entry, nil
+	}
+	return nil, fmt.Errorf("slot=%d: %w", slot, ErrHistoryUnavailable)
+}
+
+// GetCheckpoint implements FC-FINAL-4. It returns nil for an epoch that is not finalized.
+func (c *Chain) GetCheckpoint(epoch uint64) (*Entry, error) {
+	if epoch > c.GetEpoch(c.GetView().SourceSlot) {
+		return nil, nil
+	}
+	return c.GetAncestorAt(epoch * c.SlotsPerEpoch)
+}
+
+// GetServedCheckpoints returns the checkpoints of the two latest finalized epochs, older first; one if they are equal or the older is missing.
+func (c *Chain) GetServedCheckpoints() []*Entry { return readTree(c, c.findServedCheckpoints) }
+
+// ListBlocks returns up to limit consecutive blocks of the head's chain with slots in firstSlot..lastSlot.
+// It stops at a gap in the history, and returns ErrHistoryUnavailable if the range starts in one.
+func (c *Chain) ListBlocks(firstSlot, lastSlot uint64, limit int) (entries []*Entry, err error) {
+	c.treeMutex.RLock()
+	defer c.treeMutex.RUnlock()
+	var previous *Entry
+	for entry := range c.tree.scanEntries(makeKey(prefixCanonical, firstSlot)) {
+		if previous == nil && entry.Header.Slot > firstSlot {
+			previous = c.tree.findAtOrBefore(firstSlot)
+		}
+		if previous != nil && entry.Header.ParentRoot != previous.Root {
+			if len(entries) == 0 {
+				err = fmt.Errorf("slot=%d: %w", firstSlot, ErrHistoryUnavailable)
+			}
+			break
+		}
+		if entry.Header.Slot > lastSlot || len(entries) == limit {
+			break
+		}
+		entries, previous = append(entries, entry), entry
+	}
+	return entries, err
+}
+
+// ListBlocksAfter implements REQ-BLOCKS-1.
+func (c *Chain) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error) {
+	for _, root := range locator {
+		start := c.GetEntry(root)
+		if start == nil {
+			continue
+		}
+		if isCanonical, _ := c.GetStanding(start); !isCanonical {
+			continue
+		}
+		entries, err := c.ListBlocks(start.Header.Slot+1, types.MaxSlot, limit)
+		if len(entries) == 0 || entries[0].Header.ParentRoot == root {
+			return entries, err
+		}
+		break
+	}
+	return nil, fmt.Errorf("no successor of a locator root: %w", ErrHistoryUnavailable)
+}
+
+// GetLocator returns the head, its ancestors at distances 1, 2, 4 and so on, and the finalized block (SYNC-FETCH-2).
+func (c *Chain) GetLocator() []types.Root {
+	return readTree(c, func(view *View) (roots []types.Root) {
+		entry := view.Head
+		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
+			if distance&(distance-1) == 0 {
+				roots = append(roots, entry.Root)
+			}
+			entry = c.tree.requireEntry(entry.Header.ParentRoot)
+		}
+		return append(roots, view.Finalized.Root)
+	})
+}
+
+// FindByStateRoot searches the unfinalized part of the head's chain, the finalized block and the served checkpoints.
+func (c *Chain) FindByStateRoot(stateRoot types.Root) *Entry {
+	return readTree(c, func(view *View) *Entry {
+		checkpoints := c.findServedCheckpoints(view)
+		if index := slices.IndexFunc(checkpoints, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
+			return checkpoints[index]
+		}
+		for entry := range c.tree.scanEntries(makeKey(prefixCanonical, view.Finalized.Header.Slot)) {
+			if entry.Header.StateRoot == stateRoot {
+				return entry
+			}
+		}
+		return nil
+	})
+}
+
+// ReadEncodedBlock returns the SSZ bytes of a block, which the store has checked against its checksums.
+func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
+	if entry.Header.Height == 0 {
+		return types.Encode(&types.SignedBlock{Header: entry.Header}), nil
+	}
+	encoded, err := c.tree.ReadBlock(entry.Location)
+	if header := types.Encode(&entry.Header); err == nil && string(encoded[:min(len(encoded), len(header))]) != string(header) {
+		return nil, fmt.Errorf("the block at location=%d is not root=%s", entry.Location, entry.Root)
+	}
+	return encoded, err
+}
+
+// ReadBlock returns a stored block.
+func (c *Chain) ReadBlock(entry *Entry) (*types.Block, error) {
+	encoded, err := c.ReadEncodedBlock(entry)
+	if err != nil {
+		return nil, err
+	}
+	return types.DecodeBlock(encoded)
+}
+
+// Inclusion is a transfer on the head's chain.
+type Inclusion struct {
+	TransferRecord
+	Block *Entry
+}
+
+// FindTransfer returns the transfer of the head's chain with a sender and nonce, or nil if no stored block has it.
+func (c *Chain) FindTransfer(sender, nonce uint64) (*Inclusion, error) {
+	c.treeMutex.RLock()
+	defer c.treeMutex.RUnlock()
+	var block *Entry
+	record, err := c.tree.FindTransfer(sender, nonce, func(slot, location uint64) bool {
+		block = c.tree.findAtOrBefore(slot)
+		return block.Location == location
+	})
+	if record == nil {
+		return nil, err
+	}
+	return &Inclusion{*record, block}, nil
+}
+
+// FindRecord returns the first adopted record whose source block is at or above slot, or nil (NODE-STORE-5).
+func (c *Chain) FindRecord(slot uint64) []byte {
+	return readTree(c, func(*View) []byte {
+		for _, encoded := range c.tree.scan(makeKey(prefixRecord, slot)) {
+			return encoded
+		}
+		return nil
+	})
+}
+
+// ListHandoffs returns consecutive handoffs from a set number on, within maxBytes of encoding.
+func (c *Chain) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs {
+	return readTree(c, func(*View) *types.Handoffs {
+		var handoffs types.Handoffs
+		for _, encoded := range c.tree.scan(makeKey(prefixHandoff, firstSetNumber)) {
+			if maxBytes -= len(encoded) + 4; maxBytes < 0 {
+				break
+			}
+			handoffs.Records = append(handoffs.Records, *decodeValue[types.FinalizedRecord](c.tree.Store, encoded))
+		}
+		return &handoffs
+	})
+}
+
+// GetAnchor implements REQ-ANCHOR-1. It returns nil if the node has none.
+func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) {
+	view := c.GetView()
+	if view.Record == nil || c.GetEpoch(view.SourceSlot) == 0 || !c.IsPinEstablished() {
+		return nil, nil
+	}
+	source, err := c.OpenState(view.Checkpoint)
+	if err != nil || source == nil {
+		return nil, err
+	}
+	anchor := &types.CheckpointAnchor{Record: *view.Record, Manifest: *source.GetManifest()}
+	for entry := view.Finalized; entry.Root != view.Checkpoint.Root; {
+		if entry = c.GetEntry(entry.Header.ParentRoot); entry == nil {
+			return nil, nil
+		}
+		anchor.Headers = append(anchor.Headers, entry.Header)
+	}
+	return anchor, nil
+}
+
+// IsTreeVoteData reports whether data is the vote data of a block in the tree (STF-VOTE-1), without a replay.
+func (c *Chain) IsTreeVoteData(data *types.VoteData) bool {
+	return readTree(c, func(view *View) bool {
+		entry := c.tree.getTreeEntry(data.BlockRoot, view.Finalized)
+		if entry == nil || entry.Header.Height == 0 || entry.Header.Slot != data.Slot ||
+			entry.Header.SetsRoot != data.SetsRoot || entry.Header.JustifiedSlot != data.Source.Slot {
+			return false
+		}
+		boundary := c.GetBoundary(data.Source.Slot)
+		for entry.Header.Slot > boundary && !c.tree.isCanonical(entry) {
+			entry = c.tree.requireEntry(entry.Header.ParentRoot)
+		}
+		if entry.Header.Slot > boundary {
+			entry = c.tree.findAtOrBefore(boundary)
+		}
+		return entry.Root == data.Source.Root
+	})
+}

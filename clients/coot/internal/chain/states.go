@@ -1,0 +1,212 @@
+package chain
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// snapshotIntervalBlocks bounds the replay after a restart in a stall (NODE-STORE-4).
+	snapshotIntervalBlocks = 64
+	// maxUnfinalizedSnapshots bounds their disk use.
+	maxUnfinalizedSnapshots = 3
+)
+
+func (c *Chain) findStateInMemory(root types.Root) *state.State {
+	switch view := c.GetView(); root {
+	case view.Head.Root:
+		return view.HeadState
+	case view.Finalized.Root:
+		return view.FinalizedState
+	}
+	cached, _ := c.states.Get(root)
+	return cached
+}
+
+// loadState returns a block's post-state if that needs no replay, and otherwise nil.
+func (c *Chain) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.State, error) {
+	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+		return loaded, nil
+	}
+	if entry.Header.Height == 0 {
+		return c.options.LoadGenesis()
+	}
+	if _, isStored := snapshots[entry.getSnapshotID()]; !isStored {
+		return nil, nil
+	}
+	source, err := c.tree.OpenSnapshot(entry.getSnapshotID())
+	var loaded *state.State
+	if err == nil {
+		loaded, err = state.Load(source, entry.Header.StateRoot, c.GetView().HeadState)
+	}
+	if err != nil {
+		c.options.Logger.Warn("discarding a damaged snapshot", "slot", entry.Header.Slot, "error", err)
+		c.tree.DeleteSnapshot(entry.getSnapshotID())
+	}
+	return loaded, nil
+}
+
+// computeState returns a block's post-state, replaying from the nearest ancestor that has one.
+// With an error it also returns the block that could not be replayed. The caller holds importMutex.
+func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, err error) {
+	if post = c.findStateInMemory(target.Root); post != nil {
+		return post, nil, nil
+	}
+	snapshots := c.tree.ListSnapshots()
+	var path []types.Root
+	for entry := target; ; {
+		if post, err = c.loadState(entry, snapshots); err != nil {
+			return nil, entry, err
+		} else if post != nil {
+			break
+		}
+		parent := c.tree.getEntry(entry.Header.ParentRoot)
+		if parent == nil {
+			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d", entry.Header.Slot)
+		}
+		path, entry = append(path, entry.Root), parent
+	}
+	for _, root := range slices.Backward(path) {
+		entry := c.tree.requireEntry(root)
+		block, err := c.ReadBlock(entry)
+		if err == nil {
+			post, err = c.Replay(post, block)
+		}
+		if err != nil {
+			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Slot, err)
+		}
+	}
+	c.addState(target.Root, post)
+	return post, nil, nil
+}
+
+func (c *Chain) addState(root types.Root, post *state.State) {
+	c.states.Add(root, post)
+	c.committees.Add(post.Committee.Root, post.Committee)
+}
+
+// getState is computeState that returns nil after it has discarded a block that fails on replay.
+func (e *edit) getState(entry *Entry) *state.State {
+	post, failed, err := e.chain.computeState(entry)
+	if err != nil {
+		e.discard(failed, err)
+	}
+	return post
+}
+
+// discard removes an unfinalized block and its descendants (NODE-STORE-3).
+func (e *edit) discard(failed *Entry, cause error) {
+	tree := e.chain.tree
+	if failed.Header.Slot <= e.Finalized.Header.Slot {
+		tree.Fail(fmt.Errorf("finalized data is damaged: %w", cause))
+	}
+	e.chain.options.Logger.Warn("discarding a stored block and its descendants", "root", failed.Root, "error", cause)
+	if tree.isCanonical(failed) {
+		e.setHead(tree.requireEntry(failed.Header.ParentRoot))
+	}
+	tree.removeSide(failed)
+	e.chooseHead()
+	e.needsCommit = true
+}
+
+func (e *edit) resolveHeadState() {
+	for e.HeadState = nil; e.HeadState == nil; {
+		if e.Head.Root == e.Finalized.Root {
+			e.HeadState = e.FinalizedState
+		} else {
+			e.HeadState = e.getState(e.Head)
+		}
+	}
+}
+
+// GetTreeState returns the post-state of a block of the tree, or nil. It waits for a running import, and may replay.
+func (c *Chain) GetTreeState(root types.Root) *state.State {
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	return c.getTreeState(root)
+}
+
+func (c *Chain) getTreeState(root types.Root) *state.State {
+	entry := c.tree.getTreeEntry(root, c.GetView().Finalized)
+	if entry == nil {
+		return nil
+	}
+	post, failed, err := c.computeState(entry)
+	if err != nil {
+		c.change(func(edit *edit) { edit.discard(failed, err) })
+	}
+	return post
+}
+
+// findServedCheckpoints returns the stored ones among the checkpoints of a view's two latest finalized epochs, older first.
+func (c *Chain) findServedCheckpoints(view *View) []*Entry {
+	if epochStart := c.GetEpochStart(view.SourceSlot); epochStart > 0 {
+		if previous := c.tree.findAncestorAt(epochStart - c.SlotsPerEpoch); previous != nil && previous.Root != view.Checkpoint.Root {
+			return []*Entry{previous, view.Checkpoint}
+		}
+	}
+	return []*Entry{view.Checkpoint}
+}
+
+// maintainSnapshots saves the states of new checkpoints, and one of the head every snapshotIntervalBlocks.
+func (e *edit) maintainSnapshots() {
+	c, old := e.chain, e.update.Old
+	if e.Head.Root == old.Head.Root && e.Checkpoint.Root == old.Checkpoint.Root {
+		return
+	}
+	snapshots := c.tree.ListSnapshots()
+	save := func(entry *Entry, post *state.State) {
+		c.tree.SaveSnapshot(entry.getSnapshotID(), post)
+		snapshots[entry.getSnapshotID()] = false
+	}
+	isKept := map[SnapshotID]bool{}
+	for _, checkpoint := range c.findServedCheckpoints(e.View) {
+		isKept[checkpoint.getSnapshotID()] = true
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && checkpoint.Header.Slot >= old.Finalized.Header.Slot {
+			if post := e.getState(checkpoint); post != nil {
+				save(checkpoint, post)
+			}
+		}
+	}
+	canonical := slices.DeleteFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool {
+		entry := c.tree.getEntry(id.BlockRoot)
+		return entry == nil || !c.tree.isCanonical(entry)
+	})
+	slices.SortFunc(canonical, func(left, right SnapshotID) int { return cmp.Compare(right.Height, left.Height) })
+	if newest := append(canonical, SnapshotID{})[0]; e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks {
+		save(e.Head, e.HeadState)
+		canonical = slices.Insert(canonical, 0, e.Head.getSnapshotID())
+	}
+	// Deletions become durable before this edit is committed, so the base of the previous finalized state stays.
+	for index, id := range canonical {
+		isBase := id.Height <= old.Finalized.Header.Height
+		isKept[id] = isKept[id] || isBase || index < maxUnfinalizedSnapshots
+		if isBase {
+			break
+		}
+	}
+	for id := range snapshots {
+		if !isKept[id] {
+			c.tree.DeleteSnapshot(id)
+		}
+	}
+}
+
+// OpenState returns the state of the head, the finalized block, one of the two latest checkpoints or a cached block; otherwise nil.
+func (c *Chain) OpenState(entry *Entry) (state.Source, error) {
+	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+		return loaded, nil
+	}
+	if _, isStored := c.tree.ListSnapshots()[entry.getSnapshotID()]; isStored {
+		return c.tree.OpenSnapshot(entry.getSnapshotID())
+	}
+	if entry.Header.Height == 0 && c.GetServedCheckpoints()[0].Root == entry.Root {
+		return c.options.LoadGenesis()
+	}
+	return nil, nil
+}

@@ -1,0 +1,77 @@
+package chain
+
+import (
+	"errors"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// ErrHistoryUnavailable reports data that the node has pruned or not yet backfilled.
+var ErrHistoryUnavailable = errors.New("history unavailable")
+
+// BlockKind says why a block is stored.
+type BlockKind uint8
+
+// The kinds of stored blocks. Only an imported block has passed the transition on this node.
+const (
+	KindImported BlockKind = iota + 1
+	KindBackfilled
+	KindFailed
+)
+
+// SnapshotID names the stored post-state of a block.
+type SnapshotID struct {
+	Height    uint64
+	BlockRoot types.Root
+}
+
+// TransferRecord is a transfer found in a stored block.
+type TransferRecord struct {
+	Signed types.SignedTransfer
+	Result uint8
+	Index  int
+}
+
+// Table is an ordered key-value table. Reads see writes that are not committed yet.
+type Table interface {
+	// Get returns nil for a missing key.
+	Get(key []byte) []byte
+	Put(key, value []byte)
+	Delete(key []byte)
+	// FindAtOrAfter and FindAtOrBefore return the nearest entry, or a nil key.
+	FindAtOrAfter(key []byte) (foundKey, value []byte)
+	FindAtOrBefore(key []byte) (foundKey, value []byte)
+}
+
+// Store is all the I/O that a Chain needs. It is safe for concurrent use. A method without
+// an error result does not return if the disk fails (NODE-STORE-2).
+type Store interface {
+	Table
+	// Commit atomically makes the table, and all blocks appended so far, durable.
+	Commit()
+
+	// AppendBlock returns the block's location, which is positive and above all earlier ones.
+	AppendBlock(block *types.Block, kind BlockKind) uint64
+	// SyncBlocks makes all appended blocks durable.
+	SyncBlocks()
+	// VisitUncommittedBlocks visits the imported blocks that were appended after the last Commit of the previous run.
+	VisitUncommittedBlocks(visit func(header *types.SignedBlockHeader, location uint64))
+	ReadBlock(location uint64) ([]byte, error)
+	// FindTransfer searches the blocks that isCanonical accepts. It returns nil if none has the nonce.
+	FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (*TransferRecord, error)
+	// PruneBlocks may delete the blocks below a slot.
+	PruneBlocks(slot uint64)
+
+	// SaveSnapshot and DeleteSnapshot take effect at once for readers, and become durable in the order of the calls.
+	SaveSnapshot(id SnapshotID, source state.Source)
+	DeleteSnapshot(id SnapshotID)
+	// SyncSnapshots waits until they are durable.
+	SyncSnapshots()
+	// ListSnapshots maps each snapshot to whether it is durable.
+	ListSnapshots() map[SnapshotID]bool
+	OpenSnapshot(id SnapshotID) (state.Source, error)
+
+	// Fail reports damage that the chain cannot repair, and does not return.
+	Fail(err error)
+}

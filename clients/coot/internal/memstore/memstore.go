@@ -1,0 +1,171 @@
+// Package memstore is a chain.Store in memory, for the vector runner and for simulations. It can lose what is not durable.
+package memstore
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+type row struct {
+	key   string
+	value []byte
+}
+
+type storedBlock struct {
+	*types.Block
+	kind chain.BlockKind
+}
+
+// Store implements chain.Store. The zero value is an empty store.
+type Store struct {
+	mutex                       sync.Mutex
+	rows, committedRows         []row
+	blocks                      []storedBlock // A block's location is its index plus one.
+	syncedCount, committedCount int
+	snapshots                   map[chain.SnapshotID]state.Source
+}
+
+// LoseUnsynced drops everything that a power loss may drop.
+func (s *Store) LoseUnsynced() {
+	defer s.lock()()
+	s.rows, s.blocks = slices.Clone(s.committedRows), s.blocks[:s.syncedCount]
+}
+
+func (s *Store) lock() (unlock func()) {
+	s.mutex.Lock()
+	return s.mutex.Unlock
+}
+
+func (s *Store) search(key []byte) (int, bool) {
+	return slices.BinarySearchFunc(s.rows, key, func(row row, key []byte) int { return slices.Compare([]byte(row.key), key) })
+}
+
+func (s *Store) getRow(index int) (key, value []byte) {
+	if index < 0 || index >= len(s.rows) {
+		return nil, nil
+	}
+	return []byte(s.rows[index].key), s.rows[index].value
+}
+
+func (s *Store) Get(key []byte) []byte {
+	defer s.lock()()
+	if index, isFound := s.search(key); isFound {
+		return s.rows[index].value
+	}
+	return nil
+}
+
+func (s *Store) Put(key, value []byte) {
+	defer s.lock()()
+	index, isFound := s.search(key)
+	if !isFound {
+		s.rows = slices.Insert(s.rows, index, row{})
+	}
+	s.rows[index] = row{string(key), slices.Clone(value)}
+}
+
+func (s *Store) Delete(key []byte) {
+	defer s.lock()()
+	if index, isFound := s.search(key); isFound {
+		s.rows = slices.Delete(s.rows, index, index+1)
+	}
+}
+
+func (s *Store) FindAtOrAfter(key []byte) (foundKey, value []byte) {
+	defer s.lock()()
+	index, _ := s.search(key)
+	return s.getRow(index)
+}
+
+func (s *Store) FindAtOrBefore(key []byte) (foundKey, value []byte) {
+	defer s.lock()()
+	index, isFound := s.search(key)
+	if !isFound {
+		index--
+	}
+	return s.getRow(index)
+}
+
+func (s *Store) Commit() {
+	defer s.lock()()
+	s.committedRows, s.syncedCount, s.committedCount = slices.Clone(s.rows), len(s.blocks), len(s.blocks)
+}
+
+func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
+	defer s.lock()()
+	s.blocks = append(s.blocks, storedBlock{block, kind})
+	return uint64(len(s.blocks))
+}
+
+func (s *Store) SyncBlocks() {
+	defer s.lock()()
+	s.syncedCount = len(s.blocks)
+}
+
+func (s *Store) getBlocks() []storedBlock {
+	defer s.lock()()
+	return s.blocks
+}
+
+func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint64)) {
+	for index, block := range s.getBlocks() {
+		if header := block.GetSignedHeader(); index >= s.committedCount && block.kind == chain.KindImported {
+			visit(&header, uint64(index+1))
+		}
+	}
+}
+
+func (s *Store) ReadBlock(location uint64) ([]byte, error) {
+	return s.getBlocks()[location-1].Encoded, nil
+}
+
+func (s *Store) FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (*chain.TransferRecord, error) {
+	for blockIndex, block := range s.getBlocks() {
+		for index, signed := range block.Body.Transfers {
+			if signed.Transfer.Sender == sender && signed.Transfer.Nonce == nonce && isCanonical(block.Header.Slot, uint64(blockIndex+1)) {
+				return &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index}, nil
+			}
+		}
+	}
+	return nil, nil
+}
+
+func (s *Store) PruneBlocks(uint64) {}
+func (s *Store) SyncSnapshots()     {}
+func (s *Store) Fail(err error)     { panic(err) }
+
+func (s *Store) SaveSnapshot(id chain.SnapshotID, source state.Source) {
+	defer s.lock()()
+	if s.snapshots == nil {
+		s.snapshots = map[chain.SnapshotID]state.Source{}
+	}
+	s.snapshots[id] = source
+}
+
+func (s *Store) DeleteSnapshot(id chain.SnapshotID) {
+	defer s.lock()()
+	delete(s.snapshots, id)
+}
+
+func (s *Store) ListSnapshots() map[chain.SnapshotID]bool {
+	defer s.lock()()
+	listed := map[chain.SnapshotID]bool{}
+	for id := range maps.Keys(s.snapshots) {
+		listed[id] = true
+	}
+	return listed
+}
+
+func (s *Store) OpenSnapshot(id chain.SnapshotID) (state.Source, error) {
+	defer s.lock()()
+	if source := s.snapshots[id]; source != nil {
+		return source, nil
+	}
+	return nil, fmt.Errorf("no snapshot of height=%d", id.Height)
+}

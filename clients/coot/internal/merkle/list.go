@@ -1,0 +1,219 @@
+package merkle
+
+import (
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+)
+
+const (
+	// fanout is the number of children of a node and of elements in a page: two binary levels.
+	fanout = 4
+	// hashBatchLength pages or nodes are hashed in one call, whose scratch memory fits the L2 cache.
+	hashBatchLength = 256
+	// ScratchChunksPerElement is the scratch memory that a HashFunc gets for each element.
+	ScratchChunksPerElement = 4
+)
+
+// HashFunc writes the root of each element to the start of scratch.
+type HashFunc[T any] func(elements []T, scratch []Chunk)
+
+// Schema describes a list type.
+type Schema[T any] struct {
+	height  int
+	hash    HashFunc[T]
+	batches sync.Pool
+}
+
+type hashBatch[T any] struct {
+	elements [hashBatchLength * fanout]T
+	scratch  [hashBatchLength * fanout * ScratchChunksPerElement]Chunk
+}
+
+// NewSchema describes List[T, 2^height]. The height must be even and at least 4.
+func NewSchema[T any](height int, hash HashFunc[T]) *Schema[T] {
+	return &Schema[T]{height: height, hash: hash, batches: sync.Pool{New: func() any { return new(hashBatch[T]) }}}
+}
+
+// node has pages as children at height 4 and nodes above it. A zero entry of roots marks
+// a child that an Editor has copied and owns; a committed node has none.
+type node[T any] struct {
+	nodes [fanout]*node[T]
+	pages [fanout]*[fanout]T
+	roots [fanout]Chunk
+}
+
+func newNode[T any](height int) *node[T] {
+	zero := zeroRoots[height-2]
+	return &node[T]{roots: [fanout]Chunk{zero, zero, zero, zero}}
+}
+
+func getChildIndex(index uint64, height int) int { return int(index >> (height - 2) % fanout) }
+
+// List is an immutable SSZ list. Versions share every subtree that did not change.
+type List[T any] struct {
+	schema *Schema[T]
+	top    *node[T]
+	length uint64
+}
+
+// NewList returns the empty list.
+func (s *Schema[T]) NewList() List[T] { return List[T]{schema: s, top: newNode[T](s.height)} }
+
+// Len returns the number of elements.
+func (l *List[T]) Len() uint64 { return l.length }
+
+func (l *List[T]) findNode(index uint64, height int) *node[T] {
+	current := l.top
+	for currentHeight := l.schema.height; currentHeight > height; currentHeight -= 2 {
+		current = current.nodes[getChildIndex(index, currentHeight)]
+	}
+	return current
+}
+
+// Get returns the element at index, or nil past the end. The caller must not modify it.
+func (l *List[T]) Get(index uint64) *T {
+	if index >= l.length {
+		return nil
+	}
+	return &l.findNode(index, 4).pages[getChildIndex(index, 4)][index%fanout]
+}
+
+// GetSubtreeRoot returns the root of the 2^height elements around index. The height must be even and index below Len.
+func (l *List[T]) GetSubtreeRoot(index uint64, height int) Chunk {
+	return l.findNode(index, height+2).roots[getChildIndex(index, height+2)]
+}
+
+// ComputeRoot returns hash_tree_root of the list.
+func (l *List[T]) ComputeRoot() Chunk {
+	roots := &l.top.roots
+	return MixLength(HashPair(HashPair(roots[0], roots[1]), HashPair(roots[2], roots[3])), l.length)
+}
+
+// VisitChanges calls visit, in ascending order, for each index whose element differs from base's or is not in base.
+// It skips equal subtrees, so its cost follows the difference.
+func VisitChanges[T comparable](base, list *List[T], visit func(index uint64, element *T)) {
+	var walk func(old, current *node[T], height int, start uint64)
+	walk = func(old, current *node[T], height int, start uint64) {
+		if old == nil {
+			old = newNode[T](height)
+		}
+		for child := range fanout {
+			childStart := start + uint64(child)<<(height-2)
+			if childStart >= list.length || old.roots[child] == current.roots[child] {
+				continue
+			}
+			if height > 4 {
+				walk(old.nodes[child], current.nodes[child], height-2, childStart)
+				continue
+			}
+			for offset := range min(fanout, list.length-childStart) {
+				if element := &current.pages[child][offset]; childStart+offset >= base.length || *element != old.pages[child][offset] {
+					visit(childStart+offset, element)
+				}
+			}
+		}
+	}
+	walk(base.top, list.top, list.schema.height, 0)
+}
+
+// Editor derives a new version of a list. Its embedded List reads the edited elements; roots are valid only after Commit.
+type Editor[T any] struct {
+	List[T]
+	// copied[h/2] lists the copied subtrees of height h.
+	copied [][]childReference[T]
+}
+
+type childReference[T any] struct {
+	parent *node[T]
+	index  uint64 // Of any element below the child.
+}
+
+// Edit returns an editor. The list itself never changes.
+func (l *List[T]) Edit() *Editor[T] {
+	top := *l.top
+	return &Editor[T]{List[T]{l.schema, &top, l.length}, make([][]childReference[T], l.schema.height/2)}
+}
+
+// GetMutable returns the element at index, which must be below Len, for modification until Commit.
+func (e *Editor[T]) GetMutable(index uint64) *T {
+	current := e.top
+	for height := e.schema.height; ; height -= 2 {
+		child := getChildIndex(index, height)
+		if current.roots[child] != (Chunk{}) {
+			e.copyChild(current, child, height-2, index)
+		}
+		if height == 4 {
+			return &current.pages[child][index%fanout]
+		}
+		current = current.nodes[child]
+	}
+}
+
+func (e *Editor[T]) copyChild(parent *node[T], child, childHeight int, index uint64) {
+	parent.roots[child] = Chunk{}
+	e.copied[childHeight/2] = append(e.copied[childHeight/2], childReference[T]{parent, index})
+	switch {
+	case childHeight == 2:
+		page := new([fanout]T)
+		if parent.pages[child] != nil {
+			*page = *parent.pages[child]
+		}
+		parent.pages[child] = page
+	case parent.nodes[child] == nil:
+		parent.nodes[child] = newNode[T](childHeight)
+	default:
+		copied := *parent.nodes[child]
+		parent.nodes[child] = &copied
+	}
+}
+
+// Append adds an element. The caller enforces the list's limit.
+func (e *Editor[T]) Append(element T) {
+	e.length++
+	*e.GetMutable(e.length - 1) = element
+}
+
+// Commit hashes the modified subtrees level by level and returns the new version. The editor may be used further.
+func (e *Editor[T]) Commit() List[T] {
+	for level, references := range e.copied {
+		parallel.RunRanges(len(references), hashBatchLength, func(start, end int) {
+			e.hashChildren(references[start:end], 2*level)
+		})
+		e.copied[level] = references[:0]
+	}
+	committed, top := e.List, *e.top
+	e.top = &top
+	return committed
+}
+
+func (e *Editor[T]) hashChildren(references []childReference[T], height int) {
+	batch := e.schema.batches.Get().(*hashBatch[T])
+	defer e.schema.batches.Put(batch)
+	chunks := batch.scratch[:fanout*len(references)]
+	for position, reference := range references {
+		child := getChildIndex(reference.index, height+2)
+		if height == 2 {
+			copy(batch.elements[fanout*position:], reference.parent.pages[child][:])
+		} else {
+			copy(chunks[fanout*position:], reference.parent.nodes[child].roots[:])
+		}
+	}
+	if height == 2 {
+		e.schema.hash(batch.elements[:len(chunks)], batch.scratch[:len(chunks)*ScratchChunksPerElement])
+		for position, reference := range references {
+			usedLength := min(fanout, e.length-reference.index&^(fanout-1))
+			clear(chunks[fanout*position:][usedLength:fanout])
+		}
+	}
+	for position, root := range HashLevel(HashLevel(chunks)) {
+		references[position].parent.roots[getChildIndex(references[position].index, height+2)] = root
+	}
+}
+
+// ComputeElementsRoot returns the root at height of elements padded with zero chunks, without a length.
+func (s *Schema[T]) ComputeElementsRoot(elements []T, height int) Chunk {
+	scratch := make([]Chunk, len(elements)*ScratchChunksPerElement)
+	s.hash(elements, scratch)
+	return Merkleize(scratch[:len(elements)], 0, height)
+}

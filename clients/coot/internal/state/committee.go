@@ -1,0 +1,139 @@
+package state
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// Committee is a Sets value with its root and the union of its sets (SET-1). It is immutable.
+type Committee struct {
+	types.Sets
+	Root    types.Root
+	Entries []types.SetEntry
+	// isActive and isPending have one bit for each entry.
+	isActive, isPending types.Bits
+	// activeStakeSums[i] is the stake of Active[:i+1].
+	activeStakeSums []uint64
+}
+
+// NewCommittee derives the committee of sets, which it retains.
+func NewCommittee(sets types.Sets) *Committee {
+	committee := &Committee{Sets: sets, Root: types.ComputeRoot(&sets), Entries: sets.Active}
+	if len(sets.Pending) > 0 {
+		entries := slices.Concat(sets.Active, sets.Pending)
+		slices.SortStableFunc(entries, func(left, right types.SetEntry) int { return cmp.Compare(left.GroupID, right.GroupID) })
+		committee.Entries = slices.CompactFunc(entries, func(left, right types.SetEntry) bool { return left.GroupID == right.GroupID })
+	}
+	committee.isActive, committee.isPending = committee.markEntries(sets.Active), committee.markEntries(sets.Pending)
+	var sum uint64
+	for _, entry := range sets.Active {
+		sum += entry.Stake
+		committee.activeStakeSums = append(committee.activeStakeSums, sum)
+	}
+	return committee
+}
+
+func (c *Committee) markEntries(set []types.SetEntry) types.Bits {
+	marked := types.NewBits(len(c.Entries))
+	for _, entry := range set {
+		index, _ := FindEntry(c.Entries, entry.GroupID)
+		marked.Set(index)
+	}
+	return marked
+}
+
+// FindEntry returns the index of a group in an ascending set.
+func FindEntry(set []types.SetEntry, groupID uint64) (index int, isFound bool) {
+	return slices.BinarySearchFunc(set, groupID, func(entry types.SetEntry, id uint64) int { return cmp.Compare(entry.GroupID, id) })
+}
+
+// HoldsTwoThirds reports whether the entries that isSigner selects hold two thirds of set (SET-2).
+func HoldsTwoThirds(set []types.SetEntry, isSigner func(index int) bool) bool {
+	var signed, total uint64
+	for index := range set {
+		total += set[index].Stake
+		if isSigner(index) {
+			signed += set[index].Stake
+		}
+	}
+	return isTwoThirds(signed, total)
+}
+
+// isTwoThirds is 3*part >= 2*total without overflow.
+func isTwoThirds(part, total uint64) bool { return total-part <= part/2 }
+
+// IsQuorum implements SET-2 for a well-formed bitlist.
+func (c *Committee) IsQuorum(signers types.Bits) bool {
+	for _, membership := range []types.Bits{c.isActive, c.isPending} {
+		var signed, total uint64
+		for index := range membership.All {
+			total += c.Entries[index].Stake
+			if signers.Has(index) {
+				signed += c.Entries[index].Stake
+			}
+		}
+		if !isTwoThirds(signed, total) {
+			return false
+		}
+	}
+	return true
+}
+
+// IsWellFormed reports whether an aggregate has one bit for each entry (SET-4).
+func (c *Committee) IsWellFormed(aggregate *types.Aggregate) bool {
+	return aggregate.Bits.Len() == len(c.Entries)
+}
+
+// NewEmptyAggregate returns the aggregate with no signer.
+func (c *Committee) NewEmptyAggregate() types.Aggregate {
+	return types.Aggregate{Bits: types.NewBits(len(c.Entries)), Signature: types.EmptyAggregateSignature}
+}
+
+// GetProposer implements SET-3.
+func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
+	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+	var draw uint64
+	for word := range slices.Chunk(seed[:], 8) {
+		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.activeStakeSums[len(c.Active)-1])
+	}
+	index, _ := slices.BinarySearch(c.activeStakeSums, draw+1)
+	return &c.Active[index]
+}
+
+// GetDelta describes Pending relative to Active.
+func (c *Committee) GetDelta() (delta types.SetDelta) {
+	if len(c.Pending) == 0 {
+		return delta
+	}
+	for index, entry := range c.Entries {
+		if !c.isPending.Has(index) {
+			delta.Removed = append(delta.Removed, entry.GroupID)
+		} else if !c.isActive.Has(index) {
+			delta.Added = append(delta.Added, entry)
+		}
+	}
+	return delta
+}
+
+// RemoveEntries returns a copy of set without removed, and whether removed is ascending and all in set.
+func RemoveEntries(set []types.SetEntry, removed []uint64) (remaining []types.SetEntry, isValid bool) {
+	for _, entry := range set {
+		if len(removed) > 0 && removed[0] == entry.GroupID {
+			removed = removed[1:]
+		} else {
+			remaining = append(remaining, entry)
+		}
+	}
+	return remaining, len(removed) == 0
+}
+
+// CanBeQuorum reports whether groups with this total stake may hold two thirds of the active set.
+func (c *Committee) CanBeQuorum(stake uint64) bool {
+	total := c.activeStakeSums[len(c.Active)-1]
+	return isTwoThirds(min(stake, total), total)
+}

@@ -1,0 +1,106 @@
+// Package state holds the chain state as an immutable value whose versions share unchanged parts.
+package state
+
+import (
+	"encoding/binary"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// State is a block's post-state. Neither it nor anything that it refers to is modified after construction.
+type State struct {
+	// StateCore.Sets always equals Committee.Sets.
+	types.StateCore
+	Committee  *Committee
+	Validators merkle.List[types.Validator]
+	Accounts   merkle.List[types.Account]
+	// The roots of the core's lists that seldom change.
+	membersRoot, groupsRoot, revocationsRoot types.Root
+}
+
+func computeMembersRoot(members []types.Member) types.Root {
+	return types.ComputeRoot(&struct {
+		List []types.Member `ssz-max:"256"`
+	}{members})
+}
+
+func computeGroupsRoot(groups []types.Group) types.Root {
+	return types.ComputeRoot(&struct {
+		List []types.Group `ssz-max:"32768"`
+	}{groups})
+}
+
+func computeRevocationsRoot(revocations []types.Revocation) types.Root {
+	return types.ComputeRoot(&struct {
+		List []types.Revocation `ssz-max:"65536"`
+	}{revocations})
+}
+
+// newState returns a state with empty validator and account lists.
+func newState(core *types.StateCore) *State {
+	return &State{
+		StateCore: *core, Committee: NewCommittee(core.Sets),
+		Validators: validatorSchema.NewList(), Accounts: accountSchema.NewList(),
+		membersRoot: computeMembersRoot(core.Members), groupsRoot: computeGroupsRoot(core.Groups),
+		revocationsRoot: computeRevocationsRoot(core.Revocations),
+	}
+}
+
+// FromFlat builds the trees of a decoded state.
+func FromFlat(flat *types.FlatState) *State {
+	draft := newState(&flat.Core).Edit()
+	for _, validator := range flat.Validators {
+		draft.Validators.Append(validator)
+	}
+	for _, account := range flat.Accounts {
+		draft.Accounts.Append(account)
+	}
+	return draft.Commit()
+}
+
+// ComputeRoot returns root(state).
+func (s *State) ComputeRoot() types.Root {
+	const participationHeight = 13
+	participation := make([]byte, 0, 8*len(s.Participation))
+	for _, count := range s.Participation {
+		participation = binary.LittleEndian.AppendUint64(participation, count)
+	}
+	coreRoot := merkle.Merkleize([]merkle.Chunk{
+		s.ConfigRoot, merkle.EncodeUint64(s.Slot), merkle.EncodeUint64(s.Height),
+		merkle.HashPair(merkle.EncodeUint64(s.Justified.Slot), s.Justified.Root), s.ComputeRecentRootsRoot(), s.Committee.Root,
+		merkle.EncodeUint64(s.PendingSlot), merkle.EncodeUint64(s.TotalSupply), merkle.EncodeUint64(s.GovernanceNonce),
+		s.membersRoot, s.groupsRoot,
+		merkle.MixLength(merkle.MerkleizeBytes(participation, participationHeight), uint64(len(s.Participation))),
+		s.revocationsRoot,
+	}, 0, 4)
+	return combineRoots(coreRoot, s.Validators.ComputeRoot(), s.Accounts.ComputeRoot())
+}
+
+func combineRoots(core, validators, accounts types.Root) types.Root {
+	return merkle.Merkleize([]merkle.Chunk{core, validators, accounts}, 0, 2)
+}
+
+// ComputeRecentRootsRoot returns root(recent_roots).
+func (s *State) ComputeRecentRootsRoot() types.Root { return types.ComputeRoot(&s.RecentRoots) }
+
+// Summarize sets the header fields that STF-POST-1 and STF-POST-2 check.
+func (s *State) Summarize(header *types.BlockHeader) {
+	header.StateRoot, header.Height, header.JustifiedSlot = s.ComputeRoot(), s.Height, s.Justified.Slot
+	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, s.ComputeRecentRootsRoot()
+}
+
+// GetVoteData implements STF-VOTE-1 for the block whose post-state this is.
+func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
+	return types.VoteData{Slot: s.Slot, BlockRoot: blockRoot, Source: s.Justified, SetsRoot: s.Committee.Root}
+}
+
+// GetCredentialsVersion returns a value that changes when the members or the revocations do.
+func (s *State) GetCredentialsVersion() [2]types.Root {
+	return [2]types.Root{s.membersRoot, s.revocationsRoot}
+}
+
+// EstimateBytes returns the memory of a state that shares nothing: its elements and 192 bytes of tree for each 12.
+func (s *State) EstimateBytes() int {
+	return int(s.Validators.Len())*(ValidatorBytes+16) + int(s.Accounts.Len())*(AccountBytes+16) + len(s.Groups)*168
+}

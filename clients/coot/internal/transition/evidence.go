@@ -1,0 +1,92 @@
+package transition
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// Offence is block evidence or vote evidence, reduced to what the checks read.
+type Offence struct {
+	GroupID      uint64
+	signingRoots [2]types.Root
+	signatures   [2]types.BLSSignature
+}
+
+func rejectNotConflicting(firstGroup, firstSlot, secondGroup, secondSlot uint64) error {
+	return types.Reject("STF-EVIDENCE-1", "not_conflicting", "messages of group=%d at slot=%d and group=%d at slot=%d, expected two different ones of one group and slot",
+		firstGroup, firstSlot, secondGroup, secondSlot)
+}
+
+// GetBlockOffence implements STF-EVIDENCE-1.
+func (p *Processor) GetBlockOffence(evidence *types.BlockEvidence) (*Offence, error) {
+	first, second := &evidence.First.Header, &evidence.Second.Header
+	if first.Proposer != second.Proposer || first.Slot != second.Slot || *first == *second {
+		return nil, rejectNotConflicting(first.Proposer, first.Slot, second.Proposer, second.Slot)
+	}
+	return &Offence{
+		first.Proposer, [2]types.Root{p.GetHeaderSigningRoot(first), p.GetHeaderSigningRoot(second)},
+		[2]types.BLSSignature{evidence.First.Signature, evidence.Second.Signature},
+	}, nil
+}
+
+// GetVoteOffence implements STF-EVIDENCE-1.
+func (p *Processor) GetVoteOffence(evidence *types.VoteEvidence) (*Offence, error) {
+	first, second := &evidence.First, &evidence.Second
+	if first.GroupID != second.GroupID || first.Vote.Data.Slot != second.Vote.Data.Slot || first.Vote == second.Vote {
+		return nil, rejectNotConflicting(first.GroupID, first.Vote.Data.Slot, second.GroupID, second.Vote.Data.Slot)
+	}
+	return &Offence{
+		first.GroupID, [2]types.Root{p.GetVoteSigningRoot(&first.Vote), p.GetVoteSigningRoot(&second.Vote)},
+		[2]types.BLSSignature{first.Signature, second.Signature},
+	}, nil
+}
+
+// CheckOffender implements STF-EVIDENCE-2 and STF-EVIDENCE-3.
+func (o *Offence) CheckOffender(groups []types.Group) error {
+	if o.GroupID >= uint64(len(groups)) {
+		return types.Reject("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", o.GroupID, len(groups))
+	}
+	if groups[o.GroupID].IsConvicted {
+		return types.Reject("STF-EVIDENCE-3", "already_convicted", "group=%d is convicted", o.GroupID)
+	}
+	return nil
+}
+
+// VerifyOffence implements STF-EVIDENCE-4 for an offender that exists.
+func (p *Processor) VerifyOffence(offence *Offence, groups []types.Group) error {
+	for index, signingRoot := range offence.signingRoots {
+		if !p.VerifyGroupSignature(groups[offence.GroupID].PublicKey, signingRoot, offence.signatures[index]) {
+			return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "signature %d does not verify for group=%d", index, offence.GroupID)
+		}
+	}
+	return nil
+}
+
+func (r *run) applyBlockEvidence(evidence *types.BlockEvidence) error {
+	return r.convict(r.processor.GetBlockOffence(evidence))
+}
+
+func (r *run) applyVoteEvidence(evidence *types.VoteEvidence) error {
+	return r.convict(r.processor.GetVoteOffence(evidence))
+}
+
+// convict takes the result of STF-EVIDENCE-1 and implements the remaining rules.
+func (r *run) convict(offence *Offence, err error) error {
+	if err == nil {
+		err = offence.CheckOffender(r.Groups)
+	}
+	if err == nil && !r.isTrusted {
+		err = r.processor.VerifyOffence(offence, r.Groups)
+	}
+	if err != nil {
+		return err
+	}
+	r.Groups = slices.Clone(r.Groups)
+	group := &r.Groups[offence.GroupID]
+	group.IsConvicted, group.Stake = true, 0
+	for offset := range group.ValidatorCount {
+		r.Validators.GetMutable(group.FirstValidator + offset).Stake = 0
+	}
+	return nil
+}

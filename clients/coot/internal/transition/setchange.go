@@ -1,0 +1,117 @@
+package transition
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// changeSet implements GOV-SET-1 to GOV-SET-8.
+func (r *run) changeSet(_ uint64, change *types.ChangeSet) error {
+	if change.SetNumber != r.Sets.SetNumber {
+		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, r.Sets.SetNumber)
+	}
+	if len(r.Sets.Pending) > 0 {
+		return types.Reject("GOV-SET-2", "set_change_pending", "the change of slot=%d is pending", r.PendingSlot)
+	}
+	newSet, isValid := state.RemoveEntries(r.Sets.Active, change.Removed)
+	if !isValid || len(change.Removed)+len(change.Added) == 0 {
+		return types.Reject("GOV-SET-3", "invalid_set_change", "%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
+			len(change.Removed), len(change.Added))
+	}
+	validators, err := r.checkAddedGroups(change.Added)
+	if err != nil {
+		return err
+	}
+	groupKeys, err := r.sumGroupKeys(change.Added, validators)
+	if err != nil {
+		return err
+	}
+	registrations := make([][]types.GenesisValidator, len(change.Added))
+	for index, group := range change.Added {
+		entry := types.SetEntry{GroupID: uint64(len(r.Groups) + index), Member: group.Member, PublicKey: groupKeys[index]}
+		for _, validator := range group.Validators {
+			entry.Stake += validator.Stake
+			registrations[index] = append(registrations[index], types.GenesisValidator{PublicKey: validator.PublicKey, Stake: validator.Stake})
+		}
+		newSet = append(newSet, entry)
+	}
+	if len(newSet) == 0 || !r.isAnySetLive && !r.isLiveSet(newSet) {
+		return types.Reject("GOV-SET-7", "new_set_not_live", "the block's signers hold less than two thirds of the new set of %d groups", len(newSet))
+	}
+	r.Groups, r.Participation = slices.Clip(r.Groups), slices.Clip(r.Participation)
+	for index, group := range change.Added {
+		r.AppendGroup(group.Member, groupKeys[index], registrations[index])
+	}
+	r.setPending(newSet)
+	return nil
+}
+
+// checkAddedGroups implements the rest of GOV-SET-3, GOV-SET-4 and GOV-SET-5, and returns all new validators.
+func (r *run) checkAddedGroups(added []types.NewGroup) (validators []types.NewValidator, err error) {
+	for index, group := range added {
+		if !r.IsActiveMember(group.Member) || len(group.Validators) == 0 {
+			return nil, types.Reject("GOV-SET-3", "invalid_set_change", "added group %d has member=%d and %d validators, expected an active member and a validator",
+				index, group.Member, len(group.Validators))
+		}
+		validators = append(validators, group.Validators...)
+	}
+	keys := map[types.BLSKey]bool{}
+	for index, validator := range validators {
+		if index >= types.MaxNewValidators || validator.Stake == 0 || validator.Stake > types.MaxValidatorStake {
+			return nil, types.Reject("GOV-SET-3", "invalid_set_change", "new validator %d has stake=%d, expected at most %d validators with stakes in 1..%d",
+				index, validator.Stake, types.MaxNewValidators, types.MaxValidatorStake)
+		}
+		keys[validator.PublicKey] = true
+	}
+	groupCount, validatorCount := len(r.Groups)+len(added), int(r.Validators.Len())+len(validators)
+	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
+		return nil, types.Reject("GOV-SET-4", "registry_full", "group_count=%d validator_count=%d, expected at most %d and %d",
+			groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+	}
+	for index := range r.Validators.Len() {
+		delete(keys, r.Validators.Get(index).PublicKey)
+	}
+	if len(keys) != len(validators) {
+		return nil, types.Reject("GOV-SET-5", "duplicate_key", "%d new validators have %d distinct unregistered keys", len(validators), len(keys))
+	}
+	return validators, nil
+}
+
+// sumGroupKeys implements GOV-SET-6 and returns the key of each added group.
+func (r *run) sumGroupKeys(added []types.NewGroup, validators []types.NewValidator) (groupKeys []types.BLSKey, err error) {
+	keys := make([]bls.PublicKey, len(validators))
+	var invalidCount atomic.Int64
+	parallel.Run(len(validators), func(index int) {
+		var err error
+		keys[index], err = bls.ParsePublicKey(validators[index].PublicKey)
+		if err != nil || !r.isTrusted && !verifyPossession(&keys[index], &validators[index]) {
+			invalidCount.Add(1)
+		}
+	})
+	if invalidCount.Load() > 0 {
+		return nil, types.Reject("GOV-SET-6", "bad_possession_proof", "%d new validators have an invalid key or proof of possession", invalidCount.Load())
+	}
+	for index, group := range added {
+		var sum bls.KeySum
+		for range group.Validators {
+			sum.Add(&keys[0])
+			keys = keys[1:]
+		}
+		key := sum.GetKey()
+		if key.IsInfinity() {
+			return nil, types.Reject("GOV-SET-6", "bad_possession_proof", "the keys of added group %d sum to infinity", index)
+		}
+		groupKeys = append(groupKeys, key.Bytes())
+	}
+	return groupKeys, nil
+}
+
+func verifyPossession(key *bls.PublicKey, validator *types.NewValidator) bool {
+	signature, err := bls.ParseSignature(validator.PossessionProof)
+	return err == nil && bls.Verify(key, bls.HashPossession(validator.PublicKey), &signature)
+}

@@ -1,0 +1,90 @@
+package types
+
+import (
+	"crypto/sha256"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+)
+
+// Config is the part of the genesis that parameterizes the protocol.
+type Config struct {
+	GenesisTime          uint64
+	SlotDurationMs       uint64
+	SlotsPerEpoch        uint64
+	SlotsPerCheckpoint   uint64
+	MaxTransfersPerBlock uint64
+	VoteSubnetCount      uint64
+	Currency             [3]byte
+	CurrencyDecimals     uint8
+	IsDevelopment        bool
+}
+
+// GetSlotStart implements CLOCK-1.
+func (c *Config) GetSlotStart(slot int64) time.Time {
+	return time.UnixMilli(1000*int64(c.GenesisTime) + slot*int64(c.SlotDurationMs))
+}
+
+// GetSlotAt implements CLOCK-1. The result is negative before genesis.
+func (c *Config) GetSlotAt(now time.Time) int64 {
+	elapsedMs, durationMs := now.UnixMilli()-1000*int64(c.GenesisTime), int64(c.SlotDurationMs)
+	if elapsedMs%durationMs < 0 {
+		return elapsedMs/durationMs - 1
+	}
+	return elapsedMs / durationMs
+}
+
+// IsFuture implements CLOCK-2.
+func (c *Config) IsFuture(slot uint64, now time.Time) bool {
+	latestSlot := c.GetSlotAt(now.Add(ClockToleranceMs * time.Millisecond))
+	return latestSlot < 0 || slot > uint64(latestSlot)
+}
+
+// IsOlderThan reports whether slot < clock_slot - ageSlots.
+func (c *Config) IsOlderThan(slot uint64, ageSlots int64, now time.Time) bool {
+	oldestSlot := c.GetSlotAt(now) - ageSlots
+	return oldestSlot > 0 && slot < uint64(oldestSlot)
+}
+
+// GetEpoch implements CLOCK-3.
+func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
+
+// GetBoundary implements CLOCK-3.
+func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
+
+// GetDuration converts a number of slots to a duration.
+func (c *Config) GetDuration(slots float64) time.Duration {
+	return time.Duration(slots * float64(c.SlotDurationMs) * float64(time.Millisecond))
+}
+
+// GetMaxBlockBytes returns max_block_bytes.
+func (c *Config) GetMaxBlockBytes() int { return 129*int(c.MaxTransfersPerBlock) + 1_310_720 }
+
+// Domain separates the signatures of one object type on one chain (SIGN-1).
+type Domain Root
+
+// GetSigningRoot returns the 32 bytes that are signed for an object root.
+func (d Domain) GetSigningRoot(objectRoot Root) Root { return merkle.HashPair(objectRoot, d) }
+
+// Domains has the domain of each signed type.
+type Domains struct{ Block, Vote, Route, Transfer, Operation, Credential Domain }
+
+// Network identifies a chain.
+type Network struct {
+	Config
+	GenesisRoot Root
+	Domains     Domains
+}
+
+// NewNetwork derives the signing domains.
+func NewNetwork(config Config, genesisRoot Root) *Network {
+	derive := func(name string) Domain {
+		return sha256.Sum256(append([]byte("puddlewick/1/"+name), genesisRoot[:]...))
+	}
+	return &Network{config, genesisRoot, Domains{
+		derive("block"), derive("vote"), derive("route"), derive("transfer"), derive("operation"), derive("credential"),
+	}}
+}
+
+// GetEpochStart returns the first slot of a slot's epoch.
+func (c *Config) GetEpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }

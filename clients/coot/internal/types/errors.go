@@ -1,0 +1,28 @@
+package types
+
+import (
+	"errors"
+	"fmt"
+)
+
+// RuleError is a rejection under a rule of the specification.
+type RuleError struct {
+	Rule   string
+	Code   string
+	Detail string
+}
+
+// Reject returns a RuleError with a formatted detail.
+func Reject(rule, code, format string, arguments ...any) error {
+	return &RuleError{rule, code, fmt.Sprintf(format, arguments...)}
+}
+
+func (e *RuleError) Error() string { return e.Code + " (" + e.Rule + "): " + e.Detail }
+
+// GetCode returns the rejection code of err, or "" if it is no RuleError.
+func GetCode(err error) string {
+	if rejection, ok := errors.AsType[*RuleError](err); ok {
+		return rejection.Code
+	}
+	return ""
+}

@@ -1,0 +1,73 @@
+package types
+
+// The containers of finality-proofs.md.
+type (
+	FinalityProof struct {
+		Data   VoteData
+		Commit Aggregate
+	}
+	SetDelta struct {
+		Removed []uint64   `ssz-max:"32768"`
+		Added   []SetEntry `ssz-max:"1024"`
+	}
+	FinalizedRecord struct {
+		Proof        FinalityProof
+		SourceHeader BlockHeader
+		SetNumber    uint64
+		Delta        SetDelta
+	}
+	Handoffs struct {
+		Records []FinalizedRecord `ssz-max:"65536"`
+	}
+	StateManifest struct {
+		Core                         StateCore
+		ValidatorCount, AccountCount uint64
+		ValidatorChunkRoots          [][32]byte `ssz-max:"256"`
+		AccountChunkRoots            [][32]byte `ssz-max:"65536"`
+	}
+	CheckpointAnchor struct {
+		Record   FinalizedRecord
+		Headers  []BlockHeader `ssz-max:"32"`
+		Manifest StateManifest
+	}
+	CheckpointBundle struct {
+		Version  uint64
+		Handoffs Handoffs
+		Anchor   CheckpointAnchor
+		Block    SignedBlock
+		Chunks   [][]byte `ssz-max:"65792,294912"`
+	}
+	AncestorLink struct {
+		Header BlockHeader
+		Index  uint64
+		Branch [6][32]byte
+	}
+	Receipt struct {
+		Version        uint64
+		GenesisRoot    Root
+		Handoffs       Handoffs
+		Record         FinalizedRecord
+		Links          []AncestorLink `ssz-max:"65536"`
+		Transfer       SignedTransfer
+		TransferIndex  uint64
+		TransferBranch [23][32]byte
+		ResultsChunk   [32]byte
+		ResultsBranch  [18][32]byte
+	}
+)
+
+// IsEmpty reports whether the delta describes no pending set.
+func (d *SetDelta) IsEmpty() bool { return len(d.Removed) == 0 && len(d.Added) == 0 }
+
+// IsHandoff reports whether the record finalizes a set change (PROOF-HANDOFF-1).
+func (r *FinalizedRecord) IsHandoff() bool {
+	return !r.Delta.IsEmpty() && r.SourceHeader.SetsRoot == r.Proof.Data.SetsRoot
+}
+
+// GetAnchorHeader returns the header of the anchor block.
+func (a *CheckpointAnchor) GetAnchorHeader() *BlockHeader {
+	if len(a.Headers) == 0 {
+		return &a.Record.SourceHeader
+	}
+	return &a.Headers[len(a.Headers)-1]
+}

@@ -1,0 +1,116 @@
+package types
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+)
+
+// SignedTransferBytes is the encoded size of a SignedTransfer.
+const SignedTransferBytes = 128
+
+// The results of an included transfer.
+const (
+	ResultSettled uint8 = iota
+	ResultExpired
+	ResultInsufficientFunds
+	ResultUnknownRecipient
+	ResultInactiveMember
+)
+
+// Transfer is a payment order.
+type Transfer struct {
+	Sender       uint64     `json:"sender,string"`
+	Recipient    uint64     `json:"recipient,string"`
+	Amount       uint64     `json:"amount,string"`
+	Nonce        uint64     `json:"nonce,string"`
+	PreviousHash HashPrefix `json:"previous_hash"`
+	ExpirySlot   uint64     `json:"expiry_slot,string"`
+	Reference    Reference  `json:"reference"`
+}
+
+// SignedTransfer is a transfer with its sender's signature.
+type SignedTransfer struct {
+	Transfer  Transfer    `json:"transfer"`
+	Signature EdSignature `json:"signature"`
+}
+
+// GetPrefix returns the part of a transfer's hash that its successor repeats.
+func (r Root) GetPrefix() HashPrefix { return HashPrefix(r[:8]) }
+
+// TransferID identifies a transfer (SIGN-ID-1).
+type TransferID struct {
+	Sender, Nonce uint64
+	Hash          Root
+}
+
+func (id TransferID) MarshalText() ([]byte, error) {
+	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 48), id.Sender), id.Nonce)
+	return formatHex(append(encoded, id.Hash[:]...))
+}
+
+func (id *TransferID) UnmarshalText(text []byte) error {
+	var encoded [48]byte
+	err := ParseHex(encoded[:], text)
+	*id = TransferID{binary.BigEndian.Uint64(encoded[:]), binary.BigEndian.Uint64(encoded[8:]), Root(encoded[16:])}
+	return err
+}
+
+// transferBatchLength transfers are hashed in one call, in 64 KiB of scratch memory.
+const transferBatchLength = 256
+
+type transferScratch [8 * transferBatchLength]merkle.Chunk
+
+var transferScratchPool = sync.Pool{New: func() any { return new(transferScratch) }}
+
+// runTransferBatches calls task for consecutive ranges, on all cores, each with scratch memory.
+func runTransferBatches(transferCount int, task func(start, end int, scratch []merkle.Chunk)) {
+	parallel.RunRanges(transferCount, transferBatchLength, func(start, end int) {
+		scratch := transferScratchPool.Get().(*transferScratch)
+		defer transferScratchPool.Put(scratch)
+		task(start, end, scratch[:])
+	})
+}
+
+// HashTransfers returns root(transfer) for each transfer.
+func HashTransfers(transfers []SignedTransfer) []Root {
+	hashes := make([]Root, len(transfers))
+	runTransferBatches(len(transfers), func(start, end int, scratch []merkle.Chunk) {
+		chunks := scratch[:8*(end-start)]
+		clear(chunks)
+		for index := range end - start {
+			transfer, fields := &transfers[start+index].Transfer, chunks[8*index:8*index+8]
+			binary.LittleEndian.PutUint64(fields[0][:], transfer.Sender)
+			binary.LittleEndian.PutUint64(fields[1][:], transfer.Recipient)
+			binary.LittleEndian.PutUint64(fields[2][:], transfer.Amount)
+			binary.LittleEndian.PutUint64(fields[3][:], transfer.Nonce)
+			copy(fields[4][:], transfer.PreviousHash[:])
+			binary.LittleEndian.PutUint64(fields[5][:], transfer.ExpirySlot)
+			copy(fields[6][:], transfer.Reference[:])
+		}
+		for index, hash := range merkle.HashLevel(merkle.HashLevel(merkle.HashLevel(chunks))) {
+			hashes[start+index] = hash
+		}
+	})
+	return hashes
+}
+
+// computeTransfersRoot returns the root of List[SignedTransfer, MAX_TRANSFERS], given HashTransfers(transfers).
+func computeTransfersRoot(transfers []SignedTransfer, hashes []Root) Root {
+	const batchHeight, listHeight = 8, 19
+	batchRoots := make([]merkle.Chunk, (len(transfers)+transferBatchLength-1)/transferBatchLength)
+	runTransferBatches(len(transfers), func(start, end int, scratch []merkle.Chunk) {
+		signatures, fields := scratch[:2*(end-start)], scratch[2*transferBatchLength:][:2*(end-start)]
+		for index := range end - start {
+			signature := &transfers[start+index].Signature
+			signatures[2*index], signatures[2*index+1] = merkle.Chunk(signature[:32]), merkle.Chunk(signature[32:])
+		}
+		for index, signatureRoot := range merkle.HashLevel(signatures) {
+			fields[2*index], fields[2*index+1] = hashes[start+index], signatureRoot
+		}
+		batchRoots[start/transferBatchLength] = merkle.Merkleize(merkle.HashLevel(fields), 0, batchHeight)
+	})
+	return merkle.MixLength(merkle.Merkleize(batchRoots, batchHeight, listHeight), uint64(len(transfers)))
+}

@@ -1,0 +1,152 @@
+// Package verify checks the signatures of protocol objects, and caches what is costly to repeat.
+package verify
+
+import (
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/edbatch"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	messageCacheLength  = 64
+	verifiedCacheLength = 64
+)
+
+// Verifier verifies signatures for one network. It is safe for concurrent use.
+type Verifier struct {
+	*types.Network
+	transfers *edbatch.Verifier
+	keys      *lru.Cache[types.BLSKey, *bls.PublicKey] // nil marks an invalid key.
+	verified  *lru.Cache[signedMessage, struct{}]
+	// messageMutex makes concurrent users of one message share one hash to the curve.
+	messageMutex sync.Mutex
+	messages     *lru.Cache[types.Root, *bls.Message]
+}
+
+type signedMessage struct {
+	key         types.BLSKey
+	signingRoot types.Root
+	signature   types.BLSSignature
+}
+
+// New returns a verifier with empty caches.
+func New(network *types.Network) *Verifier {
+	return &Verifier{
+		Network: network, transfers: edbatch.NewVerifier(),
+		keys:     limits.NewCache[types.BLSKey, *bls.PublicKey](types.MaxGroups),
+		verified: limits.NewCache[signedMessage, struct{}](verifiedCacheLength),
+		messages: limits.NewCache[types.Root, *bls.Message](messageCacheLength),
+	}
+}
+
+// GetUsage reports the caches.
+func (v *Verifier) GetUsage() []limits.Usage {
+	return []limits.Usage{
+		limits.CountUsage("bls_keys", v.keys.Len(), types.MaxGroups, 288),
+		limits.CountUsage("bls_messages", v.messages.Len()+v.verified.Len(), messageCacheLength+verifiedCacheLength, 448),
+		{Name: "ed25519_keys", Bytes: edbatch.KeyCacheBytes, LimitBytes: edbatch.KeyCacheBytes},
+	}
+}
+
+func (v *Verifier) getKey(encoded types.BLSKey) *bls.PublicKey {
+	key, isCached := v.keys.Get(encoded)
+	if !isCached {
+		if parsed, err := bls.ParsePublicKey(encoded); err == nil {
+			key = &parsed
+		}
+		v.keys.Add(encoded, key)
+	}
+	return key
+}
+
+// LoadKeys decompresses a committee's keys ahead of their first use.
+func (v *Verifier) LoadKeys(committee *state.Committee) {
+	parallel.Run(len(committee.Entries), func(index int) { v.getKey(committee.Entries[index].PublicKey) })
+}
+
+func (v *Verifier) getMessage(signingRoot types.Root) *bls.Message {
+	v.messageMutex.Lock()
+	defer v.messageMutex.Unlock()
+	message, isCached := v.messages.Get(signingRoot)
+	if !isCached {
+		message = bls.HashMessage(signingRoot[:])
+		v.messages.Add(signingRoot, message)
+	}
+	return message
+}
+
+// Prepare decodes a signature under the sum of keys. It returns false where CRYPTO-BLS-1 fails without a pairing.
+func (v *Verifier) Prepare(keys []types.BLSKey, signingRoot types.Root, encoded types.BLSSignature) (bls.Item, bool) {
+	var sum bls.KeySum
+	for _, encodedKey := range keys {
+		key := v.getKey(encodedKey)
+		if key == nil {
+			return bls.Item{}, false
+		}
+		sum.Add(key)
+	}
+	key := sum.GetKey()
+	signature, err := bls.ParseSignature(encoded)
+	if err != nil || key.IsInfinity() {
+		return bls.Item{}, false
+	}
+	return bls.Item{Key: &key, Message: v.getMessage(signingRoot), Signature: &signature}, true
+}
+
+// VerifyGroupSignature verifies one group's signature, and remembers recent successes.
+func (v *Verifier) VerifyGroupSignature(key types.BLSKey, signingRoot types.Root, signature types.BLSSignature) bool {
+	signed := signedMessage{key, signingRoot, signature}
+	if v.verified.Contains(signed) {
+		return true
+	}
+	item, isValid := v.Prepare([]types.BLSKey{key}, signingRoot, signature)
+	if isValid = isValid && bls.Verify(item.Key, item.Message, item.Signature); isValid {
+		v.verified.Add(signed, struct{}{})
+	}
+	return isValid
+}
+
+// GetHeaderSigningRoot implements SIGN-1.
+func (v *Verifier) GetHeaderSigningRoot(header *types.BlockHeader) types.Root {
+	return v.Domains.Block.GetSigningRoot(types.ComputeRoot(header))
+}
+
+// GetVoteSigningRoot implements SIGN-1.
+func (v *Verifier) GetVoteSigningRoot(vote *types.Vote) types.Root {
+	return v.Domains.Vote.GetSigningRoot(types.ComputeRoot(vote))
+}
+
+// VerifyProposerSignature verifies a header under the key that a registry has for its proposer.
+func (v *Verifier) VerifyProposerSignature(groups []types.Group, header *types.BlockHeader, signature types.BLSSignature) bool {
+	return header.Proposer < uint64(len(groups)) &&
+		v.VerifyGroupSignature(groups[header.Proposer].PublicKey, v.GetHeaderSigningRoot(header), signature)
+}
+
+// TransferCheck is a transfer's signature with what it must verify for.
+type TransferCheck struct {
+	Key       *types.EdKey
+	Hash      *types.Root
+	Signature *types.EdSignature
+}
+
+// FindInvalidTransfers returns the ascending indices of the checks that fail.
+func (v *Verifier) FindInvalidTransfers(checks []TransferCheck) []int {
+	chunks := make([]merkle.Chunk, 2*len(checks))
+	for index, check := range checks {
+		chunks[2*index], chunks[2*index+1] = *check.Hash, v.Domains.Transfer
+	}
+	signingRoots := merkle.HashLevel(chunks)
+	items := make([]edbatch.Item, len(checks))
+	for index, check := range checks {
+		items[index] = edbatch.Item{PublicKey: (*[32]byte)(check.Key), Message: signingRoots[index][:], Signature: (*[64]byte)(check.Signature)}
+	}
+	return v.transfers.FindInvalid(items)
+}
