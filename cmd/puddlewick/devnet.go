@@ -14,7 +14,8 @@ import (
 func newDevnetCommand() *cobra.Command {
 	return newCommandGroup("devnet", "Run a development network on this machine",
 		newDevnetUpCommand(), newDevnetAddCommand(), newDevnetDownCommand(),
-		newDevnetKillCommand(), newDevnetRestartCommand(),
+		newDevnetStatusCommand(),
+		newDevnetKillCommand(), newDevnetRestartCommand(), newDevnetAddGroupCommand(), newDevnetRemoveGroupCommand(),
 	)
 }
 
@@ -53,20 +54,73 @@ func newDevnetAddCommand() *cobra.Command {
 	addResourceCheckFlag(command, &flags.runOptions)
 	count := command.Flags().Int("count", 1, "how many nodes to add")
 	command.RunE = flags.runOnDevnet(func(command *cobra.Command, network *devnet.Network) error {
-		targets, err := network.AddNodes(command.Context(), *count)
+		_, err := startNewNodes(command, network, *count)
+		return err
+	})
+	return command
+}
+
+func startNewNodes(command *cobra.Command, network *devnet.Network, count int) ([]devnet.Target, error) {
+	targets, err := network.AddNodes(command.Context(), count)
+	if err != nil {
+		return nil, err
+	}
+	if err := network.Start(targets); err != nil {
+		return nil, err
+	}
+	for _, target := range targets {
+		node := network.GetDirectory().Nodes[target.Index]
+		fmt.Fprintf(command.OutOrStdout(), "Started node %d (%s): %s\n", node.Index, node.Client, node.APIURL)
+	}
+	return targets, nil
+}
+
+func newDevnetAddGroupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "add-group", Short: "Start a new node and give it a key group through a validator-set change", Args: cobra.NoArgs}
+	flags := addDevnetFlags(command)
+	addResourceCheckFlag(command, &flags.runOptions)
+	index := command.Flags().Int("node", 0, "use the existing node without stake at this `index` instead of a new one")
+	command.RunE = flags.runOnDevnet(func(command *cobra.Command, network *devnet.Network) error {
+		if !command.Flags().Changed("node") {
+			targets, err := startNewNodes(command, network, 1)
+			if err != nil {
+				return err
+			}
+			*index = targets[0].Index
+		}
+		fmt.Fprintln(command.OutOrStdout(), "Waiting for the set change to be finalized.")
+		groupID, err := network.AddGroup(command.Context(), *index)
 		if err != nil {
-			return err
+			return fmt.Errorf("add a key group to node %d (--node %d tries again): %w", *index, *index, err)
 		}
-		if err := network.Start(targets); err != nil {
-			return err
-		}
-		for _, target := range targets {
-			node := network.GetDirectory().Nodes[target.Index]
-			fmt.Fprintf(command.OutOrStdout(), "Started node %d (%s): %s\n", node.Index, node.Client, node.APIURL)
-		}
+		fmt.Fprintf(command.OutOrStdout(), "Group %d is active, with its signer beside node %d.\n", groupID, *index)
 		return nil
 	})
 	return command
+}
+
+func newDevnetRemoveGroupCommand() *cobra.Command {
+	command := &cobra.Command{Use: "remove-group", Short: "Remove key groups through a validator-set change", Args: cobra.NoArgs}
+	flags := addDevnetFlags(command)
+	groupIDs := command.Flags().UintSlice("group", nil, "group `ids`, separated by commas; a genesis group has its node's index")
+	requireFlags(command, "group")
+	command.RunE = flags.runOnDevnet(func(command *cobra.Command, network *devnet.Network) error {
+		fmt.Fprintln(command.OutOrStdout(), "Waiting for the set change to be finalized.")
+		if err := network.RemoveGroups(command.Context(), sortGroupIDs(*groupIDs)); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Groups %v have left the active set. Their processes are still running.\n", *groupIDs)
+		return nil
+	})
+	return command
+}
+
+// sortGroupIDs returns the ascending list that a set change needs (GOV-SET-3).
+func sortGroupIDs(values []uint) (groupIDs []uint64) {
+	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+		groupIDs = append(groupIDs, uint64(value))
+	}
+	return groupIDs
 }
 
 func newDevnetDownCommand() *cobra.Command {
@@ -86,15 +140,14 @@ func stopNetwork(command *cobra.Command, network *devnet.Network) error {
 // targetFlags selects processes.
 type targetFlags struct {
 	indices []int
-	process string
+	process *string
 }
 
 func addTargetFlags(command *cobra.Command) *targetFlags {
 	flags := &targetFlags{}
 	command.Flags().IntSliceVar(&flags.indices, "node", nil, "node `indices`, separated by commas")
-	command.Flags().StringVar(&flags.process, "process", "both", "node, signer or both")
+	flags.process = addChoiceFlag(command, "process", "both", "which of their processes", "node", "signer", "both")
 	requireFlags(command, "node")
-	cobra.CheckErr(command.RegisterFlagCompletionFunc("process", cobra.FixedCompletions([]string{"node", "signer", "both"}, cobra.ShellCompDirectiveNoFileComp)))
 	return flags
 }
 
@@ -104,11 +157,11 @@ func (f *targetFlags) killTargets(network *devnet.Network) ([]devnet.Target, err
 	if err != nil {
 		return nil, err
 	}
-	if f.process != "both" {
-		targets = slices.DeleteFunc(targets, func(target devnet.Target) bool { return target.Process != devnetdir.Process(f.process) })
+	if *f.process != "both" {
+		targets = slices.DeleteFunc(targets, func(target devnet.Target) bool { return target.Process != devnetdir.Process(*f.process) })
 	}
 	if len(targets) == 0 {
-		return nil, fmt.Errorf("node=%v has no process %q; --process takes node, signer or both", f.indices, f.process)
+		return nil, fmt.Errorf("node=%v has no %s process", f.indices, *f.process)
 	}
 	return targets, network.Kill(targets)
 }

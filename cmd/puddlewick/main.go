@@ -28,6 +28,14 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line for each top-level command.
 		newDevnetCommand(),
+		newDeploymentCommand(),
+		newMemberCommand(),
+		newKeysCommand(),
+		newGenesisCommand(),
+		newCredentialCommand(),
+		newGovernanceCommand(),
+		newCheckpointCommand(),
+		newDoctorCommand(),
 		newTransferCommand(),
 		newAccountCommand(),
 		newStatementCommand(),

@@ -5,12 +5,16 @@ package credential
 import (
 	"crypto/rand"
 	"crypto/sha256"
+	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 
 	"puddlewick.example/puddlewick/reference/ed25519"
 	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/types"
 )
+
+const tokenSecretBytes = 32
 
 // Issuer signs one member's credentials for one chain.
 type Issuer struct {
@@ -29,8 +33,29 @@ func (i Issuer) Issue(role uint8, subject [32]byte, serial uint64) types.SignedC
 
 // IssueToken returns a new API token (API-AUTH-1), which is a secret.
 func (i Issuer) IssueToken(serial uint64) string {
-	var secret [32]byte
+	var secret [tokenSecretBytes]byte
 	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
 	signed := i.Issue(types.RoleAPIToken, sha256.Sum256(secret[:]), serial)
 	return hex.EncodeToString(append(ssz.MarshalUnchecked(signed), secret[:]...))
+}
+
+// HasSigned reports whether signed is by the issuer's key.
+func (i Issuer) HasSigned(signed types.SignedCredential) bool {
+	return types.VerifyEd(ed25519.GetPublicKey(i.Key), signed.Credential, i.GenesisRoot, signed.Signature)
+}
+
+// newSerial returns a random serial, so that an issuer needs no counter. It has 53 bits, which any
+// JSON reader keeps exact.
+func newSerial() uint64 {
+	var random [8]byte
+	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
+	return binary.LittleEndian.Uint64(random[:]) >> 11
+}
+
+// GetRoleName returns node, signer or token.
+func GetRoleName(role uint8) string {
+	if name, isKnown := map[uint8]string{types.RoleNode: "node", types.RoleSigner: "signer", types.RoleAPIToken: "token"}[role]; isKnown {
+		return name
+	}
+	return fmt.Sprintf("role %d", role)
 }

@@ -9,6 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/bls"
 )
 
@@ -39,7 +40,7 @@ func (n *Network) AddNodes(ctx context.Context, count int) (targets []Target, er
 			return err
 		}
 		targets = listTargets(directory.Nodes[firstIndex:]...)
-		return runInParallel(ctx, count, func(offset int) error {
+		return parallel.Run(ctx, count, func(offset int) error {
 			return writeNodeFiles(directory, firstIndex+offset, chooseBootAddresses(directory, runningNodes))
 		})
 	})
@@ -64,13 +65,20 @@ func chooseBootAddresses(directory *devnetdir.Directory, runningNodes []devnetdi
 // AddSigner writes the files of a signer beside a node that has none and returns it, ready for Start.
 func (n *Network) AddSigner(index int, groupID uint64, signingKey *bls.SecretKey) (Target, error) {
 	return Target{index, devnetdir.SignerProcess}, n.update(func(directory *devnetdir.Directory) error {
-		if err := checkTarget(directory, Target{index, devnetdir.NodeProcess}); err != nil {
+		if err := checkNodeWithoutSigner(directory, index); err != nil {
 			return err
-		}
-		if existing := directory.Nodes[index].GroupID; existing != nil {
-			return fmt.Errorf("node=%d already has the signer of group_id=%d", index, *existing)
 		}
 		directory.Nodes[index].GroupID = &groupID
 		return writeSignerFiles(directory, index, signingKey)
 	})
+}
+
+func checkNodeWithoutSigner(directory *devnetdir.Directory, index int) error {
+	if err := checkTarget(directory, Target{index, devnetdir.NodeProcess}); err != nil {
+		return err
+	}
+	if existing := directory.Nodes[index].GroupID; existing != nil {
+		return fmt.Errorf("node=%d already has the signer of group_id=%d", index, *existing)
+	}
+	return nil
 }

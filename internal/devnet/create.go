@@ -6,14 +6,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/bls"
 	"puddlewick.example/puddlewick/reference/ed25519"
 	"puddlewick.example/puddlewick/reference/types"
@@ -121,7 +119,7 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 		return err
 	}
 	directory.GenesisTime, directory.GenesisRoot = genesis.Config.GenesisTime, directory.Network.GenesisRoot
-	err = runInParallel(ctx, len(directory.Nodes), func(index int) error {
+	err = parallel.Run(ctx, len(directory.Nodes), func(index int) error {
 		if err := writeNodeFiles(directory, index, nil); err != nil {
 			return err
 		}
@@ -145,7 +143,7 @@ func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls
 	}
 
 	signingKeys, validatorKeys := make([]*bls.SecretKey, options.NodeCount), make([][]*bls.SecretKey, options.NodeCount)
-	err := runInParallel(ctx, options.NodeCount, func(index int) error {
+	err := parallel.Run(ctx, options.NodeCount, func(index int) error {
 		size := getGroupSize(options.ValidatorCount, options.NodeCount, index)
 		group, err := options.Seed.DeriveGroup(index, size)
 		if err != nil {
@@ -161,33 +159,16 @@ func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls
 
 	secretKeys := slices.Concat(validatorKeys...)
 	genesis.Validators = make([]types.GenesisValidator, len(secretKeys))
-	err = runInParallel(ctx, len(secretKeys), func(index int) error {
+	err = parallel.Run(ctx, len(secretKeys), func(index int) error {
 		genesis.Validators[index] = types.GenesisValidator{PublicKey: secretKeys[index].PublicKey(), Stake: validatorStake}
 		return nil
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	return genesis, signingKeys, runInParallel(ctx, len(genesis.Accounts), func(index int) error {
+	return genesis, signingKeys, parallel.Run(ctx, len(genesis.Accounts), func(index int) error {
 		publicKey := ed25519.GetPublicKey(options.Seed.DeriveAccountKey(uint64(index)))
 		genesis.Accounts[index] = types.GenesisAccount{PublicKey: publicKey, Balance: options.InitialBalance, Member: uint64(index) % options.MemberCount}
 		return nil
 	})
-}
-
-// runInParallel calls run for each index below count on every core, until the first error.
-func runInParallel(ctx context.Context, count int, run func(index int) error) error {
-	group, groupContext := errgroup.WithContext(ctx)
-	workerCount := runtime.GOMAXPROCS(0)
-	for worker := range workerCount {
-		group.Go(func() error {
-			for index := worker * count / workerCount; index < (worker+1)*count/workerCount; index++ {
-				if err := errors.Join(groupContext.Err(), run(index)); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-	}
-	return group.Wait()
 }

@@ -71,10 +71,10 @@ func (n *Network) update(change func(*devnetdir.Directory) error) error {
 	if err != nil {
 		return err
 	}
-	directory := cloneDirectory(saved)
+	directory := saved.Clone()
 	changeErr := change(directory)
 	if changeErr != nil {
-		directory = cloneDirectory(saved)
+		directory = saved.Clone()
 	}
 	if err = recordPIDs(directory); err == nil && !reflect.DeepEqual(directory.Manifest, saved.Manifest) {
 		err = WriteManifest(directory)
@@ -83,12 +83,6 @@ func (n *Network) update(change func(*devnetdir.Directory) error) error {
 		n.directory.Store(directory)
 	}
 	return errors.Join(changeErr, err)
-}
-
-func cloneDirectory(directory *devnetdir.Directory) *devnetdir.Directory {
-	clone := *directory
-	clone.Nodes = slices.Clone(directory.Nodes)
-	return &clone
 }
 
 func recordPIDs(directory *devnetdir.Directory) error {
@@ -156,13 +150,9 @@ func listTargets(nodes ...devnetdir.Node) (targets []Target) {
 	return targets
 }
 
-func isLocal(directory *devnetdir.Directory, node devnetdir.Node) bool {
-	return !directory.IsDeployment || node.Host == directory.Host
-}
-
 // listLocalNodes returns the nodes that run on this machine.
 func listLocalNodes(directory *devnetdir.Directory) []devnetdir.Node {
-	return slices.DeleteFunc(slices.Clone(directory.Nodes), func(node devnetdir.Node) bool { return !isLocal(directory, node) })
+	return slices.DeleteFunc(slices.Clone(directory.Nodes), func(node devnetdir.Node) bool { return !directory.IsLocal(node) })
 }
 
 func checkTarget(directory *devnetdir.Directory, target Target) error {
@@ -170,7 +160,7 @@ func checkTarget(directory *devnetdir.Directory, target Target) error {
 		return fmt.Errorf("node=%d, expected 0 to %d", target.Index, len(directory.Nodes)-1)
 	}
 	node := directory.Nodes[target.Index]
-	if !isLocal(directory, node) {
+	if !directory.IsLocal(node) {
 		return fmt.Errorf("node=%d runs on host %s, not from %s", target.Index, node.Host, directory.Path)
 	}
 	if !slices.Contains(listTargets(node), target) {

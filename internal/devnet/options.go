@@ -2,12 +2,12 @@ package devnet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
-	"regexp"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 )
@@ -20,8 +20,6 @@ const (
 	maxBootNodeCount  = 6
 	validatorStake    = 32
 )
-
-var clientNamePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]*$`)
 
 // Options describes a new network. Start from NewOptions.
 type Options struct {
@@ -98,11 +96,16 @@ func (o Options) Validate() error {
 	case o.GenesisDelay < 0:
 		return fmt.Errorf("genesis-delay=%s, expected at least 0", o.GenesisDelay)
 	case o.RetainEpochs != nil && *o.RetainEpochs == 1:
-		return fmt.Errorf("retain-epochs=1, expected 0 or at least 2")
-	case len(o.Clients) == 0 || slices.ContainsFunc(o.Clients, func(name string) bool { return !clientNamePattern.MatchString(name) }):
-		return fmt.Errorf("clients=%q, expected one or more program names in lower case, such as heron,coot,teal", o.Clients)
+		return errors.New("retain-epochs=1, expected 0 or at least 2")
+	case len(o.Clients) == 0:
+		return errors.New("clients is empty, expected one or more of heron, coot and teal")
 	case len(o.Placements) != 0 && len(o.Placements) != o.NodeCount:
 		return fmt.Errorf("placement count=%d, expected nodes=%d", len(o.Placements), o.NodeCount)
+	}
+	for _, client := range o.Clients {
+		if err := genesis.CheckClientName(client); err != nil {
+			return err
+		}
 	}
 	return transition.CheckConfig(o.GetConfig())
 }

@@ -9,16 +9,16 @@ import (
 	"strconv"
 
 	"github.com/gofrs/flock"
+
+	"puddlewick.example/puddlewick/internal/nodeconfig"
 )
 
 const (
 	loopbackHost = "127.0.0.1"
-	// PortsPerNode counts the peer port, the direct port and the HTTP port.
-	PortsPerNode = 3
 	// The range ends below the ephemeral ports of Linux (32768) and macOS (49152), so that no
 	// outgoing connection takes the port of a node that is restarting.
 	firstPort      = 10240
-	portBlockCount = (32768 - firstPort) / PortsPerNode
+	portBlockCount = (32768 - firstPort) / nodeconfig.PortsPerNode
 )
 
 // placeOnLoopback allocates ports for nodeCount nodes. All of a user's devnets advance one cursor
@@ -43,7 +43,7 @@ func placeOnLoopback(nodeCount int) ([]Placement, error) {
 	var placements []Placement
 	for attempt := 0; attempt < portBlockCount && len(placements) < nodeCount; attempt++ {
 		cursor = (cursor + 1) % portBlockCount
-		if port := firstPort + int(cursor)*PortsPerNode; isPortBlockFree(port) {
+		if port := firstPort + int(cursor)*nodeconfig.PortsPerNode; isPortBlockFree(port) {
 			placements = append(placements, Placement{Host: loopbackHost, FirstPort: port})
 		}
 	}
@@ -54,7 +54,7 @@ func placeOnLoopback(nodeCount int) ([]Placement, error) {
 }
 
 func isPortBlockFree(blockStart int) bool {
-	for port := blockStart; port < blockStart+PortsPerNode; port++ {
+	for port := blockStart; port < blockStart+nodeconfig.PortsPerNode; port++ {
 		listener, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
 		if err != nil {
 			return false

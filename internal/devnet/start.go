@@ -16,6 +16,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 const (
@@ -170,8 +171,10 @@ func (n *Network) waitForStartup(ctx context.Context, targets []Target) error {
 	defer cancel()
 	for _, target := range targets {
 		err := pollUntil(ctx, func() (bool, error) {
-			pid, err := n.GetPID(target)
-			return pid == 0 || n.hasStarted(ctx, target), err
+			if pid, err := n.GetPID(target); pid == 0 {
+				return true, err
+			}
+			return n.hasStarted(ctx, target)
 		})
 		if err != nil {
 			return fmt.Errorf("wait for %s (log: %s): %w", target, n.GetDirectory().GetLogPath(target.Index, target.Process), err)
@@ -180,13 +183,19 @@ func (n *Network) waitForStartup(ctx context.Context, targets []Target) error {
 	return nil
 }
 
-func (n *Network) hasStarted(ctx context.Context, target Target) bool {
+func (n *Network) hasStarted(ctx context.Context, target Target) (bool, error) {
 	directory := n.GetDirectory()
 	if target.Process == devnetdir.SignerProcess {
 		_, err := os.Stat(directory.GetDataPath(target.Index, target.Process))
-		return err == nil
+		return err == nil, nil
 	}
-	return isAPIAnswering(ctx, directory, directory.Nodes[target.Index])
+	client, err := directory.NewClient(directory.Nodes[target.Index])
+	if err != nil {
+		return false, err
+	}
+	defer client.Close()
+	_, err = client.GetHealth(ctx)
+	return err == nil, nil
 }
 
 func (n *Network) checkRunning(targets []Target) error {
@@ -231,10 +240,8 @@ func pollUntil(ctx context.Context, check func() (bool, error)) error {
 		if isDone, err := check(); isDone || err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-time.After(pollInterval):
+		if err := sdk.Sleep(ctx, pollInterval); err != nil {
+			return err
 		}
 	}
 }

@@ -105,16 +105,32 @@ func Create(path string, genesis *types.Genesis, bootNodes []NodeAddress) (*Netw
 	if err := renameio.WriteFile(network.getGenesisPath(), ssz.MarshalUnchecked(genesis), 0o644); err != nil {
 		return nil, err
 	}
-	return network, network.WritePinFile()
+	return network, network.writePinFile()
 }
 
-// WritePinFile replaces network.yaml with the network's GenesisRoot and BootNodes.
-func (n *Network) WritePinFile() error {
+func (n *Network) writePinFile() error {
 	content, err := yaml.Marshal(pinFile{FormatVersion: formatVersion, GenesisRoot: quotedRoot{n.GenesisRoot}, BootNodes: n.BootNodes})
 	if err != nil {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(n.Path, PinFileName), content, 0o644)
+}
+
+// CopyTo copies genesis.ssz and network.yaml into the directory path, which it creates if need be.
+func (n *Network) CopyTo(path string) error {
+	if err := os.MkdirAll(path, 0o755); err != nil {
+		return err
+	}
+	for _, name := range []string{GenesisFileName, PinFileName} {
+		content, err := os.ReadFile(filepath.Join(n.Path, name))
+		if err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(filepath.Join(path, name), content, 0o644); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (n *Network) getGenesisPath() string { return filepath.Join(n.Path, GenesisFileName) }

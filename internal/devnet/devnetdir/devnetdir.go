@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"puddlewick.example/puddlewick/internal/networkdir"
@@ -102,6 +103,13 @@ func Open(path string) (*Directory, error) {
 	return directory, nil
 }
 
+// Clone returns a copy whose nodes can be changed.
+func (d *Directory) Clone() *Directory {
+	clone := *d
+	clone.Nodes = slices.Clone(d.Nodes)
+	return &clone
+}
+
 func parseManifest(content []byte) (manifest Manifest, err error) {
 	if err := json.Unmarshal(content, &manifest); err != nil {
 		return manifest, err
@@ -136,3 +144,6 @@ func (m *Manifest) GetMemberNodes(member uint64) []Node {
 	}
 	return append(ownNodes, otherNodes...)
 }
+
+// IsLocal reports whether node is started from this directory, rather than on another host.
+func (m *Manifest) IsLocal(node Node) bool { return !m.IsDeployment || node.Host == m.Host }

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/checkpoint"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func newCheckpointCommand() *cobra.Command {
+	return newCommandGroup("checkpoint", "Export and verify a finalized state from which a node can start", newCheckpointExportCommand(), newCheckpointVerifyCommand())
+}
+
+func (f *connectionFlags) openCheckpointVerifier() (*connection, *checkpoint.Verifier, error) {
+	c, err := f.openConnection()
+	if err != nil {
+		return nil, nil, err
+	}
+	verifier, err := checkpoint.NewVerifier(c.network)
+	return c, verifier, err
+}
+
+func newCheckpointExportCommand() *cobra.Command {
+	command := &cobra.Command{Use: "export", Short: "Download and verify the latest epoch checkpoint, for a node's --checkpoint-bundle", Args: cobra.NoArgs}
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
+	requireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		c, verifier, err := flags.openCheckpointVerifier()
+		if err != nil {
+			return err
+		}
+		pool, err := c.openPool(0)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		var summary checkpoint.Summary
+		err = writeOutput(command, *outputPath, func(output io.Writer) error {
+			bundle, err := sdk.Call(command.Context(), pool, func(client *sdk.Client) (bundle *types.CheckpointBundle, err error) {
+				bundle, summary, err = verifier.Download(command.Context(), client)
+				return bundle, err
+			})
+			if err == nil {
+				_, err = output.Write(ssz.MarshalUnchecked(bundle))
+			}
+			return err
+		})
+		if err != nil || *outputPath == "-" {
+			return err
+		}
+		return printCheckpoint(command.OutOrStdout(), *isJSON, summary)
+	}
+	return command
+}
+
+func newCheckpointVerifyCommand() *cobra.Command {
+	command := &cobra.Command{Use: "verify FILE", Short: "Verify a bundle offline, from the genesis alone", Args: cobra.ExactArgs(1)}
+	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		content, readErr := os.ReadFile(arguments[0])
+		_, verifier, err := flags.openCheckpointVerifier()
+		if err := errors.Join(readErr, err); err != nil {
+			return err
+		}
+		var bundle types.CheckpointBundle
+		if err := ssz.Unmarshal(content, &bundle); err != nil {
+			return fmt.Errorf("%s is not a checkpoint bundle: %w", arguments[0], err)
+		}
+		summary, err := verifier.Verify(&bundle)
+		if err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		return printCheckpoint(command.OutOrStdout(), *isJSON, summary)
+	}
+	return command
+}
+
+func printCheckpoint(output io.Writer, isJSON bool, summary checkpoint.Summary) error {
+	if isJSON {
+		return printJSON(output, summary)
+	}
+	_, err := fmt.Fprintf(output, "Verified the checkpoint of epoch %d: slot %d, %d accounts, state root %s.\nTo pin it on a node: --wss-checkpoint %s:%d\n",
+		summary.Epoch, summary.Slot, summary.AccountCount, summary.StateRoot, summary.BlockRoot, summary.Epoch)
+	return err
+}

@@ -1,0 +1,217 @@
+package main
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func newGovernanceCommand() *cobra.Command {
+	return newCommandGroup("governance", "Change members, key groups, accounts and the money supply",
+		newGovernanceStatusCommand(), newGovernanceCreateCommand(), newGovernanceShowCommand(),
+		newGovernanceSignCommand(), newGovernanceMergeCommand(), newGovernanceSubmitCommand(),
+	)
+}
+
+// openOperation opens the network and reads an operation file for it.
+func (f *connectionFlags) openOperation(path string) (*connection, *governance.File, error) {
+	c, err := f.openConnection()
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := governance.ReadFile(path, c.network.GenesisRoot)
+	return c, file, err
+}
+
+func (c *connection) printOperation(output io.Writer, file *governance.File) error {
+	description, err := file.Describe(c.network.Config)
+	if err != nil {
+		return err
+	}
+	expiry := fmt.Sprintf("after slot %d", description.ExpirySlot)
+	if !description.ExpiryTime.IsZero() {
+		expiry += ", at " + description.ExpiryTime.Format(time.RFC3339)
+	}
+	_, err = fmt.Fprintf(output, "%s\n  Operation:   %s\n  Network:     %s\n  Needs:       %s, at nonce %d\n  Expires:     %s\n  Approved by: %v\n",
+		strings.Join(description.Effects, "\n"), description.Root, file.GenesisRoot, description.Authority, description.Nonce, expiry, description.ApprovedBy)
+	return err
+}
+
+func (c *connection) printOperationJSON(output io.Writer, file *governance.File) error {
+	description, err := file.Describe(c.network.Config)
+	if err != nil {
+		return err
+	}
+	return printJSON(output, description)
+}
+
+func newGovernanceShowCommand() *cobra.Command {
+	command := &cobra.Command{Use: "show FILE", Short: "Explain an operation and check its approvals, offline", Args: cobra.ExactArgs(1)}
+	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, file, err := flags.openOperation(arguments[0])
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return c.printOperationJSON(command.OutOrStdout(), file)
+		}
+		return c.printOperation(command.OutOrStdout(), file)
+	}
+	return command
+}
+
+func newGovernanceSignCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "sign FILE",
+		Short: "Show an operation and add a member's approval to its file, offline",
+		Long: `Show an operation and add a member's approval to its file. On a terminal it asks first.
+With --devnet and no member, it approves as every member of the devnet.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags, signer := addNetworkFlags(command), addMemberKeyFlags(command)
+	isConfirmed := command.Flags().Bool("yes", false, "do not ask")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, file, err := flags.openOperation(arguments[0])
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(c.printOperation(command.OutOrStdout(), file), file.CheckKeys(c.network.Config)); err != nil {
+			return err
+		}
+		if err := signer.approveOperation(c, nil, file); err != nil {
+			return err
+		}
+		if !*isConfirmed && !confirmOnTerminal(command, "Sign this operation?") {
+			return errors.New("not signed")
+		}
+		if err := file.Write(arguments[0]); err != nil {
+			return err
+		}
+		fmt.Fprintf(command.OutOrStdout(), "Signed. Approvals in %s: %d\n", arguments[0], len(file.Approvals))
+		return nil
+	}
+	return command
+}
+
+// approveOperation signs in memory. core may be nil.
+func (f *memberKeyFlags) approveOperation(c *connection, core *types.StateCore, file *governance.File) error {
+	if c.devnet != nil && f.keyPath == "" && !f.hasIndex() {
+		return devnet.ApproveOperation(c.devnet, file)
+	}
+	member, key, err := f.readMemberKey(c, core)
+	if err != nil {
+		return err
+	}
+	return file.Approve(member, key)
+}
+
+// confirmOnTerminal asks a yes-or-no question. Without a terminal there is nobody to ask, and it returns true.
+func confirmOnTerminal(command *cobra.Command, question string) bool {
+	input, isFile := command.InOrStdin().(*os.File)
+	if !isFile || !term.IsTerminal(int(input.Fd())) {
+		return true
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "%s [y/N] ", question)
+	answers := make(chan string, 1)
+	go func() {
+		answer, _ := bufio.NewReader(input).ReadString('\n') // The end of input means no.
+		answers <- strings.ToLower(strings.TrimSpace(answer))
+	}()
+	select {
+	case answer := <-answers:
+		return answer == "y" || answer == "yes"
+	case <-command.Context().Done():
+		return false
+	}
+}
+
+func newGovernanceMergeCommand() *cobra.Command {
+	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the approvals in several copies of one operation", Args: cobra.MinimumNArgs(1)}
+	flags := addNetworkFlags(command)
+	outputPath := command.Flags().String("output", "", "the `file` to write; it may be one of the inputs")
+	requireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, merged, err := flags.openOperation(arguments[0])
+		if err != nil {
+			return err
+		}
+		for _, path := range arguments[1:] {
+			file, err := governance.ReadFile(path, c.network.GenesisRoot)
+			if err != nil {
+				return err
+			}
+			if err := merged.Merge(file); err != nil {
+				return fmt.Errorf("%s is not a copy of %s: %w", path, arguments[0], err)
+			}
+		}
+		if err := merged.Write(*outputPath); err != nil {
+			return err
+		}
+		return c.printOperation(command.OutOrStdout(), merged)
+	}
+	return command
+}
+
+// submitFlags say how long to wait for an operation and how to print the outcome.
+type submitFlags struct {
+	waitFor    *string
+	isJSON     *bool
+	newContext func() (context.Context, context.CancelFunc)
+}
+
+func addSubmitFlags(command *cobra.Command) submitFlags {
+	return submitFlags{
+		waitFor: addChoiceFlag(command, "wait", "finalized", "return when the operation is in a block, or is final", "included", "finalized"),
+		isJSON:  addJSONFlag(command), newContext: addTimeoutFlag(command),
+	}
+}
+
+func (f submitFlags) submitOperation(command *cobra.Command, c *connection, pool *sdk.Pool, file *governance.File) error {
+	ctx, cancel := f.newContext()
+	defer cancel()
+	tip := sdk.Finalized
+	if *f.waitFor == "included" {
+		tip = sdk.Head
+	}
+	result, err := governance.Submit(ctx, pool, c.network.Config, file, tip)
+	if err != nil {
+		return err
+	}
+	if *f.isJSON {
+		return printJSON(command.OutOrStdout(), result)
+	}
+	_, err = fmt.Fprintf(command.OutOrStdout(), "Operation %s is %s in slot %d.\n", result.Root, *f.waitFor, result.BlockSlot)
+	return err
+}
+
+func newGovernanceSubmitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "submit FILE", Short: "Submit an approved operation and wait for it", Args: cobra.ExactArgs(1)}
+	flags, submission := addConnectionFlags(command), addSubmitFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		c, file, err := flags.openOperation(arguments[0])
+		if err != nil {
+			return err
+		}
+		pool, err := c.openPool(file.Operation.Member)
+		if err != nil {
+			return err
+		}
+		defer pool.Close()
+		return submission.submitOperation(command, c, pool, file)
+	}
+	return command
+}

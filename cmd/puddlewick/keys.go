@@ -1,0 +1,41 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/member"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+func newKeysCommand() *cobra.Command {
+	return newCommandGroup("keys", "Generate and inspect member, account, node and signer keys",
+		newKeyFilesCommand("generate FILE...", "Write a new secret key to each file, and print the public keys", member.GenerateKeyFile),
+		newKeyFilesCommand("show FILE...", "Print the public key of each secret key file", keys.ReadEd25519File),
+	)
+}
+
+func newKeyFilesCommand(use, summary string, getKey func(path string) (ed25519.PrivateKey, error)) *cobra.Command {
+	command := &cobra.Command{Use: use, Short: summary, Args: cobra.MinimumNArgs(1)}
+	isJSON := addJSONFlag(command)
+	command.RunE = func(command *cobra.Command, paths []string) error {
+		publicKeys := map[string]types.EdKey{}
+		for _, path := range paths {
+			key, err := getKey(path)
+			if err != nil {
+				return err
+			}
+			if publicKeys[path] = ed25519.GetPublicKey(key); !*isJSON {
+				fmt.Fprintln(command.OutOrStdout(), publicKeys[path])
+			}
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), publicKeys)
+		}
+		return nil
+	}
+	return command
+}

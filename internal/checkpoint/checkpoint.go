@@ -1,0 +1,98 @@
+// Package checkpoint downloads and verifies a CheckpointBundle (spec/finality-proofs.md), from
+// which a node starts with --checkpoint-bundle.
+package checkpoint
+
+import (
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/reference/proofs"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+const concurrentChunkRequests = 8
+
+// Summary identifies a verified checkpoint.
+type Summary struct {
+	Epoch        uint64     `json:"epoch"`
+	Slot         uint64     `json:"slot"`
+	BlockRoot    types.Root `json:"block_root"`
+	StateRoot    types.Root `json:"state_root"`
+	AccountCount uint64     `json:"account_count"`
+}
+
+// Verifier checks bundles against one network's genesis.
+type Verifier struct {
+	config types.Config
+	proofs *proofs.Verifier
+}
+
+// NewVerifier computes the genesis of network and checks it against the pinned root.
+func NewVerifier(network *networkdir.Network) (*Verifier, error) {
+	_, genesis, err := network.BuildGenesis()
+	if err != nil {
+		return nil, err
+	}
+	return &Verifier{network.Config, proofs.NewVerifier(network.GetChain(), genesis.State.Core.Sets.Active)}, nil
+}
+
+// Verify applies every PROOF and CHECKPOINT rule to bundle.
+func (v *Verifier) Verify(bundle *types.CheckpointBundle) (Summary, error) {
+	if _, err := v.proofs.VerifyCheckpoint(bundle); err != nil {
+		return Summary{}, err
+	}
+	header := bundle.Block.Header
+	return Summary{
+		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Slot), Slot: header.Slot,
+		BlockRoot: header.Root(), StateRoot: header.StateRoot, AccountCount: bundle.Anchor.Manifest.AccountCount,
+	}, nil
+}
+
+// Download returns the node's latest epoch checkpoint, which it has verified.
+func (v *Verifier) Download(ctx context.Context, client *sdk.Client) (*types.CheckpointBundle, Summary, error) {
+	bundle, err := v.fetchBundle(ctx, client)
+	if err != nil {
+		return nil, Summary{}, err
+	}
+	summary, err := v.Verify(bundle)
+	if err != nil {
+		return nil, Summary{}, fmt.Errorf("%s served an invalid checkpoint: %w", client.URL(), err)
+	}
+	return bundle, summary, nil
+}
+
+func (v *Verifier) fetchBundle(ctx context.Context, client *sdk.Client) (*types.CheckpointBundle, error) {
+	anchor, err := client.GetAnchor(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("get the anchor, which exists once epoch 1 is finalized: %w", err)
+	}
+	header, err := proofs.CheckAnchor(v.config, anchor)
+	if err != nil {
+		return nil, fmt.Errorf("%s served an invalid anchor: %w", client.URL(), err)
+	}
+	bundle := &types.CheckpointBundle{
+		Version: proofs.FormatVersion, Anchor: *anchor,
+		Chunks: make([][]byte, len(anchor.Manifest.ValidatorChunkRoots)+len(anchor.Manifest.AccountChunkRoots)),
+	}
+	if bundle.Handoffs, err = client.GetHandoffsBefore(ctx, anchor.Record.SetNumber); err != nil {
+		return nil, err
+	}
+	block, err := client.GetBlockByRoot(ctx, header.Root())
+	if err != nil {
+		return nil, err
+	}
+	bundle.Block = *block
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentChunkRequests)
+	for index := range bundle.Chunks {
+		group.Go(func() (err error) {
+			bundle.Chunks[index], err = client.GetChunk(groupContext, sdk.AtRoot(header.StateRoot), uint64(index))
+			return err
+		})
+	}
+	return bundle, group.Wait()
+}

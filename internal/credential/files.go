@@ -1,0 +1,72 @@
+package credential
+
+import (
+	"cmp"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// writeSecret atomically writes a file with mode 0600. It fails with fs.ErrExist instead of replacing one.
+func writeSecret(path string, content []byte) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return &fs.PathError{Op: "write", Path: path, Err: cmp.Or(err, fs.ErrExist)}
+	}
+	return renameio.WriteFile(path, content, 0o600)
+}
+
+// WriteToken writes a new API token to path, which must not exist.
+func (i Issuer) WriteToken(path string) error {
+	return writeSecret(path, []byte(i.IssueToken(newSerial())+"\n"))
+}
+
+// Install issues a credential with a new serial into a node's or signer's credential file, which it
+// creates if need be. It replaces the issuer's earlier credentials there and keeps those signed by
+// another key, so that one under the member's next key can be installed before the rotation.
+func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
+	signed := i.Issue(role, subject, newSerial())
+	existing, err := keys.ReadCredentialFile(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	var content []byte
+	for _, earlier := range existing {
+		if earlier.Credential.Role != role || earlier.Credential.Subject != subject {
+			return fmt.Errorf("%s holds a credential with role=%d and subject=%#x, expected %d and %#x; it is not replaced",
+				path, earlier.Credential.Role, earlier.Credential.Subject, role, subject)
+		}
+		if !i.HasSigned(earlier) {
+			content = fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(earlier))
+		}
+	}
+	return renameio.WriteFile(path, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(signed)), 0o600)
+}
+
+// ReadFile returns the credentials in a credential file or a token file, without a token's secret.
+func ReadFile(path string) ([]types.SignedCredential, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	if signed, isToken := parseToken(string(content)); isToken {
+		return []types.SignedCredential{signed}, nil
+	}
+	return keys.ReadCredentialFile(path)
+}
+
+func parseToken(text string) (signed types.SignedCredential, isToken bool) {
+	token, err := hex.DecodeString(strings.TrimSpace(text))
+	if err != nil || len(token) < tokenSecretBytes {
+		return signed, false
+	}
+	return signed, ssz.Unmarshal(token[:len(token)-tokenSecretBytes], &signed) == nil
+}

@@ -1,0 +1,200 @@
+// Package governance drafts, describes, approves and submits the operations of spec/transition.md.
+// An operation travels between members as a file, so that each can sign it offline.
+package governance
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+const formatVersion = 1
+
+// File is an operation with the approvals collected so far. It holds no secret.
+type File struct {
+	FormatVersion uint64          `json:"format_version"`
+	GenesisRoot   types.Root      `json:"genesis_root"`
+	Operation     types.Operation `json:"operation"`
+	// Approvals is in ascending member order.
+	Approvals []Approval `json:"approvals" limit:"256"`
+}
+
+// Approval is a signature with the key that made it, so that it can be checked without the state.
+type Approval struct {
+	Member    uint64            `json:"member"`
+	PublicKey types.EdKey       `json:"public_key"`
+	Signature types.EdSignature `json:"signature"`
+}
+
+// NewFile drafts an operation with its authority's next nonce in core. member is ignored for a consortium kind.
+func NewFile(genesisRoot types.Root, core *types.StateCore, payload types.Payload, member, expirySlot uint64) (*File, error) {
+	nonce := core.GovernanceNonce
+	if types.IsConsortiumKind(payload.Kind()) {
+		member = 0
+	} else if err := checkActiveMember(core, member); err != nil {
+		return nil, err
+	} else {
+		nonce = core.Members[member].Nonce
+	}
+	operation, err := types.NewOperation(payload, member, nonce, expirySlot)
+	return &File{FormatVersion: formatVersion, GenesisRoot: genesisRoot, Operation: operation}, err
+}
+
+// ReadFile reads an operation for the chain genesisRoot and verifies each approval under its stated key.
+func ReadFile(path string, genesisRoot types.Root) (*File, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := parseFile(content, genesisRoot)
+	if err != nil {
+		return nil, fmt.Errorf("operation file %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func parseFile(content []byte, genesisRoot types.Root) (*File, error) {
+	var file File
+	if err := ssz.UnmarshalJSON(content, &file); err != nil {
+		return nil, err
+	}
+	if file.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("format_version=%d, expected %d", file.FormatVersion, formatVersion)
+	}
+	if file.GenesisRoot != genesisRoot {
+		return nil, fmt.Errorf("genesis_root=%s, expected this network's, %s", file.GenesisRoot, genesisRoot)
+	}
+	if _, err := transition.DecodePayload(file.Operation); err != nil {
+		return nil, err
+	}
+	for index, approval := range file.Approvals {
+		if index > 0 && approval.Member <= file.Approvals[index-1].Member {
+			return nil, fmt.Errorf("approvals[%d].member=%d, expected ascending members", index, approval.Member)
+		}
+		if !types.VerifyEd(approval.PublicKey, file.Operation, genesisRoot, approval.Signature) {
+			return nil, fmt.Errorf("GOV-6: the approval of member=%d does not verify; the file was changed after that member signed it", approval.Member)
+		}
+	}
+	return &file, nil
+}
+
+// Write saves the file. It replaces an existing file only if that holds the same operation, and
+// keeps the approvals in it, so that no collected signature is lost.
+func (f *File) Write(path string) error {
+	if _, err := os.Lstat(path); err == nil {
+		existing, err := ReadFile(path, f.GenesisRoot)
+		if err == nil {
+			err = existing.Merge(f)
+		}
+		if err != nil {
+			return fmt.Errorf("%s exists and is not replaced: %w", path, err)
+		}
+		f = existing
+	}
+	var content bytes.Buffer
+	if err := json.Indent(&content, ssz.MarshalJSON(f), "", "  "); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, append(content.Bytes(), '\n'), 0o644)
+}
+
+// GetRoot returns root(operation), which members compare over a second channel before they sign.
+func (f *File) GetRoot() types.Root { return ssz.HashTreeRoot(f.Operation) }
+
+// Approve adds or replaces member's approval.
+func (f *File) Approve(member uint64, key ed25519.PrivateKey) error {
+	if member >= types.MaxMembers {
+		return fmt.Errorf("member=%d, expected below %d", member, types.MaxMembers)
+	}
+	if !types.IsConsortiumKind(f.Operation.Kind) && member != f.Operation.Member {
+		return fmt.Errorf("GOV-5: member=%d cannot approve this operation, expected member=%d alone", member, f.Operation.Member)
+	}
+	f.addApproval(Approval{Member: member, PublicKey: ed25519.GetPublicKey(key), Signature: types.SignEd(key, f.Operation, f.GenesisRoot)})
+	return nil
+}
+
+func (f *File) addApproval(approval Approval) {
+	index, isPresent := slices.BinarySearchFunc(f.Approvals, approval.Member, func(existing Approval, member uint64) int { return cmp.Compare(existing.Member, member) })
+	if isPresent {
+		f.Approvals[index] = approval
+	} else {
+		f.Approvals = slices.Insert(f.Approvals, index, approval)
+	}
+}
+
+// Merge adds the approvals of another copy of the same operation.
+func (f *File) Merge(other *File) error {
+	if other.GetRoot() != f.GetRoot() {
+		return fmt.Errorf("operation root=%s, expected %s", other.GetRoot(), f.GetRoot())
+	}
+	for _, approval := range other.Approvals {
+		f.addApproval(approval)
+	}
+	return nil
+}
+
+// SelectApprovals returns the operation with the approvals that count in core: those under the
+// current key of an active member. It fails if they are too few (GOV-5).
+func (f *File) SelectApprovals(core *types.StateCore) (types.SignedOperation, error) {
+	signed := types.SignedOperation{Operation: f.Operation}
+	var staleMembers []uint64
+	for _, approval := range f.Approvals {
+		if checkActiveMember(core, approval.Member) == nil && core.Members[approval.Member].PublicKey == approval.PublicKey {
+			signed.Approvals = append(signed.Approvals, types.Approval{Member: approval.Member, Signature: approval.Signature})
+		} else {
+			staleMembers = append(staleMembers, approval.Member)
+		}
+	}
+	requiredCount := GetRequiredApprovals(core, f.Operation.Kind)
+	if len(signed.Approvals) >= requiredCount {
+		return signed, nil
+	}
+	err := fmt.Errorf("GOV-5: approval count=%d, expected %d", len(signed.Approvals), requiredCount)
+	if len(staleMembers) > 0 {
+		err = fmt.Errorf("%w; members %v are not active or did not sign with their current key", err, staleMembers)
+	}
+	return signed, err
+}
+
+// GetRequiredApprovals returns how many approvals an operation of this kind needs (GOV-5).
+func GetRequiredApprovals(core *types.StateCore, kind uint8) int {
+	if !types.IsConsortiumKind(kind) {
+		return 1
+	}
+	activeCount := 0
+	for _, member := range core.Members {
+		if member.IsActive {
+			activeCount++
+		}
+	}
+	return (2*activeCount + 2) / 3
+}
+
+func checkActiveMember(core *types.StateCore, member uint64) error {
+	if member >= uint64(len(core.Members)) || !core.Members[member].IsActive {
+		return fmt.Errorf("member=%d, expected one of the %d members that is active", member, len(core.Members))
+	}
+	return nil
+}
+
+// FindMember returns the index of the active member that has publicKey.
+func FindMember(core *types.StateCore, publicKey types.EdKey) (member uint64, isFound bool) {
+	index := slices.IndexFunc(core.Members, func(member types.Member) bool { return member.IsActive && member.PublicKey == publicKey })
+	return uint64(index), index >= 0
+}
+
+// FindGroup returns the id of the registered group that has publicKey.
+func FindGroup(core *types.StateCore, publicKey types.BLSKey) (groupID uint64, isFound bool) {
+	index := slices.IndexFunc(core.Groups, func(group types.Group) bool { return group.PublicKey == publicKey })
+	return uint64(index), index >= 0
+}

@@ -1,0 +1,61 @@
+package governance
+
+import (
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// Registry is what governance controls, as of one state.
+type Registry struct {
+	Slot              uint64          `json:"slot"`
+	Nonce             uint64          `json:"governance_nonce"`
+	RequiredApprovals int             `json:"required_approvals"`
+	SetNumber         uint64          `json:"set_number"`
+	IsChangePending   bool            `json:"is_change_pending"`
+	TotalSupply       uint64          `json:"total_supply,string"`
+	TotalStake        uint64          `json:"total_stake,string"`
+	AccountCount      uint64          `json:"account_count"`
+	Members           []MemberSummary `json:"members"`
+}
+
+// MemberSummary is a member with its key groups. Stake is its share of the active set.
+type MemberSummary struct {
+	Index          uint64      `json:"index"`
+	Name           string      `json:"name"`
+	PublicKey      types.EdKey `json:"public_key"`
+	IsActive       bool        `json:"is_active"`
+	Nonce          uint64      `json:"nonce"`
+	Stake          uint64      `json:"stake,string"`
+	ActiveGroups   []uint64    `json:"active_groups"`
+	JoiningGroups  []uint64    `json:"joining_groups,omitempty"`
+	RevokedSerials []uint64    `json:"revoked_serials,omitempty"`
+}
+
+// SummarizeRegistry lists the members of core.
+func SummarizeRegistry(core *types.StateCore, accountCount uint64) Registry {
+	registry := Registry{
+		Slot: core.Slot, Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
+		SetNumber: core.Sets.SetNumber, IsChangePending: len(core.Sets.Pending) > 0, TotalSupply: core.TotalSupply, AccountCount: accountCount,
+	}
+	for index, member := range core.Members {
+		summary := MemberSummary{Index: uint64(index), Name: genesis.DecodeName(member.Name), PublicKey: member.PublicKey, IsActive: member.IsActive, Nonce: member.Nonce, ActiveGroups: []uint64{}}
+		for _, entry := range core.Sets.Active {
+			if entry.Member == summary.Index {
+				summary.Stake, summary.ActiveGroups = summary.Stake+entry.Stake, append(summary.ActiveGroups, entry.GroupID)
+			}
+		}
+		for _, entry := range core.Sets.Pending {
+			if _, isActive := transition.FindEntry(core.Sets.Active, entry.GroupID); !isActive && entry.Member == summary.Index {
+				summary.JoiningGroups = append(summary.JoiningGroups, entry.GroupID)
+			}
+		}
+		for _, revocation := range core.Revocations {
+			if revocation.Member == summary.Index {
+				summary.RevokedSerials = append(summary.RevokedSerials, revocation.Serial)
+			}
+		}
+		registry.TotalStake, registry.Members = registry.TotalStake+summary.Stake, append(registry.Members, summary)
+	}
+	return registry
+}

@@ -1,0 +1,145 @@
+package governance
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// resubmitSlots is the interval at which a waiting operation is submitted again, because a reorg
+// or the loss of a node can drop it from every pool.
+const resubmitSlots = 8
+
+// Result says where an operation is on the chain.
+type Result struct {
+	Root      types.Root `json:"root"`
+	BlockSlot uint64     `json:"block_slot"`
+	BlockRoot types.Root `json:"block_root"`
+	Finalized bool       `json:"finalized"`
+}
+
+// GetManifest returns a state without its validators and accounts, from the first node that has it.
+func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.StateManifest, error) {
+	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
+}
+
+// WaitForState polls a state until isReached accepts it. It outlasts failures of the nodes.
+func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached func(*types.StateCore) bool) (*types.StateCore, error) {
+	for {
+		manifest, err := GetManifest(ctx, pool, state)
+		if err == nil && isReached(&manifest.Core) {
+			return &manifest.Core, nil
+		}
+		if sdk.IsPermanent(err) {
+			return nil, err
+		}
+		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
+			return nil, errors.Join(sleepErr, err)
+		}
+	}
+}
+
+// Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
+// sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
+// Calling it again for an operation that is not yet finalized is safe.
+func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
+	finalized, err := GetManifest(ctx, pool, sdk.Finalized)
+	if err != nil {
+		return Result{}, err
+	}
+	if transition.IsNonceUsed(&finalized.Core, file.Operation) {
+		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used in the finalized state, by this operation or by another; nothing was submitted", file.Operation.Nonce)
+	}
+	if err := submitUnlessIncluded(ctx, pool, file); err != nil {
+		return Result{}, err
+	}
+	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]bool{}}
+	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
+	for lastSubmission := time.Now(); ; {
+		outcome, err := sdk.Call(ctx, pool, func(client *sdk.Client) (searchOutcome, error) { return search.examineChain(ctx, client, tip) })
+		if err == nil && outcome.isDecided {
+			outcome.result.Finalized = tip == sdk.Finalized
+			return outcome.result, outcome.failure
+		}
+		if time.Since(lastSubmission) >= resubmitInterval {
+			_, lastSubmission = submitUnlessIncluded(ctx, pool, file), time.Now() // The search reports the outcome.
+		}
+		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
+			return Result{}, fmt.Errorf("operation %s was submitted, and can take effect until slot %d: %w", file.GetRoot(), file.Operation.ExpirySlot, errors.Join(sleepErr, err))
+		}
+	}
+}
+
+// submitUnlessIncluded does nothing if the head has already used the operation's nonce.
+func submitUnlessIncluded(ctx context.Context, pool *sdk.Pool, file *File) error {
+	head, err := GetManifest(ctx, pool, sdk.Head)
+	if err != nil || transition.IsNonceUsed(&head.Core, file.Operation) {
+		return err
+	}
+	signed, err := file.SelectApprovals(&head.Core)
+	if err != nil {
+		return err
+	}
+	_, err = sdk.Call(ctx, pool, func(client *sdk.Client) (types.Root, error) { return client.SubmitOperation(ctx, signed) })
+	return err
+}
+
+// chainSearch looks for the use of an operation's nonce in the blocks after afterSlot.
+type chainSearch struct {
+	operation types.Operation
+	afterSlot uint64
+	// examined has the blocks that, with all their ancestors, do not use the nonce.
+	examined map[types.Root]bool
+}
+
+type searchOutcome struct {
+	isDecided bool
+	result    Result
+	failure   error
+}
+
+func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
+	tipHeader, err := client.GetHeader(ctx, tip)
+	if err != nil {
+		return searchOutcome{}, err
+	}
+	for root := tipHeader.Root; tipHeader.Header.Slot > s.afterSlot && !s.examined[root]; {
+		block, err := client.GetBlockByRoot(ctx, root)
+		if err != nil {
+			return searchOutcome{}, err
+		}
+		if block.Header.Slot <= s.afterSlot {
+			break
+		}
+		if outcome := s.examineBlock(block); outcome.isDecided {
+			return outcome, nil
+		}
+		root = block.Header.ParentRoot
+	}
+	s.examined[tipHeader.Root] = true
+	if tipHeader.Header.Slot >= s.operation.ExpirySlot {
+		return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-4: the %s chain reached expiry_slot=%d without the operation", tip, s.operation.ExpirySlot)}, nil
+	}
+	return searchOutcome{}, nil
+}
+
+func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
+	for _, signed := range block.Body.Operations {
+		included := signed.Operation
+		if types.IsConsortiumKind(included.Kind) != types.IsConsortiumKind(s.operation.Kind) || included.Member != s.operation.Member || included.Nonce != s.operation.Nonce {
+			continue
+		}
+		root := ssz.HashTreeRoot(included)
+		if root != ssz.HashTreeRoot(s.operation) {
+			return searchOutcome{isDecided: true, failure: fmt.Errorf("GOV-3: another operation, %s, used nonce=%d in slot %d; create this one again", root, included.Nonce, block.Header.Slot)}
+		}
+		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Slot, BlockRoot: block.Root()}}
+	}
+	return searchOutcome{}
+}

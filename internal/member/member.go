@@ -1,0 +1,213 @@
+// Package member manages the directory in which a member of a real network keeps its keys:
+//
+//	member.key           signs governance operations and credentials; can stay offline
+//	contribution.json    the public part of everything here
+//	accounts/N.key       the keys of its genesis accounts, in the contribution's order
+//	nodes/N/             one node with its signer; self-contained once it is configured
+package member
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// The files of a member directory.
+const (
+	KeyFileName          = "member.key"
+	ContributionFileName = "contribution.json"
+)
+
+// maxAccountCount bounds the key files of one call. Later accounts are opened through governance.
+const maxAccountCount = 100_000
+
+// NodeSpec says which client a node runs and where. It uses PeerPort and the next two ports.
+type NodeSpec struct {
+	Client, Host string
+	PeerPort     int
+}
+
+// ParseNodeSpec parses CLIENT@HOST:PORT.
+func ParseNodeSpec(text string) (NodeSpec, error) {
+	const maxPeerPort = 65536 - nodeconfig.PortsPerNode
+	client, address, _ := strings.Cut(text, "@")
+	host, portText, splitErr := net.SplitHostPort(address)
+	port, portErr := strconv.Atoi(portText)
+	if splitErr != nil || portErr != nil || port < 1 || port > maxPeerPort {
+		return NodeSpec{}, fmt.Errorf("node=%q, expected CLIENT@HOST:PORT with a port in 1..%d, such as heron@node1.bank.example:9000", text, maxPeerPort)
+	}
+	return NodeSpec{Client: client, Host: host, PeerPort: port}, errors.Join(genesis.CheckClientName(client), nodeconfig.CheckHost(host))
+}
+
+// NodeOptions describes new nodes. Each gets a key group of ValidatorCount validators, or none if that is 0.
+type NodeOptions struct {
+	Specs          []NodeSpec
+	ValidatorCount int
+	Stake          uint64
+}
+
+// Options describes a new member. Each account starts with InitialBalance minor units.
+type Options struct {
+	Name           string
+	AccountCount   int
+	InitialBalance uint64
+	Nodes          NodeOptions
+}
+
+// Directory is an opened member directory.
+type Directory struct {
+	Path         string
+	Key          ed25519.PrivateKey
+	Contribution *genesis.Contribution
+}
+
+// GenerateKeyFile writes a new random Ed25519 key to path, which must not exist.
+func GenerateKeyFile(path string) (ed25519.PrivateKey, error) {
+	key := ed25519.NewKeyFromSeed(generateSeed())
+	return key, keys.WriteEd25519File(path, key, keys.Durable)
+}
+
+func generateSeed() (seed [32]byte) {
+	_, _ = rand.Read(seed[:]) // crypto/rand.Read never returns an error.
+	return seed
+}
+
+// Create generates every key of a new member in path, which must not exist.
+func Create(path string, options Options) (directory *Directory, err error) {
+	directory = &Directory{Path: path, Contribution: &genesis.Contribution{Name: options.Name, Accounts: []genesis.Account{}, Nodes: []genesis.Node{}}}
+	if _, err := genesis.EncodeName(options.Name); err != nil {
+		return nil, err
+	}
+	if options.AccountCount < 0 || options.AccountCount > maxAccountCount {
+		return nil, fmt.Errorf("accounts=%d, expected 0 to %d", options.AccountCount, maxAccountCount)
+	}
+	if err := directory.checkNewNodes(options.Nodes); err != nil {
+		return nil, err
+	}
+	if err := os.Mkdir(path, 0o700); err != nil {
+		return nil, fmt.Errorf("create the member directory: %w", err)
+	}
+	if err := os.Mkdir(filepath.Dir(directory.GetAccountKeyPath(0)), 0o700); err != nil {
+		return nil, err
+	}
+	if directory.Key, err = GenerateKeyFile(filepath.Join(path, KeyFileName)); err != nil {
+		return nil, err
+	}
+	for position := range options.AccountCount {
+		key, err := GenerateKeyFile(directory.GetAccountKeyPath(position))
+		if err != nil {
+			return nil, err
+		}
+		directory.Contribution.Accounts = append(directory.Contribution.Accounts, genesis.Account{PublicKey: ed25519.GetPublicKey(key), Balance: options.InitialBalance})
+	}
+	return directory, directory.AddNodes(options.Nodes)
+}
+
+// Open reads a member directory.
+func Open(path string) (*Directory, error) {
+	directory := &Directory{Path: path}
+	var err error
+	if directory.Key, err = keys.ReadEd25519File(filepath.Join(path, KeyFileName)); err != nil {
+		return nil, err
+	}
+	directory.Contribution, err = genesis.ReadContribution(directory.GetContributionPath())
+	return directory, err
+}
+
+// GetContributionPath returns the path of the public file.
+func (d *Directory) GetContributionPath() string { return filepath.Join(d.Path, ContributionFileName) }
+
+// GetNodePath returns the directory of the contribution's node at position.
+func (d *Directory) GetNodePath(position int) string {
+	return filepath.Join(d.Path, "nodes", strconv.Itoa(position))
+}
+
+// GetAccountKeyPath returns the key file of the contribution's account at position.
+func (d *Directory) GetAccountKeyPath(position int) string {
+	return filepath.Join(d.Path, "accounts", fmt.Sprintf("%d.key", position))
+}
+
+func (d *Directory) checkNewNodes(options NodeOptions) error {
+	if options.ValidatorCount < 0 || options.ValidatorCount > types.MaxValidators {
+		return fmt.Errorf("validators=%d, expected 0 to %d", options.ValidatorCount, types.MaxValidators)
+	}
+	if options.Stake < 1 || options.Stake > types.MaxValidatorStake {
+		return fmt.Errorf("stake=%d, expected 1 to 2^40", options.Stake)
+	}
+	specs, err := d.listNodeSpecs()
+	if err != nil {
+		return err
+	}
+	for _, spec := range options.Specs {
+		for _, earlier := range specs {
+			if earlier.Host == spec.Host && max(spec.PeerPort-earlier.PeerPort, earlier.PeerPort-spec.PeerPort) < nodeconfig.PortsPerNode {
+				return fmt.Errorf("host=%s has nodes at ports %d and %d, expected them %d apart, because each also uses the next two ports", spec.Host, earlier.PeerPort, spec.PeerPort, nodeconfig.PortsPerNode)
+			}
+		}
+		specs = append(specs, spec)
+	}
+	return nil
+}
+
+func (d *Directory) listNodeSpecs() (specs []NodeSpec, err error) {
+	for _, node := range d.Contribution.Nodes {
+		spec, err := ParseNodeSpec(node.Client + "@" + node.PeerAddress)
+		if err != nil {
+			return nil, err
+		}
+		specs = append(specs, spec)
+	}
+	return specs, nil
+}
+
+// AddNodes generates the keys of more nodes, and rewrites the contribution.
+func (d *Directory) AddNodes(options NodeOptions) error {
+	if err := d.checkNewNodes(options); err != nil {
+		return err
+	}
+	for _, spec := range options.Specs {
+		node, err := generateNode(d.GetNodePath(len(d.Contribution.Nodes)), spec, options)
+		if err != nil {
+			return err
+		}
+		d.Contribution.Nodes = append(d.Contribution.Nodes, node)
+	}
+	d.Contribution.Sign(d.Key)
+	return d.Contribution.Write(d.GetContributionPath())
+}
+
+// generateNode keeps only the sum of the validators' secret keys, which is all that a signer needs.
+func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.Node, error) {
+	node := genesis.Node{
+		Client: spec.Client, Validators: []types.NewValidator{},
+		PeerAddress: net.JoinHostPort(spec.Host, strconv.Itoa(spec.PeerPort)), DirectAddress: net.JoinHostPort(spec.Host, strconv.Itoa(spec.PeerPort+1)),
+	}
+	if err := os.MkdirAll(nodePath, 0o700); err != nil {
+		return node, err
+	}
+	nodeKey, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.NodeKeyFileName))
+	if node.PublicKey = ed25519.GetPublicKey(nodeKey); err != nil || options.ValidatorCount == 0 {
+		return node, err
+	}
+	if _, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName)); err != nil {
+		return node, err
+	}
+	seed := generateSeed()
+	group, err := keys.DeriveGroup(seed[:], 0, options.ValidatorCount)
+	if err != nil {
+		return node, err
+	}
+	node.Validators = genesis.ProveValidators(group, options.Stake)
+	return node, keys.WriteKeystoreWithGeneratedPassword(filepath.Join(nodePath, nodeconfig.KeystoreFileName), filepath.Join(nodePath, nodeconfig.PasswordFileName), group.SigningKey, keys.Durable)
+}
