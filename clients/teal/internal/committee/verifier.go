@@ -11,7 +11,7 @@ import (
 
 const (
 	messageCacheEntries   = 64
-	signatureCacheEntries = 1024
+	signatureCacheEntries = 512
 )
 
 type signatureKey struct {
@@ -28,6 +28,7 @@ type Verifier struct {
 	keyMutex sync.Mutex
 	keys     map[types.BLSKey]*bls.PublicKey // The value is nil for an invalid key.
 	messages *lru.Cache[types.Root, *bls.Message]
+	parsed   *lru.Cache[types.BLSSignature, *bls.Signature]
 	verified *lru.Cache[signatureKey, struct{}]
 }
 
@@ -36,6 +37,7 @@ func NewVerifier(network *types.Network) *Verifier {
 	return &Verifier{
 		Network: network, keys: map[types.BLSKey]*bls.PublicKey{},
 		messages: lru.New[types.Root, *bls.Message](messageCacheEntries),
+		parsed:   lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
 		verified: lru.New[signatureKey, struct{}](signatureCacheEntries),
 	}
 }
@@ -65,6 +67,50 @@ func (v *Verifier) GetMessage(signingRoot types.Root) *bls.Message {
 	return message
 }
 
+// GetSignature returns the parsed form of a signature, or nil if it is invalid.
+func (v *Verifier) GetSignature(encoded *types.BLSSignature) *bls.Signature {
+	signature, found := v.parsed.Get(*encoded)
+	if !found {
+		signature, _ = bls.ParseSignature(encoded[:])
+		v.parsed.Put(*encoded, signature)
+	}
+	return signature
+}
+
+// Claim states that Signature is the signature of SigningRoot by Key, which is nil if invalid.
+type Claim struct {
+	Key         *bls.PublicKey
+	SigningRoot types.Root
+	Signature   *types.BLSSignature
+}
+
+// Preverify verifies claims with one batch for each message and caches the valid ones, so that
+// their later verification is a lookup.
+func (v *Verifier) Preverify(claims []Claim) {
+	type batch struct {
+		claims     []Claim
+		keys       []bls.PublicKey
+		signatures []bls.Signature
+	}
+	batches := map[types.Root]batch{}
+	for _, claim := range claims {
+		if claim.Key == nil || v.IsVerified(claim.Key, claim.SigningRoot, claim.Signature) {
+			continue
+		}
+		if signature := v.GetSignature(claim.Signature); signature != nil {
+			current := batches[claim.SigningRoot]
+			batches[claim.SigningRoot] = batch{append(current.claims, claim), append(current.keys, *claim.Key), append(current.signatures, *signature)}
+		}
+	}
+	for signingRoot, current := range batches {
+		for index, isValid := range bls.VerifyEach(current.keys, v.GetMessage(signingRoot), current.signatures) {
+			if isValid {
+				v.MarkVerified(&current.keys[index], signingRoot, current.claims[index].Signature)
+			}
+		}
+	}
+}
+
 // MarkVerified records a signature that the caller has verified or summed from verified ones.
 func (v *Verifier) MarkVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) {
 	v.verified.Put(signatureKey{*key, signingRoot, *signature}, struct{}{})
@@ -82,7 +128,8 @@ func (v *Verifier) verifyRoot(key *bls.PublicKey, signingRoot types.Root, signat
 	if v.IsVerified(key, signingRoot, signature) {
 		return true
 	}
-	isValid := bls.VerifyEncoded(key, v.GetMessage(signingRoot), signature[:])
+	point := v.GetSignature(signature)
+	isValid := point != nil && bls.Verify(key, v.GetMessage(signingRoot), point)
 	if isValid {
 		v.MarkVerified(key, signingRoot, signature)
 	}

@@ -54,6 +54,17 @@ func (c *Cache[K, V]) Put(key K, value V) {
 	c.elements[key] = c.order.PushFront(entry[K, V]{key, value})
 }
 
+// Peek returns the value of key without marking it as used.
+func (c *Cache[K, V]) Peek(key K) (value V, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	element, found := c.elements[key]
+	if found {
+		value = element.Value.(entry[K, V]).value
+	}
+	return value, found
+}
+
 // Clear removes every entry.
 func (c *Cache[K, V]) Clear() {
 	c.mutex.Lock()

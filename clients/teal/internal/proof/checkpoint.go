@@ -57,14 +57,11 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	if start, end := manifest.GetChunkRange(index); len(chunk) != end-start {
 		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
 	}
-	var records ssz.Records
-	var expected types.Root
-	if accountIndex := index - len(manifest.ValidatorChunkRoots); accountIndex < 0 {
-		records, expected = types.Validators(chunk), manifest.ValidatorChunkRoots[index]
-	} else {
-		records, expected = types.Accounts(chunk), manifest.AccountChunkRoots[accountIndex]
+	var records ssz.Records = types.Accounts(chunk)
+	if index < len(manifest.ValidatorChunkRoots) {
+		records = types.Validators(chunk)
 	}
-	if root := merkle.ComputeRoot(records.ComputeRecordRoots(), chunkDepth); root != expected {
+	if root, expected := merkle.ComputeRoot(records.ComputeRecordRoots(), chunkDepth), manifest.GetChunkRoot(index); root != expected {
 		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has root=%#x, expected %#x", index, root, expected)
 	}
 	return nil

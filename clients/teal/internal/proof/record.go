@@ -1,4 +1,4 @@
-// Package proof verifies finalized records, handoffs, checkpoints and receipts. It performs no I/O.
+// Package proof verifies finalized records, handoffs and checkpoints. It performs no I/O.
 package proof
 
 import (

@@ -27,7 +27,7 @@ func selectValid[T any](candidates []T, limit int, apply func(*T) error) (select
 
 // BuildBlock returns the unsigned block at slot with the valid candidates (FC-BUILD-2, FC-BUILD-3).
 // The state must be the post-state of parentRoot and is unchanged afterwards.
-func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, slot uint64, candidates *Candidates) *types.SignedBlock {
+func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, slot uint64, candidates *Candidates, computeRoot RootFunc) *types.SignedBlock {
 	block := &types.SignedBlock{Header: types.BlockHeader{
 		Slot: slot, Proposer: s.GetCommittee().GetProposer(verifier.GenesisRoot, slot).GroupID, ParentRoot: parentRoot,
 	}}
@@ -50,7 +50,7 @@ func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, 
 	body.Operations = selectValid(candidates.Operations, types.MaxOperations, t.applyOperation)
 	t.removeConvicted()
 	s.fillSummary(&block.Header)
-	block.Header.StateRoot, block.Header.BodyRoot = s.ComputeRoot(), body.GetRoot()
+	block.Header.StateRoot, block.Header.BodyRoot = computeRoot(s), body.GetRoot()
 	s.Revert(&t.undo, body)
 	return block
 }

@@ -5,55 +5,70 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// CheckBlockEvidence implements STF-EVIDENCE-1 to STF-EVIDENCE-4 for two headers.
-func CheckBlockEvidence(verifier *committee.Verifier, groups []types.Group, evidence *types.BlockEvidence) error {
-	first, second := &evidence.First.Header, &evidence.Second.Header
-	isConflicting := first.Proposer == second.Proposer && first.Slot == second.Slot && *first != *second
-	return checkEvidence(groups, first.Proposer, isConflicting, func(key *types.BLSKey) bool {
-		return verifier.VerifyHeader(key, &evidence.First) && verifier.VerifyHeader(key, &evidence.Second)
-	})
+// Conflict is an item of evidence of either kind.
+type Conflict struct {
+	Offender      uint64
+	isConflicting bool
+	verifyBoth    func(*types.BLSKey) bool
 }
 
-// CheckVoteEvidence implements STF-EVIDENCE-1 to STF-EVIDENCE-4 for two votes.
-func CheckVoteEvidence(verifier *committee.Verifier, groups []types.Group, evidence *types.VoteEvidence) error {
+// NewBlockConflict returns the conflict that two headers claim.
+func NewBlockConflict(verifier *committee.Verifier, evidence *types.BlockEvidence) Conflict {
+	first, second := &evidence.First.Header, &evidence.Second.Header
+	return Conflict{first.Proposer, first.Proposer == second.Proposer && first.Slot == second.Slot && *first != *second, func(key *types.BLSKey) bool {
+		return verifier.VerifyHeader(key, &evidence.First) && verifier.VerifyHeader(key, &evidence.Second)
+	}}
+}
+
+// NewVoteConflict returns the conflict that two votes claim.
+func NewVoteConflict(verifier *committee.Verifier, evidence *types.VoteEvidence) Conflict {
 	first, second := &evidence.First, &evidence.Second
 	isConflicting := first.GroupID == second.GroupID && first.Vote.Data.Slot == second.Vote.Data.Slot && first.Vote != second.Vote
-	return checkEvidence(groups, first.GroupID, isConflicting, func(key *types.BLSKey) bool {
+	return Conflict{first.GroupID, isConflicting, func(key *types.BLSKey) bool {
 		return verifier.VerifyVote(key, first) && verifier.VerifyVote(key, second)
-	})
+	}}
 }
 
-func checkEvidence(groups []types.Group, offender uint64, isConflicting bool, verifyBoth func(*types.BLSKey) bool) error {
+// CheckOffender implements STF-EVIDENCE-1 to STF-EVIDENCE-3.
+func (c Conflict) CheckOffender(groups []types.Group) error {
 	switch {
-	case !isConflicting:
-		return types.Reject("STF-EVIDENCE-1", "not_conflicting", "expected two different messages of group=%d for one slot", offender)
-	case offender >= uint64(len(groups)):
-		return types.Reject("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", offender, len(groups))
-	case groups[offender].IsConvicted:
-		return types.Reject("STF-EVIDENCE-3", "already_convicted", "group=%d is already convicted", offender)
-	case !verifyBoth(&groups[offender].PublicKey):
-		return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "a signature does not verify under the key of group=%d", offender)
+	case !c.isConflicting:
+		return types.Reject("STF-EVIDENCE-1", "not_conflicting", "expected two different messages of group=%d for one slot", c.Offender)
+	case c.Offender >= uint64(len(groups)):
+		return types.Reject("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", c.Offender, len(groups))
+	case groups[c.Offender].IsConvicted:
+		return types.Reject("STF-EVIDENCE-3", "already_convicted", "group=%d is already convicted", c.Offender)
+	}
+	return nil
+}
+
+// CheckSignatures implements STF-EVIDENCE-4 after CheckOffender.
+func (c Conflict) CheckSignatures(groups []types.Group) error {
+	if !c.verifyBoth(&groups[c.Offender].PublicKey) {
+		return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "a signature does not verify under the key of group=%d", c.Offender)
 	}
 	return nil
 }
 
 func (t *transition) applyBlockEvidence(evidence *types.BlockEvidence) error {
-	if !t.options.SkipSignatures {
-		if err := CheckBlockEvidence(t.verifier, t.Core.Groups, evidence); err != nil {
-			return err
-		}
-	}
-	t.convictGroup(evidence.First.Header.Proposer)
-	return nil
+	return t.applyConflict(NewBlockConflict(t.verifier, evidence))
 }
 
 func (t *transition) applyVoteEvidence(evidence *types.VoteEvidence) error {
+	return t.applyConflict(NewVoteConflict(t.verifier, evidence))
+}
+
+// applyConflict implements step 3 for one item. On error the state is unchanged.
+func (t *transition) applyConflict(conflict Conflict) error {
+	if err := conflict.CheckOffender(t.Core.Groups); err != nil {
+		return err
+	}
 	if !t.options.SkipSignatures {
-		if err := CheckVoteEvidence(t.verifier, t.Core.Groups, evidence); err != nil {
+		if err := conflict.CheckSignatures(t.Core.Groups); err != nil {
 			return err
 		}
 	}
-	t.convictGroup(evidence.First.GroupID)
+	t.convictGroup(conflict.Offender)
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -55,10 +56,24 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint6
 	return 0, types.Reject("GOV-2", "wrong_authority", "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
 }
 
-// CheckOperation implements GOV-1 to GOV-6 for a block at slot.
-func CheckOperation(network *types.Network, core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
+// CheckPayload implements GOV-1.
+func CheckPayload(operation *types.Operation) error {
+	_, err := decodePayload(operation)
+	return err
+}
+
+// TryOperation implements the check of GOSSIP-OPERATION-3 for slot. The state is unchanged.
+func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *types.SignedOperation) error {
+	t := s.beginTransition(verifier, &types.BlockHeader{Slot: slot}, Options{})
+	t.isTrial = true
+	defer s.Revert(&t.undo, &types.BlockBody{})
+	return t.applyOperation(signed)
+}
+
+// checkOperation implements GOV-1 to GOV-6 for a block at slot.
+func checkOperation(network *types.Network, core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
 	operation := &signed.Operation
-	if _, err := decodePayload(operation); err != nil {
+	if err := CheckPayload(operation); err != nil {
 		return err
 	}
 	nonce, err := GetOperationNonce(core, operation)
@@ -110,7 +125,7 @@ func countMatches[T any](items []T, matches func(T) bool) (count int) {
 func (t *transition) applyOperation(signed *types.SignedOperation) error {
 	operation := &signed.Operation
 	if !t.options.SkipSignatures {
-		if err := CheckOperation(t.verifier.Network, &t.Core, t.Core.Slot, signed); err != nil {
+		if err := checkOperation(t.verifier.Network, &t.Core, t.Core.Slot, signed); err != nil {
 			return err
 		}
 	}

@@ -37,7 +37,7 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 		}
 		newSet = append(newSet, entry)
 	}
-	if len(newSet) == 0 || !committee.HoldsTwoThirds(t.signers, newSet) {
+	if len(newSet) == 0 || !t.isTrial && !committee.HoldsTwoThirds(t.signers, newSet) {
 		return types.Reject("GOV-SET-7", "new_set_not_live", "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups", len(t.signers), len(newSet))
 	}
 	t.setPending(newSet)

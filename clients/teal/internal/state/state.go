@@ -65,12 +65,18 @@ func (s *State) GetCommittee() *committee.Committee {
 }
 
 // ComputeRoot returns root(state), at a cost that follows the changes since the previous call.
-func (s *State) ComputeRoot() types.Root {
+func (s *State) ComputeRoot() types.Root { return s.ComputeRootWithCore(&s.Core) }
+
+// RootFunc computes a state root. It is (*State).ComputeRoot except under fault injection.
+type RootFunc func(*State) types.Root
+
+// ComputeRootWithCore returns the root for a core that differs from s.Core only in scalar fields.
+func (s *State) ComputeRootWithCore(core *types.StateCore) types.Root {
 	if s.registryRoots == nil {
 		roots := ssz.ComputeFieldRoots(&registry{s.Core.Members, s.Core.Groups, s.Core.Revocations}, nil)
 		s.registryRoots = map[string]types.Root{"Sets": s.GetCommittee().Root, "Members": roots[0], "Groups": roots[1], "Revocations": roots[2]}
 	}
-	coreRoot := ssz.CombineFieldRoots(ssz.ComputeFieldRoots(&s.Core, s.registryRoots))
+	coreRoot := ssz.CombineFieldRoots(ssz.ComputeFieldRoots(core, s.registryRoots))
 	return ssz.CombineFieldRoots([]types.Root{coreRoot, s.validators.computeRoot(), s.accounts.computeRoot()})
 }
 

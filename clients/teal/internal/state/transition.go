@@ -11,8 +11,8 @@ import (
 type Options struct {
 	// SkipSignatures is for a block whose signatures this node verified on the same parent.
 	SkipSignatures bool
-	// SkipCommitments omits step 7, for the replay of a block that this node imported.
-	SkipCommitments bool
+	// ComputeRoot is used by step 7. Nil omits that step, to replay a block that this node imported.
+	ComputeRoot RootFunc
 	// IsTransferVerified reports that a transfer's signature is known to verify under key.
 	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
 	// InspectFailure receives the state at the point of failure, before it is reverted.
@@ -26,6 +26,7 @@ type transition struct {
 	options       Options
 	undo          Undo
 	signers       []uint64
+	isTrial       bool // The signer condition of GOV-SET-7 is waived.
 	transferCount int
 }
 
@@ -69,8 +70,8 @@ func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, parent
 func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBlock, options Options) (*Undo, error) {
 	t := s.beginTransition(verifier, &block.Header, options)
 	err := t.applyBody(&block.Body)
-	if err == nil && !options.SkipCommitments {
-		err = s.checkCommitments(&block.Header)
+	if err == nil && options.ComputeRoot != nil {
+		err = s.checkCommitments(&block.Header, options.ComputeRoot)
 	}
 	if err != nil {
 		if options.InspectFailure != nil {
@@ -193,14 +194,14 @@ func (t *transition) removeConvicted() {
 }
 
 // checkCommitments implements step 7.
-func (s *State) checkCommitments(header *types.BlockHeader) error {
+func (s *State) checkCommitments(header *types.BlockHeader, computeRoot RootFunc) error {
 	expected := *header
 	if s.fillSummary(&expected); expected != *header {
 		return types.Reject("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
 			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
 	}
-	if root := s.ComputeRoot(); header.StateRoot != root {
+	if root := computeRoot(s); header.StateRoot != root {
 		return types.Reject("STF-POST-2", "wrong_state_root", "state_root=%#x, expected %#x", header.StateRoot, root)
 	}
 	return nil

@@ -29,6 +29,9 @@ func GetCode(err error) string {
 	return ""
 }
 
+// IsFatal reports whether err is a failure of this node rather than a rejection of its input.
+func IsFatal(err error) bool { return err != nil && GetCode(err) == "" }
+
 // Decode decodes data as T and reports a failure with the code of SSZ-2.
 func Decode[T any](data []byte) (*T, error) {
 	value := new(T)

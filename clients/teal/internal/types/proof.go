@@ -99,23 +99,10 @@ type CheckpointBundle struct {
 	Chunks   [][]byte `max:"65792,294912"`
 }
 
-// AncestorLink proves a header under a later header's recent_roots_root.
-type AncestorLink struct {
-	Header BlockHeader
-	Index  uint64
-	Branch [6]Root
-}
-
-// Receipt proves the result of a finalized transfer offline.
-type Receipt struct {
-	Version        uint64
-	GenesisRoot    Root
-	Handoffs       Handoffs
-	Record         FinalizedRecord
-	Links          []AncestorLink `max:"65536"`
-	Transfer       SignedTransfer
-	TransferIndex  uint64
-	TransferBranch [23]Root
-	ResultsChunk   Root
-	ResultsBranch  [18]Root
+// GetChunkRoot returns the root of the chunk at an index below GetChunkCount.
+func (m *StateManifest) GetChunkRoot(index int) Root {
+	if accountIndex := index - len(m.ValidatorChunkRoots); accountIndex >= 0 {
+		return m.AccountChunkRoots[accountIndex]
+	}
+	return m.ValidatorChunkRoots[index]
 }

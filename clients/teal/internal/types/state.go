@@ -129,3 +129,15 @@ type State struct {
 	Validators Validators `max:"1048576"`
 	Accounts   Accounts   `max:"268435456"`
 }
+
+// GetChunk returns a chunk of CHECKPOINT-CHUNK-1 in place, or nil if index is out of range.
+func (s *State) GetChunk(index int) []byte {
+	data, size := []byte(s.Validators), ChunkElements*ValidatorSize
+	if validatorChunkCount := (len(data) + size - 1) / size; index >= validatorChunkCount {
+		data, size, index = s.Accounts, ChunkElements*AccountSize, index-validatorChunkCount
+	}
+	if index >= (len(data)+size-1)/size {
+		return nil
+	}
+	return data[index*size : min(len(data), (index+1)*size)]
+}

@@ -56,6 +56,12 @@ func (t *TransferRecord) GetPreviousHash() [8]byte { return [8]byte(t[32:40]) }
 // GetExpirySlot returns expiry_slot.
 func (t *TransferRecord) GetExpirySlot() uint64 { return littleEndian.Uint64(t[40:]) }
 
+// Position is a nonce of one sender.
+type Position struct{ Sender, Nonce uint64 }
+
+// GetPosition returns sender and nonce.
+func (t *TransferRecord) GetPosition() Position { return Position{t.GetSender(), t.GetNonce()} }
+
 // GetSignature returns the signature, in place.
 func (t *TransferRecord) GetSignature() *EdSignature { return (*EdSignature)(t[64:]) }
 
@@ -78,11 +84,10 @@ func NewTransferID(record *TransferRecord, hash Root) (id TransferID) {
 	return id
 }
 
-// GetSender returns the sender that the id names.
-func (id *TransferID) GetSender() uint64 { return binary.BigEndian.Uint64(id[0:]) }
-
-// GetNonce returns the nonce that the id names.
-func (id *TransferID) GetNonce() uint64 { return binary.BigEndian.Uint64(id[8:]) }
+// GetPosition returns the sender and the nonce that the id names.
+func (id *TransferID) GetPosition() Position {
+	return Position{binary.BigEndian.Uint64(id[0:]), binary.BigEndian.Uint64(id[8:])}
+}
 
 // GetHash returns the hash that the id names.
 func (id *TransferID) GetHash() Root { return Root(id[16:]) }

@@ -1,0 +1,101 @@
+// Package blockfile stores encoded blocks in append-only segment files. The files have no framing:
+// the caller keeps each block's Location, so bytes that a crash leaves unreferenced are harmless.
+package blockfile
+
+import (
+	"errors"
+	"os"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+)
+
+// segmentBytes is the size past which a new file starts. Retention deletes whole files.
+const segmentBytes = 16 << 20
+
+// Location identifies one stored block.
+type Location struct {
+	Segment uint32
+	Extent  durable.Extent
+}
+
+// Files is a directory of segments. Read is safe for concurrent use; the other methods are not.
+type Files struct {
+	directory string
+	active    *os.File
+	number    uint32
+	size      int64
+	isDirty   bool
+}
+
+// Open creates the directory if need be and continues its last segment.
+func Open(directory string) (*Files, error) {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	numbers, err := durable.ListSegments(directory)
+	if err != nil {
+		return nil, err
+	}
+	files := &Files{directory: directory}
+	if len(numbers) > 0 {
+		files.number = numbers[len(numbers)-1]
+	}
+	return files, files.openActive()
+}
+
+func (f *Files) openActive() (err error) {
+	if f.active, err = os.OpenFile(durable.GetSegmentPath(f.directory, f.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+		return err
+	}
+	information, err := f.active.Stat()
+	if err != nil {
+		return err
+	}
+	f.size = information.Size()
+	return durable.SyncPaths(f.directory)
+}
+
+// Append writes data. It is durable after Sync.
+func (f *Files) Append(data []byte) (Location, error) {
+	if f.size >= segmentBytes {
+		if err := f.Close(); err != nil {
+			return Location{}, err
+		}
+		f.number++
+		if err := f.openActive(); err != nil {
+			return Location{}, err
+		}
+	}
+	location := Location{f.number, durable.NewExtent(f.size, data)}
+	written, err := f.active.Write(data)
+	f.size, f.isDirty = f.size+int64(written), true
+	return location, err
+}
+
+// Read returns the checked bytes at location.
+func (f *Files) Read(location Location) ([]byte, error) {
+	return location.Extent.Read(durable.GetSegmentPath(f.directory, location.Segment))
+}
+
+// Sync makes everything appended so far durable.
+func (f *Files) Sync() error {
+	if !f.isDirty {
+		return nil
+	}
+	f.isDirty = false
+	return f.active.Sync()
+}
+
+// DeleteUnused removes the segments that are not in used, except the active one.
+func (f *Files) DeleteUnused(used map[uint32]bool) error {
+	numbers, err := durable.ListSegments(f.directory)
+	for _, number := range numbers {
+		if !used[number] && number != f.number {
+			err = errors.Join(err, os.Remove(durable.GetSegmentPath(f.directory, number)))
+		}
+	}
+	return err
+}
+
+// Close syncs and closes the active segment.
+func (f *Files) Close() error { return errors.Join(f.Sync(), f.active.Close()) }

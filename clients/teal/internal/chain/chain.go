@@ -1,0 +1,322 @@
+// Package chain implements fork-choice.md: the block tree, the head, finality, proposals and
+// divergence. It reads no clock and reaches storage only through Store. A Chain is not safe for
+// concurrent use; a View is.
+//
+// A method's error is either a types.RuleError, after which nothing has changed, or fatal.
+package chain
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
+	"puddlewick.example/puddlewick/clients/teal/internal/proof"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	knownSetEntries      = 16
+	verifiedBlockEntries = 16
+	branchLifetimeSlots  = 64
+	// snapshotIntervalBlocks bounds the replay of unfinalized blocks after a restart (NODE-STORE-4).
+	snapshotIntervalBlocks = 64
+)
+
+// Entry is a block of the tree. Its exported fields are immutable.
+type Entry struct {
+	Root      types.Root
+	Header    types.BlockHeader
+	Justified types.Justified
+
+	parent     *Entry
+	sequence   uint64 // The order of import.
+	importSlot int64
+}
+
+// GetVoteData implements STF-VOTE-1.
+func (e *Entry) GetVoteData() types.VoteData {
+	return types.VoteData{Slot: e.Header.Slot, BlockRoot: e.Root, Source: e.Justified, SetsRoot: e.Header.SetsRoot}
+}
+
+// Parameters are the dependencies of a Chain.
+type Parameters struct {
+	Verifier   *committee.Verifier
+	GenesisSet []types.SetEntry
+	Store      Store
+	// ComputeRoot is used for imports, proposals and confirmations.
+	ComputeRoot state.RootFunc
+	// IsTransferVerified may be nil; see state.Options.
+	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
+}
+
+// Chain is one node's tree with the post-states of its head and of its finalized block.
+type Chain struct {
+	Parameters
+	entries   map[types.Root]*Entry
+	headChain []*Entry // From the finalized block to the head. Views share it, so it is only appended to.
+	sequence  uint64
+
+	// main is at the head between calls. side exists while a distant branch is being imported.
+	main, side    *cursor
+	snapshotEntry *Entry
+
+	finality            Finality
+	finalizedState      *state.State
+	finalizedChunkRoots types.ChunkRoots
+	checkpoint          types.BlockHeader
+	waiting             *verifiedProof
+	highestSourceSlot   uint64
+	sets                proof.SetHistory
+
+	committees     *lru.Cache[types.Root, *committee.Committee]
+	verifiedBlocks *lru.Cache[types.Root, struct{}]
+	certificates   []heldCertificate
+	failures       failureSet
+	events         []Event
+}
+
+func newChain(parameters Parameters) *Chain {
+	return &Chain{
+		Parameters: parameters, sets: proof.NewSetHistory(parameters.Verifier, parameters.GenesisSet),
+		committees: lru.New[types.Root, *committee.Committee](knownSetEntries), verifiedBlocks: lru.New[types.Root, struct{}](verifiedBlockEntries),
+		failures: newFailureSet(),
+	}
+}
+
+// NewAtGenesis returns a chain of only the genesis block, and initializes the store.
+func NewAtGenesis(parameters Parameters, genesisState *state.State, genesis *types.SignedBlock) (*Chain, error) {
+	c := newChain(parameters)
+	return c, c.reset(genesis, genesisState, Finality{Root: parameters.Verifier.GenesisRoot})
+}
+
+// reset makes block, an epoch checkpoint, the whole tree.
+func (c *Chain) reset(block *types.SignedBlock, postState *state.State, finality Finality) error {
+	c.setFinalizedBlock(&block.Header, postState)
+	c.finality, c.checkpoint = finality, block.Header
+	return c.Store.Reset(block, &Snapshot{block.Header, postState.GetView(), c.finalizedChunkRoots}, &c.finality)
+}
+
+func (c *Chain) setFinalizedBlock(header *types.BlockHeader, postState *state.State) {
+	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified}
+	c.entries, c.headChain = map[types.Root]*Entry{entry.Root: entry}, []*Entry{entry}
+	c.main, c.side, c.snapshotEntry = &cursor{postState, entry}, nil, nil
+	c.finalizedChunkRoots = postState.ComputeChunkRoots()
+	c.finalizedState = postState.Clone()
+}
+
+// GetHead returns the head.
+func (c *Chain) GetHead() *Entry { return c.headChain[len(c.headChain)-1] }
+
+// GetFinalized returns the finalized block.
+func (c *Chain) GetFinalized() *Entry { return c.headChain[0] }
+
+// GetEntry returns a block of the tree, or nil.
+func (c *Chain) GetEntry(root types.Root) *Entry { return c.entries[root] }
+
+// CountEntries returns the size of the tree.
+func (c *Chain) CountEntries() int { return len(c.entries) }
+
+// GetHeadState returns the head's post-state, read-only and valid until the chain changes.
+func (c *Chain) GetHeadState() *state.State { return c.main.state }
+
+// GetFinalizedState is GetHeadState for the finalized block.
+func (c *Chain) GetFinalizedState() *state.State { return c.finalizedState }
+
+// GetFinalizedChunkRoots returns the chunk roots of the finalized state.
+func (c *Chain) GetFinalizedChunkRoots() types.ChunkRoots { return c.finalizedChunkRoots }
+
+// GetCommittee implements FC-SETS-1. It returns nil for unknown sets.
+func (c *Chain) GetCommittee(setsRoot types.Root) *committee.Committee {
+	for _, known := range []*state.State{c.main.state, c.finalizedState} {
+		if voters := known.GetCommittee(); voters.Root == setsRoot {
+			return voters
+		}
+	}
+	voters, _ := c.committees.Get(setsRoot)
+	return voters
+}
+
+func (c *Chain) isOnHeadChain(entry *Entry) bool {
+	index := entry.Header.Height - c.GetFinalized().Header.Height
+	return index < uint64(len(c.headChain)) && c.headChain[index] == entry
+}
+
+// checkImport implements FC-IMPORT-1 to FC-IMPORT-4 and returns the parent.
+func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, error) {
+	parent := c.entries[header.ParentRoot]
+	switch finalizedSlot := c.GetFinalized().Header.Slot; {
+	case c.Verifier.IsFuture(header.Slot, nowMs):
+		return nil, types.Reject("FC-IMPORT-1", "future_slot", "slot=%d, expected at most clock_slot=%d", header.Slot, c.Verifier.GetSlotAt(nowMs))
+	case header.Slot <= finalizedSlot:
+		return nil, types.Reject("FC-IMPORT-2", "finalized_slot", "slot=%d, expected above %d", header.Slot, finalizedSlot)
+	case c.entries[header.ComputeRoot()] != nil:
+		return nil, types.Reject("FC-IMPORT-3", "duplicate", "the block at slot=%d is in the tree", header.Slot)
+	case parent == nil:
+		return nil, types.Reject("FC-IMPORT-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
+	}
+	return parent, nil
+}
+
+// Import adds a block to the tree (FC-IMPORT-1 to FC-IMPORT-5) with all its effects. A rejected
+// block is noted if it fails or is a follower (FC-DIVERGE-1).
+func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
+	c.ExpireCertificates(nowMs)
+	parent, err := c.checkImport(&block.Header, nowMs)
+	if types.GetCode(err) == "unknown_parent" {
+		if fatal := c.NoteFollower(block); fatal != nil {
+			return fatal
+		}
+	}
+	if err != nil {
+		return err
+	}
+	err = c.importChild(parent, block, nowMs)
+	if fatal := c.restoreMain(); fatal != nil {
+		return fatal
+	}
+	if err != nil {
+		return err
+	}
+	return c.saveHeadState()
+}
+
+func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64) error {
+	// The signature comes before any replay, unless the parent's sets were dropped.
+	var position *cursor
+	var err error
+	voters := c.GetCommittee(parent.Header.SetsRoot)
+	if voters == nil {
+		if position, err = c.openCursor(parent); err != nil {
+			return err
+		}
+		voters = position.state.GetCommittee()
+	}
+	if err := state.CheckSigned(c.Verifier, &parent.Header, voters, block); err != nil {
+		return err
+	}
+	if position, err = c.openCursor(parent); err != nil {
+		return err
+	}
+	root := block.Header.ComputeRoot()
+	undo, err := position.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
+	if err != nil {
+		c.noteFailure(root, block, err)
+		return err
+	}
+	postState := position.state
+	entry := c.addEntry(parent, root, &block.Header, postState.Core.Justified, c.Verifier.GetSlotAt(nowMs))
+	position.entry = entry
+	c.committees.Put(voters.Root, voters)
+	c.committees.Put(entry.Header.SetsRoot, postState.GetCommittee())
+	if err := c.Store.PutBlock(root, block, &Effects{*undo, entry.Justified, postState.ComputeChunkRoots()}); err != nil {
+		return err
+	}
+	c.events = append(c.events, ImportEvent{entry, block, postState.Core.RecentRoots, postState.GetCommittee()})
+	c.noteSuccess(root)
+	if entry.Header.Outranks(&c.GetHead().Header) {
+		if err := c.setHead(entry); err != nil {
+			return err
+		}
+	}
+	if err := c.retryWaitingProofs(); err != nil {
+		return err
+	}
+	for index := range block.Body.Certificates {
+		if err := c.AddCertificate(&block.Body.Certificates[index], voters, nowMs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Chain) getOptions(root types.Root) state.Options {
+	return state.Options{SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified}
+}
+
+func (c *Chain) addEntry(parent *Entry, root types.Root, header *types.BlockHeader, justified types.Justified, clockSlot int64) *Entry {
+	c.sequence++
+	entry := &Entry{Root: root, Header: *header, Justified: justified, parent: parent, sequence: c.sequence, importSlot: clockSlot}
+	c.entries[root] = entry
+	return entry
+}
+
+// findBest implements FC-HEAD-1 over the whole tree.
+func (c *Chain) findBest() (best *Entry) {
+	for _, entry := range c.entries {
+		if best == nil || entry.Header.Outranks(&best.Header) || !best.Header.Outranks(&entry.Header) && entry.sequence < best.sequence {
+			best = entry
+		}
+	}
+	return best
+}
+
+func (c *Chain) setHead(head *Entry) error {
+	old := c.GetHead()
+	if head == old {
+		return nil
+	}
+	reverted, applied := findPath(old, head)
+	kept := c.headChain[:len(c.headChain)-len(reverted)]
+	if len(reverted) > 0 {
+		kept = slices.Clip(kept)
+	}
+	c.headChain = append(kept, applied...)
+	event := HeadEvent{Old: old, New: head, Ancestor: kept[len(kept)-1]}
+	event.IsEpochTransition = head.parent != nil && c.Verifier.GetEpoch(head.parent.Header.Slot) != c.Verifier.GetEpoch(head.Header.Slot)
+	c.events = append(c.events, event)
+	if c.side != nil && c.side.entry == head {
+		c.main, c.side = c.side, nil
+	}
+	return c.restoreMain()
+}
+
+func (c *Chain) saveHeadState() error {
+	base, head := c.GetFinalized(), c.GetHead()
+	if c.snapshotEntry != nil && c.isOnHeadChain(c.snapshotEntry) {
+		base = c.snapshotEntry
+	}
+	if head.Header.Height-base.Header.Height < snapshotIntervalBlocks {
+		return nil
+	}
+	c.snapshotEntry = head
+	return c.Store.PutHeadState(&Snapshot{head.Header, c.main.state.GetView(), c.main.state.ComputeChunkRoots()})
+}
+
+// removeEntries deletes the entries for which isKept is false, which must include their descendants.
+func (c *Chain) removeEntries(isKept func(*Entry) bool) error {
+	var roots []types.Root
+	for root, entry := range c.entries {
+		if !isKept(entry) {
+			roots = append(roots, root)
+			delete(c.entries, root)
+		}
+	}
+	c.dropStaleReferences()
+	return c.Store.DeleteBlocks(roots)
+}
+
+func (c *Chain) dropStaleReferences() {
+	if c.side != nil && c.entries[c.side.entry.Root] != c.side.entry {
+		c.side = nil
+	}
+	if c.snapshotEntry != nil && c.entries[c.snapshotEntry.Root] != c.snapshotEntry {
+		c.snapshotEntry = nil
+	}
+}
+
+// PruneBranches deletes the side branches that have had no new block for 64 slots (NODE-STORE-4).
+func (c *Chain) PruneBranches(nowMs int64) error {
+	if len(c.entries) == len(c.headChain) {
+		return nil
+	}
+	isRecent := map[*Entry]bool{}
+	for _, entry := range c.entries {
+		if entry.importSlot >= c.Verifier.GetSlotAt(nowMs)-branchLifetimeSlots {
+			for ; !isRecent[entry] && !c.isOnHeadChain(entry); entry = entry.parent {
+				isRecent[entry] = true
+			}
+		}
+	}
+	return c.removeEntries(func(entry *Entry) bool { return isRecent[entry] || c.isOnHeadChain(entry) })
+}

@@ -1,0 +1,94 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// maxMainDistance is the number of blocks that the head's state is moved for one import. Beyond it
+// the import gets a copy of the state, or fetching a long branch would cost quadratic time.
+const maxMainDistance = 8
+
+// cursor is a mutable state and the block whose post-state it is.
+type cursor struct {
+	state *state.State
+	entry *Entry
+}
+
+// findPath returns the blocks to revert and then the blocks to apply, each in that order.
+func findPath(from, to *Entry) (reverted, applied []*Entry) {
+	for from != to {
+		if from.Header.Height >= to.Header.Height {
+			reverted, from = append(reverted, from), from.parent
+		} else {
+			applied, to = append(applied, to), to.parent
+		}
+	}
+	slices.Reverse(applied)
+	return reverted, applied
+}
+
+func measureDistance(from, to *Entry) int {
+	reverted, applied := findPath(from, to)
+	return len(reverted) + len(applied)
+}
+
+// openCursor returns a cursor at target. The caller must call restoreMain afterwards.
+func (c *Chain) openCursor(target *Entry) (*cursor, error) {
+	position := c.main
+	if distance := measureDistance(c.main.entry, target); distance > maxMainDistance {
+		if c.side == nil || measureDistance(c.side.entry, target) > distance {
+			c.side = &cursor{c.main.state.Clone(), c.main.entry}
+		}
+		position = c.side
+	}
+	return position, c.moveCursor(position, target)
+}
+
+func (c *Chain) restoreMain() error { return c.moveCursor(c.main, c.GetHead()) }
+
+func (c *Chain) moveCursor(position *cursor, target *Entry) error {
+	reverted, applied := findPath(position.entry, target)
+	for _, entry := range reverted {
+		block, err := c.loadBlock(entry.Root)
+		if err != nil {
+			return err
+		}
+		effects, err := c.Store.GetEffects(entry.Root)
+		if err != nil {
+			return fmt.Errorf("read the undo log of block_root=%#x: %w", entry.Root, err)
+		}
+		position.state.Revert(&effects.Undo, &block.Body)
+		position.entry = entry.parent
+	}
+	for _, entry := range applied {
+		if err := c.replayBlock(position.state, entry.Root, nil); err != nil {
+			return err
+		}
+		position.entry = entry
+	}
+	return nil
+}
+
+func (c *Chain) loadBlock(root types.Root) (*types.SignedBlock, error) {
+	block, err := c.Store.GetBlock(root)
+	if err != nil {
+		return nil, fmt.Errorf("read block_root=%#x: %w", root, err)
+	}
+	return block, nil
+}
+
+// replayBlock applies a stored block without its signatures. Its error is never a rejection.
+func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot state.RootFunc) error {
+	block, err := c.loadBlock(root)
+	if err != nil {
+		return err
+	}
+	if _, err := target.ApplyBlock(c.Verifier, block, state.Options{SkipSignatures: true, ComputeRoot: computeRoot}); err != nil {
+		return fmt.Errorf("replay the stored block at slot=%d: %s", block.Header.Slot, err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,134 @@
+package chain
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
+	"puddlewick.example/puddlewick/clients/teal/internal/proof"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	maxFailures  = 64
+	maxFollowers = 1024
+)
+
+// Failure is a correctly signed block that a later step of the transition rejected.
+type Failure struct {
+	Root  types.Root
+	Block *types.SignedBlock
+	Err   error
+}
+
+type failureSet struct {
+	failures  []*Failure                         // Oldest first.
+	followers *lru.Cache[types.Root, types.Root] // From a follower to its failed ancestor.
+	certified *Failure                           // Not nil while the node is diverged.
+}
+
+func newFailureSet() failureSet {
+	return failureSet{followers: lru.New[types.Root, types.Root](maxFollowers)}
+}
+
+// GetFailure returns the failure of a failed block or of a follower's failed ancestor, or nil.
+func (c *Chain) GetFailure(root types.Root) *Failure {
+	if ancestor, found := c.failures.followers.Peek(root); found {
+		root = ancestor
+	}
+	if certified := c.failures.certified; certified != nil && certified.Root == root {
+		return certified
+	}
+	if index := slices.IndexFunc(c.failures.failures, func(failure *Failure) bool { return failure.Root == root }); index >= 0 {
+		return c.failures.failures[index]
+	}
+	return nil
+}
+
+// GetDivergence returns the certified failed block while the node is diverged, and nil otherwise.
+func (c *Chain) GetDivergence() *Failure { return c.failures.certified }
+
+// MeasureFailures returns the bytes that failed blocks occupy, and their limit.
+func (c *Chain) MeasureFailures() (size, limit int) {
+	for _, failure := range c.failures.failures {
+		size += ssz.Measure(failure.Block)
+	}
+	return size, max(8<<20, 2*c.Verifier.GetMaxBlockBytes())
+}
+
+func (c *Chain) noteFailure(root types.Root, block *types.SignedBlock, err error) {
+	if c.GetFailure(root) != nil {
+		return
+	}
+	failure := &Failure{root, block, err}
+	c.failures.failures = append(c.failures.failures, failure)
+	for size, limit := c.MeasureFailures(); len(c.failures.failures) > maxFailures || size > limit; size, limit = c.MeasureFailures() {
+		c.failures.failures = slices.Delete(c.failures.failures, 0, 1)
+	}
+	c.events = append(c.events, FailureEvent{failure})
+	c.testHeldCertificates()
+}
+
+// noteSuccess implements the recovery of FC-DIVERGE-3.
+func (c *Chain) noteSuccess(root types.Root) {
+	if c.GetFailure(root) != nil {
+		c.failures = newFailureSet()
+	}
+}
+
+// NoteFollower tests a block with an unknown parent for being a follower (FC-DIVERGE-1). Its error
+// is fatal.
+func (c *Chain) NoteFollower(block *types.SignedBlock) error {
+	failure := c.GetFailure(block.Header.ParentRoot)
+	if failure == nil || !proof.HasValidSignature(c.Verifier, c.main.state.Core.Groups, block) {
+		return nil
+	}
+	c.failures.followers.Put(block.Header.ComputeRoot(), failure.Root)
+	c.testHeldCertificates()
+	for index := range block.Body.Certificates {
+		certificate := &block.Body.Certificates[index]
+		if voters := c.GetCommittee(certificate.Data.SetsRoot); voters != nil && c.Verifier.VerifyCertificate(voters, certificate) == nil {
+			return c.handleCertificate(certificate, voters)
+		}
+	}
+	return nil
+}
+
+func (c *Chain) testHeldCertificates() {
+	for _, held := range c.certificates {
+		c.testDivergence(&held.certificate.Data)
+	}
+	if c.waiting != nil {
+		c.testDivergence(&c.waiting.record.Proof.Data)
+	}
+	for index := range c.finality.JumpRecord {
+		c.testDivergence(&c.finality.JumpRecord[index].Proof.Data)
+	}
+}
+
+// testDivergence implements FC-DIVERGE-2 for the data of a verified certificate or proof.
+func (c *Chain) testDivergence(data *types.VoteData) {
+	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
+		if failure := c.GetFailure(root); c.failures.certified == nil && failure != nil && c.entries[failure.Block.Header.ParentRoot] != nil {
+			c.failures.certified = failure
+		}
+	}
+}
+
+// ExportDivergence returns the encoded states before the certified failed block and at the point
+// of its failure (FC-DIVERGE-2).
+func (c *Chain) ExportDivergence() (preState, postState []byte, err error) {
+	block := c.failures.certified.Block
+	position, err := c.openCursor(c.entries[block.Header.ParentRoot])
+	if err != nil {
+		return nil, nil, err
+	}
+	preState = ssz.Encode(position.state.GetView())
+	inspect := func(current *state.State) { postState = ssz.Encode(current.GetView()) }
+	if undo, err := position.state.ApplyBlock(c.Verifier, block, state.Options{ComputeRoot: c.ComputeRoot, InspectFailure: inspect}); err == nil {
+		inspect(position.state)
+		position.state.Revert(undo, &block.Body)
+	}
+	return preState, postState, c.restoreMain()
+}

@@ -1,0 +1,68 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// SelectParent implements FC-BUILD-1. It returns nil if there is no proposal for slot.
+func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
+	c.ExpireCertificates(nowMs)
+	parent := c.GetHead()
+	for _, held := range c.certificates {
+		if data := &held.certificate.Data; data.Slot+1 == slot && c.entries[data.BlockRoot] != nil {
+			parent = c.entries[data.BlockRoot]
+			break
+		}
+	}
+	if parent.Header.Slot >= slot {
+		return nil
+	}
+	return parent
+}
+
+// BuildBlock implements FC-BUILD-2 and FC-BUILD-3. It supplies the certificates of candidates.
+func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidates) (*types.SignedBlock, error) {
+	for _, held := range c.certificates {
+		candidates.Certificates = append(candidates.Certificates, *held.certificate)
+	}
+	slices.SortStableFunc(candidates.Certificates, func(a, b types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })
+	position, err := c.openCursor(parent)
+	if err != nil {
+		return nil, err
+	}
+	block := position.state.BuildBlock(c.Verifier, parent.Root, slot, &candidates, c.ComputeRoot)
+	c.verifiedBlocks.Put(block.Header.ComputeRoot(), struct{}{})
+	return block, c.restoreMain()
+}
+
+// ConfirmBlock runs the transition of a child of parent without STF-HEADER-4 and changes nothing
+// (SERVE-5). A later import of the block does not verify its contents' signatures again.
+func (c *Chain) ConfirmBlock(parent *Entry, block *types.SignedBlock) error {
+	position, err := c.openCursor(parent)
+	if err != nil {
+		return err
+	}
+	rejection := c.tryBlock(position, block)
+	return cmp.Or(c.restoreMain(), rejection)
+}
+
+func (c *Chain) tryBlock(position *cursor, block *types.SignedBlock) error {
+	if _, err := state.CheckHeader(c.Verifier.Network, &position.entry.Header, position.state.GetCommittee(), &block.Header); err != nil {
+		return err
+	}
+	if err := state.CheckBodyRoot(block); err != nil {
+		return err
+	}
+	root := block.Header.ComputeRoot()
+	undo, err := position.state.ApplyBlock(c.Verifier, block, c.getOptions(root))
+	if err != nil {
+		return err
+	}
+	position.state.Revert(undo, &block.Body)
+	c.verifiedBlocks.Put(root, struct{}{})
+	return nil
+}

@@ -1,0 +1,181 @@
+package chain
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// StoredBlock describes an unfinalized block of an Archive.
+type StoredBlock struct {
+	Header    types.BlockHeader
+	Justified types.Justified
+}
+
+// Archive is what a restart reads besides Store.
+type Archive interface {
+	GetFinality() (*Finality, error)
+	GetHandoffs() ([]types.FinalizedRecord, error)
+	GetHeader(root types.Root) (*types.SignedBlockHeader, error)
+	// GetUnfinalized returns the intact unfinalized blocks in the order of their import.
+	GetUnfinalized() ([]StoredBlock, error)
+	// ListCheckpointStates returns the headers of the stored checkpoint states, newest first.
+	ListCheckpointStates() []types.BlockHeader
+	// GetHeadStateHeader returns the header of the unfinalized snapshot, or nil.
+	GetHeadStateHeader() *types.BlockHeader
+	LoadState(stateRoot types.Root) (*state.State, error)
+}
+
+// Restore rebuilds a chain after a restart (NODE-STORE-2). It checks every state against its
+// header's root, and discards an unfinalized block that fails on replay with its descendants
+// (NODE-STORE-3). Only the head's chain is kept.
+func Restore(parameters Parameters, archive Archive) (*Chain, error) {
+	c := newChain(parameters)
+	finality, err := archive.GetFinality()
+	if err != nil {
+		return nil, err
+	}
+	c.finality = *finality
+	handoffs, err := archive.GetHandoffs()
+	if err != nil {
+		return nil, err
+	}
+	if err := c.sets.AddHandoffs(handoffs...); err != nil {
+		return nil, fmt.Errorf("verify the stored handoffs: %w", err)
+	}
+	failures := []error{errors.New("no stored state leads to the finalized block")}
+	for _, header := range archive.ListCheckpointStates() {
+		if err = c.restoreFinalized(archive, &header); err == nil {
+			return c, c.restoreTree(archive)
+		}
+		failures = append(failures, err)
+	}
+	return nil, errors.Join(failures...)
+}
+
+func loadCheckedState(archive Archive, header *types.BlockHeader) (*state.State, error) {
+	loaded, err := archive.LoadState(header.StateRoot)
+	if err != nil {
+		return nil, err
+	}
+	if root := loaded.ComputeRoot(); root != header.StateRoot {
+		return nil, fmt.Errorf("the stored state of slot=%d has state_root=%#x, expected %#x", header.Slot, root, header.StateRoot)
+	}
+	return loaded, nil
+}
+
+// restoreFinalized replays from a checkpoint state to the finalized block. It stores the latest
+// checkpoint's state again if a power loss dropped it.
+func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) error {
+	var headers []types.BlockHeader
+	for root, startRoot := c.finality.Root, start.ComputeRoot(); root != startRoot; root = headers[len(headers)-1].ParentRoot {
+		signed, err := archive.GetHeader(root)
+		if err != nil {
+			return fmt.Errorf("read block_root=%#x: %w", root, err)
+		}
+		if signed.Header.Slot <= start.Slot {
+			return fmt.Errorf("the stored state of slot=%d is not finalized", start.Slot)
+		}
+		headers = append(headers, signed.Header)
+	}
+	current, err := loadCheckedState(archive, start)
+	if err != nil {
+		return err
+	}
+	slices.Reverse(headers)
+	last, epochStart := start, c.Verifier.GetEpochStart(c.finality.Boundary)
+	c.checkpoint = *start
+	for index := range headers {
+		last = &headers[index]
+		if err := c.replayBlock(current, last.ComputeRoot(), (*state.State).ComputeRoot); err != nil {
+			return err
+		}
+		if last.Slot <= epochStart && (index+1 == len(headers) || headers[index+1].Slot > epochStart) {
+			c.checkpoint = *last
+			if err := c.Store.PutCheckpointState(&Snapshot{*last, current.GetView(), current.ComputeChunkRoots()}); err != nil {
+				return err
+			}
+		}
+	}
+	c.setFinalizedBlock(last, current)
+	return nil
+}
+
+func (c *Chain) restoreTree(archive Archive) error {
+	blocks, err := archive.GetUnfinalized()
+	if err != nil {
+		return err
+	}
+	var orphans []types.Root
+	for index := range blocks {
+		header := &blocks[index].Header
+		if parent := c.entries[header.ParentRoot]; parent != nil {
+			c.addEntry(parent, header.ComputeRoot(), header, blocks[index].Justified, 0)
+		} else {
+			orphans = append(orphans, header.ComputeRoot())
+		}
+	}
+	if err := c.Store.DeleteBlocks(orphans); err != nil {
+		return err
+	}
+	c.loadHeadState(archive)
+	for {
+		failed, err := c.replayChecked(c.findBest())
+		if err != nil {
+			return err
+		}
+		if failed == nil {
+			break
+		}
+		if err := c.removeEntries(func(entry *Entry) bool { return !isAncestor(failed, entry) }); err != nil {
+			return err
+		}
+	}
+	_, path := findPath(c.GetFinalized(), c.main.entry)
+	c.headChain = append(c.headChain, path...)
+	return c.removeEntries(c.isOnHeadChain)
+}
+
+func isAncestor(ancestor, entry *Entry) bool {
+	for entry.Header.Height > ancestor.Header.Height {
+		entry = entry.parent
+	}
+	return entry == ancestor
+}
+
+// loadHeadState starts the replay from the unfinalized snapshot if that is usable.
+func (c *Chain) loadHeadState(archive Archive) {
+	header := archive.GetHeadStateHeader()
+	if header == nil {
+		return
+	}
+	if entry := c.entries[header.ComputeRoot()]; entry != nil && isAncestor(entry, c.findBest()) {
+		c.main = nil
+		loaded, err := loadCheckedState(archive, header)
+		if err == nil {
+			c.main, c.snapshotEntry = &cursor{loaded, entry}, entry
+		} else {
+			c.main = &cursor{c.finalizedState.Clone(), c.GetFinalized()}
+		}
+	}
+}
+
+// replayChecked moves the main cursor to target and returns the first block that fails, or nil.
+func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
+	_, applied := findPath(c.main.entry, target)
+	if len(applied) > 0 {
+		if err := c.moveCursor(c.main, applied[0].parent); err != nil {
+			return nil, err
+		}
+	}
+	for _, entry := range applied {
+		if c.replayBlock(c.main.state, entry.Root, (*state.State).ComputeRoot) != nil {
+			return entry, nil
+		}
+		c.main.entry = entry
+	}
+	return nil, nil
+}

@@ -1,0 +1,116 @@
+package chain
+
+import (
+	"errors"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// ErrNotFound is returned for data that a store does not have.
+var ErrNotFound = errors.New("not in the store")
+
+// Effects is what the node keeps beside an unfinalized block, so that it can revert the block and
+// describe its post-state without holding that state.
+type Effects struct {
+	Undo       state.Undo
+	Justified  types.Justified
+	ChunkRoots types.ChunkRoots
+}
+
+// Finality is the persistent part of FC-FINAL-1.
+type Finality struct {
+	Root     types.Root
+	Boundary uint64
+	// Record is empty at genesis, and after a jump until a record is adopted.
+	Record []types.FinalizedRecord `max:"1"`
+	// JumpRecord is the record of SYNC-JUMP-3 while its source is missing.
+	JumpRecord []types.FinalizedRecord `max:"1"`
+}
+
+// Snapshot is the post-state of one block. Its lists are valid only during the call that takes it.
+type Snapshot struct {
+	Header     types.BlockHeader
+	State      *types.State
+	ChunkRoots types.ChunkRoots
+}
+
+// Store is the storage behind a Chain. Any error from it, other than from a read during Restore,
+// is fatal for the node.
+type Store interface {
+	// PutBlock adds an unfinalized block. It need not be durable yet.
+	PutBlock(root types.Root, block *types.SignedBlock, effects *Effects) error
+	GetBlock(root types.Root) (*types.SignedBlock, error)
+	GetEffects(root types.Root) (*Effects, error)
+	DeleteBlocks(roots []types.Root) error
+	PutHandoff(record *types.FinalizedRecord) error
+	// PutCheckpointState adds the state of an epoch checkpoint and keeps the two latest.
+	PutCheckpointState(snapshot *Snapshot) error
+	// PutHeadState replaces the one unfinalized snapshot.
+	PutHeadState(snapshot *Snapshot) error
+	// Finalize marks roots as finalized and sets finality, atomically and durably.
+	Finalize(roots []types.Root, finality *Finality) error
+	// Reset makes block the finalized block and deletes all unfinalized ones, atomically and durably.
+	Reset(block *types.SignedBlock, snapshot *Snapshot, finality *Finality) error
+}
+
+// MemoryStore is a Store without persistence, for vectors and simulations.
+type MemoryStore struct {
+	blocks  map[types.Root]*types.SignedBlock
+	effects map[types.Root]*Effects
+}
+
+// NewMemoryStore returns an empty store.
+func NewMemoryStore() *MemoryStore {
+	return &MemoryStore{map[types.Root]*types.SignedBlock{}, map[types.Root]*Effects{}}
+}
+
+func getFromMap[T any](values map[types.Root]*T, root types.Root) (*T, error) {
+	if value := values[root]; value != nil {
+		return value, nil
+	}
+	return nil, ErrNotFound
+}
+
+// PutBlock implements Store.
+func (m *MemoryStore) PutBlock(root types.Root, block *types.SignedBlock, effects *Effects) error {
+	m.blocks[root], m.effects[root] = block, effects
+	return nil
+}
+
+// GetBlock implements Store.
+func (m *MemoryStore) GetBlock(root types.Root) (*types.SignedBlock, error) {
+	return getFromMap(m.blocks, root)
+}
+
+// GetEffects implements Store.
+func (m *MemoryStore) GetEffects(root types.Root) (*Effects, error) {
+	return getFromMap(m.effects, root)
+}
+
+// DeleteBlocks implements Store.
+func (m *MemoryStore) DeleteBlocks(roots []types.Root) error {
+	for _, root := range roots {
+		delete(m.blocks, root)
+		delete(m.effects, root)
+	}
+	return nil
+}
+
+// PutHandoff implements Store. Only a restart reads handoffs back.
+func (m *MemoryStore) PutHandoff(*types.FinalizedRecord) error { return nil }
+
+// PutCheckpointState implements Store. Only a restart reads snapshots back.
+func (m *MemoryStore) PutCheckpointState(*Snapshot) error { return nil }
+
+// PutHeadState implements Store.
+func (m *MemoryStore) PutHeadState(*Snapshot) error { return nil }
+
+// Finalize implements Store.
+func (m *MemoryStore) Finalize(roots []types.Root, _ *Finality) error { return m.DeleteBlocks(roots) }
+
+// Reset implements Store.
+func (m *MemoryStore) Reset(*types.SignedBlock, *Snapshot, *Finality) error {
+	*m = *NewMemoryStore()
+	return nil
+}

@@ -1,0 +1,56 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// View is an immutable picture of the head's chain and of finality.
+type View struct {
+	// Entries runs from the finalized block to the head.
+	Entries           []*Entry
+	FinalizedBoundary uint64
+	FinalizedEpoch    uint64
+	// Checkpoint is the checkpoint of FinalizedEpoch.
+	Checkpoint types.BlockHeader
+	// Record is nil at genesis and while SYNC-JUMP-3 waits for its source.
+	Record        *types.FinalizedRecord
+	Handoffs      []types.FinalizedRecord
+	HeadCore      types.StateCore
+	HeadCommittee *committee.Committee
+}
+
+// GetView returns the current view.
+func (c *Chain) GetView() *View {
+	view := &View{
+		Entries: slices.Clip(c.headChain), FinalizedBoundary: c.finality.Boundary, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Boundary),
+		Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
+	}
+	if len(c.finality.Record) > 0 {
+		view.Record = &c.finality.Record[0]
+	}
+	return view
+}
+
+// GetHead returns the head.
+func (v *View) GetHead() *Entry { return v.Entries[len(v.Entries)-1] }
+
+// GetFinalized returns the finalized block.
+func (v *View) GetFinalized() *Entry { return v.Entries[0] }
+
+// FindSlot returns the index of the first entry at or after slot, and whether it is at slot.
+func (v *View) FindSlot(slot uint64) (int, bool) {
+	return slices.BinarySearchFunc(v.Entries, slot, func(entry *Entry, slot uint64) int { return cmp.Compare(entry.Header.Slot, slot) })
+}
+
+// BuildLocator implements the locator of SYNC-FETCH-2 from the head on.
+func (v *View) BuildLocator() []types.Root {
+	var locator []types.Root
+	for distance := 0; distance < len(v.Entries)-1; distance = max(1, 2*distance) {
+		locator = append(locator, v.Entries[len(v.Entries)-1-distance].Root)
+	}
+	return append(locator, v.GetFinalized().Root)
+}

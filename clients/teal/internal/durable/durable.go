@@ -1,0 +1,120 @@
+// Package durable has the checksum and file primitives that the stores share.
+package durable
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+)
+
+// ErrDamaged marks stored data that fails its checksum.
+var ErrDamaged = errors.New("stored data is damaged")
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// ComputeChecksum returns the CRC-32C of data.
+func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoli) }
+
+// Seal returns the encoding of *pointer followed by its checksum.
+func Seal(pointer any) []byte {
+	data := ssz.Encode(pointer)
+	return binary.LittleEndian.AppendUint32(data, ComputeChecksum(data))
+}
+
+// Unseal is the inverse of Seal.
+func Unseal[T any](sealed []byte) (*T, error) {
+	value, size := new(T), len(sealed)-4
+	if size < 0 || binary.LittleEndian.Uint32(sealed[size:]) != ComputeChecksum(sealed[:size]) {
+		return nil, fmt.Errorf("%w: the checksum of a %T differs", ErrDamaged, *value)
+	}
+	if err := ssz.Decode(sealed[:size], value); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
+	return value, nil
+}
+
+// SyncPaths flushes files or directories to stable storage.
+func SyncPaths(paths ...string) error {
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// MakeDirectory creates a private directory and makes its entry durable.
+func MakeDirectory(path string) error {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return SyncPaths(filepath.Dir(path))
+}
+
+// ReplaceFile sets the contents of path atomically and durably.
+func ReplaceFile(path string, data []byte) error {
+	if err := renameio.WriteFile(path, data, 0o600, renameio.WithTempDir(filepath.Dir(path))); err != nil {
+		return err
+	}
+	return SyncPaths(filepath.Dir(path))
+}
+
+// GetSegmentPath returns the path of a numbered file of an append-only store.
+func GetSegmentPath(directory string, number uint32) string {
+	return filepath.Join(directory, fmt.Sprintf("%08d.log", number))
+}
+
+// ListSegments returns the ascending numbers of the files that GetSegmentPath names.
+func ListSegments(directory string) ([]uint32, error) {
+	entries, err := os.ReadDir(directory)
+	var numbers []uint32
+	for _, entry := range entries {
+		var number uint32
+		if _, err := fmt.Sscanf(entry.Name(), "%d.log", &number); err == nil && filepath.Base(GetSegmentPath(directory, number)) == entry.Name() {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers, err
+}
+
+// Extent is a range of a file with its checksum.
+type Extent struct {
+	Offset   uint64
+	Size     uint32
+	Checksum uint32
+}
+
+// NewExtent describes data written at offset.
+func NewExtent(offset int64, data []byte) Extent {
+	return Extent{uint64(offset), uint32(len(data)), ComputeChecksum(data)}
+}
+
+// Read returns the extent's bytes after checking them.
+func (e Extent) Read(path string) ([]byte, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	data := make([]byte, e.Size)
+	if _, err := file.ReadAt(data, int64(e.Offset)); err != nil {
+		return nil, fmt.Errorf("%w: read %s at offset=%d: %w", ErrDamaged, path, e.Offset, err)
+	}
+	if checksum := ComputeChecksum(data); checksum != e.Checksum {
+		return nil, fmt.Errorf("%w: %s at offset=%d has checksum=%#x, expected %#x", ErrDamaged, path, e.Offset, checksum, e.Checksum)
+	}
+	return data, nil
+}

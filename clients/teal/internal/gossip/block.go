@@ -1,0 +1,82 @@
+package gossip
+
+import (
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+func (v *Validator) validateBlock(block *types.SignedBlock, nowMs int64) error {
+	header := &block.Header
+	key := groupSlot{header.Proposer, header.Slot}
+	accepted, parent := v.headers[key], v.chain.GetEntry(header.ParentRoot)
+	switch {
+	case v.verifier.IsFuture(header.Slot, nowMs):
+		return ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", header.Slot)
+	case header.Slot <= v.chain.GetFinalized().Header.Slot || v.verifier.IsOlderThan(header.Slot, maxAgeSlots, nowMs):
+		return ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
+	case len(accepted) == 2 || len(accepted) == 1 && accepted[0].Header == *header:
+		return ignore("GOSSIP-BLOCK-3", "duplicate", "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
+	case parent == nil:
+		v.chain.ExpireCertificates(nowMs)
+		if err := v.chain.NoteFollower(block); err != nil {
+			return err
+		}
+		return ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
+	}
+	voters := v.chain.GetCommittee(parent.Header.SetsRoot)
+	if voters == nil {
+		return ignore("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%#x is unknown", parent.Header.SetsRoot)
+	}
+	if err := state.CheckSigned(v.verifier, &parent.Header, voters, block); err != nil {
+		return err
+	}
+	v.headers[key] = append(accepted, block.GetSignedHeader())
+	if len(accepted) == 1 {
+		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: accepted[0], Second: block.GetSignedHeader()}})
+	}
+	return nil
+}
+
+// validateEvidence takes a *BlockEvidence or a *VoteEvidence.
+func (v *Validator) validateEvidence(evidence any) error {
+	groups := v.chain.GetHeadState().Core.Groups
+	var conflict state.Conflict
+	switch typed := evidence.(type) {
+	case *types.BlockEvidence:
+		conflict = state.NewBlockConflict(v.verifier, typed)
+	case *types.VoteEvidence:
+		conflict = state.NewVoteConflict(v.verifier, typed)
+	}
+	if err := conflict.CheckOffender(groups); types.GetCode(err) == "not_conflicting" {
+		return err
+	} else if err != nil {
+		return ignored{err}
+	}
+	if v.evidence[conflict.Offender] != nil {
+		return ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
+	}
+	if err := conflict.CheckSignatures(groups); err != nil {
+		return ignored{err}
+	}
+	v.evidence[conflict.Offender] = evidence
+	return nil
+}
+
+// GetCandidates returns the held evidence and operations for a proposal (FC-BUILD-3).
+func (v *Validator) GetCandidates() (candidates state.Candidates) {
+	for _, offender := range slices.Sorted(maps.Keys(v.evidence)) {
+		switch typed := v.evidence[offender].(type) {
+		case *types.BlockEvidence:
+			candidates.BlockEvidence = append(candidates.BlockEvidence, *typed)
+		case *types.VoteEvidence:
+			candidates.VoteEvidence = append(candidates.VoteEvidence, *typed)
+		}
+	}
+	for _, held := range v.operations {
+		candidates.Operations = append(candidates.Operations, *held.signed)
+	}
+	return candidates
+}

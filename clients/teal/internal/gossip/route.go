@@ -1,0 +1,59 @@
+package gossip
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	routeLookaheadSlots = 8
+	maxRoutesPerSlot    = 8
+)
+
+type heldRoute struct {
+	latest        *wire.SignedRoute
+	acceptedCount int
+}
+
+// ValidateRoute implements GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4 and keeps an accepted route. A diverged
+// node passes checksProposer false for its own use (FORWARD-1).
+func (v *Validator) ValidateRoute(signed *wire.SignedRoute, checksProposer bool, nowMs int64) error {
+	route, head := &signed.Route, v.chain.GetHeadState()
+	if v.verifier.IsOlderThan(route.Slot, 0, nowMs) || route.Slot >= v.getNextSlot(nowMs)+routeLookaheadSlots {
+		return ignore("GOSSIP-ROUTE-1", "wrong_route_slot", "slot=%d, expected clock_slot=%d to %d slots later", route.Slot, v.verifier.GetSlotAt(nowMs), routeLookaheadSlots)
+	}
+	proposer := head.GetCommittee().GetProposer(v.verifier.GenesisRoot, route.Slot).GroupID
+	if checksProposer && route.GroupID != proposer || route.GroupID >= uint64(len(head.Core.Groups)) {
+		return ignore("GOSSIP-ROUTE-2", "wrong_proposer", "group_id=%d, expected %d", route.GroupID, proposer)
+	}
+	key := groupSlot{route.GroupID, route.Slot}
+	held := cmp.Or(v.routes[key], &heldRoute{})
+	if held.acceptedCount >= maxRoutesPerSlot || held.latest != nil && held.latest.Route.Sequence >= route.Sequence {
+		return ignore("GOSSIP-ROUTE-3", "duplicate", "sequence=%d follows %d accepted routes with sequence up to %d", route.Sequence, held.acceptedCount, held.latest.Route.Sequence)
+	}
+	if len(route.Nodes) == 0 || !v.verifier.VerifyObject(&head.Core.Groups[route.GroupID].PublicKey, v.verifier.RouteDomain, route, &signed.Signature) {
+		err := types.Reject("GOSSIP-ROUTE-4", "bad_route", "the route of group_id=%d has no node or its signature does not verify", route.GroupID)
+		if route.GroupID >= uint64(len(v.chain.GetFinalizedState().Core.Groups)) {
+			return ignored{err}
+		}
+		return err
+	}
+	v.routes[key] = &heldRoute{signed, held.acceptedCount + 1}
+	return nil
+}
+
+// GetRoutes returns the held routes from firstSlot on, in ascending slot order.
+func (v *Validator) GetRoutes(firstSlot uint64) (routes []*wire.SignedRoute) {
+	for key, held := range v.routes {
+		if key.slot >= firstSlot {
+			routes = append(routes, held.latest)
+		}
+	}
+	slices.SortFunc(routes, func(a, b *wire.SignedRoute) int {
+		return cmp.Or(cmp.Compare(a.Route.Slot, b.Route.Slot), cmp.Compare(a.Route.GroupID, b.Route.GroupID))
+	})
+	return routes
+}

@@ -1,0 +1,105 @@
+package heldlog
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// A segment file is a sealed segmentHeader followed by frames and markers. A frame is a size, a
+// checksum and records; each fsync covers one new frame. The marker, a random value from the
+// header, is written after each fsync. So an unreadable frame with a marker somewhere after it was
+// acknowledged and is damaged, and one without is a torn write (NODE-STORE-3).
+const (
+	formatVersion   = 1
+	headerSize      = 8 + 16 + 4
+	frameHeaderSize = 8
+)
+
+type segmentHeader struct {
+	Version uint64
+	Marker  [16]byte
+}
+
+// encodeSegment returns a whole file with records, and its marker.
+func encodeSegment(records []byte) (data, marker []byte) {
+	header := segmentHeader{Version: formatVersion}
+	rand.Read(header.Marker[:])
+	data = durable.Seal(&header)
+	if len(records) > 0 {
+		data = append(data, encodeFrame(records)...)
+	}
+	return append(data, header.Marker[:]...), header.Marker[:]
+}
+
+func encodeFrame(records []byte) []byte {
+	frame := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeaderSize+len(records)), uint32(len(records)))
+	return append(binary.LittleEndian.AppendUint32(frame, durable.ComputeChecksum(records)), records...)
+}
+
+// parseSegment visits each record. Only if allowsTornTail may the data end in anything but a marker.
+func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
+	header, err := durable.Unseal[segmentHeader](data[:min(len(data), headerSize)])
+	if err != nil {
+		return err
+	}
+	if header.Version != formatVersion {
+		return fmt.Errorf("format_version=%d, expected %d", header.Version, formatVersion)
+	}
+	rest, marker := data[headerSize:], header.Marker[:]
+	for {
+		if rest = bytes.TrimPrefix(rest, marker); len(rest) < frameHeaderSize {
+			break
+		}
+		size := int(binary.LittleEndian.Uint32(rest))
+		if size == 0 || size%RecordSize != 0 || size > len(rest)-frameHeaderSize ||
+			durable.ComputeChecksum(rest[frameHeaderSize:][:size]) != binary.LittleEndian.Uint32(rest[4:]) {
+			break
+		}
+		for offset := 0; offset < size; offset += RecordSize {
+			visit((*Record)(rest[frameHeaderSize+offset:]))
+		}
+		rest = rest[frameHeaderSize+size:]
+	}
+	if bytes.Contains(rest, marker) || !allowsTornTail && (len(rest) > 0 || !bytes.HasSuffix(data[headerSize:], marker)) {
+		return fmt.Errorf("%w: acknowledged transfers at offset=%d are unreadable (NODE-STORE-3)", durable.ErrDamaged, len(data)-len(rest))
+	}
+	return nil
+}
+
+// filter is a Bloom filter of the positions in one segment: 16 bits a record and 4 probes give
+// 0.24% false positives. A nil filter matches everything.
+type filter [filterBytes / 8]uint64
+
+const filterBytes = 2 * segmentBytes / RecordSize / 8 * 8
+
+func getProbes(position types.Position) (probes [4]uint64) {
+	hash := position.Sender*0x9e3779b97f4a7c15 ^ position.Nonce
+	for index := range probes {
+		hash = (hash ^ hash>>31) * 0xbf58476d1ce4e5b9
+		hash += 0x94d049bb133111eb
+		probes[index] = hash >> 32 % (8 * filterBytes)
+	}
+	return probes
+}
+
+func (f *filter) add(position types.Position) {
+	if f != nil {
+		for _, probe := range getProbes(position) {
+			f[probe/64] |= 1 << (probe % 64)
+		}
+	}
+}
+
+func (f *filter) mayContain(position types.Position) bool {
+	for _, probe := range getProbes(position) {
+		if f != nil && f[probe/64]>>(probe%64)&1 == 0 {
+			return false
+		}
+	}
+	return true
+}

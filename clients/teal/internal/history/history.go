@@ -1,0 +1,193 @@
+// Package history answers queries about the head's chain from a chain.View and the store, without
+// the node's lock. A method returns chain.ErrNotFound for something that the chain does not have,
+// and ErrUnavailable for finalized history that this node lacks.
+package history
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/store"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// ErrUnavailable marks finalized history that was pruned or is not backfilled yet.
+var ErrUnavailable = errors.New("this node lacks that part of the finalized history")
+
+// Reader reads the chain that View describes.
+type Reader struct {
+	*chain.View
+	Store  *store.Store
+	Config *types.Config
+}
+
+// IsFinalized reports whether a slot of the head's chain is finalized.
+func (r Reader) IsFinalized(slot uint64) bool { return slot <= r.GetFinalized().Header.Slot }
+
+func requireHistory(err error) error {
+	if errors.Is(err, chain.ErrNotFound) {
+		return ErrUnavailable
+	}
+	return err
+}
+
+// FindLatestFinalized returns the finalized block's latest ancestor with a slot of at most slot.
+func (r Reader) FindLatestFinalized(slot uint64) (*types.SignedBlockHeader, error) {
+	finalizedSlot := r.GetFinalized().Header.Slot
+	next, err := r.Store.GetFinalizedHeaders(min(slot, finalizedSlot), finalizedSlot, 1)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(next) == 0:
+		return nil, ErrUnavailable
+	case next[0].Header.Slot <= slot:
+		return &next[0], nil
+	}
+	parent, err := r.Store.GetHeader(next[0].Header.ParentRoot)
+	if err == nil && parent.Header.Slot > slot {
+		return nil, ErrUnavailable
+	}
+	return parent, requireHistory(err)
+}
+
+// GetCheckpoint implements FC-FINAL-4.
+func (r Reader) GetCheckpoint(epoch uint64) (*types.BlockHeader, error) {
+	switch {
+	case epoch > r.FinalizedEpoch:
+		return nil, chain.ErrNotFound
+	case epoch == r.FinalizedEpoch:
+		return &r.Checkpoint, nil
+	}
+	signed, err := r.FindLatestFinalized(epoch * r.Config.SlotsPerEpoch)
+	if err != nil {
+		return nil, err
+	}
+	return &signed.Header, nil
+}
+
+// GetRootAtSlot returns the root of the head's chain's block at exactly slot.
+func (r Reader) GetRootAtSlot(slot uint64) (types.Root, error) {
+	if index, found := r.FindSlot(slot); found {
+		return r.Entries[index].Root, nil
+	} else if index > 0 {
+		return types.Root{}, chain.ErrNotFound
+	}
+	signed, err := r.FindLatestFinalized(slot)
+	if err != nil {
+		return types.Root{}, err
+	}
+	if signed.Header.Slot != slot {
+		return types.Root{}, chain.ErrNotFound
+	}
+	return signed.Header.ComputeRoot(), nil
+}
+
+// IsCanonical reports whether a stored block is on the head's chain.
+func (r Reader) IsCanonical(header *types.BlockHeader) (bool, error) {
+	root, err := r.GetRootAtSlot(header.Slot)
+	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, ErrUnavailable) {
+		return false, nil
+	}
+	return root == header.ComputeRoot(), err
+}
+
+// GetHeaders returns up to count consecutive headers of the head's chain with slots in first..last.
+// It stops before a gap in the history, and fails if the first header is in one.
+func (r Reader) GetHeaders(first, last uint64, count int) ([]types.SignedBlockHeader, error) {
+	headers, err := r.Store.GetFinalizedHeaders(first, min(last, r.GetFinalized().Header.Slot), count)
+	if err != nil {
+		return nil, err
+	}
+	if r.IsFinalized(first) {
+		if len(headers) == 0 || headers[0].Header.Slot > first {
+			if _, err := r.FindLatestFinalized(first); err != nil {
+				return nil, err
+			}
+		}
+		for index := 1; index < len(headers); index++ {
+			if headers[index].Header.Height != headers[index-1].Header.Height+1 {
+				return headers[:index], nil
+			}
+		}
+		if len(headers) == 0 || headers[len(headers)-1].Header != r.GetFinalized().Header {
+			return headers, nil
+		}
+	}
+	start, _ := r.FindSlot(first)
+	for _, entry := range r.Entries[max(start, 1):] {
+		if len(headers) == count || entry.Header.Slot > last {
+			break
+		}
+		signed, err := r.Store.GetHeader(entry.Root)
+		if errors.Is(err, chain.ErrNotFound) { // Finality has removed this branch since the view was taken.
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		headers = append(headers, *signed)
+	}
+	return headers, nil
+}
+
+// GetAnchor implements REQ-ANCHOR-1.
+func (r Reader) GetAnchor() (*types.CheckpointAnchor, error) {
+	manifest := r.Store.GetManifest(r.Checkpoint.StateRoot)
+	if r.Record == nil || r.FinalizedEpoch == 0 || manifest == nil {
+		return nil, chain.ErrNotFound
+	}
+	anchor := &types.CheckpointAnchor{Record: *r.Record, Manifest: *manifest}
+	for anchor.GetAnchorHeader().Slot > r.Checkpoint.Slot {
+		parent, err := r.Store.GetHeader(anchor.GetAnchorHeader().ParentRoot)
+		if err != nil {
+			return nil, err
+		}
+		anchor.Headers = append(anchor.Headers, parent.Header)
+	}
+	return anchor, nil
+}
+
+// Inclusion is a transfer in a block of the head's chain.
+type Inclusion struct {
+	Transfer  types.TransferRecord
+	Hash      types.Root
+	Result    uint8
+	BlockSlot uint64
+	BlockRoot types.Root
+	Index     int
+}
+
+// FindTransfers returns the transfers that the head's chain has at positions, as far as the node
+// has their blocks. Each nonce must be below its sender's nonce in the head state.
+func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*Inclusion, error) {
+	if len(positions) == 0 {
+		return nil, nil
+	}
+	found, unresolved := map[types.Position]*Inclusion{}, map[types.Position]bool{}
+	for _, position := range positions {
+		unresolved[position] = true
+	}
+	return found, r.Store.SearchIndex(unresolved, func(slots map[uint64]bool) error {
+		for _, slot := range slices.Sorted(maps.Keys(slots)) {
+			var block *types.SignedBlock
+			root, err := r.GetRootAtSlot(slot)
+			if err == nil {
+				block, err = r.Store.GetBlock(root)
+			}
+			if errors.Is(err, chain.ErrNotFound) || errors.Is(err, ErrUnavailable) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			for index := range block.Body.Transfers.Len() {
+				transfer := block.Body.Transfers.Get(index)
+				if position := transfer.GetPosition(); unresolved[position] {
+					delete(unresolved, position)
+					found[position] = &Inclusion{*transfer, transfer.ComputeHash(), block.Body.Results[index], slot, root, index}
+				}
+			}
+		}
+		return nil
+	})
+}

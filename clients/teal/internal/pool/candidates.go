@@ -1,0 +1,138 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sort"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// candidate is a forwarded transfer (FORWARD-4).
+type candidate struct {
+	transfer   types.TransferRecord
+	hashPrefix [8]byte
+	slot       uint64
+}
+
+// candidateList has one sender's candidates in ascending nonce order, with gaps and competitors.
+type candidateList struct {
+	key     types.EdKey
+	member  uint64
+	entries []candidate
+}
+
+// searchNonce returns the index of the first candidate at or above nonce.
+func (l *candidateList) searchNonce(nonce uint64) int {
+	return sort.Search(len(l.entries), func(index int) bool { return l.entries[index].transfer.GetNonce() >= nonce })
+}
+
+// findNonce returns the candidates with a nonce, in place. The list may be nil.
+func (l *candidateList) findNonce(nonce uint64) []candidate {
+	if l == nil {
+		return nil
+	}
+	start := l.searchNonce(nonce)
+	end := start
+	for end < len(l.entries) && l.entries[end].transfer.GetNonce() == nonce {
+		end++
+	}
+	return l.entries[start:end]
+}
+
+func (p *Pool) getCandidateLimit() int { return max(4*int(p.network.MaxTransfersPerBlock), 65536) }
+
+// MeasureCandidates returns the approximate bytes of the candidates, and their limit.
+func (p *Pool) MeasureCandidates() (size, limit int) {
+	return p.candidateCount * entryBytes, p.getCandidateLimit() * entryBytes
+}
+
+// refreshDuplicate raises the slot of a candidate with the same hash, and reports whether there is one.
+func (p *Pool) refreshDuplicate(transfer *types.TransferRecord, slot uint64) bool {
+	competitors := p.candidates[transfer.GetSender()].findNonce(transfer.GetNonce())
+	for index := range competitors {
+		if current := &competitors[index]; current.transfer.HasSameTransfer(transfer) {
+			current.slot = max(current.slot, slot)
+			return true
+		}
+	}
+	return false
+}
+
+// FilterForwarded refreshes the duplicates in a batch for slot, and returns at most allowance of the
+// other transfers. It overwrites transfers.
+func (p *Pool) FilterForwarded(transfers types.Transfers, slot uint64, allowance int) types.Transfers {
+	fresh := transfers[:0]
+	for index := range transfers.Len() {
+		if transfer := transfers.Get(index); !p.refreshDuplicate(transfer, slot) && fresh.Len() < allowance {
+			fresh = append(fresh, transfer[:]...)
+		}
+	}
+	return fresh
+}
+
+// AddCandidates keeps the transfers of a verified batch that the head has not passed (FORWARD-4).
+func (p *Pool) AddCandidates(head *state.State, batch *Batch, slot uint64) {
+	for index, check := range batch.checks {
+		transfer := batch.transfers.Get(index)
+		account := head.GetAccount(transfer.GetSender())
+		if !check.isValid || account == nil || check.key != *account.GetKey() || transfer.GetNonce() < account.GetNonce() || p.refreshDuplicate(transfer, slot) {
+			continue
+		}
+		list := p.candidates[transfer.GetSender()]
+		if list == nil {
+			list = &candidateList{key: check.key, member: account.GetMember()}
+			p.candidates[transfer.GetSender()] = list
+		}
+		position := list.searchNonce(transfer.GetNonce()) + len(list.findNonce(transfer.GetNonce()))
+		list.entries = slices.Insert(list.entries, position, candidate{*transfer, [8]byte(batch.hashes[index][:]), slot})
+		p.candidateCount++
+	}
+	p.evictCandidates()
+}
+
+// evictCandidates drops the excess from the members that have the most, and within a member the
+// highest nonces of its longest lists.
+func (p *Pool) evictCandidates() {
+	excess := p.candidateCount - p.getCandidateLimit()
+	if excess <= 0 {
+		return
+	}
+	var counts, dropCounts [types.MaxMembers]int
+	for _, list := range p.candidates {
+		counts[list.member] += len(list.entries)
+	}
+	for range excess {
+		member := slices.Index(counts[:], slices.Max(counts[:]))
+		counts[member]--
+		dropCounts[member]++
+	}
+	for _, list := range slices.SortedFunc(maps.Values(p.candidates), func(a, b *candidateList) int { return cmp.Compare(len(b.entries), len(a.entries)) }) {
+		dropCount := min(dropCounts[list.member], len(list.entries))
+		list.entries = list.entries[:len(list.entries)-dropCount]
+		dropCounts[list.member] -= dropCount
+	}
+	p.filterCandidates(func(uint64, *candidateList) {})
+}
+
+// ExpireCandidates drops the candidates for which clock_slot > slot + 1.
+func (p *Pool) ExpireCandidates(nowMs int64) {
+	p.filterCandidates(func(_ uint64, list *candidateList) {
+		list.entries = slices.DeleteFunc(list.entries, func(c candidate) bool { return p.network.IsOlderThan(c.slot, 1, nowMs) })
+	})
+}
+
+// filterCandidates lets filter shorten each list, then releases what is unused.
+func (p *Pool) filterCandidates(filter func(sender uint64, list *candidateList)) {
+	p.candidateCount = 0
+	for sender, list := range p.candidates {
+		if filter(sender, list); len(list.entries) == 0 {
+			delete(p.candidates, sender)
+		} else if cap(list.entries) > 2*len(list.entries) {
+			list.entries = slices.Clone(list.entries)
+		}
+		p.candidateCount += len(list.entries)
+	}
+}

@@ -1,0 +1,124 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// submission is the processing of one batch.
+type submission struct {
+	*Pool
+	*Chain
+	batch *Batch
+	// held has the batch's transfers that are in the log although they are not queued.
+	held map[types.TransferID][]heldlog.Record
+	// successors has the positions after the transfers that were queued for detached senders.
+	successors map[types.Position]bool
+}
+
+// Submit implements SUBMIT-2 to SUBMIT-9. The caller must sync the log before it passes on an answer
+// (HOLD-1). The returned error is fatal.
+func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
+	p.ScheduleChecks(batch, current.Head, current.Finalized)
+	batch.Verify()
+	ids := batch.GetIDs()
+	var unqueued []types.TransferID
+	for index, id := range ids {
+		if position := id.GetPosition(); !current.isFinalized(position) && batch.checks[index].isChecked && (p.hasOverflow || current.Inclusions[position] != nil) {
+			unqueued = append(unqueued, id)
+		}
+	}
+	held, err := p.findHeld(unqueued)
+	if err != nil {
+		return nil, err
+	}
+	s := &submission{p, current, batch, held, map[types.Position]bool{}}
+	answers := make([]Answer, len(ids))
+	for index, id := range ids {
+		answers[index] = s.submitTransfer(index, id)
+		answers[index].ID = id
+	}
+	for position := range s.successors {
+		if p.queues[position.Sender].find(position.Nonce) != nil {
+			delete(s.successors, position)
+		}
+	}
+	if len(s.successors) > 0 && p.log.MayContain(s.successors) {
+		return answers, p.Reload(current.Head)
+	}
+	return answers, nil
+}
+
+func refuse(rule, code, format string, arguments ...any) Answer {
+	return Answer{Err: types.Reject(rule, code, format, arguments...)}
+}
+
+func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
+	transfer, position := s.batch.transfers.Get(index), id.GetPosition()
+	account := s.Head.GetAccount(position.Sender)
+	if account == nil {
+		return refuse("SUBMIT-2", "unknown_sender", "sender=%d, expected below %d", position.Sender, s.Head.GetAccountCount())
+	}
+	if s.isFinalized(position) {
+		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
+			return answer
+		}
+		return refuse("SUBMIT-3", "nonce_reused", "a different finalized transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+	}
+	inclusion, isVerified := s.Inclusions[position], s.batch.checks[index].isValid
+	if !isVerified && (inclusion == nil || inclusion.Transfer != *transfer) {
+		return refuse("SUBMIT-4", "bad_signature", "the signature does not verify under the key of sender=%d on this chain", position.Sender)
+	}
+	if inclusion != nil && inclusion.Hash == id.GetHash() {
+		s.holdIncluded(id, transfer, account.GetKey(), isVerified)
+		return Answer{Status: StatusIncluded, Inclusion: inclusion}
+	}
+	expectedNonce, expectedHash := s.getExpected(position.Sender, account)
+	switch {
+	case s.isQueued(transfer):
+		return Answer{Status: StatusPending}
+	case position.Nonce < expectedNonce:
+		return refuse("SUBMIT-5", "nonce_conflict", "a different transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+	case s.hasOverflow && isHeldUnder(s.held[id], account.GetKey()):
+		return Answer{Status: StatusPending}
+	case s.Head.GetAccount(transfer.GetRecipient()) == nil:
+		return refuse("SUBMIT-6", "unknown_recipient", "recipient=%d, expected below %d", transfer.GetRecipient(), s.Head.GetAccountCount())
+	case s.hasOverflow:
+		return refuse("SUBMIT-9", "pool_full", "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
+	case position.Nonce > expectedNonce:
+		return Answer{Err: types.Reject("SUBMIT-7", "nonce_gap", "nonce=%d, expected %d", position.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
+	case transfer.GetPreviousHash() != expectedHash:
+		return refuse("SUBMIT-8", "wrong_previous_hash", "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
+	case s.count >= s.limit || s.memberCounts[account.GetMember()] >= s.limit/2:
+		return refuse("SUBMIT-9", "pool_full", "queued=%d, %d of them of member=%d, expected fewer than pool-transfers=%d and half of it",
+			s.count, s.memberCounts[account.GetMember()], account.GetMember(), s.limit)
+	}
+	s.log.Append(transfer, account.GetKey())
+	s.enqueue(account, new(s.batch.getEntry(index)))
+	if _, isDetached := s.detached[position.Sender]; isDetached {
+		s.successors[types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}] = true
+	}
+	return Answer{Status: StatusPending}
+}
+
+func isHeldUnder(records []heldlog.Record, key *types.EdKey) bool {
+	for index := range records {
+		if records[index].IsVerifiedUnder(key) {
+			return true
+		}
+	}
+	return false
+}
+
+// holdIncluded appends a transfer of the head's chain to the log unless it is there (SUBMIT-5).
+func (s *submission) holdIncluded(id types.TransferID, transfer *types.TransferRecord, key *types.EdKey, isVerified bool) {
+	for _, record := range s.held[id] {
+		if *record.GetTransfer() == *transfer {
+			return
+		}
+	}
+	if !isVerified {
+		key = &types.EdKey{}
+	}
+	s.log.Append(transfer, key)
+}

@@ -1,0 +1,193 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/blockfile"
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// blockEntry is the entry column of the blocks table.
+type blockEntry struct {
+	Signed   types.SignedBlockHeader
+	Location blockfile.Location
+}
+
+func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent bool, effects []byte) error {
+	location, err := s.files.Append(ssz.Encode(block))
+	if err != nil {
+		return err
+	}
+	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, slot, segment, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
+		root[:], block.Header.Slot, location.Segment, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location}), effects); err != nil {
+		return err
+	}
+	s.index.addBlock(block)
+	return s.flushIndex(maxBufferedRows)
+}
+
+// PutBlock implements chain.Store.
+func (s *Store) PutBlock(root types.Root, block *types.SignedBlock, effects *chain.Effects) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.insertBlock(root, block, true, durable.Seal(effects))
+}
+
+func (s *Store) getEntry(root types.Root) (*blockEntry, error) {
+	entry, err := queryFirst[blockEntry](s.database, "SELECT entry FROM blocks WHERE root = ?", root[:])
+	if err == nil && entry.Signed.Header.ComputeRoot() != root {
+		return nil, fmt.Errorf("%w: the row of block_root=%#x has another block", durable.ErrDamaged, root)
+	}
+	return entry, err
+}
+
+func (s *Store) lockAndGetEntry(root types.Root) (*blockEntry, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.getEntry(root)
+}
+
+// GetHeader returns the header of any stored block, or chain.ErrNotFound.
+func (s *Store) GetHeader(root types.Root) (*types.SignedBlockHeader, error) {
+	entry, err := s.lockAndGetEntry(root)
+	if err != nil {
+		return nil, err
+	}
+	return &entry.Signed, nil
+}
+
+// GetEncodedBlock returns the header and the bytes of any stored block, or chain.ErrNotFound.
+func (s *Store) GetEncodedBlock(root types.Root) (*types.BlockHeader, []byte, error) {
+	entry, err := s.lockAndGetEntry(root)
+	if err != nil {
+		return nil, nil, err
+	}
+	data, err := s.files.Read(entry.Location)
+	if errors.Is(err, fs.ErrNotExist) {
+		// Retention may have deleted the block since its row was read.
+		if _, rowErr := s.lockAndGetEntry(root); rowErr != nil {
+			return nil, nil, rowErr
+		}
+	}
+	return &entry.Signed.Header, data, err
+}
+
+// GetBlock implements chain.Store.
+func (s *Store) GetBlock(root types.Root) (*types.SignedBlock, error) {
+	_, data, err := s.GetEncodedBlock(root)
+	if err != nil {
+		return nil, err
+	}
+	block := new(types.SignedBlock)
+	return block, ssz.Decode(data, block)
+}
+
+// GetEffects implements chain.Store.
+func (s *Store) GetEffects(root types.Root) (*chain.Effects, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return queryFirst[chain.Effects](s.database, "SELECT effects FROM blocks WHERE root = ? AND effects IS NOT NULL", root[:])
+}
+
+// DeleteBlocks implements chain.Store.
+func (s *Store) DeleteBlocks(roots []types.Root) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.executeForRoots("DELETE FROM blocks WHERE root = ?", roots)
+}
+
+func (s *Store) executeForRoots(query string, roots []types.Root) error {
+	for _, root := range roots {
+		if err := s.database.execute(query, root[:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetUnfinalized implements chain.Archive. It deletes the blocks that are damaged.
+func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
+	s.mutex.Lock()
+	roots, err := queryColumn[[]byte](s.database, "SELECT root FROM blocks INDEXED BY unfinalized_blocks WHERE effects IS NOT NULL ORDER BY id")
+	s.mutex.Unlock()
+	if err != nil {
+		return nil, err
+	}
+	var damaged []types.Root
+	for _, encoded := range roots {
+		var root types.Root
+		copy(root[:], encoded)
+		header, _, blockErr := s.GetEncodedBlock(root)
+		if effects, effectsErr := s.GetEffects(root); blockErr == nil && effectsErr == nil {
+			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified})
+		} else {
+			damaged = append(damaged, root)
+		}
+	}
+	return blocks, s.DeleteBlocks(damaged)
+}
+
+// PutHandoff implements chain.Store.
+func (s *Store) PutHandoff(record *types.FinalizedRecord) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.database.execute("INSERT OR IGNORE INTO handoffs VALUES (?, ?)", record.SetNumber, durable.Seal(record))
+}
+
+// GetHandoffs implements chain.Archive.
+func (s *Store) GetHandoffs() ([]types.FinalizedRecord, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return querySealed[types.FinalizedRecord](s.database, "SELECT record FROM handoffs ORDER BY set_number")
+}
+
+// Finalize implements chain.Store.
+func (s *Store) Finalize(roots []types.Root, finality *chain.Finality) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.executeForRoots("UPDATE blocks SET effects = NULL WHERE root = ?", roots); err != nil {
+		return err
+	}
+	record := &finality.Record[0]
+	if err := s.database.execute("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", record.SourceHeader.Slot, finality.Boundary, durable.Seal(record)); err != nil {
+		return err
+	}
+	if err := s.commitFinality(finality); err != nil {
+		return err
+	}
+	return s.trimCheckpoints()
+}
+
+func (s *Store) commitFinality(finality *chain.Finality) error {
+	if err := s.putSetting("finality", finality); err != nil {
+		return err
+	}
+	return s.commit()
+}
+
+// Reset implements chain.Store.
+func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finality *chain.Finality) error {
+	if err := s.PutCheckpointState(snapshot); err != nil {
+		return err
+	}
+	if err := s.syncCheckpoint(0); err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if err := s.database.execute("DELETE FROM blocks WHERE effects IS NOT NULL"); err != nil {
+		return err
+	}
+	if err := s.insertFinalized(block); err != nil {
+		return err
+	}
+	if err := s.commitFinality(finality); err != nil {
+		return err
+	}
+	return s.deleteCheckpoints(func(index int, _ *snapshotFile) bool { return index > 0 })
+}

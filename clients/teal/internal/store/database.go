@@ -1,0 +1,139 @@
+package store
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/url"
+
+	_ "github.com/mattn/go-sqlite3" // Registers the driver.
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+)
+
+// CacheBytes is the size of SQLite's page cache.
+const CacheBytes = 2 << 20
+
+// database is one SQLite connection. A write joins the open transaction, which commit makes
+// durable, so many imports share one fsync. It is not safe for concurrent use.
+type database struct {
+	pool          *sql.DB
+	connection    *sql.Conn
+	statements    map[string]*sql.Stmt
+	inTransaction bool
+}
+
+func openDatabase(path string) (*database, error) {
+	options := fmt.Sprintf("_locking_mode=EXCLUSIVE&_journal_mode=WAL&_synchronous=FULL&_cache_size=-%d", CacheBytes>>10)
+	pool, err := sql.Open("sqlite3", (&url.URL{Scheme: "file", Path: path, RawQuery: options}).String())
+	if err != nil {
+		return nil, err
+	}
+	connection, err := pool.Conn(context.Background())
+	if err != nil {
+		return nil, errors.Join(err, pool.Close())
+	}
+	return &database{pool: pool, connection: connection, statements: map[string]*sql.Stmt{}}, nil
+}
+
+func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
+	if statement = d.statements[query]; statement == nil {
+		if statement, err = d.connection.PrepareContext(context.Background(), query); err != nil {
+			return nil, err
+		}
+		d.statements[query] = statement
+	}
+	return statement, nil
+}
+
+// execute runs a statement inside the open transaction.
+func (d *database) execute(query string, arguments ...any) error {
+	if !d.inTransaction {
+		d.inTransaction = true
+		if err := d.execute("BEGIN"); err != nil {
+			return err
+		}
+	}
+	statement, err := d.prepare(query)
+	if err == nil {
+		_, err = statement.Exec(arguments...)
+	}
+	if err != nil {
+		return fmt.Errorf("write to the database: %w", err)
+	}
+	return nil
+}
+
+func (d *database) commit() error {
+	if !d.inTransaction {
+		return nil
+	}
+	err := d.execute("COMMIT")
+	d.inTransaction = false
+	return err
+}
+
+// scanRows scans each row of a query into targets and then calls visit.
+func (d *database) scanRows(query string, arguments []any, visit func() error, targets ...any) error {
+	statement, err := d.prepare(query)
+	if err != nil {
+		return err
+	}
+	rows, err := statement.Query(arguments...)
+	if err != nil {
+		return err
+	}
+	defer rows.Close()
+	for rows.Next() {
+		if err := rows.Scan(targets...); err != nil {
+			return err
+		}
+		if err := visit(); err != nil {
+			return err
+		}
+	}
+	return rows.Err()
+}
+
+// queryColumn returns the values of a query with one column.
+func queryColumn[T any](d *database, query string, arguments ...any) (values []T, err error) {
+	var value T
+	err = d.scanRows(query, arguments, func() error { values = append(values, value); return nil }, &value)
+	return values, err
+}
+
+// querySealed returns the values of a query whose one column holds results of durable.Seal.
+func querySealed[T any](d *database, query string, arguments ...any) ([]T, error) {
+	column, err := queryColumn[[]byte](d, query, arguments...)
+	values := make([]T, len(column))
+	for index, sealed := range column {
+		value, err := durable.Unseal[T](sealed)
+		if err != nil {
+			return nil, err
+		}
+		values[index] = *value
+	}
+	return values, err
+}
+
+// queryFirst is querySealed for one row. It returns chain.ErrNotFound if there is none.
+func queryFirst[T any](d *database, query string, arguments ...any) (*T, error) {
+	values, err := querySealed[T](d, query, arguments...)
+	if err != nil {
+		return nil, err
+	}
+	if len(values) == 0 {
+		return nil, chain.ErrNotFound
+	}
+	return &values[0], nil
+}
+
+// close discards the open transaction.
+func (d *database) close() (err error) {
+	for _, statement := range d.statements {
+		err = errors.Join(err, statement.Close())
+	}
+	return errors.Join(err, d.connection.Close(), d.pool.Close())
+}

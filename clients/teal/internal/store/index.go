@@ -1,0 +1,181 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// The sender index has one row for each sender and stored block, on any branch, so a row is a hint
+// that the reader checks against the head's chain. Rows are buffered and inserted in sorted batches
+// into the newest bucket, which keeps the pages that one batch touches independent of the history.
+const (
+	flushRows       = 32 << 10
+	maxBufferedRows = 4 * flushRows
+	// emptyBlockRows is what a block adds to the buffer's weight besides its rows. It bounds the
+	// number of blocks that a restart reads again.
+	emptyBlockRows   = flushRows / 128
+	bucketRows       = 256 << 10
+	rowsPerStatement = 64
+	indexRowBytes    = 24
+)
+
+type indexRow struct {
+	lastNonce, slot uint64
+	sender, count   uint32
+}
+
+func compareRows(a, b indexRow) int {
+	if a.sender != b.sender {
+		return cmp.Compare(a.sender, b.sender)
+	}
+	return cmp.Compare(a.lastNonce, b.lastNonce)
+}
+
+type indexBuffer struct {
+	blocks [][]indexRow // Each block's rows, ascending by sender.
+	weight int
+}
+
+func (b *indexBuffer) addBlock(block *types.SignedBlock) {
+	transfers := block.Body.Transfers
+	keys := make([]uint64, transfers.Len())
+	for index := range keys {
+		keys[index] = transfers.Get(index).GetSender()<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	var rows []indexRow
+	for _, key := range keys {
+		if len(rows) == 0 || rows[len(rows)-1].sender != uint32(key>>32) {
+			rows = append(rows, indexRow{slot: block.Header.Slot, sender: uint32(key >> 32)})
+		}
+		row := &rows[len(rows)-1]
+		row.lastNonce, row.count = transfers.Get(int(uint32(key))).GetNonce(), row.count+1
+	}
+	b.blocks, b.weight = append(b.blocks, slices.Clone(rows)), b.weight+len(rows)+emptyBlockRows
+}
+
+// loadIndexBuffer indexes the blocks that were stored after the last flush. It skips a damaged one,
+// whose transfers then count as unavailable.
+func (s *Store) loadIndexBuffer() error {
+	lastID, err := getSetting[uint64](s, "indexed_id")
+	if errors.Is(err, chain.ErrNotFound) {
+		lastID = new(uint64)
+	} else if err != nil {
+		return err
+	}
+	entries, err := querySealed[blockEntry](s.database, "SELECT entry FROM blocks WHERE id > ?", *lastID)
+	for _, entry := range entries {
+		var block types.SignedBlock
+		if data, err := s.files.Read(entry.Location); err == nil && ssz.Decode(data, &block) == nil {
+			s.index.addBlock(&block)
+		}
+	}
+	return err
+}
+
+// FlushIndex inserts the buffered rows if there are enough. Calling it at a quiet time keeps that
+// work out of an import.
+func (s *Store) FlushIndex() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.flushIndex(flushRows)
+}
+
+// MeasureIndexBuffer returns the bytes of the buffered rows, and their limit.
+func (s *Store) MeasureIndexBuffer() (size, limit int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.index.weight * indexRowBytes, maxBufferedRows * indexRowBytes
+}
+
+func (s *Store) flushIndex(minWeight int) error {
+	if s.index.weight < minWeight {
+		return nil
+	}
+	rows := slices.Concat(s.index.blocks...)
+	slices.SortFunc(rows, compareRows)
+	if err := s.insertIndexRows(rows); err != nil {
+		return err
+	}
+	lastIDs, err := queryColumn[uint64](s.database, "SELECT max(id) FROM blocks")
+	if err != nil {
+		return err
+	}
+	s.index = indexBuffer{}
+	return s.putSetting("indexed_id", &lastIDs[0])
+}
+
+func (s *Store) insertIndexRows(rows []indexRow) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	buckets, err := queryColumn[int64](s.database, "SELECT coalesce((SELECT bucket + (row_count >= ?) FROM buckets ORDER BY bucket DESC LIMIT 1), 0)", bucketRows)
+	if err != nil {
+		return err
+	}
+	query := "INSERT OR IGNORE INTO senders VALUES " + strings.Repeat(",(?1, ?, ?, ?, ?)", rowsPerStatement)[1:]
+	var lastSlot uint64
+	arguments := make([]any, 0, 1+4*rowsPerStatement)
+	for batch := range slices.Chunk(rows, rowsPerStatement) {
+		arguments = append(arguments[:0], buckets[0])
+		for index := range rowsPerStatement {
+			row := batch[min(index, len(batch)-1)] // A short batch repeats its last row.
+			arguments = append(arguments, int64(row.sender), int64(row.lastNonce), int64(row.slot), int64(row.lastNonce+1-uint64(row.count)))
+			lastSlot = max(lastSlot, row.slot)
+		}
+		if err := s.database.execute(query, arguments...); err != nil {
+			return err
+		}
+	}
+	return s.database.execute("INSERT INTO buckets VALUES (?1, ?2, ?3) ON CONFLICT DO UPDATE SET row_count = row_count + ?2, last_slot = max(last_slot, ?3)",
+		buckets[0], len(rows), lastSlot)
+}
+
+// SearchIndex looks for the positions in unresolved, newest rows first. For each part of the index
+// it passes resolve the slots that may have used some of them; resolve deletes the positions that
+// it finds from unresolved. Every nonce must be below 2^62.
+func (s *Store) SearchIndex(unresolved map[types.Position]bool, resolve func(slots map[uint64]bool) error) error {
+	s.mutex.Lock()
+	buffered := s.index.blocks
+	buckets, err := queryColumn[int64](s.database, "SELECT bucket FROM buckets ORDER BY bucket DESC")
+	s.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	slots := map[uint64]bool{}
+	for _, rows := range buffered {
+		for position := range unresolved {
+			index, _ := slices.BinarySearchFunc(rows, indexRow{lastNonce: position.Nonce, sender: uint32(position.Sender)}, compareRows)
+			if index < len(rows) && uint64(rows[index].sender) == position.Sender && rows[index].lastNonce-position.Nonce < uint64(rows[index].count) {
+				slots[rows[index].slot] = true
+				break
+			}
+		}
+	}
+	for _, bucket := range buckets {
+		if err := resolve(slots); err != nil || len(unresolved) == 0 {
+			return err
+		}
+		clear(slots)
+		for position := range unresolved {
+			if err := s.searchBucket(bucket, position, slots); err != nil {
+				return err
+			}
+		}
+	}
+	return resolve(slots)
+}
+
+func (s *Store) searchBucket(bucket int64, position types.Position, slots map[uint64]bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	var slot uint64
+	return s.database.scanRows("SELECT slot FROM senders WHERE bucket = ?1 AND sender = ?2 AND last_nonce BETWEEN ?3 AND ?3 + ?4 AND first_nonce <= ?3",
+		[]any{bucket, position.Sender, position.Nonce, s.identity.Config.MaxTransfersPerBlock}, func() error { slots[slot] = true; return nil }, &slot)
+}

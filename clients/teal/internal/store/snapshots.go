@@ -1,0 +1,232 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	headSnapshotName = "head"
+	maxTrailerBytes  = 64 << 20
+)
+
+// snapshotFile is the trailer of a state file. The file has the state's chunks, this value sealed,
+// and the sealed size as 4 bytes.
+type snapshotFile struct {
+	Header   types.BlockHeader
+	Manifest types.StateManifest
+	Chunks   []durable.Extent `max:"65792"`
+
+	path string
+}
+
+// snapshots is the directory of state files. The newest checkpoint state is not fsynced when it is
+// written, because every node writes one at the same moment; the one before it is durable, and a
+// restart can replay from there.
+type snapshots struct {
+	directory   string
+	mutex       sync.Mutex
+	checkpoints []*snapshotFile // Newest first.
+	head        *snapshotFile
+}
+
+func openSnapshots(directory string) (*snapshots, error) {
+	if err := durable.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	s := &snapshots{directory: directory}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		switch file, readErr := readTrailer(path); {
+		case readErr != nil:
+			err = errors.Join(err, os.Remove(path))
+		case entry.Name() == headSnapshotName:
+			s.head = file
+		default:
+			s.addCheckpoint(file)
+		}
+	}
+	return s, err
+}
+
+func readTrailer(path string) (*snapshotFile, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	end, err := file.Seek(-4, io.SeekEnd)
+	if err != nil {
+		return nil, err
+	}
+	var size uint32
+	if err := binary.Read(file, binary.LittleEndian, &size); err != nil {
+		return nil, err
+	}
+	sealed := make([]byte, min(size, maxTrailerBytes))
+	if _, err := file.ReadAt(sealed, end-int64(size)); err != nil {
+		return nil, err
+	}
+	trailer, err := durable.Unseal[snapshotFile](sealed)
+	if err == nil {
+		trailer.path = path
+	}
+	return trailer, err
+}
+
+func (s *snapshots) addCheckpoint(file *snapshotFile) {
+	s.checkpoints = append(slices.DeleteFunc(s.checkpoints, func(other *snapshotFile) bool { return other.path == file.path }), file)
+	slices.SortFunc(s.checkpoints, func(a, b *snapshotFile) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+}
+
+func (s *snapshots) writeFile(name string, snapshot *chain.Snapshot) (*snapshotFile, error) {
+	trailer := &snapshotFile{Header: snapshot.Header, Manifest: *types.NewStateManifest(&snapshot.State.Core, &snapshot.ChunkRoots), path: filepath.Join(s.directory, name)}
+	for index := range trailer.Manifest.GetChunkCount() {
+		start, _ := trailer.Manifest.GetChunkRange(index)
+		trailer.Chunks = append(trailer.Chunks, durable.NewExtent(int64(start), snapshot.State.GetChunk(index)))
+	}
+	file, err := os.OpenFile(trailer.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	sealed := durable.Seal(trailer)
+	for _, data := range [][]byte{snapshot.State.Validators, snapshot.State.Accounts, binary.LittleEndian.AppendUint32(sealed, uint32(len(sealed)))} {
+		if _, err = file.Write(data); err != nil {
+			break
+		}
+	}
+	return trailer, errors.Join(err, file.Close())
+}
+
+// PutCheckpointState implements chain.Store. Finalize deletes the older states.
+func (s *snapshots) PutCheckpointState(snapshot *chain.Snapshot) error {
+	file, err := s.writeFile(fmt.Sprintf("checkpoint-%d", snapshot.Header.Slot), snapshot)
+	if err == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.addCheckpoint(file)
+	}
+	return err
+}
+
+// PutHeadState implements chain.Store. The file is only read at start-up.
+func (s *snapshots) PutHeadState(snapshot *chain.Snapshot) error {
+	_, err := s.writeFile(headSnapshotName, snapshot)
+	return err
+}
+
+func (s *snapshots) getCheckpoints() []*snapshotFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.checkpoints)
+}
+
+func (s *snapshots) syncCheckpoint(index int) error {
+	return durable.SyncPaths(s.getCheckpoints()[index].path, s.directory)
+}
+
+// trimCheckpoints keeps the two newest checkpoint states, the older of which it makes durable.
+func (s *snapshots) trimCheckpoints() error {
+	if len(s.getCheckpoints()) <= 2 {
+		return nil
+	}
+	if err := s.syncCheckpoint(1); err != nil {
+		return err
+	}
+	return s.deleteCheckpoints(func(index int, _ *snapshotFile) bool { return index > 1 })
+}
+
+func (s *snapshots) deleteCheckpoints(isObsolete func(index int, file *snapshotFile) bool) (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, file := range slices.Backward(s.checkpoints) {
+		if isObsolete(index, file) {
+			s.checkpoints = slices.Delete(s.checkpoints, index, index+1)
+			err = errors.Join(err, os.Remove(file.path))
+		}
+	}
+	return err
+}
+
+// ListCheckpointStates implements chain.Archive.
+func (s *snapshots) ListCheckpointStates() (headers []types.BlockHeader) {
+	for _, file := range s.getCheckpoints() {
+		headers = append(headers, file.Header)
+	}
+	return headers
+}
+
+// GetHeadStateHeader implements chain.Archive.
+func (s *snapshots) GetHeadStateHeader() *types.BlockHeader {
+	if s.head == nil {
+		return nil
+	}
+	return &s.head.Header
+}
+
+func (s *snapshots) findCheckpoint(stateRoot types.Root) *snapshotFile {
+	for _, file := range s.getCheckpoints() {
+		if file.Header.StateRoot == stateRoot {
+			return file
+		}
+	}
+	return nil
+}
+
+// LoadState implements chain.Archive. The state has passed its checksums.
+func (s *snapshots) LoadState(stateRoot types.Root) (*state.State, error) {
+	file := s.findCheckpoint(stateRoot)
+	if file == nil && s.head != nil && s.head.Header.StateRoot == stateRoot {
+		file = s.head
+	}
+	if file == nil {
+		return nil, chain.ErrNotFound
+	}
+	data := make([]byte, 0, file.Manifest.GetDataSize())
+	for index := range file.Chunks {
+		chunk, err := file.readChunk(index)
+		if err != nil {
+			return nil, err
+		}
+		data = append(data, chunk...)
+	}
+	return state.NewFromChunks(&file.Manifest, data), nil
+}
+
+func (f *snapshotFile) readChunk(index int) ([]byte, error) {
+	chunk, err := f.Chunks[index].Read(f.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, chain.ErrNotFound
+	}
+	return chunk, err
+}
+
+// GetManifest returns the manifest of a stored checkpoint state, or nil.
+func (s *snapshots) GetManifest(stateRoot types.Root) *types.StateManifest {
+	if file := s.findCheckpoint(stateRoot); file != nil {
+		return &file.Manifest
+	}
+	return nil
+}
+
+// GetChunk returns a chunk of a stored checkpoint state. index must be within its manifest.
+func (s *snapshots) GetChunk(stateRoot types.Root, index int) ([]byte, error) {
+	if file := s.findCheckpoint(stateRoot); file != nil {
+		return file.readChunk(index)
+	}
+	return nil, chain.ErrNotFound
+}

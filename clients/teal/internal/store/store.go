@@ -1,0 +1,199 @@
+// Package store keeps a node's chain data on disk: blocks in append-only files, states in snapshot
+// files, and everything that locates or describes them in SQLite. A Store is safe for concurrent use.
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gofrs/flock"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/blockfile"
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// formatVersion covers the database, the block files and the snapshots (NODE-STORE-1).
+const formatVersion = 1
+
+// In blocks, effects is NULL exactly for finalized blocks, and has_parent is 0 for a finalized block
+// whose parent the store lacks.
+var schema = []string{
+	`CREATE TABLE settings (name TEXT PRIMARY KEY, value BLOB NOT NULL)`,
+	`CREATE TABLE blocks (id INTEGER PRIMARY KEY AUTOINCREMENT, root BLOB NOT NULL UNIQUE, slot INTEGER NOT NULL,
+		segment INTEGER NOT NULL, has_parent INTEGER NOT NULL, entry BLOB NOT NULL, effects BLOB)`,
+	`CREATE UNIQUE INDEX finalized_blocks ON blocks (slot) WHERE effects IS NULL`,
+	`CREATE INDEX unfinalized_blocks ON blocks (id) WHERE effects IS NOT NULL`,
+	`CREATE INDEX gaps ON blocks (slot) WHERE has_parent = 0`,
+	`CREATE TABLE records (source_slot INTEGER, boundary INTEGER, record BLOB NOT NULL, PRIMARY KEY (source_slot, boundary))`,
+	`CREATE TABLE handoffs (set_number INTEGER PRIMARY KEY, record BLOB NOT NULL)`,
+	`CREATE TABLE buckets (bucket INTEGER PRIMARY KEY, row_count INTEGER NOT NULL, last_slot INTEGER NOT NULL)`,
+	`CREATE TABLE senders (bucket INTEGER, sender INTEGER, last_nonce INTEGER, slot INTEGER, first_nonce INTEGER,
+		PRIMARY KEY (bucket, sender, last_nonce, slot, first_nonce)) WITHOUT ROWID`,
+	fmt.Sprintf("PRAGMA user_version = %d", formatVersion),
+}
+
+// Identity is what a node keeps of its genesis, so that a restart does not compute it again.
+type Identity struct {
+	Config types.Config
+	Header types.BlockHeader
+	Set    []types.SetEntry `max:"32768"`
+}
+
+// Store is one data directory. It implements chain.Store and chain.Archive.
+type Store struct {
+	*snapshots
+	directory    string
+	lock         *flock.Flock
+	earliestSlot atomic.Uint64
+
+	mutex    sync.Mutex // Guards the fields below.
+	database *database
+	files    *blockfile.Files
+	identity *Identity
+	index    indexBuffer
+}
+
+// Open locks a data directory, and creates it if need be.
+func Open(directory string) (*Store, error) {
+	directory, err := filepath.Abs(directory)
+	if err != nil {
+		return nil, err
+	}
+	if err := durable.MakeDirectory(directory); err != nil {
+		return nil, err
+	}
+	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, "lock"))}
+	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
+		return nil, fmt.Errorf("lock datadir=%s (NODE-STORE-1): %w", directory, cmp.Or(err, errors.New("another process holds the lock")))
+	}
+	if err := s.load(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open datadir=%s: %w", directory, err), s.release())
+	}
+	return s, nil
+}
+
+func (s *Store) load() (err error) {
+	if s.database, err = openDatabase(filepath.Join(s.directory, "chain.sqlite")); err != nil {
+		return err
+	}
+	if err := s.createSchema(); err != nil {
+		return err
+	}
+	if s.files, err = blockfile.Open(filepath.Join(s.directory, "blocks")); err != nil {
+		return err
+	}
+	if s.snapshots, err = openSnapshots(filepath.Join(s.directory, "states")); err != nil {
+		return err
+	}
+	if s.identity, err = getSetting[Identity](s, "identity"); errors.Is(err, chain.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	finality, err := s.GetFinality()
+	if err != nil {
+		return err
+	}
+	finalized, err := s.GetHeader(finality.Root)
+	if err != nil {
+		return fmt.Errorf("read the finalized block: %w", err)
+	}
+	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > finalized.Header.Slot }),
+		s.updateEarliestSlot(), s.loadIndexBuffer())
+}
+
+func (s *Store) createSchema() error {
+	versions, err := queryColumn[int](s.database, "PRAGMA user_version")
+	if err != nil || versions[0] == formatVersion {
+		return err
+	}
+	if versions[0] != 0 {
+		return fmt.Errorf("format_version=%d, expected %d (NODE-STORE-1)", versions[0], formatVersion)
+	}
+	for _, statement := range schema {
+		if err := s.database.execute(statement); err != nil {
+			return err
+		}
+	}
+	return s.database.commit()
+}
+
+func getSetting[T any](s *Store, name string) (*T, error) {
+	return queryFirst[T](s.database, "SELECT value FROM settings WHERE name = ?", name)
+}
+
+func (s *Store) putSetting(name string, pointer any) error {
+	return s.database.execute("INSERT OR REPLACE INTO settings VALUES (?, ?)", name, durable.Seal(pointer))
+}
+
+// GetSetting returns a stored value, or chain.ErrNotFound.
+func GetSetting[T any](s *Store, name string) (*T, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return getSetting[T](s, name)
+}
+
+// PutSetting stores *pointer under name. It is durable after Sync.
+func (s *Store) PutSetting(name string, pointer any) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.putSetting(name, pointer)
+}
+
+// GetIdentity returns the stored genesis, or nil for an empty store.
+func (s *Store) GetIdentity() *Identity {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.identity
+}
+
+// SetIdentity stores the genesis. The Reset that follows makes it durable.
+func (s *Store) SetIdentity(identity *Identity) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.identity = identity
+	return s.putSetting("identity", identity)
+}
+
+// GetFinality implements chain.Archive.
+func (s *Store) GetFinality() (*chain.Finality, error) {
+	return GetSetting[chain.Finality](s, "finality")
+}
+
+// Sync makes every write so far durable, except snapshots.
+func (s *Store) Sync() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commit()
+}
+
+func (s *Store) commit() error {
+	if err := s.files.Sync(); err != nil {
+		return err
+	}
+	return s.database.commit()
+}
+
+// Close syncs and releases the directory.
+func (s *Store) Close() error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return errors.Join(s.commit(), s.release())
+}
+
+// release closes the files without committing, as a crash does.
+func (s *Store) release() (err error) {
+	if s.files != nil {
+		err = s.files.Close()
+	}
+	if s.database != nil {
+		err = errors.Join(err, s.database.close())
+	}
+	return errors.Join(err, s.lock.Unlock())
+}

@@ -1,0 +1,114 @@
+package vectors
+
+import (
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+type step struct {
+	ClockMs       *jsontext.Uint `json:"clock_ms"`
+	Propose       *jsontext.Uint
+	Block, Record *inputBytes
+	Topic         string
+	Data          inputBytes
+}
+
+// stepRunner is a ready node without peers or signers.
+type stepRunner struct {
+	chain     *chain.Chain
+	validator *gossip.Validator
+	nowMs     int64
+}
+
+func runForkChoice(in *input) (object, error) {
+	genesis, err := openLedger(in)
+	if err != nil {
+		return nil, err
+	}
+	tree, err := chain.NewAtGenesis(chain.Parameters{
+		Verifier: genesis.verifier, GenesisSet: genesis.state.Core.Sets.Active, Store: chain.NewMemoryStore(), ComputeRoot: (*state.State).ComputeRoot,
+	}, genesis.state, genesis.block)
+	if err != nil {
+		return nil, err
+	}
+	runner := &stepRunner{tree, gossip.NewValidator(tree), genesis.verifier.GetSlotStartMs(0)}
+	outputs := make([]object, len(in.Steps))
+	for index := range in.Steps {
+		result, err := runner.runStep(&in.Steps[index])
+		if types.IsFatal(err) {
+			return nil, fmt.Errorf("steps[%d]: %w", index, err)
+		}
+		runner.validator.Expire(runner.nowMs)
+		view := tree.GetView()
+		outputs[index] = object{
+			"result": result, "head": jsontext.FormatRoot(view.GetHead().Root), "finalized_root": jsontext.FormatRoot(view.GetFinalized().Root),
+			"finalized_boundary": jsontext.Uint(view.FinalizedBoundary), "checkpoint_root": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()),
+			"is_diverged": tree.GetDivergence() != nil,
+		}
+	}
+	return object{"steps": outputs}, nil
+}
+
+func (r *stepRunner) runStep(current *step) (string, error) {
+	switch {
+	case current.ClockMs != nil:
+		r.nowMs = int64(*current.ClockMs)
+		return "ok", nil
+	case current.Block != nil:
+		block, err := types.Decode[types.SignedBlock](*current.Block)
+		if err == nil {
+			err = r.chain.Import(block, r.nowMs)
+		}
+		return formatResult(err), err
+	case current.Record != nil:
+		record, err := types.Decode[types.FinalizedRecord](*current.Record)
+		if err == nil {
+			err = r.chain.AddRecord(record)
+		}
+		return formatResult(err), err
+	case current.Propose != nil:
+		return r.proposeBlock(uint64(*current.Propose))
+	case current.Topic != "":
+		return r.receiveGossip(current.Topic, current.Data)
+	}
+	return "", errors.New("the step has none of clock_ms, block, record, propose and topic")
+}
+
+func (r *stepRunner) proposeBlock(slot uint64) (string, error) {
+	parent := r.chain.SelectParent(slot, r.nowMs)
+	if parent == nil {
+		return "none", nil
+	}
+	block, err := r.chain.BuildBlock(parent, slot, state.Candidates{})
+	if err != nil {
+		return "", err
+	}
+	var certificateSlot uint64
+	for _, certificate := range block.Body.Certificates {
+		certificateSlot = certificate.Data.Slot
+	}
+	return fmt.Sprintf("%#x:%d", parent.Root, certificateSlot), nil
+}
+
+func (r *stepRunner) receiveGossip(topic string, data []byte) (string, error) {
+	message, err := gossip.Decode(topic, data)
+	if err == nil {
+		err = r.validator.Validate(message, r.nowMs)
+	}
+	switch {
+	case gossip.IsIgnored(err):
+		return "ignore:" + types.GetCode(err), err
+	case err != nil:
+		return "reject:" + types.GetCode(err), err
+	}
+	if block, isBlock := message.(*types.SignedBlock); isBlock {
+		err = r.chain.Import(block, r.nowMs)
+	}
+	return "accept", err
+}

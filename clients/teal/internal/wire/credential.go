@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Roles of a credential.
+const (
+	RoleNode = 1 + iota
+	RoleSigner
+	RoleToken
+)
+
+// Credential is a member's statement that a key may take a role.
+type Credential struct {
+	Member     uint64
+	Role       uint8
+	Subject    [32]byte
+	Serial     uint64
+	ExpiryTime uint64
+}
+
+// SignedCredential is a credential with its member's signature.
+type SignedCredential struct {
+	Credential Credential
+	Signature  types.EdSignature
+}
+
+// IsExpired implements the negation of CRED-2.
+func (c *Credential) IsExpired(nowMs int64) bool { return uint64(max(nowMs, 0)/1000) > c.ExpiryTime }
+
+// CheckCredential implements CRED-1 to CRED-5 against the head state's core.
+func CheckCredential(network *types.Network, core *types.StateCore, signed *SignedCredential, role uint8, subject [32]byte, nowMs int64) error {
+	credential := &signed.Credential
+	switch message := network.CredentialDomain.ComputeSigningRoot(credential); {
+	case credential.Role != role || credential.Subject != subject:
+		return types.Reject("CRED-1", "wrong_subject", "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, role, subject)
+	case credential.IsExpired(nowMs):
+		return types.Reject("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
+	case !core.IsActiveMember(credential.Member):
+		return types.Reject("CRED-3", "unknown_member", "member=%d does not exist or is not active", credential.Member)
+	case !edverify.Verify(&core.Members[credential.Member].PublicKey, message[:], &signed.Signature):
+		return types.Reject("CRED-4", "bad_credential_signature", "the signature does not verify under the key of member=%d", credential.Member)
+	case slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}):
+		return types.Reject("CRED-5", "credential_revoked", "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
+	}
+	return nil
+}
+
+// CheckNetwork implements the first part of NET-SESSION-2: it returns a Goodbye that names the
+// first difference, or nil.
+func CheckNetwork(network *types.Network, hello *Hello) *Goodbye {
+	own, other := &network.Config, &hello.Config
+	for _, field := range []struct {
+		name       string
+		other, own any
+	}{
+		{"genesis_time", other.GenesisTime, own.GenesisTime},
+		{"slot_duration_ms", other.SlotDurationMs, own.SlotDurationMs},
+		{"slots_per_epoch", other.SlotsPerEpoch, own.SlotsPerEpoch},
+		{"slots_per_checkpoint", other.SlotsPerCheckpoint, own.SlotsPerCheckpoint},
+		{"max_transfers_per_block", other.MaxTransfersPerBlock, own.MaxTransfersPerBlock},
+		{"vote_subnet_count", other.VoteSubnetCount, own.VoteSubnetCount},
+		{"currency", fmt.Sprintf("%+q", other.Currency[:]), fmt.Sprintf("%+q", own.Currency[:])},
+		{"currency_decimals", other.CurrencyDecimals, own.CurrencyDecimals},
+		{"is_development", other.IsDevelopment, own.IsDevelopment},
+		{"genesis_root", fmt.Sprintf("%#x", hello.GenesisRoot), fmt.Sprintf("%#x", network.GenesisRoot)},
+	} {
+		if field.other != field.own {
+			return NewGoodbye(ReasonWrongNetwork, fmt.Sprintf("%s=%v, expected %v", field.name, field.other, field.own))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+// Command teal is a Puddlewick node with one mutable state and undo logs.
+package main
+
+import (
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/vectors"
+)
+
+var version = "0.1.0"
+
+func main() {
+	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: "teal/" + version, Args: cobra.NoArgs, SilenceUsage: true, SilenceErrors: true}
+	command.SetVersionTemplate("{{.Version}}\n")
+	command.CompletionOptions.DisableDefaultCmd = true
+	command.AddCommand(newGenesisCommand(), &cobra.Command{
+		Use: "vector-runner", Short: "Answer conformance vectors on standard input", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return vectors.Run(os.Stdin, os.Stdout) },
+	})
+	if err := command.Execute(); err != nil {
+		exitWithError(err)
+	}
+}
+
+// exitWithError ends the process with one line on standard error.
+func exitWithError(err error) {
+	fmt.Fprintln(os.Stderr, "teal:", strings.ReplaceAll(err.Error(), "\n", "; "))
+	os.Exit(1)
+}
+
+func newGenesisCommand() *cobra.Command {
+	command := &cobra.Command{Use: "genesis", Short: "Print the genesis root and compare it with the pinned one", Args: cobra.NoArgs}
+	path := command.Flags().String("network-dir", "", "directory with genesis.ssz and network.yaml")
+	cobra.CheckErr(command.MarkFlagRequired("network-dir"))
+	command.RunE = func(*cobra.Command, []string) error {
+		directory, err := options.ReadNetworkDirectory(*path)
+		if err != nil {
+			return err
+		}
+		_, _, block, err := directory.BuildGenesis((*state.State).ComputeRoot)
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%#x\n", block.Header.ComputeRoot())
+		return directory.CheckRoot("genesis.ssz", block.Header.ComputeRoot())
+	}
+	return command
+}
