@@ -196,8 +196,13 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 func TestLedgerDetectsTwoFinalizedChains(t *testing.T) {
 	origin := sdktest.NewNetwork(1, 0).GetFinalizedChain()[0]
 	l, first := newLedger(&origin), &block{root: types.Root{1}, parentRoot: origin.Block.Root(), slot: 1}
-	if l.applyBlock(first) != nil || l.applyBlock(first) != nil || l.applyBlock(&block{root: types.Root{2}, parentRoot: first.parentRoot, slot: 2}) == nil {
-		t.Fatal("P1: expected a repeated block to pass and its sibling to fail")
+	for range 2 {
+		if err := l.applyBlock(first); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if l.applyBlock(&block{root: types.Root{2}, parentRoot: first.parentRoot, slot: 2}) == nil {
+		t.Fatal("P1: a sibling of the finalized block was accepted")
 	}
 }
 

@@ -110,7 +110,7 @@ func (b *bank) applyAnswers(current *session, submissions []submission, statuses
 			b.reportAnswer(at, current.Index, e.row, SourceSubmission, status)
 			switch {
 			case status.ID != e.id || status.Reason == sdk.ReasonSuperseded:
-				b.addProblem(fmt.Errorf("node=%d answered the submission of id=%s with id=%s status=%q reason=%q error=%q", current.Index, e.id, status.ID, status.Status, status.Reason, status.Code))
+				b.addProblem(fmt.Errorf("node=%d answered the submission of id=%s with id=%s status=%q reason=%q error=%q", current.Index, e.id, status.ID, status.Status, status.Reason, string(status.Code)))
 			case status.Code == "":
 				if e.isAcknowledged {
 					resentCount++

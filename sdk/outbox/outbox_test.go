@@ -2,6 +2,7 @@ package outbox_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -237,6 +238,28 @@ func TestFailuresDuringDelivery(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestIncludedResultsFollowAReorg(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		defer f.RunSlots(func(count int) {
+			if count == 2 {
+				f.Reorganize()
+			}
+			if count <= 2 {
+				f.AddBlock()
+			}
+		})()
+		results, err := f.trySend(f.open(f.newPath(), 0), newPayments(0, 0, 3), outbox.StageFinalized)
+		if !errors.Is(err, context.DeadlineExceeded) || len(results) != 3 {
+			f.t.Fatalf("P5: error=%v with %d results, expected a timeout without finality", err, len(results))
+		}
+		for _, result := range results {
+			if result.Status != sdk.StatusIncluded || result.Finalized || result.BlockSlot != 3 {
+				f.t.Errorf("result=%+v, expected it to be included in slot 3", result)
+			}
+		}
+	})
 }
 
 func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {

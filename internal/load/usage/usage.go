@@ -40,6 +40,10 @@ type reading struct {
 
 // Sampler accumulates samples. It is safe for concurrent use.
 type Sampler struct {
+	// OnReading, if set before the first Sample, receives each node's CPU time since
+	// the previous sample (0 in the first) and its memory. Calls do not overlap.
+	OnReading func(node int, cpuSeconds, rssBytes, anonymousBytes float64)
+
 	path    string
 	options sdk.Options
 
@@ -104,14 +108,18 @@ func (s *Sampler) addReadings(node devnetdir.Node, readings []reading) {
 	}
 	totals := s.clients[node.Client]
 	totals.nodes[node.Index] = true
-	var rssBytes, anonymousBytes float64
+	var cpuSeconds, rssBytes, anonymousBytes float64
 	for _, r := range readings {
 		if !s.firstAt.IsZero() {
-			totals.cpuSeconds += r.cpuSeconds - s.cpuByInstance[r.instance]
+			cpuSeconds += r.cpuSeconds - s.cpuByInstance[r.instance]
 		}
 		s.cpuByInstance[r.instance] = r.cpuSeconds
 		rssBytes, anonymousBytes = rssBytes+r.rssBytes, anonymousBytes+r.anonymousBytes
 	}
+	if s.OnReading != nil {
+		s.OnReading(node.Index, cpuSeconds, rssBytes, anonymousBytes)
+	}
+	totals.cpuSeconds += cpuSeconds
 	totals.peaks.PeakRSSMiB = max(totals.peaks.PeakRSSMiB, rssBytes/bytesPerMiB)
 	totals.peaks.PeakAnonymousMiB = max(totals.peaks.PeakAnonymousMiB, anonymousBytes/bytesPerMiB)
 }
