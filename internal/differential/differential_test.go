@@ -77,11 +77,11 @@ func TestCorrectClientHasNoDivergence(t *testing.T) {
 
 func TestWrongCodeIsSavedAsAVector(t *testing.T) {
 	t.Parallel()
-	options := newOptions(t, 30, "correct", "wrong-code")
+	options := newOptions(t, 80, "correct", "wrong-code")
 	options.Kinds = []string{"transition"}
 	report := runCampaign(t, options)
-	if len(report.Divergences) == 0 {
-		t.Fatal("found no divergence")
+	if expected := int(report.CasesByFailedRule["STF-TRANSFER-6"]); len(report.Divergences) != expected || expected == 0 {
+		t.Fatalf("divergence count=%d, expected %d, one for each case with a wrong result", len(report.Divergences), expected)
 	}
 	for _, divergence := range report.Divergences {
 		if divergence.Client != options.Clients[1] || divergence.Rule != "STF-TRANSFER-6" || divergence.Actual != `"wrong_state_root"` {

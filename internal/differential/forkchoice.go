@@ -11,7 +11,7 @@ import (
 )
 
 // maxHistoryBlocks keeps a case within the 64 blocks that a node may not forget, mutants included.
-const maxHistoryBlocks = 30
+const maxHistoryBlocks = 25
 
 // history generates fork-choice steps. It stays inside what the specification
 // determines: no two finality proofs conflict, no message names sets that only
@@ -41,7 +41,7 @@ func (g *generator) generateForkChoice() vectors.Case {
 	}
 	n.mayFinalize, n.gapRate, n.transferRate = h.mayFinalize, 2*n.gapRate, 2*n.transferRate
 	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.propose}
-	for _, action := range []func(){h.addRecord, h.publishAggregates, h.publishAggregates, h.publishUnattachedAggregates, h.publishVotes, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
+	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.publishAggregates, h.publishAggregates, h.publishUnattachedAggregates, h.publishVotes, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
 		if g.OneIn(2) {
 			actions = append(actions, action)
 		}
@@ -119,6 +119,36 @@ func (h *history) advanceClock() {
 	h.setClock(h.Config.SlotStartMs(h.store.GetClockSlot()+h.chooseGap()) + offsetMs)
 }
 
+// buildBlock returns a valid block or, at the failure rate, a correctly signed one with a wrong state root.
+func (h *history) buildBlock(parent snapshot, slot uint64) (child snapshot) {
+	if h.OneIn(h.failureRate) {
+		child, _ = h.TryExtend(parent, slot, h.newBody(parent, slot))
+		child = h.Remember(h.Alter(child.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), child.State)
+	} else {
+		child = h.extendValidly(parent, slot)
+	}
+	h.built = append(h.built, child)
+	return child
+}
+
+// announceBranch acts like a peer that is ahead: records arrive before the blocks that they finalize.
+func (h *history) announceBranch() {
+	branch := []snapshot{sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.store.GetFinalized())}
+	for range 2 + h.IntN(5) {
+		tip := branch[len(branch)-1]
+		branch = append(branch, h.buildBlock(tip, tip.Block.Header.Slot+max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))))
+	}
+	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Slot))
+	for _, block := range branch[1:] {
+		if !h.OneIn(4) {
+			h.addRecordFor(block)
+		}
+	}
+	for _, block := range branch[1:] {
+		h.deliverBlock(block)
+	}
+}
+
 func (h *history) addBlock() {
 	parent := h.store.GetHead()
 	if len(h.built) > 0 && h.OneIn(h.forkRate) {
@@ -131,14 +161,7 @@ func (h *history) addBlock() {
 		slot = max(slot, h.store.GetClockSlot())
 	}
 
-	var child snapshot
-	if h.OneIn(h.failureRate) {
-		child, _ = h.TryExtend(parent, slot, h.newBody(parent, slot))
-		child = h.Remember(h.Alter(child.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), child.State)
-	} else {
-		child = h.extendValidly(parent, slot)
-	}
-	h.built = append(h.built, child)
+	child := h.buildBlock(parent, slot)
 	if h.store.IsFutureSlot(slot) && !h.OneIn(12) {
 		h.setClock(h.Config.SlotStartMs(slot))
 	}
@@ -149,7 +172,7 @@ func (h *history) addBlock() {
 	if h.OneIn(8) {
 		// The signature or the body root no longer matches, so the copy is not the proposer's block.
 		forged := ssz.Clone(child.Block)
-		h.MutateValue(forged)
+		h.MutateValue(sample.Choose[any](h.Random, forged, &forged.Header.Proposer, &forged.Signature))
 		h.deliverBlock(snapshot{Block: forged, State: child.State})
 	}
 	h.deliverBlock(child)
@@ -176,15 +199,17 @@ func (h *history) deliverBlock(block snapshot) {
 		h.seenSets[ssz.HashTreeRoot(&block.State.Core.Sets)] = true
 	}
 	data := vectors.Encode(block.Block)
-	if h.OneIn(2) {
+	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Slot) && !h.OneIn(4) {
 		h.applyStep(vectors.Step{Block: &data})
 	} else {
 		h.applyStep(vectors.Step{Topic: "block", Data: &data})
 	}
 }
 
-func (h *history) addRecord() {
-	if target := h.chooseBlock(); h.mayFinalize(target) {
+func (h *history) addRecord() { h.addRecordFor(h.chooseBlock()) }
+
+func (h *history) addRecordFor(target snapshot) {
+	if h.mayFinalize(target) {
 		record := h.BuildRecord(target, h.chooseSigners(target.State.Core.Sets))
 		h.seenSets[record.Proof.Data.SetsRoot] = true
 		h.applyStep(vectors.Step{Record: new(h.encodeMostlyValid(&record))})

@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/reference/gossip"
 	"puddlewick.example/puddlewick/reference/sample"
+	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -106,6 +107,30 @@ func (h *history) publishOperations() {
 		if h.OneIn(3) {
 			h.sendMessage(h.published[max(0, len(h.published)-1-h.IntN(8))])
 		}
+	}
+}
+
+// overfillOperationPool publishes valid operations of one authority, may use up their nonce, and publishes them again.
+func (h *history) overfillOperationPool() {
+	head, first := h.store.GetHead(), len(h.published)
+	isConsortium := h.OneIn(2)
+	var signed types.SignedOperation
+	for range 2 + h.IntN(5) {
+		var payload types.Payload = types.RevokeCredential{Serial: h.Uint64()}
+		if isConsortium {
+			payload = types.AdmitMember{PublicKey: h.Keys.NewEdKey()}
+		}
+		signed = h.BuildOperation(head.State, 0, payload)
+		h.publish("operation", ssz.Clone(&signed), types.Root{})
+	}
+	slot := max(head.Block.Header.Slot+1, h.store.GetClockSlot())
+	if child, err := h.TryExtend(head, slot, types.BlockBody{Operations: []types.SignedOperation{signed}}); err == nil && h.OneIn(2) {
+		h.built = append(h.built, child)
+		h.setClock(h.Config.SlotStartMs(slot))
+		h.deliverBlock(child)
+	}
+	for range 3 {
+		h.sendMessage(sample.Choose(h.Random, h.published[first:]...))
 	}
 }
 

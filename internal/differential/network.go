@@ -173,6 +173,9 @@ func (n *network) newSetChange(state *types.State) types.Payload {
 		key := sample.Choose(n.Random, state.Validators...).PublicKey
 		change.Added[0].Validators[0] = types.NewValidator{PublicKey: key, Stake: 1, PossessionProof: n.Keys.GetBLSKey(key).ProvePossession()}
 	}
+	if len(change.Added) > 0 && n.OneIn(15) {
+		change.Added = append(change.Added, types.NewGroup{Validators: slices.Clone(change.Added[0].Validators)})
+	}
 	return change
 }
 
@@ -240,7 +243,7 @@ func (n *network) predictState(parent snapshot, slot uint64, body types.BlockBod
 // newBody returns a body that is usually valid.
 func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
 	body := types.BlockBody{Certificates: n.newCertificates(parent, slot)}
-	for n.OneIn(n.evidenceRate) {
+	for count := 0; count < types.MaxEvidence/2 && n.OneIn(n.evidenceRate); count++ {
 		n.addEvidence(&body, parent.State)
 	}
 	if n.OneIn(n.transferRate) {

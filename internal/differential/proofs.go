@@ -1,6 +1,8 @@
 package differential
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/sample"
@@ -42,6 +44,11 @@ func (g *generator) generateRecord() vectors.Case {
 	if g.OneIn(8) {
 		handoffs.Records = append(handoffs.Records, *ssz.Clone(&record))
 	}
+	if g.OneIn(4) {
+		entry := types.SetEntry{GroupID: uint64(len(target.State.Core.Groups)) - g.Uint64N(2), Stake: sample.Choose[uint64](g.Random, 0, 1, 1, 1<<50, 1<<50+1)}
+		record.Delta.Added = append(record.Delta.Added, slices.Repeat([]types.SetEntry{entry}, 1+g.IntN(2))...)
+		return g.newCase(vectors.Record{Genesis: n.encodeGenesis(), Handoffs: vectors.Encode(handoffs), Record: vectors.Encode(record)})
+	}
 	if len(handoffs.Records) > 0 && g.OneIn(2) {
 		return g.newCase(vectors.Record{Genesis: n.encodeGenesis(), Handoffs: g.encodeNearly(&handoffs, 5), Record: vectors.Encode(record)})
 	}
@@ -54,7 +61,7 @@ func (g *generator) generateBundle() vectors.Case {
 	record := n.BuildRecord(tip, builder.GetGroupIDs(tip.State.Core.Sets))
 	bundle := ssz.Clone(must(proofs.BuildCheckpoint(n.Config, handoffs, record, n.GetSnapshot)))
 	if g.OneIn(3) {
-		g.MutateValue(sample.Choose[any](g.Random, &bundle.Anchor, &bundle.Anchor.Manifest))
+		g.MutateValue(sample.Choose[any](g.Random, &bundle.Anchor, &bundle.Anchor.Manifest, &bundle.Anchor.Manifest.AccountCount, &bundle.Block.Signature))
 		return g.newCase(vectors.Bundle{Genesis: n.encodeGenesis(), Bundle: vectors.Encode(bundle)})
 	}
 	return g.newCase(vectors.Bundle{Genesis: n.encodeGenesis(), Bundle: g.encodeNearly(bundle, 3)})

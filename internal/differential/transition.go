@@ -18,7 +18,15 @@ func (g *generator) generateTransition() vectors.Case {
 	for range 3 + g.IntN(14) {
 		parent := run.Head
 		slot := parent.Block.Header.Slot + n.chooseGap()
-		child, _ := n.TryExtend(parent, slot, n.newBody(parent, slot))
+		isStalled := len(parent.State.Core.Sets.Pending) > 0 && g.OneIn(8)
+		if isStalled {
+			slot += types.MaxCertificateAge + g.Uint64N(100)
+		}
+		body := n.newBody(parent, slot)
+		if isStalled && g.OneIn(2) {
+			n.addEvidence(&body, parent.State)
+		}
+		child, _ := n.TryExtend(parent, slot, body)
 		if !g.OneIn(3) || run.ApplyBlock(n.mutateBlock(parent, child.Block)) != "ok" {
 			run.ApplyBlock(vectors.Encode(child.Block))
 		}
