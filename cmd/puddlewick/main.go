@@ -28,6 +28,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(
 		// One line for each top-level command.
 		newDevnetCommand(),
+		newScenarioCommand(),
 		newDeploymentCommand(),
 		newMemberCommand(),
 		newKeysCommand(),

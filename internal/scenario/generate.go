@@ -1,0 +1,114 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/history"
+)
+
+// The shape of a generated scenario. Its faults start in firstFaultSlot..lastFaultSlot, and quiet slots follow.
+const (
+	generatedSlotCount            = 80
+	firstFaultSlot, lastFaultSlot = 8, 48
+	maxFaultDurationSlots         = 20
+	minGeneratedNodeCount         = 6
+	generatedMemberCount          = 5
+)
+
+// GeneratorOptions selects a generated scenario.
+type GeneratorOptions struct {
+	Seed uint64
+	// NodeCount is drawn from 7 to 12 if it is 0.
+	NodeCount    int
+	SlotDuration time.Duration
+}
+
+// generator draws faults within the promises' assumptions (docs/promises.md).
+type generator struct {
+	*rand.Rand
+	nodeCount int
+	// Only faulty nodes equivocate, lose a signer record or a store, or have a wrong clock.
+	// They hold less than a third of the stake.
+	faulty, all []int
+	client      string
+}
+
+// Generate returns the text of a scenario file that depends only on options.
+func Generate(options GeneratorOptions) ([]byte, error) {
+	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), nodeCount: options.NodeCount}
+	if drawn := 7 + g.IntN(6); g.nodeCount == 0 {
+		g.nodeCount = drawn
+	}
+	if g.nodeCount < minGeneratedNodeCount {
+		return nil, fmt.Errorf("nodes=%d, expected at least %d, which gives each client two", g.nodeCount, minGeneratedNodeCount)
+	}
+	g.all = g.Perm(g.nodeCount)
+	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, "heron", "coot", "teal")
+	var text strings.Builder
+	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d --slot-duration %s\n", options.Seed, g.nodeCount, options.SlotDuration)
+	fmt.Fprintf(&text, "network: {nodes: %d, validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d}\n",
+		g.nodeCount, 8*g.nodeCount, generatedMemberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8))
+	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
+	slots := make([]int, 3+g.IntN(5))
+	for index := range slots {
+		slots[index] = firstFaultSlot + g.IntN(lastFaultSlot-firstFaultSlot+1)
+	}
+	slices.Sort(slots)
+	for _, slot := range slots {
+		action, keys := g.drawFault(slot)
+		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s}\n", slot, action, keys)
+	}
+	_, err := Parse([]byte(text.String()), Overrides{})
+	return []byte(text.String()), err
+}
+
+func pickOne[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
+
+// drawNodes returns the nodes key for a non-empty subset of candidates with at most maxCount elements.
+func (g generator) drawNodes(candidates []int, maxCount int) string {
+	var terms []string
+	positions := g.Perm(len(candidates))[:1+g.IntN(min(maxCount, len(candidates)))]
+	slices.SortFunc(positions, func(x, y int) int { return candidates[x] - candidates[y] })
+	for _, position := range positions {
+		terms = append(terms, strconv.Itoa(candidates[position]))
+	}
+	return fmt.Sprintf("nodes: %q", strings.Join(terms, ","))
+}
+
+func (g generator) drawFault(slot int) (history.Action, string) {
+	faulty, anyNodes := g.drawNodes(g.faulty, g.nodeCount), g.drawNodes(g.all, g.nodeCount)
+	duration := fmt.Sprintf(", duration_slots: %d", 1+g.IntN(maxFaultDurationSlots))
+	process := ", process: " + pickOne(g, "node", "signer", "both", "both")
+	action := pickOne(g, history.Kill, history.Kill, history.Pause, history.Partition, history.Partition, history.Wipe, history.Rollback, history.ClockSkew,
+		history.Join, history.Equivocate, history.Diverge, history.Restart, history.SilentAggregator, history.DishonestAggregator, history.WithholdBlocks,
+		history.Censor, history.CrashAfterRecord, history.FullDisk, history.CorruptStore, history.TruncateStore)
+	switch action {
+	case history.Kill, history.Pause, history.FullDisk:
+		return action, anyNodes + duration + process
+	case history.Partition:
+		return action, g.drawNodes(g.all, g.nodeCount/2) + duration
+	case history.Wipe, history.CorruptStore, history.TruncateStore:
+		return action, faulty + process
+	case history.Rollback:
+		return action, fmt.Sprintf("%s, snapshot_slot: %d%s", faulty, 1+g.IntN(slot-1), process)
+	case history.ClockSkew:
+		return action, fmt.Sprintf("%s, offset_ms: %d%s", faulty, pickOne(g, -1, 1)*pickOne(g, 300, 1500, 4000, 20_000, 3_600_000), duration)
+	case history.Join:
+		return action, fmt.Sprintf("count: %d", 1+g.IntN(3))
+	case history.Diverge:
+		return action, "nodes: " + g.client + duration
+	case history.Restart:
+		return action, "nodes: all, first: " + g.client + duration
+	case history.Censor:
+		return action, fmt.Sprintf("%s, member: %d%s", faulty, g.IntN(generatedMemberCount), duration)
+	case history.CrashAfterRecord:
+		return action, anyNodes + duration
+	default:
+		return action, faulty + duration
+	}
+}

@@ -1,0 +1,55 @@
+package scenario
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+)
+
+// parseSelector returns the ascending node indices that text names. An index may name a node that has
+// joined, so it is below nodeCount; "all", a client and a percentage name only the network's initial nodes.
+func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, error) {
+	var nodes []int
+	for term := range strings.SplitSeq(text, ",") {
+		term = strings.ToLower(strings.ReplaceAll(term, " ", ""))
+		first, end, step := 0, network.NodeCount, 1
+		if position := slices.Index(network.Clients, term); position >= 0 {
+			first, step = position, len(network.Clients)
+		} else if term != "all" {
+			var ok bool
+			if first, end, ok = parseRange(term, network.NodeCount); !ok || end > nodeCount {
+				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, or a share such as 30%% or 30%%-60%%",
+					term, strings.Join(network.Clients, ", "), nodeCount-1)
+			}
+		}
+		for index := first; index < end; index += step {
+			nodes = append(nodes, index)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.Compact(nodes), nil
+}
+
+// parseRange returns the indices first..end-1. A share is rounded down, but has at least one node.
+func parseRange(term string, nodeCount int) (first, end int, ok bool) {
+	isShare := strings.HasSuffix(term, "%")
+	low, high, isRange := strings.Cut(term, "-")
+	if !isRange {
+		high = low
+	}
+	if isShare {
+		if low, high = strings.TrimSuffix(low, "%"), strings.TrimSuffix(high, "%"); !isRange {
+			low = "0"
+		}
+	}
+	from, fromErr := strconv.ParseUint(low, 10, 16)
+	to, toErr := strconv.ParseUint(high, 10, 16)
+	if ok = fromErr == nil && toErr == nil && from <= to; !isShare {
+		return int(from), int(to) + 1, ok
+	}
+	first = int(from) * nodeCount / 100
+	return first, max(int(to)*nodeCount/100, first+1), ok && from < to && to <= 100
+}
