@@ -189,3 +189,18 @@ func (c *Core) GetUsage() []bounded.Usage {
 	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(),
 		[]bounded.Usage{c.holding.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
 }
+
+// IsAwaitingImport reports whether gossip has accepted a block that has not failed, so that its
+// children are worth a wait.
+func (c *Core) IsAwaitingImport(root types.Root) bool {
+	return c.Gossip.Blocks.IsAccepted(root) && !c.Chain.IsFailedOrFollower(root)
+}
+
+// GetReportedFinality returns the finalized block's slot and the finalized epoch, or zeros while
+// a pinned checkpoint is not established (SYNC-PIN-1).
+func (c *Core) GetReportedFinality(view *chain.View) (slot, epoch uint64) {
+	if view.IsPinPending {
+		return 0, 0
+	}
+	return view.Finalized.Header.Slot, c.Chain.GetFinalizedEpoch(view)
+}

@@ -38,6 +38,15 @@ func Decode[T any](data []byte) (*T, error) {
 	return value, nil
 }
 
+// DecodeThen returns the error of Decode, or else that of handle.
+func DecodeThen[T any](data []byte, handle func(*T) error) error {
+	value, err := Decode[T](data)
+	if err != nil {
+		return err
+	}
+	return handle(value)
+}
+
 func (s *schema) getSize(value reflect.Value) int {
 	if s.size != 0 {
 		return s.size

@@ -106,3 +106,10 @@ func DecodeBlock(encoding []byte) (*Block, error) {
 func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
 	return SignedBlockHeader{Header: b.Header, Signature: b.Signature}
 }
+
+// WithSignature returns a signed copy of a block whose body is known to have Header.BodyRoot.
+func (b *Block) WithSignature(signature BLSSignature) *Block {
+	block := NewBlock(&SignedBlock{Header: b.Header, Signature: signature, Body: b.Body}, b.GetTransferHashes())
+	block.GetBodyRoot = func() Root { return block.Header.BodyRoot }
+	return block
+}

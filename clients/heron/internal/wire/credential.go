@@ -20,6 +20,9 @@ const (
 	RoleToken
 )
 
+// SignedCredentialBytes is the encoded size of a SignedCredential.
+const SignedCredentialBytes = 121
+
 // Credential admits a node, a signer or an API client on a member's authority.
 type Credential struct {
 	Member     uint64

@@ -1,0 +1,266 @@
+package api
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+func (s *Server) getHeader(r *request) error {
+	block, err := s.resolveBlock(r, false)
+	if err != nil {
+		return err
+	}
+	header := &block.Header
+	message := object{
+		"slot": formatNumber(header.Slot), "proposer_index": formatNumber(header.Proposer), "parent_root": header.ParentRoot,
+		"state_root": header.StateRoot, "body_root": header.BodyRoot, "height": formatNumber(header.Height),
+		"justified_slot": formatNumber(header.JustifiedSlot), "sets_root": header.SetsRoot, "recent_roots_root": header.RecentRootsRoot,
+	}
+	return r.writeFinalizable(object{
+		"root": block.Root, "canonical": block.isCanonical, "header": object{"message": message, "signature": types.FormatHex(block.Signature[:])},
+	}, block.isFinalized)
+}
+
+func (s *Server) getStateRoot(r *request) error {
+	block, err := s.resolveBlock(r, true)
+	if err != nil {
+		return err
+	}
+	return r.writeFinalizable(object{"root": block.Header.StateRoot}, block.isFinalized)
+}
+
+func (s *Server) getFinalityCheckpoints(r *request) error {
+	block, err := s.resolveBlock(r, true)
+	if err != nil {
+		return err
+	}
+	view := block.view
+	postState := map[string]*state.State{"head": view.HeadState, "finalized": view.FinalizedState}[r.PathValue("id")]
+	if postState == nil {
+		return newError("not_found", "id=%s, expected head or finalized", r.PathValue("id"))
+	}
+	finalized := object{"epoch": "0", "root": types.Root{}}
+	if epoch := s.Core.Chain.GetFinalizedEpoch(view); epoch > 0 {
+		finalized = object{"epoch": formatNumber(epoch), "root": view.Checkpoint.Root}
+	}
+	justified := postState.Core.Justified
+	return r.writeFinalizable(object{
+		"previous_justified": finalized, "finalized": finalized,
+		"current_justified": object{"epoch": formatNumber(s.Core.Config.Epoch(justified.Slot)), "root": justified.Root},
+	}, block.isFinalized)
+}
+
+func (s *Server) getCheckpoint(r *request) (err error) {
+	view := s.Core.Chain.GetView()
+	finalizedEpoch := s.Core.Chain.GetFinalizedEpoch(view)
+	epoch, checkpoint := finalizedEpoch, view.Checkpoint
+	if id := r.PathValue("id"); id != "finalized" {
+		if epoch, err = parseNumber("epoch", id); err != nil {
+			return err
+		}
+	}
+	switch {
+	case epoch > finalizedEpoch:
+		return newError("not_found", "epoch=%d is not finalized", epoch)
+	case epoch > 0 && view.IsPinPending:
+		return checkPin(view)
+	case epoch < finalizedEpoch:
+		if checkpoint = s.Core.Chain.FindBlockAtOrBefore(epoch * s.Core.Config.SlotsPerEpoch); checkpoint == nil {
+			return newHistoryError(epoch * s.Core.Config.SlotsPerEpoch)
+		}
+	}
+	return r.writeFinalizable(object{
+		"epoch": formatNumber(epoch), "slot": formatNumber(checkpoint.Header.Slot), "block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot,
+	}, true)
+}
+
+func (s *Server) getAccount(r *request) error {
+	index, err := parseNumber("index", r.PathValue("index"))
+	stateName, notReady, view := r.URL.Query().Get("state"), s.checkReady(), s.Core.Chain.GetView()
+	source := view.FinalizedState
+	switch stateName {
+	case "head":
+		source, err = view.HeadState, cmp.Or(err, notReady)
+	case "", "finalized":
+		err = cmp.Or(err, checkPin(view))
+	default:
+		err = newError("malformed_request", "state=%.80q, expected head or finalized", stateName)
+	}
+	if err != nil {
+		return err
+	}
+	account := source.GetAccount(index)
+	if account == nil {
+		return newError("not_found", "index=%d, expected below %d", index, source.Accounts.Len())
+	}
+	return r.writeFinalizable(object{
+		"index": formatNumber(index), "member": formatNumber(account.Member), "public_key": types.FormatHex(account.PublicKey[:]),
+		"balance": formatNumber(account.Balance), "nonce": formatNumber(account.Nonce),
+		"previous_hash": types.FormatHex(account.PreviousHash[:]), "slot": formatNumber(source.Core.Slot),
+	}, source.Core.Slot == view.Finalized.Header.Slot)
+}
+
+// readBlock tells a block that was just pruned from a damaged one.
+func (s *Server) readBlock(entry *store.Entry) (*types.Block, error) {
+	block, err := s.Core.Chain.Store.ReadBlock(entry)
+	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
+		return nil, newHistoryError(entry.Header.Slot)
+	} else if err != nil {
+		s.Logger.Error("a stored block is damaged", "rule", "NODE-STORE-3", "error", err)
+	}
+	return block, err
+}
+
+func (s *Server) getBlock(r *request) error {
+	resolved, err := s.resolveBlock(r, false)
+	if err != nil {
+		return err
+	}
+	block, err := s.readBlock(resolved.Entry)
+	if err != nil {
+		return err
+	}
+	return r.writeSSZ(block.GetEncoding(), resolved.isFinalized)
+}
+
+// listChainFrom returns up to count consecutive blocks of the head's chain in fromSlot..lastSlot,
+// where lastSlot is a block's. It fails rather than skip history that the node lacks.
+func (s *Server) listChainFrom(fromSlot, lastSlot uint64, count int) ([]*store.Entry, error) {
+	if fromSlot > lastSlot {
+		return nil, nil
+	}
+	start := s.Core.Chain.FindBlockAtOrBefore(fromSlot)
+	if start == nil {
+		return nil, newHistoryError(fromSlot)
+	}
+	var entries []*store.Entry
+	for _, entry := range append([]*store.Entry{start}, s.Core.Chain.ListChain(start, count)...) {
+		if entry.Header.Slot >= fromSlot && entry.Header.Slot <= lastSlot && len(entries) < count {
+			entries = append(entries, entry)
+		}
+	}
+	if len(entries) == 0 || entries[len(entries)-1].Header.Slot == 0 && lastSlot > 0 && count > 1 {
+		return nil, newHistoryError(max(fromSlot, 1))
+	}
+	return entries, nil
+}
+
+func (s *Server) getHeaders(r *request) error {
+	fromSlot, slotErr := r.parseQueryNumber("from_slot", 0, 0, math.MaxUint64)
+	count, err := r.parseQueryNumber("count", 64, 1, 1024)
+	if err = cmp.Or(slotErr, err); err != nil {
+		return err
+	}
+	var response wire.Headers
+	isReady, isFinalized := s.checkReady() == nil, true
+	s.Core.Chain.Read(func(view *chain.View) {
+		last := view.Finalized
+		if isReady {
+			last = view.Head
+		}
+		var entries []*store.Entry
+		entries, err = s.listChainFrom(fromSlot, last.Header.Slot, int(count))
+		err = cmp.Or(checkPin(view), err)
+		for _, entry := range entries {
+			response.Headers = append(response.Headers, types.SignedBlockHeader{Header: entry.Header, Signature: entry.Signature})
+			isFinalized = entry.Header.Slot <= view.Finalized.Header.Slot
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return r.writeSSZ(ssz.Marshal(&response), isFinalized)
+}
+
+func (s *Server) withState(r *request, use func(source state.Source, isFinalized bool) error) error {
+	block, err := s.resolveBlock(r, true)
+	if err != nil {
+		return err
+	}
+	var source state.Source
+	switch block.Root {
+	case block.view.Head.Root:
+		source = block.view.HeadState.GetChunks()
+	case block.view.Finalized.Root:
+		source = block.view.FinalizedState.GetChunks()
+	default:
+		if source = s.Core.Chain.OpenState(block.Entry); source == nil {
+			return newError("not_found", "this node does not keep the state of block %s", block.Root)
+		}
+	}
+	defer source.Close()
+	return use(source, block.isFinalized)
+}
+
+func (s *Server) getState(r *request) error {
+	return s.withState(r, func(source state.Source, isFinalized bool) error {
+		r.setSSZHeaders(isFinalized)
+		if state.WriteEncoding(r, source) != nil {
+			panic(http.ErrAbortHandler) // A truncated state must not look complete.
+		}
+		return nil
+	})
+}
+
+func (s *Server) getManifest(r *request) error {
+	return s.withState(r, func(source state.Source, isFinalized bool) error {
+		return r.writeSSZ(ssz.Marshal(source.GetManifest()), isFinalized)
+	})
+}
+
+func (s *Server) getChunk(r *request) error {
+	index, err := parseNumber("index", r.PathValue("index"))
+	if err != nil {
+		return err
+	}
+	return s.withState(r, func(source state.Source, isFinalized bool) error {
+		if count := state.CountChunks(source.GetManifest()); index >= uint64(count) {
+			return newError("not_found", "chunk index=%d, expected below %d", index, count)
+		}
+		data, err := source.ReadChunk(int(index))
+		if err != nil {
+			return err
+		}
+		return r.writeSSZ(data, isFinalized)
+	})
+}
+
+func (s *Server) getFinalityProof(r *request) error {
+	view, id := s.Core.Chain.GetView(), r.PathValue("id")
+	record, err := view.Record, checkPin(view)
+	if id != "latest" {
+		slot, parseErr := parseNumber("slot", id)
+		s.Core.Chain.Read(func(*chain.View) { record, err = s.Core.Chain.Store.FindRecord(slot), cmp.Or(parseErr, err) })
+	}
+	if err == nil && record == nil {
+		err = newError("not_found", "this node has no finality proof for %s", id)
+	}
+	if err != nil {
+		return err
+	}
+	return r.writeSSZ(ssz.Marshal(record), true)
+}
+
+func (s *Server) getHandoffs(r *request) error {
+	first, err := r.parseQueryNumber("first_set_number", 0, 0, math.MaxUint64)
+	if err = cmp.Or(err, checkPin(s.Core.Chain.GetView())); err != nil {
+		return err
+	}
+	return r.writeSSZ(ssz.Marshal(s.Core.Chain.ListHandoffs(first)), true)
+}
+
+func (s *Server) getAnchor(r *request) error {
+	anchor := s.Core.Chain.BuildAnchor()
+	if anchor == nil {
+		return newError("not_found", "this node has no anchor: its finalized epoch is 0, or it has just joined")
+	}
+	return r.writeSSZ(ssz.Marshal(anchor), true)
+}

@@ -1,0 +1,93 @@
+package api
+
+import (
+	"net/http"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func (s *Server) getHealth(r *request) error {
+	syncingStatus, err := r.parseQueryNumber("syncing_status", http.StatusPartialContent, 200, 599)
+	if err != nil {
+		return err
+	}
+	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable}[s.Core.Sync.GetState()]
+	if status == http.StatusServiceUnavailable {
+		r.writer.Header().Set("Retry-After", "1")
+	}
+	r.writer.WriteHeader(status)
+	return nil
+}
+
+func (s *Server) getVersion(r *request) error {
+	return r.writeData(object{"version": s.Identity.Client})
+}
+
+func (s *Server) getSyncing(r *request) error {
+	state, view, nowMs := s.Core.Sync.GetState(), s.Core.Chain.GetView(), s.Core.Chain.Clock.NowMs()
+	progress := syncer.Progress{Phase: "none", Percent: 100}
+	if state == syncer.Syncing {
+		progress = s.Core.Fetcher.GetProgress()
+	}
+	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
+	return r.writeData(object{
+		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.Slot)))),
+		"is_syncing": state != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": state.String(),
+		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
+		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(s.Core.Sync.GetPeerClockMs())),
+		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
+	})
+}
+
+func (s *Server) getIdentity(r *request) error {
+	id := p2p.ToPeerID(s.Identity.PublicKey).String()
+	address, err := p2p.ToMultiaddr(s.Identity.PeerAddress)
+	if err != nil {
+		return err
+	}
+	return r.writeData(object{
+		"peer_id": id, "enr": "", "p2p_addresses": []string{address.String() + "/p2p/" + id}, "discovery_addresses": []string{},
+		"metadata":   object{"seq_number": "0", "attnets": "0x0000000000000000"},
+		"public_key": types.FormatHex(s.Identity.PublicKey[:]), "member": formatNumber(s.Identity.GetMember()),
+		"peer_address": s.Identity.PeerAddress, "direct_address": s.Identity.DirectAddress,
+	})
+}
+
+func (s *Server) getPeers(r *request) error {
+	peers := []object{}
+	for _, peer := range s.network.ListPeers() {
+		id, direction := p2p.ToPeerID(peer.Key).String(), "inbound"
+		if peer.IsOutbound {
+			direction = "outbound"
+		}
+		peers = append(peers, object{
+			"peer_id": id, "enr": "", "last_seen_p2p_address": peer.Address + "/p2p/" + id, "state": "connected",
+			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member),
+		})
+	}
+	r.writeJSON(http.StatusOK, object{"data": peers, "meta": object{"count": len(peers)}})
+	return nil
+}
+
+func (s *Server) getPeerCount(r *request) error {
+	return r.writeData(object{"connected": formatNumber(uint64(len(s.network.ListPeers()))), "connecting": "0", "disconnected": "0", "disconnecting": "0"})
+}
+
+func (s *Server) getGenesis(r *request) error {
+	return r.writeData(object{
+		"genesis_time": formatNumber(s.Core.Config.GenesisTime), "genesis_validators_root": s.Core.Chain.Rules.GenesisRoot, "genesis_fork_version": "0x00000001",
+	})
+}
+
+func (s *Server) getConfig(r *request) error {
+	config := s.Core.Config
+	return r.writeData(object{
+		"genesis_time": formatNumber(config.GenesisTime), "slot_duration_ms": formatNumber(config.SlotDurationMs),
+		"slots_per_epoch": formatNumber(config.SlotsPerEpoch), "slots_per_checkpoint": formatNumber(config.SlotsPerCheckpoint),
+		"max_transfers_per_block": formatNumber(config.MaxTransfersPerBlock), "vote_subnet_count": formatNumber(config.VoteSubnetCount),
+		"currency": string(config.Currency[:]), "currency_decimals": formatNumber(uint64(config.CurrencyDecimals)),
+		"is_development": config.IsDevelopment, "genesis_root": s.Core.Chain.Rules.GenesisRoot,
+	})
+}

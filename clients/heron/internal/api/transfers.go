@@ -1,0 +1,194 @@
+package api
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func checkBatchLength(count int) error {
+	if count == 0 {
+		return newError("malformed_request", "the batch is empty, expected 1..%d items", maxBatchItems)
+	} else if count > maxBatchItems {
+		return newError("batch_too_large", "the batch has more than %d items", maxBatchItems)
+	}
+	return nil
+}
+
+// parseArray parses each item of a JSON array. An item's error does not affect the others.
+func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, error)) (items []Item, itemErrors []error, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	token, err := decoder.Token()
+	if token != json.Delim('[') {
+		return nil, nil, newError("malformed_request", "the body is not a JSON array")
+	}
+	var text json.RawMessage
+	for err == nil && decoder.More() && len(items) <= maxBatchItems {
+		if err = decoder.Decode(&text); err == nil {
+			item, itemErr := parseItem(text)
+			items, itemErrors = append(items, item), append(itemErrors, itemErr)
+		}
+	}
+	if err == nil && len(items) <= maxBatchItems {
+		if _, err = decoder.Token(); err == nil {
+			if _, endErr := decoder.Token(); !errors.Is(endErr, io.EOF) {
+				err = errors.New("data follows the array")
+			}
+		}
+	}
+	if err != nil {
+		return nil, nil, newError("malformed_request", "the body is not a JSON array: %v", err)
+	}
+	return items, itemErrors, checkBatchLength(len(items))
+}
+
+// parseTransfer implements SUBMIT-1. It decodes into a map, because encoding/json would match a
+// struct's fields regardless of case.
+func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error) {
+	var fields map[string]any
+	if json.Unmarshal(text, &fields) != nil {
+		return signed, rule.NewError("SUBMIT-1", "malformed_transfer", "the item is not a JSON object")
+	}
+	var overflowErr error
+	parseInteger := func(name string) uint64 {
+		digits, _ := fields[name].(string)
+		value, parseErr := strconv.ParseUint(digits, 10, 64)
+		if name == "amount" && errors.Is(parseErr, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "" {
+			overflowErr = rule.NewError("SUBMIT-1", "amount_overflow", "amount=%.80s, expected below 2^64", digits)
+		} else if parseErr != nil && err == nil {
+			err = rule.NewError("SUBMIT-1", "malformed_transfer", "%s=%.80q, expected a string of decimal digits below 2^64", name, digits)
+		}
+		return value
+	}
+	parseBytes := func(name string, output []byte) {
+		digits, _ := fields[name].(string)
+		if parseErr := types.ParseFixedHex(output, digits); parseErr != nil && err == nil {
+			err = rule.NewError("SUBMIT-1", "malformed_transfer", "%s: %v", name, parseErr)
+		}
+	}
+	signed.Transfer = types.Transfer{
+		Sender: parseInteger("sender"), Recipient: parseInteger("recipient"), Amount: parseInteger("amount"),
+		Nonce: parseInteger("nonce"), ExpirySlot: parseInteger("expiry_slot"),
+	}
+	parseBytes("previous_hash", signed.Transfer.PreviousHash[:])
+	parseBytes("reference", signed.Transfer.Reference[:])
+	parseBytes("signature", signed.Signature[:])
+	return signed, cmp.Or(err, overflowErr)
+}
+
+func parseTransfers(mediaType string, body []byte) ([]types.SignedTransfer, []error, error) {
+	if mediaType == mediaJSON {
+		return parseArray(body, parseTransfer)
+	}
+	if len(body)%types.SignedTransferBytes != 0 {
+		return nil, nil, newError("malformed_request", "the body has %d bytes, expected a multiple of %d", len(body), types.SignedTransferBytes)
+	}
+	transfers := ssz.FromBytes[types.SignedTransfer](body)
+	return transfers, make([]error, len(transfers)), checkBatchLength(len(transfers))
+}
+
+// processValid passes the items without an error to process, and merges its statuses with the errors.
+func processValid[Item any](items []Item, itemErrors []error, process func([]Item) []pool.Status) []pool.Status {
+	valid := items[:0]
+	for i := range items {
+		if itemErrors[i] == nil {
+			valid = append(valid, items[i])
+		}
+	}
+	processed := process(valid)
+	if len(valid) == len(items) {
+		return processed
+	}
+	statuses := make([]pool.Status, len(items))
+	for i := range statuses {
+		if statuses[i].Err = itemErrors[i]; itemErrors[i] == nil {
+			statuses[i], processed = processed[0], processed[1:]
+		}
+	}
+	return statuses
+}
+
+func (s *Server) postTransfers(r *request) error {
+	return s.withBody(r, []string{mediaJSON, mediaSSZ}, func(mediaType string, body []byte) error {
+		if err := s.checkReady(); err != nil {
+			return err
+		}
+		transfers, itemErrors, err := parseTransfers(mediaType, body)
+		if err == nil {
+			err = s.limitRate(r, len(transfers))
+		}
+		if err != nil {
+			return err
+		}
+		statuses := processValid(transfers, itemErrors, s.Core.Pool.Submit)
+		s.Signals.Transfers.Notify()
+		return r.writeStatuses(statuses)
+	})
+}
+
+func parseID(text string) (types.TransferID, error) {
+	id, err := types.ParseTransferID(text)
+	if err != nil {
+		return id, newError("malformed_request", "id: %v", err)
+	}
+	return id, nil
+}
+
+func (s *Server) getStatuses(ids []types.TransferID) []pool.Status {
+	return s.Core.Pool.GetStatuses(ids, s.checkReady())
+}
+
+func (s *Server) getTransfer(r *request) error {
+	id, err := parseID(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	status := &s.getStatuses([]types.TransferID{id})[0]
+	if status.Err != nil {
+		return status.Err
+	}
+	return r.writeFinalizable(json.RawMessage(closeList(appendStatusFields([]byte("{"), status), '}')), status.Stage >= pool.StageFinalized)
+}
+
+func (s *Server) postStatusQuery(r *request) error {
+	return s.withBody(r, []string{mediaJSON}, func(_ string, body []byte) error {
+		ids, itemErrors, err := parseArray(body, func(item json.RawMessage) (types.TransferID, error) {
+			var text string
+			_ = json.Unmarshal(item, &text) // An item of another type fails as the empty id.
+			return parseID(text)
+		})
+		if err != nil {
+			return err
+		}
+		return r.writeStatuses(processValid(ids, itemErrors, s.getStatuses))
+	})
+}
+
+func (s *Server) postOperation(r *request) error {
+	return s.withBody(r, []string{mediaSSZ}, func(_ string, body []byte) error {
+		if err := s.checkReady(); err != nil {
+			return err
+		}
+		signed, err := ssz.Decode[types.SignedOperation](body)
+		if err != nil {
+			return newError("malformed_request", "the body is not a SignedOperation: %v", err)
+		}
+		if err := s.Core.Submit(gossip.TopicOperation, body, nil); err != nil && rule.GetCode(err) != "duplicate" {
+			r.writeError(http.StatusBadRequest, err)
+			return nil
+		}
+		s.Core.Gossip.Operations.KeepUntilFinal(&signed.Operation)
+		return r.writeData(object{"root": types.Root(ssz.Root(&signed.Operation))})
+	})
+}

@@ -1,0 +1,48 @@
+//go:build !faults
+
+// Package faults makes a node misbehave, in the test build only (faults.md). Without the build
+// tag "faults" it holds these empty methods and nothing else.
+package faults
+
+import (
+	"context"
+
+	"github.com/spf13/pflag"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Injector injects nothing.
+type Injector struct{}
+
+// Register defines no flag.
+func Register(*pflag.FlagSet) *Injector { return new(Injector) }
+
+// Load does nothing.
+func (*Injector) Load() error { return nil }
+
+// CheckNetwork accepts every network.
+func (*Injector) CheckNetwork(*types.Config) error { return nil }
+
+// Watch returns at once.
+func (*Injector) Watch(context.Context, func()) {}
+
+// GetClockOffsetMs returns 0.
+func (*Injector) GetClockOffsetMs() int64 { return 0 }
+
+// IsBlocked returns false.
+func (*Injector) IsBlocked(types.EdKey) bool { return false }
+
+// IsCensored returns false.
+func (*Injector) IsCensored(uint64) bool { return false }
+
+// DistortStateRoot returns stateRoot.
+func (*Injector) DistortStateRoot(_ *state.State, stateRoot types.Root) types.Root { return stateRoot }
+
+// IsAggregationSuppressed returns false.
+func (*Injector) IsAggregationSuppressed() bool { return false }
+
+// OnVote does nothing.
+func (*Injector) OnVote(*core.Core, *types.SignedVote) {}

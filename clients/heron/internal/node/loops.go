@@ -1,0 +1,122 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const progressLogInterval = 2 * time.Second
+
+// startLoops starts the goroutines that drive the core.
+func (n *node) startLoops(ctx context.Context) {
+	signals := &n.Signals
+	// Each tick also makes the ports drop the connections that a fault blocks.
+	go n.Faults.Watch(ctx, n.tick)
+	go n.direct.Run(ctx)
+	go n.direct.RunForwarder(ctx, n.RequestRoutes)
+	go service.RunOnSignals(ctx, n.runClock)
+	go service.RunOnSignals(ctx, n.logProgress)
+	go service.RunOnSignals(ctx, n.publishAggregates, &signals.Votes)
+	go service.RunOnSignals(ctx, n.newSlotDuties(), &signals.Tick)
+	go service.RunOnSignals(ctx, n.followChain, &signals.Chain)
+	go service.RunOnSignals(ctx, n.newMaintenance(), &signals.Chain)
+	go service.RunOnSignals(ctx, func() time.Duration { return n.runSyncTasks(ctx) }, &signals.Status, &signals.State)
+	go service.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Tick)
+}
+
+func (n *node) tick() {
+	n.Core.Sync.Tick()
+	n.Signals.Tick.Notify()
+}
+
+// runClock ticks and returns the time until the next tick.
+func (n *node) runClock() time.Duration {
+	slot, tick := n.GetTick()
+	n.tick()
+	durationMs := int64(n.Core.Config.SlotDurationMs)
+	nextMs := n.Core.Config.SlotStartMs(slot) + (int64(tick+1)*durationMs+service.TicksPerSlot-1)/service.TicksPerSlot
+	return time.Duration(min(max(nextMs-n.Core.Chain.Clock.NowMs(), 1), durationMs/service.TicksPerSlot+1)) * time.Millisecond
+}
+
+// logProgress implements the log of SYNC-STATE-1.
+func (n *node) logProgress() time.Duration {
+	if n.Core.Sync.GetState() == syncer.Syncing {
+		progress := n.Core.Fetcher.GetProgress()
+		n.Logger.Info("syncing", "phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
+			"head_slot", n.Core.Chain.GetView().Head.Header.Slot, "clock_slot", n.Core.Chain.GetClockSlot(), "peers", len(n.ListPeers()))
+	}
+	return progressLogInterval
+}
+
+func (n *node) publishAggregates() time.Duration {
+	due, wait := n.Core.Gossip.Votes.TakeDueAggregates()
+	for _, aggregate := range due {
+		if !n.Faults.IsAggregationSuppressed() && n.Core.Sync.GetState() != syncer.Syncing {
+			n.Core.PublishAggregate(aggregate)
+		}
+	}
+	return wait
+}
+
+func (n *node) newSlotDuties() func() time.Duration {
+	lastSlot := n.Core.Chain.GetClockSlot()
+	return func() time.Duration {
+		// The second tick leaves the start of the slot to the proposal.
+		if slot, tick := n.GetTick(); slot != lastSlot && tick > 0 {
+			lastSlot = slot
+			n.Core.RunSlotDuties()
+		}
+		return 0
+	}
+}
+
+func (n *node) followChain() time.Duration {
+	n.Core.ImportHeldBlocks()
+	n.Core.Pool.Update()
+	return 0
+}
+
+// newMaintenance writes snapshots and deletes what finality has released, behind the node's duties.
+func (n *node) newMaintenance() func() time.Duration {
+	var head, finalized types.Root
+	return func() time.Duration {
+		view := n.Core.Chain.GetView()
+		if view.Head.Root != head || view.Finalized.Root != finalized {
+			n.Core.Chain.MaintainStorage()
+		}
+		if view.Finalized.Root != finalized {
+			n.Core.Pool.ReleaseFinalized()
+		}
+		head, finalized = view.Head.Root, view.Finalized.Root
+		return 0
+	}
+}
+
+func (n *node) runSyncTasks(ctx context.Context) time.Duration {
+	task, wait := n.Core.Sync.NextTask()
+	for ; task != nil && ctx.Err() == nil; task, wait = n.Core.Sync.NextTask() {
+		n.Core.Sync.CompleteTask(task, n.Core.Fetcher.Run(ctx, task))
+	}
+	return wait
+}
+
+// newBackfill rests three times as long as it works, which keeps it behind the node's other work.
+func (n *node) newBackfill(ctx context.Context) func() time.Duration {
+	attempt := int(n.Identity.PublicKey[0])
+	return func() time.Duration {
+		for ctx.Err() == nil {
+			startedAt := time.Now()
+			if attempt++; !n.Core.Fetcher.RunBackfill(ctx, attempt) {
+				break
+			}
+			if n.Core.IsReady() {
+				time.Sleep(min(3*time.Since(startedAt), n.Core.Config.Slots(1)))
+			}
+		}
+		return 0
+	}
+}

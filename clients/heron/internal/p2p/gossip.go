@@ -1,0 +1,272 @@
+package p2p
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+)
+
+const (
+	gossipQueueLength = 1024
+	// batchWindowsPerSlot makes the window of the batcher a fifth of an aggregation step.
+	batchWindowsPerSlot = 120
+	// maxDelayedMessages bounds the messages that wait for an import.
+	maxDelayedMessages = 256
+	// smallMessageBytes is the size up to which a message never counts as too much for validation.
+	smallMessageBytes = 16 << 10
+)
+
+// gossipRouter runs gossipsub (GOSSIP-1 to GOSSIP-3).
+type gossipRouter struct {
+	*Network
+	ctx         context.Context
+	topicPrefix string
+	topics      map[string]*pubsub.Topic
+	batcher     batcher
+	delayed     chan struct{}
+	// validatingBytes counts the messages in validation and the blocks that wait for their import.
+	validatingBytes   atomic.Int64
+	subscriptionCount atomic.Int64
+	// subscriptions belongs to the goroutine that calls updateSubscriptions.
+	subscriptions map[string]pubsub.RelayCancelFunc
+}
+
+// gatedHost lets gossipsub read a peer's stream only once the peer is authenticated. Its
+// subscriptions wait in the stream, and nothing else of it is ever seen (NET-SESSION-3).
+type gatedHost struct {
+	host.Host
+	network *Network
+}
+
+func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
+	h.Host.SetStreamHandler(id, func(stream network.Stream) {
+		if h.network.getSession(stream.Conn()).waitForAuthentication() {
+			handler(stream)
+		} else {
+			_ = stream.Reset()
+		}
+	})
+}
+
+func computeMessageID(message *pubsubpb.Message) string {
+	hasher := sha256.New()
+	_, _ = io.WriteString(hasher, message.GetTopic())
+	hasher.Write(message.Data)
+	return string(hasher.Sum(nil)[:20])
+}
+
+func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
+	parameters := pubsub.DefaultGossipSubParams()
+	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
+	parameters.HeartbeatInterval = min(700*time.Millisecond, slotDuration/4)
+	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slotDuration, time.Second), max(slotDuration, time.Second)
+	parameters.Connectors = 1
+	return parameters
+}
+
+func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
+	config, genesisRoot := n.Core.Config, n.Core.Chain.Rules.GenesisRoot
+	g := &gossipRouter{
+		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/puddlewick/1/%x/", genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
+		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{},
+		batcher: batcher{verifier: n.Core.Chain.Rules.BLS, window: config.Slots(1) / batchWindowsPerSlot},
+	}
+	var topicIDs []string
+	for _, name := range gossip.ListGlobalTopics() {
+		topicIDs = append(topicIDs, g.topicPrefix+name)
+	}
+	for subnet := range config.VoteSubnetCount {
+		topicIDs = append(topicIDs, g.topicPrefix+gossip.GetVoteTopic(subnet))
+	}
+	router, err := pubsub.NewGossipSub(ctx, gatedHost{n.host, n},
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
+		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
+		pubsub.WithGossipSubParams(getGossipParameters(config.Slots(1))), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
+		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(config.MaxBlockBytes()+1024),
+		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
+		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(dropCounter{g}),
+		pubsub.WithAppSpecificRpcInspector(func(id peer.ID, rpc *pubsub.RPC) error {
+			if len(rpc.Publish) > 0 && !g.isGossipPeer(id) {
+				rpc.Publish = nil
+			}
+			return nil
+		}))
+	for index := 0; err == nil && index < len(topicIDs); index++ {
+		g.topics[g.getName(topicIDs[index])], err = router.Join(topicIDs[index])
+	}
+	return g, err
+}
+
+func (g *gossipRouter) getName(topicID string) string {
+	return strings.TrimPrefix(topicID, g.topicPrefix)
+}
+
+func (g *gossipRouter) isGossipPeer(id peer.ID) bool {
+	key, _ := toNodeKey(id)
+	s := g.findSession(key)
+	if s == nil {
+		return false
+	}
+	info := s.getInfo()
+	return info.trust == trustAuthenticated && !info.isSurplus
+}
+
+// updateSubscriptions implements GOSSIP-3. A diverged node keeps what it has.
+func (g *gossipRouter) updateSubscriptions() time.Duration {
+	var names []string
+	switch g.Core.Sync.GetState() {
+	case syncer.Diverged:
+		return 0
+	case syncer.Ready:
+		names = gossip.ListGlobalTopics()
+		for _, subnet := range append(g.ListSignerSubnets(), g.getSubnet(g.Identity.GetMember())) {
+			names = append(names, gossip.GetVoteTopic(subnet))
+		}
+	}
+	maps.DeleteFunc(g.subscriptions, func(name string, cancel pubsub.RelayCancelFunc) bool {
+		if !slices.Contains(names, name) {
+			cancel()
+		}
+		return !slices.Contains(names, name)
+	})
+	for _, name := range names {
+		// A relay subscribes without a delivery queue: the validator acts on each message.
+		if g.subscriptions[name] == nil {
+			if cancel, err := g.topics[name].Relay(); err == nil {
+				g.subscriptions[name] = cancel
+			}
+		}
+	}
+	g.subscriptionCount.Store(int64(len(g.subscriptions)))
+	return 0
+}
+
+// GetSubscriptionCount returns the number of subscribed topics.
+func (n *Network) GetSubscriptionCount() int { return int(n.gossip.subscriptionCount.Load()) }
+
+// Publish implements core.Environment.
+func (n *Network) Publish(topic string, data []byte) {
+	n.Metrics.CountGossip(topic, metrics.ResultAccept)
+	if err := n.gossip.topics[topic].Publish(n.gossip.ctx, data, pubsub.WithValidatorData(true)); err != nil && n.gossip.ctx.Err() == nil {
+		n.Logger.Warn("cannot publish a message", "topic", topic, "error", err)
+	}
+}
+
+func (g *gossipRouter) getValidationLimitBytes() int {
+	return max(32<<20, 8*g.Core.Config.MaxBlockBytes())
+}
+
+func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
+	if received.ValidatorData != nil { // Publish takes only validated messages.
+		return pubsub.ValidationAccept
+	}
+	key, _ := toNodeKey(id)
+	topic, size := g.getName(received.GetTopic()), int64(len(received.Data))
+	g.countReceived(received)
+	defer g.validatingBytes.Add(-size)
+	if g.validatingBytes.Add(size) > int64(g.getValidationLimitBytes()) && size > smallMessageBytes {
+		g.Metrics.CountGossip(topic, metrics.ResultDropped)
+		return pubsub.ValidationIgnore
+	}
+	var message gossip.Message
+	var err error
+	g.retryAfterImports(func() (isFinal bool) {
+		message, err = g.Core.ValidateGossip(key, topic, received.Data, g.batcher.verify)
+		code := rule.GetCode(err)
+		return code != "unknown_sets" && (code != "unknown_parent" || !g.Core.IsAwaitingImport(message.Block.Header.ParentRoot))
+	})
+	switch {
+	case errors.Is(err, rule.ErrReject):
+		g.Metrics.CountGossip(topic, metrics.ResultReject)
+		g.penalize(key, minorPenalty, err)
+		return pubsub.ValidationReject
+	case err != nil:
+		if g.Metrics.CountGossip(topic, metrics.ResultIgnore); message.Block != nil {
+			g.Signals.Status.Notify()
+		}
+		return pubsub.ValidationIgnore
+	case message.Block != nil:
+		g.validatingBytes.Add(size)
+		// The pause lets gossipsub forward the block before the import takes the core.
+		time.AfterFunc(time.Millisecond, func() {
+			g.Core.ImportAccepted(message.Block)
+			g.validatingBytes.Add(-size)
+		})
+	}
+	g.Metrics.CountGossip(topic, metrics.ResultAccept)
+	return pubsub.ValidationAccept
+}
+
+// retryAfterImports repeats attempt after each import for up to a third of a slot, until its result is final.
+func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
+	if attempt() {
+		return
+	}
+	select {
+	case g.delayed <- struct{}{}:
+		service.WaitUntil(&g.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
+		<-g.delayed
+	default:
+	}
+}
+
+func (g *gossipRouter) countReceived(message *pubsub.Message) {
+	if g.getName(message.GetTopic()) == gossip.TopicBlock && message.ReceivedFrom != g.host.ID() {
+		g.Metrics.ReceivedBlockBytes.Add(float64(len(message.Data)))
+	}
+}
+
+// dropCounter is a pubsub.RawTracer that counts duplicates and drops.
+type dropCounter struct{ router *gossipRouter }
+
+func (c dropCounter) DuplicateMessage(message *pubsub.Message) {
+	c.router.countReceived(message)
+	c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDuplicate)
+}
+
+func (c dropCounter) RejectMessage(message *pubsub.Message, reason string) {
+	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
+		c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDropped)
+	}
+}
+
+func (c dropCounter) DropRPC(rpc *pubsub.RPC, _ peer.ID) {
+	for _, message := range rpc.Publish {
+		c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDropped)
+	}
+}
+
+func (dropCounter) OnNewOutboundStream(peer.ID, protocol.ID)             {}
+func (dropCounter) OnClosedOutboundStream(peer.ID)                       {}
+func (dropCounter) Join(string)                                          {}
+func (dropCounter) Leave(string)                                         {}
+func (dropCounter) Graft(peer.ID, string)                                {}
+func (dropCounter) Prune(peer.ID, string)                                {}
+func (dropCounter) ValidateMessage(*pubsub.Message)                      {}
+func (dropCounter) DeliverMessage(*pubsub.Message)                       {}
+func (dropCounter) ThrottlePeer(peer.ID)                                 {}
+func (dropCounter) RecvRPC(*pubsub.RPC)                                  {}
+func (dropCounter) SendRPC(*pubsub.RPC, peer.ID)                         {}
+func (dropCounter) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
+func (dropCounter) UndeliverableMessage(*pubsub.Message)                 {}

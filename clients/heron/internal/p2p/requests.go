@@ -1,0 +1,211 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Limits of REQ-LIMIT-2 and REQ-LIMIT-3.
+const (
+	maxActivePerPeer  = 4
+	maxQueuedPerPeer  = 16
+	maxActiveTotal    = 16
+	minRequestTimeout = 5 * time.Second
+	// throttleBytes is the unit in which responses take turns at the serve rate.
+	throttleBytes = 64 << 10
+)
+
+// errResponseComplete stops reading a response that has given all that is needed.
+var errResponseComplete = errors.New("the response is complete")
+
+func acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
+	select {
+	case semaphore <- struct{}{}:
+		return func() { <-semaphore }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (n *Network) banIfRejected(key types.EdKey, err error) {
+	if errors.Is(err, rule.ErrReject) {
+		n.Ban(key, err)
+	}
+}
+
+func (n *Network) getResponseLimit(requestKind byte) int {
+	switch requestKind {
+	case wire.RequestBlocksAfter, wire.RequestAncestors:
+		return wire.GetBlockFrameLimit(n.Core.Config)
+	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
+		return wire.ProofFrameLimit
+	case wire.RequestChunks:
+		return wire.ChunkFrameLimit
+	}
+	return wire.DefaultFrameLimit
+}
+
+// Request implements syncer.Network.
+func (n *Network) Request(ctx context.Context, key types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
+	err := n.request(ctx, key, kind, payload, handle)
+	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
+		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", kind, os.ErrDeadlineExceeded)
+	}
+	return err
+}
+
+func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
+	s := n.findSession(key)
+	if s == nil {
+		return errors.New("the peer is disconnected")
+	}
+	release, err := acquire(ctx, s.requests)
+	if err != nil {
+		return err
+	}
+	defer release()
+	timeout := max(n.Core.Config.Slots(2), minRequestTimeout)
+	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "discovery dials"), timeout)
+	defer cancel()
+	stream, err := n.host.NewStream(openContext, ToPeerID(key), requestProtocol)
+	if err != nil {
+		return err
+	}
+	// Close discards what is unread, so it also ends a response early.
+	defer stream.Close()
+	if err := errors.Join(writeMessage(stream, kind, payload), stream.CloseWrite()); err != nil {
+		return err
+	}
+	for err == nil {
+		var data []byte
+		if data, err = readResponseFrame(stream, n.getResponseLimit(kind), timeout); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			if kind == wire.RequestBlocksAfter || kind == wire.RequestAncestors {
+				n.Metrics.ReceivedBlockBytes.Add(float64(len(data)))
+			}
+			err = handle(data)
+		}
+	}
+	_ = stream.Reset()
+	return err
+}
+
+func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {
+	if err := stream.SetReadDeadline(time.Now().Add(timeout)); err != nil {
+		return nil, err
+	}
+	kind, data, err := wire.ReadFrame(stream, func(kind byte) int {
+		if kind == wire.ResponseData {
+			return dataLimit
+		}
+		return wire.DefaultFrameLimit
+	})
+	switch {
+	case rule.GetCode(err) == "malformed":
+		return nil, rule.Reject(err)
+	case err != nil || kind == wire.ResponseData:
+		return data, err
+	case kind == wire.ResponseUnavailable:
+		return nil, wire.ErrUnavailable
+	case kind > wire.ResponseServerError:
+		return nil, rule.Reject(rule.NewError("NET-SCORE-1", "malformed", "response kind=%d, expected 0..3", kind))
+	}
+	return nil, fmt.Errorf("the peer answered with kind=%d: %.256q", kind, data)
+}
+
+// requestServer holds the limits that all responses share. Waiters are served in order, and a peer
+// has at most maxActivePerPeer of them, so peers take turns.
+type requestServer struct {
+	workers   chan struct{}
+	bandwidth *rate.Limiter
+}
+
+func newRequestServer(bytesPerSecond uint64) requestServer {
+	// The burst covers the timer's granularity at high rates.
+	return requestServer{make(chan struct{}, maxActiveTotal), rate.NewLimiter(rate.Limit(bytesPerSecond), max(throttleBytes, int(min(bytesPerSecond/100, 1<<30))))}
+}
+
+// throttledWriter writes at the serve rate, and gives up on a reader that takes no bytes.
+type throttledWriter struct {
+	ctx       context.Context
+	stream    network.Stream
+	bandwidth *rate.Limiter
+}
+
+func (w throttledWriter) Write(data []byte) (writtenCount int, err error) {
+	for err == nil && writtenCount < len(data) {
+		part := data[writtenCount:min(writtenCount+throttleBytes, len(data))]
+		if err = errors.Join(w.bandwidth.WaitN(w.ctx, len(part)), w.stream.SetWriteDeadline(time.Now().Add(writeTimeout))); err == nil {
+			var count int
+			count, err = w.stream.Write(part)
+			writtenCount += count
+		}
+	}
+	return writtenCount, err
+}
+
+func (n *Network) serveRequest(stream network.Stream) {
+	s := n.getSession(stream.Conn())
+	select {
+	case s.queuedResponses <- struct{}{}:
+		err := n.answerRequest(s, stream)
+		if <-s.queuedResponses; err == nil {
+			_ = stream.Close()
+			return
+		}
+	default:
+	}
+	_ = stream.Reset()
+}
+
+func (n *Network) answerRequest(s *session, stream network.Stream) error {
+	if !s.waitForAuthentication() {
+		return errors.New("NET-SESSION-3: the peer is not authenticated")
+	}
+	if err := stream.SetReadDeadline(time.Now().Add(writeTimeout)); err != nil {
+		return err
+	}
+	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
+	if err != nil {
+		n.handleReadError(s, err)
+		return err
+	}
+	for _, semaphore := range []chan struct{}{s.activeResponses, n.server.workers} {
+		release, err := acquire(s.ctx, semaphore)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	writer := throttledWriter{s.ctx, stream, n.server.bandwidth}
+	if kind == wire.RequestPeers && len(payload) == 0 {
+		return wire.WriteFrame(writer, wire.ResponseData, ssz.Marshal(n.buildPeerRecords(s)))
+	}
+	var writeErr error
+	err = n.Core.ServeRequest(kind, payload, func(data []byte) error {
+		if len(data) > throttleBytes {
+			n.Core.Chain.WaitForImport() // The node's own import comes first.
+		}
+		writeErr = wire.WriteFrame(writer, wire.ResponseData, data)
+		return writeErr
+	})
+	if err == nil || writeErr != nil {
+		return writeErr
+	}
+	return wire.WriteFrame(writer, core.GetResponseKind(err), wire.TruncateText(err.Error()))
+}

@@ -1,0 +1,80 @@
+package p2p
+
+import (
+	"maps"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Penalties of NET-SCORE-1.
+const (
+	minorPenalty = 10
+	banPenalty   = 100
+	banSlots     = 32
+)
+
+type score struct {
+	penalty int
+	// decayedAt is the time up to which the penalty has been lowered.
+	decayedAt   time.Time
+	bannedUntil time.Time
+}
+
+// scoreTable holds the penalties of authenticated peers, by node key.
+type scoreTable struct {
+	slotDuration time.Duration
+	mutex        sync.Mutex
+	entries      map[types.EdKey]*score
+}
+
+// add reports whether the penalty starts a ban.
+func (t *scoreTable) add(key types.EdKey, penalty int, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	maps.DeleteFunc(t.entries, func(_ types.EdKey, entry *score) bool {
+		slotCount := now.Sub(entry.decayedAt) / t.slotDuration
+		entry.penalty, entry.decayedAt = max(0, entry.penalty-int(slotCount)), entry.decayedAt.Add(slotCount*t.slotDuration)
+		return entry.penalty == 0 && !now.Before(entry.bannedUntil)
+	})
+	entry := t.entries[key]
+	if entry == nil {
+		entry = &score{decayedAt: now}
+		t.entries[key] = entry
+	}
+	if now.Before(entry.bannedUntil) {
+		return false
+	}
+	if entry.penalty = min(entry.penalty+penalty, banPenalty); entry.penalty == banPenalty {
+		entry.bannedUntil = now.Add(banSlots * t.slotDuration)
+	}
+	return entry.penalty == banPenalty
+}
+
+func (t *scoreTable) isBanned(key types.EdKey, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	entry := t.entries[key]
+	return entry != nil && now.Before(entry.bannedUntil)
+}
+
+func (n *Network) isRefused(key types.EdKey) bool {
+	return n.scores.isBanned(key, time.Now()) || n.Faults.IsBlocked(key)
+}
+
+func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
+	n.Logger.Debug("penalizing a peer", "peer", types.FormatHex(key[:]), "penalty", penalty, "error", cause)
+	if !n.scores.add(key, penalty, time.Now()) {
+		return
+	}
+	n.Logger.Warn("banning a peer", "rule", "NET-SCORE-1", "peer", types.FormatHex(key[:]), "error", cause)
+	n.Metrics.BannedPeers.Inc()
+	if s := n.findSession(key); s != nil {
+		go n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())})
+	}
+}
+
+// Ban implements syncer.Network.
+func (n *Network) Ban(key types.EdKey, cause error) { n.penalize(key, banPenalty, cause) }

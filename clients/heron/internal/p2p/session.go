@@ -1,0 +1,415 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multistream"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+const (
+	helloTimeout   = 5 * time.Second
+	goodbyeTimeout = time.Second
+	writeTimeout   = 10 * time.Second
+	// surplusDuration is how long a peer past --max-peers is answered (NET-PEERS-3).
+	surplusDuration = 2 * time.Second
+	// maxReceivedStatuses is the limit for one slot (NET-SCORE-1).
+	maxReceivedStatuses = 64
+	// maxConnectionsPerPeer allows for simultaneous dials and for connections that a restart left behind.
+	maxConnectionsPerPeer = 4
+)
+
+type trust uint8
+
+const (
+	trustNone trust = iota
+	// trustSource is the exception of NET-SESSION-4.
+	trustSource
+	trustAuthenticated
+	trustClosing
+)
+
+// sessionInfo is the part of a session that other goroutines read.
+type sessionInfo struct {
+	trust         trust
+	member        uint64
+	client        string
+	remoteAddress string
+	isOutbound    bool
+	isSurplus     bool
+}
+
+// session is one peer, over all its connections.
+type session struct {
+	key       types.EdKey
+	startedAt time.Time
+	// ctx ends when the peer is disconnected.
+	ctx    context.Context
+	cancel context.CancelFunc
+	// isAuthenticated is closed when the peer is first authenticated.
+	isAuthenticated chan struct{}
+	statusRequests  chan struct{}
+	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
+	requests, queuedResponses, activeResponses chan struct{}
+
+	mutex       sync.Mutex
+	info        sessionInfo
+	credential  *wire.CredentialChecker
+	peerAddress []byte
+	// readerCount counts the open session streams that had a Hello; helloTimer runs while it is 0.
+	readerCount int
+	helloTimer  *time.Timer
+	statusSlot  int64
+	statusCount int
+
+	writeMutex sync.Mutex
+	writers    []network.Stream
+}
+
+func (s *session) getInfo() sessionInfo {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.info
+}
+
+func (s *session) requestStatus() {
+	select {
+	case s.statusRequests <- struct{}{}:
+	default:
+	}
+}
+
+// waitForAuthentication reports false if the peer is disconnected first.
+func (s *session) waitForAuthentication() bool {
+	select {
+	case <-s.isAuthenticated:
+		return s.getInfo().trust == trustAuthenticated
+	case <-s.ctx.Done():
+		return false
+	}
+}
+
+func writeMessage(stream network.Stream, kind byte, payload []byte) error {
+	err := stream.SetWriteDeadline(time.Now().Add(writeTimeout))
+	if err == nil {
+		err = wire.WriteFrame(stream, kind, payload)
+	}
+	if err != nil {
+		_ = stream.Reset()
+	}
+	return err
+}
+
+// broadcast writes a frame to all of this node's session streams.
+func (s *session) broadcast(kind byte, payload []byte) {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	s.writers = slices.DeleteFunc(s.writers, func(stream network.Stream) bool { return writeMessage(stream, kind, payload) != nil })
+}
+
+func (n *Network) findSession(key types.EdKey) *session {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.sessions[key]
+}
+
+func (n *Network) listSessions() []*session {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Collect(maps.Values(n.sessions))
+}
+
+// getSession returns the session of a connection's peer, and starts it if there is none.
+func (n *Network) getSession(connection network.Conn) *session {
+	key, _ := toNodeKey(connection.RemotePeer()) // The gater admits only Ed25519 keys.
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	s := n.sessions[key]
+	if s == nil {
+		s = &session{
+			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), statusRequests: make(chan struct{}, 1),
+			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer), queuedResponses: make(chan struct{}, maxQueuedPerPeer),
+		}
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnect(s) })
+		n.sessions[key] = s
+		go n.writeStatuses(s)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.info.isOutbound = s.info.isOutbound || connection.Stat().Direction == network.DirOutbound
+	s.info.remoteAddress = connection.RemoteMultiaddr().String()
+	return s
+}
+
+func (n *Network) disconnect(s *session) {
+	if s.ctx.Err() == nil {
+		_ = n.host.Network().ClosePeer(ToPeerID(s.key))
+		n.dropIfDisconnected(ToPeerID(s.key))
+	}
+}
+
+func (n *Network) dropIfDisconnected(id peer.ID) {
+	key, _ := toNodeKey(id)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if s := n.sessions[key]; s != nil && n.host.Network().Connectedness(id) != network.Connected {
+		delete(n.sessions, key)
+		s.cancel()
+		s.helloTimer.Stop()
+		n.endTrust(s)
+		n.peersChanged.Notify()
+	}
+}
+
+// endTrust reports whether the session was not closing already.
+func (n *Network) endTrust(s *session) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.info.trust == trustClosing {
+		return false
+	}
+	s.info.trust = trustClosing
+	n.Core.Sync.RemovePeer(s.key)
+	return true
+}
+
+// sayGoodbye returns when the peer is disconnected (NET-SESSION-1).
+func (n *Network) sayGoodbye(s *session, goodbye *wire.Goodbye) {
+	if !n.endTrust(s) {
+		return
+	}
+	go func() {
+		// The peer's Hello may have overtaken the opening of this node's stream.
+		for s.ctx.Err() == nil && !s.hasWriter() {
+			time.Sleep(10 * time.Millisecond)
+		}
+		s.broadcast(wire.KindGoodbye, ssz.Marshal(goodbye))
+	}()
+	select {
+	case <-s.ctx.Done():
+	case <-time.After(goodbyeTimeout):
+		n.disconnect(s)
+	}
+}
+
+func (s *session) hasWriter() bool {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	return len(s.writers) > 0
+}
+
+// openSession opens this node's session stream on a new connection.
+func (n *Network) openSession(ctx context.Context, connection network.Conn) {
+	s := n.getSession(connection)
+	if connections := n.host.Network().ConnsToPeer(connection.RemotePeer()); len(connections) > maxConnectionsPerPeer {
+		_ = connections[0].Close()
+	}
+	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
+	defer cancel()
+	stream, err := connection.NewStream(ctx)
+	if err == nil {
+		err = errors.Join(stream.SetReadDeadline(time.Now().Add(helloTimeout)), multistream.SelectProtoOrFail(sessionProtocol, stream))
+	}
+	if err == nil {
+		err = writeMessage(stream, wire.KindHello, ssz.Marshal(n.Identity.BuildHello()))
+	}
+	if err != nil {
+		n.Logger.Debug("cannot open a session", "peer", types.FormatHex(s.key[:]), "error", err)
+		_ = connection.Close()
+		return
+	}
+	s.writeMutex.Lock()
+	s.writers = append(s.writers, stream)
+	s.writeMutex.Unlock()
+	s.requestStatus()
+}
+
+func (n *Network) writeStatuses(s *session) {
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.statusRequests:
+			if s.getInfo().trust == trustAuthenticated {
+				s.broadcast(wire.KindStatus, ssz.Marshal(n.Core.BuildStatus()))
+			}
+		}
+	}
+}
+
+// readSession reads one of a peer's session streams to its end.
+func (n *Network) readSession(stream network.Stream) {
+	defer stream.Close()
+	s, hasHello := n.getSession(stream.Conn()), false
+	for {
+		kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
+		switch {
+		case err != nil:
+		case kind == wire.KindHello && !hasHello:
+			hasHello = true
+			s.addReader(1)
+			defer s.addReader(-1)
+			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
+				n.handleHello(s, hello)
+				return nil
+			})
+		case kind == wire.KindStatus && hasHello:
+			err = ssz.DecodeThen(payload, func(status *wire.Status) error {
+				n.handleStatus(s, status)
+				return nil
+			})
+		case kind == wire.KindGoodbye:
+			err = ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
+				n.handleGoodbye(s, goodbye)
+				return nil
+			})
+		}
+		if err != nil {
+			n.handleReadError(s, err)
+			return
+		}
+	}
+}
+
+// handleReadError bans an authenticated peer for a malformed frame, and disconnects any other.
+func (n *Network) handleReadError(s *session, err error) {
+	if rule.GetCode(err) != "malformed" {
+		return
+	}
+	if s.getInfo().trust == trustAuthenticated {
+		n.Ban(s.key, err)
+	} else {
+		go n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(err.Error())})
+	}
+}
+
+func (s *session) addReader(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.readerCount += count; s.readerCount == 0 {
+		s.helloTimer.Reset(helloTimeout)
+	} else {
+		s.helloTimer.Stop()
+	}
+}
+
+// handleHello implements NET-SESSION-2.
+func (n *Network) handleHello(s *session, hello *wire.Hello) {
+	if err := n.Identity.BuildHello().CheckSameNetwork(hello); err != nil {
+		n.refuse(s, err)
+		return
+	}
+	s.mutex.Lock()
+	s.credential = &wire.CredentialChecker{Signed: hello.Credential, Role: wire.RoleNode, Subject: s.key}
+	s.info.member, s.info.client, s.peerAddress = hello.Credential.Credential.Member, string(hello.Client), hello.PeerAddress
+	s.mutex.Unlock()
+	n.checkCredential(s)
+}
+
+func (n *Network) refuse(s *session, cause error) {
+	n.Logger.Warn("refusing a peer", "peer", types.FormatHex(s.key[:]), "error", cause)
+	n.book.postpone(s.key, n.Core.Config.Slots(1), false)
+	go n.sayGoodbye(s, wire.NewGoodbye(cause))
+}
+
+// checkCredential sets a peer's trust from its credential and the head state.
+func (n *Network) checkCredential(s *session) {
+	isSyncing := n.Core.Sync.GetState() == syncer.Syncing
+	s.mutex.Lock()
+	if s.credential == nil || s.info.trust == trustClosing {
+		s.mutex.Unlock()
+		return
+	}
+	err := n.Identity.Check(s.credential)
+	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
+	isSource := isSyncing && s.info.isOutbound && !wasAuthenticated && (code == "unknown_member" || code == "bad_credential_signature")
+	if err == nil && !wasAuthenticated {
+		s.info.trust = trustAuthenticated
+		close(s.isAuthenticated)
+	} else if isSource {
+		s.info.trust = trustSource
+	}
+	record := wire.PeerRecord{PublicKey: s.key, Member: s.info.member, PeerAddress: s.peerAddress}
+	s.mutex.Unlock()
+	switch {
+	case err != nil && !isSource:
+		n.refuse(s, err)
+	case err == nil && !wasAuthenticated:
+		n.admit(s, record)
+	}
+}
+
+// admit starts to serve a newly authenticated peer.
+func (n *Network) admit(s *session, record wire.PeerRecord) {
+	inboundCount := 0
+	for _, other := range n.listSessions() {
+		if info := other.getInfo(); info.trust == trustAuthenticated && !info.isOutbound && !info.isSurplus {
+			inboundCount++
+		}
+	}
+	s.mutex.Lock()
+	s.info.isSurplus = !s.info.isOutbound && inboundCount > int(n.Flags.MaxPeers)
+	if s.info.isSurplus {
+		time.AfterFunc(surplusDuration, func() { n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
+	}
+	s.mutex.Unlock()
+	s.requestStatus()
+	n.book.add(record, true)
+	n.peersChanged.Notify()
+}
+
+func (n *Network) handleStatus(s *session, status *wire.Status) {
+	clockSlot := n.Core.Chain.GetClockSlot()
+	s.mutex.Lock()
+	if s.statusSlot != clockSlot {
+		s.statusSlot, s.statusCount = clockSlot, 0
+	}
+	s.statusCount++
+	isFlood := s.statusCount == maxReceivedStatuses+1
+	if s.info.trust == trustAuthenticated || s.info.trust == trustSource {
+		n.Core.Sync.NoteStatus(s.key, status, s.info.trust == trustSource)
+	}
+	s.mutex.Unlock()
+	n.Signals.Status.Notify()
+	if isFlood {
+		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", "too_many_statuses", "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
+	}
+}
+
+func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
+	log := n.Logger.Warn
+	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
+		log = n.Logger.Debug
+	}
+	log("a peer said goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
+	if goodbye.Reason == wire.ReasonTooManyPeers {
+		n.book.postpone(s.key, n.Core.Config.Slots(32), true)
+	}
+	n.book.postpone(s.key, n.Core.Config.Slots(1), false)
+	n.disconnect(s)
+}
+
+// checkSessions checks every peer's credential again, and drops the peers that a fault blocks.
+func (n *Network) checkSessions() time.Duration {
+	for _, s := range n.listSessions() {
+		if n.Faults.IsBlocked(s.key) {
+			n.disconnect(s)
+		} else {
+			n.checkCredential(s)
+		}
+	}
+	return 0
+}
