@@ -152,6 +152,12 @@ func addFinalityCases(s *suite) {
 		s.addRecord(n.buildFullRecord(at(5)), "ok")
 		s.expectFinalized(at(3), 4, n.Origin)
 	})
+	n.addScript("finality/checkpoint_is_not_taken_from_the_head", 14, rules, func(s script) {
+		s.importChain(at(3))
+		s.addRecord(n.buildFullRecord(n.extendThrough(at(1), 9, 10)), "ok")
+		s.expectHead(at(3))
+		s.expectFinalized(at(1), 8, at(1))
+	})
 	n.addScript("finality/invalid_records", 14, "", func(s script) {
 		s.importChain(at(5))
 		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), "no_quorum")
