@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/internal/load"
 	"puddlewick.example/puddlewick/internal/load/usage"
 	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/statement"
 	"puddlewick.example/puddlewick/internal/trace"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -79,6 +80,9 @@ func newLoadCommand() *cobra.Command {
 func (f *loadFlags) openSource(c *connection, slotDuration time.Duration) (trace.Source, error) {
 	if f.tracePath != "" {
 		rows, err := trace.ReadFile(f.tracePath, c.devnet.AccountCount, payments.DecimalSeparator(*f.separator))
+		if err == nil && len(rows) == 0 {
+			err = fmt.Errorf("trace %s has no rows, expected at least one", f.tracePath)
+		}
 		return slices.Values(rows), err
 	}
 	const maxSlotCount = 10_000_000
@@ -117,6 +121,9 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 	}
 	sampler, err := usage.NewSampler(c.devnet)
 	if err != nil {
+		return err
+	}
+	if err := sdk.Sleep(command.Context(), time.Until(statement.GetSlotTime(c.network.Config, 0))); err != nil {
 		return err
 	}
 	report, err := load.Run(command.Context(), sampleDuring(command.Context(), source, sampler, slotDuration), options)

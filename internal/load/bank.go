@@ -63,11 +63,12 @@ type numberedRow struct {
 // session is a bank's use of one node. Its context ends when the bank fails over.
 type session struct {
 	Node
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	position int // In bank.nodes.
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
 }
 
-// bank is one member. It has four goroutines: signRows, submitEntries, followChain and superviseNode.
+// bank is one member. It has five goroutines: signRows, submitEntries, followChain, superviseNode and returnToOwnNode.
 type bank struct {
 	*run
 	member      uint64
@@ -81,7 +82,6 @@ type bank struct {
 	queues         map[uint64]*senderQueue
 	scheduled      []*senderQueue // Those that may have entries to submit, in round-robin order.
 	session        *session
-	nodePosition   int
 	finalizedRoot  types.Root
 	finalizedSlot  uint64
 	branch         []*block // The head's chain after the finalized block.
@@ -95,7 +95,7 @@ func newBank(ctx context.Context, r *run, member uint64) *bank {
 		signers: map[uint64]*accountSigner{}, queues: map[uint64]*senderQueue{},
 		finalizedRoot: r.Initial.Block.Root(), finalizedSlot: r.Initial.Block.Header.Slot,
 	}
-	b.openSession(ctx)
+	b.openSession(ctx, 0)
 	return b
 }
 
@@ -211,8 +211,8 @@ func (b *bank) rewindQueue(queue *senderQueue, nonce uint64) {
 }
 
 // openSession needs the mutex.
-func (b *bank) openSession(ctx context.Context) {
-	b.session = &session{Node: b.nodes[b.nodePosition]}
+func (b *bank) openSession(ctx context.Context, position int) {
+	b.session, b.idleBlockCount = &session{Node: b.nodes[position], position: position}, 0
 	b.session.ctx, b.session.cancel = context.WithCancelCause(ctx)
 }
 
@@ -225,12 +225,16 @@ func (b *bank) getSession() *session {
 // failOver leaves the node of failed, unless the bank has left it already. It then
 // pauses briefly, which bounds the rate of attempts when every node is down.
 func (b *bank) failOver(ctx context.Context, failed *session, cause error) {
+	b.switchNode(ctx, failed, (failed.position+1)%len(b.nodes), cause)
+	_ = sdk.Sleep(ctx, batchInterval) // The caller's loop tests ctx.
+}
+
+func (b *bank) switchNode(ctx context.Context, previous *session, position int, cause error) {
 	b.mutex.Lock()
-	isCurrent := b.session == failed && ctx.Err() == nil
+	isCurrent := b.session == previous && ctx.Err() == nil
 	if isCurrent {
-		failed.cancel(cause)
-		b.nodePosition, b.idleBlockCount = (b.nodePosition+1)%len(b.nodes), 0
-		b.openSession(ctx)
+		previous.cancel(cause)
+		b.openSession(ctx, position)
 		for _, queue := range b.queues {
 			b.rewindQueue(queue, queue.includedNonce)
 		}
@@ -240,10 +244,9 @@ func (b *bank) failOver(ctx context.Context, failed *session, cause error) {
 	if isCurrent {
 		b.statistics.update(func(s *statistics) { s.report.FailoverCount++ })
 		if b.Hooks.OnFailover != nil {
-			b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: failed.Index, ToNode: next.Index, Cause: cause})
+			b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: previous.Index, ToNode: next.Index, Cause: cause})
 		}
 	}
-	_ = sdk.Sleep(ctx, batchInterval) // The caller's loop tests ctx.
 }
 
 func (b *bank) reportAnswer(at time.Time, node int, row uint64, source AnswerSource, status sdk.TransferStatus) {

@@ -123,6 +123,19 @@ func TestBanksOutlastFailures(t *testing.T) {
 	}
 }
 
+func TestBankReturnsToItsOwnNode(t *testing.T) {
+	var moves []int // Only member 1's goroutines append, one after another.
+	report, network := runLoad(t, func(network *sdktest.Network, slot int) {
+		network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: slot >= 2 && slot < 6})
+		network.Advance()
+	}, func(_ *sdktest.Network, options *Options) {
+		options.Hooks.OnFailover = func(failover Failover) { moves = append(moves, failover.ToNode) }
+	})
+	if requireComplete(t, report, network); !slices.Equal(moves, []int{2, 1}) {
+		t.Errorf("the bank moved to nodes=%v, expected 2 and then 1", moves)
+	}
+}
+
 func TestWithoutResubmission(t *testing.T) {
 	disable := func(_ *sdktest.Network, options *Options) { options.DisableResubmission = true }
 	report, network := runLoad(t, func(network *sdktest.Network, slot int) {

@@ -56,7 +56,7 @@ func Run(ctx context.Context, source trace.Source, options Options) (*Report, er
 	}
 	var goroutines sync.WaitGroup
 	for _, b := range r.banks {
-		for _, loop := range []func(context.Context){b.signRows, b.submitEntries, b.followChain, b.superviseNode} {
+		for _, loop := range []func(context.Context){b.signRows, b.submitEntries, b.followChain, b.superviseNode, b.returnToOwnNode} {
 			goroutines.Go(func() { loop(bankContext) })
 		}
 	}

@@ -1,9 +1,11 @@
 package load
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
@@ -24,25 +26,26 @@ func fetchFinalizedSnapshot(ctx context.Context, client *sdk.Client) (*transitio
 }
 
 // fetchInitialState starts the replay at the finalized state, and the senders' chains at the head state.
+// It first gives the banks' own nodes time to finish syncing, as on a network that has just started.
 func (r *run) fetchInitialState(ctx context.Context) error {
-	var err error
 	r.waitUntil(ctx, stateTimeoutSlots, func() bool {
-		for _, node := range r.BankNodes[0] {
-			var head *types.State
-			if head, _, err = node.API.GetState(ctx, sdk.Head); err != nil {
-				continue
-			}
+		return !slices.ContainsFunc(r.BankNodes, func(nodes []Node) bool {
+			status, err := nodes[0].API.GetSyncStatus(ctx)
+			return err == nil && status.State == sdk.NodeSyncing
+		})
+	})
+	var firstError error
+	for _, node := range r.BankNodes[0] {
+		head, _, err := node.API.GetState(ctx, sdk.Head)
+		if err == nil {
+			r.headAccounts = head.Accounts
 			if r.Initial, err = fetchFinalizedSnapshot(ctx, node.API); err == nil {
-				r.headAccounts = head.Accounts
-				return true
+				return nil
 			}
 		}
-		return sdk.IsPermanent(err)
-	})
-	if err != nil {
-		return fmt.Errorf("no node served its state: %w", err)
+		firstError = cmp.Or(firstError, err)
 	}
-	return nil
+	return fmt.Errorf("no node served its state: %w", firstError)
 }
 
 // checkBalances compares every account of one node of each client with the replay.

@@ -19,6 +19,8 @@ const (
 	maxLagSlots = 4
 	// maxIdleBlocks may pass without any of a bank's waiting transfers before it tries another node.
 	maxIdleBlocks = 8
+	// returnSlots is the first interval at which a bank that has failed over probes its own node.
+	returnSlots = 4
 )
 
 // statusCheck is a finalized transfer whose status the bank has yet to query.
@@ -46,6 +48,25 @@ func (b *bank) superviseNode(ctx context.Context) {
 		}
 		if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
 			b.failOver(ctx, current, err)
+		}
+	}
+}
+
+var errOwnNodeIsBack = errors.New("its own node has caught up")
+
+// returnToOwnNode keeps the load from collecting on the nodes that never fail. The interval
+// doubles with each return, because a node may answer the probe and still be useless.
+func (b *bank) returnToOwnNode(ctx context.Context) {
+	for interval := returnSlots * b.slotDuration; sdk.Sleep(ctx, interval) == nil; {
+		current := b.getSession()
+		if current.position == 0 {
+			continue
+		}
+		headSlot, finalizedSlot := b.getSlots()
+		status, err := b.nodes[0].API.GetSyncStatus(ctx)
+		if err == nil && status.State == sdk.NodeReady && status.HeadSlot >= headSlot && status.FinalizedSlot >= finalizedSlot {
+			b.switchNode(ctx, current, 0, errOwnNodeIsBack)
+			interval *= 2
 		}
 	}
 }
