@@ -20,11 +20,6 @@ func (a *audit) hasFault(node int, process history.Process, fromMs, toMs int64, 
 	})
 }
 
-// hasAction reports whether the run had one of actions.
-func (a *audit) hasAction(actions ...history.Action) bool {
-	return slices.ContainsFunc(a.Manifest.Faults, func(fault history.Fault) bool { return slices.Contains(actions, fault.Action) })
-}
-
 // hasLostData reports whether a process may have lost synced data in fromMs..toMs.
 func (a *audit) hasLostData(node int, process history.Process, fromMs, toMs int64) bool {
 	return a.hasFault(node, process, fromMs, toMs, history.GetDataLossActions()...)
