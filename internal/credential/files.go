@@ -68,5 +68,6 @@ func parseToken(text string) (signed types.SignedCredential, isToken bool) {
 	if err != nil || len(token) < tokenSecretBytes {
 		return signed, false
 	}
-	return signed, ssz.Unmarshal(token[:len(token)-tokenSecretBytes], &signed) == nil
+	err = ssz.Unmarshal(token[:len(token)-tokenSecretBytes], &signed)
+	return signed, err == nil
 }

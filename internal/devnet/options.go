@@ -128,7 +128,10 @@ func (o Options) chooseBootNodes() map[int]bool {
 	bootNodes := map[int]bool{}
 	for position := range count {
 		index := position*o.NodeCount/count/clientCount*clientCount + position%clientCount
-		bootNodes[min(index, o.NodeCount-1)] = true
+		if index >= o.NodeCount {
+			index -= clientCount
+		}
+		bootNodes[index] = true
 	}
 	return bootNodes
 }

@@ -1,0 +1,145 @@
+package devnet
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/reference/credential"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+func TestCreatedFilesMatchTheGenesis(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha", "beta")
+	directory := createNetwork(t, options, runOptions).GetDirectory()
+	genesis, origin, err := directory.Network.BuildGenesis()
+	must(t, err)
+	checkCredential := func(role uint8, keyPath, credentialPath string, member uint64) {
+		key, err := keys.ReadEd25519File(keyPath)
+		must(t, err)
+		credentials, err := keys.ReadCredentialFile(credentialPath)
+		must(t, err)
+		holder := credential.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}
+		must(t, credential.Verify(credentials[0], holder, uint64(time.Now().UnixMilli()), &origin.State.Core, directory.GenesisRoot))
+		if credentials[0].Credential.Member != member {
+			t.Errorf("%s has member=%d, expected %d", credentialPath, credentials[0].Credential.Member, member)
+		}
+	}
+	var proofs []types.BLSSignature
+	for index, expectedSize := range []uint64{3, 3, 2, 2} {
+		node, err := nodeconfig.ReadNode(directory.GetNodePath(index))
+		must(t, err)
+		signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(index), nodeconfig.SignerFileName))
+		must(t, err)
+		must(t, signer.Validate())
+		checkCredential(types.RoleNode, node.NodeKey, node.Credential, uint64(index%3))
+		checkCredential(types.RoleSigner, signer.SignerKey, signer.Credential, uint64(index%3))
+		signingKey, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
+		must(t, err)
+		if group := genesis.Groups[*signer.GroupID]; group.PublicKey != signingKey.PublicKey() || group.ValidatorCount != expectedSize {
+			t.Errorf("group %d=%+v, expected the keystore's key and %d validators", index, group, expectedSize)
+		}
+		if signer.RequiredClients != 2 || signer.Nodes[0].PublicKey != directory.Nodes[index].PublicKey || strings.HasPrefix(signer.SignatureLog, signer.DataDirectory) {
+			t.Errorf("signer %d=%+v, expected 2 required clients, its own node first and a log outside its data", index, signer)
+		}
+		group, err := directory.Seed.DeriveGroup(index, int(expectedSize))
+		must(t, err)
+		for _, key := range group.ValidatorKeys {
+			proofs = append(proofs, key.ProvePossession())
+		}
+	}
+	must(t, transition.CheckGenesisKeys(genesis, proofs))
+	for index, account := range genesis.Accounts {
+		if account.PublicKey != ed25519.GetPublicKey(directory.Seed.DeriveAccountKey(uint64(index))) || account.Member != directory.GetAccountMember(uint64(index)) {
+			t.Errorf("account %d=%+v, expected the derived key and member", index, account)
+		}
+	}
+}
+
+func TestCreateRefusesBadOptionsAndWritesNothing(t *testing.T) {
+	for expected, change := range map[string]func(*Options){
+		"nodes=0":                func(o *Options) { o.NodeCount = 0 },
+		"validators=3":           func(o *Options) { o.ValidatorCount = 3 },
+		"GEN-SUPPLY-1":           func(o *Options) { o.InitialBalance = 1 << 63 },
+		"slots_per_checkpoint=5": func(o *Options) { o.SlotsPerCheckpoint = 5 },
+		"slot_duration_ms=10":    func(o *Options) { o.SlotDuration = 10 * time.Millisecond },
+		`client="../alpha"`:      func(o *Options) { o.Clients = []string{"../alpha"} },
+		"absent":                 func(o *Options) { o.Clients = []string{"absent"} },
+	} {
+		options, runOptions := newStubOptions(t, "alpha")
+		change(&options)
+		path := filepath.Join(t.TempDir(), "net")
+		_, err := Create(t.Context(), path, options, runOptions)
+		if _, statErr := os.Stat(path); err == nil || !strings.Contains(err.Error(), expected) || statErr == nil {
+			t.Errorf("error=%v and stat error=%v, expected %q and no directory", err, statErr, expected)
+		}
+	}
+}
+
+func TestCreateLeavesAnotherDirectoryAlone(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha")
+	path := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(path, "nodes"), 0o755))
+	if _, err := Create(t.Context(), path, options, runOptions); err == nil {
+		t.Fatal("Create succeeded, expected it to refuse a directory that is not empty")
+	}
+	_, err := os.Stat(filepath.Join(path, "nodes"))
+	must(t, err)
+}
+
+func TestConcurrentDevnetsGetDisjointPorts(t *testing.T) {
+	results := make([][]Placement, 8)
+	var group sync.WaitGroup
+	for index := range results {
+		group.Go(func() { results[index], _ = placeOnLoopback(5) })
+	}
+	group.Wait()
+	ports := map[int]bool{}
+	for _, placements := range results {
+		for _, placement := range placements {
+			ports[placement.FirstPort] = placement.FirstPort+2 < 32768
+		}
+	}
+	for port, isBelowEphemeralRange := range ports {
+		if !isBelowEphemeralRange {
+			t.Errorf("port=%d, expected it below the ephemeral range", port)
+		}
+	}
+	if len(ports) != 40 {
+		t.Errorf("distinct port block count=%d, expected 40", len(ports))
+	}
+}
+
+func TestBootNodesCoverEveryClient(t *testing.T) {
+	for nodeCount := 1; nodeCount <= 700; nodeCount++ {
+		options := NewOptions()
+		options.NodeCount = nodeCount
+		clients := map[int]bool{}
+		for index := range options.chooseBootNodes() {
+			clients[index%3] = true
+		}
+		if len(clients) != min(nodeCount, 3) {
+			t.Errorf("nodes=%d: boot nodes=%v run %d clients, expected all", nodeCount, options.chooseBootNodes(), len(clients))
+		}
+	}
+}
+
+func TestResourceCheck(t *testing.T) {
+	directory := &devnetdir.Directory{Manifest: devnetdir.Manifest{AccountCount: 100_000, ValidatorCount: 20_000, Nodes: make([]devnetdir.Node, 600)}}
+	config := NewOptions().GetConfig()
+	must(t, checkResources(directory, config, 600, resources{32, 120 << 30}))
+	for expected, machine := range map[string]resources{"MiB of memory": {32, 16 << 30}, "cores": {2, 120 << 30}} {
+		if err := checkResources(directory, config, 600, machine); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("machine=%+v: error=%v, expected one about %q", machine, err, expected)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package devnet
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+)
+
+func TestLifecycleKeepsTheManifestCurrent(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha", "beta")
+	exits := make(chan Target, 100)
+	runOptions.OnExit = func(target Target, _ *os.ProcessState) { exits <- target }
+	network := createNetwork(t, options, runOptions)
+	must(t, network.StartAll(t.Context()))
+	before := readSavedNodes(t, network)
+
+	node := Target{1, devnetdir.NodeProcess}
+	must(t, network.Kill([]Target{node}))
+	if saved := readSavedNodes(t, network)[1]; <-exits != node || saved.PID != nil || saved.SignerPID == nil {
+		t.Fatalf("node 1=%+v, expected only its node process to have exited", saved)
+	}
+	must(t, network.StartAll(t.Context()))
+	for index, saved := range readSavedNodes(t, network) {
+		if isRestarted := *saved.PID != *before[index].PID; isRestarted != (index == 1) || saved.APIURL != before[index].APIURL {
+			t.Errorf("node %d=%+v, expected the same URL, and a new pid only for node 1", index, saved)
+		}
+	}
+
+	// A second program adds a node; the first must stop that one too, and a paused one.
+	other, err := Open(network.GetDirectory().Path, runOptions)
+	must(t, err)
+	added, err := other.AddNodes(t.Context(), 1)
+	must(t, err)
+	must(t, other.Start(added))
+	must(t, other.WaitUntilStarted(t.Context(), added))
+	if saved := readSavedNodes(t, network)[4]; saved.PID == nil || saved.SignerPID != nil || saved.Client != "alpha" || saved.Member != 1 {
+		t.Errorf("node 4=%+v, expected a running alpha node of member 1 without a signer", saved)
+	}
+	must(t, network.Signal([]Target{node}, syscall.SIGSTOP))
+	must(t, network.StopAll())
+	for range 9 {
+		<-exits
+	}
+	if slices.ContainsFunc(readSavedNodes(t, network), func(saved devnetdir.Node) bool { return saved.PID != nil || saved.SignerPID != nil }) {
+		t.Error("the manifest has a pid after StopAll, expected none")
+	}
+}
+
+func TestStartAllCarriesOnWithoutABrokenClient(t *testing.T) {
+	options, runOptions := newStubOptions(t, "broken", "alpha")
+	network := createNetwork(t, options, runOptions)
+	var startError *StartError
+	if err := network.StartAll(t.Context()); !errors.As(err, &startError) || len(startError.Targets) != 2 || !strings.Contains(err.Error(), "NODE-GENESIS-1") {
+		t.Fatalf("error=%v, expected two exited nodes and the cause from the log", err)
+	}
+	for _, saved := range readSavedNodes(t, network) {
+		if (saved.PID != nil) != (saved.Client == "alpha") || saved.SignerPID == nil {
+			t.Errorf("node=%+v, expected every signer and the alpha nodes to run", saved)
+		}
+	}
+}
+
+func TestReusedPIDIsNotSignalled(t *testing.T) {
+	bystander := exec.Command("cat")
+	input, err := bystander.StdinPipe()
+	must(t, err)
+	must(t, bystander.Start())
+	options, runOptions := newStubOptions(t, "alpha")
+	network, target := createNetwork(t, options, runOptions), Target{0, devnetdir.NodeProcess}
+	must(t, os.WriteFile(getPIDPath(network.GetDirectory(), target), []byte(strconv.Itoa(bystander.Process.Pid)), 0o644))
+	must(t, network.Kill([]Target{target}))
+	must(t, input.Close())
+	must(t, bystander.Wait())
+}
+
+func TestSnapshotWipeAndRestore(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha")
+	network, target := createNetwork(t, options, runOptions), Target{2, devnetdir.SignerProcess}
+	must(t, network.Start([]Target{target}))
+	must(t, network.WaitUntilStarted(t.Context(), []Target{target}))
+	recordPath, snapshotPath := filepath.Join(network.GetDirectory().GetDataPath(2, target.Process), "record"), filepath.Join(t.TempDir(), "snapshot")
+	must(t, os.WriteFile(recordPath, []byte("old"), 0o600))
+	must(t, network.SnapshotData(target, snapshotPath))
+	if network.WipeData(target) == nil {
+		t.Fatal("WipeData succeeded, expected it to refuse a running process")
+	}
+	must(t, network.Kill([]Target{target}))
+	must(t, network.WipeData(target))
+	if _, err := os.Stat(recordPath); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("stat error=%v, expected the record to be deleted", err)
+	}
+	must(t, network.RestoreData(target, snapshotPath))
+	if content, err := os.ReadFile(recordPath); string(content) != "old" {
+		t.Errorf("record=%q and error=%v, expected the snapshot's", content, err)
+	}
+}
+
+func TestFaultFileReachesTheProcess(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha")
+	target := Target{0, devnetdir.NodeProcess}
+	if createNetwork(t, options, runOptions).SetFaults(target, Faults{Diverge: true}) == nil {
+		t.Error("SetFaults succeeded, expected it to refuse a network without fault builds")
+	}
+	options.UsesFaultBuilds = true
+	network := createNetwork(t, options, runOptions)
+	must(t, network.SetFaults(target, Faults{ClockOffsetMs: -5, CensorMember: new(uint64(0))}))
+	must(t, network.StartAll(t.Context()))
+	faultPath := network.GetDirectory().GetFaultPath(0, target.Process)
+	content, err := os.ReadFile(faultPath)
+	must(t, err)
+	if line := readLastLine(network.GetDirectory().GetLogPath(0, target.Process)); !strings.Contains(line, "--fault-file "+faultPath) || string(content) != `{"clock_offset_ms":-5,"censor_member":0}` {
+		t.Errorf("log=%q and fault file=%s, expected the flag and both faults", line, content)
+	}
+}
+
+func FuzzReadLivePID(f *testing.F) {
+	f.Add([]byte("12345"))
+	f.Add([]byte("-1"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		file, err := os.Create(filepath.Join(t.TempDir(), "node.pid"))
+		must(t, err)
+		defer file.Close()
+		_, err = file.Write(content)
+		must(t, errors.Join(err, syscall.Flock(int(file.Fd()), syscall.LOCK_EX)))
+		if pid, err := readLivePID(file.Name()); (err == nil) != (pid > 1) {
+			t.Errorf("pid=%d and error=%v, expected a pid above 1 or an error", pid, err)
+		}
+	})
+}

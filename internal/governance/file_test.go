@@ -1,0 +1,143 @@
+package governance
+
+import (
+	"bytes"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// testChain is a network of four members, of which three must approve.
+type testChain struct {
+	*sdktest.Network
+	state *types.State
+}
+
+func newTestChain() testChain {
+	network := sdktest.NewNetwork(1, 1)
+	return testChain{network, network.GetFinalizedChain()[0].State}
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func expectError(t *testing.T, err error, expected string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("error=%v, expected %q", err, expected)
+	}
+}
+
+func (c testChain) draftFile(t testing.TB, payload types.Payload, expirySlot uint64, approvers ...uint64) *File {
+	file, err := NewFile(c.GenesisRoot, &c.state.Core, payload, 2, expirySlot)
+	must(t, err)
+	for _, member := range approvers {
+		key, err := c.GetKey(0, c.state.Core.Members[member].PublicKey)
+		must(t, err)
+		must(t, file.Approve(member, key))
+	}
+	return file
+}
+
+func TestApprovalsCollectedSeparatelyPassTheTransition(t *testing.T) {
+	chain, payload, path := newTestChain(), types.Issue{Account: 1, Amount: 5}, filepath.Join(t.TempDir(), "issue.json")
+	for _, member := range []uint64{3, 0, 3} {
+		must(t, chain.draftFile(t, payload, 9, member).Write(path))
+	}
+	file, err := ReadFile(path, chain.GenesisRoot)
+	must(t, err)
+	must(t, file.Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(1)))
+	_, err = file.SelectApprovals(&chain.state.Core)
+	expectError(t, err, "approval count=2, expected 3; members [1]")
+
+	must(t, file.Merge(chain.draftFile(t, payload, 9, 2)))
+	signed, err := file.SelectApprovals(&chain.state.Core)
+	must(t, err)
+	must(t, chain.CheckPooledOperation(chain.state, 1, signed))
+
+	other := chain.draftFile(t, types.Issue{Account: 1, Amount: 6}, 9, 1)
+	expectError(t, file.Merge(other), "operation root=")
+	expectError(t, other.Write(path), "is not replaced")
+}
+
+func TestChangedOrForeignFileIsRefused(t *testing.T) {
+	chain := newTestChain()
+	content := ssz.MarshalJSON(chain.draftFile(t, types.Issue{Account: 1, Amount: 5}, 9, 0))
+	_, err := parseFile(bytes.Replace(content, []byte("0x010000000000000005"), []byte("0x010000000000000006"), 1), chain.GenesisRoot)
+	expectError(t, err, "GOV-6")
+	_, err = parseFile(content, types.Root{1})
+	expectError(t, err, "expected this network's")
+	expectError(t, chain.draftFile(t, types.RevokeCredential{}, 9).Approve(1, devnetdir.DefaultSeed.DeriveMemberKey(1)), "member=2 alone")
+}
+
+func TestEveryKindIsDescribed(t *testing.T) {
+	chain := newTestChain()
+	config := types.Config{SlotDurationMs: 1000, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2}
+	for expected, payload := range map[string]types.Payload{
+		"Issue 12.05 EUR (1205 minor units) of new money to account 3": types.Issue{Account: 3, Amount: 1205},
+		"Redeem 0.07 EUR (7 minor units) from account 4":               types.Redeem{Account: 4, Amount: 7},
+		`Admit the member "A\x1b\n"`:                                   types.AdmitMember{Name: [32]byte{'A', 0x1b, '\n'}},
+		"Remove member 3":                                              types.RemoveMember{Member: 3},
+		"Remove key group 6":                                           types.ChangeSet{Removed: []uint64{6}},
+		"key of member 1 by 0x05":                                      types.RotateMemberKey{Member: 1, PublicKey: types.EdKey{5}},
+		"account of member 2 with the key 0x06":                        types.OpenAccounts{PublicKeys: []types.EdKey{{5}, {6}}},
+		"key of account 8 by 0x05":                                     types.RotateAccountKey{Account: 8, PublicKey: types.EdKey{5}},
+		"credential of member 2 with serial 77":                        types.RevokeCredential{Serial: 77},
+	} {
+		description, err := chain.draftFile(t, payload, 59).Describe(config)
+		if err != nil || !strings.Contains(strings.Join(description.Effects, "|"), expected) || description.ExpiryTime.Unix() != 60 {
+			t.Errorf("description=%+v and error=%v, expected %q and an expiry at 60 s", description, err, expected)
+		}
+	}
+}
+
+func TestDevelopmentKeyIsRefusedOnlyOnARealNetwork(t *testing.T) {
+	file := newTestChain().draftFile(t, types.RotateMemberKey{PublicKey: ed25519.GetPublicKey(devnetdir.DefaultSeed.DeriveMemberKey(0))}, 9)
+	must(t, file.CheckKeys(types.Config{IsDevelopment: true}))
+	expectError(t, file.CheckKeys(types.Config{}), "devnet key")
+}
+
+func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
+	core := &types.StateCore{Members: []types.Member{{}, {PublicKey: types.EdKey{1}, IsActive: true}}, Sets: types.Sets{SetNumber: 4, Active: []types.SetEntry{{Stake: 1}, {GroupID: 1, Stake: 63}}}}
+	contribution := &genesis.Contribution{PublicKey: types.EdKey{1}}
+	for index := range 2 {
+		group, err := devnetdir.DefaultSeed.DeriveGroup(index, 1)
+		must(t, err)
+		contribution.Nodes = append(contribution.Nodes, genesis.Node{Validators: genesis.ProveValidators(group, 32)})
+	}
+	core.Groups = []types.Group{{PublicKey: contribution.Nodes[0].Validators[0].PublicKey}}
+	change, err := NewChangeSet(core, nil, []*genesis.Contribution{contribution})
+	if err != nil || change.SetNumber != 4 || len(change.Added) != 1 || change.Added[0].Member != 1 || change.Added[0].Validators[0] != contribution.Nodes[1].Validators[0] {
+		t.Errorf("change=%+v and error=%v, expected only the unregistered group, for member 1", change, err)
+	}
+	_, err = NewChangeSet(core, []uint64{0}, []*genesis.Contribution{contribution})
+	expectError(t, err, "GOV-SET-7: added stake=32")
+	_, err = NewChangeSet(core, []uint64{0, 1}, nil)
+	expectError(t, err, "every active group")
+	_, err = NewChangeSet(core, []uint64{2}, nil)
+	expectError(t, err, "GOV-SET-3")
+}
+
+func FuzzParseFile(f *testing.F) {
+	chain := newTestChain()
+	f.Add(ssz.MarshalJSON(chain.draftFile(f, types.Issue{}, 1<<64-1, 0, 1)))
+	f.Add(ssz.MarshalJSON(chain.draftFile(f, types.ChangeSet{Added: make([]types.NewGroup, 1)}, 9)))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if file, err := parseFile(content, chain.GenesisRoot); err == nil {
+			if description, err := file.Describe(chain.Config); err == nil && description.Root != file.GetRoot() {
+				t.Errorf("described root=%s, expected %s", description.Root, file.GetRoot())
+			}
+		}
+	})
+}

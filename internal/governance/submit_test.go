@@ -1,0 +1,88 @@
+package governance
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+var issuePayload = types.Issue{Account: 1, Amount: 5}
+
+// newIssueFile returns the operation that sdktest includes for issuePayload.
+func (c testChain) newIssueFile(t *testing.T) *File {
+	return c.draftFile(t, issuePayload, builder.NewOperation(c.state, 0, issuePayload).ExpirySlot, 0, 1, 2)
+}
+
+// submitFile runs Submit against a node that accepts every operation and calls onSubmission with a count from 1.
+func (c testChain) submitFile(t *testing.T, file *File, tip sdk.ID, onSubmission func(count int)) (result Result, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		count := 0
+		pool := c.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if request.Method != http.MethodPost {
+				return c.RoundTrip(request)
+			}
+			count++
+			onSubmission(count)
+			return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}, nil
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		result, err = Submit(ctx, pool, c.Config, file, tip)
+	})
+	return result, err
+}
+
+func TestSubmitOutlastsAReorg(t *testing.T) {
+	chain := newTestChain()
+	file := chain.newIssueFile(t)
+	result, err := chain.submitFile(t, file, sdk.Finalized, func(count int) {
+		if chain.ApplyOperation(0, issuePayload); count == 1 {
+			chain.Reorganize()
+		} else {
+			chain.Advance()
+			chain.Advance()
+		}
+	})
+	must(t, err)
+	if blocks := chain.GetFinalizedChain(); !result.Finalized || result.BlockRoot != blocks[2].Block.Root() || len(blocks[2].Block.Body.Operations) != 1 {
+		t.Errorf("result=%+v, expected the finalized block after the reorg", result)
+	}
+	_, err = chain.submitFile(t, file, sdk.Finalized, func(int) { t.Error("submitted an operation whose nonce is used") })
+	expectError(t, err, "already used")
+}
+
+func TestIncludedIsNotFinalized(t *testing.T) {
+	chain := newTestChain()
+	file := chain.newIssueFile(t)
+	if result, err := chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, issuePayload) }); err != nil || result.Finalized || result.BlockSlot != 1 {
+		t.Errorf("result=%+v and error=%v, expected slot 1, not finalized", result, err)
+	}
+	if _, err := chain.submitFile(t, file, sdk.Finalized, func(int) { t.Error("submitted an included operation again") }); !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error=%v, expected a timeout while the block is not finalized", err)
+	}
+}
+
+func TestAnotherOperationWithTheNonceIsNoSuccess(t *testing.T) {
+	chain := newTestChain()
+	_, err := chain.submitFile(t, chain.newIssueFile(t), sdk.Finalized, func(int) {
+		chain.ApplyOperation(0, types.Issue{Account: 1, Amount: 6})
+		chain.Advance()
+	})
+	expectError(t, err, "another operation")
+}
+
+func TestExpiryEndsTheWait(t *testing.T) {
+	chain := newTestChain()
+	_, err := chain.submitFile(t, chain.draftFile(t, issuePayload, 2, 0, 1, 2), sdk.Finalized, func(int) { chain.Advance() })
+	expectError(t, err, "GOV-4")
+}

@@ -1,0 +1,127 @@
+package member
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/reference/credential"
+	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newNodeOptions(client, host string, port int) NodeOptions {
+	return NodeOptions{Specs: []NodeSpec{{client, host, port}}, ValidatorCount: 2, Stake: 32}
+}
+
+func createMember(t *testing.T, name, client string) *Directory {
+	directory, err := Create(filepath.Join(t.TempDir(), name), Options{Name: name, AccountCount: 1, Nodes: newNodeOptions(client, name+".example", 9000)})
+	must(t, err)
+	return directory
+}
+
+func assembleNetwork(t *testing.T, members ...*Directory) (*networkdir.Network, *types.StateCore) {
+	var paths []string
+	for _, member := range members {
+		paths = append(paths, member.GetContributionPath())
+	}
+	contributions, err := genesis.ReadContributions(paths)
+	must(t, err)
+	config, _ := types.LoadPreset("small")
+	config.Currency = [3]byte{'E', 'U', 'R'}
+	assembly, err := genesis.Assemble(config, contributions)
+	must(t, err)
+	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
+	must(t, err)
+	_, origin, err := network.BuildGenesis()
+	must(t, err)
+	return network, &origin.State.Core
+}
+
+func TestConfigureWritesARunnableNode(t *testing.T) {
+	alder, birch := createMember(t, "alder", "heron"), createMember(t, "birch", "coot")
+	network, core := assembleNetwork(t, alder, birch)
+	must(t, birch.AddNodes(newNodeOptions("teal", "birch.example", 9003)))
+	configuration, err := birch.Configure(network, core, 1000)
+	must(t, err)
+	if configuration.Member != 1 || *configuration.Nodes[0].GroupID != 1 || !configuration.Nodes[1].IsGroupUnregistered {
+		t.Fatalf("configuration=%+v, expected member 1 with group 1 and an unregistered group", configuration)
+	}
+	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
+	must(t, err)
+	must(t, signer.Validate())
+	if clients := []string{signer.Nodes[0].Client, signer.Nodes[1].Client, signer.Nodes[2].Client}; strings.Join(clients, ",") != "coot,teal,heron" {
+		t.Errorf("failover order=%v, expected its own node, its member's, then the others'", clients)
+	}
+	signingKey, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
+	must(t, err)
+	if signingKey.PublicKey() != core.Groups[1].PublicKey {
+		t.Error("the keystore does not hold the key of group 1")
+	}
+	signerKey, err := keys.ReadEd25519File(signer.SignerKey)
+	must(t, err)
+	credentials, err := keys.ReadCredentialFile(signer.Credential)
+	must(t, err)
+	must(t, credential.Verify(credentials[0], credential.Holder{Role: types.RoleSigner, Subject: ed25519.GetPublicKey(signerKey)}, 0, core, network.GenesisRoot))
+
+	// A second run keeps the operator's edits and the credentials, whose serials were noted.
+	nodeFile := filepath.Join(birch.GetNodePath(0), nodeconfig.NodeFileName)
+	must(t, os.WriteFile(nodeFile, []byte("edited"), 0o644))
+	_, err = birch.Configure(network, core, 2000)
+	must(t, err)
+	content, _ := os.ReadFile(nodeFile)
+	if later, _ := keys.ReadCredentialFile(signer.Credential); string(content) != "edited" || len(later) != 1 || later[0] != credentials[0] {
+		t.Errorf("node.yaml=%q and credentials=%+v, expected both unchanged", content, later)
+	}
+
+	otherNetwork, otherCore := assembleNetwork(t, birch)
+	if _, err := birch.Configure(otherNetwork, otherCore, 1000); err == nil {
+		t.Error("Configure switched a node to another genesis, expected an error")
+	}
+	if _, err := alder.Configure(otherNetwork, otherCore, 1000); err == nil {
+		t.Error("Configure accepted a key that no member has, expected an error")
+	}
+}
+
+func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
+	directory := createMember(t, "alder", "heron")
+	must(t, filepath.Walk(directory.Path, func(path string, info fs.FileInfo, err error) error {
+		if err == nil && info.Name() != ContributionFileName && info.Mode().Perm()&0o077 != 0 {
+			t.Errorf("%s has mode %s, expected no access for others", path, info.Mode())
+		}
+		return err
+	}))
+	if _, err := Create(directory.Path, Options{Name: "again", Nodes: NodeOptions{Stake: 1}}); err == nil {
+		t.Error("Create succeeded on an existing directory, expected an error")
+	}
+	if directory.AddNodes(newNodeOptions("coot", "alder.example", 9002)) == nil {
+		t.Error("AddNodes accepted overlapping ports, expected an error")
+	}
+	if reopened, err := Open(directory.Path); err != nil || !reopened.Key.Equal(directory.Key) || len(reopened.Contribution.Nodes) != 1 {
+		t.Errorf("error=%v, expected the original key and node", err)
+	}
+}
+
+func FuzzParseNodeSpec(f *testing.F) {
+	f.Add("heron@[2001:db8::1]:9000")
+	f.Add("coot@a.example:65534")
+	f.Fuzz(func(t *testing.T, text string) {
+		if spec, err := ParseNodeSpec(text); err == nil && (spec.Client == "" || spec.Host == "" || spec.PeerPort < 1 || spec.PeerPort+2 > 65535) {
+			t.Errorf("spec=%+v, expected a client, a host and three ports", spec)
+		}
+	})
+}

@@ -1,0 +1,75 @@
+package nodeconfig
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+)
+
+func TestFailoverSpreadsSignersEvenly(t *testing.T) {
+	for nodeCount, maxSignerCount := range map[int]int{12: 3, 60: 5, 600: 3} {
+		subnetCount, candidates := uint64(max(nodeCount/30, 1)), make([]Candidate, nodeCount)
+		indexByAddress := map[string]int{}
+		for index := range candidates {
+			candidates[index] = Candidate{Member: uint64(index % 40), Node: signerconfig.Node{Client: fmt.Sprint(index % 3), Address: fmt.Sprint(index)}}
+			indexByAddress[candidates[index].Address] = index
+		}
+		signerCounts := make([]int, nodeCount)
+		for ownIndex, own := range candidates {
+			nodes, isConnected := OrderFailover(candidates, ownIndex, subnetCount), map[string]bool{}
+			if len(nodes) != nodeCount || nodes[0] != own.Node {
+				t.Fatalf("nodes=%d: signer %d starts with %v, expected its own node and then all others", nodeCount, ownIndex, nodes[0])
+			}
+			for _, node := range nodes {
+				if index := indexByAddress[node.Address]; !isConnected[node.Client] {
+					isConnected[node.Client] = true
+					signerCounts[index]++
+					if member := candidates[index].Member; member%subnetCount != own.Member%subnetCount || nodeCount == 600 && member != own.Member {
+						t.Errorf("nodes=%d: signer %d first uses node %d, expected its subnet and, where possible, its member", nodeCount, ownIndex, index)
+					}
+				}
+			}
+		}
+		for index, count := range signerCounts {
+			if count > maxSignerCount {
+				t.Errorf("nodes=%d: node %d has %d signers, expected at most %d", nodeCount, index, count, maxSignerCount)
+			}
+		}
+	}
+}
+
+func TestOneClientIsRequiredOnlyWhereOneIsDeployed(t *testing.T) {
+	for expected, nodes := range map[int][]signerconfig.Node{1: {{Client: "a"}, {Client: "a"}}, 2: {{Client: "a"}, {Client: "b"}, {Client: "c"}}} {
+		if actual := NewSigner("", "", 0, nodes).RequiredClients; actual != expected {
+			t.Errorf("SIGNER-AGREE-1: required-clients=%d for %v, expected %d", actual, nodes, expected)
+		}
+	}
+}
+
+func TestEnableTLSKeepsTheOperatorsEdits(t *testing.T) {
+	nodePath := t.TempDir()
+	path := filepath.Join(nodePath, NodeFileName)
+	if err := os.WriteFile(path, []byte("# tuned\nserve-rate: 5\nhttp-address: 127.0.0.1\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	if err := EnableTLS(nodePath, "::"); err != nil {
+		t.Fatal(err)
+	}
+	content, _ := os.ReadFile(path)
+	config, err := ReadNode(nodePath)
+	if err != nil || !strings.HasPrefix(string(content), "# tuned\nserve-rate: 5\n") || config.GetLocalAPIURL() != "https://localhost:5052" || config.TLSKey != filepath.Join(nodePath, CertificateKeyFileName) {
+		t.Errorf("file=%q, configuration=%+v and error=%v, expected the edits and TLS", content, config, err)
+	}
+}
+
+func TestCheckHost(t *testing.T) {
+	for host, isValid := range map[string]bool{"node0": true, "a.example": true, "192.0.2.1": true, "2001:db8::1": true, "": false, "0.0.0.0": false, "..": false, "a/b": false, "a:9000": false} {
+		if err := CheckHost(host); (err == nil) != isValid {
+			t.Errorf("host=%q: error=%v, expected valid=%t", host, err, isValid)
+		}
+	}
+}
