@@ -48,6 +48,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := n.Listen(ctx); err != nil {
 		return err
 	}
+	n.registerGauges()
 	if err := n.api.Start(options.Fatal); err != nil {
 		return err
 	}
@@ -105,7 +106,6 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 		poolTransfers = max(200_000, 4*int(c.Rules.Config.MaxTransfersPerBlock))
 	}
 	shared.Core = core.New(core.Options{Chain: c, Environment: n, NodeKey: shared.Identity.PublicKey, PoolTransfers: poolTransfers})
-	n.registerGauges()
 	return n, nil
 }
 
