@@ -8,7 +8,7 @@ GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test lint install dist clean
+.PHONY: build programs devnet test test-alerts lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
 build: programs
@@ -28,6 +28,10 @@ test: build
 	go vet -tags faults ./...
 	go test -timeout 30m ./...
 
+# Needs promtool, from Prometheus.
+test-alerts:
+	promtool test rules deploy/prometheus/alerts_test.yaml
+
 lint: $(LINTER)
 	$(LINTER) run ./...
 	$(LINTER) run --build-tags faults ./...
@@ -43,7 +47,7 @@ dist: programs
 	rm -rf dist
 	install -d dist/$(ARCHIVE)/bin
 	install $(PROGRAMS:%=bin/%) dist/$(ARCHIVE)/bin
-	cp -R README.md CHANGELOG.md LICENSE docs dist/$(ARCHIVE)
+	cp -R README.md CHANGELOG.md LICENSE docs deploy dist/$(ARCHIVE)
 	tar -C dist -czf dist/$(ARCHIVE).tar.gz $(ARCHIVE)
 	rm -r dist/$(ARCHIVE)
 	cd dist && sha256sum $(ARCHIVE).tar.gz > SHA256SUMS
