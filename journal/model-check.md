@@ -22,7 +22,7 @@ A mutation must produce two finality proofs that conflict, not merely break the 
 
 ## Results
 
-`spec/proofs.md` has the bounds. The default bounds take 2.7 s on 32 cores and 22 s on 2. Seven blocks are the least that would do: forgetting `break_slot` first fails at exactly seven (K = 2), so a smaller bound would accept that rule.
+`spec/proofs.md` has the bounds. The default bounds take 2.7 s on 32 cores and 22 s on 2; one more block in every model took 11 minutes on 6 shared cores. Seven blocks are the least that would do: forgetting `break_slot` first fails at exactly seven (K = 2), so a smaller bound would accept that rule.
 
 We expected the set-change mutations to need six or seven blocks. They fail within four or five. The counterexample for "a quorum of `active` only" is the least obvious: one branch promotes the new set, the other leaves it pending, and each set finalizes its own.
 
