@@ -28,3 +28,7 @@ We then planted 25 one-line faults in the core and the voting rule. The tests mi
 A vote goes to the two nodes whose offers agreed, and also to any node that offers the block later. Otherwise the signer's own node would miss the vote whenever it is the slowest of three, and a vote would be lost with a node that dies before forwarding it.
 
 A route may be signed 8 times. A node that flaps would use them all before the slot in which forwarding nodes need one, so two are reserved for that slot.
+
+## Duplicate detection is slow
+
+On a four-node network we started a second copy of a signer on another node. It exited with status 3 about 20 slots after its fence. Both copies sign the same bytes within milliseconds, so one notices the other only when that one's vote wins the race through gossip. Meanwhile both signed the group's blocks, which were identical only because they were empty. Detection limits the damage and does not replace the rule of one signer for each group.
