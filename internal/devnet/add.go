@@ -26,7 +26,7 @@ func (n *Network) AddNodes(ctx context.Context, count int) (targets []Target, er
 		if count < 1 || count > maxNodeCount-firstIndex {
 			return fmt.Errorf("count=%d, expected 1 to %d", count, maxNodeCount-firstIndex)
 		}
-		placements, err := placeOnLoopback(count)
+		placements, err := PlaceOnLoopback(count)
 		if err != nil {
 			return err
 		}

@@ -67,7 +67,7 @@ func claimDirectory(directory *devnetdir.Directory) error {
 func planNodes(directory *devnetdir.Directory, options Options) (err error) {
 	placements := options.Placements
 	if len(placements) == 0 {
-		if placements, err = placeOnLoopback(options.NodeCount); err != nil {
+		if placements, err = PlaceOnLoopback(options.NodeCount); err != nil {
 			return err
 		}
 	}

@@ -100,7 +100,7 @@ func TestConcurrentDevnetsGetDisjointPorts(t *testing.T) {
 	results := make([][]Placement, 8)
 	var group sync.WaitGroup
 	for index := range results {
-		group.Go(func() { results[index], _ = placeOnLoopback(5) })
+		group.Go(func() { results[index], _ = PlaceOnLoopback(5) })
 	}
 	group.Wait()
 	ports := map[int]bool{}

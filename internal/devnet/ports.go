@@ -21,10 +21,10 @@ const (
 	portBlockCount = (32768 - firstPort) / nodeconfig.PortsPerNode
 )
 
-// placeOnLoopback allocates ports for nodeCount nodes. All of a user's devnets advance one cursor
+// PlaceOnLoopback allocates ports for nodeCount nodes. All of a user's devnets advance one cursor
 // through the range, so ports that are allocated but not yet bound are not allocated again
 // (journal/devnet-processes.md).
-func placeOnLoopback(nodeCount int) ([]Placement, error) {
+func PlaceOnLoopback(nodeCount int) ([]Placement, error) {
 	cursorPath := filepath.Join(os.TempDir(), fmt.Sprintf("puddlewick-ports-%d", os.Getuid()))
 	lock := flock.New(cursorPath)
 	if err := lock.Lock(); err != nil {

@@ -117,7 +117,7 @@ func TestFaultFileReachesTheProcess(t *testing.T) {
 	faultPath := network.GetDirectory().GetFaultPath(0, target.Process)
 	content, err := os.ReadFile(faultPath)
 	must(t, err)
-	if line := readLastLine(network.GetDirectory().GetLogPath(0, target.Process)); !strings.Contains(line, "--fault-file "+faultPath) || string(content) != `{"clock_offset_ms":-5,"censor_member":0}` {
+	if line := readExitCause(network.GetDirectory().GetLogPath(0, target.Process)); !strings.Contains(line, "--fault-file "+faultPath) || string(content) != `{"clock_offset_ms":-5,"censor_member":0}` {
 		t.Errorf("log=%q and fault file=%s, expected the flag and both faults", line, content)
 	}
 }
@@ -135,4 +135,21 @@ func FuzzReadLivePID(f *testing.F) {
 			t.Errorf("pid=%d and error=%v, expected a pid above 1 or an error", pid, err)
 		}
 	})
+}
+
+func TestOnlyAChainWithoutSignaturesIsAssumedSynced(t *testing.T) {
+	options, runOptions := newStubOptions(t, "alpha")
+	network := createNetwork(t, options, runOptions)
+	must(t, network.update(func(directory *devnetdir.Directory) error {
+		directory.GenesisTime = 1
+		return nil
+	}))
+	for _, expected := range []bool{true, false} {
+		must(t, network.StartAll(t.Context()))
+		must(t, network.StopAll())
+		if line := readExitCause(network.GetDirectory().GetLogPath(0, devnetdir.NodeProcess)); strings.Contains(line, "--assume-synced") != expected {
+			t.Errorf("SYNC-ROUND-2: log=%q, expected --assume-synced=%t", line, expected)
+		}
+		must(t, os.WriteFile(network.GetDirectory().GetSignatureLogPath(3), []byte("{}\n"), 0o644))
+	}
 }

@@ -1,17 +1,15 @@
 package devnet
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
@@ -27,7 +25,7 @@ const (
 // StartError reports processes that exited during start-up. All the others are running.
 type StartError struct {
 	Targets []Target
-	// FirstCause is the last log line of Targets[0], and FirstLogPath is its log.
+	// FirstCause is from the end of the log of Targets[0], and FirstLogPath is its log.
 	FirstCause, FirstLogPath string
 }
 
@@ -52,9 +50,8 @@ func (n *Network) StartAll(ctx context.Context, nodeFlags ...string) error {
 	if err := n.options.checkMachine(directory, directory.Network.Config, stoppedNodes); err != nil {
 		return err
 	}
-	// If the first start is later than genesis, no node would ever leave the syncing state (SYNC-ROUND-2).
-	_, err := os.Stat(directory.GetLogDirectory())
-	if errors.Is(err, fs.ErrNotExist) && !directory.IsDeployment && time.Now().Unix() >= int64(directory.GenesisTime) {
+	// Nodes that first start after genesis wait for a recent block, which nobody would propose (SYNC-ROUND-2).
+	if !directory.IsDeployment && time.Now().Unix() >= int64(directory.GenesisTime) && !hasAnySignature(directory) {
 		nodeFlags = append(nodeFlags, "--assume-synced")
 	}
 
@@ -78,6 +75,13 @@ func (n *Network) StartAll(ctx context.Context, nodeFlags ...string) error {
 		}
 	}
 	return n.checkRunning(slices.Concat(bootNodes, otherNodes, signers))
+}
+
+func hasAnySignature(directory *devnetdir.Directory) bool {
+	return slices.ContainsFunc(directory.Nodes, func(node devnetdir.Node) bool {
+		info, err := os.Stat(directory.GetSignatureLogPath(node.Index))
+		return err == nil && info.Size() > 0
+	})
 }
 
 // Start starts the targets that are not running, and returns without waiting for them. nodeFlags
@@ -214,24 +218,32 @@ func (n *Network) checkRunning(targets []Target) error {
 		return err
 	}
 	logPath := n.GetDirectory().GetLogPath(exited[0].Index, exited[0].Process)
-	return &StartError{Targets: exited, FirstCause: readLastLine(logPath), FirstLogPath: logPath}
+	return &StartError{Targets: exited, FirstCause: readExitCause(logPath), FirstLogPath: logPath}
 }
 
-// readLastLine returns the end of a log's last line, or the reason why it cannot.
-func readLastLine(path string) string {
-	const maxLineBytes = 1024
+// readExitCause returns a log's last line or, if that ends a stack trace, the trace's first line.
+func readExitCause(path string) string {
+	const maxTailBytes = 64 << 10
 	file, err := os.Open(path)
 	if err != nil {
 		return err.Error()
 	}
 	defer file.Close()
-	_, _ = file.Seek(-maxLineBytes, io.SeekEnd) // A shorter file is read from its start.
+	_, _ = file.Seek(-maxTailBytes, io.SeekEnd) // A shorter file is read from its start.
 	content, err := io.ReadAll(file)
 	if err != nil {
 		return err.Error()
 	}
-	content = bytes.TrimSpace(content)
-	return string(content[bytes.LastIndexByte(content, '\n')+1:])
+	lines := strings.Split(strings.TrimSpace(string(content)), "\n")
+	lastLine := lines[len(lines)-1]
+	if strings.HasPrefix(lastLine, "\t") {
+		for _, line := range slices.Backward(lines) {
+			if strings.HasPrefix(line, "panic: ") || strings.HasPrefix(line, "fatal error: ") {
+				return line
+			}
+		}
+	}
+	return lastLine
 }
 
 // pollUntil calls check until it reports true or an error, or ctx ends.

@@ -21,6 +21,8 @@ func (s Status) FormatSummary() string {
 	}
 	if !s.DoRootsAgree {
 		roots = "FINALIZED ROOTS DIFFER"
+	} else if !slices.ContainsFunc(s.Nodes, func(node NodeStatus) bool { return node.FinalizedStateRoot != types.Root{} }) {
+		roots = "no roots"
 	}
 	return fmt.Sprintf("%s | head %d | finalized %d | %d/%d ready | %s | %s transfers/s", clock, s.HeadSlot, s.FinalizedSlot, s.ReadyCount, len(s.Nodes), roots, rate)
 }
