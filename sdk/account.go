@@ -44,3 +44,28 @@ func (c *Client) getAccount(ctx context.Context, index uint64, query string) (Ac
 	result.Data.Finalized = result.Finalized
 	return *result.Data, err
 }
+
+// accountChunk is a chunk of CHECKPOINT-CHUNK-1, a tree of chunkDepth levels.
+type accountChunk []types.Account
+
+const chunkDepth = 12
+
+func (accountChunk) Limit() uint64 { return types.ChunkElements }
+
+// GetAccountChunk returns the accounts from chunkIndex * types.ChunkElements on, in the
+// state that has manifest. It checks them against the manifest (CHECKPOINT-3).
+func (c *Client) GetAccountChunk(ctx context.Context, state ID, manifest *types.StateManifest, chunkIndex uint64) ([]types.Account, error) {
+	if count := uint64(len(manifest.AccountChunkRoots)); chunkIndex >= count {
+		return nil, fmt.Errorf("%w: account chunk=%d, expected an index below %d", ErrNotFound, chunkIndex, count)
+	}
+	chunk, err := c.GetChunk(ctx, state, uint64(len(manifest.ValidatorChunkRoots))+chunkIndex)
+	if err != nil {
+		return nil, err
+	}
+	var accounts accountChunk
+	expectedCount, expectedRoot := min(manifest.AccountCount-chunkIndex*types.ChunkElements, types.ChunkElements), manifest.AccountChunkRoots[chunkIndex]
+	if ssz.Unmarshal(chunk, &accounts) != nil || uint64(len(accounts)) != expectedCount || ssz.Merkleize(ssz.GetLeaves(accounts), chunkDepth) != expectedRoot {
+		return nil, fmt.Errorf("CHECKPOINT-3: %s sent a wrong chunk, expected %d accounts with root=%s", c.baseURL, expectedCount, expectedRoot)
+	}
+	return accounts, nil
+}

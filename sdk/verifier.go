@@ -132,24 +132,12 @@ func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64)
 	if index >= manifest.AccountCount {
 		return Account{}, fmt.Errorf("%w: account=%d, but the checkpoint at slot=%d has %d accounts", ErrNotFound, index, header.Slot, manifest.AccountCount)
 	}
-	chunk, err := client.GetChunk(ctx, AtRoot(header.StateRoot), uint64(len(manifest.ValidatorChunkRoots))+chunkIndex)
+	accounts, err := client.GetAccountChunk(ctx, AtRoot(header.StateRoot), manifest, chunkIndex)
 	if err != nil {
 		return Account{}, err
 	}
-	var accounts accountChunk
-	expectedCount, expectedRoot := min(manifest.AccountCount-chunkIndex*types.ChunkElements, types.ChunkElements), manifest.AccountChunkRoots[chunkIndex]
-	if ssz.Unmarshal(chunk, &accounts) != nil || uint64(len(accounts)) != expectedCount || ssz.Merkleize(ssz.GetLeaves(accounts), chunkDepth) != expectedRoot {
-		return Account{}, fmt.Errorf("CHECKPOINT-3: %s sent a wrong chunk, expected %d accounts with root=%s", client.URL(), expectedCount, expectedRoot)
-	}
 	return newAccount(index, accounts[index%types.ChunkElements], header.Slot), nil
 }
-
-// accountChunk is a chunk of CHECKPOINT-CHUNK-1, a tree of chunkDepth levels.
-type accountChunk []types.Account
-
-const chunkDepth = 12
-
-func (accountChunk) Limit() uint64 { return types.ChunkElements }
 
 func newAccount(index uint64, account types.Account, slot uint64) Account {
 	return Account{

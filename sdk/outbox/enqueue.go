@@ -15,8 +15,12 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// lookupConcurrency is the number of account queries in flight.
-const lookupConcurrency = 8
+const (
+	// lookupConcurrency is the number of account queries in flight.
+	lookupConcurrency = 8
+	// minSendersPerChunk new senders cost about as many milliseconds in queries as their state chunk does.
+	minSendersPerChunk = 16
+)
 
 // Check does everything that Enqueue does, except storing the payments.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
@@ -110,10 +114,52 @@ func (o *Outbox) resolveSenders(ctx context.Context, batch []Payment, a *admissi
 	if err != nil {
 		return err
 	}
+	if err := o.resolveFromChunks(ctx, a.senders); err != nil {
+		o.options.Logger.Debug("querying the senders one by one", "error", err)
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(lookupConcurrency)
 	for account, s := range a.senders {
 		group.Go(func() error { return o.resolveSender(ctx, account, s) })
+	}
+	return group.Wait()
+}
+
+// resolveFromChunks reads many new senders from the finalized checkpoint's state. An account's
+// member never changes, and a key that has been rotated since is noticed when it is used.
+func (o *Outbox) resolveFromChunks(ctx context.Context, senders map[uint64]*sender) error {
+	accountsByChunk := map[uint64][]uint64{}
+	for account, s := range senders {
+		if !s.IsSender {
+			accountsByChunk[account/types.ChunkElements] = append(accountsByChunk[account/types.ChunkElements], account)
+		}
+	}
+	maps.DeleteFunc(accountsByChunk, func(_ uint64, accounts []uint64) bool { return len(accounts) < minSendersPerChunk })
+	if len(accountsByChunk) == 0 {
+		return nil
+	}
+	client := o.options.Nodes.GetCurrent()
+	checkpoint, err := client.GetFinalizedCheckpoint(ctx)
+	if err != nil {
+		return err
+	}
+	state := sdk.AtRoot(checkpoint.StateRoot)
+	manifest, err := client.GetManifest(ctx, state)
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(lookupConcurrency)
+	for chunkIndex, accounts := range accountsByChunk {
+		group.Go(func() error {
+			chunk, err := client.GetAccountChunk(ctx, state, manifest, chunkIndex)
+			for _, account := range accounts {
+				if s, offset := senders[account], account%types.ChunkElements; offset < uint64(len(chunk)) {
+					s.IsSender, s.Member, s.PublicKey = true, chunk[offset].Member, chunk[offset].PublicKey
+				}
+			}
+			return err
+		})
 	}
 	return group.Wait()
 }

@@ -7,10 +7,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"puddlewick.example/puddlewick/reference/types"
@@ -196,6 +198,27 @@ func TestKeyRotation(t *testing.T) {
 			if result.ID != before[index].ID {
 				f.t.Errorf("HOLD-4: id=%s, expected the same id=%s", result.ID, before[index].ID)
 			}
+		}
+	})
+}
+
+func TestManyNewSendersAreReadFromAChunk(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.RotateAccountKey(5) // After the checkpoint that the chunk is from.
+		f.advanceSlots(2)
+		var batch []outbox.Payment
+		for sender := range sdktest.AccountCount {
+			batch = append(batch, newPayments(uint64(sender), sender, 1)...)
+		}
+		var queryCount atomic.Int64
+		f.finalize(f.openThrough(f.newPath(), 0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.Contains(request.URL.Path, "/accounts/") {
+				queryCount.Add(1)
+			}
+			return f.RoundTrip(request)
+		})), batch)
+		if count := queryCount.Load(); count != 2 {
+			f.t.Errorf("%d account queries, expected one for the account count and one for the rotated key", count)
 		}
 	})
 }

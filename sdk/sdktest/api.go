@@ -48,6 +48,7 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /puddlewick/v1/states/{id}/manifest":       n.withSnapshot(serveManifest),
 		"GET /puddlewick/v1/states/{id}/chunks/{index}": n.withSnapshot(serveChunk),
 		"GET /puddlewick/v1/accounts/{index}":           n.withSnapshot(serveAccount),
+		"GET /puddlewick/v1/checkpoints/finalized":      n.serveCheckpoint,
 		"GET /puddlewick/v1/headers":                    n.serveHeaders,
 		"GET /puddlewick/v1/finality_proofs/{slot}":     n.serveRecord,
 		"GET /puddlewick/v1/handoffs":                   n.serveHandoffs,
@@ -198,6 +199,16 @@ func serveAccount(request *http.Request, snapshot transition.Snapshot, isFinaliz
 	data := toObject(ssz.JSON[types.Account]{Value: snapshot.State.Accounts[index]})
 	data["index"], data["slot"] = fmt.Sprint(index), fmt.Sprint(snapshot.Block.Header.Slot)
 	return wrapData(data, isFinalized)
+}
+
+func (n *Node) serveCheckpoint(*http.Request) any {
+	index := n.network.finalizedIndex
+	epoch := n.network.Config.Epoch(n.network.chain[index].Block.Header.Slot)
+	for n.network.chain[index].Block.Header.Slot > epoch*n.network.Config.SlotsPerEpoch {
+		index--
+	}
+	header := n.network.chain[index].Block.Header
+	return wrapData(sdk.Checkpoint{Epoch: epoch, Slot: header.Slot, BlockRoot: header.Root(), StateRoot: header.StateRoot}, true)
 }
 
 func (n *Node) serveHeaders(request *http.Request) any {

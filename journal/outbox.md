@@ -1,0 +1,47 @@
+# The outbox
+
+## Problem
+
+A bank must never pay one UETR twice, even if its outbox crashes, is restored from an old backup or runs in two copies. The chain has no index of UETRs, and a node's `transfer_not_found` proves nothing. The file's own records cannot be the guard, because in two of the three cases they are incomplete.
+
+## Options
+
+| Option | Why not, or why |
+|---|---|
+| Store UETR, nonce and signed bytes; resend the bytes | Right after a crash. After a restore it takes a fresh nonce for a UETR that is already paid. Not built. |
+| The same, and read the feed at start-up | The feed has only finalized transfers. One that is pending or included, for up to an epoch, is missed. Not built. |
+| Take the nonce and `previous_hash` from the head account, as the load generator does | It signs on top of transfers whose UETRs it has not seen. Not built. |
+| **Derive every transfer from a finalized tip and a queue** | Chosen. |
+
+For each sender the file has a *tip* (nonce and hash of the last finalized transfer that it has read) and a queue of payments. The tip moves only over a feed item whose nonce and `previous_hash` continue it, and the same transaction records that UETR and removes it from the queue. Transfer i is the i-th queued payment, chained on the tip. So every signature is valid only after a history in which the outbox has seen every UETR, and that history lacks this one.
+
+Consequences that were not planned:
+
+- There is no "signed" state, and no signature is stored. A lost race needs no code: the tip moves over the other copy's transfer and the chain is derived again. Key rotation is signing again.
+- With no expiry by default, the derivation is deterministic. A deleted outbox that imports the same file signs the very same transfers, so it continues at once instead of waiting for finality. An expiry relative to the clock would lose that.
+- Skipping feed history is always safe, because the tip cannot move over a gap. So a pruned node serves accounts that sent nothing in the pruned range, and only the others stop.
+- A node that alters or omits a feed item cannot cause a second payment: the hash is computed locally.
+- The fsync protects only against losing an accepted payment. Safety does not depend on it.
+
+Rejected shortcut: a UETR that the command has just generated needs no history, so the first `transfer send` could skip the feed. But the flag would have to die with the transaction, or a backup of it pays twice. One rule is worth one scan.
+
+A UETR is end-to-end, so a bank may receive a payment and pass it on under the same UETR. Records are therefore keyed by UETR and sender, and another sender is a conflict only if it is the same member's.
+
+## The store
+
+bbolt holds an exclusive lock while it is open, so one `transfer send --wait finalized` would block every other command for minutes. SQLite would allow sharing, at the price of a C build in every bank's program. The file is instead opened for each transaction.
+
+- bbolt splits pages only at the commit, so random inserts in one transaction are quadratic. Changes are buffered and written in key order. This is from its documentation and source, and the unsorted version was not timed.
+- bbolt has no checksums on values, so each has a CRC. Without it a flipped bit in a queued amount would be signed.
+- Wrong guess: that `recover` covers a damaged file. A truncated one gave SIGBUS through the memory map, which needs `debug.SetPanicOnFault`.
+
+## Tests
+
+They run in `testing/synctest` against a mock network with real blocks and signatures, so a wait of 200 slots takes no time. The random test interleaves three copies with crashes, restores of any backup, lost disks, reorgs and key rotations. It runs 24 seeds by default; 1,000 passed (`-run Random -seeds 1000`).
+
+| Mutation | Caught by |
+|---|---|
+| The tip moves over a gap | The random test and two others |
+| One finalized payment in five stays in the queue | The random test and three others |
+| Transfers that this file did not send are not recorded | The random test and three others |
+| A reorg does not reset the earlier `included` statuses | Nothing at first: payments still settled, with a stale block in the interim results. A test was added |
