@@ -160,7 +160,7 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 // startRound returns 0 if it has started a round, and otherwise the time to wait.
 func (m *Machine) startRound() time.Duration {
 	period, peers, now := &m.period, m.listUsablePeers(), m.getNow()
-	if m.ArePeersConfigured() && (!period.hasStatus || len(peers) == 0) {
+	if m.ArePeersConfigured() && len(peers) == 0 {
 		return m.config.Slots(1)
 	}
 	if now < period.nextRoundAt && !period.hasNewPeer {
@@ -209,7 +209,7 @@ func (m *Machine) findExit(finished *round) string {
 		return ""
 	case !types.IsOlder(view.Head.Header.Slot, m.Chain.GetClockSlot(), maxHeadLagSlots):
 		return "SYNC-ROUND-2: the head is recent"
-	case finished.HasImported || !m.Chain.Store.WasSynced() || !isAlone && finished.startedAt < m.period.firstStatusAt+m.config.Slots(1):
+	case finished.HasImported || !m.Chain.Store.WasSynced() || !isAlone && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
 		return ""
 	case slices.ContainsFunc(m.listUsablePeers(), func(peer *peerState) bool { return !peer.isSource && m.callsForFetch(peer) }):
 		return ""

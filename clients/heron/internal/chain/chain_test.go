@@ -1,0 +1,133 @@
+package chain_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+)
+
+func checkHead(t *testing.T, c *chain.Chain, expected *fixture.Node) {
+	t.Helper()
+	if view := c.GetView(); view.Head.Root != expected.Root || view.HeadState.Commit() != expected.Header.StateRoot {
+		t.Fatalf("head is %s at slot=%d, expected %s at slot=%d with its state", view.Head.Root, view.Head.Header.Slot, expected.Root, expected.Header.Slot)
+	}
+}
+
+func findInclusion(c *chain.Chain, sender, nonce uint64) *store.Inclusion {
+	reader := c.Store.NewTransferReader()
+	defer reader.Close()
+	return reader.Find(sender, nonce)
+}
+
+func flipByte(t *testing.T, fs vfs.FS, path string, offset int64) {
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	fixture.Check(t, err)
+	defer file.Close()
+	value := make([]byte, 1)
+	_, err = file.ReadAt(value, offset)
+	fixture.Check(t, err)
+	_, err = file.WriteAt([]byte{^value[0]}, offset)
+	fixture.Check(t, err)
+}
+
+// FC-FINAL-3 and NODE-STORE-2: a power loss after any import keeps what was reported or offered.
+func TestPowerLossKeepsFinalityAndTheSyncedHead(t *testing.T) {
+	network, random := fixture.NewNetwork(t, fixture.NewConfig(), 4), rand.New(rand.NewPCG(1, 1))
+	blocks := network.Extend(network.Genesis, 20, true, network.MakeTransfers(1, nil, 3, 5)...)
+	blocks = append(blocks, network.Extend(blocks[19], 20, false)...)
+	fs := vfs.NewCrashableMem()
+	c, syncedSlot := network.OpenChain(t, fs, chain.Options{}), uint64(0)
+	for index, block := range blocks {
+		fixture.Import(t, c, block)
+		if random.IntN(3) == 0 {
+			c.Store.Sync()
+			syncedSlot = block.Header.Slot
+		}
+		restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
+		view := restarted.GetView()
+		if view.Finalized.Root != c.GetView().Finalized.Root || view.Head.Header.Slot < syncedSlot {
+			t.Fatalf("after slot=%d: finalized slot=%d and head slot=%d, expected %d and at least %d",
+				block.Header.Slot, view.Finalized.Header.Slot, view.Head.Header.Slot, c.GetView().Finalized.Header.Slot, syncedSlot)
+		}
+		fixture.Import(t, restarted, blocks[view.Head.Header.Slot:index+1]...)
+		checkHead(t, restarted, block)
+	}
+}
+
+// NODE-STORE-4: a reorg deeper than every cache and snapshot replays from the finalized state.
+func TestDeepReorgMovesTheIndexAndBoundsSnapshots(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	orphaned, winning := network.MakeTransfers(1, nil, 3, 5), network.MakeTransfers(1, nil, 2, 7)
+	first, second := network.Extend(network.Genesis, 60, false, orphaned...), network.Extend(network.Genesis, 61, false, winning...)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.Import(t, c, slices.Concat(first, second[:60])...)
+	checkHead(t, c, first[59])
+	if inclusion := findInclusion(c, 1, 2); inclusion == nil || inclusion.Transfer != orphaned[2] {
+		t.Fatalf("nonce 2 is %+v, expected the first branch's transfer", inclusion)
+	}
+	fixture.Import(t, c, second[60])
+	checkHead(t, c, second[60])
+	if found, orphan := findInclusion(c, 1, 1), findInclusion(c, 1, 2); found == nil || found.Transfer != winning[1] || orphan != nil {
+		t.Fatalf("nonce 1 is %+v and nonce 2 is %+v, expected the second branch's transfer and none", found, orphan)
+	}
+	back := network.Extend(first[59], 2, false)
+	fixture.Import(t, c, back...)
+	checkHead(t, c, back[1])
+	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != orphaned[0] || len(c.Store.ListSnapshots()) > 4 {
+		t.Fatalf("nonce 0 is %+v with %d snapshots, expected the first branch's transfer and at most 4", inclusion, len(c.Store.ListSnapshots()))
+	}
+}
+
+func TestBranchCountIsBounded(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	var block *fixture.Node
+	for slot := range uint64(150) {
+		block = network.Propose(network.Genesis, slot+1, transition.Proposal{})
+		fixture.Check(t, c.Import(block.Block))
+	}
+	if checkHead(t, c, block); len(c.Store.ListTips()) > 65 {
+		t.Fatalf("tip count=%d, expected at most 65", len(c.Store.ListTips()))
+	}
+}
+
+// NODE-STORE-3
+func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 12, false)
+	c := network.OpenChain(t, fs, chain.Options{})
+	fixture.Import(t, c, blocks...)
+	c.Store.Sync()
+	damaged := fs.CrashClone(vfs.CrashCloneCfg{})
+	flipByte(t, damaged, "/node/states/000000000008-"+blocks[7].Root.String(), 1000)
+	flipByte(t, damaged, "/node/blocks/000000000000", int64(c.Store.GetEntry(blocks[5].Root).Offset))
+	restarted := network.OpenChain(t, damaged, chain.Options{})
+	checkHead(t, restarted, blocks[4])
+	fixture.Import(t, restarted, blocks[5:]...)
+	checkHead(t, restarted, blocks[11])
+}
+
+// NODE-STORE-5
+func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 60, true, network.MakeTransfers(1, nil, 1, 5)...)
+	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
+	fixture.Import(t, c, blocks...)
+	c.Store.Sync()
+	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
+	checkHead(t, c, blocks[59])
+	segments, _ := fs.List("/node/blocks")
+	if view := c.GetView(); view.Earliest.Header.Slot != 40 || c.NeedsBackfill(view) || len(segments) != 1 {
+		t.Fatalf("earliest slot=%d with segments %v, expected 40, no backfill and one segment", view.Earliest.Header.Slot, segments)
+	}
+	if c.FindBlockAtOrBefore(39) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 40 {
+		t.Fatal("history before slot 40 is reported as present, or the record of slot 40 is missing")
+	}
+}

@@ -1,0 +1,77 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+)
+
+const requiredKeys = "network-dir: network\ndatadir: /data\nnode-key: key\ncredential: credential\n"
+
+func parse(t *testing.T, file string, arguments ...string) (*Config, error) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	if err := os.WriteFile(path, []byte(file), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
+	c := Register(flags)
+	if err := flags.Parse(append(arguments, "--config-file", path)); err != nil {
+		t.Fatal(err)
+	}
+	return c, c.Complete(flags)
+}
+
+// NODE-FLAGS-1
+func TestFlagsOverrideTheFileAndPathsAreRelativeToIt(t *testing.T) {
+	c, err := parse(t, requiredKeys+"port: 1\ndirect-port: 2\nboot-nodes: []\n", "--port", "3")
+	if err != nil || c.Port != 3 || c.DirectPort != 2 || c.BootNodes == nil || c.DataDirectory != "/data" || c.NodeKeyPath != filepath.Join(filepath.Dir(c.configPath), "key") {
+		t.Fatalf("config=%+v, error=%v", c, err)
+	}
+}
+
+func TestBadSettingsNameTheirCause(t *testing.T) {
+	for line, expected := range map[string]string{
+		"colour: red": `line 5: key "colour" is unknown`, "port: 70000": `key "port"`, "retain-epochs: 1": "--retain-epochs=1",
+		"http-address: 192.0.2.1": "API-AUTH-1", "listen-address: 0.0.0.0": "--advertise-address", "wss-checkpoint: '0x00:1'": "--wss-checkpoint",
+	} {
+		if _, err := parse(t, requiredKeys+line); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s: error=%v, expected one with %q", line, err, expected)
+		}
+	}
+}
+
+func TestNodeKeyMustBePrivate(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "key")
+	if err := os.WriteFile(path, []byte(" 0X"+strings.Repeat("AB", 32)+"\r\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if key, err := ReadNodeKey(path); err != nil || key[0] != 0xab {
+		t.Fatalf("error=%v, expected the key", err)
+	}
+	if err := os.Chmod(path, 0o640); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := ReadNodeKey(path); err == nil {
+		t.Fatal("a key that its group can read was accepted")
+	}
+}
+
+func FuzzParsers(f *testing.F) {
+	for _, seed := range []string{requiredKeys, strings.Repeat("00", 121), "0x" + strings.Repeat("00", 32) + "@[::1]:9000"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		flags := pflag.NewFlagSet("test", pflag.ContinueOnError)
+		Register(flags)
+		_ = applyFile(flags, []byte(text), "/")
+		if credentials, err := parseCredentials(text); err == nil && len(credentials) == 0 {
+			t.Fatalf("text=%q gave no credential and no error", text)
+		}
+		if records, err := ParseBootNodes([]string{text}); err == nil && !strings.Contains(text, string(records[0].PeerAddress)) {
+			t.Fatalf("text=%q gave address=%q", text, records[0].PeerAddress)
+		}
+	})
+}

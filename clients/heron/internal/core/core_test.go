@@ -1,0 +1,229 @@
+package core
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// testNode is a core whose requests are function calls.
+type testNode struct {
+	*Core
+	network *fixture.Network
+	peers   []*testNode
+	// corruptedKind is the kind of request whose responses this node damages.
+	corruptedKind byte
+	mutex         sync.Mutex
+	banned        []types.EdKey
+}
+
+func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
+	n := &testNode{network: network, peers: peers}
+	n.Core = New(Options{Chain: network.OpenChain(t, vfs.NewMem(), options), Environment: n, PoolTransfers: 100})
+	fixture.Import(t, n.Chain, blocks...)
+	return n
+}
+
+func (n *testNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
+	server := n.peers[peer[0]]
+	return server.ServeRequest(kind, payload, func(data []byte) error {
+		if data = slices.Clone(data); kind == server.corruptedKind {
+			data[len(data)/2]++
+		}
+		return handle(data)
+	})
+}
+
+func (n *testNode) Ban(peer types.EdKey, _ error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.banned = append(n.banned, peer)
+}
+
+func (n *testNode) ArePeersConfigured() bool                      { return len(n.peers) > 0 }
+func (*testNode) Publish(string, []byte)                          {}
+func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
+func (*testNode) OnFailedBlock()                                  {}
+func (*testNode) OnStateChange()                                  {}
+func (*testNode) OnMessage(string, *gossip.Message, any)          {}
+
+// runSlots receives the peers' statuses and runs all tasks, for slotCount slots.
+func (n *testNode) runSlots(slotCount int) {
+	for slot := range slotCount {
+		if slot > 0 {
+			n.network.Clock.Advance(n.Config.Slots(1))
+		}
+		for index, peer := range n.peers {
+			n.Sync.NoteStatus(types.EdKey{byte(index)}, peer.BuildStatus(), false)
+		}
+		n.Sync.Tick()
+		n.RunSlotDuties()
+		for task, _ := n.Sync.NextTask(); task != nil; task, _ = n.Sync.NextTask() {
+			n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
+		}
+	}
+}
+
+func (n *testNode) backfill() {
+	for n.Fetcher.RunBackfill(context.Background(), 0) {
+	}
+}
+
+func (n *testNode) check(t *testing.T, expectedState syncer.State, expectedHead *fixture.Node) {
+	t.Helper()
+	if actual, head := n.Sync.GetState(), n.Chain.GetView().Head; actual != expectedState || head.Root != expectedHead.Root {
+		t.Fatalf("state=%s with head slot=%d, expected %s with slot=%d", actual, head.Header.Slot, expectedState, expectedHead.Header.Slot)
+	}
+}
+
+// SYNC-JUMP-2 and SYNC-BACKFILL-1: a lying server costs a retry, whatever it lies about.
+func TestJoinPastALyingServerThenBackfill(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	transfers := network.MakeTransfers(1, nil, 1, 5)
+	blocks := network.Extend(network.Genesis, 21, true, transfers...)
+	liar, honest := newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)
+	for _, kind := range []byte{2, 3, 4, 6} {
+		liar.corruptedKind = kind
+		joiner := newTestNode(t, network, chain.Options{}, nil, liar, honest)
+		joiner.runSlots(1)
+		joiner.check(t, syncer.Ready, blocks[20])
+		ids := []types.TransferID{fixture.GetID(&transfers[0])}
+		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != "history_unavailable" || !slices.Equal(joiner.banned, []types.EdKey{{0}}) {
+			t.Fatalf("kind=%d: status error=%v with %d bans, expected history_unavailable and a ban of the liar", kind, status.Err, len(joiner.banned))
+		}
+		joiner.backfill()
+		if status := joiner.Pool.GetStatuses(ids, nil)[0]; status.Stage != pool.StageFinalized || joiner.Chain.GetView().Earliest.Header.Slot != 0 {
+			t.Fatalf("kind=%d: status=%+v after the backfill, expected a finalized one", kind, status)
+		}
+	}
+}
+
+func TestNodeOnAnUnbridgeableBranchJumpsAndKeepsItsTransfers(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	transfers := network.MakeTransfers(1, nil, 2, 5)
+	blocks, minority := network.Extend(network.Genesis, 45, true), network.Extend(network.Genesis, 45, false, transfers...)
+	pruned := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks)
+	n := newTestNode(t, network, chain.Options{}, minority, pruned)
+	n.Pool.Submit(transfers)
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[44])
+	if count := n.Pool.GetQueuedCount(); count != 2 || n.Chain.FindInTree(minority[44].Root) != nil {
+		t.Fatalf("queued count=%d, expected 2 and no block of the old branch", count)
+	}
+}
+
+// SYNC-ROUND-2 and SYNC-RETURN-1
+func TestReadinessWithAnOldHead(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 3, true)
+	network.Clock.Advance(network.Rules.Config.Slots(10))
+	n := newTestNode(t, network, chain.Options{}, nil, newTestNode(t, network, chain.Options{}, blocks))
+	n.runSlots(3)
+	n.check(t, syncer.Syncing, blocks[2]) // It has never been synced.
+	n.Chain.Store.MarkSynced()
+	n.runSlots(2)
+	n.check(t, syncer.Ready, blocks[2])
+	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
+	n.check(t, syncer.Syncing, blocks[2])
+	n.runSlots(1)
+	n.check(t, syncer.Syncing, blocks[2]) // Exit (b) waits for a slot.
+	n.runSlots(2)
+	n.check(t, syncer.Ready, blocks[2])
+	n.Sync.RemovePeer(types.EdKey{})
+	n.Sync.Tick()
+	n.check(t, syncer.Syncing, blocks[2])
+}
+
+// SYNC-PIN-1
+func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 21, true)
+	server := newTestNode(t, network, chain.Options{}, blocks)
+	n := newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}, nil, server)
+	n.runSlots(1)
+	if n.check(t, syncer.Syncing, blocks[20]); n.BuildStatus().FinalizedBoundary != 0 {
+		t.Fatal("the status reports finality before the pin is established")
+	}
+	n.backfill()
+	n.runSlots(2)
+	n.check(t, syncer.Ready, blocks[20])
+	defer func() {
+		if recover() == nil {
+			t.Fatal("a wrong pin is not fatal")
+		}
+	}()
+	newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[6].Root, Epoch: 1}}, blocks)
+}
+
+// FC-DIVERGE-2 and FC-DIVERGE-3
+func TestDivergenceAndRecovery(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 6, true)
+	n := newTestNode(t, network, chain.Options{}, blocks[:2], newTestNode(t, network, chain.Options{}, blocks))
+	n.Chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
+	n.runSlots(2)
+	n.check(t, syncer.Diverged, blocks[1])
+	if files, _ := n.Chain.Store.FS.List("/node/diverged/" + blocks[2].Root.String()); len(files) != 3 || len(n.banned) != 0 {
+		t.Fatalf("saved files=%v with %d bans, expected 3 files and no ban", files, len(n.banned))
+	}
+	n.Chain.Rules.DistortStateRoot = nil
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[5])
+}
+
+// SYNC-HOLD-1, then AGG-1 to AGG-4
+func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 2, true)
+	n := newTestNode(t, network, chain.Options{}, nil)
+	verify := n.Chain.Rules.BLS.VerifyChecks
+	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding(), verify); rule.GetCode(err) != "unknown_parent" {
+		t.Fatalf("error=%v, expected unknown_parent", err)
+	}
+	n.ImportAccepted(blocks[0].Block)
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[1])
+	// For slot 2, group 0 has turn 0 in subnet 0, and group 3 has turn 1 in subnet 1.
+	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 0), nil))
+	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 3), nil))
+	_, err := n.ValidateGossip(types.EdKey{}, "vote_0", ssz.Marshal(network.MakeVote(blocks[1], 2)), verify)
+	fixture.Check(t, err)
+	due, wait := n.Gossip.Votes.TakeDueAggregates()
+	if len(due) != 1 || due[0].Subnet != 0 || wait != n.Config.Slots(1)/12 || n.Chain.GetView().Finalized.Root != blocks[0].Root {
+		t.Fatalf("%d aggregates are due and the next in %s, expected subnet 0's, two steps, and slot 1 finalized", len(due), wait)
+	}
+	network.Clock.Advance(wait)
+	if due, _ = n.Gossip.Votes.TakeDueAggregates(); len(due) != 1 || due[0].Certificate.Commit.Bits.Count() != 1 {
+		t.Fatalf("%d aggregates are due, expected subnet 1's with one signer", len(due))
+	}
+}
+
+func FuzzServeRequest(f *testing.F) {
+	network := fixture.NewNetwork(f, fixture.NewConfig(), 1)
+	n := &testNode{}
+	n.Core = New(Options{Chain: network.OpenChain(f, vfs.NewMem(), chain.Options{}), Environment: n})
+	fixture.Import(f, n.Chain, network.Extend(network.Genesis, 11, true)...)
+	for kind := range byte(10) {
+		f.Add(kind, []byte{})
+		f.Add(kind, append(network.Genesis.Header.StateRoot[:], 36, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0))
+	}
+	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
+		if err := n.ServeRequest(kind, payload, func([]byte) error { return nil }); err != nil && GetResponseKind(err) == 3 {
+			t.Fatalf("kind=%d gave the server error %v", kind, err)
+		}
+	})
+}

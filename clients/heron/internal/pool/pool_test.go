@@ -1,0 +1,212 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+type testPool struct {
+	*Pool
+	*fixture.Network
+	t  *testing.T
+	fs *vfs.MemFS
+}
+
+func newTestPool(t *testing.T, capacity int) *testPool {
+	p := &testPool{Network: fixture.NewNetwork(t, fixture.NewConfig(), 8), t: t, fs: vfs.NewCrashableMem()}
+	p.Pool = New(p.OpenChain(t, p.fs, chain.Options{}), capacity)
+	return p
+}
+
+func (p *testPool) losePower() {
+	p.fs = p.fs.CrashClone(vfs.CrashCloneCfg{})
+	p.Pool = New(p.OpenChain(p.t, p.fs, chain.Options{}), p.capacity)
+}
+
+func (p *testPool) importBlocks(blocks ...*fixture.Node) {
+	for _, block := range blocks {
+		fixture.Import(p.t, p.chain, block)
+		p.ReleaseFinalized()
+	}
+}
+
+func (p *testPool) checkStatuses(statuses []Status, expected ...string) {
+	p.t.Helper()
+	var actual []string
+	for _, status := range statuses {
+		name := [...]string{"pending", "included", "finalized", "superseded"}[status.Stage]
+		if status.Err != nil {
+			name = rule.GetCode(status.Err)
+		} else if status.IsStale {
+			name = "stale"
+		}
+		actual = append(actual, name)
+	}
+	if !slices.Equal(actual, expected) {
+		p.t.Fatalf("statuses=%v, expected %v", actual, expected)
+	}
+}
+
+func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
+	var ids []types.TransferID
+	for i := range transfers {
+		ids = append(ids, fixture.GetID(&transfers[i]))
+	}
+	return p.GetStatuses(ids, nil)
+}
+
+func (p *testPool) checkSelected(expected []types.SignedTransfer) {
+	p.t.Helper()
+	var proposal transition.Proposal
+	if p.SelectTransfers(p.chain.GetView().HeadState, 0, func(uint64) bool { return false }, &proposal); !slices.Equal(proposal.Transfers, expected) {
+		p.t.Fatalf("selected %d transfers, expected %d others", len(proposal.Transfers), len(expected))
+	}
+}
+
+func (p *testPool) resign(transfer types.SignedTransfer, keyName string, edit func(*types.Transfer)) types.SignedTransfer {
+	edit(&transfer.Transfer)
+	transfer.Signature = fixture.Sign(p.GetKey(keyName, transfer.Transfer.Sender), p.Rules.Domains.Transfer, &transfer.Transfer)
+	return transfer
+}
+
+func TestSubmissionChecks(t *testing.T) {
+	p := newTestPool(t, 6)
+	own := p.MakeTransfers(1, nil, 4, 5)
+	forged := own[1]
+	forged.Signature[0]++
+	p.checkStatuses(p.Submit([]types.SignedTransfer{
+		p.MakeTransfers(8, nil, 1, 5)[0], own[0], own[0], forged, p.MakeTransfers(1, nil, 1, 6)[0], own[2],
+		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.Recipient = 8 }),
+		p.resign(own[1], "account", func(transfer *types.Transfer) { transfer.PreviousHash[0]++ }),
+		own[1], own[2], own[3], p.MakeTransfers(2, nil, 1, 5)[0],
+	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap", "unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
+}
+
+// HOLD-1 and HOLD-2
+func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
+	p := newTestPool(t, 100)
+	own := p.MakeTransfers(1, nil, 3, 5)
+	p.checkStatuses(p.Submit(own), "pending", "pending", "pending")
+	p.losePower()
+	p.checkSelected(own)
+	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:2]...)...)
+	p.checkStatuses(p.query(own...), "included", "included", "pending")
+	p.checkSelected(own[2:])
+	branch := p.Extend(p.Genesis, 2, false)
+	p.importBlocks(branch...)
+	p.checkSelected(own)
+	p.importBlocks(p.Extend(branch[1], 3, true, own...)...)
+	p.losePower()
+	p.ReleaseFinalized()
+	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...), "finalized", "finalized", "nonce_reused")
+	cursor := p.chain.Store.NewHeldCursor()
+	defer cursor.Close()
+	if held := cursor.Seek(types.TransferID{}); held != nil {
+		t.Fatalf("transfer %+v is still held, expected none", held.GetID())
+	}
+}
+
+// HOLD-2: what a reorg returns past the limit is read from disk as the queue drains.
+func TestReorgPastTheLimitLosesNothing(t *testing.T) {
+	p := newTestPool(t, 4)
+	own, parent := p.MakeTransfers(1, nil, 7, 5), p.Genesis
+	for part := range slices.Chunk(own[:6], 2) {
+		p.checkStatuses(p.Submit(part), "pending", "pending")
+		parent = p.Extend(parent, 1, false, part...)[0]
+		p.importBlocks(parent)
+	}
+	branch := p.Extend(p.Genesis, 4, false)
+	p.importBlocks(branch...)
+	p.checkSelected(own[:4])
+	p.checkStatuses(p.Submit(own[5:]), "pending", "pool_full")
+	p.importBlocks(p.Extend(branch[3], 1, false, own[:3]...)...)
+	p.checkSelected(own[3:6])
+}
+
+// HOLD-3
+func TestFinalizedCompetitorSupersedesTheWholeChain(t *testing.T) {
+	p := newTestPool(t, 100)
+	own, competitor := p.MakeTransfers(1, nil, 3, 5), p.MakeTransfers(1, nil, 2, 6)
+	p.Submit(own)
+	blocks := p.Extend(p.Genesis, 3, true, competitor[0])
+	p.importBlocks(blocks[0])
+	p.checkStatuses(p.query(own...), "pending", "pending", "pending")
+	p.checkSelected(nil)
+	p.importBlocks(blocks[1:]...)
+	p.checkStatuses(p.query(append(own, competitor...)...), "superseded", "superseded", "superseded", "finalized", "transfer_not_found")
+	p.checkStatuses(p.Submit(competitor[1:]), "pending")
+	p.checkSelected(competitor[1:])
+}
+
+// HOLD-4
+func TestKeyRotationMakesTransfersStaleUntilTheyAreSignedAgain(t *testing.T) {
+	p := newTestPool(t, 100)
+	own := p.MakeTransfers(1, nil, 2, 5)
+	p.Submit(own)
+	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
+	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
+	rotation := p.Propose(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
+	p.importBlocks(rotation)
+	p.checkStatuses(p.query(own...), "stale", "stale")
+	if unverified := p.ListUnverified(rotation.State, own); len(unverified) != 2 {
+		t.Fatalf("unverified=%v, expected both transfers under the new key", unverified)
+	}
+	resigned := p.resign(own[0], "rotated", func(*types.Transfer) {})
+	p.checkStatuses(p.Submit([]types.SignedTransfer{own[0], resigned}), "bad_signature", "pending")
+	p.checkStatuses(p.query(own...), "pending", "stale")
+	p.checkSelected([]types.SignedTransfer{resigned})
+}
+
+// FORWARD-3 to FORWARD-5
+func TestForwardingIsIncrementalVerifiedAndFair(t *testing.T) {
+	p := newTestPool(t, 100)
+	bulk, other := p.MakeTransfers(1, nil, 30, 5), p.MakeTransfers(2, nil, 3, 5)
+	p.Submit(bulk[:2])
+	sent := p.AppendUnsent(nil, 1)
+	p.Submit(bulk[2:])
+	if sent = p.AppendUnsent(sent, 1); !slices.Equal(sent, bulk[:16]) || !slices.Equal(p.AppendUnsent(nil, 2), sent) {
+		t.Fatalf("sent %d transfers, expected the first 16 once for each slot", len(sent))
+	}
+	other[2].Signature[0]++
+	p.ReceiveBatch(types.EdKey{}, &wire.TransferBatch{Slot: 3, Transfers: other})
+	p.checkSelected(bulk[:16])
+	p.ReceiveBatch(types.EdKey{}, &wire.TransferBatch{Slot: 1, Transfers: other})
+	p.checkSelected(slices.Concat(other[:2], bulk[:14]))
+	if unverified := p.ListUnverified(p.Genesis.State, slices.Concat(other, bulk)); !slices.Equal(unverified, []int{2}) {
+		t.Fatalf("unverified=%v, expected only the forged transfer", unverified)
+	}
+	p.Clock.Advance(p.Rules.Config.Slots(3))
+	p.Update()
+	p.checkSelected(bulk[:16])
+}
+
+func TestShareEvenlyEqualsRoundRobin(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 2000 {
+		counts, limit := make([]int, 1+random.IntN(6)), random.IntN(25)
+		for i := range counts {
+			counts[i] = random.IntN(9)
+		}
+		expected, firstIndex := make([]int, len(counts)), random.IntN(len(counts))
+		for turn, takenCount := 0, 0; turn < 9*len(counts) && takenCount < limit; turn++ {
+			if index := (firstIndex + turn) % len(counts); expected[index] < counts[index] {
+				expected[index]++
+				takenCount++
+			}
+		}
+		if shareEvenly(counts, limit, firstIndex); !slices.Equal(counts, expected) {
+			t.Fatalf("limit=%d: shares=%v, expected %v", limit, counts, expected)
+		}
+	}
+}
