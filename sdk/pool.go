@@ -19,8 +19,8 @@ type Pool struct {
 	clients     []*Client
 	current     atomic.Int64
 	genesisRoot types.Root
-	// isChainChecked[i] is set from a successful check of node i until its next failure.
-	isChainChecked []atomic.Bool
+	// isChecked[i] is set from when node i was found ready until its next failure.
+	isChecked []atomic.Bool
 }
 
 // NewPool returns a pool of the nodes at nodeURLs, in order of preference.
@@ -28,7 +28,7 @@ func NewPool(nodeURLs []string, options Options) (*Pool, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("no node URL, expected at least one")
 	}
-	pool := &Pool{genesisRoot: options.GenesisRoot, isChainChecked: make([]atomic.Bool, len(nodeURLs))}
+	pool := &Pool{genesisRoot: options.GenesisRoot, isChecked: make([]atomic.Bool, len(nodeURLs))}
 	for _, nodeURL := range nodeURLs {
 		client, err := NewClient(nodeURL, options)
 		if err != nil {
@@ -52,23 +52,31 @@ func (p *Pool) Close() {
 	}
 }
 
-// Call runs call on each node in turn until it returns nil. If all fail, it
-// returns the first error of each kind, joined. A rate limit is returned at
-// once: it is the member's, not a failure of the node.
+// Call runs call on each node in turn until it returns nil. Nodes that are not ready come
+// last: they answer for finalized data, but theirs may be old. If all fail, it returns the
+// first error of each kind. A rate limit is returned at once: it is the member's, not a
+// failure of the node.
 func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (result T, err error) {
 	var failures nodeFailures
+	var postponed []int
 	isKindSeen := map[string]bool{}
 	first := int(p.current.Load())
-	for offset := range p.clients {
-		index := (first + offset) % len(p.clients)
-		if err = p.checkChain(ctx, index); err == nil {
+	for attempt := 0; attempt < len(p.clients)+len(postponed); attempt++ {
+		index, isReady := (first+attempt)%len(p.clients), false
+		if attempt >= len(p.clients) {
+			index, err = postponed[attempt-len(p.clients)], nil
+		} else if isReady, err = p.checkNode(ctx, index); err == nil && !isReady {
+			postponed = append(postponed, index)
+			continue
+		}
+		if err == nil {
 			result, err = call(p.clients[index])
 		}
 		if err == nil {
 			p.current.CompareAndSwap(int64(first), int64(index))
 			return result, nil
 		}
-		p.isChainChecked[index].Store(false)
+		p.isChecked[index].Store(false)
 		if ctx.Err() != nil || errors.Is(err, ErrRateLimited) {
 			return result, err
 		}
@@ -79,16 +87,31 @@ func Call[T any](ctx context.Context, p *Pool, call func(*Client) (T, error)) (r
 	return result, failures
 }
 
-func (p *Pool) checkChain(ctx context.Context, index int) error {
-	if p.genesisRoot == (types.Root{}) || p.isChainChecked[index].Load() {
-		return nil
+// checkNode refuses a node of another chain.
+func (p *Pool) checkNode(ctx context.Context, index int) (isReady bool, err error) {
+	if p.isChecked[index].Load() {
+		return true, nil
 	}
-	genesis, err := p.clients[index].GetGenesis(ctx)
-	if err == nil && genesis.Root != p.genesisRoot {
-		err = fmt.Errorf("%s: %w: genesis_root=%s, expected %s", p.clients[index].URL(), ErrWrongChain, genesis.Root, p.genesisRoot)
+	client := p.clients[index]
+	if p.genesisRoot != (types.Root{}) {
+		genesis, err := client.GetGenesis(ctx)
+		if err != nil {
+			return false, err
+		}
+		if genesis.Root != p.genesisRoot {
+			return false, fmt.Errorf("%s: %w: genesis_root=%s, expected %s", client.URL(), ErrWrongChain, genesis.Root, p.genesisRoot)
+		}
 	}
-	p.isChainChecked[index].Store(err == nil)
-	return err
+	isReady = true
+	if len(p.clients) > 1 {
+		status, err := client.GetSyncStatus(ctx)
+		if err != nil {
+			return false, err
+		}
+		isReady = status.State == NodeReady
+	}
+	p.isChecked[index].Store(isReady)
+	return isReady, nil
 }
 
 // GetGenesisRoot returns Options.GenesisRoot.

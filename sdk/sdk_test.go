@@ -196,6 +196,18 @@ func TestWaitingOutlastsFailures(t *testing.T) {
 	})
 }
 
+func TestPoolPrefersAReadyNode(t *testing.T) {
+	network := sdktest.NewNetwork(1, 2)
+	network.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: true})
+	for _, expected := range []*sdktest.Node{network.Nodes[1], network.Nodes[0]} {
+		pool := network.NewPool(0, network)
+		if _, err := pool.GetAccount(t.Context(), 0); err != nil || pool.GetCurrent().URL() != expected.URL() {
+			t.Errorf("node=%s and error=%v, expected an answer of %s", pool.GetCurrent().URL(), err, expected.URL())
+		}
+		network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
+	}
+}
+
 func TestPoolRefusesAnotherChain(t *testing.T) {
 	_, err := sdktest.NewNetwork(1, 2).NewPool(0, sdktest.NewNetwork(2, 2)).GetAccount(t.Context(), 0)
 	if !errors.Is(err, sdk.ErrWrongChain) || !sdk.IsPermanent(err) {

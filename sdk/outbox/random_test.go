@@ -85,10 +85,10 @@ func (s *schedule) runStep() {
 func (s *schedule) sendUntilCrash(path string) {
 	ctx, crash := context.WithTimeout(s.t.Context(), 3*time.Second)
 	defer crash()
-	postsLeft := s.random.IntN(6)
+	postsLeft, isEnqueueing := s.random.IntN(6), true
 	box := s.openThrough(path, s.random.IntN(len(s.Nodes)), sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
-		// Account queries run concurrently, so they do not draw.
-		if !strings.Contains(request.URL.Path, "/accounts/") && !strings.HasSuffix(request.URL.Path, "/genesis") && s.random.IntN(12) == 0 {
+		// Enqueue queries accounts concurrently, so only its feed requests draw.
+		if (strings.Contains(request.URL.Path, "/transfers") || !isEnqueueing) && s.random.IntN(12) == 0 {
 			s.Advance()
 		}
 		response, err := s.RoundTrip(request)
@@ -111,6 +111,7 @@ func (s *schedule) sendUntilCrash(path string) {
 		}
 		return
 	}
+	isEnqueueing = false
 	results, _ := box.Deliver(ctx, batch, pickElement(s.random, []outbox.Stage{outbox.StageAcknowledged, outbox.StageFinalized}), nil)
 	s.reported = append(s.reported, slices.DeleteFunc(results, func(result outbox.Result) bool { return !result.Finalized })...)
 }
