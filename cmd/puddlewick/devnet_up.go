@@ -112,7 +112,7 @@ func openOrCreateDevnet(command *cobra.Command, flags *devnetFlags, options devn
 	})
 	fmt.Fprintf(command.OutOrStdout(), "Resuming the chain in %s.\n", flags.path)
 	if len(ignoredFlags) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "It keeps its own parameters; %s apply only to a new directory.\n", strings.Join(ignoredFlags, ", "))
+		fmt.Fprintf(command.ErrOrStderr(), "It keeps its own parameters, and ignores: %s\n", strings.Join(ignoredFlags, ", "))
 	}
 	return network, nil
 }

@@ -70,7 +70,7 @@ func (o RunOptions) checkMachine(directory *devnetdir.Directory, config types.Co
 	return checkResources(directory, config, len(newNodes), resources{coreCount: runtime.NumCPU(), memoryBytes: memoryBytes})
 }
 
-// checkResources compares the machine with lower bounds for an idle network (journal/devnet-processes.md).
+// checkResources compares the machine with estimates for an idle network (journal/devnet-processes.md).
 func checkResources(directory *devnetdir.Directory, config types.Config, newNodeCount int, available resources) error {
 	const advice = "; --skip-resource-check starts it anyway"
 	bytesPerNode := 60<<20 + 130*(directory.AccountCount+directory.ValidatorCount)

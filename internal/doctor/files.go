@@ -92,7 +92,11 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 			err = credential.Verify(signed, credential.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
 		}
 		if err == nil {
-			return e.checkExpiry(check, advice, time.Unix(int64(min(signed.Credential.ExpiryTime, types.MaxSlot)), 0))
+			finding := e.checkExpiry(check, advice, time.Unix(int64(min(signed.Credential.ExpiryTime, types.MaxSlot)), 0))
+			if e.core == nil {
+				finding.Message += "; without the node, nothing else was checked"
+			}
+			return finding
 		}
 	}
 	return newFinding(check, Failure, advice, "%s: %v", credentialPath, err)

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	requestTimeout   = 2 * time.Second
+	requestTimeout   = 5 * time.Second
 	concurrentPolls  = 128
 	rateWindowSlots  = 5
 	stateStopped     = "stopped"
