@@ -246,9 +246,10 @@ func (r *request) writeError(status int, err error) {
 	if rejection := rule.GetError(err); status != http.StatusInternalServerError {
 		body["error"], body["message"] = rejection.Code, rejection.Detail
 	}
-	if status == http.StatusTooManyRequests || status == http.StatusServiceUnavailable {
+	switch status {
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		r.writer.Header().Set("Retry-After", "1")
-	} else if status == http.StatusUnauthorized {
+	case http.StatusUnauthorized:
 		r.writer.Header().Set("WWW-Authenticate", "Bearer")
 	}
 	r.writeJSON(status, body)

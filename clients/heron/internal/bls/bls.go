@@ -3,6 +3,7 @@ package bls
 
 import (
 	"crypto/rand"
+	"slices"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -134,12 +135,19 @@ func (m Message) verifyBatch(keys []*PublicKey, signatures []*Signature, indices
 		signaturePoints.Mult(coefficients, 8*coefficientBytes).ToAffine())
 }
 
-// Verify checks an encoded signature over message.
-func Verify(key *PublicKey, message []byte, signature *[96]byte) bool {
-	return HashMessage(message, SignatureTag).Verify(key, ParseSignature(signature))
-}
-
-// VerifyPossession checks that encodedKey is valid and that proof is its proof of possession.
-func VerifyPossession(encodedKey *[48]byte, proof *[96]byte) bool {
-	return HashMessage(encodedKey[:], PossessionTag).Verify(ParsePublicKey(encodedKey), ParseSignature(proof))
+// VerifyPossessions checks in one batch that each of at least one valid key has its proof of
+// possession. It uses all cores.
+func VerifyPossessions(keys []*PublicKey, proofs []*Signature) bool {
+	if slices.Contains(keys, nil) || slices.Contains(proofs, nil) {
+		return false
+	}
+	messages := make([]blst.Message, len(keys))
+	for i, key := range keys {
+		messages[i] = key.Compress()
+	}
+	return new(Signature).MultipleAggregateVerify(proofs, false, keys, false, messages, []byte(PossessionTag), func(coefficient *blst.Scalar) {
+		var random [32]byte
+		_, _ = rand.Read(random[:]) // Read never fails.
+		coefficient.FromBEndian(random[:])
+	}, 8*coefficientBytes)
 }

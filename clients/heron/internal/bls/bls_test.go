@@ -55,7 +55,7 @@ func TestPublicVectors(t *testing.T) {
 			for _, key := range in.Pubkeys {
 				keys = append(keys, ParsePublicKey((*[48]byte)(key)))
 			}
-			return Verify(SumKeys(keys), in.Message, (*[96]byte)(in.Signature)) == expected
+			return HashMessage(in.Message, SignatureTag).Verify(SumKeys(keys), ParseSignature((*[96]byte)(in.Signature))) == expected
 		})
 	}
 	runVectors(t, "deserialization_G1", func(name string, in input, expected bool) bool {
@@ -93,6 +93,19 @@ func TestVerifyEachFindsSwappedAndInvalidSignatures(t *testing.T) {
 	expected := []bool{true, false, false, true, false, true, false}
 	if actual := HashMessage([]byte("vote"), SignatureTag).VerifyEach(keys, signatures); !slices.Equal(actual, expected) {
 		t.Fatalf("results=%v, expected %v", actual, expected)
+	}
+}
+
+func TestVerifyPossessionsRejectsSwappedProofs(t *testing.T) {
+	var keys []*PublicKey
+	var proofs []*Signature
+	for i := range 3 {
+		secret := blst.KeyGen(append(make([]byte, 32), byte(i)))
+		keys = append(keys, new(PublicKey).From(secret))
+		proofs = append(proofs, new(Signature).Sign(secret, keys[i].Compress(), []byte(PossessionTag)))
+	}
+	if !VerifyPossessions(keys, proofs) || VerifyPossessions(keys, []*Signature{proofs[0], proofs[2], proofs[1]}) || VerifyPossessions(keys[:1], []*Signature{{}}) {
+		t.Fatal("expected only the proofs in their own order to verify")
 	}
 }
 

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -19,8 +20,10 @@ const (
 	maxPreparedStates = 2
 	// maxCommittees is the number of known sets besides the head's and the finalized block's (FC-SETS-1).
 	maxCommittees = 16
-	// maxStates adds the head, the finalized block, the justified block and an unsaved checkpoint.
-	maxStates = maxRecentStates + maxPreparedStates + 4
+	// maxJustifiedStates covers what a block justifies and what the proof in it finalizes.
+	maxJustifiedStates = 2
+	// maxStates adds the head, the finalized block and an unsaved checkpoint.
+	maxStates = maxRecentStates + maxPreparedStates + maxJustifiedStates + 3
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 )
@@ -35,8 +38,8 @@ type stateCache struct {
 	mutex    sync.Mutex
 	recent   *bounded.Map[types.Root, *state.State]
 	prepared *bounded.Map[types.Root, *state.State]
-	// justified is the likely source of the next finality proof.
-	justified rootedState
+	// justified holds the likely sources of the next finality proofs.
+	justified *bounded.Map[types.Root, *state.State]
 	// unsaved is the latest epoch checkpoint, until its snapshot is written.
 	unsaved    rootedState
 	committees *bounded.Map[types.Root, *state.Committee]
@@ -44,6 +47,7 @@ type stateCache struct {
 
 func (s *stateCache) initialize() {
 	s.recent = bounded.NewMap[types.Root, *state.State](maxRecentStates)
+	s.justified = bounded.NewMap[types.Root, *state.State](maxJustifiedStates)
 	s.prepared = bounded.NewMap[types.Root, *state.State](maxPreparedStates)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
 }
@@ -54,7 +58,7 @@ func (s *stateCache) add(root types.Root, postState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if justifiedState != nil {
-		s.justified = rootedState{justifiedRoot, justifiedState}
+		s.justified.Put(justifiedRoot, justifiedState)
 	}
 	s.recent.Put(root, postState)
 	s.committees.Put(postState.Committee.Root, postState.Committee)
@@ -68,13 +72,12 @@ func (s *stateCache) add(root types.Root, postState *state.State) {
 func (s *stateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, kept := range []rootedState{s.justified, s.unsaved} {
-		if kept.root == root {
-			return kept.state
-		}
+	if s.unsaved.root == root {
+		return s.unsaved.state
 	}
-	cached, _ := s.recent.Get(root)
-	return cached
+	justified, _ := s.justified.Get(root)
+	recent, _ := s.recent.Get(root)
+	return cmp.Or(justified, recent)
 }
 
 func (s *stateCache) keepUntilSaved(root types.Root, checkpointState *state.State) {
@@ -96,12 +99,11 @@ func (s *stateCache) releaseSaved(ids []store.SnapshotID) {
 func (s *stateCache) releaseBefore(slot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.justified.state != nil && s.justified.state.Core.Slot < slot {
-		s.justified = rootedState{}
-	}
-	for root, recent := range s.recent.All() {
-		if recent.Core.Slot < slot {
-			s.recent.Delete(root)
+	for _, states := range []*bounded.Map[types.Root, *state.State]{s.justified, s.recent, s.prepared} {
+		for root, cached := range states.All() {
+			if cached.Core.Slot < slot {
+				states.Delete(root)
+			}
 		}
 	}
 }

@@ -59,7 +59,7 @@ func Run(ctx context.Context, options Options) error {
 		n.Logger.Warn("the node's own credential fails on its head state", "error", err)
 	}
 	n.startLoops(ctx)
-	n.Network.Run(ctx)
+	n.Run(ctx)
 	n.Core.Chain.Store.Sync()
 	n.Logger.Info("stopped")
 	return nil

@@ -34,9 +34,8 @@ const (
 type trust uint8
 
 const (
-	trustNone trust = iota
-	// trustSource is the exception of NET-SESSION-4.
-	trustSource
+	// trustSource is the exception of NET-SESSION-4. The zero trust is that of a peer without a Hello.
+	trustSource trust = iota + 1
 	trustAuthenticated
 	trustClosing
 )

@@ -3,6 +3,7 @@ package transition
 
 import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -14,7 +15,6 @@ import (
 const (
 	claimSingle byte = iota
 	claimAggregate
-	claimPossession
 )
 
 // Rules holds one chain's parameters and its signature verifiers. It is safe for concurrent use.
@@ -26,12 +26,15 @@ type Rules struct {
 	Ed25519     *edbatch.Verifier
 	// DistortStateRoot is nil except in the test build, where it may replace a computed state root.
 	DistortStateRoot func(postState *state.State, stateRoot types.Root) types.Root
+
+	possessions possessionCache
 }
 
 // NewRules returns the rules of the chain with genesisRoot.
 func NewRules(config types.Config, genesisRoot types.Root) *Rules {
 	rules := &Rules{Config: config, GenesisRoot: genesisRoot, Domains: types.NewDomains(genesisRoot), BLS: bls.NewVerifier()}
 	rules.Ed25519 = edbatch.NewVerifier(rules.GetKeyCacheBytes())
+	rules.possessions.groupKeys = bounded.NewMap[types.Root, []types.BLSKey](maxPossessionResults)
 	return rules
 }
 

@@ -1,7 +1,10 @@
 package transition
 
 import (
+	"sync"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -24,16 +27,16 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	if err := e.checkNewGroups(change.Added); err != nil {
 		return err
 	}
-	for _, group := range change.Added {
-		groupKey, err := e.rules.sumPossessedKeys(group.Validators)
-		if err != nil {
-			return err
-		}
+	groupKeys, err := e.rules.possessions.getGroupKeys(change)
+	if err != nil {
+		return err
+	}
+	for index, group := range change.Added {
 		validators := make([]types.GenesisValidator, len(group.Validators))
 		for i, validator := range group.Validators {
 			validators[i] = types.GenesisValidator{PublicKey: validator.PublicKey, Stake: validator.Stake}
 		}
-		newSet = append(newSet, e.state.RegisterGroup(group.Member, groupKey, validators))
+		newSet = append(newSet, e.state.RegisterGroup(group.Member, groupKeys[index], validators))
 	}
 	if len(newSet) == 0 || !e.isSignerCheckSkipped && !e.haveSignersTwoThirds(newSet) {
 		return rule.NewError("GOV-SET-7", "new_set_not_live", "the new set has %d groups, expected this block's %d signers to hold two thirds of it", len(newSet), len(e.signerIDs))
@@ -71,24 +74,48 @@ func (e *execution) checkNewGroups(groups []types.NewGroup) error {
 	return nil
 }
 
-// sumPossessedKeys implements GOV-SET-6 for one group and returns its key.
-func (r *Rules) sumPossessedKeys(validators []types.NewValidator) (types.BLSKey, error) {
-	isPossessed := r.BLS.VerifyOnce(bls.NewClaim(claimPossession, ssz.AsBytes(validators)), func() bool {
-		for i := range validators {
-			if !bls.VerifyPossession(&validators[i].PublicKey, &validators[i].PossessionProof) {
-				return false
-			}
-		}
-		return true
-	})
-	if isPossessed {
-		keys := make([]*bls.PublicKey, len(validators))
-		for i := range validators {
-			keys[i] = bls.ParsePublicKey(&validators[i].PublicKey)
-		}
-		if sum := bls.SumKeys(keys); sum != nil {
-			return types.BLSKey(sum.Compress()), nil
-		}
+// maxPossessionResults covers the set changes that gossip can hold, several times over.
+const maxPossessionResults = 16
+
+// possessionCache remembers the results of GOV-SET-6, which takes up to a second. Its lock is held
+// during a verification, so that gossip, a proposal and an import do not each verify one change.
+type possessionCache struct {
+	mutex     sync.Mutex
+	groupKeys *bounded.Map[types.Root, []types.BLSKey]
+}
+
+// getGroupKeys implements GOV-SET-6 and returns the key of each added group.
+func (c *possessionCache) getGroupKeys(change *types.ChangeSet) ([]types.BLSKey, error) {
+	root := ssz.FieldRoot(change, "Added")
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	groupKeys, isCached := c.groupKeys.Get(root)
+	if !isCached && len(change.Added) > 0 {
+		groupKeys = sumPossessedKeys(change.Added)
+		c.groupKeys.Put(root, groupKeys)
 	}
-	return types.BLSKey{}, rule.NewError("GOV-SET-6", "bad_possession_proof", "the group whose first key is %#x has an invalid key or proof, or keys that sum to infinity", validators[0].PublicKey)
+	if len(groupKeys) != len(change.Added) {
+		return nil, rule.NewError("GOV-SET-6", "bad_possession_proof", "one of the %d added groups has an invalid key or proof, or keys that sum to infinity", len(change.Added))
+	}
+	return groupKeys, nil
+}
+
+// sumPossessedKeys returns nil if GOV-SET-6 fails.
+func sumPossessedKeys(groups []types.NewGroup) (groupKeys []types.BLSKey) {
+	var keys []*bls.PublicKey
+	var proofs []*bls.Signature
+	for _, group := range groups {
+		for i := range group.Validators {
+			keys, proofs = append(keys, bls.ParsePublicKey(&group.Validators[i].PublicKey)), append(proofs, bls.ParseSignature(&group.Validators[i].PossessionProof))
+		}
+		sum := bls.SumKeys(keys[len(keys)-len(group.Validators):])
+		if sum == nil {
+			return nil
+		}
+		groupKeys = append(groupKeys, types.BLSKey(sum.Compress()))
+	}
+	if !bls.VerifyPossessions(keys, proofs) {
+		return nil
+	}
+	return groupKeys
 }
