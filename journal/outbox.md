@@ -45,3 +45,21 @@ They run in `testing/synctest` against a mock network with real blocks and signa
 | One finalized payment in five stays in the queue | The random test and three others |
 | Transfers that this file did not send are not recorded | The random test and three others |
 | A reorg does not reset the earlier `included` statuses | Nothing at first: payments still settled, with a stale block in the interim results. A test was added |
+
+## On real nodes
+
+Four heron nodes, 1-second slots, every block finalized, on a shared 32-core machine with a load average of 15 to 50. Single runs of `transfer import`, in seconds:
+
+| File | Dry run | Until acknowledged | Rerun that reads the results |
+|---|---|---|---|
+| 3 rows | 0.05 | 0.04 | |
+| 100,000 rows, 1 sender | 0.5 | 4.8 | 6.0 |
+| 100,000 rows, 2,500 senders of one member | 2.4 | 11.1 | 11.1 |
+| 100,000 rows, 100,000 senders of 40 members | 34.5 | 39.4 | 25.5 |
+| The same, with new senders read from state chunks | 1.5 | 13.6 | 18.1 |
+
+Wrong guess: that one account query for each new sender would take about 3 s for 100,000. It took 34 s. The 25 state chunks have the same data. The second row of the table is not affected, and the third was not timed again. What remains is key derivation and signing (60% of the CPU time of the first run), and, in the rerun, committing feed pages. The file took about 700 bytes a payment after 300,000 payments.
+
+A file of 30,000 rows was imported three times with SIGKILL after 0.4, 1.2 and 2 s. Then the member's node was killed, and the outbox and a backup from before ran at once, the backup with the rows shuffled. Both reported identical results, and the feed has each UETR once.
+
+That run found a flaw elsewhere. Straight after the node's restart, the feed had none of the 30,000: a syncing node answers for its own old finalized chain, with `is_complete: true`. The answer is true but useless, so a pool now tries nodes that are not ready last.

@@ -84,5 +84,5 @@ func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (ed25519.Privat
 	if key := f.keys[publicKey]; key != nil {
 		return key, nil
 	}
-	return nil, fmt.Errorf("%w for account=%d with public_key=%s in %s", ErrKeyNotFound, account, publicKey, strings.Join(f.paths, ", "))
+	return nil, fmt.Errorf("%w for account=%d with public_key=%s in the key paths %q", ErrKeyNotFound, account, publicKey, f.paths)
 }

@@ -1,0 +1,41 @@
+# The load generator
+
+## Problem
+
+It must offer 20,000 transfers/s open-loop, time each one as its bank sees it, and check every result, without taking the nodes' CPU time. With epoch checkpoints, millions of transfers are unfinalized at once.
+
+## How a bank observes
+
+| Option | Cost at 20,000/s with 40 banks (computed, not measured) |
+|---|---|
+| Poll each id | Millions of lookups a slot, on the nodes that are being measured |
+| Each bank reads its feed | 40,000 JSON items/s, and each node scans every block once for each of its members. It shows no inclusions |
+| Each bank downloads each block | 40 copies, 100 MB/s |
+| **Each bank takes the time from its own node's events, and a block is downloaded once** | One copy, 2.6 MB/s |
+
+The last was built. A block is the same on every node, so sharing it changes no observation. The event's time is taken when it is read from the socket, before any download, so the figures leave out the download that a real bank would need.
+
+Its weakness is that results come from blocks, so a node's status endpoint could be wrong unnoticed. Each bank therefore also queries final statuses and compares them: one in ten from the command, all from the library by default.
+
+Inclusion is timed for the block that was finalized, not the first block that had the transfer, which would flatter a network with reorgs.
+
+## Failures that give no error
+
+Resending everything that is overdue would multiply the load exactly when the network is saturated. A bank instead queries only each sender's oldest waiting transfer, and resends only on `transfer_not_found`. A node verifies a signature before it finds its pool full, so after `pool_full` the batch shrinks to what was accepted.
+
+The first version never went back to a bank's own node. A node that was late at start-up, or was restarted, would have had no load for the rest of the run, which hides its cost and its bugs. Banks now return, with a doubling interval.
+
+## Memory
+
+Only unfinalized transfers and blocks are kept. Latencies are counted in 1 ms buckets, so the report's size follows the longest latency, not the row count. A trace file is read whole, so that a bad last line is refused before the first transfer and rows may be unsorted. Reading 5 million rows and writing them again took 7.9 s and a peak of 870 MiB.
+
+## Measured
+
+Single runs against heron, on a shared 32-core machine. Every block was finalized.
+
+| Run | Result | The generator's cost |
+|---|---|---|
+| 333/s for 8 s, 4 nodes, 1-second slots | 2,690 right; p99 1.07 s to inclusion and 2.10 s to finality | Signing at most 0.02 s late |
+| 20,000/s for 51 s, 3 nodes over TLS with tokens, 3-second slots, load average 70 to 175 | 1,020,183 right; p99 3.77 s and 6.85 s | 129 s of CPU (126 µs a transfer, 2.5 cores), 274 MiB, signing at most 0.26 s late |
+
+The generator was not profiled. In the outbox's profile on the same loaded machine a signature took 46 µs, so signing is likely its largest part. Signing ahead of the run would remove that, at the price of memory for the whole trace.
