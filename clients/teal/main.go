@@ -16,7 +16,8 @@ import (
 var version = "0.1.0"
 
 func main() {
-	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: "teal/" + version, Args: cobra.NoArgs, SilenceUsage: true, SilenceErrors: true}
+	command := newRunCommand("teal/" + version)
+	command.SilenceUsage, command.SilenceErrors = true, true
 	command.SetVersionTemplate("{{.Version}}\n")
 	command.CompletionOptions.DisableDefaultCmd = true
 	command.AddCommand(newGenesisCommand(), &cobra.Command{

@@ -92,3 +92,13 @@ func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot st
 	}
 	return nil
 }
+
+// MeasureStates returns the bytes of the states with their Merkle trees, and their limit, which is
+// reached while a distant branch is imported.
+func (c *Chain) MeasureStates() (size, limit int) {
+	size = c.finalizedState.Measure() + c.main.state.Measure()
+	if c.side != nil {
+		return size + c.side.state.Measure(), size + max(c.side.state.Measure(), c.main.state.Measure())
+	}
+	return size, size + c.main.state.Measure()
+}

@@ -22,6 +22,9 @@ type HeadEvent struct {
 	IsEpochTransition  bool
 }
 
+// IsReorg reports whether the new head is known not to descend from the old one.
+func (e HeadEvent) IsReorg() bool { return e.Ancestor != nil && e.Ancestor != e.Old }
+
 // FailureEvent reports a correctly signed block that failed the transition (FC-DIVERGE-1).
 type FailureEvent struct{ Failure *Failure }
 

@@ -17,10 +17,11 @@ type View struct {
 	// Checkpoint is the checkpoint of FinalizedEpoch.
 	Checkpoint types.BlockHeader
 	// Record is nil at genesis and while SYNC-JUMP-3 waits for its source.
-	Record        *types.FinalizedRecord
-	Handoffs      []types.FinalizedRecord
-	HeadCore      types.StateCore
-	HeadCommittee *committee.Committee
+	Record         *types.FinalizedRecord
+	IsProofWaiting bool
+	Handoffs       []types.FinalizedRecord
+	HeadCore       types.StateCore
+	HeadCommittee  *committee.Committee
 }
 
 // GetView returns the current view.
@@ -29,10 +30,18 @@ func (c *Chain) GetView() *View {
 		Entries: slices.Clip(c.headChain), FinalizedBoundary: c.finality.Boundary, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Boundary),
 		Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
 	}
+	_, view.IsProofWaiting = c.GetWaitingSource()
 	if len(c.finality.Record) > 0 {
 		view.Record = &c.finality.Record[0]
 	}
 	return view
+}
+
+// IsCurrent reports whether view still describes the chain.
+func (c *Chain) IsCurrent(view *View) bool {
+	_, isProofWaiting := c.GetWaitingSource()
+	return view.GetHead() == c.GetHead() && view.GetFinalized() == c.GetFinalized() && view.FinalizedBoundary == c.finality.Boundary &&
+		(view.Record != nil) == (len(c.finality.Record) > 0) && len(view.Handoffs) == len(c.sets.GetHandoffs()) && view.IsProofWaiting == isProofWaiting
 }
 
 // GetHead returns the head.

@@ -196,3 +196,12 @@ func (v *Verifier) VerifyCertificate(committee *Committee, certificate *types.Ce
 	}
 	return nil
 }
+
+// MeasureCaches returns the approximate bytes of the caches, and their limit.
+func (v *Verifier) MeasureCaches() (size, limit int) {
+	const keyBytes, entryBytes = 192, 640
+	v.keyMutex.Lock()
+	defer v.keyMutex.Unlock()
+	return len(v.keys)*keyBytes + (v.messages.Len()+v.parsed.Len()+v.verified.Len())*entryBytes,
+		2*types.MaxGroups*keyBytes + (messageCacheEntries+2*signatureCacheEntries)*entryBytes
+}

@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"math"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -107,4 +108,9 @@ func (v *Validator) TakeDueAggregates(nowMs int64) (due []Publication, nextMs in
 		}
 	}
 	return due, nextMs
+}
+
+// IsAccepted reports whether exactly this vote was accepted.
+func (v *Validator) IsAccepted(vote *types.SignedVote) bool {
+	return slices.Contains(v.votes[groupSlot{vote.GroupID, vote.Vote.Data.Slot}], *vote)
 }

@@ -191,3 +191,24 @@ func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*I
 		return nil
 	})
 }
+
+// UpdateTransfers is FindTransfers for a caller that has the result for an earlier head.
+func (r Reader) UpdateTransfers(earlier map[types.Position]*Inclusion, positions []types.Position) (map[types.Position]*Inclusion, error) {
+	kept, roots := map[types.Position]*Inclusion{}, map[uint64]types.Root{}
+	positions = slices.DeleteFunc(positions, func(position types.Position) bool {
+		inclusion := earlier[position]
+		if inclusion == nil {
+			return false
+		}
+		if _, found := roots[inclusion.BlockSlot]; !found {
+			roots[inclusion.BlockSlot], _ = r.GetRootAtSlot(inclusion.BlockSlot) // On error the search below decides.
+		}
+		if roots[inclusion.BlockSlot] == inclusion.BlockRoot {
+			kept[position] = inclusion
+		}
+		return kept[position] != nil
+	})
+	found, err := r.FindTransfers(positions)
+	maps.Copy(kept, found)
+	return kept, err
+}

@@ -114,3 +114,6 @@ func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.
 	s.Core.Groups, s.Core.Participation = append(s.Core.Groups, group), append(s.Core.Participation, 0)
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
 }
+
+// Measure returns the approximate bytes of the two large lists and their trees.
+func (s *State) Measure() int { return s.validators.measure() + s.accounts.measure() }

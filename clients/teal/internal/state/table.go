@@ -83,3 +83,10 @@ func (t *table) computeChunkRoots() []types.Root {
 	}
 	return roots
 }
+
+func (t *table) measure() int {
+	if t.tree == nil {
+		return len(t.data)
+	}
+	return len(t.data) + int(t.getCount())*2*len(merkle.Node{})
+}

@@ -1,0 +1,342 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
+	"puddlewick.example/puddlewick/clients/teal/internal/node"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	maxHeaderCount     = 1024
+	defaultHeaderCount = 64
+	maxStateCopies     = 2
+)
+
+// resolvedBlock is the block that an id names.
+type resolvedBlock struct {
+	*types.SignedBlockHeader
+	root                     types.Root
+	isCanonical, isFinalized bool
+}
+
+// resolveID implements API-ID-1 and API-READY-1 for the path's block id or, with isState, state id.
+func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
+	root, err := c.findRoot(c.request.PathValue("id"), isState)
+	if err != nil {
+		return nil, err
+	}
+	block := &resolvedBlock{root: root}
+	if block.SignedBlockHeader, err = c.snapshot.Store.GetHeader(root); err == nil {
+		block.isCanonical, err = c.snapshot.IsCanonical(&block.Header)
+		block.isFinalized = block.isCanonical && c.snapshot.IsFinalized(block.Header.Slot)
+	}
+	switch {
+	case !block.isFinalized:
+		return block, cmp.Or(c.requireReady(), err)
+	case root != c.node.Network.GenesisRoot:
+		return block, c.requirePin()
+	}
+	return block, nil
+}
+
+func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
+	switch {
+	case id == "genesis":
+		return c.node.Network.GenesisRoot, nil
+	case id == "finalized":
+		return c.snapshot.GetFinalized().Root, c.requirePin()
+	case id == "head":
+		return c.snapshot.GetHead().Root, c.requireReady()
+	case id == "justified" && isState:
+		return cmp.Or(c.snapshot.HeadCore.Justified.Root, c.node.Network.GenesisRoot), c.requireReady()
+	case strings.HasPrefix(strings.ToLower(id), "0x"):
+		if err := jsontext.ParseFixed(id, root[:]); err != nil {
+			return root, failMalformed("id=%q: %v", id, err)
+		}
+		if isState {
+			return c.findStateRoot(root)
+		}
+		return root, nil
+	}
+	slot, err := parseUint("id", id)
+	if err != nil {
+		return root, err
+	}
+	if !c.snapshot.IsFinalized(slot) {
+		err = c.requireReady()
+	} else if slot > 0 {
+		err = c.requirePin()
+	}
+	if err != nil {
+		return root, err
+	}
+	return c.snapshot.GetRootAtSlot(slot)
+}
+
+// findStateRoot returns the root of the block with a post-state root.
+func (c *call) findStateRoot(stateRoot types.Root) (types.Root, error) {
+	for _, entry := range c.snapshot.Entries {
+		if entry.Header.StateRoot == stateRoot {
+			return entry.Root, nil
+		}
+	}
+	for _, header := range append(c.snapshot.Store.ListCheckpointStates(), c.snapshot.Store.GetIdentity().Header) {
+		if header.StateRoot == stateRoot {
+			return header.ComputeRoot(), nil
+		}
+	}
+	return types.Root{}, cmp.Or(c.requireReady(), chain.ErrNotFound)
+}
+
+func (c *call) getHeader() error {
+	block, err := c.resolveID(false)
+	if err != nil {
+		return err
+	}
+	header := &block.Header
+	message := object{
+		"slot": jsontext.Uint(header.Slot), "proposer_index": jsontext.Uint(header.Proposer), "parent_root": jsontext.FormatRoot(header.ParentRoot),
+		"state_root": jsontext.FormatRoot(header.StateRoot), "body_root": jsontext.FormatRoot(header.BodyRoot), "height": jsontext.Uint(header.Height),
+		"justified_slot": jsontext.Uint(header.JustifiedSlot), "sets_root": jsontext.FormatRoot(header.SetsRoot),
+		"recent_roots_root": jsontext.FormatRoot(header.RecentRootsRoot),
+	}
+	return c.writeJSON(withFinality(object{
+		"root": jsontext.FormatRoot(block.root), "canonical": block.isCanonical, "header": object{"message": message, "signature": jsontext.Bytes(block.Signature[:])},
+	}, block.isFinalized))
+}
+
+func (c *call) getStateRoot() error {
+	block, err := c.resolveID(true)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(withFinality(object{"root": jsontext.FormatRoot(block.Header.StateRoot)}, block.isFinalized))
+}
+
+func (c *call) getFinalityCheckpoints() error {
+	block, err := c.resolveID(true)
+	if err != nil {
+		return err
+	}
+	entry := map[string]*chain.Entry{"head": c.snapshot.GetHead(), "finalized": c.snapshot.GetFinalized()}[c.request.PathValue("id")]
+	if entry == nil {
+		return failNotFound("id=%q, expected head or finalized", c.request.PathValue("id"))
+	}
+	var finalizedRoot types.Root
+	if c.snapshot.FinalizedEpoch > 0 {
+		finalizedRoot = c.snapshot.Checkpoint.ComputeRoot()
+	}
+	finalized := object{"epoch": jsontext.Uint(c.snapshot.FinalizedEpoch), "root": jsontext.FormatRoot(finalizedRoot)}
+	justified := object{"epoch": jsontext.Uint(c.node.Network.GetEpoch(entry.Justified.Slot)), "root": jsontext.FormatRoot(entry.Justified.Root)}
+	return c.writeJSON(withFinality(object{"previous_justified": finalized, "current_justified": justified, "finalized": finalized}, block.isFinalized))
+}
+
+func (c *call) getCheckpoint() (err error) {
+	epoch := c.snapshot.FinalizedEpoch
+	if c.request.PathValue("epoch") != "finalized" {
+		if epoch, err = c.parsePathUint("epoch"); err != nil {
+			return err
+		}
+	}
+	if err := c.requirePin(); err != nil && epoch > 0 {
+		return err
+	}
+	header, err := c.snapshot.GetCheckpoint(epoch)
+	if err != nil {
+		return err
+	}
+	return c.writeJSON(withFinality(object{
+		"epoch": jsontext.Uint(epoch), "slot": jsontext.Uint(header.Slot),
+		"block_root": jsontext.FormatRoot(header.ComputeRoot()), "state_root": jsontext.FormatRoot(header.StateRoot),
+	}, true))
+}
+
+// readChain runs read under the node's lock, with the call's snapshot brought up to date.
+func (c *call) readChain(read func(*chain.Chain) error) (err error) {
+	c.node.ReadChain(func(tree *chain.Chain, snapshot *node.Snapshot) {
+		c.snapshot = snapshot
+		err = read(tree)
+	})
+	return err
+}
+
+func (c *call) getAccount() error {
+	index, err := c.parsePathUint("index")
+	if err != nil {
+		return err
+	}
+	which := cmp.Or(c.request.URL.Query().Get("state"), "finalized")
+	if which != "finalized" && which != "head" {
+		return failMalformed("state=%q, expected finalized or head", which)
+	}
+	var account types.AccountRecord
+	var slot uint64
+	if err := c.readChain(func(tree *chain.Chain) error {
+		current, err := tree.GetFinalizedState(), c.requirePin()
+		if which == "head" {
+			current, err = tree.GetHeadState(), c.requireReady()
+		}
+		if found := current.GetAccount(index); found != nil {
+			account, slot = *found, current.Core.Slot
+			return err
+		}
+		return cmp.Or(err, failNotFound("account=%d, expected below %d in the %s state", index, current.GetAccountCount(), which))
+	}); err != nil {
+		return err
+	}
+	previousHash := account.GetPreviousHash()
+	return c.writeJSON(withFinality(object{
+		"index": jsontext.Uint(index), "member": jsontext.Uint(account.GetMember()), "public_key": jsontext.FormatRoot(*account.GetKey()),
+		"balance": jsontext.Uint(account.GetBalance()), "nonce": jsontext.Uint(account.GetNonce()), "previous_hash": jsontext.Bytes(previousHash[:]),
+		"slot": jsontext.Uint(slot),
+	}, c.snapshot.IsFinalized(slot)))
+}
+
+func (c *call) getBlock() error {
+	block, err := c.resolveID(false)
+	if err != nil {
+		return err
+	}
+	_, data, err := c.snapshot.Store.GetEncodedBlock(block.root)
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(data, block.isFinalized)
+}
+
+func (c *call) getHeaders() error {
+	first, firstErr := parseUint("from_slot", c.request.URL.Query().Get("from_slot"))
+	count, countErr := c.parseQueryUint("count", defaultHeaderCount, 1, maxHeaderCount)
+	if err := cmp.Or(firstErr, countErr, c.requirePin()); err != nil {
+		return err
+	}
+	last := uint64(math.MaxUint64)
+	if err := c.requireReady(); err != nil {
+		if last = c.snapshot.GetFinalized().Header.Slot; first > last {
+			return err
+		}
+	}
+	headers, err := c.snapshot.GetHeaders(first, last, int(count))
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(ssz.Encode(&wire.Headers{Headers: headers}), len(headers) > 0 && c.snapshot.IsFinalized(headers[len(headers)-1].Header.Slot))
+}
+
+// writeFromState answers with the bytes that fromMemory takes from the head's or the finalized
+// state, or that fromDisk takes from a stored checkpoint state.
+func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([]byte, error), fromDisk func(types.Root, *types.StateManifest) ([]byte, error)) error {
+	var block *resolvedBlock
+	var data []byte
+	isInMemory := true
+	err := c.readChain(func(tree *chain.Chain) (err error) {
+		switch block, err = c.resolveID(true); {
+		case err != nil:
+		case block.root == tree.GetHead().Root:
+			data, err = fromMemory(tree.GetHeadState(), tree.GetHeadState().ComputeChunkRoots())
+		case block.root == tree.GetFinalized().Root:
+			data, err = fromMemory(tree.GetFinalizedState(), tree.GetFinalizedChunkRoots())
+		default:
+			isInMemory = false
+		}
+		return err
+	})
+	if err == nil && !isInMemory {
+		manifest := c.snapshot.Store.GetManifest(block.Header.StateRoot)
+		if manifest == nil {
+			return failNotFound("this node does not keep the state of slot=%d", block.Header.Slot)
+		}
+		data, err = fromDisk(block.Header.StateRoot, manifest)
+	}
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(data, block.isFinalized)
+}
+
+func (c *call) getState() error {
+	release, err := c.acquire(c.stateSlots)
+	if err != nil {
+		return err
+	}
+	defer release()
+	return c.writeFromState(func(current *state.State, _ types.ChunkRoots) ([]byte, error) {
+		return ssz.Encode(current.GetView()), nil
+	}, func(stateRoot types.Root, _ *types.StateManifest) ([]byte, error) {
+		loaded, err := c.snapshot.Store.LoadState(stateRoot)
+		if err != nil {
+			return nil, err
+		}
+		return ssz.Encode(loaded.GetView()), nil
+	})
+}
+
+func (c *call) getManifest() error {
+	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
+		return ssz.Encode(types.NewStateManifest(&current.Core, &roots)), nil
+	}, func(_ types.Root, manifest *types.StateManifest) ([]byte, error) {
+		return ssz.Encode(manifest), nil
+	})
+}
+
+func (c *call) getChunk() error {
+	index, err := c.parsePathUint("index")
+	if err != nil {
+		return err
+	}
+	outOfRange := failNotFound("the state has no chunk with index=%d", index)
+	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
+		if index >= uint64(len(roots.Validators)+len(roots.Accounts)) {
+			return nil, outOfRange
+		}
+		return append([]byte(nil), current.GetView().GetChunk(int(index))...), nil
+	}, func(stateRoot types.Root, manifest *types.StateManifest) ([]byte, error) {
+		if index >= uint64(manifest.GetChunkCount()) {
+			return nil, outOfRange
+		}
+		return c.snapshot.Store.GetChunk(stateRoot, int(index))
+	})
+}
+
+func (c *call) getFinalityProof() error {
+	record := c.snapshot.Record
+	if c.request.PathValue("slot") != "latest" {
+		slot, err := c.parsePathUint("slot")
+		if err != nil {
+			return err
+		}
+		if record, err = c.snapshot.Store.GetRecord(slot); err != nil && !errors.Is(err, chain.ErrNotFound) {
+			return err
+		}
+	}
+	if err := c.requirePin(); err != nil || record == nil {
+		return cmp.Or(err, chain.ErrNotFound)
+	}
+	return c.writeSSZ(ssz.Encode(record), true)
+}
+
+func (c *call) getHandoffs() error {
+	first, err := c.parseQueryUint("first_set_number", 0, 0, math.MaxUint64)
+	if err := cmp.Or(err, c.requirePin()); err != nil {
+		return err
+	}
+	handoffs := c.snapshot.Handoffs
+	return c.writeSSZ(ssz.Encode(&types.Handoffs{Records: handoffs[min(first, uint64(len(handoffs))):]}), true)
+}
+
+func (c *call) getAnchor() error {
+	anchor, err := c.snapshot.GetAnchor()
+	if err := cmp.Or(c.requirePin(), err); err != nil {
+		return err
+	}
+	return c.writeSSZ(ssz.Encode(anchor), true)
+}

@@ -1,0 +1,123 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/events"
+	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
+	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+)
+
+const keepAliveInterval = 10 * time.Second
+
+func (c *call) getHealth() error {
+	syncingStatus, err := c.parseQueryUint("syncing_status", http.StatusPartialContent, 100, 599)
+	if err != nil {
+		return err
+	}
+	status := [...]int{syncer.StateSyncing: int(syncingStatus), syncer.StateReady: http.StatusOK, syncer.StateDiverged: http.StatusServiceUnavailable}[c.snapshot.State]
+	if status == http.StatusServiceUnavailable {
+		c.writer.Header().Set("Retry-After", "1")
+	}
+	c.writer.WriteHeader(status)
+	return nil
+}
+
+func (c *call) getVersion() error { return c.writeData(object{"version": c.node.Client}) }
+
+func (c *call) getSyncing() error {
+	nowMs, headSlot, progress := c.node.GetTimeMs(), c.snapshot.GetHead().Header.Slot, syncer.Progress{Phase: "none", Percent: 100}
+	if c.snapshot.State == syncer.StateSyncing {
+		progress = c.node.Syncer.GetProgress()
+	}
+	finalizedSlot, boundary := c.snapshot.GetReportedFinality()
+	return c.writeData(object{
+		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
+		"is_syncing": c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
+		"phase": progress.Phase, "progress_percent": jsontext.Uint(progress.Percent), "seconds_left": jsontext.Uint(progress.SecondsLeft),
+		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.Host.GetPeerClockMs(nowMs)),
+		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(boundary)),
+		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()),
+	})
+}
+
+func (c *call) getIdentity() error {
+	hello := c.node.GetHello()
+	address, err := p2p.ToMultiaddress(string(hello.PeerAddress))
+	if err != nil {
+		return err
+	}
+	return c.writeData(object{
+		"peer_id": c.node.Host.GetPeerID(), "enr": "", "p2p_addresses": []string{fmt.Sprintf("%s/p2p/%s", address, c.node.Host.GetPeerID())},
+		"discovery_addresses": []string{}, "metadata": object{"seq_number": "0", "attnets": "0x0000000000000000"},
+		"public_key": jsontext.FormatRoot(c.node.Key), "member": jsontext.Uint(hello.Credential.Credential.Member),
+		"peer_address": string(hello.PeerAddress), "direct_address": string(hello.DirectAddress),
+	})
+}
+
+func (c *call) getPeers() error {
+	peers := []object{}
+	for _, peer := range c.node.Host.ListPeers() {
+		direction := "inbound"
+		if peer.IsOutbound {
+			direction = "outbound"
+		}
+		peers = append(peers, object{
+			"peer_id": peer.ID, "enr": "", "last_seen_p2p_address": peer.Address, "state": "connected", "direction": direction,
+			"client": peer.Client, "member": jsontext.Uint(peer.Member),
+		})
+	}
+	return c.writeJSON(object{"data": peers, "meta": object{"count": len(peers)}})
+}
+
+func (c *call) getPeerCount() error {
+	return c.writeData(object{"connected": jsontext.Uint(len(c.node.Host.ListPeers())), "connecting": "0", "disconnected": "0", "disconnecting": "0"})
+}
+
+func (c *call) getGenesis() error {
+	network := c.node.Network
+	return c.writeData(object{
+		"genesis_time": jsontext.Uint(network.GenesisTime), "genesis_validators_root": jsontext.FormatRoot(network.GenesisRoot), "genesis_fork_version": "0x00000001",
+	})
+}
+
+func (c *call) getConfig() error {
+	network := c.node.Network
+	return c.writeData(object{
+		"genesis_time": jsontext.Uint(network.GenesisTime), "slot_duration_ms": jsontext.Uint(network.SlotDurationMs),
+		"slots_per_epoch": jsontext.Uint(network.SlotsPerEpoch), "slots_per_checkpoint": jsontext.Uint(network.SlotsPerCheckpoint),
+		"max_transfers_per_block": jsontext.Uint(network.MaxTransfersPerBlock), "vote_subnet_count": jsontext.Uint(network.VoteSubnetCount),
+		"currency": string(network.Currency[:]), "currency_decimals": jsontext.Uint(network.CurrencyDecimals), "is_development": network.IsDevelopment,
+		"genesis_root": jsontext.FormatRoot(network.GenesisRoot),
+	})
+}
+
+func (c *call) streamEvents() error {
+	topics := strings.Split(strings.Join(c.request.URL.Query()["topics"], ","), ",")
+	for _, topic := range topics {
+		if !events.IsTopic(topic) {
+			return failMalformed("topic=%q, expected block, head, chain_reorg, finalized_checkpoint or finalized_block", topic)
+		}
+	}
+	subscription, unsubscribe := c.node.Events.Subscribe(topics)
+	defer unsubscribe()
+	c.writer.Header().Set("Content-Type", "text/event-stream")
+	c.writer.Header().Set("Cache-Control", "no-cache")
+	controller, keepAlive := http.NewResponseController(c.writer), time.Tick(keepAliveInterval)
+	for isOpen := true; isOpen && controller.Flush() == nil; {
+		event := []byte(":\n\n")
+		select {
+		case <-c.request.Context().Done():
+			return nil
+		case <-keepAlive:
+		case event, isOpen = <-subscription:
+		}
+		_ = controller.SetWriteDeadline(time.Now().Add(bodyTimeout))
+		_, _ = c.writer.Write(event) // The next flush reports a failure.
+	}
+	return nil
+}

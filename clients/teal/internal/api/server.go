@@ -1,0 +1,341 @@
+// Package api implements the HTTP API of api.md.
+package api
+
+import (
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"mime"
+	"net"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/node"
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	healthPath      = "/eth/v1/node/health"
+	mediaJSON       = "application/json"
+	mediaSSZ        = "application/octet-stream"
+	headerTimeout   = 10 * time.Second
+	bodyTimeout     = 30 * time.Second
+	idleTimeout     = 2 * time.Minute
+	responseTimeout = 5 * time.Minute
+	maxHeaderBytes  = 16 << 10
+	credentialBytes = 121
+	secretBytes     = 32
+)
+
+type object = map[string]any
+
+// apiError is an error of API-ERROR-1.
+type apiError struct {
+	Code       int    `json:"code"`
+	Identifier string `json:"error"`
+	Message    string `json:"message"`
+}
+
+func (e *apiError) Error() string { return e.Message }
+
+func fail(status int, identifier, format string, arguments ...any) error {
+	return &apiError{status, identifier, fmt.Sprintf(format, arguments...)}
+}
+
+func failMalformed(format string, arguments ...any) error {
+	return fail(http.StatusBadRequest, "malformed_request", format, arguments...)
+}
+
+func failNotFound(format string, arguments ...any) error {
+	return fail(http.StatusNotFound, "not_found", format, arguments...)
+}
+
+var statusByCode = map[string]int{
+	"syncing": http.StatusServiceUnavailable, "diverged": http.StatusServiceUnavailable,
+	"history_unavailable": http.StatusGone, "transfer_not_found": http.StatusNotFound,
+}
+
+// call is one request with the node's snapshot of that moment.
+type call struct {
+	*Server
+	writer   http.ResponseWriter
+	request  *http.Request
+	snapshot *node.Snapshot
+	// member is the member of the request's token, if tokens are on.
+	member uint64
+}
+
+// Server serves one node's API.
+type Server struct {
+	node     *node.Node
+	mux      *http.ServeMux
+	server   *http.Server
+	listener net.Listener
+	metrics  http.Handler
+	hasTLS   bool
+	// bodySlots and stateSlots bound the batches and the copies of states in memory.
+	bodySlots, stateSlots chan struct{}
+
+	mutex    sync.Mutex
+	limiters map[uint64]*rate.Limiter
+}
+
+// Listen opens the HTTP port. Serve starts to answer.
+func Listen(served *node.Node) (*Server, error) {
+	settings := served.Options
+	s := &Server{
+		node: served, mux: http.NewServeMux(), hasTLS: settings.TLSCertificateFile != "", limiters: map[uint64]*rate.Limiter{},
+		metrics:   promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
+		bodySlots: make(chan struct{}, maxBatchesInProgress), stateSlots: make(chan struct{}, maxStateCopies),
+	}
+	s.server = &http.Server{
+		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		ErrorLog: slog.NewLogLogger(served.Logger.Handler(), slog.LevelDebug),
+	}
+	if s.hasTLS {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		if err != nil {
+			return nil, fmt.Errorf("read http-tls-cert and http-tls-key: %w", err)
+		}
+		s.server.TLSConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
+	}
+	s.addRoutes()
+	var err error
+	if s.listener, err = net.Listen("tcp", net.JoinHostPort(settings.HTTPAddress, strconv.Itoa(int(settings.HTTPPort)))); err != nil {
+		return nil, fmt.Errorf("listen on the HTTP port: %w", err)
+	}
+	return s, nil
+}
+
+// Serve answers requests until Close, and then returns nil.
+func (s *Server) Serve() (err error) {
+	if s.hasTLS {
+		err = s.server.ServeTLS(s.listener, "", "")
+	} else {
+		err = s.server.Serve(s.listener)
+	}
+	if errors.Is(err, http.ErrServerClosed) {
+		return nil
+	}
+	return err
+}
+
+// Close ends every connection.
+func (s *Server) Close() error { return s.server.Close() }
+
+func (s *Server) addRoutes() {
+	for pattern, handle := range map[string]func(*call) error{
+		"GET " + healthPath:                                   (*call).getHealth,
+		"GET /eth/v1/node/version":                            (*call).getVersion,
+		"GET /eth/v1/node/syncing":                            (*call).getSyncing,
+		"GET /eth/v1/node/identity":                           (*call).getIdentity,
+		"GET /eth/v1/node/peers":                              (*call).getPeers,
+		"GET /eth/v1/node/peer_count":                         (*call).getPeerCount,
+		"GET /eth/v1/beacon/genesis":                          (*call).getGenesis,
+		"GET /eth/v1/beacon/headers/{id}":                     (*call).getHeader,
+		"GET /eth/v1/beacon/states/{id}/root":                 (*call).getStateRoot,
+		"GET /eth/v1/beacon/states/{id}/finality_checkpoints": (*call).getFinalityCheckpoints,
+		"GET /eth/v1/events":                                  (*call).streamEvents,
+		"GET /puddlewick/v1/config":                           (*call).getConfig,
+		"GET /puddlewick/v1/checkpoints/{epoch}":              (*call).getCheckpoint,
+		"GET /puddlewick/v1/accounts/{index}":                 (*call).getAccount,
+		"GET /puddlewick/v1/blocks/{id}":                      requireSSZ((*call).getBlock),
+		"GET /puddlewick/v1/headers":                          requireSSZ((*call).getHeaders),
+		"GET /puddlewick/v1/states/{id}":                      requireSSZ((*call).getState),
+		"GET /puddlewick/v1/states/{id}/manifest":             requireSSZ((*call).getManifest),
+		"GET /puddlewick/v1/states/{id}/chunks/{index}":       requireSSZ((*call).getChunk),
+		"GET /puddlewick/v1/finality_proofs/{slot}":           requireSSZ((*call).getFinalityProof),
+		"GET /puddlewick/v1/handoffs":                         requireSSZ((*call).getHandoffs),
+		"GET /puddlewick/v1/anchor":                           requireSSZ((*call).getAnchor),
+		"POST /puddlewick/v1/transfers":                       (*call).postTransfers,
+		"GET /puddlewick/v1/transfers/{id}":                   (*call).getTransfer,
+		"POST /puddlewick/v1/transfers/status":                (*call).postStatuses,
+		"GET /puddlewick/v1/members/{member}/transfers":       (*call).getFeed,
+		"POST /puddlewick/v1/operations":                      (*call).postOperation,
+		"GET /metrics":                                        func(c *call) error { s.metrics.ServeHTTP(c.writer, c.request); return nil },
+	} {
+		method, path, _ := strings.Cut(pattern, " ")
+		s.addRoute(path, func(c *call) error {
+			if c.request.Method != method && (method != http.MethodGet || c.request.Method != http.MethodHead) {
+				c.writer.Header().Set("Allow", method)
+				return fail(http.StatusMethodNotAllowed, "method_not_allowed", "method=%s, expected %s", c.request.Method, method)
+			}
+			return handle(c)
+		})
+	}
+	s.addRoute("/", func(c *call) error { return failNotFound("path=%q is no endpoint", c.request.URL.Path) })
+}
+
+func (s *Server) addRoute(path string, handle func(*call) error) {
+	s.mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+		c := &call{Server: s, writer: writer, request: request, snapshot: s.node.GetSnapshot()}
+		controller := http.NewResponseController(writer)
+		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout))
+		if request.ContentLength != 0 {
+			_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+		}
+		err := c.authenticate()
+		if err == nil {
+			err = handle(c)
+		}
+		if err != nil {
+			c.writeError(err)
+		}
+	})
+}
+
+// authenticate implements API-AUTH-1.
+func (c *call) authenticate() error {
+	if !c.hasTLS {
+		host, _, err := net.SplitHostPort(c.request.Host)
+		if err != nil {
+			host = c.request.Host
+		}
+		if !options.IsLoopback(host) {
+			return fail(http.StatusUnauthorized, "unauthorized", "Host=%q, expected localhost or a loopback address (API-AUTH-1)", c.request.Host)
+		}
+		return nil
+	}
+	if c.request.URL.Path == healthPath {
+		return nil
+	}
+	scheme, text, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
+	token, err := options.DecodeHex(text)
+	if !strings.EqualFold(scheme, "Bearer") || err != nil || len(token) != credentialBytes+secretBytes {
+		return fail(http.StatusUnauthorized, "unauthorized", "expected the header Authorization: Bearer with 306 hex digits (API-AUTH-1)")
+	}
+	credential, err := types.Decode[wire.SignedCredential](token[:credentialBytes])
+	if err == nil {
+		c.member, err = credential.Credential.Member, c.node.CheckCredential(credential, wire.RoleToken, sha256.Sum256(token[credentialBytes:]))
+	}
+	if err != nil {
+		return fail(http.StatusUnauthorized, "unauthorized", "the token is refused: %s", types.GetCode(err))
+	}
+	return nil
+}
+
+func (c *call) writeError(err error) {
+	response, isAPIError := errors.AsType[*apiError](err)
+	switch code := types.GetCode(err); {
+	case isAPIError:
+	case errors.Is(err, chain.ErrNotFound):
+		response = &apiError{http.StatusNotFound, "not_found", fmt.Sprintf("this node has nothing at path=%q", c.request.URL.Path)}
+	case errors.Is(err, history.ErrUnavailable):
+		response = &apiError{http.StatusGone, "history_unavailable", err.Error()}
+	case code != "":
+		response = &apiError{max(statusByCode[code], http.StatusBadRequest), code, err.Error()}
+	default:
+		c.node.Logger.Error("an API request failed", "path", c.request.URL.Path, "error", err)
+		response = &apiError{http.StatusInternalServerError, "internal_error", "the node could not read its store; its log has the cause"}
+	}
+	if response.Code == http.StatusServiceUnavailable || response.Code == http.StatusTooManyRequests {
+		c.writer.Header().Set("Retry-After", "1")
+	}
+	c.writer.Header().Set("Content-Type", mediaJSON)
+	c.writer.WriteHeader(response.Code)
+	_ = json.NewEncoder(c.writer).Encode(response)
+}
+
+// The write functions return nil, because a client that has gone cannot be sent an error.
+
+func (c *call) writeJSON(body any) error {
+	c.writer.Header().Set("Content-Type", mediaJSON)
+	_ = json.NewEncoder(c.writer).Encode(body)
+	return nil
+}
+
+func (c *call) writeData(data any) error { return c.writeJSON(object{"data": data}) }
+
+func withFinality(data any, isFinalized bool) object {
+	return object{"data": data, "finalized": isFinalized, "execution_optimistic": false}
+}
+
+func (c *call) writeSSZ(data []byte, isFinalized bool) error {
+	header := c.writer.Header()
+	header.Set("Content-Type", mediaSSZ)
+	header.Set("Content-Length", strconv.Itoa(len(data)))
+	header.Set("Puddlewick-Finalized", strconv.FormatBool(isFinalized))
+	_, _ = c.writer.Write(data)
+	return nil
+}
+
+func acceptsSSZ(accept string) bool {
+	for item := range strings.SplitSeq(accept, ",") {
+		media, parameters, _ := mime.ParseMediaType(item)
+		quality, err := strconv.ParseFloat(parameters["q"], 64)
+		if (media == mediaSSZ || media == "application/*" || media == "*/*") && (err != nil || quality > 0) {
+			return true
+		}
+	}
+	return accept == ""
+}
+
+func requireSSZ(handle func(*call) error) func(*call) error {
+	return func(c *call) error {
+		if accept := strings.Join(c.request.Header.Values("Accept"), ","); !acceptsSSZ(accept) {
+			return fail(http.StatusNotAcceptable, "not_acceptable", "Accept=%q, expected it to allow %s", accept, mediaSSZ)
+		}
+		return handle(c)
+	}
+}
+
+// acquire takes one of slots until the returned function is called.
+func (c *call) acquire(slots chan struct{}) (release func(), err error) {
+	select {
+	case slots <- struct{}{}:
+		return func() { <-slots }, nil
+	case <-c.request.Context().Done():
+	case <-time.After(bodyTimeout / 2):
+	}
+	return nil, fail(http.StatusTooManyRequests, "rate_limited", "%d such requests are in progress", cap(slots))
+}
+
+func parseUint(name, text string) (uint64, error) {
+	value, err := strconv.ParseUint(text, 10, 64)
+	if err != nil {
+		return 0, failMalformed("%s=%q, expected a decimal integer below 2^64", name, text)
+	}
+	return value, nil
+}
+
+func (c *call) parsePathUint(name string) (uint64, error) {
+	return parseUint(name, c.request.PathValue(name))
+}
+
+// parseQueryUint returns a query parameter in low..high, or fallback if it is absent.
+func (c *call) parseQueryUint(name string, fallback, low, high uint64) (uint64, error) {
+	query := c.request.URL.Query()
+	if !query.Has(name) {
+		return fallback, nil
+	}
+	value, err := parseUint(name, query.Get(name))
+	if err == nil && (value < low || value > high) {
+		return 0, failMalformed("%s=%d, expected %d..%d", name, value, low, high)
+	}
+	return value, err
+}
+
+// requireReady implements API-READY-1.
+func (c *call) requireReady() error { return node.GetNotReadyError(c.snapshot.State) }
+
+// requirePin implements SYNC-PIN-1 for a request about finalized data. A node that is not pinned is
+// not ready.
+func (c *call) requirePin() error {
+	if c.snapshot.IsPinned {
+		return nil
+	}
+	return c.requireReady()
+}

@@ -1,0 +1,165 @@
+package node
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/direct"
+	"puddlewick.example/puddlewick/clients/teal/internal/forward"
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	activeForwarderSlots    = 32
+	silentForwarderSlots    = 8
+	maxRouteRequestsPerSlot = 2
+	maxRoutesPerResponse    = 32
+	// forwardDelayDivisor gives the fraction of a slot for which new transfers are collected.
+	forwardDelayDivisor = 120
+)
+
+type senderSlot struct {
+	key  types.EdKey
+	slot uint64
+}
+
+// forwarding is the state of FORWARD-1 to FORWARD-4.
+type forwarding struct {
+	forwarder         *forward.Forwarder
+	plan              *pool.Plan
+	lastImportedSlot  uint64
+	lastAcceptedSlot  int64
+	isScheduled       bool
+	routeRequestCount int
+	receivedCounts    map[senderSlot]int
+}
+
+func (n *Node) startForwardingSlot(clockSlot int64) {
+	n.forwarding.routeRequestCount = 0
+	maps.DeleteFunc(n.forwarding.receivedCounts, func(key senderSlot, _ int) bool { return int64(key.slot) < clockSlot })
+	n.forwardTransfers()
+}
+
+// scheduleForwarding sends newly accepted transfers after a short delay.
+func (n *Node) scheduleForwarding() {
+	if n.forwarding.lastAcceptedSlot = n.GetClockSlot(); n.forwarding.isScheduled {
+		return
+	}
+	n.forwarding.isScheduled = true
+	time.AfterFunc(n.Network.GetDuration(1)/forwardDelayDivisor, func() {
+		n.runLocked(func() {
+			n.forwarding.isScheduled = false
+			n.forwardTransfers()
+		})
+	})
+}
+
+// forwardTransfers implements FORWARD-2 and FORWARD-3. It may be called at any time.
+func (n *Node) forwardTransfers() {
+	current, nowMs := &n.forwarding, n.GetTimeMs()
+	clockSlot := n.Network.GetSlotAt(nowMs)
+	slot, hasQueue := uint64(max(clockSlot, 0)), n.pool.CountQueued() > 0
+	isActive := (hasQueue || clockSlot-current.lastAcceptedSlot <= activeForwarderSlots) && n.machine.State != syncer.StateSyncing && !n.isStopped
+	var required, kept, targets []wire.RouteNode
+	hasRoute := false
+	for _, signed := range n.gossip.GetRoutes(slot) {
+		hasRoute = hasRoute || signed.Route.Slot == slot+1
+		for _, node := range signed.Route.Nodes {
+			if node.PublicKey == n.Key { // A proposer reads its own queues.
+				continue
+			}
+			if kept = append(kept, node); isActive && signed.Route.Slot > slot && signed.Route.Slot <= slot+2 {
+				required = append(required, node)
+			}
+			if signed.Route.Slot == slot+1 {
+				targets = append(targets, node)
+			}
+		}
+	}
+	current.forwarder.SetNodes(required, kept)
+	isPastHalf := nowMs >= n.Network.GetSlotStartMs(clockSlot)+int64(n.Network.SlotDurationMs)/2
+	if !isActive || !hasQueue || current.lastImportedSlot < slot && !isPastHalf {
+		return
+	}
+	if !hasRoute && (current.routeRequestCount == 0 || isPastHalf && current.routeRequestCount < maxRouteRequestsPerSlot) {
+		current.routeRequestCount++
+		go n.requestRoutes()
+	}
+	if len(targets) > 0 {
+		current.plan = n.pool.UpdatePlan(current.plan, slot+1, len(n.chain.GetHeadState().Core.Members), n.machine.State == syncer.StateDiverged)
+		current.forwarder.Send(targets, current.plan)
+	}
+}
+
+// requestRoutes implements FORWARD-1.
+func (n *Node) requestRoutes() {
+	statuses := n.Host.ListStatuses()
+	if len(statuses) == 0 {
+		return
+	}
+	count := 0
+	err := n.Host.Request(context.Background(), statuses[0].Key, wire.RequestRoutes, nil, func(payload []byte) error {
+		route, err := types.Decode[wire.SignedRoute](payload)
+		if err != nil {
+			return err
+		}
+		n.runLocked(func() { n.acceptRouteForOwnUse(route) })
+		if count++; count == maxRoutesPerResponse {
+			return wire.ErrEnough
+		}
+		return nil
+	})
+	if types.GetCode(err) != "" {
+		n.Host.Penalize(statuses[0].Key, wire.PenaltyInvalid, err)
+	}
+}
+
+func (n *Node) acceptRouteForOwnUse(route *wire.SignedRoute) {
+	if n.gossip.ValidateRoute(route, n.machine.State != syncer.StateDiverged, n.GetTimeMs()) == nil {
+		n.forwardTransfers()
+	}
+}
+
+func (n *Node) serveForwarder(connection *direct.Connection) error {
+	for {
+		_ = connection.SetReadDeadline(time.Now().Add(n.Network.GetDuration(silentForwarderSlots)))
+		kind, payload, err := connection.ReadFrame(n.getDirectLimit(wire.KindTransferBatch))
+		if err == nil && kind == wire.KindTransferBatch {
+			err = n.receiveBatch(connection.Key, payload)
+		} else if err == nil {
+			err = checkUnknownKind(kind)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// receiveBatch implements FORWARD-4.
+func (n *Node) receiveBatch(sender types.EdKey, payload []byte) error {
+	received, err := types.Decode[wire.TransferBatch](payload)
+	if err != nil {
+		return err
+	}
+	var batch *pool.Batch
+	n.runLocked(func() {
+		if nowMs := n.GetTimeMs(); n.Network.IsOlderThan(received.Slot, 0, nowMs) || received.Slot > uint64(max(n.Network.GetSlotAt(nowMs), 0))+2 {
+			return
+		}
+		key, head := senderSlot{sender, received.Slot}, n.chain.GetHeadState()
+		fresh := n.pool.FilterForwarded(received.Transfers, received.Slot, int(n.Network.MaxTransfersPerBlock)-n.forwarding.receivedCounts[key])
+		if n.forwarding.receivedCounts[key] += fresh.Len(); fresh.Len() > 0 {
+			batch = pool.NewBatch(n.Network, fresh)
+			n.pool.ScheduleChecks(batch, head, head)
+		}
+	})
+	if batch != nil {
+		batch.Verify()
+		n.runLocked(func() { n.pool.AddCandidates(n.chain.GetHeadState(), batch, received.Slot) })
+	}
+	return nil
+}

@@ -1,0 +1,203 @@
+package p2p
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
+	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	gossipQueueMessages = 1024
+	// maxLargeValidations bounds the blocks, and the operations, that wait for the node's lock.
+	maxLargeValidations  = 16
+	unauthenticatedScore = -100
+)
+
+type gossipState struct {
+	router *pubsub.PubSub
+	prefix string
+
+	mutex  sync.Mutex
+	topics map[string]*pubsub.Topic
+	relays map[string]pubsub.RelayCancelFunc
+}
+
+// computeMessageID implements GOSSIP-1.
+func computeMessageID(message *pubsubpb.Message) string {
+	hash := sha256.New()
+	hash.Write([]byte(message.GetTopic()))
+	hash.Write(message.GetData())
+	return string(hash.Sum(nil)[:20])
+}
+
+// startGossip implements GOSSIP-2. The only score is the one that silences unauthenticated peers
+// (NET-SESSION-3).
+func (h *Host) startGossip() (err error) {
+	h.gossip.prefix = fmt.Sprintf("/puddlewick/1/%x/", h.Network.GenesisRoot[:8])
+	h.gossip.topics, h.gossip.relays = map[string]*pubsub.Topic{}, map[string]pubsub.RelayCancelFunc{}
+	parameters := pubsub.DefaultGossipSubParams()
+	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
+	parameters.HeartbeatInterval = min(700*time.Millisecond, h.slotDuration/4)
+	parameters.PruneBackoff = max(h.slotDuration, time.Second)
+	parameters.UnsubscribeBackoff = parameters.PruneBackoff
+	getScore := func(id libp2ppeer.ID) float64 {
+		if h.isAuthenticated(id) {
+			return 0
+		}
+		return unauthenticatedScore
+	}
+	names := gossip.GetGlobalTopics()
+	for subnet := range h.Network.VoteSubnetCount {
+		names = append(names, gossip.GetVoteTopic(subnet))
+	}
+	for index := range names {
+		names[index] = h.gossip.prefix + names[index]
+	}
+	h.gossip.router, err = pubsub.NewGossipSub(h.ctx, h.host,
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures), pubsub.WithGossipSubParams(parameters),
+		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
+		pubsub.WithMaxMessageSize(h.Network.GetMaxBlockBytes()+1024), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
+		pubsub.WithFloodPublish(false), pubsub.WithPeerOutboundQueueSize(gossipQueueMessages), pubsub.WithValidateQueueSize(gossipQueueMessages),
+		pubsub.WithValidateWorkers(1), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
+		pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
+		pubsub.WithPeerScore(
+			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1, DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
+			&pubsub.PeerScoreThresholds{SkipAtomicValidation: true, GossipThreshold: -1, PublishThreshold: -2, GraylistThreshold: -3}),
+	)
+	return err
+}
+
+func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
+	if topic := h.gossip.topics[name]; topic != nil {
+		return topic, nil
+	}
+	concurrency := gossipQueueMessages
+	if name == gossip.TopicBlock || name == gossip.TopicOperation {
+		concurrency = maxLargeValidations
+	}
+	validate := func(_ context.Context, from libp2ppeer.ID, message *pubsub.Message) pubsub.ValidationResult {
+		return h.validateMessage(name, from, message.GetData())
+	}
+	if err := h.gossip.router.RegisterTopicValidator(h.gossip.prefix+name, validate, pubsub.WithValidatorConcurrency(concurrency)); err != nil {
+		return nil, err
+	}
+	topic, err := h.gossip.router.Join(h.gossip.prefix + name)
+	h.gossip.topics[name] = topic
+	return topic, err
+}
+
+func (h *Host) validateMessage(topic string, from libp2ppeer.ID, data []byte) pubsub.ValidationResult {
+	if from == h.host.ID() { // The node validates its own messages before it publishes them.
+		return pubsub.ValidationAccept
+	}
+	err := h.Handler.ValidateGossip(topic, data)
+	switch {
+	case err == nil:
+		return pubsub.ValidationAccept
+	case gossip.IsIgnored(err):
+		return pubsub.ValidationIgnore
+	}
+	key, _ := toNodeKey(from)
+	h.Penalize(key, wire.PenaltyGossip, err)
+	return pubsub.ValidationReject
+}
+
+// SetTopics subscribes to exactly the named topics. Messages are consumed by validation, so the
+// host only relays them.
+func (h *Host) SetTopics(names []string) error {
+	h.gossip.mutex.Lock()
+	defer h.gossip.mutex.Unlock()
+	for name, cancel := range h.gossip.relays {
+		if !slices.Contains(names, name) {
+			cancel()
+			delete(h.gossip.relays, name)
+		}
+	}
+	for _, name := range names {
+		if h.gossip.relays[name] != nil {
+			continue
+		}
+		topic, err := h.joinTopic(name)
+		if err != nil {
+			return err
+		}
+		cancel, err := topic.Relay()
+		if err != nil {
+			return err
+		}
+		h.gossip.relays[name] = cancel
+	}
+	return nil
+}
+
+// CountTopics returns the number of subscriptions.
+func (h *Host) CountTopics() int {
+	h.gossip.mutex.Lock()
+	defer h.gossip.mutex.Unlock()
+	return len(h.gossip.relays)
+}
+
+// Publish sends a message that the node has validated.
+func (h *Host) Publish(name string, data []byte) error {
+	h.gossip.mutex.Lock()
+	topic, err := h.joinTopic(name)
+	h.gossip.mutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return topic.Publish(h.ctx, data)
+}
+
+// tracer counts the messages that never reach validation.
+type tracer struct{ host *Host }
+
+func (t tracer) count(message *pubsubpb.Message, result string, size int) {
+	if name, isKnown := strings.CutPrefix(message.GetTopic(), t.host.gossip.prefix); isKnown {
+		t.host.Handler.CountGossip(name, result, size)
+	}
+}
+
+func (t tracer) DuplicateMessage(message *pubsub.Message) {
+	if message.ReceivedFrom != t.host.host.ID() {
+		t.count(message.Message, "duplicate", len(message.GetData()))
+	}
+}
+
+func (t tracer) RejectMessage(message *pubsub.Message, reason string) {
+	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
+		t.count(message.Message, "dropped", len(message.GetData()))
+	}
+}
+
+func (t tracer) DropRPC(rpc *pubsub.RPC, _ libp2ppeer.ID) {
+	for _, message := range rpc.GetPublish() {
+		t.count(message, "dropped", 0)
+	}
+}
+
+func (tracer) OnNewOutboundStream(libp2ppeer.ID, protocol.ID)             {}
+func (tracer) OnClosedOutboundStream(libp2ppeer.ID)                       {}
+func (tracer) Join(string)                                                {}
+func (tracer) Leave(string)                                               {}
+func (tracer) Graft(libp2ppeer.ID, string)                                {}
+func (tracer) Prune(libp2ppeer.ID, string)                                {}
+func (tracer) ValidateMessage(*pubsub.Message)                            {}
+func (tracer) DeliverMessage(*pubsub.Message)                             {}
+func (tracer) ThrottlePeer(libp2ppeer.ID)                                 {}
+func (tracer) RecvRPC(*pubsub.RPC)                                        {}
+func (tracer) SendRPC(*pubsub.RPC, libp2ppeer.ID)                         {}
+func (tracer) SendRPCCompleted(*pubsub.RPC, libp2ppeer.ID, time.Duration) {}
+func (tracer) UndeliverableMessage(*pubsub.Message)                       {}

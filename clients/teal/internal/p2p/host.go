@@ -1,0 +1,220 @@
+// Package p2p implements the peer port of network.md and the gossipsub transport: sessions,
+// discovery, requests with their quotas, and scoring.
+package p2p
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
+	"github.com/libp2p/go-libp2p/core/control"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	sessionProtocol = "/puddlewick/1/session"
+	requestProtocol = "/puddlewick/1/request"
+	// maxStreamWindowBytes bounds what one stream buffers; it carries 400 Mbit/s at 80 ms.
+	maxStreamWindowBytes = 4 << 20
+	maxStreamsPerPeer    = 64
+)
+
+// Handler is the node behind a Host. Only ServeRequest and ValidateGossip may block.
+type Handler interface {
+	GetHello() *wire.Hello
+	GetStatus() *wire.Status
+	IsSyncing() bool
+	IsBlocked(key types.EdKey) bool
+	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
+	// HandleStatus reports that a peer's status has arrived.
+	HandleStatus()
+	// ServeRequest answers any request but REQ-PEERS-1. A RuleError means invalid_request.
+	ServeRequest(kind uint8, payload []byte, send func(payload []byte) error) error
+	// ValidateGossip returns an error as gossip.Validator.Validate does.
+	ValidateGossip(topic string, data []byte) error
+	// CountGossip records the result of a message of size bytes that was not validated.
+	CountGossip(topic, result string, size int)
+}
+
+// Parameters configure a Host.
+type Parameters struct {
+	Network               *types.Network
+	Key                   ed25519.PrivateKey
+	ListenAddress         string
+	BootNodes, KnownPeers []wire.PeerRecord
+	TargetPeers, MaxPeers int
+	ServeRate             int
+	Handler               Handler
+	Logger                *slog.Logger
+}
+
+// Host is a node's peer port. It is safe for concurrent use.
+type Host struct {
+	Parameters
+	ownKey       types.EdKey
+	slotDuration time.Duration
+	ctx          context.Context
+	cancel       context.CancelFunc
+	host         host.Host
+	gossip       gossipState
+	serveSlots   chan struct{}
+	serveLimiter *rate.Limiter
+	wakeDialer   chan struct{}
+
+	// mutex guards the fields below. It is never held during a call into libp2p.
+	mutex            sync.Mutex
+	peers            map[libp2ppeer.ID]*peer
+	book             addressBook
+	penalties        map[types.EdKey]*penalty
+	bannedCount      int
+	extraDialCount   int
+	signerSubnets    []uint64
+	lastBroadcast    time.Time
+	isBroadcastDue   bool
+	lastPeersRequest time.Time
+}
+
+// New returns a host that does not listen or dial until Start.
+func New(parameters Parameters) (*Host, error) {
+	h := &Host{
+		Parameters: parameters, ownKey: types.EdKey(parameters.Key[ed25519.SeedSize:]), slotDuration: parameters.Network.GetDuration(1),
+		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(parameters.ServeRate), getWriteSize(parameters.ServeRate)),
+		wakeDialer: make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
+	}
+	h.book = newAddressBook(h.ownKey, parameters.BootNodes, parameters.KnownPeers)
+	key, err := crypto.UnmarshalEd25519PrivateKey(parameters.Key)
+	if err != nil {
+		return nil, err
+	}
+	multiplexer := *yamux.DefaultTransport
+	multiplexer.MaxStreamWindowSize, multiplexer.MaxIncomingStreams = maxStreamWindowBytes, maxStreamsPerPeer
+	// NET-TRANSPORT-1. This package enforces its own limits, so libp2p's managers are off.
+	h.host, err = libp2p.New(
+		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()),
+		libp2p.Security(libp2ptls.ID, libp2ptls.New), libp2p.Muxer(yamux.ID, &multiplexer),
+		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{h}),
+		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("create the libp2p host: %w", err)
+	}
+	h.ctx, h.cancel = context.WithCancel(context.Background())
+	h.host.SetStreamHandler(sessionProtocol, h.readSession)
+	h.host.SetStreamHandler(requestProtocol, h.serveStream)
+	h.host.Network().Notify(&network.NotifyBundle{ConnectedF: h.handleConnected, DisconnectedF: h.handleDisconnected})
+	return h, h.startGossip()
+}
+
+// Start listens and begins to dial.
+func (h *Host) Start() error {
+	address, err := ToMultiaddress(h.ListenAddress)
+	if err == nil {
+		err = h.host.Network().Listen(address)
+	}
+	if err != nil {
+		return fmt.Errorf("listen on the peer port %s: %w", h.ListenAddress, err)
+	}
+	go h.runDialer()
+	return nil
+}
+
+// Close says goodbye to every peer and stops the host.
+func (h *Host) Close() error {
+	h.cancel()
+	var closed []chan struct{}
+	h.mutex.Lock()
+	for _, current := range h.peers {
+		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonShutdown, "shutdown"))
+		closed = append(closed, current.closed)
+	}
+	h.mutex.Unlock()
+	for _, done := range closed {
+		<-done
+	}
+	return h.host.Close()
+}
+
+// GetPeerID returns the host's libp2p id.
+func (h *Host) GetPeerID() string { return h.host.ID().String() }
+
+// ToMultiaddress converts host:port to libp2p's notation.
+func ToMultiaddress(address string) (multiaddr.Multiaddr, error) {
+	hostName, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	family := "dns"
+	if ip, err := netip.ParseAddr(hostName); err == nil && ip.Is4() {
+		family = "ip4"
+	} else if err == nil {
+		family = "ip6"
+	}
+	hostPart, err := multiaddr.NewComponent(family, hostName)
+	if err != nil {
+		return nil, err
+	}
+	portPart, err := multiaddr.NewComponent("tcp", port)
+	if err != nil {
+		return nil, err
+	}
+	return multiaddr.Multiaddr{*hostPart, *portPart}, nil
+}
+
+func toPeerID(key types.EdKey) libp2ppeer.ID {
+	// Neither call can fail for 32 bytes.
+	publicKey, _ := crypto.UnmarshalEd25519PublicKey(key[:])
+	id, _ := libp2ppeer.IDFromPublicKey(publicKey)
+	return id
+}
+
+func toNodeKey(id libp2ppeer.ID) (types.EdKey, bool) {
+	publicKey, err := id.ExtractPublicKey()
+	if err != nil || publicKey.Type() != crypto.Ed25519 {
+		return types.EdKey{}, false
+	}
+	raw, err := publicKey.Raw()
+	return types.EdKey(raw), err == nil
+}
+
+// gater refuses keys that are not Ed25519, are banned or are blocked.
+type gater struct{ host *Host }
+
+func (g gater) InterceptPeerDial(id libp2ppeer.ID) bool {
+	key, isEd25519 := toNodeKey(id)
+	g.host.mutex.Lock()
+	defer g.host.mutex.Unlock()
+	return isEd25519 && !g.host.isRefused(key)
+}
+
+func (g gater) InterceptSecured(_ network.Direction, id libp2ppeer.ID, _ network.ConnMultiaddrs) bool {
+	return g.InterceptPeerDial(id)
+}
+
+func (gater) InterceptAddrDial(libp2ppeer.ID, multiaddr.Multiaddr) bool       { return true }
+func (gater) InterceptAccept(network.ConnMultiaddrs) bool                     { return true }
+func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,150 @@
+package p2p
+
+import (
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	banPenalty = 100
+	banSlots   = 32
+)
+
+// penalty is the score of NET-SCORE-1, stored as the time at which it will have fallen to zero.
+type penalty struct{ zeroAt, bannedUntil time.Time }
+
+func (h *Host) countPeers(matches func(*peer) bool) (count int) {
+	for _, current := range h.peers {
+		if matches(current) {
+			count++
+		}
+	}
+	return count
+}
+
+func (h *Host) hasRecentStatus(current *peer) bool {
+	return current.isAccepted() && !current.status.ReceivedAt.IsZero() && time.Since(current.status.ReceivedAt) < liveSlots*h.slotDuration
+}
+
+func (h *Host) isLive(current *peer) bool {
+	return current.standing == standingAuthenticated && h.hasRecentStatus(current)
+}
+
+func (h *Host) isAuthenticated(id libp2ppeer.ID) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.peers[id] != nil && h.peers[id].standing == standingAuthenticated
+}
+
+// ListStatuses returns the statuses of the live peers and the sources, in random order.
+func (h *Host) ListStatuses() []wire.PeerStatus {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	statuses := make([]wire.PeerStatus, 0, len(h.peers))
+	for _, current := range h.peers {
+		if h.hasRecentStatus(current) {
+			current.status.IsLive = h.isLive(current)
+			statuses = append(statuses, current.status)
+		}
+	}
+	shuffle(statuses)
+	return statuses
+}
+
+func shuffle[T any](items []T) {
+	rand.Shuffle(len(items), func(a, b int) { items[a], items[b] = items[b], items[a] })
+}
+
+// CountLivePeers returns the number of live peers.
+func (h *Host) CountLivePeers() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.countPeers(h.isLive)
+}
+
+// GetPeerClockMs implements NET-STATUS-2.
+func (h *Host) GetPeerClockMs(ownClockMs int64) int64 {
+	var clocks []int64
+	h.mutex.Lock()
+	for _, current := range h.peers {
+		if h.isLive(current) {
+			clocks = append(clocks, int64(min(current.status.ClockMs, 1<<62))+time.Since(current.status.ReceivedAt).Milliseconds())
+		}
+	}
+	h.mutex.Unlock()
+	if len(clocks)%2 == 0 {
+		clocks = append(clocks, ownClockMs)
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
+}
+
+// PeerSummary describes an authenticated peer.
+type PeerSummary struct {
+	ID, Address, Client string
+	Member              uint64
+	IsOutbound          bool
+}
+
+// ListPeers returns the authenticated peers.
+func (h *Host) ListPeers() (summaries []PeerSummary) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
+		if current := h.peers[id]; current.standing == standingAuthenticated {
+			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client), current.getMember(), current.isOutbound})
+		}
+	}
+	return summaries
+}
+
+// Penalize implements NET-SCORE-1.
+func (h *Host) Penalize(key types.EdKey, amount int, cause error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.addPenalty(key, amount, cause)
+}
+
+func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
+	now, score := time.Now(), h.penalties[key]
+	if score == nil {
+		score = new(penalty)
+		h.penalties[key] = score
+	}
+	if now.Before(score.bannedUntil) {
+		return
+	}
+	if score.zeroAt.Before(now) {
+		score.zeroAt = now
+	}
+	// The penalty falls in whole steps, so a partly elapsed slot has not lowered it yet.
+	if score.zeroAt = score.zeroAt.Add(time.Duration(amount) * h.slotDuration); score.zeroAt.Sub(now) <= (banPenalty-1)*h.slotDuration {
+		h.Logger.Debug("peer is penalized", "peer", formatKey(key), "cause", cause)
+		return
+	}
+	score.bannedUntil = now.Add(banSlots * h.slotDuration)
+	h.bannedCount++
+	h.Logger.Warn("peer is banned (NET-SCORE-1)", "peer", formatKey(key), "cause", cause)
+	if current := h.peers[toPeerID(key)]; current != nil {
+		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
+	}
+}
+
+func (h *Host) isRefused(key types.EdKey) bool {
+	score := h.penalties[key]
+	return score != nil && time.Now().Before(score.bannedUntil) || h.Handler.IsBlocked(key)
+}
+
+// CountBans returns the number of bans since the start.
+func (h *Host) CountBans() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.bannedCount
+}

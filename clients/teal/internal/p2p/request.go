@@ -1,0 +1,197 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// Quotas of REQ-LIMIT-2.
+const (
+	maxRequestsPerPeer       = 4
+	maxServedRequests        = 16
+	maxServedStreamsPerPeer  = 16
+	slowReaderTimeout        = 10 * time.Second
+	minResponseTimeout       = 5 * time.Second
+	maxWriteBytes            = 64 << 10
+	minWritesPerSecondAtRate = 8
+)
+
+var errNotConnected = errors.New("the peer is not connected")
+
+// getWriteSize returns the unit in which responses are written and throttled.
+func getWriteSize(serveRate int) int {
+	return max(1, min(maxWriteBytes, serveRate/minWritesPerSecondAtRate))
+}
+
+func (h *Host) getResponseLimit(requestKind uint8) func(uint8) int {
+	limit := wire.DefaultFrameLimit
+	switch requestKind {
+	case wire.RequestBlocksAfter, wire.RequestAncestors:
+		limit = wire.GetBlockFrameLimit(&h.Network.Config)
+	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
+		limit = wire.ProofFrameLimit
+	case wire.RequestChunks:
+		limit = wire.ChunkFrameLimit
+	}
+	return func(uint8) int { return limit }
+}
+
+func acquire(slots, cancelled chan struct{}) bool {
+	select {
+	case slots <- struct{}{}:
+		return true
+	case <-cancelled:
+		return false
+	}
+}
+
+// Request sends a request and passes each data frame to receive. request is nil for an empty
+// payload. The error is receive's, one of package wire, a RuleError for a malformed response, or a
+// transport error.
+func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error {
+	h.mutex.Lock()
+	current := h.peers[toPeerID(key)]
+	h.mutex.Unlock()
+	if current == nil || !acquire(current.requestSlots, current.closed) {
+		return errNotConnected
+	}
+	defer func() { <-current.requestSlots }()
+	timeout := max(2*h.slotDuration, minResponseTimeout)
+	openCtx, cancel := context.WithTimeout(network.WithNoDial(ctx, "request"), timeout)
+	defer cancel()
+	stream, err := h.host.NewStream(openCtx, current.id, requestProtocol)
+	if err == nil {
+		defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
+		if err = h.exchangeFrames(stream, kind, request, timeout, receive); errors.Is(err, io.EOF) {
+			return stream.Close()
+		}
+		_ = stream.Reset()
+	}
+	if errors.Is(err, wire.ErrEnough) {
+		return nil
+	} else if os.IsTimeout(err) || errors.Is(err, context.DeadlineExceeded) {
+		return wire.ErrTimeout
+	}
+	return err
+}
+
+func (h *Host) exchangeFrames(stream network.Stream, kind uint8, request any, timeout time.Duration, receive func([]byte) error) error {
+	var payload []byte
+	if request != nil {
+		payload = ssz.Encode(request)
+	}
+	_ = stream.SetDeadline(time.Now().Add(timeout))
+	if _, err := stream.Write(wire.NewFrame(kind, payload)); err != nil {
+		return err
+	}
+	if err := stream.CloseWrite(); err != nil {
+		return err
+	}
+	for {
+		responseKind, payload, err := wire.ReadFrame(stream, h.getResponseLimit(kind))
+		switch {
+		case err != nil:
+			return err
+		case responseKind == wire.ResponseUnavailable:
+			return wire.ErrUnavailable
+		case responseKind > wire.ResponseServerError:
+			return types.Reject("NET-SCORE-1", "malformed", "response kind=%d, expected 0..3", responseKind)
+		case responseKind != wire.ResponseData:
+			return fmt.Errorf("response kind=%d: %q", responseKind, wire.TruncateText(string(payload)))
+		}
+		if err := receive(payload); err != nil {
+			return err
+		}
+		_ = stream.SetDeadline(time.Now().Add(timeout))
+	}
+}
+
+// admitStream waits for the peer's Hello (NET-SESSION-3) and counts the stream.
+func (h *Host) admitStream(current *peer) bool {
+	h.mutex.Lock()
+	current.servedStreamCount++
+	isWithinQuota := current.servedStreamCount <= maxServedStreamsPerPeer
+	h.mutex.Unlock()
+	if isWithinQuota {
+		<-current.decided
+	}
+	return isWithinQuota && h.isAuthenticated(current.id)
+}
+
+func (h *Host) serveStream(stream network.Stream) {
+	current := h.attach(stream.Conn())
+	if current == nil {
+		return
+	}
+	defer func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		current.servedStreamCount--
+	}()
+	if h.admitStream(current) && h.serveRequest(current, stream) == nil {
+		_ = stream.Close()
+	} else {
+		_ = stream.Reset()
+	}
+}
+
+func (h *Host) serveRequest(current *peer, stream network.Stream) error {
+	_ = stream.SetReadDeadline(time.Now().Add(slowReaderTimeout))
+	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
+	if err != nil {
+		if types.GetCode(err) != "" {
+			h.Penalize(current.key, wire.PenaltyInvalid, err)
+		}
+		return err
+	}
+	// Both queues are first in, first out, and a peer has at most four requests in the second.
+	for _, slots := range []chan struct{}{current.serveSlots, h.serveSlots} {
+		if !acquire(slots, current.closed) {
+			return errNotConnected
+		}
+		defer func() { <-slots }()
+	}
+	var writeErr error
+	send := func(payload []byte) error {
+		writeErr = h.writeThrottled(stream, wire.ResponseData, payload)
+		return writeErr
+	}
+	if kind == wire.RequestPeers && len(payload) == 0 {
+		return send(ssz.Encode(h.samplePeers(current)))
+	}
+	switch err := h.Handler.ServeRequest(kind, payload, send); {
+	case err == nil || writeErr != nil:
+		return writeErr
+	case errors.Is(err, wire.ErrUnavailable):
+		return h.writeThrottled(stream, wire.ResponseUnavailable, []byte(err.Error()))
+	case types.GetCode(err) != "":
+		return h.writeThrottled(stream, wire.ResponseInvalidRequest, wire.TruncateText(err.Error()))
+	default:
+		h.Logger.Error("a request failed", "kind", kind, "error", err)
+		return h.writeThrottled(stream, wire.ResponseServerError, []byte("the node could not read its store"))
+	}
+}
+
+func (h *Host) writeThrottled(stream network.Stream, kind uint8, payload []byte) error {
+	for piece := range slices.Chunk(wire.NewFrame(kind, payload), h.serveLimiter.Burst()) {
+		if err := h.serveLimiter.WaitN(h.ctx, len(piece)); err != nil {
+			return err
+		}
+		_ = stream.SetWriteDeadline(time.Now().Add(slowReaderTimeout))
+		if _, err := stream.Write(piece); err != nil {
+			return err
+		}
+	}
+	return nil
+}

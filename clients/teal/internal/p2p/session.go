@@ -1,0 +1,365 @@
+package p2p
+
+import (
+	"bufio"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multistream"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	helloTimeout     = 5 * time.Second
+	goodbyeTimeout   = time.Second
+	surplusPeerTime  = 2 * time.Second
+	liveSlots        = 4
+	maxStatusesSent  = 16
+	maxStatusesTaken = 64
+	avoidanceSlots   = 32
+)
+
+type standing int
+
+const (
+	standingPending standing = iota
+	standingSource
+	standingAuthenticated
+	standingClosing
+)
+
+// peer is a node key with at least one connection. Host.mutex guards its mutable fields.
+type peer struct {
+	id          libp2ppeer.ID
+	key         types.EdKey
+	address     string
+	connectedAt time.Time
+	// decided is closed when the peer leaves standingPending, and closed when it is disconnected.
+	decided, closed          chan struct{}
+	requestSlots, serveSlots chan struct{}
+
+	isOutbound, isSurplus bool
+	standing              standing
+	hello                 *wire.Hello
+	goodbye               *wire.Goodbye
+	writers               map[network.Conn]chan struct{}
+	sessionCount          int
+	helloTimer            *time.Timer
+	servedStreamCount     int
+
+	status            wire.PeerStatus
+	statusWindowStart time.Time
+	statusCount       int
+}
+
+func (p *peer) setStanding(next standing) {
+	if p.standing == standingPending {
+		close(p.decided)
+	}
+	p.standing = next
+}
+
+func (p *peer) wakeWriters() {
+	for _, wake := range p.writers {
+		signal(wake)
+	}
+}
+
+func (p *peer) getMember() uint64 { return p.hello.Credential.Credential.Member }
+
+func (p *peer) isAccepted() bool {
+	return p.standing == standingAuthenticated || p.standing == standingSource
+}
+
+func (h *Host) handleConnected(_ network.Network, connection network.Conn) { h.attach(connection) }
+
+// attach returns the peer of a connection and starts its session writer. It returns nil if the
+// connection is closed.
+func (h *Host) attach(connection network.Conn) *peer {
+	id := connection.RemotePeer()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if connection.IsClosed() {
+		return nil
+	}
+	current := h.peers[id]
+	if current == nil {
+		current = &peer{
+			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]chan struct{}{},
+			decided: make(chan struct{}), closed: make(chan struct{}),
+			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
+		}
+		current.key, _ = toNodeKey(id)
+		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
+		h.peers[id] = current
+	}
+	if current.writers[connection] == nil {
+		wake := make(chan struct{}, 1)
+		current.writers[connection] = wake
+		current.isOutbound = current.isOutbound || connection.Stat().Direction == network.DirOutbound
+		go h.writeSession(current, connection, wake)
+		signal(wake)
+	}
+	return current
+}
+
+func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.peers[connection.RemotePeer()]
+	if current == nil || current.writers[connection] == nil {
+		return
+	}
+	close(current.writers[connection])
+	if delete(current.writers, connection); len(current.writers) == 0 {
+		current.setStanding(standingClosing)
+		current.helloTimer.Stop()
+		close(current.closed)
+		delete(h.peers, current.id)
+		signal(h.wakeDialer)
+	}
+}
+
+// expireSession implements the timeout of NET-SESSION-1.
+func (h *Host) expireSession(current *peer) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if current.sessionCount == 0 {
+		h.disconnect(current)
+	}
+}
+
+// disconnect closes a peer's connections without a goodbye.
+func (h *Host) disconnect(current *peer) {
+	current.setStanding(standingClosing)
+	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
+		go func() { _ = connection.Close() }()
+	}
+}
+
+func (h *Host) sayGoodbye(current *peer, goodbye *wire.Goodbye) {
+	if current.goodbye != nil {
+		return
+	}
+	current.setStanding(standingClosing)
+	current.goodbye = goodbye
+	current.wakeWriters()
+	time.AfterFunc(goodbyeTimeout, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.disconnect(current)
+	})
+}
+
+// writeSession sends Hello, then a status or the goodbye on each wake-up.
+func (h *Host) writeSession(current *peer, connection network.Conn, wake chan struct{}) {
+	defer connection.Close()
+	stream, err := connection.NewStream(h.ctx)
+	if err != nil {
+		return
+	}
+	writer := multistream.NewMSSelect(stream, sessionProtocol)
+	if _, err := writer.Write(wire.EncodeFrame(wire.KindHello, h.Handler.GetHello())); err != nil {
+		return
+	}
+	for range wake {
+		h.mutex.Lock()
+		goodbye, isAuthenticated := current.goodbye, current.standing == standingAuthenticated
+		h.mutex.Unlock()
+		if goodbye != nil {
+			_, _ = writer.Write(wire.EncodeFrame(wire.KindGoodbye, goodbye))
+			_ = stream.CloseWrite()
+			<-current.closed
+			return
+		}
+		if isAuthenticated {
+			if _, err := writer.Write(wire.EncodeFrame(wire.KindStatus, h.Handler.GetStatus())); err != nil {
+				// The peer no longer reads this stream; its own session may still say why.
+				time.Sleep(goodbyeTimeout)
+				return
+			}
+		}
+	}
+}
+
+func (h *Host) readSession(stream network.Stream) {
+	defer stream.Close()
+	current := h.attach(stream.Conn())
+	if current == nil {
+		return
+	}
+	reader, hasHello := bufio.NewReaderSize(stream, 512), false
+	var err error
+	for err == nil {
+		var kind uint8
+		var payload []byte
+		if kind, payload, err = wire.ReadFrame(reader, wire.GetDefaultLimit); err == nil {
+			h.mutex.Lock()
+			err = h.handleFrame(current, kind, payload, &hasHello)
+			h.mutex.Unlock()
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if types.GetCode(err) != "" {
+		if current.isAccepted() {
+			h.addPenalty(current.key, wire.PenaltyInvalid, err)
+		}
+		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
+	}
+	if hasHello {
+		if current.sessionCount--; current.sessionCount == 0 {
+			current.helloTimer.Reset(helloTimeout)
+		}
+	}
+}
+
+func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *bool) error {
+	switch {
+	case kind == wire.KindHello && !*hasHello:
+		hello, err := types.Decode[wire.Hello](payload)
+		if err == nil {
+			*hasHello = true
+			current.sessionCount++
+			h.handleHello(current, hello)
+		}
+		return err
+	case kind == wire.KindStatus && !*hasHello:
+		return types.Reject("NET-SESSION-1", "malformed", "the first frame is Status, expected Hello")
+	case kind == wire.KindStatus:
+		status, err := types.Decode[wire.Status](payload)
+		if err == nil && current.isAccepted() {
+			h.handleStatus(current, status)
+		}
+		return err
+	case kind == wire.KindGoodbye:
+		goodbye, err := types.Decode[wire.Goodbye](payload)
+		if err == nil {
+			h.handleGoodbye(current, goodbye)
+		}
+		return err
+	}
+	return nil
+}
+
+func (h *Host) handleHello(current *peer, hello *wire.Hello) {
+	if current.standing == standingClosing {
+		return
+	}
+	if goodbye := wire.CheckNetwork(h.Network, hello); goodbye != nil {
+		h.Logger.Warn("peer is on another network (NET-SESSION-2)", "peer", formatKey(current.key), "difference", string(goodbye.Message))
+		h.sayGoodbye(current, goodbye)
+		return
+	}
+	isFirst := current.standing == standingPending
+	current.hello = hello
+	if h.checkCredential(current); !current.isAccepted() || !isFirst {
+		return
+	}
+	if current.isOutbound {
+		go h.requestPeers(current.key)
+	} else if h.countPeers(func(other *peer) bool { return other.isAccepted() && !other.isOutbound && !other.isSurplus }) > h.MaxPeers {
+		current.isSurplus = true // NET-PEERS-3
+		time.AfterFunc(surplusPeerTime, func() {
+			h.mutex.Lock()
+			defer h.mutex.Unlock()
+			h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
+		})
+	}
+}
+
+// checkCredential implements NET-SESSION-2 and NET-SESSION-4 for a peer with a Hello.
+func (h *Host) checkCredential(current *peer) {
+	err := h.Handler.CheckCredential(&current.hello.Credential, wire.RoleNode, current.key)
+	switch code := types.GetCode(err); {
+	case err == nil:
+		if current.standing != standingAuthenticated {
+			current.setStanding(standingAuthenticated)
+			current.wakeWriters()
+		}
+		h.book.add(wire.PeerRecord{PublicKey: current.key, Member: current.getMember(), PeerAddress: current.hello.PeerAddress}, true)
+	case (code == "unknown_member" || code == "bad_credential_signature") && current.isOutbound && h.Handler.IsSyncing():
+		current.setStanding(standingSource)
+	default:
+		h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", err)
+		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, code))
+	}
+}
+
+// CheckPeers closes the connections of blocked keys and checks the credentials that have expired,
+// those of sources, and all of them if hasRegistryChanged.
+func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, current := range h.peers {
+		if h.Handler.IsBlocked(current.key) {
+			h.disconnect(current)
+		} else if current.isAccepted() && (hasRegistryChanged || current.standing == standingSource || current.hello.Credential.Credential.IsExpired(nowMs)) {
+			h.checkCredential(current)
+		}
+	}
+}
+
+func (h *Host) handleStatus(current *peer, status *wire.Status) {
+	now := time.Now()
+	if now.Sub(current.statusWindowStart) >= h.slotDuration {
+		current.statusWindowStart, current.statusCount = now, 0
+	}
+	if current.statusCount++; current.statusCount == maxStatusesTaken+1 {
+		h.addPenalty(current.key, wire.PenaltyGossip, fmt.Errorf("more than %d statuses in one slot", maxStatusesTaken))
+	}
+	changedAt := current.status.ChangedAt
+	if changedAt.IsZero() || status.Head != current.status.Head || status.FinalizedBoundary != current.status.FinalizedBoundary {
+		changedAt = now
+	}
+	current.status = wire.PeerStatus{Status: *status, Key: current.key, ReceivedAt: now, ChangedAt: changedAt}
+	h.Handler.HandleStatus()
+}
+
+func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
+	log := h.Logger.Warn
+	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
+		log = h.Logger.Debug
+	}
+	log("peer said goodbye", "peer", formatKey(current.key), "reason", goodbye.Reason, "message", string(goodbye.Message))
+	if entry := h.book.entries[current.key]; entry != nil && goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
+		entry.avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
+	}
+	h.disconnect(current)
+}
+
+// BroadcastStatus sends the node's status to every authenticated peer, at once or, to stay within
+// NET-STATUS-1, a sixteenth of a slot after the previous one.
+func (h *Host) BroadcastStatus() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.isBroadcastDue {
+		return
+	}
+	h.isBroadcastDue = true
+	time.AfterFunc(time.Until(h.lastBroadcast.Add(h.slotDuration/maxStatusesSent)), func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.isBroadcastDue, h.lastBroadcast = false, time.Now()
+		for _, current := range h.peers {
+			if current.standing == standingAuthenticated {
+				current.wakeWriters()
+			}
+		}
+	})
+}
+
+// GetLastBroadcast returns when the status was last sent to all peers.
+func (h *Host) GetLastBroadcast() time.Time {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.lastBroadcast
+}
+
+func formatKey(key types.EdKey) string { return fmt.Sprintf("%#x", key) }

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	_ "net/http/pprof" // Registers the handlers that --pprof-port serves.
+	"os"
+	"os/signal"
+	"runtime/debug"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/api"
+	"puddlewick.example/puddlewick/clients/teal/internal/faults"
+	"puddlewick.example/puddlewick/clients/teal/internal/node"
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+)
+
+// gcPercent applies unless GOGC is set. Most of the heap is state without pointers, which costs a
+// collection nothing, so a low value saves memory cheaply.
+const gcPercent = 50
+
+func newRunCommand(client string) *cobra.Command {
+	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
+	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: new(faults.Injector), Exit: exitWithError}
+	parameters.Options.AddFlags(command.Flags())
+	parameters.Faults.AddFlags(command.Flags())
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := parameters.Options.Complete(command.Flags()); err != nil {
+			return err
+		}
+		if err := parameters.Faults.Load(); err != nil {
+			return err
+		}
+		parameters.Logger = newLogger(parameters.Options)
+		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+		defer stop()
+		return runNode(ctx, parameters)
+	}
+	return command
+}
+
+func newLogger(settings *options.Options) *slog.Logger {
+	var level slog.Level
+	_ = level.UnmarshalText([]byte(settings.DebugLevel)) // Options.Complete has checked it.
+	if settings.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level}))
+}
+
+func runNode(ctx context.Context, parameters node.Parameters) error {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
+	if port := parameters.Options.ProfilePort; port != 0 {
+		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
+		if err != nil {
+			return fmt.Errorf("listen on pprof-port: %w", err)
+		}
+		defer listener.Close()
+		go func() { _ = http.Serve(listener, nil) }()
+	}
+	running, err := node.Open(ctx, parameters)
+	if err != nil {
+		return err
+	}
+	server, err := api.Listen(running)
+	if err != nil {
+		return err
+	}
+	debug.FreeOSMemory() // The genesis inputs or a bundle are garbage now.
+	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),
+		"genesis_root", fmt.Sprintf("%#x", running.Network.GenesisRoot))
+	go func() { running.CheckFatal(server.Serve()) }()
+	context.AfterFunc(ctx, func() { _ = server.Close() })
+	return errors.Join(running.Run(ctx), server.Close())
+}
