@@ -41,17 +41,21 @@ func (t *term) getLibraryScalar() *edwards25519.Scalar {
 	return scalar
 }
 
+// getBits returns the scalar's 64 bits from offset on.
+func (t *term) getBits(offset uint) (bits uint64) {
+	limb, shift := offset/64, offset%64
+	if limb < 4 {
+		bits = t.scalar[limb] >> shift
+	}
+	if limb < 3 {
+		bits |= t.scalar[limb+1] << (64 - shift)
+	}
+	return bits
+}
+
 // takeDigit returns the signed digit at bit offset. Digits must be taken in ascending order.
 func (t *term) takeDigit(offset, windowBits uint) int {
-	limb, shift := offset/64, offset%64
-	var window uint64
-	if limb < 4 {
-		window = t.scalar[limb] >> shift
-		if limb < 3 && shift != 0 {
-			window |= t.scalar[limb+1] << (64 - shift)
-		}
-	}
-	digit := int(window&(1<<windowBits-1)) + int(t.carry)
+	digit := int(t.getBits(offset)&(1<<windowBits-1)) + int(t.carry)
 	t.carry = uint32((digit + 1<<(windowBits-1) - 1) >> windowBits)
 	return digit - int(t.carry)<<windowBits
 }
@@ -68,9 +72,9 @@ func chooseWindowBits(shortCount, longCount int) uint {
 	return uint(bestBits)
 }
 
-// sumTerms returns the sum of scalar*point in variable time. The first shortCount scalars
+// sumTermsPortable returns the sum of scalar*point in variable time. The first shortCount scalars
 // have at most shortScalarBits bits.
-func sumTerms(terms []term, shortCount int) *edwards25519.Point {
+func sumTermsPortable(terms []term, shortCount int) *edwards25519.Point {
 	if len(terms) < minPippengerTerms {
 		return sumTermsByLibrary(terms)
 	}
@@ -99,6 +103,11 @@ func sumTerms(terms []term, shortCount int) *edwards25519.Point {
 		}
 		sumBuckets(&windowSums[window], buckets, isUsed)
 	}
+	return combineWindows(windowSums, windowBits)
+}
+
+// combineWindows returns the sum of 2^(i*windowBits)*windowSums[i].
+func combineWindows(windowSums []extendedPoint, windowBits uint) *edwards25519.Point {
 	total := edwards25519.NewIdentityPoint()
 	for window := len(windowSums) - 1; window >= 0; window-- {
 		for range windowBits {

@@ -22,8 +22,7 @@ var (
 	}()
 	basePoint = func() (point affinePoint) {
 		encoding := [32]byte(edwards25519.NewGeneratorPoint().Bytes())
-		x, y, _ := decompressLanes(&[laneCount]*[32]byte{&encoding, &encoding, &encoding, &encoding})
-		point.set(&x[0], &y[0])
+		decompressAll(1, func(int) *[32]byte { return &encoding }, func(_ int, x, y *field.Element) { point.set(x, y) })
 		return point
 	}()
 )
@@ -106,98 +105,4 @@ func (p *extendedPoint) toLibraryPoint() *edwards25519.Point {
 		panic("edbatch: a sum of curve points is not on the curve: " + err.Error())
 	}
 	return point
-}
-
-// laneCount independent exponentiations are interleaved, because one chain of squarings is
-// bound by the multiplier's latency and not by its throughput.
-const laneCount = 4
-
-type lanes [laneCount]field.Element
-
-func (v *lanes) multiply(a, b *lanes) {
-	for i := range v {
-		v[i].Multiply(&a[i], &b[i])
-	}
-}
-
-// squareMultiply sets v = a^(2^squaringCount) * b.
-func (v *lanes) squareMultiply(a *lanes, squaringCount int, b *lanes) {
-	t := *a
-	for range squaringCount {
-		t[0].Square(&t[0])
-		t[1].Square(&t[1])
-		t[2].Square(&t[2])
-		t[3].Square(&t[3])
-	}
-	v.multiply(&t, b)
-}
-
-// pow22523 sets v = x^(2^252-3). Variable tN holds x^(2^N-1).
-func (v *lanes) pow22523(x *lanes) {
-	var t2, t5, t10, t50, t, u lanes
-	t2.squareMultiply(x, 1, x)
-	t.squareMultiply(&t2, 2, &t2)
-	t5.squareMultiply(&t, 1, x)
-	t10.squareMultiply(&t5, 5, &t5)
-	t.squareMultiply(&t10, 10, &t10)
-	u.squareMultiply(&t, 20, &t)
-	t50.squareMultiply(&u, 10, &t10)
-	t.squareMultiply(&t50, 50, &t50)
-	u.squareMultiply(&t, 100, &t)
-	t.squareMultiply(&u, 50, &t50)
-	v.squareMultiply(&t, 2, x)
-}
-
-// decodeY ignores the sign bit and reduces a non-canonical value, as ZIP-215 requires.
-func decodeY(y *field.Element, encoding *[32]byte) {
-	_, _ = y.SetBytes(encoding[:]) // The only error is a length other than 32.
-}
-
-// decompressLanes decodes points under ZIP-215: y may be non-canonical, and x = 0 may have
-// either sign.
-func decompressLanes(encodings *[laneCount]*[32]byte) (x, y lanes, isValid [laneCount]bool) {
-	var u, v, uv lanes
-	for i := range y {
-		decodeY(&y[i], encodings[i])
-		u[i].Square(&y[i])
-		v[i].Multiply(&u[i], curveD).Add(&v[i], fieldOne)
-		u[i].Subtract(&u[i], fieldOne)
-	}
-	// x = u * (uv)^((p-5)/8) satisfies v*x^2 = ±u exactly when u/v is a square.
-	uv.multiply(&u, &v)
-	x.pow22523(&uv)
-	x.multiply(&x, &u)
-	for i := range x {
-		var check field.Element
-		check.Square(&x[i]).Multiply(&check, &v[i])
-		if check.Equal(&u[i]) != 1 {
-			if check.Negate(&check).Equal(&u[i]) != 1 {
-				continue
-			}
-			x[i].Multiply(&x[i], sqrtMinusOne)
-		}
-		if x[i].IsNegative() != int(encodings[i][31]>>7) {
-			x[i].Negate(&x[i])
-		}
-		isValid[i] = true
-	}
-	return x, y, isValid
-}
-
-// decompressAll decodes count points and calls accept for each valid one.
-func decompressAll(count int, getEncoding func(int) *[32]byte, accept func(index int, x, y *field.Element)) {
-	var x, y lanes
-	var isValid [laneCount]bool
-	for start := 0; start < count; start += laneCount {
-		var encodings [laneCount]*[32]byte
-		for lane := range encodings {
-			encodings[lane] = getEncoding(min(start+lane, count-1))
-		}
-		x, y, isValid = decompressLanes(&encodings)
-		for lane := range min(laneCount, count-start) {
-			if isValid[lane] {
-				accept(start+lane, &x[lane], &y[lane])
-			}
-		}
-	}
 }

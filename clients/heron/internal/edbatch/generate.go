@@ -1,0 +1,169 @@
+//go:build ignore
+
+// This program writes vector_generated.go: the loops of the vector arithmetic, unrolled so that
+// the compiler keeps the limbs in registers.
+package main
+
+import (
+	"bytes"
+	"fmt"
+	"go/format"
+	"log"
+	"os"
+	"strings"
+)
+
+const limbCount = 10
+
+var output bytes.Buffer
+
+func emit(format string, arguments ...any) { fmt.Fprintf(&output, format+"\n", arguments...) }
+
+func getLimbBits(limb int) int { return 26 - limb%2 }
+
+// emitProduct writes v = a*b, or a^2. A product of two odd limbs counts twice, and one that
+// reaches 2^255 wraps around with the factor 19.
+func emitProduct(isSquare bool) {
+	emit("nineteen := archsimd.BroadcastUint64x8(19)")
+	isDeclared := map[string]bool{}
+	declare := func(name, value string) string {
+		if !isDeclared[name] {
+			isDeclared[name] = true
+			emit("%s := %s", name, value)
+		}
+		return name
+	}
+	var getOperand func(operand string, limb, factor int) string
+	getOperand = func(operand string, limb, factor int) string {
+		name := fmt.Sprintf("%s%dx%d", operand, limb, factor)
+		switch factor {
+		case 1:
+			return declare(name, fmt.Sprintf("%s[%d]", operand, limb))
+		case 19:
+			return declare(name, getOperand(operand, limb, 1)+".Mul(nineteen)")
+		}
+		half := getOperand(operand, limb, factor/2)
+		return declare(name, half+".Add("+half+")")
+	}
+	for k := range limbCount {
+		var products []string
+		for i := range limbCount {
+			j, left, right, other := (k-i+limbCount)%limbCount, 1, 1, "b"
+			if isSquare && i > j {
+				continue
+			}
+			if i%2 == 1 && j%2 == 1 {
+				left *= 2
+			}
+			if i+j >= limbCount {
+				right = 19
+			}
+			if isSquare {
+				if other = "a"; i < j {
+					left *= 2
+				}
+			}
+			products = append(products, getOperand("a", i, left)+".Mul("+getOperand(other, j, right)+")")
+		}
+		emit("h%d := %s)", k, strings.Replace(strings.Join(products, ").Add("), ").Add(", ".Add(", 1))
+	}
+	emit("mask26, mask25 := archsimd.BroadcastUint64x8(1<<26-1), archsimd.BroadcastUint64x8(1<<25-1)")
+	for _, k := range []int{0, 4, 1, 5, 2, 6, 3, 7, 4, 8, 9, 0} { // Two interleaved carry chains.
+		carry, next := fmt.Sprintf("h%d.ShiftAllRight(%d)", k, getLimbBits(k)), (k+1)%limbCount
+		if next == 0 {
+			carry += ".Mul(nineteen)"
+		}
+		emit("h%d, h%d = h%d.Add(%s), h%d.And(mask%d)", next, k, next, carry, k, getLimbBits(k))
+	}
+	for k := range limbCount {
+		emit("v[%d] = h%d", k, k)
+	}
+	emit("}\n")
+}
+
+// emitTranspose transposes r0..r7 in three rounds of two-source permutations.
+func emitTranspose() {
+	for _, distance := range []int{1, 2, 4} {
+		for row := range 8 {
+			if row&distance == 0 {
+				emit("r%[1]d, r%[2]d = r%[1]d.ConcatPermute(r%[2]d, low%[3]d), r%[1]d.ConcatPermute(r%[2]d, high%[3]d)", row, row+distance, distance)
+			}
+		}
+	}
+}
+
+// emitMove writes gather or scatter. A point's 20 words move in three overlapping blocks of 8.
+func emitMove(isGather bool) {
+	for index, distance := range []int{1, 2, 4} {
+		emit("low%[1]d, high%[1]d := archsimd.LoadUint64x8(&transposeIndices[%[2]d]), archsimd.LoadUint64x8(&transposeIndices[%[3]d])", distance, 2*index, 2*index+1)
+	}
+	emit("var r0, r1, r2, r3, r4, r5, r6, r7 archsimd.Uint64x8")
+	if isGather {
+		emit("mask26 := archsimd.BroadcastUint64x8(1<<26 - 1)")
+	}
+	for _, first := range []int{0, 8, 12} {
+		getBlock := func(lane int) string {
+			return fmt.Sprintf("(*[8]uint64)(unsafe.Add(unsafe.Pointer(points[%d]), %d))", lane, 8*first)
+		}
+		getLimb := func(row, half int) string {
+			return fmt.Sprintf("p.%c[%d]", "xyzt"[(first+row)/5], (first+row)%5*2+half)
+		}
+		for row := range 8 {
+			if isGather {
+				emit("r%d = archsimd.LoadUint64x8(%s)", row, getBlock(row))
+			} else {
+				emit("r%d = %s.Add(%s.ShiftAllLeft(26))", row, getLimb(row, 0), getLimb(row, 1))
+			}
+		}
+		emitTranspose()
+		for row := range 8 {
+			if !isGather {
+				emit("r%d.Store(%s)", row, getBlock(row))
+			} else if first != 12 || row >= 4 {
+				emit("%s, %s = r%[3]d.And(mask26), r%[3]d.ShiftAllRight(26)", getLimb(row, 0), getLimb(row, 1), row)
+			}
+		}
+	}
+	emit("}\n")
+}
+
+func emitLinearOperations() {
+	emit("// addAndSubtract sets sum = a+b and difference = a-b+2p. b has size 1, and no output is an input.")
+	emit("func addAndSubtract(sum, difference, a, b *vector) {")
+	emit("first, even, odd := archsimd.BroadcastUint64x8(2<<26-38), archsimd.BroadcastUint64x8(2<<26-2), archsimd.BroadcastUint64x8(2<<25-2)")
+	for k := range limbCount {
+		emit("sum[%[1]d], difference[%[1]d] = a[%[1]d].Add(b[%[1]d]), a[%[1]d].Add(%[2]s).Sub(b[%[1]d])", k, []string{"first", "odd", "even"}[min(k, 2-k%2)])
+	}
+	emit("}\n\nfunc (v *vector) double(a *vector) {")
+	for k := range limbCount {
+		emit("v[%[1]d] = a[%[1]d].Add(a[%[1]d])", k)
+	}
+	emit("}\n\nfunc (v *vector) broadcast(element *words) {")
+	for k := range limbCount / 2 {
+		emit("v.setWord(%[1]d, archsimd.BroadcastUint64x8(element[%[1]d]))", k)
+	}
+	emit("}\n")
+}
+
+func main() {
+	emit("// Code generated by generate.go. DO NOT EDIT.\n\n//go:build goexperiment.simd && amd64\n\npackage edbatch\n")
+	emit("import (\n\"simd/archsimd\"\n\"unsafe\"\n)\n")
+	emit("var transposeIndices = [6][8]uint64{")
+	emit("{0, 8, 2, 10, 4, 12, 6, 14}, {1, 9, 3, 11, 5, 13, 7, 15},\n{0, 1, 8, 9, 4, 5, 12, 13}, {2, 3, 10, 11, 6, 7, 14, 15},\n{0, 1, 2, 3, 8, 9, 10, 11}, {4, 5, 6, 7, 12, 13, 14, 15},\n}\n")
+	emit("func (v *vector) multiply(a, b *vector) {")
+	emitProduct(false)
+	emit("func (v *vector) square(a *vector) {")
+	emitProduct(true)
+	emitLinearOperations()
+	emit("func (p *vectorPoint) gather(points *[laneCount]*extendedPoint) {")
+	emitMove(true)
+	emit("func (p *vectorPoint) scatter(points *[laneCount]*extendedPoint) {")
+	emitMove(false)
+	source, err := format.Source(output.Bytes())
+	if err == nil {
+		err = os.WriteFile("vector_generated.go", source, 0o644)
+	}
+	if err != nil {
+		log.Fatal(err)
+	}
+}

@@ -1,0 +1,21 @@
+//go:build !(goexperiment.simd && amd64)
+
+package edbatch
+
+import (
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+// Building with GOEXPERIMENT=simd replaces this file with vector.go, which verifies about twice
+// as fast on processors with AVX-512 (journal/heron-ed25519.md). It is off in a plain
+// `go build` only because Go offers simd/archsimd as an experiment; turn it on for every release.
+
+func raise(values []field.Element) { raisePortable(values) }
+
+func (s *shard) sumTerms(shortCount int) *edwards25519.Point {
+	return sumTermsPortable(s.terms, shortCount)
+}
+
+// vectorState is empty in the portable build.
+type vectorState struct{}

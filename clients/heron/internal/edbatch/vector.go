@@ -1,0 +1,208 @@
+//go:build goexperiment.simd && amd64
+
+package edbatch
+
+//go:generate go run generate.go
+
+import (
+	"simd/archsimd"
+	"slices"
+	"unsafe"
+
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
+)
+
+const (
+	laneCount = 8
+	// minVectorTerms is where the vector method overtakes the library's Straus method.
+	minVectorTerms = 8
+)
+
+// vector is eight field elements in ten limbs of alternately 26 and 25 bits. multiply and square
+// return limbs of that size ("size 1"), and accept operands whose sizes multiply to at most 16.
+type vector [10]archsimd.Uint64x8
+
+// words is the memory of a field.Element: five limbs of 51 bits, each two limbs of a vector. The
+// library keeps this layout private; TestVectorArithmetic fails if it changes.
+type words = [5]uint64
+
+var _ = [1]struct{}{}[unsafe.Sizeof(field.Element{})-unsafe.Sizeof(words{})]
+
+func asWords(element *field.Element) *words { return (*words)(unsafe.Pointer(element)) }
+
+// load sets the first len(elements) lanes, and the others to zero.
+func (v *vector) load(elements []field.Element) {
+	for index := range len(words{}) {
+		var lanes [laneCount]uint64
+		for lane := range min(len(elements), laneCount) {
+			lanes[lane] = asWords(&elements[lane])[index]
+		}
+		v.setWord(index, archsimd.LoadUint64x8(&lanes))
+	}
+}
+
+func (v *vector) store(elements []field.Element) {
+	for index := range len(words{}) {
+		var lanes [laneCount]uint64
+		v.getWord(index).Store(&lanes)
+		for lane := range min(len(elements), laneCount) {
+			asWords(&elements[lane])[index] = lanes[lane]
+		}
+	}
+}
+
+func (v *vector) setWord(index int, word archsimd.Uint64x8) {
+	v[2*index], v[2*index+1] = word.And(archsimd.BroadcastUint64x8(1<<26-1)), word.ShiftAllRight(26)
+}
+
+func (v *vector) getWord(index int) archsimd.Uint64x8 {
+	return v[2*index].Add(v[2*index+1].ShiftAllLeft(26))
+}
+
+// raise raises at most 16 values to the power (p-5)/8, in two interleaved chains.
+func raise(values []field.Element) {
+	if len(values) < 2 || !archsimd.X86.AVX512() {
+		raisePortable(values)
+		return
+	}
+	defer archsimd.ClearAVXUpperBits()
+	var registers [3][2]vector
+	low, high := values[:min(len(values), laneCount)], values[min(len(values), laneCount):]
+	registers[0][0].load(low)
+	registers[0][1].load(high)
+	for _, step := range powerChain {
+		t := registers[step.input]
+		for range step.squaringCount {
+			if t[0].square(&t[0]); len(high) > 0 {
+				t[1].square(&t[1])
+			}
+		}
+		for half := range t {
+			registers[step.output][half].multiply(&t[half], &registers[step.factor][half])
+		}
+	}
+	registers[1][0].store(low)
+	registers[1][1].store(high)
+}
+
+// vectorPoint is eight extendedPoints.
+type vectorPoint struct{ x, y, z, t vector }
+
+// vectorScratch holds temporaries, so that no addition has to clear them on its stack.
+type vectorScratch struct {
+	a, b, c, d, e, f, g, h vector
+	twoD                   vector
+	bucket, running, sum   vectorPoint
+}
+
+// vectorState is a shard's working memory for sumTerms.
+type vectorState struct {
+	scratch vectorScratch
+	buckets []extendedPoint
+}
+
+// addAffine adds q to every lane of p.
+func (s *vectorScratch) addAffine(p *vectorPoint, q *affinePoint) {
+	s.e.broadcast(asWords(&q.yMinusX))
+	s.f.broadcast(asWords(&q.yPlusX))
+	s.g.broadcast(asWords(&q.xy2d))
+	addAndSubtract(&s.b, &s.a, &p.y, &p.x)
+	s.c.multiply(&p.t, &s.g)
+	s.a.multiply(&s.a, &s.e)
+	s.b.multiply(&s.b, &s.f)
+	s.d.double(&p.z)
+	s.completeAddition(p)
+}
+
+func (s *vectorScratch) add(p, q *vectorPoint) {
+	addAndSubtract(&s.b, &s.a, &p.y, &p.x)
+	addAndSubtract(&s.f, &s.e, &q.y, &q.x)
+	s.c.multiply(&p.t, &q.t)
+	s.d.multiply(&p.z, &q.z)
+	s.a.multiply(&s.a, &s.e) // Sizes 3 and 3.
+	s.b.multiply(&s.b, &s.f)
+	s.c.multiply(&s.c, &s.twoD)
+	s.d.double(&s.d)
+	s.completeAddition(p)
+}
+
+// completeAddition is extendedPoint.completeAddition. The sizes are e 3, f 4, g 3 and h 2.
+func (s *vectorScratch) completeAddition(p *vectorPoint) {
+	addAndSubtract(&s.h, &s.e, &s.b, &s.a)
+	addAndSubtract(&s.g, &s.f, &s.d, &s.c)
+	p.x.multiply(&s.e, &s.f)
+	p.y.multiply(&s.g, &s.h)
+	p.z.multiply(&s.f, &s.g)
+	p.t.multiply(&s.e, &s.h)
+}
+
+func countGroups(scalarBits int, windowBits uint) int {
+	groupBits := laneCount * int(windowBits)
+	return (scalarBits + groupBits - 1) / groupBits
+}
+
+// chooseVectorWindowBits minimizes the number of vector additions.
+func chooseVectorWindowBits(shortCount, longCount int) uint {
+	countAdditions := func(bits uint) int {
+		return shortCount*countGroups(shortScalarBits, bits) + (longCount+5<<bits/2)*countGroups(253, bits)
+	}
+	return slices.MinFunc([]uint{2, 4, 6, 8}, func(a, b uint) int { return countAdditions(a) - countAdditions(b) })
+}
+
+// sumTerms is Pippenger's method with one window in each lane. The lanes add the same point to
+// buckets of different windows, so they never conflict. Digit 0 has a bucket that is not summed.
+func (s *shard) sumTerms(shortCount int) *edwards25519.Point {
+	if len(s.terms) < minVectorTerms || !archsimd.X86.AVX512() {
+		return sumTermsPortable(s.terms, shortCount)
+	}
+	scratch, windowBits := &s.scratch, chooseVectorWindowBits(shortCount, len(s.terms)-shortCount)
+	scratch.twoD.broadcast(asWords(curveTwoD))
+	s.buckets = slices.Grow(s.buckets[:0], laneCount<<windowBits)[:laneCount<<windowBits]
+	windowSums := make([]extendedPoint, laneCount*countGroups(253, windowBits))
+	for firstWindow := 0; firstWindow < len(windowSums); firstWindow += laneCount {
+		offset, terms := uint(firstWindow)*windowBits, s.terms
+		if offset >= shortScalarBits {
+			terms = terms[shortCount:]
+		}
+		for i := range s.buckets {
+			s.buckets[i].setIdentity()
+		}
+		var targets [laneCount]*extendedPoint
+		for i := range terms {
+			digits := terms[i].getBits(offset)
+			for lane := range targets {
+				targets[lane] = &s.buckets[digits&(1<<windowBits-1)*laneCount+uint64(lane)]
+				digits >>= windowBits
+			}
+			scratch.bucket.gather(&targets)
+			scratch.addAffine(&scratch.bucket, terms[i].point)
+			scratch.bucket.scatter(&targets)
+		}
+		scratch.sumBuckets(windowSums[firstWindow:], s.buckets)
+	}
+	archsimd.ClearAVXUpperBits()
+	return combineWindows(windowSums, windowBits)
+}
+
+func getLanes(points []extendedPoint) (lanes [laneCount]*extendedPoint) {
+	for lane := range lanes {
+		lanes[lane] = &points[lane]
+	}
+	return lanes
+}
+
+// sumBuckets sets sums[lane] to the sum of digit*buckets[digit*laneCount+lane].
+func (s *vectorScratch) sumBuckets(sums, buckets []extendedPoint) {
+	lanes := getLanes(buckets[len(buckets)-laneCount:])
+	s.running.gather(&lanes)
+	s.sum = s.running
+	for start := len(buckets) - 2*laneCount; start > 0; start -= laneCount {
+		lanes = getLanes(buckets[start:])
+		s.bucket.gather(&lanes)
+		s.add(&s.running, &s.bucket)
+		s.add(&s.sum, &s.running)
+	}
+	lanes = getLanes(sums)
+	s.sum.scatter(&lanes)
+}
