@@ -1,20 +1,95 @@
-// Command coot is a Puddlewick node.
+// Command coot is a Puddlewick node. spec/node.md describes its commands and flags.
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/signal"
+	"runtime/debug"
+	"strings"
+	"sync"
+	"syscall"
 
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/config"
+	"puddlewick.example/puddlewick/clients/coot/internal/faults"
+	"puddlewick.example/puddlewick/clients/coot/internal/node"
 	"puddlewick.example/puddlewick/clients/coot/internal/runner"
 )
 
+// version is set by the build.
+var version = "0.1.0"
+
+// gcPercent trades CPU for memory unless GOGC is set. Most of the heap is state pages, which have no pointers to scan.
+const gcPercent = 50
+
+var exitMutex sync.Mutex
+
+// exit prints a fatal error as one line. Of concurrent callers, only the first prints.
+func exit(err error) {
+	exitMutex.Lock()
+	fmt.Fprintln(os.Stderr, "coot:", strings.ReplaceAll(err.Error(), "\n", "; "))
+	os.Exit(1)
+}
+
 func main() {
-	if len(os.Args) != 2 || os.Args[1] != "vector-runner" {
-		fmt.Fprintln(os.Stderr, "usage: coot vector-runner")
-		os.Exit(1)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
 	}
-	if err := runner.Run(os.Stdin, os.Stdout); err != nil {
-		fmt.Fprintln(os.Stderr, err)
-		os.Exit(1)
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := newCommand().ExecuteContext(ctx); err != nil {
+		exit(err)
 	}
+}
+
+func newCommand() *cobra.Command {
+	options := node.Options{Settings: new(config.Settings), Faults: new(faults.Injector), Client: "coot/" + version, Exit: exit}
+	readSettings := func(*cobra.Command, []string) error {
+		if err := options.Settings.ApplyFile(); err != nil {
+			return err
+		}
+		return options.Faults.Load()
+	}
+	root := &cobra.Command{
+		Use: "coot", Short: "Run a Puddlewick node", Version: options.Client, Args: cobra.NoArgs, PreRunE: readSettings,
+		SilenceUsage: true, SilenceErrors: true, CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := options.Settings.Validate(); err != nil {
+				return err
+			}
+			return node.Run(command.Context(), options)
+		},
+	}
+	root.SetVersionTemplate("{{.Version}}\n")
+	options.Settings.AddFlags(root.PersistentFlags())
+	options.Faults.AddFlags(root.PersistentFlags())
+	root.AddCommand(&cobra.Command{
+		Use: "genesis", Short: "Compute the genesis root and compare it with the pinned one", Args: cobra.NoArgs, PreRunE: readSettings,
+		RunE: func(*cobra.Command, []string) error { return printGenesisRoot(options) },
+	}, &cobra.Command{
+		Use: "vector-runner", Short: "Answer test vectors from standard input", Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			signal.Reset()
+			return runner.Run(os.Stdin, os.Stdout)
+		},
+	})
+	return root
+}
+
+func printGenesisRoot(options node.Options) error {
+	if err := options.Settings.Require("network-dir"); err != nil {
+		return err
+	}
+	networkFile, err := config.ReadNetworkFile(options.Settings.NetworkDirectory)
+	if err != nil {
+		return err
+	}
+	genesis, err := networkFile.ComputeGenesis(options.Faults.ComputeStateRoot)
+	if genesis != nil {
+		fmt.Println(genesis.Root)
+	}
+	return err
 }

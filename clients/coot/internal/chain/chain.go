@@ -153,7 +153,7 @@ func Open(options Options) (*Chain, error) {
 	for _, value := range c.tree.scan([]byte{prefixHandoff}) {
 		view.Sets = view.Sets.Append(decodeValue[types.FinalizedRecord](options.Store, value))
 	}
-	view.Head, view.Checkpoint = view.Finalized, c.tree.findAtOrBefore(c.GetEpochStart(view.SourceSlot))
+	view.Head, view.Checkpoint = view.Finalized, c.findCheckpoint(view, c.GetEpoch(view.SourceSlot))
 	c.view.Store(view)
 	finalizedState, _, err := c.computeState(view.Finalized)
 	if err != nil {

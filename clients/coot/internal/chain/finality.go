@@ -105,7 +105,7 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, record *types.FinalizedRecord) {
 	c := e.chain
 	e.Finalized, e.FinalizedState, e.SourceSlot, e.Record, e.needsCommit = block, post, sourceSlot, record, true
-	e.Checkpoint = c.tree.findAtOrBefore(c.GetEpochStart(sourceSlot))
+	e.Checkpoint = c.findCheckpoint(e.View, c.GetEpoch(sourceSlot))
 	if record != nil {
 		c.tree.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
@@ -113,6 +113,12 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 		e.Waiting = nil
 	}
 	e.chooseHead()
+}
+
+// findCheckpoint implements FC-FINAL-4 for a finalized epoch. It returns nil if the history has a gap there.
+// The finalized block can be older than the epoch's start, and the head's chain may have other blocks in between.
+func (c *Chain) findCheckpoint(view *View, epoch uint64) *Entry {
+	return c.tree.findAncestorAt(min(epoch*c.SlotsPerEpoch, view.Finalized.Header.Slot))
 }
 
 // Jump implements SYNC-JUMP-3 for a verified anchor and anchor block. It does nothing unless the block is above the head.

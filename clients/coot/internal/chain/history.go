@@ -116,3 +116,21 @@ func (e *edit) pruneHistory() (prunedSlot uint64) {
 	}
 	return oldest.Header.Slot
 }
+
+// GetReportedFinality returns the finalized block's slot and source.slot, which are zero until the pin is established.
+func (c *Chain) GetReportedFinality(view *View) (blockSlot, sourceSlot uint64) {
+	if !c.IsPinEstablished() {
+		return 0, 0
+	}
+	return view.Finalized.Header.Slot, view.SourceSlot
+}
+
+// GetStatus returns the chain's part of a Status.
+func (c *Chain) GetStatus() *types.Status {
+	view := c.GetView()
+	_, sourceSlot := c.GetReportedFinality(view)
+	return &types.Status{
+		ClockMs: uint64(c.options.Clock.Now().UnixMilli()), Head: view.Head.Header,
+		FinalizedBoundary: c.GetBoundary(sourceSlot), EarliestSlot: view.Earliest.Header.Slot,
+	}
+}

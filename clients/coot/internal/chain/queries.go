@@ -45,7 +45,10 @@ func (c *Chain) GetCheckpoint(epoch uint64) (*Entry, error) {
 	if epoch > c.GetEpoch(c.GetView().SourceSlot) {
 		return nil, nil
 	}
-	return c.GetAncestorAt(epoch * c.SlotsPerEpoch)
+	if entry := readTree(c, func(view *View) *Entry { return c.findCheckpoint(view, epoch) }); entry != nil {
+		return entry, nil
+	}
+	return nil, fmt.Errorf("epoch=%d: %w", epoch, ErrHistoryUnavailable)
 }
 
 // GetServedCheckpoints returns the checkpoints of the two latest finalized epochs, older first; one if they are equal or the older is missing.

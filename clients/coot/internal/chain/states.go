@@ -145,8 +145,8 @@ func (c *Chain) getTreeState(root types.Root) *state.State {
 
 // findServedCheckpoints returns the stored ones among the checkpoints of a view's two latest finalized epochs, older first.
 func (c *Chain) findServedCheckpoints(view *View) []*Entry {
-	if epochStart := c.GetEpochStart(view.SourceSlot); epochStart > 0 {
-		if previous := c.tree.findAncestorAt(epochStart - c.SlotsPerEpoch); previous != nil && previous.Root != view.Checkpoint.Root {
+	if epoch := c.GetEpoch(view.SourceSlot); epoch > 0 {
+		if previous := c.findCheckpoint(view, epoch-1); previous != nil && previous.Root != view.Checkpoint.Root {
 			return []*Entry{previous, view.Checkpoint}
 		}
 	}
@@ -202,11 +202,19 @@ func (c *Chain) OpenState(entry *Entry) (state.Source, error) {
 	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
 		return loaded, nil
 	}
+	if entry.Header.Height == 0 && c.GetServedCheckpoints()[0].Root == entry.Root {
+		return c.options.LoadGenesis()
+	}
+	return c.OpenSnapshot(entry)
+}
+
+// OpenSnapshot returns a block's state as it is encoded on disk or else in memory, or nil. It never computes one.
+func (c *Chain) OpenSnapshot(entry *Entry) (state.Source, error) {
 	if _, isStored := c.tree.ListSnapshots()[entry.getSnapshotID()]; isStored {
 		return c.tree.OpenSnapshot(entry.getSnapshotID())
 	}
-	if entry.Header.Height == 0 && c.GetServedCheckpoints()[0].Root == entry.Root {
-		return c.options.LoadGenesis()
+	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+		return loaded, nil
 	}
 	return nil, nil
 }

@@ -15,7 +15,7 @@ type acceptedBlock struct {
 
 // ValidateBlock is Validate for a block that is already hashed.
 func (v *Validator) ValidateBlock(block *types.Block) Result {
-	return v.validateBlock(&block.SignedBlock, block.Encoded, func() *types.Block { return block })
+	return v.validateBlock(&block.SignedBlock, func() *types.Block { return block })
 }
 
 // findRival implements GOSSIP-BLOCK-3 and returns the other accepted header of that slot and proposer, if any.
@@ -33,7 +33,7 @@ func (v *Validator) findRival(header *types.BlockHeader, root types.Root) (rival
 }
 
 // validateBlock calls hashBlock only after the cheap checks and the signature.
-func (v *Validator) validateBlock(signed *types.SignedBlock, encoded []byte, hashBlock func() *types.Block) Result {
+func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *types.Block) Result {
 	header, root := &signed.Header, types.ComputeRoot(&signed.Header)
 	if err := v.checkSlot("GOSSIP-BLOCK", header.Slot); err != nil {
 		return ignore(err)
@@ -50,10 +50,11 @@ func (v *Validator) validateBlock(signed *types.SignedBlock, encoded []byte, has
 	v.host.WaitForImport(header.ParentRoot)
 	parent := v.chain.GetTreeEntry(header.ParentRoot)
 	if parent == nil {
+		result := ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot))
 		if !v.chain.TestFollower(signed, root) {
-			v.host.HoldOrphan(header, encoded)
+			result.MissingParent = &header.ParentRoot
 		}
-		return ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot))
+		return result
 	}
 	committee := v.chain.GetCommittee(parent.Header.SetsRoot)
 	if committee == nil {

@@ -57,6 +57,8 @@ type Result struct {
 	Cause error
 	// Effect, if not nil, may block. The caller runs it after it has passed on the verdict.
 	Effect func()
+	// MissingParent is set for a block whose sender's chain should be fetched (SYNC-HOLD-1).
+	MissingParent *types.Root
 }
 
 func reject(cause error) Result { return Result{Verdict: Reject, Cause: cause} }
@@ -70,8 +72,6 @@ type Host interface {
 	WaitForImport(root types.Root)
 	// ImportBlock is called at acceptance and returns the function that imports the block.
 	ImportBlock(block *types.Block) func()
-	// HoldOrphan offers the holding area a block whose parent is unknown (SYNC-HOLD-1).
-	HoldOrphan(header *types.BlockHeader, encoded []byte)
 	// Submit validates and publishes a message that this node has made.
 	Submit(topic string, data []byte)
 	// HandleVote is called for each accepted vote. isFirstCounted marks the start of a candidate (AGG-2).
@@ -123,7 +123,7 @@ func (v *Validator) Validate(topic string, data []byte) Result {
 	switch topic {
 	case TopicBlock:
 		return validateDecoded(data, func(signed *types.SignedBlock) Result {
-			return v.validateBlock(signed, data, func() *types.Block { return types.NewBlock(signed, data) })
+			return v.validateBlock(signed, func() *types.Block { return types.NewBlock(signed, data) })
 		})
 	case TopicAggregate:
 		return validateDecoded(data, v.validateAggregate)

@@ -29,12 +29,11 @@ type isolatedNode struct {
 	validator *gossip.Validator
 }
 
-func (*isolatedNode) VerifyBatched(items []bls.Item) bool   { return bls.FindInvalid(items) == nil }
-func (*isolatedNode) WaitForImport(types.Root)              {}
-func (*isolatedNode) HoldOrphan(*types.BlockHeader, []byte) {}
-func (*isolatedNode) Submit(string, []byte)                 {}
-func (*isolatedNode) HandleVote(*types.SignedVote, bool)    {}
-func (*isolatedNode) HandleRoute()                          {}
+func (*isolatedNode) VerifyBatched(items []bls.Item) bool { return bls.FindInvalid(items) == nil }
+func (*isolatedNode) WaitForImport(types.Root)            {}
+func (*isolatedNode) Submit(string, []byte)               {}
+func (*isolatedNode) HandleVote(*types.SignedVote, bool)  {}
+func (*isolatedNode) HandleRoute()                        {}
 func (n *isolatedNode) ImportBlock(block *types.Block) func() {
 	return func() { _ = n.chain.Import(block) }
 }

@@ -131,3 +131,5 @@ func (b Bits) All(yield func(index int) bool) {
 }
 
 func (b Bits) MarshalText() ([]byte, error) { return formatHex(b) }
+
+func (k EdKey) String() string { return merkle.FormatHex(k[:]) }

@@ -46,9 +46,17 @@ type TransferID struct {
 	Hash          Root
 }
 
+// Encode returns the id's 48 bytes.
+func (id TransferID) Encode() (encoded [48]byte) {
+	binary.BigEndian.PutUint64(encoded[:], id.Sender)
+	binary.BigEndian.PutUint64(encoded[8:], id.Nonce)
+	copy(encoded[16:], id.Hash[:])
+	return encoded
+}
+
 func (id TransferID) MarshalText() ([]byte, error) {
-	encoded := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 48), id.Sender), id.Nonce)
-	return formatHex(append(encoded, id.Hash[:]...))
+	encoded := id.Encode()
+	return formatHex(encoded[:])
 }
 
 func (id *TransferID) UnmarshalText(text []byte) error {
@@ -113,4 +121,22 @@ func computeTransfersRoot(transfers []SignedTransfer, hashes []Root) Root {
 		batchRoots[start/transferBatchLength] = merkle.Merkleize(merkle.HashLevel(fields), 0, batchHeight)
 	})
 	return merkle.MixLength(merkle.Merkleize(batchRoots, batchHeight, listHeight), uint64(len(transfers)))
+}
+
+// AppendTo appends the SSZ encoding, without reflection.
+func (s *SignedTransfer) AppendTo(output []byte) []byte {
+	transfer, order := &s.Transfer, binary.LittleEndian
+	output = order.AppendUint64(order.AppendUint64(output, transfer.Sender), transfer.Recipient)
+	output = order.AppendUint64(order.AppendUint64(output, transfer.Amount), transfer.Nonce)
+	output = order.AppendUint64(append(output, transfer.PreviousHash[:]...), transfer.ExpirySlot)
+	return append(append(output, transfer.Reference[:]...), s.Signature[:]...)
+}
+
+// DecodeTransfer decodes the first SignedTransferBytes of input, without reflection.
+func DecodeTransfer(input []byte) SignedTransfer {
+	order := binary.LittleEndian
+	return SignedTransfer{Transfer{
+		order.Uint64(input), order.Uint64(input[8:]), order.Uint64(input[16:]), order.Uint64(input[24:]),
+		HashPrefix(input[32:]), order.Uint64(input[40:]), Reference(input[48:]),
+	}, EdSignature(input[64:])}
 }

@@ -1,0 +1,68 @@
+package api
+
+import (
+	"crypto/sha256"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/config"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+)
+
+const healthPath = "/eth/v1/node/health"
+
+// parseToken parses the value of an Authorization header.
+func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFormed bool) {
+	scheme, text, _ := strings.Cut(authorization, " ")
+	var token [config.SignedCredentialBytes + 32]byte
+	holder = &verify.CredentialHolder{Role: types.RoleToken}
+	if !strings.EqualFold(scheme, "Bearer") || types.ParseHex(token[:], []byte("0x"+strings.TrimPrefix(strings.TrimSpace(text), "0x"))) != nil {
+		return nil, false
+	}
+	holder.Subject = sha256.Sum256(token[config.SignedCredentialBytes:])
+	return holder, types.DecodeInto(&holder.Signed, token[:config.SignedCredentialBytes]) == nil
+}
+
+// authorize implements API-AUTH-1.
+func (c *call) authorize() error {
+	if !c.RequiresToken {
+		if host := (&url.URL{Host: c.Host}).Hostname(); !config.IsLoopbackHost(host) {
+			return newError(http.StatusUnauthorized, "unauthorized", "Host=%q, expected localhost or a loopback address", host)
+		}
+		return nil
+	}
+	if c.URL.Path == healthPath {
+		return nil
+	}
+	holder, isWellFormed := parseToken(c.Header.Get("Authorization"))
+	cause := "expected Authorization: Bearer and 306 hex digits"
+	if isWellFormed {
+		if cause = types.GetCode(c.Identity.CheckCredential(holder)); cause == "" {
+			c.member = holder.Signed.Credential.Member
+			return nil
+		}
+	}
+	c.writer.Header().Set("WWW-Authenticate", "Bearer")
+	return newError(http.StatusUnauthorized, "unauthorized", "the token is refused: %s", cause)
+}
+
+// checkRate applies --http-rate-limit to the token's member.
+func (c *call) checkRate(transferCount int) error {
+	if !c.RequiresToken {
+		return nil
+	}
+	c.limiterMutex.Lock()
+	defer c.limiterMutex.Unlock()
+	if c.limiters[c.member] == nil {
+		c.limiters[c.member] = rate.NewLimiter(rate.Limit(c.TransfersPerSecond), max(2*c.TransfersPerSecond, maxBatchItems))
+	}
+	if !c.limiters[c.member].AllowN(time.Now(), transferCount) {
+		return newError(http.StatusTooManyRequests, "rate_limited", "member=%d is above %d transfers a second", c.member, c.TransfersPerSecond)
+	}
+	return nil
+}

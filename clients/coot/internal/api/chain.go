@@ -1,0 +1,290 @@
+package api
+
+import (
+	"errors"
+	"math"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/serve"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const maxHeaderCount = 1024
+
+// resolved is the block that an id names.
+type resolved struct {
+	*chain.Entry
+	isCanonical, isFinalized bool
+	// view is the one in which the id was resolved.
+	view *chain.View
+}
+
+// resolveID implements API-ID-1 and API-READY-1 for the path's id. findRoot looks up a block root or a state root.
+func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.Entry) (*resolved, error) {
+	// Readiness is read before the view, so that a ready answer never comes from an older one.
+	id, notReadyErr := c.PathValue("id"), c.requireReady()
+	view := c.Chain.GetView()
+	var entry *chain.Entry
+	var err error
+	var root types.Root
+	needsReady := id == "head" || id == "justified" && allowsJustified
+	switch {
+	case id == "head":
+		entry = view.Head
+	case id == "finalized":
+		entry = view.Finalized
+	case id == "genesis" || needsReady && view.HeadState.Height == 0:
+		entry = c.Chain.GetEntry(c.Chain.GenesisRoot)
+	case needsReady:
+		if entry = c.Chain.GetEntry(view.HeadState.Justified.Root); entry == nil {
+			err = chain.ErrHistoryUnavailable
+		}
+	case strings.HasPrefix(id, "0x"):
+		if err := root.UnmarshalText([]byte(id)); err != nil {
+			return nil, newMalformedError("id=%.80q: %v", id, err)
+		}
+		entry = findRoot(root)
+		needsReady = entry == nil
+	default:
+		slot, parseErr := parseNumber("id", id)
+		if parseErr != nil {
+			return nil, parseErr
+		}
+		if entry, err = c.Chain.GetAncestorAt(slot); err == nil && entry.Header.Slot != slot {
+			entry = nil
+		}
+		needsReady = slot > view.Finalized.Header.Slot
+	}
+	found := &resolved{Entry: entry, view: view}
+	if entry != nil {
+		found.isCanonical, found.isFinalized = c.Chain.GetStanding(entry)
+	}
+	// A node that has not established its pin is never ready.
+	isHidden := !c.Chain.IsPinEstablished() && (entry == nil || entry.Header.Height > 0)
+	if notReadyErr != nil && (needsReady || isHidden || entry != nil && !found.isFinalized) {
+		return nil, notReadyErr
+	}
+	if err == nil && entry == nil {
+		err = newNotFoundError("no block or state has id=%s", id)
+	}
+	return found, err
+}
+
+func (c *call) resolveBlockID() (*resolved, error) { return c.resolveID(false, c.Chain.GetEntry) }
+func (c *call) resolveStateID() (*resolved, error) { return c.resolveID(true, c.Chain.FindByStateRoot) }
+
+func (c *call) getHeader() error {
+	block, err := c.resolveBlockID()
+	if err != nil {
+		return err
+	}
+	header := &types.SignedBlockHeader{Header: block.Header, Signature: block.Signature}
+	return c.writeFlaggedData(object{"root": block.Root, "canonical": block.isCanonical, "header": header}, block.isFinalized)
+}
+
+func (c *call) getStateRoot() error {
+	block, err := c.resolveStateID()
+	if err != nil {
+		return err
+	}
+	return c.writeFlaggedData(object{"root": block.Header.StateRoot}, block.isFinalized)
+}
+
+func (c *call) getFinalityCheckpoints() error {
+	block, err := c.resolveStateID()
+	if err != nil {
+		return err
+	}
+	view := block.view
+	post := map[string]*state.State{"head": view.HeadState, "finalized": view.FinalizedState}[c.PathValue("id")]
+	if post == nil {
+		return newNotFoundError("id=%s, expected head or finalized", c.PathValue("id"))
+	}
+	finalized := object{"epoch": "0", "root": types.Root{}}
+	if _, sourceSlot := c.Chain.GetReportedFinality(view); c.Chain.GetEpoch(sourceSlot) > 0 {
+		finalized = object{"epoch": formatNumber(c.Chain.GetEpoch(sourceSlot)), "root": view.Checkpoint.Root}
+	}
+	justified := object{"epoch": formatNumber(c.Chain.GetEpoch(post.Justified.Slot)), "root": post.Justified.Root}
+	return c.writeFlaggedData(object{"previous_justified": finalized, "current_justified": justified, "finalized": finalized}, block.isFinalized)
+}
+
+func (c *call) getCheckpoint() (err error) {
+	_, sourceSlot := c.Chain.GetReportedFinality(c.Chain.GetView())
+	finalizedEpoch := c.Chain.GetEpoch(sourceSlot)
+	epoch := finalizedEpoch
+	if text := c.PathValue("epoch"); text != "finalized" {
+		if epoch, err = parseNumber("epoch", text); err != nil {
+			return err
+		}
+	}
+	if epoch > finalizedEpoch {
+		return newNotFoundError("epoch=%d, expected at most the finalized %d", epoch, finalizedEpoch)
+	}
+	checkpoint, err := c.Chain.GetCheckpoint(epoch)
+	if err != nil {
+		return err
+	}
+	return c.writeFlaggedData(object{
+		"epoch": formatNumber(epoch), "slot": formatNumber(checkpoint.Header.Slot), "block_root": checkpoint.Root, "state_root": checkpoint.Header.StateRoot,
+	}, true)
+}
+
+func (c *call) getAccount() error {
+	index, err := parseNumber("index", c.PathValue("index"))
+	query := c.URL.Query()
+	isHead := query.Get("state") == "head"
+	if err == nil && isHead {
+		err = c.requireReady()
+	} else if err == nil && query.Has("state") && query.Get("state") != "finalized" {
+		err = newMalformedError("state=%.80q, expected finalized or head", query.Get("state"))
+	}
+	view, pinErr := c.getFinalizedView()
+	if err = errors.Join(err, pinErr); err != nil {
+		return err
+	}
+	post := view.FinalizedState
+	if isHead {
+		post = view.HeadState
+	}
+	account := post.Accounts.Get(index)
+	if account == nil {
+		return newNotFoundError("index=%d, expected below %d", index, post.Accounts.Len())
+	}
+	return c.writeFlaggedData(object{
+		"index": formatNumber(index), "member": formatNumber(account.Member), "public_key": account.PublicKey, "balance": formatNumber(account.Balance),
+		"nonce": formatNumber(account.Nonce), "previous_hash": account.PreviousHash, "slot": formatNumber(post.Slot),
+	}, post.Slot == view.FinalizedState.Slot)
+}
+
+func (c *call) getBlock() error {
+	block, err := c.resolveBlockID()
+	if err != nil {
+		return err
+	}
+	encoded, err := c.Chain.ReadEncodedBlock(block.Entry)
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(encoded, block.isFinalized)
+}
+
+func (c *call) getHeaders() error {
+	firstSlot, slotErr := c.getQueryNumber("from_slot", 0, 0, math.MaxUint64)
+	count, countErr := c.getQueryNumber("count", 64, 1, maxHeaderCount)
+	if err := errors.Join(slotErr, countErr); err != nil {
+		return err
+	}
+	notReadyErr, lastSlot := c.requireReady(), uint64(types.MaxSlot)
+	finalizedSlot, _ := c.Chain.GetReportedFinality(c.Chain.GetView())
+	if notReadyErr != nil {
+		if lastSlot = finalizedSlot; firstSlot > finalizedSlot {
+			return notReadyErr
+		}
+	}
+	entries, err := c.Chain.ListBlocks(firstSlot, lastSlot, int(count))
+	if err != nil {
+		return err
+	}
+	var list types.Headers
+	for _, entry := range entries {
+		list.Headers = append(list.Headers, types.SignedBlockHeader{Header: entry.Header, Signature: entry.Signature})
+	}
+	return c.writeSSZ(types.Encode(&list), len(entries) > 0 && entries[len(entries)-1].Header.Slot <= finalizedSlot)
+}
+
+func (c *call) openState() (source state.Source, isFinalized bool, err error) {
+	block, err := c.resolveStateID()
+	if err != nil {
+		return nil, false, err
+	}
+	switch block.Root {
+	case block.view.Head.Root:
+		source = block.view.HeadState
+	case block.view.Finalized.Root:
+		source = block.view.FinalizedState
+	default:
+		if source, err = c.Chain.OpenState(block.Entry); err == nil && source == nil {
+			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Slot)
+		}
+	}
+	return source, block.isFinalized, err
+}
+
+func (c *call) getState() error {
+	source, isFinalized, err := c.openState()
+	if err != nil {
+		return err
+	}
+	c.setSSZHeaders(isFinalized)
+	return state.WriteSSZ(c, source)
+}
+
+func (c *call) getManifest() error {
+	source, isFinalized, err := c.openState()
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(types.Encode(source.GetManifest()), isFinalized)
+}
+
+func (c *call) getChunk() error {
+	index, err := parseNumber("index", c.PathValue("index"))
+	if err != nil {
+		return err
+	}
+	source, isFinalized, err := c.openState()
+	if err != nil {
+		return err
+	}
+	if chunkCount := state.CountManifestChunks(source.GetManifest()); index >= uint64(chunkCount) {
+		return newNotFoundError("index=%d, expected below %d", index, chunkCount)
+	}
+	chunk, err := source.AppendChunk(nil, int(index))
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(chunk, isFinalized)
+}
+
+func (c *call) getFinalityProof() error {
+	view, err := c.getFinalizedView()
+	if err != nil {
+		return err
+	}
+	var encoded []byte
+	if text := c.PathValue("slot"); text != "latest" {
+		slot, err := parseNumber("slot", text)
+		if err != nil {
+			return err
+		}
+		encoded = c.Chain.FindRecord(slot)
+	} else if view.Record != nil {
+		encoded = types.Encode(view.Record)
+	}
+	if encoded == nil {
+		return newNotFoundError("no finalized record for slot=%s", c.PathValue("slot"))
+	}
+	return c.writeSSZ(encoded, true)
+}
+
+func (c *call) getHandoffs() error {
+	first, err := c.getQueryNumber("first_set_number", 0, 0, math.MaxUint64)
+	_, pinErr := c.getFinalizedView()
+	if err = errors.Join(err, pinErr); err != nil {
+		return err
+	}
+	return c.writeSSZ(types.Encode(c.Chain.ListHandoffs(first, serve.MaxHandoffsBytes)), true)
+}
+
+func (c *call) getAnchor() error {
+	anchor, err := c.Chain.GetAnchor()
+	if err != nil {
+		return err
+	}
+	if anchor == nil {
+		return newNotFoundError("the node has no finalized epoch after the first")
+	}
+	return c.writeSSZ(types.Encode(anchor), true)
+}

@@ -1,0 +1,148 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+)
+
+const (
+	maxQueuedEvents   = 1024 // API-LIMIT-1
+	keepAliveInterval = 10 * time.Second
+	// maxEventBytes is above the longest event. Subscribers share an event's bytes.
+	maxEventBytes = 640
+)
+
+var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint", "finalized_block"}
+
+type subscriber struct {
+	topics     []string
+	queue      chan []byte
+	disconnect func()
+}
+
+// Events passes changes of the chain to event streams. The zero value has no subscriber.
+type Events struct {
+	mutex       sync.Mutex
+	subscribers []*subscriber
+}
+
+func (e *Events) getUsage() limits.Usage {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	const queueBytes = 24 * maxQueuedEvents
+	usage := limits.Usage{Name: "event_queues", LimitBytes: MaxConnections*queueBytes + len(eventTopics)*maxQueuedEvents*maxEventBytes}
+	longest := 0
+	for _, current := range e.subscribers {
+		longest = max(longest, len(current.queue))
+	}
+	usage.Bytes = len(e.subscribers)*queueBytes + longest*maxEventBytes
+	return usage
+}
+
+func (e *Events) publish(topic string, fields object) {
+	if topic != "finalized_block" {
+		fields["execution_optimistic"] = false
+	}
+	encoded, _ := json.Marshal(fields) // Every field encodes.
+	event := fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, encoded)
+	for _, current := range e.subscribers {
+		if !slices.Contains(current.topics, topic) {
+			continue
+		}
+		select {
+		case current.queue <- event:
+		default:
+			current.disconnect()
+		}
+	}
+}
+
+// HandleUpdate publishes the events of one change. A node that is not ready publishes only those about finality.
+func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isReady bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.subscribers) == 0 || !blockChain.IsPinEstablished() {
+		return
+	}
+	old, head := update.Old.Head, update.New.Head
+	if block := update.Imported; isReady && block != nil {
+		e.publish("block", object{"slot": formatNumber(block.Header.Slot), "block": block.Root})
+	}
+	epoch := blockChain.GetEpoch(head.Header.Slot)
+	if isReady && update.New.ReorgCount != update.Old.ReorgCount {
+		e.publish("chain_reorg", object{
+			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - update.ForkSlot), "epoch": formatNumber(epoch),
+			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
+		})
+	}
+	if isReady && head.Root != old.Root {
+		parent := blockChain.GetEntry(head.Header.ParentRoot)
+		e.publish("head", object{
+			"slot": formatNumber(head.Header.Slot), "block": head.Root, "state": head.Header.StateRoot,
+			"epoch_transition":             parent != nil && blockChain.GetEpoch(parent.Header.Slot) != epoch,
+			"previous_duty_dependent_root": blockChain.GenesisRoot, "current_duty_dependent_root": blockChain.GenesisRoot,
+		})
+	}
+	if finalizedEpoch, checkpoint := blockChain.GetEpoch(update.New.SourceSlot), update.New.Checkpoint; finalizedEpoch > blockChain.GetEpoch(update.Old.SourceSlot) {
+		e.publish("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
+	}
+	if finalized := update.New.Finalized; finalized.Root != update.Old.Finalized.Root {
+		e.publish("finalized_block", object{
+			"slot": formatNumber(finalized.Header.Slot), "block": finalized.Root, "state": finalized.Header.StateRoot, "height": formatNumber(finalized.Header.Height),
+		})
+	}
+}
+
+func (e *Events) subscribe(added *subscriber) (unsubscribe func()) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.subscribers = append(e.subscribers, added)
+	return func() {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.subscribers = slices.DeleteFunc(e.subscribers, func(current *subscriber) bool { return current == added })
+	}
+}
+
+func (c *call) streamEvents() error {
+	topics := strings.Split(strings.Join(c.URL.Query()["topics"], ","), ",")
+	for _, topic := range topics {
+		if !slices.Contains(eventTopics, topic) {
+			return newMalformedError("topic=%.80q, expected one of %s", topic, strings.Join(eventTopics, ", "))
+		}
+	}
+	ctx, cancel := context.WithCancel(c.Context())
+	defer cancel()
+	controller := http.NewResponseController(c.writer)
+	current := &subscriber{topics, make(chan []byte, maxQueuedEvents), func() {
+		cancel()
+		_ = controller.SetWriteDeadline(time.Now())
+	}}
+	defer c.Events.subscribe(current)()
+	c.writer.Header().Set("Content-Type", "text/event-stream")
+	c.writer.Header().Set("Cache-Control", "no-cache")
+	keepAlive := time.NewTicker(keepAliveInterval)
+	defer keepAlive.Stop()
+	for controller.Flush() == nil && ctx.Err() == nil {
+		event := []byte(":\n\n")
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-keepAlive.C:
+		case event = <-current.queue:
+		}
+		if _, err := c.Write(event); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,94 @@
+package api
+
+import (
+	"net/http"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func (c *call) getHealth() error {
+	syncingStatus, err := c.getQueryNumber("syncing_status", http.StatusPartialContent, 100, 599)
+	if err != nil {
+		return err
+	}
+	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable}[c.Syncer.GetState()]
+	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
+		c.writer.Header().Set("Retry-After", "1")
+	}
+	c.writer.WriteHeader(status)
+	return nil
+}
+
+func (c *call) getVersion() error { return c.writeData(object{"version": c.Identity.Client}) }
+
+func (c *call) getSyncStatus() error {
+	syncState, progress, view, now := c.Syncer.GetState(), c.Syncer.GetProgress(), c.Chain.GetView(), c.Identity.Clock.Now()
+	if syncState != syncer.Syncing {
+		progress = syncer.Progress{Phase: "none", Percent: 100}
+	} else if progress.Phase == "none" {
+		progress.Phase = "blocks"
+	}
+	finalizedSlot, sourceSlot := c.Chain.GetReportedFinality(view)
+	return c.writeData(object{
+		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, c.Chain.GetSlotAt(now)-int64(view.Head.Header.Slot)))),
+		"is_syncing": syncState != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": syncState.String(),
+		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
+		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.Network.GetPeerClockMs()),
+		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.GetEpoch(sourceSlot)),
+		"earliest_slot": formatNumber(view.Earliest.Header.Slot),
+	})
+}
+
+func (c *call) getIdentity() error {
+	address, err := p2p.ToMultiaddr(c.Identity.PeerAddress)
+	if err != nil {
+		return err
+	}
+	return c.writeData(object{
+		"peer_id": c.Network.GetPeerID(), "enr": "", "p2p_addresses": []string{address.String() + "/p2p/" + c.Network.GetPeerID()},
+		"discovery_addresses": []string{}, "metadata": object{"seq_number": "0", "attnets": "0x0000000000000000"},
+		"public_key": c.Identity.GetPublicKey(), "member": formatNumber(c.Identity.GetCredential().Credential.Member),
+		"peer_address": c.Identity.PeerAddress, "direct_address": c.Identity.DirectAddress,
+	})
+}
+
+func (c *call) getPeers() error {
+	peers := []object{}
+	for _, peer := range c.Network.ListPeers() {
+		direction := "inbound"
+		if peer.IsOutbound {
+			direction = "outbound"
+		}
+		peers = append(peers, object{
+			"peer_id": peer.PeerID, "enr": "", "last_seen_p2p_address": peer.Address + "/p2p/" + peer.PeerID, "state": "connected",
+			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member),
+		})
+	}
+	return c.writeJSON(object{"data": peers, "meta": object{"count": len(peers)}})
+}
+
+func (c *call) getPeerCount() error {
+	return c.writeData(object{"connected": formatNumber(uint64(len(c.Network.ListPeers()))), "connecting": "0", "disconnected": "0", "disconnecting": "0"})
+}
+
+func (c *call) getGenesis() error {
+	return c.writeData(object{"genesis_time": formatNumber(c.Chain.GenesisTime), "genesis_validators_root": c.Chain.GenesisRoot, "genesis_fork_version": "0x00000001"})
+}
+
+func (c *call) getConfig() error {
+	config := &c.Chain.Config
+	return c.writeData(object{
+		"genesis_time": formatNumber(config.GenesisTime), "slot_duration_ms": formatNumber(config.SlotDurationMs),
+		"slots_per_epoch": formatNumber(config.SlotsPerEpoch), "slots_per_checkpoint": formatNumber(config.SlotsPerCheckpoint),
+		"max_transfers_per_block": formatNumber(config.MaxTransfersPerBlock), "vote_subnet_count": formatNumber(config.VoteSubnetCount),
+		"currency": types.GetName(config.Currency[:]), "currency_decimals": formatNumber(uint64(config.CurrencyDecimals)),
+		"is_development": config.IsDevelopment, "genesis_root": c.Chain.GenesisRoot,
+	})
+}
+
+func (c *call) getMetrics() error {
+	c.Metrics.ServeHTTP(c.writer, c.Request)
+	return nil
+}

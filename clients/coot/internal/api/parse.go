@@ -1,0 +1,203 @@
+package api
+
+import (
+	"bytes"
+	"encoding"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	maxBatchItems = 10_000
+	maxBodyBytes  = 8 << 20
+	// maxTotalBodyBytes bounds the bodies of all running requests. It counts bytes as they arrive, so idle senders hold none.
+	maxTotalBodyBytes = 64 << 20
+)
+
+func newTooLargeError(format string, arguments ...any) error {
+	return newError(http.StatusRequestEntityTooLarge, "batch_too_large", format, arguments...)
+}
+
+// meteredReader counts a body against maxTotalBodyBytes.
+type meteredReader struct {
+	*call
+	body      io.Reader
+	readBytes int64
+}
+
+func (r *meteredReader) Read(buffer []byte) (int, error) {
+	count, err := r.body.Read(buffer)
+	if r.readBytes += int64(count); r.bodyBytes.Add(int64(count)) > maxTotalBodyBytes {
+		return count, newError(http.StatusTooManyRequests, "rate_limited", "the running requests have more than %d bytes", maxTotalBodyBytes)
+	}
+	return count, err
+}
+
+// withBody passes a body of one of the media types to use.
+func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []byte) error) error {
+	mediaType, _, _ := mime.ParseMediaType(c.Header.Get("Content-Type"))
+	if !slices.Contains(mediaTypes, mediaType) {
+		return newError(http.StatusUnsupportedMediaType, "unsupported_media_type", "Content-Type=%.80q, expected %s", c.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
+	}
+	if c.ContentLength > maxBodyBytes {
+		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
+	}
+	reader := &meteredReader{call: c, body: http.MaxBytesReader(c.writer, c.Body, maxBodyBytes)}
+	defer func() { c.bodyBytes.Add(-reader.readBytes) }()
+	body, err := io.ReadAll(reader)
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return newTooLargeError("the body has more than %d bytes", maxBodyBytes)
+	} else if _, isRefusal := errors.AsType[*apiError](err); isRefusal {
+		return err
+	} else if err != nil {
+		return newMalformedError("read the body: %v", err)
+	}
+	return use(mediaType, body)
+}
+
+func checkBatchLength(itemCount int) error {
+	if itemCount > maxBatchItems {
+		return newTooLargeError("the batch has more than %d items", maxBatchItems)
+	}
+	if itemCount == 0 {
+		return newMalformedError("the batch is empty")
+	}
+	return nil
+}
+
+// splitJSONBatch returns the elements of a JSON array. It stops reading past the limit.
+func splitJSONBatch(body []byte) (items []json.RawMessage, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	if token, _ := decoder.Token(); token != json.Delim('[') {
+		return nil, newMalformedError("the body is not a JSON array")
+	}
+	for err == nil && decoder.More() {
+		if items = append(items, nil); len(items) > maxBatchItems {
+			return nil, checkBatchLength(len(items))
+		}
+		err = decoder.Decode(&items[len(items)-1])
+	}
+	if err == nil {
+		_, err = decoder.Token()
+	}
+	if _, trailingErr := decoder.Token(); err != nil || trailingErr != io.EOF {
+		return nil, newMalformedError("the body is not one JSON array: it is malformed near byte %d", decoder.InputOffset())
+	}
+	return items, checkBatchLength(len(items))
+}
+
+// batch has the well-formed items of a request, and an item error at the position of each other one.
+type batch[T any] struct {
+	items     []T
+	malformed map[int]*pool.Answer
+}
+
+func parseJSONBatch[T any](body []byte, parse func(json.RawMessage) (T, *pool.Answer)) (parsed batch[T], err error) {
+	elements, err := splitJSONBatch(body)
+	parsed.malformed = map[int]*pool.Answer{}
+	for position, element := range elements {
+		if item, itemError := parse(element); itemError != nil {
+			parsed.malformed[position] = itemError
+		} else {
+			parsed.items = append(parsed.items, item)
+		}
+	}
+	return parsed, err
+}
+
+func parseTransfers(mediaType string, body []byte) (parsed batch[types.SignedTransfer], err error) {
+	if mediaType == mediaJSON {
+		return parseJSONBatch(body, parseTransfer)
+	}
+	if len(body)%types.SignedTransferBytes != 0 {
+		return parsed, newMalformedError("the body has %d bytes, expected a multiple of %d", len(body), types.SignedTransferBytes)
+	}
+	if err := checkBatchLength(len(body) / types.SignedTransferBytes); err != nil {
+		return parsed, err
+	}
+	parsed.items = make([]types.SignedTransfer, 0, len(body)/types.SignedTransferBytes)
+	for encoded := range slices.Chunk(body, types.SignedTransferBytes) {
+		parsed.items = append(parsed.items, types.DecodeTransfer(encoded))
+	}
+	return parsed, nil
+}
+
+// decimal is an integer as a string of digits.
+type decimal uint64
+
+var errOverflow = errors.New("expected below 2^64")
+
+func (d *decimal) UnmarshalText(text []byte) error {
+	if len(text) == 0 || len(bytes.Trim(text, "0123456789")) > 0 {
+		return errors.New("expected decimal digits")
+	}
+	value, err := strconv.ParseUint(string(text), 10, 64)
+	if *d = decimal(value); err != nil {
+		return errOverflow
+	}
+	return nil
+}
+
+// parseTransfer implements SUBMIT-1. It reads a map, because a struct would also match field names in another letter case.
+func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemError *pool.Answer) {
+	var values map[string]any
+	decoder := json.NewDecoder(bytes.NewReader(element))
+	decoder.UseNumber()
+	if decoder.Decode(&values) != nil {
+		return signed, &pool.Answer{Error: "malformed_transfer", Message: "SUBMIT-1: the item is not an object"}
+	}
+	transfer := &signed.Transfer
+	for _, field := range []struct {
+		name   string
+		target encoding.TextUnmarshaler
+	}{
+		{"sender", (*decimal)(&transfer.Sender)}, {"recipient", (*decimal)(&transfer.Recipient)}, {"nonce", (*decimal)(&transfer.Nonce)},
+		{"previous_hash", &transfer.PreviousHash}, {"expiry_slot", (*decimal)(&transfer.ExpirySlot)}, {"reference", &transfer.Reference},
+		{"signature", &signed.Signature}, {"amount", (*decimal)(&transfer.Amount)},
+	} {
+		err := errors.New("expected a string")
+		if text, isString := values[field.name].(string); isString {
+			err = field.target.UnmarshalText([]byte(text))
+		}
+		if err == nil {
+			continue
+		}
+		itemError = &pool.Answer{Error: "malformed_transfer", Message: fmt.Sprintf("SUBMIT-1: field %s: %v", field.name, err)}
+		if field.name == "amount" && errors.Is(err, errOverflow) {
+			itemError.Error = "amount_overflow"
+		}
+		break
+	}
+	return signed, itemError
+}
+
+func parseID(element json.RawMessage) (id types.TransferID, itemError *pool.Answer) {
+	var text string
+	if json.Unmarshal(element, &text) != nil || id.UnmarshalText([]byte(text)) != nil {
+		return id, &pool.Answer{Error: "malformed_request", Message: "expected an id: 0x and 96 hex digits"}
+	}
+	return id, nil
+}
+
+// cursor is a position in the feed.
+type cursor struct{ slot, index uint64 }
+
+func (c cursor) String() string { return fmt.Sprintf("%d-%d", c.slot, c.index) }
+
+func parseCursor(text string) (parsed cursor, err error) {
+	slot, index, _ := strings.Cut(text, "-")
+	if errors.Join((*decimal)(&parsed.slot).UnmarshalText([]byte(slot)), (*decimal)(&parsed.index).UnmarshalText([]byte(index))) != nil {
+		err = newMalformedError("cursor=%.80q, expected <slot>-<index>", text)
+	}
+	return parsed, err
+}

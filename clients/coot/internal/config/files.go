@@ -1,0 +1,158 @@
+package config
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// maxBundleBytes is the reach of SSZ's 32-bit offsets.
+	maxBundleBytes = 1 << 32
+	bundleTimeout  = 30 * time.Minute
+	// SignedCredentialBytes is the encoded size of a SignedCredential.
+	SignedCredentialBytes = 121
+)
+
+func readYAML(path string, target any) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := yaml.NewDecoder(bytes.NewReader(content)).Decode(target); err != nil && !errors.Is(err, io.EOF) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// parseLooseHex is types.ParseHex with an optional prefix and surrounding white space. Its error does not quote text, which may be a secret.
+func parseLooseHex(target []byte, text string) error {
+	if types.ParseHex(target, []byte("0x"+strings.TrimPrefix(strings.ToLower(strings.TrimSpace(text)), "0x"))) != nil {
+		return fmt.Errorf("expected %d hex digits", 2*len(target))
+	}
+	return nil
+}
+
+// NetworkFile is network.yaml.
+type NetworkFile struct {
+	FormatVersion uint64     `yaml:"format_version"`
+	GenesisRoot   types.Root `yaml:"genesis_root"`
+	BootNodes     []string   `yaml:"boot_nodes"`
+	directory     string
+}
+
+// ReadNetworkFile reads network.yaml of a network directory.
+func ReadNetworkFile(directory string) (*NetworkFile, error) {
+	network, path := &NetworkFile{directory: directory}, filepath.Join(directory, "network.yaml")
+	if err := readYAML(path, network); err != nil {
+		return nil, err
+	}
+	if network.FormatVersion != 1 {
+		return nil, fmt.Errorf("NODE-GENESIS-1: %s has format_version=%d, expected 1", path, network.FormatVersion)
+	}
+	return network, nil
+}
+
+// Genesis is a computed genesis.
+type Genesis struct {
+	Config types.Config
+	Header types.BlockHeader
+	Root   types.Root
+	State  *state.State
+}
+
+// ComputeGenesis computes the genesis from genesis.ssz. If its root is not the pinned one, it returns it with an error (NODE-GENESIS-1).
+func (n *NetworkFile) ComputeGenesis(computeStateRoot func(*state.State) types.Root) (*Genesis, error) {
+	path := filepath.Join(n.directory, "genesis.ssz")
+	encoded, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	input, err := types.Decode[types.Genesis](encoded)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	genesisState, block, err := state.NewGenesis(input)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	genesis := &Genesis{Config: input.Config, Header: block.Header, State: genesisState}
+	genesis.Header.StateRoot = computeStateRoot(genesisState)
+	if genesis.Root = types.ComputeRoot(&genesis.Header); genesis.Root != n.GenesisRoot {
+		err = fmt.Errorf("NODE-GENESIS-1: %s has genesis_root=%s, expected the pinned %s", path, genesis.Root, n.GenesisRoot)
+	}
+	return genesis, err
+}
+
+// ReadNodeKey refuses a file that its group or others can read.
+func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o044 != 0 {
+		return nil, fmt.Errorf("node-key=%s has mode %#o, expected no read permission for its group or others (chmod 600)", path, mode)
+	}
+	seed := make([]byte, ed25519.SeedSize)
+	content, err := os.ReadFile(path)
+	if err == nil {
+		err = parseLooseHex(seed, string(content))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("node-key=%s: %w", path, err)
+	}
+	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// ReadCredentials returns at least one credential, or an error.
+func ReadCredentials(path string) (credentials []types.SignedCredential, err error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	for index, line := range strings.Fields(string(content)) {
+		var encoded [SignedCredentialBytes]byte
+		var signed types.SignedCredential
+		if err := errors.Join(parseLooseHex(encoded[:], line), types.DecodeInto(&signed, encoded[:])); err != nil {
+			return nil, fmt.Errorf("credential=%s, entry %d: %w", path, index+1, err)
+		}
+		credentials = append(credentials, signed)
+	}
+	if len(credentials) == 0 {
+		return nil, fmt.Errorf("credential=%s is empty", path)
+	}
+	return credentials, nil
+}
+
+// ReadBundle reads a file or downloads a URL.
+func ReadBundle(ctx context.Context, location string) ([]byte, error) {
+	if !IsURL(location) {
+		return os.ReadFile(location)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
+}

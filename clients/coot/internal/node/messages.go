@@ -1,0 +1,178 @@
+package node
+
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
+	maxRunningEffects = 256
+	// parentWaitSlots is how long a gossiped block waits for its parent's import.
+	parentWaitSlots = 1.0 / 3
+)
+
+// The methods of this file implement gossip.Host, p2p.Node and signerport.Node.
+
+func (n *node) GetState() syncer.State { return n.syncer.GetState() }
+func (n *node) IsSyncing() bool        { return n.GetState() == syncer.Syncing }
+func (n *node) GetPeerClockMs() uint64 { return n.network.GetPeerClockMs() }
+func (n *node) HandleStatus()          { n.syncSignal.Notify() }
+func (n *node) HandleRoute()           { n.forwarder.Signal.Notify() }
+
+func (n *node) CountGossip(topic, result string) { n.metrics.CountGossip(topic, result) }
+func (n *node) CountReceivedBlockBytes(byteCount int) {
+	n.metrics.ReceivedBlockBytes.Add(float64(byteCount))
+}
+func (n *node) CountBan()                           { n.metrics.BannedPeers.Inc() }
+func (n *node) VerifyBatched(items []bls.Item) bool { return n.batcher.Verify(items) }
+
+func (n *node) GetStatus() *types.Status {
+	isReady := n.GetState() == syncer.Ready
+	status := n.chain.GetStatus()
+	status.IsReady = isReady
+	return status
+}
+
+func (n *node) Serve(kind uint8, payload []byte, send func([]byte) error) error {
+	return n.server.Serve(kind, payload, send)
+}
+
+func (n *node) ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result {
+	result := n.validator.Validate(topic, data)
+	n.CountGossip(topic, result.Verdict.String())
+	if result.MissingParent != nil {
+		n.syncer.NoteMissingParent(sender, *result.MissingParent)
+		n.syncSignal.Notify()
+	}
+	n.startEffect(result.Effect)
+	return result
+}
+
+// startEffect lets gossipsub forward a message while its effect runs.
+func (n *node) startEffect(effect func()) {
+	if effect != nil {
+		n.effectSlots <- struct{}{}
+		go func() {
+			effect()
+			<-n.effectSlots
+		}()
+	}
+}
+
+func (n *node) publish(topic string, data []byte) {
+	if err := n.network.Publish(topic, data); err != nil && n.ctx.Err() == nil {
+		n.logger.Warn("cannot publish", "topic", topic, "error", err)
+	}
+}
+
+// finishSubmission publishes an accepted message of this node, and then runs its effect.
+func (n *node) finishSubmission(topic string, data []byte, result gossip.Result) {
+	n.CountGossip(topic, result.Verdict.String())
+	if result.Verdict == gossip.Accept {
+		n.publish(topic, data)
+	} else {
+		n.logger.Debug("a message of this node is not published", "topic", topic, "error", result.Cause)
+	}
+	if result.Effect != nil {
+		result.Effect()
+	}
+}
+
+func (n *node) Submit(topic string, data []byte) {
+	n.finishSubmission(topic, data, n.validator.Validate(topic, data))
+}
+
+func (n *node) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
+
+func (n *node) SubmitBlock(block *types.Block) {
+	n.finishSubmission(gossip.TopicBlock, block.Encoded, n.validator.ValidateBlock(block))
+}
+
+func (n *node) SubmitVote(vote *types.SignedVote) {
+	if subnet, isFound := n.validator.FindVoteSubnet(vote); isFound {
+		topic, data := gossip.GetVoteTopic(subnet), types.Encode(vote)
+		result := n.validator.Validate(topic, data)
+		n.validator.NoteSubmission(vote, subnet)
+		n.aggregationSignal.Notify()
+		n.finishSubmission(topic, data, result)
+	}
+}
+
+func (n *node) submitOperation(encoded []byte, root types.Root) error {
+	result := n.validator.Validate(gossip.TopicOperation, encoded)
+	n.finishSubmission(gossip.TopicOperation, encoded, result)
+	if result.Cause != nil && types.GetCode(result.Cause) != "duplicate" {
+		return result.Cause
+	}
+	n.validator.KeepOperation(root)
+	return nil
+}
+
+func (n *node) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
+	n.aggregationSignal.Notify()
+	n.signers.HandleVote(vote)
+	if !isFirstCounted {
+		return
+	}
+	if certificate := n.Faults.MakeExtraCertificate(vote, n.chain.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
+		subnet, _ := n.validator.FindVoteSubnet(vote)
+		n.Submit(gossip.TopicAggregate, types.Encode(&types.SubnetAggregate{Subnet: subnet, Certificate: *certificate}))
+	}
+}
+
+func (n *node) ImportBlock(block *types.Block) func() {
+	finish := n.imports.start(block.Root)
+	return func() {
+		defer finish()
+		if n.chain.FindFailure(block.Root) != nil {
+			return
+		}
+		if err := n.chain.Import(block); err != nil {
+			n.logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
+		}
+	}
+}
+
+func (n *node) WaitForImport(root types.Root) {
+	n.imports.waitUntil(func() bool { return !n.imports.isRunning(root) }, n.chain.GetDuration(parentWaitSlots))
+}
+
+func (n *node) WaitForBlock(root types.Root, timeout time.Duration) {
+	n.imports.waitUntil(func() bool { return n.chain.GetEntry(root) != nil }, timeout)
+}
+
+func (n *node) BuildBlock(proposal *chain.Proposal) *types.Block {
+	candidates := n.validator.GetBlockCandidates()
+	candidates.Transfers = n.pool.SelectForBlock(proposal.Parent, proposal.Slot, n.Faults.IsCensored)
+	return n.chain.BuildBlock(proposal, candidates)
+}
+
+// requestRoutes implements the second sentence of FORWARD-1.
+func (n *node) requestRoutes() {
+	const maxRouteCount = 32
+	peers, routeCount := n.network.ListStatuses(), 0
+	if len(peers) == 0 {
+		return
+	}
+	_ = n.network.Request(n.ctx, peers[0].Key, wire.RequestRoutes, nil, func(payload []byte) error {
+		signed, err := wire.Decode[types.SignedRoute](payload)
+		if err != nil {
+			return err
+		}
+		result := n.validator.ValidateRoute(signed)
+		if n.startEffect(result.Effect); result.Verdict == gossip.Reject {
+			return wire.MarkInvalid(result.Cause)
+		}
+		if routeCount++; routeCount == maxRouteCount {
+			return wire.ErrStop
+		}
+		return nil
+	})
+}

@@ -1,0 +1,298 @@
+// Package node connects the other packages into a running node, and owns its goroutines.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/api"
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/config"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/faults"
+	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
+	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/serve"
+	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/store"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// blsBatchSlots is the least time between two batches of gossip signatures. Each hop may wait that long,
+// so it is a fifth of an aggregation step (AGG-1).
+const blsBatchSlots = 1.0 / 120
+
+// Options are what the program gives a node.
+type Options struct {
+	Settings *config.Settings
+	Faults   *faults.Injector
+	// Client is name/version.
+	Client string
+	// Exit ends the process after a fatal error.
+	Exit func(error)
+}
+
+type node struct {
+	Options
+	ctx    context.Context
+	logger *slog.Logger
+	clock  clock.Clock
+
+	store     *store.Store
+	chain     *chain.Chain
+	pool      *pool.Pool
+	validator *gossip.Validator
+	batcher   bls.Batcher
+	imports   importTracker
+
+	identity  *wire.Identity
+	network   *p2p.Network
+	server    *serve.Server
+	syncer    *syncer.Syncer
+	direct    *direct.Server
+	signers   *signerport.Port
+	forwarder *forwarder.Forwarder
+	api       *api.Server
+	metrics   *metrics.Metrics
+
+	syncSignal, stateSignal, slotSignal, aggregationSignal, backfillSignal limits.Signal
+	effectSlots                                                            chan struct{}
+
+	// subscriptionMutex serializes UpdateSubscriptions and guards isSubscribed.
+	subscriptionMutex sync.Mutex
+	isSubscribed      bool
+}
+
+// Run runs a node until ctx ends. It leaves the store as a crash would, which loses nothing.
+func Run(ctx context.Context, options Options) (err error) {
+	n := &node{
+		Options: options, ctx: ctx, clock: options.Faults.WrapClock(clock.NewSystem()), effectSlots: make(chan struct{}, maxRunningEffects),
+		syncSignal: limits.NewSignal(), stateSignal: limits.NewSignal(), slotSignal: limits.NewSignal(),
+		aggregationSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(),
+	}
+	if n.logger, err = n.Settings.NewLogger(); err != nil {
+		return err
+	}
+	networkFile, err := config.ReadNetworkFile(n.Settings.NetworkDirectory)
+	if err != nil {
+		return err
+	}
+	for _, start := range []func(*config.NetworkFile) error{n.readIdentity, n.openChain, n.connectParts} {
+		if err := start(networkFile); err != nil {
+			return err
+		}
+	}
+	if err := n.listen(); err != nil {
+		return err
+	}
+	view := n.chain.GetView()
+	n.logger.Info("started", "version", n.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", n.chain.GenesisRoot,
+		"head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
+	n.startLoops()
+	debug.FreeOSMemory()
+	<-ctx.Done()
+	n.logger.Info("stopping")
+	return n.network.Close()
+}
+
+func (n *node) readIdentity(*config.NetworkFile) (err error) {
+	settings := n.Settings
+	n.identity = &wire.Identity{
+		Clock: n.clock, Client: n.Client, IsBlocked: n.Faults.IsBlocked,
+		PeerAddress: config.JoinAddress(settings.AdvertiseAddress, settings.Port), DirectAddress: config.JoinAddress(settings.AdvertiseAddress, settings.DirectPort),
+		ReadCredentials: func() ([]types.SignedCredential, error) { return config.ReadCredentials(settings.CredentialFile) },
+	}
+	if n.identity.PrivateKey, err = config.ReadNodeKey(settings.NodeKeyFile); err == nil {
+		_, err = n.identity.ReadCredentials()
+	}
+	return err
+}
+
+// openChain implements NODE-GENESIS-1 and restores the chain.
+func (n *node) openChain(networkFile *config.NetworkFile) error {
+	pin, err := config.ParsePin(n.Settings.PinnedCheckpoint)
+	if err != nil {
+		return err
+	}
+	if n.store, err = store.Open(n.Settings.DataDirectory, n.Exit); err != nil {
+		return err
+	}
+	var genesis *config.Genesis
+	origin := chain.ReadOrigin(n.store)
+	if origin == nil {
+		if genesis, err = networkFile.ComputeGenesis(n.Faults.ComputeStateRoot); err != nil {
+			return err
+		}
+		origin = chain.Initialize(n.store, genesis.Config, &genesis.Header, genesis.State)
+	}
+	if root := types.ComputeRoot(&origin.Header); root != networkFile.GenesisRoot {
+		return fmt.Errorf("NODE-GENESIS-1: the store has genesis_root=%s, expected the pinned %s", root, networkFile.GenesisRoot)
+	}
+	if err := n.Faults.CheckNetwork(&origin.Config); err != nil {
+		return err
+	}
+	processor := transition.NewProcessor(types.NewNetwork(origin.Config, networkFile.GenesisRoot))
+	processor.ComputeStateRoot = n.Faults.ComputeStateRoot
+	n.chain, err = chain.Open(chain.Options{
+		Processor: processor, Store: n.store, Clock: n.clock, Logger: n.logger, RetainEpochs: n.Settings.RetainEpochs, Pin: pin,
+		LoadGenesis: func() (*state.State, error) {
+			if genesis != nil {
+				return genesis.State, nil
+			}
+			computed, err := networkFile.ComputeGenesis((*state.State).ComputeRoot)
+			if err != nil {
+				return nil, err
+			}
+			return computed.State, nil
+		},
+	})
+	genesis = nil // The genesis state must not stay in memory.
+	if err != nil {
+		return n.store.ExplainDamage(err)
+	}
+	if err := n.applyBundle(); err != nil {
+		return fmt.Errorf("--checkpoint-bundle=%s: %w", n.Settings.CheckpointBundle, err)
+	}
+	return n.chain.CheckPin()
+}
+
+// applyBundle implements SYNC-BUNDLE-1.
+func (n *node) applyBundle() error {
+	if n.Settings.CheckpointBundle == "" {
+		return nil
+	}
+	encoded, err := config.ReadBundle(n.ctx, n.Settings.CheckpointBundle)
+	if err != nil {
+		return err
+	}
+	bundle, err := n.chain.GetView().Sets.VerifyBundle(n.chain.Verifier, encoded)
+	if err == nil {
+		err = n.chain.HandleHandoffs(bundle.Handoffs.Records)
+	}
+	if err != nil {
+		return err
+	}
+	return n.chain.Jump(&bundle.Anchor, bundle.AnchorBlock, bundle)
+}
+
+func (n *node) connectParts(networkFile *config.NetworkFile) error {
+	settings := n.Settings
+	bootNodes, err := settings.GetBootNodes(networkFile)
+	if err != nil {
+		return err
+	}
+	n.identity.Chain = n.chain
+	if err := n.identity.RefreshCredential(); err != nil {
+		return err
+	}
+	n.metrics = metrics.New(n.readGauges)
+	n.batcher.Interval = n.chain.GetDuration(blsBatchSlots)
+	n.pool = pool.New(n.chain, n.clock, n.store.Held, settings.GetPoolLimit(&n.chain.Config))
+	n.chain.DropVerified = n.pool.DropVerified
+	n.validator = gossip.NewValidator(n.chain, n.clock, n, n.identity.GetPublicKey())
+	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
+	n.network, err = p2p.New(p2p.Options{
+		Identity: n.identity, Node: n, Logger: n.logger, ListenAddress: config.JoinAddress(settings.ListenAddress, settings.Port),
+		BootNodes: bootNodes, BookPath: filepath.Join(settings.DataDirectory, "peers"),
+		TargetPeers: int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), ServeBytesPerSecond: float64(settings.ServeRate),
+	})
+	if err != nil {
+		return err
+	}
+	n.syncer = syncer.New(syncer.Options{
+		Chain: n.chain, Clock: n.clock, Network: n.network, Chunks: n.store.Chunks, Logger: n.logger,
+		IsImporting: n.imports.isRunning, NotifyChange: n.stateSignal.Notify, AssumeSynced: settings.AssumeSynced,
+	})
+	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
+		return n.validator.ListRoutes(uint64(max(0, n.getClockSlot())), types.MaxSlot)
+	}}
+	endpoint, err := direct.NewEndpoint(n.identity)
+	if err != nil {
+		return err
+	}
+	n.direct = &direct.Server{Endpoint: endpoint, Logger: n.logger, ServeSigner: n.signers.Serve, HandleBatch: n.pool.AddCandidates}
+	n.forwarder = &forwarder.Forwarder{
+		Identity: n.identity, Endpoint: endpoint, Pool: n.pool, Validator: n.validator, Logger: n.logger,
+		RequestRoutes: func() { go n.requestRoutes() }, Signal: limits.NewSignal(),
+	}
+	n.api = &api.Server{
+		Identity: n.identity, Chain: n.chain, Pool: n.pool, Syncer: n.syncer, Network: n.network, Events: new(api.Events),
+		Metrics: n.metrics.NewHandler(), Logger: n.logger, RequiresToken: settings.TLSCertificateFile != "", TransfersPerSecond: int(settings.HTTPRateLimit),
+		NoteAcceptance: n.forwarder.NoteAcceptance, SubmitOperation: n.submitOperation,
+	}
+	n.chain.SetObserver(n)
+	return nil
+}
+
+// listen binds every port before it serves any, so that a failure leaves no peer or signer half connected.
+func (n *node) listen() error {
+	settings := n.Settings
+	directListener, err := net.Listen("tcp", config.JoinAddress(settings.ListenAddress, settings.DirectPort))
+	if err != nil {
+		return fmt.Errorf("--direct-port: %w", err)
+	}
+	httpListener, err := net.Listen("tcp", config.JoinAddress(settings.HTTPAddress, settings.HTTPPort))
+	if err != nil {
+		return fmt.Errorf("--http-port: %w", err)
+	}
+	httpListener = netutil.LimitListener(httpListener, api.MaxConnections)
+	if settings.TLSCertificateFile != "" {
+		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		if err != nil {
+			return fmt.Errorf("--http-tls-cert and --http-tls-key: %w", err)
+		}
+		httpListener = tls.NewListener(httpListener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
+	}
+	if err := n.serveProfiles(); err != nil {
+		return fmt.Errorf("--pprof-port: %w", err)
+	}
+	if err := n.network.Start(); err != nil {
+		return err
+	}
+	if n.chain.IsDevelopment {
+		n.logger.Warn("this is a development network: its keys are public")
+	}
+	go n.direct.Serve(directListener)
+	go func() { n.Exit(fmt.Errorf("serve the API: %w", n.api.NewHTTPServer().Serve(httpListener))) }()
+	return nil
+}
+
+func (n *node) serveProfiles() error {
+	if n.Settings.ProfilePort == 0 {
+		return nil
+	}
+	listener, err := net.Listen("tcp", config.JoinAddress("127.0.0.1", n.Settings.ProfilePort))
+	if err != nil {
+		return err
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second}
+	go func() { n.logger.Warn("the profile server stopped", "error", server.Serve(listener)) }()
+	return nil
+}
+
+func (n *node) getClockSlot() int64 { return n.chain.GetSlotAt(n.clock.Now()) }

@@ -1,0 +1,240 @@
+// Package p2p implements the peer port of network.md on libp2p: sessions, discovery, requests, scoring and gossip transport.
+package p2p
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p"
+	"github.com/libp2p/go-libp2p/core/connmgr"
+	"github.com/libp2p/go-libp2p/core/control"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/host"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
+	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
+	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	"github.com/multiformats/go-multiaddr"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// maxPendingPeers bounds the peers that have connected and are not authenticated yet.
+	maxPendingPeers = 2048
+	// streamWindowBytes bounds what one stream buffers. It sustains 400 Mbit/s over an 80 ms round trip.
+	streamWindowBytes = 4 << 20
+	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, gossip and libp2p's identify.
+	maxStreamsPerConnection = 64
+)
+
+// Node is what the network needs from the rest of the node. Its methods are called without the network's lock.
+type Node interface {
+	GetStatus() *types.Status
+	IsSyncing() bool
+	// HandleStatus is called after a status has arrived. It must not block.
+	HandleStatus()
+	// Serve answers a request other than peers.
+	Serve(kind uint8, payload []byte, send func([]byte) error) error
+	// ValidateGossip may block for the validation's delay.
+	ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result
+	// CountGossip counts a message for puddlewick_gossip_messages_total.
+	CountGossip(topic, result string)
+	CountReceivedBlockBytes(byteCount int)
+	CountBan()
+}
+
+// Options are the settings and dependencies of a Network.
+type Options struct {
+	Identity              *wire.Identity
+	Node                  Node
+	Logger                *slog.Logger
+	ListenAddress         string
+	BootNodes             []types.PeerRecord
+	BookPath              string
+	TargetPeers, MaxPeers int
+	ServeBytesPerSecond   float64
+}
+
+// Network is safe for concurrent use.
+type Network struct {
+	Options
+	config *types.Config
+	ctx    context.Context
+	stop   context.CancelFunc
+	host   host.Host
+	router *router
+	scores *scoreBoard
+
+	serveSlots   chan struct{}
+	serveLimiter *rate.Limiter
+	statusSignal limits.Signal
+	dialSignal   limits.Signal
+
+	saveMutex sync.Mutex
+
+	mutex          sync.Mutex
+	peers          map[peer.ID]*remote
+	book           *addressBook
+	discovery      discoveryState
+	lastStatusSlot int64
+}
+
+// New creates the host. It neither listens nor dials before Start.
+func New(options Options) (*Network, error) {
+	n := &Network{
+		Options: options, config: &options.Identity.Chain.Config, peers: map[peer.ID]*remote{},
+		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(options.ServeBytesPerSecond), writePieceBytes),
+		statusSignal: limits.NewSignal(), dialSignal: limits.NewSignal(), discovery: discoveryState{dialing: map[types.EdKey]*bookEntry{}},
+	}
+	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
+	n.book = loadAddressBook(options, n.Identity.GetPublicKey())
+	key, err := crypto.UnmarshalEd25519PrivateKey(options.Identity.PrivateKey)
+	if err != nil {
+		return nil, err
+	}
+	muxer := *yamux.DefaultTransport
+	muxer.MaxStreamWindowSize, muxer.MaxIncomingStreams = streamWindowBytes, maxStreamsPerConnection
+	// The limits of libp2p's managers scale with the host's memory and count IP addresses, so this package sets its own.
+	n.host, err = libp2p.New(
+		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.UserAgent(options.Identity.Client),
+		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()), libp2p.Security(libp2ptls.ID, libp2ptls.New), libp2p.Muxer(yamux.ID, &muxer),
+		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{n}),
+		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("create the libp2p host: %w", err)
+	}
+	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.router, err = newRouter(n)
+	return n, err
+}
+
+// Start listens, and dials until Close.
+func (n *Network) Start() error {
+	n.host.SetStreamHandler(sessionProtocol, n.readSession)
+	n.host.SetStreamHandler(requestProtocol, n.serveRequest)
+	n.host.Network().Notify(&network.NotifyBundle{
+		ConnectedF:    func(_ network.Network, connection network.Conn) { n.attach(connection) },
+		DisconnectedF: func(_ network.Network, connection network.Conn) { n.detach(connection) },
+	})
+	address, err := ToMultiaddr(n.ListenAddress)
+	if err == nil {
+		err = n.host.Network().Listen(address)
+	}
+	if err != nil {
+		return fmt.Errorf("listen on the peer port %s: %w", n.ListenAddress, err)
+	}
+	go n.runStatusBroadcasts()
+	go n.runDiscovery()
+	return nil
+}
+
+// Close says goodbye to all peers, saves the address book and closes the host.
+func (n *Network) Close() error {
+	unlock := n.lock()
+	n.discovery.isStopped = true
+	for _, current := range n.peers {
+		n.sayGoodbye(current, wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
+	}
+	unlock()
+	for deadline := time.Now().Add(goodbyeTimeout); len(n.host.Network().Conns()) > 0 && time.Now().Before(deadline); {
+		time.Sleep(goodbyeTimeout / 50)
+	}
+	n.saveBook()
+	n.stop()
+	return n.host.Close()
+}
+
+func (n *Network) lock() (unlock func()) {
+	n.mutex.Lock()
+	return n.mutex.Unlock
+}
+
+func (n *Network) getElapsed() time.Duration { return n.Identity.Clock.Elapsed() }
+func (n *Network) getClockSlot() int64       { return n.config.GetSlotAt(n.Identity.Clock.Now()) }
+
+// GetPeerID returns this node's libp2p id.
+func (n *Network) GetPeerID() string { return n.host.ID().String() }
+
+// GetUsage reports the collections in memory.
+func (n *Network) GetUsage() []limits.Usage {
+	defer n.lock()()
+	return []limits.Usage{
+		limits.CountUsage("address_book", len(n.book.entries), maxBookEntries+len(n.BootNodes), 320),
+		limits.CountUsage("peers", len(n.peers), maxPendingPeers+n.MaxPeers+n.TargetPeers, 2048),
+		limits.CountUsage("peer_scores", n.scores.scores.Len(), maxScores, 160),
+		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, wire.GetBlockFrameLimit(n.config)),
+		n.router.getUsage(),
+	}
+}
+
+// ToMultiaddr converts host:port to a TCP multiaddress.
+func ToMultiaddr(address string) (multiaddr.Multiaddr, error) {
+	name, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
+	}
+	protocol := "dns"
+	if ip, err := netip.ParseAddr(name); err == nil && ip.Is4() {
+		protocol = "ip4"
+	} else if err == nil {
+		protocol = "ip6"
+	}
+	// Separate components, so that a name with a slash cannot add a protocol.
+	hostPart, err := multiaddr.NewComponent(protocol, name)
+	if err != nil {
+		return nil, err
+	}
+	portPart, err := multiaddr.NewComponent("tcp", port)
+	if err != nil {
+		return nil, err
+	}
+	return multiaddr.Multiaddr{*hostPart, *portPart}, nil
+}
+
+func toPeerID(key types.EdKey) peer.ID {
+	// Both calls fail only on a wrong key length.
+	publicKey, _ := crypto.UnmarshalEd25519PublicKey(key[:])
+	id, _ := peer.IDFromPublicKey(publicKey)
+	return id
+}
+
+func toNodeKey(id peer.ID) (key types.EdKey, isEd25519 bool) {
+	publicKey, err := id.ExtractPublicKey()
+	if err != nil || publicKey.Type() != crypto.Ed25519 {
+		return key, false
+	}
+	raw, err := publicKey.Raw()
+	return types.EdKey(raw), err == nil
+}
+
+// gater refuses banned and blocked keys, and connections past the limit.
+type gater struct{ *Network }
+
+func (g gater) InterceptPeerDial(id peer.ID) bool {
+	key, isEd25519 := toNodeKey(id)
+	return isEd25519 && !g.scores.isBanned(key) && !g.Identity.IsBlocked(key)
+}
+
+func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnMultiaddrs) bool {
+	return g.InterceptPeerDial(id)
+}
+
+func (g gater) InterceptAccept(network.ConnMultiaddrs) bool {
+	defer g.lock()()
+	return !g.discovery.isStopped && len(g.peers) < maxPendingPeers+g.MaxPeers+g.TargetPeers
+}
+
+func (gater) InterceptAddrDial(peer.ID, multiaddr.Multiaddr) bool             { return true }
+func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }

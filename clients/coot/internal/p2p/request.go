@@ -1,0 +1,195 @@
+package p2p
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const requestProtocol protocol.ID = "/puddlewick/1/request"
+
+// The limits of REQ-LIMIT-2.
+const (
+	maxRequestsPerPeer = 4
+	maxStreamsPerPeer  = 16
+	maxServedRequests  = 16
+	idleReaderTimeout  = 10 * time.Second
+	writePieceBytes    = 64 << 10
+)
+
+// The kinds of response frames.
+const (
+	responseData uint8 = iota
+	responseInvalidRequest
+	responseUnavailable
+	responseServerError
+)
+
+// acquire takes one unit of a semaphore. Go serves a channel's waiting senders in order.
+func acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
+	select {
+	case semaphore <- struct{}{}:
+		return func() { <-semaphore }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// Request implements syncer.Network and REQ-LIMIT-3.
+func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payload []byte, handle func([]byte) error) error {
+	unlock := n.lock()
+	current := n.peers[toPeerID(key)]
+	unlock()
+	if current == nil {
+		return fmt.Errorf("peer=%s is not connected", key)
+	}
+	release, err := acquire(ctx, current.requestSlots)
+	if err != nil {
+		return err
+	}
+	defer release()
+	err = n.exchange(ctx, current, kind, payload, handle)
+	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
+		return fmt.Errorf("%w: %w", wire.ErrTimeout, err)
+	} else if errors.Is(err, wire.ErrStop) {
+		return nil
+	} else if errors.Is(err, wire.ErrInvalid) {
+		n.penalize(key, banPenalty, err)
+	}
+	return err
+}
+
+func (n *Network) exchange(ctx context.Context, current *remote, requestKind uint8, payload []byte, handle func([]byte) error) error {
+	timeout := max(n.config.GetDuration(2), 5*time.Second)
+	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "the peer is connected"), timeout)
+	defer cancel()
+	stream, err := n.host.NewStream(openContext, current.id, requestProtocol)
+	if err != nil {
+		return err
+	}
+	reset := func() { _ = stream.Reset() }
+	defer reset() // It has no effect once both sides have closed.
+	defer context.AfterFunc(ctx, reset)()
+	_ = stream.SetDeadline(time.Now().Add(timeout))
+	if err := errors.Join(wire.WriteFrame(stream, requestKind, payload), stream.CloseWrite()); err != nil {
+		return err
+	}
+	getLimit := func(kind uint8) int {
+		if kind == responseData {
+			return wire.GetResponseLimit(n.config, requestKind)
+		}
+		return wire.DefaultFrameLimit
+	}
+	for {
+		_ = stream.SetReadDeadline(time.Now().Add(timeout))
+		switch kind, frame, err := wire.ReadFrame(stream, getLimit); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case kind == responseUnavailable:
+			return fmt.Errorf("%w: %.256q", wire.ErrUnavailable, frame)
+		case kind > responseServerError:
+			return fmt.Errorf("%w: response kind=%d, expected 0..3", wire.ErrInvalid, kind)
+		case kind != responseData:
+			return fmt.Errorf("response kind=%d: %.256q", kind, frame)
+		default:
+			if requestKind == wire.RequestBlocksAfter {
+				n.Node.CountReceivedBlockBytes(len(frame))
+			}
+			if err := handle(frame); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// serveRequest implements REQ-LIMIT-2.
+func (n *Network) serveRequest(stream network.Stream) {
+	err := errors.New("the connection is closed")
+	if current := n.attach(stream.Conn()); current != nil {
+		unlock := n.lock()
+		current.openRequests++
+		isWithinLimit := current.openRequests <= maxStreamsPerPeer
+		unlock()
+		if isWithinLimit {
+			err = n.answerRequest(current, stream)
+		}
+		unlock = n.lock()
+		current.openRequests--
+		unlock()
+	}
+	if err != nil {
+		_ = stream.Reset()
+	} else {
+		_ = stream.Close()
+	}
+}
+
+func (n *Network) answerRequest(current *remote, stream network.Stream) error {
+	if <-current.settled; !n.isAuthenticated(current.id) {
+		return errors.New("the peer is not authenticated")
+	}
+	_ = stream.SetReadDeadline(time.Now().Add(idleReaderTimeout))
+	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
+	if errors.Is(err, wire.ErrInvalid) {
+		n.penalize(current.key, banPenalty, err)
+	}
+	if err != nil {
+		return err
+	}
+	for _, semaphore := range []chan struct{}{current.serveSlots, n.serveSlots} {
+		release, err := acquire(n.ctx, semaphore)
+		if err != nil {
+			return err
+		}
+		defer release()
+	}
+	writer := &throttledWriter{network: n, stream: stream}
+	send := func(data []byte) error { return wire.WriteFrame(writer, responseData, data) }
+	if kind == wire.RequestPeers && len(payload) == 0 {
+		return send(types.Encode(n.sampleRecords(current)))
+	}
+	switch err = n.Node.Serve(kind, payload, send); {
+	case err == nil || writer.err != nil:
+		return writer.err
+	case errors.Is(err, wire.ErrInvalidRequest):
+		kind = responseInvalidRequest
+	case errors.Is(err, wire.ErrUnavailable):
+		kind = responseUnavailable
+	default:
+		n.Logger.Error("cannot serve a request", "request_kind", kind, "error", err)
+		kind, err = responseServerError, errors.New("the store could not be read")
+	}
+	return wire.WriteFrame(writer, kind, wire.LimitText(err.Error()))
+}
+
+// throttledWriter keeps all responses within --serve-rate. Small pieces make concurrent responses alternate.
+type throttledWriter struct {
+	network *Network
+	stream  network.Stream
+	err     error
+}
+
+func (w *throttledWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, writePieceBytes) {
+		if w.err = w.network.serveLimiter.WaitN(w.network.ctx, len(piece)); w.err == nil {
+			_ = w.stream.SetWriteDeadline(time.Now().Add(idleReaderTimeout))
+			_, w.err = w.stream.Write(piece)
+		}
+		if w.err != nil {
+			return 0, w.err
+		}
+	}
+	return len(data), nil
+}

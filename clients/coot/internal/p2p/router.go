@@ -1,0 +1,217 @@
+package p2p
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pubsub "github.com/libp2p/go-libp2p-pubsub"
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+)
+
+const (
+	queueLength = 1024
+	// validationBlocks of the largest size may be in validation at once.
+	validationBlocks = 16
+	// maxSmallMessageBytes is above any vote, aggregate, route or evidence. Such messages are limited by their number.
+	maxSmallMessageBytes = 16 << 10
+	// maxPeerTopics is above the number of topics of a network.
+	maxPeerTopics = 128
+)
+
+// router is gossipsub with the settings of GOSSIP-1 and GOSSIP-2.
+type router struct {
+	network *Network
+	pubsub  *pubsub.PubSub
+	prefix  string
+	// topics has every topic of the network, by name. It never changes.
+	topics map[string]*pubsub.Topic
+	// validatingBytes counts the large messages in validation.
+	validatingBytes atomic.Int64
+
+	mutex  sync.Mutex
+	relays map[string]pubsub.RelayCancelFunc
+}
+
+func computeMessageID(message *pb.Message) string {
+	digest := sha256.New()
+	digest.Write([]byte(message.GetTopic()))
+	digest.Write(message.GetData())
+	return string(digest.Sum(nil)[:20])
+}
+
+func newRouter(n *Network) (r *router, err error) {
+	r = &router{
+		network: n, prefix: fmt.Sprintf("/puddlewick/1/%x/", n.Identity.Chain.GenesisRoot[:8]),
+		topics: map[string]*pubsub.Topic{}, relays: map[string]pubsub.RelayCancelFunc{},
+	}
+	names := gossip.ListGlobalTopics()
+	for subnet := range n.config.VoteSubnetCount {
+		names = append(names, gossip.GetVoteTopic(subnet))
+	}
+	var fullNames []string
+	for _, name := range names {
+		fullNames = append(fullNames, r.prefix+name)
+	}
+	parameters, slot := pubsub.DefaultGossipSubParams(), n.config.GetDuration(1)
+	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
+	parameters.HeartbeatInterval = min(700*time.Millisecond, slot/4)
+	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slot, time.Second), max(slot, time.Second)
+	parameters.GraftFloodThreshold = parameters.PruneBackoff / 2
+	r.pubsub, err = pubsub.NewGossipSub(n.ctx, n.host,
+		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
+		pubsub.WithGossipSubParams(parameters), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
+		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
+		pubsub.WithSeenMessagesTTL(8*slot), pubsub.WithMaxMessageSize(n.config.GetMaxBlockBytes()+1024),
+		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength), pubsub.WithValidateWorkers(1),
+		pubsub.WithSubscriptionFilter(pubsub.WrapLimitSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(fullNames...), maxPeerTopics)),
+		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return n.isAuthenticated(id) }),
+		pubsub.WithAppSpecificRpcInspector(r.inspectRPC), pubsub.WithRawTracer(tracer{r}),
+	)
+	if err != nil {
+		return nil, fmt.Errorf("create gossipsub: %w", err)
+	}
+	for _, name := range names {
+		if r.topics[name], err = r.pubsub.Join(r.prefix + name); err != nil {
+			return nil, err
+		}
+		if err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(queueLength)); err != nil {
+			return nil, err
+		}
+	}
+	return r, nil
+}
+
+func (r *router) getName(message *pb.Message) string {
+	return strings.TrimPrefix(message.GetTopic(), r.prefix)
+}
+
+// inspectRPC implements NET-SESSION-3: it drops an unauthenticated peer's messages before the seen cache, and keeps its subscriptions.
+func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
+	if len(rpc.Publish) > 0 && !r.network.isAuthenticated(id) {
+		rpc.Publish = nil
+	}
+	for _, message := range rpc.Publish {
+		if r.getName(message) == gossip.TopicBlock {
+			r.network.Node.CountReceivedBlockBytes(len(message.Data))
+		}
+	}
+	return nil
+}
+
+func (r *router) getValidationLimit() int {
+	return validationBlocks * r.network.config.GetMaxBlockBytes()
+}
+
+func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message) pubsub.ValidationResult {
+	if id == r.network.host.ID() {
+		return pubsub.ValidationAccept // The publisher has validated it.
+	}
+	name := r.getName(message.Message)
+	if size := int64(len(message.Data)); size > maxSmallMessageBytes {
+		defer r.validatingBytes.Add(-size)
+		if r.validatingBytes.Add(size) > int64(r.getValidationLimit()) {
+			r.network.Node.CountGossip(name, "dropped")
+			return pubsub.ValidationIgnore
+		}
+	}
+	key, _ := toNodeKey(id)
+	switch result := r.network.Node.ValidateGossip(key, name, message.Data); result.Verdict {
+	case gossip.Accept:
+		return pubsub.ValidationAccept
+	case gossip.Ignore:
+		return pubsub.ValidationIgnore
+	default:
+		r.network.penalize(key, minorPenalty, result.Cause)
+		return pubsub.ValidationReject
+	}
+}
+
+// subscribe relays exactly the topics of subnets. A relay is a subscription without a queue: validation has all the effects.
+func (r *router) subscribe(subnets map[uint64]bool) (err error) {
+	var names []string
+	if subnets != nil {
+		names = gossip.ListGlobalTopics()
+	}
+	for subnet := range subnets {
+		names = append(names, gossip.GetVoteTopic(subnet))
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for name, cancel := range r.relays {
+		if !slices.Contains(names, name) {
+			cancel()
+			delete(r.relays, name)
+		}
+	}
+	for _, name := range names {
+		if r.relays[name] != nil {
+			continue
+		}
+		cancel, relayErr := r.topics[name].Relay()
+		if err = errors.Join(err, relayErr); relayErr == nil {
+			r.relays[name] = cancel
+		}
+	}
+	return err
+}
+
+func (r *router) getUsage() limits.Usage {
+	return limits.Usage{Name: "gossip_validation", Bytes: int(r.validatingBytes.Load()), LimitBytes: r.getValidationLimit()}
+}
+
+// CountSubscriptions returns the number of topics that the node subscribes to.
+func (n *Network) CountSubscriptions() int {
+	n.router.mutex.Lock()
+	defer n.router.mutex.Unlock()
+	return len(n.router.relays)
+}
+
+// Publish publishes a message that the caller has validated.
+func (n *Network) Publish(topic string, data []byte) error {
+	return n.router.topics[topic].Publish(n.ctx, data)
+}
+
+// tracer counts duplicates and drops.
+type tracer struct{ *router }
+
+func (t tracer) DuplicateMessage(message *pubsub.Message) {
+	t.network.Node.CountGossip(t.getName(message.Message), "duplicate")
+}
+
+func (t tracer) RejectMessage(message *pubsub.Message, reason string) {
+	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
+		t.network.Node.CountGossip(t.getName(message.Message), "dropped")
+	}
+}
+
+func (t tracer) DropRPC(rpc *pubsub.RPC, _ peer.ID) {
+	for _, message := range rpc.Publish {
+		t.network.Node.CountGossip(t.getName(message), "dropped")
+	}
+}
+
+func (tracer) OnNewOutboundStream(peer.ID, protocol.ID)             {}
+func (tracer) OnClosedOutboundStream(peer.ID)                       {}
+func (tracer) Join(string)                                          {}
+func (tracer) Leave(string)                                         {}
+func (tracer) Graft(peer.ID, string)                                {}
+func (tracer) Prune(peer.ID, string)                                {}
+func (tracer) ValidateMessage(*pubsub.Message)                      {}
+func (tracer) DeliverMessage(*pubsub.Message)                       {}
+func (tracer) ThrottlePeer(peer.ID)                                 {}
+func (tracer) RecvRPC(*pubsub.RPC)                                  {}
+func (tracer) SendRPC(*pubsub.RPC, peer.ID)                         {}
+func (tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
+func (tracer) UndeliverableMessage(*pubsub.Message)                 {}

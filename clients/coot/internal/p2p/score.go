@@ -1,0 +1,77 @@
+package p2p
+
+import (
+	"sync"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// The values of NET-SCORE-1.
+const (
+	minorPenalty = 10
+	banPenalty   = 100
+	banSlots     = 32
+	maxScores    = 4096
+)
+
+type score struct {
+	penalty int
+	// decayedAt and bannedUntil are monotonic times.
+	decayedAt, bannedUntil time.Duration
+}
+
+// scoreBoard keeps penalties by node key.
+type scoreBoard struct {
+	clock  clock.Clock
+	slot   time.Duration
+	mutex  sync.Mutex
+	scores *lru.Cache[types.EdKey, score]
+}
+
+func newScoreBoard(timeSource clock.Clock, slot time.Duration) *scoreBoard {
+	return &scoreBoard{clock: timeSource, slot: slot, scores: limits.NewCache[types.EdKey, score](maxScores)}
+}
+
+// add reports whether the penalty starts a ban.
+func (b *scoreBoard) add(key types.EdKey, points int) (isNewBan bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	now := b.clock.Elapsed()
+	current, _ := b.scores.Get(key)
+	slotCount := (now - current.decayedAt) / b.slot
+	current.penalty, current.decayedAt = current.penalty-int(slotCount), current.decayedAt+slotCount*b.slot
+	if current.penalty <= 0 {
+		current.penalty, current.decayedAt = 0, now
+	}
+	current.penalty = min(current.penalty+points, banPenalty)
+	if isNewBan = current.penalty == banPenalty && current.bannedUntil <= now; isNewBan {
+		current.bannedUntil = now + banSlots*b.slot
+	}
+	b.scores.Add(key, current)
+	return isNewBan
+}
+
+func (b *scoreBoard) isBanned(key types.EdKey) bool {
+	current, _ := b.scores.Peek(key)
+	return current.bannedUntil > b.clock.Elapsed()
+}
+
+// penalize adds to a peer's penalty. The caller does not hold the lock.
+func (n *Network) penalize(key types.EdKey, points int, cause error) {
+	n.Logger.Debug("penalizing a peer", "peer", key, "points", points, "error", cause)
+	if !n.scores.add(key, points) {
+		return
+	}
+	n.Logger.Warn("banning a peer (NET-SCORE-1)", "peer", key, "error", cause)
+	n.Node.CountBan()
+	defer n.lock()()
+	if current := n.peers[toPeerID(key)]; current != nil {
+		n.sayGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
+	}
+}

@@ -1,0 +1,99 @@
+package p2p
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	livenessSlots = 4
+	// maxSilentSlots without a status end a session; NET-SESSION-4 asks for at least 64.
+	maxSilentSlots          = 96
+	maxSentStatusesPerSlot  = 15
+	maxTakenStatusesPerSlot = 64
+)
+
+// BroadcastStatus sends the status to all peers, within the rate of NET-STATUS-1.
+func (n *Network) BroadcastStatus() { n.statusSignal.Notify() }
+
+// BroadcastStatusIfNoneSent is BroadcastStatus unless there was one in this slot.
+func (n *Network) BroadcastStatusIfNoneSent() {
+	defer n.lock()()
+	if n.lastStatusSlot != n.getClockSlot() {
+		n.statusSignal.Notify()
+	}
+}
+
+func (n *Network) runStatusBroadcasts() {
+	for {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-n.statusSignal:
+		}
+		unlock := n.lock()
+		n.lastStatusSlot = n.getClockSlot()
+		for _, current := range n.peers {
+			current.wakeSessions()
+		}
+		unlock()
+		time.Sleep(n.config.GetDuration(1.0 / maxSentStatusesPerSlot))
+	}
+}
+
+func (n *Network) handleStatus(current *remote, payload []byte) error {
+	status, err := wire.Decode[types.Status](payload)
+	if err != nil {
+		return err
+	}
+	unlock := n.lock()
+	if slot := n.getClockSlot(); slot != current.statusSlot {
+		current.statusSlot, current.statusCount = slot, 0
+	}
+	current.statusCount++
+	isExcessive := current.statusCount == maxTakenStatusesPerSlot*int64(len(current.sessions))+1
+	current.status, current.statusAt = status, n.getElapsed()
+	unlock()
+	if isExcessive {
+		n.penalize(current.key, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
+	}
+	n.Node.HandleStatus()
+	return nil
+}
+
+func (n *Network) hasRecentStatus(current *remote) bool {
+	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(livenessSlots)
+}
+
+// ListStatuses returns the live peers and the sources, in random order.
+func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
+	defer n.lock()()
+	for _, current := range n.peers {
+		if isSource := current.standing == standingSource; (isSource || current.standing == standingAuthenticated) && n.hasRecentStatus(current) {
+			statuses = append(statuses, wire.PeerStatus{Status: *current.status, Key: current.key, ReceivedAt: current.statusAt, IsSource: isSource})
+		}
+	}
+	rand.Shuffle(len(statuses), func(i, j int) { statuses[i], statuses[j] = statuses[j], statuses[i] })
+	return statuses
+}
+
+// GetPeerClockMs implements NET-STATUS-2.
+func (n *Network) GetPeerClockMs() uint64 {
+	var clocks []uint64
+	for _, status := range n.ListStatuses() {
+		if !status.IsSource {
+			clocks = append(clocks, min(status.ClockMs, math.MaxInt64/2)+uint64((n.getElapsed()-status.ReceivedAt).Milliseconds()))
+		}
+	}
+	if len(clocks)%2 == 0 {
+		clocks = append(clocks, uint64(n.Identity.Clock.Now().UnixMilli()))
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
+}

@@ -1,0 +1,158 @@
+package pool
+
+import (
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+)
+
+// Answer is a status or an item error (api.md). An item error has no Status.
+type Answer struct {
+	ID             types.TransferID
+	Status, Reason string
+	IsFinalized    bool
+	// Block is nil unless the status names one.
+	Block *chain.Entry
+	Index int
+	// Error is an item error's code, or stale_key beside a status.
+	Error, Message string
+	ExpectedNonce  uint64
+}
+
+// NewFinalAnswer returns the status of a transfer in a finalized block.
+func NewFinalAnswer(id types.TransferID, result uint8, block *chain.Entry, index int) Answer {
+	return Answer{
+		ID: id, IsFinalized: true, Block: block, Index: index,
+		Status: [...]string{"settled", "expired", "rejected", "rejected", "rejected"}[result],
+		Reason: [...]string{"", "", "insufficient_funds", "unknown_recipient", "inactive_member"}[result],
+	}
+}
+
+func newSupersededAnswer(id types.TransferID) Answer {
+	return Answer{ID: id, Status: "rejected", Reason: "superseded", IsFinalized: true}
+}
+
+func newItemError(id types.TransferID, code, format string, arguments ...any) Answer {
+	return Answer{ID: id, Error: code, Message: fmt.Sprintf(format, arguments...)}
+}
+
+// lookup is what the head's chain has for an id's sender and nonce.
+type lookup struct {
+	// Inclusion is nil if no stored block has the nonce.
+	*chain.Inclusion
+	isSame bool
+}
+
+func (p *Pool) lookUp(id types.TransferID) (lookup, error) {
+	inclusion, err := p.chain.FindTransfer(id.Sender, id.Nonce)
+	return lookup{inclusion, inclusion != nil && types.ComputeRoot(&inclusion.Signed.Transfer) == id.Hash}, err
+}
+
+// getFinalAnswer implements the first three rows of STATUS-1 for a nonce that the finalized account has passed.
+func (l lookup) getFinalAnswer(id types.TransferID) Answer {
+	if l.Inclusion == nil {
+		return newItemError(id, "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)
+	}
+	if !l.isSame {
+		return newSupersededAnswer(id)
+	}
+	return NewFinalAnswer(id, l.Result, l.Block, l.Index)
+}
+
+func (l lookup) getIncludedAnswer(id types.TransferID) Answer {
+	return Answer{ID: id, Status: "included", Block: l.Block, Index: l.Index}
+}
+
+// GetStatuses implements STATUS-1. notReadyCode is "syncing" or "diverged", or empty for a ready node.
+func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answer, error) {
+	answers, mayBeOnDisk := make([]Answer, len(ids)), make([]bool, len(ids))
+	unlock := p.lock()
+	view := p.view
+	for index, id := range ids {
+		if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil {
+			answers[index] = Answer{ID: id, Status: "pending"}
+		}
+		_, isIrregular := p.irregular[id.Sender]
+		mayBeOnDisk[index] = isIrregular || p.hasOverflow
+	}
+	unlock()
+
+	onDisk := map[types.TransferID]*Answer{}
+	for index, id := range ids {
+		if isPassed(view.HeadState, id.Sender, id.Nonce) {
+			found, err := p.lookUp(id)
+			if err != nil {
+				return nil, err
+			}
+			if isPassed(view.FinalizedState, id.Sender, id.Nonce) {
+				answers[index] = found.getFinalAnswer(id)
+				continue
+			}
+			if mayBeOnDisk[index] = true; found.isSame {
+				answers[index] = found.getIncludedAnswer(id)
+			}
+		}
+		if answers[index].Status == "" && mayBeOnDisk[index] {
+			onDisk[id] = new(Answer)
+		}
+	}
+	p.searchLog(view, onDisk)
+	if len(onDisk) > 0 && p.chain.GetView().Finalized.Root != view.Finalized.Root {
+		return p.GetStatuses(ids, notReadyCode) // The log may have been compacted past view.
+	}
+
+	for index, id := range ids {
+		if found := onDisk[id]; found != nil {
+			answers[index] = *found
+		}
+		switch answer := &answers[index]; {
+		case answer.IsFinalized || answer.Error == "history_unavailable":
+		case notReadyCode != "":
+			*answer = newItemError(id, notReadyCode, "the node is %s, and the transfer is not finalized on it", notReadyCode)
+		case answer.Status == "":
+			*answer = newItemError(id, "transfer_not_found", "this node neither holds the transfer nor has it in a block")
+		}
+	}
+	return answers, nil
+}
+
+// searchLog sets the answers of the held transfers among ids.
+func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer) {
+	if len(answers) == 0 {
+		return
+	}
+	superseded := newSupersededFilter(view.FinalizedState)
+	var checks []verify.TransferCheck
+	var checked []*Answer
+	p.log.Scan(func(entry *LogEntry) {
+		id := types.TransferID{Sender: entry.Signed.Transfer.Sender, Nonce: entry.Signed.Transfer.Nonce, Hash: entry.Hash}
+		isSuperseded, answer := superseded.isSuperseded(entry), answers[id]
+		if answer == nil || answer.IsFinalized {
+			return
+		}
+		if isSuperseded {
+			*answer = newSupersededAnswer(id)
+			return
+		}
+		if answer.Status == "" {
+			*answer = Answer{ID: id, Status: "pending", Error: "stale_key"}
+		}
+		if account := view.HeadState.Accounts.Get(id.Sender); account == nil || account.PublicKey == entry.Key {
+			answer.Error = ""
+		} else {
+			copied := *entry
+			checks = append(checks, verify.TransferCheck{Key: &account.PublicKey, Hash: &copied.Hash, Signature: &copied.Signed.Signature})
+			checked = append(checked, answer)
+		}
+	})
+	for _, index := range p.chain.FindInvalidTransfers(checks) {
+		checked[index] = nil
+	}
+	for _, answer := range checked {
+		if answer != nil {
+			answer.Error = ""
+		}
+	}
+}

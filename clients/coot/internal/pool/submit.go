@@ -1,0 +1,146 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+)
+
+// submission is one transfer of a batch.
+type submission struct {
+	LogEntry
+	// checkedKey is the key against which the signature was checked, or nil.
+	checkedKey *types.EdKey
+	isValid    bool
+}
+
+// Submit implements SUBMIT-2 to SUBMIT-9, and returns once what it acknowledges is durable (HOLD-1).
+func (p *Pool) Submit(transfers []types.SignedTransfer) ([]Answer, error) {
+	submissions := make([]submission, len(transfers))
+	for index, hash := range types.HashTransfers(transfers) {
+		submissions[index].LogEntry = LogEntry{Signed: transfers[index], Hash: hash}
+	}
+	// Signatures are verified without the lock. If a key changes meanwhile, the second pass checks that sender's again.
+	unlock := p.lock()
+	checks, checked := p.listChecks(submissions)
+	unlock()
+	p.runChecks(checks, checked)
+	unlock = p.lock()
+	p.runChecks(p.listChecks(submissions))
+	answers, err := p.acceptBatch(submissions)
+	unlock()
+	p.log.Sync()
+	return answers, err
+}
+
+// listChecks returns the signatures that SUBMIT-4 needs and that have not been checked under the head's key.
+func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferCheck, checked []*submission) {
+	for index := range submissions {
+		current := &submissions[index]
+		transfer := &current.Signed.Transfer
+		account := p.view.HeadState.Accounts.Get(transfer.Sender)
+		if account == nil || current.checkedKey != nil && *current.checkedKey == account.PublicKey || isPassed(p.view.FinalizedState, transfer.Sender, transfer.Nonce) {
+			continue
+		}
+		current.checkedKey, current.isValid = &account.PublicKey, true
+		if !p.hasVerified(&current.Signed, current.checkedKey) {
+			checks = append(checks, verify.TransferCheck{Key: current.checkedKey, Hash: &current.Hash, Signature: &current.Signed.Signature})
+			checked = append(checked, current)
+		}
+	}
+	return checks, checked
+}
+
+func (p *Pool) runChecks(checks []verify.TransferCheck, checked []*submission) {
+	for _, index := range p.chain.FindInvalidTransfers(checks) {
+		checked[index].isValid = false
+	}
+}
+
+func (p *Pool) acceptBatch(submissions []submission) (answers []Answer, err error) {
+	answers = make([]Answer, len(submissions))
+	var held []LogEntry
+	relinked := map[uint64]bool{}
+	for index := range submissions {
+		current, mustHold := &submissions[index], false
+		if answers[index], mustHold, err = p.accept(current); err != nil {
+			break
+		}
+		if mustHold {
+			if current.isValid {
+				current.Key = *current.checkedKey
+			}
+			if held = append(held, current.LogEntry); p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
+				relinked[current.Signed.Transfer.Sender] = true
+			}
+		}
+	}
+	if len(held) > 0 {
+		p.log.Append(held)
+	}
+	if len(relinked) > 0 {
+		p.reload(relinked)
+	}
+	return answers, err
+}
+
+// accept answers one transfer and queues it if it is new. mustHold says that it has to be written to the log.
+func (p *Pool) accept(current *submission) (answer Answer, mustHold bool, err error) {
+	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
+	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: current.Hash}
+	refuse := func(code, format string, arguments ...any) (Answer, bool, error) {
+		return newItemError(id, code, format, arguments...), false, nil
+	}
+	account := accounts.Get(id.Sender)
+	if account == nil {
+		return refuse("unknown_sender", "SUBMIT-2: sender=%d, expected below %d", id.Sender, accounts.Len())
+	}
+	var found lookup
+	if id.Nonce < account.Nonce {
+		if found, err = p.lookUp(id); err != nil {
+			return Answer{}, false, err
+		}
+	}
+	if isPassed(p.view.FinalizedState, id.Sender, id.Nonce) {
+		if found.Inclusion != nil && !found.isSame {
+			return refuse("nonce_reused", "SUBMIT-3: another finalized transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
+		}
+		return found.getFinalAnswer(id), false, nil
+	}
+	if !current.isValid && (!found.isSame || found.Signed != current.Signed) {
+		return refuse("bad_signature", "SUBMIT-4: the signature does not verify under the key of sender=%d on this chain", id.Sender)
+	}
+	if id.Nonce < account.Nonce && found.Inclusion == nil {
+		return refuse("syncing", "the head changed during the submission")
+	}
+	if found.isSame {
+		return found.getIncludedAnswer(id), true, nil
+	}
+	queue, expected := p.queues.lists[id.Sender], getAccountLink(account)
+	if queue != nil {
+		expected = queue.items[len(queue.items)-1].getSuccessorLink()
+	}
+	if queue.findHash(id.Nonce, id.Hash) != nil {
+		return Answer{ID: id, Status: "pending"}, false, nil
+	}
+	switch {
+	case id.Nonce < expected.nonce:
+		return refuse("nonce_conflict", "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
+	case transfer.Recipient >= accounts.Len():
+		return refuse("unknown_recipient", "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
+	case p.hasOverflow: // The queue may continue on disk, so the expected nonce is not known.
+		return refuse("pool_full", "SUBMIT-9: more than pool_transfers=%d transfers are queued", p.limit)
+	case id.Nonce > expected.nonce:
+		answer = newItemError(id, "nonce_gap", "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
+		answer.ExpectedNonce = expected.nonce
+		return answer, false, nil
+	case transfer.PreviousHash != expected.previousHash:
+		return refuse("wrong_previous_hash", "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
+	case p.queues.totalCount >= p.limit || p.queues.memberCounts[account.Member] >= p.limit/2:
+		return refuse("pool_full", "SUBMIT-9: %d transfers are queued, %d of them of member=%d; the limits are %d and %d",
+			p.queues.totalCount, p.queues.memberCounts[account.Member], account.Member, p.limit, p.limit/2)
+	}
+	queue = p.queues.getList(id.Sender, account)
+	p.queues.setItems(id.Sender, queue, append(queue.items, item{SignedTransfer: current.Signed, hash: current.Hash}))
+	p.forwarding.unsent[id.Sender] = true
+	return Answer{ID: id, Status: "pending"}, true, nil
+}

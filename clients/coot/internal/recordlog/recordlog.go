@@ -1,0 +1,261 @@
+// Package recordlog is an append-only log of records in numbered page files, called segments.
+// A record is a 4-byte length and a payload. It starts on a page boundary, so an append never rewrites an earlier record's sector.
+package recordlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+)
+
+const (
+	lengthBytes   = 4
+	segmentFormat = "%08d.log"
+)
+
+// Position is a segment number in the upper 32 bits and a page index in the lower. Segments start at 1.
+type Position uint64
+
+// GetSegmentStart returns the position of a segment's first record.
+func GetSegmentStart(segment uint32) Position { return Position(segment) << 32 }
+
+// GetSegment returns the position's segment number.
+func (p Position) GetSegment() uint32 { return uint32(p >> 32) }
+
+// Advance returns the position after a record at p.
+func (p Position) Advance(payloadBytes int64) Position {
+	return p + Position(pagefile.CountPages(lengthBytes+payloadBytes))
+}
+
+func (p Position) getPage() int64 { return int64(uint32(p)) }
+
+// Log is safe for concurrent use. After an error from a write or an fsync it must not be used.
+type Log struct {
+	directory    string
+	segmentPages int64
+
+	mutex    sync.Mutex
+	segments []uint32
+	active   *os.File
+	end      Position
+	// syncMutex is taken before mutex. It makes concurrent callers of Sync share one fsync, and keeps active open during it.
+	syncMutex sync.Mutex
+	synced    Position
+}
+
+// Open opens or creates a log. Everything before durable must be present. It removes a torn tail after that position.
+func Open(directory string, segmentBytes int64, durable Position) (*Log, error) {
+	names, err := pagefile.OpenDirectory(directory)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{directory: directory, segmentPages: segmentBytes / pagefile.PageBytes}
+	for _, name := range names {
+		var segment uint32
+		if _, err := fmt.Sscanf(name, segmentFormat, &segment); err == nil {
+			log.segments = append(log.segments, segment)
+		}
+	}
+	if len(log.segments) == 0 && durable == 0 {
+		return log, log.createSegment(1)
+	}
+	if len(log.segments) == 0 || log.segments[len(log.segments)-1] < durable.GetSegment() {
+		return nil, fmt.Errorf("%s is missing: %w", log.getPath(durable.GetSegment()), pagefile.ErrDamaged)
+	}
+	// Earlier segments were fsynced before their successor was created.
+	last := log.segments[len(log.segments)-1]
+	if log.active, err = os.OpenFile(log.getPath(last), os.O_RDWR, 0); err != nil {
+		return nil, err
+	}
+	if err := log.recoverTail(max(durable, GetSegmentStart(last))); err != nil {
+		return nil, errors.Join(err, log.active.Close())
+	}
+	return log, nil
+}
+
+func (l *Log) recoverTail(durable Position) error {
+	info, err := l.active.Stat()
+	if err != nil {
+		return err
+	}
+	if expected := durable.getPage() * pagefile.PageBytes; info.Size() < expected {
+		return fmt.Errorf("%s has %d bytes, expected at least %d: %w", l.active.Name(), info.Size(), expected, pagefile.ErrDamaged)
+	}
+	l.end, err = l.scanSegment(durable, ^Position(0), func(_ Position, record *io.SectionReader) error {
+		_, err := io.Copy(io.Discard, record)
+		return err
+	})
+	if err != nil && !errors.Is(err, pagefile.ErrDamaged) {
+		return err
+	}
+	l.synced = l.end
+	return errors.Join(l.active.Truncate(l.end.getPage()*pagefile.PageBytes), l.active.Sync())
+}
+
+func (l *Log) getPath(segment uint32) string {
+	return filepath.Join(l.directory, fmt.Sprintf(segmentFormat, segment))
+}
+
+func (l *Log) createSegment(segment uint32) (err error) {
+	if l.active, err = os.OpenFile(l.getPath(segment), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+		return err
+	}
+	l.segments, l.end, l.synced = append(l.segments, segment), GetSegmentStart(segment), GetSegmentStart(segment)
+	return pagefile.SyncDirectory(l.directory)
+}
+
+// Rotate starts a new segment unless the active one is empty.
+func (l *Log) Rotate() error {
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.end.getPage() == 0 {
+		return nil
+	}
+	if err := errors.Join(l.active.Sync(), l.active.Close()); err != nil {
+		return err
+	}
+	return l.createSegment(l.end.GetSegment() + 1)
+}
+
+// Append writes the concatenated parts as one record. It is durable after Sync.
+func (l *Log) Append(parts ...[]byte) (Position, error) {
+	if l.GetEnd().getPage() >= l.segmentPages {
+		if err := l.Rotate(); err != nil {
+			return 0, err
+		}
+	}
+	length := 0
+	for _, part := range parts {
+		length += len(part)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	position := l.end
+	writer := pagefile.NewWriter(l.active, position.getPage())
+	_, err := writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(length)))
+	for _, part := range parts {
+		if err == nil {
+			_, err = writer.Write(part)
+		}
+	}
+	nextPage, finishErr := writer.Finish()
+	if err = errors.Join(err, finishErr); err == nil {
+		l.end = GetSegmentStart(position.GetSegment()) + Position(nextPage)
+	}
+	return position, err
+}
+
+// GetEnd returns a position above every record so far, and not above the next one.
+func (l *Log) GetEnd() Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.end
+}
+
+// Sync makes all earlier appends durable and returns the durable end.
+func (l *Log) Sync() (Position, error) {
+	required := l.GetEnd()
+	l.syncMutex.Lock()
+	defer l.syncMutex.Unlock()
+	if l.synced < required {
+		end := l.GetEnd()
+		if err := l.active.Sync(); err != nil {
+			return 0, err
+		}
+		l.synced = end
+	}
+	return l.synced, nil
+}
+
+func openRecord(reader *pagefile.Reader, position Position) (*io.SectionReader, error) {
+	var length [lengthBytes]byte
+	offset := position.getPage() * pagefile.PayloadBytes
+	_, err := reader.ReadAt(length[:], offset)
+	return io.NewSectionReader(reader, offset+lengthBytes, int64(binary.LittleEndian.Uint32(length[:]))), err
+}
+
+// Read passes the record at a position to use. The error wraps os.ErrNotExist if its segment was deleted.
+func (l *Log) Read(position Position, use func(record *io.SectionReader) error) error {
+	file, err := os.Open(l.getPath(position.GetSegment()))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	record, err := openRecord(pagefile.NewReader(file), position)
+	if err != nil {
+		return err
+	}
+	return use(record)
+}
+
+// Visitor receives a record, which is valid during the call.
+type Visitor func(position Position, record *io.SectionReader) error
+
+// scanSegment visits the records of start's segment below end, and returns the position after the last that succeeded.
+func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) {
+	file, err := os.Open(l.getPath(start.GetSegment()))
+	if err != nil {
+		return start, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	reader := pagefile.NewReader(file)
+	for err == nil && start < end && start.getPage()*pagefile.PageBytes < info.Size() {
+		var record *io.SectionReader
+		if record, err = openRecord(reader, start); err == nil {
+			err = visit(start, record)
+		}
+		if err == nil {
+			start = start.Advance(record.Size())
+		}
+	}
+	return start, err
+}
+
+// Scan visits the records with positions in [start, end) that were appended before the call, in order.
+func (l *Log) Scan(start, end Position, visit Visitor) error {
+	end = min(end, l.GetEnd())
+	for _, segment := range l.ListSegments() {
+		if segment < start.GetSegment() || GetSegmentStart(segment) >= end {
+			continue
+		}
+		_, err := l.scanSegment(max(start, GetSegmentStart(segment)), end, visit)
+		if err != nil && slices.Contains(l.ListSegments(), segment) {
+			return err
+		}
+	}
+	return nil
+}
+
+// ListSegments returns the ascending segment numbers. The last is the active one.
+func (l *Log) ListSegments() []uint32 {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Clone(l.segments)
+}
+
+// DeleteSegment deletes a segment, unless it is the active one or already gone.
+func (l *Log) DeleteSegment(segment uint32) error {
+	l.mutex.Lock()
+	index := slices.Index(l.segments[:len(l.segments)-1], segment)
+	if index >= 0 {
+		l.segments = slices.Delete(l.segments, index, index+1)
+	}
+	l.mutex.Unlock()
+	if index < 0 {
+		return nil
+	}
+	return os.Remove(l.getPath(segment))
+}
+
+// Close closes the log without an fsync.
+func (l *Log) Close() error { return l.active.Close() }

@@ -1,0 +1,176 @@
+// Package serve answers the requests of network.md from the chain. It has no network of its own.
+package serve
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// maxBlockResponseBytes is where a block response may stop (REQ-LIMIT-1).
+	maxBlockResponseBytes = 4 << 20
+	maxRouteCount         = 32
+	// MaxHandoffsBytes is the room for records in one frame.
+	MaxHandoffsBytes = wire.LargeFrameLimit - 8
+)
+
+// Server is safe for concurrent use.
+type Server struct {
+	Chain *chain.Chain
+	// ListRoutes returns the routes for the current and later slots.
+	ListRoutes func() []*types.SignedRoute
+	// OpenJump returns the chunks of an unfinished jump to that state, or nil.
+	OpenJump func(stateRoot types.Root) state.Source
+}
+
+// Send passes on one data frame. The payload is valid during the call only.
+type Send = func(payload []byte) error
+
+func serveDecoded[Request any](payload []byte, send Send, serve func(*Request, Send) error) error {
+	request, err := types.Decode[Request](payload)
+	if err != nil {
+		return fmt.Errorf("%w: %w", wire.ErrInvalidRequest, err)
+	}
+	return serve(request, send)
+}
+
+// Serve answers any request except peers. An error wraps wire.ErrInvalidRequest or wire.ErrUnavailable, or is a server error.
+func (s *Server) Serve(kind uint8, payload []byte, send Send) (err error) {
+	switch {
+	case kind == wire.RequestBlocksAfter:
+		err = serveDecoded(payload, send, s.serveBlocksAfter)
+	case kind == wire.RequestAncestors:
+		err = serveDecoded(payload, send, s.serveAncestors)
+	case kind == wire.RequestHandoffs:
+		err = serveDecoded(payload, send, s.serveHandoffs)
+	case kind == wire.RequestChunks:
+		err = serveDecoded(payload, send, s.serveChunks)
+	case kind == wire.RequestRecord && len(payload) == 0:
+		err = s.serveRecord(send)
+	case kind == wire.RequestAnchor && len(payload) == 0:
+		err = s.serveAnchor(send)
+	case kind == wire.RequestRoutes && len(payload) == 0:
+		err = s.serveRoutes(send)
+	default:
+		err = fmt.Errorf("%w: kind=%d with %d bytes is not a request", wire.ErrInvalidRequest, kind, len(payload))
+	}
+	if errors.Is(err, chain.ErrHistoryUnavailable) {
+		return fmt.Errorf("%w: %w", wire.ErrUnavailable, err)
+	}
+	return err
+}
+
+func checkCount(count uint64) error {
+	if count == 0 || count > wire.MaxRequestCount {
+		return fmt.Errorf("%w: count=%d, expected 1..%d", wire.ErrInvalidRequest, count, wire.MaxRequestCount)
+	}
+	return nil
+}
+
+func (s *Server) sendBlocks(entries []*chain.Entry, send Send) error {
+	sentBytes := 0
+	for _, entry := range entries {
+		encoded, err := s.Chain.ReadEncodedBlock(entry)
+		if err == nil {
+			err = send(encoded)
+		}
+		if sentBytes += len(encoded); err != nil || sentBytes >= maxBlockResponseBytes {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveBlocksAfter implements REQ-BLOCKS-1.
+func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send Send) error {
+	if err := checkCount(request.Count); err != nil {
+		return err
+	}
+	entries, err := s.Chain.ListBlocksAfter(request.Locator, int(request.Count))
+	if err != nil {
+		return err
+	}
+	return s.sendBlocks(entries, send)
+}
+
+// serveAncestors implements REQ-BLOCKS-2.
+func (s *Server) serveAncestors(request *types.AncestorsRequest, send Send) error {
+	if err := checkCount(request.Count); err != nil {
+		return err
+	}
+	var entries []*chain.Entry
+	for entry := s.Chain.GetEntry(request.Root); entry != nil && entry.Header.Height > 0 && len(entries) < int(request.Count); {
+		entries, entry = append(entries, entry), s.Chain.GetEntry(entry.Header.ParentRoot)
+	}
+	if len(entries) == 0 {
+		return fmt.Errorf("%w: block root=%s", wire.ErrUnavailable, request.Root)
+	}
+	return s.sendBlocks(entries, send)
+}
+
+// serveRecord implements REQ-RECORD-1.
+func (s *Server) serveRecord(send Send) error {
+	record := s.Chain.GetView().Record
+	if record == nil || !s.Chain.IsPinEstablished() {
+		return fmt.Errorf("%w: no finalized record", wire.ErrUnavailable)
+	}
+	return send(types.Encode(record))
+}
+
+// serveHandoffs implements REQ-HANDOFFS-1.
+func (s *Server) serveHandoffs(request *types.HandoffsRequest, send Send) error {
+	return send(types.Encode(s.Chain.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes)))
+}
+
+// serveAnchor implements REQ-ANCHOR-1.
+func (s *Server) serveAnchor(send Send) error {
+	anchor, err := s.Chain.GetAnchor()
+	if anchor == nil {
+		return errors.Join(err, fmt.Errorf("%w: no anchor", wire.ErrUnavailable))
+	}
+	return send(types.Encode(anchor))
+}
+
+// serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
+func (s *Server) serveChunks(request *types.ChunksRequest, send Send) (err error) {
+	source := s.OpenJump(request.StateRoot)
+	for _, checkpoint := range s.Chain.GetServedCheckpoints() {
+		if checkpoint.Header.StateRoot == request.StateRoot {
+			source, err = s.Chain.OpenSnapshot(checkpoint)
+		}
+	}
+	if source == nil || err != nil {
+		return errors.Join(err, fmt.Errorf("%w: state_root=%s", wire.ErrUnavailable, request.StateRoot))
+	}
+	chunkCount := uint64(state.CountManifestChunks(source.GetManifest()))
+	if slices.ContainsFunc(request.Indices, func(index uint64) bool { return index >= chunkCount }) {
+		return fmt.Errorf("%w: indices=%d, expected below %d", wire.ErrInvalidRequest, request.Indices, chunkCount)
+	}
+	var chunk []byte
+	for _, index := range request.Indices {
+		if chunk, err = source.AppendChunk(chunk[:0], int(index)); err != nil {
+			return fmt.Errorf("%w: chunk %d: %w", wire.ErrUnavailable, index, err)
+		}
+		if err := send(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// serveRoutes implements REQ-ROUTES-1.
+func (s *Server) serveRoutes(send Send) error {
+	routes := s.ListRoutes()
+	for _, route := range routes[:min(len(routes), maxRouteCount)] {
+		if err := send(types.Encode(route)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

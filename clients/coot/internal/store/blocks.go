@@ -1,0 +1,255 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
+	"puddlewick.example/puddlewick/clients/coot/internal/transferindex"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// A block's record has its kind (1 byte), its length and its indexed transfer count (4 bytes each), the encoded
+// SignedBlock, and the position table (4 bytes for each transfer).
+const (
+	blockPrefixBytes  = 9
+	signedHeaderBytes = types.BlockHeaderBytes + 96
+	// blockSegmentBytes is the granularity of retention.
+	blockSegmentBytes = 16 << 20
+)
+
+// Keys of the table that the chain does not use.
+var (
+	committedEndKey  = []byte("#end")
+	segmentKeyPrefix = []byte("#segment") // Followed by the segment number; the value is its highest slot.
+)
+
+func makeSegmentKey(segment uint32) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clip(segmentKeyPrefix), segment)
+}
+
+func (s *Store) getNumber(key []byte) uint64 {
+	return binary.BigEndian.Uint64(append(s.Get(key), make([]byte, 8)...))
+}
+
+func (s *Store) putNumber(key []byte, number uint64) {
+	s.Put(key, binary.BigEndian.AppendUint64(nil, number))
+}
+
+// blockRecord is a record with its prefix and signed header read.
+type blockRecord struct {
+	*io.SectionReader
+	kind                      chain.BlockKind
+	blockBytes, transferCount int64
+	signedHeader              *types.SignedBlockHeader
+}
+
+func openBlockRecord(reader *io.SectionReader) (*blockRecord, error) {
+	start := make([]byte, blockPrefixBytes+signedHeaderBytes)
+	if _, err := reader.ReadAt(start, 0); err != nil {
+		return nil, err
+	}
+	record := &blockRecord{
+		SectionReader: reader, kind: chain.BlockKind(start[0]),
+		blockBytes: int64(binary.LittleEndian.Uint32(start[1:])), transferCount: int64(binary.LittleEndian.Uint32(start[5:])),
+	}
+	if expected := blockPrefixBytes + record.blockBytes + 4*record.transferCount; reader.Size() != expected {
+		return nil, fmt.Errorf("a block record has %d bytes, expected %d: %w", reader.Size(), expected, pagefile.ErrDamaged)
+	}
+	var err error
+	record.signedHeader, err = types.Decode[types.SignedBlockHeader](start[blockPrefixBytes:])
+	return record, err
+}
+
+func (r *blockRecord) readBlock() ([]byte, error) {
+	encoded := make([]byte, r.blockBytes)
+	_, err := r.ReadAt(encoded, blockPrefixBytes)
+	return encoded, err
+}
+
+// readTransfer reads the transfer at an index of the position table. A valid block ends with its transfers and then their results.
+func (r *blockRecord) readTransfer(tableIndex int64) (*chain.TransferRecord, error) {
+	blockEnd, buffer := blockPrefixBytes+r.blockBytes, make([]byte, types.SignedTransferBytes+1)
+	if _, err := r.ReadAt(buffer[:4], blockEnd+4*tableIndex); err != nil {
+		return nil, err
+	}
+	position, resultsStart := int64(binary.LittleEndian.Uint32(buffer)), blockEnd-r.transferCount
+	_, transferErr := r.ReadAt(buffer[:types.SignedTransferBytes], resultsStart-(r.transferCount-position)*types.SignedTransferBytes)
+	_, resultErr := r.ReadAt(buffer[types.SignedTransferBytes:], resultsStart+position)
+	if err := errors.Join(transferErr, resultErr); err != nil {
+		return nil, err
+	}
+	return &chain.TransferRecord{Signed: types.DecodeTransfer(buffer), Result: buffer[types.SignedTransferBytes], Index: int(position)}, nil
+}
+
+// indexedLog implements transferindex.Log.
+type indexedLog struct{ blocks *recordlog.Log }
+
+func (l indexedLog) Sync() error {
+	_, err := l.blocks.Sync()
+	return err
+}
+
+func (l indexedLog) GetLiveness() func(uint64) bool {
+	segments := l.blocks.ListSegments()
+	return func(location uint64) bool {
+		_, isFound := slices.BinarySearch(segments, recordlog.Position(location).GetSegment())
+		return isFound
+	}
+}
+
+func (s *Store) openBlocks() (err error) {
+	s.committedEnd = recordlog.Position(s.getNumber(committedEndKey))
+	if s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockSegmentBytes, s.committedEnd); err != nil {
+		return err
+	}
+	if s.index, err = transferindex.Open(filepath.Join(s.chainDirectory, "index"), indexedLog{s.blocks}, uint64(s.blocks.GetEnd())); err != nil {
+		return err
+	}
+	return s.scanBlocks(recordlog.Position(s.index.GetEnd()), func(position recordlog.Position, record *blockRecord) error {
+		var block *types.SignedBlock
+		encoded, err := record.readBlock()
+		if err == nil {
+			block, err = types.Decode[types.SignedBlock](encoded)
+		}
+		if err != nil {
+			return err
+		}
+		transfers := block.Body.Transfers[:record.transferCount]
+		return s.indexBlock(position, record.Size(), transfers, transferindex.SortPositions(transfers))
+	})
+}
+
+func (s *Store) scanBlocks(start recordlog.Position, visit func(recordlog.Position, *blockRecord) error) error {
+	return s.blocks.Scan(start, math.MaxUint64, func(position recordlog.Position, reader *io.SectionReader) error {
+		record, err := openBlockRecord(reader)
+		if err != nil {
+			return err
+		}
+		return visit(position, record)
+	})
+}
+
+func (s *Store) indexBlock(position recordlog.Position, recordBytes int64, transfers []types.SignedTransfer, positions []uint32) error {
+	needsCompaction, err := s.index.Add(uint64(position), uint64(position.Advance(recordBytes)), transfers, positions)
+	if needsCompaction {
+		s.compaction.Notify()
+	}
+	return err
+}
+
+func (s *Store) noteSlot(position recordlog.Position, slot uint64) {
+	key := makeSegmentKey(position.GetSegment())
+	s.putNumber(key, max(slot, s.getNumber(key)))
+}
+
+// AppendBlock implements chain.Store. Calls must not overlap.
+func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
+	transfers := block.Body.Transfers
+	if kind == chain.KindFailed {
+		transfers = nil
+	}
+	positions := transferindex.SortPositions(transfers)
+	prefix := binary.LittleEndian.AppendUint32([]byte{byte(kind)}, uint32(len(block.Encoded)))
+	prefix = binary.LittleEndian.AppendUint32(prefix, uint32(len(transfers)))
+	table := make([]byte, 0, 4*len(positions))
+	for _, position := range positions {
+		table = binary.LittleEndian.AppendUint32(table, position)
+	}
+	position, err := s.blocks.Append(prefix, block.Encoded, table)
+	s.check(err)
+	s.check(s.indexBlock(position, int64(len(prefix)+len(block.Encoded)+len(table)), transfers, positions))
+	s.noteSlot(position, block.Header.Slot)
+	return uint64(position)
+}
+
+// SyncBlocks implements chain.Store.
+func (s *Store) SyncBlocks() { s.check(indexedLog{s.blocks}.Sync()) }
+
+// Commit implements chain.Store.
+func (s *Store) Commit() {
+	end, err := s.blocks.Sync()
+	s.check(err)
+	s.putNumber(committedEndKey, uint64(end))
+	s.table.commit()
+}
+
+// VisitUncommittedBlocks implements chain.Store.
+func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint64)) {
+	s.check(s.scanBlocks(s.committedEnd, func(position recordlog.Position, record *blockRecord) error {
+		s.noteSlot(position, record.signedHeader.Header.Slot)
+		if record.kind == chain.KindImported {
+			visit(record.signedHeader, uint64(position))
+		}
+		return nil
+	}))
+}
+
+func (s *Store) useBlockRecord(location uint64, use func(*blockRecord) error) error {
+	err := s.blocks.Read(recordlog.Position(location), func(reader *io.SectionReader) error {
+		record, err := openBlockRecord(reader)
+		if err != nil {
+			return err
+		}
+		return use(record)
+	})
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("block location=%#x: %w", location, chain.ErrHistoryUnavailable)
+	}
+	return s.ExplainDamage(err)
+}
+
+// ReadBlock implements chain.Store.
+func (s *Store) ReadBlock(location uint64) (encoded []byte, err error) {
+	err = s.useBlockRecord(location, func(record *blockRecord) (err error) {
+		encoded, err = record.readBlock()
+		return err
+	})
+	return encoded, err
+}
+
+// FindTransfer implements chain.Store.
+func (s *Store) FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (found *chain.TransferRecord, err error) {
+	var readErr error
+	err = s.index.Find(sender, nonce, func(entry *transferindex.Entry) (verdict transferindex.Verdict) {
+		readErr = s.useBlockRecord(entry.Location, func(record *blockRecord) (err error) {
+			if !isCanonical(record.signedHeader.Header.Slot, entry.Location) {
+				return nil
+			}
+			if verdict = transferindex.Canonical; entry.HasNonce(nonce) {
+				found, err = record.readTransfer(int64(entry.TableIndex) + int64(nonce-entry.FirstNonce))
+			}
+			return err
+		})
+		if errors.Is(readErr, chain.ErrHistoryUnavailable) {
+			readErr = nil
+		}
+		if found != nil || readErr != nil {
+			return transferindex.Done
+		}
+		return verdict
+	})
+	if found != nil && (found.Signed.Transfer.Sender != sender || found.Signed.Transfer.Nonce != nonce) {
+		return nil, s.ExplainDamage(fmt.Errorf("the index entry for sender=%d nonce=%d names another transfer: %w", sender, nonce, pagefile.ErrDamaged))
+	}
+	return found, errors.Join(s.ExplainDamage(err), readErr)
+}
+
+// PruneBlocks implements chain.Store.
+func (s *Store) PruneBlocks(slot uint64) {
+	segments := s.blocks.ListSegments()
+	for _, segment := range segments[:len(segments)-1] {
+		if s.getNumber(makeSegmentKey(segment)) < slot {
+			s.check(s.blocks.DeleteSegment(segment))
+			s.Delete(makeSegmentKey(segment))
+		}
+	}
+}

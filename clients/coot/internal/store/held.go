@@ -1,0 +1,135 @@
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	heldSegmentBytes = 4 << 20
+	// heldEntryBytes has the SignedTransfer, its hash and the key that verified it.
+	heldEntryBytes = types.SignedTransferBytes + 64
+)
+
+// HeldLog implements pool.Log. A record is one submitted batch.
+type HeldLog struct {
+	log  *recordlog.Log
+	exit func(error)
+	// watermark has the end of the log at a recent fsync. It is written after that fsync and is not fsynced itself,
+	// so it is never ahead. Damage before it is not a torn write (NODE-STORE-3).
+	watermarkMutex sync.Mutex
+	watermark      *os.File
+	watermarkEnd   recordlog.Position
+}
+
+func openHeldLog(directory string, exit func(error)) (held *HeldLog, err error) {
+	if _, err := pagefile.OpenDirectory(directory); err != nil {
+		return nil, err
+	}
+	held = &HeldLog{exit: exit}
+	if held.watermark, err = os.OpenFile(filepath.Join(directory, "watermark"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return nil, err
+	}
+	var encoded [8]byte
+	if _, err := pagefile.NewReader(held.watermark).ReadAt(encoded[:], 0); err == nil {
+		held.watermarkEnd = recordlog.Position(binary.LittleEndian.Uint64(encoded[:]))
+	}
+	if held.log, err = recordlog.Open(directory, heldSegmentBytes, held.watermarkEnd); err != nil {
+		return nil, errors.Join(explainHeldError(err), held.watermark.Close())
+	}
+	return held, nil
+}
+
+func explainHeldError(err error) error {
+	return fmt.Errorf("NODE-STORE-3: the log of held transfers: %w", err)
+}
+
+func (h *HeldLog) check(err error) {
+	if err != nil {
+		h.exit(explainHeldError(err))
+	}
+}
+
+// Append implements pool.Log.
+func (h *HeldLog) Append(entries []pool.LogEntry) {
+	encoded := make([]byte, 0, heldEntryBytes*len(entries))
+	for index := range entries {
+		entry := &entries[index]
+		encoded = append(append(entry.Signed.AppendTo(encoded), entry.Hash[:]...), entry.Key[:]...)
+	}
+	_, err := h.log.Append(encoded)
+	h.check(err)
+}
+
+// Sync implements pool.Log.
+func (h *HeldLog) Sync() {
+	end, err := h.log.Sync()
+	h.check(err)
+	h.watermarkMutex.Lock()
+	defer h.watermarkMutex.Unlock()
+	if end > h.watermarkEnd {
+		h.watermarkEnd = end
+		writer := pagefile.NewWriter(h.watermark, 0)
+		_, err = writer.Write(binary.LittleEndian.AppendUint64(nil, uint64(end)))
+		_, finishErr := writer.Finish()
+		h.check(errors.Join(err, finishErr))
+	}
+}
+
+// errStop ends a scan early.
+var errStop = errors.New("stop")
+
+func (h *HeldLog) scan(start, end recordlog.Position, visit func(*pool.LogEntry) bool) (isComplete bool) {
+	var buffer []byte
+	var entry pool.LogEntry
+	err := h.log.Scan(start, end, func(_ recordlog.Position, record *io.SectionReader) error {
+		buffer = slices.Grow(buffer[:0], int(record.Size()))[:record.Size()]
+		if _, err := record.ReadAt(buffer, 0); err != nil {
+			return err
+		}
+		for rest := buffer; len(rest) >= heldEntryBytes; rest = rest[heldEntryBytes:] {
+			entry.Signed, entry.Hash, entry.Key = types.DecodeTransfer(rest), types.Root(rest[types.SignedTransferBytes:]), types.EdKey(rest[heldEntryBytes-32:])
+			if !visit(&entry) {
+				return errStop
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, errStop) {
+		h.check(err)
+	}
+	return err == nil
+}
+
+// Scan implements pool.Log.
+func (h *HeldLog) Scan(visit func(*pool.LogEntry)) {
+	h.scan(0, math.MaxUint64, func(entry *pool.LogEntry) bool {
+		visit(entry)
+		return true
+	})
+}
+
+// Compact implements pool.Log.
+func (h *HeldLog) Compact(isObsolete func(*pool.LogEntry) bool) {
+	h.check(h.log.Rotate())
+	segments := h.log.ListSegments()
+	for _, segment := range segments[:len(segments)-1] {
+		if h.scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), isObsolete) {
+			h.check(h.log.DeleteSegment(segment))
+		}
+	}
+}
+
+func (h *HeldLog) close() error { return errors.Join(h.log.Close(), h.watermark.Close()) }

@@ -1,0 +1,132 @@
+// Package store is the node's disk: a chain.Store of append-only block files, their transfer index,
+// state snapshots and a bbolt table, and the log of held transfers.
+package store
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/gofrs/flock"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
+	"puddlewick.example/puddlewick/clients/coot/internal/transferindex"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// formatVersion covers every file in the data directory (NODE-STORE-1).
+const formatVersion = 1
+
+// Store implements chain.Store.
+type Store struct {
+	*table
+	*snapshots
+	// Held is the log of held transfers, and Chunks has the chunks of an unfinished jump.
+	Held   *HeldLog
+	Chunks *ChunkFiles
+
+	lock           *flock.Flock
+	chainDirectory string
+	exit           func(error)
+	blocks         *recordlog.Log
+	index          *transferindex.Index
+	// committedEnd is the end of the block log at the previous run's last commit.
+	committedEnd recordlog.Position
+	compaction   limits.Signal
+	workers      sync.WaitGroup
+}
+
+// Open locks a data directory and opens or creates its store. After an I/O error, exit is called and must not return.
+func Open(directory string, exit func(error)) (*Store, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	s := &Store{lock: flock.New(filepath.Join(directory, "lock")), chainDirectory: filepath.Join(directory, "chain"), exit: exit, compaction: limits.NewSignal()}
+	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
+		return nil, errors.Join(fmt.Errorf("datadir=%s is locked by another process", directory), err)
+	}
+	err := checkFormat(filepath.Join(directory, "format"))
+	if err == nil {
+		s.Held, err = openHeldLog(filepath.Join(directory, "held"), exit)
+	}
+	if err == nil {
+		err = s.ExplainDamage(s.openChain())
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Unlock())
+	}
+	s.workers.Go(s.runSnapshotWriter)
+	s.workers.Go(func() {
+		for range s.compaction {
+			s.check(s.index.Compact())
+		}
+	})
+	return s, nil
+}
+
+func checkFormat(path string) error {
+	var version [8]byte
+	err := pagefile.ReadPath(path, version[:], 0)
+	if errors.Is(err, os.ErrNotExist) {
+		return errors.Join(pagefile.Create(path, func(writer io.Writer) error {
+			return binary.Write(writer, binary.LittleEndian, uint64(formatVersion))
+		}), pagefile.SyncDirectory(filepath.Dir(filepath.Dir(path))))
+	}
+	if stored := binary.LittleEndian.Uint64(version[:]); err == nil && stored != formatVersion {
+		return fmt.Errorf("NODE-STORE-1: %s has format_version=%d, expected %d", path, stored, formatVersion)
+	}
+	return err
+}
+
+func (s *Store) openChain() (err error) {
+	if _, err = pagefile.OpenDirectory(s.chainDirectory); err != nil {
+		return err
+	}
+	if s.table, err = openTable(filepath.Join(s.chainDirectory, "table.db"), s.Fail); err != nil {
+		return err
+	}
+	if s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check); err != nil {
+		return err
+	}
+	s.Chunks = &ChunkFiles{filepath.Join(s.chainDirectory, "chunks"), s.check}
+	return errors.Join(s.openBlocks(), pagefile.SyncDirectory(s.chainDirectory))
+}
+
+// ExplainDamage adds the remedy to an error about damaged chain data.
+func (s *Store) ExplainDamage(err error) error {
+	if errors.Is(err, pagefile.ErrDamaged) {
+		return fmt.Errorf("%w; delete %s to sync again, which keeps the held transfers", err, s.chainDirectory)
+	}
+	return err
+}
+
+// Fail implements chain.Store.
+func (s *Store) Fail(err error) { s.exit(fmt.Errorf("NODE-STORE-2: %w", s.ExplainDamage(err))) }
+
+func (s *Store) check(err error) {
+	if err != nil {
+		s.Fail(err)
+	}
+}
+
+// GetUsage reports the collections in memory.
+func (s *Store) GetUsage(config *types.Config, stateBytes int) []limits.Usage {
+	return []limits.Usage{
+		s.index.GetUsage(config.MaxTransfersPerBlock),
+		limits.CountUsage("snapshot_queue", s.countPendingSnapshots(), maxPendingSnapshots, stateBytes),
+	}
+}
+
+// Close finishes the background work and closes the files. No other method may be running or be called afterwards.
+func (s *Store) Close() error {
+	close(s.compaction)
+	close(s.snapshots.tasks)
+	s.workers.Wait()
+	return errors.Join(s.table.close(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
+}

@@ -1,0 +1,68 @@
+package syncer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// backfillState belongs to the goroutine that calls Backfill.
+type backfillState struct{ requestCount int }
+
+// Backfill makes one request of SYNC-BACKFILL-1 or SYNC-PIN-1, if one is due, and returns the time after which to call it again.
+// An error is fatal: the finalized chain contradicts the pin.
+func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
+	if !s.Chain.IsPinEstablished() {
+		if err := s.Chain.CheckPin(); err != nil {
+			return 0, err
+		}
+		s.NotifyChange()
+	}
+	root, isMissing := s.Chain.GetMissingAncestor()
+	idle := s.Chain.GetDuration(1)
+	if !s.Chain.IsPinEstablished() {
+		idle /= 8
+	} else if s.GetState() != Ready {
+		return idle, nil
+	}
+	peers := s.listPeers()
+	if !isMissing || len(peers) == 0 {
+		return idle, nil
+	}
+	// A peer with a gap in its history may still have the block, so the others are asked only if no peer announces it.
+	slices.SortStableFunc(peers, func(left, right wire.PeerStatus) int { return cmp.Compare(left.EarliestSlot, right.EarliestSlot) })
+	earliest, start := s.Chain.GetView().Earliest, s.Clock.Elapsed()
+	if count := slices.IndexFunc(peers, func(peer wire.PeerStatus) bool { return peer.EarliestSlot >= earliest.Header.Slot }); count > 0 {
+		peers = peers[:count]
+	}
+	s.backfill.requestCount++
+	request := &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}
+	_ = s.request(ctx, peers[s.backfill.requestCount%len(peers)].Key, wire.RequestAncestors, request, func(frame []byte) error {
+		block, err := types.DecodeBlock(frame)
+		if err == nil && block.Root != root {
+			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)
+		}
+		if err == nil {
+			err = s.Chain.AddAncestor(block)
+		}
+		if err != nil {
+			return wire.MarkInvalid(err)
+		}
+		if root, isMissing = s.Chain.GetMissingAncestor(); !isMissing || root != block.Header.ParentRoot {
+			return wire.ErrStop
+		}
+		return nil
+	})
+	if s.Chain.GetView().Earliest.Root == earliest.Root {
+		return idle, nil
+	}
+	if !s.Chain.IsPinEstablished() {
+		return 0, nil
+	}
+	return min(idle, 2*(s.Clock.Elapsed()-start)), nil // A third of the time, to stay behind the node's other work.
+}

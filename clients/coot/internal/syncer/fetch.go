@@ -1,0 +1,198 @@
+package syncer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// gossipDelaySlots is the time that a ready node gives gossip (SYNC-FETCH-3).
+	gossipDelaySlots = 1.0 / 6
+	maxFollowerReads = 64
+	maxLocatorLength = 64
+)
+
+// fetchState belongs to the goroutine that calls Step.
+type fetchState struct {
+	// dueAt has, for each peer whose status calls for a fetch, the monotonic time at which a ready node starts it.
+	dueAt map[types.EdKey]time.Duration
+	// followersReadAt is when a fetch last met a failed block or a follower.
+	followersReadAt time.Duration
+	handoffsAskedAt time.Duration
+	// importCount counts imported blocks and states.
+	importCount int
+}
+
+func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
+	view := s.Chain.GetView()
+	return peer.FinalizedBoundary > s.Chain.GetBoundaryOf(view) &&
+		(view.Waiting == nil || peer.FinalizedBoundary > s.Chain.GetBoundary(view.Waiting.Proof.Data.Source.Slot))
+}
+
+// isUnusableHead reports whether a head is in the future, failed or a follower.
+func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
+	return s.Chain.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.FindFailure(types.ComputeRoot(head)) != nil
+}
+
+// needsBlocks implements the conditions of SYNC-FETCH-2.
+func (s *Syncer) needsBlocks(peer *wire.PeerStatus) bool {
+	view := s.Chain.GetView()
+	if waiting := view.Waiting; waiting != nil && peer.FinalizedBoundary >= s.Chain.GetBoundary(waiting.Proof.Data.Source.Slot) &&
+		s.Chain.FindFailure(waiting.Proof.Data.Source.Root) == nil {
+		return true
+	}
+	return types.CompareRank(&peer.Head, &view.Head.Header) > 0 && !s.isUnusableHead(&peer.Head) && s.Chain.GetEntry(types.ComputeRoot(&peer.Head)) == nil
+}
+
+func (s *Syncer) needsFetch(peer *wire.PeerStatus) bool {
+	return s.needsRecord(peer) || s.needsBlocks(peer)
+}
+
+// NoteMissingParent asks for a peer's chain, because it has sent a block with an unknown parent (SYNC-HOLD-1).
+func (s *Syncer) NoteMissingParent(peer types.EdKey, parentRoot types.Root) {
+	defer s.lock()()
+	s.missingParents[peer] = parentRoot
+}
+
+// stepFetches implements SYNC-FETCH-3 for a ready or diverged node.
+func (s *Syncer) stepFetches(ctx context.Context) (wait time.Duration) {
+	unlock := s.lock()
+	missingParents := maps.Clone(s.missingParents)
+	clear(s.missingParents)
+	unlock()
+	peers, previous, delay := s.listPeers(), s.fetches.dueAt, s.Chain.GetDuration(gossipDelaySlots)
+	s.fetches.dueAt, wait = map[types.EdKey]time.Duration{}, s.Chain.GetDuration(1)
+	for _, peer := range peers {
+		dueAt, wasNeeded := previous[peer.Key]
+		parent, hasOrphan := missingParents[peer.Key]
+		lacksParent := func() bool { return hasOrphan && s.Chain.GetEntry(parent) == nil && s.Chain.FindFailure(parent) == nil }
+		if !lacksParent() && !s.needsFetch(&peer) {
+			continue
+		}
+		if now := s.Clock.Elapsed(); !wasNeeded && !lacksParent() {
+			dueAt = now + delay
+		} else if dueAt <= now && s.IsImporting(types.ComputeRoot(&peer.Head)) {
+			dueAt = now + delay
+		} else if dueAt <= now {
+			s.fetchRecord(ctx, &peer)
+			_ = s.fetchChain(ctx, &peer, func() bool { return lacksParent() || s.needsBlocks(&peer) })
+			if !lacksParent() && !s.needsFetch(&peer) {
+				continue
+			}
+			dueAt = s.Clock.Elapsed() + 3*delay
+		}
+		s.fetches.dueAt[peer.Key] = dueAt
+		wait = min(wait, max(0, dueAt-s.Clock.Elapsed()))
+	}
+	s.repairHandoffs(ctx, peers)
+	return wait
+}
+
+// repairHandoffs implements the last sentence of PROOF-HANDOFF-2.
+func (s *Syncer) repairHandoffs(ctx context.Context, peers []wire.PeerStatus) {
+	view, now := s.Chain.GetView(), s.Clock.Elapsed()
+	if view.Record != nil && view.Record.SetNumber > view.Sets.CountHandoffs() && len(peers) > 0 && now >= s.fetches.handoffsAskedAt+s.Chain.GetDuration(1) {
+		s.fetches.handoffsAskedAt = now
+		s.fetchHandoffs(ctx, peers[int(now/time.Millisecond)%len(peers)].Key, view.Record.SetNumber)
+	}
+}
+
+// fetchHandoffs requests handoffs until the chain has the set, or the peer has no more.
+func (s *Syncer) fetchHandoffs(ctx context.Context, peer types.EdKey, setNumber uint64) {
+	for first := s.Chain.GetView().Sets.CountHandoffs(); first < setNumber; {
+		s.setProgress("handoffs", first, setNumber)
+		err := requestOne(ctx, s, peer, wire.RequestHandoffs, &types.HandoffsRequest{FirstSetNumber: first}, func(handoffs *types.Handoffs) error {
+			return wire.MarkInvalid(s.Chain.HandleHandoffs(handoffs.Records))
+		})
+		previous := first
+		if first = s.Chain.GetView().Sets.CountHandoffs(); err != nil || first == previous {
+			return
+		}
+	}
+}
+
+// verifyWithSet fetches the handoffs that a record needs, and then runs its verification.
+func (s *Syncer) verifyWithSet(ctx context.Context, peer types.EdKey, record *types.FinalizedRecord, verify func() error) error {
+	s.fetchHandoffs(ctx, peer, record.SetNumber)
+	if err := verify(); types.GetCode(err) != "unknown_set" {
+		return wire.MarkInvalid(err)
+	}
+	return fmt.Errorf("%w: the handoffs before set_number=%d", wire.ErrUnavailable, record.SetNumber)
+}
+
+// fetchRecord implements SYNC-FETCH-1.
+func (s *Syncer) fetchRecord(ctx context.Context, peer *wire.PeerStatus) {
+	if s.needsRecord(peer) {
+		_ = requestOne(ctx, s, peer.Key, wire.RequestRecord, nil, func(record *types.FinalizedRecord) error {
+			return s.verifyWithSet(ctx, peer.Key, record, func() error { return s.Chain.HandleRecord(record) })
+		})
+	}
+}
+
+// chainFetch is one run of SYNC-FETCH-2.
+type chainFetch struct {
+	*Syncer
+	peer *wire.PeerStatus
+	// parents has the roots that the next block may have as its parent.
+	parents       []types.Root
+	last          []types.Root
+	followerCount int
+	canContinue   bool
+}
+
+// fetchChain imports a peer's chain while isNeeded holds and the peer makes progress.
+func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded func() bool) error {
+	if s.fetches.followersReadAt > 0 && s.Clock.Elapsed() < s.fetches.followersReadAt+s.Chain.GetDuration(1) && s.Chain.FindFailure(peer.Head.ParentRoot) != nil {
+		return nil
+	}
+	for fetch := (&chainFetch{Syncer: s, peer: peer, canContinue: true}); fetch.canContinue && s.Chain.GetDivergence() == nil && isNeeded(); {
+		locator := slices.Concat(fetch.last, s.Chain.GetLatestFollowers(), s.Chain.GetLocator())
+		fetch.parents, fetch.canContinue = locator[:min(len(locator), maxLocatorLength)], false
+		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: fetch.parents}
+		if err := s.request(ctx, peer.Key, wire.RequestBlocksAfter, request, fetch.handleBlock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *chainFetch) handleBlock(frame []byte) error {
+	block, err := types.DecodeBlock(frame)
+	if err != nil {
+		return wire.MarkInvalid(err)
+	}
+	if !slices.Contains(f.parents, block.Header.ParentRoot) {
+		return fmt.Errorf("%w: block at slot=%d has parent_root=%s, which was not asked for", wire.ErrInvalid, block.Header.Slot, block.Header.ParentRoot)
+	}
+	f.parents, f.last, f.canContinue = []types.Root{block.Root}, []types.Root{block.Root}, false
+	if f.Chain.FindFailure(block.Root) == nil {
+		err = f.Chain.Import(block)
+	}
+	_, isFailure := errors.AsType[*chain.Failure](err)
+	switch code := types.GetCode(err); {
+	case isFailure || f.Chain.FindFailure(block.Root) != nil:
+		f.fetches.followersReadAt = f.Clock.Elapsed()
+		f.followerCount++
+		f.canContinue = f.followerCount <= maxFollowerReads && f.Chain.GetDivergence() == nil
+	case err == nil:
+		f.fetches.importCount++
+		f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
+		f.canContinue = true
+	case code == "duplicate" || code == "finalized_slot":
+		f.canContinue = f.Chain.GetEntry(block.Root) != nil
+	case code != "future_slot" && code != "unknown_parent":
+		return wire.MarkInvalid(err)
+	}
+	if !f.canContinue {
+		return wire.ErrStop
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+// Package wire has what the peer port and the direct port share: frames, the handshake and the request vocabulary.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// The limits on a frame's length.
+const (
+	DefaultFrameLimit = 64 << 10
+	LargeFrameLimit   = 16 << 20
+)
+
+// The kinds of session frames.
+const (
+	KindHello uint8 = iota
+	KindStatus
+	KindGoodbye
+)
+
+// ErrInvalid marks data that costs its sender 100 points (NET-SCORE-1).
+var ErrInvalid = errors.New("invalid data")
+
+// MarkInvalid wraps err, if it is not nil, in ErrInvalid.
+func MarkInvalid(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w: %w", ErrInvalid, err)
+}
+
+// Decode is types.Decode for a payload from a peer.
+func Decode[T any](payload []byte) (*T, error) {
+	value, err := types.Decode[T](payload)
+	return value, MarkInvalid(err)
+}
+
+// GetBlockFrameLimit returns the limit of a frame with a block or transfers.
+func GetBlockFrameLimit(config *types.Config) int { return config.GetMaxBlockBytes() + 64 }
+
+// GetDefaultLimit is the limit function of a stream without large frames.
+func GetDefaultLimit(uint8) int { return DefaultFrameLimit }
+
+// ReadFrame reads one frame. It returns io.EOF only at a frame boundary.
+func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
+	var prefix [5]byte
+	if _, err := io.ReadFull(reader, prefix[:4]); err != nil {
+		return 0, nil, err
+	}
+	length := int(binary.LittleEndian.Uint32(prefix[:]))
+	if length == 0 {
+		return 0, nil, fmt.Errorf("%w: frame length=0, expected at least 1", ErrInvalid)
+	}
+	if _, err = io.ReadFull(reader, prefix[4:]); err == nil {
+		if kind = prefix[4]; length > getLimit(kind) {
+			return 0, nil, fmt.Errorf("%w: frame of kind=%d has length=%d, expected at most %d", ErrInvalid, kind, length, getLimit(kind))
+		}
+		payload = make([]byte, length-1)
+		_, err = io.ReadFull(reader, payload)
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return kind, payload, err
+}
+
+// WriteFrame writes the concatenated parts as one frame. A small frame takes one write, and a large part is not copied.
+func WriteFrame(writer io.Writer, kind uint8, parts ...[]byte) error {
+	length := 1
+	for _, part := range parts {
+		length += len(part)
+	}
+	pending := append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4+min(length, 4096)), uint32(length)), kind)
+	for _, part := range parts {
+		if len(part) < DefaultFrameLimit {
+			pending = append(pending, part...)
+			continue
+		}
+		for _, data := range [][]byte{pending, part} {
+			if _, err := writer.Write(data); err != nil {
+				return err
+			}
+		}
+		pending = nil
+	}
+	if len(pending) == 0 {
+		return nil
+	}
+	_, err := writer.Write(pending)
+	return err
+}
+
+// LimitText cuts a message to the 256 bytes that the wire allows.
+func LimitText(text string) []byte { return []byte(text[:min(len(text), 256)]) }
