@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/checker"
+	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/report"
 	"puddlewick.example/puddlewick/internal/scenario"
@@ -32,6 +33,7 @@ func addGeneratorFlags(command *cobra.Command, options *scenario.GeneratorOption
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, seedUsage)
 	command.Flags().IntVar(&options.NodeCount, "nodes", 0, "number of nodes (default: 7 to 12, by the seed)")
 	command.Flags().DurationVar(&options.SlotDuration, "slot-duration", time.Second, "length of a slot")
+	command.Flags().StringSliceVar(&options.Clients, "clients", devnet.NewOptions().Clients, "the clients, which the nodes run in rotation")
 }
 
 func printScenarioResult(command *cobra.Command, result *checker.Result, directory string) error {

@@ -26,6 +26,7 @@ type GeneratorOptions struct {
 	// NodeCount is drawn from 7 to 12 if it is 0.
 	NodeCount    int
 	SlotDuration time.Duration
+	Clients      []string
 }
 
 // generator draws faults within the promises' assumptions (docs/promises.md).
@@ -36,23 +37,26 @@ type generator struct {
 	// They hold less than a third of the stake.
 	faulty, all []int
 	client      string
+	// clientCount decides whether one client can diverge: signers need two that agree.
+	clientCount int
 }
 
 // Generate returns the text of a scenario file that depends only on options.
 func Generate(options GeneratorOptions) ([]byte, error) {
-	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), nodeCount: options.NodeCount}
+	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), nodeCount: options.NodeCount, clientCount: len(options.Clients)}
 	if drawn := 7 + g.IntN(6); g.nodeCount == 0 {
 		g.nodeCount = drawn
 	}
-	if g.nodeCount < minGeneratedNodeCount {
-		return nil, fmt.Errorf("nodes=%d, expected at least %d, which gives each client two", g.nodeCount, minGeneratedNodeCount)
+	if g.nodeCount < minGeneratedNodeCount || g.clientCount == 0 {
+		return nil, fmt.Errorf("nodes=%d and clients=%q, expected at least %d nodes and one client", g.nodeCount, options.Clients, minGeneratedNodeCount)
 	}
 	g.all = g.Perm(g.nodeCount)
-	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, "heron", "coot", "teal")
+	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, options.Clients...)
+	clients := strings.Join(options.Clients, ",")
 	var text strings.Builder
-	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d --slot-duration %s\n", options.Seed, g.nodeCount, options.SlotDuration)
-	fmt.Fprintf(&text, "network: {nodes: %d, validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d}\n",
-		g.nodeCount, 8*g.nodeCount, generatedMemberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8))
+	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, options.SlotDuration, clients)
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d}\n",
+		g.nodeCount, clients, 8*g.nodeCount, generatedMemberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8))
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))
 	for index := range slots {
@@ -101,6 +105,9 @@ func (g generator) drawFault(slot int) (history.Action, string) {
 	case history.Join:
 		return action, fmt.Sprintf("count: %d", 1+g.IntN(3))
 	case history.Diverge:
+		if g.clientCount < 3 {
+			return g.drawFault(slot)
+		}
 		return action, "nodes: " + g.client + duration
 	case history.Restart:
 		return action, "nodes: all, first: " + g.client + duration

@@ -112,7 +112,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 	restricted := append(history.GetDataLossActions(), history.Equivocate, history.ClockSkew)
 	actions := map[history.Action]bool{}
 	for seed := range uint64(500) {
-		options := GeneratorOptions{Seed: seed, SlotDuration: time.Second}
+		options := GeneratorOptions{Seed: seed, SlotDuration: time.Second, Clients: []string{"heron", "coot", "teal"}}
 		text, err := Generate(options)
 		if again, _ := Generate(options); err != nil || !bytes.Equal(text, again) {
 			t.Fatalf("seed=%d: err=%v, expected the same valid file twice", seed, err)

@@ -42,7 +42,7 @@ func getHistoryDirectory(outputDirectory string) string {
 }
 
 // Run starts the scenario's network, runs it, stops every process, and then calls Check.
-// If the run could not be completed, it returns an error, and the history stays for Check to refuse.
+// If the run could not be completed, it returns an error, and the history is marked as incomplete.
 func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, error) {
 	source, rowCount, err := prepareOutput(s, options)
 	if err != nil {
@@ -61,12 +61,12 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	err = runNetwork(ctx, injector, source)
 	if err = injector.close(errors.Join(err, injector.stopNetwork())); ctx.Err() != nil {
 		return nil, fmt.Errorf("interrupted: every process was stopped, and the history in %s is incomplete", options.OutputDirectory)
-	} else if err != nil {
+	} else if err != nil && len(injector.manifest.Nodes) == 0 {
 		return nil, err
 	}
 	fmt.Fprintln(options.Progress, "checking the history")
-	result, err := Check(options.OutputDirectory)
-	if err == nil && result.IsPassed && !options.KeepsData {
+	result, checkErr := Check(options.OutputDirectory)
+	if err = errors.Join(err, checkErr); err == nil && result.IsPassed && !options.KeepsData {
 		err = injector.removeData()
 	}
 	return result, err
