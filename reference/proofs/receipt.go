@@ -56,8 +56,8 @@ type HeaderLookup func(root types.Root) (types.BlockHeader, error)
 
 // BuildReceipt returns the receipt of transfer transferIndex of block, which is
 // an ancestor of the record's source. handoffs holds at least those before the
-// record's set. getHeader is called once for each header from the source back
-// to the one at most 64 slots before the last link's start.
+// record's set. getHeader is called for the headers from the source back to
+// block, and for up to 64 slots before it; a header may be requested twice.
 func BuildReceipt(chain transition.Chain, handoffs types.Handoffs, record types.FinalizedRecord, block *types.SignedBlock, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
 	if record.SetNumber > uint64(len(handoffs.Records)) {
 		return nil, fmt.Errorf("handoff count=%d, expected at least set_number=%d", len(handoffs.Records), record.SetNumber)
