@@ -1,0 +1,59 @@
+package api
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+var validTransfer = fmt.Sprintf(`{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x%s","expiry_slot":"5","reference":"0x%s","signature":"0x%s","other":[]}`,
+	strings.Repeat("Ab", 8), strings.Repeat("00", 16), strings.Repeat("11", 64))
+
+func TestTransferFormsHaveTheirCodes(t *testing.T) {
+	for _, test := range []struct{ old, replacement, code string }{
+		{"", "", ""},
+		{`"3"`, `"18446744073709551616"`, "amount_overflow"},
+		{`"4"`, `"18446744073709551616"`, "malformed_transfer"},
+		{`"3"`, `"99999999999999999999x"`, "malformed_transfer"},
+		{`"3"`, `3`, "malformed_transfer"},
+		{`"3"`, `"-3"`, "malformed_transfer"},
+		{`"sender"`, `"Sender"`, "malformed_transfer"},
+		{`0xAb`, `0x`, "malformed_transfer"},
+	} {
+		record, err := parseTransfer([]byte(strings.Replace(validTransfer, test.old, test.replacement, 1)))
+		if types.GetCode(err) != test.code || err == nil && (record.GetPosition() != types.Position{Sender: 1, Nonce: 4} || record.GetAmount() != 3) {
+			t.Errorf("%s as %s: error=%v, expected code %q", test.old, test.replacement, err, test.code)
+		}
+	}
+}
+
+func FuzzParseTransfers(f *testing.F) {
+	f.Add([]byte("[" + validTransfer + ",{},7]"))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		for _, mediaType := range []string{mediaJSON, mediaSSZ} {
+			transfers, itemErrors, err := parseTransfers(body, mediaType)
+			validCount := 0
+			for _, itemErr := range itemErrors {
+				if itemErr == nil {
+					validCount++
+				}
+			}
+			if err == nil && (validCount != transfers.Len() || len(itemErrors) > maxBatchItems) {
+				t.Fatalf("transfers=%d of items=%d, expected %d", transfers.Len(), len(itemErrors), validCount)
+			}
+		}
+	})
+}
+
+func FuzzParseCursor(f *testing.F) {
+	f.Add("12-3")
+	f.Fuzz(func(t *testing.T, text string) {
+		if parsed, err := parseCursor(text); err == nil {
+			if again, err := parseCursor(fmt.Sprintf("%d-%d", parsed.slot, parsed.index)); err != nil || again != parsed {
+				t.Fatalf("cursor=%q does not survive formatting", text)
+			}
+		}
+	})
+}

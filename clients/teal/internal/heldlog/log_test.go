@@ -1,0 +1,85 @@
+package heldlog
+
+import (
+	"encoding/binary"
+	"errors"
+	"os"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// writeLog appends batchCount synced batches of sender 0 with consecutive nonces.
+func writeLog(t *testing.T, batchCount, batchSize int) *Log {
+	log, err := Open(t.TempDir())
+	testchain.Check(t, err)
+	for nonce := range batchCount * batchSize {
+		var transfer types.TransferRecord
+		binary.LittleEndian.PutUint64(transfer[24:], uint64(nonce))
+		if log.Append(&transfer, &types.EdKey{1}); (nonce+1)%batchSize == 0 {
+			testchain.Check(t, log.Sync())
+		}
+	}
+	return log
+}
+
+func countRecords(t *testing.T, log *Log) (count int) {
+	testchain.Check(t, log.Scan(func(*Record) { count++ }))
+	return count
+}
+
+func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
+	log := writeLog(t, 3, 1)
+	testchain.Check(t, log.Close())
+	path := durable.GetSegmentPath(log.directory, 0)
+	data, err := os.ReadFile(path)
+	testchain.Check(t, err)
+	markerSize := len(log.marker)
+	lastFrame := len(data) - markerSize - frameHeaderSize - RecordSize
+	for _, size := range []int{lastFrame - 1, lastFrame, lastFrame + 5, lastFrame + 100, len(data) - markerSize, len(data) - 1} {
+		testchain.Check(t, os.WriteFile(path, data[:size], 0o600))
+		reopened, err := Open(log.directory)
+		testchain.Check(t, err)
+		if count, expected := countRecords(t, reopened), 2+size/(len(data)-markerSize); count != expected {
+			t.Errorf("size=%d: records=%d, expected %d", size, count, expected)
+		}
+		testchain.Check(t, reopened.Close())
+	}
+	for offset := range len(data) - markerSize {
+		data[offset] ^= 1
+		if err := parseSegment(data, true, func(*Record) {}); !errors.Is(err, durable.ErrDamaged) {
+			t.Errorf("offset=%d: error=%v, expected %v", offset, err, durable.ErrDamaged)
+		}
+		data[offset] ^= 1
+	}
+}
+
+func TestCompactKeepsEveryNeededRecord(t *testing.T) {
+	const count, firstNeeded = 50_000, 25_000
+	log := writeLog(t, 10, count/10)
+	testchain.Check(t, errors.Join(log.Compact(func(position types.Position) bool { return position.Nonce >= firstNeeded || position.Nonce == 7 }), log.Close()))
+	log, err := Open(log.directory)
+	testchain.Check(t, err)
+	defer log.Close()
+	if actual := countRecords(t, log); actual != count-firstNeeded+1 {
+		t.Errorf("records=%d, expected %d", actual, count-firstNeeded+1)
+	}
+	foundCount := 0
+	testchain.Check(t, log.Find(map[types.Position]bool{{Nonce: 7}: true, {Nonce: 8}: true, {Nonce: count - 1}: true}, func(*Record) { foundCount++ }))
+	if foundCount != 2 {
+		t.Errorf("found=%d, expected 2", foundCount)
+	}
+}
+
+func FuzzParseSegment(f *testing.F) {
+	data, _ := encodeSegment(make([]byte, 2*RecordSize))
+	f.Add(data)
+	f.Fuzz(func(t *testing.T, data []byte) {
+		size := 0
+		if _ = parseSegment(data, true, func(*Record) { size += RecordSize }); size > len(data) {
+			t.Fatalf("visited %d bytes of records in %d bytes", size, len(data))
+		}
+	})
+}

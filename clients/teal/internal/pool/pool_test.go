@@ -1,0 +1,192 @@
+package pool
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+type fixture struct {
+	*Pool
+	t       *testing.T
+	random  *rand.Rand
+	genesis *testchain.Builder
+	current Chain
+}
+
+func newFixture(t *testing.T, limit int) *fixture {
+	builder := testchain.New(t, 12, 1, 8)
+	log, err := heldlog.Open(t.TempDir())
+	testchain.Check(t, err)
+	t.Cleanup(func() { _ = log.Close() })
+	f := &fixture{New(builder.Verifier.Network, log, limit), t, rand.New(rand.NewPCG(1, 2)), builder, Chain{Head: builder.State, Finalized: builder.State}}
+	testchain.Check(t, f.Reload(builder.State))
+	return f
+}
+
+// setHead makes the branch of builder, whose transfers are included, the head's chain.
+func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, included types.Transfers) {
+	f.current.Head, f.current.Inclusions = builder.State.Clone(), map[types.Position]*history.Inclusion{}
+	for index, hash := range included.ComputeHashes() {
+		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash}
+	}
+	testchain.Check(f.t, f.UpdateHead(f.current.Head, isDescendant))
+}
+
+// include returns a branch from genesis whose one block has transfers, and makes it the head.
+func (f *fixture) include(transfers types.Transfers, isDescendant bool) *testchain.Builder {
+	branch := f.genesis.Fork()
+	branch.Extend(1, state.Candidates{}, transfers)
+	f.setHead(branch, isDescendant, transfers)
+	return branch
+}
+
+func (f *fixture) checkAnswers(answers []Answer, err error, expected string) {
+	f.t.Helper()
+	testchain.Check(f.t, err)
+	names := make([]string, len(answers))
+	for index, answer := range answers {
+		if names[index] = types.GetCode(answer.Err); answer.Err == nil {
+			names[index] = [...]string{"pending", "stale", "included", "final", "superseded"}[answer.Status]
+		}
+	}
+	if actual := strings.Join(names, " "); actual != expected {
+		f.t.Fatalf("answers=%q, expected %q", actual, expected)
+	}
+}
+
+func (f *fixture) checkSubmit(transfers types.Transfers, expected string) {
+	f.t.Helper()
+	answers, err := f.Submit(&f.current, NewBatch(f.network, transfers))
+	f.checkAnswers(answers, err, expected)
+}
+
+func (f *fixture) checkStatuses(transfers types.Transfers, expected string) {
+	f.t.Helper()
+	answers, err := f.GetStatuses(&f.current, NewBatch(f.network, transfers).GetIDs(), nil)
+	f.checkAnswers(answers, err, expected)
+}
+
+func (f *fixture) checkQueued(expected int) {
+	f.t.Helper()
+	if f.CountQueued() != expected {
+		f.t.Fatalf("queued=%d, expected %d", f.CountQueued(), expected)
+	}
+}
+
+func pick(transfers types.Transfers, indices ...int) (picked types.Transfers) {
+	for _, index := range indices {
+		picked = append(picked, transfers.Get(index)[:]...)
+	}
+	return picked
+}
+
+func TestSubmissionCodes(t *testing.T) {
+	f := newFixture(t, 6)
+	first, second := f.genesis.SignSequence(f.random, 0, 0, 0, 0), f.genesis.SignSequence(f.random, 0, 0)
+	wrong := pick(first, 0, 0)
+	wrong.Get(0)[0], wrong.Get(1).GetSignature()[0] = 99, wrong.Get(1).GetSignature()[0]+1
+	f.checkSubmit(wrong, "unknown_sender bad_signature")
+	f.checkSubmit(f.genesis.SignTransfer(types.Transfer{Recipient: 99})[:], "unknown_recipient")
+	f.checkSubmit(pick(first, 1, 0, 0), "nonce_gap pending pending")
+	f.checkSubmit(second, "nonce_conflict wrong_previous_hash")
+	f.checkSubmit(first, "pending pending pending pool_full")
+	f.current.Finalized = f.include(pick(first, 0), true).State
+	f.checkSubmit(slices.Concat(first, pick(second, 0)), "final pending pending pending nonce_reused")
+	f.current.Inclusions = nil
+	f.checkSubmit(pick(first, 0), "history_unavailable")
+}
+
+func TestReorgReturnsIncludedTransfersAndFinalitySupersedes(t *testing.T) {
+	f := newFixture(t, 100)
+	held, competing := f.genesis.SignSequence(f.random, 1, 1, 1), f.genesis.SignSequence(f.random, 1)
+	f.checkSubmit(held, "pending pending pending")
+	f.include(pick(held, 0, 1), true)
+	f.checkStatuses(slices.Concat(held, competing), "included included pending transfer_not_found")
+	f.checkQueued(1)
+	f.setHead(f.genesis, false, nil)
+	f.checkQueued(3)
+	branch := f.include(competing, true)
+	f.checkQueued(0)
+	f.checkStatuses(held, "pending pending pending")
+	f.current.Finalized = branch.State
+	f.checkStatuses(slices.Concat(held, competing), "superseded superseded superseded final")
+}
+
+func TestTransferAfterAnOrphanedForeignOneIsQueuedAgain(t *testing.T) {
+	for _, isSubmitted := range []bool{false, true} {
+		f := newFixture(t, 100)
+		transfers := f.genesis.SignSequence(f.random, 2, 2)
+		f.include(pick(transfers, 0), true)
+		f.checkSubmit(pick(transfers, 1), "pending")
+		f.setHead(f.genesis, false, nil)
+		f.checkQueued(0)
+		if isSubmitted {
+			f.checkSubmit(pick(transfers, 0), "pending")
+			f.checkQueued(2)
+		} else {
+			f.include(pick(transfers, 0), true)
+			f.checkQueued(1)
+		}
+	}
+}
+
+func TestKeyRotationMakesTransfersStaleUntilSignedAgain(t *testing.T) {
+	f := newFixture(t, 100)
+	transfer := types.Transfer{Sender: 1, Amount: 5}
+	f.checkSubmit(f.genesis.SignTransfer(transfer)[:], "pending")
+	rotated := f.genesis.Fork()
+	rotation := rotated.SignOperation(types.KindRotateAccountKey, 1, &types.RotateAccountKey{Account: 1, PublicKey: rotated.NewKey("next")})
+	rotated.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)
+	f.setHead(rotated, true, nil)
+	f.checkQueued(0)
+	f.checkStatuses(rotated.SignTransfer(transfer)[:], "stale")
+	f.checkSubmit(rotated.SignTransfer(transfer)[:], "pending")
+	f.setHead(f.genesis, false, nil)
+	if selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false }); !slices.Equal(selected, f.genesis.SignTransfer(transfer)[:]) {
+		t.Fatalf("selected=%x, expected the transfer under the restored key", selected)
+	}
+}
+
+func TestOverflowAfterAReorgDrainsFromDisk(t *testing.T) {
+	f := newFixture(t, 4)
+	transfers := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{3}, 7)...)
+	f.include(pick(transfers, 0, 1, 2, 3, 4, 5), true)
+	f.checkSubmit(transfers, "included included included included included included pending")
+	f.setHead(f.genesis, false, nil)
+	f.checkQueued(4)
+	f.checkSubmit(pick(transfers, 6), "pending")
+	f.include(pick(transfers, 0, 1, 2, 3), true)
+	f.checkQueued(3)
+}
+
+func TestSelectionSharesABlockAmongMembers(t *testing.T) {
+	f := newFixture(t, 100)
+	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 0, 0, 0, 0, 0, 0, 0, 4), strings.TrimSpace(strings.Repeat("pending ", 9)))
+	forwarded := f.genesis.SignSequence(f.random, 1, 1, 2, 2, 2, 3)
+	forwarded.Get(5).GetSignature()[0]++
+	batch := NewBatch(f.network, f.FilterForwarded(pick(forwarded, 1, 0, 2, 4, 5), 1, 8))
+	f.ScheduleChecks(batch, f.current.Head, f.current.Head)
+	batch.Verify()
+	f.AddCandidates(f.current.Head, batch, 1)
+	selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false })
+	var senders []uint64
+	for index := range selected.Len() {
+		senders = append(senders, selected.Get(index).GetSender())
+	}
+	if actual, expected := fmt.Sprint(senders), "[1 2 0 1 4 0 0 0]"; actual != expected {
+		t.Errorf("senders=%s, expected %s (FORWARD-5)", actual, expected)
+	}
+	plan := f.UpdatePlan(nil, 1, testchain.MemberCount, false)
+	if resumed := f.UpdatePlan(plan, 2, testchain.MemberCount, true); plan.Transfers.Len() != 8 || resumed.Transfers.Len() != 1 {
+		t.Errorf("plans have %d and %d transfers, expected 8 and 1 (FORWARD-3)", plan.Transfers.Len(), resumed.Transfers.Len())
+	}
+}

@@ -1,0 +1,240 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/store"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// nowMs is late enough that no block of these tests is in the future.
+const nowMs = 1 << 40
+
+// fixture is a chain on a real store.
+type fixture struct {
+	*chain.Chain
+	t         testing.TB
+	store     *store.Store
+	directory string
+	random    *rand.Rand
+}
+
+func newFixture(t testing.TB, builder *testchain.Builder) *fixture {
+	f := &fixture{t: t, directory: t.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
+	genesisState, block := builder.BuildGenesis()
+	var err error
+	f.store, err = store.Open(f.directory)
+	testchain.Check(t, err)
+	t.Cleanup(func() { _ = f.store.Close() })
+	testchain.Check(t, f.store.SetIdentity(&store.Identity{Config: builder.Verifier.Config, Header: block.Header, Set: genesisState.Core.Sets.Active}))
+	f.Chain, err = chain.NewAtGenesis(chain.Parameters{
+		Verifier: committee.NewVerifier(builder.Verifier.Network), GenesisSet: genesisState.Core.Sets.Active, Store: f.store, ComputeRoot: (*state.State).ComputeRoot,
+	}, genesisState, block)
+	testchain.Check(t, err)
+	return f
+}
+
+func (f *fixture) extend(builder *testchain.Builder, count int, isCertified bool) (blocks []*types.SignedBlock) {
+	for range count {
+		blocks = append(blocks, builder.ExtendRandomly(f.random, 1+f.random.Uint64N(5)/4, 5, isCertified))
+		testchain.Check(f.t, f.Import(blocks[len(blocks)-1], nowMs))
+	}
+	return blocks
+}
+
+// crash drops what is not committed, lets damage change the files, and restores the chain.
+func (f *fixture) crash(damage func()) (err error) {
+	testchain.Check(f.t, f.store.Crash())
+	damage()
+	if f.store, err = store.Open(f.directory); err != nil {
+		return err
+	}
+	parameters := f.Parameters
+	parameters.Store, parameters.ComputeRoot = f.store, (*state.State).ComputeRoot
+	f.Chain, err = chain.Restore(parameters, f.store)
+	return err
+}
+
+func (f *fixture) getReader() history.Reader {
+	return history.Reader{View: f.GetView(), Store: f.store, Config: &f.Verifier.Config}
+}
+
+func (f *fixture) checkHead(expected *types.SignedBlock) {
+	f.t.Helper()
+	if head := f.GetHead().Header; head != expected.Header || ssz.ComputeRoot(f.GetHeadState().GetView()) != head.StateRoot {
+		f.t.Fatalf("head slot=%d, expected the block at slot=%d with its state", head.Slot, expected.Header.Slot)
+	}
+	if root := ssz.ComputeRoot(f.GetFinalizedState().GetView()); root != f.GetFinalized().Header.StateRoot {
+		f.t.Fatalf("finalized state_root=%x, expected %x", root, f.GetFinalized().Header.StateRoot)
+	}
+}
+
+// checkIndexed checks that the head's chain has, or lacks, the history of every transfer in blocks.
+func (f *fixture) checkIndexed(blocks []*types.SignedBlock, isExpected bool) {
+	f.t.Helper()
+	for _, block := range blocks {
+		var positions []types.Position
+		for index := range block.Body.Transfers.Len() {
+			positions = append(positions, block.Body.Transfers.Get(index).GetPosition())
+		}
+		found, err := f.getReader().FindTransfers(positions)
+		testchain.Check(f.t, err)
+		for index, position := range positions {
+			if actual := found[position]; (actual != nil) != isExpected || isExpected && (actual.BlockRoot != block.Header.ComputeRoot() || actual.Index != index) {
+				f.t.Fatalf("slot=%d, index=%d: inclusion=%v, expected found=%t", block.Header.Slot, index, actual, isExpected)
+			}
+		}
+	}
+}
+
+func (f *fixture) truncate(pattern string, removedBytes int64) {
+	paths, _ := filepath.Glob(filepath.Join(f.directory, pattern))
+	if len(paths) == 0 {
+		f.t.Fatalf("no file matches %s", pattern)
+	}
+	for _, path := range paths {
+		information, err := os.Stat(path)
+		testchain.Check(f.t, errors.Join(err, os.Truncate(path, information.Size()-removedBytes)))
+	}
+}
+
+func TestDeepReorgAndRestartInAStall(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	common := f.extend(builder, 20, true)
+	other := builder.Fork()
+	f.extend(builder, 150, false)
+	winning := f.extend(other, 151, false)
+	f.checkHead(other.Block)
+	testchain.Check(t, errors.Join(f.store.FlushIndex(), f.store.Sync()))
+	f.checkIndexed(slices.Concat(common, winning), true)
+	testchain.Check(t, f.crash(func() {}))
+	f.checkHead(other.Block)
+	winning = append(winning, f.extend(other, 6, true)...)
+	if height := f.GetFinalized().Header.Height; height < 171 {
+		t.Fatalf("finalized height=%d, expected the whole backlog of 171 blocks", height)
+	}
+	f.checkHead(other.Block)
+	f.checkIndexed(slices.Concat(common, winning), true)
+}
+
+func TestFinalitySurvivesACrashThatLosesTheNewestSnapshot(t *testing.T) {
+	for _, slotsPerCheckpoint := range []uint64{1, 8} {
+		builder := testchain.New(t, 50, slotsPerCheckpoint, 100)
+		f := newFixture(t, builder)
+		blocks := f.extend(builder, 30, true)
+		before := f.GetView()
+		testchain.Check(t, f.crash(func() { f.truncate(fmt.Sprint("states/checkpoint-", before.Checkpoint.Slot), 100) }))
+		if after := f.GetView(); after.GetFinalized().Root != before.GetFinalized().Root || after.Checkpoint != before.Checkpoint {
+			t.Fatalf("finalized slot=%d, expected %d with the same checkpoint", after.GetFinalized().Header.Slot, before.GetFinalized().Header.Slot)
+		}
+		anchor, err := f.getReader().GetAnchor()
+		sets := f.GetSetHistory()
+		testchain.Check(t, errors.Join(err, sets.VerifyAnchor(anchor)))
+		f.checkIndexed(blocks[:before.GetFinalized().Header.Height], true)
+	}
+}
+
+func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	blocks := f.extend(builder, 5, false)
+	testchain.Check(t, f.store.Sync())
+	testchain.Check(t, f.crash(func() { f.truncate("blocks/*.log", 1) }))
+	f.checkHead(blocks[3])
+
+	wrong := blocks[4]
+	wrong.Header.StateRoot[0]++
+	builder.SignHeader(wrong)
+	f.ComputeRoot = func(*state.State) types.Root { return wrong.Header.StateRoot }
+	testchain.Check(t, errors.Join(f.Import(wrong, nowMs), f.store.Sync(), f.crash(func() {})))
+	f.checkHead(blocks[3])
+}
+
+func TestRestoreFailsWithoutAUsableState(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	f.extend(builder, 20, true)
+	if err := f.crash(func() { f.truncate("states/*", 1) }); err == nil {
+		t.Fatal("Restore succeeded, expected an error")
+	}
+}
+
+func TestJumpBackfillAndRetention(t *testing.T) {
+	builder := testchain.New(t, 50, 1, 100)
+	server, joiner := newFixture(t, builder), newFixture(t, builder)
+	blocks := server.extend(builder, 40, true)
+	anchor, err := server.getReader().GetAnchor()
+	testchain.Check(t, err)
+	header := anchor.GetAnchorHeader()
+	anchorState, err := server.store.LoadState(header.StateRoot)
+	testchain.Check(t, err)
+	if hasJumped, err := joiner.Jump(&anchor.Record, blocks[header.Height-1], anchorState); !hasJumped || err != nil {
+		t.Fatalf("jumped=%t, error=%v, expected a jump", hasJumped, err)
+	}
+	testchain.Check(t, joiner.crash(func() {}))
+	for _, block := range blocks[header.Height:] {
+		testchain.Check(t, joiner.Import(block, nowMs))
+	}
+	joiner.checkHead(builder.Block)
+	older := blocks[:header.Height-1]
+	joiner.checkIndexed(older, false)
+	if _, err := joiner.getReader().GetCheckpoint(1); !errors.Is(err, history.ErrUnavailable) {
+		t.Fatalf("checkpoint error=%v, expected %v", err, history.ErrUnavailable)
+	}
+	for index, block := range slices.Backward(older) {
+		testchain.Check(t, joiner.store.PutAncestor(blocks[index+1].Header.ComputeRoot(), block))
+	}
+	joiner.checkIndexed(blocks, true)
+	if slot := joiner.store.GetEarliestSlot(); slot != 0 {
+		t.Fatalf("earliest slot=%d after the backfill, expected 0", slot)
+	}
+
+	testchain.Check(t, errors.Join(server.store.Prune(blocks[10].Header.Slot), server.crash(func() {})))
+	server.checkIndexed(blocks[:10], false)
+	server.checkIndexed(blocks[10:server.GetHead().Header.Height], true)
+	if _, err := server.getReader().GetHeaders(1, types.MaxSlot, 64); !errors.Is(err, history.ErrUnavailable) || server.store.GetEarliestSlot() != blocks[10].Header.Slot {
+		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d", err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Slot)
+	}
+}
+
+func TestDirectoryIsLocked(t *testing.T) {
+	if _, err := store.Open(newFixture(t, testchain.New(t, 1, 1, 1)).directory); err == nil {
+		t.Fatal("a second Open succeeded, expected an error")
+	}
+}
+
+// BenchmarkImport times decoding, the whole transition with no cached signature, the index and the
+// fsync, for new blocks of 20,000 Zipf transfers among 100,000 accounts. Run it with -cpu 1.
+func BenchmarkImport(b *testing.B) {
+	const transferCount = 20_000
+	builder := testchain.New(b, 100_000, 8, transferCount)
+	f := newFixture(b, builder)
+	var elapsed time.Duration
+	for b.Loop() {
+		b.StopTimer()
+		data := ssz.Encode(builder.ExtendRandomly(f.random, 1, transferCount, true))
+		b.StartTimer()
+		start := time.Now()
+		block, err := types.Decode[types.SignedBlock](data)
+		testchain.Check(b, err)
+		testchain.Check(b, errors.Join(f.Import(block, nowMs), f.store.FlushIndex(), f.store.Sync()))
+		f.TakeEvents()
+		elapsed += time.Since(start)
+	}
+	f.checkHead(builder.Block)
+	b.ReportMetric(float64(elapsed.Microseconds())/float64(b.N*transferCount), "us/transfer")
+}

@@ -1,0 +1,194 @@
+// Package testchain builds correctly signed chains for tests and benchmarks.
+package testchain
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	blst "github.com/supranational/blst/bindings/go"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/bls"
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Sizes of every test network. Each member has one group.
+const (
+	MemberCount    = 4
+	InitialBalance = 1_000_000
+)
+
+// Check fails the test if err is not nil.
+func Check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Builder extends one branch.
+type Builder struct {
+	Verifier *committee.Verifier
+	State    *state.State
+	Block    *types.SignedBlock
+
+	t       testing.TB
+	genesis *types.Genesis
+	keys    map[types.EdKey]ed25519.PrivateKey
+	groups  []*blst.SecretKey
+}
+
+// NewKey returns the key that name determines.
+func (b *Builder) NewKey(name string) types.EdKey {
+	secret := ed25519.NewKeyFromSeed(fmt.Appendf(nil, "%32s", name))
+	key := types.EdKey(secret[ed25519.SeedSize:])
+	b.keys[key] = secret
+	return key
+}
+
+// New returns a builder at the genesis of a network with 8-slot epochs.
+func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64) *Builder {
+	b := &Builder{t: t, keys: map[types.EdKey]ed25519.PrivateKey{}, genesis: &types.Genesis{Config: types.Config{
+		GenesisTime: 1000, SlotDurationMs: 1000, SlotsPerEpoch: 8, SlotsPerCheckpoint: slotsPerCheckpoint, MaxTransfersPerBlock: maxTransfers, VoteSubnetCount: 2, IsDevelopment: true,
+	}}}
+	for member := range uint64(MemberCount) {
+		secret := blst.KeyGen(fmt.Appendf(nil, "group %32d", member))
+		key := types.BLSKey(new(bls.PublicKey).From(secret).Compress())
+		b.groups = append(b.groups, secret)
+		b.genesis.Members = append(b.genesis.Members, types.GenesisMember{PublicKey: b.NewKey(fmt.Sprint("member ", member))})
+		b.genesis.Groups = append(b.genesis.Groups, types.GenesisGroup{Member: member, PublicKey: key, ValidatorCount: 1})
+		b.genesis.Validators = append(b.genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
+	}
+	for index := range uint64(accountCount) {
+		b.genesis.Accounts = append(b.genesis.Accounts, types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount})
+	}
+	b.State, b.Block = b.BuildGenesis()
+	b.Verifier = committee.NewVerifier(types.NewNetwork(b.genesis.Config, b.Block.Header.ComputeRoot()))
+	return b
+}
+
+// BuildGenesis returns a new copy of the genesis state and block.
+func (b *Builder) BuildGenesis() (*state.State, *types.SignedBlock) {
+	genesisState, block, err := state.BuildGenesis(b.genesis)
+	Check(b.t, err)
+	return genesisState, block
+}
+
+// Fork returns an independent builder at the same block.
+func (b *Builder) Fork() *Builder {
+	forked := *b
+	forked.State = b.State.Clone()
+	return &forked
+}
+
+func (b *Builder) signAsGroup(groupID uint64, domain types.Domain, pointer any) *bls.Signature {
+	root := domain.ComputeSigningRoot(pointer)
+	return new(bls.Signature).Sign(b.groups[groupID], root[:], []byte(bls.SignatureTag))
+}
+
+// SignVote returns a group's vote for the latest block.
+func (b *Builder) SignVote(groupID uint64, commit bool) *types.SignedVote {
+	header := &b.Block.Header
+	vote := types.Vote{Data: types.VoteData{Slot: header.Slot, BlockRoot: header.ComputeRoot(), Source: b.State.Core.Justified, SetsRoot: header.SetsRoot}, Commit: commit}
+	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: types.BLSSignature(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Compress())}
+}
+
+// Certify returns the commit votes of the whole committee for the latest block.
+func (b *Builder) Certify() []types.Certificate {
+	if b.Block.Header.Height == 0 {
+		return nil
+	}
+	voters := b.State.GetCommittee()
+	certificate := types.Certificate{Commit: voters.NewEmptyAggregate(), Plain: voters.NewEmptyAggregate()}
+	var signatures []bls.Signature
+	for index, entry := range voters.Entries {
+		vote := b.SignVote(entry.GroupID, true)
+		certificate.Data, signatures = vote.Vote.Data, append(signatures, *b.Verifier.GetSignature(&vote.Signature))
+		certificate.Commit.Bits.Set(index)
+	}
+	certificate.Commit.Signature = types.BLSSignature(bls.SumSignatures(signatures).Compress())
+	return []types.Certificate{certificate}
+}
+
+// SignTransfer signs with the sender's current key.
+func (b *Builder) SignTransfer(transfer types.Transfer) *types.TransferRecord {
+	root := b.Verifier.TransferDomain.ComputeSigningRoot(&transfer)
+	signature := ed25519.Sign(b.keys[*b.State.GetAccount(transfer.Sender).GetKey()], root[:])
+	return (*types.TransferRecord)(ssz.Encode(&types.SignedTransfer{Transfer: transfer, Signature: types.EdSignature(signature)}))
+}
+
+// SignSequence returns one transfer for each of senders, continuing the current accounts. Amounts
+// and recipients are random, so some transfers are unfunded, expired or have no recipient.
+func (b *Builder) SignSequence(random *rand.Rand, senders ...uint64) (transfers types.Transfers) {
+	latest := map[uint64]*types.TransferRecord{}
+	for _, sender := range senders {
+		account := b.State.GetAccount(sender)
+		transfer := types.Transfer{
+			Sender: sender, Recipient: random.Uint64N(b.State.GetAccountCount()), Amount: random.Uint64N(InitialBalance >> random.IntN(20)),
+			Nonce: account.GetNonce(), PreviousHash: account.GetPreviousHash(), ExpirySlot: types.MaxSlot * min(1, random.Uint64N(50)),
+		}
+		if previous := latest[sender]; previous != nil {
+			hash := previous.ComputeHash()
+			transfer.Nonce, transfer.PreviousHash = previous.GetNonce()+1, [8]byte(hash[:])
+		}
+		latest[sender] = b.SignTransfer(transfer)
+		transfers = append(transfers, latest[sender][:]...)
+	}
+	return transfers
+}
+
+// DrawSenders returns count Zipf(1.1)-distributed accounts.
+func (b *Builder) DrawSenders(random *rand.Rand, count int) []uint64 {
+	zipf, senders := rand.NewZipf(random, 1.1, 1, uint64(len(b.genesis.Accounts)-1)), make([]uint64, count)
+	for index := range senders {
+		senders[index] = zipf.Uint64()
+	}
+	return senders
+}
+
+// SignOperation returns an operation with its next nonce and the approvals that its kind needs.
+func (b *Builder) SignOperation(kind uint8, member uint64, payload any) types.SignedOperation {
+	signed := types.SignedOperation{Operation: types.Operation{Kind: kind, Member: member, ExpirySlot: types.MaxSlot, Payload: ssz.Encode(payload)}}
+	var err error
+	signed.Operation.Nonce, err = state.GetOperationNonce(&b.State.Core, &signed.Operation)
+	Check(b.t, err)
+	root := b.Verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
+	for index, approver := range b.State.Core.Members {
+		if signed.Operation.IsConsortium() || uint64(index) == member {
+			signed.Approvals = append(signed.Approvals, types.Approval{Member: uint64(index), Signature: types.EdSignature(ed25519.Sign(b.keys[approver.PublicKey], root[:]))})
+		}
+	}
+	return signed
+}
+
+// SignHeader sets a block's signature.
+func (b *Builder) SignHeader(block *types.SignedBlock) {
+	block.Signature = types.BLSSignature(b.signAsGroup(block.Header.Proposer, b.Verifier.BlockDomain, &block.Header).Compress())
+}
+
+// Extend appends a block gap slots after the latest one and returns a copy as a node would receive it.
+func (b *Builder) Extend(gap uint64, candidates state.Candidates, transfers types.Transfers) *types.SignedBlock {
+	candidates.SelectTransfers = func(*state.State) types.Transfers { return append(types.Transfers(nil), transfers...) }
+	block := b.State.BuildBlock(b.Verifier, b.Block.Header.ComputeRoot(), b.Block.Header.Slot+gap, &candidates, (*state.State).ComputeRoot)
+	b.SignHeader(block)
+	_, err := b.State.ApplyBlock(b.Verifier, block, state.Options{SkipSignatures: true})
+	Check(b.t, err)
+	b.Block = block
+	received, err := types.Decode[types.SignedBlock](ssz.Encode(block))
+	Check(b.t, err)
+	return received
+}
+
+// ExtendRandomly appends a block with transferCount random transfers, and with a certificate for its
+// parent if isCertified.
+func (b *Builder) ExtendRandomly(random *rand.Rand, gap uint64, transferCount int, isCertified bool) *types.SignedBlock {
+	var candidates state.Candidates
+	if isCertified {
+		candidates.Certificates = b.Certify()
+	}
+	return b.Extend(gap, candidates, b.SignSequence(random, b.DrawSenders(random, transferCount)...))
+}

@@ -1,0 +1,33 @@
+package wire
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+func TestOversizedFrameIsRefusedBeforeItsPayload(t *testing.T) {
+	header := NewFrame(KindStatus, make([]byte, DefaultFrameLimit))[:frameHeaderSize]
+	if _, _, err := ReadFrame(bytes.NewReader(header), GetDefaultLimit); types.GetCode(err) != "malformed" {
+		t.Errorf("error=%v, expected the code malformed", err)
+	}
+}
+
+func TestGoodbyeNamesTheFirstDifference(t *testing.T) {
+	network := types.NewNetwork(types.Config{SlotsPerEpoch: 32}, types.Root{1})
+	goodbye := CheckNetwork(network, &Hello{Config: types.Config{SlotsPerEpoch: 8}})
+	if expected := "slots_per_epoch=8, expected 32"; goodbye == nil || !strings.Contains(string(goodbye.Message), expected) {
+		t.Errorf("goodbye=%v, expected %q", goodbye, expected)
+	}
+}
+
+func FuzzReadFrame(f *testing.F) {
+	f.Add(EncodeFrame(KindStatus, &Status{}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if kind, payload, err := ReadFrame(bytes.NewReader(data), GetDefaultLimit); err == nil && !bytes.HasPrefix(data, NewFrame(kind, payload)) {
+			t.Fatalf("the frame of kind=%d is not a prefix of %x", kind, data)
+		}
+	})
+}
