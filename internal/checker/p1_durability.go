@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"sort"
+
 	"puddlewick.example/puddlewick/internal/history"
 	"puddlewick.example/puddlewick/reference/types"
 )
@@ -44,7 +46,7 @@ func getOr[K comparable, V any](values map[K]V, key K, fallback V) V {
 // node with an intact disk goes back on one (FC-FINAL-3, NODE-STORE-2), and at the end every node has them all.
 func (a *audit) checkDurability() {
 	a.finalityTimes = newTimes(len(a.finalized))
-	highest := make([]finalityClaim, len(a.Manifest.Nodes))
+	rises := make([][]finalityClaim, len(a.Manifest.Nodes))
 	var drainedSlot uint64
 	for claim := range a.getFinalityClaims {
 		a.count(P1)
@@ -56,15 +58,7 @@ func (a *audit) checkDurability() {
 		if claim.TimeMs <= a.Manifest.DrainedMs {
 			drainedSlot = max(drainedSlot, claim.Slot)
 		}
-		previous := &highest[claim.Node]
-		isCurrent := claim.Kind == history.KindProbe && claim.Root == types.Root{}
-		switch {
-		case claim.height > previous.height, isCurrent && a.hasLostData(claim.Node, history.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs):
-			*previous = claim
-		case isCurrent && claim.height < previous.height && claim.StartMs > previous.TimeMs+eventGraceMs:
-			a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)", a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
-			*previous = claim
-		}
+		rises[claim.Node] = a.checkProgress(rises[claim.Node], claim)
 	}
 	propagateToAncestors(a.finalityTimes)
 	for node, last := range a.getLastProbes() {
@@ -75,6 +69,24 @@ func (a *audit) checkDurability() {
 	for _, fault := range a.Manifest.Faults {
 		a.markExercised(P1, len(a.finalized) > 1 && a.finalityTimes[1] < fault.StartMs)
 	}
+}
+
+// checkProgress compares a probe's finalized slot with the highest claim that its node had made
+// before the probe was sent. rises has the node's claims that exceeded all before them, and is returned with claim's effect.
+func (a *audit) checkProgress(rises []finalityClaim, claim finalityClaim) []finalityClaim {
+	if claim.Kind == history.KindProbe && claim.Root == (types.Root{}) {
+		count := sort.Search(len(rises), func(index int) bool { return rises[index].TimeMs+eventGraceMs >= claim.StartMs })
+		if count > 0 && claim.height < rises[count-1].height {
+			if previous := rises[count-1]; !a.hasLostData(claim.Node, history.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs) {
+				a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)", a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
+			}
+			rises = nil
+		}
+	}
+	if len(rises) == 0 || claim.height > rises[len(rises)-1].height {
+		rises = append(rises, claim)
+	}
+	return rises
 }
 
 func newTimes(count int) []int64 {

@@ -1,0 +1,31 @@
+# The history checker
+
+**Problem.** A bank must be able to see that P1 to P5 held in a run. The nodes are the parties under test, so the checker can take no node's word for anything, and a checker that cannot fail is worse than none.
+
+## What counts as ground truth
+
+| Option | Outcome |
+|---|---|
+| Compare the nodes with each other | Not chosen: a bug that all clients share passes, and so does a quorum that fakes finality |
+| Replay the finalized chain with the reference, and compare every observation with it | Chosen for P1, P2, results and balances. 190 blocks over 100,000 accounts with 86,000 transfers took 35 s (50 CPU-s) on a machine at load 45. The reference hashes the whole state for each block, so the time follows the number of blocks |
+| Take the signature logs as the record of what was signed | Chosen for P3 and P5. A log can be incomplete, so every signature in a finalized block must be in one, every block that a node mentions too, and all logged signatures must verify. Those of one vote are verified as their sum |
+
+## P5 twice
+
+The obvious test derives the reachable stake from the injected faults, and demands that finality stops. It needs exact fault times, which a network on other hosts does not have, and it says nothing outside the stalls. The second test computes from the logs when a quorum had first released commit votes for each block, and demands that no label came earlier. It covers every label of every run, and is the only one used on other hosts. The first stays because it does not trust the logs' times.
+
+## Observations race with each other
+
+Each of these would have been a false alarm, and shaped the recording:
+
+- A node can become ready between the sync query and the head query. The recorder reads the state again after any answer that a syncing node must not give.
+- An event can arrive before a query that was sent earlier is answered. Every probe has both of its times, and a regression counts only if the request left after the higher value had arrived.
+- A signer under a clock fault logs a skewed time. Near such a fault its signatures get a time interval, and a check uses the end that favours the node.
+- A fault's recorded time is inside its real one for an outage, where the checker relies on the effect, and around it for equivocation and data loss, where it relies on the absence of the effect.
+- "Within two slots of the head" has no meaning against the clock when proposers are down, or against a branch that the node cannot reach. It is tested against the median head of the ready nodes on the same side, at the last time when the node was not ready.
+
+## Can it fail?
+
+The tests load the history of a real run, change one thing in it, and expect the right check to fail with the right message. The first run of these tests caught all but one. The miss was the test's: it set the finalized slot of all of a node's probes to zero, and the twenty listed violations were all regressions, which hid the expected one.
+
+A second recording then exposed a real gap. P1 kept only each node's highest claim. When a restarted node's event for a new finalized block arrived just before the planted regression, that claim was too recent to count, and the older ones were forgotten. The check now compares with the highest claim made before the request left.
