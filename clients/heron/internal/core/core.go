@@ -5,6 +5,7 @@ package core
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -31,8 +32,8 @@ type Environment interface {
 	OnFailedBlock()
 	// OnStateChange follows each change of the sync state.
 	OnStateChange()
-	// OnMessage follows each accepted gossip message. origin is what the caller of Submit passed, or nil.
-	OnMessage(topic string, message *gossip.Message, origin any)
+	// OnMessage follows each accepted gossip message.
+	OnMessage(topic string, message *gossip.Message)
 }
 
 // Options configures New.
@@ -41,6 +42,8 @@ type Options struct {
 	Environment   Environment
 	NodeKey       types.EdKey
 	PoolTransfers int
+	// IsCensored, if set, names the members whose transfers a proposal leaves out (faults.md).
+	IsCensored func(member uint64) bool
 }
 
 // Core is safe for concurrent use.
@@ -51,8 +54,10 @@ type Core struct {
 	Pool    *pool.Pool
 	Sync    *syncer.Machine
 	Fetcher *syncer.Fetcher
+	Signers SignerHub
 
 	environment Environment
+	isCensored  func(member uint64) bool
 	holding     holdingArea
 }
 
@@ -63,10 +68,14 @@ func New(options Options) *Core {
 	c.Gossip = gossip.NewValidator(votes.NewPool(votes.Options{Chain: c.Chain, IsAggregator: true, DefaultTurn: votes.MaxSignerTurn + uint64(options.NodeKey[0]%8)}))
 	c.Sync = syncer.NewMachine(syncer.Options{Chain: c.Chain, ArePeersConfigured: environment.ArePeersConfigured, OnStateChange: environment.OnStateChange})
 	c.Fetcher = syncer.NewFetcher(c.Sync, environment)
+	c.Signers.core, c.Signers.subnetExpiries, c.isCensored = c, map[uint64]time.Duration{}, options.IsCensored
 	c.holding.limitBytes = max(8<<20, 2*c.Config.MaxBlockBytes())
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: func(previous, current *chain.View, imported *chain.Import) {
 			c.Gossip.Operations.Prune()
+			if imported != nil {
+				c.Signers.queueOffer(imported)
+			}
 			environment.OnChainChange(previous, current, imported)
 		},
 		OnProof: c.Sync.NoteProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.SetDiverged, ListUnverified: c.Pool.ListUnverified,
@@ -123,8 +132,11 @@ func (c *Core) addRouteIfDiverged(data []byte) {
 	}
 }
 
-func (c *Core) finishAccepted(topic string, message *gossip.Message, origin any) {
-	c.environment.OnMessage(topic, message, origin)
+func (c *Core) finishAccepted(topic string, message *gossip.Message, origin *Signer) {
+	if message.Vote != nil {
+		c.Signers.reportVote(message.Vote, origin)
+	}
+	c.environment.OnMessage(topic, message)
 	if message.Evidence != nil {
 		c.Chain.Logger.Warn("found evidence of double signing", "topic", message.EvidenceTopic)
 		_ = c.Submit(message.EvidenceTopic, message.Evidence, nil) // Evidence against this group may be held already.
@@ -132,7 +144,7 @@ func (c *Core) finishAccepted(topic string, message *gossip.Message, origin any)
 }
 
 // Submit validates a message of this node or of one of its signers as gossip, and publishes it.
-func (c *Core) Submit(topic string, data []byte, origin any) error {
+func (c *Core) Submit(topic string, data []byte, origin *Signer) error {
 	message, err := c.Gossip.Validate(topic, data, c.Chain.Rules.BLS.VerifyChecks)
 	if message.Vote != nil {
 		c.Gossip.Votes.NoteSubmittedVote(message.Vote)
@@ -144,8 +156,8 @@ func (c *Core) Submit(topic string, data []byte, origin any) error {
 	return err
 }
 
-// SubmitBlock validates and publishes a signer's block. On success the caller calls ImportAccepted.
-func (c *Core) SubmitBlock(block *types.Block) error {
+// submitBlock validates and publishes a signer's block. On success the caller calls ImportAccepted.
+func (c *Core) submitBlock(block *types.Block) error {
 	message, err := c.Gossip.ValidateBlock(block)
 	if err == nil {
 		c.environment.Publish(gossip.TopicBlock, block.GetEncoding())
@@ -187,7 +199,7 @@ func (c *Core) RunSlotDuties() {
 func (c *Core) GetUsage() []bounded.Usage {
 	keyCacheBytes := c.Chain.Rules.GetKeyCacheBytes()
 	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(),
-		[]bounded.Usage{c.holding.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
+		[]bounded.Usage{c.holding.getUsage(), c.Signers.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
 }
 
 // IsAwaitingImport reports whether gossip has accepted a block that has not failed, so that its

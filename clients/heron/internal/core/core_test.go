@@ -3,7 +3,6 @@ package core
 import (
 	"context"
 	"slices"
-	"sync"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,7 +26,6 @@ type testNode struct {
 	peers   []*testNode
 	// corruptedKind is the kind of request whose responses this node damages.
 	corruptedKind byte
-	mutex         sync.Mutex
 	banned        []types.EdKey
 }
 
@@ -48,9 +46,13 @@ func (n *testNode) Request(_ context.Context, peer types.EdKey, kind byte, paylo
 	})
 }
 
+func (*testNode) RunParallel(workers []func()) {
+	for _, worker := range workers {
+		worker()
+	}
+}
+
 func (n *testNode) Ban(peer types.EdKey, _ error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	n.banned = append(n.banned, peer)
 }
 
@@ -59,7 +61,7 @@ func (*testNode) Publish(string, []byte)                          {}
 func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
 func (*testNode) OnFailedBlock()                                  {}
 func (*testNode) OnStateChange()                                  {}
-func (*testNode) OnMessage(string, *gossip.Message, any)          {}
+func (*testNode) OnMessage(string, *gossip.Message)               {}
 
 // runSlots receives the peers' statuses and runs all tasks, for slotCount slots.
 func (n *testNode) runSlots(slotCount int) {

@@ -17,8 +17,8 @@ const (
 	maxOfferAgeSlots  = 4
 )
 
-// BuildNodeStatus implements SERVE-1.
-func (c *Core) BuildNodeStatus(groupID uint64) *wire.NodeStatus {
+// buildNodeStatus implements SERVE-1.
+func (c *Core) buildNodeStatus(groupID uint64) *wire.NodeStatus {
 	syncState, view := c.Sync.GetState(), c.Chain.GetView()
 	status := &wire.NodeStatus{State: uint8(syncState), PeerClockMs: uint64(max(c.Sync.GetPeerClockMs(), 0)), Head: view.Head.Header}
 	clockSlot := uint64(max(c.Chain.GetClockSlot(), 0))
@@ -30,24 +30,23 @@ func (c *Core) BuildNodeStatus(groupID uint64) *wire.NodeStatus {
 	return status
 }
 
-// Offer is an offer and the committee whose groups get it.
-type Offer struct {
-	Message   wire.Offer
-	Committee *state.Committee
+// offer is an Offer and the committee whose groups get it.
+type offer struct {
+	message   wire.Offer
+	committee *state.Committee
 }
 
-// BuildOffer implements SERVE-2; it returns nil if the block is not offered. The caller syncs the
+// buildOffer implements SERVE-2; it returns nil if the block is not offered. The caller syncs the
 // store before it sends the offer.
-func (c *Core) BuildOffer(header *types.BlockHeader, postState *state.State) *Offer {
+func (c *Core) buildOffer(header *types.BlockHeader, postState *state.State) *offer {
 	if header.Slot == 0 || types.IsOlder(header.Slot, c.Chain.GetClockSlot(), maxOfferAgeSlots) || !c.IsReady() {
 		return nil
 	}
-	return &Offer{wire.Offer{Header: *header, Data: postState.GetVoteData(header.Root()), RecentRoots: postState.Core.RecentRoots}, postState.Committee}
+	return &offer{wire.Offer{Header: *header, Data: postState.GetVoteData(header.Root()), RecentRoots: postState.Core.RecentRoots}, postState.Committee}
 }
 
-// BuildBlock implements SERVE-4; it returns nil if there is no block. It leaves out the transfers
-// of the members for which isExcluded is true.
-func (c *Core) BuildBlock(slot, groupID uint64, isExcluded func(member uint64) bool) *types.Block {
+// buildBlock implements SERVE-4; it returns nil if there is no block.
+func (c *Core) buildBlock(slot, groupID uint64) *types.Block {
 	if clockSlot := c.Chain.GetClockSlot(); !c.IsReady() || slot >= types.MaxSlot || max(int64(slot)-clockSlot, clockSlot-int64(slot)) > 1 {
 		return nil
 	}
@@ -58,12 +57,12 @@ func (c *Core) BuildBlock(slot, groupID uint64, isExcluded func(member uint64) b
 	}
 	proposal := &transition.Proposal{Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
-	c.Pool.SelectTransfers(parentState, slot, isExcluded, proposal)
+	c.Pool.SelectTransfers(parentState, slot, c.isCensored, proposal)
 	return c.Chain.Build(parent, parentState, slot, proposal)
 }
 
-// ConfirmBlock implements SERVE-5, except for the wait for the parent.
-func (c *Core) ConfirmBlock(block *types.Block) (verdict uint8) {
+// confirmBlock implements SERVE-5, except for the wait for the parent.
+func (c *Core) confirmBlock(block *types.Block) (verdict uint8) {
 	if !c.IsReady() {
 		return wire.VerdictCannotTell
 	}
@@ -78,8 +77,8 @@ func (c *Core) ConfirmBlock(block *types.Block) (verdict uint8) {
 	}
 }
 
-// GetGroupSubnet returns the subnet of a group that the head state registers.
-func (c *Core) GetGroupSubnet(groupID uint64) (subnet uint64, isRegistered bool) {
+// getGroupSubnet returns the subnet of a group that the head state registers.
+func (c *Core) getGroupSubnet(groupID uint64) (subnet uint64, isRegistered bool) {
 	groups := c.Chain.GetView().HeadState.Core.Groups
 	if groupID >= uint64(len(groups)) {
 		return 0, false
@@ -88,8 +87,8 @@ func (c *Core) GetGroupSubnet(groupID uint64) (subnet uint64, isRegistered bool)
 }
 
 // SubmitVote implements SERVE-3 for a vote.
-func (c *Core) SubmitVote(vote *types.SignedVote, origin any) error {
-	subnet, _ := c.GetGroupSubnet(vote.GroupID)
+func (c *Core) SubmitVote(vote *types.SignedVote, origin *Signer) error {
+	subnet, _ := c.getGroupSubnet(vote.GroupID)
 	if committee := c.Chain.FindCommittee(vote.Vote.Data.SetsRoot); committee != nil {
 		if index, isFound := committee.FindGroup(vote.GroupID); isFound {
 			subnet = votes.GetSubnet(c.Config, committee.Entries[index].Member)

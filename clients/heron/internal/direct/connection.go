@@ -15,7 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -150,8 +149,4 @@ func (c *connection) readFrames(idleTimeout time.Duration, handle func(kind byte
 			return err
 		}
 	}
-}
-
-func newWrongKindError(kind byte) error {
-	return rule.NewError("DIRECT-2", "malformed", "frame kind=%d is not allowed here", kind)
 }

@@ -158,7 +158,9 @@ func (l *link) connectAndSend(ctx context.Context) error {
 	}); err != nil {
 		return err
 	}
-	go func() { cancel(c.readFrames(0, func(kind byte, _ []byte) error { return newWrongKindError(kind) })) }()
+	go func() {
+		cancel(c.readFrames(0, func(kind byte, _ []byte) error { return wire.NewWrongKindError(kind) }))
+	}()
 	var sentSlot uint64
 	var sentCount int
 	service.RunOnSignals(ctx, func() time.Duration {

@@ -31,7 +31,6 @@ const (
 // Server accepts direct connections.
 type Server struct {
 	*service.Context
-	Signers   *SignerHub
 	tlsConfig *tls.Config
 	listener  net.Listener
 
@@ -42,7 +41,7 @@ type Server struct {
 
 // Listen opens the direct port and sets Identity.DirectAddress.
 func Listen(shared *service.Context) (*Server, error) {
-	s := &Server{Context: shared, Signers: newSignerHub(shared), admitted: map[*connection]*wire.CredentialChecker{}}
+	s := &Server{Context: shared, admitted: map[*connection]*wire.CredentialChecker{}}
 	var err error
 	if s.tlsConfig, err = newTLSConfig(shared.Identity.PrivateKey); err != nil {
 		return nil, err
@@ -56,7 +55,6 @@ func Listen(shared *service.Context) (*Server, error) {
 
 // Run serves connections until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	go s.Signers.run(ctx)
 	go service.RunOnSignals(ctx, s.checkConnections, &s.Signals.Tick)
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 	handshakes := make(chan struct{}, maxHandshakes)
@@ -73,7 +71,7 @@ func (s *Server) Run(ctx context.Context) {
 			defer c.close()
 			err := s.admit(c)
 			if <-handshakes; err == nil {
-				err = s.serve(c)
+				err = s.serve(ctx, c)
 			}
 			s.Logger.Debug("a direct connection ended", "address", socket.RemoteAddr().String(), "error", err)
 		}()
@@ -112,18 +110,18 @@ func (s *Server) admit(c *connection) error {
 	return nil
 }
 
-func (s *Server) serve(c *connection) error {
+func (s *Server) serve(ctx context.Context, c *connection) error {
 	defer func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		delete(s.admitted, c)
 	}()
 	if c.hello.Credential.Credential.Role == wire.RoleSigner {
-		return s.Signers.serve(c)
+		return c.serveSigner(ctx)
 	}
 	return c.readFrames(s.Core.Config.Slots(forwardingIdleSlots), func(kind byte, payload []byte) error {
 		if kind != wire.KindTransferBatch {
-			return newWrongKindError(kind)
+			return wire.NewWrongKindError(kind)
 		}
 		return ssz.DecodeThen(payload, func(batch *wire.TransferBatch) error {
 			s.Core.Pool.ReceiveBatch(c.key, batch)

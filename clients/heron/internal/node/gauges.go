@@ -43,10 +43,10 @@ func (n *node) registerGauges() {
 	add("puddlewick_peer_clock_offset_seconds", "The peers' median clock minus the node's.", func() float64 {
 		return float64(c.Sync.GetPeerClockMs()-c.Chain.Clock.NowMs()) / 1000
 	})
-	add("puddlewick_signers", "Attached signers.", func() float64 { return float64(n.direct.Signers.GetCount()) })
+	add("puddlewick_signers", "Attached signers.", func() float64 { return float64(c.Signers.GetCount()) })
 	add("puddlewick_gossip_subscriptions", "Subscribed topics.", func() float64 { return float64(n.GetSubscriptionCount()) })
 	add("puddlewick_pending_transfers", "Queued transfers.", func() float64 { return float64(c.Pool.GetQueuedCount()) })
 	n.Metrics.AddUsage(func() []bounded.Usage {
-		return slices.Concat(c.GetUsage(), n.GetUsage(), n.api.GetUsage(), []bounded.Usage{n.direct.Signers.GetUsage()})
+		return slices.Concat(c.GetUsage(), n.GetUsage(), n.api.GetUsage())
 	})
 }

@@ -21,6 +21,7 @@ func (n *node) startLoops(ctx context.Context) {
 	go service.RunOnSignals(ctx, n.runClock)
 	go service.RunOnSignals(ctx, n.logProgress)
 	go service.RunOnSignals(ctx, n.publishAggregates, &signals.Votes)
+	go service.RunOnSignals(ctx, n.updateSigners, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
 	go service.RunOnSignals(ctx, n.newSlotDuties(), &signals.Tick)
 	go service.RunOnSignals(ctx, n.followChain, &signals.Chain)
 	go service.RunOnSignals(ctx, n.newMaintenance(), &signals.Chain)
@@ -50,6 +51,11 @@ func (n *node) logProgress() time.Duration {
 			"head_slot", n.Core.Chain.GetView().Head.Header.Slot, "clock_slot", n.Core.Chain.GetClockSlot(), "peers", len(n.ListPeers()))
 	}
 	return progressLogInterval
+}
+
+func (n *node) updateSigners() time.Duration {
+	n.Core.Signers.Update()
+	return 0
 }
 
 func (n *node) publishAggregates() time.Duration {

@@ -100,12 +100,12 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 	if n.direct, err = direct.Listen(shared); err != nil {
 		return nil, err
 	}
-	n.ListSignerSubnets, n.api = n.direct.Signers.ListSubnets, api.New(shared, n.Network)
+	n.api = api.New(shared, n.Network)
 	poolTransfers := int(flags.PoolTransfers)
 	if poolTransfers == 0 {
 		poolTransfers = max(200_000, 4*int(c.Rules.Config.MaxTransfersPerBlock))
 	}
-	shared.Core = core.New(core.Options{Chain: c, Environment: n, NodeKey: shared.Identity.PublicKey, PoolTransfers: poolTransfers})
+	shared.Core = core.New(core.Options{Chain: c, Environment: n, NodeKey: shared.Identity.PublicKey, PoolTransfers: poolTransfers, IsCensored: options.Faults.IsCensored})
 	return n, nil
 }
 
@@ -128,7 +128,6 @@ func serveProfiles(port uint16) error {
 // OnChainChange implements core.Environment.
 func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
-		n.direct.Signers.OfferImported(imported)
 		block := imported.Block
 		n.Metrics.ImportedBlocks.Inc()
 		n.Metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
@@ -156,10 +155,9 @@ func (n *node) OnFailedBlock() { n.Metrics.FailedBlocks.Inc() }
 func (n *node) OnStateChange() { n.Signals.State.Notify() }
 
 // OnMessage implements core.Environment.
-func (n *node) OnMessage(topic string, message *gossip.Message, origin any) {
+func (n *node) OnMessage(topic string, message *gossip.Message) {
 	switch {
 	case message.Vote != nil:
-		n.direct.Signers.ReportVote(message.Vote, origin)
 		n.Faults.OnVote(n.Core, message.Vote)
 		n.Signals.Votes.Notify()
 	case topic == gossip.TopicRoute:

@@ -94,7 +94,7 @@ func (d *discovery) takeCensus() *census {
 
 func (d *discovery) adjustPeers(ctx context.Context) {
 	c, target := d.takeCensus(), int(d.Flags.TargetPeers)
-	ownSubnet, signerSubnets := d.getSubnet(d.Identity.GetMember()), d.ListSignerSubnets()
+	ownSubnet, signerSubnets := d.getSubnet(d.Identity.GetMember()), d.Core.Signers.ListSubnets()
 	isInSubnet := func(subnet uint64) func(*bookEntry) bool {
 		return func(entry *bookEntry) bool { return entry.isMemberKnown && d.getSubnet(entry.Member) == subnet }
 	}

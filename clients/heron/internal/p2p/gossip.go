@@ -23,7 +23,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 )
 
 const (
@@ -132,18 +131,9 @@ func (g *gossipRouter) isGossipPeer(id peer.ID) bool {
 	return info.trust == trustAuthenticated && !info.isSurplus
 }
 
-// updateSubscriptions implements GOSSIP-3. A diverged node keeps what it has.
+// updateSubscriptions implements GOSSIP-3.
 func (g *gossipRouter) updateSubscriptions() time.Duration {
-	var names []string
-	switch g.Core.Sync.GetState() {
-	case syncer.Diverged:
-		return 0
-	case syncer.Ready:
-		names = gossip.ListGlobalTopics()
-		for _, subnet := range append(g.ListSignerSubnets(), g.getSubnet(g.Identity.GetMember())) {
-			names = append(names, gossip.GetVoteTopic(subnet))
-		}
-	}
+	names := g.Core.ListTopics(g.Identity.GetMember(), slices.Collect(maps.Keys(g.subscriptions)))
 	maps.DeleteFunc(g.subscriptions, func(name string, cancel pubsub.RelayCancelFunc) bool {
 		if !slices.Contains(names, name) {
 			cancel()

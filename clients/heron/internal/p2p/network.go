@@ -4,7 +4,6 @@ package p2p
 import (
 	"context"
 	"fmt"
-	"math"
 	"net"
 	"sync"
 	"time"
@@ -15,8 +14,8 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -24,15 +23,11 @@ import (
 const (
 	sessionProtocol = "/puddlewick/1/session"
 	requestProtocol = "/puddlewick/1/request"
-	// maxStatusesPerSlot paces the statuses that follow head changes (NET-STATUS-1).
-	maxStatusesPerSlot = 16
 )
 
 // Network is the peer port. It is safe for concurrent use.
 type Network struct {
 	*service.Context
-	// ListSignerSubnets returns the subnets of the groups whose signers use this node (GOSSIP-3).
-	ListSignerSubnets func() []uint64
 
 	host   host.Host
 	book   *addressBook
@@ -103,24 +98,15 @@ func (n *Network) Run(ctx context.Context) {
 
 // runStatusBroadcast implements NET-STATUS-1.
 func (n *Network) runStatusBroadcast(ctx context.Context) {
-	var sentAt time.Time
-	var sentHead types.Root
-	var sentState syncer.State
-	sentSlot := int64(math.MinInt64)
+	var pacer core.StatusPacer
 	service.RunOnSignals(ctx, func() time.Duration {
-		slot, tick := n.GetTick()
-		head, state := n.Core.Chain.GetView().Head.Root, n.Core.Sync.GetState()
-		if head == sentHead && state == sentState && (slot == sentSlot || 3*tick < 2*service.TicksPerSlot) {
-			return 0
+		isDue, wait := pacer.TakeDue(n.Core)
+		if isDue {
+			for _, s := range n.listSessions() {
+				s.requestStatus()
+			}
 		}
-		if wait := n.Core.Config.Slots(1)/maxStatusesPerSlot - time.Since(sentAt); wait > 0 {
-			return wait
-		}
-		sentAt, sentHead, sentState, sentSlot = time.Now(), head, state, slot
-		for _, s := range n.listSessions() {
-			s.requestStatus()
-		}
-		return 0
+		return wait
 	}, &n.Signals.Tick, &n.Signals.Chain, &n.Signals.State)
 }
 

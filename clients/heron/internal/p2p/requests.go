@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -57,6 +58,15 @@ func (n *Network) getResponseLimit(requestKind byte) int {
 		return wire.ChunkFrameLimit
 	}
 	return wire.DefaultFrameLimit
+}
+
+// RunParallel implements syncer.Network.
+func (*Network) RunParallel(workers []func()) {
+	var running sync.WaitGroup
+	for _, worker := range workers {
+		running.Go(worker)
+	}
+	running.Wait()
 }
 
 // Request implements syncer.Network.

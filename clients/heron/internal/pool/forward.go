@@ -111,7 +111,7 @@ func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next positio
 }
 
 // SelectTransfers implements FORWARD-5 and sets the proposal's transfers. It leaves out the
-// accounts of the members for which isExcluded is true.
+// accounts of the members for which isExcluded, if set, is true.
 func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func(member uint64) bool, proposal *transition.Proposal) {
 	limit := int(p.chain.Rules.Config.MaxTransfersPerBlock)
 	p.access(func(*chain.View) {
@@ -120,7 +120,7 @@ func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func
 		firstIndices := map[uint64]int{}
 		collect := func(sender uint64) {
 			account := parent.GetAccount(sender)
-			if _, isCollected := firstIndices[sender]; isCollected || account == nil || isExcluded(account.Member) {
+			if _, isCollected := firstIndices[sender]; isCollected || account == nil || isExcluded != nil && isExcluded(account.Member) {
 				return
 			}
 			q, list, firstIndex := p.queues[sender], p.candidates.lists[sender], len(available)

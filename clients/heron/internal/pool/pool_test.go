@@ -69,7 +69,7 @@ func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
 func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 	p.t.Helper()
 	var proposal transition.Proposal
-	if p.SelectTransfers(p.chain.GetView().HeadState, 0, func(uint64) bool { return false }, &proposal); !slices.Equal(proposal.Transfers, expected) {
+	if p.SelectTransfers(p.chain.GetView().HeadState, 0, nil, &proposal); !slices.Equal(proposal.Transfers, expected) {
 		p.t.Fatalf("selected %d transfers, expected %d others", len(proposal.Transfers), len(expected))
 	}
 }

@@ -23,6 +23,8 @@ type Network interface {
 	// wire.ErrUnavailable, os.ErrDeadlineExceeded for a timeout, and an error with rule.ErrReject
 	// for a malformed frame.
 	Request(ctx context.Context, peer types.EdKey, kind byte, payload []byte, handle func(data []byte) error) error
+	// RunParallel runs workers, which make requests, and returns when all have. A simulation runs them in turn.
+	RunParallel(workers []func())
 	// Ban adds the penalty of NET-SCORE-1 for an invalid response.
 	Ban(peer types.EdKey, cause error)
 }

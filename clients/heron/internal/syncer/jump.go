@@ -141,9 +141,9 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 			requests <- indices
 		}
 		close(requests)
-		var workers sync.WaitGroup
+		var workers []func()
 		for _, peer := range slices.Repeat(peers, chunkRequestsPerPeer) {
-			workers.Go(func() {
+			workers = append(workers, func() {
 				for indices := range requests {
 					if f.fetchChunks(ctx, peer, header.StateRoot, chunks, indices) != nil {
 						failedPeers.Store(peer, true)
@@ -152,7 +152,7 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 				}
 			})
 		}
-		workers.Wait()
+		f.network.RunParallel(workers)
 	}
 	return nil
 }

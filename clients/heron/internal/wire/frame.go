@@ -69,3 +69,8 @@ func WriteFrame(writer io.Writer, kind byte, payload []byte) error {
 
 // TruncateText cuts text to MaxTextBytes.
 func TruncateText(text string) []byte { return []byte(text[:min(len(text), MaxTextBytes)]) }
+
+// NewWrongKindError reports a known kind of frame from the wrong role or at the wrong time (DIRECT-2).
+func NewWrongKindError(kind byte) error {
+	return rule.NewError("DIRECT-2", "malformed", "frame kind=%d is not allowed here", kind)
+}

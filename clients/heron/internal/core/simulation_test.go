@@ -1,0 +1,326 @@
+package core
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+	"puddlewick.example/puddlewick/internal/simulation"
+)
+
+func TestSimulation(t *testing.T) {
+	simulation.Test(t, simulation.Options{NewNode: newSimulatedNode, NewDisk: func(string) (simulation.Disk, error) { return simulatedDisk{vfs.NewCrashableMem()}, nil }})
+}
+
+// simulatedDisk loses all unsynced data in half of the crashes, and random parts of it in the others.
+type simulatedDisk struct{ *vfs.MemFS }
+
+func (d simulatedDisk) Snapshot(random *rand.Rand) (simulation.Disk, error) {
+	return simulatedDisk{d.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(2), RNG: rand.New(rand.NewPCG(random.Uint64(), 0))})}, nil
+}
+
+// coroutine runs a loop that blocks on requests in lockstep with the simulator.
+type coroutine struct {
+	resume    func() (struct{}, bool)
+	stop      func()
+	suspend   func(struct{}) bool
+	isBlocked bool
+}
+
+type simulatedSigner struct {
+	*Signer
+	connection int
+	jobs       []*Job
+}
+
+// simulatedNode does for a Core what the packages node, p2p and direct do.
+type simulatedNode struct {
+	*Core
+	simulation.Environment
+	peers      []int
+	signers    []*simulatedSigner
+	pacer      StatusPacer
+	topics     []string
+	coroutines []*coroutine
+	running    *coroutine
+	isClosed   bool
+	// lastSlot is the slot of the last slot duties, and view the chain of the last maintenance.
+	lastSlot    int64
+	view        *chain.View
+	forwardSlot uint64
+	forwarded   []types.SignedTransfer
+}
+
+func newSimulatedNode(environment simulation.Environment) (simulation.Node, error) {
+	n := &simulatedNode{Environment: environment, view: new(chain.View)}
+	genesis, err := ssz.Decode[types.Genesis](environment.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	database, err := store.Open(store.Options{FS: environment.Disk.(simulatedDisk).MemFS, Directory: "/node", Fatal: func(err error) { panic(err) }})
+	if err != nil {
+		return nil, err
+	}
+	if database.GetNetwork() == nil {
+		genesisState, block, err := state.BuildGenesis(genesis)
+		if err != nil {
+			return nil, err
+		}
+		chain.Initialize(database, &genesis.Config, genesisState, block)
+	}
+	opened, err := chain.Open(chain.Options{Rules: transition.NewRules(genesis.Config, environment.GenesisRoot), Store: database, Clock: n, Logger: environment.Logger}, nil)
+	if err != nil {
+		return nil, err
+	}
+	n.Core = New(Options{Chain: opened, Environment: n, NodeKey: environment.Peers[environment.Index].PublicKey, PoolTransfers: 256})
+	n.addCoroutine(func() {
+		for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {
+			n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
+		}
+	})
+	attempt := 0
+	n.addCoroutine(func() {
+		attempt++
+		n.Fetcher.RunBackfill(context.Background(), attempt)
+	})
+	return n, nil
+}
+
+func (n *simulatedNode) addCoroutine(step func()) {
+	c := new(coroutine)
+	c.resume, c.stop = iter.Pull(func(yield func(struct{}) bool) {
+		c.suspend = yield
+		for step(); yield(struct{}{}); {
+			step()
+		}
+	})
+	n.coroutines = append(n.coroutines, c)
+}
+
+// runLoops does the work of a running node's goroutines.
+func (n *simulatedNode) runLoops() {
+	for _, c := range n.coroutines {
+		if n.running = c; !c.isBlocked {
+			c.resume()
+		}
+	}
+	for _, signer := range n.signers {
+		for ; len(signer.jobs) > 0 && signer.jobs[0].GetWait() <= 0; signer.jobs = signer.jobs[1:] {
+			signer.jobs[0].Run()
+		}
+	}
+	due, _ := n.Gossip.Votes.TakeDueAggregates()
+	for _, aggregate := range due {
+		n.PublishAggregate(aggregate)
+	}
+	if view := n.Chain.GetView(); view != n.view {
+		n.ImportHeldBlocks()
+		n.Chain.MaintainStorage()
+		if view.Finalized != n.view.Finalized {
+			n.Pool.ReleaseFinalized()
+		}
+		n.view = view
+	}
+	n.Signers.Update()
+	if isDue, _ := n.pacer.TakeDue(n.Core); isDue {
+		for _, peer := range n.peers {
+			n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+		}
+	}
+}
+
+func (n *simulatedNode) findPeer(key types.EdKey) int {
+	return slices.IndexFunc(n.Peers, func(peer simulation.Peer) bool { return peer.PublicKey == key })
+}
+
+func (n *simulatedNode) forwardTransfers() {
+	slot := uint64(max(n.Chain.GetClockSlot(), 0)) + 1
+	if slot != n.forwardSlot {
+		n.forwardSlot, n.forwarded = slot, nil
+	}
+	for _, signed := range n.Gossip.Routes.List() {
+		if signed.Route.Slot != slot || n.Chain.GetView().Head.Header.Slot+1 < slot || !n.IsReady() {
+			continue
+		}
+		sentCount := len(n.forwarded)
+		n.forwarded = n.Pool.AppendUnsent(n.forwarded, slot)
+		for _, node := range signed.Route.Nodes {
+			if peer := n.findPeer(node.PublicKey); peer != n.Index && sentCount < len(n.forwarded) {
+				n.Host.SendTransferBatch(peer, ssz.Marshal(&wire.TransferBatch{Slot: slot, Transfers: n.forwarded[sentCount:]}))
+			}
+		}
+	}
+}
+
+func (n *simulatedNode) NowMs() int64                                  { return n.Host.GetUnixMs() }
+func (n *simulatedNode) Monotonic() time.Duration                      { return n.Host.GetMonotonicTime() }
+func (n *simulatedNode) Publish(topic string, data []byte)             { n.Host.Publish(topic, data) }
+func (n *simulatedNode) Ban(peer types.EdKey, cause error)             { n.Host.BanPeer(n.findPeer(peer), cause) }
+func (n *simulatedNode) OnFailedBlock()                                { n.Host.Fail(errors.New("a block failed")) }
+func (*simulatedNode) ArePeersConfigured() bool                        { return true }
+func (*simulatedNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
+func (*simulatedNode) OnStateChange()                                  {}
+func (*simulatedNode) OnMessage(string, *gossip.Message)               {}
+func (*simulatedNode) RunParallel(workers []func())                    { new(testNode).RunParallel(workers) }
+
+func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) (err error) {
+	c := n.running
+	var frames []simulation.Frame
+	c.isBlocked = true
+	n.Host.SendRequest(n.findPeer(peer), simulation.Frame{Kind: kind, Payload: payload}, func(response []simulation.Frame, responseErr error) {
+		frames, err, c.isBlocked = response, responseErr, false
+		n.runLoops()
+	})
+	if n.isClosed || !c.suspend(struct{}{}) {
+		return context.Canceled
+	}
+	if errors.Is(err, simulation.ErrRequestTimeout) {
+		return os.ErrDeadlineExceeded
+	}
+	for index := 0; err == nil && index < len(frames); index++ {
+		if err = wire.ErrUnavailable; frames[index].Kind == wire.ResponseData {
+			err = handle(frames[index].Payload)
+		}
+	}
+	return err
+}
+
+func (n *simulatedNode) Tick() {
+	n.Sync.Tick()
+	if slot := n.Chain.GetClockSlot(); slot != n.lastSlot {
+		n.lastSlot = slot
+		n.RunSlotDuties()
+	}
+	n.runLoops()
+	n.forwardTransfers()
+}
+
+func (n *simulatedNode) HandlePeerConnected(peer int) {
+	n.peers = append(n.peers, peer)
+	n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+}
+
+func (n *simulatedNode) HandlePeerDisconnected(peer int) {
+	n.peers = slices.DeleteFunc(n.peers, func(other int) bool { return other == peer })
+	n.Sync.RemovePeer(n.Peers[peer].PublicKey)
+}
+
+func (n *simulatedNode) failOn(err error) {
+	if err != nil {
+		n.Host.Fail(err)
+	}
+}
+
+func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
+	n.failOn(ssz.DecodeThen(encoding, func(status *wire.Status) error {
+		n.Sync.NoteStatus(n.Peers[peer].PublicKey, status, false)
+		return nil
+	}))
+	n.runLoops()
+}
+
+func (n *simulatedNode) HandleGossip(peer int, topic string, data []byte, report func(simulation.Verdict)) {
+	switch message, err := n.ValidateGossip(n.Peers[peer].PublicKey, topic, data, n.Chain.Rules.BLS.VerifyChecks); {
+	case errors.Is(err, rule.ErrReject):
+		report(simulation.Reject)
+	case err != nil:
+		report(simulation.Ignore)
+	default:
+		if report(simulation.Accept); message.Block != nil {
+			n.ImportAccepted(message.Block)
+		}
+	}
+	n.runLoops()
+}
+
+func (n *simulatedNode) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
+	var frames []simulation.Frame
+	if err := n.ServeRequest(request.Kind, request.Payload, func(data []byte) error {
+		frames = append(frames, simulation.Frame{Kind: wire.ResponseData, Payload: data})
+		return nil
+	}); err != nil {
+		frames = append(frames, simulation.Frame{Kind: GetResponseKind(err), Payload: wire.TruncateText(err.Error())})
+	}
+	respond(frames)
+}
+
+func (n *simulatedNode) HandleTransferBatch(peer int, encoding []byte) {
+	n.failOn(ssz.DecodeThen(encoding, func(batch *wire.TransferBatch) error {
+		n.Pool.ReceiveBatch(n.Peers[peer].PublicKey, batch)
+		return nil
+	}))
+}
+
+func (n *simulatedNode) findSigner(connection int) int {
+	return slices.IndexFunc(n.signers, func(signer *simulatedSigner) bool { return signer.connection == connection })
+}
+
+func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame) {
+	if n.findSigner(connection) < 0 {
+		n.signers = append(n.signers, &simulatedSigner{connection: connection, Signer: n.Signers.Connect(func(kind byte, payload []byte) {
+			n.Host.SendSignerFrame(connection, simulation.Frame{Kind: kind, Payload: payload})
+		})})
+	}
+	signer := n.signers[n.findSigner(connection)]
+	job, err := signer.HandleFrame(frame.Kind, frame.Payload)
+	if n.failOn(err); job != nil {
+		signer.jobs = append(signer.jobs, job)
+	}
+	n.runLoops()
+}
+
+func (n *simulatedNode) HandleSignerDisconnected(connection int) {
+	index := n.findSigner(connection)
+	n.signers[index].Disconnect()
+	n.signers = slices.Delete(n.signers, index, index+1)
+}
+
+func (n *simulatedNode) SubmitTransfer(transfer []byte, acknowledge func()) {
+	if n.IsReady() && n.Pool.Submit(ssz.FromBytes[types.SignedTransfer](transfer))[0].Err == nil {
+		acknowledge()
+	}
+}
+
+func (n *simulatedNode) Observe() simulation.Observation {
+	syncState, view := n.Sync.GetState(), n.Chain.GetView()
+	n.topics = n.ListTopics(n.Peers[n.Index].Member, n.topics)
+	return simulation.Observation{
+		State: simulation.SyncState(syncState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedBoundary: view.Boundary, Topics: n.topics,
+	}
+}
+
+func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
+	for _, usage := range n.GetUsage() {
+		if slices.Contains([]string{"store", "bls_messages", "bls_claims"}, usage.Name) {
+			usage.Bytes = max(usage.Bytes, usage.LimitBytes)
+		}
+		byteCount += uint64(usage.Bytes)
+	}
+	return byteCount
+}
+
+func (n *simulatedNode) Close() {
+	n.isClosed = true
+	for _, c := range n.coroutines {
+		n.running = c
+		c.stop()
+	}
+	_ = n.Chain.Store.Close()
+}
