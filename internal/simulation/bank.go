@@ -22,7 +22,8 @@ func (b *bank) getFinalizedNonce() int {
 
 func (b *bank) submitTransfers() {
 	w, n := b.node.world, b.node.current
-	if n == nil || n.isPaused {
+	// No signer prefers the last node, so its transfers are included only if the client forwards them.
+	if n == nil || n.isPaused || n.index >= groupCount && !w.network.hasForwardedTransfers {
 		return
 	}
 	if w.nowMs < w.plan.endMs && b.acknowledgedCount == len(b.transfers) && w.drawPercent(newTransferPercent) {

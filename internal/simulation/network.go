@@ -15,6 +15,8 @@ type network struct {
 	// lossPercent applies to gossip, requests, responses and transfer batches.
 	lossPercent     int
 	connectionCount int
+	// hasForwardedTransfers is true once any node has sent a transfer batch.
+	hasForwardedTransfers bool
 }
 
 // link is a connection between two processes.

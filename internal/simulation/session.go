@@ -121,6 +121,7 @@ func (n *nodeProcess) receiveGossip(peer int, topic string, data []byte) {
 }
 
 func (n *nodeProcess) sendTransferBatch(peer int, batch []byte) {
+	n.world.network.hasForwardedTransfers = true
 	if s := n.sessions[peer]; s != nil {
 		s.sendUnordered(s.remote.process, func() { s.remote.call(func() { s.remote.adapter.HandleTransferBatch(n.index, batch) }) })
 	}
