@@ -7,3 +7,13 @@ import "embed"
 //
 //go:embed presets/*.yaml
 var Presets embed.FS
+
+// Vectors holds vectors/*.jsonl.gz.
+//
+//go:embed vectors/*.jsonl.gz
+var Vectors embed.FS
+
+// OpenAPI is openapi.yaml.
+//
+//go:embed openapi.yaml
+var OpenAPI []byte

@@ -1,0 +1,103 @@
+package testpeer
+
+import (
+	"encoding/binary"
+	"strings"
+
+	pb "github.com/libp2p/go-libp2p-pubsub/pb"
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-msgio"
+	"google.golang.org/protobuf/proto"
+)
+
+// The peer speaks gossipsub's wire format itself. The library would drop the duplicate, oversized
+// and unsolicited messages that a test sends or has to see.
+
+// Message is a gossip message. Topic is a name such as "block".
+type Message struct {
+	Topic string
+	Data  []byte
+}
+
+func (p *Peer) openGossip(connection network.Conn) {
+	stream, err := p.openStream(connection, gossipProtocol)
+	if err != nil {
+		return
+	}
+	p.mutex.Lock()
+	p.gossip = &sharedStream{stream: stream}
+	p.mutex.Unlock()
+	var rpc pb.RPC
+	for _, name := range p.options.Topics {
+		rpc.Subscriptions = append(rpc.Subscriptions, &pb.RPC_SubOpts{Subscribe: new(true), Topicid: new(p.topicPrefix + name)})
+	}
+	if len(rpc.Subscriptions) > 0 {
+		_ = p.sendRPC(&rpc) // It fails only if the node closed the connection.
+	}
+}
+
+// Publish sends data on the topic with that name.
+func (p *Peer) Publish(name string, data []byte) error {
+	return p.sendRPC(&pb.RPC{Publish: []*pb.Message{{Data: data, Topic: new(p.topicPrefix + name)}}})
+}
+
+func (p *Peer) sendRPC(rpc *pb.RPC) error {
+	encoded, err := proto.Marshal(rpc)
+	if err != nil {
+		return err
+	}
+	return p.WriteGossip(append(binary.AppendUvarint(nil, uint64(len(encoded))), encoded...))
+}
+
+// WriteGossip writes data to the gossipsub stream as it is.
+func (p *Peer) WriteGossip(data []byte) error {
+	p.mutex.Lock()
+	stream := p.gossip
+	p.mutex.Unlock()
+	if stream == nil {
+		return ErrNotConnected
+	}
+	return stream.write(data)
+}
+
+func (p *Peer) readGossip(stream network.Stream) {
+	defer stream.Close()
+	reader := msgio.NewVarintReaderSize(stream, largestFrameBytes)
+	for {
+		encoded, err := reader.ReadMsg()
+		if err != nil {
+			return
+		}
+		var rpc pb.RPC
+		if err := proto.Unmarshal(encoded, &rpc); err != nil {
+			p.recordViolation("GOSSIP-1: undecodable gossipsub RPC: %w", err)
+			return
+		}
+		p.record(func(o *Observations) { p.applyRPC(o, &rpc) })
+		for _, message := range rpc.Publish {
+			if message.From != nil || message.Seqno != nil || message.Signature != nil {
+				p.recordViolation("GOSSIP-1: a message on topic=%s has an author or a signature, expected StrictNoSign", message.GetTopic())
+			}
+		}
+		for _, announcement := range rpc.GetControl().GetIhave() {
+			_ = p.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: announcement.MessageIDs}}}})
+		}
+	}
+}
+
+func (p *Peer) applyRPC(o *Observations, rpc *pb.RPC) {
+	getName := func(topic string) string { return strings.TrimPrefix(topic, p.topicPrefix) }
+	for _, subscription := range rpc.Subscriptions {
+		o.Subscriptions[getName(subscription.GetTopicid())] = subscription.GetSubscribe()
+	}
+	for _, message := range rpc.Publish {
+		o.Messages = append(o.Messages, Message{getName(message.GetTopic()), message.Data})
+	}
+	for _, graft := range rpc.GetControl().GetGraft() {
+		o.Mesh[getName(graft.GetTopicID())] = true
+	}
+	for _, prune := range rpc.GetControl().GetPrune() {
+		delete(o.Mesh, getName(prune.GetTopicID()))
+	}
+	o.AnnouncementCount += len(rpc.GetControl().GetIhave())
+}
