@@ -46,6 +46,7 @@ func newRootCommand() *cobra.Command {
 		newLoadCommand(),
 		newStateCommand(),
 		newFuzzCommand(),
+		newConformanceCommand(),
 	)
 	return root
 }
