@@ -82,7 +82,7 @@ func NewClient(nodeURL string, options Options) (*Client, error) {
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("node URL=%q, expected http://HOST:PORT or https://HOST:PORT", nodeURL)
 	}
-	if options.Token != "" && parsed.Scheme == "http" && !isLoopback(parsed.Hostname()) {
+	if options.Token != "" && parsed.Scheme == "http" && !IsLoopback(parsed.Hostname()) {
 		return nil, fmt.Errorf("node URL=%q would expose the token, expected https", nodeURL)
 	}
 	transport := options.Transport
@@ -107,7 +107,8 @@ func NewClient(nodeURL string, options Options) (*Client, error) {
 	}, nil
 }
 
-func isLoopback(host string) bool {
+// IsLoopback reports whether host is localhost or a loopback address.
+func IsLoopback(host string) bool {
 	address, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && address.IsLoopback()
 }

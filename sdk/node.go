@@ -81,6 +81,30 @@ func (c *Client) GetSyncStatus(ctx context.Context) (SyncStatus, error) {
 	return getData[SyncStatus](ctx, c, "/eth/v1/node/syncing")
 }
 
+// Position is a node's sync status with its head and its finalized block. A header that the node
+// did not serve is zero; a node that is not ready serves no head (API-READY-1).
+type Position struct {
+	SyncStatus
+	Head, Finalized Header
+}
+
+// GetPosition makes up to three requests, and fails only if the sync status is unavailable.
+func (c *Client) GetPosition(ctx context.Context) (position Position, err error) {
+	if position.SyncStatus, err = c.GetSyncStatus(ctx); err != nil {
+		return Position{}, err
+	}
+	if finalized, err := c.GetHeader(ctx, Finalized); err == nil {
+		position.Finalized, position.FinalizedSlot = finalized, finalized.Header.Slot
+	}
+	if position.State != NodeReady {
+		return position, nil
+	}
+	if head, err := c.GetHeader(ctx, Head); err == nil {
+		position.Head, position.HeadSlot = head, head.Header.Slot
+	}
+	return position, nil
+}
+
 // GetIdentity returns the node's key, member and addresses.
 func (c *Client) GetIdentity(ctx context.Context) (Identity, error) {
 	return getData[Identity](ctx, c, "/eth/v1/node/identity")

@@ -78,8 +78,8 @@ func (f *connectionFlags) openConnection() (c *connection, err error) {
 	return c, err
 }
 
-// openPool returns the nodes. In a devnet, those of member come first.
-func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
+// selectNodes returns the nodes' URLs and the options that reach them. In a devnet, those of member come first.
+func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 	nodeURLs, tokenPath, caPath := c.nodeURLs, c.tokenPath, c.caPath
 	if c.devnet != nil {
 		tokenPath, caPath = cmp.Or(tokenPath, c.devnet.GetTokenPath(member%c.devnet.MemberCount)), cmp.Or(caPath, c.devnet.GetAuthorityPath())
@@ -92,10 +92,16 @@ func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
 		nodeURLs = []string{defaultNodeURL}
 	}
 	options, err := sdk.ReadOptions(tokenPath, caPath)
+	options.GenesisRoot = c.network.GenesisRoot
+	return nodeURLs, options, err
+}
+
+// openPool fails over between the nodes of selectNodes.
+func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
+	nodeURLs, options, err := c.selectNodes(member)
 	if err != nil {
 		return nil, err
 	}
-	options.GenesisRoot = c.network.GenesisRoot
 	return sdk.NewPool(nodeURLs, options)
 }
 

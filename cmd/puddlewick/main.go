@@ -37,6 +37,7 @@ func newRootCommand() *cobra.Command {
 		newGovernanceCommand(),
 		newCheckpointCommand(),
 		newDoctorCommand(),
+		newDashboardCommand(),
 		newTransferCommand(),
 		newAccountCommand(),
 		newStatementCommand(),

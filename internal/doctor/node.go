@@ -33,9 +33,14 @@ func checkSync(config types.Config, observed observation) Finding {
 	return newFinding("sync", Passed, "", "ready, head at slot %d", status.HeadSlot)
 }
 
+// GetMaxFinalityDelaySlots returns the age of the finalized block above which finality has stalled.
+func GetMaxFinalityDelaySlots(config types.Config) int64 {
+	return int64(2*config.SlotsPerCheckpoint + maxSlotsWithoutProgress)
+}
+
 func checkFinality(config types.Config, observed observation) Finding {
 	lagSlots := max(config.SlotAt(observed.status.ClockMs)-int64(observed.status.FinalizedSlot), 0)
-	if lagSlots > int64(2*config.SlotsPerCheckpoint+maxSlotsWithoutProgress) {
+	if lagSlots > GetMaxFinalityDelaySlots(config) {
 		return newFinding("finality", Failure, "If the node is ready, a third of the stake or more is not voting: ask the members to check their signers. Transfers wait until then.",
 			"the finalized block is at slot %d, %d slots ago", observed.status.FinalizedSlot, lagSlots)
 	}

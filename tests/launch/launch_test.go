@@ -1,3 +1,4 @@
+// Package launch_test follows docs/operator as a user would, with the built programs as real processes.
 package launch_test
 
 import (
@@ -14,6 +15,7 @@ import (
 	"puddlewick.example/puddlewick/internal/payments"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/shell"
 )
 
 const (
@@ -26,7 +28,7 @@ var memberNames = []string{"alder", "birch", "cedar", "dogwood", "elm"}
 
 // consortium is a real network with one node and one account for each member.
 type consortium struct {
-	*shell
+	*shell.Shell
 	placements []devnet.Placement
 	killNode   map[int]func()
 	// online selects the network through alder's node, which has TLS.
@@ -36,7 +38,7 @@ type consortium struct {
 
 func TestLaunchPayAdmitAndRemove(t *testing.T) {
 	t.Parallel()
-	c := &consortium{shell: newShell(t), killNode: map[int]func(){}}
+	c := &consortium{Shell: shell.New(t), killNode: map[int]func(){}}
 	c.launchNetwork()
 	c.importPaymentsAcrossCrashes()
 	c.admitMember()
@@ -44,25 +46,25 @@ func TestLaunchPayAdmitAndRemove(t *testing.T) {
 	c.useMemberOperations()
 }
 
-func (c *consortium) getClientName(member int) string { return c.clients[member%len(c.clients)] }
+func (c *consortium) getClientName(member int) string { return c.Clients[member%len(c.Clients)] }
 
 func (c *consortium) initMember(member int) {
-	c.run(fmt.Sprintf("member init --dir %s --name %[1]s --validators 4 --initial-balance %d %s@127.0.0.1:%d",
+	c.Run(fmt.Sprintf("member init --dir %s --name %[1]s --validators 4 --initial-balance %d %s@127.0.0.1:%d",
 		memberNames[member], initialBalance, c.getClientName(member), c.placements[member].FirstPort))
 }
 
 func (c *consortium) startNode(member int) {
-	c.killNode[member] = c.start(memberNames[member], fmt.Sprintf("%s --config-file %s/nodes/0/node.yaml", c.getClientName(member), memberNames[member]))
+	c.killNode[member] = c.Start(memberNames[member], fmt.Sprintf("%s --config-file %s/nodes/0/node.yaml", c.getClientName(member), memberNames[member]))
 }
 
 func (c *consortium) startSigner(member int) {
-	c.start(memberNames[member]+"-signer", fmt.Sprintf("puddlewick-signer --config-file %s/nodes/0/signer.yaml", memberNames[member]))
+	c.Start(memberNames[member]+"-signer", fmt.Sprintf("puddlewick-signer --config-file %s/nodes/0/signer.yaml", memberNames[member]))
 }
 
 func (c *consortium) waitForState(description string, isReached func(*types.StateCore) bool) {
 	c.Helper()
-	c.waitUntil(description, func() bool {
-		manifest, err := c.client.GetManifest(c.ctx, sdk.Finalized)
+	c.WaitUntil(description, func() bool {
+		manifest, err := c.client.GetManifest(c.Ctx, sdk.Finalized)
 		return err == nil && isReached(&manifest.Core)
 	})
 }
@@ -70,19 +72,19 @@ func (c *consortium) waitForState(description string, isReached func(*types.Stat
 func (c *consortium) launchNetwork() {
 	var err error
 	c.placements, err = devnet.PlaceOnLoopback(len(memberNames))
-	c.must(err)
+	c.Must(err)
 	for member := range 4 {
 		c.initMember(member)
 	}
-	c.run("genesis assemble --output network --currency CHF --slot-duration 500ms --slots-per-epoch 8 --slots-per-checkpoint 1 --genesis-time " + time.Now().Format(time.RFC3339) +
+	c.Run("genesis assemble --output network --currency CHF --slot-duration 500ms --slots-per-epoch 8 --slots-per-checkpoint 1 --genesis-time " + time.Now().Format(time.RFC3339) +
 		" dogwood/contribution.json birch/contribution.json alder/contribution.json cedar/contribution.json")
-	c.run("genesis verify --network-dir network --contribution birch/contribution.json --clients " + strings.Join(c.clients, ","))
+	c.Run("genesis verify --network-dir network --contribution birch/contribution.json --clients " + strings.Join(c.Clients, ","))
 	for _, name := range memberNames[:4] {
-		c.run("member configure --network-dir network --dir " + name)
+		c.Run("member configure --network-dir network --dir " + name)
 		// The genesis time has passed, so that the test does not depend on how fast the nodes start.
-		c.writeFile(name+"/nodes/0/node.yaml", c.readFile(name+"/nodes/0/node.yaml")+"assume-synced: true\n")
+		c.WriteFile(name+"/nodes/0/node.yaml", c.ReadFile(name+"/nodes/0/node.yaml")+"assume-synced: true\n")
 	}
-	c.run("credential setup-api alder/nodes/0 --member-key alder/member.key --token-output alder/api.token")
+	c.Run("credential setup-api alder/nodes/0 --member-key alder/member.key --token-output alder/api.token")
 	for member := range 4 {
 		c.startNode(member)
 		c.startSigner(member)
@@ -91,18 +93,18 @@ func (c *consortium) launchNetwork() {
 	url := fmt.Sprintf("https://127.0.0.1:%d", c.placements[0].FirstPort+2)
 	withoutToken := "--network-dir network --ca-file alder/nodes/0/api-cert.pem --node " + url
 	c.online = withoutToken + " --token-file alder/api.token"
-	options, err := sdk.ReadOptions(filepath.Join(c.directory, "alder/api.token"), filepath.Join(c.directory, "alder/nodes/0/api-cert.pem"))
-	c.must(err)
+	options, err := sdk.ReadOptions(filepath.Join(c.Directory, "alder/api.token"), filepath.Join(c.Directory, "alder/nodes/0/api-cert.pem"))
+	c.Must(err)
 	c.client, err = sdk.NewClient(url, options)
-	c.must(err)
+	c.Must(err)
 	c.waitForState("every group votes", func(core *types.StateCore) bool { return !slices.Contains(core.Participation, 0) })
-	c.expectFailure("governance status "+withoutToken, "unauthorized")
+	c.ExpectFailure("governance status "+withoutToken, "unauthorized")
 }
 
 // readColumn returns one column of a CSV text with a header.
 func (c *consortium) readColumn(text, name string) (values []string) {
 	rows, err := csv.NewReader(strings.NewReader(text)).ReadAll()
-	c.must(err)
+	c.Must(err)
 	column := slices.Index(rows[0], name)
 	if column < 0 {
 		c.Fatalf("header=%q, expected the column %s", rows[0], name)
@@ -120,68 +122,68 @@ func (c *consortium) importPaymentsAcrossCrashes() {
 		file += fmt.Sprintf("00000000-0000-4000-8000-%012d,0,%d,%s\n", row, 1+row%3, payments.FormatAmount(101+row, 2))
 		total += 101 + row
 	}
-	c.writeFile("payments.csv", file)
+	c.WriteFile("payments.csv", file)
 	line := "transfer import payments.csv --key alder/accounts --outbox alder/outbox.db --wait finalized --output results.csv " + c.online
-	killImporter := c.start("import", "puddlewick "+line)
-	c.waitUntil("a payment is in a block", func() bool {
-		account, err := c.client.GetHeadAccount(c.ctx, 0)
+	killImporter := c.Start("import", "puddlewick "+line)
+	c.WaitUntil("a payment is in a block", func() bool {
+		account, err := c.client.GetHeadAccount(c.Ctx, 0)
 		return err == nil && account.Nonce > 0
 	})
 	killImporter()
 	c.killNode[0]()
 	c.startNode(0)
-	c.waitUntil("the node is ready again", func() bool {
-		state, err := c.client.GetHealth(c.ctx)
+	c.WaitUntil("the node is ready again", func() bool {
+		state, err := c.client.GetHealth(c.Ctx)
 		return err == nil && state == sdk.NodeReady
 	})
-	c.run(line)
-	c.run(line)
+	c.Run(line)
+	c.Run(line)
 
-	results := c.readFile("results.csv")
+	results := c.ReadFile("results.csv")
 	if statuses := c.readColumn(results, "status"); len(statuses) != paymentCount || !slices.Equal(slices.Compact(statuses), []string{"settled"}) {
 		c.Fatalf("results=%.1000s, expected %d settled payments", results, paymentCount)
 	}
-	account, err := c.client.GetAccount(c.ctx, 0)
-	c.must(err)
+	account, err := c.client.GetAccount(c.Ctx, 0)
+	c.Must(err)
 	if account.Balance != initialBalance-total || account.Nonce != paymentCount {
 		c.Fatalf("account=%+v, expected balance=%d and nonce=%d", account, initialBalance-total, paymentCount)
 	}
-	statement := c.run("statement --account 0 " + c.online)
+	statement := c.Run("statement --account 0 " + c.online)
 	if strings.Count(statement, "00000000-0000-4000-8000-") != paymentCount || !strings.Contains(statement, payments.FormatAmount(account.Balance, 2)) {
 		c.Fatalf("expected the statement to list %d payments and the closing balance", paymentCount)
 	}
-	c.run("receipt get " + c.readColumn(results, "transfer_id")[7] + " --output receipt " + c.online)
-	c.run("receipt verify receipt --network-dir network")
+	c.Run("receipt get " + c.readColumn(results, "transfer_id")[7] + " --output receipt " + c.online)
+	c.Run("receipt verify receipt --network-dir network")
 }
 
 // applyOperation drafts an operation, has each member sign its own copy offline, and submits the merged file.
 func (c *consortium) applyOperation(name, arguments string, approvers ...string) {
-	c.run(fmt.Sprintf("governance create %s --output %s.json %s", arguments, name, c.online))
+	c.Run(fmt.Sprintf("governance create %s --output %s.json %s", arguments, name, c.online))
 	var copies []string
 	for _, approver := range approvers {
 		path := fmt.Sprintf("%s-%s.json", name, approver)
-		c.writeFile(path, c.readFile(name+".json"))
-		c.run(fmt.Sprintf("governance sign %s --network-dir network --member-key %s/member.key --member %d", path, approver, slices.Index(memberNames, approver)))
+		c.WriteFile(path, c.ReadFile(name+".json"))
+		c.Run(fmt.Sprintf("governance sign %s --network-dir network --member-key %s/member.key --member %d", path, approver, slices.Index(memberNames, approver)))
 		copies = append(copies, path)
 	}
-	c.expectFailure("governance submit "+copies[0]+" "+c.online, "GOV-5")
-	c.run(fmt.Sprintf("governance merge --network-dir network --output %s.json %s", name, strings.Join(copies, " ")))
-	c.run("governance submit " + name + ".json " + c.online)
+	c.ExpectFailure("governance submit "+copies[0]+" "+c.online, "GOV-5")
+	c.Run(fmt.Sprintf("governance merge --network-dir network --output %s.json %s", name, strings.Join(copies, " ")))
+	c.Run("governance submit " + name + ".json " + c.online)
 }
 
 func (c *consortium) admitMember() {
 	c.initMember(4)
 	c.applyOperation("admit", "admit-member elm/contribution.json", "alder", "birch", "dogwood")
 	c.applyOperation("add", "change-set --add elm/contribution.json", "alder", "birch", "cedar", "elm")
-	c.run("member configure --dir elm " + c.online)
+	c.Run("member configure --dir elm " + c.online)
 	c.startNode(4)
 	c.startSigner(4)
 	c.waitForState("the new group is active and votes", func(core *types.StateCore) bool { return core.Sets.SetNumber == 1 && core.Participation[4] > 0 })
-	c.waitUntil("the new node passes every check", func() bool {
-		_, err := c.try("doctor elm/nodes/0")
+	c.WaitUntil("the new node passes every check", func() bool {
+		_, err := c.Try("doctor elm/nodes/0")
 		return err == nil
 	})
-	c.run("doctor elm/nodes/0")
+	c.Run("doctor elm/nodes/0")
 }
 
 func (c *consortium) removeMember() {
@@ -190,29 +192,29 @@ func (c *consortium) removeMember() {
 	c.waitForState("the group has left", func(core *types.StateCore) bool { return core.Sets.SetNumber == 2 })
 	c.applyOperation("remove", "remove-member 3", approvers...)
 	var registry governance.Registry
-	c.runJSON("governance status "+c.online, &registry)
+	c.RunJSON("governance status "+c.online, &registry)
 	if registry.Members[3].IsActive || !slices.Equal(registry.Members[4].ActiveGroups, []uint64{4}) || registry.RequiredApprovals != 3 {
 		c.Fatalf("registry=%+v, expected elm in place of dogwood", registry)
 	}
-	c.run("receipt verify receipt --network-dir network")
-	c.run("checkpoint export --output bundle " + c.online)
-	c.run("checkpoint verify bundle --network-dir network")
+	c.Run("receipt verify receipt --network-dir network")
+	c.Run("checkpoint export --output bundle " + c.online)
+	c.Run("checkpoint verify bundle --network-dir network")
 }
 
 func (c *consortium) useMemberOperations() {
-	publicKey := c.run("keys generate elm/accounts/new.key")
-	c.run("governance create open-accounts " + publicKey + " --member-key elm/member.key --submit " + c.online)
+	publicKey := c.Run("keys generate elm/accounts/new.key")
+	c.Run("governance create open-accounts " + publicKey + " --member-key elm/member.key --submit " + c.online)
 	c.applyOperation("issue", "issue --account 4 --amount 500", "alder", "cedar", "elm")
 	var status sdk.TransferStatus
-	c.runJSON("transfer send --from 4 --to 0 --amount 500 --key elm/accounts --outbox elm/outbox.db --wait finalized "+c.online, &status)
+	c.RunJSON("transfer send --from 4 --to 0 --amount 500 --key elm/accounts --outbox elm/outbox.db --wait finalized "+c.online, &status)
 	if status.Status != sdk.StatusSettled {
 		c.Fatalf("status=%+v, expected the issued money to settle", status)
 	}
 
 	var tokens []struct{ Serial string }
-	c.runJSON("credential issue token --network-dir network --member-key birch/member.key --output birch/api.token", &tokens)
+	c.RunJSON("credential issue token --network-dir network --member-key birch/member.key --output birch/api.token", &tokens)
 	asBirch := "governance status " + c.online + " --token-file birch/api.token"
-	c.run(asBirch)
-	c.run("credential revoke " + tokens[0].Serial + " --member-key birch/member.key --submit " + c.online)
-	c.expectFailure(asBirch, "unauthorized")
+	c.Run(asBirch)
+	c.Run("credential revoke " + tokens[0].Serial + " --member-key birch/member.key --submit " + c.online)
+	c.ExpectFailure(asBirch, "unauthorized")
 }

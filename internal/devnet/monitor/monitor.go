@@ -113,20 +113,14 @@ func pollNode(ctx context.Context, client *sdk.Client, node devnetdir.Node, isLo
 	}
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	syncStatus, err := client.GetSyncStatus(ctx)
+	position, err := client.GetPosition(ctx)
 	if err != nil {
 		status.State, status.Error = stateUnreachable, err.Error()
 		return status
 	}
-	status.State, status.HeadSlot, status.FinalizedSlot = string(syncStatus.State), syncStatus.HeadSlot, syncStatus.FinalizedSlot
-	// The remaining requests only add detail, and a node that is not ready refuses some.
-	status.PeerCount, _ = client.GetPeerCount(ctx)
-	if finalized, err := client.GetHeader(ctx, sdk.Finalized); err == nil {
-		status.FinalizedSlot, status.FinalizedStateRoot = finalized.Header.Slot, finalized.Header.StateRoot
-	}
-	if head, err := client.GetHeader(ctx, sdk.Head); err == nil {
-		status.HeadSlot, status.HeadRoot = head.Header.Slot, head.Root
-	}
+	status.State, status.HeadSlot, status.FinalizedSlot = string(position.State), position.HeadSlot, position.FinalizedSlot
+	status.HeadRoot, status.FinalizedStateRoot = position.Head.Root, position.Finalized.Header.StateRoot
+	status.PeerCount, _ = client.GetPeerCount(ctx) // It only adds detail.
 	return status
 }
 

@@ -1,0 +1,213 @@
+package dashboard
+
+import (
+	"errors"
+	"fmt"
+	"html/template"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+const markup = `<script>"x"</script>`
+
+var clientNames = []string{"heron", "coot", "teal"}
+
+// fixture is an observation at slot 100 of a chain with a block of 60 transfers in each slot but 95,
+// finalized to slot 99. Each node has one group of stake 1. Group 0 never votes.
+type fixture struct {
+	*observation
+	headers map[uint64]sdk.Header
+}
+
+func newFixture(nodeCount int) fixture {
+	network := &networkdir.Network{Config: types.Config{SlotDurationMs: 6000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 1}}
+	f := fixture{&observation{network: network, clockSlot: 100, tree: blockTree{}, core: &types.StateCore{}, delayHistory: []int64{1}}, map[uint64]sdk.Header{}}
+	f.inventory.HostsByGroupID = map[uint64]Host{}
+	certificate := types.Certificate{Commit: transition.NewEmptyAggregate(nodeCount), Plain: transition.NewEmptyAggregate(nodeCount)}
+	for index := range uint64(nodeCount) {
+		f.core.Sets.Active = append(f.core.Sets.Active, types.SetEntry{GroupID: index, Member: index % 40, Stake: 1})
+		f.inventory.HostsByGroupID[index] = Host{ClientName: clientNames[index%3]}
+		certificate.Commit.Bits[index] = index > 0
+	}
+	f.core.Members = make([]types.Member, 40)
+	certificate.Data.SetsRoot = ssz.HashTreeRoot(&f.core.Sets)
+	var parent sdk.Header
+	for slot := range uint64(101) {
+		if slot != 95 {
+			parent = f.addBlock(parent, slot, 60, certificate)
+			f.headers[slot] = parent
+		}
+	}
+	for index := range nodeCount {
+		f.nodes = append(f.nodes, nodeState{Node: Node{Name: fmt.Sprint("node ", index), ClientName: clientNames[index%3]}})
+		f.setPosition(index, f.headers[100], f.headers[99])
+	}
+	return f
+}
+
+func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int, certificates ...types.Certificate) (header sdk.Header) {
+	header.Header = types.BlockHeader{Slot: slot, ParentRoot: parent.Root, Height: parent.Header.Height + 1, SetsRoot: ssz.HashTreeRoot(&f.core.Sets)}
+	header.Root = header.Header.Root()
+	f.tree[header.Root] = &block{header.Header, header.Root, transferCount, certificates}
+	return header
+}
+
+func (f fixture) setPosition(index int, head, finalized sdk.Header) {
+	f.nodes[index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: head.Header.Slot, FinalizedSlot: finalized.Header.Slot}, Head: head, Finalized: finalized}
+}
+
+func (f fixture) buildView() *view {
+	f.head, f.finalized = nil, nil
+	f.selectTips(0)
+	return buildView(f.observation)
+}
+
+func expectEqual[T comparable](t *testing.T, name string, actual, expected T) {
+	t.Helper()
+	if actual != expected {
+		t.Errorf("%s=%v, expected %v", name, actual, expected)
+	}
+}
+
+func getFigure(v *view, id string) string {
+	return v.Figures[slices.IndexFunc(v.Figures, func(candidate figure) bool { return candidate.ID == id })].Value
+}
+
+func countCells(v *view) string {
+	counts := map[string]int{}
+	for _, cell := range v.Timeline.Cells {
+		counts[cell.Class]++
+	}
+	return fmt.Sprint(counts)
+}
+
+func TestViewOfHealthyNetwork(t *testing.T) {
+	v := newFixture(4).buildView()
+	expectEqual(t, "verdict", v.Verdict.Title, "Finalizing")
+	expectEqual(t, "cells", countCells(v), "map[finalized:62 missed:1 unfinalized:1]")
+	expectEqual(t, "delay", getFigure(v, "delay"), "1")
+	expectEqual(t, "throughput", getFigure(v, "throughput"), "9.4") // 15 blocks of 60 in 96 s.
+	expectEqual(t, "participation", getFigure(v, "participation"), "75%")
+	heron, teal := v.StakeByClient[1], v.StakeByClient[2]
+	expectEqual(t, "heron", fmt.Sprintf("%.1f %t %s", heron.GetMargin(), heron.IsBlocking(), heron.FormatVotes()), "-16.7 true 50%")
+	expectEqual(t, "teal", fmt.Sprintf("%.1f %t %s", teal.GetMargin(), teal.IsBlocking(), teal.FormatVotes()), "8.3 false 100%")
+	expectEqual(t, "exactly one third blocks finality", newFixture(3).buildView().StakeByClient[0].IsBlocking(), false)
+}
+
+func TestViewShowsForkAndStall(t *testing.T) {
+	f := newFixture(3)
+	for index := range f.nodes {
+		f.setPosition(index, f.headers[100], f.headers[80])
+	}
+	f.setPosition(2, f.addBlock(f.addBlock(f.headers[90], 95, 1), 97, 1), f.headers[79])
+	v := f.buildView()
+	expectEqual(t, "verdict", v.Verdict.Title, "Finality has stalled")
+	expectEqual(t, "cells", countCells(v), "map[finalized:44 fork:2 missed:1 unfinalized:19]")
+	expectEqual(t, "link count", len(v.Timeline.Links), 2)
+	expectEqual(t, "condition", v.Problems[0].Condition, conditionBehind)
+}
+
+func TestViewDetectsConflictingFinality(t *testing.T) {
+	for _, slot := range []uint64{95, 96, 99} {
+		f := newFixture(3)
+		other := f.addBlock(f.headers[90], slot, 1)
+		f.setPosition(2, other, other)
+		v := f.buildView()
+		expectEqual(t, "verdict", v.Verdict.Title, "Finalized roots conflict")
+		expectEqual(t, "teal's mismatch count", v.Clients[2].MismatchCount, 1)
+	}
+}
+
+func TestViewDoesNotJudgeBlocksThatItLacks(t *testing.T) {
+	f := newFixture(3)
+	delete(f.tree, f.headers[90].Root)
+	f.setPosition(2, f.headers[100], f.headers[80])
+	v := f.buildView()
+	expectEqual(t, "verdict", v.Verdict.Title, "Finalizing")
+	expectEqual(t, "cells", countCells(v), "map[finalized:8 missed:1 unfinalized:1 unknown:54]")
+	expectEqual(t, "teal's match count", v.Clients[2].MatchCount, 0)
+}
+
+func TestViewWithoutReadyNodes(t *testing.T) {
+	f := newFixture(1)
+	f.nodes[0].State, f.nodes[0].Head = sdk.NodeSyncing, sdk.Header{}
+	expectEqual(t, "cells", countCells(f.buildView()), "map[finalized:62 unknown:2]")
+	f.nodes[0].Position, f.nodes[0].err = sdk.Position{}, errors.New("refused")
+	expectEqual(t, "verdict", f.buildView().Verdict.Title, "No node answers")
+}
+
+func TestPageOf600NodesIsSmallAndEscapesText(t *testing.T) {
+	f := newFixture(600)
+	copy(f.core.Members[1].Name[:], markup)
+	for index := range 50 {
+		f.nodes[index].Position, f.nodes[index].err = sdk.Position{}, errors.New(markup)
+		f.nodes[100+index].Position = sdk.Position{SyncStatus: sdk.SyncStatus{State: sdk.NodeSyncing, Phase: markup}}
+	}
+	f.nodes[599].ClientName, f.nodes[599].State = markup, sdk.NodeDiverged
+	v := f.buildView()
+	expectEqual(t, "first problem", v.Problems[0].Name, "node 599")
+	expectEqual(t, "hidden problem count", v.HiddenProblemCount, 51-maxNodeRows)
+	page, err := render("overview", v)
+	if err != nil || len(page) > 128<<10 || strings.Contains(string(page), "<script") || !strings.Contains(string(page), template.HTMLEscapeString(markup)) {
+		t.Errorf("error=%v and size=%d, expected at most 128 KiB with escaped markup", err, len(page))
+	}
+}
+
+func TestLatencyCoversEachNewlyFinalizedSlot(t *testing.T) {
+	var watcher finalityWatcher
+	config := types.Config{SlotDurationMs: 1000}
+	watcher.addSamples(config, 7, 10, time.UnixMilli(11_500))
+	expectEqual(t, "latencies", fmt.Sprint(watcher.getLatencies()), "[1.5s 2.5s 3.5s]")
+	watcher.addSamples(config, 10, 1<<30, time.UnixMilli(1000<<30))
+	expectEqual(t, "sample count", len(watcher.getLatencies()), maxLatencySamples)
+}
+
+func newSearchableDashboard() *Dashboard {
+	network := sdktest.NewNetwork(1, 1)
+	network.Advance()
+	d := New(&networkdir.Network{Config: network.Config}, nil)
+	d.latest.Store(&publication{searchClients: []*sdk.Client{network.Nodes[0].NewClient()}})
+	return d
+}
+
+func fetchPage(d *Dashboard, host, query string) *httptest.ResponseRecorder {
+	recorder := httptest.NewRecorder()
+	d.ServeHTTP(recorder, httptest.NewRequest(http.MethodGet, "http://"+host+"/?q="+url.QueryEscape(query), nil))
+	return recorder
+}
+
+func TestSearch(t *testing.T) {
+	d := newSearchableDashboard()
+	for query, expected := range map[string]string{
+		" Account  3 ": "10000.00", "slot 1": "Block at slot 1", "account 99": "Not found.", "-1": "expected a slot",
+		strings.Repeat("AB", 32): "Not found.", "0x" + strings.Repeat("00", 48): "does not permit paying again",
+	} {
+		if page := fetchPage(d, "localhost:8080", query).Body.String(); !strings.Contains(page, expected) {
+			t.Errorf("query=%q gives %s, expected %q", query, page, expected)
+		}
+	}
+	expectEqual(t, "status for another host name", fetchPage(d, "other.example", "1").Code, http.StatusForbidden)
+}
+
+func FuzzSearch(f *testing.F) {
+	f.Add(markup)
+	f.Add("slot 18446744073709551615")
+	d := newSearchableDashboard()
+	f.Fuzz(func(t *testing.T, query string) {
+		if response := fetchPage(d, "[::1]:8080", query); response.Code != http.StatusOK || strings.Contains(response.Body.String(), "<script") {
+			t.Errorf("status=%d and body=%s, expected 200 without a script", response.Code, response.Body)
+		}
+	})
+}

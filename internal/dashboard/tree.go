@@ -1,0 +1,101 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"maps"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// block is what the page shows of a block.
+type block struct {
+	types.BlockHeader
+	root          types.Root
+	transferCount int
+	certificates  []types.Certificate
+}
+
+// blockTree holds the blocks of the window from every branch that a node has had as its head, and
+// the last block before the window.
+type blockTree map[types.Root]*block
+
+// readChain downloads each new block once, from one node, and the registry from one node.
+func (d *Dashboard) readChain(ctx context.Context, o *observation) {
+	source := cmp.Or(o.head, o.finalized)
+	if source == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout) // The next poll continues an unfinished download.
+	defer cancel()
+	state := sdk.Finalized
+	if source.hasHead() {
+		state = sdk.Head
+	}
+	if manifest, err := source.Client.GetManifest(ctx, state); err == nil {
+		d.core = &manifest.Core
+	}
+
+	firstSlot, _ := o.getWindow()
+	maps.DeleteFunc(d.tree, func(_ types.Root, known *block) bool { return known.Slot+windowSlots < firstSlot })
+	isVisited := map[types.Root]bool{}
+	visit := func(client *sdk.Client, tip sdk.Header) {
+		if tip.Root != (types.Root{}) && !isVisited[tip.Root] && tip.Header.Slot >= firstSlot {
+			isVisited[tip.Root] = true
+			d.tree.addBranch(ctx, client, tip.Root, firstSlot)
+		}
+	}
+	visit(source.Client, source.Head)
+	if o.finalized != nil {
+		visit(o.finalized.Client, o.finalized.Finalized)
+	}
+	for _, node := range o.nodes {
+		visit(node.Client, node.Head)
+	}
+}
+
+// addBranch adds a block and its ancestors down to firstSlot, as far as the node serves them.
+func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types.Root, firstSlot uint64) {
+	for range 2 * windowSlots {
+		if t[root] == nil {
+			signed, err := client.GetBlockByRoot(ctx, root)
+			if err != nil {
+				return
+			}
+			t[root] = &block{signed.Header, root, len(signed.Body.Transfers), signed.Body.Certificates}
+		}
+		if t[root].Slot <= firstSlot {
+			return
+		}
+		root = t[root].ParentRoot
+	}
+}
+
+// branch is a block with its ancestors. It is complete for the slots from firstKnownSlot on.
+type branch struct {
+	blocksBySlot   map[uint64]*block
+	firstKnownSlot uint64
+}
+
+func (t blockTree) getBranch(tip sdk.Header) branch {
+	result := branch{blocksBySlot: map[uint64]*block{}, firstKnownSlot: tip.Header.Slot + 1}
+	for known := t[tip.Root]; known != nil; known = t[known.ParentRoot] {
+		result.blocksBySlot[known.Slot], result.firstKnownSlot = known, known.Slot
+	}
+	return result
+}
+
+func (b branch) contains(known *block) bool { return b.blocksBySlot[known.Slot] == known }
+
+// getBranches returns the best head's chain and the finalized chain. Without a ready node they are the same.
+func (o *observation) getBranches() (canonical, finalized branch) {
+	finalized.firstKnownSlot = ^uint64(0)
+	if o.finalized != nil {
+		finalized = o.tree.getBranch(o.finalized.Finalized)
+	}
+	if o.head == nil {
+		return finalized, finalized
+	}
+	return o.tree.getBranch(o.head.Head), finalized
+}

@@ -1,0 +1,134 @@
+package dashboard
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// maxNodeRows bounds each list of nodes. The grid shows them all.
+const maxNodeRows = 8
+
+// A node's condition is also its CSS class. The order is that of seriousness.
+const (
+	conditionConflict    = "conflict"
+	conditionDiverged    = "diverged"
+	conditionUnreachable = "unreachable"
+	conditionBehind      = "behind"
+	conditionSyncing     = "syncing"
+	conditionReady       = "ready"
+)
+
+var conditionOrder = []string{conditionConflict, conditionDiverged, conditionUnreachable, conditionBehind}
+
+type nodesView struct {
+	Clients                                                                  []*clientRow
+	Joining, Problems                                                        []nodeRow
+	ReadyCount, SyncingCount, UnreachableCount, DivergedCount, ConflictCount int
+	HiddenJoiningCount, HiddenProblemCount                                   int
+}
+
+// clientRow is the nodes of one client, with the latest block that one of them has finalized.
+type clientRow struct {
+	Name          string
+	Nodes         []nodeRow
+	FinalizedSlot uint64
+	StateRoot     string
+	// MatchCount nodes have their finalized block on the network's finalized chain, and MismatchCount contradict the network.
+	MatchCount, MismatchCount int
+}
+
+type nodeRow struct {
+	Name, ClientName, Condition, Detail string
+	ProgressPercent                     uint64
+}
+
+func buildNodesView(o *observation, finalized branch) (v nodesView) {
+	rootsBySlot := map[uint64]map[types.Root]bool{}
+	for _, node := range o.nodes {
+		if node.hasFinalized() {
+			if rootsBySlot[node.FinalizedSlot] == nil {
+				rootsBySlot[node.FinalizedSlot] = map[types.Root]bool{}
+			}
+			rootsBySlot[node.FinalizedSlot][node.Finalized.Root] = true
+		}
+	}
+	clients := map[string]*clientRow{}
+	for _, node := range o.nodes {
+		if clients[node.ClientName] == nil {
+			clients[node.ClientName] = &clientRow{Name: node.ClientName}
+		}
+		client, row := clients[node.ClientName], describeNode(o, &node)
+		if node.hasFinalized() {
+			if client.StateRoot == "" || node.FinalizedSlot > client.FinalizedSlot {
+				client.FinalizedSlot, client.StateRoot = node.FinalizedSlot, abbreviateRoot(node.Finalized.Header.StateRoot)
+			}
+			// P2. A block that is older than the downloaded chain is compared only with other nodes' at the same slot.
+			expected := finalized.blocksBySlot[node.FinalizedSlot]
+			isOnChain := node.Finalized.Root == o.finalized.Finalized.Root || expected != nil && expected.root == node.Finalized.Root
+			if !isOnChain && (node.FinalizedSlot >= finalized.firstKnownSlot || len(rootsBySlot[node.FinalizedSlot]) > 1) {
+				row.Condition, row.Detail = conditionConflict, fmt.Sprintf("finalized %s at slot %d", abbreviateRoot(node.Finalized.Root), node.FinalizedSlot)
+			} else if isOnChain && row.Condition != conditionDiverged {
+				client.MatchCount++
+			}
+		}
+		if row.Condition == conditionConflict || row.Condition == conditionDiverged {
+			client.MismatchCount++
+		}
+		client.Nodes = append(client.Nodes, row)
+		v.addNode(row)
+	}
+	for _, name := range slices.Sorted(maps.Keys(clients)) {
+		v.Clients = append(v.Clients, clients[name])
+	}
+	slices.SortStableFunc(v.Problems, func(first, second nodeRow) int {
+		return cmp.Compare(slices.Index(conditionOrder, first.Condition), slices.Index(conditionOrder, second.Condition))
+	})
+	v.Joining, v.HiddenJoiningCount = truncateRows(v.Joining)
+	v.Problems, v.HiddenProblemCount = truncateRows(v.Problems)
+	return v
+}
+
+func truncateRows(rows []nodeRow) (shown []nodeRow, hiddenCount int) {
+	return rows[:min(len(rows), maxNodeRows)], max(len(rows)-maxNodeRows, 0)
+}
+
+func (v *nodesView) addNode(row nodeRow) {
+	switch row.Condition {
+	case conditionReady:
+		v.ReadyCount++
+		return
+	case conditionSyncing:
+		v.SyncingCount, v.Joining = v.SyncingCount+1, append(v.Joining, row)
+		return
+	case conditionBehind:
+		v.ReadyCount++
+	case conditionUnreachable:
+		v.UnreachableCount++
+	case conditionDiverged:
+		v.DivergedCount++
+	case conditionConflict:
+		v.ConflictCount++
+	}
+	v.Problems = append(v.Problems, row)
+}
+
+func describeNode(o *observation, node *nodeState) nodeRow {
+	row := nodeRow{Name: node.Name, ClientName: node.ClientName, Condition: conditionReady, Detail: fmt.Sprintf("head at slot %d, finalized %d", node.HeadSlot, node.FinalizedSlot)}
+	switch {
+	case node.err != nil:
+		row.Condition, row.Detail = conditionUnreachable, fmt.Sprintf("%.240s", node.err)
+	case node.State == sdk.NodeDiverged:
+		row.Condition = conditionDiverged
+	case node.State != sdk.NodeReady:
+		row.Condition, row.ProgressPercent = conditionSyncing, min(node.ProgressPercent, 100)
+		row.Detail = fmt.Sprintf("%.24s, %d%%, %d s left", node.Phase, row.ProgressPercent, node.SecondsLeft)
+	case !o.isFollowingHead(node):
+		row.Condition = conditionBehind
+	}
+	return row
+}
