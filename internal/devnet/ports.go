@@ -15,10 +15,11 @@ import (
 
 const (
 	loopbackHost = "127.0.0.1"
-	// The range ends below the ephemeral ports of Linux (32768) and macOS (49152), so that no
-	// outgoing connection takes the port of a node that is restarting.
+	// The range ends below the ephemeral ports, so that no outgoing connection takes the port of a
+	// node that is starting. Those begin at 32768 by Linux's default, and at 16384 on some hosts.
 	firstPort      = 10240
-	portBlockCount = (32768 - firstPort) / nodeconfig.PortsPerNode
+	lastPort       = 16383
+	portBlockCount = (lastPort + 1 - firstPort) / nodeconfig.PortsPerNode
 )
 
 // PlaceOnLoopback allocates ports for nodeCount nodes. All of a user's devnets advance one cursor
@@ -48,7 +49,7 @@ func PlaceOnLoopback(nodeCount int) ([]Placement, error) {
 		}
 	}
 	if len(placements) < nodeCount {
-		return nil, fmt.Errorf("ports %d to 32767 have room for %d nodes, expected %d", firstPort, len(placements), nodeCount)
+		return nil, fmt.Errorf("ports %d to %d have room for %d nodes, expected %d", firstPort, lastPort, len(placements), nodeCount)
 	}
 	return placements, os.WriteFile(cursorPath, strconv.AppendUint(nil, cursor, 10), 0o600)
 }
