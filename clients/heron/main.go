@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"syscall"
 
@@ -21,10 +20,6 @@ import (
 
 // version can be set with -ldflags "-X main.version=...".
 var version = "0.1.0"
-
-// gcPercent applies unless GOGC is set. Most of the heap is pages without pointers, so a
-// collection is cheap and memory is the scarcer resource (journal/heron-memory.md).
-const gcPercent = 50
 
 const usage = `Usage:
   heron [flags]                     run a node until SIGINT or SIGTERM
@@ -70,9 +65,6 @@ func run(arguments []string) error {
 	}
 	if err := injector.Load(); err != nil {
 		return err
-	}
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()

@@ -162,6 +162,15 @@ func (c *Chain) WaitForImport() {
 	defer c.writer.Unlock()
 }
 
+// IsImporting reports whether a change is running.
+func (c *Chain) IsImporting() bool {
+	if !c.writer.TryLock() {
+		return true
+	}
+	c.writer.Unlock()
+	return false
+}
+
 // GetClockSlot returns clock_slot.
 func (c *Chain) GetClockSlot() int64 { return c.Rules.Config.SlotAt(c.Clock.NowMs()) }
 

@@ -71,7 +71,7 @@ func (c *Chain) Import(block *types.Block) error {
 	}
 	imported := &Import{Block: block, PostState: postState, Duration: c.Clock.Monotonic() - startTime}
 	entry := c.Store.AppendBlock(block)
-	c.states.add(block.Root, postState)
+	c.states.addImported(block, parentState, postState)
 	if block.Header.Slot%c.Rules.Config.SlotsPerEpoch == 0 {
 		c.states.keepUntilSaved(block.Root, postState)
 	} else if parent.Header.Slot < c.Rules.Config.EpochStart(block.Header.Slot) {

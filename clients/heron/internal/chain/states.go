@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -14,57 +13,83 @@ import (
 )
 
 const (
-	// maxRecentStates covers the head and its parent, which a competing proposal builds on.
-	maxRecentStates = 2
+	// maxTipStates covers the head's branch and one that is being fetched. Without the second, each
+	// gossiped block would cost the fetch a replay from the fork.
+	maxTipStates = 2
+	// tipLifetimeBlocks is the number of imports after which an idle branch's state is dropped.
+	tipLifetimeBlocks = 16
 	// maxPreparedStates bounds the post-states of blocks that were built or confirmed.
 	maxPreparedStates = 2
 	// maxCommittees is the number of known sets besides the head's and the finalized block's (FC-SETS-1).
 	maxCommittees = 16
 	// maxJustifiedStates covers what a block justifies and what the proof in it finalizes.
 	maxJustifiedStates = 2
-	// maxStates adds the head, the finalized block and an unsaved checkpoint.
-	maxStates = maxRecentStates + maxPreparedStates + maxJustifiedStates + 3
+	// maxStates adds the head, the finalized block, the latest parent and an unsaved checkpoint.
+	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 4
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 )
 
-type rootedState struct {
-	root  types.Root
-	state *state.State
-}
+type stateMap = bounded.Map[types.Root, *state.State]
 
 // stateCache holds post-states by block root. They share most of their pages.
 type stateCache struct {
-	mutex    sync.Mutex
-	recent   *bounded.Map[types.Root, *state.State]
-	prepared *bounded.Map[types.Root, *state.State]
+	mutex sync.Mutex
+	// tips holds the ends of the branches that grew last; sameBranchCount imports in a row extended one.
+	tips            *stateMap
+	sameBranchCount int
+	lastRoot        types.Root
+	// parent is the parent of the latest import, on which a competing proposal builds.
+	parent   *stateMap
+	prepared *stateMap
 	// justified holds the likely sources of the next finality proofs.
-	justified *bounded.Map[types.Root, *state.State]
+	justified *stateMap
 	// unsaved is the latest epoch checkpoint, until its snapshot is written.
-	unsaved    rootedState
+	unsaved    *stateMap
 	committees *bounded.Map[types.Root, *state.Committee]
 }
 
 func (s *stateCache) initialize() {
-	s.recent = bounded.NewMap[types.Root, *state.State](maxRecentStates)
-	s.justified = bounded.NewMap[types.Root, *state.State](maxJustifiedStates)
-	s.prepared = bounded.NewMap[types.Root, *state.State](maxPreparedStates)
+	newMap := bounded.NewMap[types.Root, *state.State]
+	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
+	s.justified, s.prepared = newMap(maxJustifiedStates), newMap(maxPreparedStates)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
 }
 
+// add caches a state that was loaded.
 func (s *stateCache) add(root types.Root, postState *state.State) {
-	justifiedRoot := postState.Core.Justified.Root
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.parent.Put(root, postState)
+	s.committees.Put(postState.Committee.Root, postState.Committee)
+}
+
+// addImported caches the states around an import.
+func (s *stateCache) addImported(block *types.Block, parentState, postState *state.State) {
+	parentRoot, justifiedRoot := block.Header.ParentRoot, postState.Core.Justified.Root
 	justifiedState := s.get(justifiedRoot)
+	s.add(parentRoot, parentState)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if justifiedState != nil {
 		s.justified.Put(justifiedRoot, justifiedState)
 	}
-	s.recent.Put(root, postState)
+	if s.sameBranchCount++; parentRoot != s.lastRoot {
+		s.sameBranchCount = 0
+	} else if s.sameBranchCount >= tipLifetimeBlocks {
+		s.tips.Clear()
+	}
+	s.lastRoot = block.Root
+	s.tips.Delete(parentRoot)
+	s.tips.Put(block.Root, postState)
 	s.committees.Put(postState.Committee.Root, postState.Committee)
-	for preparedRoot, prepared := range s.prepared.All() {
-		if prepared.Core.Slot < postState.Core.Slot {
-			s.prepared.Delete(preparedRoot)
+	deleteStatesBefore(s.prepared, block.Header.Slot)
+}
+
+func deleteStatesBefore(states *stateMap, slot uint64) {
+	for root, cached := range states.All() {
+		if cached.Core.Slot < slot {
+			states.Delete(root)
 		}
 	}
 }
@@ -72,26 +97,26 @@ func (s *stateCache) add(root types.Root, postState *state.State) {
 func (s *stateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.unsaved.root == root {
-		return s.unsaved.state
+	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.unsaved} {
+		if cached, isCached := states.Get(root); isCached {
+			return cached
+		}
 	}
-	justified, _ := s.justified.Get(root)
-	recent, _ := s.recent.Get(root)
-	return cmp.Or(justified, recent)
+	return nil
 }
 
 func (s *stateCache) keepUntilSaved(root types.Root, checkpointState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.unsaved = rootedState{root, checkpointState}
+	s.unsaved.Put(root, checkpointState)
 }
 
 // releaseSaved drops the checkpoint state if its snapshot is among ids.
 func (s *stateCache) releaseSaved(ids []store.SnapshotID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if slices.ContainsFunc(ids, func(id store.SnapshotID) bool { return id.Root == s.unsaved.root }) {
-		s.unsaved = rootedState{}
+	for _, id := range ids {
+		s.unsaved.Delete(id.Root)
 	}
 }
 
@@ -99,12 +124,8 @@ func (s *stateCache) releaseSaved(ids []store.SnapshotID) {
 func (s *stateCache) releaseBefore(slot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*bounded.Map[types.Root, *state.State]{s.justified, s.recent, s.prepared} {
-		for root, cached := range states.All() {
-			if cached.Core.Slot < slot {
-				states.Delete(root)
-			}
-		}
+	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.prepared} {
+		deleteStatesBefore(states, slot)
 	}
 }
 

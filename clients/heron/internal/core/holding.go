@@ -45,7 +45,7 @@ func (c *Core) holdBlock(peer types.EdKey, block *types.Block) {
 	if !c.Chain.Rules.VerifyBlockSignature(c.Chain.GetView().HeadState, block) {
 		return
 	}
-	c.Sync.NoteMissingParent(peer, block.Header.ParentRoot)
+	c.Sync.NoteOrphan(peer, block.Header)
 	h := &c.holding
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

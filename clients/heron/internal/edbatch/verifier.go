@@ -21,8 +21,8 @@ import (
 const (
 	// shortScalarBits is the size of z_i: a batch with a bad signature passes with probability 2^-128.
 	shortScalarBits = 128
-	// maxShardSize bounds the working memory of one core to about 4 MiB.
-	maxShardSize = 8192
+	// maxShardSize bounds the working memory of one core to about 2.5 MiB.
+	maxShardSize = 4096
 	// minShardSize keeps the CPU time that splitting adds small.
 	minShardSize = 2048
 )

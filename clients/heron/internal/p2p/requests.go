@@ -208,8 +208,12 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 	}
 	var writeErr error
 	err = n.Core.ServeRequest(kind, payload, func(data []byte) error {
-		if len(data) > throttleBytes {
-			n.Core.Chain.WaitForImport() // The node's own import comes first.
+		// The node's own import comes first, but a busy node must not run the requester into its timeout.
+		if changed := n.Signals.Chain.Next(); len(data) > throttleBytes && n.Core.Chain.IsImporting() {
+			select {
+			case <-changed:
+			case <-time.After(n.Core.Config.Slots(1) / 6):
+			}
 		}
 		writeErr = wire.WriteFrame(writer, wire.ResponseData, data)
 		return writeErr

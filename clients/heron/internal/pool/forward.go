@@ -51,6 +51,8 @@ func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
 	if firstSlot := uint64(max(p.chain.GetClockSlot(), 0)); batch.Slot < firstSlot || batch.Slot > firstSlot+2 {
 		return
 	}
+	p.receiving.Lock()
+	defer p.receiving.Unlock()
 	var verifiedState *state.State
 	var fresh []types.SignedTransfer
 	var unverified []int

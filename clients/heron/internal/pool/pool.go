@@ -41,6 +41,10 @@ type Pool struct {
 	// capacity is --pool-transfers.
 	capacity int
 
+	// receiving lets one forwarded batch be verified at a time, which bounds the memory when all
+	// nodes send at once, and verifies a transfer that two of them send only once.
+	receiving sync.Mutex
+
 	mutex sync.Mutex
 	// view is the chain that the queues and candidates continue; nil before the first use.
 	view         *chain.View

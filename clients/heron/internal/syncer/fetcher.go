@@ -173,7 +173,7 @@ func (f *Fetcher) fetchRecord(ctx context.Context, peer types.EdKey) error {
 
 // fetchBlocks makes one request of SYNC-FETCH-2, and reports whether another may be useful.
 func (f *Fetcher) fetchBlocks(ctx context.Context, task *Task, result *Result) bool {
-	if !needsBlocks(f.chain, &task.Status) && !isMissing(f.chain, task.MissingRoot) || f.chain.IsDiverged() {
+	if !needsBlocks(f.chain, &task.Status) && !needsParent(f.chain, task.Orphan) || f.chain.IsDiverged() {
 		return false
 	}
 	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: f.chain.BuildLocator()}

@@ -54,8 +54,8 @@ type peerState struct {
 	receivedAt, announcedAt time.Duration
 	// isAttempted is set once a ready node has acted on this status.
 	isAttempted bool
-	// missingRoot is the unknown parent of a block that the peer gossiped, or zero.
-	missingRoot types.Root
+	// orphan is a block with an unknown parent that the peer gossiped, or nil.
+	orphan *types.BlockHeader
 }
 
 type exclusion struct {
@@ -188,12 +188,12 @@ func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool
 	}
 }
 
-// NoteMissingParent asks for the chain of a peer that gossiped a block with an unknown parent (SYNC-HOLD-1).
-func (m *Machine) NoteMissingParent(key types.EdKey, parentRoot types.Root) {
+// NoteOrphan asks for the chain of a peer that gossiped a block with an unknown parent (SYNC-HOLD-1).
+func (m *Machine) NoteOrphan(key types.EdKey, header types.BlockHeader) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if peer := m.peers[key]; peer != nil {
-		peer.missingRoot = parentRoot
+		peer.orphan = &header
 	}
 }
 

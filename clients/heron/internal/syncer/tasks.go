@@ -13,8 +13,8 @@ import (
 type Task struct {
 	Peer   types.EdKey
 	Status wire.Status
-	// MissingRoot, unless zero, is a block of the peer's chain that the node needs whatever its rank.
-	MissingRoot types.Root
+	// Orphan, if set, is a block that the peer gossiped and whose parent was unknown.
+	Orphan *types.BlockHeader
 	// IsHistoryUnavailable is set if no peer could serve the next blocks in the last round (SYNC-JUMP-1).
 	IsHistoryUnavailable bool
 	round                *round
@@ -69,7 +69,13 @@ func needsRecord(c *chain.Chain, status *wire.Status) bool {
 }
 
 func isMissing(c *chain.Chain, root types.Root) bool {
-	return root != types.Root{} && !c.IsFailedOrFollower(root) && c.FindInTree(root) == nil
+	return !c.IsFailedOrFollower(root) && c.FindInTree(root) == nil
+}
+
+// needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
+// after a partition, its branch would take as long to import as the partition lasted.
+func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
+	return orphan != nil && !c.GetView().Head.Header.Outranks(orphan) && isMissing(c, orphan.ParentRoot)
 }
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.
@@ -126,8 +132,8 @@ func (m *Machine) NextTask() (*Task, time.Duration) {
 func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	wait := m.config.Slots(1)
 	for _, peer := range m.listUsablePeers() {
-		task := &Task{Peer: peer.key, Status: peer.status, MissingRoot: peer.missingRoot}
-		if peer.missingRoot = (types.Root{}); isMissing(m.Chain, task.MissingRoot) {
+		task := &Task{Peer: peer.key, Status: peer.status, Orphan: peer.orphan}
+		if peer.orphan = nil; needsParent(m.Chain, task.Orphan) {
 			return task, 0
 		}
 		if peer.isAttempted || !m.callsForFetch(peer) && !needsHandoffs(m.Chain) {
