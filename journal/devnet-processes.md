@@ -43,3 +43,5 @@ Credentials sign the genesis root, which covers `genesis_time`, so the time must
 ## Not measured
 
 `GOMAXPROCS` (twice a node's share of the cores), the 8 retained epochs above 100 nodes, and the resource check's figures (60 MiB and 130 bytes an account for a node with its signer; 20 ms and 0.07 ms a node for a slot) are estimates from the design targets, not tuned values.
+
+The range first ended at 32767, Linux's default start of the ephemeral ports. On hosts configured with 16384 to 32767, 6 of 20 networks of 60 nodes then failed to start, because the first nodes' outgoing connections took the later nodes' ports. It now ends at 16383.

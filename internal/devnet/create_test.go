@@ -106,7 +106,7 @@ func TestConcurrentDevnetsGetDisjointPorts(t *testing.T) {
 	ports := map[int]bool{}
 	for _, placements := range results {
 		for _, placement := range placements {
-			ports[placement.FirstPort] = placement.FirstPort+2 < 32768
+			ports[placement.FirstPort] = placement.FirstPort+2 < 16384
 		}
 	}
 	for port, isBelowEphemeralRange := range ports {
