@@ -1,0 +1,170 @@
+// Package scenarios_test runs short scenarios on real processes through the command line.
+// The scenarios set no limit on time, so they also pass on a slow machine.
+package scenarios_test
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+)
+
+var binDirectory string
+
+func TestMain(m *testing.M) {
+	var err error
+	if binDirectory, err = os.MkdirTemp("", "puddlewick-scenarios"); err == nil {
+		defer os.RemoveAll(binDirectory)
+		err = buildPrograms()
+	}
+	if err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
+// buildPrograms builds the command line and the fault-injection builds, which every scenario here uses.
+func buildPrograms() error {
+	for _, arguments := range [][]string{
+		{"-tags", "faults", "-o", binDirectory, "./cmd/puddlewick-signer", "./clients/heron", "./clients/coot", "./clients/teal"},
+		{"-o", binDirectory, "./cmd/puddlewick"},
+	} {
+		command := exec.Command("go", append([]string{"build", "-trimpath"}, arguments...)...)
+		command.Dir = "../.."
+		if output, err := command.CombinedOutput(); err != nil {
+			return fmt.Errorf("%s: %w\n%s", command, err, output)
+		}
+	}
+	var errs []error
+	for _, name := range []string{"puddlewick-signer", "heron", "coot", "teal"} {
+		errs = append(errs, os.Rename(filepath.Join(binDirectory, name), filepath.Join(binDirectory, name+"-faults")))
+	}
+	return errors.Join(errs...)
+}
+
+func newScenarioCommand(t *testing.T, arguments ...string) *exec.Cmd {
+	return exec.CommandContext(t.Context(), filepath.Join(binDirectory, "puddlewick"), append([]string{"scenario"}, arguments...)...)
+}
+
+func requireSuccess(t *testing.T, arguments ...string) {
+	t.Helper()
+	if output, err := newScenarioCommand(t, arguments...).CombinedOutput(); err != nil {
+		t.Fatalf("scenario %v: %v\n%s", arguments, err, output)
+	}
+}
+
+func requireFailure(t *testing.T, expected string, arguments ...string) {
+	t.Helper()
+	if output, err := newScenarioCommand(t, arguments...).CombinedOutput(); err == nil || !strings.Contains(string(output), expected) {
+		t.Fatalf("scenario %v: err=%v, expected a failure with %q\n%s", arguments, err, expected, output)
+	}
+}
+
+func readFile(t *testing.T, directory, name string) string {
+	t.Helper()
+	content, err := os.ReadFile(filepath.Join(directory, name))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(content)
+}
+
+type report struct {
+	Promises, Exercised map[string]bool
+	Transfers           map[string]int
+	JoinSeconds         []float64 `json:"join_seconds"`
+	Clients             map[string]map[string]float64
+}
+
+func readReport(t *testing.T, directory string) (result report) {
+	t.Helper()
+	if err := json.Unmarshal([]byte(readFile(t, directory, "report.json")), &result); err != nil {
+		t.Fatal(err)
+	}
+	return result
+}
+
+func TestPromisesHoldThroughAStall(t *testing.T) {
+	output := t.TempDir()
+	requireSuccess(t, "run", "testdata/stall.yaml", "--output", output)
+	result := readReport(t, output)
+	for _, promise := range []string{"P1", "P2", "P3", "P4", "P5"} {
+		if !result.Promises[promise] || !result.Exercised[promise] {
+			t.Errorf("%s has held=%t exercised=%t, expected both", promise, result.Promises[promise], result.Exercised[promise])
+		}
+	}
+	for _, client := range []string{"heron", "coot", "teal"} {
+		if figures := result.Clients[client]; figures["cpu_ms_per_slot"] <= 0 || figures["peak_rss_mib"] <= 0 {
+			t.Errorf("clients.%s=%v, expected its CPU time and memory", client, figures)
+		}
+	}
+	if len(result.JoinSeconds) != 1 || result.JoinSeconds[0] <= 0 {
+		t.Errorf("join_seconds=%v, expected one time", result.JoinSeconds)
+	}
+}
+
+func TestTraceSettlesThroughOneClientsBug(t *testing.T) {
+	output := t.TempDir()
+	requireSuccess(t, "run", "testdata/one-client-bug.yaml", "--output", output)
+	if balances, expected := readFile(t, output, "balances.csv"), "0,1099\n1,1130\n2,750\n3,1021\n"; balances != expected {
+		t.Errorf("balances.csv=%q, expected %q", balances, expected)
+	}
+	if counts := readReport(t, output).Transfers; counts["submitted"] != 9 || counts["settled"] != 8 || counts["rejected"] != 1 {
+		t.Errorf("transfers=%v, expected 8 settled and 1 rejected", counts)
+	}
+
+	first := readFile(t, output, "report.json")
+	requireSuccess(t, "check", output)
+	if second := readFile(t, output, "report.json"); second != first {
+		t.Errorf("the offline check wrote %s, expected %s", second, first)
+	}
+	if err := os.Remove(filepath.Join(output, "history/signatures/node-0.jsonl")); err != nil {
+		t.Fatal(err)
+	}
+	requireFailure(t, "in no signature log", "check", output)
+	requireFailure(t, "expected an empty or new directory", "run", "testdata/stall.yaml", "--output", output)
+}
+
+func TestInterruptionStopsEveryProcess(t *testing.T) {
+	output := t.TempDir()
+	command := newScenarioCommand(t, "run", "testdata/stall.yaml", "--output", output)
+	progress, err := command.StderrPipe()
+	if err = errors.Join(err, command.Start()); err != nil {
+		t.Fatal(err)
+	}
+	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasPrefix(lines.Text(), "slot "); {
+	}
+	directory, err := devnetdir.Open(filepath.Join(output, "devnet"))
+	if err = errors.Join(err, command.Process.Signal(os.Interrupt)); err != nil {
+		t.Fatal(err)
+	}
+	rest, _ := io.ReadAll(progress)
+	if err := command.Wait(); err == nil || !strings.Contains(string(rest), "interrupted") {
+		t.Fatalf("err=%v output=%q, expected a failure that names the interruption", err, rest)
+	}
+	for _, node := range directory.Nodes {
+		for _, pid := range []*int{node.PID, node.SignerPID} {
+			if err := syscall.Kill(*pid, 0); !errors.Is(err, syscall.ESRCH) {
+				t.Errorf("pid=%d of node=%d: err=%v, expected that it has exited", *pid, node.Index, err)
+			}
+		}
+	}
+	requireFailure(t, "is_complete=false", "check", output)
+}
+
+func TestWrongFileIsRefusedWithItsLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "wrong.yaml")
+	if err := os.WriteFile(path, []byte("slots: 10\nfaults:\n  - {slot: 2, action: kill, nodes: \"9\", duration_slots: 1}\n"), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	requireFailure(t, `wrong.yaml: line 3: nodes has term="9"`, "run", path, "--output", t.TempDir())
+}
