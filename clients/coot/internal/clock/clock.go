@@ -11,6 +11,8 @@ type Clock interface {
 	Now() time.Time
 	// Elapsed returns the monotonic time since an arbitrary origin. It is positive.
 	Elapsed() time.Duration
+	// After returns a channel that delivers once a duration has passed, for a wait that is only an optimization.
+	After(time.Duration) <-chan time.Time
 }
 
 // System is the clock of the operating system.
@@ -25,7 +27,10 @@ func (System) Now() time.Time { return time.Now().Round(0) }
 // Elapsed implements Clock.
 func (s System) Elapsed() time.Duration { return time.Since(s.start) }
 
-// Manual is a clock that moves only when it is set.
+// After implements Clock.
+func (System) After(duration time.Duration) <-chan time.Time { return time.After(duration) }
+
+// Manual is a clock that moves only when it is set, and never makes its user wait.
 type Manual struct{ unixMs, elapsedMs atomic.Int64 }
 
 // NewManual returns a clock that reads now.
@@ -46,3 +51,6 @@ func (m *Manual) Now() time.Time { return time.UnixMilli(m.unixMs.Load()) }
 
 // Elapsed implements Clock.
 func (m *Manual) Elapsed() time.Duration { return time.Duration(m.elapsedMs.Load()) * time.Millisecond }
+
+// After implements Clock and delivers at once.
+func (m *Manual) After(time.Duration) <-chan time.Time { return time.After(0) }

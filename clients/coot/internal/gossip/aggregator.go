@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"bytes"
 	"slices"
 	"time"
 
@@ -90,6 +91,10 @@ func (v *Validator) TakeDueAggregates() (due []*types.SubnetAggregate, wait time
 			}
 		}
 	}
+	// The order of the maps must not decide the order of publication, or a seeded simulation would not repeat.
+	slices.SortFunc(due, func(left, right *types.SubnetAggregate) int {
+		return bytes.Compare(types.Encode(left), types.Encode(right))
+	})
 	return due, wait
 }
 

@@ -5,6 +5,7 @@ package gossip
 import (
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -33,6 +34,17 @@ const maxMessageAgeSlots = 32
 // ListGlobalTopics returns the topics that every ready node subscribes to.
 func ListGlobalTopics() []string {
 	return []string{TopicBlock, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
+}
+
+// ListTopics returns the topics of a node that subscribes to subnets, and none if that is nil (GOSSIP-3).
+func ListTopics(subnets map[uint64]bool) (names []string) {
+	if subnets != nil {
+		names = ListGlobalTopics()
+	}
+	for _, subnet := range slices.Sorted(maps.Keys(subnets)) {
+		names = append(names, GetVoteTopic(subnet))
+	}
+	return names
 }
 
 // GetVoteTopic returns the name of a subnet's topic.

@@ -1,4 +1,4 @@
-// Package memstore is a chain.Store in memory, for the vector runner and for simulations. It can lose what is not durable.
+// Package memstore has a chain.Store and a pool.Log in memory, for the vector runner and for simulations.
 package memstore
 
 import (
@@ -31,10 +31,13 @@ type Store struct {
 	snapshots                   map[chain.SnapshotID]state.Source
 }
 
-// LoseUnsynced drops everything that a power loss may drop.
-func (s *Store) LoseUnsynced() {
+// CopyDurable returns what a power loss would leave.
+func (s *Store) CopyDurable() *Store {
 	defer s.lock()()
-	s.rows, s.blocks = slices.Clone(s.committedRows), s.blocks[:s.syncedCount]
+	return &Store{
+		rows: slices.Clone(s.committedRows), committedRows: s.committedRows, snapshots: maps.Clone(s.snapshots),
+		blocks: slices.Clone(s.blocks[:s.syncedCount]), syncedCount: s.syncedCount, committedCount: s.committedCount,
+	}
 }
 
 func (s *Store) lock() (unlock func()) {

@@ -47,9 +47,9 @@ func (t *importTracker) count() int {
 	return len(t.running)
 }
 
-// waitUntil tests condition now and after each import, until it holds or the timeout has passed.
-func (t *importTracker) waitUntil(condition func() bool, timeout time.Duration) {
-	for deadline := time.After(timeout); ; {
+// waitUntil tests condition now and after each import, until it holds or deadline delivers.
+func (t *importTracker) waitUntil(condition func() bool, deadline <-chan time.Time) {
+	for {
 		t.mutex.Lock()
 		if t.changed == nil {
 			t.changed = make(chan struct{})

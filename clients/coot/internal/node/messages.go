@@ -11,40 +11,36 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const (
-	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
-	maxRunningEffects = 256
-	// parentWaitSlots is how long a gossiped block waits for its parent's import.
-	parentWaitSlots = 1.0 / 3
-)
+// parentWaitSlots is how long a gossiped block waits for its parent's import.
+const parentWaitSlots = 1.0 / 3
 
 // The methods of this file implement gossip.Host, p2p.Node and signerport.Node.
 
-func (n *node) GetState() syncer.State { return n.syncer.GetState() }
-func (n *node) IsSyncing() bool        { return n.GetState() == syncer.Syncing }
-func (n *node) GetPeerClockMs() uint64 { return n.network.GetPeerClockMs() }
-func (n *node) HandleStatus()          { n.syncSignal.Notify() }
-func (n *node) HandleRoute()           { n.forwarder.Signal.Notify() }
+func (n *core) GetState() syncer.State { return n.syncer.GetState() }
+func (n *core) IsSyncing() bool        { return n.GetState() == syncer.Syncing }
+func (n *core) GetPeerClockMs() uint64 { return n.peers.GetPeerClockMs() }
+func (n *core) HandleStatus()          { n.syncSignal.Notify() }
+func (n *core) HandleRoute()           { n.forwardSignal.Notify() }
 
-func (n *node) CountGossip(topic, result string) { n.metrics.CountGossip(topic, result) }
-func (n *node) CountReceivedBlockBytes(byteCount int) {
+func (n *core) CountGossip(topic, result string) { n.metrics.CountGossip(topic, result) }
+func (n *core) CountReceivedBlockBytes(byteCount int) {
 	n.metrics.ReceivedBlockBytes.Add(float64(byteCount))
 }
-func (n *node) CountBan()                           { n.metrics.BannedPeers.Inc() }
-func (n *node) VerifyBatched(items []bls.Item) bool { return n.batcher.Verify(items) }
+func (n *core) CountBan()                           { n.metrics.BannedPeers.Inc() }
+func (n *core) VerifyBatched(items []bls.Item) bool { return n.batcher.Verify(items) }
 
-func (n *node) GetStatus() *types.Status {
+func (n *core) GetStatus() *types.Status {
 	isReady := n.GetState() == syncer.Ready
 	status := n.chain.GetStatus()
 	status.IsReady = isReady
 	return status
 }
 
-func (n *node) Serve(kind uint8, payload []byte, send func([]byte) error) error {
+func (n *core) Serve(kind uint8, payload []byte, send func([]byte) error) error {
 	return n.server.Serve(kind, payload, send)
 }
 
-func (n *node) ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result {
+func (n *core) ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result {
 	result := n.validator.Validate(topic, data)
 	n.CountGossip(topic, result.Verdict.String())
 	if result.MissingParent != nil {
@@ -56,24 +52,20 @@ func (n *node) ValidateGossip(sender types.EdKey, topic string, data []byte) gos
 }
 
 // startEffect lets gossipsub forward a message while its effect runs.
-func (n *node) startEffect(effect func()) {
+func (n *core) startEffect(effect func()) {
 	if effect != nil {
-		n.effectSlots <- struct{}{}
-		go func() {
-			effect()
-			<-n.effectSlots
-		}()
+		n.spawn(effect)
 	}
 }
 
-func (n *node) publish(topic string, data []byte) {
-	if err := n.network.Publish(topic, data); err != nil && n.ctx.Err() == nil {
+func (n *core) publish(topic string, data []byte) {
+	if err := n.peers.Publish(topic, data); err != nil && n.ctx.Err() == nil {
 		n.logger.Warn("cannot publish", "topic", topic, "error", err)
 	}
 }
 
 // finishSubmission publishes an accepted message of this node, and then runs its effect.
-func (n *node) finishSubmission(topic string, data []byte, result gossip.Result) {
+func (n *core) finishSubmission(topic string, data []byte, result gossip.Result) {
 	n.CountGossip(topic, result.Verdict.String())
 	if result.Verdict == gossip.Accept {
 		n.publish(topic, data)
@@ -85,17 +77,17 @@ func (n *node) finishSubmission(topic string, data []byte, result gossip.Result)
 	}
 }
 
-func (n *node) Submit(topic string, data []byte) {
+func (n *core) Submit(topic string, data []byte) {
 	n.finishSubmission(topic, data, n.validator.Validate(topic, data))
 }
 
-func (n *node) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
+func (n *core) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
 
-func (n *node) SubmitBlock(block *types.Block) {
+func (n *core) SubmitBlock(block *types.Block) {
 	n.finishSubmission(gossip.TopicBlock, block.Encoded, n.validator.ValidateBlock(block))
 }
 
-func (n *node) SubmitVote(vote *types.SignedVote) {
+func (n *core) SubmitVote(vote *types.SignedVote) {
 	if subnet, isFound := n.validator.FindVoteSubnet(vote); isFound {
 		topic, data := gossip.GetVoteTopic(subnet), types.Encode(vote)
 		result := n.validator.Validate(topic, data)
@@ -105,7 +97,7 @@ func (n *node) SubmitVote(vote *types.SignedVote) {
 	}
 }
 
-func (n *node) submitOperation(encoded []byte, root types.Root) error {
+func (n *core) submitOperation(encoded []byte, root types.Root) error {
 	result := n.validator.Validate(gossip.TopicOperation, encoded)
 	n.finishSubmission(gossip.TopicOperation, encoded, result)
 	if result.Cause != nil && types.GetCode(result.Cause) != "duplicate" {
@@ -115,19 +107,19 @@ func (n *node) submitOperation(encoded []byte, root types.Root) error {
 	return nil
 }
 
-func (n *node) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
+func (n *core) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
 	n.aggregationSignal.Notify()
 	n.signers.HandleVote(vote)
 	if !isFirstCounted {
 		return
 	}
-	if certificate := n.Faults.MakeExtraCertificate(vote, n.chain.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
+	if certificate := n.faults.MakeExtraCertificate(vote, n.chain.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
 		subnet, _ := n.validator.FindVoteSubnet(vote)
 		n.Submit(gossip.TopicAggregate, types.Encode(&types.SubnetAggregate{Subnet: subnet, Certificate: *certificate}))
 	}
 }
 
-func (n *node) ImportBlock(block *types.Block) func() {
+func (n *core) ImportBlock(block *types.Block) func() {
 	finish := n.imports.start(block.Root)
 	return func() {
 		defer finish()
@@ -140,28 +132,28 @@ func (n *node) ImportBlock(block *types.Block) func() {
 	}
 }
 
-func (n *node) WaitForImport(root types.Root) {
-	n.imports.waitUntil(func() bool { return !n.imports.isRunning(root) }, n.chain.GetDuration(parentWaitSlots))
+func (n *core) WaitForImport(root types.Root) {
+	n.imports.waitUntil(func() bool { return !n.imports.isRunning(root) }, n.clock.After(n.chain.GetDuration(parentWaitSlots)))
 }
 
-func (n *node) WaitForBlock(root types.Root, timeout time.Duration) {
-	n.imports.waitUntil(func() bool { return n.chain.GetEntry(root) != nil }, timeout)
+func (n *core) WaitForBlock(root types.Root, timeout time.Duration) {
+	n.imports.waitUntil(func() bool { return n.chain.GetEntry(root) != nil }, n.clock.After(timeout))
 }
 
-func (n *node) BuildBlock(proposal *chain.Proposal) *types.Block {
+func (n *core) BuildBlock(proposal *chain.Proposal) *types.Block {
 	candidates := n.validator.GetBlockCandidates()
-	candidates.Transfers = n.pool.SelectForBlock(proposal.Parent, proposal.Slot, n.Faults.IsCensored)
+	candidates.Transfers = n.pool.SelectForBlock(proposal.Parent, proposal.Slot, n.faults.IsCensored)
 	return n.chain.BuildBlock(proposal, candidates)
 }
 
 // requestRoutes implements the second sentence of FORWARD-1.
-func (n *node) requestRoutes() {
+func (n *core) requestRoutes() {
 	const maxRouteCount = 32
-	peers, routeCount := n.network.ListStatuses(), 0
+	peers, routeCount := n.peers.ListStatuses(), 0
 	if len(peers) == 0 {
 		return
 	}
-	_ = n.network.Request(n.ctx, peers[0].Key, wire.RequestRoutes, nil, func(payload []byte) error {
+	_ = n.peers.Request(n.ctx, peers[0].Key, wire.RequestRoutes, nil, func(payload []byte) error {
 		signed, err := wire.Decode[types.SignedRoute](payload)
 		if err != nil {
 			return err

@@ -5,32 +5,24 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
 	"runtime/debug"
-	"sync"
 	"time"
 
 	"golang.org/x/net/netutil"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/config"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
-	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
-	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
-	"puddlewick.example/puddlewick/clients/coot/internal/pool"
-	"puddlewick.example/puddlewick/clients/coot/internal/serve"
-	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/store"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
@@ -39,9 +31,14 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// blsBatchSlots is the least time between two batches of gossip signatures. Each hop may wait that long,
-// so it is a fifth of an aggregation step (AGG-1).
-const blsBatchSlots = 1.0 / 120
+const (
+	// blsBatchSlots is the least time between two batches of gossip signatures. Each hop may wait that long,
+	// so it is a fifth of an aggregation step (AGG-1).
+	blsBatchSlots = 1.0 / 120
+	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
+	maxRunningEffects = 256
+	chunkRequestCount = 8
+)
 
 // Options are what the program gives a node.
 type Options struct {
@@ -53,44 +50,22 @@ type Options struct {
 	Exit func(error)
 }
 
+// node is the core with its disk, ports and API.
 type node struct {
+	*core
 	Options
-	ctx    context.Context
-	logger *slog.Logger
-	clock  clock.Clock
 
 	store     *store.Store
-	chain     *chain.Chain
-	pool      *pool.Pool
-	validator *gossip.Validator
-	batcher   bls.Batcher
-	imports   importTracker
-
 	identity  *wire.Identity
 	network   *p2p.Network
-	server    *serve.Server
-	syncer    *syncer.Syncer
 	direct    *direct.Server
-	signers   *signerport.Port
 	forwarder *forwarder.Forwarder
 	api       *api.Server
-	metrics   *metrics.Metrics
-
-	syncSignal, stateSignal, slotSignal, aggregationSignal, backfillSignal limits.Signal
-	effectSlots                                                            chan struct{}
-
-	// subscriptionMutex serializes UpdateSubscriptions and guards isSubscribed.
-	subscriptionMutex sync.Mutex
-	isSubscribed      bool
 }
 
 // Run runs a node until ctx ends. It leaves the store as a crash would, which loses nothing.
 func Run(ctx context.Context, options Options) (err error) {
-	n := &node{
-		Options: options, ctx: ctx, clock: options.Faults.WrapClock(clock.NewSystem()), effectSlots: make(chan struct{}, maxRunningEffects),
-		syncSignal: limits.NewSignal(), stateSignal: limits.NewSignal(), slotSignal: limits.NewSignal(),
-		aggregationSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(),
-	}
+	n := &node{Options: options, core: newCore(ctx, options.Faults.WrapClock(clock.NewSystem()), options.Faults)}
 	if n.logger, err = n.Settings.NewLogger(); err != nil {
 		return err
 	}
@@ -206,27 +181,28 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 	if err := n.identity.RefreshCredential(); err != nil {
 		return err
 	}
-	n.metrics = metrics.New(n.readGauges)
-	n.batcher.Interval = n.chain.GetDuration(blsBatchSlots)
-	n.pool = pool.New(n.chain, n.clock, n.store.Held, settings.GetPoolLimit(&n.chain.Config))
-	n.chain.DropVerified = n.pool.DropVerified
-	n.validator = gossip.NewValidator(n.chain, n.clock, n, n.identity.GetPublicKey())
-	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
 	n.network, err = p2p.New(p2p.Options{
-		Identity: n.identity, Node: n, Logger: n.logger, ListenAddress: config.JoinAddress(settings.ListenAddress, settings.Port),
+		Identity: n.identity, Node: n.core, Logger: n.logger, ListenAddress: config.JoinAddress(settings.ListenAddress, settings.Port),
 		BootNodes: bootNodes, BookPath: filepath.Join(settings.DataDirectory, "peers"),
 		TargetPeers: int(settings.TargetPeers), MaxPeers: int(settings.MaxPeers), ServeBytesPerSecond: float64(settings.ServeRate),
 	})
 	if err != nil {
 		return err
 	}
-	n.syncer = syncer.New(syncer.Options{
-		Chain: n.chain, Clock: n.clock, Network: n.network, Chunks: n.store.Chunks, Logger: n.logger,
-		IsImporting: n.imports.isRunning, NotifyChange: n.stateSignal.Notify, AssumeSynced: settings.AssumeSynced,
+	n.batcher.Interval = n.chain.GetDuration(blsBatchSlots)
+	n.metrics, n.peers, n.saveDivergence = metrics.New(n.readGauges), n.network, n.writeDivergence
+	n.getOwnSubnet = n.identity.GetSubnet
+	effectSlots := make(chan struct{}, maxRunningEffects)
+	n.spawn = func(effect func()) {
+		effectSlots <- struct{}{}
+		go func() {
+			effect()
+			<-effectSlots
+		}()
+	}
+	n.assemble(n.identity.GetPublicKey(), n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
+		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
-	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
-		return n.validator.ListRoutes(uint64(max(0, n.getClockSlot())), types.MaxSlot)
-	}}
 	endpoint, err := direct.NewEndpoint(n.identity)
 	if err != nil {
 		return err
@@ -234,14 +210,13 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 	n.direct = &direct.Server{Endpoint: endpoint, Logger: n.logger, ServeSigner: n.signers.Serve, HandleBatch: n.pool.AddCandidates}
 	n.forwarder = &forwarder.Forwarder{
 		Identity: n.identity, Endpoint: endpoint, Pool: n.pool, Validator: n.validator, Logger: n.logger,
-		RequestRoutes: func() { go n.requestRoutes() }, Signal: limits.NewSignal(),
+		RequestRoutes: func() { go n.requestRoutes() }, Signal: n.forwardSignal,
 	}
 	n.api = &api.Server{
-		Identity: n.identity, Chain: n.chain, Pool: n.pool, Syncer: n.syncer, Network: n.network, Events: new(api.Events),
+		Identity: n.identity, Chain: n.chain, Pool: n.pool, Syncer: n.syncer, Network: n.network, Events: &n.events,
 		Metrics: n.metrics.NewHandler(), Logger: n.logger, RequiresToken: settings.TLSCertificateFile != "", TransfersPerSecond: int(settings.HTTPRateLimit),
 		NoteAcceptance: n.forwarder.NoteAcceptance, SubmitOperation: n.submitOperation,
 	}
-	n.chain.SetObserver(n)
 	return nil
 }
 
@@ -294,5 +269,3 @@ func (n *node) serveProfiles() error {
 	go func() { n.logger.Warn("the profile server stopped", "error", server.Serve(listener)) }()
 	return nil
 }
-
-func (n *node) getClockSlot() int64 { return n.chain.GetSlotAt(n.clock.Now()) }

@@ -102,7 +102,7 @@ func matchAnyMember(uint64) bool { return true }
 
 // isUseful reports whether a peer is live or may be about to be.
 func (n *Network) isUseful(current *remote) bool {
-	return current.standing != standingClosing && (n.hasRecentStatus(current) || n.getElapsed() < current.connectedAt+n.config.GetDuration(livenessSlots))
+	return current.standing != standingClosing && (n.hasRecentStatus(current) || n.getElapsed() < current.connectedAt+n.config.GetDuration(wire.LivenessSlots))
 }
 
 func (n *Network) getMember(current *remote) uint64 {

@@ -27,14 +27,6 @@ const (
 	writePieceBytes    = 64 << 10
 )
 
-// The kinds of response frames.
-const (
-	responseData uint8 = iota
-	responseInvalidRequest
-	responseUnavailable
-	responseServerError
-)
-
 // acquire takes one unit of a semaphore. Go serves a channel's waiting senders in order.
 func acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
 	select {
@@ -85,31 +77,27 @@ func (n *Network) exchange(ctx context.Context, current *remote, requestKind uin
 		return err
 	}
 	getLimit := func(kind uint8) int {
-		if kind == responseData {
+		if kind == wire.ResponseData {
 			return wire.GetResponseLimit(n.config, requestKind)
 		}
 		return wire.DefaultFrameLimit
 	}
 	for {
 		_ = stream.SetReadDeadline(time.Now().Add(timeout))
-		switch kind, frame, err := wire.ReadFrame(stream, getLimit); {
-		case errors.Is(err, io.EOF):
+		kind, frame, err := wire.ReadFrame(stream, getLimit)
+		if errors.Is(err, io.EOF) {
 			return nil
-		case err != nil:
+		} else if err == nil {
+			err = wire.DecodeResponseError(kind, frame)
+		}
+		if err != nil {
 			return err
-		case kind == responseUnavailable:
-			return fmt.Errorf("%w: %.256q", wire.ErrUnavailable, frame)
-		case kind > responseServerError:
-			return fmt.Errorf("%w: response kind=%d, expected 0..3", wire.ErrInvalid, kind)
-		case kind != responseData:
-			return fmt.Errorf("response kind=%d: %.256q", kind, frame)
-		default:
-			if requestKind == wire.RequestBlocksAfter {
-				n.Node.CountReceivedBlockBytes(len(frame))
-			}
-			if err := handle(frame); err != nil {
-				return err
-			}
+		}
+		if requestKind == wire.RequestBlocksAfter {
+			n.Node.CountReceivedBlockBytes(len(frame))
+		}
+		if err := handle(frame); err != nil {
+			return err
 		}
 	}
 }
@@ -156,22 +144,18 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 		defer release()
 	}
 	writer := &throttledWriter{network: n, stream: stream}
-	send := func(data []byte) error { return wire.WriteFrame(writer, responseData, data) }
+	send := func(data []byte) error { return wire.WriteFrame(writer, wire.ResponseData, data) }
 	if kind == wire.RequestPeers && len(payload) == 0 {
 		return send(types.Encode(n.sampleRecords(current)))
 	}
-	switch err = n.Node.Serve(kind, payload, send); {
-	case err == nil || writer.err != nil:
+	if err = n.Node.Serve(kind, payload, send); err == nil || writer.err != nil {
 		return writer.err
-	case errors.Is(err, wire.ErrInvalidRequest):
-		kind = responseInvalidRequest
-	case errors.Is(err, wire.ErrUnavailable):
-		kind = responseUnavailable
-	default:
-		n.Logger.Error("cannot serve a request", "request_kind", kind, "error", err)
-		kind, err = responseServerError, errors.New("the store could not be read")
 	}
-	return wire.WriteFrame(writer, kind, wire.LimitText(err.Error()))
+	responseKind, text := wire.EncodeResponseError(err)
+	if responseKind == wire.ResponseServerError {
+		n.Logger.Error("cannot serve a request", "request_kind", kind, "error", err)
+	}
+	return wire.WriteFrame(writer, responseKind, text)
 }
 
 // throttledWriter keeps all responses within --serve-rate. Small pieces make concurrent responses alternate.

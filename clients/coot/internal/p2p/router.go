@@ -140,13 +140,7 @@ func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message
 
 // subscribe relays exactly the topics of subnets. A relay is a subscription without a queue: validation has all the effects.
 func (r *router) subscribe(subnets map[uint64]bool) (err error) {
-	var names []string
-	if subnets != nil {
-		names = gossip.ListGlobalTopics()
-	}
-	for subnet := range subnets {
-		names = append(names, gossip.GetVoteTopic(subnet))
-	}
+	names := gossip.ListTopics(subnets)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	for name, cancel := range r.relays {

@@ -2,9 +2,7 @@ package p2p
 
 import (
 	"fmt"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -12,7 +10,6 @@ import (
 )
 
 const (
-	livenessSlots = 4
 	// maxSilentSlots without a status end a session; NET-SESSION-4 asks for at least 64.
 	maxSilentSlots          = 96
 	maxSentStatusesPerSlot  = 15
@@ -68,7 +65,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {
-	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(livenessSlots)
+	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(wire.LivenessSlots)
 }
 
 // ListStatuses returns the live peers and the sources, in random order.
@@ -85,15 +82,5 @@ func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 
 // GetPeerClockMs implements NET-STATUS-2.
 func (n *Network) GetPeerClockMs() uint64 {
-	var clocks []uint64
-	for _, status := range n.ListStatuses() {
-		if !status.IsSource {
-			clocks = append(clocks, min(status.ClockMs, math.MaxInt64/2)+uint64((n.getElapsed()-status.ReceivedAt).Milliseconds()))
-		}
-	}
-	if len(clocks)%2 == 0 {
-		clocks = append(clocks, uint64(n.Identity.Clock.Now().UnixMilli()))
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2]
+	return wire.ComputePeerClockMs(n.ListStatuses(), n.Identity.Clock)
 }

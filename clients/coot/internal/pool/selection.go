@@ -109,7 +109,7 @@ func (p *Pool) TakeUnsent(slot uint64, limit int, isDiverged bool) []types.Signe
 	}
 	chains := make(memberChains, len(p.view.HeadState.Members))
 	unsentCount := 0
-	for sender := range pass.unsent {
+	for _, sender := range slices.Sorted(maps.Keys(pass.unsent)) {
 		if queue := p.queues.lists[sender]; queue != nil {
 			var chain []*item
 			for index := range queue.items {

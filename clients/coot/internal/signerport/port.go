@@ -50,14 +50,14 @@ type Port struct {
 
 	// mutex also keeps each signer's statuses and offers in order.
 	mutex    sync.Mutex
-	sessions map[*session]bool
+	sessions map[*Session]bool
 	// subnetExpiry has the monotonic time until which each subnet of a signer is needed.
 	subnetExpiry map[uint64]time.Duration
 }
 
 // New returns a port without signers.
 func New(blockChain *chain.Chain, timeSource clock.Clock, node Node, logger *slog.Logger) *Port {
-	return &Port{chain: blockChain, clock: timeSource, node: node, logger: logger, sessions: map[*session]bool{}, subnetExpiry: map[uint64]time.Duration{}}
+	return &Port{chain: blockChain, clock: timeSource, node: node, logger: logger, sessions: map[*Session]bool{}, subnetExpiry: map[uint64]time.Duration{}}
 }
 
 func (p *Port) lock() (unlock func()) {
@@ -97,7 +97,7 @@ func (p *Port) ListSubnets() map[uint64]bool {
 }
 
 // sendStatus implements SERVE-1, and offers the head to a signer that has not yet seen this node ready (SERVE-2).
-func (p *Port) sendStatus(current *session) {
+func (p *Port) sendStatus(current *Session) {
 	view, syncState := p.chain.GetView(), p.node.GetState()
 	status := &types.NodeStatus{State: uint8(syncState), PeerClockMs: p.node.GetPeerClockMs(), Head: view.Head.Header}
 	clockSlot := uint64(max(p.getClockSlot(), 0))
@@ -114,7 +114,7 @@ func (p *Port) sendStatus(current *session) {
 }
 
 // sendOffer implements SERVE-2.
-func (p *Port) sendOffer(current *session, header *types.BlockHeader, root types.Root, post *state.State) {
+func (p *Port) sendOffer(current *Session, header *types.BlockHeader, root types.Root, post *state.State) {
 	_, isMember := state.FindEntry(post.Committee.Entries, current.groupID)
 	if isMember && header.Height > 0 && current.lastOffered != root && !p.chain.IsOlderThan(header.Slot, maxOfferAgeSlots, p.clock.Now()) {
 		p.chain.SyncBlocks()

@@ -16,11 +16,8 @@ import (
 )
 
 const (
-	maxQueuedFrames    = 64 // SERVE-8
-	maxRequestsPerSlot = 4  // SERVE-5
-	// maxRunningTasks frames of one signer are handled at once. Past that, reading waits.
-	maxRunningTasks = 8
-	parentWaitSlots = 1.0 / 12
+	maxRequestsPerSlot = 4 // SERVE-5
+	parentWaitSlots    = 1.0 / 12
 	// keptBlockSlots is how long a block waits for its signature.
 	keptBlockSlots = 8
 )
@@ -32,18 +29,12 @@ const (
 	verdictCannotTell
 )
 
-type frame struct {
-	kind  uint8
-	parts [][]byte
-}
-
-// session is one attached signer.
-type session struct {
-	port       *Port
-	connection *direct.Conn
-	groupID    uint64
-	queue      chan frame
-	submitted  *lru.Cache[types.Vote, struct{}]
+// Session is one attached signer.
+type Session struct {
+	port      *Port
+	groupID   uint64
+	send      func(kind uint8, parts ...[]byte)
+	submitted *lru.Cache[types.Vote, struct{}]
 	// Port.mutex guards these two.
 	reportedState syncer.State
 	lastOffered   types.Root
@@ -55,83 +46,29 @@ type session struct {
 	kept      []*types.Block
 }
 
-// send never blocks (SERVE-8).
-func (s *session) send(kind uint8, parts ...[]byte) {
-	select {
-	case s.queue <- frame{kind, parts}:
-	default:
-		s.connection.Close()
-	}
-}
-
-func (s *session) writeFrames(done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case next := <-s.queue:
-			if s.connection.Write(next.kind, next.parts...) != nil {
-				s.connection.Close()
-			}
-		}
-	}
-}
-
-func isSignerKind(kind uint8) bool {
-	switch kind {
-	case direct.KindVote, direct.KindRoute, direct.KindBuildRequest, direct.KindConfirmRequest, direct.KindPublishHeader, direct.KindPublishBlock:
-		return true
-	}
-	return false
-}
-
-// Serve serves a signer until its connection fails.
-func (p *Port) Serve(connection *direct.Conn) error {
-	_, payload, err := connection.Read(func(kind uint8) bool { return kind == direct.KindAttach })
-	if err != nil {
-		return err
-	}
+// Attach starts the session of a signer, given its Attach frame. send must not block.
+func (p *Port) Attach(payload []byte, send func(kind uint8, parts ...[]byte)) (*Session, error) {
 	attach, err := wire.Decode[types.Attach](payload)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	current := &session{
-		port: p, connection: connection, groupID: attach.GroupID, queue: make(chan frame, maxQueuedFrames),
-		submitted: limits.NewCache[types.Vote, struct{}](16), requestCounts: map[uint8]int{},
+	current := &Session{
+		port: p, send: send, groupID: attach.GroupID, submitted: limits.NewCache[types.Vote, struct{}](16), requestCounts: map[uint8]int{},
 	}
-	var tasks sync.WaitGroup
-	done, taskSlots := make(chan struct{}), make(chan struct{}, maxRunningTasks)
-	go current.writeFrames(done)
 	unlock := p.lock()
 	p.sessions[current] = true
 	unlock()
-	defer func() {
-		unlock := p.lock()
-		delete(p.sessions, current)
-		unlock()
-		tasks.Wait()
-		close(done)
-		current.editKept(func([]*types.Block) []*types.Block { return nil })
-	}()
 	p.node.UpdateSubscriptions()
-	unlock = p.lock()
+	defer p.lock()()
 	p.sendStatus(current)
-	unlock()
-	for {
-		kind, payload, err := connection.Read(isSignerKind)
-		if err != nil {
-			return err
-		}
-		task, err := current.decodeTask(kind, payload)
-		if err != nil {
-			return err
-		}
-		taskSlots <- struct{}{}
-		tasks.Go(func() {
-			task()
-			<-taskSlots
-		})
-	}
+	return current, nil
+}
+
+// Detach ends a session after its tasks have returned.
+func (s *Session) Detach() {
+	defer s.port.lock()()
+	delete(s.port.sessions, s)
+	s.editKept(func([]*types.Block) []*types.Block { return nil })
 }
 
 func makeTask[T any](payload []byte, handle func(*T)) (func(), error) {
@@ -139,8 +76,8 @@ func makeTask[T any](payload []byte, handle func(*T)) (func(), error) {
 	return func() { handle(message) }, err
 }
 
-// decodeTask returns the work that a frame asks for.
-func (s *session) decodeTask(kind uint8, payload []byte) (func(), error) {
+// DecodeTask returns the work that a frame from the signer asks for. Calls must not overlap; the tasks may.
+func (s *Session) DecodeTask(kind uint8, payload []byte) (func(), error) {
 	if slot := s.port.getClockSlot(); slot != s.requestSlot {
 		s.requestSlot = slot
 		clear(s.requestCounts)
@@ -175,7 +112,7 @@ func (s *session) decodeTask(kind uint8, payload []byte) (func(), error) {
 }
 
 // buildBlock implements SERVE-4.
-func (s *session) buildBlock(slot uint64, isAllowed bool) {
+func (s *Session) buildBlock(slot uint64, isAllowed bool) {
 	p := s.port
 	const fixedBytes, elementOffset = 12, 4
 	response := [][]byte{binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, slot), fixedBytes)}
@@ -191,7 +128,7 @@ func (s *session) buildBlock(slot uint64, isAllowed bool) {
 }
 
 // confirmBlock implements SERVE-5.
-func (s *session) confirmBlock(signed *types.SignedBlock, encoded []byte, isAllowed bool) {
+func (s *Session) confirmBlock(signed *types.SignedBlock, encoded []byte, isAllowed bool) {
 	p := s.port
 	response := &types.ConfirmResponse{BlockRoot: types.ComputeRoot(&signed.Header), Verdict: verdictCannotTell}
 	if isAllowed {
@@ -208,7 +145,7 @@ func (s *session) confirmBlock(signed *types.SignedBlock, encoded []byte, isAllo
 	s.send(direct.KindConfirmResponse, types.Encode(response))
 }
 
-func (s *session) editKept(edit func([]*types.Block) []*types.Block) {
+func (s *Session) editKept(edit func([]*types.Block) []*types.Block) {
 	s.keptMutex.Lock()
 	defer s.keptMutex.Unlock()
 	previousCount := len(s.kept)
@@ -217,7 +154,7 @@ func (s *session) editKept(edit func([]*types.Block) []*types.Block) {
 }
 
 // keep implements the first sentence of SERVE-6.
-func (s *session) keep(block *types.Block) {
+func (s *Session) keep(block *types.Block) {
 	s.editKept(func(kept []*types.Block) []*types.Block {
 		if len(kept) > 0 && kept[0].Header.Slot != block.Header.Slot {
 			kept = nil
@@ -233,7 +170,7 @@ func (s *session) keep(block *types.Block) {
 }
 
 // expireKept drops blocks that are too old to be published.
-func (s *session) expireKept() {
+func (s *Session) expireKept() {
 	s.editKept(func(kept []*types.Block) []*types.Block {
 		if len(kept) > 0 && s.port.chain.IsOlderThan(kept[0].Header.Slot, keptBlockSlots, s.port.clock.Now()) {
 			return nil
@@ -242,7 +179,7 @@ func (s *session) expireKept() {
 	})
 }
 
-func (s *session) publishKept(signed *types.SignedBlockHeader) {
+func (s *Session) publishKept(signed *types.SignedBlockHeader) {
 	var found *types.Block
 	s.editKept(func(kept []*types.Block) []*types.Block {
 		for _, block := range kept {
@@ -264,10 +201,10 @@ func (s *session) publishKept(signed *types.SignedBlockHeader) {
 }
 
 // publishBlock implements the rest of SERVE-6.
-func (s *session) publishBlock(block *types.Block) {
+func (s *Session) publishBlock(block *types.Block) {
 	p := s.port
 	if nextSlot := p.getClockSlot() + 1; int64(block.Header.Slot) == nextSlot {
-		time.Sleep(p.chain.GetSlotStart(nextSlot).Sub(p.clock.Now()) - (types.ClockToleranceMs-1)*time.Millisecond)
+		<-p.clock.After(p.chain.GetSlotStart(nextSlot).Sub(p.clock.Now()) - (types.ClockToleranceMs-1)*time.Millisecond)
 	}
 	if p.isReady() {
 		p.node.SubmitBlock(block)

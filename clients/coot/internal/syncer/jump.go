@@ -12,10 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const (
-	maxChunkRequests    = 8
-	maxChunksPerRequest = 16
-)
+const maxChunksPerRequest = 16
 
 // jump is a verified anchor whose chunks are being downloaded. It is a state.Source of those that have arrived.
 type jump struct {
@@ -127,16 +124,18 @@ func (s *Syncer) fetchChunks(ctx context.Context, current *jump) bool {
 		}
 	}
 	download.storedCount = download.chunkCount - len(download.missing)
-	download.batchSize = min(maxChunksPerRequest, len(download.missing)/(2*maxChunkRequests)+1)
+	download.batchSize = min(maxChunksPerRequest, len(download.missing)/(2*s.ChunkRequestCount)+1)
 	s.setProgress("state", uint64(download.storedCount), uint64(download.chunkCount))
-	var workers sync.WaitGroup
-	for range maxChunkRequests {
-		workers.Go(func() {
-			for peer, indices := download.takeBatch(); indices != nil; peer, indices = download.takeBatch() {
-				download.fetchBatch(ctx, peer, indices)
-			}
-		})
+	work := func() {
+		for peer, indices := download.takeBatch(); indices != nil; peer, indices = download.takeBatch() {
+			download.fetchBatch(ctx, peer, indices)
+		}
 	}
+	var workers sync.WaitGroup
+	for range s.ChunkRequestCount - 1 {
+		workers.Go(work)
+	}
+	work()
 	workers.Wait()
 	return download.storedCount == download.chunkCount
 }
@@ -153,7 +152,7 @@ func (d *chunkDownload) takeBatch() (chosen types.EdKey, indices []uint64) {
 	// A peer that has finalized the anchor is preferred to one that may be joining itself.
 	getCost := func(peer wire.PeerStatus) int {
 		if peer.FinalizedBoundary < d.jump.anchor.GetAnchorHeader().Slot {
-			return d.openRequests[peer.Key] + maxChunkRequests
+			return d.openRequests[peer.Key] + d.ChunkRequestCount
 		}
 		return d.openRequests[peer.Key]
 	}

@@ -64,6 +64,8 @@ type Options struct {
 	IsImporting func(types.Root) bool
 	// NotifyChange is called after a change of State. It must not block.
 	NotifyChange func()
+	// ChunkRequestCount is the positive number of concurrent requests for chunks. With 1, Step starts no goroutine.
+	ChunkRequestCount int
 	// AssumeSynced is --assume-synced.
 	AssumeSynced bool
 }

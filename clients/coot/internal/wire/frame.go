@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -96,4 +97,6 @@ func WriteFrame(writer io.Writer, kind uint8, parts ...[]byte) error {
 }
 
 // LimitText cuts a message to the 256 bytes that the wire allows.
-func LimitText(text string) []byte { return []byte(text[:min(len(text), 256)]) }
+func LimitText(text string) []byte {
+	return []byte(strings.ToValidUTF8(text[:min(len(text), 256)], ""))
+}

@@ -2,8 +2,12 @@ package wire
 
 import (
 	"errors"
+	"fmt"
+	"math"
+	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -32,6 +36,38 @@ var (
 	ErrStop = errors.New("stop")
 )
 
+// The kinds of response frames.
+const (
+	ResponseData uint8 = iota
+	ResponseInvalidRequest
+	ResponseUnavailable
+	ResponseServerError
+)
+
+// EncodeResponseError returns the frame that ends a failed response. It does not disclose a server error's cause.
+func EncodeResponseError(err error) (kind uint8, text []byte) {
+	switch {
+	case errors.Is(err, ErrInvalidRequest):
+		return ResponseInvalidRequest, LimitText(err.Error())
+	case errors.Is(err, ErrUnavailable):
+		return ResponseUnavailable, LimitText(err.Error())
+	}
+	return ResponseServerError, []byte("the store could not be read")
+}
+
+// DecodeResponseError returns nil for a data frame.
+func DecodeResponseError(kind uint8, text []byte) error {
+	switch kind {
+	case ResponseData:
+		return nil
+	case ResponseUnavailable:
+		return fmt.Errorf("%w: %.256q", ErrUnavailable, text)
+	case ResponseInvalidRequest, ResponseServerError:
+		return fmt.Errorf("response kind=%d: %.256q", kind, text)
+	}
+	return fmt.Errorf("%w: response kind=%d, expected 0..3", ErrInvalid, kind)
+}
+
 // GetResponseLimit returns the frame limit of a request's data frames.
 func GetResponseLimit(config *types.Config, requestKind uint8) int {
 	switch requestKind {
@@ -52,4 +88,22 @@ type PeerStatus struct {
 	// ReceivedAt is a monotonic time.
 	ReceivedAt time.Duration
 	IsSource   bool
+}
+
+// LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
+const LivenessSlots = 4
+
+// ComputePeerClockMs implements NET-STATUS-2.
+func ComputePeerClockMs(statuses []PeerStatus, own clock.Clock) uint64 {
+	var clocks []uint64
+	for _, status := range statuses {
+		if !status.IsSource {
+			clocks = append(clocks, min(status.ClockMs, math.MaxInt64/2)+uint64((own.Elapsed()-status.ReceivedAt).Milliseconds()))
+		}
+	}
+	if len(clocks)%2 == 0 {
+		clocks = append(clocks, uint64(own.Now().UnixMilli()))
+	}
+	slices.Sort(clocks)
+	return clocks[len(clocks)/2]
 }
