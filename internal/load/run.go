@@ -45,9 +45,24 @@ type run struct {
 // Unless ctx has ended, it then compares the balances of one node of each client with its
 // replay. The error is for a run that could not be made; Report.Err judges one that was.
 func Run(ctx context.Context, source trace.Source, options Options) (*Report, error) {
-	r, err := prepareRun(ctx, options)
+	prepared, err := Prepare(ctx, options)
 	if err != nil {
 		return nil, err
+	}
+	return prepared.Run(ctx, source)
+}
+
+// Prepared is a run that has its initial state. Its Start may still be set.
+type Prepared struct{ *run }
+
+// GetProgress may be called at any time.
+func (p Prepared) GetProgress() Progress { return p.statistics.getProgress() }
+
+// Run is the second half of the function Run. Call it once.
+func (p Prepared) Run(ctx context.Context, source trace.Source) (_ *Report, err error) {
+	r := p.run
+	if r.Start.IsZero() {
+		r.Start = time.Now()
 	}
 	bankContext, stop := context.WithCancel(ctx)
 	r.stop = stop
@@ -79,24 +94,22 @@ func Run(ctx context.Context, source trace.Source, options Options) (*Report, er
 	return r.statistics.buildReport(), nil
 }
 
-func prepareRun(ctx context.Context, options Options) (*run, error) {
+// Prepare is the first half of Run, for a caller that aligns the start with a slot or samples the progress.
+func Prepare(ctx context.Context, options Options) (Prepared, error) {
 	if len(options.BankNodes) == 0 || slices.ContainsFunc(options.BankNodes, func(nodes []Node) bool { return len(nodes) == 0 }) {
-		return nil, errors.New("BankNodes is empty or has an empty list, expected a node for each member")
+		return Prepared{}, errors.New("BankNodes is empty or has an empty list, expected a node for each member")
 	}
 	r := &run{Options: options, slotDuration: getSlotDuration(options.Chain.Config), referencePrefix: rand.Uint64()}
 	if r.Initial != nil {
 		r.headAccounts = r.Initial.State.Accounts
 	} else if err := r.fetchInitialState(ctx); err != nil {
-		return nil, err
+		return Prepared{}, err
 	}
 	r.ledger, r.blocks = newLedger(r.Initial), newBlockCache(r.headAccounts)
 	r.ExpirySlot = cmp.Or(r.ExpirySlot, math.MaxUint64)
 	r.DrainSlots = cmp.Or(r.DrainSlots, defaultDrainSlots)
 	r.StatusCheckInterval = cmp.Or(r.StatusCheckInterval, 1)
-	if r.Start.IsZero() {
-		r.Start = time.Now()
-	}
-	return r, nil
+	return Prepared{r}, nil
 }
 
 func (r *run) dispatchRows(ctx context.Context, source trace.Source) error {

@@ -1,0 +1,30 @@
+// Package workload defines the traffic of the benchmarks, and when a rate counts as sustained.
+package workload
+
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/internal/trace"
+)
+
+const (
+	// MemberCount and AccountCount are those of the standard load.
+	MemberCount, AccountCount = 40, 100_000
+	// MaxBacklogGrowth is the share of the offered rate by which a sustained load's backlog may seem to grow.
+	MaxBacklogGrowth = 0.02
+)
+
+// Generate returns the standard uneven traffic at rate.
+func Generate(seed uint64, rate float64, duration time.Duration, accountCount uint64) (trace.Source, error) {
+	return trace.Generate(trace.Profile{Seed: seed, Rate: rate, Duration: duration, AccountCount: accountCount, MemberCount: MemberCount, UnfundedShare: 0.001})
+}
+
+// GetSlope returns the least-squares increase of values from one index to the next.
+func GetSlope(values []float64) float64 {
+	var covariance, variance float64
+	for index, value := range values {
+		centered := float64(index) - float64(len(values)-1)/2
+		covariance, variance = covariance+centered*value, variance+centered*centered
+	}
+	return covariance / variance
+}

@@ -1,0 +1,146 @@
+// Command bench reproduces the one-machine figures of docs/benchmarks.md. It exits 1 if an
+// answer is wrong or missing. A missed speed target is a figure, not a failure.
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/bench/internal/cores"
+)
+
+const resultFormatVersion = 1
+
+// benchmark holds the flags and the state of one run.
+type benchmark struct {
+	suiteNames, clients           []string
+	coreList                      []int
+	binDirectory, outputDirectory string
+	seed                          uint64
+	rate                          float64
+	slotCount, slotsPerCheckpoint uint64
+	slotDuration                  time.Duration
+	repeatCount                   int
+	isProfiling                   bool
+
+	layout         cores.Layout
+	results        *json.Encoder
+	suiteName      string
+	sustainedRates map[string]float64
+}
+
+// suite measures one client.
+type suite func(b *benchmark, ctx context.Context, client string) error
+
+func getSuites() map[string]suite {
+	return map[string]suite{
+		"capacity": (*benchmark).runCapacity, "saturation": (*benchmark).runSaturation, "overload": (*benchmark).runOverload,
+	}
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := newCommand().ExecuteContext(ctx)
+	if stop(); err != nil {
+		os.Exit(1)
+	}
+}
+
+func newCommand() *cobra.Command {
+	b := &benchmark{sustainedRates: map[string]float64{}}
+	command := &cobra.Command{
+		Use: "bench", Short: "Measure four nodes with one core each, and check every result", Args: cobra.NoArgs, SilenceUsage: true,
+		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
+	}
+	flags := command.Flags()
+	flags.StringSliceVar(&b.suiteNames, "suites", []string{"capacity", "saturation", "overload"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal"}, "the clients to measure")
+	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
+	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
+	flags.StringVar(&b.outputDirectory, "output", "output/bench", "the directory of results.jsonl, profiles and the networks' stores")
+	flags.Uint64Var(&b.seed, "seed", 1, "the seed of the traffic; each repetition adds 1")
+	flags.Float64Var(&b.rate, "rate", 16667, "offered transfers a second, and the first rate of the saturation search")
+	flags.Uint64Var(&b.slotCount, "slots", 11, "the length of each load; five epochs are 160")
+	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 4, "32 is the production value, and makes each load wait for the end of its epoch")
+	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
+	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
+	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load")
+	return command
+}
+
+func (b *benchmark) validate() (err error) {
+	suites := getSuites()
+	for _, name := range b.suiteNames {
+		if suites[name] == nil {
+			return fmt.Errorf("suites has %q, expected one of %v", name, slices.Sorted(maps.Keys(suites)))
+		}
+	}
+	if b.slotCount < warmUpSlots+2 {
+		return fmt.Errorf("slots=%d, expected at least %d", b.slotCount, warmUpSlots+2)
+	}
+	if !(b.rate > 0) || b.slotsPerCheckpoint == 0 || b.repeatCount < 1 {
+		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d and repeat=%d, expected positive values", b.rate, b.slotsPerCheckpoint, b.repeatCount)
+	}
+	b.layout, err = cores.NewLayout(b.coreList)
+	return err
+}
+
+func (b *benchmark) run(ctx context.Context) error {
+	if err := b.validate(); err != nil {
+		return err
+	}
+	// Every node and signer inherits GOMAXPROCS.
+	if err := errors.Join(b.layout.PinDriver(os.Getpid()), os.Setenv("GOMAXPROCS", "1"), os.MkdirAll(b.outputDirectory, 0o755)); err != nil {
+		return err
+	}
+	file, err := os.OpenFile(filepath.Join(b.outputDirectory, "results.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	b.results = json.NewEncoder(file)
+	fmt.Printf("Nodes: cores %v, one each, GOMAXPROCS=1. Signers and load generator: cores %v. Slots of %s, %d a checkpoint.\n", b.layout.Nodes, b.layout.Driver, b.slotDuration, b.slotsPerCheckpoint)
+
+	failureCount := 0
+	for range b.repeatCount {
+		for _, b.suiteName = range b.suiteNames {
+			for _, client := range b.clients {
+				if err := getSuites()[b.suiteName](b, ctx, client); ctx.Err() != nil {
+					return ctx.Err()
+				} else if err != nil {
+					fmt.Printf("%s %s: FAILED: %v\n", b.suiteName, client, err)
+					failureCount++
+				}
+			}
+		}
+		b.seed++
+	}
+	if failureCount > 0 {
+		return fmt.Errorf("%d measurements failed", failureCount)
+	}
+	return nil
+}
+
+// record prints a checked result and appends it to results.jsonl.
+func (b *benchmark) record(client, label string, result fmt.Stringer) error {
+	if label == "" {
+		fmt.Printf("%s %s: %s\n", b.suiteName, client, result)
+	} else {
+		fmt.Printf("%s %s, %s: %s\n", b.suiteName, client, label, result)
+	}
+	return b.results.Encode(map[string]any{
+		"format_version": resultFormatVersion, "time": time.Now().UTC(), "suite": b.suiteName, "client": client, "label": label, "seed": b.seed,
+		"slots": b.slotCount, "slots_per_checkpoint": b.slotsPerCheckpoint, "slot_duration_ms": b.slotDuration.Milliseconds(), "cores": b.layout, "result": result,
+	})
+}

@@ -1,0 +1,151 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"puddlewick.example/puddlewick/bench/internal/cores"
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// network is a running devnet of one client, with each node on its own core.
+type network struct {
+	*devnet.Network
+	slotDuration time.Duration
+	// clients[i] calls node i.
+	clients []*sdk.Client
+	// profileURL is node 0's Go profile server, or empty without --profile.
+	profileURL string
+}
+
+// newNetworkOptions returns the production parameters for four nodes of client.
+func (b *benchmark) newNetworkOptions(client string, maxTransfersPerBlock uint64) devnet.Options {
+	options := devnet.NewOptions()
+	options.NodeCount, options.Clients, options.MaxTransfersPerBlock = cores.NodeCount, []string{client}, maxTransfersPerBlock
+	options.SlotDuration, options.SlotsPerCheckpoint = b.slotDuration, b.slotsPerCheckpoint
+	return options
+}
+
+// withNetwork starts a new network, calls measure, and stops it. It deletes the stores, and
+// after a failure keeps the logs.
+func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nodeFlags []string, measure func(*network) error) (err error) {
+	path, err := os.MkdirTemp(b.outputDirectory, options.Clients[0]+"-")
+	if err != nil {
+		return err
+	}
+	created, err := devnet.Create(ctx, path, options, devnet.RunOptions{BinDirectory: b.binDirectory, SkipResourceCheck: true})
+	if err != nil {
+		return errors.Join(err, os.RemoveAll(path))
+	}
+	n := &network{Network: created, slotDuration: options.SlotDuration}
+	defer func() {
+		for _, client := range n.clients {
+			client.Close()
+		}
+		if err = errors.Join(err, n.StopAll()); err == nil {
+			err = os.RemoveAll(path)
+			return
+		}
+		directory := n.GetDirectory()
+		err = errors.Join(fmt.Errorf("%w (logs: %s)", err, directory.GetLogDirectory()),
+			os.RemoveAll(filepath.Dir(directory.GetDataPath(0, devnetdir.NodeProcess))), os.RemoveAll(directory.GetNetworkPath()))
+	}()
+	if err := b.startNetwork(ctx, n, nodeFlags); err != nil {
+		return err
+	}
+	return measure(n)
+}
+
+func (b *benchmark) startNetwork(ctx context.Context, n *network, nodeFlags []string) error {
+	if b.isProfiling {
+		placements, err := devnet.PlaceOnLoopback(1)
+		if err != nil {
+			return err
+		}
+		port := fmt.Sprint(placements[0].FirstPort)
+		n.profileURL = "http://127.0.0.1:" + port + "/debug/pprof/profile"
+		if err := n.Start([]devnet.Target{{Process: devnetdir.NodeProcess}}, append([]string{"--pprof-port", port}, nodeFlags...)...); err != nil {
+			return err
+		}
+	}
+	if err := n.StartAll(ctx, nodeFlags...); err != nil {
+		return err
+	}
+	for index, core := range b.layout.Nodes {
+		if err := n.attachNode(index, core); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// attachNode pins the next node, which is running, and creates its API client.
+func (n *network) attachNode(index, core int) error {
+	directory := n.GetDirectory()
+	node := directory.Nodes[index]
+	if node.PID == nil {
+		return fmt.Errorf("node=%d has exited", index)
+	}
+	client, err := directory.NewClient(node)
+	if err != nil {
+		return err
+	}
+	n.clients = append(n.clients, client)
+	return cores.Pin(*node.PID, core)
+}
+
+func (n *network) getSlotStart(slot uint64) time.Time {
+	return time.Unix(int64(n.GetDirectory().GenesisTime), 0).Add(time.Duration(slot) * n.slotDuration)
+}
+
+// getNextSlot returns the first slot after genesis that has not started.
+func (n *network) getNextSlot() uint64 {
+	return uint64(max(time.Since(n.getSlotStart(0)), 0)/n.slotDuration) + 1
+}
+
+// waitUntil polls isDone for at most timeout. condition describes it for the error.
+func waitUntil(ctx context.Context, condition string, timeout time.Duration, isDone func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !isDone() {
+		if err := sdk.Sleep(ctx, 20*time.Millisecond); err != nil {
+			return fmt.Errorf("wait %s until %s: %w", timeout, condition, err)
+		}
+	}
+	return nil
+}
+
+func waitUntilReady(ctx context.Context, client *sdk.Client) error {
+	return waitUntil(ctx, client.URL()+" is ready", 5*time.Minute, func() bool {
+		state, err := client.GetHealth(ctx)
+		return err == nil && state == sdk.NodeReady
+	})
+}
+
+// checkAgreement waits until every node has finalized node 0's finalized block.
+func (n *network) checkAgreement(ctx context.Context) error {
+	expected, err := n.clients[0].GetHeader(ctx, sdk.Finalized)
+	if err != nil {
+		return err
+	}
+	for index, client := range n.clients {
+		var actual sdk.Header
+		err := waitUntil(ctx, fmt.Sprintf("node=%d finalizes slot=%d", index, expected.Header.Slot), 16*n.slotDuration, func() bool {
+			actual, err = client.GetHeader(ctx, sdk.AtSlot(expected.Header.Slot))
+			return err == nil && actual.Finalized
+		})
+		if err != nil {
+			return err
+		}
+		if actual.Root != expected.Root {
+			return fmt.Errorf("P2: node=%d finalized block=%s at slot=%d, expected %s", index, actual.Root, expected.Header.Slot, expected.Root)
+		}
+	}
+	return nil
+}
