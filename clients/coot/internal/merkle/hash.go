@@ -75,17 +75,5 @@ func MixLength(contentRoot Chunk, length uint64) Chunk {
 	return HashPair(contentRoot, EncodeUint64(length))
 }
 
-// VerifyBranch reports whether branch, from the leaf upward, proves leaf at index under root.
-func VerifyBranch(leaf Chunk, branch []Chunk, index uint64, root Chunk) bool {
-	for height, sibling := range branch {
-		if index>>height&1 == 0 {
-			leaf = HashPair(leaf, sibling)
-		} else {
-			leaf = HashPair(sibling, leaf)
-		}
-	}
-	return leaf == root
-}
-
 // FormatHex returns 0x-prefixed hex.
 func FormatHex(data []byte) string { return "0x" + hex.EncodeToString(data) }

@@ -90,33 +90,6 @@ func (l *List[T]) ComputeRoot() Chunk {
 	return MixLength(HashPair(HashPair(roots[0], roots[1]), HashPair(roots[2], roots[3])), l.length)
 }
 
-// VisitChanges calls visit, in ascending order, for each index whose element differs from base's or is not in base.
-// It skips equal subtrees, so its cost follows the difference.
-func VisitChanges[T comparable](base, list *List[T], visit func(index uint64, element *T)) {
-	var walk func(old, current *node[T], height int, start uint64)
-	walk = func(old, current *node[T], height int, start uint64) {
-		if old == nil {
-			old = newNode[T](height)
-		}
-		for child := range fanout {
-			childStart := start + uint64(child)<<(height-2)
-			if childStart >= list.length || old.roots[child] == current.roots[child] {
-				continue
-			}
-			if height > 4 {
-				walk(old.nodes[child], current.nodes[child], height-2, childStart)
-				continue
-			}
-			for offset := range min(fanout, list.length-childStart) {
-				if element := &current.pages[child][offset]; childStart+offset >= base.length || *element != old.pages[child][offset] {
-					visit(childStart+offset, element)
-				}
-			}
-		}
-	}
-	walk(base.top, list.top, list.schema.height, 0)
-}
-
 // Editor derives a new version of a list. Its embedded List reads the edited elements; roots are valid only after Commit.
 type Editor[T any] struct {
 	List[T]

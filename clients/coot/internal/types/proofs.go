@@ -37,23 +37,6 @@ type (
 		Block    SignedBlock
 		Chunks   [][]byte `ssz-max:"65792,294912"`
 	}
-	AncestorLink struct {
-		Header BlockHeader
-		Index  uint64
-		Branch [6][32]byte
-	}
-	Receipt struct {
-		Version        uint64
-		GenesisRoot    Root
-		Handoffs       Handoffs
-		Record         FinalizedRecord
-		Links          []AncestorLink `ssz-max:"65536"`
-		Transfer       SignedTransfer
-		TransferIndex  uint64
-		TransferBranch [23][32]byte
-		ResultsChunk   [32]byte
-		ResultsBranch  [18][32]byte
-	}
 )
 
 // IsEmpty reports whether the delta describes no pending set.

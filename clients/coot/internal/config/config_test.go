@@ -1,0 +1,52 @@
+package config
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/pflag"
+)
+
+func loadSettings(t *testing.T, content string, arguments ...string) (*Settings, error) {
+	path := filepath.Join(t.TempDir(), "node.yaml")
+	if err := os.WriteFile(path, []byte(content), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	settings, flags := new(Settings), pflag.NewFlagSet("", pflag.ContinueOnError)
+	settings.AddFlags(flags)
+	if err := flags.Parse(append(arguments, "--config-file", path)); err != nil {
+		t.Fatal(err)
+	}
+	return settings, settings.ApplyFile()
+}
+
+func TestFlagsOverrideTheFile(t *testing.T) {
+	settings, err := loadSettings(t, "datadir: data\nport: 1\ndirect-port: 2\nboot-nodes: [a, b]\ncheckpoint-bundle: https://host/bundle\n", "--port", "3")
+	if err != nil || settings.Port != 3 || settings.DirectPort != 2 || !slices.Equal(settings.BootNodes, []string{"a", "b"}) ||
+		settings.DataDirectory != filepath.Join(filepath.Dir(settings.ConfigFile), "data") || settings.CheckpointBundle != "https://host/bundle" {
+		t.Fatalf("NODE-FLAGS-1: settings=%+v error=%v", settings, err)
+	}
+	if _, err := loadSettings(t, "port: 1\nprot: 2\n"); err == nil || !strings.Contains(err.Error(), "line 2: key prot") {
+		t.Fatalf("error=%v, expected the unknown key and its line", err)
+	}
+}
+
+func FuzzParseValues(f *testing.F) {
+	for _, seed := range []string{"0x" + strings.Repeat("Ab", 32) + ":7", strings.Repeat("ab", 32) + "@[::1]:9000", "boot-nodes: {a: [1]}"} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, text string) {
+		_, _ = loadSettings(t, text)
+		if pin, err := ParsePin(text); err == nil && pin != nil {
+			if again, err := ParsePin(pin.String()); err != nil || *again != *pin {
+				t.Fatalf("pin=%q gives %v and then %v", text, pin, again)
+			}
+		}
+		if record, err := parseBootNode(text); err == nil && len(record.PeerAddress) > 128 {
+			t.Fatalf("boot node=%q has an address of %d bytes, expected at most 128", text, len(record.PeerAddress))
+		}
+	})
+}

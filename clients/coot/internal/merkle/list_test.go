@@ -1,0 +1,58 @@
+package merkle
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+const testHeight = 14
+
+// computeNaiveRoot hashes the whole tree of a list of integers, each of which is its own leaf's preimage.
+func computeNaiveRoot(elements []uint64) Chunk {
+	level := make([]Chunk, 1<<testHeight)
+	for index, element := range elements {
+		level[index] = HashPair(EncodeUint64(element), Chunk{})
+	}
+	for ; len(level) > 1; level = level[:len(level)/2] {
+		for index := range len(level) / 2 {
+			level[index] = HashPair(level[2*index], level[2*index+1])
+		}
+	}
+	return MixLength(level[0], uint64(len(elements)))
+}
+
+func TestEveryVersionKeepsItsElementsAndRoot(t *testing.T) {
+	schema := NewSchema(testHeight, func(elements []uint64, scratch []Chunk) {
+		for index, element := range elements {
+			scratch[index] = HashPair(EncodeUint64(element), Chunk{})
+		}
+	})
+	random := rand.New(rand.NewPCG(1, 2))
+	lists, models := []List[uint64]{schema.NewList()}, [][]uint64{nil}
+	for range 30 {
+		base := random.IntN(len(lists))
+		editor, model := lists[base].Edit(), slices.Clone(models[base])
+		for range random.IntN(1 << random.IntN(12)) {
+			if value := random.Uint64N(3); len(model) == 0 || random.IntN(3) > 0 {
+				editor.Append(value)
+				model = append(model, value)
+			} else {
+				index := random.IntN(len(model))
+				*editor.GetMutable(uint64(index)), model[index] = value, value
+			}
+		}
+		lists, models = append(lists, editor.Commit()), append(models, model)
+	}
+	for version, list := range lists {
+		model := models[version]
+		if actual, expected := list.ComputeRoot(), computeNaiveRoot(model); actual != expected || list.Get(uint64(len(model))) != nil {
+			t.Fatalf("version %d with %d elements has root=%x, expected %x", version, len(model), actual, expected)
+		}
+		for index, expected := range model {
+			if actual := *list.Get(uint64(index)); actual != expected {
+				t.Fatalf("version %d has element %d=%d, expected %d", version, index, actual, expected)
+			}
+		}
+	}
+}

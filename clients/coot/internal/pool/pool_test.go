@@ -1,0 +1,224 @@
+package pool_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+type fixture struct {
+	*testchain.Network
+	t     *testing.T
+	chain *chain.Chain
+	log   *memstore.HeldLog
+	pool  *pool.Pool
+	limit int
+}
+
+func newFixture(t *testing.T, limit int) *fixture {
+	f := &fixture{Network: testchain.New(t, 8, 8), t: t, log: new(memstore.HeldLog), limit: limit}
+	f.chain = f.Open(new(memstore.Store), chain.Options{})
+	f.restart()
+	return f
+}
+
+// restart loses what was not synced.
+func (f *fixture) restart() {
+	f.log = f.log.CopyDurable()
+	f.pool = pool.New(f.chain, f.Clock, f.log, f.limit)
+	f.chain.DropVerified = f.pool.DropVerified
+}
+
+func (f *fixture) importBlock(parent *testchain.Tip, slot uint64, transfers ...types.SignedTransfer) *testchain.Tip {
+	f.t.Helper()
+	block := f.Extend(parent, slot, types.BlockBody{Transfers: transfers})
+	f.Import(f.chain, block)
+	f.pool.Maintain()
+	return block
+}
+
+// finalize imports two certified blocks, after which tip is finalized.
+func (f *fixture) finalize(tip *testchain.Tip) {
+	next := f.ExtendCertified(tip)
+	f.Import(f.chain, next, f.ExtendCertified(next))
+	f.pool.Compact()
+}
+
+func (f *fixture) expectAnswers(answers []pool.Answer, err error, expected string) {
+	f.t.Helper()
+	var words []string
+	for _, answer := range answers {
+		words = append(words, strings.Join(strings.Fields(answer.Status+" "+answer.Reason+" "+answer.Error), "/"))
+	}
+	if actual := strings.Join(words, " "); err != nil || actual != expected {
+		f.t.Fatalf("answers=%q error=%v, expected %q", actual, err, expected)
+	}
+}
+
+func (f *fixture) expectSubmission(expected string, transfers ...types.SignedTransfer) {
+	f.t.Helper()
+	answers, err := f.pool.Submit(transfers)
+	f.expectAnswers(answers, err, expected)
+}
+
+func (f *fixture) expectStatuses(expected string, transfers ...types.SignedTransfer) {
+	f.t.Helper()
+	var ids []types.TransferID
+	for _, signed := range transfers {
+		ids = append(ids, testchain.GetID(signed))
+	}
+	answers, err := f.pool.GetStatuses(ids, "")
+	f.expectAnswers(answers, err, expected)
+}
+
+func (f *fixture) expectSelection(expected ...types.SignedTransfer) {
+	f.t.Helper()
+	if actual := f.pool.SelectForBlock(f.chain.GetView().HeadState, 0, nil); !slices.Equal(actual, expected) {
+		f.t.Fatalf("FORWARD-5: selected %d transfers %v, expected %d", len(actual), actual, len(expected))
+	}
+}
+
+func signMany(sender *testchain.Sender, count int) (transfers []types.SignedTransfer) {
+	for range count {
+		transfers = append(transfers, sender.Sign(1, 1))
+	}
+	return transfers
+}
+
+func TestSubmissionCodes(t *testing.T) {
+	f := newFixture(t, 6)
+	own := signMany(f.NewSender(0), 4)
+	rival := f.NewSender(0)
+	conflicting, unlinked := rival.Sign(1, 2), rival.Sign(1, 2)
+	forged := own[0]
+	forged.Signature[5] ^= 1
+	f.expectSubmission("unknown_sender bad_signature unknown_recipient nonce_gap pending pending nonce_conflict wrong_previous_hash pending pending pool_full",
+		f.NewSender(8).Sign(1, 1), forged, f.NewSender(1).Sign(8, 1), own[1], own[0], own[0], conflicting, unlinked, own[1], own[2], own[3])
+	f.restart() // HOLD-1
+	f.expectStatuses("pending pending transfer_not_found", own[0], own[2], own[3])
+	tip := f.importBlock(f.Genesis, 1, own[0])
+	f.expectSubmission("included nonce_conflict pending", own[0], conflicting, own[3])
+	f.finalize(tip)
+	f.expectSubmission("settled settled nonce_reused", own[0], forged, conflicting)
+}
+
+func TestReorgReturnsTransfersFromDisk(t *testing.T) {
+	f := newFixture(t, 4)
+	own := signMany(f.NewSender(0), 6)
+	tip := f.Genesis
+	for pair := range slices.Chunk(own, 2) {
+		f.expectSubmission("pending pending", pair...)
+		tip = f.importBlock(tip, tip.Header.Slot+1, pair...)
+	}
+	f.expectSelection()
+	tip = f.Genesis
+	for slot := range uint64(4) {
+		tip = f.importBlock(tip, 4+slot)
+	}
+	// HOLD-2: memory has the first four, and the rest follow as the queue drains.
+	f.expectStatuses("pending pending", own[0], own[5])
+	f.expectSelection(own[:4]...)
+	f.importBlock(tip, 8, own[:4]...)
+	f.expectSelection(own[4:]...)
+}
+
+func TestSupersededChain(t *testing.T) {
+	f := newFixture(t, 100)
+	own, rival := signMany(f.NewSender(0), 3), f.NewSender(0)
+	f.expectSubmission("pending pending pending", own...)
+	tip := f.importBlock(f.Genesis, 1, rival.Sign(2, 5))
+	f.expectStatuses("pending pending pending", own...)
+	f.expectSelection()
+	f.finalize(tip)
+	f.restart()
+	f.expectStatuses("rejected/superseded rejected/superseded rejected/superseded", own...) // HOLD-3
+	next := rival.Sign(2, 5)
+	f.expectSubmission("pending", next)
+	f.expectSelection(next)
+}
+
+func TestQueueIsTheLongestChain(t *testing.T) {
+	f := newFixture(t, 100)
+	short, long := f.NewSender(0).Sign(2, 9), signMany(f.NewSender(0), 2)
+	f.expectSubmission("pending", short)
+	f.importBlock(f.Genesis, 1, long[0])
+	f.expectSubmission("pending", long[1])
+	f.importBlock(f.Genesis, 2)
+	f.expectSelection(short)
+	f.importBlock(f.Genesis, 3, long[0])
+	f.expectSubmission("included", long[0])
+	f.importBlock(f.Genesis, 4)
+	f.expectSelection(long...)
+}
+
+func TestKeyRotationMakesTransfersStale(t *testing.T) {
+	f := newFixture(t, 100)
+	own, rotated := signMany(f.NewSender(0), 2), f.NewSender(0)
+	f.expectSubmission("pending pending", own...)
+	tip := f.Extend(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
+	f.Import(f.chain, tip)
+	// HOLD-4: the cache of verified signatures includes the key, even before the pool has seen the new head.
+	if err := f.chain.Import(f.Extend(tip, 2, types.BlockBody{Transfers: own[:1]}).Block); types.GetCode(err) != "bad_transfer_signature" {
+		t.Fatalf("error=%v, expected bad_transfer_signature", err)
+	}
+	f.expectStatuses("pending/stale_key pending/stale_key", own...)
+	f.expectSelection()
+	rotated.Key = testchain.GetKey(99)
+	resigned := rotated.Sign(1, 1)
+	f.expectSubmission("bad_signature pending", own[0], resigned)
+	f.restart()
+	f.expectStatuses("pending pending/stale_key", own...)
+	f.expectSelection(resigned)
+	f.importBlock(f.Genesis, 3)
+	f.expectSelection(own...)
+}
+
+func TestVerifiedCacheIncludesTheSignature(t *testing.T) {
+	f := newFixture(t, 100)
+	signed := f.NewSender(0).Sign(1, 1)
+	f.expectSubmission("pending", signed)
+	signed.Signature[40] ^= 1
+	if err := f.chain.Import(f.Extend(f.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != "bad_transfer_signature" {
+		t.Fatalf("error=%v, expected bad_transfer_signature", err)
+	}
+}
+
+func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
+	f := newFixture(t, 100)
+	bulk, other := signMany(f.NewSender(0), 12), signMany(f.NewSender(1), 3)
+	other[2].Signature[0] ^= 1
+	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: bulk})
+	f.expectSelection(bulk[:8]...)
+	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 3, Transfers: other})
+	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: other})
+	f.expectSelection(bulk[:8]...) // FORWARD-4: too far ahead, and past the sender's limit.
+	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 2, Transfers: other})
+	f.expectSelection(bulk[0], other[0], bulk[1], other[1], bulk[2], bulk[3], bulk[4], bulk[5])
+	f.Clock.Set(f.GetSlotStart(3))
+	f.pool.Maintain()
+	f.expectSelection(other[:2]...)
+}
+
+func TestTakeUnsent(t *testing.T) {
+	f := newFixture(t, 100)
+	own := signMany(f.NewSender(0), 3)
+	f.expectSubmission("pending pending pending", own...)
+	for index, step := range []struct {
+		slot       uint64
+		limit      int
+		isDiverged bool
+		expected   []types.SignedTransfer
+	}{
+		{1, 2, false, own[:2]}, {1, 2, false, own[2:]}, {1, 2, false, nil}, {2, 2, false, own[:2]}, {3, 2, true, own[2:]}, {4, 2, true, own[:2]},
+	} {
+		if actual := f.pool.TakeUnsent(step.slot, step.limit, step.isDiverged); !slices.Equal(actual, step.expected) {
+			t.Fatalf("FORWARD-3: step %d took %v, expected %v", index, actual, step.expected)
+		}
+	}
+}

@@ -1,0 +1,316 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func panicWith(err error) { panic(err) }
+
+func mustSucceed(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// fixture is a chain on a real directory.
+type fixture struct {
+	*testchain.Network
+	t         testing.TB
+	directory string
+	store     *Store
+	chain     *chain.Chain
+	options   chain.Options
+}
+
+func newFixture(t testing.TB, network *testchain.Network, options chain.Options) *fixture {
+	f := &fixture{Network: network, t: t, directory: t.TempDir(), options: options}
+	f.open()
+	t.Cleanup(f.close)
+	return f
+}
+
+func (f *fixture) open() {
+	var err error
+	f.store, err = Open(f.directory, panicWith)
+	mustSucceed(f.t, err)
+	f.chain = f.Open(f.store, f.options)
+}
+
+// close rolls back the table's open transaction, as a crash does.
+func (f *fixture) close() {
+	if f.store != nil {
+		mustSucceed(f.t, f.store.Close())
+		f.store = nil
+	}
+}
+
+func (f *fixture) restart() {
+	f.close()
+	f.open()
+}
+
+func (f *fixture) expectHead(expected *testchain.Tip) {
+	f.t.Helper()
+	if view := f.chain.GetView(); view.Head.Root != expected.Root || view.HeadState.ComputeRoot() != expected.Header.StateRoot {
+		f.t.Fatalf("head slot=%d root=%s, expected slot=%d root=%s and its state", view.Head.Header.Slot, view.Head.Root, expected.Header.Slot, expected.Root)
+	}
+}
+
+func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
+	f.t.Helper()
+	for _, block := range blocks {
+		for index, signed := range block.Body.Transfers {
+			found, err := f.chain.FindTransfer(signed.Transfer.Sender, signed.Transfer.Nonce)
+			if err != nil || found == nil || found.Signed != signed || found.Block.Root != block.Root || found.Index != index || found.Result != block.Body.Results[index] {
+				f.t.Fatalf("transfer %d of slot=%d: found=%+v error=%v", index, block.Header.Slot, found, err)
+			}
+		}
+	}
+}
+
+// extend imports blockCount blocks with random transfers of four senders.
+func (f *fixture) extend(tip *testchain.Tip, senders []testchain.Sender, blockCount int, isCertified bool, seed uint64) (blocks []*testchain.Tip) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	for range blockCount {
+		var transfers []types.SignedTransfer
+		for range random.IntN(6) {
+			transfers = append(transfers, senders[random.IntN(len(senders))].Sign(random.Uint64N(9), random.Uint64N(2_000_000)))
+		}
+		if isCertified {
+			tip = f.ExtendCertified(tip, transfers...)
+		} else {
+			tip = f.Extend(tip, tip.Header.Slot+1, types.BlockBody{Transfers: transfers})
+		}
+		f.Import(f.chain, tip)
+		blocks = append(blocks, tip)
+	}
+	return blocks
+}
+
+func (f *fixture) newSenders() []testchain.Sender {
+	return []testchain.Sender{*f.NewSender(0), *f.NewSender(1), *f.NewSender(2), *f.NewSender(7)}
+}
+
+func getLast[T any](list []T) T { return list[len(list)-1] }
+
+func TestDeepReorgAndRestartKeepHeadAndIndex(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	senders := f.newSenders()
+	common := f.extend(f.Genesis, senders, 12, true, 1)
+	orphaned := f.extend(getLast(common), slices.Clone(senders), 90, false, 2)
+	f.expectTransfers(orphaned)
+	f.restart()
+	f.expectHead(getLast(orphaned))
+	winning := f.extend(getLast(common), senders, 100, false, 3)
+	winning = append(winning, f.extend(getLast(winning), senders, 5, true, 4)...)
+	for range 2 {
+		f.expectHead(getLast(winning))
+		f.expectTransfers(slices.Concat(common, winning))
+		if entry := f.chain.GetEntry(orphaned[0].Root); entry != nil || f.chain.GetView().Finalized.Root != winning[102].Root {
+			t.Fatalf("orphan=%v finalized_slot=%d, expected no orphan and slot %d", entry, f.chain.GetView().Finalized.Header.Slot, winning[102].Header.Slot)
+		}
+		f.close()
+		mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
+		f.open()
+	}
+}
+
+func TestStallKeepsFewSnapshots(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	blocks := f.extend(f.Genesis, f.newSenders(), 330, false, 1)
+	f.restart()
+	f.expectHead(getLast(blocks))
+	var heights []uint64
+	for id := range f.store.ListSnapshots() {
+		heights = append(heights, id.Height)
+	}
+	if slices.Sort(heights); !slices.Equal(heights, []uint64{192, 256, 320}) {
+		t.Fatalf("NODE-STORE-4: snapshot heights=%v, expected [192 256 320]", heights)
+	}
+}
+
+func TestRetentionPrunesOldHistory(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
+	senders := f.newSenders()
+	blocks := f.extend(f.Genesis, senders, 38, true, 1)
+	f.restart()
+	blocks = append(blocks, f.extend(getLast(blocks), senders, 6, true, 2)...)
+	f.restart()
+	if earliest := f.chain.GetView().Earliest.Header.Slot; earliest != 24 {
+		t.Fatalf("earliest_slot=%d, expected 24", earliest)
+	}
+	f.expectTransfers(blocks[23:])
+	_, checkpointErr := f.chain.GetCheckpoint(2)
+	_, listErr := f.chain.ListBlocks(1, 30, 64)
+	if found, _ := f.chain.FindTransfer(0, 0); found != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
+		t.Fatalf("NODE-STORE-5: transfer=%v, errors=%v and %v, expected unavailable history", found, checkpointErr, listErr)
+	}
+}
+
+func TestBlockThatFailsOnReplayIsDiscarded(t *testing.T) {
+	network := testchain.New(t, 8, 16)
+	wrong := transition.NewProcessor(network.Network)
+	f := newFixture(t, network, chain.Options{Processor: wrong})
+	valid := getLast(f.extend(f.Genesis, f.newSenders(), 3, false, 1))
+	wrong.ComputeStateRoot = func(*state.State) types.Root { return types.Root{1} }
+	network.ComputeStateRoot = wrong.ComputeStateRoot
+	f.extend(valid, f.newSenders(), 2, false, 2)
+	f.options = chain.Options{}
+	f.restart()
+	f.expectHead(valid) // NODE-STORE-3
+}
+
+func damageFile(t *testing.T, path string, damage func([]byte) []byte) {
+	content, err := os.ReadFile(path)
+	mustSucceed(t, err)
+	mustSucceed(t, os.WriteFile(path, damage(content), 0o600))
+}
+
+func flipByte(offset int) func([]byte) []byte {
+	return func(content []byte) []byte {
+		content[(offset+len(content))%len(content)] ^= 1
+		return content
+	}
+}
+
+func TestDamagedSnapshotsAndTornBlockAreRecovered(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	senders := f.newSenders()
+	blocks := f.extend(f.Genesis, senders, 20, true, 1)
+	blocks = append(blocks, f.extend(getLast(blocks), senders, 2, false, 2)...)
+	f.close()
+	paths, _ := filepath.Glob(filepath.Join(f.directory, "chain", "snapshots", "*"))
+	if len(paths) == 0 {
+		t.Fatal("no snapshot was written")
+	}
+	for _, path := range paths {
+		damageFile(t, path, flipByte(100))
+	}
+	damageFile(t, filepath.Join(f.directory, "chain", "blocks", "00000001.log"), flipByte(-10))
+	f.open()
+	f.expectHead(blocks[len(blocks)-2])
+}
+
+func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	blocks := f.extend(f.Genesis, f.newSenders(), 5, true, 1)
+	damageFile(t, filepath.Join(f.directory, "chain", "blocks", "00000001.log"), flipByte(400))
+	if _, err := f.chain.ReadEncodedBlock(f.chain.GetEntry(blocks[0].Root)); !errors.Is(err, pagefile.ErrDamaged) {
+		t.Fatalf("error=%v, expected damaged data", err)
+	}
+}
+
+func TestHeldLogTellsTornWritesFromDamage(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage        func([]byte) []byte
+		expectedCount int // -1 for a fatal error.
+	}{
+		"intact":                 {slices.Clone[[]byte], 3},
+		"torn unsynced write":    {func(content []byte) []byte { return content[:len(content)-100] }, 2},
+		"truncated synced write": {func(content []byte) []byte { return content[:pagefile.PageBytes] }, -1},
+		"damaged synced write":   {flipByte(pagefile.PageBytes + 50), -1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			held, err := openHeldLog(directory, panicWith)
+			mustSucceed(t, err)
+			for index := range 3 {
+				held.Sync()
+				held.Append([]pool.LogEntry{{Hash: types.Root{byte(index)}}})
+			}
+			mustSucceed(t, held.close())
+			damageFile(t, filepath.Join(directory, "00000001.log"), test.damage)
+			entryCount := 0
+			if held, err = openHeldLog(directory, func(cause error) { err = cause }); err == nil {
+				defer held.close()
+				held.Scan(func(*pool.LogEntry) { entryCount++ })
+			}
+			if errors.Is(err, pagefile.ErrDamaged) {
+				entryCount = -1
+			}
+			if entryCount != test.expectedCount {
+				t.Fatalf("entry_count=%d error=%v, expected %d", entryCount, err, test.expectedCount)
+			}
+		})
+	}
+}
+
+func TestOpenRefusesLockedDirectory(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 1, 1), chain.Options{})
+	if _, err := Open(f.directory, panicWith); err == nil || !strings.Contains(err.Error(), "locked") {
+		t.Fatalf("NODE-STORE-1: error=%v, expected a locked directory", err)
+	}
+}
+
+func TestTableFindsPredecessorAcrossEmptiedPages(t *testing.T) {
+	opened, err := openTable(filepath.Join(t.TempDir(), "table.db"), panicWith)
+	mustSucceed(t, err)
+	defer opened.close()
+	makeKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
+	for number := range 1000 {
+		opened.Put(makeKey(number), make([]byte, 200))
+	}
+	opened.commit()
+	for number := 10; number < 990; number++ {
+		opened.Delete(makeKey(number))
+	}
+	if key, _ := opened.FindAtOrBefore(makeKey(989)); string(key) != "0009" {
+		t.Fatalf("key=%q, expected 0009", key)
+	}
+}
+
+// BenchmarkImport times everything from a block's bytes to its fsynced record, on 100,000 accounts.
+// Each iteration has a new chain, so no key or signature is cached. Run it with -cpu 1.
+func BenchmarkImport(b *testing.B) {
+	for _, transferCount := range []uint64{2000, 20_000, 100_000} {
+		b.Run(fmt.Sprint("transfers=", transferCount), func(b *testing.B) {
+			const accountCount = 100_000
+			network, random := testchain.New(b, accountCount, transferCount), rand.New(rand.NewPCG(1, 2))
+			ranks, accounts, senders := rand.NewZipf(random, 1.1, 1, accountCount-1), random.Perm(accountCount), map[uint64]*testchain.Sender{}
+			transfers := make([]types.SignedTransfer, transferCount)
+			for index := range transfers {
+				sender := uint64(accounts[ranks.Uint64()])
+				if senders[sender] == nil {
+					senders[sender] = network.NewSender(sender)
+				}
+				transfers[index] = senders[sender].Sign(random.Uint64N(accountCount), 1+random.Uint64N(10))
+			}
+			first := network.ExtendCertified(network.Genesis)
+			measured := network.ExtendCertified(first, transfers...)
+			var elapsed time.Duration
+			for b.Loop() {
+				f := newFixture(b, network, chain.Options{})
+				f.Import(f.chain, first)
+				start := time.Now()
+				block, err := types.DecodeBlock(measured.Encoded)
+				mustSucceed(b, errors.Join(err, f.chain.Import(block)))
+				f.chain.SyncBlocks()
+				elapsed += time.Since(start)
+				if f.expectHead(measured); len(block.Body.Transfers) != len(transfers) {
+					b.Fatalf("transfer_count=%d, expected %d", len(block.Body.Transfers), len(transfers))
+				}
+				f.close()
+				f.chain = nil
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(elapsed.Microseconds())/float64(uint64(b.N)*transferCount), "us/transfer")
+		})
+	}
+}

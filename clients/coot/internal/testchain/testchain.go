@@ -1,0 +1,168 @@
+// Package testchain makes small networks with known keys, and signs their blocks, votes and transfers. Only tests import it.
+package testchain
+
+import (
+	"encoding/binary"
+	"log/slog"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// MemberCount is the number of members, and of groups. Account i belongs to member i mod MemberCount.
+const MemberCount = 4
+
+// Network is a genesis with its keys and a clock.
+type Network struct {
+	*transition.Processor
+	Clock   *clock.Manual
+	Genesis *Tip
+	t       testing.TB
+}
+
+// Tip is a block with its post-state.
+type Tip struct {
+	*types.Block
+	State *state.State
+}
+
+// GetKey returns the Ed25519 key with a number. Account i starts with key i, and member i has key 2^32 + i.
+func GetKey(number uint64) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(binary.LittleEndian.AppendUint64(make([]byte, 24), number))
+}
+
+// GetPublicKey returns the public half of GetKey.
+func GetPublicKey(number uint64) types.EdKey { return types.EdKey(GetKey(number)[32:]) }
+
+func getGroupKey(groupID uint64) bls.SecretKey { return bls.NewSecretKey([]byte{1, byte(groupID)}) }
+
+// New returns a network with 8-slot epochs that finalizes every block.
+func New(t testing.TB, accountCount, maxTransfersPerBlock uint64) *Network {
+	genesis := &types.Genesis{Config: types.Config{
+		GenesisTime: 1_800_000_000, SlotDurationMs: 6000, SlotsPerEpoch: 8, SlotsPerCheckpoint: 1, MaxTransfersPerBlock: maxTransfersPerBlock, VoteSubnetCount: 2,
+	}}
+	for member := range uint64(MemberCount) {
+		key := getGroupKey(member).GetPublicKey().Bytes()
+		genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: GetPublicKey(1<<32 + member)})
+		genesis.Groups = append(genesis.Groups, types.GenesisGroup{Member: member, PublicKey: key, ValidatorCount: 1})
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
+	}
+	for index := range accountCount {
+		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: GetPublicKey(index), Balance: 1_000_000, Member: index % MemberCount})
+	}
+	genesisState, block, err := state.NewGenesis(genesis)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return &Network{transition.NewProcessor(types.NewNetwork(genesis.Config, block.Root)), clock.NewManual(genesis.Config.GetSlotStart(0)), &Tip{block, genesisState}, t}
+}
+
+// Open opens a chain on a store, which it initializes if it is empty. The chain has its own signature caches.
+func (n *Network) Open(store chain.Store, options chain.Options) *chain.Chain {
+	n.t.Helper()
+	if chain.ReadOrigin(store) == nil {
+		chain.Initialize(store, n.Config, &n.Genesis.Header, n.Genesis.State)
+	}
+	options.Store, options.Clock, options.Logger = store, n.Clock, slog.New(slog.DiscardHandler)
+	options.LoadGenesis = func() (*state.State, error) { return n.Genesis.State, nil }
+	if options.Processor == nil {
+		options.Processor = transition.NewProcessor(n.Network)
+	}
+	opened, err := chain.Open(options)
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return opened
+}
+
+// Extend returns a signed child of parent, and moves the clock up to its slot. Invalid items of body are left out.
+func (n *Network) Extend(parent *Tip, slot uint64, body types.BlockBody) *Tip {
+	if start := n.GetSlotStart(int64(slot)); start.After(n.Clock.Now()) {
+		n.Clock.Set(start)
+	}
+	body.Transfers = append([]types.SignedTransfer(nil), body.Transfers...)
+	block, post := n.Build(parent.Root, parent.State, slot, &body)
+	return &Tip{block.WithSignature(n.signAsGroup(block.Header.Proposer, n.GetHeaderSigningRoot(&block.Header)).Bytes()), post}
+}
+
+// ExtendCertified is Extend at the next slot with a certificate of parent, which finalizes what parent has justified.
+func (n *Network) ExtendCertified(parent *Tip, transfers ...types.SignedTransfer) *Tip {
+	body := types.BlockBody{Transfers: transfers}
+	if parent.Header.Height > 0 {
+		certificate := types.Certificate{Data: parent.State.GetVoteData(parent.Root), Commit: parent.State.Committee.NewEmptyAggregate(), Plain: parent.State.Committee.NewEmptyAggregate()}
+		var sum bls.Signature
+		for groupID := range uint64(MemberCount) {
+			certificate.Commit.Bits.Set(int(groupID))
+			sum.Add(n.signAsGroup(groupID, n.GetVoteSigningRoot(&types.Vote{Data: certificate.Data, Commit: true})))
+		}
+		certificate.Commit.Signature = sum.Bytes()
+		body.Certificates = []types.Certificate{certificate}
+	}
+	return n.Extend(parent, parent.Header.Slot+1, body)
+}
+
+func (n *Network) signAsGroup(groupID uint64, signingRoot types.Root) *bls.Signature {
+	return getGroupKey(groupID).Sign(bls.HashMessage(signingRoot[:]))
+}
+
+// SignVote returns a group's commit vote for a block.
+func (n *Network) SignVote(groupID uint64, block *Tip) *types.SignedVote {
+	vote := types.Vote{Data: block.State.GetVoteData(block.Root), Commit: true}
+	return &types.SignedVote{Vote: vote, GroupID: groupID, Signature: n.signAsGroup(groupID, n.GetVoteSigningRoot(&vote)).Bytes()}
+}
+
+// Import imports blocks and fails the test on an error.
+func (n *Network) Import(target *chain.Chain, blocks ...*Tip) {
+	n.t.Helper()
+	for _, block := range blocks {
+		if err := target.Import(block.Block); err != nil {
+			n.t.Fatalf("import slot=%d: %v", block.Header.Slot, err)
+		}
+	}
+}
+
+// Sender signs consecutive transfers of one account. A copy signs a competing branch.
+type Sender struct {
+	network *Network
+	Key     ed25519.PrivateKey
+	next    types.Transfer
+}
+
+// NewSender starts at nonce 0.
+func (n *Network) NewSender(index uint64) *Sender {
+	return &Sender{n, GetKey(index), types.Transfer{Sender: index, ExpirySlot: types.MaxSlot}}
+}
+
+// Sign returns the next transfer.
+func (s *Sender) Sign(recipient, amount uint64) types.SignedTransfer {
+	signed := types.SignedTransfer{Transfer: s.next}
+	signed.Transfer.Recipient, signed.Transfer.Amount = recipient, amount
+	hash := GetID(signed).Hash
+	signingRoot := s.network.Domains.Transfer.GetSigningRoot(hash)
+	signed.Signature = types.EdSignature(ed25519.Sign(s.Key, signingRoot[:]))
+	s.next.Nonce, s.next.PreviousHash = s.next.Nonce+1, hash.GetPrefix()
+	return signed
+}
+
+// GetID returns a transfer's id.
+func GetID(signed types.SignedTransfer) types.TransferID {
+	return types.TransferID{Sender: signed.Transfer.Sender, Nonce: signed.Transfer.Nonce, Hash: types.ComputeRoot(&signed.Transfer)}
+}
+
+// SignKeyRotation returns the owner's first operation, which gives an account the key with that number.
+func (n *Network) SignKeyRotation(account, keyNumber uint64) types.SignedOperation {
+	member := account % MemberCount
+	operation := types.Operation{
+		Kind: types.KindRotateAccountKey, Member: member, ExpirySlot: types.MaxSlot,
+		Payload: types.Encode(&types.KeyRotation{Index: account, PublicKey: GetPublicKey(keyNumber)}),
+	}
+	signingRoot := n.Domains.Operation.GetSigningRoot(types.ComputeRoot(&operation))
+	return types.SignedOperation{Operation: operation, Approvals: []types.Approval{{Member: member, Signature: types.EdSignature(ed25519.Sign(GetKey(1<<32+member), signingRoot[:]))}}}
+}
