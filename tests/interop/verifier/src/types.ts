@@ -1,0 +1,111 @@
+// The containers of spec/types.md and spec/finality-proofs.md, declared for @chainsafe/ssz.
+import {
+  BitListType,
+  BooleanType,
+  ByteVectorType,
+  ContainerType,
+  ListBasicType,
+  ListCompositeType,
+  UintBigintType,
+  VectorCompositeType,
+} from "@chainsafe/ssz";
+
+const MAX_MEMBERS = 256;
+const MAX_GROUPS = 2 ** 15;
+const MAX_VALIDATORS = 2 ** 20;
+const MAX_ACCOUNTS = 2 ** 28;
+const MAX_REVOCATIONS = 65536;
+const MAX_NEW_VALIDATORS = 1024;
+const RECENT_ROOTS = 64;
+
+const uint64 = new UintBigintType(8);
+const bool = new BooleanType();
+const Bytes32 = new ByteVectorType(32);
+const BLSKey = new ByteVectorType(48);
+
+const Member = new ContainerType({ publicKey: Bytes32, name: Bytes32, nonce: uint64, isActive: bool });
+const Group = new ContainerType({
+  member: uint64,
+  publicKey: BLSKey,
+  stake: uint64,
+  firstValidator: uint64,
+  validatorCount: uint64,
+  isConvicted: bool,
+});
+const Validator = new ContainerType({ publicKey: BLSKey, stake: uint64, groupId: uint64, member: uint64 });
+const Account = new ContainerType({
+  publicKey: Bytes32,
+  balance: uint64,
+  nonce: uint64,
+  previousHash: new ByteVectorType(8),
+  member: uint64,
+});
+const Justified = new ContainerType({ slot: uint64, root: Bytes32 });
+
+export const SetEntry = new ContainerType({ groupId: uint64, member: uint64, publicKey: BLSKey, stake: uint64 });
+
+export const Sets = new ContainerType({
+  setNumber: uint64,
+  active: new ListCompositeType(SetEntry, MAX_GROUPS),
+  pending: new ListCompositeType(SetEntry, MAX_GROUPS),
+});
+
+export const State = new ContainerType({
+  core: new ContainerType({
+    configRoot: Bytes32,
+    slot: uint64,
+    height: uint64,
+    justified: Justified,
+    recentRoots: new VectorCompositeType(Bytes32, RECENT_ROOTS),
+    sets: Sets,
+    pendingSlot: uint64,
+    totalSupply: uint64,
+    governanceNonce: uint64,
+    members: new ListCompositeType(Member, MAX_MEMBERS),
+    groups: new ListCompositeType(Group, MAX_GROUPS),
+    participation: new ListBasicType(uint64, MAX_GROUPS),
+    revocations: new ListCompositeType(new ContainerType({ member: uint64, serial: uint64 }), MAX_REVOCATIONS),
+  }),
+  validators: new ListCompositeType(Validator, MAX_VALIDATORS),
+  accounts: new ListCompositeType(Account, MAX_ACCOUNTS),
+});
+
+export const BlockHeader = new ContainerType({
+  slot: uint64,
+  proposer: uint64,
+  parentRoot: Bytes32,
+  stateRoot: Bytes32,
+  bodyRoot: Bytes32,
+  height: uint64,
+  justifiedSlot: uint64,
+  setsRoot: Bytes32,
+  recentRootsRoot: Bytes32,
+});
+
+const VoteData = new ContainerType({ slot: uint64, blockRoot: Bytes32, source: Justified, setsRoot: Bytes32 });
+
+export const Vote = new ContainerType({ data: VoteData, commit: bool });
+
+export const FinalizedRecord = new ContainerType({
+  proof: new ContainerType({
+    data: VoteData,
+    commit: new ContainerType({ bits: new BitListType(MAX_GROUPS), signature: new ByteVectorType(96) }),
+  }),
+  sourceHeader: BlockHeader,
+  setNumber: uint64,
+  delta: new ContainerType({
+    removed: new ListBasicType(uint64, MAX_GROUPS),
+    added: new ListCompositeType(SetEntry, MAX_NEW_VALIDATORS),
+  }),
+});
+
+export const Handoffs = new ContainerType({ records: new ListCompositeType(FinalizedRecord, 65536) });
+
+/** The fields of Genesis. Only its groups and validators are read. */
+export const Genesis = new ContainerType({
+  config: new ByteVectorType(6 * 8 + 3 + 1 + 1),
+  members: new ListCompositeType(new ContainerType({ publicKey: Bytes32, name: Bytes32 }), MAX_MEMBERS),
+  groups: new ListCompositeType(new ContainerType({ member: uint64, publicKey: BLSKey, validatorCount: uint64 }), MAX_GROUPS),
+  validators: new ListCompositeType(new ContainerType({ publicKey: BLSKey, stake: uint64 }), MAX_VALIDATORS),
+  accounts: new ListCompositeType(new ContainerType({ publicKey: Bytes32, balance: uint64, member: uint64 }), MAX_ACCOUNTS),
+});

@@ -1,0 +1,36 @@
+//go:build interop
+
+package interop_test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/reference/types"
+)
+
+// checkWithVerifier runs the TypeScript program, which trusts only the genesis, and compares the
+// roots that it computed with the node's.
+func checkWithVerifier(t *testing.T, node target, directory *devnetdir.Directory) {
+	waitUntil(node.ctx, t, "the finality proof is signed by the new set", func() bool {
+		record, err := node.client.GetLatestFinalityProof(node.ctx)
+		return err == nil && record.SetNumber == 1
+	})
+	output := runProgram(node.ctx, t, "node", "verifier/build/main.js",
+		filepath.Join(directory.GetNetworkPath(), "genesis.ssz"), directory.GenesisRoot.String(), node.client.URL())
+	t.Logf("%s", output)
+	var result struct {
+		BlockRoot     types.Root `json:"block_root"`
+		StateRoot     types.Root `json:"state_root"`
+		HandoffCount  int        `json:"handoff_count"`
+		TransferCount int        `json:"transfer_count"`
+	}
+	checkError(t, json.Unmarshal(output, &result))
+	block, err := node.client.GetBlockByRoot(node.ctx, result.BlockRoot)
+	checkError(t, err)
+	expectEqual(t, "state_root", result.StateRoot, block.Header.StateRoot)
+	expectEqual(t, "handoff_count", result.HandoffCount, 1)
+	expectEqual(t, "transfer_count", result.TransferCount, 1)
+}
