@@ -75,7 +75,7 @@ func (n *nodeProcess) checkSyncExit(action string) {
 		return (status.isFuture || w.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs()) || !status.Head.Outranks(head) || !n.mayImport(status.Head)) &&
 			status.FinalizedBoundary <= n.view.FinalizedBoundary
 	})
-	isNearClock := int64(head.Slot) >= n.getClockSlot()-2
+	isNearClock := n.isNearClock()
 	switch {
 	case !hasCompletedPeer:
 		w.fail("P4", "%s %s with head_slot=%d boundary=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Slot, n.view.FinalizedBoundary)
@@ -88,6 +88,9 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	image.mayHaveSynced, n.isResyncDue = true, false
 }
 
+// isNearClock is the condition of SYNC-ROUND-2 (a).
+func (n *nodeProcess) isNearClock() bool { return int64(n.getHead().Slot) >= n.getClockSlot()-2 }
+
 // mayImport reports whether a peer's head descends from the node's finalized block.
 func (n *nodeProcess) mayImport(header types.BlockHeader) bool {
 	b := n.world.history.blocks[header.Root()]
@@ -99,8 +102,10 @@ func (n *nodeProcess) checkReturnToSyncing() {
 	if n.view.State != Ready || n.world.violation != nil {
 		return
 	}
+	// A node whose head is recent may have left and re-entered the ready state within one call.
+	n.isResyncDue = n.isResyncDue && !n.isNearClock()
 	if n.isResyncDue && n.world.nowMs > n.syncStartMs+slotMs {
-		n.world.fail("SYNC-RETURN-1", "%s is still ready a slot after a pause or clock step of at least %d slots", n.name, resyncSlots)
+		n.world.fail("SYNC-RETURN-1", "%s is still ready with an old head a slot after a pause or clock step of at least %d slots", n.name, resyncSlots)
 	}
 	if silenceMs := n.world.nowMs - max(n.lastStatusMs, n.syncStartMs); silenceMs > (liveSlots+1)*slotMs+tickMs && !n.isResyncDue {
 		n.world.fail("SYNC-RETURN-1", "%s is ready %d ms after its last status from a peer, expected syncing after %d slots", n.name, silenceMs, liveSlots)

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/reference/types"
 )
 
 // interval is a period of true time.
@@ -114,6 +116,15 @@ func (w *world) addJoiner(joinMs int64) {
 	w.plan.hasJoiner = true
 	joiner := w.nodes[nodeCount-1]
 	w.addProgramFault(interval{w.nowMs, joinMs}, joiner, "has not joined", func() {}, joiner.start)
+}
+
+// addSetChange gossips an operation that adds a group without a signer, so that a later joiner needs a
+// handoff. Its stake is too small to change which groups form a quorum.
+func (w *world) addSetChange(slot int64) {
+	change := types.ChangeSet{Added: []types.NewGroup{w.chain.Keys.NewGroup(0, 1)}}
+	operation := ssz.MarshalUnchecked(w.chain.BuildOperation(w.chain.Origin.State, 0, change))
+	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("slot %d: node0 receives a set change", slot))
+	w.scheduleAt(w.getSlotStartMs(slot)+slotMs/2, func() { w.nodes[0].current.receiveGossip(1, "operation", operation) })
 }
 
 // addPartition cuts the given machines off from the others.

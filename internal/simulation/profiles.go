@@ -105,6 +105,9 @@ func (w *world) drawDegradation(slot int64) {
 // planSync has a joiner and replaced disks, which sync from peers that crash, are slow or lie.
 func (w *world) planSync() {
 	joinSlot := 10 + w.random.Int64N(16)
+	if w.drawPercent(50) {
+		w.addSetChange(1 + w.random.Int64N(8))
+	}
 	w.addJoiner(w.drawInterval(joinSlot, 0, 1).startMs)
 	if w.drawPercent(50) {
 		w.addCorruption(w.drawInterval(joinSlot-1, 4, 10), w.nodes[w.random.IntN(groupCount)])
@@ -157,6 +160,7 @@ func (w *world) planClocks() { w.repeatFaults(2, 36, w.drawClockStep, w.drawPaus
 // planOutage keeps one node away for so long that it jumps to a checkpoint (SYNC-JUMP-1), and then interrupts it.
 func (w *world) planOutage() {
 	period, node := w.drawInterval(6, 78, 84), pick(w, w.nodes...)
+	w.addSetChange(1 + w.random.Int64N(5))
 	isolate := func(period interval, target program) { w.addPartition(period, []*machine{target.getMachine()}) }
 	pick(w, w.addCrash, w.addPause, isolate)(period, node)
 	crashMs := period.endMs + w.drawMs(1, 2*slotMs)

@@ -40,6 +40,8 @@ type Result struct {
 	// SlotCount is the length of the run, and RecoverySlots the time from the last fault to new finality.
 	SlotCount, RecoverySlots  int
 	BlockCount, TransferCount int
+	// SetNumber is that of the last finalized state.
+	SetNumber uint64
 	// Digest covers the whole trace without the nodes' logs. A deterministic node gives the same one for a seed.
 	Digest uint64
 }
@@ -113,6 +115,7 @@ func Run(seed uint64, options Options) (Result, error) {
 		return Result{}, w.violation
 	}
 	w.result.SlotCount, w.result.BlockCount, w.result.Digest = int(w.getSlot()), len(w.history.blocks)-1, w.digest.Sum64()
+	w.result.SetNumber = w.history.finalized.State.Core.Sets.SetNumber
 	return w.result, nil
 }
 

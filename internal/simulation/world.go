@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"container/heap"
-	"crypto/ed25519"
 	"fmt"
 	"hash"
 	"hash/fnv"
@@ -66,7 +65,7 @@ func newWorld(seed uint64, options Options, scratchDirectory string) *world {
 	for index := range nodeCount {
 		publicKey := w.chain.Keys.NewEdKey()
 		w.peers = append(w.peers, Peer{
-			Seed: [32]byte(ed25519.PrivateKey(w.chain.Keys.GetEdKey(publicKey)).Seed()), PublicKey: publicKey,
+			Seed: [32]byte(w.chain.Keys.GetEdKey(publicKey).Seed()), PublicKey: publicKey,
 			Member: uint64(index), DirectAddress: fmt.Sprintf("node%d.invalid:9001", index),
 		})
 		w.nodes = append(w.nodes, &nodeMachine{machine: w.newMachine("node", index)})
