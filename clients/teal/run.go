@@ -21,13 +21,10 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
 )
 
-// gcPercent applies unless GOGC is set. Most of the heap is state without pointers, which costs a
-// collection nothing, so a low value saves memory cheaply.
-const gcPercent = 50
-
 func newRunCommand(client string) *cobra.Command {
 	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
-	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: new(faults.Injector), Exit: exitWithError}
+	injector := new(faults.Injector)
+	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Exit: exitWithError}
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -55,9 +52,6 @@ func newLogger(settings *options.Options) *slog.Logger {
 }
 
 func runNode(ctx context.Context, parameters node.Parameters) error {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	if port := parameters.Options.ProfilePort; port != 0 {
 		listener, err := net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", port))
 		if err != nil {
@@ -75,9 +69,14 @@ func runNode(ctx context.Context, parameters node.Parameters) error {
 		return err
 	}
 	debug.FreeOSMemory() // The genesis inputs or a bundle are garbage now.
+	if os.Getenv("GOGC") == "" {
+		paceCollector(running.GetHeapTarget)
+	}
 	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),
 		"genesis_root", fmt.Sprintf("%#x", running.Network.GenesisRoot))
 	go func() { running.CheckFatal(server.Serve()) }()
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	return errors.Join(running.Run(ctx), server.Close())
+	if err := running.Run(ctx); err != nil {
+		return err
+	}
+	return errors.Join(server.Close(), running.Close())
 }

@@ -39,7 +39,7 @@ func (c *call) getSyncing() error {
 		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
 		"is_syncing": c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
 		"phase": progress.Phase, "progress_percent": jsontext.Uint(progress.Percent), "seconds_left": jsontext.Uint(progress.SecondsLeft),
-		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.Host.GetPeerClockMs(nowMs)),
+		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.GetPeerClockMs(nowMs)),
 		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(boundary)),
 		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()),
 	})

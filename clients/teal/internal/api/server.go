@@ -89,6 +89,9 @@ type Server struct {
 	// bodySlots and stateSlots bound the batches and the copies of states in memory.
 	bodySlots, stateSlots chan struct{}
 
+	// open is read-locked by each handler, and locked for good by Close.
+	open sync.RWMutex
+
 	mutex    sync.Mutex
 	limiters map[uint64]*rate.Limiter
 }
@@ -133,8 +136,12 @@ func (s *Server) Serve() (err error) {
 	return err
 }
 
-// Close ends every connection.
-func (s *Server) Close() error { return s.server.Close() }
+// Close ends every connection and waits for the handlers.
+func (s *Server) Close() error {
+	err := s.server.Close()
+	s.open.Lock()
+	return err
+}
 
 func (s *Server) addRoutes() {
 	for pattern, handle := range map[string]func(*call) error{
@@ -181,6 +188,8 @@ func (s *Server) addRoutes() {
 
 func (s *Server) addRoute(path string, handle func(*call) error) {
 	s.mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+		s.open.RLock()
+		defer s.open.RUnlock()
 		c := &call{Server: s, writer: writer, request: request, snapshot: s.node.GetSnapshot()}
 		controller := http.NewResponseController(writer)
 		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout))

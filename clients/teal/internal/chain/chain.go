@@ -114,8 +114,12 @@ func (c *Chain) GetFinalized() *Entry { return c.headChain[0] }
 // GetEntry returns a block of the tree, or nil.
 func (c *Chain) GetEntry(root types.Root) *Entry { return c.entries[root] }
 
-// CountEntries returns the size of the tree.
-func (c *Chain) CountEntries() int { return len(c.entries) }
+// MeasureTree returns the approximate bytes of the tree's index. It grows by one entry for each
+// unfinalized block and has no limit of its own, so the limit is the size.
+func (c *Chain) MeasureTree() (size, limit int) {
+	const entryBytes = 384
+	return len(c.entries) * entryBytes, len(c.entries) * entryBytes
+}
 
 // GetHeadState returns the head's post-state, read-only and valid until the chain changes.
 func (c *Chain) GetHeadState() *state.State { return c.main.state }

@@ -41,7 +41,7 @@ func (c *Chain) openCursor(target *Entry) (*cursor, error) {
 	position := c.main
 	if distance := measureDistance(c.main.entry, target); distance > maxMainDistance {
 		if c.side == nil || measureDistance(c.side.entry, target) > distance {
-			c.side = &cursor{c.main.state.Clone(), c.main.entry}
+			c.side = &cursor{c.main.state.CloneSharingTrees(), c.main.entry}
 		}
 		position = c.side
 	}
@@ -98,7 +98,8 @@ func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot st
 func (c *Chain) MeasureStates() (size, limit int) {
 	size = c.finalizedState.Measure() + c.main.state.Measure()
 	if c.side != nil {
-		return size + c.side.state.Measure(), size + max(c.side.state.Measure(), c.main.state.Measure())
+		size += c.side.state.Measure()
 	}
-	return size, size + c.main.state.Measure()
+	// A tree has as many bytes as the accounts' records.
+	return size, max(size, 4*c.main.state.MeasureRecords())
 }

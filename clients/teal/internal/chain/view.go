@@ -20,15 +20,17 @@ type View struct {
 	Record         *types.FinalizedRecord
 	IsProofWaiting bool
 	Handoffs       []types.FinalizedRecord
-	HeadCore       types.StateCore
-	HeadCommittee  *committee.Committee
+	// StateBytes is the size of the records of the head's state.
+	StateBytes    int
+	HeadCore      types.StateCore
+	HeadCommittee *committee.Committee
 }
 
 // GetView returns the current view.
 func (c *Chain) GetView() *View {
 	view := &View{
 		Entries: slices.Clip(c.headChain), FinalizedBoundary: c.finality.Boundary, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Boundary),
-		Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
+		StateBytes: c.main.state.MeasureRecords(), Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
 	}
 	_, view.IsProofWaiting = c.GetWaitingSource()
 	if len(c.finality.Record) > 0 {

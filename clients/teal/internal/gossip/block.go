@@ -14,21 +14,21 @@ func (v *Validator) validateBlock(block *types.SignedBlock, nowMs int64) error {
 	accepted, parent := v.headers[key], v.chain.GetEntry(header.ParentRoot)
 	switch {
 	case v.verifier.IsFuture(header.Slot, nowMs):
-		return ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", header.Slot)
+		return Ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", header.Slot)
 	case header.Slot <= v.chain.GetFinalized().Header.Slot || v.verifier.IsOlderThan(header.Slot, maxAgeSlots, nowMs):
-		return ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
+		return Ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
 	case len(accepted) == 2 || len(accepted) == 1 && accepted[0].Header == *header:
-		return ignore("GOSSIP-BLOCK-3", "duplicate", "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
+		return Ignore("GOSSIP-BLOCK-3", "duplicate", "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
 	case parent == nil:
 		v.chain.ExpireCertificates(nowMs)
 		if err := v.chain.NoteFollower(block); err != nil {
 			return err
 		}
-		return ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
+		return Ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
 	}
 	voters := v.chain.GetCommittee(parent.Header.SetsRoot)
 	if voters == nil {
-		return ignore("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%#x is unknown", parent.Header.SetsRoot)
+		return Ignore("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%#x is unknown", parent.Header.SetsRoot)
 	}
 	if err := state.CheckSigned(v.verifier, &parent.Header, voters, block); err != nil {
 		return err
@@ -56,7 +56,7 @@ func (v *Validator) validateEvidence(evidence any) error {
 		return ignored{err}
 	}
 	if v.evidence[conflict.Offender] != nil {
-		return ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
+		return Ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
 	}
 	if err := conflict.CheckSignatures(groups); err != nil {
 		return ignored{err}

@@ -39,7 +39,7 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 	v.ExpireOperations(nowMs)
 	root := ssz.ComputeRoot(operation)
 	if held := v.findOperation(root); held != nil && !held.isPassed {
-		return ignore("GOSSIP-OPERATION-2", "duplicate", "operation root=%#x is held", root)
+		return Ignore("GOSSIP-OPERATION-2", "duplicate", "operation root=%#x is held", root)
 	}
 	if err := v.chain.GetHeadState().TryOperation(v.verifier, v.getNextSlot(nowMs), signed); err != nil {
 		return ignored{err}

@@ -50,7 +50,8 @@ type ignored struct{ error }
 
 func (i ignored) Unwrap() error { return i.error }
 
-func ignore(rule, code, format string, arguments ...any) error {
+// Ignore returns a RuleError that means "ignore".
+func Ignore(rule, code, format string, arguments ...any) error {
 	return ignored{types.Reject(rule, code, format, arguments...)}
 }
 
@@ -200,11 +201,11 @@ func (v *Validator) checkVoteData(rulePrefix string, data *types.VoteData, nowMs
 	voters := v.chain.GetCommittee(data.SetsRoot)
 	switch {
 	case v.verifier.IsFuture(data.Slot, nowMs):
-		return nil, ignore(rulePrefix+"-1", "future_slot", "slot=%d is in the future", data.Slot)
+		return nil, Ignore(rulePrefix+"-1", "future_slot", "slot=%d is in the future", data.Slot)
 	case v.verifier.IsOlderThan(data.Slot, maxAgeSlots, nowMs):
-		return nil, ignore(rulePrefix+"-2", "old_slot", "slot=%d is more than %d slots old", data.Slot, maxAgeSlots)
+		return nil, Ignore(rulePrefix+"-2", "old_slot", "slot=%d is more than %d slots old", data.Slot, maxAgeSlots)
 	case voters == nil:
-		return nil, ignore(rulePrefix+"-3", "unknown_sets", "sets_root=%#x is unknown", data.SetsRoot)
+		return nil, Ignore(rulePrefix+"-3", "unknown_sets", "sets_root=%#x is unknown", data.SetsRoot)
 	}
 	return voters, nil
 }

@@ -95,7 +95,7 @@ func (v *Validator) checkVote(vote SubnetVote, nowMs int64) (*committee.Committe
 		return nil, 0, types.Reject("GOSSIP-VOTE-4", "wrong_subnet", "group_id=%d is not a committee entry of subnet=%d", vote.GroupID, vote.Subnet)
 	}
 	if accepted := v.votes[groupSlot{vote.GroupID, vote.Vote.Data.Slot}]; len(accepted) == 2 || len(accepted) == 1 && accepted[0].Vote == vote.Vote {
-		return nil, 0, ignore("GOSSIP-VOTE-5", "duplicate", "this vote or two others of group_id=%d were accepted for slot=%d", vote.GroupID, vote.Vote.Data.Slot)
+		return nil, 0, Ignore("GOSSIP-VOTE-5", "duplicate", "this vote or two others of group_id=%d were accepted for slot=%d", vote.GroupID, vote.Vote.Data.Slot)
 	}
 	return voters, index, nil
 }
@@ -162,7 +162,7 @@ func (v *Validator) checkAggregate(aggregate *wire.SubnetAggregate, nowMs int64)
 		return nil, nil, types.Reject("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "expected two disjoint lists of %d bits with signers, all of subnet=%d", len(voters.Entries), aggregate.Subnet)
 	}
 	if improves, _ := v.checkImprovement(aggregate.Subnet, &certificate.Data, result); !improves {
-		return nil, nil, ignore("GOSSIP-AGGREGATE-5", "no_improvement", "signer weight=%d does not improve subnet=%d", result.weights[signerWeight], aggregate.Subnet)
+		return nil, nil, Ignore("GOSSIP-AGGREGATE-5", "no_improvement", "signer weight=%d does not improve subnet=%d", result.weights[signerWeight], aggregate.Subnet)
 	}
 	return voters, result, nil
 }

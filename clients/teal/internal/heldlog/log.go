@@ -4,6 +4,7 @@
 package heldlog
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -17,9 +18,9 @@ import (
 const (
 	// RecordSize is the size of a Record.
 	RecordSize   = types.TransferSize + 32
-	segmentBytes = 2 << 20
+	segmentBytes = 1 << 20
 	// maxFilters bounds the memory of the filters. A segment without one is read for every lookup.
-	maxFilters = 256
+	maxFilters = 512
 )
 
 // Record is a signed transfer followed by the key under which its signature verified, or by zeros.
@@ -32,6 +33,8 @@ func (r *Record) GetTransfer() *types.TransferRecord { return (*types.TransferRe
 func (r *Record) IsVerifiedUnder(key *types.EdKey) bool {
 	return types.EdKey(r[types.TransferSize:]) == *key && *key != types.EdKey{}
 }
+
+var readBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, segmentBytes*9/8)) }}
 
 type segment struct {
 	number uint32
@@ -84,9 +87,16 @@ func Open(directory string) (*Log, error) {
 
 func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record)) error {
 	path := durable.GetSegmentPath(l.directory, number)
-	data, err := os.ReadFile(path)
+	buffer := readBuffers.Get().(*bytes.Buffer)
+	defer readBuffers.Put(buffer)
+	file, err := os.Open(path)
 	if err == nil {
-		err = parseSegment(data, allowsTornTail, visit)
+		defer file.Close()
+		buffer.Reset()
+		_, err = buffer.ReadFrom(file)
+	}
+	if err == nil {
+		err = parseSegment(buffer.Bytes(), allowsTornTail, visit)
 	}
 	if err != nil {
 		return fmt.Errorf("read the held transfers in %s: %w", path, err)

@@ -57,7 +57,7 @@ func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
 }
 
 func TestCompactKeepsEveryNeededRecord(t *testing.T) {
-	const count, firstNeeded = 50_000, 25_000
+	const count, firstNeeded = 50_000, 30_000 // A segment closes after two batches.
 	log := writeLog(t, 10, count/10)
 	testchain.Check(t, errors.Join(log.Compact(func(position types.Position) bool { return position.Nonce >= firstNeeded || position.Nonce == 7 }), log.Close()))
 	log, err := Open(log.directory)

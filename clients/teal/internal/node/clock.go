@@ -99,7 +99,7 @@ func (n *Node) runHalfSlot() {
 		}
 	}
 	n.Host.CheckPeers(hasRegistryChanged, n.GetTimeMs())
-	n.port.CheckConnections(hasRegistryChanged, n.GetTimeMs())
+	n.Direct.CheckConnections(hasRegistryChanged, n.GetTimeMs())
 	if n.GetClockSlot()%bookSaveIntervalSlots == 0 {
 		n.saveAddressBook()
 	}

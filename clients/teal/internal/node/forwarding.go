@@ -5,8 +5,6 @@ import (
 	"maps"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/direct"
-	"puddlewick.example/puddlewick/clients/teal/internal/forward"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -29,7 +27,6 @@ type senderSlot struct {
 
 // forwarding is the state of FORWARD-1 to FORWARD-4.
 type forwarding struct {
-	forwarder         *forward.Forwarder
 	plan              *pool.Plan
 	lastImportedSlot  uint64
 	lastAcceptedSlot  int64
@@ -80,7 +77,7 @@ func (n *Node) forwardTransfers() {
 			}
 		}
 	}
-	current.forwarder.SetNodes(required, kept)
+	n.Forwarder.SetNodes(required, kept)
 	isPastHalf := nowMs >= n.Network.GetSlotStartMs(clockSlot)+int64(n.Network.SlotDurationMs)/2
 	if !isActive || !hasQueue || current.lastImportedSlot < slot && !isPastHalf {
 		return
@@ -91,7 +88,7 @@ func (n *Node) forwardTransfers() {
 	}
 	if len(targets) > 0 {
 		current.plan = n.pool.UpdatePlan(current.plan, slot+1, len(n.chain.GetHeadState().Core.Members), n.machine.State == syncer.StateDiverged)
-		current.forwarder.Send(targets, current.plan)
+		n.Forwarder.Send(targets, current.plan)
 	}
 }
 
@@ -124,23 +121,8 @@ func (n *Node) acceptRouteForOwnUse(route *wire.SignedRoute) {
 	}
 }
 
-func (n *Node) serveForwarder(connection *direct.Connection) error {
-	for {
-		_ = connection.SetReadDeadline(time.Now().Add(n.Network.GetDuration(silentForwarderSlots)))
-		kind, payload, err := connection.ReadFrame(n.getDirectLimit(wire.KindTransferBatch))
-		if err == nil && kind == wire.KindTransferBatch {
-			err = n.receiveBatch(connection.Key, payload)
-		} else if err == nil {
-			err = checkUnknownKind(kind)
-		}
-		if err != nil {
-			return err
-		}
-	}
-}
-
-// receiveBatch implements FORWARD-4.
-func (n *Node) receiveBatch(sender types.EdKey, payload []byte) error {
+// ReceiveBatch implements FORWARD-4.
+func (n *Node) ReceiveBatch(sender types.EdKey, payload []byte) error {
 	received, err := types.Decode[wire.TransferBatch](payload)
 	if err != nil {
 		return err

@@ -80,6 +80,10 @@ func (n *Node) validateReceived(message any) error {
 		n.batcher.preverify(claims)
 		n.lock()
 	}
+	if n.isStopped {
+		n.unlock()
+		return gossip.Ignore("GOSSIP-3", "stopped", "the node is shutting down")
+	}
 	err := n.validateMessage(message, nil)
 	block, isBlock := message.(*types.SignedBlock)
 	if isBlock && err == nil {

@@ -69,6 +69,33 @@ func (n *Node) CountGossip(topic, result string, size int) {
 	n.Metrics.gossipMessages.WithLabelValues(topic, result).Inc()
 }
 
+// MemoryUsage is the approximate size and the limit, in bytes, of a cache, pool, queue or index.
+type MemoryUsage struct{ Size, Limit int }
+
+// MeasureMemory implements NODE-MEMORY-1.
+func (n *Node) MeasureMemory() map[string]MemoryUsage {
+	usages := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}
+	n.runLocked(func() {
+		for name, measure := range map[string]func() (size, limit int){
+			"states": n.chain.MeasureStates, "block_tree": n.chain.MeasureTree, "failed_blocks": n.chain.MeasureFailures, "holding_area": n.measureHolding,
+			"votes": n.gossip.MeasureVotes, "operations": n.gossip.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
+			"transfer_queues": n.pool.MeasureQueues, "candidates": n.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
+			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.Host.MeasureBook,
+		} {
+			size, limit := measure()
+			usages[name] = MemoryUsage{size, limit}
+		}
+	})
+	return usages
+}
+
+// GetHeapTarget returns the heap size in bytes that suffices under ordinary load: the states and their
+// tree, the network stack, and a few full blocks.
+func (n *Node) GetHeapTarget() int {
+	const networkBytes, blockCount = 12 << 20, 8
+	return 3*n.snapshot.Load().StateBytes + networkBytes + blockCount*n.Network.GetMaxBlockBytes()
+}
+
 // stateCollector reads the gauges at the time of a scrape.
 type stateCollector struct{ node *Node }
 
@@ -102,24 +129,16 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalizedSlot), nil)
 	addGauge("puddlewick_syncing", "1 while the node is syncing.", toFloat(snapshot.State == syncer.StateSyncing), nil)
 	addGauge("puddlewick_diverged", "1 while the node is diverged.", toFloat(snapshot.State == syncer.StateDiverged), nil)
-	addGauge("puddlewick_peer_clock_offset_seconds", "The peers' median clock minus the node's.", float64(n.Host.GetPeerClockMs(nowMs)-nowMs)/1000, nil)
+	addGauge("puddlewick_peer_clock_offset_seconds", "The peers' median clock minus the node's.", float64(n.GetPeerClockMs(nowMs)-nowMs)/1000, nil)
 	addGauge("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.Host.CountTopics()), nil)
 	n.runLocked(func() {
 		addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers)), nil)
 		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.pool.CountQueued()), nil)
-		addGauge("puddlewick_tree_blocks", "Blocks of the tree.", float64(n.chain.CountEntries()), nil)
-		for name, measure := range map[string]func() (size, limit int){
-			"states": n.chain.MeasureStates, "failed_blocks": n.chain.MeasureFailures, "holding_area": n.measureHolding,
-			"votes": n.gossip.MeasureVotes, "operations": n.gossip.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
-			"transfer_queues": n.pool.MeasureQueues, "candidates": n.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
-			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.Host.MeasureBook,
-			"database_cache": func() (int, int) { return store.CacheBytes, store.CacheBytes },
-		} {
-			size, limit := measure()
-			addGauge("puddlewick_memory_bytes", "Approximate size of a cache, pool or queue.", float64(size), prometheus.Labels{"name": name})
-			addGauge("puddlewick_memory_limit_bytes", "Limit of a cache, pool or queue.", float64(limit), prometheus.Labels{"name": name})
-		}
 	})
+	for name, usage := range n.MeasureMemory() {
+		addGauge("puddlewick_memory_bytes", "Approximate size of a cache, pool or queue.", float64(usage.Size), prometheus.Labels{"name": name})
+		addGauge("puddlewick_memory_limit_bytes", "Limit of a cache, pool or queue.", float64(usage.Limit), prometheus.Labels{"name": name})
+	}
 	for _, metric := range metrics {
 		output <- metric
 	}

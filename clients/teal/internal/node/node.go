@@ -8,7 +8,6 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"log/slog"
 	"sync"
@@ -17,14 +16,12 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
-	"puddlewick.example/puddlewick/clients/teal/internal/direct"
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
-	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
@@ -39,6 +36,9 @@ type Parameters struct {
 	Client string
 	Faults *faults.Injector
 	Logger *slog.Logger
+	// Clock returns the system clock in Unix milliseconds.
+	Clock     func() int64
+	OpenPorts PortOpener
 	// Exit ends the process after a failure of the store (NODE-STORE-2). It does not return.
 	Exit func(error)
 }
@@ -66,18 +66,16 @@ func (s *Snapshot) GetReportedFinality() (slot, boundary uint64) {
 // Node is a running node. Its exported methods are safe for concurrent use.
 type Node struct {
 	Parameters
+	Ports
 	Network *types.Network
 	Key     types.EdKey
-	Host    *p2p.Host
 	Syncer  *syncer.Syncer
 	Events  *events.Broker
 	Metrics *Metrics
 
-	secretKey    ed25519.PrivateKey
 	verifier     *committee.Verifier
 	store        *store.Store
 	heldLog      *heldlog.Log
-	port         *direct.Port
 	pin          *options.Pin
 	batcher      batcher
 	snapshot     atomic.Pointer[Snapshot]
@@ -102,25 +100,28 @@ type Node struct {
 	prunedSlot       uint64
 }
 
-// Run serves until ctx ends, then closes the ports and the stores.
+// Run serves until ctx ends.
 func (n *Node) Run(ctx context.Context) error {
 	if err := n.Host.Start(); err != nil {
 		return err
 	}
-	go n.port.Serve()
+	go n.Direct.Serve()
 	var group sync.WaitGroup
 	group.Go(func() { n.Syncer.Run(ctx) })
 	group.Go(func() { n.runClock(ctx) })
 	group.Go(func() { n.logProgress(ctx) })
 	group.Go(func() { n.Faults.Watch(ctx, n.handleFaultChange) })
 	group.Wait()
-	n.mutex.Lock()
-	n.isStopped = true
-	n.forwarding.forwarder.SetNodes(nil, nil)
-	n.mutex.Unlock()
-	err := errors.Join(n.port.Close(), n.Host.Close())
-	// The mutex stays locked, so that no handler reaches the closed stores.
-	n.mutex.Lock()
+	return nil
+}
+
+// Close closes the ports and the stores. Run and all calls from the API must have returned.
+func (n *Node) Close() error {
+	n.runLocked(func() {
+		n.isStopped = true
+		n.Forwarder.SetNodes(nil, nil)
+	})
+	err := errors.Join(n.Direct.Close(), n.Host.Close())
 	n.saveAddressBook()
 	return errors.Join(err, n.heldLog.Close(), n.store.Close())
 }
@@ -130,7 +131,7 @@ func (n *Node) handleFaultChange(err error) {
 		n.Logger.Error("the fault file is unreadable", "error", err)
 	}
 	n.Host.CheckPeers(false, n.GetTimeMs())
-	n.port.CheckConnections(false, n.GetTimeMs())
+	n.Direct.CheckConnections(false, n.GetTimeMs())
 }
 
 // CheckFatal ends the process if err is not nil.
@@ -149,7 +150,12 @@ func (n *Node) keepRejection(err error) error {
 }
 
 // GetTimeMs returns the system clock in Unix milliseconds.
-func (n *Node) GetTimeMs() int64 { return n.Faults.GetTimeMs() }
+func (n *Node) GetTimeMs() int64 { return n.Clock() }
+
+// GetPeerClockMs implements NET-STATUS-2.
+func (n *Node) GetPeerClockMs(nowMs int64) int64 {
+	return wire.ComputePeerClockMs(n.Host.ListStatuses(), nowMs)
+}
 
 // GetClockSlot returns clock_slot.
 func (n *Node) GetClockSlot() int64 { return n.Network.GetSlotAt(n.GetTimeMs()) }
@@ -177,7 +183,7 @@ func (n *Node) unlock() {
 	n.mutex.Unlock()
 }
 
-// runLocked is for timers, which may fire during shutdown.
+// runLocked is for timers and connections, which may outlive Close.
 func (n *Node) runLocked(action func()) {
 	n.lock()
 	defer n.unlock()

@@ -17,14 +17,11 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
-	"puddlewick.example/puddlewick/clients/teal/internal/direct"
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
-	"puddlewick.example/puddlewick/clients/teal/internal/forward"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
-	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
@@ -64,11 +61,11 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 	}
 	bootNodes, bootErr := options.ParseBootNodes(bootEntries)
 	credentials, credentialErr := options.ReadCredentials(n.Options.CredentialFile)
-	n.secretKey, err = options.ReadNodeKey(n.Options.NodeKeyFile)
+	key, err := options.ReadNodeKey(n.Options.NodeKeyFile)
 	if err := cmp.Or(bootErr, err, credentialErr); err != nil {
 		return nil, err
 	}
-	n.Key = types.EdKey(n.secretKey[ed25519.SeedSize:])
+	n.Key = types.EdKey(key[ed25519.SeedSize:])
 	if n.store, err = store.Open(n.Options.DataDirectory); err != nil {
 		return nil, err
 	}
@@ -85,7 +82,7 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 	n.chain.TakeEvents()
 	n.publishSnapshot()
 	n.selectCredential(credentials)
-	return n, n.openPorts(bootNodes)
+	return n, n.openPorts(key, bootNodes)
 }
 
 func (n *Node) setNetwork(identity *store.Identity) (chain.Parameters, error) {
@@ -236,24 +233,17 @@ func joinAddress(host string, port uint16) string {
 	return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(int(port)))
 }
 
-func (n *Node) openPorts(bootNodes []wire.PeerRecord) error {
+func (n *Node) openPorts(key ed25519.PrivateKey, bootNodes []wire.PeerRecord) error {
 	known, err := loadSetting[savedPeers](n, settingPeers)
 	if err != nil {
 		return err
 	}
 	n.Metrics = newMetrics(n)
-	n.Host, err = p2p.New(p2p.Parameters{
-		Network: n.Network, Key: n.secretKey, ListenAddress: joinAddress(n.Options.ListenAddress, n.Options.Port), BootNodes: bootNodes, KnownPeers: known.Records,
-		TargetPeers: n.Options.TargetPeers, MaxPeers: n.Options.MaxPeers, ServeRate: n.Options.ServeRate, Handler: n, Logger: n.Logger,
-	})
-	if err != nil {
+	if n.Ports, err = n.OpenPorts(n, key, bootNodes, known.Records); err != nil {
 		return err
 	}
 	n.Syncer = syncer.New(n, n.Host, n.store, n.verifier, n.Logger)
-	if n.port, err = direct.Listen(joinAddress(n.Options.ListenAddress, n.Options.DirectPort), n.secretKey, n.Network, n, n.Logger); err != nil {
-		return err
-	}
-	n.forwarding = forwarding{forwarder: forward.New(n.port, n.Network.GetDuration(1), n.Logger), receivedCounts: map[senderSlot]int{}, lastAcceptedSlot: -types.MaxSlot}
+	n.forwarding = forwarding{receivedCounts: map[senderSlot]int{}, lastAcceptedSlot: -types.MaxSlot}
 	n.runLocked(n.checkPin)
 	return nil
 }

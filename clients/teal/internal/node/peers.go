@@ -49,9 +49,6 @@ func (n *Node) GetStatus() *wire.Status {
 // IsSyncing implements p2p.Handler.
 func (n *Node) IsSyncing() bool { return n.snapshot.Load().State == syncer.StateSyncing }
 
-// IsBlocked implements p2p.Handler and direct.Handler.
-func (n *Node) IsBlocked(key types.EdKey) bool { return n.Faults.IsBlocked(key) }
-
 // CheckCredential checks a credential against the head state.
 func (n *Node) CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error {
 	return wire.CheckCredential(n.Network, &n.snapshot.Load().HeadCore, credential, role, subject, n.GetTimeMs())

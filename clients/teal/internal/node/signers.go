@@ -7,7 +7,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
-	"puddlewick.example/puddlewick/clients/teal/internal/direct"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -24,7 +23,7 @@ const (
 
 // signerSession is one signer's connection. Node.mutex guards its mutable fields.
 type signerSession struct {
-	connection *direct.Connection
+	connection SignerConnection
 	outbox     chan []byte
 	groupID    uint64
 	isAttached bool
@@ -62,11 +61,8 @@ func (s *signerSession) keepBlock(block *types.SignedBlock) {
 	s.kept = append(s.kept, block)
 }
 
-// ServeDirect implements direct.Handler.
-func (n *Node) ServeDirect(connection *direct.Connection) error {
-	if !connection.IsSigner() {
-		return n.serveForwarder(connection)
-	}
+// ServeSigner serves an authenticated signer until its connection fails.
+func (n *Node) ServeSigner(connection SignerConnection) error {
 	session := &signerSession{connection: connection, outbox: make(chan []byte, maxQueuedFrames), counts: map[uint8]int{}}
 	done := make(chan struct{})
 	defer close(done)
@@ -172,7 +168,7 @@ func (n *Node) sendNodeStatus(sessions []*signerSession) {
 		groupID := n.chain.GetHeadState().GetCommittee().GetProposer(n.Network.GenesisRoot, slot).GroupID
 		proposalSlots[groupID] = append(proposalSlots[groupID], slot)
 	}
-	status := wire.NodeStatus{State: uint8(n.machine.State), PeerClockMs: uint64(n.Host.GetPeerClockMs(n.GetTimeMs())), Head: n.chain.GetHead().Header}
+	status := wire.NodeStatus{State: uint8(n.machine.State), PeerClockMs: uint64(n.GetPeerClockMs(n.GetTimeMs())), Head: n.chain.GetHead().Header}
 	for _, session := range sessions {
 		status.ProposalSlots = proposalSlots[session.groupID]
 		session.send(wire.EncodeFrame(wire.KindNodeStatus, &status))

@@ -30,7 +30,7 @@ func (h *Host) countPeers(matches func(*peer) bool) (count int) {
 }
 
 func (h *Host) hasRecentStatus(current *peer) bool {
-	return current.isAccepted() && !current.status.ReceivedAt.IsZero() && time.Since(current.status.ReceivedAt) < liveSlots*h.slotDuration
+	return current.isAccepted() && current.status.IsRecent(h.slotDuration)
 }
 
 func (h *Host) isLive(current *peer) bool {
@@ -67,23 +67,6 @@ func (h *Host) CountLivePeers() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.countPeers(h.isLive)
-}
-
-// GetPeerClockMs implements NET-STATUS-2.
-func (h *Host) GetPeerClockMs(ownClockMs int64) int64 {
-	var clocks []int64
-	h.mutex.Lock()
-	for _, current := range h.peers {
-		if h.isLive(current) {
-			clocks = append(clocks, int64(min(current.status.ClockMs, 1<<62))+time.Since(current.status.ReceivedAt).Milliseconds())
-		}
-	}
-	h.mutex.Unlock()
-	if len(clocks)%2 == 0 {
-		clocks = append(clocks, ownClockMs)
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2]
 }
 
 // PeerSummary describes an authenticated peer.

@@ -1,9 +1,9 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"slices"
@@ -100,15 +100,8 @@ func (h *Host) exchangeFrames(stream network.Stream, kind uint8, request any, ti
 	}
 	for {
 		responseKind, payload, err := wire.ReadFrame(stream, h.getResponseLimit(kind))
-		switch {
-		case err != nil:
+		if err := cmp.Or(err, wire.CheckResponseKind(responseKind, payload)); err != nil {
 			return err
-		case responseKind == wire.ResponseUnavailable:
-			return wire.ErrUnavailable
-		case responseKind > wire.ResponseServerError:
-			return types.Reject("NET-SCORE-1", "malformed", "response kind=%d, expected 0..3", responseKind)
-		case responseKind != wire.ResponseData:
-			return fmt.Errorf("response kind=%d: %q", responseKind, wire.TruncateText(string(payload)))
 		}
 		if err := receive(payload); err != nil {
 			return err

@@ -19,7 +19,6 @@ const (
 	helloTimeout     = 5 * time.Second
 	goodbyeTimeout   = time.Second
 	surplusPeerTime  = 2 * time.Second
-	liveSlots        = 4
 	maxStatusesSent  = 16
 	maxStatusesTaken = 64
 	avoidanceSlots   = 32
@@ -96,6 +95,7 @@ func (h *Host) attach(connection network.Conn) *peer {
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
 		current.key, _ = toNodeKey(id)
+		current.status.Key = current.key
 		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
 		h.peers[id] = current
 	}
@@ -314,11 +314,7 @@ func (h *Host) handleStatus(current *peer, status *wire.Status) {
 	if current.statusCount++; current.statusCount == maxStatusesTaken+1 {
 		h.addPenalty(current.key, wire.PenaltyGossip, fmt.Errorf("more than %d statuses in one slot", maxStatusesTaken))
 	}
-	changedAt := current.status.ChangedAt
-	if changedAt.IsZero() || status.Head != current.status.Head || status.FinalizedBoundary != current.status.FinalizedBoundary {
-		changedAt = now
-	}
-	current.status = wire.PeerStatus{Status: *status, Key: current.key, ReceivedAt: now, ChangedAt: changedAt}
+	current.status.Update(status, now)
 	h.Handler.HandleStatus()
 }
 

@@ -46,7 +46,7 @@ func (p *Pool) getCandidateLimit() int { return max(4*int(p.network.MaxTransfers
 
 // MeasureCandidates returns the approximate bytes of the candidates, and their limit.
 func (p *Pool) MeasureCandidates() (size, limit int) {
-	return p.candidateCount * entryBytes, p.getCandidateLimit() * entryBytes
+	return len(p.candidates)*senderBytes + p.candidateCount*candidateBytes, p.getCandidateLimit() * (senderBytes + candidateBytes)
 }
 
 // refreshDuplicate raises the slot of a candidate with the same hash, and reports whether there is one.

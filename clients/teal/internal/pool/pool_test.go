@@ -168,6 +168,32 @@ func TestOverflowAfterAReorgDrainsFromDisk(t *testing.T) {
 	f.checkQueued(3)
 }
 
+func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) {
+	const count = minWindowTransfers + 9000
+	f := newFixture(t, 4*count)
+	f.network.MaxTransfersPerBlock = minWindowTransfers / 2
+	backlog, other := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, count)...), f.genesis.SignSequence(f.random, 4)
+	f.checkSubmit(slices.Concat(backlog, other), strings.TrimSpace(strings.Repeat("pending ", count+1)))
+	f.checkStatuses(pick(backlog, count-1), "pending")
+	branch := f.genesis.Fork()
+	for round := 0; f.CountQueued() > 0; round++ {
+		if round == 2 {
+			testchain.Check(t, f.Reload(f.current.Head))
+		}
+		selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false })
+		if expected := min(f.CountQueued(), minWindowTransfers/2); selected.Len() != expected || f.loadedCount > minWindowTransfers+1 {
+			t.Fatalf("round=%d: selected=%d with %d loaded, expected %d within the window", round, selected.Len(), f.loadedCount, expected)
+		}
+		branch.Extend(1, state.Candidates{}, selected)
+		if f.setHead(branch, true, nil); branch.State.GetAccount(4).GetNonce() != 1 {
+			t.Fatal("the first block lacks the transfer of sender=4")
+		}
+	}
+	if nonce := branch.State.GetAccount(0).GetNonce(); nonce != count {
+		t.Errorf("nonce=%d, expected %d", nonce, count)
+	}
+}
+
 func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	f := newFixture(t, 100)
 	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 0, 0, 0, 0, 0, 0, 0, 4), strings.TrimSpace(strings.Repeat("pending ", 9)))

@@ -42,7 +42,7 @@ func shareFairly(output types.Transfers, limit int, slot uint64, memberCount int
 func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isCensored func(member uint64) bool) types.Transfers {
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
 	limit := int(p.network.MaxTransfersPerBlock)
-	output := make(types.Transfers, 0, min(limit, p.count+p.candidateCount)*types.TransferSize)
+	output := make(types.Transfers, 0, min(limit, p.loadedCount+p.candidateCount)*types.TransferSize)
 	return shareFairly(output, limit, slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
 		account := parent.GetAccount(sender)
 		if account == nil || isCensored(account.GetMember()) {
@@ -50,9 +50,9 @@ func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isCensored func
 		}
 		current, held, list := getSequence(account), p.queues[sender], p.candidates[sender]
 		return account.GetMember(), func() *types.TransferRecord {
-			if queued := held.find(current.nonce); queued != nil && held.key == current.key && queued.transfer.GetPreviousHash() == current.previousHash {
-				current.nonce, current.previousHash = current.nonce+1, queued.getHashPrefix()
-				return &queued.transfer
+			if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash {
+				current.nonce, current.previousHash = current.nonce+1, [8]byte(held.findHash(current.nonce)[:])
+				return queued
 			}
 			competitors := list.findNonce(current.nonce)
 			for index := range competitors {
@@ -92,19 +92,18 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, memberCount int, isResuming b
 			held := p.queues[sender]
 			return held.member, func() *types.TransferRecord {
 				next := held.findUnplanned()
-				if next == nil {
-					return nil
+				if next != nil {
+					held.plannedNonce = next.GetNonce() + 1
 				}
-				held.plannedNonce = next.transfer.GetNonce() + 1
-				return &next.transfer
+				return next
 			}
 		})
 	}
 	return plan
 }
 
-func (q *queue) findUnplanned() *entry {
-	return q.find(max(q.plannedNonce, q.entries[0].transfer.GetNonce()))
+func (q *queue) findUnplanned() *types.TransferRecord {
+	return q.findLoaded(max(q.plannedNonce, q.firstNonce))
 }
 
 func (p *Pool) listUnplanned() (senders []uint64) {

@@ -74,13 +74,13 @@ func (p *Pool) GetStatuses(current *Chain, ids []types.TransferID, notReady erro
 	for index, id := range ids {
 		answer, position := &answers[index], id.GetPosition()
 		answer.ID = id
-		inclusion, queued := current.Inclusions[position], p.queues[position.Sender].find(position.Nonce)
+		inclusion := current.Inclusions[position]
 		switch {
 		case current.isFinalized(position):
 			*answer = current.answerFinalized(id)
 		case inclusion != nil && inclusion.Hash == id.GetHash():
 			answer.Status, answer.Inclusion = StatusIncluded, inclusion
-		case queued == nil || queued.hash != id.GetHash():
+		case !p.isQueued(position, id.GetHash()):
 			answer.Err = types.Reject("STATUS-1", "transfer_not_found", "this node neither holds the transfer nor has it in the head's chain")
 			unresolved = append(unresolved, answer)
 		}
@@ -131,7 +131,7 @@ func (p *Pool) answerFromLog(current *Chain, answers []*Answer) error {
 		answer.Err = nil
 		if superseded[answer.ID] {
 			answer.Status = StatusSuperseded
-		} else if current.Head.GetAccount(answer.ID.GetPosition().Sender) != nil && len(selectVerified(p.network, current.Head, held[answer.ID])) == 0 {
+		} else if current.Head.GetAccount(answer.ID.GetPosition().Sender) != nil && len(verifyRecords(p.network, current.Head, held[answer.ID]).listValid()) == 0 {
 			answer.Status = StatusStale
 		}
 	}
@@ -165,8 +165,7 @@ func (p *Pool) findSuperseded(finalized *state.State, answers []*Answer) (map[ty
 		}
 	})
 	for ; len(found) > 0; found = found[1:] {
-		position, hash := found[0].GetPosition(), found[0].GetHash()
-		next := link{types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}, [8]byte(hash[:])}
+		next := getSuccessorLink(found[0].GetPosition(), found[0].GetHash())
 		superseded[found[0]], found = true, append(found, successors[next]...)
 		delete(successors, next)
 	}

@@ -39,7 +39,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 		answers[index].ID = id
 	}
 	for position := range s.successors {
-		if p.queues[position.Sender].find(position.Nonce) != nil {
+		if p.queues[position.Sender].findHash(position.Nonce) != nil {
 			delete(s.successors, position)
 		}
 	}
@@ -75,7 +75,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	}
 	expectedNonce, expectedHash := s.getExpected(position.Sender, account)
 	switch {
-	case s.isQueued(transfer):
+	case s.isQueued(position, id.GetHash()):
 		return Answer{Status: StatusPending}
 	case position.Nonce < expectedNonce:
 		return refuse("SUBMIT-5", "nonce_conflict", "a different transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
@@ -94,7 +94,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 			s.count, s.memberCounts[account.GetMember()], account.GetMember(), s.limit)
 	}
 	s.log.Append(transfer, account.GetKey())
-	s.enqueue(account, new(s.batch.getEntry(index)))
+	s.enqueue(account, transfer, id.GetHash(), true)
 	if _, isDetached := s.detached[position.Sender]; isDetached {
 		s.successors[types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}] = true
 	}

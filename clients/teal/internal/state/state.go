@@ -36,6 +36,15 @@ func (s *State) Clone() *State {
 	return &State{s.Core, s.validators.clone(), s.accounts.clone(), s.committee, s.registryRoots}
 }
 
+// CloneSharingTrees returns a copy that uses the same Merkle trees, so that it costs only its
+// records. A root costs a comparison of all records whenever the other copy computed the last one.
+// The two must not be used concurrently.
+func (s *State) CloneSharingTrees() *State {
+	copied := s.Clone()
+	copied.validators.shared, copied.accounts.shared = s.validators.shared, s.accounts.shared
+	return copied
+}
+
 // GetView returns the state as an SSZ container, which is valid until the state changes.
 func (s *State) GetView() *types.State {
 	return &types.State{Core: s.Core, Validators: s.validators.data, Accounts: s.accounts.data}
@@ -114,6 +123,9 @@ func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.
 	s.Core.Groups, s.Core.Participation = append(s.Core.Groups, group), append(s.Core.Participation, 0)
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
 }
+
+// MeasureRecords returns the bytes of the two large lists.
+func (s *State) MeasureRecords() int { return len(s.validators.data) + len(s.accounts.data) }
 
 // Measure returns the approximate bytes of the two large lists and their trees.
 func (s *State) Measure() int { return s.validators.measure() + s.accounts.measure() }

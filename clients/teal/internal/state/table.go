@@ -14,15 +14,24 @@ const (
 	minParallelRecords = 512
 )
 
-// table is an SSZ list of fixed-size records, kept in encoded form. Its Merkle tree is built on the
-// first request for a root, so a table whose root is never needed holds only its records.
+// table is an SSZ list of fixed-size records, kept in encoded form.
 type table struct {
 	data       []byte
 	recordSize int
 	depth      int
 	hash       types.RecordHasher
-	tree       *merkle.Tree
+	// shared is nil until a root is needed.
+	shared *sharedTree
 }
+
+// sharedTree is one Merkle tree for several versions of a table. It describes its owner, and moves
+// to whichever version needs a root.
+type sharedTree struct {
+	*merkle.Tree
+	owner *table
+}
+
+func (t *table) ownsTree() bool { return t.shared != nil && t.shared.owner == t }
 
 func newAccountTable(data []byte) table {
 	return table{data: data, recordSize: types.AccountSize, depth: merkle.GetDepth(types.MaxAccounts), hash: types.HashAccounts}
@@ -40,8 +49,8 @@ func (t *table) getRecord(index uint64) []byte {
 
 // editRecord returns a record for modification.
 func (t *table) editRecord(index uint64) []byte {
-	if t.tree != nil {
-		t.tree.Mark(uint32(index))
+	if t.ownsTree() {
+		t.shared.Mark(uint32(index))
 	}
 	return t.getRecord(index)
 }
@@ -51,23 +60,37 @@ func (t *table) resize(count uint64) {
 	oldSize, size := len(t.data), int(count)*t.recordSize
 	t.data = slices.Grow(t.data, max(0, size-oldSize))[:size]
 	clear(t.data[min(oldSize, size):])
-	if t.tree != nil {
-		t.tree.Resize(int(count))
+	if t.ownsTree() {
+		t.shared.Resize(int(count))
 	}
 }
 
 func (t *table) clone() table {
 	copied := *t
-	copied.data, copied.tree = bytes.Clone(t.data), nil
+	copied.data, copied.shared = bytes.Clone(t.data), nil
 	return copied
 }
 
-func (t *table) computeRoot() types.Root {
-	if t.tree == nil {
-		t.tree = merkle.NewTree(t.depth)
-		t.tree.Resize(int(t.getCount()))
+// takeTree makes the tree describe t, by marking the records that differ from its owner's.
+func (t *table) takeTree() {
+	if t.shared == nil {
+		t.shared = &sharedTree{merkle.NewTree(t.depth), &table{recordSize: t.recordSize}}
 	}
-	root := t.tree.Update(func(indices []uint32, leaves []merkle.Node) {
+	previous := t.shared.owner
+	t.shared.owner = t
+	t.shared.Resize(int(t.getCount()))
+	for index := range min(t.getCount(), previous.getCount()) {
+		if !bytes.Equal(t.getRecord(index), previous.getRecord(index)) {
+			t.shared.Mark(uint32(index))
+		}
+	}
+}
+
+func (t *table) computeRoot() types.Root {
+	if !t.ownsTree() {
+		t.takeTree()
+	}
+	root := t.shared.Update(func(indices []uint32, leaves []merkle.Node) {
 		parallel.ForRanges(len(indices), minParallelRecords, len(indices), func(start, end int) {
 			t.hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position])) })
 		})
@@ -79,13 +102,13 @@ func (t *table) computeChunkRoots() []types.Root {
 	t.computeRoot()
 	roots := make([]types.Root, (t.getCount()+types.ChunkElements-1)/types.ChunkElements)
 	for index := range roots {
-		roots[index] = t.tree.GetNode(chunkDepth, index)
+		roots[index] = t.shared.GetNode(chunkDepth, index)
 	}
 	return roots
 }
 
 func (t *table) measure() int {
-	if t.tree == nil {
+	if !t.ownsTree() {
 		return len(t.data)
 	}
 	return len(t.data) + int(t.getCount())*2*len(merkle.Node{})

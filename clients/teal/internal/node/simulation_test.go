@@ -1,0 +1,297 @@
+package node
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/faults"
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+	"puddlewick.example/puddlewick/internal/simulation"
+)
+
+// TestSimulation runs the whole Node, with its real stores, on simulated ports.
+func TestSimulation(t *testing.T) {
+	simulation.Test(t, simulation.Options{
+		NewNode: func(environment simulation.Environment) (simulation.Node, error) { return startProcess(t, environment) },
+		NewDisk: func(directory string) (simulation.Disk, error) { return simulation.NewDirectoryDisk(directory) },
+	})
+}
+
+// maxTickInterval is the longest time between two calls into a process that is not paused.
+const maxTickInterval = 200 * time.Millisecond
+
+// process is one Node in its own synctest bubble, whose clock advances only during a call.
+type process struct {
+	simulation.Environment
+	node    *Node
+	ports   *simulatedPorts
+	signers map[int]*simulatedSigner
+
+	calls    chan func()
+	returned chan struct{}
+	// callTime is the bubble's time at the end of the current call's advance, and callUnixMs the
+	// system clock at that time.
+	callTime, callUnixMs atomic.Int64
+	isPaused             atomic.Bool
+}
+
+func writeConfiguration(environment simulation.Environment) (*options.Options, error) {
+	directory, own := environment.Disk.(*simulation.DirectoryDisk).Path, environment.Peers[environment.Index]
+	credential := wire.SignedCredential{Credential: wire.Credential{Member: own.Member, Role: wire.RoleNode, Subject: own.PublicKey, ExpiryTime: 1 << 62}}
+	var err error
+	for name, data := range map[string][]byte{
+		"genesis.ssz": environment.Genesis, "network.yaml": fmt.Appendf(nil, "format_version: 1\ngenesis_root: \"%#x\"\n", environment.GenesisRoot),
+		"key": fmt.Appendf(nil, "%x", own.Seed), "credential": fmt.Appendf(nil, "%x", ssz.Encode(&credential)),
+	} {
+		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600), os.Chmod(filepath.Join(directory, name), 0o600))
+	}
+	return &options.Options{
+		NetworkDirectory: directory, DataDirectory: directory, NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
+	}, err
+}
+
+func startProcess(t *testing.T, environment simulation.Environment) (*process, error) {
+	settings, err := writeConfiguration(environment)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{Environment: environment, signers: map[int]*simulatedSigner{}, calls: make(chan func()), returned: make(chan struct{})}
+	go func() {
+		defer close(p.returned)
+		synctest.Test(t, func(*testing.T) { err = p.runBubble(settings) })
+	}()
+	if _, isRunning := <-p.returned; !isRunning {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *process) runBubble(settings *options.Options) (err error) {
+	start := time.Now()
+	advanceClock := func() {
+		target := start.Add(p.Host.GetMonotonicTime())
+		p.callTime.Store(target.UnixMilli())
+		p.callUnixMs.Store(p.Host.GetUnixMs())
+		p.isPaused.Store(time.Until(target) > maxTickInterval)
+		time.Sleep(time.Until(target))
+		synctest.Wait()
+	}
+	advanceClock()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	p.ports = &simulatedPorts{process: p, ctx: ctx, random: rand.New(rand.NewPCG(p.Seed, 0)), peers: map[int]*wire.PeerStatus{}}
+	p.node, err = Open(ctx, Parameters{
+		Options: settings, Faults: new(faults.Injector), Logger: p.Logger, Clock: p.readClock,
+		OpenPorts: func(*Node, ed25519.PrivateKey, []wire.PeerRecord, []wire.PeerRecord) (Ports, error) {
+			return Ports{p.ports, p.ports, p.ports}, nil
+		},
+		Exit: func(err error) {
+			p.Host.Fail(err)
+			runtime.Goexit()
+		},
+	})
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	group.Go(func() { err = p.node.Run(ctx) })
+	synctest.Wait()
+	p.returned <- struct{}{}
+	for call := range p.calls {
+		advanceClock()
+		call()
+		synctest.Wait()
+		p.returned <- struct{}{}
+	}
+	cancel()
+	group.Wait()
+	for _, signer := range p.signers {
+		signer.Abort()
+	}
+	synctest.Wait()
+	err = errors.Join(err, p.node.Close())
+	time.Sleep(time.Minute) // The remaining timers end their goroutines.
+	return err
+}
+
+// readClock gives a timer that fires between two calls the time at which it is due, and every timer
+// that a pause has delayed the time after the pause.
+func (p *process) readClock() int64 {
+	if p.isPaused.Load() && time.Now().UnixMilli() < p.callTime.Load() {
+		return p.callUnixMs.Load()
+	}
+	return p.callUnixMs.Load() - p.callTime.Load() + time.Now().UnixMilli()
+}
+
+// call runs action in the bubble and waits until every goroutine there is blocked.
+func (p *process) call(action func()) {
+	p.calls <- action
+	<-p.returned
+}
+
+func (p *process) spawn(action func()) { p.call(func() { go action() }) }
+
+func (p *process) Tick() { p.call(func() {}) }
+
+func (p *process) Close() {
+	close(p.calls)
+	<-p.returned
+}
+
+func (p *process) HandlePeerConnected(peer int) {
+	p.call(func() {
+		p.ports.setPeer(peer, &wire.PeerStatus{})
+		p.Host.SendStatus(peer, ssz.Encode(p.node.GetStatus()))
+	})
+}
+
+func (p *process) HandlePeerDisconnected(peer int) { p.call(func() { p.ports.setPeer(peer, nil) }) }
+
+func (p *process) HandleStatus(peer int, data []byte) {
+	p.call(func() {
+		status, err := types.Decode[wire.Status](data)
+		if err != nil {
+			p.Host.Fail(err)
+			return
+		}
+		p.ports.updateStatus(peer, status)
+		p.node.HandleStatus()
+	})
+}
+
+func (p *process) HandleGossip(_ int, topic string, data []byte, report func(simulation.Verdict)) {
+	p.spawn(func() {
+		switch err := p.node.ValidateGossip(topic, data); {
+		case err == nil:
+			report(simulation.Accept)
+		case gossip.IsIgnored(err):
+			report(simulation.Ignore)
+		default:
+			report(simulation.Reject)
+		}
+	})
+}
+
+func (p *process) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
+	p.call(func() {
+		var frames []simulation.Frame
+		err := p.node.ServeRequest(request.Kind, request.Payload, func(payload []byte) error {
+			frames = append(frames, simulation.Frame{Kind: wire.ResponseData, Payload: payload})
+			return nil
+		})
+		if errors.Is(err, wire.ErrUnavailable) {
+			frames = append(frames, simulation.Frame{Kind: wire.ResponseUnavailable})
+		} else if err != nil {
+			p.Host.Fail(err)
+		}
+		respond(frames)
+	})
+}
+
+func (p *process) HandleTransferBatch(peer int, batch []byte) {
+	p.call(func() {
+		if err := p.node.ReceiveBatch(p.Peers[peer].PublicKey, append([]byte(nil), batch...)); err != nil {
+			p.Host.Fail(err)
+		}
+	})
+}
+
+func (p *process) SubmitTransfer(transfer []byte, acknowledge func()) {
+	p.call(func() {
+		if answers, err := p.node.SubmitTransfers(transfer); types.IsFatal(err) {
+			p.Host.Fail(err)
+		} else if err == nil && answers[0].Err == nil {
+			acknowledge()
+		}
+	})
+}
+
+func (p *process) Observe() simulation.Observation {
+	snapshot := p.node.snapshot.Load()
+	finalized := snapshot.GetFinalized()
+	return simulation.Observation{
+		State: simulation.SyncState(snapshot.State), HeadRoot: snapshot.GetHead().Root, FinalizedRoot: finalized.Root,
+		FinalizedStateRoot: finalized.Header.StateRoot, FinalizedBoundary: snapshot.FinalizedBoundary, Topics: p.ports.topics,
+	}
+}
+
+func (p *process) GetMemoryBytes() (total uint64) {
+	p.call(func() {
+		for name, usage := range p.node.MeasureMemory() {
+			if name == "signature_caches" || name == "index_buffer" { // These are meant to fill up.
+				usage.Size = usage.Limit
+			}
+			total += uint64(usage.Size)
+		}
+	})
+	return total
+}
+
+// simulatedSigner implements SignerConnection.
+type simulatedSigner struct {
+	host       *simulation.Host
+	connection int
+	frames     chan simulation.Frame
+	ctx        context.Context
+	cancel     func()
+}
+
+func (s *simulatedSigner) Abort() { s.cancel() }
+
+func (s *simulatedSigner) Write(frame []byte) (int, error) {
+	s.host.SendSignerFrame(s.connection, simulation.Frame{Kind: frame[4], Payload: frame[5:]})
+	return len(frame), nil
+}
+
+func (s *simulatedSigner) ReadFrame(func(uint8) int) (uint8, []byte, error) {
+	select {
+	case frame := <-s.frames:
+		return frame.Kind, frame.Payload, nil
+	case <-s.ctx.Done():
+		return 0, nil, io.EOF
+	}
+}
+
+func (p *process) HandleSignerFrame(connection int, frame simulation.Frame) {
+	p.call(func() {
+		signer := p.signers[connection]
+		if signer == nil {
+			signer = &simulatedSigner{host: p.Host, connection: connection, frames: make(chan simulation.Frame, 1)}
+			signer.ctx, signer.cancel = context.WithCancel(context.Background())
+			p.signers[connection] = signer
+			go func() {
+				if err := p.node.ServeSigner(signer); !errors.Is(err, io.EOF) {
+					p.Host.Fail(err)
+				}
+			}()
+		}
+		select {
+		case signer.frames <- frame:
+		default:
+			p.Host.Fail(fmt.Errorf("the node no longer reads signer connection=%d", connection))
+		}
+	})
+}
+
+func (p *process) HandleSignerDisconnected(connection int) {
+	p.call(func() {
+		p.signers[connection].Abort()
+		delete(p.signers, connection)
+	})
+}

@@ -1,0 +1,93 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Batch is a list of transfers whose signatures are verified outside the node's lock: the pool
+// schedules the checks, Verify runs them, and the pool then takes the batch.
+type Batch struct {
+	network   *types.Network
+	transfers types.Transfers
+	hashes    []types.Root
+	checks    []signatureCheck
+	scheduled []int
+}
+
+type signatureCheck struct {
+	key                types.EdKey
+	isChecked, isValid bool
+}
+
+// NewBatch hashes transfers.
+func NewBatch(network *types.Network, transfers types.Transfers) *Batch {
+	return &Batch{network: network, transfers: transfers, hashes: transfers.ComputeHashes(), checks: make([]signatureCheck, transfers.Len())}
+}
+
+// GetIDs returns the id of each transfer.
+func (b *Batch) GetIDs() []types.TransferID {
+	ids := make([]types.TransferID, len(b.hashes))
+	for index, hash := range b.hashes {
+		ids[index] = types.NewTransferID(b.transfers.Get(index), hash)
+	}
+	return ids
+}
+
+func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
+	if check := &b.checks[index]; !check.isChecked || check.key != *key {
+		if *check = (signatureCheck{*key, true, isKnownValid}); !isKnownValid {
+			b.scheduled = append(b.scheduled, index)
+		}
+	}
+}
+
+// ScheduleChecks notes which signatures of batch must be verified, and under which keys. It skips
+// the transfers whose nonces are below those in floor.
+func (p *Pool) ScheduleChecks(batch *Batch, head, floor *state.State) {
+	for index := range batch.checks {
+		transfer := batch.transfers.Get(index)
+		if account := head.GetAccount(transfer.GetSender()); account != nil && transfer.GetNonce() >= getSequence(floor.GetAccount(transfer.GetSender())).nonce {
+			batch.scheduleCheck(index, account.GetKey(), p.IsVerified(transfer, account.GetKey()))
+		}
+	}
+}
+
+// Verify runs the scheduled checks. It does not touch the pool.
+func (b *Batch) Verify() {
+	scheduled := b.scheduled
+	messages := b.network.TransferDomain.ComputeSigningRoots(len(scheduled), func(position int) types.Root { return b.hashes[scheduled[position]] })
+	for position, isValid := range edverify.VerifyEach(len(scheduled), func(position int) (*[32]byte, []byte, *[64]byte) {
+		return &b.checks[scheduled[position]].key, messages[position][:], b.transfers.Get(scheduled[position]).GetSignature()
+	}) {
+		b.checks[scheduled[position]].isValid = isValid
+	}
+	b.scheduled = nil
+}
+
+// verifyRecords returns held records as a batch, checked under their senders' keys in head.
+func verifyRecords(network *types.Network, head *state.State, records []heldlog.Record) *Batch {
+	transfers := make(types.Transfers, 0, len(records)*types.TransferSize)
+	for index := range records {
+		transfers = append(transfers, records[index].GetTransfer()[:]...)
+	}
+	batch := NewBatch(network, transfers)
+	for index := range records {
+		key := head.GetAccount(records[index].GetTransfer().GetSender()).GetKey()
+		batch.scheduleCheck(index, key, records[index].IsVerifiedUnder(key))
+	}
+	batch.Verify()
+	return batch
+}
+
+// listValid returns the indices of the transfers whose signatures have verified.
+func (b *Batch) listValid() (indices []int) {
+	for index := range b.checks {
+		if b.checks[index].isValid {
+			indices = append(indices, index)
+		}
+	}
+	return indices
+}

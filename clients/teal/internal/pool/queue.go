@@ -1,0 +1,151 @@
+package pool
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	minWindowTransfers = 16384
+	// A new transfer is loaded beyond the window if it is among the first shortQueueTransfers of its
+	// queue or its member has less than 1/memberWindowDivisor of the window, so that one backlog
+	// delays nobody else.
+	shortQueueTransfers = 8
+	memberWindowDivisor = 16
+)
+
+// queue is a sender's non-empty chain of held transfers that continues the head's account, all
+// verified under key. Memory has the hash of each, and the bytes of only the first ones: a backlog
+// is read from the log as it drains.
+type queue struct {
+	key          types.EdKey
+	member       uint64
+	firstNonce   uint64
+	previousHash [8]byte // That of the first transfer.
+	hashes       []types.Root
+	loaded       []types.TransferRecord
+	// plannedNonce is the first nonce that is not in the current forwarding plan.
+	plannedNonce uint64
+}
+
+// findHash returns the hash of the transfer with a nonce, or nil. The queue may be nil.
+func (q *queue) findHash(nonce uint64) *types.Root {
+	if q == nil || nonce-q.firstNonce >= uint64(len(q.hashes)) {
+		return nil
+	}
+	return &q.hashes[nonce-q.firstNonce]
+}
+
+// findLoaded returns the transfer with a nonce if it is in memory, or nil. The queue may be nil.
+func (q *queue) findLoaded(nonce uint64) *types.TransferRecord {
+	if q == nil || nonce-q.firstNonce >= uint64(len(q.loaded)) {
+		return nil
+	}
+	return &q.loaded[nonce-q.firstNonce]
+}
+
+func (p *Pool) isQueued(position types.Position, hash types.Root) bool {
+	queued := p.queues[position.Sender].findHash(position.Nonce)
+	return queued != nil && *queued == hash
+}
+
+// getExpected returns the nonce and previous hash that follow a sender's queue.
+func (p *Pool) getExpected(sender uint64, account *types.AccountRecord) (uint64, [8]byte) {
+	if held := p.queues[sender]; held != nil {
+		return held.firstNonce + uint64(len(held.hashes)), [8]byte(held.hashes[len(held.hashes)-1][:])
+	}
+	return account.GetNonce(), account.GetPreviousHash()
+}
+
+// getWindow returns how many queued transfers are kept in memory: a block in flight and the next.
+func (p *Pool) getWindow() int { return max(2*int(p.network.MaxTransfersPerBlock), minWindowTransfers) }
+
+// enqueue appends the transfer that getExpected describes. isNew is false during a reload.
+func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRecord, hash types.Root, isNew bool) {
+	held := p.queues[transfer.GetSender()]
+	if held == nil {
+		held = &queue{key: *account.GetKey(), member: account.GetMember(), firstNonce: account.GetNonce(), previousHash: account.GetPreviousHash()}
+		p.queues[transfer.GetSender()] = held
+	}
+	isExempt := isNew && (len(held.loaded) < shortQueueTransfers || p.memberLoadedCounts[held.member] < p.getWindow()/memberWindowDivisor)
+	if len(held.loaded) == len(held.hashes) && (p.loadedCount < p.getWindow() || isExempt) {
+		p.load(held, transfer)
+	}
+	held.hashes = append(held.hashes, hash)
+	p.count++
+	p.memberCounts[held.member]++
+}
+
+func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
+	held.loaded = append(held.loaded, *transfer)
+	p.loadedCount++
+	p.memberLoadedCounts[held.member]++
+}
+
+// dropIncluded removes what the head's nonces have passed, and reports whether every queue still
+// continues its account.
+func (p *Pool) dropIncluded(head *state.State) bool {
+	for sender, held := range p.queues {
+		current := getSequence(head.GetAccount(sender))
+		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
+			unloadedCount := min(passedCount, len(held.loaded))
+			p.count, p.loadedCount = p.count-passedCount, p.loadedCount-unloadedCount
+			p.memberCounts[held.member] -= passedCount
+			p.memberLoadedCounts[held.member] -= unloadedCount
+			held.firstNonce, held.previousHash = current.nonce, [8]byte(held.hashes[passedCount-1][:])
+			held.hashes, held.loaded = slices.Clone(held.hashes[passedCount:]), slices.Clone(held.loaded[unloadedCount:])
+		}
+		if len(held.hashes) == 0 {
+			delete(p.queues, sender)
+		} else if (sequence{held.key, held.firstNonce, held.previousHash}) != current {
+			return false
+		}
+	}
+	return true
+}
+
+// getMemberQuota returns the largest share of the window that every member can have.
+func (p *Pool) getMemberQuota() int {
+	room := p.getWindow()
+	counts := slices.Sorted(slices.Values(p.memberCounts[:]))
+	for index, count := range counts {
+		if share := room / (len(counts) - index); count > share {
+			return share
+		}
+		room -= count
+	}
+	return p.getWindow()
+}
+
+// fillWindow loads queued transfers from the log if a member is well below its share of the window.
+func (p *Pool) fillWindow() error {
+	if p.loadedCount == p.count {
+		return nil
+	}
+	quota, isShort := p.getMemberQuota(), false
+	for member, count := range p.memberCounts {
+		isShort = isShort || p.memberLoadedCounts[member] < min(count, quota*3/4)
+	}
+	if !isShort {
+		return nil
+	}
+	return p.log.Scan(func(record *heldlog.Record) {
+		transfer := record.GetTransfer()
+		held := p.queues[transfer.GetSender()]
+		if held == nil || transfer.GetNonce() != held.firstNonce+uint64(len(held.loaded)) || p.memberLoadedCounts[held.member] >= quota {
+			return
+		}
+		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetPosition(), hash) && (record.IsVerifiedUnder(&held.key) || p.verifyTransfer(transfer, hash, &held.key)) {
+			p.load(held, transfer)
+		}
+	})
+}
+
+func (p *Pool) verifyTransfer(transfer *types.TransferRecord, hash types.Root, key *types.EdKey) bool {
+	messages := p.network.TransferDomain.ComputeSigningRoots(1, func(int) types.Root { return hash })
+	return edverify.Verify(key, messages[0][:], transfer.GetSignature())
+}
