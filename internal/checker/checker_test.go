@@ -353,3 +353,12 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		})
 	}
 }
+
+func TestExitDuringStartUpCountsInTheFirstSlot(t *testing.T) {
+	f := loadFixture(t)
+	*f.findEvent(history.KindUsage, steadyNode, 10) = history.Event{Kind: history.KindExit, Node: steadyNode, TimeMs: f.getTime(0) - 1000, IsExpected: true}
+	f.Manifest.Expectations = []history.Expectation{{Measure: "exits", IsMinimum: true, Limit: 1}, {Measure: "exits", FromSlot: 2}}
+	if result := f.check(); !result.IsPassed {
+		t.Errorf("expectations=%+v, expected one exit from slot 1 and none from slot 2", result.Expectations)
+	}
+}

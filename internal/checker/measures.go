@@ -169,7 +169,11 @@ func (a *audit) countSetChanges(w window) float64 {
 	return float64(a.lastState.Core.Sets.SetNumber - a.setsByRoot[a.finalized[a.getHeightAt(w.fromSlot-1)].header.SetsRoot].SetNumber)
 }
 
+// countExits counts the start-up of the network as part of the first slot.
 func (a *audit) countExits(w window) (count float64) {
+	if w.fromSlot == a.Manifest.BaseSlot+1 {
+		w.fromMs = 0
+	}
 	for _, event := range a.Events {
 		if event.Kind == history.KindExit && w.containsTime(event.TimeMs) {
 			count++
