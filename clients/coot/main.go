@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
 	"strings"
 	"sync"
 	"syscall"
@@ -15,15 +14,13 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/config"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
+	"puddlewick.example/puddlewick/clients/coot/internal/heaplimit"
 	"puddlewick.example/puddlewick/clients/coot/internal/node"
 	"puddlewick.example/puddlewick/clients/coot/internal/runner"
 )
 
 // version is set by the build.
 var version = "0.1.0"
-
-// gcPercent trades CPU for memory unless GOGC is set. Most of the heap is state pages, which have no pointers to scan.
-const gcPercent = 50
 
 var exitMutex sync.Mutex
 
@@ -35,9 +32,6 @@ func exit(err error) {
 }
 
 func main() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(gcPercent)
-	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	if err := newCommand().ExecuteContext(ctx); err != nil {
@@ -60,6 +54,7 @@ func newCommand() *cobra.Command {
 			if err := options.Settings.Validate(); err != nil {
 				return err
 			}
+			heaplimit.Start()
 			return node.Run(command.Context(), options)
 		},
 	}

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// stateCacheLength recent states are kept besides the head's and the finalized one. A miss costs a replay.
-	stateCacheLength = 4
+	// stateCacheLength recently used states are kept, besides the head's and the finalized one. A miss costs a replay.
+	stateCacheLength = 3
 	// preparedCacheLength post-states of built or confirmed blocks wait for their signatures.
 	preparedCacheLength  = 2
 	committeeCacheLength = 16

@@ -25,12 +25,19 @@ func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
 	quota := quotaKey{nodeKey, batch.Slot}
 	unlock := p.lock()
 	room := int(p.chain.MaxTransfersPerBlock) - p.quotas[quota]
+	counts := p.candidates.memberCounts
+	highestCount := slices.Max(counts[:])
 	for index := range batch.Transfers {
 		signed := &batch.Transfers[index]
 		account := p.view.HeadState.Accounts.Get(signed.Transfer.Sender)
 		if account == nil || signed.Transfer.Nonce < account.Nonce || p.renewCandidate(&signed.Transfer, hashes[index], batch.Slot) || len(admitted) >= room {
 			continue
 		}
+		// What would be evicted at once is not worth a verification.
+		if counts[account.Member] >= highestCount && p.candidates.totalCount+len(admitted) >= p.getCandidateLimit() {
+			continue
+		}
+		counts[account.Member]++
 		admitted = append(admitted, submission{LogEntry: LogEntry{Signed: *signed, Hash: hashes[index]}})
 	}
 	p.quotas[quota] += len(admitted)

@@ -111,25 +111,30 @@ type Pool struct {
 	// limit is --pool-transfers.
 	limit int
 
+	// compactionMutex is taken after mutex. It keeps positions in the log stable.
+	compactionMutex sync.Mutex
+
 	mutex sync.Mutex
 	// view is the one that the queues continue.
 	view   *chain.View
-	queues senderLists
+	queues queueSet
 	// irregular has the senders with held transfers that are neither queued nor passed by the head.
-	irregular map[uint64]irregularSender
-	// hasOverflow says that queued transfers exist on disk only (HOLD-2).
-	hasOverflow bool
-	forwarding  forwardingPass
-	candidates  senderLists
-	quotas      map[quotaKey]int
+	irregular  map[uint64]irregularSender
+	forwarding forwardingPass
+	candidates senderLists
+	quotas     map[quotaKey]int
 }
 
 // New loads the queues from the log.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
 		chain: blockChain, clock: timeSource, log: log, limit: limit, view: blockChain.GetView(),
-		queues: senderLists{lists: map[uint64]*senderList{}}, candidates: senderLists{lists: map[uint64]*senderList{}},
-		irregular: map[uint64]irregularSender{}, quotas: map[quotaKey]int{}, forwarding: forwardingPass{unsent: map[uint64]bool{}},
+		queues: queueSet{
+			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
+			memberWindow: windowBlocks * int(blockChain.MaxTransfersPerBlock), totalWindow: limit,
+		},
+		candidates: senderLists{lists: map[uint64]*senderList{}},
+		irregular:  map[uint64]irregularSender{}, quotas: map[quotaKey]int{}, forwarding: forwardingPass{unsent: map[uint64]bool{}},
 	}
 	p.reload(nil)
 	return p
@@ -139,8 +144,11 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 func (p *Pool) lock() (unlock func()) {
 	p.mutex.Lock()
 	old := p.view
-	if p.view = p.chain.GetView(); p.view.Head.Root != old.Head.Root {
-		p.followHead(p.view.ReorgCount != old.ReorgCount)
+	if p.view = p.chain.GetView(); p.view.ReorgCount != old.ReorgCount {
+		p.reload(nil)
+		p.expireCandidates()
+	} else if p.view.Head.Root != old.Head.Root {
+		p.followHead(old.HeadState)
 		p.expireCandidates()
 	}
 	return p.mutex.Unlock
@@ -154,7 +162,11 @@ func (p *Pool) Maintain() {
 
 // Compact deletes from disk what the finalized nonces have passed (HOLD-2).
 func (p *Pool) Compact() {
-	finalized := p.chain.GetView().FinalizedState
+	unlock := p.lock() // The queues must not lag behind what is deleted.
+	finalized := p.view.FinalizedState
+	unlock()
+	p.compactionMutex.Lock()
+	defer p.compactionMutex.Unlock()
 	p.log.Compact(func(entry *LogEntry) bool {
 		return isPassed(finalized, entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce)
 	})
@@ -166,10 +178,10 @@ func isPassed(post *state.State, sender, nonce uint64) bool {
 	return account != nil && nonce < account.Nonce
 }
 
-// CountQueued returns the number of queued transfers in memory.
+// CountQueued returns the number of queued transfers.
 func (p *Pool) CountQueued() int {
 	defer p.lock()()
-	return p.queues.totalCount
+	return p.queues.countAll()
 }
 
 // GetUsage reports the collections in memory.
@@ -178,7 +190,7 @@ func (p *Pool) GetUsage() []limits.Usage {
 	return []limits.Usage{
 		limits.CountUsage("transfer_queues", p.queues.totalCount, p.limit, itemBytes),
 		limits.CountUsage("transfer_candidates", p.candidates.totalCount, p.getCandidateLimit(), itemBytes),
-		limits.CountUsage("irregular_senders", len(p.irregular), int(p.view.HeadState.Accounts.Len()), 96),
+		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
 }
 

@@ -110,7 +110,8 @@ func TestSubmissionCodes(t *testing.T) {
 
 func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	f := newFixture(t, 4)
-	own := signMany(f.NewSender(0), 6)
+	sender := f.NewSender(0)
+	own := signMany(sender, 6)
 	tip := f.Genesis
 	for pair := range slices.Chunk(own, 2) {
 		f.expectSubmission("pending pending", pair...)
@@ -124,8 +125,29 @@ func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	// HOLD-2: memory has the first four, and the rest follow as the queue drains.
 	f.expectStatuses("pending pending", own[0], own[5])
 	f.expectSelection(own[:4]...)
+	f.expectSubmission("pending pool_full", own[5], sender.Sign(1, 1))
 	f.importBlock(tip, 8, own[:4]...)
 	f.expectSelection(own[4:]...)
+}
+
+func TestBacklogDrainsFromDiskWithoutStoppingOtherSenders(t *testing.T) {
+	f := newFixture(t, 1000)
+	bulk, other := signMany(f.NewSender(0), 50), f.NewSender(4).Sign(1, 1)
+	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 52)), append(slices.Clone(bulk), bulk[49], other)...)
+	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes != 17 || f.pool.CountQueued() != 51 {
+		t.Fatalf("usage=%+v queued_count=%d, expected 17 of 51 in memory", usage, f.pool.CountQueued())
+	}
+	// A duplicate on disk makes the log branch.
+	f.importBlock(f.Genesis, 1, bulk[0])
+	f.expectSubmission("included", bulk[0])
+	tip := f.importBlock(f.Genesis, 2)
+	for slot := uint64(3); slot < 10; slot++ {
+		tip = f.importBlock(tip, slot, f.pool.SelectForBlock(tip.State, slot, nil)...)
+		f.expectStatuses("included", other)
+	}
+	if nonce := tip.State.Accounts.Get(0).Nonce; nonce != 50 || f.pool.CountQueued() != 0 {
+		t.Fatalf("nonce=%d queued_count=%d, expected 50 and 0", nonce, f.pool.CountQueued())
+	}
 }
 
 func TestSupersededChain(t *testing.T) {

@@ -1,12 +1,15 @@
 package pool
 
 import (
-	"cmp"
-	"slices"
-
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+)
+
+const (
+	// windowBlocks of one member's queued transfers are in memory: the next block's, and those of the block that may be on its way.
+	windowBlocks = 2
+	// minWindowItems of each sender are in memory in any case, so that one sender's backlog does not stop the member's others.
+	minWindowItems = 8
 )
 
 // link is what a transfer must have to follow an account or another transfer.
@@ -17,15 +20,89 @@ type link struct {
 
 func getLink(transfer *types.Transfer) link      { return link{transfer.Nonce, transfer.PreviousHash} }
 func getAccountLink(account *types.Account) link { return link{account.Nonce, account.PreviousHash} }
-func (current *item) getSuccessorLink() (next link) {
-	return link{current.Transfer.Nonce + 1, current.hash.GetPrefix()}
+
+func getSuccessorLink(transfer *types.Transfer, hash types.Root) link {
+	return link{transfer.Nonce + 1, hash.GetPrefix()}
+}
+
+// overflow is the part of a sender's queue that follows its items in memory and is on disk only (HOLD-2).
+type overflow struct {
+	member uint64
+	count  int
+	// tail follows the last of them.
+	tail link
+}
+
+// queueSet has each sender's queue.
+type queueSet struct {
+	senderLists
+	overflows            map[uint64]*overflow
+	overflowCount        int
+	memberOverflowCounts [types.MaxMembers]int
+	// memberWindow and totalWindow limit the items in memory.
+	memberWindow, totalWindow int
+}
+
+func (q *queueSet) countAll() int { return q.totalCount + q.overflowCount }
+func (q *queueSet) countMember(member uint64) int {
+	return q.memberCounts[member] + q.memberOverflowCounts[member]
+}
+
+// getTail returns the link that follows a sender's queue.
+func (q *queueSet) getTail(sender uint64, account *types.Account) link {
+	if rest := q.overflows[sender]; rest != nil {
+		return rest.tail
+	}
+	if list := q.lists[sender]; list != nil {
+		last := &list.items[len(list.items)-1]
+		return getSuccessorLink(&last.Transfer, last.hash)
+	}
+	return getAccountLink(account)
+}
+
+// hasRoom reports whether the next transfer of a sender's queue goes into memory.
+func (q *queueSet) hasRoom(sender, member uint64) bool {
+	list := q.lists[sender]
+	return q.overflows[sender] == nil && q.totalCount < q.totalWindow &&
+		(q.memberCounts[member] < q.memberWindow || list == nil || len(list.items) < minWindowItems)
+}
+
+// push appends the transfer that follows a sender's queue.
+func (q *queueSet) push(account *types.Account, added item) {
+	sender := added.Transfer.Sender
+	if q.hasRoom(sender, account.Member) {
+		list := q.getList(sender, account)
+		q.setItems(sender, list, append(list.items, added))
+	} else {
+		q.addOverflow(sender, account.Member, 1, getSuccessorLink(&added.Transfer, added.hash))
+	}
+}
+
+func (q *queueSet) addOverflow(sender, member uint64, count int, tail link) {
+	if q.overflows[sender] == nil {
+		q.overflows[sender] = &overflow{member: member}
+	}
+	q.overflows[sender].count += count
+	q.overflows[sender].tail = tail
+	q.overflowCount += count
+	q.memberOverflowCounts[member] += count
+}
+
+func (q *queueSet) remove(sender uint64) {
+	if list := q.lists[sender]; list != nil {
+		q.setItems(sender, list, nil)
+	}
+	if rest := q.overflows[sender]; rest != nil {
+		q.addOverflow(sender, rest.member, -rest.count, link{})
+		delete(q.overflows, sender)
+	}
 }
 
 // irregularSender is the account as it was when the sender's transfers were last read from disk.
 type irregularSender struct {
 	link link
 	key  types.EdKey
-	// hasUnlinked says that a validly signed transfer waits for its predecessor.
+	// hasUnlinked says that a validly signed transfer is not queued.
 	hasUnlinked bool
 }
 
@@ -36,13 +113,9 @@ func describeSender(account *types.Account) irregularSender {
 	return irregularSender{link: getAccountLink(account), key: account.PublicKey}
 }
 
-// followHead advances the queues in memory, and reads from disk only what does not simply continue.
-func (p *Pool) followHead(isReorg bool) {
-	if isReorg {
-		p.reload(nil)
-		return
-	}
-	accounts, changed := &p.view.HeadState.Accounts, map[uint64]bool{}
+// followHead advances the queues in memory from a previous head, and reads from disk only what does not simply continue.
+func (p *Pool) followHead(previous *state.State) {
+	accounts, changed, previousCount := &p.view.HeadState.Accounts, map[uint64]bool{}, p.queues.totalCount
 	for sender, queue := range p.queues.lists {
 		account := accounts.Get(sender)
 		remaining := queue.items[queue.findNonce(account.Nonce):]
@@ -51,20 +124,23 @@ func (p *Pool) followHead(isReorg bool) {
 		}
 		p.queues.setItems(sender, queue, remaining)
 	}
+	for sender := range p.queues.overflows {
+		if p.queues.totalCount < previousCount || describeSender(accounts.Get(sender)) != describeSender(previous.Accounts.Get(sender)) {
+			changed[sender] = true
+		}
+	}
 	for sender, last := range p.irregular {
 		if last.hasUnlinked = false; last != describeSender(accounts.Get(sender)) {
 			changed[sender] = true
 		}
 	}
-	if p.hasOverflow && p.queues.totalCount <= p.limit/2 {
-		p.reload(nil)
-	} else if len(changed) > 0 {
+	if len(changed) > 0 {
 		p.reload(changed)
 	}
 }
 
 // supersededFilter derives HOLD-3 from the finalized state while the log is scanned in order.
-// Only the superseded transfers of one branch for each sender are followed at a time, which is how they were accepted.
+// It follows one superseded branch for each sender at a time, which is how they were accepted.
 type supersededFilter struct {
 	finalized *state.State
 	next      map[uint64]link
@@ -82,125 +158,8 @@ func (f supersededFilter) isSuperseded(entry *LogEntry) bool {
 	}
 	next, hasNext := f.next[transfer.Sender]
 	if transfer.Nonce == account.Nonce && transfer.PreviousHash != account.PreviousHash || hasNext && next == getLink(transfer) {
-		f.next[transfer.Sender] = link{transfer.Nonce + 1, entry.Hash.GetPrefix()}
+		f.next[transfer.Sender] = getSuccessorLink(transfer, entry.Hash)
 		return true
 	}
 	return false
-}
-
-// loadedSender has a sender's held transfers that the head has not passed.
-type loadedSender struct {
-	entries      []LogEntry
-	highestNonce uint64
-	isIrregular  bool
-}
-
-// reload rebuilds from disk the queues of some senders, or of all if senders is nil.
-func (p *Pool) reload(senders map[uint64]bool) {
-	isSelected := func(sender uint64) bool { return senders == nil || senders[sender] }
-	previous := map[uint64]*senderList{}
-	for sender, queue := range p.queues.lists {
-		if isSelected(sender) {
-			previous[sender] = &senderList{items: queue.items}
-			p.queues.setItems(sender, queue, nil)
-		}
-	}
-	for sender := range p.irregular {
-		if isSelected(sender) {
-			delete(p.irregular, sender)
-		}
-	}
-	p.hasOverflow = p.hasOverflow && senders != nil
-	for sender, loaded := range p.readLog(isSelected) {
-		account := p.view.HeadState.Accounts.Get(sender)
-		irregular := describeSender(account)
-		if account != nil {
-			valid, hasStale := p.dropStale(loaded.entries, account)
-			items := findLongestChain(valid, getAccountLink(account))
-			for index := range items {
-				if old := previous[sender].findHash(items[index].Transfer.Nonce, items[index].hash); old != nil {
-					items[index].mark = old.mark
-				}
-			}
-			p.queues.setItems(sender, p.queues.getList(sender, account), items)
-			p.forwarding.unsent[sender] = true
-			irregular.hasUnlinked = len(items) < len(valid)
-			loaded.isIrregular = loaded.isIrregular || hasStale || irregular.hasUnlinked
-		}
-		if loaded.isIrregular {
-			p.irregular[sender] = irregular
-		}
-	}
-}
-
-// readLog reads as many transfers as the limit has room for. Past it, only those that precede a loaded one are added.
-func (p *Pool) readLog(isSelected func(sender uint64) bool) map[uint64]*loadedSender {
-	senders, superseded := map[uint64]*loadedSender{}, newSupersededFilter(p.view.FinalizedState)
-	room := p.limit - p.queues.totalCount
-	p.log.Scan(func(entry *LogEntry) {
-		transfer := &entry.Signed.Transfer
-		if !isSelected(transfer.Sender) {
-			return
-		}
-		isSuperseded, account := superseded.isSuperseded(entry), p.view.HeadState.Accounts.Get(transfer.Sender)
-		if account != nil && transfer.Nonce < account.Nonce {
-			return
-		}
-		isUsable, loaded := account != nil && !isSuperseded, senders[transfer.Sender]
-		if isUsable && room <= 0 && (loaded == nil || transfer.Nonce > loaded.highestNonce || room <= -p.limit) {
-			p.hasOverflow = true
-			return
-		}
-		if loaded == nil {
-			loaded = new(loadedSender)
-			senders[transfer.Sender] = loaded
-		}
-		if loaded.isIrregular = loaded.isIrregular || !isUsable; isUsable {
-			loaded.entries, loaded.highestNonce = append(loaded.entries, *entry), max(loaded.highestNonce, transfer.Nonce)
-			room--
-		}
-	})
-	return senders
-}
-
-// dropStale returns the distinct transfers that verify under the account's key, in nonce order (HOLD-4).
-func (p *Pool) dropStale(entries []LogEntry, account *types.Account) (valid []item, hasStale bool) {
-	var checks []verify.TransferCheck
-	var checked []*LogEntry
-	for index := range entries {
-		if entry := &entries[index]; entry.Key != account.PublicKey || entry.Key == (types.EdKey{}) {
-			checks = append(checks, verify.TransferCheck{Key: &account.PublicKey, Hash: &entry.Hash, Signature: &entry.Signed.Signature})
-			checked = append(checked, entry)
-		}
-	}
-	isStale := map[*LogEntry]bool{}
-	for _, index := range p.chain.FindInvalidTransfers(checks) {
-		isStale[checked[index]] = true
-	}
-	for index := range entries {
-		if !isStale[&entries[index]] {
-			valid = append(valid, item{SignedTransfer: entries[index].Signed, hash: entries[index].Hash})
-		}
-	}
-	slices.SortFunc(valid, func(left, right item) int {
-		return cmp.Or(cmp.Compare(left.Transfer.Nonce, right.Transfer.Nonce), slices.Compare(left.hash[:], right.hash[:]))
-	})
-	return slices.CompactFunc(valid, func(left, right item) bool { return left.hash == right.hash }), len(isStale) > 0
-}
-
-// findLongestChain returns the longest chain from start among items, which are in nonce order.
-func findLongestChain(items []item, start link) (longest []item) {
-	type tail struct{ index, length int }
-	best := make(map[link]tail, len(items))
-	for index := range slices.Backward(items) {
-		length := best[items[index].getSuccessorLink()].length + 1
-		if key := getLink(&items[index].Transfer); length > best[key].length {
-			best[key] = tail{index, length}
-		}
-	}
-	longest = make([]item, 0, best[start].length)
-	for next := best[start]; next.length > 0; next = best[items[next.index].getSuccessorLink()] {
-		longest = append(longest, items[next.index])
-	}
-	return longest
 }

@@ -67,7 +67,7 @@ func (p *Pool) SelectForBlock(parent *state.State, slot uint64, isExcluded func(
 			if successor == nil {
 				break
 			}
-			chain, next = append(chain, successor), successor.getSuccessorLink()
+			chain, next = append(chain, successor), getSuccessorLink(&successor.Transfer, successor.hash)
 		}
 		chains.add(account.Member, chain)
 	}

@@ -75,7 +75,7 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answe
 			answers[index] = Answer{ID: id, Status: "pending"}
 		}
 		_, isIrregular := p.irregular[id.Sender]
-		mayBeOnDisk[index] = isIrregular || p.hasOverflow
+		mayBeOnDisk[index] = isIrregular || p.queues.overflows[id.Sender] != nil
 	}
 	unlock()
 
@@ -139,11 +139,11 @@ func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer)
 		if answer.Status == "" {
 			*answer = Answer{ID: id, Status: "pending", Error: "stale_key"}
 		}
-		if account := view.HeadState.Accounts.Get(id.Sender); account == nil || account.PublicKey == entry.Key {
+		if account := view.HeadState.Accounts.Get(id.Sender); account == nil || entry.isVerifiedBy(account) {
 			answer.Error = ""
 		} else {
 			copied := *entry
-			checks = append(checks, verify.TransferCheck{Key: &account.PublicKey, Hash: &copied.Hash, Signature: &copied.Signed.Signature})
+			checks = append(checks, copied.makeCheck(&account.PublicKey))
 			checked = append(checked, answer)
 		}
 	})

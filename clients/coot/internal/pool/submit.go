@@ -43,7 +43,7 @@ func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferChe
 		}
 		current.checkedKey, current.isValid = &account.PublicKey, true
 		if !p.hasVerified(&current.Signed, current.checkedKey) {
-			checks = append(checks, verify.TransferCheck{Key: current.checkedKey, Hash: &current.Hash, Signature: &current.Signed.Signature})
+			checks = append(checks, current.makeCheck(current.checkedKey))
 			checked = append(checked, current)
 		}
 	}
@@ -56,13 +56,32 @@ func (p *Pool) runChecks(checks []verify.TransferCheck, checked []*submission) {
 	}
 }
 
+// findInOverflow returns the hashes of the submissions that are queued on disk only.
+func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
+	isOnDisk := map[types.Root]bool{}
+	for index := range submissions {
+		transfer := &submissions[index].Signed.Transfer
+		if rest := p.queues.overflows[transfer.Sender]; rest != nil && transfer.Nonce < rest.tail.nonce && rest.tail.nonce-transfer.Nonce <= uint64(rest.count) {
+			isOnDisk[submissions[index].Hash] = false
+		}
+	}
+	if len(isOnDisk) > 0 {
+		p.log.Scan(func(entry *LogEntry) {
+			if _, isSought := isOnDisk[entry.Hash]; isSought {
+				isOnDisk[entry.Hash] = true
+			}
+		})
+	}
+	return isOnDisk
+}
+
 func (p *Pool) acceptBatch(submissions []submission) (answers []Answer, err error) {
 	answers = make([]Answer, len(submissions))
 	var held []LogEntry
-	relinked := map[uint64]bool{}
+	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
 		current, mustHold := &submissions[index], false
-		if answers[index], mustHold, err = p.accept(current); err != nil {
+		if answers[index], mustHold, err = p.accept(current, isOnDisk); err != nil {
 			break
 		}
 		if mustHold {
@@ -84,7 +103,7 @@ func (p *Pool) acceptBatch(submissions []submission) (answers []Answer, err erro
 }
 
 // accept answers one transfer and queues it if it is new. mustHold says that it has to be written to the log.
-func (p *Pool) accept(current *submission) (answer Answer, mustHold bool, err error) {
+func (p *Pool) accept(current *submission, isOnDisk map[types.Root]bool) (answer Answer, mustHold bool, err error) {
 	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
 	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: current.Hash}
 	refuse := func(code, format string, arguments ...any) (Answer, bool, error) {
@@ -115,11 +134,8 @@ func (p *Pool) accept(current *submission) (answer Answer, mustHold bool, err er
 	if found.isSame {
 		return found.getIncludedAnswer(id), true, nil
 	}
-	queue, expected := p.queues.lists[id.Sender], getAccountLink(account)
-	if queue != nil {
-		expected = queue.items[len(queue.items)-1].getSuccessorLink()
-	}
-	if queue.findHash(id.Nonce, id.Hash) != nil {
+	expected := p.queues.getTail(id.Sender, account)
+	if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil || isOnDisk[id.Hash] {
 		return Answer{ID: id, Status: "pending"}, false, nil
 	}
 	switch {
@@ -127,20 +143,19 @@ func (p *Pool) accept(current *submission) (answer Answer, mustHold bool, err er
 		return refuse("nonce_conflict", "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
 	case transfer.Recipient >= accounts.Len():
 		return refuse("unknown_recipient", "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
-	case p.hasOverflow: // The queue may continue on disk, so the expected nonce is not known.
-		return refuse("pool_full", "SUBMIT-9: more than pool_transfers=%d transfers are queued", p.limit)
 	case id.Nonce > expected.nonce:
 		answer = newItemError(id, "nonce_gap", "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce
 		return answer, false, nil
 	case transfer.PreviousHash != expected.previousHash:
 		return refuse("wrong_previous_hash", "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
-	case p.queues.totalCount >= p.limit || p.queues.memberCounts[account.Member] >= p.limit/2:
+	case p.queues.countAll() >= p.limit || p.queues.countMember(account.Member) >= p.limit/2:
 		return refuse("pool_full", "SUBMIT-9: %d transfers are queued, %d of them of member=%d; the limits are %d and %d",
-			p.queues.totalCount, p.queues.memberCounts[account.Member], account.Member, p.limit, p.limit/2)
+			p.queues.countAll(), p.queues.countMember(account.Member), account.Member, p.limit, p.limit/2)
 	}
-	queue = p.queues.getList(id.Sender, account)
-	p.queues.setItems(id.Sender, queue, append(queue.items, item{SignedTransfer: current.Signed, hash: current.Hash}))
+	if p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash}); p.queues.overflows[id.Sender] != nil {
+		isOnDisk[id.Hash] = true
+	}
 	p.forwarding.unsent[id.Sender] = true
 	return Answer{ID: id, Status: "pending"}, true, nil
 }

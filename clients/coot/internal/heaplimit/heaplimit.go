@@ -1,0 +1,42 @@
+// Package heaplimit sets Go's soft memory limit from the live heap.
+//
+// With GOGC alone, memory is a multiple of the live heap, so a backlog or a deep reorg multiplies into the peak.
+// With a fixed limit alone, a large state would make the collector run without pause.
+package heaplimit
+
+import (
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+)
+
+const (
+	// floorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
+	floorBytes = 68 << 20
+	// Above that, the heap may grow by a quarter of the live heap and minGrowthBytes between two collections.
+	growthDivisor  = 4
+	minGrowthBytes = 8 << 20
+)
+
+// Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
+func Start() {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		adjustLimit(struct{}{})
+	}
+}
+
+func adjustLimit(struct{}) {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	metrics.Read(samples)
+	live, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	for _, sample := range samples[2:] {
+		overhead -= sample.Value.Uint64()
+	}
+	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+live/growthDivisor+minGrowthBytes)))
+	// The object is garbage at once, so its cleanup runs after the next collection.
+	runtime.AddCleanup(new([64]byte), adjustLimit, struct{}{})
+}

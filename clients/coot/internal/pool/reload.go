@@ -1,0 +1,191 @@
+package pool
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+)
+
+// verificationBatchLength entries are checked under a new key at once.
+const verificationBatchLength = 4096
+
+// reloading rebuilds queues from the log, in memory that does not grow with the log.
+type reloading struct {
+	*Pool
+	// previous has the items that were in memory, for their forwarding marks.
+	previous map[uint64]*senderList
+}
+
+// reload rebuilds the queues of some senders, or of all if senders is nil.
+func (p *Pool) reload(senders map[uint64]bool) {
+	p.compactionMutex.Lock()
+	defer p.compactionMutex.Unlock()
+	isSelected := func(sender uint64) bool { return senders == nil || senders[sender] }
+	r := reloading{p, map[uint64]*senderList{}}
+	for _, sender := range slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.queues.overflows)) {
+		if list := p.queues.lists[sender]; list != nil && isSelected(sender) {
+			r.previous[sender] = &senderList{items: list.items}
+		}
+		if isSelected(sender) {
+			p.queues.remove(sender)
+		}
+	}
+	maps.DeleteFunc(p.irregular, func(sender uint64, _ irregularSender) bool { return isSelected(sender) })
+
+	// Nearly always, a sender's transfers are one chain in the order of the log.
+	branching := map[uint64]bool{}
+	r.scanUnpassed(isSelected, func(_ int, entry *LogEntry, account *types.Account) {
+		transfer := &entry.Signed.Transfer
+		if entry.isVerifiedBy(account) && getLink(transfer) == p.queues.getTail(transfer.Sender, account) {
+			p.queues.push(account, r.makeItem(entry))
+		} else {
+			branching[transfer.Sender] = true
+		}
+	})
+	if len(branching) > 0 {
+		r.resolveBranches(branching)
+	}
+}
+
+func (e *LogEntry) isVerifiedBy(account *types.Account) bool {
+	return e.Key == account.PublicKey && e.Key != types.EdKey{}
+}
+
+func (r reloading) makeItem(entry *LogEntry) item {
+	transfer, made := &entry.Signed.Transfer, item{SignedTransfer: entry.Signed, hash: entry.Hash}
+	if old := r.previous[transfer.Sender].findHash(transfer.Nonce, entry.Hash); old != nil {
+		made.mark = old.mark
+	}
+	r.forwarding.unsent[transfer.Sender] = true
+	return made
+}
+
+func (r reloading) markIrregular(sender uint64, hasUnlinked bool) {
+	marked := describeSender(r.view.HeadState.Accounts.Get(sender))
+	marked.hasUnlinked = hasUnlinked || r.irregular[sender].hasUnlinked
+	r.irregular[sender] = marked
+}
+
+// scanUnpassed visits the entries that could still be included, with their position in the log. It marks the senders of superseded ones.
+func (r reloading) scanUnpassed(isSelected func(sender uint64) bool, visit func(position int, entry *LogEntry, account *types.Account)) {
+	superseded, position := newSupersededFilter(r.view.FinalizedState), 0
+	r.log.Scan(func(entry *LogEntry) {
+		transfer := &entry.Signed.Transfer
+		if position++; !isSelected(transfer.Sender) {
+			return
+		}
+		switch isSuperseded, account := superseded.isSuperseded(entry), r.view.HeadState.Accounts.Get(transfer.Sender); {
+		case account != nil && transfer.Nonce < account.Nonce:
+		case account == nil || isSuperseded:
+			r.markIrregular(transfer.Sender, false)
+		default:
+			visit(position, entry, account)
+		}
+	})
+}
+
+// edge is a held transfer that verifies under its sender's key in the head state.
+type edge struct {
+	from, to link
+	position int
+}
+
+// resolveBranches replaces the queues of senders with their longest chains.
+func (r reloading) resolveBranches(senders map[uint64]bool) {
+	targets := map[int]*item{}
+	edgesBySender := r.collectEdges(senders)
+	for _, sender := range slices.Sorted(maps.Keys(edgesBySender)) {
+		edges, account := edgesBySender[sender], r.view.HeadState.Accounts.Get(sender)
+		slices.SortStableFunc(edges, func(left, right edge) int {
+			return cmp.Or(cmp.Compare(left.to.nonce, right.to.nonce), slices.Compare(left.to.previousHash[:], right.to.previousHash[:]))
+		})
+		edges = slices.CompactFunc(edges, func(left, right edge) bool { return left.from == right.from && left.to == right.to })
+		longest := findLongestChain(edges, getAccountLink(account))
+		if len(longest) < len(edges) {
+			r.markIrregular(sender, true)
+		}
+		r.queues.remove(sender)
+		loadedCount := 0
+		for ; loadedCount < len(longest) && r.queues.hasRoom(sender, account.Member); loadedCount++ {
+			r.queues.push(account, item{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{Sender: sender}}})
+		}
+		for index, loaded := range longest[:loadedCount] {
+			targets[loaded.position] = &r.queues.lists[sender].items[index]
+		}
+		if loadedCount < len(longest) {
+			r.queues.addOverflow(sender, account.Member, len(longest)-loadedCount, longest[len(longest)-1].to)
+		}
+	}
+	r.scanUnpassed(func(sender uint64) bool { return senders[sender] }, func(position int, entry *LogEntry, _ *types.Account) {
+		if target := targets[position]; target != nil {
+			*target = r.makeItem(entry)
+		}
+	})
+}
+
+// collectEdges marks the senders of stale transfers (HOLD-4). Past the pool's limit it leaves senders out,
+// which then keep the chain that the order of the log gave.
+func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
+	edges, isLeftOut, edgeCount := map[uint64][]edge{}, map[uint64]bool{}, 0
+	add := func(position int, entry *LogEntry) {
+		transfer := &entry.Signed.Transfer
+		if edgeCount++; edgeCount > 2*r.limit+minWindowItems || isLeftOut[transfer.Sender] {
+			edgeCount -= 1 + len(edges[transfer.Sender])
+			isLeftOut[transfer.Sender] = true
+			delete(edges, transfer.Sender)
+			r.markIrregular(transfer.Sender, true)
+			return
+		}
+		edges[transfer.Sender] = append(edges[transfer.Sender], edge{getLink(transfer), getSuccessorLink(transfer, entry.Hash), position})
+	}
+	var unverified []*LogEntry
+	var positions []int
+	var checks []verify.TransferCheck
+	runChecks := func() {
+		for _, index := range r.chain.FindInvalidTransfers(checks) {
+			r.markIrregular(unverified[index].Signed.Transfer.Sender, false)
+			unverified[index] = nil
+		}
+		for index, entry := range unverified {
+			if entry != nil {
+				add(positions[index], entry)
+			}
+		}
+		unverified, positions, checks = nil, nil, nil
+	}
+	r.scanUnpassed(func(sender uint64) bool { return senders[sender] }, func(position int, entry *LogEntry, account *types.Account) {
+		if entry.isVerifiedBy(account) {
+			add(position, entry)
+			return
+		}
+		copied := *entry
+		unverified, positions = append(unverified, &copied), append(positions, position)
+		if checks = append(checks, copied.makeCheck(&account.PublicKey)); len(checks) == verificationBatchLength {
+			runChecks()
+		}
+	})
+	runChecks()
+	return edges
+}
+
+func (e *LogEntry) makeCheck(key *types.EdKey) verify.TransferCheck {
+	return verify.TransferCheck{Key: key, Hash: &e.Hash, Signature: &e.Signed.Signature}
+}
+
+// findLongestChain returns the longest chain from start among edges, which are in nonce order.
+func findLongestChain(edges []edge, start link) (longest []edge) {
+	type tail struct{ index, length int }
+	best := make(map[link]tail, len(edges))
+	for index, current := range slices.Backward(edges) {
+		if length := best[current.to].length + 1; length > best[current.from].length {
+			best[current.from] = tail{index, length}
+		}
+	}
+	for next := best[start]; next.length > 0; next = best[edges[next.index].to] {
+		longest = append(longest, edges[next.index])
+	}
+	return longest
+}
