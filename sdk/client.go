@@ -54,7 +54,9 @@ func ReadOptions(tokenPath, certificatePath string) (options Options, err error)
 		if err != nil {
 			return options, fmt.Errorf("read token: %w", err)
 		}
-		options.Token = strings.TrimSpace(string(content))
+		if options.Token = strings.TrimSpace(string(content)); options.Token == "" {
+			return options, fmt.Errorf("token file %s is empty, expected 306 hex digits", tokenPath)
+		}
 	}
 	if certificatePath != "" {
 		content, err := os.ReadFile(certificatePath)

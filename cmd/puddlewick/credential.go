@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -107,44 +108,59 @@ func newSetupAPICommand() *cobra.Command {
 		Use:   "setup-api NODE_DIR",
 		Short: "Open a node's API to other machines, with TLS and a token",
 		Long: `Write a TLS certificate and key into NODE_DIR, switch TLS and tokens on in its node.yaml, and
-write an API token. An existing certificate is kept. Restart the node afterwards.`,
+write an API token. An existing certificate is kept. Restart the node afterwards.
+One token works on every node, so further nodes need neither --token-output nor --member-key.`,
 		Args: cobra.ExactArgs(1),
 	}
 	signer, lifetime := addMemberKeyFlags(command), addLifetimeFlag(command, defaultCredentialLifetime)
 	host := command.Flags().String("host", "", "the `name` or address by which the bank's software reaches the node (default: its advertised address)")
 	tokenPath := command.Flags().String("token-output", "", "the token `file` to create")
-	requireFlags(command, "member-key", "token-output")
+	command.MarkFlagsRequiredTogether("member-key", "token-output")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		nodePath := arguments[0]
 		config, err := nodeconfig.ReadNode(nodePath)
 		if err != nil {
 			return err
 		}
-		c, err := (&connectionFlags{networkPath: config.NetworkDirectory}).openConnection()
-		if err != nil {
-			return err
-		}
-		if *host == "" {
-			*host = config.GetHost()
-		}
-		issuer, err := signer.newIssuer(c, *lifetime)
+		*host = cmp.Or(*host, config.GetHost())
+		expiryTime, err := getExpiryTime(*lifetime)
 		if err := errors.Join(err, nodeconfig.CheckHost(*host)); err != nil {
 			return err
 		}
-		if err := issuer.WriteToken(*tokenPath); err != nil {
-			return err
+		if *tokenPath != "" {
+			if err := writeToken(command.OutOrStdout(), config.NetworkDirectory, signer, *lifetime, *tokenPath); err != nil {
+				return err
+			}
 		}
 		certificatePath := filepath.Join(nodePath, nodeconfig.CertificateFileName)
-		err = credential.EnsureCertificate(certificatePath, filepath.Join(nodePath, nodeconfig.CertificateKeyFileName), *host, time.Unix(int64(issuer.ExpiryTime), 0))
+		err = credential.EnsureCertificate(certificatePath, filepath.Join(nodePath, nodeconfig.CertificateKeyFileName), *host, expiryTime)
 		if err == nil {
 			err = nodeconfig.EnableTLS(nodePath, nodeconfig.ChooseListenAddress(*host))
 		}
 		if err != nil {
-			return errors.Join(err, os.Remove(*tokenPath))
+			if *tokenPath != "" { // The same command can then be run again.
+				err = errors.Join(err, os.Remove(*tokenPath))
+			}
+			return err
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Restart the node. The bank's software then connects with:\n  --node https://%s --ca-file %s --token-file %s\n",
-			net.JoinHostPort(*host, strconv.Itoa(config.HTTPPort)), quoteForShell(certificatePath), quoteForShell(*tokenPath))
-		return printCredentials(command.OutOrStdout(), false, *tokenPath)
+			net.JoinHostPort(*host, strconv.Itoa(config.HTTPPort)), quoteForShell(certificatePath), quoteForShell(cmp.Or(*tokenPath, "FILE")))
+		return nil
 	}
 	return command
+}
+
+func writeToken(output io.Writer, networkPath string, signer *memberKeyFlags, lifetime time.Duration, path string) error {
+	c, err := (&connectionFlags{networkPath: networkPath}).openConnection()
+	if err != nil {
+		return err
+	}
+	issuer, err := signer.newIssuer(c, lifetime)
+	if err != nil {
+		return err
+	}
+	if err := issuer.WriteToken(path); err != nil {
+		return err
+	}
+	return printCredentials(output, false, path)
 }

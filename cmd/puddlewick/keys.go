@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/reference/ed25519"
@@ -27,6 +28,9 @@ func newKeyFilesCommand(use, summary string, getKey func(path string) (ed25519.P
 			key, err := getKey(path)
 			if err != nil {
 				return err
+			}
+			if devnetdir.IsProcessKey(key) {
+				fmt.Fprintf(command.ErrOrStderr(), "Warning: %s is a devnet's key. Never use it on a real network.\n", path)
 			}
 			if publicKeys[path] = ed25519.GetPublicKey(key); !*isJSON {
 				fmt.Fprintln(command.OutOrStdout(), publicKeys[path])

@@ -11,7 +11,6 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/reference/ed25519"
 	"puddlewick.example/puddlewick/reference/types"
 )
@@ -43,15 +42,10 @@ func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (me
 		}
 		return f.index, c.devnet.Seed.DeriveMemberKey(f.index), nil
 	}
-	if key, err = keys.ReadEd25519File(f.keyPath); err != nil {
+	if key, err = genesis.ReadKeyFile(f.keyPath, c.network.Config); err != nil {
 		return 0, nil, err
 	}
 	publicKey := ed25519.GetPublicKey(key)
-	if !c.network.Config.IsDevelopment {
-		if err := genesis.RefuseDevelopmentKeys(publicKey); err != nil {
-			return 0, nil, err
-		}
-	}
 	if f.hasIndex() {
 		return f.index, key, nil
 	}

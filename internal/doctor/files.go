@@ -73,12 +73,9 @@ func checkSecretMode(paths ...string) error {
 
 func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentialPath string) Finding {
 	const advice = "Issue a new one with `puddlewick credential issue`."
-	key, err := keys.ReadEd25519File(keyPath)
+	key, err := genesis.ReadKeyFile(keyPath, e.network.Config)
 	if err == nil {
 		err = checkSecretMode(keyPath)
-	}
-	if err == nil && !e.network.Config.IsDevelopment {
-		err = genesis.RefuseDevelopmentKeys(ed25519.GetPublicKey(key))
 	}
 	if err != nil {
 		return newFinding(check, Failure, "Restore the member's own key file, with mode 0600.", "%v", err)

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/ed25519"
 	"puddlewick.example/puddlewick/reference/types"
@@ -60,6 +61,19 @@ func RefuseDevelopmentKeys(publicKeys ...types.EdKey) error {
 		}
 	}
 	return nil
+}
+
+// ReadKeyFile reads a secret key for a network. On a real one it refuses the key file of any devnet,
+// whatever its seed or size, and the keys of RefuseDevelopmentKeys.
+func ReadKeyFile(path string, config types.Config) (ed25519.PrivateKey, error) {
+	key, err := keys.ReadEd25519File(path)
+	if err != nil || config.IsDevelopment {
+		return key, err
+	}
+	if publicKey := ed25519.GetPublicKey(key); devnetdir.IsProcessKey(key) || getDevelopmentKeys()[publicKey] {
+		return nil, fmt.Errorf("%s: %w", path, newDevelopmentKeyError(publicKey))
+	}
+	return key, nil
 }
 
 // RefuseDevelopmentValidators fails if validators include a key group of the default devnet.

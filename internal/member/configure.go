@@ -127,7 +127,7 @@ func (c *configurator) configureSigner(nodePath string, position int, validators
 	if !isRegistered {
 		return nil, nil
 	}
-	signerKey, err := keys.ReadEd25519File(filepath.Join(nodePath, nodeconfig.SignerKeyFileName))
+	signerKey, err := genesis.ReadKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName), c.network.Config)
 	if err != nil {
 		return nil, err
 	}

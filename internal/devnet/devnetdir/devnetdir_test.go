@@ -24,9 +24,13 @@ func TestMemberNodesStartWithItsOwn(t *testing.T) {
 
 // Existing directories hold no account key, so the derivation is part of the format.
 func TestKeyDerivationIsStable(t *testing.T) {
-	const expected = "0x5a0e1e554c25948f26c37c3da87457d83cf38b0c852b81f45ba0dfd9879c2add"
-	if publicKey := ed25519.GetPublicKey(DefaultSeed.DeriveProcessKey(0, NodeProcess)); publicKey.String() != expected {
-		t.Errorf("public key=%s, expected %s", publicKey, expected)
+	for expected, key := range map[string]ed25519.PrivateKey{
+		"0x167e12ac6b5785b5d739a33163ba9e754b165ce60f53ed070ae4fdd95cb01706": DefaultSeed.DeriveAccountKey(0),
+		"0x15f27fb5f9ddac11d5131ef0a79158c5efb366152250cf4c9fe8bb5cb217f6e0": DefaultSeed.DeriveProcessKey(0, NodeProcess),
+	} {
+		if publicKey := ed25519.GetPublicKey(key); publicKey.String() != expected {
+			t.Errorf("public key=%s, expected %s", publicKey, expected)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package devnetdir
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"fmt"
 
@@ -13,6 +14,10 @@ type Seed string
 
 // DefaultSeed is public, and so is every key derived from it.
 const DefaultSeed Seed = "puddlewick-development"
+
+// keyFileMarker starts every Ed25519 secret that a devnet writes to a file, so that a copy is
+// recognized without the seed. A random key has it with a probability of 2^-64.
+const keyFileMarker = "devnet!!"
 
 func (s Seed) deriveBytes(purpose string, index uint64) [32]byte {
 	return sha256.Sum256(fmt.Appendf(nil, "puddlewick/devnet/%s/%d/%s", purpose, index, s))
@@ -30,7 +35,14 @@ func (s Seed) DeriveMemberKey(member uint64) ed25519.PrivateKey {
 
 // DeriveProcessKey returns the transport key of a node or of its signer.
 func (s Seed) DeriveProcessKey(index int, process Process) ed25519.PrivateKey {
-	return ed25519.NewKeyFromSeed(s.deriveBytes(string(process), uint64(index)))
+	seed := s.deriveBytes(string(process), uint64(index))
+	copy(seed[:], keyFileMarker)
+	return ed25519.NewKeyFromSeed(seed)
+}
+
+// IsProcessKey reports whether DeriveProcessKey returned key, for any seed and index.
+func IsProcessKey(key ed25519.PrivateKey) bool {
+	return bytes.HasPrefix(key.Seed(), []byte(keyFileMarker))
 }
 
 // DeriveGroup returns the keys of the group whose signer runs beside node index.
