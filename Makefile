@@ -8,7 +8,7 @@ GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-alerts lint install dist clean
+.PHONY: build programs devnet test test-alerts test-interop test-differential lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
 build: programs
@@ -19,7 +19,7 @@ build: programs
 programs:
 	$(GO_BUILD) -o bin/ ./cmd/... $(CLIENTS:%=./clients/%)
 
-# Runs a new six-node network with one-second slots until Ctrl-C.
+# Runs a six-node network with one-second slots until Ctrl-C. Delete devnet/ to start a new chain.
 devnet: programs
 	bin/puddlewick devnet up --dir devnet --nodes 6 --slot-duration 1s --slots-per-checkpoint 1 --load 200
 
@@ -32,9 +32,19 @@ test: build
 test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yaml
 
+# Checks live nodes with third-party libraries. Needs Node.js 20.19 or later.
+test-interop: programs
+	cd tests/interop/verifier && npm ci && npm run lint && npm run build
+	go vet -tags interop ./tests/interop/
+	go test -tags interop -count=1 ./tests/interop/
+
+# Compares the clients with the executable spec on seeded random cases for a minute.
+test-differential: programs
+	bin/puddlewick fuzz $(CLIENTS:%=--client bin/%) --duration 1m
+
 lint: $(LINTER)
 	$(LINTER) run ./...
-	$(LINTER) run --build-tags faults ./...
+	$(LINTER) run --build-tags faults,interop,browser ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
