@@ -2,9 +2,6 @@ package load
 
 import (
 	"context"
-	"crypto/ed25519"
-	"encoding/binary"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -48,13 +45,6 @@ func (q *senderQueue) getEntry(nonce uint64) *entry {
 	return nil
 }
 
-// accountSigner is the end of one account's chain of transfers.
-type accountSigner struct {
-	key          ed25519.PrivateKey
-	nonce        uint64
-	previousHash [8]byte
-}
-
 type numberedRow struct {
 	trace.Row
 	number uint64
@@ -75,7 +65,7 @@ type bank struct {
 	nodes       []Node
 	rowSignal   chan struct{}
 	entrySignal chan struct{}
-	signers     map[uint64]*accountSigner // Only signRows uses it.
+	signer      Signer // Only signRows uses it.
 
 	mutex          sync.Mutex // Guards the fields below, and the entries and queues.
 	rows           []numberedRow
@@ -92,7 +82,8 @@ type bank struct {
 func newBank(ctx context.Context, r *run, member uint64) *bank {
 	b := &bank{
 		run: r, member: member, nodes: r.BankNodes[member], rowSignal: make(chan struct{}, 1), entrySignal: make(chan struct{}, 1),
-		signers: map[uint64]*accountSigner{}, queues: map[uint64]*senderQueue{},
+		signer:        Signer{GenesisRoot: r.Chain.GenesisRoot, GetAccountKey: r.GetAccountKey, Accounts: r.headAccounts, ExpirySlot: r.ExpirySlot},
+		queues:        map[uint64]*senderQueue{},
 		finalizedRoot: r.Initial.Block.Root(), finalizedSlot: r.Initial.Block.Header.Slot,
 	}
 	b.openSession(ctx, 0)
@@ -133,44 +124,16 @@ func (b *bank) signRows(ctx context.Context) {
 	}
 }
 
-// signBatch chains the hashes in order and signs in parallel.
-func (b *bank) signBatch(rows []numberedRow) []*entry {
-	entries, keys := make([]*entry, len(rows)), make([]ed25519.PrivateKey, len(rows))
-	for index, row := range rows {
-		signer := b.signers[row.Sender]
-		if signer == nil {
-			account := b.headAccounts[row.Sender]
-			signer = &accountSigner{b.GetAccountKey(row.Sender), account.Nonce, account.PreviousHash}
-			b.signers[row.Sender] = signer
-		}
-		transfer := types.Transfer{
-			Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, Nonce: signer.nonce,
-			PreviousHash: signer.previousHash, ExpirySlot: b.ExpirySlot, Reference: b.getReference(row.number),
-		}
-		e := &entry{signed: types.SignedTransfer{Transfer: transfer}, id: transfer.ID(), row: row.number, offset: row.Offset, phase: row.Phase}
-		signer.nonce, signer.previousHash = signer.nonce+1, e.id.NextPreviousHash()
-		entries[index], keys[index] = e, signer.key
+func (b *bank) signBatch(numberedRows []numberedRow) []*entry {
+	rows, entries := make([]trace.Row, len(numberedRows)), make([]*entry, len(numberedRows))
+	for index, row := range numberedRows {
+		rows[index] = row.Row
 	}
-	var workers sync.WaitGroup
-	workerCount := min(1+len(rows)/128, runtime.GOMAXPROCS(0))
-	signShare := func(worker int) {
-		for index := worker; index < len(entries); index += workerCount {
-			entries[index].signed = sdk.SignTransfer(keys[index], entries[index].signed.Transfer, b.Chain.GenesisRoot)
-		}
+	transfers, ids := b.signer.SignRows(rows)
+	for index, row := range numberedRows {
+		entries[index] = &entry{signed: transfers[index], id: ids[index], row: row.number, offset: row.Offset, phase: row.Phase}
 	}
-	for worker := 1; worker < workerCount; worker++ {
-		workers.Go(func() { signShare(worker) })
-	}
-	signShare(0)
-	workers.Wait()
 	return entries
-}
-
-// getReference returns a version 4 UUID that is unique to the run and the row.
-func (r *run) getReference(row uint64) (reference [16]byte) {
-	binary.BigEndian.PutUint64(reference[:], r.referencePrefix&^0xf000|0x4000)
-	binary.BigEndian.PutUint64(reference[8:], row|1<<63)
-	return reference
 }
 
 func (b *bank) enqueueEntries(entries []*entry) {

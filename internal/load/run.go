@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -28,13 +27,12 @@ const (
 // run is the state that the banks share.
 type run struct {
 	Options
-	slotDuration    time.Duration
-	referencePrefix uint64
-	headAccounts    []types.Account // Where each sender's chain starts.
-	banks           []*bank
-	blocks          *blockCache
-	statistics      statistics
-	stop            context.CancelFunc
+	slotDuration time.Duration
+	headAccounts []types.Account // Where each sender's chain starts.
+	banks        []*bank
+	blocks       *blockCache
+	statistics   statistics
+	stop         context.CancelFunc
 
 	ledgerMutex sync.Mutex
 	ledger      *ledger
@@ -99,7 +97,7 @@ func Prepare(ctx context.Context, options Options) (Prepared, error) {
 	if len(options.BankNodes) == 0 || slices.ContainsFunc(options.BankNodes, func(nodes []Node) bool { return len(nodes) == 0 }) {
 		return Prepared{}, errors.New("BankNodes is empty or has an empty list, expected a node for each member")
 	}
-	r := &run{Options: options, slotDuration: getSlotDuration(options.Chain.Config), referencePrefix: rand.Uint64()}
+	r := &run{Options: options, slotDuration: getSlotDuration(options.Chain.Config)}
 	if r.Initial != nil {
 		r.headAccounts = r.Initial.State.Accounts
 	} else if err := r.fetchInitialState(ctx); err != nil {
