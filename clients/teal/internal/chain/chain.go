@@ -235,7 +235,9 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 }
 
 func (c *Chain) getOptions(root types.Root) state.Options {
-	return state.Options{SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified}
+	return state.Options{
+		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified, IsCertificateVerified: c.isHeld,
+	}
 }
 
 func (c *Chain) addEntry(parent *Entry, root types.Root, header *types.BlockHeader, justified types.Justified, clockSlot int64) *Entry {

@@ -52,6 +52,9 @@ func VerifyAll(count int, source Source) bool {
 // VerifyEach reports the validity of each of count entries. One invalid entry doubles the cost of
 // the multi-scalar multiplication of its range and repeats no decompression or hashing.
 func VerifyEach(count int, source Source) []bool {
+	if count == 1 {
+		return []bool{Verify(source(0))}
+	}
 	isValid := make([]bool, count)
 	parallel.ForRanges(count, minBatchSize, maxBatchSize, func(start, end int) {
 		b := batchPool.Get().(*batch)

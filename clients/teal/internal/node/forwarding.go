@@ -17,7 +17,10 @@ const (
 	maxRouteRequestsPerSlot = 2
 	maxRoutesPerResponse    = 32
 	// forwardDelayDivisor gives the fraction of a slot for which new transfers are collected.
-	forwardDelayDivisor = 120
+	forwardDelayDivisor = 64
+	// Received transfers are verified after this fraction of a slot, or once there are this many.
+	verifyDelayDivisor     = 6
+	maxUnverifiedTransfers = 1024
 )
 
 type senderSlot struct {
@@ -32,6 +35,7 @@ type forwarding struct {
 	lastAcceptedSlot  int64
 	isScheduled       bool
 	routeRequestCount int
+	unverified        map[uint64]types.Transfers // By slot.
 	receivedCounts    map[senderSlot]int
 }
 
@@ -121,27 +125,61 @@ func (n *Node) acceptRouteForOwnUse(route *wire.SignedRoute) {
 	}
 }
 
-// ReceiveBatch implements FORWARD-4.
+// ReceiveBatch implements FORWARD-4. Small batches are collected before they are verified, because a
+// signature costs a quarter as much in a large batch.
 func (n *Node) ReceiveBatch(sender types.EdKey, payload []byte) error {
 	received, err := types.Decode[wire.TransferBatch](payload)
 	if err != nil {
 		return err
 	}
-	var batch *pool.Batch
+	isFull := false
 	n.runLocked(func() {
-		if nowMs := n.GetTimeMs(); n.Network.IsOlderThan(received.Slot, 0, nowMs) || received.Slot > uint64(max(n.Network.GetSlotAt(nowMs), 0))+2 {
+		current, nowMs := &n.forwarding, n.GetTimeMs()
+		if n.Network.IsOlderThan(received.Slot, 0, nowMs) || received.Slot > uint64(max(n.Network.GetSlotAt(nowMs), 0))+2 {
 			return
 		}
-		key, head := senderSlot{sender, received.Slot}, n.chain.GetHeadState()
-		fresh := n.pool.FilterForwarded(received.Transfers, received.Slot, int(n.Network.MaxTransfersPerBlock)-n.forwarding.receivedCounts[key])
-		if n.forwarding.receivedCounts[key] += fresh.Len(); fresh.Len() > 0 {
-			batch = pool.NewBatch(n.Network, fresh)
-			n.pool.ScheduleChecks(batch, head, head)
+		key := senderSlot{sender, received.Slot}
+		fresh := n.pool.FilterForwarded(received.Transfers, received.Slot, int(n.Network.MaxTransfersPerBlock)-current.receivedCounts[key])
+		if current.receivedCounts[key] += fresh.Len(); fresh.Len() == 0 {
+			return
 		}
+		if len(current.unverified) == 0 {
+			time.AfterFunc(n.Network.GetDuration(1)/verifyDelayDivisor, n.verifyCandidates)
+		}
+		current.unverified[received.Slot] = append(current.unverified[received.Slot], fresh...)
+		isFull = current.unverified[received.Slot].Len() >= maxUnverifiedTransfers
 	})
-	if batch != nil {
-		batch.Verify()
-		n.runLocked(func() { n.pool.AddCandidates(n.chain.GetHeadState(), batch, received.Slot) })
+	if isFull {
+		n.verifyCandidates()
 	}
 	return nil
+}
+
+// takeUnverified returns the collected transfers for each slot, with their checks scheduled.
+func (n *Node) takeUnverified() map[uint64]*pool.Batch {
+	batches, head := map[uint64]*pool.Batch{}, n.chain.GetHeadState()
+	for slot, transfers := range n.forwarding.unverified {
+		batches[slot] = pool.NewBatch(n.Network, transfers)
+		n.pool.ScheduleChecks(batches[slot], head, head)
+	}
+	clear(n.forwarding.unverified)
+	return batches
+}
+
+// verifyCandidates verifies the collected transfers without the mutex.
+func (n *Node) verifyCandidates() {
+	var batches map[uint64]*pool.Batch
+	n.runLocked(func() { batches = n.takeUnverified() })
+	for slot, batch := range batches {
+		batch.Verify()
+		n.runLocked(func() { n.pool.AddCandidates(n.chain.GetHeadState(), batch, slot) })
+	}
+}
+
+// flushCandidates verifies the collected transfers under the mutex, before a proposal.
+func (n *Node) flushCandidates() {
+	for slot, batch := range n.takeUnverified() {
+		batch.Verify()
+		n.pool.AddCandidates(n.chain.GetHeadState(), batch, slot)
+	}
 }

@@ -243,7 +243,7 @@ func (n *Node) openPorts(key ed25519.PrivateKey, bootNodes []wire.PeerRecord) er
 		return err
 	}
 	n.Syncer = syncer.New(n, n.Host, n.store, n.verifier, n.Logger)
-	n.forwarding = forwarding{receivedCounts: map[senderSlot]int{}, lastAcceptedSlot: -types.MaxSlot}
+	n.forwarding = forwarding{unverified: map[uint64]types.Transfers{}, receivedCounts: map[senderSlot]int{}, lastAcceptedSlot: -types.MaxSlot}
 	n.runLocked(n.checkPin)
 	return nil
 }

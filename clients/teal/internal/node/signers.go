@@ -234,6 +234,7 @@ func (n *Node) buildBlock(groupID, slot uint64) *types.SignedBlock {
 	if voters := n.chain.GetCommittee(parent.Header.SetsRoot); voters != nil && voters.GetProposer(n.Network.GenesisRoot, slot).GroupID != groupID {
 		return nil
 	}
+	n.flushCandidates()
 	candidates := n.gossip.GetCandidates()
 	candidates.SelectTransfers = func(parentState *state.State) types.Transfers {
 		return n.pool.SelectTransfers(parentState, slot, n.Faults.IsCensored)

@@ -15,6 +15,8 @@ type Options struct {
 	ComputeRoot RootFunc
 	// IsTransferVerified reports that a transfer's signature is known to verify under key.
 	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
+	// IsCertificateVerified reports that a certificate is known to pass STF-CERT-4 to STF-CERT-6.
+	IsCertificateVerified func(*types.Certificate) bool
 	// InspectFailure receives the state at the point of failure, before it is reverted.
 	InspectFailure func(*State)
 }
@@ -163,7 +165,7 @@ func (t *transition) applyCertificate(certificate *types.Certificate) error {
 	if data.SetsRoot != voters.Root {
 		return types.Reject("STF-CERT-3", "wrong_certificate_sets", "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
 	}
-	if !t.options.SkipSignatures {
+	if isVerified := t.options.IsCertificateVerified; !t.options.SkipSignatures && (isVerified == nil || !isVerified(certificate)) {
 		if err := t.verifier.VerifyCertificate(voters, certificate); err != nil {
 			return err
 		}

@@ -6,7 +6,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +23,8 @@ import (
 
 // formatVersion covers the database, the block files and the snapshots (NODE-STORE-1).
 const formatVersion = 1
+
+const clientName = "teal"
 
 // In blocks, effects is NULL exactly for finalized blocks, and has_parent is 0 for a finalized block
 // whose parent the store lacks.
@@ -68,6 +73,9 @@ func Open(directory string) (*Store, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
 	}
+	if err := claimDirectory(directory); err != nil {
+		return nil, err
+	}
 	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, "lock"))}
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, fmt.Errorf("lock datadir=%s (NODE-STORE-1): %w", directory, cmp.Or(err, errors.New("another process holds the lock")))
@@ -76,6 +84,19 @@ func Open(directory string) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open datadir=%s: %w", directory, err), s.release())
 	}
 	return s, nil
+}
+
+// claimDirectory implements the client file of NODE-STORE-1.
+func claimDirectory(directory string) error {
+	path := filepath.Join(directory, "client")
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return durable.ReplaceFile(path, []byte(clientName+"\n"))
+	}
+	if owner := strings.TrimSpace(string(data)); err == nil && owner != clientName {
+		return fmt.Errorf("datadir=%s belongs to client=%q, expected %q (NODE-STORE-1)", directory, owner, clientName)
+	}
+	return err
 }
 
 func (s *Store) load() (err error) {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -214,6 +215,14 @@ func TestJumpBackfillAndRetention(t *testing.T) {
 func TestDirectoryIsLocked(t *testing.T) {
 	if _, err := store.Open(newFixture(t, testchain.New(t, 1, 1, 1)).directory); err == nil {
 		t.Fatal("a second Open succeeded, expected an error")
+	}
+}
+
+func TestAnotherClientsDirectoryIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	testchain.Check(t, os.WriteFile(filepath.Join(directory, "client"), []byte("heron\n"), 0o600))
+	if _, err := store.Open(directory); err == nil || !strings.Contains(err.Error(), "heron") {
+		t.Fatalf("error=%v, expected it to name heron", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 )
@@ -16,12 +17,18 @@ const (
 // hashBatchRecords keeps the scratch buffer of record hashing within the L1 cache.
 const hashBatchRecords = 64
 
+// scratchBuffer has room for a batch of containers with up to 8 fields.
+type scratchBuffer [hashBatchRecords * 8]Root
+
+var scratchPool = sync.Pool{New: func() any { return new(scratchBuffer) }}
+
 var littleEndian = binary.LittleEndian
 
 // hashRecords writes the roots of len(roots) containers of 2^depth leaves each. writeLeaves
 // receives the zeroed leaves of one container.
 func hashRecords(roots []Root, depth int, writeLeaves func(index int, leaves []Root)) {
-	scratch := make([]Root, min(len(roots), hashBatchRecords)<<depth)
+	scratch := scratchPool.Get().(*scratchBuffer)
+	defer scratchPool.Put(scratch)
 	for start := 0; start < len(roots); start += hashBatchRecords {
 		count := min(hashBatchRecords, len(roots)-start)
 		nodes := scratch[:count<<depth]
