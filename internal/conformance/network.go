@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/internal/testpeer"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -21,39 +22,46 @@ import (
 // Every test network has 4 members, 6 groups of equal stake and 2 subnets. Group g is member g mod 3's
 // and account a is member a mod 4's. The node is member 0's, so groups 0, 2, 3 and 5 are in its subnet.
 const (
-	slotDuration   = time.Second
-	slotsPerEpoch  = 8
-	initialBalance = 1_000_000
+	slotDuration         = time.Second
+	slotsPerEpoch        = 8
+	initialBalance       = 1_000_000
+	maxTransfersPerBlock = 64
+	// signingAccountCount is the number of accounts that have a key.
+	signingAccountCount = 16
 )
 
 // networkOptions describes a test network. Its zero value has 16 accounts and finalizes every block.
 type networkOptions struct {
 	// clockSlot is the current slot. The slots before it can be filled with blocks without waiting.
-	clockSlot            int64
-	accountCount         int
-	slotsPerCheckpoint   uint64
-	maxTransfersPerBlock uint64
+	clockSlot          int64
+	accountCount       int
+	slotsPerCheckpoint uint64
 }
 
 // createNetwork writes the network directory of a chain that has no block yet.
 func (h *harness) createNetwork(options networkOptions) {
 	layout := builder.NewSmallLayout()
-	layout.Balances = slices.Repeat([]uint64{initialBalance}, max(options.accountCount, 16))
+	layout.Balances = slices.Repeat([]uint64{initialBalance}, signingAccountCount)
 	layout.Config = types.Config{
 		GenesisTime: uint64(time.Now().Unix() - options.clockSlot), SlotDurationMs: uint64(slotDuration.Milliseconds()),
-		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: max(options.maxTransfersPerBlock, 64),
+		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: maxTransfersPerBlock,
 		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
 	}
-	h.Builder = builder.New(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)), layout)
+	keys := builder.NewKeyring(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)))
+	genesis := keys.NewGenesis(layout)
+	for index := signingAccountCount; index < options.accountCount; index++ {
+		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{Balance: uint64(index)})
+	}
+	h.Builder = builder.NewForGenesis(keys, genesis)
 	h.chain = testpeer.NewChain(h.Builder)
 	must(networkdir.Create(h.getNetworkDirectory(), h.Genesis, nil))(h)
 }
 
-// buildForeignChain returns the builder of a chain with the same configuration and other keys.
+// buildForeignChain returns the builder of a chain whose genesis differs only in one balance.
 func (h *harness) buildForeignChain() *builder.Builder {
-	layout := builder.NewSmallLayout()
-	layout.Config = h.Config
-	return builder.New(1, layout)
+	genesis := ssz.Clone(h.Genesis)
+	genesis.Accounts[0].Balance++
+	return builder.NewForGenesis(h.Keys, genesis)
 }
 
 func (h *harness) getNetworkDirectory() string { return filepath.Join(h.directory, "network") }
@@ -68,8 +76,13 @@ func (h *harness) startReadyNode(spareSlots int64, flags ...string) {
 }
 
 // joinNetwork starts a node whose boot node is a correct server.
-func (h *harness) joinNetwork(flags ...string) {
-	h.peer = h.startServer(h.newPeerOptions())
+func (h *harness) joinNetwork(flags ...string) { h.joinThrough(nil, flags...) }
+
+// joinThrough starts a node whose boot node's responses pass through intercept.
+func (h *harness) joinThrough(intercept testpeer.Interceptor, flags ...string) {
+	options := h.newPeerOptions()
+	options.Intercept = intercept
+	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
 	h.node.start(flags...)
 }
@@ -118,11 +131,15 @@ func (h *harness) extendWith(body types.BlockBody) transition.Snapshot {
 
 // extendBy adds count empty blocks in the slots after the head's, and announces only the last.
 func (h *harness) extendBy(count int) {
-	chain := h.chain
+	h.setChain(buildBlocks(h.chain, count, (*testpeer.Chain).ExtendCertified))
+}
+
+// buildBlocks returns chain followed by count empty blocks in consecutive slots.
+func buildBlocks(chain *testpeer.Chain, count int, extend func(*testpeer.Chain, uint64, types.BlockBody) *testpeer.Chain) *testpeer.Chain {
 	for range count {
-		chain = chain.ExtendCertified(chain.GetHead().Block.Header.Slot+1, types.BlockBody{})
+		chain = extend(chain, chain.GetHead().Block.Header.Slot+1, types.BlockBody{})
 	}
-	h.setChain(chain)
+	return chain
 }
 
 // finalizeHead finalizes the current head, and waits for the node.

@@ -20,6 +20,8 @@ type Result struct {
 	Rules          map[string]Tally `json:"rules"`
 	Failures       []string         `json:"failures"`
 	ElapsedSeconds float64          `json:"elapsed_seconds"`
+	// MemoryGrowthMiB is what hostile input added to the node's resident memory at its peak.
+	MemoryGrowthMiB float64 `json:"memory_growth_mib,omitempty"`
 	// LogDirectory has the node logs of a failed case.
 	LogDirectory string `json:"log_directory,omitempty"`
 }

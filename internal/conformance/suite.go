@@ -47,8 +47,10 @@ type testCase struct {
 	run   func(*harness)
 }
 
+// getCases lists the longest cases first, so that the workers finish together.
 func getCases() []testCase {
-	return slices.Concat(getSlowCases(), getVectorCases(), getProgramCases(), getAPICases(), getTransferCases())
+	return slices.Concat(getHostileCases(), getJoinCases(), getSyncCases(), getSessionCases(), getRequestCases(), getGossipCases(),
+		getDirectCases(), getAPICases(), getTransferCases(), getProgramCases(), getVectorCases())
 }
 
 // GetCaseNames returns the names of all cases, sorted.

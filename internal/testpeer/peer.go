@@ -43,9 +43,12 @@ type Options struct {
 	Hello *types.Hello
 	// Topics are the names of the gossip topics to subscribe to, such as "block".
 	Topics []string
-	// Intercept, if not nil, replaces each response. It may block until ctx ends, and is called concurrently.
-	Intercept func(ctx context.Context, request Frame, response []Frame) []Frame
+	// Intercept may be nil.
+	Intercept Interceptor
 }
+
+// Interceptor replaces the correct response to a request. It may block until ctx ends, and is called concurrently.
+type Interceptor func(ctx context.Context, request Frame, response []Frame) []Frame
 
 // Observations is what a peer has received so far.
 type Observations struct {

@@ -1,0 +1,175 @@
+package conformance
+
+import (
+	"math"
+	"net/http"
+	"syscall"
+
+	"puddlewick.example/puddlewick/internal/testpeer"
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func getSyncCases() []testCase {
+	return []testCase{
+		{"sync/pause", "SYNC-RETURN-1", checkPause},
+		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
+		{"sync/behind", "SYNC-ROUND-2 SYNC-FETCH-2", checkBehind},
+		{"sync/stall", "SYNC-FETCH-2 SYNC-ROUND-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
+		{"sync/deep_reorg", "FC-HEAD-1 NODE-STORE-4 HOLD-2", checkDeepReorg},
+		{"sync/conflicting_branch", "FC-FINAL-1 FC-FINAL-2 SYNC-FETCH-2", checkConflictingBranch},
+		{"sync/record", "SYNC-FETCH-1", checkRecordFetch},
+		{"sync/retention", "NODE-STORE-5", checkRetention},
+	}
+}
+
+func (h *harness) expectStaysSyncing(description string) {
+	for range 4 {
+		h.waitSlots(1)
+		expectEqual(h, description+": state", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+	}
+}
+
+// checkPause stops the process for six slots. The first head query afterwards must not get the old head.
+func checkPause(h *harness) {
+	h.createNetwork(networkOptions{})
+	firstSlot := newSlotLimit(0)
+	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
+	h.isPlaying = true
+	h.waitUntilSynced()
+	h.node.sendSignal(syscall.SIGSTOP)
+	firstSlot.Store(math.MaxUint64)
+	h.waitSlots(6)
+	h.node.sendSignal(syscall.SIGCONT)
+	h.expectHeadRefused(sdk.ErrSyncing)
+	firstSlot.Store(0)
+	h.expectJoined()
+}
+
+// checkStaleHead has no block for 20 slots. Only a node that has been synced before may resume such a network.
+func checkStaleHead(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 23})
+	h.extendBy(3)
+	h.joinNetwork()
+	h.waitForMetric("beacon_head_slot", 3)
+	h.expectStaysSyncing("a new node whose peers have an old head")
+	for _, flags := range [][]string{{"--assume-synced"}, nil} {
+		h.node.stop()
+		h.node.start(flags...)
+		h.waitUntilSynced()
+	}
+}
+
+// checkBehind differs from checkStaleHead only in the peer's evidence of a later head.
+func checkBehind(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 23})
+	h.extendBy(3)
+	firstSlot := newSlotLimit(0)
+	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
+	h.waitUntilSynced()
+	h.node.stop()
+	firstSlot.Store(math.MaxUint64)
+	h.setChain(buildBlocks(h.chain, 20, (*testpeer.Chain).Extend))
+	h.node.start()
+	h.expectStaysSyncing("a node that cannot fetch its peer's better head")
+	firstSlot.Store(0)
+	h.waitUntilSynced()
+}
+
+// checkJoinInStall joins 25 epochs after the last finalized block, restarts, and sees finality resume.
+func checkJoinInStall(h *harness) {
+	const stallSlots = 200
+	h.createNetwork(networkOptions{clockSlot: 20 + stallSlots})
+	h.extendBy(20)
+	h.setChain(buildBlocks(h.chain, stallSlots, (*testpeer.Chain).Extend))
+	h.joinNetwork("--assume-synced")
+	for range 2 {
+		h.expectJoined()
+		h.expectBlock(sdk.Finalized, h.chain.GetFinalized(), true)
+		h.expectBlock(sdk.AtSlot(19), h.chain.Blocks[19], false)
+		h.node.kill()
+		h.node.start()
+	}
+	for _, status := range h.peer.Observe().Statuses {
+		h.expect(status.FinalizedBoundary <= h.chain.GetFinalizedBoundary(), "the node announced finalized_boundary=%d, expected at most %d", status.FinalizedBoundary, h.chain.GetFinalizedBoundary())
+	}
+	h.finalizeHead()
+	h.expectCheckpoints(2)
+}
+
+// checkDeepReorg replaces 200 blocks, more than any replay or cache has to cover, and then goes back.
+func checkDeepReorg(h *harness) {
+	const depth = 200
+	h.startReadyNode(depth + 10)
+	buildBranch := func(sender uint64, length int) *testpeer.Chain {
+		chain := h.chain
+		for range length {
+			head := chain.GetHead()
+			chain = chain.Extend(head.Block.Header.Slot+1, types.BlockBody{Transfers: h.ChainTransfers(head.State, builder.NewTransfer(sender, 3, 1))})
+		}
+		return chain
+	}
+	first, second := buildBranch(1, depth), buildBranch(2, depth+1)
+	transfers := first.Blocks[4].Block.Body.Transfers
+	h.expectSubmission("before the reorg", transfers, "pending")
+	for _, step := range []struct {
+		chain  *testpeer.Chain
+		status string
+	}{{first, "included"}, {second, "pending"}, {buildBlocks(first, 2, (*testpeer.Chain).ExtendCertified), "settled"}} {
+		h.setChain(step.chain)
+		h.expectJoined()
+		h.expectStatuses("after a reorg", transfers, step.status)
+	}
+}
+
+// checkConflictingBranch offers a better-ranked branch that leaves the chain below the finalized block.
+func checkConflictingBranch(h *harness) {
+	h.startReadyNode(30)
+	branch := h.chain.Extend(4, types.BlockBody{})
+	h.extendBy(8)
+	h.waitUntilSynced()
+	for slot := uint64(5); slot < 25; slot++ { // Plain votes raise the rank and finalize nothing.
+		certificate := h.Certify(branch.GetHead(), nil, builder.GetGroupIDs(h.getState().Core.Sets))
+		branch = branch.Extend(slot, types.BlockBody{Certificates: []types.Certificate{certificate}})
+	}
+	peer := h.connect(h.startPeer(branch, h.newPeerOptions()))
+	for _, snapshot := range branch.Blocks[4:] {
+		h.publish(peer, "block", snapshot.Block)
+	}
+	h.waitSlots(3)
+	h.expectBlock(sdk.Head, h.chain.GetHead(), false)
+	h.expectBlock(sdk.Finalized, h.chain.GetFinalized(), true)
+	h.expectNotPenalized("a conflicting branch", peer)
+	h.finalizeHead()
+}
+
+// checkRecordFetch has a peer hold a finality proof that is in no block.
+func checkRecordFetch(h *harness) {
+	h.startReadyNode(0)
+	chain := *h.chain
+	chain.Record = new(h.BuildRecord(chain.GetHead(), []uint64{0, 1, 2, 3}))
+	h.setChain(&chain)
+	h.waitUntilSynced()
+	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), chain.Record)
+}
+
+func checkRetention(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 62})
+	h.joinNetwork("--assume-synced", "--retain-epochs", "2")
+	h.waitUntilSynced()
+	transfers := h.buildTransfers(1, 1)
+	h.extendWith(types.BlockBody{Transfers: transfers})
+	h.extendBy(61)
+	h.isPlaying = true
+	h.waitUntilSynced()
+	h.waitUntil("the node deletes old blocks", func() bool { return h.node.get("/puddlewick/v1/blocks/1").status == http.StatusGone })
+	for range 2 {
+		h.expectJoined()
+		h.expectHistoryUnavailable(transfers)
+		retained := h.chain.GetCheckpoint(h.chain.GetFinalizedEpoch() - 1)
+		h.expectBlock(sdk.AtSlot(retained.Block.Header.Slot), retained, true)
+		h.node.stop()
+		h.node.start("--retain-epochs", "2")
+	}
+}
