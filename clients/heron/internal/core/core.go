@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
@@ -24,6 +25,8 @@ type Environment interface {
 	syncer.Network
 	// Publish gossips a message that has passed validation.
 	Publish(topic string, data []byte)
+	// VerifyVotes is the votes.VerifyFunc for the votes and aggregates of peers and signers.
+	VerifyVotes(checks []bls.Check) []bool
 	// ArePeersConfigured implements the definition in SYNC-ROUND-2.
 	ArePeersConfigured() bool
 	// OnChainChange is chain.Hooks.OnChange.
@@ -104,8 +107,8 @@ func (c *Core) BuildStatus() *wire.Status {
 
 // ValidateGossip validates a peer's message. If it accepts a block, the caller forwards it and
 // then calls ImportAccepted.
-func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte, verify votes.VerifyFunc) (gossip.Message, error) {
-	message, err := c.Gossip.Validate(topic, data, verify)
+func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (gossip.Message, error) {
+	message, err := c.Gossip.Validate(topic, data, c.environment.VerifyVotes)
 	switch code := rule.GetCode(err); {
 	case err == nil:
 		c.finishAccepted(topic, &message, nil)
@@ -119,7 +122,7 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte, verif
 
 // AddFetchedRoute validates an answer to a routes request (FORWARD-1).
 func (c *Core) AddFetchedRoute(data []byte) error {
-	_, err := c.ValidateGossip(types.EdKey{}, gossip.TopicRoute, data, nil)
+	_, err := c.ValidateGossip(types.EdKey{}, gossip.TopicRoute, data)
 	if errors.Is(err, rule.ErrReject) {
 		return err
 	}
@@ -145,7 +148,7 @@ func (c *Core) finishAccepted(topic string, message *gossip.Message, origin *Sig
 
 // Submit validates a message of this node or of one of its signers as gossip, and publishes it.
 func (c *Core) Submit(topic string, data []byte, origin *Signer) error {
-	message, err := c.Gossip.Validate(topic, data, c.Chain.Rules.BLS.VerifyChecks)
+	message, err := c.Gossip.Validate(topic, data, c.environment.VerifyVotes)
 	if message.Vote != nil {
 		c.Gossip.Votes.NoteSubmittedVote(message.Vote)
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
@@ -50,6 +51,10 @@ func (*testNode) RunParallel(workers []func()) {
 	for _, worker := range workers {
 		worker()
 	}
+}
+
+func (n *testNode) VerifyVotes(checks []bls.Check) []bool {
+	return n.Chain.Rules.BLS.VerifyChecks(checks)
 }
 
 func (n *testNode) Ban(peer types.EdKey, _ error) {
@@ -192,8 +197,7 @@ func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 2, true)
 	n := newTestNode(t, network, chain.Options{}, nil)
-	verify := n.Chain.Rules.BLS.VerifyChecks
-	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding(), verify); rule.GetCode(err) != "unknown_parent" {
+	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != "unknown_parent" {
 		t.Fatalf("error=%v, expected unknown_parent", err)
 	}
 	n.ImportAccepted(blocks[0].Block)
@@ -202,7 +206,7 @@ func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 	// For slot 2, group 0 has turn 0 in subnet 0, and group 3 has turn 1 in subnet 1.
 	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 0), nil))
 	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 3), nil))
-	_, err := n.ValidateGossip(types.EdKey{}, "vote_0", ssz.Marshal(network.MakeVote(blocks[1], 2)), verify)
+	_, err := n.ValidateGossip(types.EdKey{}, "vote_0", ssz.Marshal(network.MakeVote(blocks[1], 2)))
 	fixture.Check(t, err)
 	due, wait := n.Gossip.Votes.TakeDueAggregates()
 	if len(due) != 1 || due[0].Subnet != 0 || wait != n.Config.Slots(1)/12 || n.Chain.GetView().Finalized.Root != blocks[0].Root {

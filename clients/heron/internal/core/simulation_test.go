@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -179,6 +180,10 @@ func (*simulatedNode) OnStateChange()                                  {}
 func (*simulatedNode) OnMessage(string, *gossip.Message)               {}
 func (*simulatedNode) RunParallel(workers []func())                    { new(testNode).RunParallel(workers) }
 
+func (n *simulatedNode) VerifyVotes(checks []bls.Check) []bool {
+	return n.Chain.Rules.BLS.VerifyChecks(checks)
+}
+
 func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) (err error) {
 	c := n.running
 	var frames []simulation.Frame
@@ -236,7 +241,7 @@ func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
 }
 
 func (n *simulatedNode) HandleGossip(peer int, topic string, data []byte, report func(simulation.Verdict)) {
-	switch message, err := n.ValidateGossip(n.Peers[peer].PublicKey, topic, data, n.Chain.Rules.BLS.VerifyChecks); {
+	switch message, err := n.ValidateGossip(n.Peers[peer].PublicKey, topic, data); {
 	case errors.Is(err, rule.ErrReject):
 		report(simulation.Reject)
 	case err != nil:

@@ -21,8 +21,10 @@ import (
 const (
 	// shortScalarBits is the size of z_i: a batch with a bad signature passes with probability 2^-128.
 	shortScalarBits = 128
-	// maxShardSize bounds the working memory of one core to about 2.5 MiB.
-	maxShardSize = 4096
+	// A signature needs about 450 bytes of working memory. VerifyAll, which serves one block at a
+	// time, uses large shards, in which more keys merge. FindInvalid has many concurrent callers.
+	maxBlockShardSize = 32768
+	maxShardSize      = 4096
 	// minShardSize keeps the CPU time that splitting adds small.
 	minShardSize = 2048
 )
@@ -76,7 +78,7 @@ func hasSmallOrder(point *edwards25519.Point) bool {
 // index and is called concurrently.
 func (v *Verifier) VerifyAll(count int, getItem func(index int, item *Item)) bool {
 	var hasFailed atomic.Bool
-	v.runShards(count, func(s *shard, start, end int) {
+	v.runShards(count, maxBlockShardSize, func(s *shard, start, end int) {
 		if hasFailed.Load() {
 			return
 		}
@@ -92,7 +94,7 @@ func (v *Verifier) VerifyAll(count int, getItem func(index int, item *Item)) boo
 func (v *Verifier) FindInvalid(count int, getItem func(index int, item *Item)) []int {
 	var mutex sync.Mutex
 	var invalid []int
-	v.runShards(count, func(s *shard, start, end int) {
+	v.runShards(count, maxShardSize, func(s *shard, start, end int) {
 		found := s.prepare(&v.keys, start, end, getItem)
 		found = s.bisect(found, s.signatures, s.sumRange(s.signatures))
 		mutex.Lock()
@@ -103,12 +105,12 @@ func (v *Verifier) FindInvalid(count int, getItem func(index int, item *Item)) [
 	return invalid
 }
 
-func (v *Verifier) runShards(count int, process func(s *shard, start, end int)) {
+func (v *Verifier) runShards(count, maxSize int, process func(s *shard, start, end int)) {
 	if count == 0 {
 		return
 	}
 	workerCount := max(1, min(runtime.GOMAXPROCS(0), count/minShardSize))
-	shardCount := max(workerCount, (count+maxShardSize-1)/maxShardSize)
+	shardCount := max(workerCount, (count+maxSize-1)/maxSize)
 	var nextShard atomic.Int64
 	work := func() {
 		s := v.shards.Get().(*shard)
@@ -225,7 +227,7 @@ func (s *shard) decompressKeys(cache *keyCache) {
 
 // sumRange evaluates the batch equation, without the cofactor, for a range of s.signatures.
 func (s *shard) sumRange(signatures []preparedSignature) *edwards25519.Point {
-	s.terms = slices.Grow(s.terms[:0], 2*len(signatures)+1)
+	s.terms = slices.Grow(s.terms[:0], len(signatures)+min(len(signatures), len(s.keys))+1)
 	var baseScalar edwards25519.Scalar
 	for i := range signatures {
 		signature := &signatures[i]

@@ -72,9 +72,6 @@ func CheckGenesisRoot(origin string, root types.Root, network *config.Network) e
 // openChain opens the store, and initializes it if it is empty.
 func openChain(options Options, network *config.Network, logger *slog.Logger) (*chain.Chain, error) {
 	flags := options.Flags
-	if err := os.MkdirAll(flags.DataDirectory, 0o700); err != nil {
-		return nil, err
-	}
 	database, err := store.Open(store.Options{FS: vfs.Default, Directory: flags.DataDirectory, Fatal: options.Fatal})
 	if err != nil {
 		return nil, err

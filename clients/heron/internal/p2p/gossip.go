@@ -19,6 +19,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -155,6 +156,9 @@ func (g *gossipRouter) updateSubscriptions() time.Duration {
 // GetSubscriptionCount returns the number of subscribed topics.
 func (n *Network) GetSubscriptionCount() int { return int(n.gossip.subscriptionCount.Load()) }
 
+// VerifyVotes implements core.Environment.
+func (n *Network) VerifyVotes(checks []bls.Check) []bool { return n.gossip.batcher.verify(checks) }
+
 // Publish implements core.Environment.
 func (n *Network) Publish(topic string, data []byte) {
 	n.Metrics.CountGossip(topic, metrics.ResultAccept)
@@ -182,7 +186,7 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	var message gossip.Message
 	var err error
 	g.retryAfterImports(func() (isFinal bool) {
-		message, err = g.Core.ValidateGossip(key, topic, received.Data, g.batcher.verify)
+		message, err = g.Core.ValidateGossip(key, topic, received.Data)
 		code := rule.GetCode(err)
 		return code != "unknown_sets" && (code != "unknown_parent" || !g.Core.IsAwaitingImport(message.Block.Header.ParentRoot))
 	})

@@ -51,11 +51,12 @@ type candidateSet struct {
 	capacity int
 	// receivedCounts counts the new transfers that each node has sent for a slot.
 	receivedCounts map[quotaKey]uint64
+	quota          uint64
 }
 
 func (s *candidateSet) initialize(config *types.Config) {
 	s.lists, s.receivedCounts = map[uint64]*candidateList{}, map[quotaKey]uint64{}
-	s.capacity = max(4*int(config.MaxTransfersPerBlock), 65536)
+	s.quota, s.capacity = config.MaxTransfersPerBlock, max(4*int(config.MaxTransfersPerBlock), 65536)
 }
 
 func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
@@ -70,13 +71,28 @@ func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candida
 	return nil
 }
 
+// admit reports whether a forwarded transfer is new and within its node's quota. It raises the slot of a duplicate.
+func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, origin quotaKey) bool {
+	if transfer.Nonce < account.Nonce {
+		return false
+	}
+	if duplicate := s.find(transfer, &account.PublicKey); duplicate != nil {
+		duplicate.slot = max(duplicate.slot, origin.slot)
+		return false
+	}
+	s.receivedCounts[origin]++
+	return s.receivedCounts[origin] <= s.quota
+}
+
 func (s *candidateSet) add(added candidate, account *types.Account) {
 	list := s.lists[added.Transfer.Sender]
 	if list == nil {
 		list = &candidateList{member: account.Member, key: account.PublicKey}
 		s.lists[added.Transfer.Sender] = list
 	}
-	if competitors := list.listAt(added.Transfer.Nonce); len(competitors) < maxCompetitors && s.find(&added.Transfer, &list.key) == nil {
+	if duplicate := s.find(&added.Transfer, &list.key); duplicate != nil {
+		duplicate.slot = max(duplicate.slot, added.slot)
+	} else if competitors := list.listAt(added.Transfer.Nonce); len(competitors) < maxCompetitors {
 		list.items = slices.Insert(list.items, list.search(added.Transfer.Nonce)+len(competitors), added)
 		s.count++
 	}
@@ -102,7 +118,7 @@ func (s *candidateSet) dropIncluded(head *state.State) {
 }
 
 func (s *candidateSet) dropExpired(clockSlot int64) {
-	maps.DeleteFunc(s.receivedCounts, func(key quotaKey, _ uint64) bool { return int64(key.slot) < clockSlot })
+	maps.DeleteFunc(s.receivedCounts, func(key quotaKey, _ uint64) bool { return int64(key.slot)+1 < clockSlot })
 	for sender, list := range s.lists {
 		s.setItems(sender, slices.DeleteFunc(list.items, func(item candidate) bool { return clockSlot > int64(item.slot)+1 }))
 	}

@@ -46,37 +46,51 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, slot uint64) []types.Si
 	return sent
 }
 
-// ReceiveBatch implements FORWARD-4 for a batch from the node with nodeKey.
+// minVerifiedBatch forwarded transfers are verified together. Nodes forward a few at a time, and
+// one signature alone costs five times as much. A proposal verifies the rest, in about 3 ms.
+const minVerifiedBatch = 256
+
+// forwardedBatch is a batch that waits for verification.
+type forwardedBatch struct {
+	quotaKey
+	transfers []types.SignedTransfer
+}
+
+// ReceiveBatch implements FORWARD-4 for a batch from the node with nodeKey. It keeps batch.Transfers.
 func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
-	if firstSlot := uint64(max(p.chain.GetClockSlot(), 0)); batch.Slot < firstSlot || batch.Slot > firstSlot+2 {
+	if firstSlot := uint64(max(p.chain.GetClockSlot(), 0)); batch.Slot < firstSlot || batch.Slot > firstSlot+2 || len(batch.Transfers) == 0 {
 		return
 	}
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
+	p.received = append(p.received, forwardedBatch{quotaKey{nodeKey, batch.Slot}, batch.Transfers})
+	if p.receivedCount += len(batch.Transfers); p.receivedCount >= minVerifiedBatch {
+		p.verifyReceived()
+	}
+}
+
+// verifyReceived turns the waiting batches into candidates. The caller holds p.receiving.
+func (p *Pool) verifyReceived() {
 	var verifiedState *state.State
-	var fresh []types.SignedTransfer
 	var unverified []int
+	fresh, slots := make([]types.SignedTransfer, 0, p.receivedCount), make([]uint64, 0, p.receivedCount)
 	p.access(func(view *chain.View) {
 		verifiedState = view.HeadState
-		quota := quotaKey{nodeKey, batch.Slot}
-		receivedCount := p.candidates.receivedCounts[quota]
-		for index := range batch.Transfers {
-			transfer := &batch.Transfers[index]
-			account := verifiedState.GetAccount(transfer.Transfer.Sender)
-			if account == nil || transfer.Transfer.Nonce < account.Nonce {
-				continue
-			}
-			if duplicate := p.candidates.find(&transfer.Transfer, &account.PublicKey); duplicate != nil {
-				duplicate.slot = max(duplicate.slot, batch.Slot)
-			} else if receivedCount < p.chain.Rules.Config.MaxTransfersPerBlock {
-				if receivedCount++; !p.isVerified(transfer, &account.PublicKey) {
+		for _, batch := range p.received {
+			for index := range batch.transfers {
+				transfer := &batch.transfers[index]
+				account := verifiedState.GetAccount(transfer.Transfer.Sender)
+				if account == nil || !p.candidates.admit(&transfer.Transfer, account, batch.quotaKey) {
+					continue
+				}
+				if !p.isVerified(transfer, &account.PublicKey) {
 					unverified = append(unverified, len(fresh))
 				}
-				fresh = append(fresh, *transfer)
+				fresh, slots = append(fresh, *transfer), append(slots, batch.slot)
 			}
 		}
-		p.candidates.receivedCounts[quota] = receivedCount
 	})
+	p.received, p.receivedCount = nil, 0
 	hashes := types.HashTransfers(fresh)
 	invalid := p.chain.Rules.FindInvalidTransfers(verifiedState, fresh, hashes, unverified)
 	p.access(func(view *chain.View) {
@@ -87,7 +101,7 @@ func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
 			}
 			sender := fresh[index].Transfer.Sender
 			if account := view.HeadState.GetAccount(sender); account != nil && account.PublicKey == verifiedState.GetAccount(sender).PublicKey {
-				p.candidates.add(candidate{entry{fresh[index], hashes[index]}, batch.Slot}, account)
+				p.candidates.add(candidate{entry{fresh[index], hashes[index]}, slots[index]}, account)
 			}
 		}
 		p.candidates.dropExcess(len(view.HeadState.Core.Members))
@@ -116,7 +130,11 @@ func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next positio
 // accounts of the members for which isExcluded, if set, is true.
 func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func(member uint64) bool, proposal *transition.Proposal) {
 	limit := int(p.chain.Rules.Config.MaxTransfersPerBlock)
+	p.receiving.Lock()
+	p.verifyReceived()
+	p.receiving.Unlock()
 	p.access(func(*chain.View) {
+		p.candidates.dropExpired(p.chain.GetClockSlot())
 		var runs []run
 		var available []*entry
 		firstIndices := map[uint64]int{}

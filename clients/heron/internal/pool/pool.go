@@ -43,7 +43,9 @@ type Pool struct {
 
 	// receiving lets one forwarded batch be verified at a time, which bounds the memory when all
 	// nodes send at once, and verifies a transfer that two of them send only once.
-	receiving sync.Mutex
+	receiving     sync.Mutex
+	received      []forwardedBatch
+	receivedCount int
 
 	mutex sync.Mutex
 	// view is the chain that the queues and candidates continue; nil before the first use.

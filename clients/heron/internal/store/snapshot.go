@@ -173,21 +173,12 @@ func (s *Store) LoadState(entry *Entry, similar *state.State) (*state.State, err
 // SaveChunk keeps a verified chunk of a download (SYNC-JUMP-3). It is verified again when it is
 // read, so it needs no fsync.
 func (s *Store) SaveChunk(root types.Root, data []byte) {
-	s.writeFile(s.getPath(chunkDirectory, root.String()), false, func(writer io.Writer) error {
-		_, err := writer.Write(data)
-		return err
-	})
+	s.writeBytes(s.getPath(chunkDirectory, root.String()), false, data)
 }
 
 // ReadSavedChunk returns the unverified bytes that SaveChunk wrote, or nil.
 func (s *Store) ReadSavedChunk(root types.Root) []byte {
-	file, err := s.FS.Open(s.getPath(chunkDirectory, root.String()))
-	if err != nil {
-		return nil
-	}
-	defer file.Close()
-	data, _ := io.ReadAll(io.LimitReader(file, state.MaxChunkBytes)) // The caller's check rejects a partial read.
-	return data
+	return s.readFile(s.getPath(chunkDirectory, root.String()), state.MaxChunkBytes)
 }
 
 // DeleteSavedChunks removes what SaveChunk wrote.
@@ -204,9 +195,6 @@ func (s *Store) WriteDivergence(block *types.Block, preState, postState *state.S
 	for name, saved := range map[string]*state.State{"pre_state.ssz": preState, "post_state.ssz": postState} {
 		s.writeFile(s.FS.PathJoin(directory, name), true, func(writer io.Writer) error { return state.WriteEncoding(writer, saved.GetChunks()) })
 	}
-	s.writeFile(s.FS.PathJoin(directory, "block.ssz"), true, func(writer io.Writer) error {
-		_, err := writer.Write(slices.Clone(block.GetEncoding())) // vfs.File may modify its argument.
-		return err
-	})
+	s.writeBytes(s.FS.PathJoin(directory, "block.ssz"), true, slices.Clone(block.GetEncoding()))
 	return directory
 }

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -87,6 +88,9 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // Open locks and opens the store, and creates it if it is missing (NODE-STORE-1).
 func Open(options Options) (*Store, error) {
 	s := &Store{Options: options}
+	if err := s.claimDirectory(); err != nil {
+		return nil, err
+	}
 	for _, name := range []string{segmentDirectory, snapshotDirectory, chunkDirectory} {
 		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
 			return nil, err
@@ -117,6 +121,22 @@ func Open(options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected %d", s.Directory, *version, formatVersion), s.db.Close())
 	}
 	return s, nil
+}
+
+// claimDirectory writes or checks the file that names the directory's client (NODE-STORE-1). An
+// empty file is the remainder of a crash during the first start.
+func (s *Store) claimDirectory() error {
+	const clientName = "heron"
+	if owner := strings.TrimSpace(string(s.readFile(s.getPath("client"), 256))); owner == clientName {
+		return nil
+	} else if strings.Trim(owner, "\x00") != "" {
+		return fmt.Errorf("NODE-STORE-1: the store in %s belongs to client=%q, expected %q", s.Directory, owner, clientName)
+	}
+	if err := s.FS.MkdirAll(s.Directory, 0o700); err != nil {
+		return err
+	}
+	s.writeBytes(s.getPath("client"), true, []byte(clientName+"\n"))
+	return nil
 }
 
 // Close releases the store. Nothing may use it concurrently or afterwards.
@@ -220,6 +240,25 @@ func (s *Store) writeFile(path string, isDurable bool, write func(io.Writer) err
 		err = file.Sync()
 	}
 	s.check("write "+path, errors.Join(err, file.Close()))
+}
+
+// writeBytes may modify data, as vfs.File does.
+func (s *Store) writeBytes(path string, isDurable bool, data []byte) {
+	s.writeFile(path, isDurable, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// readFile returns what it can read of a file, up to maxBytes. The caller checks the content.
+func (s *Store) readFile(path string, maxBytes int64) []byte {
+	file, err := s.FS.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	data, _ := io.ReadAll(io.LimitReader(file, maxBytes))
+	return data
 }
 
 func (s *Store) listDirectory(name string) []string {
