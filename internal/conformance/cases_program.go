@@ -105,6 +105,9 @@ func checkStore(h *harness) {
 
 	foreign := must(networkdir.Create(filepath.Join(h.directory, "foreign"), h.buildForeignChain().Genesis, nil))(h)
 	h.node.expectFatalError("another network's store", []string{"--network-dir", foreign.Path}, "genesis")
+	client, _, _ := strings.Cut(string(h.peer.Observe().Hellos[0].Client), "/")
+	h.replaceInFile(filepath.Join(h.node.getDataDirectory(), "client"), client+"\n", "another-client\n")
+	h.node.expectFatalError("another client's store", nil, regexp.QuoteMeta(client), "another-client")
 }
 
 func checkMetrics(h *harness) {

@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/testpeer"
 	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -17,6 +18,7 @@ func getSyncCases() []testCase {
 		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
 		{"sync/behind", "SYNC-ROUND-2 SYNC-FETCH-2", checkBehind},
 		{"sync/stall", "SYNC-FETCH-2 SYNC-ROUND-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
+		{"sync/stall_disk", "NODE-STORE-4", checkDiskGrowth},
 		{"sync/deep_reorg", "FC-HEAD-1 NODE-STORE-4 HOLD-2", checkDeepReorg},
 		{"sync/conflicting_branch", "FC-FINAL-1 FC-FINAL-2 SYNC-FETCH-2", checkConflictingBranch},
 		{"sync/record", "SYNC-FETCH-1", checkRecordFetch},
@@ -96,6 +98,30 @@ func checkJoinInStall(h *harness) {
 	}
 	h.finalizeHead()
 	h.expectCheckpoints(2)
+}
+
+// checkDiskGrowth adds 40 unfinalized epochs, and expects less than half a state on disk for each.
+func checkDiskGrowth(h *harness) {
+	const epochCount = 40
+	h.createNetwork(networkOptions{clockSlot: epochCount * slotsPerEpoch, accountCount: 2 * types.ChunkElements})
+	h.joinNetwork("--assume-synced")
+	measureAfterRestart := func() (size int64) { // A restart lets the store truncate its log.
+		for range 2 {
+			h.waitUntilSynced()
+			h.node.stop()
+			size = h.node.measureDataBytes()
+			h.node.start()
+		}
+		return size
+	}
+	before := measureAfterRestart()
+	chain := h.chain
+	for epoch := range uint64(epochCount) {
+		chain = chain.Extend((epoch+1)*slotsPerEpoch, types.BlockBody{Transfers: h.ChainTransfers(chain.GetHead().State, builder.NewTransfer(1, 2, 1))})
+	}
+	h.setChain(chain)
+	growth, limit := measureAfterRestart()-before, int64(epochCount*len(ssz.MarshalUnchecked(h.getState()))/2)
+	h.expect(growth < limit, "the store grew by %d bytes in %d unfinalized epochs, expected below %d", growth, epochCount, limit)
 }
 
 // checkDeepReorg replaces 200 blocks, more than any replay or cache has to cover, and then goes back.

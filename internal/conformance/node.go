@@ -155,6 +155,17 @@ func (n *node) expectFatalError(description string, flags []string, patterns ...
 	}
 }
 
+// measureDataBytes returns the size of the files in a stopped node's data directory.
+func (n *node) measureDataBytes() (size int64) {
+	n.h.requireNoError(filepath.Walk(n.getDataDirectory(), func(_ string, info os.FileInfo, err error) error {
+		if err == nil {
+			size += info.Size()
+		}
+		return err
+	}), "measure the data directory")
+	return size
+}
+
 // readLog returns nothing before the first start.
 func (n *node) readLog() []byte {
 	log, _ := os.ReadFile(n.logPath)
