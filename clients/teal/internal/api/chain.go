@@ -50,10 +50,10 @@ func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
 
 func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 	switch {
-	case id == "genesis":
+	case id == "genesis" || id == "finalized" && !c.snapshot.IsPinned:
 		return c.node.Network.GenesisRoot, nil
 	case id == "finalized":
-		return c.snapshot.GetFinalized().Root, c.requirePin()
+		return c.snapshot.GetFinalized().Root, nil
 	case id == "head":
 		return c.snapshot.GetHead().Root, c.requireReady()
 	case id == "justified" && isState:
@@ -124,7 +124,7 @@ func (c *call) getStateRoot() error {
 
 func (c *call) getFinalityCheckpoints() error {
 	block, err := c.resolveID(true)
-	if err != nil {
+	if err := cmp.Or(err, c.requirePin()); err != nil {
 		return err
 	}
 	entry := map[string]*chain.Entry{"head": c.snapshot.GetHead(), "finalized": c.snapshot.GetFinalized()}[c.request.PathValue("id")]
@@ -141,14 +141,15 @@ func (c *call) getFinalityCheckpoints() error {
 }
 
 func (c *call) getCheckpoint() (err error) {
-	epoch := c.snapshot.FinalizedEpoch
+	_, boundary := c.snapshot.GetReportedFinality()
+	epoch := c.node.Network.GetEpoch(boundary)
 	if c.request.PathValue("epoch") != "finalized" {
 		if epoch, err = c.parsePathUint("epoch"); err != nil {
 			return err
 		}
 	}
-	if err := c.requirePin(); err != nil && epoch > 0 {
-		return err
+	if finalizedEpoch := c.node.Network.GetEpoch(boundary); epoch > finalizedEpoch {
+		return failNotFound("epoch=%d, expected at most the finalized epoch %d", epoch, finalizedEpoch)
 	}
 	header, err := c.snapshot.GetCheckpoint(epoch)
 	if err != nil {
@@ -318,24 +319,27 @@ func (c *call) getFinalityProof() error {
 			return err
 		}
 	}
-	if err := c.requirePin(); err != nil || record == nil {
-		return cmp.Or(err, chain.ErrNotFound)
+	if record == nil || !c.snapshot.IsPinned {
+		return chain.ErrNotFound
 	}
 	return c.writeSSZ(ssz.Encode(record), true)
 }
 
 func (c *call) getHandoffs() error {
 	first, err := c.parseQueryUint("first_set_number", 0, 0, math.MaxUint64)
-	if err := cmp.Or(err, c.requirePin()); err != nil {
+	if err != nil {
 		return err
 	}
-	handoffs := c.snapshot.Handoffs
+	var handoffs []types.FinalizedRecord
+	if c.snapshot.IsPinned {
+		handoffs = c.snapshot.Handoffs
+	}
 	return c.writeSSZ(ssz.Encode(&types.Handoffs{Records: handoffs[min(first, uint64(len(handoffs))):]}), true)
 }
 
 func (c *call) getAnchor() error {
 	anchor, err := c.snapshot.GetAnchor()
-	if err := cmp.Or(c.requirePin(), err); err != nil {
+	if err != nil {
 		return err
 	}
 	return c.writeSSZ(ssz.Encode(anchor), true)

@@ -57,6 +57,8 @@ func (r Reader) GetCheckpoint(epoch uint64) (*types.BlockHeader, error) {
 	switch {
 	case epoch > r.FinalizedEpoch:
 		return nil, chain.ErrNotFound
+	case epoch == 0:
+		return &r.Store.GetIdentity().Header, nil
 	case epoch == r.FinalizedEpoch:
 		return &r.Checkpoint, nil
 	}

@@ -63,6 +63,14 @@ func (s *Snapshot) GetReportedFinality() (slot, boundary uint64) {
 	return s.GetFinalized().Header.Slot, s.FinalizedBoundary
 }
 
+// GetAnchor implements REQ-ANCHOR-1 under SYNC-PIN-1.
+func (s *Snapshot) GetAnchor() (*types.CheckpointAnchor, error) {
+	if !s.IsPinned {
+		return nil, chain.ErrNotFound
+	}
+	return s.Reader.GetAnchor()
+}
+
 // Node is a running node. Its exported methods are safe for concurrent use.
 type Node struct {
 	Parameters

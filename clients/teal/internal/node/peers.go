@@ -185,9 +185,6 @@ func (r responder) serveRecord() error {
 }
 
 func (r responder) serveAnchor() error {
-	if !r.IsPinned {
-		return chain.ErrNotFound
-	}
 	anchor, err := r.GetAnchor()
 	if err != nil {
 		return err

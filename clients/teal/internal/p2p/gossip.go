@@ -59,6 +59,13 @@ func (h *Host) startGossip() (err error) {
 		}
 		return unauthenticatedScore
 	}
+	// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
+	dropUnauthenticatedData := func(id libp2ppeer.ID, rpc *pubsub.RPC) error {
+		if !h.isAuthenticated(id) {
+			rpc.Publish, rpc.Control = nil, nil
+		}
+		return nil
+	}
 	names := gossip.GetGlobalTopics()
 	for subnet := range h.Network.VoteSubnetCount {
 		names = append(names, gossip.GetVoteTopic(subnet))
@@ -72,7 +79,7 @@ func (h *Host) startGossip() (err error) {
 		pubsub.WithMaxMessageSize(h.Network.GetMaxBlockBytes()+1024), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
 		pubsub.WithFloodPublish(false), pubsub.WithPeerOutboundQueueSize(gossipQueueMessages), pubsub.WithValidateQueueSize(gossipQueueMessages),
 		pubsub.WithValidateWorkers(1), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
-		pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
+		pubsub.WithAppSpecificRpcInspector(dropUnauthenticatedData), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
 		pubsub.WithPeerScore(
 			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1, DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
 			&pubsub.PeerScoreThresholds{SkipAtomicValidation: true, GossipThreshold: -1, PublishThreshold: -2, GraylistThreshold: -3}),
