@@ -234,6 +234,7 @@ paths:
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "404": {$ref: '#/components/responses/NotFound'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/blocks/{block_id}:
     get:
@@ -325,6 +326,7 @@ paths:
         "404": {$ref: '#/components/responses/NotFound'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/handoffs:
     get:
@@ -337,6 +339,7 @@ paths:
         "200": {$ref: '#/components/responses/SSZ'}
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/anchor:
     get:
@@ -347,6 +350,7 @@ paths:
         "200": {$ref: '#/components/responses/SSZ'}
         "404": {$ref: '#/components/responses/NotFound'}
         "406": {$ref: '#/components/responses/NotAcceptable'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/accounts/{index}:
     get:
@@ -410,6 +414,7 @@ paths:
         "413": {$ref: '#/components/responses/BatchTooLarge'}
         "415": {$ref: '#/components/responses/UnsupportedMediaType'}
         "429": {$ref: '#/components/responses/RateLimited'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/transfers/{id}:
     get:
@@ -447,6 +452,7 @@ paths:
         "400": {$ref: '#/components/responses/MalformedRequest'}
         "404": {$ref: '#/components/responses/NotFound'}
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/operations:
     post:
@@ -560,7 +566,7 @@ components:
               - {$ref: '#/components/schemas/Error'}
               - properties: {code: {enum: [429]}, error: {enum: [rate_limited]}}
     NotReady:
-      description: The request is not about finalized data, and the node is not ready (API-READY-1)
+      description: The node is not ready (API-READY-1), or has not established its pinned checkpoint (SYNC-PIN-1)
       headers:
         Retry-After: {$ref: '#/components/headers/RetryAfter'}
       content:

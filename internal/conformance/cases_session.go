@@ -126,6 +126,8 @@ func checkUnauthenticatedPeers(h *harness) {
 	forged.Hello.Credential.Signature[0] ^= 1
 	strangers := map[string]*testpeer.Peer{
 		"no Hello": h.startPeer(next, testpeer.Options{Key: h.newKey(), Topics: globalTopics}), "a forged credential": h.startPeer(next, forged),
+		// Gossipsub keeps no score for a peer to which it has no stream, so a low score alone does not stop this one.
+		"no Hello and no inbound gossip stream": h.startPeer(next, testpeer.Options{Key: h.newKey(), IsGossipSendOnly: true}),
 	}
 	responses := make(chan []testpeer.Frame, len(strangers))
 	for _, stranger := range strangers {

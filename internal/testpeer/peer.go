@@ -43,6 +43,8 @@ type Options struct {
 	Hello *types.Hello
 	// Topics are the names of the gossip topics to subscribe to, such as "block".
 	Topics []string
+	// IsGossipSendOnly makes the peer refuse the node's gossipsub stream. It still opens its own.
+	IsGossipSendOnly bool
 	// Intercept may be nil.
 	Intercept Interceptor
 }
@@ -129,7 +131,9 @@ func Start(ctx context.Context, chain *Chain, options Options) (*Peer, error) {
 	p.Address = networkdir.NodeAddress{PublicKey: ed25519.GetPublicKey(options.Key), Address: address.String()}
 	p.host.SetStreamHandler(sessionProtocol, p.readSession)
 	p.host.SetStreamHandler(requestProtocol, p.serveRequest)
-	p.host.SetStreamHandler(gossipProtocol, p.readGossip)
+	if !options.IsGossipSendOnly {
+		p.host.SetStreamHandler(gossipProtocol, p.readGossip)
+	}
 	p.host.Network().Notify(&network.NotifyBundle{ConnectedF: func(_ network.Network, connection network.Conn) {
 		go p.openSession(connection)
 		go p.openGossip(connection)
