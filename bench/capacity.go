@@ -4,9 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math"
+
+	"puddlewick.example/puddlewick/internal/devnet"
 )
 
 const (
+	standardRate = 333
 	// blockHeadroom is the block limit over a slot's offered transfers. It lets a backlog shrink again.
 	blockHeadroom = 1.25
 	maxBlockLimit = 1 << 19
@@ -20,12 +23,15 @@ const (
 )
 
 func (b *benchmark) getBlockLimit(rate float64) uint64 {
-	return min(uint64(math.Ceil(blockHeadroom*rate*b.slotDuration.Seconds())), maxBlockLimit)
+	return min(max(uint64(math.Ceil(blockHeadroom*rate*b.slotDuration.Seconds())), devnet.NewOptions().MaxTransfersPerBlock), maxBlockLimit)
 }
 
 // measureRate offers rate to a new network whose blocks are sized for designRate.
 func (b *benchmark) measureRate(ctx context.Context, client string, designRate, rate float64, nodeFlags ...string) (result loadResult, err error) {
-	err = b.withNetwork(ctx, b.newNetworkOptions(client, b.getBlockLimit(designRate)), nodeFlags, func(n *network) (err error) {
+	if client == peerName {
+		return b.measurePeerRate(ctx, rate)
+	}
+	err = b.withNetwork(ctx, b.newNetworkOptions(client, b.getBlockLimit(designRate)), nodeFlags, func(ctx context.Context, n *network) (err error) {
 		result, err = b.offerLoad(ctx, n, rate, b.slotCount)
 		return err
 	})
@@ -33,7 +39,15 @@ func (b *benchmark) measureRate(ctx context.Context, client string, designRate, 
 }
 
 func (b *benchmark) runCapacity(ctx context.Context, client string) error {
-	result, err := b.measureRate(ctx, client, b.rate, b.rate)
+	return b.recordRate(ctx, client, b.rate)
+}
+
+func (b *benchmark) runCost(ctx context.Context, client string) error {
+	return b.recordRate(ctx, client, standardRate)
+}
+
+func (b *benchmark) recordRate(ctx context.Context, client string, rate float64) error {
+	result, err := b.measureRate(ctx, client, rate, rate)
 	if err != nil {
 		return err
 	}
@@ -111,6 +125,6 @@ func (b *benchmark) runOverload(ctx context.Context, client string) error {
 		return err
 	}
 	// A node pushes back by refusing, or by answering so slowly that over a slot's rows wait at the banks.
-	hasBackpressure := result.Report.BackpressureCount > 0 || float64(result.MaxUnacknowledged) > result.OfferedPerSecond*b.slotDuration.Seconds()
+	hasBackpressure := result.RefusedRequestCount > 0 || float64(result.MaxUnacknowledged) > result.OfferedPerSecond*b.slotDuration.Seconds()
 	return b.record(client, "", overloadResult{result, designRate, hasBackpressure, result.GoodputPerSecond >= minOverloadGoodput*designRate})
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"time"
@@ -24,15 +25,18 @@ const resultFormatVersion = 1
 
 // benchmark holds the flags and the state of one run.
 type benchmark struct {
-	suiteNames, clients           []string
-	coreList                      []int
-	binDirectory, outputDirectory string
-	seed                          uint64
-	rate                          float64
-	slotCount, slotsPerCheckpoint uint64
-	slotDuration                  time.Duration
-	repeatCount                   int
-	isProfiling                   bool
+	suiteNames, clients            []string
+	coreList                       []int
+	binDirectory, outputDirectory  string
+	seed                           uint64
+	rate                           float64
+	slotCount, slotsPerCheckpoint  uint64
+	slotDuration                   time.Duration
+	repeatCount                    int
+	peerBatchSize                  int
+	accountCounts, validatorCounts []uint
+	maxDiskMiB                     int64
+	isProfiling                    bool
 
 	layout         cores.Layout
 	results        *json.Encoder
@@ -41,11 +45,20 @@ type benchmark struct {
 }
 
 // suite measures one client.
-type suite func(b *benchmark, ctx context.Context, client string) error
+type suite struct {
+	run          func(b *benchmark, ctx context.Context, client string) error
+	includesPeer bool
+}
 
 func getSuites() map[string]suite {
 	return map[string]suite{
-		"capacity": (*benchmark).runCapacity, "saturation": (*benchmark).runSaturation, "overload": (*benchmark).runOverload,
+		"cost":       {(*benchmark).runCost, true},
+		"capacity":   {(*benchmark).runCapacity, true},
+		"saturation": {(*benchmark).runSaturation, true},
+		"overload":   {(*benchmark).runOverload, true},
+		"import":     {(*benchmark).runImport, false},
+		"endpoints":  {(*benchmark).runEndpoints, false},
+		"growth":     {(*benchmark).runGrowth, false},
 	}
 }
 
@@ -64,8 +77,8 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&b.suiteNames, "suites", []string{"capacity", "saturation", "overload"}, "the suites to run, in order")
-	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal"}, "the clients to measure")
+	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure; the first four suites accept "+peerName)
 	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
 	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
 	flags.StringVar(&b.outputDirectory, "output", "output/bench", "the directory of results.jsonl, profiles and the networks' stores")
@@ -75,22 +88,26 @@ func newCommand() *cobra.Command {
 	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 4, "32 is the production value, and makes each load wait for the end of its epoch")
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
-	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load")
+	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
+	flags.IntVar(&b.peerBatchSize, "cometbft-batch", 10, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
+	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory")
+	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
+	flags.Int64Var(&b.maxDiskMiB, "max-disk-mib", 8192, "a network that uses more disk is stopped; five epochs at 16,667/s need about 16384")
 	return command
 }
 
 func (b *benchmark) validate() (err error) {
 	suites := getSuites()
 	for _, name := range b.suiteNames {
-		if suites[name] == nil {
+		if suites[name].run == nil {
 			return fmt.Errorf("suites has %q, expected one of %v", name, slices.Sorted(maps.Keys(suites)))
 		}
 	}
 	if b.slotCount < warmUpSlots+2 {
 		return fmt.Errorf("slots=%d, expected at least %d", b.slotCount, warmUpSlots+2)
 	}
-	if !(b.rate > 0) || b.slotsPerCheckpoint == 0 || b.repeatCount < 1 {
-		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d and repeat=%d, expected positive values", b.rate, b.slotsPerCheckpoint, b.repeatCount)
+	if !(b.rate > 0) || b.slotsPerCheckpoint == 0 || b.repeatCount < 1 || b.peerBatchSize < 1 {
+		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d, repeat=%d and cometbft-batch=%d, expected positive values", b.rate, b.slotsPerCheckpoint, b.repeatCount, b.peerBatchSize)
 	}
 	b.layout, err = cores.NewLayout(b.coreList)
 	return err
@@ -109,6 +126,17 @@ func (b *benchmark) run(ctx context.Context) error {
 		return err
 	}
 	defer file.Close()
+	if b.isProfiling {
+		profile, err := os.Create(filepath.Join(b.outputDirectory, "generator.prof"))
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
+	}
 	b.results = json.NewEncoder(file)
 	fmt.Printf("Nodes: cores %v, one each, GOMAXPROCS=1. Signers and load generator: cores %v. Slots of %s, %d a checkpoint.\n", b.layout.Nodes, b.layout.Driver, b.slotDuration, b.slotsPerCheckpoint)
 
@@ -116,7 +144,11 @@ func (b *benchmark) run(ctx context.Context) error {
 	for range b.repeatCount {
 		for _, b.suiteName = range b.suiteNames {
 			for _, client := range b.clients {
-				if err := getSuites()[b.suiteName](b, ctx, client); ctx.Err() != nil {
+				selected := getSuites()[b.suiteName]
+				if client == peerName && !selected.includesPeer {
+					continue
+				}
+				if err := selected.run(b, ctx, client); ctx.Err() != nil {
 					return ctx.Err()
 				} else if err != nil {
 					fmt.Printf("%s %s: FAILED: %v\n", b.suiteName, client, err)

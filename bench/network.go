@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
+	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
@@ -19,9 +21,11 @@ type network struct {
 	*devnet.Network
 	slotDuration time.Duration
 	// clients[i] calls node i.
-	clients []*sdk.Client
+	clients              []*sdk.Client
+	nodePIDs, signerPIDs []int
 	// profileURL is node 0's Go profile server, or empty without --profile.
-	profileURL string
+	profileURL  string
+	peakDiskMiB atomic.Int64
 }
 
 // newNetworkOptions returns the production parameters for four nodes of client.
@@ -34,7 +38,7 @@ func (b *benchmark) newNetworkOptions(client string, maxTransfersPerBlock uint64
 
 // withNetwork starts a new network, calls measure, and stops it. It deletes the stores, and
 // after a failure keeps the logs.
-func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nodeFlags []string, measure func(*network) error) (err error) {
+func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nodeFlags []string, measure func(context.Context, *network) error) (err error) {
 	path, err := os.MkdirTemp(b.outputDirectory, options.Clients[0]+"-")
 	if err != nil {
 		return err
@@ -56,10 +60,12 @@ func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nod
 		err = errors.Join(fmt.Errorf("%w (logs: %s)", err, directory.GetLogDirectory()),
 			os.RemoveAll(filepath.Dir(directory.GetDataPath(0, devnetdir.NodeProcess))), os.RemoveAll(directory.GetNetworkPath()))
 	}()
-	if err := b.startNetwork(ctx, n, nodeFlags); err != nil {
-		return err
-	}
-	return measure(n)
+	return n.limitDisk(ctx, b.maxDiskMiB, func(ctx context.Context) error {
+		if err := b.startNetwork(ctx, n, nodeFlags); err != nil {
+			return err
+		}
+		return measure(ctx, n)
+	})
 }
 
 func (b *benchmark) startNetwork(ctx context.Context, n *network, nodeFlags []string) error {
@@ -96,7 +102,10 @@ func (n *network) attachNode(index, core int) error {
 	if err != nil {
 		return err
 	}
-	n.clients = append(n.clients, client)
+	n.clients, n.nodePIDs = append(n.clients, client), append(n.nodePIDs, *node.PID)
+	if node.SignerPID != nil {
+		n.signerPIDs = append(n.signerPIDs, *node.SignerPID)
+	}
 	return cores.Pin(*node.PID, core)
 }
 
@@ -109,20 +118,8 @@ func (n *network) getNextSlot() uint64 {
 	return uint64(max(time.Since(n.getSlotStart(0)), 0)/n.slotDuration) + 1
 }
 
-// waitUntil polls isDone for at most timeout. condition describes it for the error.
-func waitUntil(ctx context.Context, condition string, timeout time.Duration, isDone func() bool) error {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for !isDone() {
-		if err := sdk.Sleep(ctx, 20*time.Millisecond); err != nil {
-			return fmt.Errorf("wait %s until %s: %w", timeout, condition, err)
-		}
-	}
-	return nil
-}
-
 func waitUntilReady(ctx context.Context, client *sdk.Client) error {
-	return waitUntil(ctx, client.URL()+" is ready", 5*time.Minute, func() bool {
+	return workload.WaitUntil(ctx, client.URL()+" is ready", 5*time.Minute, func() bool {
 		state, err := client.GetHealth(ctx)
 		return err == nil && state == sdk.NodeReady
 	})
@@ -136,7 +133,7 @@ func (n *network) checkAgreement(ctx context.Context) error {
 	}
 	for index, client := range n.clients {
 		var actual sdk.Header
-		err := waitUntil(ctx, fmt.Sprintf("node=%d finalizes slot=%d", index, expected.Header.Slot), 16*n.slotDuration, func() bool {
+		err := workload.WaitUntil(ctx, fmt.Sprintf("node=%d finalizes slot=%d", index, expected.Header.Slot), 16*n.slotDuration, func() bool {
 			actual, err = client.GetHeader(ctx, sdk.AtSlot(expected.Header.Slot))
 			return err == nil && actual.Finalized
 		})

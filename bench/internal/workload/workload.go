@@ -2,14 +2,17 @@
 package workload
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 const (
-	// MemberCount and AccountCount are those of the standard load.
-	MemberCount, AccountCount = 40, 100_000
+	// MemberCount is that of the standard load.
+	MemberCount = 40
 	// MaxBacklogGrowth is the share of the offered rate by which a sustained load's backlog may seem to grow.
 	MaxBacklogGrowth = 0.02
 )
@@ -27,4 +30,16 @@ func GetSlope(values []float64) float64 {
 		covariance, variance = covariance+centered*value, variance+centered*centered
 	}
 	return covariance / variance
+}
+
+// WaitUntil polls isDone for at most timeout. condition describes it for the error.
+func WaitUntil(ctx context.Context, condition string, timeout time.Duration, isDone func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !isDone() {
+		if err := sdk.Sleep(ctx, 20*time.Millisecond); err != nil {
+			return fmt.Errorf("wait %s until %s: %w", timeout, condition, err)
+		}
+	}
+	return nil
 }

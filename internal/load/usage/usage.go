@@ -165,12 +165,12 @@ func (s *Sampler) readMetrics(ctx context.Context, node devnetdir.Node) []readin
 	if err != nil {
 		return nil
 	}
-	instance := fmt.Sprint(node.Index, "/", findMetric(metrics, "process_start_time_seconds"))
-	return []reading{{instance, findMetric(metrics, "process_cpu_seconds_total"), findMetric(metrics, "process_resident_memory_bytes"), 0}}
+	instance := fmt.Sprint(node.Index, "/", FindMetric(metrics, "process_start_time_seconds"))
+	return []reading{{instance, FindMetric(metrics, "process_cpu_seconds_total"), FindMetric(metrics, "process_resident_memory_bytes"), 0}}
 }
 
-// findMetric returns the value of a metric without labels, or zero.
-func findMetric(metrics []byte, name string) float64 {
+// FindMetric returns the value of a metric without labels, or zero.
+func FindMetric(metrics []byte, name string) float64 {
 	_, remainder, _ := bytes.Cut(metrics, []byte("\n"+name+" "))
 	text, _, _ := bytes.Cut(remainder, []byte("\n"))
 	value, _ := strconv.ParseFloat(string(text), 64)

@@ -35,7 +35,7 @@ func TestReadProcess(t *testing.T) {
 func FuzzFindMetric(f *testing.F) {
 	f.Add("# HELP m\nmm 3\n")
 	f.Fuzz(func(t *testing.T, suffix string) {
-		if value := findMetric([]byte("# TYPE m gauge\nm 1.5e+01\n"+suffix), "m"); value != 15 {
+		if value := FindMetric([]byte("# TYPE m gauge\nm 1.5e+01\n"+suffix), "m"); value != 15 {
 			t.Fatalf("value=%g, expected 15", value)
 		}
 	})

@@ -1,0 +1,97 @@
+// Command bench-cometbft is one CometBFT validator with an in-process ledger of Puddlewick's
+// transfers, for the benchmarks' comparison (journal/peer-comparison.md). It listens on loopback,
+// and its keys follow from its index.
+package main
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cometbft/cometbft/config"
+	"github.com/cometbft/cometbft/crypto/ed25519"
+	"github.com/cometbft/cometbft/libs/log"
+	"github.com/cometbft/cometbft/node"
+	"github.com/cometbft/cometbft/p2p"
+	"github.com/cometbft/cometbft/privval"
+	"github.com/cometbft/cometbft/proxy"
+	"github.com/cometbft/cometbft/types"
+)
+
+type options struct {
+	index, mempoolSize, maxBatchSize     int
+	home, ledgerPath, peerPorts, rpcPort string
+	genesisTime                          int64
+	commitTimeout                        time.Duration
+}
+
+func main() {
+	var o options
+	flag.IntVar(&o.index, "index", 0, "this validator's index in --peer-ports")
+	flag.StringVar(&o.home, "home", "", "a new directory for the stores")
+	flag.StringVar(&o.ledgerPath, "ledger", "", "the ledger's genesis file")
+	flag.StringVar(&o.peerPorts, "peer-ports", "", "every validator's port, comma-separated")
+	flag.StringVar(&o.rpcPort, "rpc-port", "", "the JSON-RPC port")
+	flag.Int64Var(&o.genesisTime, "genesis-time", 0, "Unix seconds")
+	flag.DurationVar(&o.commitTimeout, "commit-timeout", time.Second, "timeout_commit")
+	flag.IntVar(&o.mempoolSize, "mempool-size", 50_000, "transactions in the mempool")
+	flag.IntVar(&o.maxBatchSize, "max-batch-size", 10, "requests in a JSON-RPC batch")
+	flag.Parse()
+	if err := runValidator(o); err != nil {
+		fmt.Fprintln(os.Stderr, err)
+		os.Exit(1)
+	}
+}
+
+func deriveKey(role string, index int) ed25519.PrivKey {
+	return ed25519.GenPrivKeyFromSecret(fmt.Appendf(nil, "%s %d", role, index))
+}
+
+func runValidator(o options) error {
+	ports := strings.Split(o.peerPorts, ",")
+	if o.home == "" || o.index < 0 || o.index >= len(ports) {
+		return fmt.Errorf("home=%q and index=%d, expected a directory and an index below %d", o.home, o.index, len(ports))
+	}
+	application, err := readLedger(o.ledgerPath)
+	if err != nil {
+		return err
+	}
+	genesis := &types.GenesisDoc{ChainID: "bench", GenesisTime: time.Unix(o.genesisTime, 0).UTC()}
+	var peers []string
+	for index, port := range ports {
+		genesis.Validators = append(genesis.Validators, types.GenesisValidator{PubKey: deriveKey("validator", index).PubKey(), Power: 1})
+		if index != o.index {
+			peers = append(peers, fmt.Sprintf("%s@127.0.0.1:%s", p2p.PubKeyToID(deriveKey("node", index).PubKey()), port))
+		}
+	}
+
+	config.EnsureRoot(o.home)
+	settings := config.DefaultConfig().SetRoot(o.home)
+	settings.P2P.ListenAddress, settings.RPC.ListenAddress = "tcp://127.0.0.1:"+ports[o.index], "tcp://127.0.0.1:"+o.rpcPort
+	settings.P2P.PersistentPeers, settings.P2P.AllowDuplicateIP, settings.P2P.PexReactor = strings.Join(peers, ","), true, false
+	settings.P2P.AddrBookStrict = false
+	// These differ from the defaults in CometBFT's favour.
+	settings.Mempool.Size, settings.Mempool.CacheSize, settings.Mempool.Recheck = o.mempoolSize, 4*o.mempoolSize, false
+	settings.RPC.MaxRequestBatchSize, settings.TxIndex.Indexer = o.maxBatchSize, "null"
+	settings.Consensus.TimeoutCommit = o.commitTimeout
+
+	signer := privval.NewFilePV(deriveKey("validator", o.index), settings.PrivValidatorKeyFile(), settings.PrivValidatorStateFile())
+	validator, err := node.NewNode(settings, signer, &p2p.NodeKey{PrivKey: deriveKey("node", o.index)}, proxy.NewLocalClientCreator(application),
+		func() (*types.GenesisDoc, error) { return genesis, genesis.ValidateAndComplete() },
+		config.DefaultDBProvider, node.DefaultMetricsProvider(settings.Instrumentation), log.NewFilter(log.NewTMLogger(log.NewSyncWriter(os.Stderr)), log.AllowError()))
+	if err != nil {
+		return err
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	if err := validator.Start(); err != nil {
+		return err
+	}
+	<-ctx.Done()
+	return validator.Stop()
+}
