@@ -113,7 +113,8 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	if s.identity, err = getSetting[Identity](s, "identity"); errors.Is(err, chain.ErrNotFound) {
-		return nil
+		// States without a database are left from an interrupted start or a lost file.
+		return s.deleteCheckpoints(func(int, *snapshotFile) bool { return true })
 	} else if err != nil {
 		return err
 	}

@@ -212,6 +212,18 @@ func TestJumpBackfillAndRetention(t *testing.T) {
 	}
 }
 
+func TestStatesOfALostDatabaseAreDeleted(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	f.extend(builder, 20, true)
+	testchain.Check(t, errors.Join(f.store.Close(), os.Remove(filepath.Join(f.directory, "chain.sqlite"))))
+	var err error
+	f.store, err = store.Open(f.directory)
+	if testchain.Check(t, err); f.store.GetIdentity() != nil || len(f.store.ListCheckpointStates()) > 0 {
+		t.Fatalf("states=%d, expected an empty store", len(f.store.ListCheckpointStates()))
+	}
+}
+
 func TestDirectoryIsLocked(t *testing.T) {
 	if _, err := store.Open(newFixture(t, testchain.New(t, 1, 1, 1)).directory); err == nil {
 		t.Fatal("a second Open succeeded, expected an error")
