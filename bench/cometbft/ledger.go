@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
@@ -17,6 +18,7 @@ const (
 	// A ledger file has the version and each account's balance as uint64s, the signing domain, and the accounts' public keys.
 	ledgerHeaderSize = 48
 	transferSize     = 128
+	mempoolSize      = 50_000
 )
 
 // The result codes.
@@ -26,6 +28,7 @@ const (
 	codeWrongNonce
 	codeBadSignature
 	codeInsufficientFunds
+	codeMempoolFull
 )
 
 type account struct {
@@ -41,6 +44,9 @@ type ledger struct {
 	domain         [32]byte
 	accounts       []account
 	committedCount uint64
+	// pendingCount is the total length of the accounts' verified lists. The ledger limits it, because
+	// a full mempool may drop a transaction that CheckTx has accepted, and still report success.
+	pendingCount, maxPendingCount int
 	// appHash chains the changed balances of every block.
 	appHash []byte
 }
@@ -57,7 +63,7 @@ func decodeLedger(content []byte) (*ledger, error) {
 	if len(content) < ledgerHeaderSize || (len(content)-ledgerHeaderSize)%ed25519.PubKeySize != 0 || binary.LittleEndian.Uint64(content) != ledgerFormatVersion {
 		return nil, fmt.Errorf("ledger file of %d bytes, expected format version %d and whole keys", len(content), ledgerFormatVersion)
 	}
-	l := &ledger{domain: [32]byte(content[16:])}
+	l := &ledger{domain: [32]byte(content[16:]), maxPendingCount: mempoolSize}
 	for key := range slices.Chunk(content[ledgerHeaderSize:], ed25519.PubKeySize) {
 		l.accounts = append(l.accounts, account{key: key, balance: binary.LittleEndian.Uint64(content[8:])})
 	}
@@ -102,19 +108,35 @@ func (l *ledger) decodeTransfer(transaction []byte) (*transfer, *account) {
 	return t, &l.accounts[t.getSender()]
 }
 
-// CheckTx admits only a sender's next nonce, so the mempool's order is a valid block.
+// CheckTx admits only a sender's next nonce.
 func (l *ledger) CheckTx(_ context.Context, request *abci.RequestCheckTx) (*abci.ResponseCheckTx, error) {
 	t, sender := l.decodeTransfer(request.Tx)
 	response := &abci.ResponseCheckTx{}
 	switch {
 	case t == nil:
 		response.Code = codeMalformed
+	case l.pendingCount >= l.maxPendingCount:
+		response.Code = codeMempoolFull
 	case t.getNonce() != sender.nonce+uint64(len(sender.verified)):
 		response.Code = codeWrongNonce
 	case !sender.key.VerifySignature(t.getSigningRoot(l.domain), t.getSignature()):
 		response.Code = codeBadSignature
 	default:
 		sender.verified = append(sender.verified, *t)
+		l.pendingCount++
+	}
+	return response, nil
+}
+
+// PrepareProposal restores each sender's order, which the mempool loses when two peers deliver at once.
+func (l *ledger) PrepareProposal(_ context.Context, request *abci.RequestPrepareProposal) (*abci.ResponsePrepareProposal, error) {
+	response, proposedCounts := &abci.ResponsePrepareProposal{}, make([]uint64, len(l.accounts))
+	slices.SortFunc(request.Txs, func(a, b []byte) int { return cmp.Compare((*transfer)(a).getNonce(), (*transfer)(b).getNonce()) })
+	for _, transaction := range request.Txs {
+		if t, sender := l.decodeTransfer(transaction); t.getNonce() == sender.nonce+proposedCounts[t.getSender()] {
+			response.Txs = append(response.Txs, transaction)
+			proposedCounts[t.getSender()]++
+		}
 	}
 	return response, nil
 }
@@ -160,7 +182,11 @@ func (l *ledger) FinalizeBlock(_ context.Context, request *abci.RequestFinalizeB
 		case t.getNonce() != sender.nonce:
 			results[index].Code = codeWrongNonce
 		default:
-			sender.nonce, sender.verified = sender.nonce+1, sender.verified[min(1, len(sender.verified)):]
+			if len(sender.verified) > 0 {
+				sender.verified = sender.verified[1:]
+				l.pendingCount--
+			}
+			sender.nonce++
 			l.committedCount++
 			recipient := &l.accounts[t.getRecipient()]
 			if t.getAmount() > sender.balance {

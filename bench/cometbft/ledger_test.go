@@ -56,6 +56,18 @@ func TestLedgerVerifiesTransfersInTheMempoolAndInBlocks(t *testing.T) {
 	}
 }
 
+func TestProposalHasConsecutiveNonces(t *testing.T) {
+	l, err := decodeLedger(encodeLedger())
+	if err != nil {
+		t.Fatal(err)
+	}
+	first, second, fourth := signTransfer(t, 0, 0, 1), signTransfer(t, 0, 1, 1), signTransfer(t, 0, 3, 1)
+	response, _ := l.PrepareProposal(t.Context(), &abci.RequestPrepareProposal{Txs: [][]byte{second, fourth, first}})
+	if expected := [][]byte{first, second}; !slices.EqualFunc(response.Txs, expected, slices.Equal) {
+		t.Errorf("proposal=%x, expected %x", response.Txs, expected)
+	}
+}
+
 func FuzzLedger(f *testing.F) {
 	f.Add(encodeLedger(), make([]byte, transferSize))
 	f.Fuzz(func(t *testing.T, file, transaction []byte) {

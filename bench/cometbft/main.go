@@ -24,7 +24,7 @@ import (
 )
 
 type options struct {
-	index, mempoolSize, maxBatchSize     int
+	index, maxBatchSize                  int
 	home, ledgerPath, peerPorts, rpcPort string
 	genesisTime                          int64
 	commitTimeout                        time.Duration
@@ -39,7 +39,6 @@ func main() {
 	flag.StringVar(&o.rpcPort, "rpc-port", "", "the JSON-RPC port")
 	flag.Int64Var(&o.genesisTime, "genesis-time", 0, "Unix seconds")
 	flag.DurationVar(&o.commitTimeout, "commit-timeout", time.Second, "timeout_commit")
-	flag.IntVar(&o.mempoolSize, "mempool-size", 50_000, "transactions in the mempool")
 	flag.IntVar(&o.maxBatchSize, "max-batch-size", 10, "requests in a JSON-RPC batch")
 	flag.Parse()
 	if err := runValidator(o); err != nil {
@@ -76,7 +75,7 @@ func runValidator(o options) error {
 	settings.P2P.PersistentPeers, settings.P2P.AllowDuplicateIP, settings.P2P.PexReactor = strings.Join(peers, ","), true, false
 	settings.P2P.AddrBookStrict = false
 	// These differ from the defaults in CometBFT's favour.
-	settings.Mempool.Size, settings.Mempool.CacheSize, settings.Mempool.Recheck = o.mempoolSize, 4*o.mempoolSize, false
+	settings.Mempool.Size, settings.Mempool.CacheSize, settings.Mempool.Recheck = 3*mempoolSize, 4*mempoolSize, false
 	settings.RPC.MaxRequestBatchSize, settings.TxIndex.Indexer = o.maxBatchSize, "null"
 	settings.Consensus.TimeoutCommit = o.commitTimeout
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -124,7 +123,7 @@ func (l *Load) submitBatch(ctx context.Context, node *client, batch []types.Sign
 		case answer.Error == nil && answer.Result.Code == codeOK:
 			l.expected.ApplyTransfer(batch[index].Transfer)
 			l.acknowledgedCount++
-		case answer.Error != nil && strings.Contains(answer.Error.Data, "mempool is full"), len(refused) > 0 && answer.Result.Code == codeWrongNonce:
+		case answer.Result.Code == codeMempoolFull, len(refused) > 0 && answer.Result.Code == codeWrongNonce:
 			refused = append(refused, batch[index])
 		default:
 			return nil, fmt.Errorf("%s answered id=%s with code=%d and error=%v, expected acceptance or a full mempool", node.url, batch[index].Transfer.ID(), answer.Result.Code, answer.Error)

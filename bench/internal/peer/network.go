@@ -141,7 +141,7 @@ func (n *Network) GetCommittedCount(ctx context.Context) (uint64, error) {
 // checkAccounts waits until each validator has committed transferCount transfers, and compares all its accounts.
 func (n *Network) checkAccounts(ctx context.Context, transferCount uint64, expected workload.Ledger) error {
 	for _, node := range n.nodes {
-		err := workload.WaitUntil(ctx, fmt.Sprintf("%s has committed %d transfers", node.url, transferCount), 5*time.Minute, func() bool {
+		err := workload.WaitUntil(ctx, fmt.Sprintf("%s has committed %d transfers", node.url, transferCount), 2*time.Minute, func() bool {
 			values, err := node.queryLedger(ctx, "count")
 			return err == nil && values[0] >= transferCount
 		})

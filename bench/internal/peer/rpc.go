@@ -20,6 +20,7 @@ const (
 	codeOK           = 0
 	codeWrongNonce   = 2
 	codeBadSignature = 3
+	codeMempoolFull  = 5
 )
 
 // client calls one validator.
