@@ -28,3 +28,8 @@ The consensus rules exchange clock slots. Statuses carry milliseconds instead: a
 
 ## Healing a partition
 After a long partition both sides have their full number of peers and no reason to dial. Nodes therefore dial random known addresses while their head lacks recent certificates, and drop their oldest link, which also remixes the gossip mesh.
+
+## What 600 nodes showed about the aggregation timers
+The estimate of 20 aggregates a slot was wrong. On 600 nodes in three sites (80 ms round trips, 15 nodes on each 2-core host), a node accepted 111 aggregates a slot, ignored 67 more and received 310 to 470 duplicates. The first timer was one step (250 ms), shorter than the spread of a subnet's votes, so the two or three nodes with turn 0 each published a different partial aggregate in every step, and later turns joined in before those had reached them.
+
+A longer timer alone would have been slow with dead aggregators: killing the first 30% of the nodes kills nine consecutive turns in every subnet. So three things changed together. The first timer is four steps. Turns count only groups that voted, so dead ones cost nothing. And turn 0 publishes as soon as it has everyone who voted last time, so a long-dead group does not make every slot wait for the timer.
