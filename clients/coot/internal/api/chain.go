@@ -3,9 +3,11 @@ package api
 import (
 	"errors"
 	"math"
+	"net/http"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -213,6 +215,11 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 }
 
 func (c *call) getState() error {
+	release, err := limits.Acquire(c.Context(), c.stateSlots)
+	if err != nil {
+		return newError(http.StatusTooManyRequests, "rate_limited", "%d other states are being sent", maxStateStreams)
+	}
+	defer release()
 	source, isFinalized, err := c.openState()
 	if err != nil {
 		return err

@@ -130,7 +130,7 @@ func (c *call) streamEvents() error {
 	defer c.Events.subscribe(current)()
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
-	keepAlive := time.NewTicker(keepAliveInterval)
+	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.GetDuration(1)))
 	defer keepAlive.Stop()
 	for controller.Flush() == nil && ctx.Err() == nil {
 		event := []byte(":\n\n")
@@ -138,6 +138,9 @@ func (c *call) streamEvents() error {
 		case <-ctx.Done():
 			return nil
 		case <-keepAlive.C:
+			if c.authorize() != nil {
+				return nil // The token has expired or is revoked.
+			}
 		case event = <-current.queue:
 		}
 		if _, err := c.Write(event); err != nil {

@@ -21,7 +21,8 @@ const (
 	maxBatchItems = 10_000
 	maxBodyBytes  = 8 << 20
 	// maxTotalBodyBytes bounds the bodies of all running requests. It counts bytes as they arrive, so idle senders hold none.
-	maxTotalBodyBytes = 64 << 20
+	maxTotalBodyBytes  = 64 << 20
+	maxMemberBodyBytes = 2 * maxBodyBytes
 )
 
 func newTooLargeError(format string, arguments ...any) error {
@@ -37,10 +38,15 @@ type meteredReader struct {
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	if r.readBytes += int64(count); r.bodyBytes.Add(int64(count)) > maxTotalBodyBytes {
-		return count, newError(http.StatusTooManyRequests, "rate_limited", "the running requests have more than %d bytes", maxTotalBodyBytes)
+	r.readBytes += int64(count)
+	if totalBytes, memberBytes := r.countBodyBytes(int64(count)); totalBytes > maxTotalBodyBytes || r.RequiresToken && memberBytes > maxMemberBodyBytes {
+		return count, newError(http.StatusTooManyRequests, "rate_limited", "the running requests have %d bytes, %d of them this member's", totalBytes, memberBytes)
 	}
 	return count, err
+}
+
+func (c *call) countBodyBytes(change int64) (totalBytes, memberBytes int64) {
+	return c.bodyBytes.Add(change), c.memberBodyBytes[c.member].Add(change)
 }
 
 // withBody passes a body of one of the media types to use.
@@ -53,7 +59,7 @@ func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []b
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
 	}
 	reader := &meteredReader{call: c, body: http.MaxBytesReader(c.writer, c.Body, maxBodyBytes)}
-	defer func() { c.bodyBytes.Add(-reader.readBytes) }()
+	defer func() { c.countBodyBytes(-reader.readBytes) }()
 	body, err := io.ReadAll(reader)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newTooLargeError("the body has more than %d bytes", maxBodyBytes)

@@ -32,7 +32,9 @@ const (
 	writeTimeout  = 30 * time.Second
 	idleTimeout   = 2 * time.Minute
 	// MaxConnections is the limit that the caller puts on the listener.
-	MaxConnections = 2048
+	MaxConnections  = 2048
+	maxRunningFeeds = 4
+	maxStateStreams = 4
 )
 
 const (
@@ -61,9 +63,12 @@ type Server struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
-	bodyBytes    atomic.Int64
-	limiterMutex sync.Mutex
-	limiters     [types.MaxMembers]*rate.Limiter
+	bodyBytes       atomic.Int64
+	memberBodyBytes [types.MaxMembers]atomic.Int64
+	// feedSlots and stateSlots limit the requests that each hold a decoded block or a whole state.
+	feedSlots, stateSlots chan struct{}
+	limiterMutex          sync.Mutex
+	limiters              [types.MaxMembers]*rate.Limiter
 }
 
 // apiError is an error of API-ERROR-1.
@@ -138,6 +143,7 @@ func listRoutes() []route {
 
 // NewHTTPServer returns a server with the API's handler and timeouts.
 func (s *Server) NewHTTPServer() *http.Server {
+	s.feedSlots, s.stateSlots = make(chan struct{}, maxRunningFeeds), make(chan struct{}, maxStateStreams)
 	mux := http.NewServeMux()
 	for _, current := range append(listRoutes(), route{pattern: "/"}) {
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -216,6 +217,11 @@ func (c *call) getFeed() error {
 }
 
 func (c *call) fillFeed(page *feedPage, finalizedSlot uint64) error {
+	release, err := limits.Acquire(c.Context(), c.feedSlots)
+	if err != nil {
+		return newError(http.StatusTooManyRequests, "rate_limited", "%d other feed pages are being read", maxRunningFeeds)
+	}
+	defer release()
 	entries, err := c.Chain.ListBlocks(page.next.slot, finalizedSlot, maxFeedBlocks)
 	examinedCount := 0
 	for _, entry := range entries {

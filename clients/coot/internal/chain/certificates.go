@@ -77,6 +77,7 @@ func (c *Chain) holdCertificate(certificate *types.Certificate, committee *state
 
 // HandleCertificate holds a verified certificate and passes its finality proof, if it has one, to FC-FINAL-2.
 func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *state.Committee) {
+	c.NoteCertificate(certificate)
 	if record := c.holdCertificate(certificate, committee); record != nil {
 		c.handleVerifiedProof(record, false)
 	}

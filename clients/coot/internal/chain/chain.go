@@ -81,7 +81,8 @@ type Observer interface {
 	HandleDivergence(*Failure)
 }
 
-// Chain is safe for concurrent use.
+// Chain is safe for concurrent use. Its locks are taken in this order: importMutex, the locks of the observer and of
+// Processor.DropVerified, treeMutex. A replay runs under treeMutex, and calls neither of those two.
 type Chain struct {
 	*transition.Processor
 	options  Options
@@ -155,6 +156,7 @@ func Open(options Options) (*Chain, error) {
 	}
 	view.Head, view.Checkpoint = view.Finalized, c.findCheckpoint(view, c.GetEpoch(view.SourceSlot))
 	c.view.Store(view)
+	c.restoreCheckpointSnapshot(view.Checkpoint)
 	finalizedState, _, err := c.computeState(view.Finalized)
 	if err != nil {
 		return nil, fmt.Errorf("restore the finalized state at slot=%d: %w", view.Finalized.Header.Slot, err)

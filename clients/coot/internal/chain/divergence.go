@@ -125,7 +125,7 @@ func (c *Chain) RetryDivergence() {
 		return
 	}
 	if c.GetTreeEntry(failure.Header.ParentRoot) != nil {
-		block, err := c.ReadBlock(&failure.Entry)
+		block, err := c.readBlock(&failure.Entry)
 		if err == nil && c.Import(block) != nil && c.GetTreeEntry(failure.Root) == nil {
 			return
 		}
@@ -137,7 +137,7 @@ func (c *Chain) RetryDivergence() {
 
 // ReproduceFailure returns a failed block, its pre-state and the state at the point of failure.
 func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, post *state.State, err error) {
-	if block, err = c.ReadBlock(&failure.Entry); err != nil {
+	if block, err = c.readBlock(&failure.Entry); err != nil {
 		return nil, nil, nil, err
 	}
 	if pre = c.GetTreeState(failure.Header.ParentRoot); pre == nil {

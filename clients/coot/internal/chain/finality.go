@@ -140,6 +140,7 @@ func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks 
 	c.addState(entry.Root, post)
 	c.change(func(edit *edit) {
 		edit.setHead(edit.Finalized)
+		c.tree.removeSide(entry) // The anchor block may have been imported on a branch that ranks lower than the head.
 		c.tree.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.
 		if record.Proof.Data.Source.Root == entry.Root {

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -21,6 +22,14 @@ func (c *Chain) Import(block *types.Block) error {
 	}
 	if c.tree.getEntry(block.Root) != nil {
 		return types.Reject("FC-IMPORT-3", "duplicate", "root=%s is in the tree", block.Root)
+	}
+	// Only a correctly signed block may cost a replay.
+	if entry := c.tree.getTreeEntry(header.ParentRoot, finalized); entry != nil {
+		if committee := c.GetCommittee(entry.Header.SetsRoot); committee != nil {
+			if err := cmp.Or(c.CheckSignedHeader(entry.Header.Slot, committee, &block.SignedBlock), transition.CheckBodyRoot(block)); err != nil {
+				return err
+			}
+		}
 	}
 	parent := c.getTreeState(header.ParentRoot)
 	if parent == nil {
@@ -100,10 +109,11 @@ func (c *Chain) BuildBlock(proposal *Proposal, candidates *types.BlockBody) *typ
 }
 
 // Confirm runs the transition without STF-HEADER-4 (SERVE-5), and keeps the post-state for the import.
+// The block is unsigned, so it never causes a replay.
 func (c *Chain) Confirm(block *types.Block) error {
-	parent := c.GetTreeState(block.Header.ParentRoot)
-	if parent == nil {
-		return types.Reject("SERVE-5", "unknown_parent", "parent_root=%s is not in the tree", block.Header.ParentRoot)
+	parent := c.findStateInMemory(block.Header.ParentRoot)
+	if parent == nil || c.GetTreeEntry(block.Header.ParentRoot) == nil {
+		return types.Reject("SERVE-5", "unknown_parent", "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
 	}
 	if _, err := c.CheckProposer(parent.Slot, parent.Committee, &block.Header); err != nil {
 		return err

@@ -1,9 +1,12 @@
 package chain
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -98,54 +101,64 @@ func (c *Chain) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, erro
 }
 
 // GetLocator returns the head, its ancestors at distances 1, 2, 4 and so on, and the finalized block (SYNC-FETCH-2).
+// Past 64 blocks it doubles the distance in slots, so that its cost is logarithmic in the length of a stall.
 func (c *Chain) GetLocator() []types.Root {
+	const walkedBlocks = 64
 	return readTree(c, func(view *View) (roots []types.Root) {
-		entry := view.Head
+		entry, headSlot := view.Head, view.Head.Header.Slot
 		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
-			if distance&(distance-1) == 0 {
+			if distance&(distance-1) == 0 || distance > walkedBlocks {
 				roots = append(roots, entry.Root)
 			}
-			entry = c.tree.requireEntry(entry.Header.ParentRoot)
+			if distance < walkedBlocks {
+				entry = c.tree.requireEntry(entry.Header.ParentRoot)
+			} else {
+				entry = c.tree.findAtOrBefore(headSlot - min(headSlot, 2*(headSlot-entry.Header.Slot)))
+			}
 		}
 		return append(roots, view.Finalized.Root)
 	})
 }
 
-// FindByStateRoot searches the unfinalized part of the head's chain, the finalized block and the served checkpoints.
+// FindByStateRoot searches the served checkpoints, the finalized block and the rest of the head's chain, a few blocks under each lock.
 func (c *Chain) FindByStateRoot(stateRoot types.Root) *Entry {
-	return readTree(c, func(view *View) *Entry {
-		checkpoints := c.findServedCheckpoints(view)
-		if index := slices.IndexFunc(checkpoints, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
-			return checkpoints[index]
+	for entries, nextSlot := c.GetServedCheckpoints(), c.GetView().Finalized.Header.Slot; len(entries) > 0; {
+		if index := slices.IndexFunc(entries, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
+			return entries[index]
 		}
-		for entry := range c.tree.scanEntries(makeKey(prefixCanonical, view.Finalized.Header.Slot)) {
-			if entry.Header.StateRoot == stateRoot {
-				return entry
-			}
+		if entries, _ = c.ListBlocks(nextSlot, types.MaxSlot, 64); len(entries) > 0 {
+			nextSlot = entries[len(entries)-1].Header.Slot + 1
 		}
-		return nil
-	})
+	}
+	return nil
 }
 
-// ReadEncodedBlock returns the SSZ bytes of a block, which the store has checked against its checksums.
-func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
+func (c *Chain) readEncodedBlock(entry *Entry) ([]byte, error) {
 	if entry.Header.Height == 0 {
 		return types.Encode(&types.SignedBlock{Header: entry.Header}), nil
 	}
 	encoded, err := c.tree.ReadBlock(entry.Location)
-	if header := types.Encode(&entry.Header); err == nil && string(encoded[:min(len(encoded), len(header))]) != string(header) {
-		return nil, fmt.Errorf("the block at location=%d is not root=%s", entry.Location, entry.Root)
+	if err == nil && !bytes.HasPrefix(encoded, types.Encode(&entry.Header)) {
+		return nil, fmt.Errorf("the block at location=%#x is not root=%s: %w", entry.Location, entry.Root, pagefile.ErrDamaged)
 	}
 	return encoded, err
 }
 
-// ReadBlock returns a stored block.
-func (c *Chain) ReadBlock(entry *Entry) (*types.Block, error) {
-	encoded, err := c.ReadEncodedBlock(entry)
+func (c *Chain) readBlock(entry *Entry) (*types.Block, error) {
+	encoded, err := c.readEncodedBlock(entry)
 	if err != nil {
 		return nil, err
 	}
 	return types.DecodeBlock(encoded)
+}
+
+// ReadEncodedBlock returns the SSZ bytes of a block. Damage to a block that the chain still has is fatal (NODE-STORE-3).
+func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
+	encoded, err := c.readEncodedBlock(entry)
+	if isDamage(err) && c.GetEntry(entry.Root) != nil {
+		c.tree.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
+	}
+	return encoded, err
 }
 
 // Inclusion is a transfer on the head's chain.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -44,7 +45,9 @@ func (c *Chain) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.S
 	if err == nil {
 		loaded, err = state.Load(source, entry.Header.StateRoot, c.GetView().HeadState)
 	}
-	if err != nil {
+	if err != nil && !isDamage(err) {
+		c.tree.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
+	} else if err != nil {
 		c.options.Logger.Warn("discarding a damaged snapshot", "slot", entry.Header.Slot, "error", err)
 		c.tree.DeleteSnapshot(entry.getSnapshotID())
 	}
@@ -67,13 +70,13 @@ func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, e
 		}
 		parent := c.tree.getEntry(entry.Header.ParentRoot)
 		if parent == nil {
-			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d", entry.Header.Slot)
+			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d: %w", entry.Header.Slot, pagefile.ErrDamaged)
 		}
 		path, entry = append(path, entry.Root), parent
 	}
 	for _, root := range slices.Backward(path) {
 		entry := c.tree.requireEntry(root)
-		block, err := c.ReadBlock(entry)
+		block, err := c.readBlock(entry)
 		if err == nil {
 			post, err = c.Replay(post, block)
 		}
@@ -102,8 +105,8 @@ func (e *edit) getState(entry *Entry) *state.State {
 // discard removes an unfinalized block and its descendants (NODE-STORE-3).
 func (e *edit) discard(failed *Entry, cause error) {
 	tree := e.chain.tree
-	if failed.Header.Slot <= e.Finalized.Header.Slot {
-		tree.Fail(fmt.Errorf("finalized data is damaged: %w", cause))
+	if failed.Header.Slot <= e.Finalized.Header.Slot || !isDamage(cause) {
+		tree.Fail(cause)
 	}
 	e.chain.options.Logger.Warn("discarding a stored block and its descendants", "root", failed.Root, "error", cause)
 	if tree.isCanonical(failed) {
@@ -193,6 +196,15 @@ func (e *edit) maintainSnapshots() {
 	for id := range snapshots {
 		if !isKept[id] {
 			c.tree.DeleteSnapshot(id)
+		}
+	}
+}
+
+// restoreCheckpointSnapshot saves the state of the finalized epoch's checkpoint if the previous run stopped before it could.
+func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
+	if _, isStored := c.tree.ListSnapshots()[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 {
+		if post, _, err := c.computeState(checkpoint); err == nil {
+			c.tree.SaveSnapshot(checkpoint.getSnapshotID(), post)
 		}
 	}
 }

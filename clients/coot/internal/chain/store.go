@@ -2,13 +2,20 @@ package chain
 
 import (
 	"errors"
+	"io/fs"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 // ErrHistoryUnavailable reports data that the node has pruned or not yet backfilled.
 var ErrHistoryUnavailable = errors.New("history unavailable")
+
+// isDamage tells stored data that is wrong or missing from a failure to read it, which may be transient.
+func isDamage(err error) bool {
+	return errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrHistoryUnavailable) || types.GetCode(err) != ""
+}
 
 // BlockKind says why a block is stored.
 type BlockKind uint8

@@ -17,7 +17,7 @@ const (
 	// maxSegmentLength bounds one equation and so the scratch memory, about 800 bytes a signature.
 	maxSegmentLength = 4096
 	// minSegmentLength is the length below which the fixed cost of an equation outweighs another core.
-	minSegmentLength = 256
+	minSegmentLength = 1024
 )
 
 var zip215Options = &ed25519.Options{Verify: ed25519.VerifyOptionsZIP_215}

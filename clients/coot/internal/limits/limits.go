@@ -1,7 +1,11 @@
-// Package limits has what bounded collections share: their usage report (NODE-MEMORY-1), a cache and a wake-up signal.
+// Package limits has what bounded collections share: their usage report (NODE-MEMORY-1), a cache, a semaphore and a wake-up signal.
 package limits
 
-import lru "github.com/hashicorp/golang-lru/v2"
+import (
+	"context"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+)
 
 // Usage is the estimated size of one collection and its limit.
 type Usage struct {
@@ -34,5 +38,15 @@ func (s Signal) Notify() {
 	select {
 	case s <- struct{}{}:
 	default:
+	}
+}
+
+// Acquire takes one unit of a semaphore. Go serves a channel's waiting senders in order.
+func Acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
+	select {
+	case semaphore <- struct{}{}:
+		return func() { <-semaphore }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
 	}
 }

@@ -1,6 +1,7 @@
 package memstore
 
 import (
+	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
@@ -9,27 +10,38 @@ import (
 
 // HeldLog implements pool.Log for one goroutine. The zero value is empty.
 type HeldLog struct {
+	closed      map[uint32][]pool.LogEntry
+	last        uint32
 	entries     []pool.LogEntry
 	syncedCount int
 }
 
 // CopyDurable returns what a power loss would leave.
 func (h *HeldLog) CopyDurable() *HeldLog {
-	return &HeldLog{slices.Clone(h.entries[:h.syncedCount]), h.syncedCount}
+	return &HeldLog{maps.Clone(h.closed), h.last, slices.Clone(h.entries[:h.syncedCount]), h.syncedCount}
 }
 
 func (h *HeldLog) Append(entries []pool.LogEntry) { h.entries = append(h.entries, entries...) }
 func (h *HeldLog) Sync()                          { h.syncedCount = len(h.entries) }
+func (h *HeldLog) ListSegments() []uint32         { return append(slices.Sorted(maps.Keys(h.closed)), h.last) }
+func (h *HeldLog) DeleteSegment(segment uint32)   { delete(h.closed, segment) }
 
-func (h *HeldLog) Scan(visit func(*pool.LogEntry)) {
-	for _, entry := range h.entries {
-		visit(&entry)
+func (h *HeldLog) Rotate() {
+	if h.closed == nil {
+		h.closed = map[uint32][]pool.LogEntry{}
+	}
+	if len(h.entries) > 0 {
+		h.closed[h.last] = h.entries
+		h.last, h.entries, h.syncedCount = h.last+1, nil, 0
 	}
 }
 
-func (h *HeldLog) Compact(isObsolete func(*pool.LogEntry) bool) {
-	h.entries = slices.DeleteFunc(h.entries, func(entry pool.LogEntry) bool { return isObsolete(&entry) })
-	h.Sync()
+func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
+	entries := h.closed[segment]
+	if segment == h.last {
+		entries = h.entries
+	}
+	return !slices.ContainsFunc(entries, func(entry pool.LogEntry) bool { return !visit(&entry) })
 }
 
 // Chunks implements syncer.ChunkStore for one goroutine.

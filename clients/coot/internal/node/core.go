@@ -75,7 +75,7 @@ type core struct {
 	lastSlot       int64
 	lastLogAt      time.Duration
 	appliedState   syncer.State
-	compactedEpoch uint64
+	compactedEpoch int64
 
 	// subscriptionMutex serializes UpdateSubscriptions and guards isSubscribed.
 	subscriptionMutex sync.Mutex
@@ -170,7 +170,8 @@ func (n *core) maintain() time.Duration {
 			n.publish(gossip.TopicOperation, types.Encode(signed))
 		}
 	}
-	if epoch := n.chain.GetEpoch(n.chain.GetView().SourceSlot); epoch != n.compactedEpoch {
+	// Two slots into an epoch, its checkpoint is usually final.
+	if epoch := (n.getClockSlot() - 2) / int64(n.chain.SlotsPerEpoch); epoch != n.compactedEpoch {
 		n.compactedEpoch = epoch
 		n.pool.Compact()
 	}

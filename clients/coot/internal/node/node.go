@@ -3,14 +3,18 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"crypto/tls"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"path/filepath"
+	"runtime"
 	"runtime/debug"
+	"sync"
 	"time"
+	"weak"
 
 	"golang.org/x/net/netutil"
 
@@ -114,12 +118,15 @@ func (n *node) openChain(networkFile *config.NetworkFile) error {
 		return err
 	}
 	var genesis *config.Genesis
+	// Concurrent users share one genesis state, and it does not stay in memory without them.
+	var genesisMutex sync.Mutex
+	var genesisState weak.Pointer[state.State]
 	origin := chain.ReadOrigin(n.store)
 	if origin == nil {
 		if genesis, err = networkFile.ComputeGenesis(n.Faults.ComputeStateRoot); err != nil {
 			return err
 		}
-		origin = chain.Initialize(n.store, genesis.Config, &genesis.Header, genesis.State)
+		origin, genesisState = chain.Initialize(n.store, genesis.Config, &genesis.Header, genesis.State), weak.Make(genesis.State)
 	}
 	if root := types.ComputeRoot(&origin.Header); root != networkFile.GenesisRoot {
 		return fmt.Errorf("NODE-GENESIS-1: the store has genesis_root=%s, expected the pinned %s", root, networkFile.GenesisRoot)
@@ -132,17 +139,20 @@ func (n *node) openChain(networkFile *config.NetworkFile) error {
 	n.chain, err = chain.Open(chain.Options{
 		Processor: processor, Store: n.store, Clock: n.clock, Logger: n.logger, RetainEpochs: n.Settings.RetainEpochs, Pin: pin,
 		LoadGenesis: func() (*state.State, error) {
-			if genesis != nil {
-				return genesis.State, nil
+			genesisMutex.Lock()
+			defer genesisMutex.Unlock()
+			if cached := genesisState.Value(); cached != nil {
+				return cached, nil
 			}
 			computed, err := networkFile.ComputeGenesis((*state.State).ComputeRoot)
 			if err != nil {
 				return nil, err
 			}
+			genesisState = weak.Make(computed.State)
 			return computed.State, nil
 		},
 	})
-	genesis = nil // The genesis state must not stay in memory.
+	runtime.KeepAlive(genesis)
 	if err != nil {
 		return n.store.ExplainDamage(err)
 	}
@@ -157,18 +167,25 @@ func (n *node) applyBundle() error {
 	if n.Settings.CheckpointBundle == "" {
 		return nil
 	}
+	appliedFlag := fmt.Sprintf("bundle/%x", sha256.Sum256([]byte(n.Settings.CheckpointBundle)))
 	encoded, err := config.ReadBundle(n.ctx, n.Settings.CheckpointBundle)
-	if err != nil {
+	if err != nil && n.chain.HasFlag(appliedFlag) {
+		n.logger.Warn("cannot read the checkpoint bundle, which an earlier start has applied", "error", err)
+		return nil
+	} else if err != nil {
 		return err
 	}
 	bundle, err := n.chain.GetView().Sets.VerifyBundle(n.chain.Verifier, encoded)
 	if err == nil {
 		err = n.chain.HandleHandoffs(bundle.Handoffs.Records)
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = n.chain.Jump(&bundle.Anchor, bundle.AnchorBlock, bundle)
 	}
-	return n.chain.Jump(&bundle.Anchor, bundle.AnchorBlock, bundle)
+	if err == nil {
+		n.chain.SetFlag(appliedFlag)
+	}
+	return err
 }
 
 func (n *node) connectParts(networkFile *config.NetworkFile) error {

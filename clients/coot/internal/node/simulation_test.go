@@ -28,10 +28,18 @@ import (
 	"puddlewick.example/puddlewick/internal/simulation"
 )
 
-func TestSimulation(t *testing.T) {
-	simulation.Test(t, simulation.Options{NewNode: newSimulatedNode, NewDisk: func(string) (simulation.Disk, error) {
-		return &simulatedDisk{new(memstore.Store), new(memstore.HeldLog), memstore.Chunks{}}, nil
-	}})
+var simulationOptions = simulation.Options{NewNode: newSimulatedNode, NewDisk: func(string) (simulation.Disk, error) {
+	return &simulatedDisk{new(memstore.Store), new(memstore.HeldLog), memstore.Chunks{}}, nil
+}}
+
+func TestSimulation(t *testing.T) { simulation.Test(t, simulationOptions) }
+
+func TestSeedIsReproducible(t *testing.T) {
+	const seed = 3
+	first, firstErr := simulation.Run(seed, simulationOptions)
+	if second, err := simulation.Run(seed, simulationOptions); errors.Join(firstErr, err) != nil || first != second {
+		t.Fatalf("results=%+v and %+v, errors=%v and %v, expected equal results", first, second, firstErr, err)
+	}
 }
 
 type simulatedDisk struct {

@@ -17,9 +17,11 @@ import (
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
+	rcmgr "github.com/libp2p/go-libp2p/p2p/host/resource-manager"
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
+	libp2prate "github.com/libp2p/go-libp2p/x/rate"
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
@@ -36,6 +38,12 @@ const (
 	streamWindowBytes = 4 << 20
 	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, gossip and libp2p's identify.
 	maxStreamsPerConnection = 64
+	maxConnectionsPerPeer   = 4
+	// Each stream reserves its window, at least 256 KiB, of these limits. It uses that memory only while it is not read.
+	maxPeerMemoryBytes   = 64 << 20
+	maxStreamMemoryBytes = 2 << 30
+	// peerBytes estimates an idle peer's buffers and goroutines.
+	peerBytes = 192 << 10
 )
 
 // Node is what the network needs from the rest of the node. Its methods are called without the network's lock.
@@ -105,11 +113,14 @@ func New(options Options) (*Network, error) {
 	}
 	muxer := *yamux.DefaultTransport
 	muxer.MaxStreamWindowSize, muxer.MaxIncomingStreams = streamWindowBytes, maxStreamsPerConnection
-	// The limits of libp2p's managers scale with the host's memory and count IP addresses, so this package sets its own.
+	resources, err := newResourceManager(n.getMaxPeerCount())
+	if err != nil {
+		return nil, err
+	}
 	n.host, err = libp2p.New(
 		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.UserAgent(options.Identity.Client),
 		libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()), libp2p.Security(libp2ptls.ID, libp2ptls.New), libp2p.Muxer(yamux.ID, &muxer),
-		libp2p.ResourceManager(&network.NullResourceManager{}), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{n}),
+		libp2p.ResourceManager(resources), libp2p.ConnectionManager(connmgr.NullConnMgr{}), libp2p.ConnectionGater(gater{n}),
 		libp2p.DisableRelay(), libp2p.DisableMetrics(), libp2p.DisableIdentifyAddressDiscovery(), libp2p.Ping(false),
 	)
 	if err != nil {
@@ -118,6 +129,21 @@ func New(options Options) (*Network, error) {
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.router, err = newRouter(n)
 	return n, err
+}
+
+func (n *Network) getMaxPeerCount() int { return maxPendingPeers + n.MaxPeers + n.TargetPeers }
+
+// newResourceManager returns fixed limits. libp2p's defaults scale with the host's memory and count IP addresses (NET-TRANSPORT-1).
+func newResourceManager(maxPeerCount int) (network.ResourceManager, error) {
+	connectionCount := rcmgr.LimitVal(maxPeerCount)
+	configured := rcmgr.PartialLimitConfig{
+		// Outbound connections are left room when the inbound ones are exhausted.
+		System:      rcmgr.ResourceLimits{ConnsInbound: connectionCount, Memory: maxStreamMemoryBytes},
+		Transient:   rcmgr.ResourceLimits{ConnsInbound: maxPendingPeers},
+		PeerDefault: rcmgr.ResourceLimits{Conns: maxConnectionsPerPeer, Memory: maxPeerMemoryBytes},
+	}
+	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(configured.Build(rcmgr.InfiniteLimits)), rcmgr.WithMetricsDisabled(),
+		rcmgr.WithLimitPerSubnet([]rcmgr.ConnLimitPerSubnet{}, []rcmgr.ConnLimitPerSubnet{}), rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
 }
 
 // Start listens, and dials until Close.
@@ -172,7 +198,7 @@ func (n *Network) GetUsage() []limits.Usage {
 	defer n.lock()()
 	return []limits.Usage{
 		limits.CountUsage("address_book", len(n.book.entries), maxBookEntries+len(n.BootNodes), 320),
-		limits.CountUsage("peers", len(n.peers), maxPendingPeers+n.MaxPeers+n.TargetPeers, 2048),
+		limits.CountUsage("peers", len(n.peers), n.getMaxPeerCount(), peerBytes),
 		limits.CountUsage("peer_scores", n.scores.scores.Len(), maxScores, 160),
 		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, wire.GetBlockFrameLimit(n.config)),
 		n.router.getUsage(),
@@ -219,7 +245,7 @@ func toNodeKey(id peer.ID) (key types.EdKey, isEd25519 bool) {
 	return types.EdKey(raw), err == nil
 }
 
-// gater refuses banned and blocked keys, and connections past the limit.
+// gater refuses banned and blocked keys, and connections during shutdown.
 type gater struct{ *Network }
 
 func (g gater) InterceptPeerDial(id peer.ID) bool {
@@ -233,7 +259,7 @@ func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnM
 
 func (g gater) InterceptAccept(network.ConnMultiaddrs) bool {
 	defer g.lock()()
-	return !g.discovery.isStopped && len(g.peers) < maxPendingPeers+g.MaxPeers+g.TargetPeers
+	return !g.discovery.isStopped
 }
 
 func (gater) InterceptAddrDial(peer.ID, multiaddr.Multiaddr) bool             { return true }

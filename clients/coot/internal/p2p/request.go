@@ -12,6 +12,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -27,16 +28,6 @@ const (
 	writePieceBytes    = 64 << 10
 )
 
-// acquire takes one unit of a semaphore. Go serves a channel's waiting senders in order.
-func acquire(ctx context.Context, semaphore chan struct{}) (release func(), err error) {
-	select {
-	case semaphore <- struct{}{}:
-		return func() { <-semaphore }, nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
 // Request implements syncer.Network and REQ-LIMIT-3.
 func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payload []byte, handle func([]byte) error) error {
 	unlock := n.lock()
@@ -45,7 +36,7 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payl
 	if current == nil {
 		return fmt.Errorf("peer=%s is not connected", key)
 	}
-	release, err := acquire(ctx, current.requestSlots)
+	release, err := limits.Acquire(ctx, current.requestSlots)
 	if err != nil {
 		return err
 	}
@@ -62,7 +53,7 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payl
 }
 
 func (n *Network) exchange(ctx context.Context, current *remote, requestKind uint8, payload []byte, handle func([]byte) error) error {
-	timeout := max(n.config.GetDuration(2), 5*time.Second)
+	timeout := wire.GetRequestTimeout(n.config)
 	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "the peer is connected"), timeout)
 	defer cancel()
 	stream, err := n.host.NewStream(openContext, current.id, requestProtocol)
@@ -137,7 +128,7 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 		return err
 	}
 	for _, semaphore := range []chan struct{}{current.serveSlots, n.serveSlots} {
-		release, err := acquire(n.ctx, semaphore)
+		release, err := limits.Acquire(n.ctx, semaphore)
 		if err != nil {
 			return err
 		}

@@ -76,7 +76,10 @@ func newRouter(n *Network) (r *router, err error) {
 		pubsub.WithSeenMessagesTTL(8*slot), pubsub.WithMaxMessageSize(n.config.GetMaxBlockBytes()+1024),
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.WrapLimitSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(fullNames...), maxPeerTopics)),
-		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return n.isAuthenticated(id) }),
+		pubsub.WithPeerScore(
+			&pubsub.PeerScoreParams{AppSpecificScore: r.computeScore, AppSpecificWeight: 1, DecayInterval: 8 * max(slot, time.Second), DecayToZero: 0.01},
+			&pubsub.PeerScoreThresholds{GossipThreshold: -1, PublishThreshold: -1, GraylistThreshold: -1},
+		),
 		pubsub.WithAppSpecificRpcInspector(r.inspectRPC), pubsub.WithRawTracer(tracer{r}),
 	)
 	if err != nil {
@@ -97,10 +100,19 @@ func (r *router) getName(message *pb.Message) string {
 	return strings.TrimPrefix(message.GetTopic(), r.prefix)
 }
 
-// inspectRPC implements NET-SESSION-3: it drops an unauthenticated peer's messages before the seen cache, and keeps its subscriptions.
+// computeScore implements NET-SESSION-3. Gossipsub notes a graylisted peer's subscriptions, drops the rest and sends it nothing.
+func (r *router) computeScore(id peer.ID) float64 {
+	if r.network.isAuthenticated(id) {
+		return 0
+	}
+	return -2
+}
+
+// inspectRPC counts every copy of a block. It also drops an unauthenticated peer's messages, because
+// gossipsub has no score for a peer that has refused this node's stream.
 func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
-	if len(rpc.Publish) > 0 && !r.network.isAuthenticated(id) {
-		rpc.Publish = nil
+	if !r.network.isAuthenticated(id) {
+		rpc.Publish, rpc.Control = nil, nil
 	}
 	for _, message := range rpc.Publish {
 		if r.getName(message) == gossip.TopicBlock {

@@ -177,9 +177,11 @@ func SyncDirectory(path string) error {
 
 // OpenDirectory durably creates a directory if it is missing, removes unfinished files and returns the sorted names of the others.
 func OpenDirectory(path string) (names []string, err error) {
-	if err := os.Mkdir(path, 0o700); err == nil {
-		return nil, SyncDirectory(filepath.Dir(path))
-	} else if !errors.Is(err, os.ErrExist) {
+	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
+		return nil, err
+	}
+	// An earlier process may have stopped between creating an entry and syncing it.
+	if err := errors.Join(SyncDirectory(filepath.Dir(path)), SyncDirectory(path)); err != nil {
 		return nil, err
 	}
 	entries, err := os.ReadDir(path)

@@ -1,10 +1,19 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// minVerificationBatch candidates are verified together, unless a block is built first. Nodes forward a few
+	// transfers at a time, and a signature in a batch of two costs several times one in a batch of this size.
+	minVerificationBatch = 256
+	// maxCompetingCandidates share one sender and nonce.
+	maxCompetingCandidates = 4
 )
 
 type quotaKey struct {
@@ -17,46 +26,87 @@ func (p *Pool) getCandidateLimit() int { return max(4*int(p.chain.MaxTransfersPe
 // AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
 func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
 	clockSlot := uint64(max(p.chain.GetSlotAt(p.clock.Now()), 0))
-	if batch.Slot < clockSlot || batch.Slot > clockSlot+2 {
-		return
+	if batch.Slot >= clockSlot && batch.Slot <= clockSlot+2 {
+		hashes := types.HashTransfers(batch.Transfers)
+		p.withLock(func() { p.admitCandidates(quotaKey{nodeKey, batch.Slot}, batch.Transfers, hashes) })
+		p.verifyCandidates(minVerificationBatch)
 	}
-	hashes := types.HashTransfers(batch.Transfers)
-	var admitted []submission
-	quota := quotaKey{nodeKey, batch.Slot}
-	unlock := p.lock()
-	room := int(p.chain.MaxTransfersPerBlock) - p.quotas[quota]
-	counts := p.candidates.memberCounts
+}
+
+// admitCandidates adds to unverified the transfers that are worth a verification.
+func (p *Pool) admitCandidates(quota quotaKey, transfers []types.SignedTransfer, hashes []types.Root) {
+	counts, admittedCount := p.candidates.memberCounts, p.quotas[quota]
 	highestCount := slices.Max(counts[:])
-	for index := range batch.Transfers {
-		signed := &batch.Transfers[index]
-		account := p.view.HeadState.Accounts.Get(signed.Transfer.Sender)
-		if account == nil || signed.Transfer.Nonce < account.Nonce || p.renewCandidate(&signed.Transfer, hashes[index], batch.Slot) || len(admitted) >= room {
+	for index := range transfers {
+		transfer := &transfers[index].Transfer
+		account := p.view.HeadState.Accounts.Get(transfer.Sender)
+		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], quota.slot) || admittedCount >= int(p.chain.MaxTransfersPerBlock) {
 			continue
 		}
-		// What would be evicted at once is not worth a verification.
-		if counts[account.Member] >= highestCount && p.candidates.totalCount+len(admitted) >= p.getCandidateLimit() {
-			continue
+		if counts[account.Member] >= highestCount && p.candidates.totalCount+len(p.unverified) >= p.getCandidateLimit() {
+			continue // It would be evicted at once.
 		}
 		counts[account.Member]++
-		admitted = append(admitted, submission{LogEntry: LogEntry{Signed: *signed, Hash: hashes[index]}})
+		admittedCount++
+		p.unverified = append(p.unverified, submission{LogEntry: LogEntry{Signed: transfers[index], Hash: hashes[index]}, slot: quota.slot})
 	}
-	p.quotas[quota] += len(admitted)
-	checks, checked := p.listChecks(admitted)
-	unlock()
-	p.runChecks(checks, checked)
+	p.quotas[quota] = admittedCount
+}
 
-	defer p.lock()()
-	for index := range admitted {
-		current := &admitted[index]
-		transfer := &current.Signed.Transfer
-		account := p.view.HeadState.Accounts.Get(transfer.Sender)
-		if !current.isValid || account == nil || account.PublicKey != *current.checkedKey || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, current.Hash, batch.Slot) {
-			continue
+// verifyCandidates verifies and keeps the unverified candidates, if there are at least minCount.
+func (p *Pool) verifyCandidates(minCount int) {
+	var batch []submission
+	p.withLock(func() {
+		if len(p.unverified) >= minCount {
+			batch, p.unverified = p.unverified, nil
 		}
-		list := p.candidates.getList(transfer.Sender, account)
-		p.candidates.setItems(transfer.Sender, list, slices.Insert(list.items, list.findNonce(transfer.Nonce), item{current.Signed, current.Hash, batch.Slot}))
+	})
+	if len(batch) == 0 {
+		return
+	}
+	p.verifyWithoutLock(batch)
+	sorted := make([]*submission, 0, len(batch))
+	for index := range batch {
+		if batch[index].isValid {
+			sorted = append(sorted, &batch[index])
+		}
+	}
+	slices.SortFunc(sorted, func(left, right *submission) int {
+		return cmp.Or(cmp.Compare(left.Signed.Transfer.Sender, right.Signed.Transfer.Sender), cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
+	})
+	defer p.lock()()
+	for len(sorted) > 0 {
+		count := 1
+		for count < len(sorted) && sorted[count].Signed.Transfer.Sender == sorted[0].Signed.Transfer.Sender {
+			count++
+		}
+		p.mergeCandidates(sorted[0].Signed.Transfer.Sender, sorted[:count])
+		sorted = sorted[count:]
 	}
 	p.evictCandidates()
+}
+
+// mergeCandidates merges one sender's verified transfers, which are in nonce order, into its list in one pass.
+func (p *Pool) mergeCandidates(sender uint64, verified []*submission) {
+	account := p.view.HeadState.Accounts.Get(sender)
+	if account == nil {
+		return
+	}
+	list := p.candidates.getList(sender, account)
+	start := list.findNonce(verified[0].Signed.Transfer.Nonce)
+	later, merged := slices.Clone(list.items[start:]), senderList{items: slices.Grow(list.items[:start], len(verified))}
+	for _, current := range verified {
+		nonce := current.Signed.Transfer.Nonce
+		for ; len(later) > 0 && later[0].Transfer.Nonce <= nonce; later = later[1:] {
+			merged.items = append(merged.items, later[0])
+		}
+		if existing := merged.findHash(nonce, current.Hash); existing != nil {
+			existing.mark = max(existing.mark, current.slot)
+		} else if *current.checkedKey == list.key && nonce >= account.Nonce && len(merged.items)-merged.findNonce(nonce) < maxCompetingCandidates {
+			merged.items = append(merged.items, item{current.Signed, current.Hash, current.slot})
+		}
+	}
+	p.candidates.setItems(sender, list, append(merged.items, later...))
 }
 
 // renewCandidate reports whether the transfer is a candidate already, and then raises its slot.
@@ -90,6 +140,9 @@ func (p *Pool) expireCandidates() {
 	clockSlot := uint64(max(p.chain.GetSlotAt(p.clock.Now()), 0))
 	isObsolete := func(slot uint64) bool { return clockSlot > slot+1 || slot > clockSlot+2 }
 	maps.DeleteFunc(p.quotas, func(key quotaKey, _ int) bool { return isObsolete(key.slot) })
+	p.unverified = slices.DeleteFunc(p.unverified, func(current submission) bool {
+		return isObsolete(current.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.Sender, current.Signed.Transfer.Nonce)
+	})
 	for sender, list := range p.candidates.lists {
 		var remaining []item
 		if account := p.view.HeadState.Accounts.Get(sender); account != nil && account.PublicKey == list.key && account.Member == list.member {

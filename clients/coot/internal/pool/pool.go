@@ -8,6 +8,8 @@ import (
 	"sync"
 	"unsafe"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -15,25 +17,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
-
-// LogEntry is a held transfer on disk.
-type LogEntry struct {
-	Signed types.SignedTransfer
-	Hash   types.Root
-	// Key is the key under which the signature has verified, or zero.
-	Key types.EdKey
-}
-
-// Log keeps held transfers in the order of acceptance. It is safe for concurrent use, and does not return if the disk fails.
-type Log interface {
-	Append([]LogEntry)
-	// Sync makes all earlier appends durable.
-	Sync()
-	// Scan visits all entries. An entry is valid during the call only, and may occur more than once.
-	Scan(visit func(*LogEntry))
-	// Compact may delete entries that are obsolete.
-	Compact(isObsolete func(*LogEntry) bool)
-}
 
 // item is a transfer whose signature has verified under its list's key.
 type item struct {
@@ -103,16 +86,18 @@ func (s *senderLists) setItems(sender uint64, list *senderList, items []item) {
 	}
 }
 
+const heldAgainLength = 8192
+
 // Pool is safe for concurrent use.
 type Pool struct {
 	chain *chain.Chain
 	clock clock.Clock
-	log   Log
+	log   *segmentedLog
 	// limit is --pool-transfers.
 	limit int
 
-	// compactionMutex is taken after mutex. It keeps positions in the log stable.
-	compactionMutex sync.Mutex
+	// searchMutex makes status queries take turns at reading the whole log.
+	searchMutex sync.Mutex
 
 	mutex sync.Mutex
 	// view is the one that the queues continue.
@@ -122,13 +107,18 @@ type Pool struct {
 	irregular  map[uint64]irregularSender
 	forwarding forwardingPass
 	candidates senderLists
-	quotas     map[quotaKey]int
+	// unverified candidates wait for enough others to fill a batch.
+	unverified []submission
+	// heldAgain has the included transfers that were recently written for SUBMIT-5, so that a retry writes nothing.
+	heldAgain *lru.Cache[types.SignedTransfer, struct{}]
+	quotas    map[quotaKey]int
 }
 
 // New loads the queues from the log.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		chain: blockChain, clock: timeSource, log: log, limit: limit, view: blockChain.GetView(),
+		chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
+		heldAgain: limits.NewCache[types.SignedTransfer, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
 		queues: queueSet{
 			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
 			memberWindow: windowBlocks * int(blockChain.MaxTransfersPerBlock), totalWindow: limit,
@@ -143,33 +133,34 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 // lock locks the pool and brings it up to date with the chain.
 func (p *Pool) lock() (unlock func()) {
 	p.mutex.Lock()
+	isUpdated := false
+	defer func() {
+		if !isUpdated {
+			p.mutex.Unlock() // net/http recovers from a panic, and the next import needs the lock.
+		}
+	}()
 	old := p.view
 	if p.view = p.chain.GetView(); p.view.ReorgCount != old.ReorgCount {
+		p.log.forgetOrphanedMarks(p.chain)
 		p.reload(nil)
 		p.expireCandidates()
 	} else if p.view.Head.Root != old.Head.Root {
 		p.followHead(old.HeadState)
 		p.expireCandidates()
 	}
+	isUpdated = true
 	return p.mutex.Unlock
+}
+
+func (p *Pool) withLock(use func()) {
+	defer p.lock()()
+	use()
 }
 
 // Maintain drops what the head has included and what the clock has made obsolete.
 func (p *Pool) Maintain() {
 	defer p.lock()()
 	p.expireCandidates()
-}
-
-// Compact deletes from disk what the finalized nonces have passed (HOLD-2).
-func (p *Pool) Compact() {
-	unlock := p.lock() // The queues must not lag behind what is deleted.
-	finalized := p.view.FinalizedState
-	unlock()
-	p.compactionMutex.Lock()
-	defer p.compactionMutex.Unlock()
-	p.log.Compact(func(entry *LogEntry) bool {
-		return isPassed(finalized, entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce)
-	})
 }
 
 // isPassed reports whether the sender's nonce in a state is above nonce.
@@ -189,7 +180,8 @@ func (p *Pool) GetUsage() []limits.Usage {
 	defer p.lock()()
 	return []limits.Usage{
 		limits.CountUsage("transfer_queues", p.queues.totalCount, p.limit, itemBytes),
-		limits.CountUsage("transfer_candidates", p.candidates.totalCount, p.getCandidateLimit(), itemBytes),
+		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+minVerificationBatch, itemBytes),
+		limits.CountUsage("resubmitted_transfers", p.heldAgain.Len(), heldAgainLength, 352),
 		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
 }

@@ -116,6 +116,7 @@ func TestReorgReturnsTransfersFromDisk(t *testing.T) {
 	for pair := range slices.Chunk(own, 2) {
 		f.expectSubmission("pending pending", pair...)
 		tip = f.importBlock(tip, tip.Header.Slot+1, pair...)
+		f.pool.Compact()
 	}
 	f.expectSelection()
 	tip = f.Genesis
@@ -163,6 +164,31 @@ func TestSupersededChain(t *testing.T) {
 	next := rival.Sign(2, 5)
 	f.expectSubmission("pending", next)
 	f.expectSelection(next)
+}
+
+func TestRetryOfAnIncludedTransferIsWrittenOnce(t *testing.T) {
+	f := newFixture(t, 100)
+	signed := f.NewSender(0).Sign(1, 1)
+	f.importBlock(f.Genesis, 1, signed)
+	f.expectSubmission("included included", signed, signed)
+	f.expectSubmission("included", signed)
+	entryCount := 0
+	f.log.Scan(0, func(*pool.LogEntry) bool {
+		entryCount++
+		return true
+	})
+	if entryCount != 1 {
+		t.Fatalf("SUBMIT-5: entry_count=%d, expected 1", entryCount)
+	}
+}
+
+func TestCandidatesMergeInAnyOrder(t *testing.T) {
+	f := newFixture(t, 100)
+	own := signMany(f.NewSender(0), 6)
+	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[5], own[2], own[0], own[2]}})
+	f.expectSelection(own[0])
+	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[4], own[3], own[1], own[5]}})
+	f.expectSelection(own...)
 }
 
 func TestQueueIsTheLongestChain(t *testing.T) {

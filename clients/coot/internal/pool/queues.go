@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -139,15 +141,18 @@ func (p *Pool) followHead(previous *state.State) {
 	}
 }
 
+// maxSupersededLinks of one sender are remembered during a scan.
+const maxSupersededLinks = 16
+
 // supersededFilter derives HOLD-3 from the finalized state while the log is scanned in order.
-// It follows one superseded branch for each sender at a time, which is how they were accepted.
 type supersededFilter struct {
 	finalized *state.State
-	next      map[uint64]link
+	// next has, for each sender, the links that continue its superseded branches.
+	next map[uint64][]link
 }
 
 func newSupersededFilter(finalized *state.State) supersededFilter {
-	return supersededFilter{finalized, map[uint64]link{}}
+	return supersededFilter{finalized, map[uint64][]link{}}
 }
 
 func (f supersededFilter) isSuperseded(entry *LogEntry) bool {
@@ -156,10 +161,14 @@ func (f supersededFilter) isSuperseded(entry *LogEntry) bool {
 	if account == nil || transfer.Nonce < account.Nonce {
 		return false
 	}
-	next, hasNext := f.next[transfer.Sender]
-	if transfer.Nonce == account.Nonce && transfer.PreviousHash != account.PreviousHash || hasNext && next == getLink(transfer) {
-		f.next[transfer.Sender] = getSuccessorLink(transfer, entry.Hash)
-		return true
+	links := f.next[transfer.Sender]
+	if (transfer.Nonce != account.Nonce || transfer.PreviousHash == account.PreviousHash) && !slices.Contains(links, getLink(transfer)) {
+		return false
 	}
-	return false
+	// Without room, the link that this transfer has used gives way, or else the oldest.
+	if index := max(0, slices.Index(links, getLink(transfer))); len(links) == maxSupersededLinks {
+		links = slices.Delete(links, index, index+1)
+	}
+	f.next[transfer.Sender] = append(links, getSuccessorLink(transfer, entry.Hash))
+	return true
 }

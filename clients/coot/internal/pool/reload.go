@@ -21,8 +21,7 @@ type reloading struct {
 
 // reload rebuilds the queues of some senders, or of all if senders is nil.
 func (p *Pool) reload(senders map[uint64]bool) {
-	p.compactionMutex.Lock()
-	defer p.compactionMutex.Unlock()
+	defer p.log.lock()()
 	isSelected := func(sender uint64) bool { return senders == nil || senders[sender] }
 	r := reloading{p, map[uint64]*senderList{}}
 	for _, sender := range slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.queues.overflows)) {
@@ -72,7 +71,7 @@ func (r reloading) markIrregular(sender uint64, hasUnlinked bool) {
 // scanUnpassed visits the entries that could still be included, with their position in the log. It marks the senders of superseded ones.
 func (r reloading) scanUnpassed(isSelected func(sender uint64) bool, visit func(position int, entry *LogEntry, account *types.Account)) {
 	superseded, position := newSupersededFilter(r.view.FinalizedState), 0
-	r.log.Scan(func(entry *LogEntry) {
+	r.log.scanUnpassedLocked(func(entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
 		if position++; !isSelected(transfer.Sender) {
 			return

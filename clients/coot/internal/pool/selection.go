@@ -48,6 +48,7 @@ func copyTransfers(items []*item) []types.SignedTransfer {
 // SelectForBlock implements FORWARD-5. Every returned signature has verified under the parent state's key.
 // isExcluded, if not nil, names members to leave out.
 func (p *Pool) SelectForBlock(parent *state.State, slot uint64, isExcluded func(member uint64) bool) []types.SignedTransfer {
+	p.verifyCandidates(1)
 	defer p.lock()()
 	limit, chains := int(p.chain.MaxTransfersPerBlock), make(memberChains, len(parent.Members))
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))

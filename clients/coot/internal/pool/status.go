@@ -67,17 +67,36 @@ func (l lookup) getIncludedAnswer(id types.TransferID) Answer {
 
 // GetStatuses implements STATUS-1. notReadyCode is "syncing" or "diverged", or empty for a ready node.
 func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answer, error) {
-	answers, mayBeOnDisk := make([]Answer, len(ids)), make([]bool, len(ids))
-	unlock := p.lock()
-	view := p.view
-	for index, id := range ids {
-		if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil {
-			answers[index] = Answer{ID: id, Status: "pending"}
-		}
-		_, isIrregular := p.irregular[id.Sender]
-		mayBeOnDisk[index] = isIrregular || p.queues.overflows[id.Sender] != nil
+	answers, err := p.findStatuses(ids)
+	if err != nil {
+		return nil, err
 	}
-	unlock()
+	for index, id := range ids {
+		switch answer := &answers[index]; {
+		case answer.IsFinalized || answer.Error == "history_unavailable":
+		case notReadyCode != "":
+			*answer = newItemError(id, notReadyCode, "the node is %s, and the transfer is not finalized on it", notReadyCode)
+		case answer.Status == "":
+			*answer = newItemError(id, "transfer_not_found", "this node neither holds the transfer nor has it in a block")
+		}
+	}
+	return answers, nil
+}
+
+// findStatuses returns a zero Answer for a transfer that the node does not know.
+func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
+	answers, mayBeOnDisk := make([]Answer, len(ids)), make([]bool, len(ids))
+	var view *chain.View
+	p.withLock(func() {
+		view = p.view
+		for index, id := range ids {
+			if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil {
+				answers[index] = Answer{ID: id, Status: "pending"}
+			}
+			_, isIrregular := p.irregular[id.Sender]
+			mayBeOnDisk[index] = isIrregular || p.queues.overflows[id.Sender] != nil
+		}
+	})
 
 	onDisk := map[types.TransferID]*Answer{}
 	for index, id := range ids {
@@ -99,20 +118,18 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answe
 		}
 	}
 	p.searchLog(view, onDisk)
-	if len(onDisk) > 0 && p.chain.GetView().Finalized.Root != view.Finalized.Root {
-		return p.GetStatuses(ids, notReadyCode) // The log may have been compacted past view.
-	}
-
+	// The log may have been compacted past view meanwhile.
+	finalized := p.chain.GetView().FinalizedState
 	for index, id := range ids {
-		if found := onDisk[id]; found != nil {
-			answers[index] = *found
+		if onDisk[id] == nil {
+			continue
 		}
-		switch answer := &answers[index]; {
-		case answer.IsFinalized || answer.Error == "history_unavailable":
-		case notReadyCode != "":
-			*answer = newItemError(id, notReadyCode, "the node is %s, and the transfer is not finalized on it", notReadyCode)
-		case answer.Status == "":
-			*answer = newItemError(id, "transfer_not_found", "this node neither holds the transfer nor has it in a block")
+		if answers[index] = *onDisk[id]; isPassed(finalized, id.Sender, id.Nonce) {
+			found, err := p.lookUp(id)
+			if err != nil {
+				return nil, err
+			}
+			answers[index] = found.getFinalAnswer(id)
 		}
 	}
 	return answers, nil
@@ -123,10 +140,12 @@ func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer)
 	if len(answers) == 0 {
 		return
 	}
+	p.searchMutex.Lock()
+	defer p.searchMutex.Unlock()
 	superseded := newSupersededFilter(view.FinalizedState)
 	var checks []verify.TransferCheck
 	var checked []*Answer
-	p.log.Scan(func(entry *LogEntry) {
+	p.log.scanAll(func(entry *LogEntry) {
 		id := types.TransferID{Sender: entry.Signed.Transfer.Sender, Nonce: entry.Signed.Transfer.Nonce, Hash: entry.Hash}
 		isSuperseded, answer := superseded.isSuperseded(entry), answers[id]
 		if answer == nil || answer.IsFinalized {

@@ -11,25 +11,31 @@ type submission struct {
 	// checkedKey is the key against which the signature was checked, or nil.
 	checkedKey *types.EdKey
 	isValid    bool
+	// slot is a candidate's.
+	slot uint64
 }
 
 // Submit implements SUBMIT-2 to SUBMIT-9, and returns once what it acknowledges is durable (HOLD-1).
-func (p *Pool) Submit(transfers []types.SignedTransfer) ([]Answer, error) {
+func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err error) {
 	submissions := make([]submission, len(transfers))
 	for index, hash := range types.HashTransfers(transfers) {
 		submissions[index].LogEntry = LogEntry{Signed: transfers[index], Hash: hash}
 	}
 	// Signatures are verified without the lock. If a key changes meanwhile, the second pass checks that sender's again.
-	unlock := p.lock()
-	checks, checked := p.listChecks(submissions)
-	unlock()
-	p.runChecks(checks, checked)
-	unlock = p.lock()
-	p.runChecks(p.listChecks(submissions))
-	answers, err := p.acceptBatch(submissions)
-	unlock()
+	p.verifyWithoutLock(submissions)
+	p.withLock(func() {
+		p.runChecks(p.listChecks(submissions))
+		answers, err = p.acceptBatch(submissions)
+	})
 	p.log.Sync()
 	return answers, err
+}
+
+func (p *Pool) verifyWithoutLock(submissions []submission) {
+	var checks []verify.TransferCheck
+	var checked []*submission
+	p.withLock(func() { checks, checked = p.listChecks(submissions) })
+	p.runChecks(checks, checked)
 }
 
 // listChecks returns the signatures that SUBMIT-4 needs and that have not been checked under the head's key.
@@ -66,7 +72,8 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 		}
 	}
 	if len(isOnDisk) > 0 {
-		p.log.Scan(func(entry *LogEntry) {
+		defer p.log.lock()()
+		p.log.scanUnpassedLocked(func(entry *LogEntry) {
 			if _, isSought := isOnDisk[entry.Hash]; isSought {
 				isOnDisk[entry.Hash] = true
 			}
@@ -132,7 +139,8 @@ func (p *Pool) accept(current *submission, isOnDisk map[types.Root]bool) (answer
 		return refuse("syncing", "the head changed during the submission")
 	}
 	if found.isSame {
-		return found.getIncludedAnswer(id), true, nil
+		wasHeld, _ := p.heldAgain.ContainsOrAdd(current.Signed, struct{}{})
+		return found.getIncludedAnswer(id), !wasHeld, nil
 	}
 	expected := p.queues.getTail(id.Sender, account)
 	if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil || isOnDisk[id.Hash] {

@@ -2,6 +2,7 @@
 package proof
 
 import (
+	"errors"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -73,8 +74,9 @@ func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.Final
 	}
 	// PROOF-5 to PROOF-7 are STF-CERT-4 to STF-CERT-6 with an empty plain aggregate.
 	certificate := &types.Certificate{Data: *data, Commit: record.Proof.Commit, Plain: committee.NewEmptyAggregate()}
-	if err := verifier.VerifyCertificate(committee, certificate); err != nil {
-		return nil, err
+	if rejection, isRejected := errors.AsType[*types.RuleError](verifier.VerifyCertificate(committee, certificate)); isRejected {
+		rejection.Rule = map[string]string{"STF-CERT-4": "PROOF-5", "STF-CERT-5": "PROOF-6", "STF-CERT-6": "PROOF-7"}[rejection.Rule]
+		return nil, rejection
 	}
 	return committee, nil
 }

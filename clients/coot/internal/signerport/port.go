@@ -50,14 +50,14 @@ type Port struct {
 
 	// mutex also keeps each signer's statuses and offers in order.
 	mutex    sync.Mutex
-	sessions map[*Session]bool
+	sessions []*Session
 	// subnetExpiry has the monotonic time until which each subnet of a signer is needed.
 	subnetExpiry map[uint64]time.Duration
 }
 
 // New returns a port without signers.
 func New(blockChain *chain.Chain, timeSource clock.Clock, node Node, logger *slog.Logger) *Port {
-	return &Port{chain: blockChain, clock: timeSource, node: node, logger: logger, sessions: map[*Session]bool{}, subnetExpiry: map[uint64]time.Duration{}}
+	return &Port{chain: blockChain, clock: timeSource, node: node, logger: logger, subnetExpiry: map[uint64]time.Duration{}}
 }
 
 func (p *Port) lock() (unlock func()) {
@@ -83,7 +83,7 @@ func (p *Port) GetUsage() limits.Usage {
 func (p *Port) ListSubnets() map[uint64]bool {
 	defer p.lock()()
 	now, groups := p.clock.Elapsed(), p.chain.GetView().HeadState.Groups
-	for current := range p.sessions {
+	for _, current := range p.sessions {
 		if current.groupID < uint64(len(groups)) {
 			p.subnetExpiry[p.chain.GetSubnet(groups[current.groupID].Member)] = now + p.chain.GetDuration(subnetHoldoffSlots+1)
 		}
@@ -126,7 +126,7 @@ func (p *Port) sendOffer(current *Session, header *types.BlockHeader, root types
 // HandleSlot is called at the start of each slot.
 func (p *Port) HandleSlot() {
 	defer p.lock()()
-	for current := range p.sessions {
+	for _, current := range p.sessions {
 		p.sendStatus(current)
 		current.expireKept()
 	}
@@ -135,7 +135,7 @@ func (p *Port) HandleSlot() {
 // HandleStateChange is called after the sync state may have changed.
 func (p *Port) HandleStateChange() {
 	defer p.lock()()
-	for current := range p.sessions {
+	for _, current := range p.sessions {
 		if current.reportedState != p.node.GetState() {
 			current.lastOffered = types.Root{}
 			p.sendStatus(current)
@@ -149,7 +149,7 @@ func (p *Port) HandleUpdate(update *chain.Update) {
 		return
 	}
 	defer p.lock()()
-	for current := range p.sessions {
+	for _, current := range p.sessions {
 		if update.New.Head.Root != update.Old.Head.Root || current.reportedState != syncer.Ready {
 			p.sendStatus(current)
 		}
@@ -162,7 +162,7 @@ func (p *Port) HandleUpdate(update *chain.Update) {
 // HandleVote implements SERVE-7.
 func (p *Port) HandleVote(vote *types.SignedVote) {
 	defer p.lock()()
-	for current := range p.sessions {
+	for _, current := range p.sessions {
 		if current.groupID == vote.GroupID && !current.submitted.Contains(vote.Vote) && p.isReady() {
 			current.send(direct.KindSeenVote, types.Encode(vote))
 		}

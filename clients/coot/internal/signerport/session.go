@@ -56,7 +56,7 @@ func (p *Port) Attach(payload []byte, send func(kind uint8, parts ...[]byte)) (*
 		port: p, send: send, groupID: attach.GroupID, submitted: limits.NewCache[types.Vote, struct{}](16), requestCounts: map[uint8]int{},
 	}
 	unlock := p.lock()
-	p.sessions[current] = true
+	p.sessions = append(p.sessions, current)
 	unlock()
 	p.node.UpdateSubscriptions()
 	defer p.lock()()
@@ -67,7 +67,7 @@ func (p *Port) Attach(payload []byte, send func(kind uint8, parts ...[]byte)) (*
 // Detach ends a session after its tasks have returned.
 func (s *Session) Detach() {
 	defer s.port.lock()()
-	delete(s.port.sessions, s)
+	s.port.sessions = slices.DeleteFunc(s.port.sessions, func(other *Session) bool { return other == s })
 	s.editKept(func([]*types.Block) []*types.Block { return nil })
 }
 

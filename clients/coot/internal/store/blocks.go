@@ -111,7 +111,7 @@ func (s *Store) openBlocks() (err error) {
 	if s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockSegmentBytes, s.committedEnd); err != nil {
 		return err
 	}
-	if s.index, err = transferindex.Open(filepath.Join(s.chainDirectory, "index"), indexedLog{s.blocks}, uint64(s.blocks.GetEnd())); err != nil {
+	if s.index, err = transferindex.Open(s.getIndexDirectory(), indexedLog{s.blocks}, uint64(s.blocks.GetEnd())); err != nil {
 		return err
 	}
 	return s.scanBlocks(recordlog.Position(s.index.GetEnd()), func(position recordlog.Position, record *blockRecord) error {
@@ -204,7 +204,7 @@ func (s *Store) useBlockRecord(location uint64, use func(*blockRecord) error) er
 	if errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("block location=%#x: %w", location, chain.ErrHistoryUnavailable)
 	}
-	return s.ExplainDamage(err)
+	return err
 }
 
 // ReadBlock implements chain.Store.
@@ -238,10 +238,24 @@ func (s *Store) FindTransfer(sender, nonce uint64, isCanonical func(slot, locati
 		return verdict
 	})
 	if found != nil && (found.Signed.Transfer.Sender != sender || found.Signed.Transfer.Nonce != nonce) {
-		return nil, s.ExplainDamage(fmt.Errorf("the index entry for sender=%d nonce=%d names another transfer: %w", sender, nonce, pagefile.ErrDamaged))
+		err = fmt.Errorf("the index entry for sender=%d nonce=%d names another transfer: %w", sender, nonce, pagefile.ErrDamaged)
 	}
-	return found, errors.Join(s.ExplainDamage(err), readErr)
+	s.checkIndex(err)
+	if errors.Is(readErr, pagefile.ErrDamaged) {
+		s.Fail(readErr)
+	}
+	return found, readErr
 }
+
+// checkIndex fails on an error. It deletes a damaged index first, so that a restart repairs it.
+func (s *Store) checkIndex(err error) {
+	if errors.Is(err, pagefile.ErrDamaged) && os.RemoveAll(s.getIndexDirectory()) == nil {
+		s.exit(fmt.Errorf("NODE-STORE-3: %w; the next start rebuilds the transfer index", err))
+	}
+	s.check(err)
+}
+
+func (s *Store) getIndexDirectory() string { return filepath.Join(s.chainDirectory, "index") }
 
 // PruneBlocks implements chain.Store.
 func (s *Store) PruneBlocks(slot uint64) {

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -91,10 +90,11 @@ func (h *HeldLog) Sync() {
 // errStop ends a scan early.
 var errStop = errors.New("stop")
 
-func (h *HeldLog) scan(start, end recordlog.Position, visit func(*pool.LogEntry) bool) (isComplete bool) {
+// Scan implements pool.Log.
+func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) (isComplete bool) {
 	var buffer []byte
 	var entry pool.LogEntry
-	err := h.log.Scan(start, end, func(_ recordlog.Position, record *io.SectionReader) error {
+	err := h.log.Scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), func(_ recordlog.Position, record *io.SectionReader) error {
 		buffer = slices.Grow(buffer[:0], int(record.Size()))[:record.Size()]
 		if _, err := record.ReadAt(buffer, 0); err != nil {
 			return err
@@ -113,23 +113,13 @@ func (h *HeldLog) scan(start, end recordlog.Position, visit func(*pool.LogEntry)
 	return err == nil
 }
 
-// Scan implements pool.Log.
-func (h *HeldLog) Scan(visit func(*pool.LogEntry)) {
-	h.scan(0, math.MaxUint64, func(entry *pool.LogEntry) bool {
-		visit(entry)
-		return true
-	})
-}
+// Rotate implements pool.Log.
+func (h *HeldLog) Rotate() { h.check(h.log.Rotate()) }
 
-// Compact implements pool.Log.
-func (h *HeldLog) Compact(isObsolete func(*pool.LogEntry) bool) {
-	h.check(h.log.Rotate())
-	segments := h.log.ListSegments()
-	for _, segment := range segments[:len(segments)-1] {
-		if h.scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), isObsolete) {
-			h.check(h.log.DeleteSegment(segment))
-		}
-	}
-}
+// ListSegments implements pool.Log.
+func (h *HeldLog) ListSegments() []uint32 { return h.log.ListSegments() }
+
+// DeleteSegment implements pool.Log.
+func (h *HeldLog) DeleteSegment(segment uint32) { h.check(h.log.DeleteSegment(segment)) }
 
 func (h *HeldLog) close() error { return errors.Join(h.log.Close(), h.watermark.Close()) }

@@ -9,9 +9,11 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 
 	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
@@ -22,6 +24,8 @@ import (
 
 // formatVersion covers every file in the data directory (NODE-STORE-1).
 const formatVersion = 1
+
+const clientName = "coot"
 
 // Store implements chain.Store.
 type Store struct {
@@ -51,7 +55,10 @@ func Open(directory string, exit func(error)) (*Store, error) {
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, errors.Join(fmt.Errorf("datadir=%s is locked by another process", directory), err)
 	}
-	err := checkFormat(filepath.Join(directory, "format"))
+	err := checkClient(filepath.Join(directory, "client"))
+	if err == nil {
+		err = checkFormat(filepath.Join(directory, "format"))
+	}
 	if err == nil {
 		s.Held, err = openHeldLog(filepath.Join(directory, "held"), exit)
 	}
@@ -64,10 +71,22 @@ func Open(directory string, exit func(error)) (*Store, error) {
 	s.workers.Go(s.runSnapshotWriter)
 	s.workers.Go(func() {
 		for range s.compaction {
-			s.check(s.index.Compact())
+			s.checkIndex(s.index.Compact())
 		}
 	})
 	return s, nil
+}
+
+// checkClient claims a directory for this client, or refuses another client's (NODE-STORE-1).
+func checkClient(path string) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return renameio.WriteFile(path, []byte(clientName+"\n"), 0o600)
+	}
+	if name := strings.TrimSpace(string(content)); err == nil && name != clientName {
+		return fmt.Errorf("NODE-STORE-1: %s names the client %.64q, expected %q", path, name, clientName)
+	}
+	return err
 }
 
 func checkFormat(path string) error {

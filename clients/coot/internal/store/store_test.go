@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -212,8 +213,76 @@ func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
 	blocks := f.extend(f.Genesis, f.newSenders(), 5, true, 1)
 	damageFile(t, filepath.Join(f.directory, "chain", "blocks", "00000001.log"), flipByte(400))
-	if _, err := f.chain.ReadEncodedBlock(f.chain.GetEntry(blocks[0].Root)); !errors.Is(err, pagefile.ErrDamaged) {
-		t.Fatalf("error=%v, expected damaged data", err)
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, pagefile.ErrDamaged) {
+			t.Fatalf("NODE-STORE-3: fatal error=%v, expected damaged data", err)
+		}
+	}()
+	_, _ = f.chain.ReadEncodedBlock(f.chain.GetEntry(blocks[0].Root))
+}
+
+func TestTruncatedTableIsAnError(t *testing.T) {
+	for _, length := range []int{100, 2 << 12, 3 << 12} {
+		f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+		f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+		f.close()
+		damageFile(t, filepath.Join(f.directory, "chain", "table.db"), func(content []byte) []byte { return content[:length] })
+		if _, err := Open(f.directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) {
+			t.Fatalf("NODE-STORE-3: length=%d gives error=%v, expected damaged data", length, err)
+		}
+	}
+}
+
+// unreadableSnapshots fails as a process without free file descriptors does.
+type unreadableSnapshots struct{ *Store }
+
+func (unreadableSnapshots) OpenSnapshot(chain.SnapshotID) (state.Source, error) {
+	return nil, syscall.EMFILE
+}
+
+func TestTransientReadErrorDeletesNoSnapshot(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	f.extend(f.Genesis, f.newSenders(), 20, true, 1)
+	defer func() {
+		if err, _ := recover().(error); !errors.Is(err, syscall.EMFILE) || len(f.store.ListSnapshots()) != 2 {
+			t.Fatalf("fatal error=%v snapshots=%v, expected EMFILE and 2 snapshots", err, f.store.ListSnapshots())
+		}
+	}()
+	f.Open(unreadableSnapshots{f.store}, chain.Options{})
+}
+
+func TestJumpToASideBlockAndBackfill(t *testing.T) {
+	network := testchain.New(t, 8, 16)
+	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
+	joiner.extend(network.Genesis, joiner.newSenders(), 3, false, 1)
+	history := server.extend(network.Genesis, server.newSenders(), 1, false, 2)
+	anchorBlock := network.Extend(history[0], 80, types.BlockBody{})
+	network.Import(server.chain, anchorBlock)
+	network.Import(joiner.chain, history[0], anchorBlock)
+	var later []*testchain.Tip
+	for tip := anchorBlock; len(later) < 4; later = append(later, tip) {
+		tip = network.ExtendCertified(tip)
+		network.Import(server.chain, tip)
+	}
+	// The previous run stopped before the checkpoint's snapshot was written.
+	server.store.DeleteSnapshot(chain.SnapshotID{Height: 2, BlockRoot: anchorBlock.Root})
+	server.restart()
+	anchor, err := server.chain.GetAnchor()
+	if err != nil || anchor == nil {
+		t.Fatalf("REQ-ANCHOR-1: anchor=%v error=%v", anchor, err)
+	}
+	mustSucceed(t, joiner.chain.Jump(anchor, anchorBlock.Block, anchorBlock.State))
+	joiner.restart()
+	if view := joiner.chain.GetView(); view.Finalized.Root != anchorBlock.Root || view.Waiting == nil || view.Record != nil {
+		t.Fatalf("SYNC-JUMP-3: view=%+v, expected the anchor block and a waiting record", view)
+	}
+	network.Import(joiner.chain, later...)
+	mustSucceed(t, joiner.chain.AddAncestor(history[0].Block))
+	joiner.restart()
+	joiner.expectHead(getLast(later))
+	joiner.expectTransfers(history)
+	if earliest := joiner.chain.GetView().Earliest.Header.Slot; earliest != 0 {
+		t.Fatalf("SYNC-BACKFILL-1: earliest_slot=%d, expected 0", earliest)
 	}
 }
 
@@ -240,7 +309,10 @@ func TestHeldLogTellsTornWritesFromDamage(t *testing.T) {
 			entryCount := 0
 			if held, err = openHeldLog(directory, func(cause error) { err = cause }); err == nil {
 				defer held.close()
-				held.Scan(func(*pool.LogEntry) { entryCount++ })
+				held.Scan(1, func(*pool.LogEntry) bool {
+					entryCount++
+					return true
+				})
 			}
 			if errors.Is(err, pagefile.ErrDamaged) {
 				entryCount = -1

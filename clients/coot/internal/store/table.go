@@ -6,6 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io/fs"
+	"os"
+	"runtime/debug"
 	"sync"
 
 	"go.etcd.io/bbolt"
@@ -28,18 +31,28 @@ type table struct {
 
 func openTable(path string, fail func(error)) (opened *table, err error) {
 	defer recoverDamage(&err)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{FreelistType: bbolt.FreelistMapType})
-	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", path, err)
+	if _, isSystemError := errors.AsType[*fs.PathError](err); isSystemError {
+		return nil, err
+	} else if err != nil {
+		return nil, fmt.Errorf("open %s: %w: %w", path, err, pagefile.ErrDamaged)
 	}
 	opened = &table{database: database, fail: fail}
-	return opened, opened.begin()
+	if err := opened.begin(); err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(path)
+	if err == nil && info.Size() < opened.transaction.Size() {
+		err = fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), opened.transaction.Size(), pagefile.ErrDamaged)
+	}
+	return opened, err
 }
 
-// recoverDamage turns bbolt's panic on a damaged page into an error.
+// recoverDamage turns bbolt's panic on a damaged page, or the fault from a page past the end of its mapped file, into an error.
 func recoverDamage(err *error) {
 	if cause := recover(); cause != nil {
-		*err = fmt.Errorf("%v: %w", cause, pagefile.ErrDamaged)
+		*err = fmt.Errorf("the chain table: %v: %w", cause, pagefile.ErrDamaged)
 	}
 }
 
@@ -56,6 +69,7 @@ func (t *table) use(operation func() error) {
 	defer t.mutex.Unlock()
 	err := func() (err error) {
 		defer recoverDamage(&err)
+		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
 		return operation()
 	}()
 	if err != nil {

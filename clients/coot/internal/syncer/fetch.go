@@ -27,6 +27,8 @@ type fetchState struct {
 	// followersReadAt is when a fetch last met a failed block or a follower.
 	followersReadAt time.Duration
 	handoffsAskedAt time.Duration
+	// lastImported has the root of the last block that a fetch imported, so that the next need not repeat a side branch.
+	lastImported []types.Root
 	// importCount counts imported blocks and states.
 	importCount int
 }
@@ -142,10 +144,14 @@ type chainFetch struct {
 	*Syncer
 	peer *wire.PeerStatus
 	// parents has the roots that the next block may have as its parent.
-	parents       []types.Root
-	last          []types.Root
-	followerCount int
-	canContinue   bool
+	parents  []types.Root
+	last     []types.Root
+	lastSlot uint64
+	// frameCount counts the current response's blocks.
+	frameCount, followerCount int
+	// progressAt is when the fetch started or last imported a block.
+	progressAt  time.Duration
+	canContinue bool
 }
 
 // fetchChain imports a peer's chain while isNeeded holds and the peer makes progress.
@@ -153,9 +159,9 @@ func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded
 	if s.fetches.followersReadAt > 0 && s.Clock.Elapsed() < s.fetches.followersReadAt+s.Chain.GetDuration(1) && s.Chain.FindFailure(peer.Head.ParentRoot) != nil {
 		return nil
 	}
-	for fetch := (&chainFetch{Syncer: s, peer: peer, canContinue: true}); fetch.canContinue && s.Chain.GetDivergence() == nil && isNeeded(); {
-		locator := slices.Concat(fetch.last, s.Chain.GetLatestFollowers(), s.Chain.GetLocator())
-		fetch.parents, fetch.canContinue = locator[:min(len(locator), maxLocatorLength)], false
+	for fetch := (&chainFetch{Syncer: s, peer: peer, canContinue: true, progressAt: s.Clock.Elapsed()}); fetch.canContinue && isNeeded(); {
+		locator := slices.Concat(fetch.last, s.Chain.GetLatestFollowers(), s.listSideTip(), s.Chain.GetLocator())
+		fetch.parents, fetch.canContinue, fetch.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: fetch.parents}
 		if err := s.request(ctx, peer.Key, wire.RequestBlocksAfter, request, fetch.handleBlock); err != nil {
 			return err
@@ -172,7 +178,14 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 	if !slices.Contains(f.parents, block.Header.ParentRoot) {
 		return fmt.Errorf("%w: block at slot=%d has parent_root=%s, which was not asked for", wire.ErrInvalid, block.Header.Slot, block.Header.ParentRoot)
 	}
-	f.parents, f.last, f.canContinue = []types.Root{block.Root}, []types.Root{block.Root}, false
+	if f.frameCount++; f.frameCount > wire.MaxRequestCount {
+		return fmt.Errorf("%w: more than the %d blocks that were asked for", wire.ErrInvalid, wire.MaxRequestCount)
+	}
+	// Slots must rise, or a peer could repeat known blocks for ever. An honest peer goes back only after a reorg.
+	if f.canContinue = false; block.Header.Slot <= f.lastSlot {
+		return wire.ErrStop
+	}
+	f.parents, f.last, f.lastSlot = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Slot
 	if f.Chain.FindFailure(block.Root) == nil {
 		err = f.Chain.Import(block)
 	}
@@ -181,9 +194,10 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 	case isFailure || f.Chain.FindFailure(block.Root) != nil:
 		f.fetches.followersReadAt = f.Clock.Elapsed()
 		f.followerCount++
-		f.canContinue = f.followerCount <= maxFollowerReads && f.Chain.GetDivergence() == nil
+		f.canContinue = f.followerCount <= maxFollowerReads
 	case err == nil:
 		f.fetches.importCount++
+		f.fetches.lastImported, f.progressAt = f.last, f.Clock.Elapsed()
 		f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
 		f.canContinue = true
 	case code == "duplicate" || code == "finalized_slot":
@@ -194,5 +208,20 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 	if !f.canContinue {
 		return wire.ErrStop
 	}
+	if timeout := wire.GetRequestTimeout(&f.Chain.Config); f.Clock.Elapsed() > f.progressAt+timeout {
+		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, timeout)
+	}
 	return nil
+}
+
+// listSideTip returns lastImported if it is on a side branch.
+func (s *Syncer) listSideTip() []types.Root {
+	return slices.DeleteFunc(slices.Clone(s.fetches.lastImported), func(root types.Root) bool {
+		entry := s.Chain.GetTreeEntry(root)
+		if entry == nil {
+			return true
+		}
+		isCanonical, _ := s.Chain.GetStanding(entry)
+		return isCanonical
+	})
 }

@@ -1,6 +1,8 @@
 package verify
 
 import (
+	"crypto/sha256"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -35,7 +37,17 @@ func (v *Verifier) PrepareCertificate(committee *state.Committee, certificate *t
 	return items, true
 }
 
-// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+// NoteCertificate remembers a certificate that is the sum of verified aggregates, because a block often has the same one.
+func (v *Verifier) NoteCertificate(certificate *types.Certificate) {
+	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
+		if aggregate.Signature == types.EmptyAggregateSignature && aggregate.Bits.Count() > 0 {
+			return // The keys sum to infinity (CRYPTO-BLS-1).
+		}
+	}
+	v.certificates.Add(sha256.Sum256(types.Encode(certificate)), struct{}{})
+}
+
+// VerifyCertificate implements STF-CERT-4 to STF-CERT-6 for the committee that the certificate's sets_root names. Its error is a RuleError.
 func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	signers := GetSigners(committee, certificate)
 	if signers == nil {
@@ -44,6 +56,9 @@ func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *ty
 	}
 	if !committee.IsQuorum(signers) {
 		return types.Reject("STF-CERT-5", "no_quorum", "%d signers of %d hold less than two thirds of the stake", signers.Count(), len(committee.Entries))
+	}
+	if v.certificates.Contains(sha256.Sum256(types.Encode(certificate))) {
+		return nil
 	}
 	if items, isValid := v.PrepareCertificate(committee, certificate); !isValid || bls.FindInvalid(items) != nil {
 		return types.Reject("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)

@@ -23,9 +23,10 @@ const (
 // Verifier verifies signatures for one network. It is safe for concurrent use.
 type Verifier struct {
 	*types.Network
-	transfers *edbatch.Verifier
-	keys      *lru.Cache[types.BLSKey, *bls.PublicKey] // nil marks an invalid key.
-	verified  *lru.Cache[signedMessage, struct{}]
+	transfers    *edbatch.Verifier
+	keys         *lru.Cache[types.BLSKey, *bls.PublicKey] // nil marks an invalid key.
+	verified     *lru.Cache[signedMessage, struct{}]
+	certificates *lru.Cache[[32]byte, struct{}]
 	// messageMutex makes concurrent users of one message share one hash to the curve.
 	messageMutex sync.Mutex
 	messages     *lru.Cache[types.Root, *bls.Message]
@@ -41,9 +42,10 @@ type signedMessage struct {
 func New(network *types.Network) *Verifier {
 	return &Verifier{
 		Network: network, transfers: edbatch.NewVerifier(),
-		keys:     limits.NewCache[types.BLSKey, *bls.PublicKey](types.MaxGroups),
-		verified: limits.NewCache[signedMessage, struct{}](verifiedCacheLength),
-		messages: limits.NewCache[types.Root, *bls.Message](messageCacheLength),
+		keys:         limits.NewCache[types.BLSKey, *bls.PublicKey](types.MaxGroups),
+		verified:     limits.NewCache[signedMessage, struct{}](verifiedCacheLength),
+		certificates: limits.NewCache[[32]byte, struct{}](verifiedCacheLength),
+		messages:     limits.NewCache[types.Root, *bls.Message](messageCacheLength),
 	}
 }
 
@@ -51,7 +53,7 @@ func New(network *types.Network) *Verifier {
 func (v *Verifier) GetUsage() []limits.Usage {
 	return []limits.Usage{
 		limits.CountUsage("bls_keys", v.keys.Len(), types.MaxGroups, 288),
-		limits.CountUsage("bls_messages", v.messages.Len()+v.verified.Len(), messageCacheLength+verifiedCacheLength, 448),
+		limits.CountUsage("bls_messages", v.messages.Len()+v.verified.Len()+v.certificates.Len(), messageCacheLength+2*verifiedCacheLength, 448),
 		{Name: "ed25519_keys", Bytes: edbatch.KeyCacheBytes, LimitBytes: edbatch.KeyCacheBytes},
 	}
 }

@@ -68,6 +68,11 @@ func DecodeResponseError(kind uint8, text []byte) error {
 	return fmt.Errorf("%w: response kind=%d, expected 0..3", ErrInvalid, kind)
 }
 
+// GetRequestTimeout returns the time that a requester waits for a frame (REQ-LIMIT-3).
+func GetRequestTimeout(config *types.Config) time.Duration {
+	return max(config.GetDuration(2), 5*time.Second)
+}
+
 // GetResponseLimit returns the frame limit of a request's data frames.
 func GetResponseLimit(config *types.Config, requestKind uint8) int {
 	switch requestKind {
