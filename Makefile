@@ -8,7 +8,8 @@ GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-alerts test-interop test-differential lint install dist clean
+.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser bench \
+	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
 build: programs
@@ -27,6 +28,7 @@ test: build
 	go vet ./...
 	go vet -tags faults ./...
 	go test -timeout 30m ./...
+	go test -C bench/cometbft ./...
 
 # Needs promtool, from Prometheus.
 test-alerts:
@@ -42,8 +44,29 @@ test-interop: programs
 test-differential: programs
 	bin/puddlewick fuzz $(CLIENTS:%=--client bin/%) --duration 1m
 
+# Reproduces the one-machine figures of docs/benchmarks.md. Takes about 75 minutes.
+bench: programs
+	$(GO_BUILD) -o bin/ ./bench
+	go build -C bench/cometbft -trimpath -o $(abspath bin)/bench-cometbft .
+	bin/bench $(BENCH_FLAGS)
+
+# Needs chromium on PATH.
+test-browser: build
+	go test -tags browser -count=1 ./tests/dashboard
+
+# Long campaigns.
+campaign-differential: programs
+	bin/puddlewick fuzz $(CLIENTS:%=--client bin/%) --cases 1000000
+
+campaign-simulation:
+	PUDDLEWICK_SIMULATION_SEEDS=2000 go test -timeout 0 -run Simulation ./clients/...
+
+campaign-generated: build
+	bin/puddlewick scenario campaign --count 100 --output output/generated-$$(date +%s)
+
 lint: $(LINTER)
 	$(LINTER) run ./...
+	cd bench/cometbft && $(abspath $(LINTER)) run ./...
 	$(LINTER) run --build-tags faults,interop,browser ./...
 
 $(LINTER):
