@@ -53,9 +53,9 @@ func checkDirectRefusals(h *harness) {
 // expectSignerRefused checks SERVE-1 on a node that is not ready.
 func (h *harness) expectSignerRefused(state uint8) {
 	slot := max(h.getClockSlot(), h.getHeadSlot()+1)
+	block := h.chain.ExtendCertified(slot, types.BlockBody{}).GetHead().Block // Before a wait extends a playing chain.
 	signer := h.attachSigner(h.getProposer(slot))
 	expectEqual(h, "SERVE-1: count of blocks built", len(exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: slot}).Blocks), 0)
-	block := h.chain.ExtendCertified(slot, types.BlockBody{}).GetHead().Block
 	expectEqual(h, "SERVE-1: verdict", h.requestVerdict(signer, block), direct.VerdictCannotTell)
 	expectEqual(h, "SERVE-1: count of offers", len(getMessages[*direct.Offer](signer)), 0)
 	status := getMessages[*direct.NodeStatus](signer)[0]

@@ -166,19 +166,19 @@ func checkMalformedFrames(h *harness) {
 	h.expectNotPenalized("a head in the future", future)
 }
 
-// checkStatusFlood takes at least 12 slots, because the penalty rises by at most 9 in each.
+// checkStatusFlood takes about 11 slots, because the penalty rises by at most 9 in each.
 func checkStatusFlood(h *harness) {
 	h.startReadyNode(0)
 	peer, watch := h.connectPeer(), h.watchMemory()
 	burst := bytes.Repeat(testpeer.NewFrame(testpeer.KindStatus, peer.GetStatus()).Encode(), 100)
 	h.isPlaying = true
-	for index := range 12 * 4 {
-		err := peer.WriteSession(burst)
-		h.require(err == nil || index >= 8*4, "the node ended the session after %d bursts, expected at most 10 penalty points in each slot: %v", index, err)
-		h.requireNoError(sdk.Sleep(h.ctx, slotDuration/4-pollInterval), "wait")
+	start := time.Now()
+	isBanned := func() bool { return peer.WriteSession(burst) != nil || len(peer.Observe().Goodbyes) > 0 }
+	for time.Since(start) < 11*slotDuration && !isBanned() {
 		h.waitOneInterval()
 	}
-	h.waitUntil("the node bans a peer that floods it with statuses", func() bool { return peer.WriteSession(burst) != nil || len(peer.Observe().Goodbyes) > 0 })
+	h.waitUntil("the node bans a peer that floods it with statuses", isBanned)
+	h.expect(time.Since(start) >= 8*slotDuration, "the node ended the session after %s, expected at most 10 penalty points in each slot", time.Since(start))
 	h.waitForGoodbye("a flood of statuses", peer, direct.ReasonProtocolViolation)
 	watch.expectKeepsFinalizing()
 }
