@@ -69,7 +69,7 @@ func runNode(ctx context.Context, parameters node.Parameters) error {
 		return err
 	}
 	debug.FreeOSMemory() // The genesis inputs or a bundle are garbage now.
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		paceCollector(running.GetHeapTarget)
 	}
 	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),

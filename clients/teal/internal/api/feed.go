@@ -9,6 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
+	"puddlewick.example/puddlewick/clients/teal/internal/node"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -50,7 +51,7 @@ func newFeedItem(inclusion *history.Inclusion) feedItem {
 // selectMemberTransfers returns the indices, from first on, of at most limit of a finalized block's
 // transfers that belong in a member's feed.
 func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64, limit int) (indices []int) {
-	_ = c.node.UpdateChain(func(tree *chain.Chain) error {
+	c.node.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
 		isOwned := func(index uint64) bool { return tree.GetFinalizedState().GetAccount(index).GetMember() == member }
 		for index := int(min(first, types.MaxTransfers)); index < body.Transfers.Len() && len(indices) < limit; index++ {
 			transfer, result := body.Transfers.Get(index), body.Results[index]
@@ -58,7 +59,6 @@ func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64
 				indices = append(indices, index)
 			}
 		}
-		return nil
 	})
 	return indices
 }
@@ -71,7 +71,9 @@ func (c *call) getFeed() error {
 	if err := cmp.Or(memberErr, cursorErr, limitErr, c.requirePin()); err != nil {
 		return err
 	}
-	if count := uint64(len(c.snapshot.HeadCore.Members)); member >= count {
+	var count uint64
+	c.node.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) { count = uint64(len(tree.GetFinalizedState().Core.Members)) })
+	if member >= count {
 		return failNotFound("member=%d, expected below %d", member, count)
 	}
 	// The genesis block has no transfers, and a node that lacks its child must not step over the gap.

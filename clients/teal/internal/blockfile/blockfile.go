@@ -25,6 +25,7 @@ type Files struct {
 	number    uint32
 	size      int64
 	isDirty   bool
+	failure   error // A failed fsync is not repeated: the kernel may have dropped the pages.
 }
 
 // Open creates the directory if need be and continues its last segment.
@@ -79,11 +80,10 @@ func (f *Files) Read(location Location) ([]byte, error) {
 
 // Sync makes everything appended so far durable.
 func (f *Files) Sync() error {
-	if !f.isDirty {
-		return nil
+	if f.isDirty && f.failure == nil {
+		f.isDirty, f.failure = false, f.active.Sync()
 	}
-	f.isDirty = false
-	return f.active.Sync()
+	return f.failure
 }
 
 // DeleteUnused removes the segments that are not in used, except the active one.

@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -11,6 +12,8 @@ import (
 // maxMainDistance is the number of blocks that the head's state is moved for one import. Beyond it
 // the import gets a copy of the state, or fetching a long branch would cost quadratic time.
 const maxMainDistance = 8
+
+var errReplayFailed = errors.New("a stored block fails on replay")
 
 // cursor is a mutable state and the block whose post-state it is.
 type cursor struct {
@@ -34,6 +37,11 @@ func findPath(from, to *Entry) (reverted, applied []*Entry) {
 func measureDistance(from, to *Entry) int {
 	reverted, applied := findPath(from, to)
 	return len(reverted) + len(applied)
+}
+
+// IsNearHead reports whether an entry's post-state is at most a few blocks from the head's.
+func (c *Chain) IsNearHead(entry *Entry) bool {
+	return measureDistance(c.GetHead(), entry) <= maxMainDistance
 }
 
 // openCursor returns a cursor at target. The caller must call restoreMain afterwards.
@@ -88,7 +96,7 @@ func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot st
 		return err
 	}
 	if _, err := target.ApplyBlock(c.Verifier, block, state.Options{SkipSignatures: true, ComputeRoot: computeRoot}); err != nil {
-		return fmt.Errorf("replay the stored block at slot=%d: %s", block.Header.Slot, err.Error())
+		return fmt.Errorf("%w: slot=%d: %s", errReplayFailed, block.Header.Slot, err.Error())
 	}
 	return nil
 }

@@ -24,8 +24,8 @@ type Archive interface {
 	GetUnfinalized() ([]StoredBlock, error)
 	// ListCheckpointStates returns the headers of the stored checkpoint states, newest first.
 	ListCheckpointStates() []types.BlockHeader
-	// GetHeadStateHeader returns the header of the unfinalized snapshot, or nil.
-	GetHeadStateHeader() *types.BlockHeader
+	// ListHeadStates does the same for the unfinalized snapshots.
+	ListHeadStates() []types.BlockHeader
 	LoadState(stateRoot types.Root) (*state.State, error)
 }
 
@@ -136,7 +136,10 @@ func (c *Chain) restoreTree(archive Archive) error {
 	}
 	_, path := findPath(c.GetFinalized(), c.main.entry)
 	c.headChain = append(c.headChain, path...)
-	return c.removeEntries(c.isOnHeadChain)
+	if err := c.removeEntries(c.isOnHeadChain); err != nil {
+		return err
+	}
+	return c.retryWaitingProofs() // A crash may have interrupted a jump.
 }
 
 func isAncestor(ancestor, entry *Entry) bool {
@@ -146,18 +149,15 @@ func isAncestor(ancestor, entry *Entry) bool {
 	return entry == ancestor
 }
 
-// loadHeadState starts the replay from the unfinalized snapshot if that is usable.
+// loadHeadState starts the replay from the newest usable unfinalized snapshot.
 func (c *Chain) loadHeadState(archive Archive) {
-	header := archive.GetHeadStateHeader()
-	if header == nil {
-		return
-	}
-	if entry := c.entries[header.ComputeRoot()]; entry != nil && isAncestor(entry, c.findBest()) {
-		c.main = nil
-		loaded, err := loadCheckedState(archive, header)
-		if err == nil {
-			c.main, c.snapshotEntry = &cursor{loaded, entry}, entry
-		} else {
+	for _, header := range archive.ListHeadStates() {
+		if entry := c.entries[header.ComputeRoot()]; entry != nil && isAncestor(entry, c.findBest()) {
+			c.main = nil // Its memory is free for the snapshot.
+			if loaded, err := loadCheckedState(archive, &header); err == nil {
+				c.main, c.snapshotEntry = &cursor{loaded, entry}, entry
+				return
+			}
 			c.main = &cursor{c.finalizedState.Clone(), c.GetFinalized()}
 		}
 	}
@@ -172,8 +172,10 @@ func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
 		}
 	}
 	for _, entry := range applied {
-		if c.replayBlock(c.main.state, entry.Root, (*state.State).ComputeRoot) != nil {
+		if err := c.replayBlock(c.main.state, entry.Root, (*state.State).ComputeRoot); errors.Is(err, errReplayFailed) {
 			return entry, nil
+		} else if err != nil {
+			return nil, err
 		}
 		c.main.entry = entry
 	}

@@ -35,8 +35,7 @@ type Snapshot struct {
 	ChunkRoots types.ChunkRoots
 }
 
-// Store is the storage behind a Chain. Any error from it, other than from a read during Restore,
-// is fatal for the node.
+// Store is the storage behind a Chain. Any error from it is fatal for the node.
 type Store interface {
 	// PutBlock adds an unfinalized block. It need not be durable yet.
 	PutBlock(root types.Root, block *types.SignedBlock, effects *Effects) error
@@ -44,9 +43,9 @@ type Store interface {
 	GetEffects(root types.Root) (*Effects, error)
 	DeleteBlocks(roots []types.Root) error
 	PutHandoff(record *types.FinalizedRecord) error
-	// PutCheckpointState adds the state of an epoch checkpoint and keeps the two latest.
+	// PutCheckpointState adds the state of an epoch checkpoint. Finalize keeps the two latest.
 	PutCheckpointState(snapshot *Snapshot) error
-	// PutHeadState replaces the one unfinalized snapshot.
+	// PutHeadState adds the state of an unfinalized block, and may delete older ones.
 	PutHeadState(snapshot *Snapshot) error
 	// Finalize marks roots as finalized and sets finality, atomically and durably.
 	Finalize(roots []types.Root, finality *Finality) error

@@ -21,7 +21,7 @@ type signatureKey struct {
 }
 
 // Verifier checks the BLS signatures of one chain. It caches parsed keys, hashed messages and
-// successful verifications, so that a signature seen twice costs one pairing. It is safe for
+// results, so that a signature seen twice costs one pairing. It is safe for
 // concurrent use.
 type Verifier struct {
 	*types.Network
@@ -29,7 +29,7 @@ type Verifier struct {
 	keys     map[types.BLSKey]*bls.PublicKey // The value is nil for an invalid key.
 	messages *lru.Cache[types.Root, *bls.Message]
 	parsed   *lru.Cache[types.BLSSignature, *bls.Signature]
-	verified *lru.Cache[signatureKey, struct{}]
+	verified *lru.Cache[signatureKey, bool]
 }
 
 // NewVerifier returns a verifier with empty caches.
@@ -38,7 +38,7 @@ func NewVerifier(network *types.Network) *Verifier {
 		Network: network, keys: map[types.BLSKey]*bls.PublicKey{},
 		messages: lru.New[types.Root, *bls.Message](messageCacheEntries),
 		parsed:   lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
-		verified: lru.New[signatureKey, struct{}](signatureCacheEntries),
+		verified: lru.New[signatureKey, bool](signatureCacheEntries),
 	}
 }
 
@@ -84,7 +84,7 @@ type Claim struct {
 	Signature   *types.BLSSignature
 }
 
-// Preverify verifies claims with one batch for each message and caches the valid ones, so that
+// Preverify verifies claims with one batch for each message and caches the results, so that
 // their later verification is a lookup.
 func (v *Verifier) Preverify(claims []Claim) {
 	type batch struct {
@@ -94,7 +94,7 @@ func (v *Verifier) Preverify(claims []Claim) {
 	}
 	batches := map[types.Root]batch{}
 	for _, claim := range claims {
-		if claim.Key == nil || v.IsVerified(claim.Key, claim.SigningRoot, claim.Signature) {
+		if claim.Key == nil || v.verified.Contains(signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}) {
 			continue
 		}
 		if signature := v.GetSignature(claim.Signature); signature != nil {
@@ -104,41 +104,34 @@ func (v *Verifier) Preverify(claims []Claim) {
 	}
 	for signingRoot, current := range batches {
 		for index, isValid := range bls.VerifyEach(current.keys, v.GetMessage(signingRoot), current.signatures) {
-			if isValid {
-				v.MarkVerified(&current.keys[index], signingRoot, current.claims[index].Signature)
-			}
+			v.verified.Put(signatureKey{current.keys[index], signingRoot, *current.claims[index].Signature}, isValid)
 		}
 	}
 }
 
 // MarkVerified records a signature that the caller has verified or summed from verified ones.
 func (v *Verifier) MarkVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) {
-	v.verified.Put(signatureKey{*key, signingRoot, *signature}, struct{}{})
+	v.verified.Put(signatureKey{*key, signingRoot, *signature}, true)
 }
 
-// IsVerified reports whether the signature is in the cache of successful verifications.
-func (v *Verifier) IsVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) bool {
-	return v.verified.Contains(signatureKey{*key, signingRoot, *signature})
-}
-
-func (v *Verifier) verifyRoot(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) bool {
-	if key == nil {
+// VerifyClaim checks one signature.
+func (v *Verifier) VerifyClaim(claim Claim) bool {
+	if claim.Key == nil {
 		return false
 	}
-	if v.IsVerified(key, signingRoot, signature) {
-		return true
-	}
-	point := v.GetSignature(signature)
-	isValid := point != nil && bls.Verify(key, v.GetMessage(signingRoot), point)
-	if isValid {
-		v.MarkVerified(key, signingRoot, signature)
+	cacheKey := signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}
+	isValid, found := v.verified.Get(cacheKey)
+	if !found {
+		point := v.GetSignature(claim.Signature)
+		isValid = point != nil && bls.Verify(claim.Key, v.GetMessage(claim.SigningRoot), point)
+		v.verified.Put(cacheKey, isValid)
 	}
 	return isValid
 }
 
 // VerifyObject checks a group's signature of *pointer (SIGN-1).
 func (v *Verifier) VerifyObject(key *types.BLSKey, domain types.Domain, pointer any, signature *types.BLSSignature) bool {
-	return v.verifyRoot(v.GetKey(key), domain.ComputeSigningRoot(pointer), signature)
+	return v.VerifyClaim(Claim{v.GetKey(key), domain.ComputeSigningRoot(pointer), signature})
 }
 
 // VerifyHeader checks a header's signature.
@@ -172,7 +165,7 @@ func (v *Verifier) VerifyAggregate(committee *Committee, vote types.Vote, aggreg
 	if aggregate.Bits.Count() == 0 {
 		return aggregate.Signature == types.InfinitySignature
 	}
-	return v.verifyRoot(v.SumKeys(committee, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature)
+	return v.VerifyClaim(Claim{v.SumKeys(committee, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature})
 }
 
 // VerifyBothAggregates reports whether both well-formed aggregates of certificate verify.

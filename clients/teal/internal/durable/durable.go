@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -17,6 +19,10 @@ import (
 
 // ErrDamaged marks stored data that fails its checksum.
 var ErrDamaged = errors.New("stored data is damaged")
+
+// IsLost reports whether err shows that stored data is damaged or missing, as opposed to a failure
+// to read it, which may pass and is no reason to discard anything.
+func IsLost(err error) bool { return errors.Is(err, ErrDamaged) || errors.Is(err, fs.ErrNotExist) }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
@@ -110,8 +116,10 @@ func (e Extent) Read(path string) ([]byte, error) {
 	}
 	defer file.Close()
 	data := make([]byte, e.Size)
-	if _, err := file.ReadAt(data, int64(e.Offset)); err != nil {
-		return nil, fmt.Errorf("%w: read %s at offset=%d: %w", ErrDamaged, path, e.Offset, err)
+	if _, err := file.ReadAt(data, int64(e.Offset)); errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("%w: %s ends before offset=%d", ErrDamaged, path, e.Offset+uint64(e.Size))
+	} else if err != nil {
+		return nil, err
 	}
 	if checksum := ComputeChecksum(data); checksum != e.Checksum {
 		return nil, fmt.Errorf("%w: %s at offset=%d has checksum=%#x, expected %#x", ErrDamaged, path, e.Offset, checksum, e.Checksum)

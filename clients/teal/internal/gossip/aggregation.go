@@ -4,14 +4,15 @@ import (
 	"math"
 	"slices"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
-	maxSignerTurn = 8
-	stepsPerSlot  = 24
+	maxTurn      = 4
+	baseSteps    = 4
+	stepsPerTurn = 2
+	stepsPerSlot = 24
 )
 
 // Mode is an aggregator's behaviour. It is ModeHonest except under fault injection.
@@ -24,20 +25,9 @@ const (
 	ModeDishonest
 )
 
-// AggregationPolicy configures AGG-1 and AGG-2.
+// AggregationPolicy configures AGG-1 to AGG-3.
 type AggregationPolicy struct {
-	NodeKey types.EdKey
 	GetMode func() Mode
-}
-
-// countSubnetEntries returns the number of committee entries of subnet among the first limit.
-func (v *Validator) countSubnetEntries(voters *committee.Committee, subnet uint64, limit int) (count int) {
-	for index := range voters.Entries[:limit] {
-		if GetSubnet(&v.verifier.Config, voters.Entries[index].Member) == subnet {
-			count++
-		}
-	}
-	return count
 }
 
 // FindVoteSubnet returns the subnet on which a vote belongs, or false if its sets or group are unknown.
@@ -50,17 +40,9 @@ func (v *Validator) FindVoteSubnet(vote *types.SignedVote) (uint64, bool) {
 	return 0, false
 }
 
-// NoteSubmittedVote implements AGG-1 for a vote that a signer submitted and that is accepted.
+// NoteSubmittedVote makes the group of an accepted vote an own group of AGG-1.
 func (v *Validator) NoteSubmittedVote(vote SubnetVote) {
-	data := &vote.Vote.Data
-	voters := v.chain.GetCommittee(data.SetsRoot)
-	index, _ := voters.FindIndex(vote.GroupID)
-	count, position := v.countSubnetEntries(voters, vote.Subnet, len(voters.Entries)), v.countSubnetEntries(voters, vote.Subnet, index)
-	turn := min((position+count-int(data.Slot%uint64(count)))%count, maxSignerTurn)
-	turns := v.getSlot(data.Slot).turns
-	if old, found := turns[vote.Subnet]; !found || turn < old {
-		turns[vote.Subnet] = turn
-	}
+	v.getSlot(vote.Vote.Data.Slot).isOwn[vote.GroupID] = true
 }
 
 func (v *Validator) isImproving(current *tally) bool {
@@ -71,17 +53,47 @@ func (v *Validator) isImproving(current *tally) bool {
 	return improves
 }
 
-// getDeadline returns when a tally with a running timer is published (AGG-2, AGG-3).
-func (v *Validator) getDeadline(slot *slotVotes, current *tally) int64 {
-	turn, found := slot.turns[current.subnet]
-	if !found {
-		turn = maxSignerTurn + int(v.Aggregation.NodeKey[0])%maxSignerTurn
+// getPreviousVoters returns the groups counted in a subnet in the latest slot before slot that has any.
+func (v *Validator) getPreviousVoters(subnet, slot uint64) []uint64 {
+	for age := uint64(1); age <= min(slot, maxAgeSlots+1); age++ {
+		if earlier := v.slots[slot-age]; earlier != nil && len(earlier.counted[subnet]) > 0 {
+			return earlier.counted[subnet]
+		}
 	}
-	signerCount := current.candidate.commit.bits.Count() + current.candidate.plain.bits.Count()
-	if v.Aggregation.GetMode() == ModeDishonest || turn == 0 && signerCount == v.countSubnetEntries(current.voters, current.subnet, len(current.voters.Entries)) {
+	return nil
+}
+
+// getDeadline returns when a tally with a running timer is published (AGG-1 to AGG-3).
+func (v *Validator) getDeadline(slot *slotVotes, current *tally) int64 {
+	var indices []int
+	for index := range current.voters.Entries {
+		if GetSubnet(&v.verifier.Config, current.voters.Entries[index].Member) == current.subnet {
+			indices = append(indices, index)
+		}
+	}
+	hasVoted := func(index int) bool {
+		return current.candidate.commit.bits.Get(index) || current.candidate.plain.bits.Get(index)
+	}
+	turn, voterCount := maxTurn, 0
+	for precedence := range uint64(len(indices)) {
+		if index := indices[(current.data.Slot+precedence)%uint64(len(indices))]; hasVoted(index) {
+			if slot.isOwn[current.voters.Entries[index].GroupID] {
+				turn = min(turn, voterCount)
+			}
+			voterCount++
+		}
+	}
+	hasPreviousVoters := func() bool {
+		previous := v.getPreviousVoters(current.subnet, current.data.Slot)
+		return len(previous) > 0 && !slices.ContainsFunc(previous, func(groupID uint64) bool {
+			index, found := current.voters.FindIndex(groupID)
+			return found && !hasVoted(index)
+		})
+	}
+	if v.Aggregation.GetMode() == ModeDishonest || turn == 0 && (voterCount == len(indices) || current.keptOrder == 0 && hasPreviousVoters()) {
 		return 0
 	}
-	return current.timerStartMs + int64(turn+1)*int64(v.verifier.SlotDurationMs)/stepsPerSlot
+	return current.timerStartMs + int64(baseSteps+stepsPerTurn*turn)*int64(v.verifier.SlotDurationMs)/stepsPerSlot
 }
 
 // TakeDueAggregates returns the candidates whose timers have expired, and the time of the next

@@ -9,7 +9,6 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
-	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 func newValidator(t *testing.T, builder *testchain.Builder) *Validator {
@@ -19,7 +18,7 @@ func newValidator(t *testing.T, builder *testchain.Builder) *Validator {
 	}, genesisState, block)
 	testchain.Check(t, err)
 	validator := NewValidator(tree)
-	validator.Aggregation = &AggregationPolicy{NodeKey: types.EdKey{3}, GetMode: func() Mode { return ModeHonest }}
+	validator.Aggregation = &AggregationPolicy{GetMode: func() Mode { return ModeHonest }}
 	return validator
 }
 
@@ -37,7 +36,7 @@ func TestAggregatorsSpeakInTurn(t *testing.T) {
 	}
 	first.NoteSubmittedVote(votes[1])
 	second.NoteSubmittedVote(votes[0])
-	for validator, steps := range map[*Validator]int64{second: 2, observer: 12} {
+	for validator, steps := range map[*Validator]int64{second: 6, observer: 12} {
 		if due, nextMs := validator.TakeDueAggregates(nowMs); len(due) > 0 || nextMs != nowMs+steps*1000/stepsPerSlot {
 			t.Errorf("due=%d and delay=%d ms, expected none and %d steps (AGG-2)", len(due), nextMs-nowMs, steps)
 		}
@@ -52,5 +51,21 @@ func TestAggregatorsSpeakInTurn(t *testing.T) {
 	}
 	if due, _ := observer.TakeDueAggregates(nowMs + 500); len(due) != 1 {
 		t.Errorf("due=%d when the timer expires, expected 1", len(due))
+	}
+}
+
+func TestAbsentGroupCostsNoTurnAndNoWaitFromTheSecondSlot(t *testing.T) {
+	builder := testchain.New(t, 1, 1, 1)
+	validator := newValidator(t, builder)
+	for _, expectedDue := range []int{0, 1} {
+		slot := builder.ExtendRandomly(rand.New(rand.NewPCG(1, 1)), 2, 0, false).Header.Slot // Group 0 has precedence 0 but is absent.
+		nowMs, vote := builder.Verifier.GetSlotStartMs(int64(slot)), SubnetVote{0, builder.SignVote(2, true)}
+		testchain.Check(t, validator.Validate(vote, nowMs))
+		validator.NoteSubmittedVote(vote)
+		due, nextMs := validator.TakeDueAggregates(nowMs)
+		if len(due) != expectedDue || expectedDue == 0 && nextMs != nowMs+baseSteps*1000/stepsPerSlot {
+			t.Fatalf("slot=%d: due=%d and delay=%d ms, expected %d or turn 0", slot, len(due), nextMs-nowMs, expectedDue)
+		}
+		validator.TakeDueAggregates(nowMs + 1000)
 	}
 }

@@ -40,25 +40,28 @@ func (v *Validator) validateBlock(block *types.SignedBlock, nowMs int64) error {
 	return nil
 }
 
-// validateEvidence takes a *BlockEvidence or a *VoteEvidence.
-func (v *Validator) validateEvidence(evidence any) error {
-	groups := v.chain.GetHeadState().Core.Groups
-	var conflict state.Conflict
+// checkEvidence implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-3 for a *BlockEvidence or a *VoteEvidence.
+func (v *Validator) checkEvidence(evidence any) (conflict state.Conflict, err error) {
 	switch typed := evidence.(type) {
 	case *types.BlockEvidence:
 		conflict = state.NewBlockConflict(v.verifier, typed)
 	case *types.VoteEvidence:
 		conflict = state.NewVoteConflict(v.verifier, typed)
 	}
-	if err := conflict.CheckOffender(groups); types.GetCode(err) == "not_conflicting" {
+	if err = conflict.CheckOffender(v.chain.GetHeadState().Core.Groups); err != nil && types.GetCode(err) != "not_conflicting" {
+		err = ignored{err}
+	} else if err == nil && v.evidence[conflict.Offender] != nil {
+		err = Ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
+	}
+	return conflict, err
+}
+
+func (v *Validator) validateEvidence(evidence any) error {
+	conflict, err := v.checkEvidence(evidence)
+	if err != nil {
 		return err
-	} else if err != nil {
-		return ignored{err}
 	}
-	if v.evidence[conflict.Offender] != nil {
-		return Ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
-	}
-	if err := conflict.CheckSignatures(groups); err != nil {
+	if err := conflict.CheckSignatures(v.chain.GetHeadState().Core.Groups); err != nil {
 		return ignored{err}
 	}
 	v.evidence[conflict.Offender] = evidence

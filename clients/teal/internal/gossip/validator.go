@@ -145,8 +145,8 @@ func (v *Validator) Validate(message any, nowMs int64) error {
 	return fmt.Errorf("validate gossip: message has type %T, expected a result of Decode", message)
 }
 
-// GetClaims returns the signatures that Validate would verify for a vote or an aggregate, so that
-// the caller can verify many messages in one batch first.
+// GetClaims returns the signatures that Validate would verify for a vote, an aggregate or evidence,
+// so that the caller can verify many messages in one batch first.
 func (v *Validator) GetClaims(message any, nowMs int64) (claims []committee.Claim) {
 	switch typed := message.(type) {
 	case SubnetVote:
@@ -157,6 +157,10 @@ func (v *Validator) GetClaims(message any, nowMs int64) (claims []committee.Clai
 	case *wire.SubnetAggregate:
 		if voters, _, err := v.checkAggregate(typed, nowMs); err == nil {
 			claims = v.getCertificateClaims(voters, &typed.Certificate)
+		}
+	case *types.BlockEvidence, *types.VoteEvidence:
+		if conflict, err := v.checkEvidence(typed); err == nil {
+			claims = conflict.GetClaims(v.chain.GetHeadState().Core.Groups)
 		}
 	}
 	return claims

@@ -41,7 +41,7 @@ type tally struct {
 	voters *committee.Committee
 	// kept has the heaviest accepted aggregate in each measure; both or neither are nil.
 	kept [len(measures)]*partial
-	// keptOrder orders the tallies by when their data was first kept.
+	// keptOrder orders the tallies by when their data was first kept. It is 0 before that.
 	keptOrder uint64
 	// candidate is the sum of the counted votes (AGG-2), or nil.
 	candidate *partial
@@ -53,13 +53,14 @@ type tally struct {
 type slotVotes struct {
 	tallies   []*tally
 	keptCount uint64
-	// turns has the lowest turn (AGG-1) of the groups that voted through this node, by subnet.
-	turns map[uint64]int
+	// isOwn has the groups that voted through this node, and counted the counted groups by subnet.
+	isOwn   map[uint64]bool
+	counted map[uint64][]uint64
 }
 
 func (v *Validator) getSlot(slot uint64) *slotVotes {
 	if v.slots[slot] == nil {
-		v.slots[slot] = &slotVotes{turns: map[uint64]int{}}
+		v.slots[slot] = &slotVotes{isOwn: map[uint64]bool{}, counted: map[uint64][]uint64{}}
 	}
 	return v.slots[slot]
 }
@@ -119,6 +120,8 @@ func (v *Validator) validateVote(vote SubnetVote, nowMs int64) error {
 		return nil
 	}
 	current := v.openTally(vote.Subnet, &vote.Vote.Data, voters)
+	counted := v.getSlot(key.slot).counted
+	counted[vote.Subnet] = append(counted[vote.Subnet], vote.GroupID)
 	if current.candidate == nil {
 		current.candidate = &partial{commit: part{bits: ssz.NewBitlist(len(voters.Entries))}, plain: part{bits: ssz.NewBitlist(len(voters.Entries))}}
 	} else if v.Aggregation.GetMode() == ModeDishonest {

@@ -31,7 +31,7 @@ func (n *Node) measureHolding() (size, limit int) {
 	for _, held := range n.holding {
 		size += held.size
 	}
-	return size, max(8<<20, 2*n.Network.GetMaxBlockBytes())
+	return size, 2 * n.Network.GetMaxBlockBytes()
 }
 
 // holdBlock implements SYNC-HOLD-1. The sender's next status makes the syncer fetch its chain.

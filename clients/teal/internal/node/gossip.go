@@ -33,7 +33,7 @@ type claimBatch struct {
 	done   chan struct{}
 }
 
-// preverify returns once the verifier has cached the valid claims.
+// preverify returns once the verifier has cached the results of claims.
 func (b *batcher) preverify(claims []committee.Claim) {
 	b.mutex.Lock()
 	if b.open == nil || len(b.open.claims) >= maxBatchClaims {

@@ -3,7 +3,8 @@
 // One mutex guards the chain, the gossip pools, the transfer pool and the signer sessions. Whoever
 // releases it first applies the consequences of what changed (see unlock) and publishes an
 // immutable Snapshot, from which peers and the API are served without the mutex. Signature batches,
-// fsyncs of held transfers and all network writes happen outside it.
+// fsyncs of held transfers and all network writes happen outside it. Two functions pass the locked
+// mutex on: validateReceived to the goroutine that imports a block, and lockWithInclusions to its caller.
 package node
 
 import (

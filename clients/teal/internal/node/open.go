@@ -77,7 +77,7 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 		}
 	}
 	n.gossip = gossip.NewValidator(n.chain)
-	n.gossip.Aggregation = &gossip.AggregationPolicy{NodeKey: n.Key, GetMode: n.Faults.GetAggregatorMode}
+	n.gossip.Aggregation = &gossip.AggregationPolicy{GetMode: n.Faults.GetAggregatorMode}
 	n.batcher.verifier, n.Events, n.checkedCore = n.verifier, events.NewBroker(n.Network), n.chain.GetHeadState().Core
 	n.chain.TakeEvents()
 	n.publishSnapshot()

@@ -251,7 +251,7 @@ func (n *Node) answerConfirm(session *signerSession, request *wire.ConfirmReques
 	block, isAllowed := &request.Block, session.takeQuota(wire.KindConfirmRequest, n.GetClockSlot())
 	answer := func() {
 		response := wire.ConfirmResponse{BlockRoot: block.Header.ComputeRoot(), Verdict: wire.VerdictCannotTell}
-		if parent := n.chain.GetEntry(block.Header.ParentRoot); parent != nil && isAllowed && n.isReady() {
+		if parent := n.chain.GetEntry(block.Header.ParentRoot); parent != nil && isAllowed && n.isReady() && n.chain.IsNearHead(parent) {
 			response.Verdict = wire.VerdictConfirmed
 			if err := n.keepRejection(n.chain.ConfirmBlock(parent, block)); err != nil {
 				n.Logger.Warn("a signer's unsigned block fails here", "slot", block.Header.Slot, "error", err)

@@ -22,8 +22,10 @@ import (
 const (
 	gossipQueueMessages = 1024
 	// maxLargeValidations bounds the blocks, and the operations, that wait for the node's lock.
-	maxLargeValidations  = 16
-	unauthenticatedScore = -100
+	maxLargeValidations = 16
+	// maxEvidenceValidations bounds the work for wrong evidence, which costs its sender no score.
+	maxEvidenceValidations = 128
+	unauthenticatedScore   = -100
 )
 
 type gossipState struct {
@@ -94,6 +96,8 @@ func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
 	concurrency := gossipQueueMessages
 	if name == gossip.TopicBlock || name == gossip.TopicOperation {
 		concurrency = maxLargeValidations
+	} else if name == gossip.TopicBlockEvidence || name == gossip.TopicVoteEvidence {
+		concurrency = maxEvidenceValidations
 	}
 	validate := func(_ context.Context, from libp2ppeer.ID, message *pubsub.Message) pubsub.ValidationResult {
 		return h.validateMessage(name, from, message.GetData())

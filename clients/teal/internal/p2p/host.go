@@ -79,7 +79,7 @@ type Host struct {
 	serveLimiter *rate.Limiter
 	wakeDialer   chan struct{}
 
-	// mutex guards the fields below. It is never held during a call into libp2p.
+	// mutex guards the fields below. It is never held during a blocking call into libp2p.
 	mutex            sync.Mutex
 	peers            map[libp2ppeer.ID]*peer
 	book             addressBook

@@ -79,7 +79,7 @@ func (p *peer) isAccepted() bool {
 func (h *Host) handleConnected(_ network.Network, connection network.Conn) { h.attach(connection) }
 
 // attach returns the peer of a connection and starts its session writer. It returns nil if the
-// connection is closed.
+// connection is closed, or must be because its peer is being disconnected.
 func (h *Host) attach(connection network.Conn) *peer {
 	id := connection.RemotePeer()
 	h.mutex.Lock()
@@ -98,6 +98,10 @@ func (h *Host) attach(connection network.Conn) *peer {
 		current.status.Key = current.key
 		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
 		h.peers[id] = current
+	}
+	if current.writers[connection] == nil && current.standing == standingClosing {
+		go func() { _ = connection.Close() }()
+		return nil
 	}
 	if current.writers[connection] == nil {
 		wake := make(chan struct{}, 1)

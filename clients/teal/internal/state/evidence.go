@@ -9,24 +9,33 @@ import (
 type Conflict struct {
 	Offender      uint64
 	isConflicting bool
-	verifyBoth    func(*types.BLSKey) bool
+	verifier      *committee.Verifier
+	claims        [2]committee.Claim // Without their key.
 }
 
 // NewBlockConflict returns the conflict that two headers claim.
 func NewBlockConflict(verifier *committee.Verifier, evidence *types.BlockEvidence) Conflict {
 	first, second := &evidence.First.Header, &evidence.Second.Header
-	return Conflict{first.Proposer, first.Proposer == second.Proposer && first.Slot == second.Slot && *first != *second, func(key *types.BLSKey) bool {
-		return verifier.VerifyHeader(key, &evidence.First) && verifier.VerifyHeader(key, &evidence.Second)
+	return Conflict{first.Proposer, first.Proposer == second.Proposer && first.Slot == second.Slot && *first != *second, verifier, [2]committee.Claim{
+		{SigningRoot: verifier.BlockDomain.ComputeSigningRoot(first), Signature: &evidence.First.Signature},
+		{SigningRoot: verifier.BlockDomain.ComputeSigningRoot(second), Signature: &evidence.Second.Signature},
 	}}
 }
 
 // NewVoteConflict returns the conflict that two votes claim.
 func NewVoteConflict(verifier *committee.Verifier, evidence *types.VoteEvidence) Conflict {
 	first, second := &evidence.First, &evidence.Second
-	isConflicting := first.GroupID == second.GroupID && first.Vote.Data.Slot == second.Vote.Data.Slot && first.Vote != second.Vote
-	return Conflict{first.GroupID, isConflicting, func(key *types.BLSKey) bool {
-		return verifier.VerifyVote(key, first) && verifier.VerifyVote(key, second)
+	return Conflict{first.GroupID, first.GroupID == second.GroupID && first.Vote.Data.Slot == second.Vote.Data.Slot && first.Vote != second.Vote, verifier, [2]committee.Claim{
+		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&first.Vote), Signature: &first.Signature},
+		{SigningRoot: verifier.VoteDomain.ComputeSigningRoot(&second.Vote), Signature: &second.Signature},
 	}}
+}
+
+// GetClaims returns the two signatures, after CheckOffender.
+func (c Conflict) GetClaims(groups []types.Group) []committee.Claim {
+	key := c.verifier.GetKey(&groups[c.Offender].PublicKey)
+	c.claims[0].Key, c.claims[1].Key = key, key
+	return c.claims[:]
 }
 
 // CheckOffender implements STF-EVIDENCE-1 to STF-EVIDENCE-3.
@@ -44,7 +53,7 @@ func (c Conflict) CheckOffender(groups []types.Group) error {
 
 // CheckSignatures implements STF-EVIDENCE-4 after CheckOffender.
 func (c Conflict) CheckSignatures(groups []types.Group) error {
-	if !c.verifyBoth(&groups[c.Offender].PublicKey) {
+	if claims := c.GetClaims(groups); !c.verifier.VerifyClaim(claims[0]) || !c.verifier.VerifyClaim(claims[1]) {
 		return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "a signature does not verify under the key of group=%d", c.Offender)
 	}
 	return nil

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -123,7 +124,10 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 		var root types.Root
 		copy(root[:], encoded)
 		header, _, blockErr := s.GetEncodedBlock(root)
-		if effects, effectsErr := s.GetEffects(root); blockErr == nil && effectsErr == nil {
+		effects, effectsErr := s.GetEffects(root)
+		if err := cmp.Or(blockErr, effectsErr); err != nil && !durable.IsLost(err) {
+			return nil, err
+		} else if err == nil {
 			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified})
 		} else {
 			damaged = append(damaged, root)

@@ -23,6 +23,9 @@ type database struct {
 	connection    *sql.Conn
 	statements    map[string]*sql.Stmt
 	inTransaction bool
+	// failure is the first error of any statement. SQLite may have rolled back the transaction, even
+	// for a read, so nothing is written after it.
+	failure error
 }
 
 func openDatabase(path string) (*database, error) {
@@ -50,6 +53,9 @@ func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
 
 // execute runs a statement inside the open transaction.
 func (d *database) execute(query string, arguments ...any) error {
+	if d.failure != nil {
+		return d.failure
+	}
 	if !d.inTransaction {
 		d.inTransaction = true
 		if err := d.execute("BEGIN"); err != nil {
@@ -61,14 +67,14 @@ func (d *database) execute(query string, arguments ...any) error {
 		_, err = statement.Exec(arguments...)
 	}
 	if err != nil {
-		return fmt.Errorf("write to the database: %w", err)
+		d.failure = fmt.Errorf("write to the database: %w", err)
 	}
-	return nil
+	return d.failure
 }
 
 func (d *database) commit() error {
 	if !d.inTransaction {
-		return nil
+		return d.failure
 	}
 	err := d.execute("COMMIT")
 	d.inTransaction = false
@@ -77,6 +83,15 @@ func (d *database) commit() error {
 
 // scanRows scans each row of a query into targets and then calls visit.
 func (d *database) scanRows(query string, arguments []any, visit func() error, targets ...any) error {
+	if d.failure == nil {
+		if err := d.runQuery(query, arguments, visit, targets); err != nil {
+			d.failure = fmt.Errorf("read from the database: %w", err)
+		}
+	}
+	return d.failure
+}
+
+func (d *database) runQuery(query string, arguments []any, visit func() error, targets []any) error {
 	statement, err := d.prepare(query)
 	if err != nil {
 		return err

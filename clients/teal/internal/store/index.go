@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -74,6 +75,8 @@ func (s *Store) loadIndexBuffer() error {
 		var block types.SignedBlock
 		if data, err := s.files.Read(entry.Location); err == nil && ssz.Decode(data, &block) == nil {
 			s.index.addBlock(&block)
+		} else if err != nil && !durable.IsLost(err) {
+			return err
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -19,8 +20,8 @@ import (
 )
 
 const (
-	headSnapshotName = "head"
-	maxTrailerBytes  = 64 << 20
+	headPrefix      = "head-"
+	maxTrailerBytes = 64 << 20
 )
 
 // snapshotFile is the trailer of a state file. The file has the state's chunks, this value sealed,
@@ -33,14 +34,14 @@ type snapshotFile struct {
 	path string
 }
 
-// snapshots is the directory of state files. The newest checkpoint state is not fsynced when it is
+// snapshots is the directory of state files. The newest state of each kind is not fsynced when it is
 // written, because every node writes one at the same moment; the one before it is durable, and a
 // restart can replay from there.
 type snapshots struct {
 	directory   string
 	mutex       sync.Mutex
 	checkpoints []*snapshotFile // Newest first.
-	head        *snapshotFile
+	heads       []*snapshotFile // Unfinalized states, newest first.
 }
 
 func openSnapshots(directory string) (*snapshots, error) {
@@ -52,14 +53,17 @@ func openSnapshots(directory string) (*snapshots, error) {
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
 		switch file, readErr := readTrailer(path); {
-		case readErr != nil:
+		case durable.IsLost(readErr):
 			err = errors.Join(err, os.Remove(path))
-		case entry.Name() == headSnapshotName:
-			s.head = file
+		case readErr != nil:
+			return nil, readErr
+		case strings.HasPrefix(entry.Name(), headPrefix):
+			s.heads = append(s.heads, file)
 		default:
 			s.addCheckpoint(file)
 		}
 	}
+	slices.SortFunc(s.heads, compareNewestFirst)
 	return s, err
 }
 
@@ -69,16 +73,24 @@ func readTrailer(path string) (*snapshotFile, error) {
 		return nil, err
 	}
 	defer file.Close()
-	end, err := file.Seek(-4, io.SeekEnd)
+	end, err := file.Seek(0, io.SeekEnd)
 	if err != nil {
 		return nil, err
 	}
-	var size uint32
-	if err := binary.Read(file, binary.LittleEndian, &size); err != nil {
+	readBackward := func(size int64) ([]byte, error) {
+		if end -= size; end < 0 || size > maxTrailerBytes {
+			return nil, fmt.Errorf("%w: %s has no trailer", durable.ErrDamaged, path)
+		}
+		data := make([]byte, size)
+		_, err := file.ReadAt(data, end)
+		return data, err
+	}
+	size, err := readBackward(4)
+	if err != nil {
 		return nil, err
 	}
-	sealed := make([]byte, min(size, maxTrailerBytes))
-	if _, err := file.ReadAt(sealed, end-int64(size)); err != nil {
+	sealed, err := readBackward(int64(binary.LittleEndian.Uint32(size)))
+	if err != nil {
 		return nil, err
 	}
 	trailer, err := durable.Unseal[snapshotFile](sealed)
@@ -90,8 +102,10 @@ func readTrailer(path string) (*snapshotFile, error) {
 
 func (s *snapshots) addCheckpoint(file *snapshotFile) {
 	s.checkpoints = append(slices.DeleteFunc(s.checkpoints, func(other *snapshotFile) bool { return other.path == file.path }), file)
-	slices.SortFunc(s.checkpoints, func(a, b *snapshotFile) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+	slices.SortFunc(s.checkpoints, compareNewestFirst)
 }
+
+func compareNewestFirst(a, b *snapshotFile) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) }
 
 func (s *snapshots) writeFile(name string, snapshot *chain.Snapshot) (*snapshotFile, error) {
 	trailer := &snapshotFile{Header: snapshot.Header, Manifest: *types.NewStateManifest(&snapshot.State.Core, &snapshot.ChunkRoots), path: filepath.Join(s.directory, name)}
@@ -123,10 +137,39 @@ func (s *snapshots) PutCheckpointState(snapshot *chain.Snapshot) error {
 	return err
 }
 
-// PutHeadState implements chain.Store. The file is only read at start-up.
-func (s *snapshots) PutHeadState(snapshot *chain.Snapshot) error {
-	_, err := s.writeFile(headSnapshotName, snapshot)
+// PutHeadState implements chain.Store. It keeps the previous state and makes it durable, with its
+// block, so that a restart replays at most two intervals.
+func (s *Store) PutHeadState(snapshot *chain.Snapshot) error {
+	previous := s.getHeads()
+	kept := previous[:min(len(previous), 1)]
+	err := s.Sync()
+	for _, file := range kept {
+		err = errors.Join(err, durable.SyncPaths(file.path, s.snapshots.directory))
+	}
+	for _, file := range previous[len(kept):] {
+		err = errors.Join(err, os.Remove(file.path))
+	}
+	if err != nil || findState(kept, snapshot.Header.StateRoot) != nil {
+		s.setHeads(kept)
+		return err
+	}
+	file, err := s.writeFile(fmt.Sprintf("%s%x", headPrefix, snapshot.Header.StateRoot), snapshot)
+	if err == nil {
+		s.setHeads(append([]*snapshotFile{file}, kept...))
+	}
 	return err
+}
+
+func (s *snapshots) getHeads() []*snapshotFile {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.heads
+}
+
+func (s *snapshots) setHeads(heads []*snapshotFile) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heads = heads
 }
 
 func (s *snapshots) getCheckpoints() []*snapshotFile {
@@ -162,24 +205,23 @@ func (s *snapshots) deleteCheckpoints(isObsolete func(index int, file *snapshotF
 	return err
 }
 
-// ListCheckpointStates implements chain.Archive.
-func (s *snapshots) ListCheckpointStates() (headers []types.BlockHeader) {
-	for _, file := range s.getCheckpoints() {
+func listHeaders(files []*snapshotFile) (headers []types.BlockHeader) {
+	for _, file := range files {
 		headers = append(headers, file.Header)
 	}
 	return headers
 }
 
-// GetHeadStateHeader implements chain.Archive.
-func (s *snapshots) GetHeadStateHeader() *types.BlockHeader {
-	if s.head == nil {
-		return nil
-	}
-	return &s.head.Header
+// ListCheckpointStates implements chain.Archive.
+func (s *snapshots) ListCheckpointStates() []types.BlockHeader {
+	return listHeaders(s.getCheckpoints())
 }
 
-func (s *snapshots) findCheckpoint(stateRoot types.Root) *snapshotFile {
-	for _, file := range s.getCheckpoints() {
+// ListHeadStates implements chain.Archive.
+func (s *snapshots) ListHeadStates() []types.BlockHeader { return listHeaders(s.getHeads()) }
+
+func findState(files []*snapshotFile, stateRoot types.Root) *snapshotFile {
+	for _, file := range files {
 		if file.Header.StateRoot == stateRoot {
 			return file
 		}
@@ -187,11 +229,15 @@ func (s *snapshots) findCheckpoint(stateRoot types.Root) *snapshotFile {
 	return nil
 }
 
+func (s *snapshots) findCheckpoint(stateRoot types.Root) *snapshotFile {
+	return findState(s.getCheckpoints(), stateRoot)
+}
+
 // LoadState implements chain.Archive. The state has passed its checksums.
 func (s *snapshots) LoadState(stateRoot types.Root) (*state.State, error) {
 	file := s.findCheckpoint(stateRoot)
-	if file == nil && s.head != nil && s.head.Header.StateRoot == stateRoot {
-		file = s.head
+	if file == nil {
+		file = findState(s.getHeads(), stateRoot)
 	}
 	if file == nil {
 		return nil, chain.ErrNotFound

@@ -122,11 +122,9 @@ func (s *Store) load() (err error) {
 	if err != nil {
 		return err
 	}
-	finalized, err := s.GetHeader(finality.Root)
-	if err != nil {
-		return fmt.Errorf("read the finalized block: %w", err)
-	}
-	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > finalized.Header.Slot }),
+	// A crash may have come between the state of a later checkpoint and the record that finalizes it.
+	epochStart := s.identity.Config.GetEpochStart(finality.Boundary)
+	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > epochStart }),
 		s.updateEarliestSlot(), s.loadIndexBuffer())
 }
 

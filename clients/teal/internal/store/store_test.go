@@ -60,9 +60,11 @@ func (f *fixture) extend(builder *testchain.Builder, count int, isCertified bool
 func (f *fixture) crash(damage func()) (err error) {
 	testchain.Check(f.t, f.store.Crash())
 	damage()
-	if f.store, err = store.Open(f.directory); err != nil {
+	reopened, err := store.Open(f.directory)
+	if err != nil {
 		return err
 	}
+	f.store = reopened
 	parameters := f.Parameters
 	parameters.Store, parameters.ComputeRoot = f.store, (*state.State).ComputeRoot
 	f.Chain, err = chain.Restore(parameters, f.store)
@@ -221,6 +223,67 @@ func TestStatesOfALostDatabaseAreDeleted(t *testing.T) {
 	f.store, err = store.Open(f.directory)
 	if testchain.Check(t, err); f.store.GetIdentity() != nil || len(f.store.ListCheckpointStates()) > 0 {
 		t.Fatalf("states=%d, expected an empty store", len(f.store.ListCheckpointStates()))
+	}
+}
+
+// failingStore fails the commit of finality, as a crash just before it does.
+type failingStore struct{ *store.Store }
+
+var errCrash = errors.New("crash")
+
+func (failingStore) Finalize([]types.Root, *chain.Finality) error { return errCrash }
+
+func TestCrashBeforeFinalityCommitsKeepsTheOldCheckpoint(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	for _, gap := range []uint64{8, 4, 5, 1} { // Slots 8, 12, 17 and 18; the block at 12 is the checkpoint of epoch 2.
+		testchain.Check(t, f.Import(builder.ExtendRandomly(f.random, gap, 5, true), nowMs))
+	}
+	before := f.GetView()
+	f.Store = failingStore{f.store}
+	if err := f.Import(builder.ExtendRandomly(f.random, 1, 5, true), nowMs); !errors.Is(err, errCrash) || before.GetFinalized().Header.Slot != 12 {
+		t.Fatalf("error=%v with finalized slot=%d, expected the crash and 12", err, before.GetFinalized().Header.Slot)
+	}
+	testchain.Check(t, f.crash(func() {}))
+	if after := f.GetView(); after.FinalizedEpoch != 1 || after.Checkpoint.Slot != 8 {
+		t.Fatalf("epoch=%d has its checkpoint at slot=%d, expected 1 and 8 (FC-FINAL-4)", after.FinalizedEpoch, after.Checkpoint.Slot)
+	}
+}
+
+func TestCrashDuringAJumpStillAdoptsItsRecord(t *testing.T) {
+	builder := testchain.New(t, 50, 8, 100)
+	server, joiner := newFixture(t, builder), newFixture(t, builder)
+	blocks := server.extend(builder, 12, true)
+	anchor, err := server.getReader().GetAnchor()
+	testchain.Check(t, err)
+	joiner.Store = failingStore{joiner.store}
+	if _, err := joiner.Jump(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone()); !errors.Is(err, errCrash) {
+		t.Fatalf("error=%v, expected the crash", err)
+	}
+	if testchain.Check(t, joiner.crash(func() {})); joiner.GetView().Record == nil || joiner.GetView().IsProofWaiting {
+		t.Fatal("the record still waits, expected it to be adopted (SYNC-JUMP-3)")
+	}
+}
+
+func TestReadErrorAtStartDeletesNothing(t *testing.T) {
+	builder := testchain.New(t, 50, 4, 100)
+	f := newFixture(t, builder)
+	f.extend(builder, 3, false)
+	testchain.Check(t, f.store.Sync())
+	path, moved := filepath.Join(f.directory, "states", "checkpoint-0"), filepath.Join(f.directory, "moved")
+	// A symbolic link to itself gives an error other than "does not exist", also for root.
+	if err := f.crash(func() { testchain.Check(t, errors.Join(os.Rename(path, moved), os.Symlink(path, path))) }); err == nil {
+		t.Fatal("Open succeeded, expected the read error")
+	}
+	if _, err := os.Lstat(path); err != nil {
+		t.Fatalf("the unreadable state file was deleted: %v", err)
+	}
+}
+
+func TestFailedReadStopsLaterCommits(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 1, 1, 1))
+	if readErr := f.store.RunFailingQuery(); readErr == nil || f.store.Sync() == nil {
+		t.Fatalf("read error=%v, expected it and a failing Sync", readErr)
 	}
 }
 

@@ -72,11 +72,11 @@ func (s *Syncer) fetchRecord(ctx context.Context, status *wire.PeerStatus) error
 // chainFetch is the state of SYNC-FETCH-2 with one peer.
 type chainFetch struct {
 	*Syncer
-	status       *wire.PeerStatus
-	startSlot    uint64
-	locator      []types.Root
-	last         *types.BlockHeader
-	responseSize int
+	status              *wire.PeerStatus
+	startSlot, lastSlot uint64
+	locator             []types.Root
+	last                *types.BlockHeader
+	responseSize        int
 
 	restartCount, followerCount int
 	hasFailure, isOver          bool
@@ -85,6 +85,12 @@ type chainFetch struct {
 func (s *Syncer) fetchChain(ctx context.Context, status *wire.PeerStatus) error {
 	fetch := &chainFetch{Syncer: s, status: status, startSlot: s.node.GetView().GetHead().Header.Slot}
 	for !fetch.isOver && s.getNeed(status).Blocks {
+		if fetch.last == nil {
+			fetch.lastSlot = inspect(s, func(tree *chain.Chain) uint64 {
+				source, _ := tree.GetWaitingSource()
+				return max(min(status.Head.Slot, uint64(max(tree.Verifier.GetSlotAt(s.node.GetTimeMs()), 0))+1), source.Slot)
+			})
+		}
 		if fetch.locator, fetch.responseSize = s.node.GetView().BuildLocator(), 0; fetch.last != nil {
 			fetch.locator = slices.Insert(fetch.locator, 0, fetch.last.ComputeRoot())
 		}
@@ -143,7 +149,8 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 	case code != "duplicate":
 		return err
 	}
-	if f.isOver = f.isOver || f.restartCount > maxFetchRestarts; f.isOver {
+	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
+	if f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts; f.isOver {
 		return wire.ErrEnough
 	}
 	return nil
