@@ -1,7 +1,6 @@
 package api
 
 import (
-	"bytes"
 	"errors"
 	"io"
 	"mime"
@@ -18,7 +17,8 @@ const (
 	mediaJSON = "application/json"
 	mediaSSZ  = "application/octet-stream"
 	// maxBodyBudgetBytes bounds the bodies of all requests in progress.
-	maxBodyBudgetBytes = 8 * maxBodyBytes
+	maxBodyBudgetBytes = 4 * maxBodyBytes
+	smallBodyBytes     = 64 << 10
 )
 
 // byteBudget counts body bytes as they arrive, so that a client that announces a large body and
@@ -31,21 +31,30 @@ func (b *byteBudget) getUsage() bounded.Usage {
 	return bounded.Usage{Name: "request_bodies", Bytes: int(b.usedBytes.Load()), LimitBytes: maxBodyBudgetBytes}
 }
 
-type budgetedReader struct {
-	io.Reader
-	budget    *byteBudget
-	readBytes int64
+// read returns a body of at most maxBytes, or more than maxBytes of a longer one. The buffer
+// grows as bytes arrive, and its capacity stays charged until the caller releases it.
+func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err error) {
+	for err == nil && len(body) <= maxBytes {
+		if len(body) == cap(body) {
+			capacity := min(max(smallBodyBytes, 4*cap(body)), maxBytes+1)
+			// A small request always passes, so that large ones cannot lock it out.
+			if addedBytes := int64(capacity - cap(body)); b.usedBytes.Add(addedBytes) > maxBodyBudgetBytes && capacity > smallBodyBytes {
+				b.usedBytes.Add(-addedBytes)
+				return body, newError("rate_limited", "the request bodies in progress exceed %d bytes", maxBodyBudgetBytes)
+			}
+			body = append(make([]byte, 0, capacity), body...)
+		}
+		var count int
+		count, err = reader.Read(body[len(body):cap(body)])
+		body = body[:len(body)+count]
+	}
+	if err != nil && !errors.Is(err, io.EOF) {
+		return body, newError("malformed_request", "read the body: %v", err)
+	}
+	return body, nil
 }
 
-func (r *budgetedReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	r.readBytes += int64(count)
-	// A small request always passes, so that large ones cannot lock it out.
-	if r.budget.usedBytes.Add(int64(count)) > maxBodyBudgetBytes && r.readBytes > 64<<10 {
-		return count, newError("rate_limited", "the request bodies in progress exceed %d bytes", maxBodyBudgetBytes)
-	}
-	return count, err
-}
+func (b *byteBudget) release(body []byte) { b.usedBytes.Add(-int64(cap(body))) }
 
 // withBody calls use with the media type, one of allowedTypes, and the body (API-LIMIT-1).
 func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType string, body []byte) error) error {
@@ -53,22 +62,20 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 	if !slices.Contains(allowedTypes, mediaType) {
 		return newError("unsupported_media_type", "Content-Type=%.80q, expected %s", r.Header.Get("Content-Type"), strings.Join(allowedTypes, " or "))
 	}
-	tooLargeErr := newError("batch_too_large", "the body exceeds %d bytes", maxBodyBytes)
-	if r.ContentLength > maxBodyBytes {
-		return tooLargeErr
+	if r.ContentLength <= maxBodyBytes {
+		maxBytes := maxBodyBytes
+		if r.ContentLength >= 0 {
+			maxBytes = int(r.ContentLength)
+		}
+		body, err := s.bodies.read(r.Body, maxBytes)
+		defer s.bodies.release(body)
+		if err != nil {
+			return err
+		} else if len(body) <= maxBytes {
+			return use(mediaType, body)
+		}
 	}
-	reader := &budgetedReader{Reader: http.MaxBytesReader(r.writer, r.Body, maxBodyBytes), budget: s.bodies}
-	defer func() { s.bodies.usedBytes.Add(-reader.readBytes) }()
-	body := bytes.NewBuffer(make([]byte, 0, min(max(r.ContentLength, 0), 64<<10)+bytes.MinRead))
-	_, err := body.ReadFrom(reader)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return tooLargeErr
-	} else if err != nil && getErrorStatus(err) == http.StatusInternalServerError {
-		return newError("malformed_request", "read the body: %v", err)
-	} else if err != nil {
-		return err
-	}
-	return use(mediaType, body.Bytes())
+	return newError("batch_too_large", "the body exceeds %d bytes", maxBodyBytes)
 }
 
 // acceptsSSZ reports whether an Accept header allows application/octet-stream.

@@ -73,7 +73,7 @@ func (s *Server) getCheckpoint(r *request) (err error) {
 	case epoch > 0 && view.IsPinPending:
 		return checkPin(view)
 	case epoch < finalizedEpoch:
-		if checkpoint = s.Core.Chain.FindBlockAtOrBefore(epoch * s.Core.Config.SlotsPerEpoch); checkpoint == nil {
+		if checkpoint = s.Core.Chain.FindCheckpoint(view, epoch); checkpoint == nil {
 			return newHistoryError(epoch * s.Core.Config.SlotsPerEpoch)
 		}
 	}
@@ -160,11 +160,14 @@ func (s *Server) getHeaders(r *request) error {
 		return err
 	}
 	var response wire.Headers
-	isReady, isFinalized := s.checkReady() == nil, true
+	notReady, isFinalized := s.checkReady(), true
 	s.Core.Chain.Read(func(view *chain.View) {
 		last := view.Finalized
-		if isReady {
+		if notReady == nil {
 			last = view.Head
+		} else if fromSlot > last.Header.Slot {
+			err = notReady
+			return
 		}
 		var entries []*store.Entry
 		entries, err = s.listChainFrom(fromSlot, last.Header.Slot, int(count))

@@ -57,8 +57,8 @@ type Hooks struct {
 	OnProof func(sourceSlot uint64)
 	// OnFailure follows each failed block.
 	OnFailure func()
-	// OnDivergence follows each change of IsDiverged.
-	OnDivergence func(isDiverged bool)
+	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
+	OnDivergence func()
 	// ListUnverified is transition.Options.ListUnverified.
 	ListUnverified func(parent *state.State, transfers []types.SignedTransfer) []int
 }
@@ -89,6 +89,8 @@ type Chain struct {
 	view  atomic.Pointer[View]
 	// snapshots serializes the writers of snapshot files.
 	snapshots sync.Mutex
+	// confirming is held while a confirmation replays blocks.
+	confirming sync.Mutex
 
 	states       stateCache
 	proofs       proofTracker
@@ -125,7 +127,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 		return nil, fmt.Errorf("the store in %s is damaged: finalized block %s is missing; delete the directory to sync again", c.Store.Directory, finality.Root)
 	}
 	next.Record = c.Store.GetRecord(next.Finalized.Header.Slot, next.Boundary)
-	next.Checkpoint, _ = c.Store.FindCanonical(c.Rules.Config.EpochStart(next.Boundary))
+	next.Checkpoint = c.FindCheckpoint(next, c.GetFinalizedEpoch(next))
 	next.Head, _ = c.Store.FindCanonical(math.MaxUint64)
 	next.IsPinPending = c.Pin != nil && (c.Store.GetPin() == nil || *c.Store.GetPin() != *c.Pin)
 	if genesisState != nil {
@@ -133,7 +135,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	}
 	var err error
 	if next.FinalizedState, err = c.loadState(next.Finalized); err != nil {
-		return nil, fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", c.Store.Directory, err)
+		return nil, c.describeDamage(err)
 	}
 	c.view.Store(&View{Head: next.Finalized, HeadState: next.FinalizedState, Finalized: next.Finalized, FinalizedState: next.FinalizedState})
 	if record := c.Store.GetJumpRecord(); record != nil && c.getBoundary(record) > next.Boundary {
@@ -206,7 +208,7 @@ func (c *Chain) checkPin() {
 	if !c.next.IsPinPending || c.Pin.Epoch > c.GetFinalizedEpoch(&c.next) {
 		return
 	}
-	checkpoint := c.FindBlockAtOrBefore(c.Pin.Epoch * c.Rules.Config.SlotsPerEpoch)
+	checkpoint := c.FindCheckpoint(&c.next, c.Pin.Epoch)
 	if checkpoint == nil {
 		return
 	}

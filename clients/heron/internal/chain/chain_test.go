@@ -3,6 +3,8 @@ package chain_test
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -129,5 +131,59 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	}
 	if c.FindBlockAtOrBefore(39) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 40 {
 		t.Fatal("history before slot 40 is reported as present, or the record of slot 40 is missing")
+	}
+}
+
+// FC-FINAL-4: block 7 follows the finalized block 6 on the head's chain, before the finalized boundary.
+func TestUnfinalizedBlockBelowTheBoundaryIsNoCheckpoint(t *testing.T) {
+	config := fixture.NewConfig()
+	config.SlotsPerCheckpoint = 8
+	network, fs := fixture.NewNetwork(t, config, 1), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 7, false)
+	certified := network.Extend(network.Propose(blocks[5], 17, transition.Proposal{}), 1, true)[0]
+	c := network.OpenChain(t, fs, chain.Options{})
+	fixture.Import(t, c, blocks...)
+	c.AddCertificate(network.MakeCertificate(certified), certified.State.Committee)
+	restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{Pin: &store.Pin{Root: blocks[5].Root, Epoch: 1}})
+	for _, opened := range []*chain.Chain{c, restarted} {
+		checkHead(t, opened, blocks[6])
+		view := opened.GetView()
+		for _, checkpoint := range append(opened.ListCheckpoints(view), opened.FindCheckpoint(view, 1)) {
+			if view.Boundary != 16 || checkpoint.Root != blocks[5].Root {
+				t.Fatalf("boundary=%d with a checkpoint at slot=%d, expected 16 and 6", view.Boundary, checkpoint.Header.Slot)
+			}
+		}
+	}
+}
+
+// failingFS fails to open the files whose path contains part.
+type failingFS struct {
+	vfs.FS
+	part string
+}
+
+func (f failingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.Contains(path, f.part) {
+		return nil, syscall.EMFILE
+	}
+	return f.FS.Open(path, options...)
+}
+
+// NODE-STORE-2
+func TestSystemErrorDeletesNothing(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 3, false)
+	c := network.OpenChain(t, fs, chain.Options{})
+	fixture.Import(t, c, blocks...)
+	for _, part := range []string{"/states/", "/blocks/"} {
+		c.Store.FS = failingFS{fs, part}
+		func() {
+			defer func() { _ = recover() }() // The fixture's fatal error.
+			if _, err := chain.Open(c.Options, nil); !store.IsSystemError(err) {
+				t.Errorf("%s: error=%v, expected the system's", part, err)
+			}
+		}()
+		c.Store.Sync()
+		checkHead(t, network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{}), blocks[2])
 	}
 }

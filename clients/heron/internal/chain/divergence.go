@@ -138,12 +138,12 @@ func (c *Chain) testForDivergence(data *types.VoteData) {
 	if !isNew {
 		return
 	}
+	if c.Hooks.OnDivergence != nil {
+		c.Hooks.OnDivergence()
+	}
 	c.Logger.Error("diverged: a certified block fails this client's state transition", "rule", "FC-DIVERGE-2",
 		"root", failure.entry.Root, "slot", failure.entry.Header.Slot, "code", rule.GetCode(failure.cause), "error", failure.cause)
 	c.saveDivergence(failure)
-	if c.Hooks.OnDivergence != nil {
-		c.Hooks.OnDivergence(true)
-	}
 }
 
 func (c *Chain) canDescendFromFinalized(failure *failedBlock) bool {
@@ -201,6 +201,6 @@ func (c *Chain) clearFailures() {
 	c.failures.followers.Clear()
 	c.failures.mutex.Unlock()
 	if wasDiverged && c.Hooks.OnDivergence != nil {
-		c.Hooks.OnDivergence(false)
+		c.Hooks.OnDivergence()
 	}
 }

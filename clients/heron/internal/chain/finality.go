@@ -80,6 +80,7 @@ func (c *Chain) saveHandoff(record *types.FinalizedRecord) {
 		}
 		if proof.IsHandoff(&complete) {
 			c.Store.Write(func(batch *store.Batch) { batch.PutHandoff(&complete) })
+			c.Store.Sync()
 			c.extendSetHistory()
 		}
 	}
@@ -198,7 +199,7 @@ func (c *Chain) resolveProof(record *types.FinalizedRecord) bool {
 	c.saveHandoff(&adopted)
 	next := &c.next
 	next.Finalized, next.FinalizedState, next.Boundary, next.Record = source, sourceState, c.getBoundary(record), &adopted
-	next.Checkpoint, _ = c.Store.FindCanonical(min(c.Rules.Config.EpochStart(next.Boundary), source.Header.Slot))
+	next.Checkpoint = c.FindCheckpoint(next, c.GetFinalizedEpoch(next))
 	c.Store.Write(func(batch *store.Batch) {
 		batch.PutRecord(&adopted, next.Boundary)
 		c.putFinality(batch)

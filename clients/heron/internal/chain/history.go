@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -26,10 +27,16 @@ func (c *Chain) FindBlockAtOrBefore(slot uint64) *store.Entry {
 	if entry.Header.Slot == slot || next == nil || next.Header.ParentRoot == entry.Root {
 		return entry
 	}
-	if record := c.Store.FindRecord(entry.Header.Slot); record != nil && record.Proof.Data.Source.Root == entry.Root && c.getBoundary(record) >= slot {
-		return entry
-	}
 	return nil
+}
+
+// FindCheckpoint returns the checkpoint of a finalized epoch (FC-FINAL-4), or nil if the node lacks
+// that history. The head's chain may have blocks between the finalized block and the boundary.
+func (c *Chain) FindCheckpoint(view *View, epoch uint64) *store.Entry {
+	if slot := epoch * c.Rules.Config.SlotsPerEpoch; slot < view.Finalized.Header.Slot {
+		return c.FindBlockAtOrBefore(slot)
+	}
+	return view.Finalized
 }
 
 // ListChain returns up to count consecutive blocks of the head's chain after the canonical block
@@ -46,9 +53,16 @@ func (c *Chain) ListChain(previous *store.Entry, count int) (entries []*store.En
 }
 
 // BuildLocator lists the head, ancestors at growing distances, and the finalized block (SYNC-FETCH-2).
-// Distances are in slots, which the store indexes.
+// Distances are in slots, which the store indexes. The side branches that grew last come first, so
+// that an interrupted fetch resumes where it stopped.
 func (c *Chain) BuildLocator() (roots []types.Root) {
+	const maxSideTips = 4
 	c.Read(func(view *View) {
+		tips := slices.DeleteFunc(c.Store.ListTips(), func(tip *store.Entry) bool { return tip.Root == view.Head.Root })
+		slices.SortFunc(tips, func(a, b *store.Entry) int { return cmp.Compare(b.ImportOrder, a.ImportOrder) })
+		for _, tip := range tips[:min(len(tips), maxSideTips)] {
+			roots = append(roots, tip.Root)
+		}
 		entry := view.Head
 		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots) < maxLocatorRoots; distance *= 2 {
 			roots = append(roots, entry.Root)
@@ -63,7 +77,7 @@ func (c *Chain) BuildLocator() (roots []types.Root) {
 func (c *Chain) ListCheckpoints(view *View) []*store.Entry {
 	checkpoints := []*store.Entry{view.Checkpoint}
 	if epoch := c.GetFinalizedEpoch(view); epoch > 0 {
-		if previous := c.FindBlockAtOrBefore((epoch - 1) * c.Rules.Config.SlotsPerEpoch); previous != nil {
+		if previous := c.FindCheckpoint(view, epoch-1); previous != nil {
 			checkpoints = append(checkpoints, previous)
 		}
 	}

@@ -40,6 +40,11 @@ func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
 		c.noteFollower(block)
 		return nil, newUnknownParentError(block)
 	}
+	// The parent's state may take a long replay, so the header comes first. The transition repeats
+	// these checks from their caches.
+	if committee := c.FindCommittee(parent.Header.SetsRoot); committee != nil {
+		return parent, c.Rules.CheckHeader(parent.Header.Slot, committee, block, transition.Options{})
+	}
 	return parent, nil
 }
 
@@ -139,7 +144,14 @@ func (c *Chain) Confirm(block *types.Block) error {
 	if parent == nil {
 		return newUnknownParentError(block)
 	}
-	parentState, err := c.loadState(parent)
+	// The block is unsigned, so it gets at most a short replay, and only while no other runs.
+	if c.findCachedState(parent.Root) == nil {
+		if c.hasForkedLongAgo(parent.Root) || !c.confirming.TryLock() {
+			return newUnknownParentError(block)
+		}
+		defer c.confirming.Unlock()
+	}
+	parentState, err := c.replayState(parent)
 	if err != nil {
 		return newUnknownParentError(block)
 	}
@@ -168,4 +180,15 @@ func (c *Chain) IsVoteDataInTree(data *types.VoteData) bool {
 		}
 	}
 	return entry != nil && entry.Root == data.Source.Root
+}
+
+// IsOnAbandonedBranch reports whether a block cannot become the head and its import would replay
+// a branch that forked long ago. Gossip does not pay for that; sync fetches the block if it matters.
+func (c *Chain) IsOnAbandonedBranch(header *types.BlockHeader) bool {
+	return !header.Outranks(&c.GetView().Head.Header) && c.findCachedState(header.ParentRoot) == nil && c.hasForkedLongAgo(header.ParentRoot)
+}
+
+func (c *Chain) hasForkedLongAgo(root types.Root) bool {
+	_, fork := c.listSideBranch(c.Store.GetEntry(root))
+	return fork != nil && fork.Header.Height+staleBranchSlots < c.GetView().Head.Header.Height
 }

@@ -187,6 +187,16 @@ func (e *replayError) Error() string {
 	return fmt.Sprintf("stored block %s at slot=%d: %v", e.entry.Root, e.entry.Header.Slot, e.cause)
 }
 
+func (e *replayError) Unwrap() error { return e.cause }
+
+// describeDamage turns an error of loadState into a fatal one.
+func (c *Chain) describeDamage(cause error) error {
+	if store.IsSystemError(cause) {
+		return fmt.Errorf("read the store in %s: %w", c.Store.Directory, cause)
+	}
+	return fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", c.Store.Directory, cause)
+}
+
 // loadState returns a block's post-state and caches it.
 func (c *Chain) loadState(entry *store.Entry) (*state.State, error) {
 	if cached := c.findCachedState(entry.Root); cached != nil {
@@ -207,7 +217,10 @@ func (c *Chain) replayState(target *store.Entry) (*state.State, error) {
 	current := c.findCachedState(target.Root)
 	for entry := target; current == nil; {
 		if slices.Contains(snapshots, entry.GetSnapshotID()) {
-			if current = c.loadSnapshot(entry); current != nil {
+			var err error
+			if current, err = c.loadSnapshot(entry); err != nil {
+				return nil, err
+			} else if current != nil {
 				break
 			}
 		}
@@ -234,18 +247,20 @@ func (c *Chain) replayState(target *store.Entry) (*state.State, error) {
 	return current, nil
 }
 
-// loadSnapshot deletes a damaged snapshot and returns nil for it.
-func (c *Chain) loadSnapshot(entry *store.Entry) *state.State {
+// loadSnapshot deletes a damaged snapshot and returns no state and no error for it.
+func (c *Chain) loadSnapshot(entry *store.Entry) (*state.State, error) {
 	var similar *state.State
 	if view := c.GetView(); view != nil {
 		similar = view.FinalizedState
 	}
 	loaded, err := c.Store.LoadState(entry, similar)
-	if err != nil {
+	if store.IsSystemError(err) {
+		return nil, err
+	} else if err != nil {
 		c.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", err)
 		c.Store.DeleteSnapshot(entry.GetSnapshotID())
 	}
-	return loaded
+	return loaded, nil
 }
 
 // OpenState returns a block's post-state for serving, if it is in memory or has a snapshot;

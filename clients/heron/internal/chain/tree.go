@@ -2,15 +2,14 @@ package chain
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// Every function in this file runs inside Chain.change. Each store.Write leaves a consistent
-// tree, so a crash between two of them needs no repair.
+// Every function in this file that writes runs inside Chain.change. Each store.Write leaves a
+// consistent tree, so a crash between two of them needs no repair.
 
 const (
 	// maxTips bounds the branches; past it the worst-ranked one is forgotten.
@@ -157,8 +156,8 @@ func (c *Chain) pruneConflictingBranches() {
 // (NODE-STORE-3). Any other damage is fatal.
 func (c *Chain) discardUnreadable(cause error) {
 	failure, isReplayError := errors.AsType[*replayError](cause)
-	if !isReplayError || failure.entry.Header.Slot <= c.next.Finalized.Header.Slot {
-		c.Store.Fatal(fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", c.Store.Directory, cause))
+	if !isReplayError || store.IsSystemError(cause) || failure.entry.Header.Slot <= c.next.Finalized.Header.Slot {
+		c.Store.Fatal(c.describeDamage(cause))
 	}
 	damaged := failure.entry
 	c.Logger.Warn("discarding a stored block and its descendants", "rule", "NODE-STORE-3", "error", cause)

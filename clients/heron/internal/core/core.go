@@ -43,7 +43,6 @@ type Environment interface {
 type Options struct {
 	Chain         *chain.Chain
 	Environment   Environment
-	NodeKey       types.EdKey
 	PoolTransfers int
 	// IsCensored, if set, names the members whose transfers a proposal leaves out (faults.md).
 	IsCensored func(member uint64) bool
@@ -68,7 +67,7 @@ type Core struct {
 func New(options Options) *Core {
 	environment := options.Environment
 	c := &Core{Chain: options.Chain, Config: &options.Chain.Rules.Config, Pool: pool.New(options.Chain, options.PoolTransfers), environment: environment}
-	c.Gossip = gossip.NewValidator(votes.NewPool(votes.Options{Chain: c.Chain, IsAggregator: true, DefaultTurn: votes.MaxSignerTurn + uint64(options.NodeKey[0]%8)}))
+	c.Gossip = gossip.NewValidator(votes.NewPool(votes.Options{Chain: c.Chain, IsAggregator: true}))
 	c.Sync = syncer.NewMachine(syncer.Options{Chain: c.Chain, ArePeersConfigured: environment.ArePeersConfigured, OnStateChange: environment.OnStateChange})
 	c.Fetcher = syncer.NewFetcher(c.Sync, environment)
 	c.Signers.core, c.Signers.subnetExpiries, c.isCensored = c, map[uint64]time.Duration{}, options.IsCensored
@@ -81,7 +80,7 @@ func New(options Options) *Core {
 			}
 			environment.OnChainChange(previous, current, imported)
 		},
-		OnProof: c.Sync.NoteProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.SetDiverged, ListUnverified: c.Pool.ListUnverified,
+		OnProof: c.Sync.NoteProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Pool.ListUnverified,
 	}
 	if c.Chain.GetClockSlot() < 0 {
 		c.Chain.Store.MarkSynced() // SYNC-ROUND-2
@@ -171,7 +170,7 @@ func (c *Core) submitBlock(block *types.Block) error {
 
 // ImportAccepted imports a block that gossip validation accepted or that was held.
 func (c *Core) ImportAccepted(block *types.Block) {
-	if c.Chain.IsFailedOrFollower(block.Root) {
+	if c.Chain.IsFailedOrFollower(block.Root) || c.Chain.IsOnAbandonedBranch(&block.Header) {
 		return
 	}
 	if err := c.Chain.Import(block); err != nil {
@@ -205,10 +204,11 @@ func (c *Core) GetUsage() []bounded.Usage {
 		[]bounded.Usage{c.holding.getUsage(), c.Signers.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
 }
 
-// IsAwaitingImport reports whether gossip has accepted a block that has not failed, so that its
-// children are worth a wait.
-func (c *Core) IsAwaitingImport(root types.Root) bool {
-	return c.Gossip.Blocks.IsAccepted(root) && !c.Chain.IsFailedOrFollower(root)
+// IsWorthWaiting reports whether a block with an unknown parent is signed, and gossip has accepted
+// that parent, whose import is therefore about to finish.
+func (c *Core) IsWorthWaiting(block *types.Block) bool {
+	view, parentRoot := c.Chain.GetView(), block.Header.ParentRoot
+	return c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) && !c.Chain.IsFailedOrFollower(parentRoot) && c.isAuthentic(block)
 }
 
 // GetReportedFinality returns the finalized block's slot and the finalized epoch, or zeros while

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,6 +19,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // testNode is a core whose requests are function calls.
@@ -27,7 +29,9 @@ type testNode struct {
 	peers   []*testNode
 	// corruptedKind is the kind of request whose responses this node damages.
 	corruptedKind byte
-	banned        []types.EdKey
+	// onRequest, if set, runs before this node answers, and may replace the request.
+	onRequest func(kind byte, payload []byte) []byte
+	banned    []types.EdKey
 }
 
 func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
@@ -39,6 +43,9 @@ func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, 
 
 func (n *testNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
 	server := n.peers[peer[0]]
+	if server.onRequest != nil {
+		payload = server.onRequest(kind, payload)
+	}
 	return server.ServeRequest(kind, payload, func(data []byte) error {
 		if data = slices.Clone(data); kind == server.corruptedKind {
 			data[len(data)/2]++
@@ -203,18 +210,44 @@ func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 	n.ImportAccepted(blocks[0].Block)
 	n.runSlots(1)
 	n.check(t, syncer.Ready, blocks[1])
-	// For slot 2, group 0 has turn 0 in subnet 0, and group 3 has turn 1 in subnet 1.
+	// For slot 2, group 0 has turn 0 in subnet 0. So has group 3 in subnet 1, because group 1 is absent.
 	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 0), nil))
 	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 3), nil))
 	_, err := n.ValidateGossip(types.EdKey{}, "vote_0", ssz.Marshal(network.MakeVote(blocks[1], 2)))
 	fixture.Check(t, err)
 	due, wait := n.Gossip.Votes.TakeDueAggregates()
-	if len(due) != 1 || due[0].Subnet != 0 || wait != n.Config.Slots(1)/12 || n.Chain.GetView().Finalized.Root != blocks[0].Root {
-		t.Fatalf("%d aggregates are due and the next in %s, expected subnet 0's, two steps, and slot 1 finalized", len(due), wait)
+	if len(due) != 1 || due[0].Subnet != 0 || wait != n.Config.Slots(1)/6 || n.Chain.GetView().Finalized.Root != blocks[0].Root {
+		t.Fatalf("%d aggregates are due and the next in %s, expected subnet 0's, four steps, and slot 1 finalized", len(due), wait)
 	}
 	network.Clock.Advance(wait)
 	if due, _ = n.Gossip.Votes.TakeDueAggregates(); len(due) != 1 || due[0].Certificate.Commit.Bits.Count() != 1 {
 		t.Fatalf("%d aggregates are due, expected subnet 1's with one signer", len(due))
+	}
+	// In the next slot, the absent group costs no wait.
+	next := network.Extend(blocks[1], 1, true)[0]
+	fixture.Check(t, n.SubmitVote(network.MakeVote(next, 3), nil))
+	if due, _ = n.Gossip.Votes.TakeDueAggregates(); len(due) != 1 {
+		t.Fatalf("%d aggregates are due, expected subnet 1's at once", len(due))
+	}
+}
+
+// SYNC-ROUND-3: a peer that sends known blocks, each just in time, does not keep the fetch task.
+func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 21, false)
+	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
+	slow.onRequest = func(_ byte, payload []byte) []byte {
+		request, _ := ssz.Decode[wire.BlocksAfterRequest](payload)
+		if requestCount++; requestCount == 1 {
+			request.Locator = []types.Root{network.Genesis.Root}
+		}
+		network.Clock.Elapsed += 2 * time.Second
+		return ssz.Marshal(&wire.BlocksAfterRequest{Count: 1, Locator: request.Locator})
+	}
+	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
+	n.runSlots(1)
+	if n.check(t, syncer.Ready, blocks[19]); requestCount > 3 || len(n.banned) != 0 {
+		t.Fatalf("the slow peer got %d requests and %d bans, expected at most 3 and none", requestCount, len(n.banned))
 	}
 }
 

@@ -40,9 +40,14 @@ func (h *holdingArea) getUsage() bounded.Usage {
 	return bounded.Usage{Name: "held_blocks", Bytes: h.countBytes(), LimitBytes: h.limitBytes}
 }
 
-// holdBlock holds a block that a registered group has signed, and asks for the sender's chain.
+// isAuthentic reports whether a registered group has signed this header and this body.
+func (c *Core) isAuthentic(block *types.Block) bool {
+	return c.Chain.Rules.VerifyBlockSignature(c.Chain.GetView().HeadState, block) && block.GetBodyRoot() == block.Header.BodyRoot
+}
+
+// holdBlock holds an authentic block, and asks for the sender's chain.
 func (c *Core) holdBlock(peer types.EdKey, block *types.Block) {
-	if !c.Chain.Rules.VerifyBlockSignature(c.Chain.GetView().HeadState, block) {
+	if !c.isAuthentic(block) {
 		return
 	}
 	c.Sync.NoteOrphan(peer, block.Header)

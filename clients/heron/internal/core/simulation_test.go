@@ -89,7 +89,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 	if err != nil {
 		return nil, err
 	}
-	n.Core = New(Options{Chain: opened, Environment: n, NodeKey: environment.Peers[environment.Index].PublicKey, PoolTransfers: 256})
+	n.Core = New(Options{Chain: opened, Environment: n, PoolTransfers: 256})
 	n.addCoroutine(func() {
 		for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {
 			n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))

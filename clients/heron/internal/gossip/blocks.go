@@ -26,12 +26,12 @@ type BlockFilter struct {
 	accepted map[uint64][]acceptedHeader
 }
 
-// IsAccepted reports whether a block with root was accepted.
-func (f *BlockFilter) IsAccepted(root types.Root) bool {
+// IsAcceptedAfter reports whether a block with root was accepted for a slot above minSlot.
+func (f *BlockFilter) IsAcceptedAfter(root types.Root, minSlot uint64) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	for _, headers := range f.accepted {
-		if slices.ContainsFunc(headers, func(header acceptedHeader) bool { return header.root == root }) {
+	for slot, headers := range f.accepted {
+		if slot > minSlot && slices.ContainsFunc(headers, func(header acceptedHeader) bool { return header.root == root }) {
 			return true
 		}
 	}

@@ -106,7 +106,7 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 	if poolTransfers == 0 {
 		poolTransfers = max(200_000, 4*int(c.Rules.Config.MaxTransfersPerBlock))
 	}
-	shared.Core = core.New(core.Options{Chain: c, Environment: n, NodeKey: shared.Identity.PublicKey, PoolTransfers: poolTransfers, IsCensored: options.Faults.IsCensored})
+	shared.Core = core.New(core.Options{Chain: c, Environment: n, PoolTransfers: poolTransfers, IsCensored: options.Faults.IsCensored})
 	return n, nil
 }
 

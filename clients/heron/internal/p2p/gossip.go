@@ -60,7 +60,7 @@ type gatedHost struct {
 
 func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
 	h.Host.SetStreamHandler(id, func(stream network.Stream) {
-		if h.network.getSession(stream.Conn()).waitForAuthentication() {
+		if h.network.waitForAuthentication(h.network.getSession(stream.Conn())) {
 			handler(stream)
 		} else {
 			_ = stream.Reset()
@@ -106,12 +106,7 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
 		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(dropCounter{g}),
-		pubsub.WithAppSpecificRpcInspector(func(id peer.ID, rpc *pubsub.RPC) error {
-			if len(rpc.Publish) > 0 && !g.isGossipPeer(id) {
-				rpc.Publish = nil
-			}
-			return nil
-		}))
+		pubsub.WithAppSpecificRpcInspector(g.filterMessages))
 	for index := 0; err == nil && index < len(topicIDs); index++ {
 		g.topics[g.getName(topicIDs[index])], err = router.Join(topicIDs[index])
 	}
@@ -171,6 +166,25 @@ func (g *gossipRouter) getValidationLimitBytes() int {
 	return max(32<<20, 8*g.Core.Config.MaxBlockBytes())
 }
 
+// filterMessages drops messages before the seen cache, so that another peer's copy still counts:
+// all those of a peer that is not authenticated, and the large ones of a peer that already has
+// messages in validation while validation is full.
+func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
+	key, _ := toNodeKey(id)
+	if s := g.findSession(key); s == nil || !g.isGossipPeer(id) {
+		rpc.Publish = nil
+	} else if g.validatingBytes.Load() > int64(g.getValidationLimitBytes()) && s.validatingBytes.Load() > smallMessageBytes {
+		rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
+			isLarge, topic := len(message.Data) > smallMessageBytes, g.getName(message.GetTopic())
+			if isLarge && g.topics[topic] != nil {
+				g.Metrics.CountGossip(topic, metrics.ResultDropped)
+			}
+			return isLarge
+		})
+	}
+	return nil
+}
+
 func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
 	if received.ValidatorData != nil { // Publish takes only validated messages.
 		return pubsub.ValidationAccept
@@ -178,17 +192,18 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	key, _ := toNodeKey(id)
 	topic, size := g.getName(received.GetTopic()), int64(len(received.Data))
 	g.countReceived(received)
-	defer g.validatingBytes.Add(-size)
-	if g.validatingBytes.Add(size) > int64(g.getValidationLimitBytes()) && size > smallMessageBytes {
-		g.Metrics.CountGossip(topic, metrics.ResultDropped)
-		return pubsub.ValidationIgnore
+	if s := g.findSession(key); s != nil {
+		s.validatingBytes.Add(size)
+		defer s.validatingBytes.Add(-size)
 	}
+	g.validatingBytes.Add(size)
+	defer g.validatingBytes.Add(-size)
 	var message gossip.Message
 	var err error
 	g.retryAfterImports(func() (isFinal bool) {
 		message, err = g.Core.ValidateGossip(key, topic, received.Data)
 		code := rule.GetCode(err)
-		return code != "unknown_sets" && (code != "unknown_parent" || !g.Core.IsAwaitingImport(message.Block.Header.ParentRoot))
+		return code != "unknown_sets" && (code != "unknown_parent" || !g.Core.IsWorthWaiting(message.Block))
 	})
 	switch {
 	case errors.Is(err, rule.ErrReject):

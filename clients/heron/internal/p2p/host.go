@@ -33,7 +33,7 @@ const (
 	handshakeBurst      = 2048
 	handshakesPerSecond = 200
 	// maxStreamsPerConnection exceeds the 16 request streams of REQ-LIMIT-2 and the long-lived ones.
-	maxStreamsPerConnection = 128
+	maxStreamsPerConnection = 48
 	// maxStreamWindowBytes fills 400 Mbit/s at a round trip of 80 ms.
 	maxStreamWindowBytes = 4 << 20
 )

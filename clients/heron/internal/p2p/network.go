@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/host"
@@ -35,7 +36,8 @@ type Network struct {
 	server requestServer
 	gossip *gossipRouter
 	// peersChanged follows a change of the sessions or of the address book.
-	peersChanged service.Signal
+	peersChanged       service.Signal
+	waitingStreamCount atomic.Int64
 
 	mutex    sync.Mutex
 	sessions map[types.EdKey]*session
@@ -137,6 +139,7 @@ func (n *Network) ListPeers() (peers []PeerInfo) {
 func (n *Network) GetUsage() []bounded.Usage {
 	return []bounded.Usage{
 		bounded.NewUsage("address_book", n.book.getLength(), maxBookRecords+len(n.book.bootKeys), 320),
+		bounded.NewUsage("waiting_streams", int(n.waitingStreamCount.Load()), maxWaitingStreams, 256<<10),
 		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), n.Core.Config.MaxBlockBytes()),
 		{Name: "gossip_validation", Bytes: int(n.gossip.validatingBytes.Load()), LimitBytes: n.gossip.getValidationLimitBytes()},
 	}

@@ -20,12 +20,11 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// Limits of REQ-LIMIT-2 and REQ-LIMIT-3.
+// Limits of REQ-LIMIT-2.
 const (
-	maxActivePerPeer  = 4
-	maxQueuedPerPeer  = 16
-	maxActiveTotal    = 16
-	minRequestTimeout = 5 * time.Second
+	maxActivePerPeer = 4
+	maxQueuedPerPeer = 16
+	maxActiveTotal   = 16
 	// throttleBytes is the unit in which responses take turns at the serve rate.
 	throttleBytes = 64 << 10
 )
@@ -88,7 +87,7 @@ func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, paylo
 		return err
 	}
 	defer release()
-	timeout := max(n.Core.Config.Slots(2), minRequestTimeout)
+	timeout := wire.GetRequestTimeout(n.Core.Config)
 	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "discovery dials"), timeout)
 	defer cancel()
 	stream, err := n.host.NewStream(openContext, ToPeerID(key), requestProtocol)
@@ -184,7 +183,7 @@ func (n *Network) serveRequest(stream network.Stream) {
 }
 
 func (n *Network) answerRequest(s *session, stream network.Stream) error {
-	if !s.waitForAuthentication() {
+	if !n.waitForAuthentication(s) {
 		return errors.New("NET-SESSION-3: the peer is not authenticated")
 	}
 	if err := stream.SetReadDeadline(time.Now().Add(writeTimeout)); err != nil {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -29,6 +30,9 @@ const (
 	maxReceivedStatuses = 64
 	// maxConnectionsPerPeer allows for simultaneous dials and for connections that a restart left behind.
 	maxConnectionsPerPeer = 4
+	// A peer's gossipsub stream and its 4 requests may wait for its Hello.
+	maxWaitingStreamsPerPeer = 6
+	maxWaitingStreams        = 256
 )
 
 type trust uint8
@@ -62,6 +66,7 @@ type session struct {
 	statusRequests  chan struct{}
 	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
 	requests, queuedResponses, activeResponses chan struct{}
+	waitingStreamCount, validatingBytes        atomic.Int64
 
 	mutex       sync.Mutex
 	info        sessionInfo
@@ -90,8 +95,17 @@ func (s *session) requestStatus() {
 	}
 }
 
-// waitForAuthentication reports false if the peer is disconnected first.
-func (s *session) waitForAuthentication() bool {
+// waitForAuthentication holds a stream that has overtaken its peer's Hello. It reports false if the
+// peer is disconnected first, or if too many streams wait: each can buffer a window of 256 KiB.
+func (n *Network) waitForAuthentication(s *session) bool {
+	if s.getInfo().trust == trustAuthenticated {
+		return true
+	}
+	defer n.waitingStreamCount.Add(-1)
+	defer s.waitingStreamCount.Add(-1)
+	if total, own := n.waitingStreamCount.Add(1), s.waitingStreamCount.Add(1); total > maxWaitingStreams || own > maxWaitingStreamsPerPeer {
+		return false
+	}
 	select {
 	case <-s.isAuthenticated:
 		return s.getInfo().trust == trustAuthenticated

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sort"
@@ -84,18 +85,30 @@ func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, o
 	return s.receivedCounts[origin] <= s.quota
 }
 
-func (s *candidateSet) add(added candidate, account *types.Account) {
-	list := s.lists[added.Transfer.Sender]
-	if list == nil {
-		list = &candidateList{member: account.Member, key: account.PublicKey}
-		s.lists[added.Transfer.Sender] = list
+// add merges one sender's transfers, in any order, into its list.
+func (s *candidateSet) add(added []candidate, account *types.Account) {
+	compareNonces := func(a, b candidate) int { return cmp.Compare(a.Transfer.Nonce, b.Transfer.Nonce) }
+	sender := added[0].Transfer.Sender
+	if s.lists[sender] == nil {
+		s.lists[sender] = &candidateList{member: account.Member, key: account.PublicKey}
 	}
-	if duplicate := s.find(&added.Transfer, &list.key); duplicate != nil {
-		duplicate.slot = max(duplicate.slot, added.slot)
-	} else if competitors := list.listAt(added.Transfer.Nonce); len(competitors) < maxCompetitors {
-		list.items = slices.Insert(list.items, list.search(added.Transfer.Nonce)+len(competitors), added)
-		s.count++
+	list := s.lists[sender]
+	start := list.search(slices.MinFunc(added, compareNonces).Transfer.Nonce)
+	items := append(list.items, added...)
+	slices.SortStableFunc(items[start:], compareNonces)
+	kept, firstCompetitor := items[:start], start
+	for _, item := range items[start:] {
+		if len(kept) > firstCompetitor && kept[firstCompetitor].Transfer.Nonce != item.Transfer.Nonce {
+			firstCompetitor = len(kept)
+		}
+		competitors := kept[firstCompetitor:]
+		if index := slices.IndexFunc(competitors, func(other candidate) bool { return other.hash == item.hash }); index >= 0 {
+			competitors[index].slot = max(competitors[index].slot, item.slot)
+		} else if len(competitors) < maxCompetitors {
+			kept = append(kept, item)
+		}
 	}
+	s.setItems(sender, kept)
 }
 
 func (s *candidateSet) setItems(sender uint64, items []candidate) {

@@ -93,15 +93,18 @@ func (p *Pool) verifyReceived() {
 	p.received, p.receivedCount = nil, 0
 	hashes := types.HashTransfers(fresh)
 	invalid := p.chain.Rules.FindInvalidTransfers(verifiedState, fresh, hashes, unverified)
+	bySender := map[uint64][]candidate{}
+	for index := range fresh {
+		if sender := fresh[index].Transfer.Sender; len(invalid) > 0 && invalid[0] == index {
+			invalid = invalid[1:]
+		} else {
+			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, slots[index]})
+		}
+	}
 	p.access(func(view *chain.View) {
-		for index := range fresh {
-			if len(invalid) > 0 && invalid[0] == index {
-				invalid = invalid[1:]
-				continue
-			}
-			sender := fresh[index].Transfer.Sender
+		for sender, added := range bySender {
 			if account := view.HeadState.GetAccount(sender); account != nil && account.PublicKey == verifiedState.GetAccount(sender).PublicKey {
-				p.candidates.add(candidate{entry{fresh[index], hashes[index]}, slots[index]}, account)
+				p.candidates.add(added, account)
 			}
 		}
 		p.candidates.dropExcess(len(view.HeadState.Core.Members))
@@ -130,9 +133,10 @@ func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next positio
 // accounts of the members for which isExcluded, if set, is true.
 func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func(member uint64) bool, proposal *transition.Proposal) {
 	limit := int(p.chain.Rules.Config.MaxTransfersPerBlock)
-	p.receiving.Lock()
-	p.verifyReceived()
-	p.receiving.Unlock()
+	if p.receiving.TryLock() { // A proposal does not queue behind other nodes' batches.
+		p.verifyReceived()
+		p.receiving.Unlock()
+	}
 	p.access(func(*chain.View) {
 		p.candidates.dropExpired(p.chain.GetClockSlot())
 		var runs []run

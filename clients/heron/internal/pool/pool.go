@@ -156,7 +156,6 @@ func (p *Pool) ReleaseFinalized() {
 			}
 		})
 	}
-	p.access(func(*chain.View) { p.dropEmptyQueues() })
 }
 
 // releaseHeld deletes or marks one transfer. It returns false if the sender's later ones need neither.

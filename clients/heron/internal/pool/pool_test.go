@@ -210,3 +210,19 @@ func TestShareEvenlyEqualsRoundRobin(t *testing.T) {
 		}
 	}
 }
+
+func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
+	p := newTestPool(t, 100)
+	transfers := p.MakeTransfers(1, nil, 8, 5)
+	for _, indices := range [][]int{{7, 5, 5}, {6, 0, 2}, {4, 3, 1, 2}} {
+		batch := &wire.TransferBatch{Slot: 1}
+		for _, index := range indices {
+			batch.Transfers = append(batch.Transfers, transfers[index])
+		}
+		p.ReceiveBatch(types.EdKey{}, batch)
+		p.SelectTransfers(p.Genesis.State, 1, nil, new(transition.Proposal))
+	}
+	if p.checkSelected(transfers); p.candidates.count != len(transfers) {
+		t.Fatalf("candidate count=%d, expected %d", p.candidates.count, len(transfers))
+	}
+}

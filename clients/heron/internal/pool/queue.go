@@ -75,12 +75,12 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	lastNonce, room := end.nonce, uint64(max(0, p.capacity-p.queuedCount))
 	q.isTruncated = false
 	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: end.nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
-		if held.IsSuperseded {
-			continue
-		}
 		if held.Transfer.Nonce > lastNonce {
 			q.hasOthers = true
 			break
+		}
+		if held.IsSuperseded {
+			continue
 		}
 		parent, isReachable := linkIndices[getTransferPosition(&held.Transfer)]
 		if !isReachable || p.isStale(held, &q.key) {
@@ -165,21 +165,5 @@ func (p *Pool) advanceQueues() {
 	}
 	for _, q := range truncated {
 		p.extendQueue(q, cursor)
-	}
-}
-
-// dropEmptyQueues forgets the senders whose remaining transfers are all superseded.
-func (p *Pool) dropEmptyQueues() {
-	var empty []*queue
-	for _, q := range p.queues {
-		if len(q.entries) == 0 {
-			empty = append(empty, q)
-		}
-	}
-	cursor := p.chain.Store.NewHeldCursor()
-	defer cursor.Close()
-	for _, q := range empty {
-		p.deleteQueue(q)
-		p.loadQueue(q.sender, cursor)
 	}
 }

@@ -178,7 +178,8 @@ func (s *Store) SaveChunk(root types.Root, data []byte) {
 
 // ReadSavedChunk returns the unverified bytes that SaveChunk wrote, or nil.
 func (s *Store) ReadSavedChunk(root types.Root) []byte {
-	return s.readFile(s.getPath(chunkDirectory, root.String()), state.MaxChunkBytes)
+	data, _ := s.readFile(s.getPath(chunkDirectory, root.String()), state.MaxChunkBytes) // An unreadable chunk is downloaded again.
+	return data
 }
 
 // DeleteSavedChunks removes what SaveChunk wrote.

@@ -11,8 +11,10 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"io/fs"
 	"strings"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -38,6 +40,7 @@ const (
 	keyJumpRecord   = 'j'
 	keyWasSynced    = 's'
 	keyAddressBook  = 'a'
+	keySyncCount    = 'y'
 	keyPin          = 'p'
 	prefixEntry     = 'b' // block root
 	prefixTip       = 't' // block root
@@ -74,6 +77,7 @@ type Store struct {
 	db *pebble.DB
 	// appendMutex serializes appends to segment files.
 	appendMutex sync.Mutex
+	syncs       syncCounter
 }
 
 // pebbleLogger drops Pebble's progress messages and turns its errors into fatal ones.
@@ -98,7 +102,7 @@ func Open(options Options) (*Store, error) {
 	}
 	pebbleOptions := &pebble.Options{
 		FS: s.FS, Logger: pebbleLogger{s.Fatal},
-		// This format tells a damaged log from a torn final write (NODE-STORE-3).
+		// This format reports damage in all but the log's last block; syncCounter covers that.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		// Pebble charges the memtables to the cache.
 		CacheSize:    blockCacheBytes + maxMemTables*memTableBytes,
@@ -120,6 +124,9 @@ func Open(options Options) (*Store, error) {
 	} else if *version != formatVersion {
 		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected %d", s.Directory, *version, formatVersion), s.db.Close())
 	}
+	if err := s.openSyncCounter(); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
 	return s, nil
 }
 
@@ -127,8 +134,9 @@ func Open(options Options) (*Store, error) {
 // empty file is the remainder of a crash during the first start.
 func (s *Store) claimDirectory() error {
 	const clientName = "heron"
-	if owner := strings.TrimSpace(string(s.readFile(s.getPath("client"), 256))); owner == clientName {
-		return nil
+	content, err := s.readFile(s.getPath("client"), 256)
+	if owner := strings.TrimSpace(string(content)); err != nil || owner == clientName {
+		return err
 	} else if strings.Trim(owner, "\x00") != "" {
 		return fmt.Errorf("NODE-STORE-1: the store in %s belongs to client=%q, expected %q", s.Directory, owner, clientName)
 	}
@@ -140,7 +148,7 @@ func (s *Store) claimDirectory() error {
 }
 
 // Close releases the store. Nothing may use it concurrently or afterwards.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error { return errors.Join(s.db.Close(), s.syncs.marker.Close()) }
 
 func (s *Store) getPath(elements ...string) string {
 	return s.FS.PathJoin(s.Directory, s.FS.PathJoin(elements...))
@@ -164,9 +172,6 @@ func (s *Store) Write(fill func(batch *Batch)) {
 	fill(&Batch{s, batch})
 	s.check("commit a batch", errors.Join(batch.Commit(pebble.NoSync), batch.Close()))
 }
-
-// Sync makes all earlier writes durable.
-func (s *Store) Sync() { s.check("fsync the log", s.db.LogData(nil, pebble.Sync)) }
 
 func (b *Batch) putBytes(key, value []byte) { b.store.check("put", b.batch.Set(key, value, nil)) }
 func (b *Batch) put(key []byte, value any)  { b.putBytes(key, ssz.Marshal(value)) }
@@ -250,15 +255,23 @@ func (s *Store) writeBytes(path string, isDurable bool, data []byte) {
 	})
 }
 
-// readFile returns what it can read of a file, up to maxBytes. The caller checks the content.
-func (s *Store) readFile(path string, maxBytes int64) []byte {
+// readFile returns up to maxBytes of a file; nothing for a missing one.
+func (s *Store) readFile(path string, maxBytes int64) ([]byte, error) {
 	file, err := s.FS.Open(path)
-	if err != nil {
-		return nil
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer file.Close()
-	data, _ := io.ReadAll(io.LimitReader(file, maxBytes))
-	return data
+	return io.ReadAll(io.LimitReader(file, maxBytes))
+}
+
+// IsSystemError reports whether a read failed in the operating system, for example for lack of
+// file descriptors. Such an error does not show that the data is damaged.
+func IsSystemError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (s *Store) listDirectory(name string) []string {

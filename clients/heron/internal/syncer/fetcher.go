@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -117,6 +118,8 @@ func (f *Fetcher) requestBlocks(ctx context.Context, peer types.EdKey, kind byte
 // Run applies SYNC-FETCH-1, SYNC-JUMP-1 and SYNC-FETCH-2 to one status.
 func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	f.chain.WaitForImport()
+	result.startedAt = f.chain.Clock.Monotonic()
+	result.progressAt = result.startedAt
 	var err error
 	if needsHandoffs(f.chain) {
 		err = f.fetchHandoffs(ctx, task.Peer, f.chain.GetView().Record.SetNumber)
@@ -125,8 +128,11 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 		err = f.fetchRecord(ctx, task.Peer)
 	}
 	for hasProgress := err == nil || errors.Is(err, wire.ErrUnavailable); hasProgress; {
-		if f.shouldJump(task) && f.jump(ctx, task) {
-			result.HasImported, task.IsHistoryUnavailable, result.lastRoot = true, false, types.Root{}
+		if f.shouldJump(task) {
+			if f.jump(ctx, task) {
+				result.HasImported, task.IsHistoryUnavailable, result.lastRoot = true, false, types.Root{}
+			}
+			result.progressAt = f.chain.Clock.Monotonic()
 		}
 		hasProgress = f.fetchBlocks(ctx, task, &result)
 	}
@@ -173,7 +179,7 @@ func (f *Fetcher) fetchRecord(ctx context.Context, peer types.EdKey) error {
 
 // fetchBlocks makes one request of SYNC-FETCH-2, and reports whether another may be useful.
 func (f *Fetcher) fetchBlocks(ctx context.Context, task *Task, result *Result) bool {
-	if !needsBlocks(f.chain, &task.Status) && !needsParent(f.chain, task.Orphan) || f.chain.IsDiverged() {
+	if !needsBlocks(f.chain, &task.Status) && !needsParent(f.chain, task.Orphan) {
 		return false
 	}
 	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: f.chain.BuildLocator()}
@@ -197,10 +203,13 @@ func (f *Fetcher) importFetched(block *types.Block, result *Result) error {
 	if !f.chain.IsFailedOrFollower(block.Root) {
 		switch err := f.chain.Import(block); {
 		case err == nil:
-			result.HasImported = true
+			result.HasImported, result.progressAt = true, f.chain.Clock.Monotonic()
 			return nil
 		case f.chain.IsFailedOrFollower(block.Root):
 		case rule.GetCode(err) == "duplicate" || rule.GetCode(err) == "finalized_slot" && f.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+			if idleTime := f.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&f.chain.Rules.Config) {
+				return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
+			}
 			return nil
 		case slices.Contains([]string{"finalized_slot", "future_slot", "unknown_parent"}, rule.GetCode(err)):
 			return errStop

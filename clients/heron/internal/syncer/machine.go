@@ -54,6 +54,8 @@ type peerState struct {
 	receivedAt, announcedAt time.Duration
 	// isAttempted is set once a ready node has acted on this status.
 	isAttempted bool
+	// fruitlessAt is when the peer's latest task ended, if it imported nothing; otherwise 0.
+	fruitlessAt time.Duration
 	// orphan is a block with an unknown parent that the peer gossiped, or nil.
 	orphan *types.BlockHeader
 }
@@ -152,13 +154,13 @@ func (m *Machine) NoteProof(sourceSlot uint64) {
 	}
 }
 
-// SetDiverged implements chain.Hooks.OnDivergence.
-func (m *Machine) SetDiverged(isDiverged bool) {
+// UpdateDivergence implements chain.Hooks.OnDivergence.
+func (m *Machine) UpdateDivergence() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.failedHead = (types.Root{}); isDiverged {
+	if m.failedHead = (types.Root{}); m.Chain.IsDiverged() {
 		m.setState(Diverged, "FC-DIVERGE-2")
-	} else {
+	} else if m.state == Diverged {
 		m.setState(Syncing, "FC-DIVERGE-3")
 	}
 }

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type Result struct {
 	lastRoot      types.Root
 	lastSlot      uint64
 	followerCount int
+	// startedAt is the start of the task, and progressAt that or its latest import.
+	startedAt, progressAt time.Duration
 }
 
 // round is one round of SYNC-ROUND-1.
@@ -122,16 +125,16 @@ func (m *Machine) NextTask() (*Task, time.Duration) {
 		}
 		m.finishRound(current)
 	}
-	if m.state == Ready {
-		return m.nextReadyTask()
-	}
-	return nil, m.config.Slots(1)
+	return m.nextReadyTask()
 }
 
-// nextReadyTask implements SYNC-FETCH-3.
+// nextReadyTask implements SYNC-FETCH-3, also for a diverged node (FC-DIVERGE-3).
 func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	wait := m.config.Slots(1)
-	for _, peer := range m.listUsablePeers() {
+	// A peer that announces much and delivers nothing waits behind the others.
+	peers := m.listUsablePeers()
+	slices.SortStableFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.fruitlessAt, b.fruitlessAt) })
+	for _, peer := range peers {
 		task := &Task{Peer: peer.key, Status: peer.status, Orphan: peer.orphan}
 		if peer.orphan = nil; needsParent(m.Chain, task.Orphan) {
 			return task, 0
@@ -155,6 +158,15 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 	defer m.mutex.Unlock()
 	if result.HasFailedBlock {
 		m.failedHead = task.Status.Head.Root()
+	}
+	if peer, now := m.peers[task.Peer], m.getNow(); peer != nil && result.HasImported {
+		peer.fruitlessAt = 0
+	} else if peer != nil && m.isTaskNeeded(task) {
+		peer.fruitlessAt = now
+		// A slow answer that brings nothing counts as a timeout (SYNC-ROUND-3).
+		if _, isExcluded := m.exclusions[task.Peer]; !isExcluded && now-result.startedAt > m.config.Slots(1)/2 {
+			m.exclusions[task.Peer] = exclusion{now + m.config.Slots(exclusionSlots), true}
+		}
 	}
 	if current := task.round; current != nil {
 		current.HasImported = current.HasImported || result.HasImported

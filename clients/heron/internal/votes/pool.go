@@ -29,8 +29,6 @@ type Options struct {
 	Chain *chain.Chain
 	// IsAggregator makes counted votes form candidates (AGG-2).
 	IsAggregator bool
-	// DefaultTurn is the turn of a node through which no signer voted (AGG-1).
-	DefaultTurn uint64
 }
 
 // Pool holds the votes and aggregates of the last 32 slots. It is safe for concurrent use.
@@ -50,8 +48,10 @@ type slotVotes struct {
 	data     map[types.VoteData]*dataVotes
 	// kept lists, for each subnet, the data with an accepted aggregate, in the order kept.
 	kept map[uint64][]*subnetVotes
-	// turns holds, for each subnet, the lowest turn of the groups that voted through this node.
-	turns map[uint64]uint64
+	// ownGroups holds the groups that voted through this node.
+	ownGroups map[uint64]bool
+	// countedGroups lists, for each subnet, the groups whose vote is in a candidate.
+	countedGroups map[uint64][]uint64
 }
 
 type dataVotes struct {
@@ -66,9 +66,9 @@ type subnetVotes struct {
 	// best holds the accepted aggregate that is heaviest in each measure.
 	best      [2]*tally
 	candidate *tally
-	// entryCount is the number of the subnet's committee entries, once there is a candidate.
-	entryCount int
-	timerStart time.Duration
+	// byPrecedence lists the subnet's committee indices, once there is a candidate.
+	byPrecedence []int
+	timerStart   time.Duration
 }
 
 // NewPool returns an empty pool.
@@ -106,7 +106,7 @@ func (p *Pool) getSlot(slot uint64) *slotVotes {
 		}
 		p.slots[slot] = &slotVotes{
 			accepted: map[uint64][]types.SignedVote{}, data: map[types.VoteData]*dataVotes{},
-			kept: map[uint64][]*subnetVotes{}, turns: map[uint64]uint64{},
+			kept: map[uint64][]*subnetVotes{}, ownGroups: map[uint64]bool{}, countedGroups: map[uint64][]uint64{},
 		}
 	}
 	return p.slots[slot]
@@ -184,9 +184,9 @@ func (p *Pool) acceptVote(vote *types.SignedVote, committee *state.Committee, in
 	entry := &committee.Entries[index]
 	votes := slot.getSubnet(&vote.Vote.Data, committee, GetSubnet(p.config, entry.Member))
 	if votes.candidate == nil {
-		votes.candidate = newTally(committee)
-		_, votes.entryCount = p.locateInSubnet(committee, index)
+		votes.candidate, votes.byPrecedence = newTally(committee), p.listByPrecedence(committee, votes.subnet, votes.data.Slot)
 	}
+	slot.countedGroups[votes.subnet] = append(slot.countedGroups[votes.subnet], vote.GroupID)
 	votes.candidate.addVote(index, entry.Stake, vote.Vote.Commit, signature)
 	if !slices.Contains(p.timers, votes) && p.isCandidateImproving(votes) {
 		votes.timerStart, p.timers = p.Chain.Clock.Monotonic(), append(p.timers, votes)

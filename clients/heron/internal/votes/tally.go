@@ -65,6 +65,8 @@ func (t *tally) merge(other *tally) {
 	}
 }
 
+func (t *tally) hasSigner(index int) bool { return t.commit.bits.Has(index) || t.plain.bits.Has(index) }
+
 func (t *tally) getSigners() ssz.Bitlist { return t.commit.bits.Union(t.plain.bits) }
 
 func (t *tally) toCertificate(data *types.VoteData) *types.Certificate {

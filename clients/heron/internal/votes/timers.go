@@ -9,47 +9,64 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
+// The timer of AGG-2 runs for firstTurnSteps + stepsPerTurn*turn steps.
 const (
-	// MaxSignerTurn caps the turn of a node through which a signer voted (AGG-1).
-	MaxSignerTurn = 8
-	stepsPerSlot  = 24
+	maxTurn        = 4
+	firstTurnSteps = 4
+	stepsPerTurn   = 2
+	stepsPerSlot   = 24
 )
 
-// locateInSubnet returns the position of committee entry index among its subnet's entries, and their number.
-func (p *Pool) locateInSubnet(committee *state.Committee, index int) (position, count int) {
-	subnet := GetSubnet(p.config, committee.Entries[index].Member)
-	for i := range committee.Entries {
-		if i == index {
-			position = count
-		}
-		if GetSubnet(p.config, committee.Entries[i].Member) == subnet {
-			count++
+// listByPrecedence returns the committee indices of a subnet's entries, by ascending precedence (AGG-1).
+func (p *Pool) listByPrecedence(committee *state.Committee, subnet, slot uint64) (indices []int) {
+	for index := range committee.Entries {
+		if GetSubnet(p.config, committee.Entries[index].Member) == subnet {
+			indices = append(indices, index)
 		}
 	}
-	return position, count
+	first := slot % uint64(len(indices))
+	return slices.Concat(indices[first:], indices[:first])
 }
 
-// NoteSubmittedVote implements AGG-1 for a vote that a signer submitted, if it has been accepted.
+// NoteSubmittedVote makes the group of an accepted vote one of the node's own for its slot (AGG-1).
 func (p *Pool) NoteSubmittedVote(vote *types.SignedVote) {
-	committee := p.Chain.FindCommittee(vote.Vote.Data.SetsRoot)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	slot := p.slots[vote.Vote.Data.Slot]
-	if committee == nil || slot == nil || !slices.Contains(slot.accepted[vote.GroupID], *vote) {
-		return
+	if slot := p.slots[vote.Vote.Data.Slot]; slot != nil && slices.Contains(slot.accepted[vote.GroupID], *vote) {
+		slot.ownGroups[vote.GroupID] = true
 	}
-	index, _ := committee.FindGroup(vote.GroupID)
-	position, count := p.locateInSubnet(committee, index)
-	turn := min(uint64(position+count-int(vote.Vote.Data.Slot%uint64(count)))%uint64(count), MaxSignerTurn)
-	subnet := GetSubnet(p.config, committee.Entries[index].Member)
-	slot.turns[subnet] = min(turn, p.getTurn(slot, subnet))
 }
 
-func (p *Pool) getTurn(slot *slotVotes, subnet uint64) uint64 {
-	if turn, hasTurn := slot.turns[subnet]; hasTurn {
-		return turn
+// getTurn implements AGG-1.
+func (v *subnetVotes) getTurn(ownGroups map[uint64]bool) (turn int) {
+	for _, index := range v.byPrecedence {
+		if !v.candidate.hasSigner(index) {
+			continue
+		}
+		if ownGroups[v.committee.Entries[index].GroupID] {
+			return turn
+		}
+		if turn++; turn == maxTurn {
+			break
+		}
 	}
-	return p.DefaultTurn
+	return maxTurn
+}
+
+// isComplete implements the conditions of AGG-3.
+func (p *Pool) isComplete(votes *subnetVotes) bool {
+	if !slices.ContainsFunc(votes.byPrecedence, func(index int) bool { return !votes.candidate.hasSigner(index) }) {
+		return true
+	}
+	for age := uint64(1); votes.best[bySigners] == nil && age <= min(votes.data.Slot, retainedSlotCount); age++ {
+		if earlier := p.slots[votes.data.Slot-age]; earlier != nil && len(earlier.countedGroups[votes.subnet]) > 0 {
+			return !slices.ContainsFunc(earlier.countedGroups[votes.subnet], func(groupID uint64) bool {
+				index, isEntry := votes.committee.FindGroup(groupID)
+				return isEntry && !votes.candidate.hasSigner(index)
+			})
+		}
+	}
+	return false
 }
 
 func (p *Pool) isCandidateImproving(votes *subnetVotes) bool {
@@ -68,9 +85,9 @@ func (p *Pool) TakeDueAggregates() (due []*wire.SubnetAggregate, wait time.Durat
 		if slot == nil || !p.isCandidateImproving(votes) {
 			return true
 		}
-		turn := p.getTurn(slot, votes.subnet)
-		remaining := votes.timerStart + time.Duration(turn+1)*p.config.Slots(1)/stepsPerSlot - now
-		if remaining <= 0 || turn == 0 && votes.candidate.getSigners().Count() == votes.entryCount {
+		turn := votes.getTurn(slot.ownGroups)
+		remaining := votes.timerStart + time.Duration(firstTurnSteps+stepsPerTurn*turn)*p.config.Slots(1)/stepsPerSlot - now
+		if remaining <= 0 || turn == 0 && p.isComplete(votes) {
 			due = append(due, &wire.SubnetAggregate{Subnet: votes.subnet, Certificate: *votes.candidate.toCertificate(&votes.data)})
 			return true
 		}

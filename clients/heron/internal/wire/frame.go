@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -25,6 +26,11 @@ var ErrUnavailable = errors.New("unavailable")
 
 // GetBlockFrameLimit returns the limit of frames that hold a block or transfers.
 func GetBlockFrameLimit(config *types.Config) int { return config.MaxBlockBytes() + 64 }
+
+// GetRequestTimeout implements REQ-LIMIT-3.
+func GetRequestTimeout(config *types.Config) time.Duration {
+	return max(config.Slots(2), 5*time.Second)
+}
 
 // GetDefaultLimit is the argument of ReadFrame for streams that have only small frames.
 func GetDefaultLimit(byte) int { return DefaultFrameLimit }

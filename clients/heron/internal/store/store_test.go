@@ -1,0 +1,60 @@
+package store
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func openDirectory(directory string) (*Store, error) {
+	return Open(Options{FS: vfs.Default, Directory: directory, Fatal: func(err error) { panic(err) }})
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// NODE-STORE-3: Pebble alone takes both kinds of damage for a torn final write.
+func TestDamageToSyncedWritesIsFatal(t *testing.T) {
+	for name, damage := range map[string]func([]byte) []byte{
+		"flipped bit": func(log []byte) []byte { log[1000] ^= 1; return log },
+		"truncation":  func(log []byte) []byte { return log[:1000] },
+		"none":        func(log []byte) []byte { return log },
+	} {
+		directory, killed := t.TempDir(), t.TempDir()
+		s, err := openDirectory(directory)
+		check(t, err)
+		for index := range byte(50) {
+			s.Write(func(batch *Batch) { batch.PutHeld(&Held{Hash: [32]byte{index}}) })
+			s.Sync()
+		}
+		check(t, os.CopyFS(killed, os.DirFS(directory)))
+		check(t, s.Close())
+		logs, _ := filepath.Glob(filepath.Join(killed, databaseDirectory, "*.log"))
+		log, err := os.ReadFile(logs[0])
+		check(t, err)
+		check(t, os.WriteFile(logs[0], damage(log), 0o600))
+		for range 2 { // A second start must not get past the damage either.
+			if s, err = openDirectory(killed); (err == nil) != (name == "none") {
+				t.Fatalf("damage=%s: error=%v", name, err)
+			} else if err == nil {
+				check(t, s.Close())
+			}
+		}
+	}
+}
+
+// NODE-STORE-1
+func TestDirectoryOfAnotherClientIsRefused(t *testing.T) {
+	directory := t.TempDir()
+	check(t, os.WriteFile(filepath.Join(directory, "client"), []byte("other\n"), 0o600))
+	if _, err := openDirectory(directory); err == nil || !strings.Contains(err.Error(), `"other", expected "heron"`) {
+		t.Fatalf("error=%v, expected one that names both clients", err)
+	}
+}
