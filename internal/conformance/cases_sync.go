@@ -96,6 +96,7 @@ func checkJoinInStall(h *harness) {
 	for _, status := range h.peer.Observe().Statuses {
 		h.expect(status.FinalizedBoundary <= h.chain.GetFinalizedBoundary(), "the node announced finalized_boundary=%d, expected at most %d", status.FinalizedBoundary, h.chain.GetFinalizedBoundary())
 	}
+	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would jump past them.
 	h.finalizeHead()
 	h.expectCheckpoints(2)
 }
