@@ -20,7 +20,8 @@ const (
 	RecordSize   = types.TransferSize + 32
 	segmentBytes = 1 << 20
 	// maxFilters bounds the memory of the filters. A segment without one is read for every lookup.
-	maxFilters = 512
+	maxFilters  = 512
+	sampleCount = 8
 )
 
 // Record is a signed transfer followed by the key under which its signature verified, or by zeros.
@@ -39,6 +40,12 @@ var readBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte
 type segment struct {
 	number uint32
 	filter *filter
+	// The remaining fields are guarded by fileMutex. passedHeight, if not 0, is the height of a block
+	// of the head's chain whose nonces are above all the segment's records.
+	passedHeight uint64
+	// samples are positions that were needed when Compact last read the segment.
+	samples   []types.Position
+	isDeleted bool
 }
 
 // Log is a directory of segments.
@@ -107,7 +114,7 @@ func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record
 func (l *Log) addSegment(number uint32) *segment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	added := &segment{number, new(filter)}
+	added := &segment{number: number, filter: new(filter)}
 	if l.segments = append(l.segments, added); len(l.segments) > maxFilters {
 		l.segments[len(l.segments)-1-maxFilters].filter = nil
 	}
@@ -210,7 +217,36 @@ func (l *Log) MayContain(positions map[types.Position]bool) bool {
 
 // Scan visits every record in the order of Append. A record is valid only during its visit.
 func (l *Log) Scan(visit func(*Record)) error {
-	return l.scanSegments(func(*segment) bool { return true }, visit)
+	return l.visitSegments(func(current *segment, _ bool) error { return l.readSegment(current.number, false, visit) })
+}
+
+// ScanPending is Scan for the records that the head, at height, has not passed. It skips the segments
+// that an ancestor of the head has passed entirely.
+func (l *Log) ScanPending(height uint64, isPending func(types.Position) bool, visit func(*Record)) error {
+	return l.visitSegments(func(current *segment, isActive bool) error {
+		if current.passedHeight != 0 {
+			return nil
+		}
+		if !isActive {
+			current.passedHeight = height
+		}
+		return l.readSegment(current.number, false, func(record *Record) {
+			if isPending(record.GetTransfer().GetPosition()) {
+				current.passedHeight = 0
+				visit(record)
+			}
+		})
+	})
+}
+
+// RevertHead tells ScanPending that the blocks above height have left the head's chain.
+func (l *Log) RevertHead(height uint64) error {
+	return l.visitSegments(func(current *segment, _ bool) error {
+		if current.passedHeight > height {
+			current.passedHeight = 0
+		}
+		return nil
+	})
 }
 
 // Find is Scan for the records at positions.
@@ -218,59 +254,79 @@ func (l *Log) Find(positions map[types.Position]bool, visit func(*Record)) error
 	if !l.MayContain(positions) {
 		return nil
 	}
-	return l.scanSegments(func(current *segment) bool { return current.mayContainAny(positions) }, func(record *Record) {
-		if positions[record.GetTransfer().GetPosition()] {
-			visit(record)
+	return l.visitSegments(func(current *segment, _ bool) error {
+		if !current.mayContainAny(positions) {
+			return nil
 		}
+		return l.readSegment(current.number, false, func(record *Record) {
+			if positions[record.GetTransfer().GetPosition()] {
+				visit(record)
+			}
+		})
 	})
 }
 
-func (l *Log) scanSegments(isSelected func(*segment) bool, visit func(*Record)) error {
+// visitSegments writes the buffer, then calls visit for each segment with fileMutex held. It releases
+// the mutex in between, so that a long scan does not delay an acknowledgement.
+func (l *Log) visitSegments(visit func(current *segment, isActive bool) error) error {
 	l.fileMutex.Lock()
-	defer l.fileMutex.Unlock()
-	if err := l.flush(); err != nil {
-		return err
-	}
-	for _, current := range l.segments {
-		if isSelected(current) {
-			if err := l.readSegment(current.number, false, visit); err != nil {
-				return err
-			}
+	err, segments := l.flush(), slices.Clone(l.segments)
+	l.fileMutex.Unlock()
+	for _, current := range segments {
+		l.fileMutex.Lock()
+		if err == nil && !current.isDeleted {
+			err = visit(current, current == l.segments[len(l.segments)-1])
 		}
+		l.fileMutex.Unlock()
 	}
-	return nil
+	return err
 }
 
-// Compact drops the records that are no longer needed from the closed segments, oldest first. It
-// stops at the first segment that is mostly needed.
+// Compact drops the records that are no longer needed from the closed segments. It reads a segment
+// again only once most of its samples are no longer needed.
 func (l *Log) Compact(isNeeded func(types.Position) bool) error {
-	l.fileMutex.Lock()
-	defer l.fileMutex.Unlock()
-	for _, current := range slices.Clone(l.segments[:len(l.segments)-1]) {
-		var kept []byte
-		size := 0
-		err := l.readSegment(current.number, false, func(record *Record) {
-			if size += RecordSize; isNeeded(record.GetTransfer().GetPosition()) {
-				kept = append(kept, record[:]...)
-			}
-		})
-		switch path := durable.GetSegmentPath(l.directory, current.number); {
-		case err != nil || len(kept) > segmentBytes/2:
-			return err
-		case len(kept) == 0:
-			l.mutex.Lock()
-			l.segments = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == current })
-			l.mutex.Unlock()
-			err = os.Remove(path)
-		case len(kept) < size/2:
-			data, _ := encodeSegment(kept)
-			err = durable.ReplaceFile(path, data)
+	return l.visitSegments(func(current *segment, isActive bool) error {
+		sampled := len(current.samples)
+		if isActive || 2*len(slices.DeleteFunc(slices.Clone(current.samples), isNeeded)) < sampled {
+			return nil
 		}
-		if err != nil {
-			return err
+		return l.compactSegment(current, isNeeded)
+	})
+}
+
+func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) bool) error {
+	var needed []types.Position
+	count, path := 0, durable.GetSegmentPath(l.directory, current.number)
+	if err := l.readSegment(current.number, false, func(record *Record) {
+		if count++; isNeeded(record.GetTransfer().GetPosition()) {
+			needed = append(needed, record.GetTransfer().GetPosition())
 		}
+	}); err != nil {
+		return err
 	}
-	return nil
+	if len(needed) == 0 {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.segments, current.isDeleted = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == current }), true
+		return os.Remove(path)
+	}
+	current.samples = make([]types.Position, sampleCount)
+	for index := range current.samples {
+		current.samples[index] = needed[index*len(needed)/sampleCount]
+	}
+	if len(needed) > count/4 {
+		return nil
+	}
+	var kept []byte
+	if err := l.readSegment(current.number, false, func(record *Record) {
+		if isNeeded(record.GetTransfer().GetPosition()) {
+			kept = append(kept, record[:]...)
+		}
+	}); err != nil {
+		return err
+	}
+	data, _ := encodeSegment(kept)
+	return durable.ReplaceFile(path, data)
 }
 
 // MeasureFilters returns the bytes of the filters, and their limit.

@@ -73,6 +73,31 @@ func TestCompactKeepsEveryNeededRecord(t *testing.T) {
 	}
 }
 
+func TestNeededSegmentDoesNotStopCompaction(t *testing.T) {
+	log := writeLog(t, 6, 5000)
+	defer log.Close()
+	testchain.Check(t, log.Compact(func(position types.Position) bool { return position.Nonce < 10_000 }))
+	if actual := countRecords(t, log); actual != 10_000 {
+		t.Errorf("records=%d, expected only the 10000 of the first segment", actual)
+	}
+}
+
+func TestScanPendingSkipsPassedSegmentsUntilAReorg(t *testing.T) {
+	log := writeLog(t, 4, 5000)
+	defer log.Close()
+	for _, step := range []struct {
+		revertedTo, firstPending      uint64
+		expectedRead, expectedPending int
+	}{{9, 15_000, 20_000, 5000}, {5, 15_000, 10_000, 5000}, {4, 0, 20_000, 20_000}} {
+		readCount, pendingCount := 0, 0
+		isPending := func(position types.Position) bool { readCount++; return position.Nonce >= step.firstPending }
+		testchain.Check(t, errors.Join(log.RevertHead(step.revertedTo), log.ScanPending(5, isPending, func(*Record) { pendingCount++ })))
+		if readCount != step.expectedRead || pendingCount != step.expectedPending {
+			t.Errorf("step=%+v: read=%d, pending=%d", step, readCount, pendingCount)
+		}
+	}
+}
+
 func FuzzParseSegment(f *testing.F) {
 	data, _ := encodeSegment(make([]byte, 2*RecordSize))
 	f.Add(data)

@@ -100,10 +100,12 @@ func (n *Node) applyChanges() {
 		n.offerHead(n.listSigners())
 		n.Host.CheckPeers(false, n.GetTimeMs()) // NET-SESSION-4 ends for the sources.
 	}
-	isDescendant := true
+	ancestorHeight := old.GetHead().Header.Height
 	for _, event := range chainEvents {
-		if head, isHead := event.(chain.HeadEvent); isHead && head.Ancestor != head.Old {
-			isDescendant = false
+		if head, isHead := event.(chain.HeadEvent); isHead && head.Ancestor == nil {
+			ancestorHeight = 0
+		} else if isHead {
+			ancestorHeight = min(ancestorHeight, head.Ancestor.Header.Height)
 		}
 		n.handleChainEvent(event)
 	}
@@ -114,7 +116,7 @@ func (n *Node) applyChanges() {
 		n.Logger.Info("epoch finalized", "epoch", current.FinalizedEpoch, "slot", current.Checkpoint.Slot, "state_root", fmt.Sprintf("%#x", current.Checkpoint.StateRoot))
 	}
 	if hasNewHead {
-		n.CheckFatal(n.pool.UpdateHead(n.chain.GetHeadState(), isDescendant))
+		n.CheckFatal(n.pool.UpdateHead(n.chain.GetHeadState(), ancestorHeight))
 		n.gossip.ExpireOperations(n.GetTimeMs())
 	}
 	if hasNewState || hasNewHead {

@@ -8,6 +8,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -61,7 +62,9 @@ func (n *Node) startSlot() {
 	if n.divergence != nil {
 		_ = n.importBlock(n.divergence.Block) // FC-DIVERGE-3
 	}
-	n.applyChanges()
+	if n.applyChanges(); n.divergence != nil {
+		n.CheckFatal(n.pool.LoadQueues(n.chain.GetHeadState()))
+	}
 	n.sendNodeStatuses()
 	n.updateSubscriptions()
 	n.startForwardingSlot(slot)
@@ -116,10 +119,7 @@ func (n *Node) compactHeldTransfers() {
 	if record := n.snapshot.Load().Record; record != n.maintainedRecord {
 		n.maintainedRecord = record
 		finalized := n.chain.GetFinalizedState()
-		n.CheckFatal(n.heldLog.Compact(func(position types.Position) bool {
-			account := finalized.GetAccount(position.Sender)
-			return account == nil || position.Nonce >= account.GetNonce()
-		}))
+		n.CheckFatal(n.heldLog.Compact(func(position types.Position) bool { return !pool.IsUsed(finalized, position) }))
 	}
 }
 

@@ -92,7 +92,7 @@ func (n *Node) MeasureMemory() map[string]MemoryUsage {
 // GetHeapTarget returns the heap size in bytes that suffices under ordinary load: the states and their
 // tree, the network stack, and a few full blocks.
 func (n *Node) GetHeapTarget() int {
-	const networkBytes, blockCount = 12 << 20, 8
+	const networkBytes, blockCount = 22 << 20, 4
 	return 3*n.snapshot.Load().StateBytes + networkBytes + blockCount*n.Network.GetMaxBlockBytes()
 }
 

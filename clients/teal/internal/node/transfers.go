@@ -7,6 +7,8 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
+const maxStatusAttempts = 3
+
 // lockWithInclusions takes the mutex and returns the chain with the head's chain's transfers for
 // ids. It reads blocks, and runs prepare, before that; it reads again under the mutex only what a
 // new head has made uncertain. On error the mutex is not held.
@@ -14,6 +16,7 @@ func (n *Node) lockWithInclusions(ids []types.TransferID, schedule, prepare func
 	n.lock()
 	schedule()
 	earlier, positions := n.snapshot.Load(), pool.ListUsedPositions(n.chain.GetHeadState(), ids)
+	finalizedPositions := pool.ListUsedPositions(n.chain.GetFinalizedState(), ids)
 	n.unlock()
 	prepare()
 	inclusions, err := earlier.FindTransfers(positions)
@@ -23,7 +26,13 @@ func (n *Node) lockWithInclusions(ids []types.TransferID, schedule, prepare func
 	n.lock()
 	current := &pool.Chain{Head: n.chain.GetHeadState(), Finalized: n.chain.GetFinalizedState(), Inclusions: inclusions}
 	if latest := n.snapshot.Load(); latest.GetHead() != earlier.GetHead() {
-		if current.Inclusions, err = latest.UpdateTransfers(inclusions, pool.ListUsedPositions(current.Head, ids)); err != nil {
+		// A new head does not make finalized history available, so that is not searched again.
+		isUnavailable := map[types.Position]bool{}
+		for _, position := range finalizedPositions {
+			isUnavailable[position] = inclusions[position] == nil
+		}
+		positions = slices.DeleteFunc(pool.ListUsedPositions(current.Head, ids), func(position types.Position) bool { return isUnavailable[position] })
+		if current.Inclusions, err = latest.UpdateTransfers(inclusions, positions); err != nil {
 			n.unlock()
 			return nil, err
 		}
@@ -56,18 +65,28 @@ func (n *Node) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error)
 
 // GetStatuses implements STATUS-1.
 func (n *Node) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
-	current, err := n.lockWithInclusions(ids, func() {}, func() {})
-	if err != nil {
-		return nil, err
-	}
-	defer n.unlock()
-	notReady := GetNotReadyError(n.machine.State)
-	answers, err := n.pool.GetStatuses(current, ids, notReady)
-	n.CheckFatal(err)
-	if !n.isPinned { // SYNC-PIN-1
-		for index, id := range ids {
-			answers[index] = pool.Answer{ID: id, Err: notReady}
+	for attempt := 1; ; attempt++ {
+		current, err := n.lockWithInclusions(ids, func() {}, func() {})
+		if err != nil {
+			return nil, err
+		}
+		snapshot, notReady := n.snapshot.Load(), GetNotReadyError(n.machine.State)
+		query := n.pool.StartStatusQuery(current, ids, notReady)
+		// The log is read without the mutex. If finality advances meanwhile, compaction may drop a
+		// record, so the query is repeated; the last attempt keeps the mutex.
+		isLast := attempt == maxStatusAttempts
+		if !isLast {
+			n.unlock()
+		}
+		answers, err := query.Finish()
+		if n.CheckFatal(err); isLast {
+			n.unlock()
+		}
+		for index := 0; !snapshot.IsPinned && index < len(ids); index++ { // SYNC-PIN-1
+			answers[index] = pool.Answer{ID: ids[index], Err: notReady}
+		}
+		if isLast || !query.NeedsLog() || n.snapshot.Load().GetFinalized() == snapshot.GetFinalized() {
+			return answers, nil
 		}
 	}
-	return answers, nil
 }

@@ -49,7 +49,7 @@ func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
 func (p *Pool) ScheduleChecks(batch *Batch, head, floor *state.State) {
 	for index := range batch.checks {
 		transfer := batch.transfers.Get(index)
-		if account := head.GetAccount(transfer.GetSender()); account != nil && transfer.GetNonce() >= getSequence(floor.GetAccount(transfer.GetSender())).nonce {
+		if account := head.GetAccount(transfer.GetSender()); account != nil && !IsUsed(floor, transfer.GetPosition()) {
 			batch.scheduleCheck(index, account.GetKey(), p.IsVerified(transfer, account.GetKey()))
 		}
 	}

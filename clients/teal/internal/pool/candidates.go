@@ -10,6 +10,9 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
+// maxCompetitors bounds the candidates with one sender and nonce, so that a search stays short.
+const maxCompetitors = 8
+
 // candidate is a forwarded transfer (FORWARD-4).
 type candidate struct {
 	transfer   types.TransferRecord
@@ -75,22 +78,50 @@ func (p *Pool) FilterForwarded(transfers types.Transfers, slot uint64, allowance
 
 // AddCandidates keeps the transfers of a verified batch that the head has not passed (FORWARD-4).
 func (p *Pool) AddCandidates(head *state.State, batch *Batch, slot uint64) {
-	for index, check := range batch.checks {
-		transfer := batch.transfers.Get(index)
-		account := head.GetAccount(transfer.GetSender())
-		if !check.isValid || account == nil || check.key != *account.GetKey() || transfer.GetNonce() < account.GetNonce() || p.refreshDuplicate(transfer, slot) {
-			continue
+	indices := batch.listValid()
+	slices.SortStableFunc(indices, func(a, b int) int {
+		first, second := batch.transfers.Get(a), batch.transfers.Get(b)
+		return cmp.Or(cmp.Compare(first.GetSender(), second.GetSender()), cmp.Compare(first.GetNonce(), second.GetNonce()))
+	})
+	for len(indices) > 0 {
+		sender, count := batch.transfers.Get(indices[0]).GetSender(), 1
+		for count < len(indices) && batch.transfers.Get(indices[count]).GetSender() == sender {
+			count++
 		}
-		list := p.candidates[transfer.GetSender()]
-		if list == nil {
-			list = &candidateList{key: check.key, member: account.GetMember()}
-			p.candidates[transfer.GetSender()] = list
+		if account := head.GetAccount(sender); account != nil && batch.checks[indices[0]].key == *account.GetKey() {
+			p.addSenderCandidates(account, batch, indices[:count], slot)
 		}
-		position := list.searchNonce(transfer.GetNonce()) + len(list.findNonce(transfer.GetNonce()))
-		list.entries = slices.Insert(list.entries, position, candidate{*transfer, [8]byte(batch.hashes[index][:]), slot})
-		p.candidateCount++
+		indices = indices[count:]
 	}
 	p.evictCandidates()
+}
+
+// addSenderCandidates merges one sender's transfers, in ascending nonce order, into its list.
+func (p *Pool) addSenderCandidates(account *types.AccountRecord, batch *Batch, indices []int, slot uint64) {
+	sender := batch.transfers.Get(indices[0]).GetSender()
+	list := cmp.Or(p.candidates[sender], &candidateList{key: *account.GetKey(), member: account.GetMember()})
+	added := new(candidateList)
+	for _, index := range indices {
+		transfer := batch.transfers.Get(index)
+		competitors := added.findNonce(transfer.GetNonce())
+		if transfer.GetNonce() >= account.GetNonce() && !p.refreshDuplicate(transfer, slot) && len(competitors)+len(list.findNonce(transfer.GetNonce())) < maxCompetitors &&
+			!slices.ContainsFunc(competitors, func(other candidate) bool { return other.transfer.HasSameTransfer(transfer) }) {
+			added.entries = append(added.entries, candidate{*transfer, [8]byte(batch.hashes[index][:]), slot})
+		}
+	}
+	if len(added.entries) == 0 {
+		return
+	}
+	old := len(list.entries) - 1
+	list.entries = append(list.entries, added.entries...)
+	for position, next := range slices.Backward(added.entries) {
+		for ; old >= 0 && list.entries[old].transfer.GetNonce() > next.transfer.GetNonce(); old-- {
+			list.entries[old+position+1] = list.entries[old]
+		}
+		list.entries[old+position+1] = next
+	}
+	p.candidates[sender] = list
+	p.candidateCount += len(added.entries)
 }
 
 // evictCandidates drops the excess from the members that have the most, and within a member the

@@ -15,7 +15,8 @@ const (
 	// Approximate bytes of a map entry with its queue or list, and of a candidate.
 	senderBytes    = 192
 	candidateBytes = 144
-	// maxDetachedSenders bounds the detached map; past it every new head causes a reload.
+	// maxDetachedSenders bounds the detached map; past it every new head causes a reload,
+	// which reads the part of the log that the head has not passed.
 	maxDetachedSenders = 65536
 	// reloadPartRecords bounds the working memory of a reload.
 	reloadPartRecords = 4096
@@ -27,6 +28,7 @@ type Pool struct {
 	log     *heldlog.Log
 	limit   int
 
+	headHeight   uint64
 	queues       map[uint64]*queue
 	count        int
 	memberCounts [types.MaxMembers]int
@@ -83,8 +85,15 @@ func (p *Pool) IsVerified(transfer *types.TransferRecord, key *types.EdKey) bool
 	return list != nil && list.key == *key && slices.ContainsFunc(list.findNonce(transfer.GetNonce()), func(c candidate) bool { return c.transfer == *transfer })
 }
 
-// UpdateHead adapts the pool to a new head. isDescendant says that it descends from the old head.
-func (p *Pool) UpdateHead(head *state.State, isDescendant bool) error {
+// UpdateHead adapts the pool to a new head. ancestorHeight is that of the latest block that both
+// heads' chains have, or 0 if it is unknown.
+func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
+	isDescendant := ancestorHeight >= p.headHeight
+	if p.headHeight = head.Core.Height; !isDescendant {
+		if err := p.log.RevertHead(ancestorHeight); err != nil {
+			return err
+		}
+	}
 	p.filterCandidates(func(sender uint64, list *candidateList) {
 		current := getSequence(head.GetAccount(sender))
 		list.entries = slices.DeleteFunc(list.entries, func(c candidate) bool { return list.key != current.key || c.transfer.GetNonce() < current.nonce })
@@ -97,5 +106,16 @@ func (p *Pool) UpdateHead(head *state.State, isDescendant bool) error {
 			return p.Reload(head)
 		}
 	}
-	return p.fillWindow()
+	return p.fillWindow(head, p.getWindow())
+}
+
+// scanPending visits the held transfers that head has not passed.
+func (p *Pool) scanPending(head *state.State, visit func(*heldlog.Record)) error {
+	return p.log.ScanPending(head.Core.Height, func(position types.Position) bool { return !IsUsed(head, position) }, visit)
+}
+
+// IsUsed reports whether the chain that leads to current has used a position.
+func IsUsed(current *state.State, position types.Position) bool {
+	account := current.GetAccount(position.Sender)
+	return account != nil && position.Nonce < account.GetNonce()
 }

@@ -38,7 +38,11 @@ func (f *fixture) setHead(builder *testchain.Builder, isDescendant bool, include
 	for index, hash := range included.ComputeHashes() {
 		f.current.Inclusions[included.Get(index).GetPosition()] = &history.Inclusion{Transfer: *included.Get(index), Hash: hash}
 	}
-	testchain.Check(f.t, f.UpdateHead(f.current.Head, isDescendant))
+	var ancestorHeight uint64
+	if isDescendant {
+		ancestorHeight = f.headHeight
+	}
+	testchain.Check(f.t, f.UpdateHead(f.current.Head, ancestorHeight))
 }
 
 // include returns a branch from genesis whose one block has transfers, and makes it the head.
@@ -71,7 +75,7 @@ func (f *fixture) checkSubmit(transfers types.Transfers, expected string) {
 
 func (f *fixture) checkStatuses(transfers types.Transfers, expected string) {
 	f.t.Helper()
-	answers, err := f.GetStatuses(&f.current, NewBatch(f.network, transfers).GetIDs(), nil)
+	answers, err := f.StartStatusQuery(&f.current, NewBatch(f.network, transfers).GetIDs(), nil).Finish()
 	f.checkAnswers(answers, err, expected)
 }
 
@@ -80,6 +84,13 @@ func (f *fixture) checkQueued(expected int) {
 	if f.CountQueued() != expected {
 		f.t.Fatalf("queued=%d, expected %d", f.CountQueued(), expected)
 	}
+}
+
+func (f *fixture) addCandidates(transfers types.Transfers) {
+	batch := NewBatch(f.network, transfers)
+	f.ScheduleChecks(batch, f.current.Head, f.current.Head)
+	batch.Verify()
+	f.AddCandidates(f.current.Head, batch, 1)
 }
 
 func pick(transfers types.Transfers, indices ...int) (picked types.Transfers) {
@@ -175,6 +186,10 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 	backlog, other := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, count)...), f.genesis.SignSequence(f.random, 4)
 	f.checkSubmit(slices.Concat(backlog, other), strings.TrimSpace(strings.Repeat("pending ", count+1)))
 	f.checkStatuses(pick(backlog, count-1), "pending")
+	if testchain.Check(t, f.LoadQueues(f.current.Head)); f.loadedCount != count+1 {
+		t.Fatalf("loaded=%d for a diverged node, expected %d", f.loadedCount, count+1)
+	}
+	testchain.Check(t, f.Reload(f.current.Head))
 	branch := f.genesis.Fork()
 	for round := 0; f.CountQueued() > 0; round++ {
 		if round == 2 {
@@ -194,15 +209,29 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 	}
 }
 
+func TestCandidatesKeepFewCompetitorsAndAnyArrivalOrder(t *testing.T) {
+	f := newFixture(t, 100)
+	var transfers types.Transfers
+	for amount := range uint64(3 * maxCompetitors) {
+		transfers = append(transfers, f.genesis.SignTransfer(types.Transfer{Nonce: 2 - amount%3, Amount: amount / 3 * 2})[:]...)
+		transfers = append(transfers, f.genesis.SignTransfer(types.Transfer{Nonce: 2 - amount%3, Amount: 1000 + amount})[:]...)
+	}
+	for _, part := range []types.Transfers{pick(transfers, 0, 0, 4), transfers} {
+		f.addCandidates(part)
+	}
+	for nonce := range uint64(3) {
+		if kept := f.candidates[0].findNonce(nonce); len(kept) != maxCompetitors || kept[0].transfer == kept[1].transfer {
+			t.Errorf("nonce=%d has %d candidates, expected %d distinct ones", nonce, len(kept), maxCompetitors)
+		}
+	}
+}
+
 func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	f := newFixture(t, 100)
 	f.checkSubmit(f.genesis.SignSequence(f.random, 0, 0, 0, 0, 0, 0, 0, 0, 4), strings.TrimSpace(strings.Repeat("pending ", 9)))
 	forwarded := f.genesis.SignSequence(f.random, 1, 1, 2, 2, 2, 3)
 	forwarded.Get(5).GetSignature()[0]++
-	batch := NewBatch(f.network, f.FilterForwarded(pick(forwarded, 1, 0, 2, 4, 5), 1, 8))
-	f.ScheduleChecks(batch, f.current.Head, f.current.Head)
-	batch.Verify()
-	f.AddCandidates(f.current.Head, batch, 1)
+	f.addCandidates(f.FilterForwarded(pick(forwarded, 1, 0, 2, 4, 5), 1, 8))
 	selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false })
 	var senders []uint64
 	for index := range selected.Len() {

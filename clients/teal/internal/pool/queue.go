@@ -13,7 +13,7 @@ const (
 	minWindowTransfers = 16384
 	// A new transfer is loaded beyond the window if it is among the first shortQueueTransfers of its
 	// queue or its member has less than 1/memberWindowDivisor of the window, so that one backlog
-	// delays nobody else.
+	// delays nobody else. After a reload that holds for the first transfer of each queue.
 	shortQueueTransfers = 8
 	memberWindowDivisor = 16
 )
@@ -71,7 +71,7 @@ func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRec
 		held = &queue{key: *account.GetKey(), member: account.GetMember(), firstNonce: account.GetNonce(), previousHash: account.GetPreviousHash()}
 		p.queues[transfer.GetSender()] = held
 	}
-	isExempt := isNew && (len(held.loaded) < shortQueueTransfers || p.memberLoadedCounts[held.member] < p.getWindow()/memberWindowDivisor)
+	isExempt := len(held.loaded) == 0 || isNew && (len(held.loaded) < shortQueueTransfers || p.memberLoadedCounts[held.member] < p.getWindow()/memberWindowDivisor)
 	if len(held.loaded) == len(held.hashes) && (p.loadedCount < p.getWindow() || isExempt) {
 		p.load(held, transfer)
 	}
@@ -109,8 +109,8 @@ func (p *Pool) dropIncluded(head *state.State) bool {
 }
 
 // getMemberQuota returns the largest share of the window that every member can have.
-func (p *Pool) getMemberQuota() int {
-	room := p.getWindow()
+func (p *Pool) getMemberQuota(window int) int {
+	room := window
 	counts := slices.Sorted(slices.Values(p.memberCounts[:]))
 	for index, count := range counts {
 		if share := room / (len(counts) - index); count > share {
@@ -118,34 +118,41 @@ func (p *Pool) getMemberQuota() int {
 		}
 		room -= count
 	}
-	return p.getWindow()
+	return window
 }
 
+// LoadQueues reads the queues beyond the window. A diverged node needs that to forward them, because
+// its head does not advance.
+func (p *Pool) LoadQueues(head *state.State) error { return p.fillWindow(head, 2*p.limit) }
+
 // fillWindow loads queued transfers from the log if a member is well below its share of the window.
-func (p *Pool) fillWindow() error {
+func (p *Pool) fillWindow(head *state.State, window int) error {
 	if p.loadedCount == p.count {
 		return nil
 	}
-	quota, isShort := p.getMemberQuota(), false
+	quota, isShort := p.getMemberQuota(window), false
 	for member, count := range p.memberCounts {
 		isShort = isShort || p.memberLoadedCounts[member] < min(count, quota*3/4)
 	}
 	if !isShort {
 		return nil
 	}
-	return p.log.Scan(func(record *heldlog.Record) {
+	return p.scanPending(head, func(record *heldlog.Record) {
 		transfer := record.GetTransfer()
 		held := p.queues[transfer.GetSender()]
-		if held == nil || transfer.GetNonce() != held.firstNonce+uint64(len(held.loaded)) || p.memberLoadedCounts[held.member] >= quota {
+		if held == nil || transfer.GetNonce() != held.firstNonce+uint64(len(held.loaded)) || len(held.loaded) > 0 && p.memberLoadedCounts[held.member] >= quota {
 			return
 		}
-		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetPosition(), hash) && (record.IsVerifiedUnder(&held.key) || p.verifyTransfer(transfer, hash, &held.key)) {
+		if hash := transfer.ComputeHash(); p.isQueued(transfer.GetPosition(), hash) && p.verifyRecord(record, hash, &held.key) {
 			p.load(held, transfer)
 		}
 	})
 }
 
-func (p *Pool) verifyTransfer(transfer *types.TransferRecord, hash types.Root, key *types.EdKey) bool {
+func (p *Pool) verifyRecord(record *heldlog.Record, hash types.Root, key *types.EdKey) bool {
+	if record.IsVerifiedUnder(key) {
+		return true
+	}
 	messages := p.network.TransferDomain.ComputeSigningRoots(1, func(int) types.Root { return hash })
-	return edverify.Verify(key, messages[0][:], transfer.GetSignature())
+	return edverify.Verify(key, messages[0][:], record.GetTransfer().GetSignature())
 }

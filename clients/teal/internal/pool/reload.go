@@ -12,19 +12,19 @@ import (
 // Reload rebuilds the queues from the log (HOLD-2, HOLD-4). It reads the log in parts, and again
 // while a transfer that came before its predecessor may have become usable.
 func (p *Pool) Reload(head *state.State) error {
-	p.queues, p.hasOverflow = map[uint64]*queue{}, false
+	p.queues, p.hasOverflow, p.headHeight = map[uint64]*queue{}, false, head.Core.Height
 	p.count, p.loadedCount, p.memberCounts, p.memberLoadedCounts = 0, 0, [types.MaxMembers]int{}, [types.MaxMembers]int{}
 	p.generation++
 	var part []heldlog.Record
 	for {
 		p.detached = map[uint64]sequence{}
 		partCount, startCount := 1, p.count
-		err := p.log.Scan(func(record *heldlog.Record) {
+		err := p.scanPending(head, func(record *heldlog.Record) {
 			transfer := record.GetTransfer()
 			account := head.GetAccount(transfer.GetSender())
 			if account == nil {
 				p.markDetached(transfer.GetSender(), nil)
-			} else if transfer.GetNonce() >= account.GetNonce() && !p.hasOverflow {
+			} else if !p.hasOverflow {
 				if part = append(part, *record); len(part) == reloadPartRecords {
 					p.extendQueues(head, part)
 					part, partCount = part[:0], partCount+1
@@ -36,7 +36,7 @@ func (p *Pool) Reload(head *state.State) error {
 		}
 		p.extendQueues(head, part)
 		if part = part[:0]; partCount == 1 || len(p.detached) == 0 || p.hasOverflow || p.count == startCount {
-			return p.fillWindow()
+			return p.fillWindow(head, p.getWindow())
 		}
 	}
 }

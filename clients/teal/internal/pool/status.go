@@ -1,7 +1,6 @@
 package pool
 
 import (
-	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
@@ -39,18 +38,14 @@ type Chain struct {
 	Inclusions map[types.Position]*history.Inclusion
 }
 
-// ListUsedPositions returns the positions among ids that the head's chain has used.
-func ListUsedPositions(head *state.State, ids []types.TransferID) (positions []types.Position) {
+// ListUsedPositions returns the positions among ids that the chain of current has used.
+func ListUsedPositions(current *state.State, ids []types.TransferID) (positions []types.Position) {
 	for index := range ids {
-		if position := ids[index].GetPosition(); position.Nonce < getSequence(head.GetAccount(position.Sender)).nonce {
+		if position := ids[index].GetPosition(); IsUsed(current, position) {
 			positions = append(positions, position)
 		}
 	}
 	return positions
-}
-
-func (c *Chain) isFinalized(position types.Position) bool {
-	return position.Nonce < getSequence(c.Finalized.GetAccount(position.Sender)).nonce
 }
 
 // answerFinalized implements the rows of STATUS-1 for a nonce below the finalized account's.
@@ -66,34 +61,59 @@ func (c *Chain) answerFinalized(id types.TransferID) Answer {
 	return Answer{ID: id, Status: StatusFinal, Inclusion: inclusion}
 }
 
-// GetStatuses implements STATUS-1. notReady is nil while the node is ready, and otherwise the item
-// error of that row. The returned error is fatal.
-func (p *Pool) GetStatuses(current *Chain, ids []types.TransferID, notReady error) ([]Answer, error) {
-	answers := make([]Answer, len(ids))
-	var unresolved []*Answer
+// StatusQuery is STATUS-1 for some ids. StartStatusQuery answers what memory can, and Finish reads
+// the log, which needs no exclusive access to the pool or the states.
+type StatusQuery struct {
+	pool       *Pool
+	answers    []Answer
+	notReady   error
+	unresolved []*Answer
+	// isFinal marks the answers for finalized nonces. head and finalized have the accounts, where
+	// they exist, of the unresolved senders.
+	isFinal         []bool
+	head, finalized map[uint64]sequence
+}
+
+// StartStatusQuery begins a query. notReady is nil while the node is ready, and otherwise the item
+// error of that row.
+func (p *Pool) StartStatusQuery(current *Chain, ids []types.TransferID, notReady error) *StatusQuery {
+	q := &StatusQuery{pool: p, answers: make([]Answer, len(ids)), notReady: notReady, isFinal: make([]bool, len(ids)), head: map[uint64]sequence{}, finalized: map[uint64]sequence{}}
 	for index, id := range ids {
-		answer, position := &answers[index], id.GetPosition()
-		answer.ID = id
-		inclusion := current.Inclusions[position]
-		switch {
-		case current.isFinalized(position):
+		answer, position := &q.answers[index], id.GetPosition()
+		answer.ID, q.isFinal[index] = id, IsUsed(current.Finalized, position)
+		switch inclusion := current.Inclusions[position]; {
+		case q.isFinal[index]:
 			*answer = current.answerFinalized(id)
 		case inclusion != nil && inclusion.Hash == id.GetHash():
 			answer.Status, answer.Inclusion = StatusIncluded, inclusion
 		case !p.isQueued(position, id.GetHash()):
 			answer.Err = types.Reject("STATUS-1", "transfer_not_found", "this node neither holds the transfer nor has it in the head's chain")
-			unresolved = append(unresolved, answer)
+			q.unresolved = append(q.unresolved, answer)
+			if account := current.Head.GetAccount(position.Sender); account != nil {
+				q.head[position.Sender] = getSequence(account)
+			}
+			if account := current.Finalized.GetAccount(position.Sender); account != nil {
+				q.finalized[position.Sender] = getSequence(account)
+			}
 		}
 	}
-	if err := p.answerFromLog(current, unresolved); err != nil {
+	return q
+}
+
+// NeedsLog reports whether the answers depend on the log, which a later finalization may compact.
+func (q *StatusQuery) NeedsLog() bool { return len(q.unresolved) > 0 }
+
+// Finish returns the answers. Its error is fatal.
+func (q *StatusQuery) Finish() ([]Answer, error) {
+	if err := q.answerFromLog(); err != nil {
 		return nil, err
 	}
-	for index := range answers {
-		if answer := &answers[index]; notReady != nil && answer.Status != StatusSuperseded && !current.isFinalized(answer.ID.GetPosition()) {
-			*answer = Answer{ID: answer.ID, Err: notReady}
+	for index := range q.answers {
+		if answer := &q.answers[index]; q.notReady != nil && answer.Status != StatusSuperseded && !q.isFinal[index] {
+			*answer = Answer{ID: answer.ID, Err: q.notReady}
 		}
 	}
-	return answers, nil
+	return q.answers, nil
 }
 
 // findHeld returns the log's records for each of ids that it has.
@@ -113,25 +133,27 @@ func (p *Pool) findHeld(ids []types.TransferID) (map[types.TransferID][]heldlog.
 
 // answerFromLog answers for the transfers that are held but not queued. Their marks of HOLD-3 and
 // HOLD-4 follow from the log and the two states, so none is stored.
-func (p *Pool) answerFromLog(current *Chain, answers []*Answer) error {
-	ids := make([]types.TransferID, len(answers))
-	for index, answer := range answers {
+func (q *StatusQuery) answerFromLog() error {
+	ids := make([]types.TransferID, len(q.unresolved))
+	for index, answer := range q.unresolved {
 		ids[index] = answer.ID
 	}
-	held, err := p.findHeld(ids)
+	held, err := q.pool.findHeld(ids)
 	if err != nil {
 		return err
 	}
-	answers = slices.DeleteFunc(answers, func(answer *Answer) bool { return held[answer.ID] == nil })
-	superseded, err := p.findSuperseded(current.Finalized, answers)
+	answers := slices.DeleteFunc(slices.Clone(q.unresolved), func(answer *Answer) bool { return held[answer.ID] == nil })
+	superseded, err := q.findSuperseded(answers)
 	if err != nil {
-		return fmt.Errorf("find superseded transfers: %w", err)
+		return err
 	}
 	for _, answer := range answers {
-		answer.Err = nil
-		if superseded[answer.ID] {
+		account, exists := q.head[answer.ID.GetPosition().Sender]
+		if answer.Err = nil; superseded[answer.ID] {
 			answer.Status = StatusSuperseded
-		} else if current.Head.GetAccount(answer.ID.GetPosition().Sender) != nil && len(verifyRecords(p.network, current.Head, held[answer.ID]).listValid()) == 0 {
+		} else if exists && !slices.ContainsFunc(held[answer.ID], func(record heldlog.Record) bool {
+			return q.pool.verifyRecord(&record, answer.ID.GetHash(), &account.key)
+		}) {
 			answer.Status = StatusStale
 		}
 	}
@@ -140,7 +162,7 @@ func (p *Pool) answerFromLog(current *Chain, answers []*Answer) error {
 
 // findSuperseded implements HOLD-3 for the senders of answers: a held transfer is superseded if its
 // held predecessors lead to the finalized nonce with another previous_hash.
-func (p *Pool) findSuperseded(finalized *state.State, answers []*Answer) (map[types.TransferID]bool, error) {
+func (q *StatusQuery) findSuperseded(answers []*Answer) (map[types.TransferID]bool, error) {
 	if len(answers) == 0 {
 		return nil, nil
 	}
@@ -151,16 +173,16 @@ func (p *Pool) findSuperseded(finalized *state.State, answers []*Answer) (map[ty
 	}
 	superseded, successors := map[types.TransferID]bool{}, map[link][]types.TransferID{}
 	var found []types.TransferID
-	err := p.log.Scan(func(record *heldlog.Record) {
+	err := q.pool.log.Scan(func(record *heldlog.Record) {
 		transfer := record.GetTransfer()
 		highest, isRelevant := highestNonces[transfer.GetSender()]
-		account := finalized.GetAccount(transfer.GetSender())
-		if !isRelevant || account == nil || transfer.GetNonce() < account.GetNonce() || transfer.GetNonce() > highest {
+		account, exists := q.finalized[transfer.GetSender()]
+		if !isRelevant || !exists || transfer.GetNonce() < account.nonce || transfer.GetNonce() > highest {
 			return
 		}
-		if id := types.NewTransferID(transfer, transfer.ComputeHash()); transfer.GetNonce() > account.GetNonce() {
+		if id := types.NewTransferID(transfer, transfer.ComputeHash()); transfer.GetNonce() > account.nonce {
 			successors[getLink(transfer)] = append(successors[getLink(transfer)], id)
-		} else if transfer.GetPreviousHash() != account.GetPreviousHash() {
+		} else if transfer.GetPreviousHash() != account.previousHash {
 			found = append(found, id)
 		}
 	})

@@ -24,7 +24,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	ids := batch.GetIDs()
 	var unqueued []types.TransferID
 	for index, id := range ids {
-		if position := id.GetPosition(); !current.isFinalized(position) && batch.checks[index].isChecked && (p.hasOverflow || current.Inclusions[position] != nil) {
+		if position := id.GetPosition(); !IsUsed(current.Finalized, position) && batch.checks[index].isChecked && (p.hasOverflow || current.Inclusions[position] != nil) {
 			unqueued = append(unqueued, id)
 		}
 	}
@@ -59,7 +59,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	if account == nil {
 		return refuse("SUBMIT-2", "unknown_sender", "sender=%d, expected below %d", position.Sender, s.Head.GetAccountCount())
 	}
-	if s.isFinalized(position) {
+	if IsUsed(s.Finalized, position) {
 		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
 			return answer
 		}

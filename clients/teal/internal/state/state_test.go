@@ -51,6 +51,10 @@ func TestRevertRestoresEveryEarlierState(t *testing.T) {
 	var encodings, undoLogs [][]byte
 	for step := range 24 {
 		candidates := state.Candidates{Certificates: builder.Certify(), Operations: []types.SignedOperation{drawOperation(builder, random, step)}}
+		if step%6 == 4 { // Two operations change one account.
+			rotation, _ := types.Decode[types.RotateAccountKey](candidates.Operations[0].Operation.Payload)
+			candidates.Operations = append(candidates.Operations, builder.SignOperation(types.KindIssue, 0, &types.SupplyChange{Account: rotation.Account, Amount: 1}))
+		}
 		if step == 5 {
 			candidates.VoteEvidence = []types.VoteEvidence{{First: *builder.SignVote(1, true), Second: *builder.SignVote(1, false)}}
 		}
