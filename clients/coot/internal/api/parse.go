@@ -38,15 +38,24 @@ type meteredReader struct {
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	r.readBytes += int64(count)
-	if totalBytes, memberBytes := r.countBodyBytes(int64(count)); totalBytes > maxTotalBodyBytes || r.RequiresToken && memberBytes > maxMemberBodyBytes {
-		return count, newError(http.StatusTooManyRequests, "rate_limited", "the running requests have %d bytes, %d of them this member's", totalBytes, memberBytes)
+	if !r.addBodyBytes(int64(count)) {
+		return 0, newError(http.StatusTooManyRequests, "rate_limited", "the bodies of the running requests are at their limit of %d bytes, or of %d for a member",
+			maxTotalBodyBytes, maxMemberBodyBytes)
 	}
+	r.readBytes += int64(count)
 	return count, err
 }
 
-func (c *call) countBodyBytes(change int64) (totalBytes, memberBytes int64) {
-	return c.bodyBytes.Add(change), c.memberBodyBytes[c.member].Add(change)
+// addBodyBytes changes the counts and returns true, unless that would pass a limit.
+func (c *call) addBodyBytes(change int64) bool {
+	c.limiterMutex.Lock()
+	defer c.limiterMutex.Unlock()
+	if c.bodyBytes.Load()+change > maxTotalBodyBytes || c.RequiresToken && c.memberBodyBytes[c.member]+change > maxMemberBodyBytes {
+		return false
+	}
+	c.bodyBytes.Add(change)
+	c.memberBodyBytes[c.member] += change
+	return true
 }
 
 // withBody passes a body of one of the media types to use.
@@ -59,7 +68,7 @@ func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []b
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
 	}
 	reader := &meteredReader{call: c, body: http.MaxBytesReader(c.writer, c.Body, maxBodyBytes)}
-	defer func() { c.countBodyBytes(-reader.readBytes) }()
+	defer func() { c.addBodyBytes(-reader.readBytes) }()
 	body, err := io.ReadAll(reader)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newTooLargeError("the body has more than %d bytes", maxBodyBytes)

@@ -63,12 +63,13 @@ type Server struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
-	bodyBytes       atomic.Int64
-	memberBodyBytes [types.MaxMembers]atomic.Int64
 	// feedSlots and stateSlots limit the requests that each hold a decoded block or a whole state.
 	feedSlots, stateSlots chan struct{}
-	limiterMutex          sync.Mutex
-	limiters              [types.MaxMembers]*rate.Limiter
+	// limiterMutex guards the rest; bodyBytes may be read without it.
+	limiterMutex    sync.Mutex
+	limiters        [types.MaxMembers]*rate.Limiter
+	memberBodyBytes [types.MaxMembers]int64
+	bodyBytes       atomic.Int64
 }
 
 // apiError is an error of API-ERROR-1.

@@ -29,7 +29,8 @@ func runVectors(t *testing.T, directory string, evaluate func(t *testing.T, inpu
 			if err := json.Unmarshal(testvectors.ReadFile(t, path), &vector); err != nil {
 				t.Fatal(err)
 			}
-			expected := vector.Output && !(directory == "deserialization_G1" && strings.Contains(path, "infinity"))
+			// CRYPTO-BLS-1: the point at infinity is not a valid key.
+			expected := vector.Output && (directory != "deserialization_G1" || !strings.Contains(path, "infinity"))
 			if actual := evaluate(t, vector.Input); actual != expected {
 				t.Fatalf("result=%t, expected %t", actual, expected)
 			}

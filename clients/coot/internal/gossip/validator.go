@@ -97,8 +97,6 @@ type Validator struct {
 	chain *chain.Chain
 	clock clock.Clock
 	host  Host
-	// defaultTurn is the turn of a node through which no signer has voted (AGG-1).
-	defaultTurn int
 
 	mutex      sync.Mutex
 	subnets    map[uint64]bool
@@ -110,9 +108,9 @@ type Validator struct {
 }
 
 // NewValidator returns a validator that aggregates no subnet.
-func NewValidator(blockChain *chain.Chain, timeSource clock.Clock, host Host, nodeKey types.EdKey) *Validator {
+func NewValidator(blockChain *chain.Chain, timeSource clock.Clock, host Host) *Validator {
 	return &Validator{
-		chain: blockChain, clock: timeSource, host: host, defaultTurn: maxSignerTurn + int(nodeKey[0]%8),
+		chain: blockChain, clock: timeSource, host: host,
 		blocks: map[uint64][]acceptedBlock{}, votes: map[uint64]*slotVotes{}, routes: map[uint64][]*heldRoute{},
 	}
 }

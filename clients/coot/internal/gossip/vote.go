@@ -11,8 +11,9 @@ type slotVotes struct {
 	byGroup   map[uint64][]*types.SignedVote
 	voteCount int
 	byData    map[types.VoteData]*dataVotes
-	// turns has the node's turn in each subnet in which a signer has voted through it.
-	turns map[uint64]int
+	// isOwn has the groups whose signers have voted through this node, and countedGroups the counted ones of each subnet.
+	isOwn         map[uint64]bool
+	countedGroups map[uint64][]uint64
 	// keptCount numbers the data in the order in which they were kept.
 	keptCount int
 }
@@ -26,7 +27,10 @@ type dataVotes struct {
 
 func (v *Validator) getSlotVotes(slot uint64) *slotVotes {
 	if v.votes[slot] == nil {
-		v.votes[slot] = &slotVotes{byGroup: map[uint64][]*types.SignedVote{}, byData: map[types.VoteData]*dataVotes{}, turns: map[uint64]int{}}
+		v.votes[slot] = &slotVotes{
+			byGroup: map[uint64][]*types.SignedVote{}, byData: map[types.VoteData]*dataVotes{},
+			isOwn: map[uint64]bool{}, countedGroups: map[uint64][]uint64{},
+		}
 	}
 	return v.votes[slot]
 }
@@ -119,7 +123,8 @@ func (v *Validator) validateVote(signed *types.SignedVote, subnet uint64) Result
 			own.candidate = newAggregate(committee)
 		}
 		own.candidate.addVote(index, committee.Entries[index].Stake, signed.Vote.Commit, item.Signature)
-		if own.timerStart == 0 {
+		slot.countedGroups[subnet] = append(slot.countedGroups[subnet], signed.GroupID)
+		if own.timerStart == 0 && v.isCandidateImproving(votes, subnet) {
 			own.timerStart = v.clock.Elapsed()
 		}
 		certificate = votes.combine()

@@ -91,10 +91,10 @@ func newCore(ctx context.Context, timeSource clock.Clock, injector *faults.Injec
 }
 
 // assemble creates the parts that depend on the chain. It completes syncOptions with what the core has.
-func (n *core) assemble(nodeKey types.EdKey, heldLog pool.Log, poolLimit int, syncOptions syncer.Options) {
+func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Options) {
 	n.pool = pool.New(n.chain, n.clock, heldLog, poolLimit)
 	n.chain.DropVerified = n.pool.DropVerified
-	n.validator = gossip.NewValidator(n.chain, n.clock, n, nodeKey)
+	n.validator = gossip.NewValidator(n.chain, n.clock, n)
 	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
 	syncOptions.Chain, syncOptions.Clock, syncOptions.Network, syncOptions.Logger = n.chain, n.clock, n.peers, n.logger
 	syncOptions.IsImporting, syncOptions.NotifyChange = n.imports.isRunning, n.stateSignal.Notify

@@ -91,7 +91,7 @@ func (n *core) SubmitVote(vote *types.SignedVote) {
 	if subnet, isFound := n.validator.FindVoteSubnet(vote); isFound {
 		topic, data := gossip.GetVoteTopic(subnet), types.Encode(vote)
 		result := n.validator.Validate(topic, data)
-		n.validator.NoteSubmission(vote, subnet)
+		n.validator.NoteSubmission(vote)
 		n.aggregationSignal.Notify()
 		n.finishSubmission(topic, data, result)
 	}

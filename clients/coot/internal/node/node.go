@@ -37,8 +37,8 @@ import (
 
 const (
 	// blsBatchSlots is the least time between two batches of gossip signatures. Each hop may wait that long,
-	// so it is a fifth of an aggregation step (AGG-1).
-	blsBatchSlots = 1.0 / 120
+	// so it is a fifth of the time between two aggregation turns (AGG-2).
+	blsBatchSlots = 1.0 / 60
 	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
 	maxRunningEffects = 256
 	chunkRequestCount = 8
@@ -217,7 +217,7 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 			<-effectSlots
 		}()
 	}
-	n.assemble(n.identity.GetPublicKey(), n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
+	n.assemble(n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
 		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
 	endpoint, err := direct.NewEndpoint(n.identity)

@@ -114,7 +114,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 	n.getOwnSubnet = func() uint64 { return n.chain.GetSubnet(own.Member) }
 	n.spawn = func(effect func()) { n.effects = append(n.effects, effect) }
 	n.saveDivergence = func(*chain.Failure) error { return nil }
-	n.assemble(own.PublicKey, disk.held, 1000, syncer.Options{Chunks: disk.chunks, ChunkRequestCount: 1})
+	n.assemble(disk.held, 1000, syncer.Options{Chunks: disk.chunks, ChunkRequestCount: 1})
 	for _, current := range append(n.listTasks(environment.Host.Fail), task{n.forwardSignal, n.forwardTransfers}) {
 		n.startCoroutine(current)
 	}

@@ -52,7 +52,7 @@ func runForkChoice(in *input) (object, error) {
 	if err != nil {
 		return nil, err
 	}
-	node.validator = gossip.NewValidator(node.chain, node.clock, node, types.EdKey{})
+	node.validator = gossip.NewValidator(node.chain, node.clock, node)
 	outputs := []object{}
 	for _, current := range in.Steps {
 		result := node.runStep(&current)

@@ -179,7 +179,7 @@ func (s *Store) Commit() {
 	end, err := s.blocks.Sync()
 	s.check(err)
 	s.putNumber(committedEndKey, uint64(end))
-	s.table.commit()
+	s.commitTransaction()
 }
 
 // VisitUncommittedBlocks implements chain.Store.

@@ -24,9 +24,9 @@ const (
 
 // snapshots writes and deletes state files in the background, in order.
 type snapshots struct {
-	directory string
-	check     func(error)
-	tasks     chan func()
+	directory     string
+	check         func(error)
+	snapshotTasks chan func()
 	// pendingSlots has one element for each state that waits.
 	pendingSlots chan struct{}
 
@@ -37,7 +37,7 @@ type snapshots struct {
 
 func openSnapshots(directory string, check func(error)) (*snapshots, error) {
 	s := &snapshots{
-		directory: directory, check: check, tasks: make(chan func(), 64), pendingSlots: make(chan struct{}, maxPendingSnapshots),
+		directory: directory, check: check, snapshotTasks: make(chan func(), 64), pendingSlots: make(chan struct{}, maxPendingSnapshots),
 		sources: map[chain.SnapshotID]state.Source{},
 	}
 	names, err := pagefile.OpenDirectory(directory)
@@ -56,7 +56,7 @@ func (s *snapshots) getPath(id chain.SnapshotID) string {
 }
 
 func (s *snapshots) runSnapshotWriter() {
-	for task := range s.tasks {
+	for task := range s.snapshotTasks {
 		task()
 	}
 }
@@ -72,7 +72,7 @@ func (s *snapshots) editSources(edit func()) {
 func (s *snapshots) SaveSnapshot(id chain.SnapshotID, source state.Source) {
 	s.pendingSlots <- struct{}{}
 	s.editSources(func() { s.sources[id] = source })
-	s.tasks <- func() {
+	s.snapshotTasks <- func() {
 		prefix := pagefile.PrefixSize(types.Encode(source.GetManifest()))
 		s.check(pagefile.Create(s.getPath(id), func(writer io.Writer) error { return state.WriteChunks(writer, prefix, source) }))
 		s.editSources(func() {
@@ -86,7 +86,7 @@ func (s *snapshots) SaveSnapshot(id chain.SnapshotID, source state.Source) {
 
 func (s *snapshots) DeleteSnapshot(id chain.SnapshotID) {
 	s.editSources(func() { delete(s.sources, id) })
-	s.tasks <- func() {
+	s.snapshotTasks <- func() {
 		if err := os.Remove(s.getPath(id)); !errors.Is(err, os.ErrNotExist) {
 			s.check(err)
 		}
@@ -95,7 +95,7 @@ func (s *snapshots) DeleteSnapshot(id chain.SnapshotID) {
 
 func (s *snapshots) SyncSnapshots() {
 	done := make(chan struct{})
-	s.tasks <- func() { close(done) }
+	s.snapshotTasks <- func() { close(done) }
 	<-done
 }
 

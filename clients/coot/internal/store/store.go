@@ -145,7 +145,7 @@ func (s *Store) GetUsage(config *types.Config, stateBytes int) []limits.Usage {
 // Close finishes the background work and closes the files. No other method may be running or be called afterwards.
 func (s *Store) Close() error {
 	close(s.compaction)
-	close(s.snapshots.tasks)
+	close(s.snapshotTasks)
 	s.workers.Wait()
-	return errors.Join(s.table.close(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
+	return errors.Join(s.closeTable(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
 }

@@ -334,12 +334,12 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func TestTableFindsPredecessorAcrossEmptiedPages(t *testing.T) {
 	opened, err := openTable(filepath.Join(t.TempDir(), "table.db"), panicWith)
 	mustSucceed(t, err)
-	defer opened.close()
+	defer opened.closeTable()
 	makeKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
 	for number := range 1000 {
 		opened.Put(makeKey(number), make([]byte, 200))
 	}
-	opened.commit()
+	opened.commitTransaction()
 	for number := 10; number < 990; number++ {
 		opened.Delete(makeKey(number))
 	}

@@ -128,7 +128,7 @@ func (t *table) Put(key, value []byte) {
 
 func (t *table) Delete(key []byte) { t.use(func() error { return t.bucket.Delete(key) }) }
 
-func (t *table) commit() {
+func (t *table) commitTransaction() {
 	t.use(func() error {
 		if err := t.transaction.Commit(); err != nil {
 			return err
@@ -137,4 +137,4 @@ func (t *table) commit() {
 	})
 }
 
-func (t *table) close() error { return errors.Join(t.transaction.Rollback(), t.database.Close()) }
+func (t *table) closeTable() error { return errors.Join(t.transaction.Rollback(), t.database.Close()) }

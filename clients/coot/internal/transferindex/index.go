@@ -160,7 +160,7 @@ func (x *Index) writeRun(start uint64, inputs []*run) (*run, error) {
 		var buffer []byte
 		for next := mergeRuns(inputs); ; {
 			entry, err := next()
-			if err == io.EOF {
+			if errors.Is(err, io.EOF) {
 				break
 			}
 			if err == nil && isLive(entry.Location) {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"io"
 	"os"
 	"sort"
@@ -104,7 +105,12 @@ func mergeRuns(runs []*run) cursor {
 	}
 	return func() (Entry, error) {
 		side := 0
-		if errs[0] == io.EOF || errs[0] == nil && errs[1] != io.EOF && (errs[1] != nil || heads[1].compareKey(heads[0].Sender, heads[0].FirstNonce) < 0) {
+		switch {
+		case errs[0] == nil && errs[1] == nil:
+			if heads[1].compareKey(heads[0].Sender, heads[0].FirstNonce) < 0 {
+				side = 1
+			}
+		case errors.Is(errs[0], io.EOF), errs[0] == nil && !errors.Is(errs[1], io.EOF):
 			side = 1
 		}
 		entry, err := heads[side], errs[side]
