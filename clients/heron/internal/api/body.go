@@ -25,8 +25,6 @@ const (
 // sends nothing takes none of it.
 type byteBudget struct{ usedBytes atomic.Int64 }
 
-func newByteBudget() *byteBudget { return new(byteBudget) }
-
 func (b *byteBudget) getUsage() bounded.Usage {
 	return bounded.Usage{Name: "request_bodies", Bytes: int(b.usedBytes.Load()), LimitBytes: maxBodyBudgetBytes}
 }

@@ -19,10 +19,12 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -41,10 +43,11 @@ const (
 // Server serves the API and /metrics.
 type Server struct {
 	*service.Context
-	Events  *EventHub
-	network *p2p.Network
-	mux     *http.ServeMux
-	bodies  *byteBudget
+	Events    *EventHub
+	network   *p2p.Network
+	mux       *http.ServeMux
+	bodies    byteBudget
+	submitter submitter
 
 	mutex sync.Mutex
 	// tokens holds the checkers of recently accepted tokens, which saves their signature checks.
@@ -66,9 +69,11 @@ type handler func(r *request) error
 // New returns a server that is not listening yet.
 func New(shared *service.Context, network *p2p.Network) *Server {
 	s := &Server{
-		Context: shared, Events: newEventHub(shared), network: network, mux: http.NewServeMux(), bodies: newByteBudget(),
+		Context: shared, Events: newEventHub(shared), network: network, mux: http.NewServeMux(),
 		tokens: bounded.NewMap[wire.SignedCredential, *wire.CredentialChecker](maxCachedTokens), limiters: map[uint64]*rate.Limiter{},
 	}
+	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status { return s.Core.Pool.Submit(transfers) }
+	s.submitter.window = min(shared.Identity.Chain.Rules.Config.Slots(1)/100, maxGroupWindow)
 	metricsHandler := shared.Metrics.NewHandler()
 	routes := map[string]handler{
 		"GET /metrics": func(r *request) error {

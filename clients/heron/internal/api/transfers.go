@@ -131,7 +131,7 @@ func (s *Server) postTransfers(r *request) error {
 		if err != nil {
 			return err
 		}
-		statuses := processValid(transfers, itemErrors, s.Core.Pool.Submit)
+		statuses := processValid(transfers, itemErrors, s.submitter.submit)
 		s.Signals.Transfers.Notify()
 		return r.writeStatuses(statuses)
 	})

@@ -65,6 +65,8 @@ func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
 	defer p.receiving.Unlock()
 	p.received = append(p.received, forwardedBatch{quotaKey{nodeKey, batch.Slot}, batch.Transfers})
 	if p.receivedCount += len(batch.Transfers); p.receivedCount >= minVerifiedBatch {
+		// A sender that was behind has sent what the running import is verifying and will include.
+		p.chain.WaitForImport()
 		p.verifyReceived()
 	}
 }

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const clientCount, requestCount = 10, 20
+		calls := make(chan bool, clientCount*requestCount)
+		s := &submitter{window: maxGroupWindow, process: func(transfers []types.SignedTransfer) (statuses []pool.Status) {
+			calls <- true
+			time.Sleep(time.Millisecond) // The fsync, in virtual time.
+			for _, signed := range transfers {
+				statuses = append(statuses, pool.Status{ID: types.TransferID{Sender: signed.Transfer.Sender}})
+			}
+			return statuses
+		}}
+		var clients sync.WaitGroup
+		for sender := range uint64(clientCount) {
+			clients.Go(func() {
+				transfer := types.SignedTransfer{Transfer: types.Transfer{Sender: sender}}
+				for range requestCount {
+					if statuses := s.submit([]types.SignedTransfer{transfer, transfer}); len(statuses) != 2 || statuses[0].ID.Sender != sender || statuses[1].ID.Sender != sender {
+						t.Errorf("sender=%d got statuses %v", sender, statuses)
+					}
+				}
+			})
+		}
+		if clients.Wait(); len(calls) > cap(calls)*3/4 {
+			t.Fatalf("%d requests took %d calls, expected them to be merged", cap(calls), len(calls))
+		}
+	})
+}
