@@ -1,0 +1,44 @@
+# heron: Ed25519 batch verification
+
+**Problem.** Signatures are about 85% of a block's import, and the target for the whole import is 10 µs a transfer on one core. filippo.io/edwards25519's own multi-scalar multiplication is Straus's method, which costs 20 µs a signature or more in large batches.
+
+All figures are for one core of an AMD EPYC (Zen 5) VM, Zipf(1.1) senders among 100,000 and a warm key cache, from `BenchmarkFindInvalid` and `BenchmarkImport`. The machine was shared; "loaded" means a load average of 30 to 90 on 32 cores, where every figure is 1.3 to 2 times its quiet value.
+
+## The portable verifier
+
+One term for each distinct key, Pippenger's method with signed digits over the library's field type, affine points with 7 multiplications an addition, four interleaved square roots, and a cache of 64 bytes a key. These were built together, so their separate gains were not measured.
+
+| Batch | Valid, µs a signature | With one bad signature |
+|---|---|---|
+| 64 | 21.1 | 44.0 |
+| 2,000 | 8.9 | 18.6 |
+| 20,000 | 7.9 | 9.9 |
+
+One run on a nearly quiet machine, with shards of 8,192. Bisection evaluates only the left half and gets the right by subtraction, and reuses the decompressed points, so one bad signature at most doubles the cost of its shard. A batch of only bad signatures costs about ten times a valid one.
+
+## Eight lanes with `simd/archsimd`
+
+Go 1.26 has no IFMA and no 512-bit widening multiply, but it has a 64-bit lane multiply, which is enough for limbs of 25.5 bits. Two things made the rest simple:
+
+- **A lane is a window, not a point.** The eight lanes add one point to buckets of eight different windows, so they never conflict and need no sorting.
+- **The library's 51-bit limb is exactly a 26-bit and a 25-bit limb.** Buckets stay ordinary points, and three 8x8 transposes move eight of them into lanes.
+
+| Import of 20,000 transfers, µs a transfer | Portable | `GOEXPERIMENT=simd` |
+|---|---|---|
+| Loaded, alternated three times | 17.7, 14.2, 13.5 | 10.3, 7.6, 9.3 |
+| A quiet machine without AVX-512, alternated three times | 13.1, 18.4, 13.5 | 14.5, 13.7, 12.9 |
+
+The second row is the run-time fallback, and shows that it costs nothing. With vectors, the lane arithmetic is about 45% of the import, and SHA-512 with its reduction another 10%.
+
+**Wrong guess.** Counting instructions predicted 2.6 µs a signature; the first measurement, loaded, gave 4.9 at 2,000. The generated multiplication has 110 multiplies and 107 additions as planned, but also 110 moves, 84 of which touch the stack.
+
+**Not tried.** Four lanes with AVX2, and SHA-512 in lanes.
+
+## Where batches are small
+
+A single signature costs five to six times its share of a large batch, and on a running network most batches were small.
+
+- Forwarded transfers arrive one to three at a time. At 42 nodes their verification took 17 ms of each node's slot, beside 36 ms for the block's. They now wait until there are 256, or until the proposal.
+- At 16,667 transfers/s on 4 nodes, verifying submissions took 24% of a node's CPU time, more than the imports' 19%, although it covers a quarter of the transfers. A busy node now merges concurrent small submissions for up to 30 ms. A fixed delay was rejected, because it would limit a client that sends one transfer at a time to 33 a second.
+
+Shards were 8,192, then 4,096 to bound memory when many connections verify at once. A block now uses 32,768, since only one is verified at a time and more keys merge.

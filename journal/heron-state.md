@@ -1,0 +1,20 @@
+# heron: copy-on-write pages
+
+**Problem.** A block of 2,000 transfers changes about 3,000 of 100,000 accounts, spread evenly because recipients are. The root must cost in proportion to that, several states must fit in 80 MiB, and a state must be served in chunks of 4,096 records.
+
+An account's root takes 6 hashes, so what matters is how many unchanged accounts are hashed again. These options were computed, not built:
+
+| Page | Hashes a block | Copied a block | Memory of one state |
+|---|---|---|---|
+| 16 records | 270,000 | 2.4 MB | 6.7 MB |
+| 8 records | 158,000 | 1.4 MB | 7.0 MB |
+| 4 records | 100,000 | 0.7 MB | 7.8 MB |
+| **8 records and their roots** | 49,000 | 2.0 MB | 10.3 MB |
+
+The last was chosen because CPU is the tighter target. Pages have no pointers, so the garbage collector skips them. Three levels of 8-ary nodes make exactly one chunk, and the list above them is a plain slice of chunk roots, which is also the manifest. Hashing that slice again costs 2,442 hashes a block at 10 million accounts.
+
+**Measured.** 3,000 random edits and a commit took 7.7 ms in `BenchmarkEditAndCommit` (one run), against an estimate of 2.5 ms for the hashes alone. In the profile of an import of 20,000 transfers, applying them is 8%, mostly cache misses on the way to a page, and hashing the state 3.5%.
+
+**The cost.** A block of 10,000 transfers touches two thirds of the pages, so under a backlog each cached state is nearly a full copy. That is the largest part of the peak in [heron-memory.md](heron-memory.md). Keeping record roots only in the newest version would save about a fifth of it, and was not built.
+
+**The codec** reads struct declarations by reflection instead of using fastssz's generator, so each type is written once and canonical decoding is one function. fastssz supplies the hasher. Records whose memory is their encoding are never copied on decoding, and are hashed one tree level at a time with gohashtree.

@@ -1,0 +1,24 @@
+# heron: the store and the tree
+
+**Problem.** Nothing acknowledged or offered may be lost in a power loss, a damaged disk must not give a wrong answer, and memory must not grow while finality stalls.
+
+## Decisions
+
+- **Blocks go in segment files, not in Pebble.** A status query then reads 128 bytes instead of a block, and compaction never rewrites blocks. A block is fsynced before its entry is written, so the log needs no ordering against the files. It costs a second fsync a slot.
+- **The index has one entry for each sender and block,** with 8 bytes for each transfer: position, result and a checksum. Without the checksum, a flipped bit in a block would turn `settled` into `superseded`. An entry names its block by slot and offset, so a reorg or a jump invalidates entries without deleting them. That is what lets a jump be one atomic batch. After 3.9 million transfers, segments took 129 bytes a transfer, and Pebble 36 with the held transfers of a quarter of them.
+- **The tree is on disk, with a child count in each entry.** Memory has only the tips: a child outranks its parent, so the head is always one. Every single write leaves a consistent tree, and there is no repair code.
+- **A snapshot for each epoch checkpoint** serves joiners and bounds the replay. Writing only changed chunks would save nothing: evenly spread recipients change every chunk in every block.
+
+## What failed
+
+- **Pebble's log.** I assumed that `FormatWALSyncChunks` tells damage from a torn write. It does so except in the last 32 KiB, where one flipped bit silently dropped 97 of 100 acknowledged transfers; an independent review found it. Each fsync now has a number, in the log and afterwards in a file of its own. That file needs no fsync, because it may only lag.
+- **Any read error counted as damage,** so running out of file descriptors would have deleted a good snapshot. Errors of the operating system are now fatal and delete nothing.
+- **The checkpoint of an epoch** was looked up on the head's chain without a limit at the finalized block. If a proof arrives before its blocks, that can name an unfinalized block.
+- **Two recent states were not enough.** With `slots_per_checkpoint: 1`, every block of a catch-up replayed its grandparent, which its proof finalizes: 3% of the import. And after a partition, two gossiped blocks in a row would evict the tip of the branch being fetched, so that the next fetched block replays that whole branch. The cache now keeps states by role.
+- **Fetching every orphan's chain.** After a partition of 200 slots, nodes on the winning side began to import the whole losing branch, in the only fetch task. An orphan that the head outranks is now held but not fetched.
+- **Serving only between imports** let a busy server run its requester into the 5 s timeout. The wait is now at most a sixth of a slot.
+- **Proofs of possession** were checked one at a time, and a change with 1,024 validators took 6 to 7 s to import on a loaded machine although gossip had validated it. They are now checked in one batch, with a cache of their own and under one lock.
+
+## Known limits
+
+Without `--retain-epochs`, the bytes of failed and orphaned blocks stay in their segments. Their index entries stay in either case. A reorg to a branch that forked before the three latest unfinalized snapshots replays from the finalized state.
