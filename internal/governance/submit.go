@@ -67,6 +67,9 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 			outcome.result.Finalized = tip == sdk.Finalized
 			return outcome.result, outcome.failure
 		}
+		if sdk.IsPermanent(err) { // The operation itself may have invalidated the token.
+			return Result{}, fmt.Errorf("operation %s was submitted and may have taken effect; check `governance status` with a valid token: %w", file.GetRoot(), err)
+		}
 		if time.Since(lastSubmission) >= resubmitInterval {
 			_, lastSubmission = submitUnlessIncluded(ctx, pool, file), time.Now() // The search reports the outcome.
 		}

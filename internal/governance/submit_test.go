@@ -86,3 +86,23 @@ func TestExpiryEndsTheWait(t *testing.T) {
 	_, err := chain.submitFile(t, chain.draftFile(t, issuePayload, 2, 0, 1, 2), sdk.Finalized, func(int) { chain.Advance() })
 	expectError(t, err, "GOV-4")
 }
+
+func TestRefusedTokenEndsTheWait(t *testing.T) {
+	chain := newTestChain()
+	file := chain.newIssueFile(t)
+	synctest.Test(t, func(t *testing.T) {
+		pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			switch {
+			case request.Method == http.MethodPost:
+				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}, nil
+			case strings.Contains(request.URL.Path, "/headers/"): // Only the wait requests headers.
+				return &http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
+			}
+			return chain.RoundTrip(request)
+		}))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
+		expectError(t, err, "with a valid token")
+	})
+}
