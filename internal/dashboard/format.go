@@ -15,6 +15,18 @@ func formatCount[T int | int64 | uint64](count T) string {
 	return message.NewPrinter(language.English).Sprintf("%d", count)
 }
 
+// pluralize returns the form of a regular noun that follows count.
+func pluralize[T int | int64 | uint64](count T, noun string) string {
+	if count == 1 {
+		return noun
+	}
+	return noun + "s"
+}
+
+func formatQuantity[T int | uint64](count T, noun string) string {
+	return formatCount(count) + " " + pluralize(count, noun)
+}
+
 func formatDuration(duration time.Duration) string {
 	if duration < 10*time.Minute {
 		return fmt.Sprintf("%.1f s", duration.Seconds())

@@ -112,7 +112,7 @@ func (s searcher) findBlock(id sdk.ID) card {
 			{"Status", status, ""}, {"Time", time.UnixMilli(s.config.SlotStartMs(header.Slot)).UTC().Format(time.DateTime) + " UTC", ""},
 			{"Root", signed.Root().String(), ""}, {"Parent", header.ParentRoot.String(), header.ParentRoot.String()}, {"State root", header.StateRoot.String(), ""},
 			{"Height", fmt.Sprint(header.Height), ""}, {"Proposer", fmt.Sprintf("group %d", header.Proposer), ""}, newSlotField("Justified slot", header.JustifiedSlot),
-			{"Content", fmt.Sprintf("%d transfers, %d operations, %d items of evidence", len(body.Transfers), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence)), ""},
+			{"Content", fmt.Sprintf("transfers: %d, operations: %d, evidence: %d", len(body.Transfers), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence)), ""},
 		}
 		for index := range min(len(body.Transfers), len(body.Results), maxTransferRows) {
 			row := s.describeTransfer(body.Transfers[index].Transfer)

@@ -57,7 +57,7 @@ func buildView(o *observation) *view {
 	v.Verdict = judgeNetwork(o, v)
 	v.Figures = append(buildFinalityFigures(o), buildThroughputFigure(o, canonical), buildLatencyFigure(o), v.Participation, figure{
 		ID: "ready", Label: "Nodes ready", Value: formatCount(v.ReadyCount), Unit: "of " + formatCount(len(o.nodes)),
-		Detail: fmt.Sprintf("%d syncing · %d down · %d diverged", v.SyncingCount, v.UnreachableCount, v.DivergedCount),
+		Detail: v.describeUnready(),
 	})
 	return v
 }
@@ -94,7 +94,7 @@ func buildFinalityFigures(o *observation) []figure {
 	delay := figure{ID: "delay", Label: "Finality delay", Value: missingValue}
 	if o.finalized != nil {
 		slot.Value, slot.Detail = formatCount(o.finalized.FinalizedSlot), fmt.Sprintf("epoch %d", o.finalized.FinalizedEpoch)
-		delay.Value, delay.Unit, delay.Detail = formatCount(o.getDelaySlots()), "slots", o.formatSlots(o.getDelaySlots())
+		delay.Value, delay.Unit, delay.Detail = formatCount(o.getDelaySlots()), pluralize(o.getDelaySlots(), "slot"), o.formatSlots(o.getDelaySlots())
 		delay.Points = plotHistory(o.delayHistory, doctor.GetMaxFinalityDelaySlots(o.network.Config))
 	}
 	if o.head != nil {
@@ -143,7 +143,7 @@ func buildThroughputFigure(o *observation, canonical branch) figure {
 	if result.Value = fmt.Sprintf("%.1f", rate); rate >= 100 {
 		result.Value = formatCount(int(rate + 0.5))
 	}
-	result.Unit, result.Detail = "transfers/s", fmt.Sprintf("included in the last %d slots", slotCount)
+	result.Unit, result.Detail = "transfers/s", "included in the last "+formatQuantity(slotCount, "slot")
 	return result
 }
 
@@ -153,7 +153,7 @@ func buildLatencyFigure(o *observation) figure {
 		result.Value, result.Level, result.Detail = "> "+o.formatSlots(o.getDelaySlots()-1), levelBad, "the oldest slot still waits"
 	} else if count := len(o.latencies); count > 0 {
 		result.Value, result.Unit = formatDuration(o.latencies[count/2]), "median"
-		result.Detail = fmt.Sprintf("maximum %s in %d slots", formatDuration(o.latencies[count-1]), count)
+		result.Detail = fmt.Sprintf("maximum %s in %s", formatDuration(o.latencies[count-1]), formatQuantity(count, "slot"))
 	}
 	return result
 }

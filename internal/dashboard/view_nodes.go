@@ -42,6 +42,9 @@ type clientRow struct {
 	MatchCount, MismatchCount int
 }
 
+// GetUncomparedCount returns the nodes that are unreachable or too far behind.
+func (r *clientRow) GetUncomparedCount() int { return len(r.Nodes) - r.MatchCount - r.MismatchCount }
+
 type nodeRow struct {
 	Name, ClientName, Condition, Detail string
 	ProgressPercent                     uint64
@@ -91,6 +94,17 @@ func buildNodesView(o *observation, finalized branch) (v nodesView) {
 	v.Joining, v.HiddenJoiningCount = truncateRows(v.Joining)
 	v.Problems, v.HiddenProblemCount = truncateRows(v.Problems)
 	return v
+}
+
+// describeUnready names the most serious reason why nodes are not ready.
+func (v *nodesView) describeUnready() string {
+	switch {
+	case v.DivergedCount+v.ConflictCount > 0:
+		return fmt.Sprintf("%d disagreeing", v.DivergedCount+v.ConflictCount)
+	case v.SyncingCount+v.UnreachableCount > 0:
+		return fmt.Sprintf("%d syncing · %d unreachable", v.SyncingCount, v.UnreachableCount)
+	}
+	return "on " + formatQuantity(len(v.Clients), "client")
 }
 
 func truncateRows(rows []nodeRow) (shown []nodeRow, hiddenCount int) {

@@ -87,7 +87,7 @@ func buildStakeView(o *observation, canonical branch) stakeView {
 	}
 	v.Participation.Value, v.Participation.Detail = total.FormatVotes(), fmt.Sprintf("last certificate for slot %d", o.core.Justified.Slot)
 	if certificateCount > 0 {
-		v.Participation.Unit, v.Participation.Detail = "of stake", fmt.Sprintf("in %d certificates; 67%% needed", certificateCount)
+		v.Participation.Unit, v.Participation.Detail = "of stake", "mean of "+formatQuantity(certificateCount, "certificate")
 	}
 	if o.isStalled() {
 		v.Participation.Level = levelBad

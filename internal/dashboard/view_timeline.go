@@ -77,7 +77,7 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			if finalized.contains(known) {
 				cell.Class = "finalized"
 			}
-			cell.BarHeight = (known.transferCount*maxBarHeight + t.MaxTransfers - 1) / max(t.MaxTransfers, 1)
+			cell.BarHeight = max(known.transferCount*maxBarHeight/max(t.MaxTransfers, 1), min(known.transferCount, 1))
 			cell.BarY = chainY - 6 - cell.BarHeight
 		case o.head == nil || known.Slot < canonical.firstKnownSlot:
 			continue // The head's chain is not known at this slot.
@@ -89,7 +89,7 @@ func buildTimeline(o *observation, canonical, finalized branch) (t timeline) {
 			}
 			t.ForkBlockCount++
 		}
-		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %d transfers, group %d", known.Slot, cell.Class, abbreviateRoot(known.root), known.transferCount, known.Proposer)
+		cell.Title = fmt.Sprintf("Slot %d: %s, %s, %s, group %d", known.Slot, cell.Class, abbreviateRoot(known.root), formatQuantity(known.transferCount, "transfer"), known.Proposer)
 		t.Cells = append(t.Cells, cell)
 	}
 	t.LabelY = chainY + laneHeight*len(laneTips) + 32

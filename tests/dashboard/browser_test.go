@@ -76,9 +76,9 @@ func TestDashboardShowsFinalitySearchAndStall(t *testing.T) {
 	b.waitForText("#ready", "6 of 6")
 	b.waitForText("#latency", "median")
 	b.waitForText("#participation", "% of stake")
-	b.waitForText("#timeline", fmt.Sprintf(`Slot %d: finalized, \w+, 1 transfers`, status.BlockSlot))
+	b.waitForText("#timeline", fmt.Sprintf(`Slot %d: finalized, \w+, 1 transfer,`, status.BlockSlot))
 	for _, client := range s.Clients {
-		b.waitForText("#agreement", fmt.Sprintf(`%s\w+(%d) of %[2]d agree`, client, 6/len(s.Clients)))
+		b.waitForText("#agreement", fmt.Sprintf(`%s\w+%d agreeing`, client, 6/len(s.Clients)))
 	}
 	b.saveScreenshot("healthy")
 	s.Run("devnet add --dir net --count 1")
@@ -98,8 +98,8 @@ func TestDashboardShowsFinalitySearchAndStall(t *testing.T) {
 	b.waitForText("#verdict", "^Finality has stalled")
 	b.waitForText("#problems", "node 3.*unreachable")
 	b.waitForText("#participation", "last certificate for slot")
-	b.waitForText("#timeline .unfinalized", "unfinalized")
-	b.waitForText("#timeline .missed", "no block")
+	b.waitForText("#timeline a.unfinalized", "unfinalized")
+	b.waitForText("#timeline a.missed", "no block")
 	b.saveScreenshot("stall")
 	s.Run("devnet restart --dir net --node 3,4,5")
 	b.waitForText("#verdict", "^Finalizing")

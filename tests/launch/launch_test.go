@@ -3,6 +3,7 @@ package launch_test
 
 import (
 	"encoding/csv"
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -20,7 +21,9 @@ import (
 
 const (
 	initialBalance = 100_000_000
-	paymentCount   = 400
+	founderCount   = 4
+	// paymentCount fills eight blocks, so that the crashes interrupt the import.
+	paymentCount = 400
 )
 
 // memberNames is in byte order, so member i has index i. The last one joins later.
@@ -73,19 +76,19 @@ func (c *consortium) launchNetwork() {
 	var err error
 	c.placements, err = devnet.PlaceOnLoopback(len(memberNames))
 	c.Must(err)
-	for member := range 4 {
+	for member := range founderCount {
 		c.initMember(member)
 	}
-	c.Run("genesis assemble --output network --currency CHF --slot-duration 500ms --slots-per-epoch 8 --slots-per-checkpoint 1 --genesis-time " + time.Now().Format(time.RFC3339) +
+	c.Run("genesis assemble --output network --currency CHF --max-transfers-per-block 50 --slot-duration 500ms --slots-per-epoch 8 --slots-per-checkpoint 1 --genesis-time " + time.Now().Format(time.RFC3339) +
 		" dogwood/contribution.json birch/contribution.json alder/contribution.json cedar/contribution.json")
 	c.Run("genesis verify --network-dir network --contribution birch/contribution.json --clients " + strings.Join(c.Clients, ","))
-	for _, name := range memberNames[:4] {
+	for _, name := range memberNames[:founderCount] {
 		c.Run("member configure --network-dir network --dir " + name)
 		// The genesis time has passed, so that the test does not depend on how fast the nodes start.
 		c.WriteFile(name+"/nodes/0/node.yaml", c.ReadFile(name+"/nodes/0/node.yaml")+"assume-synced: true\n")
 	}
 	c.Run("credential setup-api alder/nodes/0 --member-key alder/member.key --token-output alder/api.token")
-	for member := range 4 {
+	for member := range founderCount {
 		c.startNode(member)
 		c.startSigner(member)
 	}
@@ -116,11 +119,12 @@ func (c *consortium) readColumn(text, name string) (values []string) {
 }
 
 func (c *consortium) importPaymentsAcrossCrashes() {
-	var total uint64
+	balances := [founderCount]uint64{initialBalance, initialBalance, initialBalance, initialBalance}
 	file := "uetr,sender,recipient,amount\n"
 	for row := range uint64(paymentCount) {
 		file += fmt.Sprintf("00000000-0000-4000-8000-%012d,0,%d,%s\n", row, 1+row%3, payments.FormatAmount(101+row, 2))
-		total += 101 + row
+		balances[0] -= 101 + row
+		balances[1+row%3] += 101 + row
 	}
 	c.WriteFile("payments.csv", file)
 	line := "transfer import payments.csv --key alder/accounts --outbox alder/outbox.db --wait finalized --output results.csv " + c.online
@@ -131,29 +135,60 @@ func (c *consortium) importPaymentsAcrossCrashes() {
 	})
 	killImporter()
 	c.killNode[0]()
+	c.Run(line + " --node " + c.getPlainURL(1) + "," + c.getPlainURL(2)) // It fails over to the other two clients.
+	firstResults := c.ReadFile("results.csv")
 	c.startNode(0)
-	c.WaitUntil("the node is ready again", func() bool {
-		state, err := c.client.GetHealth(c.Ctx)
-		return err == nil && state == sdk.NodeReady
+	c.WaitUntil("the node has caught up", func() bool {
+		account, err := c.client.GetAccount(c.Ctx, 0)
+		return err == nil && account.Nonce >= paymentCount
 	})
-	c.Run(line)
 	c.Run(line)
 
 	results := c.ReadFile("results.csv")
-	if statuses := c.readColumn(results, "status"); len(statuses) != paymentCount || !slices.Equal(slices.Compact(statuses), []string{"settled"}) {
-		c.Fatalf("results=%.1000s, expected %d settled payments", results, paymentCount)
+	if statuses := c.readColumn(results, "status"); results != firstResults || len(statuses) != paymentCount || !slices.Equal(slices.Compact(statuses), []string{"settled"}) {
+		c.Fatalf("results=%.1000s, expected the same %d settled payments from both imports", results, paymentCount)
 	}
-	account, err := c.client.GetAccount(c.Ctx, 0)
-	c.Must(err)
-	if account.Balance != initialBalance-total || account.Nonce != paymentCount {
-		c.Fatalf("account=%+v, expected balance=%d and nonce=%d", account, initialBalance-total, paymentCount)
-	}
-	statement := c.Run("statement --account 0 " + c.online)
-	if strings.Count(statement, "00000000-0000-4000-8000-") != paymentCount || !strings.Contains(statement, payments.FormatAmount(account.Balance, 2)) {
-		c.Fatalf("expected the statement to list %d payments and the closing balance", paymentCount)
-	}
+	c.reconcileStatements(balances)
 	c.Run("receipt get " + c.readColumn(results, "transfer_id")[7] + " --output receipt " + c.online)
 	c.Run("receipt verify receipt --network-dir network")
+}
+
+// getPlainURL returns the API of a member other than alder.
+func (c *consortium) getPlainURL(member int) string {
+	return fmt.Sprintf("http://127.0.0.1:%d", c.placements[member].FirstPort+2)
+}
+
+// reconcileStatements has each founder ask its own node, and resumes alder's feed on one node after another.
+func (c *consortium) reconcileStatements(expectedBalances [founderCount]uint64) {
+	var uetrs []string
+	cursor := sdk.Cursor{}
+	for member, expectedBalance := range expectedBalances {
+		online := c.online
+		if member > 0 {
+			online = "--network-dir network --node " + c.getPlainURL(member)
+		}
+		var account sdk.Account
+		c.WaitUntil("the node has finalized the payments", func() bool {
+			c.RunJSON("account show 0 "+online, &account)
+			return account.Nonce >= paymentCount
+		})
+		balances := c.readColumn(c.Run(fmt.Sprintf("statement --account %d %s", member, online)), "balance")
+		if closing, expected := balances[len(balances)-1], payments.FormatAmount(expectedBalance, 2); closing != expected || account.Nonce != paymentCount {
+			c.Fatalf("account %d has closing balance=%s and the sender has nonce=%d, expected %s and %d", member, closing, account.Nonce, expected, paymentCount)
+		}
+		feed := json.NewDecoder(strings.NewReader(c.Run(fmt.Sprintf("feed --member 0 --json --cursor %s %s", cursor, online))))
+		for range paymentCount / founderCount {
+			var item struct {
+				UETR   string
+				Cursor sdk.Cursor
+			}
+			c.Must(feed.Decode(&item))
+			uetrs, cursor = append(uetrs, item.UETR), item.Cursor
+		}
+	}
+	if !slices.Equal(uetrs, c.readColumn(c.ReadFile("payments.csv"), "uetr")) {
+		c.Fatalf("feed=%q, expected each payment once, in file order", uetrs)
+	}
 }
 
 // applyOperation drafts an operation, has each member sign its own copy offline, and submits the merged file.
@@ -197,6 +232,7 @@ func (c *consortium) removeMember() {
 		c.Fatalf("registry=%+v, expected elm in place of dogwood", registry)
 	}
 	c.Run("receipt verify receipt --network-dir network")
+	c.Run("audit " + c.online)
 	c.Run("checkpoint export --output bundle " + c.online)
 	c.Run("checkpoint verify bundle --network-dir network")
 }
@@ -210,6 +246,8 @@ func (c *consortium) useMemberOperations() {
 	if status.Status != sdk.StatusSettled {
 		c.Fatalf("status=%+v, expected the issued money to settle", status)
 	}
+	c.Run("receipt get " + status.ID.String() + " --output later-receipt " + c.online)
+	c.Run("receipt verify later-receipt --network-dir network") // Across two set changes.
 
 	var tokens []struct{ Serial string }
 	c.RunJSON("credential issue token --network-dir network --member-key birch/member.key --output birch/api.token", &tokens)
