@@ -2,6 +2,9 @@ PREFIX  ?= /usr/local
 VERSION ?= 0.1.0
 GOLANGCI_LINT_VERSION := v2.15.0
 
+# Adds heron's AVX-512 signature verifier, which it selects at run time (journal/README.md).
+export GOEXPERIMENT := simd
+
 CLIENTS  := heron coot teal
 PROGRAMS := puddlewick puddlewick-signer $(CLIENTS)
 GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
