@@ -17,13 +17,25 @@ const (
 	mediaJSON = "application/json"
 	mediaSSZ  = "application/octet-stream"
 	// maxBodyBudgetBytes bounds the bodies of all requests in progress.
-	maxBodyBudgetBytes = 4 * maxBodyBytes
-	smallBodyBytes     = 64 << 10
+	maxBodyBudgetBytes = 5 * maxBodyBytes
+	// largeBodyBudgetBytes leaves the rest to small bodies, so that large ones cannot lock them out.
+	largeBodyBudgetBytes = 4 * maxBodyBytes
+	smallBodyBytes       = 64 << 10
 )
 
 // byteBudget counts body bytes as they arrive, so that a client that announces a large body and
 // sends nothing takes none of it.
 type byteBudget struct{ usedBytes atomic.Int64 }
+
+// reserve reports whether byteCount more bytes stay within limitBytes, and then counts them.
+func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
+	for used := b.usedBytes.Load(); used+int64(byteCount) <= int64(limitBytes); used = b.usedBytes.Load() {
+		if b.usedBytes.CompareAndSwap(used, used+int64(byteCount)) {
+			return true
+		}
+	}
+	return false
+}
 
 func (b *byteBudget) getUsage() bounded.Usage {
 	return bounded.Usage{Name: "request_bodies", Bytes: int(b.usedBytes.Load()), LimitBytes: maxBodyBudgetBytes}
@@ -34,11 +46,12 @@ func (b *byteBudget) getUsage() bounded.Usage {
 func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err error) {
 	for err == nil && len(body) <= maxBytes {
 		if len(body) == cap(body) {
-			capacity := min(max(smallBodyBytes, 4*cap(body)), maxBytes+1)
-			// A small request always passes, so that large ones cannot lock it out.
-			if addedBytes := int64(capacity - cap(body)); b.usedBytes.Add(addedBytes) > maxBodyBudgetBytes && capacity > smallBodyBytes {
-				b.usedBytes.Add(-addedBytes)
-				return body, newError("rate_limited", "the request bodies in progress exceed %d bytes", maxBodyBudgetBytes)
+			capacity, limitBytes := min(max(smallBodyBytes/16, 4*cap(body)), maxBytes+1), largeBodyBudgetBytes
+			if capacity <= smallBodyBytes {
+				limitBytes = maxBodyBudgetBytes
+			}
+			if !b.reserve(capacity-cap(body), limitBytes) {
+				return body, newError("rate_limited", "the request bodies in progress exceed %d bytes", limitBytes)
 			}
 			body = append(make([]byte, 0, capacity), body...)
 		}

@@ -13,9 +13,9 @@ import (
 
 func raise(values []field.Element) { raisePortable(values) }
 
-func (s *shard) sumTerms(shortCount int) *edwards25519.Point {
-	return sumTermsPortable(s.terms, shortCount)
-}
+// multiplier needs no working memory in the portable build.
+type multiplier struct{}
 
-// vectorState is empty in the portable build.
-type vectorState struct{}
+func (*multiplier) sumTerms(terms []term, shortCount int) *edwards25519.Point {
+	return sumTermsPortable(terms, shortCount)
+}

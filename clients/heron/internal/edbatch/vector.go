@@ -96,8 +96,8 @@ type vectorScratch struct {
 	bucket, running, sum   vectorPoint
 }
 
-// vectorState is a shard's working memory for sumTerms.
-type vectorState struct {
+// multiplier is a shard's working memory for sumTerms.
+type multiplier struct {
 	scratch vectorScratch
 	buckets []extendedPoint
 }
@@ -152,16 +152,16 @@ func chooseVectorWindowBits(shortCount, longCount int) uint {
 
 // sumTerms is Pippenger's method with one window in each lane. The lanes add the same point to
 // buckets of different windows, so they never conflict. Digit 0 has a bucket that is not summed.
-func (s *shard) sumTerms(shortCount int) *edwards25519.Point {
-	if len(s.terms) < minVectorTerms || !archsimd.X86.AVX512() {
-		return sumTermsPortable(s.terms, shortCount)
+func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Point {
+	if len(allTerms) < minVectorTerms || !archsimd.X86.AVX512() {
+		return sumTermsPortable(allTerms, shortCount)
 	}
-	scratch, windowBits := &s.scratch, chooseVectorWindowBits(shortCount, len(s.terms)-shortCount)
+	scratch, windowBits := &s.scratch, chooseVectorWindowBits(shortCount, len(allTerms)-shortCount)
 	scratch.twoD.broadcast(asWords(curveTwoD))
 	s.buckets = slices.Grow(s.buckets[:0], laneCount<<windowBits)[:laneCount<<windowBits]
 	windowSums := make([]extendedPoint, laneCount*countGroups(253, windowBits))
 	for firstWindow := 0; firstWindow < len(windowSums); firstWindow += laneCount {
-		offset, terms := uint(firstWindow)*windowBits, s.terms
+		offset, terms := uint(firstWindow)*windowBits, allTerms
 		if offset >= shortScalarBits {
 			terms = terms[shortCount:]
 		}

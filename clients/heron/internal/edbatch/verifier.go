@@ -153,7 +153,7 @@ type shard struct {
 	keys       []preparedKey
 	keyIndices map[[32]byte]int32
 	terms      []term
-	vectorState
+	multiplier multiplier
 }
 
 // prepare decodes items [start, end) and returns the indices of the malformed ones, which it
@@ -246,7 +246,7 @@ func (s *shard) sumRange(signatures []preparedSignature) *edwards25519.Point {
 		}
 	}
 	s.terms = append(s.terms, newTerm(&basePoint, &baseScalar))
-	return s.sumTerms(len(signatures))
+	return s.multiplier.sumTerms(s.terms, len(signatures))
 }
 
 // bisect appends the invalid items of a range whose equation evaluates to sum. The right
