@@ -96,7 +96,7 @@ func TestRefusedTokenEndsTheWait(t *testing.T) {
 			case request.Method == http.MethodPost:
 				return &http.Response{StatusCode: http.StatusOK, Body: io.NopCloser(strings.NewReader(`{"data":{"root":"` + file.GetRoot().String() + `"}}`))}, nil
 			case strings.Contains(request.URL.Path, "/headers/"): // Only the wait requests headers.
-				return &http.Response{StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
+				return &http.Response{Request: request, StatusCode: http.StatusUnauthorized, Body: io.NopCloser(strings.NewReader(`{"code":401,"error":"unauthorized"}`))}, nil
 			}
 			return chain.RoundTrip(request)
 		}))
