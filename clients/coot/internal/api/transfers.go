@@ -232,27 +232,24 @@ func (c *call) fillFeed(page *feedPage, finalizedSlot uint64) error {
 		if err != nil {
 			return err
 		}
-		block, err := types.Decode[types.SignedBlock](encoded)
-		if err != nil {
-			return err
-		}
-		page.addBlock(entry, &block.Body)
-		examinedCount += len(block.Body.Transfers)
+		transfers, results := types.SliceTransfers(encoded)
+		page.addBlock(entry, transfers, results)
+		examinedCount += len(results)
 	}
 	return err
 }
 
-func (p *feedPage) addBlock(entry *chain.Entry, body *types.BlockBody) {
+func (p *feedPage) addBlock(entry *chain.Entry, transfers, results []byte) {
 	if p.next.slot != entry.Header.Slot {
 		p.next = cursor{slot: entry.Header.Slot}
 	}
 	isOwned := func(account uint64) bool { return p.view.FinalizedState.Accounts.Get(account).Member == p.member }
 	var positions []int
 	var matches []types.SignedTransfer
-	for ; p.next.index < uint64(len(body.Transfers)) && p.remainingCount > 0; p.next.index++ {
-		signed, result := &body.Transfers[p.next.index], body.Results[p.next.index]
+	for ; p.next.index < uint64(len(results)) && p.remainingCount > 0; p.next.index++ {
+		signed, result := types.DecodeTransfer(transfers[p.next.index*types.SignedTransferBytes:]), results[p.next.index]
 		if isOwned(signed.Transfer.Sender) || result != types.ResultExpired && result != types.ResultUnknownRecipient && isOwned(signed.Transfer.Recipient) {
-			positions, matches = append(positions, int(p.next.index)), append(matches, *signed)
+			positions, matches = append(positions, int(p.next.index)), append(matches, signed)
 			p.remainingCount--
 		}
 	}
@@ -261,7 +258,7 @@ func (p *feedPage) addBlock(entry *chain.Entry, body *types.BlockBody) {
 	}
 	for index, hash := range types.HashTransfers(matches) {
 		transfer, position := &matches[index].Transfer, positions[index]
-		answer := pool.NewFinalAnswer(types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, body.Results[position], entry, position)
+		answer := pool.NewFinalAnswer(types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, results[position], entry, position)
 		p.startObject()
 		p.addNumber("sender", transfer.Sender)
 		p.addNumber("recipient", transfer.Recipient)

@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
@@ -65,7 +66,7 @@ type core struct {
 	server    *serve.Server
 	signers   *signerport.Port
 	events    api.Events
-	batcher   bls.Batcher
+	batcher   parallel.Batcher[bls.Item]
 	imports   importTracker
 
 	syncSignal, stateSignal, aggregationSignal, backfillSignal limits.Signal
@@ -84,7 +85,7 @@ type core struct {
 
 func newCore(ctx context.Context, timeSource clock.Clock, injector *faults.Injector) *core {
 	return &core{
-		ctx: ctx, clock: timeSource, faults: injector, lastSlot: math.MinInt64,
+		ctx: ctx, clock: timeSource, faults: injector, lastSlot: math.MinInt64, batcher: parallel.Batcher[bls.Item]{Verify: bls.FindInvalid},
 		syncSignal: limits.NewSignal(), stateSignal: limits.NewSignal(), aggregationSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(),
 		maintenanceSignal: limits.NewSignal(), connectionSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(),
 	}

@@ -27,7 +27,7 @@ func (n *core) CountReceivedBlockBytes(byteCount int) {
 	n.metrics.ReceivedBlockBytes.Add(float64(byteCount))
 }
 func (n *core) CountBan()                           { n.metrics.BannedPeers.Inc() }
-func (n *core) VerifyBatched(items []bls.Item) bool { return n.batcher.Verify(items) }
+func (n *core) VerifyBatched(items []bls.Item) bool { return n.batcher.FindInvalid(items) == nil }
 
 func (n *core) GetStatus() *types.Status {
 	isReady := n.GetState() == syncer.Ready

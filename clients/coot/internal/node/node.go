@@ -27,11 +27,13 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/store"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
@@ -42,6 +44,10 @@ const (
 	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
 	maxRunningEffects = 256
 	chunkRequestCount = 8
+	// From 2,000 transfers a second on, submissions wait up to 50 ms for each other, which halves the cost of a signature.
+	// One batch runs at a time, so that on one core an import gets at least half of it.
+	transferBatchInterval = 50 * time.Millisecond
+	busyTransferCount     = 400
 )
 
 // Options are what the program gives a node.
@@ -220,6 +226,8 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 	n.assemble(n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
 		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
+	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.FindInvalidTransfers, Interval: transferBatchInterval, BusyItems: busyTransferCount}
+	n.pool.FindInvalid = transferBatcher.FindInvalid
 	endpoint, err := direct.NewEndpoint(n.identity)
 	if err != nil {
 		return err

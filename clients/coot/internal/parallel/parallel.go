@@ -1,4 +1,4 @@
-// Package parallel runs independent tasks on all available cores.
+// Package parallel runs independent tasks on all available cores, and merges concurrent small ones.
 package parallel
 
 import (

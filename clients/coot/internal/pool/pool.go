@@ -3,8 +3,7 @@
 package pool
 
 import (
-	"cmp"
-	"slices"
+	"sort"
 	"sync"
 	"unsafe"
 
@@ -38,8 +37,15 @@ type senderList struct {
 
 // findNonce returns the index of the first item with at least that nonce.
 func (l *senderList) findNonce(nonce uint64) int {
-	index, _ := slices.BinarySearchFunc(l.items, nonce, func(current item, nonce uint64) int { return cmp.Compare(current.Transfer.Nonce, nonce) })
-	return index
+	isAtLeast := func(index int) bool { return index == len(l.items) || l.items[index].Transfer.Nonce >= nonce }
+	if isAtLeast(0) {
+		return 0
+	}
+	// Nonces are nearly always consecutive.
+	if guess := int(min(nonce-l.items[0].Transfer.Nonce, uint64(len(l.items)))); isAtLeast(guess) && !isAtLeast(guess-1) {
+		return guess
+	}
+	return sort.Search(len(l.items), isAtLeast)
 }
 
 // find returns the first item with a nonce that matches, or nil. The list may be nil.
@@ -90,6 +96,9 @@ const heldAgainLength = 8192
 
 // Pool is safe for concurrent use.
 type Pool struct {
+	// FindInvalid verifies what arrives, without the lock. It may be replaced before the pool is shared.
+	FindInvalid func([]verify.TransferCheck) []int
+
 	chain *chain.Chain
 	clock clock.Clock
 	log   *segmentedLog
@@ -117,7 +126,7 @@ type Pool struct {
 // New loads the queues from the log.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
+		FindInvalid: blockChain.FindInvalidTransfers, chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
 		heldAgain: limits.NewCache[types.SignedTransfer, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
 		queues: queueSet{
 			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},

@@ -24,7 +24,8 @@ func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err e
 	// Signatures are verified without the lock. If a key changes meanwhile, the second pass checks that sender's again.
 	p.verifyWithoutLock(submissions)
 	p.withLock(func() {
-		p.runChecks(p.listChecks(submissions))
+		checks, checked := p.listChecks(submissions)
+		markInvalid(checked, p.chain.FindInvalidTransfers(checks))
 		answers, err = p.acceptBatch(submissions)
 	})
 	p.log.Sync()
@@ -35,7 +36,7 @@ func (p *Pool) verifyWithoutLock(submissions []submission) {
 	var checks []verify.TransferCheck
 	var checked []*submission
 	p.withLock(func() { checks, checked = p.listChecks(submissions) })
-	p.runChecks(checks, checked)
+	markInvalid(checked, p.FindInvalid(checks))
 }
 
 // listChecks returns the signatures that SUBMIT-4 needs and that have not been checked under the head's key.
@@ -56,8 +57,8 @@ func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferChe
 	return checks, checked
 }
 
-func (p *Pool) runChecks(checks []verify.TransferCheck, checked []*submission) {
-	for _, index := range p.chain.FindInvalidTransfers(checks) {
+func markInvalid(checked []*submission, invalid []int) {
+	for _, index := range invalid {
 		checked[index].isValid = false
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -249,6 +250,27 @@ func TestTransientReadErrorDeletesNoSnapshot(t *testing.T) {
 		}
 	}()
 	f.Open(unreadableSnapshots{f.store}, chain.Options{})
+}
+
+// countingStore counts the blocks that are read.
+type countingStore struct {
+	*memstore.Store
+	readCount *int
+}
+
+func (s countingStore) ReadBlock(location uint64) ([]byte, error) {
+	*s.readCount++
+	return s.Store.ReadBlock(location)
+}
+
+func TestUnsignedBlockCausesNoReplay(t *testing.T) {
+	network, readCount := testchain.New(t, 8, 16), 0
+	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	blocks := f.extend(f.Genesis, f.newSenders(), 30, false, 1)
+	unsigned := f.Extend(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
+	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != "bad_block_signature" || confirmErr == nil || readCount > 0 {
+		t.Fatalf("errors=%v and %v after %d blocks were read, expected two refusals and no replay", importErr, confirmErr, readCount)
+	}
 }
 
 func TestJumpToASideBlockAndBackfill(t *testing.T) {

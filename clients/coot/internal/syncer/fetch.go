@@ -39,9 +39,9 @@ func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
 		(view.Waiting == nil || peer.FinalizedBoundary > s.Chain.GetBoundary(view.Waiting.Proof.Data.Source.Slot))
 }
 
-// isUnusableHead reports whether a head is in the future, failed or a follower.
+// isUnusableHead reports whether a head is in the future, failed or a follower. The genesis block never is, even before its slot.
 func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
-	return s.Chain.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.FindFailure(types.ComputeRoot(head)) != nil
+	return head.Slot > 0 && s.Chain.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.FindFailure(types.ComputeRoot(head)) != nil
 }
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.

@@ -2,6 +2,7 @@ package types
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
@@ -126,4 +127,11 @@ func ComputeBodyRoot(body *BlockBody, transferHashes []Root) Root {
 	resultsRoot := merkle.MixLength(merkle.MerkleizeBytes(body.Results, resultsHeight), uint64(len(body.Results)))
 	right := merkle.Merkleize([]merkle.Chunk{computeTransfersRoot(body.Transfers, transferHashes), resultsRoot}, 0, 2)
 	return merkle.HashPair(left, right)
+}
+
+// SliceTransfers returns the encoded transfers and the results of a valid encoded SignedBlock, without decoding it.
+func SliceTransfers(encoded []byte) (transfers, results []byte) {
+	body := encoded[BlockHeaderBytes+len(BLSSignature{})+4:]
+	transfersOffset, resultsOffset := binary.LittleEndian.Uint32(body[16:]), binary.LittleEndian.Uint32(body[20:])
+	return body[transfersOffset:resultsOffset], body[resultsOffset:]
 }
