@@ -90,7 +90,7 @@ func (r *endpointRun) recordDurations(label string, callCount int, call func() (
 	return r.record(r.network.GetDirectory().Clients[0], label, result)
 }
 
-func (r *endpointRun) signTransfers(ctx context.Context) error {
+func (r *endpointRun) signTransfers(context.Context) error {
 	directory, rowCount := r.network.GetDirectory(), 0
 	for _, batch := range getBatchCases() {
 		rowCount += batch.size * batch.callCount
@@ -110,10 +110,7 @@ func (r *endpointRun) signTransfers(ctx context.Context) error {
 	for _, signed := range r.transfers {
 		r.expected.ApplyTransfer(signed.Transfer)
 	}
-	if err := waitUntilReady(ctx, r.client); err != nil {
-		return err
-	}
-	return sdk.Sleep(ctx, time.Until(r.network.getSlotStart(1)))
+	return nil
 }
 
 func (r *endpointRun) timeSubmissions(ctx context.Context) error {

@@ -9,7 +9,7 @@ import (
 )
 
 // growthEpochSlots is the shortest epoch. With it, a default run has one epoch boundary, and so one
-// state snapshot, in its nine measured slots, and a new node joins from a checkpoint.
+// state snapshot, in its eight measured slots, and a new node joins from a checkpoint.
 const growthEpochSlots = 8
 
 // growthResult is the standard load, and then a new node, at one size of the state.

@@ -84,7 +84,7 @@ func newCommand() *cobra.Command {
 	flags.StringVar(&b.outputDirectory, "output", "output/bench", "the directory of results.jsonl, profiles and the networks' stores")
 	flags.Uint64Var(&b.seed, "seed", 1, "the seed of the traffic; each repetition adds 1")
 	flags.Float64Var(&b.rate, "rate", 16667, "offered transfers a second, and the first rate of the saturation search")
-	flags.Uint64Var(&b.slotCount, "slots", 11, "the length of each load; five epochs are 160")
+	flags.Uint64Var(&b.slotCount, "slots", 10, "the length of each load; five epochs are 160")
 	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 4, "32 is the production value, and makes each load wait for the end of its epoch")
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")

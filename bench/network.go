@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -88,7 +89,17 @@ func (b *benchmark) startNetwork(ctx context.Context, n *network, nodeFlags []st
 			return err
 		}
 	}
-	return nil
+	return n.waitForFirstBlock(ctx)
+}
+
+// waitForFirstBlock keeps start-up out of the measurements: a signer whose node was ready late skips its first slots (SIGNER-FENCE-1).
+func (n *network) waitForFirstBlock(ctx context.Context) error {
+	return workload.WaitUntil(ctx, "every node is ready and has a block", 10*time.Minute, func() bool {
+		return !slices.ContainsFunc(n.clients, func(client *sdk.Client) bool {
+			status, err := client.GetSyncStatus(ctx)
+			return err != nil || status.State != sdk.NodeReady || status.HeadSlot == 0
+		})
+	})
 }
 
 // attachNode pins the next node, which is running, and creates its API client.
@@ -113,9 +124,9 @@ func (n *network) getSlotStart(slot uint64) time.Time {
 	return time.Unix(int64(n.GetDirectory().GenesisTime), 0).Add(time.Duration(slot) * n.slotDuration)
 }
 
-// getNextSlot returns the first slot after genesis that has not started.
+// getNextSlot returns the first slot that has not started.
 func (n *network) getNextSlot() uint64 {
-	return uint64(max(time.Since(n.getSlotStart(0)), 0)/n.slotDuration) + 1
+	return uint64(time.Since(n.getSlotStart(0))/n.slotDuration) + 1
 }
 
 func waitUntilReady(ctx context.Context, client *sdk.Client) error {

@@ -46,10 +46,12 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 	if err != nil {
 		return result, err
 	}
-	prepared.Start = n.getSlotStart(n.getNextSlot())
+	firstSlot := n.getNextSlot()
+	prepared.Start = n.getSlotStart(firstSlot)
 
 	var samples []sample
 	var report *load.Report
+	var heads headResult
 	group, groupContext := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		report, err = prepared.Run(groupContext, source)
@@ -58,6 +60,13 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 	group.Go(func() (err error) {
 		getProgress := func() (load.Progress, error) { return prepared.GetProgress(), nil }
 		samples, err = sampler{prepared.Start, n.slotDuration, slotCount, n.nodePIDs, n.signerPIDs, getProgress}.takeSamples(groupContext)
+		return err
+	})
+	group.Go(func() (err error) {
+		// The timeout ends the wait on a chain that has stopped.
+		ctx, cancel := context.WithDeadline(groupContext, n.getSlotStart(firstSlot+slotCount+options.DrainSlots))
+		defer cancel()
+		heads, err = n.observeHeads(ctx, firstSlot+1, slotCount-1)
 		return err
 	})
 	if n.profileURL != "" {
@@ -73,7 +82,7 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 		return result, err
 	}
 	result = summarizeSamples(samples, rate, n.slotDuration)
-	result.Report, result.RefusedRequestCount = report, report.BackpressureCount
+	result.Report, result.RefusedRequestCount, result.headResult = report, report.BackpressureCount, heads
 	if float64(report.Finality.P99) > float64(slotsPerCheckpoint+slackSlots)*n.slotDuration.Seconds() {
 		result.IsSustained = false
 	}

@@ -41,7 +41,8 @@ type loadResult struct {
 	GeneratorCores     float64 `json:"generator_cores"`
 	PeakRSSMiB         float64 `json:"node_peak_rss_mib"`
 	PeakAnonymousMiB   float64 `json:"node_peak_anonymous_mib"`
-	// Report is nil for CometBFT.
+	// CometBFT has neither heads nor a Report.
+	headResult
 	Report *load.Report `json:"report,omitempty"`
 }
 
@@ -53,8 +54,8 @@ func (r loadResult) String() string {
 	if r.Report == nil {
 		return text
 	}
-	return text + fmt.Sprintf(", at most %.1f s late; signer %.0f ms a slot; p99 inclusion %.1f s, finality %.1f s; %d failovers",
-		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99, r.Report.FailoverCount)
+	return text + fmt.Sprintf(", at most %.1f s late; signer %.0f ms a slot; p99 inclusion %.1f s, finality %.1f s; %d failovers; head on all nodes after %.1f s (median), %d slots missed",
+		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99, r.Report.FailoverCount, r.getMedianDelay(), r.getMissedSlotCount())
 }
 
 // sample is taken at the end of a slot.
