@@ -1,0 +1,21 @@
+# teal: memory when a partition heals
+
+## Problem
+
+`scenarios/stall-short.yaml` on 10 teal nodes with 500 ms slots and 2,000 transfers/s: 40% are cut off for 200 slots. The peak must stay within 1.25 times the healthy peak. I had designed for the stall itself, and memory was flat during it. The peak came in the ten slots after healing, when the minority's nodes revert their branch and tens of thousands of transfers return to their queues.
+
+| Build | Peak anonymous MiB, node and signer | Ratio |
+|---|---|---|
+| First | 182 | 2.40 |
+| Queues keep hashes and a window of bytes; the log is reloaded in parts of 4,096; the branch's copy borrows the head's Merkle tree; the collector aims at a fixed heap | 103 | 1.34 |
+| A memory limit that follows the heap goal, so that free pages are returned at once; a holding area of two blocks | 92 | 1.24 |
+
+Each row is one run on a loaded machine, and the changes within a row were not measured separately. The first run was at a load average of 270 and also took 63 slots to resume finality; the other two took 11.
+
+## What each change is for
+
+- **Queues.** A backlog needs its hashes to answer submissions and statuses exactly (32 bytes a transfer), but only the next two blocks need bytes.
+- **The collector.** With `GOGC=50` every live byte of a backlog cost one and a half. Aiming at a fixed heap lets a backlog take the place of garbage. That also raises the healthy peak, by about 8 MiB over `GOGC=50`, so a part of the better ratio is a larger denominator; the absolute peak is the fairer figure.
+- **Free pages.** After the second row, 13 to 22 MiB of the heap was free but still mapped, because the 7.8 MB copy and the large blocks never fit into the holes.
+
+At 100,000 transfers a block a heap target of eight full blocks gave 244 MiB. It is now four, with the default network's target unchanged.
