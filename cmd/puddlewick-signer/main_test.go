@@ -190,6 +190,19 @@ func TestSlashingProtectionMovesRecordAndNeverLowersIt(t *testing.T) {
 	}
 }
 
+func TestExportReplacesOnlyAnEarlierExport(t *testing.T) {
+	f := newFixture(t)
+	p := f.startSigner(productionBinary)
+	f.waitForSignatures()
+	f.killSigner(p)
+	for _, name := range []string{"group.json", "group.password", filepath.Join("data", store.RecordFileName)} {
+		f.requireExit(f.startSigner(productionBinary, "slashing-protection", "export", f.getPath(name)), exitFailure, "not an export")
+	}
+	for range 2 { // This needs all three files.
+		f.requireExit(f.startSigner(productionBinary, "slashing-protection", "export", f.getPath("export.json")), 0, "last_vote_slot=")
+	}
+}
+
 func TestStartErrorsNameTheCause(t *testing.T) {
 	for expectedText, test := range map[string]struct {
 		isFaultsBuild bool
@@ -201,6 +214,7 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 		"required-clients=4":             {arguments: []string{"--required-clients", "4"}},
 		"the genesis has for group-id=1": {arguments: []string{"--group-id", "1"}},
 		"the password is wrong":          {prepare: func(f *fixture) { f.writeFile("group.password", []byte("wrong")) }},
+		"group.password: mode=0644":      {prepare: func(f *fixture) { check(os.Chmod(f.getPath("group.password"), 0o644)) }},
 		"CRED-1":                         {prepare: func(f *fixture) { f.writeFile("signer.key", fmt.Appendf(nil, "%064d", 1)) }},
 		"the record is corrupt": {prepare: func(f *fixture) {
 			check(os.Mkdir(f.getPath("data"), 0o700))

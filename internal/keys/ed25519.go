@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
-	"os"
 )
 
 // WriteEd25519File creates path, with mode 0600, holding the key's seed as 64 hex digits and a
@@ -19,10 +18,7 @@ func WriteEd25519File(path string, key ed25519.PrivateKey, durability Durability
 // ReadEd25519File reads a file in the format of WriteEd25519File. It refuses a file that its group
 // or others can read.
 func ReadEd25519File(path string) (ed25519.PrivateKey, error) {
-	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o044 != 0 {
-		return nil, fmt.Errorf("read Ed25519 key %s: mode=%04o, expected no read permission for group or others (chmod 600)", path, info.Mode().Perm())
-	}
-	content, err := readSmallFile(path)
+	content, err := readSecretFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read Ed25519 key: %w", err)
 	}

@@ -84,13 +84,14 @@ func writeKeystore(path string, key *bls.SecretKey, password string, kdf kdfModu
 }
 
 // ReadKeystore decrypts an EIP-2335 keystore with the password in passwordPath. Line endings in
-// that file are not part of the password. A wrong password gives ErrWrongPassword.
+// that file are not part of the password. A wrong password gives ErrWrongPassword. It refuses a
+// password file that its group or others can read.
 func ReadKeystore(keystorePath, passwordPath string) (*bls.SecretKey, error) {
 	content, err := readSmallFile(keystorePath)
 	if err != nil {
 		return nil, fmt.Errorf("read keystore: %w", err)
 	}
-	password, err := readSmallFile(passwordPath)
+	password, err := readSecretFile(passwordPath)
 	if err != nil {
 		return nil, fmt.Errorf("read password file: %w", err)
 	}

@@ -5,6 +5,7 @@ package signer
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -61,6 +62,9 @@ func ExportRecord(config *signerconfig.File, path string) (record protection.Rec
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, store.RecordFileName)); err != nil {
 		return record, fmt.Errorf("no record to export: %w", err)
 	}
+	if err := checkExportPath(path, group.owner); err != nil {
+		return record, err
+	}
 	recordStore, err := store.Open(config.DataDirectory, group.owner)
 	if err != nil {
 		return record, err
@@ -71,6 +75,21 @@ func ExportRecord(config *signerconfig.File, path string) (record protection.Rec
 		return record, err
 	}
 	return recordStore.GetRecord(), renameio.WriteFile(path, content, 0o600)
+}
+
+// checkExportPath keeps a mistyped path from replacing another file, such as the only copy of the key.
+func checkExportPath(path string, owner store.Owner) error {
+	content, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	if _, err := interchange.DecodeRecord(content, owner); err != nil { // The cause could quote a secret.
+		return fmt.Errorf("%s exists and is not an export of this group, expected a new file", path)
+	}
+	return nil
 }
 
 // ImportRecord raises the record to the EIP-3076 file at path, and returns the result. It never

@@ -32,6 +32,8 @@ type connection struct {
 	foreignVotes []types.Vote
 	// loggedProblem is the latest reason for being unusable that was logged.
 	loggedProblem string
+	// nextLogTimeMs limits that warning to one a slot, so that a node cannot fill the disk.
+	nextLogTimeMs int64
 }
 
 func (c *Core) findConnection(node int) *connection {
@@ -49,7 +51,7 @@ func (c *Core) describeNode(conn *connection) string {
 }
 
 func (c *Core) openConnection(list *failoverList, position int) *connection {
-	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs}
+	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs, nextLogTimeMs: distantPastMs}
 	c.connections = append(c.connections, conn)
 	slices.SortFunc(c.connections, func(a, b *connection) int { return a.node - b.node })
 	c.emit(Dial{Node: conn.node})
@@ -107,9 +109,10 @@ func (c *Core) handleStatus(conn *connection, status *direct.NodeStatus) error {
 	if status.State == direct.StateReady {
 		c.addReport(conn, &status.Head)
 	}
-	if problem := c.findProblem(conn); problem != conn.loggedProblem {
+	if problem := c.findProblem(conn); problem != conn.loggedProblem && c.now.MonotonicMs >= conn.nextLogTimeMs {
 		conn.loggedProblem = problem
 		if problem != "" {
+			conn.nextLogTimeMs = c.now.MonotonicMs + c.slotMs
 			c.logger.Warn("SIGNER-NODES-1: node is not usable", "node", c.describeNode(conn), "reason", problem,
 				"clock_slot", c.clockSlot, "peer_slot", c.getPeerSlot(conn))
 		}

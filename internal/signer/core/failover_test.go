@@ -1,6 +1,8 @@
 package core
 
 import (
+	"bytes"
+	"log/slog"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -126,4 +128,16 @@ func TestVoteIsResubmittedThroughReplacementNode(t *testing.T) {
 	h.killNode(0)
 	h.requireVoteSlots(13)
 	requireCounts[*direct.SubmitVote](h, 1, 1)
+}
+
+func TestFlappingNodeCannotFillTheLog(t *testing.T) {
+	var log bytes.Buffer
+	h := newHarness(t, 3, 3, func(h *harness) { h.config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	for index := range 1000 {
+		h.nodes[0].state = uint8(index % 3)
+		h.sendMessage(0, h.newStatus(h.nodes[0]))
+	}
+	if count := bytes.Count(log.Bytes(), []byte("node is not usable")); count != 1 {
+		t.Fatalf("warning count=%d in one slot, expected 1", count)
+	}
 }

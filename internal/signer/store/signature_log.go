@@ -54,6 +54,13 @@ func removeIncompleteLine(file *os.File) error {
 	if err != nil {
 		return err
 	}
+	head := make([]byte, min(info.Size(), int64(len(logLinePrefix))))
+	if _, err := file.ReadAt(head, 0); err != nil {
+		return err
+	}
+	if !isLineStart(head) {
+		return errors.New("the file does not start with a line of a signature log")
+	}
 	tail := make([]byte, min(info.Size(), maxLogLineBytes))
 	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
 		return err
@@ -62,13 +69,17 @@ func removeIncompleteLine(file *os.File) error {
 	if len(incomplete) == 0 {
 		return nil
 	}
-	// A power loss can leave zeros in place of any part of the line. Anything else that is not the
-	// start of an entry means that the path names some other file, which must not be cut.
-	written, _, _ := bytes.Cut(incomplete, []byte{0})
-	if written = written[:min(len(written), len(logLinePrefix))]; len(incomplete) == maxLogLineBytes || !bytes.HasPrefix([]byte(logLinePrefix), written) {
+	if len(incomplete) == maxLogLineBytes || !isLineStart(incomplete) {
 		return errors.New("the file does not end with a line of a signature log")
 	}
 	return file.Truncate(info.Size() - int64(len(incomplete)))
+}
+
+// isLineStart allows zeros, which a power loss can leave in any part of a line. Anything else that is
+// not the start of an entry means that the path names some other file, which must not be changed.
+func isLineStart(content []byte) bool {
+	written, _, _ := bytes.Cut(content, []byte{0})
+	return bytes.HasPrefix([]byte(logLinePrefix), written[:min(len(written), len(logLinePrefix))])
 }
 
 // Append returns once the entry is on stable storage.

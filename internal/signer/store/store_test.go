@@ -150,9 +150,11 @@ func TestSignatureLogRemovesOnlyIncompleteLastLine(t *testing.T) {
 		}
 	}
 	path := filepath.Join(t.TempDir(), "password")
-	requireNoError(t, os.WriteFile(path, []byte("another file"), 0o600))
-	if _, err := OpenSignatureLog(path); err == nil {
-		t.Fatal("a file that is no signature log was truncated")
+	for _, content := range []string{"another file", "another file\n", line + "another file"} {
+		requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+		if _, err := OpenSignatureLog(path); err == nil {
+			t.Errorf("a file with content=%q was opened as a signature log", content)
+		}
 	}
 }
 
