@@ -123,7 +123,7 @@ func (c *Client) GetHeader(ctx context.Context, block ID) (Header, error) {
 
 // GetHeaders returns up to count headers of the head's chain from fromSlot on, oldest first.
 func (c *Client) GetHeaders(ctx context.Context, fromSlot uint64, count int) ([]types.SignedBlockHeader, error) {
-	headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", fromSlot, count))
+	headers, _, err := getSSZ[types.Headers](ctx, c, fmt.Sprintf("/puddlewick/v1/headers?from_slot=%d&count=%d", fromSlot, count), maxProofBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +132,7 @@ func (c *Client) GetHeaders(ctx context.Context, fromSlot uint64, count int) ([]
 
 // GetBlock returns a complete block.
 func (c *Client) GetBlock(ctx context.Context, block ID) (signed *types.SignedBlock, isFinalized bool, err error) {
-	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escape())
+	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escape(), maxBlockBytes)
 }
 
 // GetStateRoot returns the root of a state.
@@ -160,36 +160,36 @@ func (c *Client) GetFinalizedCheckpoint(ctx context.Context) (Checkpoint, error)
 
 // GetState returns the state of the head, the finalized block or one of the two latest epoch checkpoints.
 func (c *Client) GetState(ctx context.Context, state ID) (value *types.State, isFinalized bool, err error) {
-	return getSSZ[types.State](ctx, c, "/puddlewick/v1/states/"+state.escape())
+	return getSSZ[types.State](ctx, c, "/puddlewick/v1/states/"+state.escape(), maxSSZBytes)
 }
 
 // GetManifest returns a state without its validators and accounts.
 func (c *Client) GetManifest(ctx context.Context, state ID) (*types.StateManifest, error) {
-	manifest, _, err := getSSZ[types.StateManifest](ctx, c, "/puddlewick/v1/states/"+state.escape()+"/manifest")
+	manifest, _, err := getSSZ[types.StateManifest](ctx, c, "/puddlewick/v1/states/"+state.escape()+"/manifest", maxProofBytes)
 	return manifest, err
 }
 
 // GetChunk returns the bytes of one chunk of a state (CHECKPOINT-CHUNK-1).
 func (c *Client) GetChunk(ctx context.Context, state ID, index uint64) ([]byte, error) {
-	chunk, _, err := c.GetBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escape(), index))
+	chunk, _, err := c.getBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escape(), index), maxProofBytes)
 	return chunk, err
 }
 
 // GetFinalityProof returns the first stored record whose source block is at or after slot.
 func (c *Client) GetFinalityProof(ctx context.Context, slot uint64) (*types.FinalizedRecord, error) {
-	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", slot))
+	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, fmt.Sprintf("/puddlewick/v1/finality_proofs/%d", slot), maxProofBytes)
 	return record, err
 }
 
 // GetLatestFinalityProof returns the current record, or ErrNotFound if only the genesis is finalized.
 func (c *Client) GetLatestFinalityProof(ctx context.Context) (*types.FinalizedRecord, error) {
-	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, "/puddlewick/v1/finality_proofs/latest")
+	record, _, err := getSSZ[types.FinalizedRecord](ctx, c, "/puddlewick/v1/finality_proofs/latest", maxProofBytes)
 	return record, err
 }
 
 // GetHandoffs returns consecutive handoffs from firstSetNumber on.
 func (c *Client) GetHandoffs(ctx context.Context, firstSetNumber uint64) ([]types.FinalizedRecord, error) {
-	handoffs, _, err := getSSZ[types.Handoffs](ctx, c, fmt.Sprintf("/puddlewick/v1/handoffs?first_set_number=%d", firstSetNumber))
+	handoffs, _, err := getSSZ[types.Handoffs](ctx, c, fmt.Sprintf("/puddlewick/v1/handoffs?first_set_number=%d", firstSetNumber), maxProofBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -198,7 +198,7 @@ func (c *Client) GetHandoffs(ctx context.Context, firstSetNumber uint64) ([]type
 
 // GetAnchor returns the proof and the manifest of the latest epoch checkpoint.
 func (c *Client) GetAnchor(ctx context.Context) (*types.CheckpointAnchor, error) {
-	anchor, _, err := getSSZ[types.CheckpointAnchor](ctx, c, "/puddlewick/v1/anchor")
+	anchor, _, err := getSSZ[types.CheckpointAnchor](ctx, c, "/puddlewick/v1/anchor", maxProofBytes)
 	return anchor, err
 }
 

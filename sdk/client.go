@@ -25,8 +25,10 @@ const (
 	// DefaultTimeout bounds a request, including the transfer of its response.
 	DefaultTimeout = 30 * time.Second
 
-	maxJSONBytes  = 64 << 20 // A batch of 10,000 statuses takes about 3 MiB.
-	maxSSZBytes   = 1 << 30  // A state with 10 million accounts takes 640 MB.
+	maxJSONBytes  = 64 << 20  // A batch of 10,000 statuses takes about 3 MiB.
+	maxSSZBytes   = 1 << 30   // A state with 10 million accounts takes 640 MB.
+	maxBlockBytes = 128 << 20 // The largest block has 2^19 transfers, which take 68 MB.
+	maxProofBytes = 64 << 20  // Headers, records, handoffs, manifests and chunks.
 	maxErrorBytes = 64 << 10
 
 	mediaTypeJSON = "application/json"
@@ -43,6 +45,8 @@ type Options struct {
 	Timeout time.Duration
 	// GenesisRoot, unless zero, makes a Pool refuse a node of another chain.
 	GenesisRoot types.Root
+	// Verifier proves what a Pool reads from a feed. The outbox, ReadFeed and FollowFeed need it.
+	Verifier *Verifier
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
 	Transport http.RoundTripper
 }
@@ -194,6 +198,27 @@ type envelope[T any] struct {
 	IsComplete bool    `json:"is_complete"`
 }
 
+// boundedList is a JSON array of at most MaxBatchSize elements. The limit on a response's size
+// is not enough, because the three bytes of "{}," decode to a whole element.
+type boundedList[T any] []T
+
+func (l *boundedList[T]) UnmarshalJSON(encoded []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(encoded))
+	if token, err := decoder.Token(); err != nil || token != json.Delim('[') {
+		return fmt.Errorf("data=%.50q, expected an array", encoded)
+	}
+	for *l = (boundedList[T]{}); decoder.More(); {
+		if len(*l) == MaxBatchSize {
+			return fmt.Errorf("API-LIMIT-1: more than %d items", MaxBatchSize)
+		}
+		*l = append(*l, *new(T))
+		if err := decoder.Decode(&(*l)[len(*l)-1]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func fetchEnvelope[T any](ctx context.Context, c *Client, r request) (result envelope[T], err error) {
 	r.accept = mediaTypeJSON
 	response, err := c.fetch(ctx, r, maxJSONBytes)
@@ -218,12 +243,16 @@ func getData[T any](ctx context.Context, c *Client, path string) (T, error) {
 // GetBytes returns the undecoded body of an SSZ endpoint, such as
 // /puddlewick/v1/states/head, and its Puddlewick-Finalized header.
 func (c *Client) GetBytes(ctx context.Context, path string) (body []byte, isFinalized bool, err error) {
-	response, err := c.fetch(ctx, request{path: path, accept: mediaTypeSSZ}, maxSSZBytes)
+	return c.getBytes(ctx, path, maxSSZBytes)
+}
+
+func (c *Client) getBytes(ctx context.Context, path string, maxBytes int64) (body []byte, isFinalized bool, err error) {
+	response, err := c.fetch(ctx, request{path: path, accept: mediaTypeSSZ}, maxBytes)
 	return response.body, response.header.Get("Puddlewick-Finalized") == "true", err
 }
 
-func getSSZ[T any](ctx context.Context, c *Client, path string) (value *T, isFinalized bool, err error) {
-	body, isFinalized, err := c.GetBytes(ctx, path)
+func getSSZ[T any](ctx context.Context, c *Client, path string, maxBytes int64) (value *T, isFinalized bool, err error) {
+	body, isFinalized, err := c.getBytes(ctx, path, maxBytes)
 	if err != nil {
 		return nil, false, err
 	}

@@ -9,14 +9,24 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
+	"unicode"
 )
+
+// maxRetryAfter keeps one node from suspending a caller that has other nodes.
+const maxRetryAfter = 30 * time.Second
 
 // Code identifies an API error (API-ERROR-1) or the refusal of one transfer
 // (SUBMIT-1 to SUBMIT-9). Test for one with errors.Is(err, sdk.ErrSyncing).
 type Code string
 
-func (c Code) Error() string { return string(c) }
+func (c Code) Error() string { return removeControlCharacters(string(c)) }
+
+// removeControlCharacters keeps a node's text from adding lines to a log or commands to a terminal.
+func removeControlCharacters(text string) string {
+	return strings.Join(strings.FieldsFunc(text, unicode.IsControl), " ")
+}
 
 // The codes of spec/api.md and spec/transfers.md.
 const (
@@ -53,11 +63,11 @@ type Error struct {
 	StatusCode int           `json:"code"`
 	Code       Code          `json:"error"` // Empty if the body is not an API error.
 	Message    string        `json:"message"`
-	RetryAfter time.Duration `json:"-"` // Zero if the node gave none.
+	RetryAfter time.Duration `json:"-"` // Zero if the node gave none, and at most 30 s.
 }
 
 func (e *Error) Error() string {
-	return fmt.Sprintf("%s: HTTP %d %s: %s", e.URL, e.StatusCode, e.Code, e.Message)
+	return fmt.Sprintf("%s: HTTP %d %s: %s", e.URL, e.StatusCode, e.Code, removeControlCharacters(e.Message))
 }
 
 // Unwrap returns the code.
@@ -71,7 +81,7 @@ func readError(response *http.Response) *Error {
 	}
 	result.StatusCode = response.StatusCode
 	if seconds, err := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16); err == nil {
-		result.RetryAfter = time.Duration(seconds) * time.Second
+		result.RetryAfter = min(time.Duration(seconds)*time.Second, maxRetryAfter)
 	}
 	return result
 }
@@ -110,7 +120,7 @@ func IsPermanent(err error) bool {
 	}
 	apiError, ok := errors.AsType[*Error](err)
 	if !ok {
-		return errors.Is(err, ErrWrongChain)
+		return errors.Is(err, ErrWrongChain) || errors.Is(err, ErrNoVerifier)
 	}
 	switch apiError.StatusCode {
 	case http.StatusNotFound, http.StatusGone, http.StatusTooManyRequests, http.StatusRequestTimeout:

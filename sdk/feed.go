@@ -80,10 +80,10 @@ type FeedPage struct {
 
 // GetFeedPage returns up to limit (1 to MaxBatchSize) finalized transfers from or
 // to the accounts of member, starting at cursor. It refuses a page that repeats
-// a position or is out of order.
+// a position or is out of order, but believes its content: see Verifier.GetFeedPage.
 func (c *Client) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (FeedPage, error) {
 	path := fmt.Sprintf("/puddlewick/v1/members/%d/transfers?cursor=%s&limit=%d", member, cursor, limit)
-	result, err := fetchEnvelope[[]FeedItem](ctx, c, request{path: path})
+	result, err := fetchEnvelope[boundedList[FeedItem]](ctx, c, request{path: path})
 	if err != nil {
 		return FeedPage{}, err
 	}
@@ -114,13 +114,17 @@ func (p *FeedPage) checkOrder(start Cursor) error {
 
 // NewFeedItem describes the transfer at index in the finalized block that has header.
 func NewFeedItem(transfer types.Transfer, header types.BlockHeader, index uint64, result uint8) FeedItem {
+	return newFeedItem(transfer, header.Slot, header.Root(), index, result)
+}
+
+func newFeedItem(transfer types.Transfer, blockSlot uint64, blockRoot types.Root, index uint64, result uint8) FeedItem {
 	status, reason := types.DescribeResult(result)
 	return FeedItem{
 		Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, Nonce: transfer.Nonce,
 		PreviousHash: transfer.PreviousHash, ExpirySlot: transfer.ExpirySlot, Reference: transfer.Reference,
 		TransferStatus: TransferStatus{
 			ID: transfer.ID(), Status: Status(status), Finalized: true, Reason: reason,
-			BlockSlot: header.Slot, BlockRoot: header.Root(), Index: &index,
+			BlockSlot: blockSlot, BlockRoot: blockRoot, Index: &index,
 		},
 	}
 }

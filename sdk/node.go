@@ -112,7 +112,7 @@ func (c *Client) GetIdentity(ctx context.Context) (Identity, error) {
 
 // GetPeers returns the node's authenticated peers.
 func (c *Client) GetPeers(ctx context.Context) ([]Peer, error) {
-	return getData[[]Peer](ctx, c, "/eth/v1/node/peers")
+	return getData[boundedList[Peer]](ctx, c, "/eth/v1/node/peers")
 }
 
 // GetPeerCount returns the number of connected peers.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -13,12 +14,16 @@ import (
 // PollInterval is the pause between two attempts of a call that waits.
 const PollInterval = 200 * time.Millisecond
 
+// ErrNoVerifier reports that a Pool without Options.Verifier was asked to read a feed.
+var ErrNoVerifier = errors.New("no Options.Verifier, expected one to prove the feed")
+
 // Pool fails over between nodes. It stays with a node until that node fails,
 // and is safe for concurrent use.
 type Pool struct {
 	clients     []*Client
 	current     atomic.Int64
 	genesisRoot types.Root
+	verifier    *Verifier
 	// isChecked[i] is set from when node i was found ready until its next failure.
 	isChecked []atomic.Bool
 }
@@ -28,7 +33,7 @@ func NewPool(nodeURLs []string, options Options) (*Pool, error) {
 	if len(nodeURLs) == 0 {
 		return nil, errors.New("no node URL, expected at least one")
 	}
-	pool := &Pool{genesisRoot: options.GenesisRoot, isChecked: make([]atomic.Bool, len(nodeURLs))}
+	pool := &Pool{genesisRoot: options.GenesisRoot, verifier: options.Verifier, isChecked: make([]atomic.Bool, len(nodeURLs))}
 	for _, nodeURL := range nodeURLs {
 		client, err := NewClient(nodeURL, options)
 		if err != nil {
@@ -117,6 +122,22 @@ func (p *Pool) checkNode(ctx context.Context, index int) (isReady bool, err erro
 // GetGenesisRoot returns Options.GenesisRoot.
 func (p *Pool) GetGenesisRoot() types.Root { return p.genesisRoot }
 
+// GetEarliestSlot returns the lowest slot from which a node keeps history. Every node must answer.
+func (p *Pool) GetEarliestSlot(ctx context.Context) (uint64, error) {
+	earliestSlot := uint64(math.MaxUint64)
+	for index, client := range p.clients {
+		if _, err := p.checkNode(ctx, index); err != nil {
+			return 0, err
+		}
+		status, err := client.GetSyncStatus(ctx)
+		if err != nil {
+			return 0, err
+		}
+		earliestSlot = min(earliestSlot, status.EarliestSlot)
+	}
+	return earliestSlot, nil
+}
+
 // GetAccount is Client.GetAccount with failover.
 func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetAccount(ctx, index) })
@@ -146,7 +167,11 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 // false, included. It outlasts failures of the nodes, but does not resubmit.
 // When ctx ends, it returns the last status with an error.
 func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFinalized bool) (last TransferStatus, err error) {
-	for {
+	for rotatedAt := time.Now(); ; {
+		if time.Since(rotatedAt) > stallTimeout {
+			p.Rotate()
+			rotatedAt = time.Now()
+		}
 		status, err := p.GetTransferStatus(ctx, id)
 		if err == nil {
 			last, err = status, status.Err()
@@ -165,9 +190,15 @@ func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFi
 
 // ReadFeed passes the pages of a member's feed to handle, from cursor to the end of
 // the finalized chain, and returns the cursor after the last page that handle accepted.
+// Options.Verifier proves each page first, and a page that fails is read from the next node.
 func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) (Cursor, error) {
+	if p.verifier == nil {
+		return cursor, ErrNoVerifier
+	}
 	for {
-		page, err := Call(ctx, p, func(c *Client) (FeedPage, error) { return c.GetFeedPage(ctx, member, cursor, MaxBatchSize) })
+		page, err := Call(ctx, p, func(c *Client) (FeedPage, error) {
+			return p.verifier.GetFeedPage(ctx, c, member, cursor, MaxBatchSize)
+		})
 		if err == nil {
 			err = handle(page)
 		}
@@ -183,8 +214,8 @@ func (p *Pool) ReadFeed(ctx context.Context, member uint64, cursor Cursor, handl
 const (
 	// followInterval is the pause between two reads of a feed that has reached its end.
 	followInterval = 500 * time.Millisecond
-	// followStallTimeout without a new cursor moves to the next node: one that is cut off gives no error.
-	followStallTimeout = 30 * time.Second
+	// stallTimeout without a result or a new cursor moves to the next node: one that is cut off gives no error.
+	stallTimeout = 30 * time.Second
 )
 
 // FollowFeed is ReadFeed without an end. It outlasts failures of the nodes, and returns
@@ -202,7 +233,7 @@ func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, han
 		}
 		if cursor != previous {
 			advancedAt = time.Now()
-		} else if time.Since(advancedAt) > followStallTimeout {
+		} else if time.Since(advancedAt) > stallTimeout {
 			p.Rotate()
 			advancedAt = time.Now()
 		}

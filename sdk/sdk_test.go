@@ -128,7 +128,8 @@ func TestVerifierDoesNotTrustTheNode(t *testing.T) {
 			}
 			return body
 		}})
-		if account, err := verifier.GetAccount(t.Context(), client, 1); err == nil {
+		// A verifier does not ask again for handoffs that it has verified.
+		if account, err := newVerifier(t, network).GetAccount(t.Context(), client, 1); err == nil {
 			t.Errorf("an altered %s gave account=%+v, expected an error", altered, account)
 		}
 	}

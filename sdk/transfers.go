@@ -54,7 +54,7 @@ func (s TransferStatus) Err() error {
 	if s.Code == "" {
 		return nil
 	}
-	return fmt.Errorf("transfer id=%s: %w: %s", s.ID, s.Code, s.Message)
+	return fmt.Errorf("transfer id=%s: %w: %s", s.ID, s.Code, removeControlCharacters(s.Message))
 }
 
 // SignTransfer signs transfer with its sender's key for the chain that genesisRoot names.
@@ -90,7 +90,7 @@ func (c *Client) GetTransferStatuses(ctx context.Context, ids []types.TransferID
 }
 
 func (c *Client) postBatch(ctx context.Context, r request, itemCount int) ([]TransferStatus, error) {
-	result, err := fetchEnvelope[[]TransferStatus](ctx, c, r)
+	result, err := fetchEnvelope[boundedList[TransferStatus]](ctx, c, r)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/ssz"
@@ -19,7 +22,12 @@ var ErrNoReceipt = errors.New("no receipt")
 type Verifier struct {
 	chain   transition.Chain
 	genesis *types.State
-	proofs  *proofs.Verifier
+	// latestBlock is the last one whose body was checked.
+	latestBlock atomic.Pointer[types.SignedBlock]
+
+	mutex    sync.Mutex // Guards the next fields, and is never held during a request.
+	proofs   *proofs.Verifier
+	handoffs []types.FinalizedRecord // Those that proofs has verified.
 }
 
 // NewVerifier computes the genesis of network and checks it against the pinned root.
@@ -28,8 +36,37 @@ func NewVerifier(network *Network) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	chain := network.GetChain()
-	return &Verifier{chain, origin.State, proofs.NewVerifier(chain, origin.State.Core.Sets.Active)}, nil
+	return NewVerifierFromGenesis(network.GetChain(), origin.State), nil
+}
+
+// NewVerifierFromGenesis trusts genesis as the genesis state of chain.
+func NewVerifierFromGenesis(chain transition.Chain, genesis *types.State) *Verifier {
+	return &Verifier{chain: chain, genesis: genesis, proofs: proofs.NewVerifier(chain, genesis.Core.Sets.Active)}
+}
+
+// verifyRecord verifies record, and returns the handoffs before its set. It verifies each response
+// with new handoffs before it asks for more, so a false set_number cannot exhaust memory.
+func (v *Verifier) verifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
+	v.mutex.Lock()
+	verifier, handoffs := *v.proofs, slices.Clip(v.handoffs)
+	v.mutex.Unlock()
+	for count := uint64(len(handoffs)); count < record.SetNumber; count = uint64(len(handoffs)) {
+		records, err := client.getNextHandoffs(ctx, count, record.SetNumber)
+		if err == nil {
+			err = verifier.AddHandoffs(records...)
+		}
+		if err != nil {
+			return types.Handoffs{}, err
+		}
+		handoffs = append(handoffs, records...)
+	}
+	v.mutex.Lock()
+	if len(handoffs) > len(v.handoffs) {
+		v.proofs, v.handoffs = &verifier, handoffs
+	}
+	v.mutex.Unlock()
+	_, err := verifier.VerifyRecord(record)
+	return types.Handoffs{Records: handoffs[:record.SetNumber]}, err
 }
 
 // VerifyReceipt checks an encoded receipt offline, and returns the transfer and the result that it proves.
@@ -38,7 +75,7 @@ func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
 	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
 		return FeedItem{}, fmt.Errorf("%d bytes are not a receipt: %w", len(encoded), err)
 	}
-	outcome, err := v.proofs.VerifyReceipt(&receipt)
+	outcome, err := proofs.NewVerifier(v.chain, v.genesis.Core.Sets.Active).VerifyReceipt(&receipt)
 	if err != nil {
 		return FeedItem{}, err
 	}
@@ -82,7 +119,7 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	if err != nil {
 		return nil, err
 	}
-	handoffs, err := client.GetHandoffsBefore(ctx, record.SetNumber)
+	handoffs, err := v.verifyRecord(ctx, client, record)
 	if err != nil {
 		return nil, err
 	}
@@ -95,16 +132,22 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 // GetHandoffsBefore returns the handoffs that lead from the genesis set to setNumber.
 func (c *Client) GetHandoffsBefore(ctx context.Context, setNumber uint64) (handoffs types.Handoffs, err error) {
 	for count := uint64(0); count < setNumber; count = uint64(len(handoffs.Records)) {
-		records, err := c.GetHandoffs(ctx, count)
-		if err == nil && len(records) == 0 {
-			err = fmt.Errorf("%s has %d handoffs, expected %d", c.baseURL, count, setNumber)
-		}
-		handoffs.Records = append(handoffs.Records, records[:min(uint64(len(records)), setNumber-count)]...)
+		records, err := c.getNextHandoffs(ctx, count, setNumber)
+		handoffs.Records = append(handoffs.Records, records...)
 		if err := errors.Join(err, ssz.Validate(&handoffs)); err != nil {
 			return types.Handoffs{}, err
 		}
 	}
 	return handoffs, nil
+}
+
+// getNextHandoffs returns at least one handoff from count on, and none from setNumber on.
+func (c *Client) getNextHandoffs(ctx context.Context, count, setNumber uint64) ([]types.FinalizedRecord, error) {
+	records, err := c.GetHandoffs(ctx, count)
+	if err == nil && len(records) == 0 {
+		err = fmt.Errorf("%s has %d handoffs, expected %d", c.baseURL, count, setNumber)
+	}
+	return records[:min(uint64(len(records)), setNumber-count)], err
 }
 
 // GetAccount returns an account as of the node's latest finalized epoch checkpoint, proved by a
@@ -117,11 +160,7 @@ func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64)
 	if err != nil {
 		return Account{}, err
 	}
-	handoffs, err := client.GetHandoffsBefore(ctx, anchor.Record.SetNumber)
-	if err == nil {
-		err = v.proofs.VerifyFromGenesis(handoffs, &anchor.Record)
-	}
-	if err != nil {
+	if _, err := v.verifyRecord(ctx, client, &anchor.Record); err != nil {
 		return Account{}, err
 	}
 	header, err := proofs.CheckAnchor(v.chain.Config, anchor)

@@ -105,12 +105,29 @@ func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
 	return sdk.NewPool(nodeURLs, options)
 }
 
+// openFeedPool is openPool with the verifier that reading a feed needs. It computes the genesis state.
+func (c *connection) openFeedPool(member uint64) (*sdk.Pool, error) {
+	nodeURLs, options, err := c.selectNodes(member)
+	if err == nil {
+		options.Verifier, err = sdk.NewVerifier(c.network)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return sdk.NewPool(nodeURLs, options)
+}
+
 // openAccountPool is openPool for the member that owns account.
 func (c *connection) openAccountPool(account uint64) (*sdk.Pool, error) {
+	return c.openPool(c.getPreferredMember(account))
+}
+
+// getPreferredMember returns the member whose nodes serve account. It matters only in a devnet.
+func (c *connection) getPreferredMember(account uint64) uint64 {
 	if c.devnet == nil {
-		return c.openPool(0)
+		return 0
 	}
-	return c.openPool(c.devnet.GetAccountMember(account))
+	return c.devnet.GetAccountMember(account)
 }
 
 // openOutbox uses the nodes of the member that owns account, and writes warnings to log.
@@ -126,7 +143,7 @@ func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, 
 	} else if path == "" || len(c.keyPaths) == 0 {
 		return nil, errors.New("--key and --outbox are required without --devnet")
 	}
-	nodes, err := c.openAccountPool(account)
+	nodes, err := c.openFeedPool(c.getPreferredMember(account))
 	if err != nil {
 		return nil, err
 	}

@@ -77,7 +77,7 @@ func newFeedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.openPool(position.Member)
+		nodes, err := c.openFeedPool(position.Member)
 		if err != nil {
 			return err
 		}

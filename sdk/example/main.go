@@ -56,6 +56,9 @@ func settlePayment(ctx context.Context, s settings, payment outbox.Payment, outp
 		return err
 	}
 	options.GenesisRoot = network.GenesisRoot
+	if options.Verifier, err = sdk.NewVerifier(network); err != nil {
+		return err
+	}
 	nodes, err := sdk.NewPool(strings.Split(s.nodeURLs, ","), options)
 	if err != nil {
 		return err
@@ -73,14 +76,10 @@ func settlePayment(ctx context.Context, s settings, payment outbox.Payment, outp
 		return err
 	}
 	fmt.Fprintf(output, "payment %s: %s in slot %d %s\n", payment.UETR, result.Status, result.BlockSlot, result.Reason)
-	return proveResult(ctx, network, nodes, result, output)
+	return proveResult(ctx, options.Verifier, nodes, result, output)
 }
 
-func proveResult(ctx context.Context, network *sdk.Network, nodes *sdk.Pool, result outbox.Result, output io.Writer) error {
-	verifier, err := sdk.NewVerifier(network)
-	if err != nil {
-		return err
-	}
+func proveResult(ctx context.Context, verifier *sdk.Verifier, nodes *sdk.Pool, result outbox.Result, output io.Writer) error {
 	receipt, proven, err := verifier.GetReceipt(ctx, nodes.GetCurrent(), result.ID)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"puddlewick.example/puddlewick/reference/types"
@@ -12,21 +11,22 @@ import (
 // readHistory brings the tips of a member's accounts up to the end of the finalized chain.
 //
 // History that no node keeps is skipped. That is safe, because a tip never moves over a
-// gap, and it lets an account that sent nothing in that time carry on.
+// gap, and it lets an account that sent nothing in that time carry on. A node that is down
+// may have that history, which alone shows a UETR that another account has paid, so it is awaited.
 func (o *Outbox) readHistory(ctx context.Context, member uint64) error {
 	var cursor sdk.Cursor
 	if err := o.store.view(func(t *transaction) error { cursor = t.getCursor(member); return nil }); err != nil {
 		return err
 	}
 	cursor, err := o.readFeed(ctx, member, cursor)
-	if !errors.Is(err, sdk.ErrHistoryUnavailable) {
+	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
 		return err
 	}
-	status, statusError := o.getSyncStatus(ctx)
-	if statusError != nil || status.EarliestSlot <= cursor.Slot {
+	earliestSlot, statusError := o.options.Nodes.GetEarliestSlot(ctx)
+	if statusError != nil || earliestSlot <= cursor.Slot {
 		return err
 	}
-	_, err = o.readFeed(ctx, member, sdk.Cursor{Slot: status.EarliestSlot})
+	_, err = o.readFeed(ctx, member, sdk.Cursor{Slot: earliestSlot})
 	return err
 }
 
@@ -53,8 +53,8 @@ func (o *Outbox) readFeed(ctx context.Context, member uint64, cursor sdk.Cursor)
 	})
 }
 
-// absorbItem moves the sender's tip over item if item is its next transfer. The hash is
-// computed here, so a node that alters or omits a transfer can only make later ones invalid.
+// absorbItem moves the sender's tip over item if item is its next transfer. The pool has
+// proved the item, and a node that omits a transfer can only keep the tip from moving.
 func (t *transaction) absorbItem(item *sdk.FeedItem) error {
 	account := t.getAccount(item.Sender)
 	if item.Nonce != account.Nonce || item.PreviousHash != account.PreviousHash {
@@ -105,6 +105,20 @@ func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
 	}
 	if finalized.Nonce <= tip.Nonce {
 		return nil
+	}
+	if finalized.Member != tip.Member { // One of the two answers is wrong. Only the right feed moves the tip.
+		err := o.store.update(func(t *transaction) error {
+			tip = t.getAccount(sender)
+			tip.Member = finalized.Member
+			t.putAccount(sender, tip)
+			return nil
+		})
+		if err == nil {
+			err = o.readHistory(ctx, tip.Member) // Its cursor must not jump to the tip's.
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if _, err := o.readFeed(ctx, tip.Member, sdk.Cursor(tip.Cursor)); err != nil {
 		return fmt.Errorf("account=%d has finalized nonce=%d, but the outbox knows only %d of its transfers and needs a node that has the history from slot=%d: %w",

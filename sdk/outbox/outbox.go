@@ -2,7 +2,7 @@
 //
 // The outbox stores, for each sending account, the end of its finalized chain of
 // transfers (the tip) and a queue of payments. It moves the tip only over
-// consecutive finalized transfers from the member's feed, and in the same
+// consecutive proved transfers from the member's feed, and in the same
 // transaction records their UETRs and removes them from the queue. Transfers are a
 // pure function of the tip and the queue. Each names its predecessor in
 // previous_hash, so it is valid only after exactly the transfers that the outbox
@@ -100,7 +100,7 @@ func (e *PaymentErrors) addError(index int, payment Payment, cause error) {
 // Options configures an Outbox.
 type Options struct {
 	Config types.Config
-	// Nodes must have a GenesisRoot.
+	// Nodes must have a GenesisRoot and a Verifier.
 	Nodes *sdk.Pool
 	Keys  sdk.Keys
 	// Logger is told why a delivery is delayed. It may be nil.

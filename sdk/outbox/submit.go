@@ -85,7 +85,7 @@ func (d *delivery) applyAnswer(item chainLink, status sdk.TransferStatus) {
 	case status.Code == "" && status.Finalized:
 		item.status = sdk.TransferStatus{Status: sdk.StatusIncluded, BlockSlot: status.BlockSlot, BlockRoot: status.BlockRoot, Index: status.Index}
 		c.isBehind = true
-	case status.Code == "":
+	case status.Code == "" && getStage(status) != stageQueued:
 		item.status = status
 	case status.Code == sdk.ErrTransferNotFound || c.isBlocked:
 		// The next submission sends it. After a refusal, later transfers only meet its gap.
@@ -100,7 +100,7 @@ func (d *delivery) applyAnswer(item chainLink, status sdk.TransferStatus) {
 		d.warnOnce("waiting until transfers that this outbox did not send are finalized", "account", c.sender, "nonce", item.transfer.Nonce)
 	default:
 		c.isBlocked = true
-		d.warnOnce("a node refused a transfer with "+string(status.Code), "account", c.sender, "message", status.Message)
+		d.warnOnce("a node refused a transfer with "+status.Code.Error(), "account", c.sender, "message", status.Message)
 	}
 }
 

@@ -29,7 +29,8 @@ func (n *Network) NewPool(firstIndex int, transport http.RoundTripper) *sdk.Pool
 	for offset := range n.Nodes {
 		nodeURLs = append(nodeURLs, n.Nodes[(firstIndex+offset)%len(n.Nodes)].URL())
 	}
-	pool, err := sdk.NewPool(nodeURLs, sdk.Options{Transport: transport, GenesisRoot: n.GenesisRoot})
+	verifier := sdk.NewVerifierFromGenesis(n.Chain, n.builder.Origin.State)
+	pool, err := sdk.NewPool(nodeURLs, sdk.Options{Transport: transport, GenesisRoot: n.GenesisRoot, Verifier: verifier})
 	if err != nil {
 		panic(err)
 	}

@@ -1,0 +1,103 @@
+package outbox_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"math"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// replaceInResponses makes a node rewrite its responses to the paths that contain pathPart.
+func replaceInResponses(pathPart, pattern, replacement string) sdktest.Behavior {
+	expression := regexp.MustCompile(pattern)
+	return sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+		if !strings.Contains(path, pathPart) {
+			return body
+		}
+		return expression.ReplaceAll(body, []byte(replacement))
+	}}
+}
+
+// A bank repeats a rejected payment under a new UETR, so a false rejection pays twice.
+func TestFalseRejectionIsNotAResult(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.Nodes[0].SetBehavior(replaceInResponses("/members/", `"status":"settled"`, `"status":"rejected","reason":"insufficient_funds"`))
+		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+	})
+}
+
+func TestSettlementOfAWithheldTransferIsNotAResult(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.advanceSlots(3)
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 1, 1)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true})
+		f.acknowledge(box, batch)
+		f.advanceSlots(2)
+		transfer := types.Transfer{Recipient: batch[0].Recipient, Amount: batch[0].Amount, ExpirySlot: math.MaxUint64, Reference: batch[0].UETR}
+		item, err := json.Marshal(sdk.NewFeedItem(transfer, f.GetFinalizedChain()[3].Block.Header, 0, types.ResultSettled))
+		f.requireNoError(err)
+		behavior := replaceInResponses("/members/", `"data":\[\]`, `"data":[`+string(item)+`]`)
+		behavior.WithholdsTransfers = true
+		f.Nodes[0].SetBehavior(behavior)
+		f.finalize(box, batch)
+		f.finalize(box, newPayments(0, 2, 1))
+	})
+}
+
+func TestUnfinalizedAnswerIsNeverReportedAsAResult(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.Nodes[0].SetBehavior(replaceInResponses("/v1/transfers", `"status":"pending"`, `"status":"rejected"`))
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 1)
+		_, err := box.Enqueue(f.t.Context(), batch)
+		f.requireNoError(err)
+		ctx, cancel := context.WithTimeout(f.t.Context(), 2*time.Second)
+		defer cancel()
+		if results, _ := box.Deliver(ctx, batch, outbox.StageFinalized, nil); results[0].Status != sdk.StatusPending {
+			f.t.Fatalf("status=%s after a timeout, expected pending", results[0].Status)
+		}
+	})
+}
+
+func TestWrongMemberOfASenderIsCorrected(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.Nodes[0].SetBehavior(replaceInResponses("/accounts/", `"member":"0"`, `"member":"3"`))
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 2)
+		f.acknowledge(box, batch)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{})
+		f.finalize(box, batch)
+	})
+}
+
+// Only the history shows that another account of the member has paid the UETR.
+func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
+	for name, behavior := range map[string]sdktest.Behavior{"down": {IsDown: true}, "pruned_less": {EarliestSlot: 3}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, func(f *fixture) {
+				f.advanceSlots(4)
+				batch := newPayments(0, 1, 1)
+				f.finalize(f.open(f.newPath(), 0), batch)
+				f.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: 8})
+				f.Nodes[1].SetBehavior(sdktest.Behavior{EarliestSlot: 8})
+				f.Nodes[2].SetBehavior(behavior)
+				box := f.open(f.newPath(), 0)
+				batch[0].Sender = sdktest.MemberCount
+				if _, err := box.Enqueue(f.t.Context(), batch); err == nil {
+					f.t.Fatal("a paid UETR was accepted for another account")
+				}
+				f.Nodes[2].SetBehavior(sdktest.Behavior{})
+				if _, err := box.Enqueue(f.t.Context(), batch); !errors.Is(err, outbox.ErrConflict) {
+					f.t.Fatalf("error=%v, expected ErrConflict", err)
+				}
+			})
+		})
+	}
+}
