@@ -38,4 +38,4 @@ Single runs against heron, on a shared 32-core machine. Every block was finalize
 | 333/s for 8 s, 4 nodes, 1-second slots | 2,690 right; p99 1.07 s to inclusion and 2.10 s to finality | Signing at most 0.02 s late |
 | 20,000/s for 51 s, 3 nodes over TLS with tokens, 3-second slots, load average 70 to 175 | 1,020,183 right; p99 3.77 s and 6.85 s | 129 s of CPU (126 µs a transfer, 2.5 cores), 274 MiB, signing at most 0.26 s late |
 
-The generator was not profiled. In the outbox's profile on the same loaded machine a signature took 46 µs, so signing is likely its largest part. Signing ahead of the run would remove that, at the price of memory for the whole trace.
+In a profile at 8,000/s, signing was 6.1 s of the banks' 7.8 s, and submitting 1.2 s. `crypto/ed25519` was replaced by curve25519-voi's signer, which gives the same bytes: hashing and signing one row went from 26-34 µs to 17-22 µs (`BenchmarkSign`, five runs each, loaded machine). Signing ahead of the run was not needed: even before this change the generator offered 45,836/s with 2.2 cores and signed at most 0.9 s late, and it would cost memory for the whole trace.

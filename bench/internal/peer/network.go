@@ -87,7 +87,7 @@ func (n *Network) startValidator(index int, arguments ...string) error {
 	}
 	defer logFile.Close()
 	command := exec.Command(n.options.ProgramPath, arguments...)
-	command.Stdout, command.Stderr = logFile, logFile
+	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	if err := command.Start(); err != nil {
 		return err
 	}
