@@ -12,6 +12,8 @@ A status query must find the block that used a sender's nonce, finalized or not.
 
 The index covers every stored block on any branch and is only a hint: the reader checks the slot against the head's chain and reads the block. So a reorg, a backfill and a restart need no index maintenance. The price is one query for each bucket when the transfer is old.
 
+Reading the whole block for one transfer was a wrong guess: it took 5.8 ms for blocks of 20,000 to 50,000 transfers, and banks poll that endpoint. Each block is now followed by a sorted table of 8 bytes a transfer (6% more disk), which a few ids search with about 30 small reads each. Many ids still scan the block.
+
 ## Held transfers
 
 SQLite rows keyed by (sender, nonce) would have made every rule of `transfers.md` a query. I estimated 20 µs and 8 kB of writes for each transfer, and SQLite silently drops what follows a damaged frame of its log, which NODE-STORE-3 forbids. The transfers are in a log of their own instead:

@@ -18,14 +18,14 @@ type Location struct {
 	Extent  durable.Extent
 }
 
-// Files is a directory of segments. Read is safe for concurrent use; the other methods are not.
+// Files is a directory of segments. Read and GetPath are safe for concurrent use; the other methods are not.
 type Files struct {
 	directory string
 	active    *os.File
 	number    uint32
 	size      int64
 	isDirty   bool
-	failure   error // A failed fsync is not repeated: the kernel may have dropped the pages.
+	failure   error // A failed write or fsync is not repeated: the kernel may have dropped the pages.
 }
 
 // Open creates the directory if need be and continues its last segment.
@@ -56,8 +56,9 @@ func (f *Files) openActive() (err error) {
 	return durable.SyncPaths(f.directory)
 }
 
-// Append writes data. It is durable after Sync.
-func (f *Files) Append(data []byte) (Location, error) {
+// Append writes data, and after it a trailer that the location does not cover. Both are durable
+// after Sync.
+func (f *Files) Append(data, trailer []byte) (Location, error) {
 	if f.size >= segmentBytes {
 		if err := f.Close(); err != nil {
 			return Location{}, err
@@ -68,14 +69,23 @@ func (f *Files) Append(data []byte) (Location, error) {
 		}
 	}
 	location := Location{f.number, durable.NewExtent(f.size, data)}
-	written, err := f.active.Write(data)
-	f.size, f.isDirty = f.size+int64(written), true
-	return location, err
+	for _, part := range [][]byte{data, trailer} {
+		if len(part) > 0 && f.failure == nil {
+			_, f.failure = f.active.Write(part)
+			f.size, f.isDirty = f.size+int64(len(part)), true
+		}
+	}
+	return location, f.failure
 }
 
 // Read returns the checked bytes at location.
 func (f *Files) Read(location Location) ([]byte, error) {
-	return location.Extent.Read(durable.GetSegmentPath(f.directory, location.Segment))
+	return location.Extent.Read(f.GetPath(location))
+}
+
+// GetPath returns the file that has location.
+func (f *Files) GetPath(location Location) string {
+	return durable.GetSegmentPath(f.directory, location.Segment)
 }
 
 // Sync makes everything appended so far durable.

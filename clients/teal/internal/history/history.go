@@ -172,22 +172,15 @@ func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*I
 	}
 	return found, r.Store.SearchIndex(unresolved, func(slots map[uint64]bool) error {
 		for _, slot := range slices.Sorted(maps.Keys(slots)) {
-			var block *types.SignedBlock
 			root, err := r.GetRootAtSlot(slot)
 			if err == nil {
-				block, err = r.Store.GetBlock(root)
+				err = r.Store.FindInBlock(root, unresolved, func(transfer *types.TransferRecord, index int, result uint8) {
+					delete(unresolved, transfer.GetPosition())
+					found[transfer.GetPosition()] = &Inclusion{*transfer, transfer.ComputeHash(), result, slot, root, index}
+				})
 			}
-			if errors.Is(err, chain.ErrNotFound) || errors.Is(err, ErrUnavailable) {
-				continue
-			} else if err != nil {
+			if err != nil && !errors.Is(err, chain.ErrNotFound) && !errors.Is(err, ErrUnavailable) {
 				return err
-			}
-			for index := range block.Body.Transfers.Len() {
-				transfer := block.Body.Transfers.Get(index)
-				if position := transfer.GetPosition(); unresolved[position] {
-					delete(unresolved, position)
-					found[position] = &Inclusion{*transfer, transfer.ComputeHash(), block.Body.Results[index], slot, root, index}
-				}
 			}
 		}
 		return nil

@@ -16,7 +16,9 @@ const (
 	silentForwarderSlots    = 8
 	maxRouteRequestsPerSlot = 2
 	maxRoutesPerResponse    = 32
-	// forwardDelayDivisor gives the fraction of a slot for which new transfers are collected.
+	// These give the fractions of a slot for which new transfers are collected: before five sixths of
+	// the slot, and after.
+	collectDelayDivisor = 6
 	forwardDelayDivisor = 64
 	// Received transfers are verified after this fraction of a slot, or once there are this many.
 	verifyDelayDivisor     = 6
@@ -51,7 +53,11 @@ func (n *Node) scheduleForwarding() {
 		return
 	}
 	n.forwarding.isScheduled = true
-	time.AfterFunc(n.Network.GetDuration(1)/forwardDelayDivisor, func() {
+	// Only what arrives late in the slot must leave at once to reach the next block.
+	slotDuration, nowMs := n.Network.GetDuration(1), n.GetTimeMs()
+	elapsed := time.Duration(nowMs-n.Network.GetSlotStartMs(n.Network.GetSlotAt(nowMs))) * time.Millisecond
+	delay := min(max(slotDuration*5/6-elapsed, slotDuration/forwardDelayDivisor), slotDuration/collectDelayDivisor)
+	time.AfterFunc(delay, func() {
 		n.runLocked(func() {
 			n.forwarding.isScheduled = false
 			n.forwardTransfers()

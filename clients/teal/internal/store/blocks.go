@@ -15,20 +15,22 @@ import (
 
 // blockEntry is the entry column of the blocks table.
 type blockEntry struct {
-	Signed   types.SignedBlockHeader
-	Location blockfile.Location
+	Signed        types.SignedBlockHeader
+	Location      blockfile.Location
+	TransferCount uint32
 }
 
 func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent bool, effects []byte) error {
-	location, err := s.files.Append(ssz.Encode(block))
+	keys := sortBySender(block.Body.Transfers)
+	location, err := s.files.Append(ssz.Encode(block), encodeLookupTable(&block.Body, keys))
 	if err != nil {
 		return err
 	}
 	if err := s.database.execute("INSERT OR REPLACE INTO blocks (root, slot, segment, has_parent, entry, effects) VALUES (?, ?, ?, ?, ?, ?)",
-		root[:], block.Header.Slot, location.Segment, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location}), effects); err != nil {
+		root[:], block.Header.Slot, location.Segment, hasParent, durable.Seal(&blockEntry{block.GetSignedHeader(), location, uint32(len(keys))}), effects); err != nil {
 		return err
 	}
-	s.index.addBlock(block)
+	s.index.addBlock(block, keys)
 	return s.flushIndex(maxBufferedRows)
 }
 

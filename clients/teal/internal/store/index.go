@@ -43,13 +43,9 @@ type indexBuffer struct {
 	weight int
 }
 
-func (b *indexBuffer) addBlock(block *types.SignedBlock) {
+// addBlock takes the result of sortBySender.
+func (b *indexBuffer) addBlock(block *types.SignedBlock, keys []uint64) {
 	transfers := block.Body.Transfers
-	keys := make([]uint64, transfers.Len())
-	for index := range keys {
-		keys[index] = transfers.Get(index).GetSender()<<32 | uint64(index)
-	}
-	slices.Sort(keys)
 	var rows []indexRow
 	for _, key := range keys {
 		if len(rows) == 0 || rows[len(rows)-1].sender != uint32(key>>32) {
@@ -74,7 +70,7 @@ func (s *Store) loadIndexBuffer() error {
 	for _, entry := range entries {
 		var block types.SignedBlock
 		if data, err := s.files.Read(entry.Location); err == nil && ssz.Decode(data, &block) == nil {
-			s.index.addBlock(&block)
+			s.index.addBlock(&block, sortBySender(block.Body.Transfers))
 		} else if err != nil && !durable.IsLost(err) {
 			return err
 		}

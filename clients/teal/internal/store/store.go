@@ -22,7 +22,7 @@ import (
 )
 
 // formatVersion covers the database, the block files and the snapshots (NODE-STORE-1).
-const formatVersion = 1
+const formatVersion = 2
 
 const clientName = "teal"
 

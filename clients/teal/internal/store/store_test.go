@@ -156,7 +156,7 @@ func TestRestoreDiscardsUnfinalizedBlocksThatAreDamagedOrWrong(t *testing.T) {
 	f := newFixture(t, builder)
 	blocks := f.extend(builder, 5, false)
 	testchain.Check(t, f.store.Sync())
-	testchain.Check(t, f.crash(func() { f.truncate("blocks/*.log", 1) }))
+	testchain.Check(t, f.crash(func() { f.truncate("blocks/*.log", 100) }))
 	f.checkHead(blocks[3])
 
 	wrong := blocks[4]
@@ -284,6 +284,26 @@ func TestFailedReadStopsLaterCommits(t *testing.T) {
 	f := newFixture(t, testchain.New(t, 1, 1, 1))
 	if readErr := f.store.RunFailingQuery(); readErr == nil || f.store.Sync() == nil {
 		t.Fatalf("read error=%v, expected it and a failing Sync", readErr)
+	}
+}
+
+func TestOneTransferOfALargeBlockIsFoundWithoutReadingIt(t *testing.T) {
+	builder := testchain.New(t, 500, 4, 2000)
+	f := newFixture(t, builder)
+	block := builder.ExtendRandomly(f.random, 1, 2000, false)
+	testchain.Check(t, f.Import(block, nowMs))
+	// The damaged header makes a read of the whole block fail.
+	_, genesis := builder.BuildGenesis()
+	file, err := os.OpenFile(filepath.Join(f.directory, "blocks", "00000000.log"), os.O_WRONLY, 0)
+	testchain.Check(t, err)
+	_, err = file.WriteAt([]byte{0xff}, int64(ssz.Measure(genesis)))
+	testchain.Check(t, errors.Join(err, file.Close()))
+	for index := range block.Body.Transfers.Len() {
+		transfer := block.Body.Transfers.Get(index)
+		found, err := f.getReader().FindTransfers([]types.Position{transfer.GetPosition()})
+		if actual := found[transfer.GetPosition()]; err != nil || actual == nil || actual.Transfer != *transfer || actual.Index != index || actual.Result != block.Body.Results[index] {
+			t.Fatalf("index=%d: inclusion=%v, error=%v", index, actual, err)
+		}
 	}
 }
 

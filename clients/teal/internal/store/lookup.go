@@ -1,0 +1,115 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+	"os"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// A lookup table follows each block in its file, so that one transfer is found without reading the
+// block. It has an entry for each transfer, ordered by sender and nonce: 3 bytes of index, the
+// result, and a checksum of those 4 bytes and the transfer.
+const (
+	lookupEntrySize = 8
+	// lookupCostTransfers is the number of transfers that a scan reads in the time of one lookup.
+	lookupCostTransfers = 512
+)
+
+// sortBySender returns sender<<32 | index for each transfer, ascending.
+func sortBySender(transfers types.Transfers) []uint64 {
+	keys := make([]uint64, transfers.Len())
+	for index := range keys {
+		keys[index] = transfers.Get(index).GetSender()<<32 | uint64(index)
+	}
+	slices.Sort(keys)
+	return keys
+}
+
+// lookupItem is a transfer followed by its entry of the table.
+type lookupItem [types.TransferSize + lookupEntrySize]byte
+
+func (i *lookupItem) getEntry() []byte { return i[types.TransferSize:] }
+
+func (i *lookupItem) computeChecksum() uint32 { return durable.ComputeChecksum(i[:len(i)-4]) }
+
+func encodeLookupTable(body *types.BlockBody, keys []uint64) []byte {
+	table := make([]byte, 0, len(keys)*lookupEntrySize)
+	var item lookupItem
+	for _, key := range keys {
+		index := uint32(key)
+		copy(item[:], body.Transfers.Get(int(index))[:])
+		binary.LittleEndian.PutUint32(item.getEntry(), index|uint32(body.Results[index])<<24)
+		binary.LittleEndian.PutUint32(item.getEntry()[4:], item.computeChecksum())
+		table = append(table, item.getEntry()...)
+	}
+	return table
+}
+
+// TransferVisitor receives a transfer, valid only during the call, with its index and result.
+type TransferVisitor func(transfer *types.TransferRecord, index int, result uint8)
+
+// FindInBlock visits the transfers of a stored block that are at positions. visit may delete from
+// positions.
+func (s *Store) FindInBlock(root types.Root, positions map[types.Position]bool, visit TransferVisitor) error {
+	entry, err := s.lockAndGetEntry(root)
+	if err != nil {
+		return err
+	}
+	if len(positions)*lookupCostTransfers < int(entry.TransferCount) {
+		// After a failure the block itself decides, whose errors are handled in one place.
+		if s.searchLookupTable(entry, positions, visit) == nil {
+			return nil
+		}
+	}
+	block, err := s.GetBlock(root)
+	if err != nil {
+		return err
+	}
+	for index := range block.Body.Transfers.Len() {
+		if transfer := block.Body.Transfers.Get(index); positions[transfer.GetPosition()] {
+			visit(transfer, index, block.Body.Results[index])
+		}
+	}
+	return nil
+}
+
+func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Position]bool, visit TransferVisitor) error {
+	file, err := os.Open(s.files.GetPath(entry.Location))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// A block's encoding ends with its transfers and then one result for each.
+	count, tableOffset := int64(entry.TransferCount), int64(entry.Location.Extent.Offset)+int64(entry.Location.Extent.Size)
+	transfersOffset := tableOffset - count*(types.TransferSize+1)
+	var item lookupItem
+	transfer := (*types.TransferRecord)(item[:])
+	for position := range positions {
+		for low, high := int64(0), count; low < high; {
+			middle := (low + high) / 2
+			if _, err := file.ReadAt(item.getEntry(), tableOffset+middle*lookupEntrySize); err != nil {
+				return err
+			}
+			index := int(binary.LittleEndian.Uint32(item.getEntry()) & (1<<24 - 1))
+			if _, err := file.ReadAt(transfer[:], transfersOffset+int64(index)*types.TransferSize); err != nil {
+				return err
+			}
+			if item.computeChecksum() != binary.LittleEndian.Uint32(item.getEntry()[4:]) {
+				return fmt.Errorf("%w: entry=%d of a lookup table", durable.ErrDamaged, middle)
+			}
+			if actual := transfer.GetPosition(); actual == position {
+				visit(transfer, index, item.getEntry()[3])
+				break
+			} else if actual.Sender < position.Sender || actual.Sender == position.Sender && actual.Nonce < position.Nonce {
+				low = middle + 1
+			} else {
+				high = middle
+			}
+		}
+	}
+	return nil
+}
