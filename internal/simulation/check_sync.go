@@ -22,6 +22,8 @@ type syncMonitor struct {
 	syncStartMs int64
 	// isResyncDue is true from a long pause or clock step until the node is seen syncing or caught up.
 	isResyncDue bool
+	// lastStep is nil until the clock steps.
+	lastStep *clockStep
 	// statuses has those that arrived since liveSlots before syncStartMs.
 	statuses     []receivedStatus
 	lastStatusMs int64
@@ -39,12 +41,33 @@ func (n *nodeProcess) recordStatus(status types.Status) {
 	n.statuses = append(n.statuses, receivedStatus{status, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())})
 }
 
-// expectResync records a pause or clock step of durationMs in either direction that has just ended.
-func (n *nodeProcess) expectResync(durationMs int64) {
-	if max(durationMs, -durationMs) >= resyncSlots*slotMs && n.view.State == Ready {
+// recordClockStep records a step of stepMs, in either direction, that has just happened.
+func (n *nodeProcess) recordClockStep(stepMs int64) {
+	n.expectResync(n.world.nowMs, stepMs)
+	n.lastStep = &clockStep{n.world.nowMs, stepMs}
+}
+
+// expectResync records that a pause or clock step from startMs until now has moved the clock by changeMs.
+func (n *nodeProcess) expectResync(startMs, changeMs int64) {
+	if n.lastStep.mayCancel(startMs, changeMs) {
+		n.isResyncDue = false
+	} else if max(changeMs, -changeMs) >= resyncSlots*slotMs && n.view.State == Ready {
 		n.isResyncDue = true
 		n.beginSyncPeriod()
 	}
+}
+
+// clockStep is a change of a node's system clock by stepMs at the true time timeMs.
+type clockStep struct{ timeMs, stepMs int64 }
+
+// mayCancel reports whether one pair of slot ticks can span both s, which may be nil, and a later change of changeMs
+// at startMs, and read slots at most 4 apart. Ticks add up to a slot to the sum of both (SYNC-RETURN-1 (a)).
+func (s *clockStep) mayCancel(startMs, changeMs int64) bool {
+	if s == nil || startMs-s.timeMs >= slotMs {
+		return false
+	}
+	sumMs := s.stepMs + changeMs
+	return -resyncSlots*slotMs < sumMs && sumMs < (resyncSlots-1)*slotMs
 }
 
 func (n *nodeProcess) beginSyncPeriod() {

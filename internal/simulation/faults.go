@@ -65,7 +65,7 @@ func (w *world) addCrash(period interval, target program) {
 func (w *world) addPause(period interval, target program) {
 	w.addProgramFault(period, target, "is paused", target.pause, func() {
 		if node, isNode := target.(*nodeMachine); isNode {
-			node.current.expectResync(period.endMs - period.startMs)
+			node.current.expectResync(period.startMs, period.endMs-period.startMs)
 		}
 		target.resume()
 	})
@@ -75,7 +75,7 @@ func (w *world) addClockStep(period interval, target program, stepMs int64) {
 	stepClock := func(stepMs int64) {
 		target.getMachine().clockOffsetMs += stepMs
 		if node, isNode := target.(*nodeMachine); isNode {
-			node.current.expectResync(stepMs)
+			node.current.recordClockStep(stepMs)
 		}
 	}
 	w.addProgramFault(period, target, fmt.Sprintf("has a clock offset of %d ms", stepMs), func() { stepClock(stepMs) }, func() { stepClock(-stepMs) })
