@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -53,6 +54,9 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := options.Settings.Validate(); err != nil {
 				return err
+			}
+			if options.Settings.ProfilePort == 0 {
+				runtime.MemProfileRate = 0 // Nothing could read the profile.
 			}
 			heaplimit.Start()
 			return node.Run(command.Context(), options)

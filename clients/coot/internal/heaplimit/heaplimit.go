@@ -14,8 +14,8 @@ import (
 const (
 	// floorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
 	floorBytes = 68 << 20
-	// Above that, the heap may grow by a quarter of the live heap and minGrowthBytes between two collections.
-	growthDivisor  = 4
+	// Above that, the heap may grow by a fifth of the live heap, and at least minGrowthBytes, between two collections.
+	growthDivisor  = 5
 	minGrowthBytes = 8 << 20
 )
 
@@ -36,7 +36,7 @@ func adjustLimit(struct{}) {
 	for _, sample := range samples[2:] {
 		overhead -= sample.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+live/growthDivisor+minGrowthBytes)))
+	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+max(live/growthDivisor, minGrowthBytes))))
 	// The object is garbage at once, so its cleanup runs after the next collection.
 	runtime.AddCleanup(new([64]byte), adjustLimit, struct{}{})
 }

@@ -10,7 +10,7 @@ const (
 	// fanout is the number of children of a node and of elements in a page: two binary levels.
 	fanout = 4
 	// hashBatchLength pages or nodes are hashed in one call, whose scratch memory fits the L2 cache.
-	hashBatchLength = 256
+	hashBatchLength = 64
 	// ScratchChunksPerElement is the scratch memory that a HashFunc gets for each element.
 	ScratchChunksPerElement = 4
 )

@@ -20,7 +20,7 @@ const (
 )
 
 // batchPages are read or written in one system call.
-const batchPages = 256
+const batchPages = 64
 
 // ErrDamaged reports a wrong checksum or a missing page.
 var ErrDamaged = errors.New("damaged data")

@@ -21,7 +21,7 @@ import (
 const (
 	// The runs in memory are written to one file when they reach either limit.
 	flushRunCount = 32
-	flushBytes    = 4 << 20
+	flushBytes    = 1 << 20
 	// mergeRunCount files of similar size are merged into one.
 	mergeRunCount = 4
 	// runFormat names a file by the log positions that it covers.
@@ -140,7 +140,7 @@ func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, posi
 		encoded, start = entry.appendTo(encoded), next
 	}
 	x.mutex.Lock()
-	x.recent = append(x.recent, &run{start: location, end: end, entryCount: len(encoded) / entryBytes, memory: bytes.NewReader(encoded)})
+	x.recent = append(x.recent, &run{start: location, end: end, entryCount: len(encoded) / entryBytes, memory: bytes.NewReader(slices.Clone(encoded))})
 	x.recentBytes += len(encoded)
 	fullness := x.getFullness()
 	x.mutex.Unlock()
