@@ -38,7 +38,7 @@ func GenerateFiles() ([]File, error) {
 		newSuite("record", addRecordCases),
 		newSuite("bundle", addBundleCases),
 		newSuite("receipt", addReceiptCases),
-		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases),
+		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases, addRollbackCases),
 		newSuite("gossip", addBlockTopicCases, addVoteTopicCases, addAggregateTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
 	}
 	var workers sync.WaitGroup
