@@ -26,8 +26,8 @@ const (
 	maxBodyBytes = 8 << 20 // API-LIMIT-1
 	// largeTransferCount makes a block or a batch 1.2 MB, just below max_block_bytes.
 	largeTransferCount = 9500
-	// largeMessageCount of those are 348 MiB, more than maxMemoryGrowthBytes.
-	largeMessageCount = 300
+	// largeMessageCount of those are about twice maxMemoryGrowthBytes.
+	largeMessageCount = 400
 )
 
 func getHostileCases() []testCase {

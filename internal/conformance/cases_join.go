@@ -67,11 +67,13 @@ func (h *harness) expectJoined() {
 	h.expectCheckpoints(h.chain.GetFinalizedEpoch())
 }
 
-func (h *harness) expectOnlyGenesisFinalized(description string) {
+// expectOnlyGenesisFinalized checks that a syncing node answers with the genesis block (SYNC-STATE-1) or one of allowedErrors.
+func (h *harness) expectOnlyGenesisFinalized(description string, allowedErrors ...error) {
 	status := must(h.node.GetSyncStatus(h.ctx))(h)
 	expectEqual(h, description+": state, finalized_slot and finalized_epoch", []any{status.State, status.FinalizedSlot, status.FinalizedEpoch}, []any{sdk.NodeSyncing, uint64(0), uint64(0)})
 	expectGenesis := func(name string, slot uint64, err error) {
-		h.expect((err == nil && slot == 0) || errors.Is(err, sdk.ErrSyncing), "%s: %s has slot=%d error=%v, expected the genesis or syncing", description, name, slot, err)
+		isAllowed := slices.ContainsFunc(allowedErrors, func(allowed error) bool { return errors.Is(err, allowed) })
+		h.expect((err == nil && slot == 0) || isAllowed, "%s: %s has slot=%d error=%v, expected the genesis or allowed_errors=%v", description, name, slot, err, allowedErrors)
 	}
 	header, err := h.node.GetHeader(h.ctx, sdk.Finalized)
 	expectGenesis("the finalized block", header.Header.Slot, err)
@@ -356,7 +358,7 @@ func checkRightPin(h *harness) {
 	h.joinThrough(withholdBlocks(firstSlot), append(formatPin(h.chain.GetCheckpoint(1).Block.Root(), 1), "--retain-epochs", "2")...)
 	h.waitUntil("the node backfills while syncing", func() bool { return countRequests(h.peer, testpeer.RequestAncestors) >= 2 })
 	h.waitSlots(2)
-	h.expectOnlyGenesisFinalized("before the pin is established")
+	h.expectOnlyGenesisFinalized("before the pin is established", sdk.ErrSyncing)
 	firstSlot.Store(0)
 	h.expectJoined()
 }

@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"errors"
 	"math"
 	"net/http"
 	"syscall"
@@ -18,6 +19,7 @@ func getSyncCases() []testCase {
 		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
 		{"sync/behind", "SYNC-ROUND-2 SYNC-FETCH-2", checkBehind},
 		{"sync/stall", "SYNC-FETCH-2 SYNC-ROUND-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
+		{"sync/stall_ends_during_restart", "SYNC-JUMP-1 SYNC-BACKFILL-1 FC-FINAL-4", checkStallEndsDuringRestart},
 		{"sync/stall_disk", "NODE-STORE-4", checkDiskGrowth},
 		{"sync/deep_reorg", "FC-HEAD-1 NODE-STORE-4 HOLD-2", checkDeepReorg},
 		{"sync/conflicting_branch", "FC-FINAL-1 FC-FINAL-2 SYNC-FETCH-2", checkConflictingBranch},
@@ -79,13 +81,38 @@ func checkBehind(h *harness) {
 	h.waitUntilSynced()
 }
 
-// checkJoinInStall joins 25 epochs after the last finalized block, restarts, and sees finality resume.
-func checkJoinInStall(h *harness) {
+// joinInStall starts a node 25 epochs after the last finalized block.
+func (h *harness) joinInStall() {
 	const stallSlots = 200
 	h.createNetwork(networkOptions{clockSlot: 20 + stallSlots})
 	h.extendBy(20)
 	h.setChain(buildBlocks(h.chain, stallSlots, (*testpeer.Chain).Extend))
 	h.joinNetwork("--assume-synced")
+}
+
+// checkStallEndsDuringRestart finalizes the stall's blocks while the node is down. SIGKILL may lose
+// some of them (NODE-STORE-2), so the node may replay, or jump and backfill.
+func checkStallEndsDuringRestart(h *harness) {
+	h.joinInStall()
+	h.expectJoined()
+	h.node.kill()
+	h.extendBy(2)
+	h.node.start()
+	h.expectJoined()
+	h.waitUntilNoError("the node has every finalized block", func() error {
+		var errs []error
+		for slot := range h.chain.GetFinalized().Block.Header.Slot {
+			_, err := h.node.GetHeader(h.ctx, sdk.AtSlot(slot))
+			errs = append(errs, err)
+		}
+		return errors.Join(errs...)
+	})
+	h.expectCheckpoints(2)
+}
+
+// checkJoinInStall joins in a stall, restarts, and sees finality resume.
+func checkJoinInStall(h *harness) {
+	h.joinInStall()
 	for range 2 {
 		h.expectJoined()
 		h.expectBlock(sdk.Finalized, h.chain.GetFinalized(), true)
