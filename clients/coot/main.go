@@ -15,7 +15,6 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/config"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
-	"puddlewick.example/puddlewick/clients/coot/internal/heaplimit"
 	"puddlewick.example/puddlewick/clients/coot/internal/node"
 	"puddlewick.example/puddlewick/clients/coot/internal/runner"
 )
@@ -58,7 +57,6 @@ func newCommand() *cobra.Command {
 			if options.Settings.ProfilePort == 0 {
 				runtime.MemProfileRate = 0 // Nothing could read the profile.
 			}
-			heaplimit.Start()
 			return node.Run(command.Context(), options)
 		},
 	}

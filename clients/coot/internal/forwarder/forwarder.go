@@ -19,13 +19,15 @@ import (
 
 const (
 	maxBatchTransfers = 4096
-	// sendIntervalSlots collects new transfers into batches, within the slot/60 of FORWARD-3.
-	sendIntervalSlots = 1.0 / 80
+	// New transfers are collected for earlyIntervalSlots until lateOffsetSlots into the slot, and then for lateIntervalSlots (FORWARD-3).
+	earlyIntervalSlots = 1.0 / 8
+	lateOffsetSlots    = 0.8
+	lateIntervalSlots  = 1.0 / 80
 	// recentAcceptanceSlots is how long a node dials ahead after its last acceptance (FORWARD-2).
 	recentAcceptanceSlots = 32
 	redialSlots           = 1.0 / 6
 	// linkQueueLength frames wait for one connection. They are shared with the outbox, or from the slot before.
-	linkQueueLength = 8
+	linkQueueLength = 32
 )
 
 // Forwarder runs in one goroutine. Its other methods are safe for concurrent use.
@@ -87,7 +89,9 @@ func (f *Forwarder) Run(ctx context.Context) {
 		case <-f.Signal:
 		}
 		if hasSent := f.forward(ctx); hasSent {
-			time.Sleep(f.Identity.Chain.GetDuration(sendIntervalSlots))
+			config, now := &f.Identity.Chain.Config, f.Identity.Clock.Now()
+			untilLate := config.GetSlotStart(config.GetSlotAt(now)).Add(config.GetDuration(lateOffsetSlots)).Sub(now)
+			time.Sleep(max(min(untilLate, config.GetDuration(earlyIntervalSlots)), config.GetDuration(lateIntervalSlots)))
 		}
 	}
 }

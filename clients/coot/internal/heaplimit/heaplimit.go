@@ -12,21 +12,24 @@ import (
 )
 
 const (
-	// floorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
-	floorBytes = 68 << 20
+	// standardFloorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
+	standardFloorBytes = 68 << 20
+	// Larger blocks allocate more in each slot, and would spend a tenth of the CPU on collections under that limit.
+	standardBlockTransfers = 10_000
+	floorBytesPerTransfer  = 1 << 10
 	// Above that, the heap may grow by a fifth of the live heap, and at least minGrowthBytes, between two collections.
 	growthDivisor  = 5
 	minGrowthBytes = 8 << 20
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
-func Start() {
+func Start(maxTransfersPerBlock uint64) {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustLimit(struct{}{})
+		adjustLimit(standardFloorBytes + floorBytesPerTransfer*(max(maxTransfersPerBlock, standardBlockTransfers)-standardBlockTransfers))
 	}
 }
 
-func adjustLimit(struct{}) {
+func adjustLimit(floorBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -38,5 +41,5 @@ func adjustLimit(struct{}) {
 	}
 	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+max(live/growthDivisor, minGrowthBytes))))
 	// The object is garbage at once, so its cleanup runs after the next collection.
-	runtime.AddCleanup(new([64]byte), adjustLimit, struct{}{})
+	runtime.AddCleanup(new([64]byte), adjustLimit, floorBytes)
 }

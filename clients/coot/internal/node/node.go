@@ -25,6 +25,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
 	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
+	"puddlewick.example/puddlewick/clients/coot/internal/heaplimit"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
 	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
@@ -140,6 +141,7 @@ func (n *node) openChain(networkFile *config.NetworkFile) error {
 	if err := n.Faults.CheckNetwork(&origin.Config); err != nil {
 		return err
 	}
+	heaplimit.Start(origin.Config.MaxTransfersPerBlock)
 	processor := transition.NewProcessor(types.NewNetwork(origin.Config, networkFile.GenesisRoot))
 	processor.ComputeStateRoot = n.Faults.ComputeStateRoot
 	n.chain, err = chain.Open(chain.Options{

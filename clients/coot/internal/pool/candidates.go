@@ -21,9 +21,9 @@ type quotaKey struct {
 	slot    uint64
 }
 
-// getCandidateLimit is within the range of FORWARD-4. Under a backlog every node sends a full block's worth,
-// and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
-func (p *Pool) getCandidateLimit() int { return max(3*int(p.chain.MaxTransfersPerBlock)/2, 65_536) }
+// getCandidateLimit has room for the next block and for a parent that is still on its way, within the range of FORWARD-4.
+// Under a backlog every node sends a full block's worth, and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
+func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 65_536) }
 
 // AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
 func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
