@@ -1,0 +1,41 @@
+# coot: the state tree and the cost of an import
+
+## Problem
+
+A node needs the head's state, the finalized state and a few recent ones in about 80 MiB, and an import should cost little more than its signatures. All figures here were taken on a shared 32-core machine, most of them at a load average of 40 to 80, where one core does roughly half its normal work. Only figures from the same run are comparable.
+
+## The tree
+
+A binary persistent tree with one account in each leaf needs a 48-byte node for each account, and 17 allocations for each change. The tree has 4 children a node and 4 accounts a leaf, and no leaf roots: 80 bytes an account, and 9 allocations. These two layouts were compared by arithmetic only.
+
+- A change rehashes the three untouched accounts of its leaf. Caching their roots would add half to the leaf. Instead an account costs 4 hashes and not 7: the right half of its tree depends on the member alone, so it comes from a table of 256.
+- An editor marks the subtrees that it owns by zeroing their root in the parent. There is no flag and no version counter, and the marks are also the work list for hashing level by level.
+- 4,096 is 4^6, so chunk roots are stored in the tree and a manifest costs no hashing.
+
+The heap at the standard load was 26 MB, 16 MB of it the states.
+
+## Signatures
+
+| One core, Zipf senders, cold key cache, quiet machine | µs a signature |
+|---|---|
+| 2,000 | 12.8 |
+| 2,000 with one invalid | 18.8 |
+| 20,000 | 10.9 |
+| 20,000 with one invalid | 12.0 |
+
+Those were taken with 127-bit weights. The specification then asked for 128. Bisection computes the left half and subtracts it from the known sum, so one invalid signature doubles only the multiplication of its segment of 4,096.
+
+`BenchmarkImport` (decoding, transition, append and fsync) gave 24.1, 18.4 and 15.9 µs a transfer for blocks of 2,000, 20,000 and 100,000 at a load average of 42. Signatures were 88% of it, and point decompression alone 43%. The state's share was about 8%, so nothing but a multi-lane field multiplication would change the figure. That was not tried in this client.
+
+## What the profiles changed
+
+| Observation | Change | Gain by itself |
+|---|---|---|
+| A block of 2,000 was cut into 6 segments for 6 cores, and small multiplications cost more for each point | Segments of at least 1,024 | not isolated |
+| Forwarded batches of one to three transfers went through Straus multiplication: 8% of a bank node's CPU | Candidates wait until there are 256, or a block is built | not isolated |
+| The certificate in a block is usually the one that the node has just added up: 2.4 ms a slot | Remember the last 64 sums | at most that |
+| At 25,001 transfers/s offered to 4 one-core nodes, goodput fell to 12,596/s at 742 MiB | See below | |
+
+The collapse had two causes. Under a backlog every node sends the next proposer a full block's worth, so it verified three blocks' worth just when it had to import the parent. And Go shares a core equally among goroutines, so each open submission took as much as the import. A proposer now keeps two blocks' worth, and submissions and candidates share one batch at a time. Together with the backlog on disk (coot-store.md), 20,000/s offered on loaded cores then gave 18,223/s at 109 MiB with no missed slot; the earlier build gave 14,583/s at 590 MiB for 20,834/s on quiet cores. The three changes were not measured separately.
+
+A wrong guess: the first block of a new network was missing, and this looked like a slow redial. In fact the rule that a node does not become ready while most peers announce future heads also matched the genesis block before slot 0.
