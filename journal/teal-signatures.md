@@ -27,4 +27,4 @@ Forwarded transfers now wait for 1,024 or a sixth of a slot, and a proposal take
 
 ## BLS
 
-Votes and aggregates for one block have the same message. Their validators wait 1/120 of a slot, one random combination fills a cache, and the ordinary rules then run against the cache, so the validation code knows nothing of batches. A block's certificate is not verified if the node has assembled the same bytes. On 12 idle nodes BLS was 40% of 49 ms a slot before that last change; the rest was libp2p, system calls and the scheduler.
+Votes and aggregates for one block have the same message. Their validators wait 1/127 of a slot, one random combination fills a cache, and the ordinary rules then run against the cache, so the validation code knows nothing of batches. A block's certificate is not verified if the node has assembled the same bytes. On 12 idle nodes BLS was 40% of 49 ms a slot before that last change; the rest was libp2p, system calls and the scheduler.

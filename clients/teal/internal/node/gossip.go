@@ -15,8 +15,9 @@ import (
 
 const (
 	// batchDelayDivisor gives the fraction of a slot for which votes and aggregates are collected
-	// for one verification. Several hops of it must fit into one step of AGG-1.
-	batchDelayDivisor = 120
+	// for one verification. Several hops of it must fit into one step of AGG-1. It is prime, so that a
+	// batch does not end at the instant of a timer of AGG-2, which would make a simulation's order random.
+	batchDelayDivisor = 127
 	// maxBatchClaims keeps a batch well within the verifier's caches.
 	maxBatchClaims = 128
 )

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -23,7 +24,6 @@ type simulatedPorts struct {
 	ctx     context.Context
 
 	mutex         sync.Mutex
-	random        *rand.Rand
 	peers         map[int]*wire.PeerStatus
 	topics        []string
 	lastBroadcast time.Time
@@ -54,7 +54,7 @@ func (s *simulatedPorts) updateStatus(peer int, status *wire.Status) {
 func (s *simulatedPorts) ListStatuses() (statuses []wire.PeerStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, peer := range s.random.Perm(len(s.process.Peers)) {
+	for _, peer := range rand.New(rand.NewPCG(s.process.Seed, uint64(time.Now().UnixNano()))).Perm(len(s.process.Peers)) {
 		if status := s.peers[peer]; status != nil && status.IsRecent(s.process.node.Network.GetDuration(1)) {
 			statuses = append(statuses, *status)
 		}
@@ -67,8 +67,13 @@ func (s *simulatedPorts) BroadcastStatus() {
 	defer s.mutex.Unlock()
 	s.lastBroadcast = time.Now()
 	for _, peer := range slices.Sorted(maps.Keys(s.peers)) {
-		s.process.Host.SendStatus(peer, ssz.Encode(s.process.node.GetStatus()))
+		s.sendStatus(peer)
 	}
+}
+
+func (s *simulatedPorts) sendStatus(peer int) {
+	status := ssz.Encode(s.process.node.GetStatus())
+	s.process.addOutput(func() { s.process.Host.SendStatus(peer, status) }, "status", peer)
 }
 
 func (s *simulatedPorts) GetLastBroadcast() time.Time {
@@ -84,12 +89,16 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 	}
 	var frames []simulation.Frame
 	done := make(chan struct{})
-	s.process.Host.SendRequest(s.findPeer(key), simulation.Frame{Kind: kind, Payload: payload}, func(response []simulation.Frame, failure error) {
+	handleResponse := func(response []simulation.Frame, failure error) {
 		s.process.call(func() {
 			frames, err = response, failure
 			close(done)
 		})
-	})
+	}
+	send := func() {
+		s.process.Host.SendRequest(s.findPeer(key), simulation.Frame{Kind: kind, Payload: payload}, handleResponse)
+	}
+	s.process.addOutput(send, "request", key, kind, payload)
 	select {
 	case <-done:
 	case <-s.ctx.Done():
@@ -115,7 +124,8 @@ func (s *simulatedPorts) Send(nodes []wire.RouteNode, plan *pool.Plan) {
 	}
 	for _, node := range nodes {
 		if peer := s.findPeer(node.PublicKey); s.sentBytes[peer] < len(plan.Transfers) {
-			s.process.Host.SendTransferBatch(peer, ssz.Encode(&wire.TransferBatch{Slot: plan.Slot, Transfers: plan.Transfers[s.sentBytes[peer]:]}))
+			batch := ssz.Encode(&wire.TransferBatch{Slot: plan.Slot, Transfers: plan.Transfers[s.sentBytes[peer]:]})
+			s.process.addOutput(func() { s.process.Host.SendTransferBatch(peer, batch) }, "batch", peer)
 			s.sentBytes[peer] = len(plan.Transfers)
 		}
 	}
@@ -127,12 +137,12 @@ func (s *simulatedPorts) SetTopics(names []string) error {
 }
 
 func (s *simulatedPorts) Publish(topic string, data []byte) error {
-	s.process.Host.Publish(topic, data)
+	s.process.addOutput(func() { s.process.Host.Publish(topic, data) }, "publication", sha256.Sum256(data))
 	return nil
 }
 
 func (s *simulatedPorts) Penalize(key types.EdKey, _ int, cause error) {
-	s.process.Host.BanPeer(s.findPeer(key), cause)
+	s.process.addOutput(func() { s.process.Host.BanPeer(s.findPeer(key), cause) }, "ban", key)
 }
 
 func (s *simulatedPorts) CountLivePeers() int              { return len(s.ListStatuses()) }

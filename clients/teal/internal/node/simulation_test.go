@@ -3,13 +3,15 @@ package node
 import (
 	"context"
 	"crypto/ed25519"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -49,6 +51,30 @@ type process struct {
 	// system clock at that time.
 	callTime, callUnixMs atomic.Int64
 	isPaused             atomic.Bool
+
+	outputMutex sync.Mutex
+	outputs     []output
+}
+
+// output is a call to the simulator. Outputs with equal keys keep their order.
+type output struct {
+	key  string
+	send func()
+}
+
+func (p *process) addOutput(send func(), key ...any) {
+	p.outputMutex.Lock()
+	defer p.outputMutex.Unlock()
+	p.outputs = append(p.outputs, output{fmt.Sprintln(key...), send})
+}
+
+// flushOutputs sends the outputs of one call in an order that goroutines and maps do not decide.
+func (p *process) flushOutputs() {
+	slices.SortStableFunc(p.outputs, func(a, b output) int { return strings.Compare(a.key, b.key) })
+	for _, current := range p.outputs {
+		current.send()
+	}
+	p.outputs = nil
 }
 
 func writeConfiguration(environment simulation.Environment) (*options.Options, error) {
@@ -95,7 +121,7 @@ func (p *process) runBubble(settings *options.Options) (err error) {
 	advanceClock()
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
-	p.ports = &simulatedPorts{process: p, ctx: ctx, random: rand.New(rand.NewPCG(p.Seed, 0)), peers: map[int]*wire.PeerStatus{}}
+	p.ports = &simulatedPorts{process: p, ctx: ctx, peers: map[int]*wire.PeerStatus{}}
 	p.node, err = Open(ctx, Parameters{
 		Options: settings, Faults: new(faults.Injector), Logger: p.Logger, Clock: p.readClock,
 		OpenPorts: func(*Node, ed25519.PrivateKey, []wire.PeerRecord, []wire.PeerRecord) (Ports, error) {
@@ -143,6 +169,7 @@ func (p *process) readClock() int64 {
 func (p *process) call(action func()) {
 	p.calls <- action
 	<-p.returned
+	p.flushOutputs()
 }
 
 func (p *process) spawn(action func()) { p.call(func() { go action() }) }
@@ -157,7 +184,7 @@ func (p *process) Close() {
 func (p *process) HandlePeerConnected(peer int) {
 	p.call(func() {
 		p.ports.setPeer(peer, &wire.PeerStatus{})
-		p.Host.SendStatus(peer, ssz.Encode(p.node.GetStatus()))
+		p.ports.sendStatus(peer)
 	})
 }
 
@@ -177,14 +204,13 @@ func (p *process) HandleStatus(peer int, data []byte) {
 
 func (p *process) HandleGossip(_ int, topic string, data []byte, report func(simulation.Verdict)) {
 	p.spawn(func() {
-		switch err := p.node.ValidateGossip(topic, data); {
-		case err == nil:
-			report(simulation.Accept)
-		case gossip.IsIgnored(err):
-			report(simulation.Ignore)
-		default:
-			report(simulation.Reject)
+		verdict := simulation.Accept
+		if err := p.node.ValidateGossip(topic, data); gossip.IsIgnored(err) {
+			verdict = simulation.Ignore
+		} else if err != nil {
+			verdict = simulation.Reject
 		}
+		p.addOutput(func() { report(verdict) }, "verdict", sha256.Sum256(data))
 	})
 }
 
@@ -245,7 +271,7 @@ func (p *process) GetMemoryBytes() (total uint64) {
 
 // simulatedSigner implements SignerConnection.
 type simulatedSigner struct {
-	host       *simulation.Host
+	process    *process
 	connection int
 	frames     chan simulation.Frame
 	ctx        context.Context
@@ -255,7 +281,9 @@ type simulatedSigner struct {
 func (s *simulatedSigner) Abort() { s.cancel() }
 
 func (s *simulatedSigner) Write(frame []byte) (int, error) {
-	s.host.SendSignerFrame(s.connection, simulation.Frame{Kind: frame[4], Payload: frame[5:]})
+	s.process.addOutput(func() {
+		s.process.Host.SendSignerFrame(s.connection, simulation.Frame{Kind: frame[4], Payload: frame[5:]})
+	}, "signer", s.connection)
 	return len(frame), nil
 }
 
@@ -272,7 +300,7 @@ func (p *process) HandleSignerFrame(connection int, frame simulation.Frame) {
 	p.call(func() {
 		signer := p.signers[connection]
 		if signer == nil {
-			signer = &simulatedSigner{host: p.Host, connection: connection, frames: make(chan simulation.Frame, 1)}
+			signer = &simulatedSigner{process: p, connection: connection, frames: make(chan simulation.Frame, 1)}
 			signer.ctx, signer.cancel = context.WithCancel(context.Background())
 			p.signers[connection] = signer
 			go func() {

@@ -94,9 +94,10 @@ func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
 		return topic, nil
 	}
 	concurrency := gossipQueueMessages
-	if name == gossip.TopicBlock || name == gossip.TopicOperation {
+	switch name {
+	case gossip.TopicBlock, gossip.TopicOperation:
 		concurrency = maxLargeValidations
-	} else if name == gossip.TopicBlockEvidence || name == gossip.TopicVoteEvidence {
+	case gossip.TopicBlockEvidence, gossip.TopicVoteEvidence:
 		concurrency = maxEvidenceValidations
 	}
 	validate := func(_ context.Context, from libp2ppeer.ID, message *pubsub.Message) pubsub.ValidationResult {

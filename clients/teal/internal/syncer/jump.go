@@ -139,8 +139,9 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 		close(batches)
 		var group sync.WaitGroup
 		for _, status := range slices.Repeat(servers[:min(len(servers), maxDownloadPeers)], requestsPerPeer) {
+			first := <-batches // Taken here, so that the best peers get the first batches.
 			group.Go(func() {
-				for batch := range batches {
+				for batch := first; batch != nil; batch = <-batches {
 					if err := s.fetchChunkBatch(ctx, status.Key, current, batch); err != nil {
 						hasFailed.Store(status.Key, true)
 						s.handleFailure(status.Key, err)
