@@ -169,9 +169,12 @@ func (c *Client) GetManifest(ctx context.Context, state ID) (*types.StateManifes
 	return manifest, err
 }
 
+// maxChunkBytes is the limit of a chunk in a CheckpointBundle.
+const maxChunkBytes = 294_912
+
 // GetChunk returns the bytes of one chunk of a state (CHECKPOINT-CHUNK-1).
 func (c *Client) GetChunk(ctx context.Context, state ID, index uint64) ([]byte, error) {
-	chunk, _, err := c.getBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escape(), index), maxProofBytes)
+	chunk, _, err := c.getBytes(ctx, fmt.Sprintf("/puddlewick/v1/states/%s/chunks/%d", state.escape(), index), maxChunkBytes)
 	return chunk, err
 }
 

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"reflect"
 
-	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/types"
 )
 
@@ -74,7 +73,7 @@ func (v *Verifier) getFinalizedHeader(ctx context.Context, client *Client, slot 
 	if record.SourceHeader.Slot < slot {
 		return types.BlockHeader{}, fmt.Errorf("the finality proof is for slot=%d, expected at least %d", record.SourceHeader.Slot, slot)
 	}
-	_, err = v.verifyRecord(ctx, client, record)
+	_, err = v.VerifyRecord(ctx, client, record)
 	return record.SourceHeader, err
 }
 
@@ -90,18 +89,12 @@ func readAncestors(ctx context.Context, client *Client, finalized types.BlockHea
 	for index := range items {
 		isNamed[items[index].BlockSlot] = true
 	}
-	for header, err := range client.ReadHeaders(ctx, items[0].BlockSlot, finalized.Slot) {
-		if err != nil {
-			return nil, err
-		}
+	err := visitAncestors(ctx, client, finalized, items[0].BlockSlot, func(header types.BlockHeader) {
 		if isNamed[header.Slot] {
 			headers[header.Slot] = rootedHeader{header, header.Root()}
 		}
-		if header == finalized {
-			return headers, nil
-		}
-	}
-	return nil, fmt.Errorf("the headers from slot=%d do not lead to the finalized block with root=%s", items[0].BlockSlot, finalized.Root())
+	})
+	return headers, err
 }
 
 // getBody returns the body that header commits to. It keeps the latest one, because a block may span many pages.
@@ -109,12 +102,9 @@ func (v *Verifier) getBody(ctx context.Context, client *Client, header rootedHea
 	if block := v.latestBlock.Load(); block != nil && block.Header == header.BlockHeader {
 		return &block.Body, nil
 	}
-	block, err := client.GetBlockByRoot(ctx, header.root)
+	block, err := getVerifiedBlock(ctx, client, header.root)
 	if err != nil {
 		return nil, err
-	}
-	if root := ssz.HashTreeRoot(&block.Body); root != header.BodyRoot {
-		return nil, fmt.Errorf("the block at slot=%d has root(body)=%s, expected %s", header.Slot, root, header.BodyRoot)
 	}
 	v.latestBlock.Store(block)
 	return &block.Body, nil

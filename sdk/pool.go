@@ -14,8 +14,8 @@ import (
 // PollInterval is the pause between two attempts of a call that waits.
 const PollInterval = 200 * time.Millisecond
 
-// ErrNoVerifier reports that a Pool without Options.Verifier was asked to read a feed.
-var ErrNoVerifier = errors.New("no Options.Verifier, expected one to prove the feed")
+// ErrNoVerifier reports that a Pool without Options.Verifier was asked for a feed or a status.
+var ErrNoVerifier = errors.New("no Options.Verifier, expected one to prove final results")
 
 // Pool fails over between nodes. It stays with a node until that node fails,
 // and is safe for concurrent use.
@@ -138,7 +138,7 @@ func (p *Pool) GetEarliestSlot(ctx context.Context) (uint64, error) {
 	return earliestSlot, nil
 }
 
-// GetAccount is Client.GetAccount with failover.
+// GetAccount is Client.GetAccount with failover. It is not proved: see Verifier.GetAccount.
 func (p *Pool) GetAccount(ctx context.Context, index uint64) (Account, error) {
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetAccount(ctx, index) })
 }
@@ -148,9 +148,12 @@ func (p *Pool) GetHeadAccount(ctx context.Context, index uint64) (Account, error
 	return Call(ctx, p, func(c *Client) (Account, error) { return c.GetHeadAccount(ctx, index) })
 }
 
-// GetTransferStatus is Client.GetTransferStatus with failover.
+// GetTransferStatus is Verifier.GetTransferStatus with failover.
 func (p *Pool) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {
-	return Call(ctx, p, func(c *Client) (TransferStatus, error) { return c.GetTransferStatus(ctx, id) })
+	if p.verifier == nil {
+		return TransferStatus{}, ErrNoVerifier
+	}
+	return Call(ctx, p, func(c *Client) (TransferStatus, error) { return p.verifier.GetTransferStatus(ctx, c, id) })
 }
 
 // Sleep waits for duration, or returns the context's error.
@@ -164,7 +167,7 @@ func Sleep(ctx context.Context, duration time.Duration) error {
 }
 
 // WaitForTransfer polls until the transfer is finalized or, if untilFinalized is
-// false, included. It outlasts failures of the nodes, but does not resubmit.
+// false, included. It retries after failures of the nodes, but does not resubmit.
 // When ctx ends, it returns the last status with an error.
 func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFinalized bool) (last TransferStatus, err error) {
 	for rotatedAt := time.Now(); ; {
@@ -179,7 +182,7 @@ func (p *Pool) WaitForTransfer(ctx context.Context, id types.TransferID, untilFi
 		if last.Finalized || last.Status == StatusIncluded && !untilFinalized {
 			return last, nil
 		}
-		if IsPermanent(err) || errors.Is(err, ErrStaleKey) {
+		if IsPermanent(err) || errors.Is(err, ErrStaleKey) || errors.Is(err, ErrSuperseded) {
 			return last, err
 		}
 		if cause := Sleep(ctx, max(PollInterval, GetRetryAfter(err))); cause != nil {
@@ -218,7 +221,7 @@ const (
 	stallTimeout = 30 * time.Second
 )
 
-// FollowFeed is ReadFeed without an end. It outlasts failures of the nodes, and returns
+// FollowFeed is ReadFeed without an end. It retries after failures of the nodes, and returns
 // when ctx ends, handle fails, or no node will ever serve the request.
 func (p *Pool) FollowFeed(ctx context.Context, member uint64, cursor Cursor, handle func(FeedPage) error) error {
 	for advancedAt := time.Now(); ctx.Err() == nil; {

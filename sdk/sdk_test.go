@@ -111,14 +111,14 @@ func TestReceiptsVerifyAfterSetChangesAndAStall(t *testing.T) {
 func TestVerifierDoesNotTrustTheNode(t *testing.T) {
 	network := sdktest.NewNetwork(1, 1)
 	client, verifier := network.NewPool(0, newValidatingTransport(t, network)).GetCurrent(), newVerifier(t, network)
-	if account, err := verifier.GetAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance {
+	if account, err := verifier.GetCheckpointAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance {
 		t.Fatalf("genesis account=%+v, error=%v", account, err)
 	}
 	advanceSlots(network, 2)
 	ids := submitTransfers(t, network, client, 7, math.MaxUint64)
 	network.ReplaceGroup()
 	advanceSlots(network, 10)
-	if account, err := verifier.GetAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance+7 || account.Slot != 8 {
+	if account, err := verifier.GetCheckpointAccount(t.Context(), client, 1); err != nil || account.Balance != sdktest.InitialBalance+7 || account.Slot != 8 {
 		t.Fatalf("account=%+v, error=%v, expected 7 more at slot 8", account, err)
 	}
 	for _, altered := range []string{"/chunks/", "/anchor", "/handoffs"} {
@@ -128,8 +128,12 @@ func TestVerifierDoesNotTrustTheNode(t *testing.T) {
 			}
 			return body
 		}})
-		// A verifier does not ask again for handoffs that it has verified.
-		if account, err := newVerifier(t, network).GetAccount(t.Context(), client, 1); err == nil {
+		// A verifier that has the handoffs does not request them again, and still checks the rest.
+		account, err := verifier.GetCheckpointAccount(t.Context(), client, 1)
+		if isAccepted := altered == "/handoffs"; (err == nil) != isAccepted || isAccepted && account.Balance != sdktest.InitialBalance+7 {
+			t.Errorf("an altered %s gave account=%+v and error=%v with cached handoffs", altered, account, err)
+		}
+		if account, err := newVerifier(t, network).GetCheckpointAccount(t.Context(), client, 1); err == nil {
 			t.Errorf("an altered %s gave account=%+v, expected an error", altered, account)
 		}
 	}

@@ -17,7 +17,11 @@ import (
 // ErrNoReceipt reports a transfer that no finalized block includes.
 var ErrNoReceipt = errors.New("no receipt")
 
-// Verifier checks what a node says against finality proofs (spec/finality-proofs.md).
+// ErrSuperseded reports a node's answer that another transfer took an id's nonce.
+// It has no proof, and does not show that the payment was not made.
+var ErrSuperseded = errors.New("unproved status " + ReasonSuperseded)
+
+// Verifier checks a node's responses against finality proofs (spec/finality-proofs.md).
 // It trusts only the genesis, and is safe for concurrent use.
 type Verifier struct {
 	chain   transition.Chain
@@ -44,9 +48,9 @@ func NewVerifierFromGenesis(chain transition.Chain, genesis *types.State) *Verif
 	return &Verifier{chain: chain, genesis: genesis, proofs: proofs.NewVerifier(chain, genesis.Core.Sets.Active)}
 }
 
-// verifyRecord verifies record, and returns the handoffs before its set. It verifies each response
+// VerifyRecord verifies record, and returns the handoffs before its set. It verifies each response
 // with new handoffs before it asks for more, so a false set_number cannot exhaust memory.
-func (v *Verifier) verifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
+func (v *Verifier) VerifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
 	v.mutex.Lock()
 	verifier, handoffs := *v.proofs, slices.Clip(v.handoffs)
 	v.mutex.Unlock()
@@ -80,6 +84,24 @@ func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
 		return FeedItem{}, err
 	}
 	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), nil
+}
+
+// GetTransferStatus is Client.GetTransferStatus, and proves a final result with a receipt.
+// StatusPending and StatusIncluded are not proved.
+func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id types.TransferID) (TransferStatus, error) {
+	status, err := client.GetTransferStatus(ctx, id)
+	switch {
+	case err != nil:
+		return TransferStatus{}, err
+	case status.Reason == ReasonSuperseded:
+		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
+	case status.Finalized:
+		_, proven, err := v.GetReceipt(ctx, client, id)
+		return proven.TransferStatus, err
+	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
+		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included", client.URL(), status.Status, status.Reason)
+	}
+	return status, nil
 }
 
 // GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
@@ -119,7 +141,7 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	if err != nil {
 		return nil, err
 	}
-	handoffs, err := v.verifyRecord(ctx, client, record)
+	handoffs, err := v.VerifyRecord(ctx, client, record)
 	if err != nil {
 		return nil, err
 	}
@@ -129,18 +151,6 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	})
 }
 
-// GetHandoffsBefore returns the handoffs that lead from the genesis set to setNumber.
-func (c *Client) GetHandoffsBefore(ctx context.Context, setNumber uint64) (handoffs types.Handoffs, err error) {
-	for count := uint64(0); count < setNumber; count = uint64(len(handoffs.Records)) {
-		records, err := c.getNextHandoffs(ctx, count, setNumber)
-		handoffs.Records = append(handoffs.Records, records...)
-		if err := errors.Join(err, ssz.Validate(&handoffs)); err != nil {
-			return types.Handoffs{}, err
-		}
-	}
-	return handoffs, nil
-}
-
 // getNextHandoffs returns at least one handoff from count on, and none from setNumber on.
 func (c *Client) getNextHandoffs(ctx context.Context, count, setNumber uint64) ([]types.FinalizedRecord, error) {
 	records, err := c.GetHandoffs(ctx, count)
@@ -148,39 +158,4 @@ func (c *Client) getNextHandoffs(ctx context.Context, count, setNumber uint64) (
 		err = fmt.Errorf("%s has %d handoffs, expected %d", c.baseURL, count, setNumber)
 	}
 	return records[:min(uint64(len(records)), setNumber-count)], err
-}
-
-// GetAccount returns an account as of the node's latest finalized epoch checkpoint, proved by a
-// record, a manifest and one chunk. A node cannot falsify it but can serve an old one: check Slot.
-func (v *Verifier) GetAccount(ctx context.Context, client *Client, index uint64) (Account, error) {
-	anchor, err := client.GetAnchor(ctx)
-	if errors.Is(err, ErrNotFound) && index < uint64(len(v.genesis.Accounts)) {
-		return newAccount(index, v.genesis.Accounts[index], 0), nil
-	}
-	if err != nil {
-		return Account{}, err
-	}
-	if _, err := v.verifyRecord(ctx, client, &anchor.Record); err != nil {
-		return Account{}, err
-	}
-	header, err := proofs.CheckAnchor(v.chain.Config, anchor)
-	if err != nil {
-		return Account{}, err
-	}
-	manifest, chunkIndex := &anchor.Manifest, index/types.ChunkElements
-	if index >= manifest.AccountCount {
-		return Account{}, fmt.Errorf("%w: account=%d, but the checkpoint at slot=%d has %d accounts", ErrNotFound, index, header.Slot, manifest.AccountCount)
-	}
-	accounts, err := client.GetAccountChunk(ctx, AtRoot(header.StateRoot), manifest, chunkIndex)
-	if err != nil {
-		return Account{}, err
-	}
-	return newAccount(index, accounts[index%types.ChunkElements], header.Slot), nil
-}
-
-func newAccount(index uint64, account types.Account, slot uint64) Account {
-	return Account{
-		Index: index, Member: account.Member, PublicKey: account.PublicKey, Balance: account.Balance,
-		Nonce: account.Nonce, PreviousHash: account.PreviousHash, Slot: slot, Finalized: true,
-	}
 }

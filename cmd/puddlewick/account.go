@@ -13,10 +13,8 @@ func newAccountCommand() *cobra.Command {
 }
 
 func newAccountShowCommand() *cobra.Command {
-	command := &cobra.Command{Use: "show INDEX", Short: "Show an account's finalized balance", Args: cobra.ExactArgs(1)}
-	state := addChoiceFlag(command, "state", "finalized", "the state to read; the head may be reverted", "finalized", "head")
-	isVerified := command.Flags().Bool("verify", false, "prove the balance at the latest epoch checkpoint instead of trusting the node")
-	command.MarkFlagsMutuallyExclusive("state", "verify")
+	command := &cobra.Command{Use: "show INDEX", Short: "Show an account's finalized balance, proved from the genesis", Args: cobra.ExactArgs(1)}
+	state := addChoiceFlag(command, "state", "finalized", "the state to read; the head is not proved and may be reverted", "finalized", "head")
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -28,25 +26,17 @@ func newAccountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.openAccountPool(index)
+		nodes, verifier, err := c.openAccountPool(index)
 		if err != nil {
 			return err
 		}
 		ctx, label := command.Context(), "finalized"
 		var account sdk.Account
-		switch {
-		case *isVerified:
-			var verifier *sdk.Verifier
-			if verifier, err = sdk.NewVerifier(c.network); err == nil {
-				account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) { return verifier.GetAccount(ctx, client, index) })
-			}
-			label = "finalized, verified"
-		case *state == "head":
-			if account, err = nodes.GetHeadAccount(ctx, index); !account.Finalized {
-				label = "not finalized"
-			}
-		default:
-			account, err = nodes.GetAccount(ctx, index)
+		if *state == "head" {
+			account, err = nodes.GetHeadAccount(ctx, index)
+			account.Finalized, label = false, "head, not proved"
+		} else {
+			account, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (sdk.Account, error) { return verifier.GetAccount(ctx, client, index) })
 		}
 		if err != nil {
 			return err

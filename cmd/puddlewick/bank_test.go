@@ -8,10 +8,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -94,8 +96,8 @@ func TestSendStatusAndReceipt(t *testing.T) {
 	f.requireFailure("transfer send --from 1 --to 0 --amount 1", "no private key for account=1")
 	f.requireFailure("transfer send --from 0 --to 16 --amount 1", "recipient=16, expected an index below 16")
 	f.runCommand("account show 1", "10001.00 EUR", "(finalized)")
-	f.runCommand("account show 1 --verify --json", `"balance": "1000000"`, `"slot": "0"`)
-	f.runCommand("transfer status --verify "+result.ID, "settled (finalized in slot 1)")
+	f.runCommand("account show 1 --json", `"balance": "1000100"`, `"slot": "1"`)
+	f.runCommand("transfer status "+result.ID, "settled (finalized in slot 1)")
 	f.requireFailure("transfer status 0x"+strings.Repeat("1", 96), "repeat it only with the same UETR")
 
 	path := f.writeFile("")
@@ -158,10 +160,65 @@ func TestStatementFeedAndAudit(t *testing.T) {
 		if strings.Contains(path, "/blocks/") {
 			body[len(body)-1] ^= 1
 		}
-		return bytes.ReplaceAll(body, []byte(`"amount":"7"`), []byte(`"amount":"8"`))
+		return body
 	}})
 	f.requireFailure("audit", "STF-HEADER-5")
-	f.requireFailure("statement --account 4", "does not reconcile")
+	f.requireFailure("statement --account 4", "root(body)=")
+}
+
+func TestQueriesDoNotTrustTheNode(t *testing.T) {
+	f := newBankFixture(t)
+	var rejected struct{ ID string }
+	if err := json.Unmarshal([]byte(f.runCommand("transfer send --from 0 --to 1 --amount 9000000 --wait finalized --json")), &rejected); err != nil {
+		t.Fatal(err)
+	}
+	f.runCommand("transfer send --from 0 --to 1 --amount 7 --wait finalized")
+	replaceText := func(pairs ...string) {
+		f.network.Nodes[1].SetBehavior(sdktest.Behavior{AlterResponse: func(_ string, body []byte) []byte {
+			return []byte(strings.NewReplacer(pairs...).Replace(string(body)))
+		}})
+	}
+	// The false amount and the false balance reconcile.
+	replaceText(`"status":"rejected"`, `"status":"settled"`, `"insufficient_funds"`, `""`, `"amount":"7"`, `"amount":"8"`, `"1000007"`, `"1000008"`, `"finalized":false`, `"finalized":true`)
+	f.runCommand("transfer status "+rejected.ID, "rejected insufficient_funds (finalized")
+	f.runCommand("transfer status --wait finalized "+rejected.ID, "rejected insufficient_funds (finalized")
+	f.runCommand("account show 1", "10000.07 EUR")
+	f.runCommand("account show 1 --state head --json", `"finalized": false`)
+	f.runCommand("statement --account 1 --from-slot 2", "opening_balance,1,,,,,,10000.00", "closing_balance,1,,,,,,10000.07")
+
+	replaceText(`"status":"rejected"`, `"status":"settled"`, `"finalized":true`, `"finalized":false`)
+	f.requireFailure("transfer status "+rejected.ID, "STATUS-1")
+	replaceText(`"insufficient_funds"`, `"superseded"`)
+	f.requireFailure("transfer status --wait finalized "+rejected.ID, "repeat it only with the same UETR")
+}
+
+func TestInvalidHandoffEndsAuditAndCheckpointExport(t *testing.T) {
+	f := newBankFixture(t)
+	for range 2 * f.network.Config.SlotsPerEpoch {
+		f.network.Advance()
+	}
+	var requestCount atomic.Int64
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+		var anchor types.CheckpointAnchor
+		switch {
+		case strings.HasSuffix(path, "/handoffs"):
+			requestCount.Add(1)
+			return ssz.MarshalUnchecked(&types.Handoffs{Records: make([]types.FinalizedRecord, 1)})
+		case strings.HasSuffix(path, "/anchor") && ssz.Unmarshal(body, &anchor) == nil:
+			anchor.Record.SetNumber = 200
+			return ssz.MarshalUnchecked(&anchor)
+		case strings.Contains(path, "/finality_proofs/") && ssz.Unmarshal(body, &anchor.Record) == nil:
+			anchor.Record.SetNumber = 200
+			return ssz.MarshalUnchecked(&anchor.Record)
+		}
+		return body
+	}})
+	for _, line := range []string{"audit", "checkpoint export --output -"} {
+		f.requireFailure(line, "PROOF-HANDOFF-1")
+		if count := requestCount.Swap(0); count != 1 {
+			t.Errorf("%s: handoff request count=%d, expected 1", line, count)
+		}
+	}
 }
 
 func TestDayPeriodsTileTheSlots(t *testing.T) {

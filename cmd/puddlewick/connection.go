@@ -105,21 +105,22 @@ func (c *connection) openPool(member uint64) (*sdk.Pool, error) {
 	return sdk.NewPool(nodeURLs, options)
 }
 
-// openFeedPool is openPool with the verifier that reading a feed needs. It computes the genesis state.
-func (c *connection) openFeedPool(member uint64) (*sdk.Pool, error) {
+// openVerifyingPool is openPool with a verifier, which it also returns. It computes the genesis state.
+func (c *connection) openVerifyingPool(member uint64) (*sdk.Pool, *sdk.Verifier, error) {
 	nodeURLs, options, err := c.selectNodes(member)
 	if err == nil {
 		options.Verifier, err = sdk.NewVerifier(c.network)
 	}
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return sdk.NewPool(nodeURLs, options)
+	nodes, err := sdk.NewPool(nodeURLs, options)
+	return nodes, options.Verifier, err
 }
 
-// openAccountPool is openPool for the member that owns account.
-func (c *connection) openAccountPool(account uint64) (*sdk.Pool, error) {
-	return c.openPool(c.getPreferredMember(account))
+// openAccountPool is openVerifyingPool for the member that owns account.
+func (c *connection) openAccountPool(account uint64) (*sdk.Pool, *sdk.Verifier, error) {
+	return c.openVerifyingPool(c.getPreferredMember(account))
 }
 
 // getPreferredMember returns the member whose nodes serve account. It matters only in a devnet.
@@ -143,7 +144,7 @@ func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, 
 	} else if path == "" || len(c.keyPaths) == 0 {
 		return nil, errors.New("--key and --outbox are required without --devnet")
 	}
-	nodes, err := c.openFeedPool(c.getPreferredMember(account))
+	nodes, _, err := c.openAccountPool(account)
 	if err != nil {
 		return nil, err
 	}

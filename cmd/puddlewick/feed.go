@@ -77,7 +77,7 @@ func newFeedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.openFeedPool(position.Member)
+		nodes, _, err := c.openVerifyingPool(position.Member)
 		if err != nil {
 			return err
 		}

@@ -1,14 +1,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"os"
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -17,23 +15,6 @@ const maxReceiptBytes = 64 << 20
 
 func newReceiptCommand() *cobra.Command {
 	return newCommandGroup("receipt", "Prove the final result of a transfer", newReceiptGetCommand(), newReceiptVerifyCommand())
-}
-
-// provenTransfer is a verified receipt with what it proves.
-type provenTransfer struct {
-	sdk.FeedItem
-	receipt []byte
-}
-
-func (c *connection) fetchReceipt(ctx context.Context, nodes *sdk.Pool, id types.TransferID) (provenTransfer, error) {
-	verifier, err := sdk.NewVerifier(c.network)
-	if err != nil {
-		return provenTransfer{}, err
-	}
-	return sdk.Call(ctx, nodes, func(client *sdk.Client) (provenTransfer, error) {
-		receipt, item, err := verifier.GetReceipt(ctx, client, id)
-		return provenTransfer{item, receipt}, err
-	})
 }
 
 func (c *connection) printProvenTransfer(output io.Writer, item sdk.FeedItem, isJSON bool) error {
@@ -59,22 +40,26 @@ func newReceiptGetCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.openAccountPool(id.Sender())
+		nodes, verifier, err := c.openAccountPool(id.Sender())
 		if err != nil {
 			return err
 		}
-		proven, err := c.fetchReceipt(command.Context(), nodes, id)
+		var proven sdk.FeedItem
+		receipt, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (receipt []byte, err error) {
+			receipt, proven, err = verifier.GetReceipt(command.Context(), client, id)
+			return receipt, err
+		})
 		if err != nil {
 			return err
 		}
 		err = writeOutput(command, *outputPath, func(output io.Writer) error {
-			_, err := output.Write(proven.receipt)
+			_, err := output.Write(receipt)
 			return err
 		})
 		if err != nil || *outputPath == "-" {
 			return err
 		}
-		return c.printProvenTransfer(command.OutOrStdout(), proven.FeedItem, *isJSON)
+		return c.printProvenTransfer(command.OutOrStdout(), proven, *isJSON)
 	}
 	return command
 }

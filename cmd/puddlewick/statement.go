@@ -17,7 +17,7 @@ func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --account INDEX",
 		Short: "Write an account's statement as CSV or camt.053",
-		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the finalized block.",
+		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the finalized block.\nEvery block since the start of the period is downloaded and proved.",
 		Args:  cobra.NoArgs,
 	}
 	var account uint64
@@ -44,12 +44,12 @@ func newStatementCommand() *cobra.Command {
 				return err
 			}
 		}
-		nodes, err := c.openAccountPool(account)
+		nodes, verifier, err := c.openAccountPool(account)
 		if err != nil {
 			return err
 		}
 		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (payments.Statement, error) {
-			return statement.Build(command.Context(), c.network, client, account, period)
+			return statement.Build(command.Context(), c.network.Config, verifier, client, account, period)
 		})
 		if err != nil {
 			return err

@@ -90,8 +90,7 @@ func printStatus(command *cobra.Command, status sdk.TransferStatus) error {
 }
 
 func newTransferStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status ID", Short: "Show the status of a transfer", Args: cobra.ExactArgs(1)}
-	isVerified := command.Flags().Bool("verify", false, "prove a finalized result from the genesis instead of trusting the node")
+	command := &cobra.Command{Use: "status ID", Short: "Show the status of a transfer; a final result is proved from the genesis", Args: cobra.ExactArgs(1)}
 	flags, applyTimeout, isJSON := addConnectionFlags(command), addTimeoutFlag(command), addJSONFlag(command)
 	wait := addChoiceFlag(command, "wait", "", "wait for a block or for finality", "included", "finalized")
 
@@ -104,7 +103,7 @@ func newTransferStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, err := c.openAccountPool(id.Sender())
+		nodes, _, err := c.openAccountPool(id.Sender())
 		if err != nil {
 			return err
 		}
@@ -116,13 +115,8 @@ func newTransferStatusCommand() *cobra.Command {
 		} else {
 			status, err = nodes.WaitForTransfer(ctx, id, *wait == "finalized")
 		}
-		if errors.Is(err, sdk.ErrTransferNotFound) || errors.Is(err, sdk.ErrHistoryUnavailable) {
+		if errors.Is(err, sdk.ErrTransferNotFound) || errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrSuperseded) {
 			return fmt.Errorf("%w\nthis does not show that the payment was not made; repeat it only with the same UETR", err)
-		}
-		if err == nil && *isVerified {
-			var proven provenTransfer
-			proven, err = c.fetchReceipt(ctx, nodes, id)
-			status = proven.TransferStatus
 		}
 		if err != nil {
 			return err

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"iter"
 
-	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -69,11 +68,8 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain transit
 	if record.SourceHeader.Slot <= reported.Header.Slot && record.SourceHeader != reported.Header {
 		return types.BlockHeader{}, fmt.Errorf("%s proves block=%s, expected its finalized block=%s or a later one", client.URL(), record.SourceHeader.Root(), reported.Root)
 	}
-	handoffs, err := client.GetHandoffsBefore(ctx, record.SetNumber)
-	if err != nil {
-		return types.BlockHeader{}, err
-	}
-	return record.SourceHeader, proofs.NewVerifier(chain, origin.State.Core.Sets.Active).VerifyFromGenesis(handoffs, record)
+	_, err = sdk.NewVerifierFromGenesis(chain, origin.State).VerifyRecord(ctx, client, record)
+	return record.SourceHeader, err
 }
 
 func readBlocksAfterGenesis(ctx context.Context, client *sdk.Client, lastSlot uint64) iter.Seq2[*types.SignedBlock, error] {

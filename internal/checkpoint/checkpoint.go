@@ -27,8 +27,9 @@ type Summary struct {
 
 // Verifier checks bundles against one network's genesis.
 type Verifier struct {
-	config types.Config
-	proofs *proofs.Verifier
+	config  types.Config
+	proofs  *proofs.Verifier
+	records *sdk.Verifier // Verifies handoffs while they are downloaded.
 }
 
 // NewVerifier computes the genesis of network and checks it against the pinned root.
@@ -37,7 +38,8 @@ func NewVerifier(network *networkdir.Network) (*Verifier, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Verifier{network.Config, proofs.NewVerifier(network.GetChain(), genesis.State.Core.Sets.Active)}, nil
+	chain := network.GetChain()
+	return &Verifier{network.Config, proofs.NewVerifier(chain, genesis.State.Core.Sets.Active), sdk.NewVerifierFromGenesis(chain, genesis.State)}, nil
 }
 
 // Verify applies every PROOF and CHECKPOINT rule to bundle.
@@ -78,8 +80,9 @@ func (v *Verifier) fetchBundle(ctx context.Context, client *sdk.Client) (*types.
 		Version: proofs.FormatVersion, Anchor: *anchor,
 		Chunks: make([][]byte, len(anchor.Manifest.ValidatorChunkRoots)+len(anchor.Manifest.AccountChunkRoots)),
 	}
-	if bundle.Handoffs, err = client.GetHandoffsBefore(ctx, anchor.Record.SetNumber); err != nil {
-		return nil, err
+	// The record proves the manifest, and thus bounds the download of the chunks.
+	if bundle.Handoffs, err = v.records.VerifyRecord(ctx, client, &anchor.Record); err != nil {
+		return nil, fmt.Errorf("verify the anchor of %s: %w", client.URL(), err)
 	}
 	block, err := client.GetBlockByRoot(ctx, header.Root())
 	if err != nil {

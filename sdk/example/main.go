@@ -89,7 +89,7 @@ func proveResult(ctx context.Context, verifier *sdk.Verifier, nodes *sdk.Pool, r
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(output, "verified balance at the checkpoint in slot %d: %d\n", account.Slot, account.Balance)
+	fmt.Fprintf(output, "verified balance in slot %d: %d\n", account.Slot, account.Balance)
 
 	// A real system stores page.NextCursor in the transaction that books page.Items.
 	_, err = nodes.ReadFeed(ctx, account.Member, sdk.Cursor{Slot: result.BlockSlot}, func(page sdk.FeedPage) error {
