@@ -6,7 +6,7 @@ Every collection in memory needs a limit that does not depend on finality, every
 
 ## Choices
 
-**No key-value store for the transfer index.** Earlier library measurements gave 37 ms a slot for bbolt and 10 ms with 79 MB for Badger. The index is instead sorted runs that follow the append-only block log. It indexes every branch and asks at lookup whether a block is canonical, so a reorg and a crash need no index writes. In a 60-node profile it did not reach the 0.8% threshold. Its cost is at lookup: 10,000 finalized ids took 340 ms, three times the best client's, probably because each opens a segment file. A file cache is the next thing to try.
+**No key-value store for the transfer index.** Earlier library measurements gave 37 ms a slot for bbolt and 10 ms with 79 MB for Badger. The index is instead sorted runs that follow the append-only block log. It indexes every branch and asks at lookup whether a block is canonical, so a reorg and a crash need no index writes. In a 60-node profile it did not reach the 0.8% threshold. Its cost is at lookup: 10,000 finalized ids took 340 ms, three times the best client's. The guess was that opening a segment file for each explains it. `BenchmarkFindTransfer` (37 µs) says that opening is a fifth and the index's page reads a third, so it would take a page cache, and none was added.
 
 **The block tree is in bbolt, not in memory.** A tree in memory grows by 400 bytes a block for as long as a stall lasts. Committing bbolt for each import would add two fsyncs before a vote. So one write transaction stays open, reads go through it, and it is committed at finality or after 32 blocks; after a crash the block log's tail is read again. Two traps:
 

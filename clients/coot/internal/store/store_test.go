@@ -356,7 +356,7 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 func TestTableFindsPredecessorAcrossEmptiedPages(t *testing.T) {
 	opened, err := openTable(filepath.Join(t.TempDir(), "table.db"), panicWith)
 	mustSucceed(t, err)
-	defer opened.closeTable()
+	defer func() { mustSucceed(t, opened.closeTable()) }()
 	makeKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
 	for number := range 1000 {
 		opened.Put(makeKey(number), make([]byte, 200))
@@ -406,5 +406,27 @@ func BenchmarkImport(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(float64(elapsed.Microseconds())/float64(uint64(b.N)*transferCount), "us/transfer")
 		})
+	}
+}
+
+// BenchmarkFindTransfer looks up the transfers of 40 blocks of 500, most of which the index has written to disk.
+func BenchmarkFindTransfer(b *testing.B) {
+	f := newFixture(b, testchain.New(b, 500, 500), chain.Options{})
+	senders, tip := make([]*testchain.Sender, 500), f.Genesis
+	for range 40 {
+		transfers := make([]types.SignedTransfer, len(senders))
+		for index := range senders {
+			if senders[index] == nil {
+				senders[index] = f.NewSender(uint64(index))
+			}
+			transfers[index] = senders[index].Sign(0, 1)
+		}
+		tip = f.ExtendCertified(tip, transfers...)
+		f.Import(f.chain, tip)
+	}
+	for lookup := uint64(0); b.Loop(); lookup++ {
+		if found, err := f.chain.FindTransfer(lookup%500, lookup/500%40); found == nil {
+			b.Fatalf("lookup %d found nothing: %v", lookup, err)
+		}
 	}
 }
