@@ -20,3 +20,16 @@ Two findings were closed by stating a limit instead of changing the rule:
 - "The lower root wins" among equally ranked heads would help signers agree after an equivocation and a whole-network restart, but the liveness simulations were run with "first seen". A signer tries further nodes instead.
 
 ## Questions from the authors
+Writing three clients and the executable spec from the text raised these. Each is now a sentence in the spec.
+
+| Question | Who met it | Answer |
+|---|---|---|
+| Is a follower's certificate held? When does an operation expire? Which of two certificates is "first"? | executable spec | Its author's first readings of three rules differed from the reviewers'; the vectors have the decided ones |
+| Before genesis, is the genesis block "in the future"? | coot | Read literally, yes, which kept coot syncing until slot 0 and cost a network its first slots. The other two had silently assumed no |
+| Does a graylist score keep a stranger's gossip out? | teal | No: the library scores only peers with an outbound stream. The spec's hint was wrong, and teal imported a stranger's block |
+| What does a node say about finalized data before its pin is verified? | conformance suite | All three chose 503, which the schema did not allow |
+| What is a batch element that is not an object, or the feed of an unknown member? | teal | An item error; 404 |
+| May an index of unfinalized headers grow? | teal | Yes, by at most 512 bytes a block |
+| May a client open another client's data directory? | operator manual | Nothing forbade it, and all three did. Now none does |
+
+Independence paid in two ways. The differential fuzzer found that coot reported an unfinalized block as a checkpoint. But reviews then found a wrong checkpoint in heron and in teal too, each by a different path, and the same three classes of defect in all of them: a transient read error treated as corruption, a fetch that one lying peer could hold forever, and quadratic work in the candidate pool. Separate authors do not make separate mistakes where the spec is silent about how hard an input can be.

@@ -33,3 +33,5 @@ After a long partition both sides have their full number of peers and no reason 
 The estimate of 20 aggregates a slot was wrong. On 600 nodes in three sites (80 ms round trips, 15 nodes on each 2-core host), a node accepted 111 aggregates a slot, ignored 67 more and received 310 to 470 duplicates. The first timer was one step (250 ms), shorter than the spread of a subnet's votes, so the two or three nodes with turn 0 each published a different partial aggregate in every step, and later turns joined in before those had reached them.
 
 A longer timer alone would have been slow with dead aggregators: killing the first 30% of the nodes kills nine consecutive turns in every subnet. So three things changed together. The first timer is four steps. Turns count only groups that voted, so dead ones cost nothing. And turn 0 publishes as soon as it has everyone who voted last time, so a long-dead group does not make every slot wait for the timer.
+
+With the new timers, on the same hosts, a node accepted 34 aggregates a slot and ignored 6. CPU fell from about 800 to 500 ms a slot, and p99 to finality from 16.4 to 14.1 s. Those two gains are not the timers' alone: the clients had other fixes in between, and the banks' 40 nodes moved from three saturated 2-core hosts to 8-core ones. My first guess for the slow inclusion (p99 10.3 s) was forwarding. The history showed that only 1% of transfers missed the next block; the time went into importing it on those hosts.
