@@ -1,8 +1,8 @@
 // Package sdk is the Go client of a Puddlewick network (spec/api.md).
 //
 // [Client] has one method for each endpoint of one node, and [Pool] fails over
-// between several. Both return what the node says. [Verifier] checks balances
-// and results against finality proofs instead, starting from the genesis.
+// between several. A Client returns a node's response unverified. [Verifier] checks balances
+// and results against finality proofs, and a Pool uses it for feeds and statuses.
 //
 // A payment system should send through package outbox, which assigns nonces,
 // resubmits and never pays one UETR twice. docs/bank/sdk.md is the guide.

@@ -80,7 +80,7 @@ type FeedPage struct {
 
 // GetFeedPage returns up to limit (1 to MaxBatchSize) finalized transfers from or
 // to the accounts of member, starting at cursor. It refuses a page that repeats
-// a position or is out of order, but believes its content: see Verifier.GetFeedPage.
+// a position or is out of order, but does not verify its content: see Verifier.GetFeedPage.
 func (c *Client) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (FeedPage, error) {
 	path := fmt.Sprintf("/puddlewick/v1/members/%d/transfers?cursor=%s&limit=%d", member, cursor, limit)
 	result, err := fetchEnvelope[boundedList[FeedItem]](ctx, c, request{path: path})

@@ -22,7 +22,7 @@ type Keys interface {
 	GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error)
 }
 
-// KeyFiles finds keys by their public half, so an old and a new key may lie side by side during a rotation.
+// KeyFiles finds keys by their public half, so an old and a new key may coexist during a rotation.
 type KeyFiles struct {
 	paths []string
 

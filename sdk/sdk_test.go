@@ -173,7 +173,7 @@ func TestFeedResumesOnAnotherNodeWithoutGapOrRepeat(t *testing.T) {
 	}
 }
 
-func TestWaitingOutlastsFailures(t *testing.T) {
+func TestWaitingRetriesAfterFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := sdktest.NewNetwork(1, 3)
 		id := submitTransfers(t, network, network.Nodes[2].NewClient(), 1)[0]

@@ -134,7 +134,7 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 		}
 	}
 	if len(summary.StakeByClient) < 3 {
-		warnings = append(warnings, fmt.Sprintf("The nodes with stake run only %d of the 3 clients that it takes to outlast a bug in one.", len(summary.StakeByClient)))
+		warnings = append(warnings, fmt.Sprintf("The nodes with stake run only %d of the 3 clients that are needed to tolerate a bug in one.", len(summary.StakeByClient)))
 	}
 	for _, warning := range warnings {
 		fmt.Fprintln(table, "Warning:", warning)

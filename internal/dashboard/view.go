@@ -54,7 +54,7 @@ func buildView(o *observation) *view {
 		Time: o.time.UTC().Format(time.DateTime), ClockSlot: o.clockSlot, Timeline: buildTimeline(o, canonical, finalized),
 		nodesView: buildNodesView(o, finalized), stakeView: buildStakeView(o, canonical),
 	}
-	v.Verdict = judgeNetwork(o, v)
+	v.Verdict = evaluateNetwork(o, v)
 	v.Figures = append(buildFinalityFigures(o), buildThroughputFigure(o, canonical), buildLatencyFigure(o), v.Participation, figure{
 		ID: "ready", Label: "Nodes ready", Value: formatCount(v.ReadyCount), Unit: "of " + formatCount(len(o.nodes)),
 		Detail: v.describeUnready(),
@@ -70,8 +70,8 @@ func (o *observation) formatSlots(slotCount int64) string {
 	return formatDuration(time.Duration(slotCount*int64(o.network.Config.SlotDurationMs)) * time.Millisecond)
 }
 
-// judgeNetwork returns the most serious finding.
-func judgeNetwork(o *observation, v *view) verdict {
+// evaluateNetwork returns the most serious finding.
+func evaluateNetwork(o *observation, v *view) verdict {
 	switch {
 	case o.finalized == nil:
 		return verdict{levelBad, "No node answers", "The list of nodes below has each error."}

@@ -49,7 +49,7 @@ func TestNodeChecks(t *testing.T) {
 		}
 	}
 	for freeBytes, expected := range map[uint64]Severity{1 << 20: Failure, 5 << 30: Warning, 1 << 40: Passed} {
-		if finding := judgeFreeSpace("", freeBytes); finding.Severity != expected {
+		if finding := evaluateFreeSpace("", freeBytes); finding.Severity != expected {
 			t.Errorf("finding=%+v, expected %s", finding, expected)
 		}
 	}

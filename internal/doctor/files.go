@@ -163,10 +163,10 @@ func checkDisk(dataPath string) Finding {
 	if err != nil {
 		return newFinding("disk", Failure, "Check datadir and its permissions.", "%s: %v", dataPath, err)
 	}
-	return judgeFreeSpace(dataPath, stats.Bavail*uint64(stats.Bsize))
+	return evaluateFreeSpace(dataPath, stats.Bavail*uint64(stats.Bsize))
 }
 
-func judgeFreeSpace(dataPath string, freeBytes uint64) Finding {
+func evaluateFreeSpace(dataPath string, freeBytes uint64) Finding {
 	finding := newFinding("disk", Passed, "", "%.1f GiB free at %s", float64(freeBytes)/(1<<30), dataPath)
 	if freeBytes < diskWarningBytes {
 		finding.Severity, finding.Advice = Warning, "Add space or set retain-epochs. A node exits when a write fails."

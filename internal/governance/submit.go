@@ -29,7 +29,7 @@ func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.Stat
 	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
 }
 
-// WaitForState polls a state until isReached accepts it. It outlasts failures of the nodes.
+// WaitForState polls a state until isReached accepts it. It retries after failures of the nodes.
 func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached func(*types.StateCore) bool) (*types.StateCore, error) {
 	for {
 		manifest, err := GetManifest(ctx, pool, state)

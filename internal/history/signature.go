@@ -17,7 +17,7 @@ type Signature struct {
 	Header        *types.BlockHeader
 	Vote          *types.Vote
 	Signature     types.BLSSignature
-	// NodeKeys are the keys, in hex, of the nodes on whose word the signer signed.
+	// NodeKeys are the keys, in hex, of the nodes whose reports the signer acted on.
 	NodeKeys []string
 }
 

@@ -63,7 +63,7 @@ type chain struct {
 	account   accountState
 	links     []*link
 	isBlocked bool  // A node refused a transfer. The next head may change that.
-	isBehind  bool  // A node says that the finalized account is ahead of the tip.
+	isBehind  bool  // A node reports that the finalized account is ahead of the tip.
 	failure   error // Why this call has given up on the sender.
 }
 
@@ -83,7 +83,7 @@ type delivery struct {
 }
 
 // Deliver sends enqueued payments, after those queued before them by the same senders, and returns
-// when all have reached stage. It outlasts failures of the nodes until ctx ends. With an error it
+// when all have reached stage. It retries after failures of the nodes until ctx ends. With an error it
 // still returns the results so far, and the payments stay queued. onProgress may be nil.
 func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
 	d := &delivery{Outbox: o, batch: batch, onProgress: onProgress, isKeyUnchecked: map[uint64]bool{}}

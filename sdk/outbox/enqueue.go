@@ -35,7 +35,7 @@ func (o *Outbox) Enqueue(ctx context.Context, batch []Payment) ([]Result, error)
 	return o.admitPayments(ctx, batch, true)
 }
 
-// admission is what the network says about a batch's accounts.
+// admission is what the nodes report about a batch's accounts.
 type admission struct {
 	accountCount uint64 // Those below it exist. It is exact if the batch has an account that does not.
 	senders      map[uint64]*sender
@@ -72,7 +72,7 @@ func (o *Outbox) admitPayments(ctx context.Context, batch []Payment, isStored bo
 		return nil, err
 	}
 	err = o.store.runTransaction(isStored, func(t *transaction) error {
-		if results, err = a.judgePayments(t, batch); err != nil || !isStored {
+		if results, err = a.validatePayments(t, batch); err != nil || !isStored {
 			return err
 		}
 		return a.storePayments(t, results)
@@ -215,7 +215,7 @@ func (o *Outbox) resolveOtherSenders(ctx context.Context, batch []Payment, a *ad
 	return group.Wait()
 }
 
-func (a *admission) judgePayments(t *transaction, batch []Payment) ([]Result, error) {
+func (a *admission) validatePayments(t *transaction, batch []Payment) ([]Result, error) {
 	results := make([]Result, len(batch))
 	firstIndexByUETR := make(map[UETR]int, len(batch))
 	var refusals PaymentErrors
@@ -223,7 +223,7 @@ func (a *admission) judgePayments(t *transaction, batch []Payment) ([]Result, er
 		var err error
 		if firstIndex, isRepeated := firstIndexByUETR[payment.UETR]; !isRepeated {
 			firstIndexByUETR[payment.UETR] = index
-			results[index], err = a.judgePayment(t, payment)
+			results[index], err = a.validatePayment(t, payment)
 		} else if first := batch[firstIndex]; payment.hasSameTerms(first) {
 			results[index] = results[firstIndex]
 			results[index].IsNew = false
@@ -244,7 +244,7 @@ func describeConflict(first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
-func (a *admission) judgePayment(t *transaction, payment Payment) (Result, error) {
+func (a *admission) validatePayment(t *transaction, payment Payment) (Result, error) {
 	switch {
 	case payment.UETR == UETR{}:
 		return Result{}, ErrMissingUETR

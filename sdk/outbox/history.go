@@ -41,7 +41,7 @@ func (o *Outbox) readFeed(ctx context.Context, member uint64, cursor sdk.Cursor)
 		}
 		return o.store.update(func(t *transaction) error {
 			for index := range page.Items {
-				if err := t.absorbItem(&page.Items[index]); err != nil {
+				if err := t.applyFeedItem(&page.Items[index]); err != nil {
 					return err
 				}
 			}
@@ -53,9 +53,9 @@ func (o *Outbox) readFeed(ctx context.Context, member uint64, cursor sdk.Cursor)
 	})
 }
 
-// absorbItem moves the sender's tip over item if item is its next transfer. The pool has
+// applyFeedItem moves the sender's tip over item if item is its next transfer. The pool has
 // proved the item, and a node that omits a transfer can only keep the tip from moving.
-func (t *transaction) absorbItem(item *sdk.FeedItem) error {
+func (t *transaction) applyFeedItem(item *sdk.FeedItem) error {
 	account := t.getAccount(item.Sender)
 	if item.Nonce != account.Nonce || item.PreviousHash != account.PreviousHash {
 		return nil // It is known already, or follows a gap, as most incoming transfers do.

@@ -5,11 +5,9 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
+	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -165,9 +163,13 @@ func (d *delivery) submitBatch(ctx context.Context, batch []chainLink) (isPoolFu
 		return false, err
 	}
 	signed := make([]types.SignedTransfer, len(batch))
-	runInParallel(len(batch), func(index int) {
+	err = parallel.Run(ctx, len(batch), func(index int) error {
 		signed[index] = sdk.SignTransfer(keys[batch[index].chain], batch[index].transfer, d.options.Nodes.GetGenesisRoot())
+		return nil
 	})
+	if err != nil {
+		return false, err
+	}
 	statuses, err := d.postBatch(ctx, func(c *sdk.Client) ([]sdk.TransferStatus, error) { return c.SubmitTransfers(ctx, signed) })
 	for index, status := range statuses {
 		d.applyAnswer(batch[index], status)
@@ -186,9 +188,13 @@ func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]
 		}
 	}
 	keys, errs := make([]ed25519.PrivateKey, len(chains)), make([]error, len(chains))
-	runInParallel(len(chains), func(index int) {
+	err := parallel.Run(ctx, len(chains), func(index int) error {
 		keys[index], errs[index] = d.options.Keys.GetKey(chains[index].sender, chains[index].account.PublicKey)
+		return nil // A missing key fails only its chain.
 	})
+	if err != nil {
+		return nil, err
+	}
 	keyByChain := map[*chain]ed25519.PrivateKey{}
 	for index, c := range chains {
 		key, keyError := keys[index], errs[index]
@@ -204,18 +210,4 @@ func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]
 		}
 	}
 	return keyByChain, nil
-}
-
-func runInParallel(count int, work func(index int)) {
-	var group errgroup.Group
-	workerCount := min(count, runtime.GOMAXPROCS(0))
-	for worker := range workerCount {
-		group.Go(func() error {
-			for index := worker; index < count; index += workerCount {
-				work(index)
-			}
-			return nil
-		})
-	}
-	_ = group.Wait() // No worker returns an error.
 }

@@ -91,7 +91,7 @@ func (c *Core) advanceFailover(l *failoverList) {
 		c.closeConnection(l.current)
 	}
 	if l.candidate != nil {
-		c.judgeCandidate(l)
+		c.evaluateCandidate(l)
 	}
 	// isSearching also sets the timer, so it runs even while a candidate is being tried.
 	if isSearching := c.isSearching(l); l.candidate == nil {
@@ -125,8 +125,8 @@ func (c *Core) isSearching(l *failoverList) bool {
 	return c.hasReached(l.unhealthySinceMs + c.slotMs)
 }
 
-// judgeCandidate promotes the candidate, closes it, or leaves it for a later event.
-func (c *Core) judgeCandidate(l *failoverList) {
+// evaluateCandidate promotes the candidate, closes it, or leaves it for a later event.
+func (c *Core) evaluateCandidate(l *failoverList) {
 	candidate := l.candidate
 	if candidate.isEstablished && c.isCandidateBetter(l) {
 		if c.isInProposal(l.current) {

@@ -25,7 +25,7 @@ type randomRun struct {
 	counts     map[string]int
 }
 
-func (r *randomRun) judgeSignature(entry LogSignature) {
+func (r *randomRun) checkSignature(entry LogSignature) {
 	clockSlot := uint64(r.config.Chain.SlotAt(r.readTime().UnixMs))
 	if entry.Header != nil {
 		r.counts["blocks"]++
@@ -171,7 +171,7 @@ func (s seedFailer) Fatalf(format string, arguments ...any) {
 func runRandomHistory(t *testing.T, seed uint64, counts map[string]int) {
 	r := &randomRun{random: rand.New(rand.NewPCG(seed, 0)), canLoseDisk: seed%2 == 0, offerers: map[types.Root]map[int]bool{}, counts: counts}
 	r.harness = newHarness(seedFailer{t, seed}, 6, 3)
-	r.blocks, r.observeSignature = []*signertest.Block{r.head}, r.judgeSignature
+	r.blocks, r.observeSignature = []*signertest.Block{r.head}, r.checkSignature
 	for range 400 {
 		r.takeStep()
 		if len(r.core.connections) > 2*len(r.core.lists) {

@@ -1,0 +1,59 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+)
+
+// outputFile replaces a file atomically, so that a reader never sees a part of it. The path "-" is standard output.
+type outputFile struct {
+	*bufio.Writer
+	pending *renameio.PendingFile
+}
+
+// createOutput fails at once if path cannot be written. The caller defers discard.
+func createOutput(command *cobra.Command, path string) (*outputFile, error) {
+	if path == "-" {
+		return &outputFile{Writer: bufio.NewWriter(command.OutOrStdout())}, nil
+	}
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return nil, fmt.Errorf("--output=%q is not a regular file; use - for standard output", path)
+	}
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	if err != nil {
+		return nil, fmt.Errorf("create %s: %w", path, err)
+	}
+	return &outputFile{bufio.NewWriter(pending), pending}, nil
+}
+
+func (f *outputFile) commit() error {
+	if err := f.Flush(); err != nil || f.pending == nil {
+		return err
+	}
+	return f.pending.CloseAtomicallyReplace()
+}
+
+func (f *outputFile) discard() {
+	if f.pending != nil {
+		_ = f.pending.Cleanup() // At worst a temporary file remains.
+	}
+}
+
+// writeOutput is createOutput, write and commit.
+func writeOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	output, err := createOutput(command, path)
+	if err != nil {
+		return err
+	}
+	defer output.discard()
+	if err := write(output); err != nil {
+		return err
+	}
+	return output.commit()
+}
