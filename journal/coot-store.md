@@ -25,8 +25,9 @@ Every collection in memory needs a limit that does not depend on finality, every
 |---|---|---|---|
 | Queues rebuilt in memory after a reorg, `GOGC=50` | 218 MiB | 2.92 | 36.8 |
 | Backlog on disk, heap limit from the live size | 146 MiB | 2.11 | 15.2 |
+| The same with smaller scratch buffers and headroom, at a load average of 139 | 156 MiB | 1.87 | 33.5 |
 
-The two changes were measured together, and the machine's load differed. In the second run memory is flat through the stall itself: 56 to 69 MiB before it, at most 77 MiB during it. The peak comes after healing, while blocks of 10,000 drain the backlog, ten times the healthy size. Even a node that joined late and holds no transfer reaches 89 MiB then, and a proposer's 65,536 candidates add 11 MB before slack. **The target of 1.25 is met in the stall and missed in the drain.** Scratch buffers and the heap's headroom were reduced after this run.
+The first two changes were measured together, and the machine's load differed. In the first and third runs, finality resumed after more than the limit of 16 slots. The logs show short reorgs throughout the drain, so blocks of 10,000 probably took more than a 500 ms slot on the saturated machine; a quiet machine has not confirmed that. In the second run memory is flat through the stall itself: 56 to 69 MiB before it, at most 77 MiB during it. The peak comes after healing, while blocks of 10,000 drain the backlog, ten times the healthy size. Even a node that joined late and holds no transfer reaches 89 MiB then, and a proposer's 65,536 candidates add 11 MB before slack. **The target of 1.25 is met in the stall and missed in the drain.**
 
 ## What a review found
 
