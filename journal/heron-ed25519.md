@@ -41,4 +41,6 @@ A single signature costs five to six times its share of a large batch, and on a 
 - Forwarded transfers arrive one to three at a time. At 42 nodes their verification took 17 ms of each node's slot, beside 36 ms for the block's. They now wait until there are 256, or until the proposal.
 - At 16,667 transfers/s on 4 nodes, verifying submissions took 24% of a node's CPU time, more than the imports' 19%, although it covers a quarter of the transfers. A busy node now merges concurrent small submissions for up to 30 ms. A fixed delay was rejected, because it would limit a client that sends one transfer at a time to 33 a second.
 
+With the vector build and the merged submissions together, 4 nodes with one core each sustained 16,668 transfers/s at 2,623 ms of CPU a slot (loaded, one run). Before both, they reached 15,930/s at 3,839 ms (quiet).
+
 Shards were 8,192, then 4,096 to bound memory when many connections verify at once. A block now uses 32,768, since only one is verified at a time and more keys merge.

@@ -313,8 +313,13 @@ func (n *simulatedNode) Observe() simulation.Observation {
 
 func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 	for _, usage := range n.GetUsage() {
-		if slices.Contains([]string{"store", "bls_messages", "bls_claims"}, usage.Name) {
+		// These fill up by design. The last two are windows of 34 slots, which fill as far as those
+		// slots have blocks; one block's votes take under 5 KiB, so a leak shows within 60 blocks.
+		switch usage.Name {
+		case "store", "bls_messages", "bls_claims", "accepted_headers":
 			usage.Bytes = max(usage.Bytes, usage.LimitBytes)
+		case "votes":
+			usage.Bytes = max(usage.Bytes, 34*5<<10)
 		}
 		byteCount += uint64(usage.Bytes)
 	}

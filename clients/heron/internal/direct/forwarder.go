@@ -19,7 +19,7 @@ import (
 const (
 	maxBatchTransfers       = 4096
 	maxRouteRequestsPerSlot = 2
-	// flushesPerSlot paces the batches of new transfers; FORWARD-3 requires at least 60.
+	// flushesPerSlot paces the batches at the end of a slot; FORWARD-3 requires at least 60.
 	flushesPerSlot = 64
 	redialsPerSlot = 6
 )
@@ -33,7 +33,7 @@ type forwarder struct {
 	// sent lists the transfers for slot, which every link of the slot's route sends in order.
 	slot              uint64
 	sent              []types.SignedTransfer
-	flushedAt         time.Time
+	isFlushDue        service.Signal
 	routeRequestCount int
 	routeRequestTick  int
 }
@@ -46,14 +46,22 @@ type linkAddress struct {
 // RunForwarder sends the queued transfers to the next proposers until ctx ends.
 func (s *Server) RunForwarder(ctx context.Context, requestRoutes func(context.Context)) {
 	f := &forwarder{Server: s, ctx: ctx, requestRoutes: requestRoutes, links: map[linkAddress]*link{}}
-	service.RunOnSignals(ctx, f.forward, &s.Signals.Tick, &s.Signals.Chain, &s.Signals.Routes, &s.Signals.Transfers)
+	go service.RunOnSignals(ctx, f.paceFlushes, &s.Signals.Transfers)
+	service.RunOnSignals(ctx, f.forward, &s.Signals.Tick, &s.Signals.Chain, &s.Signals.Routes, &f.isFlushDue)
+}
+
+// paceFlushes follows submissions. For most of a slot the ticks send them, in few batches; from
+// just before five sixths they go at once (FORWARD-3). Signals during a pause cost one more call.
+func (f *forwarder) paceFlushes() time.Duration {
+	config, nowMs := f.Core.Config, f.Core.Chain.Clock.NowMs()
+	interval, elapsed := config.Slots(1)/flushesPerSlot, time.Duration(nowMs-config.SlotStartMs(config.SlotAt(nowMs)))*time.Millisecond
+	time.Sleep(config.Slots(5)/6 - interval - elapsed)
+	f.isFlushDue.Notify()
+	time.Sleep(interval)
+	return 0
 }
 
 func (f *forwarder) forward() time.Duration {
-	if wait := f.Core.Config.Slots(1)/flushesPerSlot - time.Since(f.flushedAt); wait > 0 {
-		time.Sleep(wait) // Signals during the pause cost one more call, not one each.
-	}
-	f.flushedAt = time.Now()
 	clockSlot, tick := f.GetTick()
 	currentSlot := uint64(max(clockSlot, 0))
 	if f.slot != currentSlot+1 {

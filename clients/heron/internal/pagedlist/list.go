@@ -75,6 +75,25 @@ func NewChunk[T any](records []T) Chunk[T] {
 	return list.chunks[0]
 }
 
+// DeriveChunk is NewChunk for the records of chunk chunkIndex in another version of base. It
+// shares the pages that are unchanged, and does not hash them again.
+func DeriveChunk[T comparable](base *List[T], chunkIndex int, records []T) Chunk[T] {
+	baseLength := min(ChunkLength, base.length-chunkIndex*ChunkLength)
+	if baseLength <= 0 || baseLength > len(records) {
+		return NewChunk(records)
+	}
+	list := List[T]{chunks: []Chunk[T]{base.chunks[chunkIndex]}, length: baseLength, depth: ChunkDepth}
+	for index := range records {
+		if index >= baseLength {
+			list.Append(records[index])
+		} else if *list.Get(index) != records[index] {
+			*list.Edit(index) = records[index]
+		}
+	}
+	list.Commit()
+	return list.chunks[0]
+}
+
 // Root returns the chunk's root (CHECKPOINT-CHUNK-1).
 func (c Chunk[T]) Root() ssz.Hash { return c.root }
 

@@ -45,6 +45,12 @@ func TestVersionsAreIndependentAndMatchPlainSSZ(t *testing.T) {
 		for chunk := range CountChunks(list.Len()) {
 			encoding = list.GetChunk(chunk).AppendEncoding(encoding, min(ChunkLength, list.Len()-chunk*ChunkLength))
 		}
+		for chunk := range CountChunks(list.Len()) {
+			records := models[version].Records[chunk*ChunkLength : min((chunk+1)*ChunkLength, list.Len())]
+			if derived := DeriveChunk(&lists[random.IntN(len(lists))], chunk, records); derived.Root() != list.GetChunk(chunk).Root() {
+				t.Fatalf("version %d: derived chunk %d has root=%x, expected %x", version, chunk, derived.Root(), list.GetChunk(chunk).Root())
+			}
+		}
 		rebuilt := New(20, models[version].Records)
 		if expected := ssz.Root(&models[version]); list.Commit() != expected || rebuilt.Commit() != expected {
 			t.Fatalf("version %d: root=%x, rebuilt root=%x, expected %x", version, list.Commit(), rebuilt.Commit(), expected)

@@ -32,6 +32,8 @@ type Chunks struct {
 	validators []pagedlist.Chunk[types.Validator]
 	accounts   []pagedlist.Chunk[types.Account]
 	isPresent  []bool
+	// base is the state with which added chunks share their unchanged pages.
+	base *State
 }
 
 // NewChunks checks a manifest against stateRoot (CHECKPOINT-2) and returns its empty chunk set.
@@ -54,6 +56,7 @@ func NewChunks(manifest *types.StateManifest, stateRoot types.Root) (*Chunks, er
 func allocateChunks(manifest *types.StateManifest) *Chunks {
 	return &Chunks{
 		Manifest:   manifest,
+		base:       new(State),
 		validators: make([]pagedlist.Chunk[types.Validator], len(manifest.ValidatorChunkRoots)),
 		accounts:   make([]pagedlist.Chunk[types.Account], len(manifest.AccountChunkRoots)),
 		isPresent:  make([]bool, CountChunks(manifest)),
@@ -67,10 +70,11 @@ func (s *State) GetChunks() *Chunks {
 	return chunks
 }
 
-// Reuse takes the chunks that other has in common with the manifest.
+// Reuse takes the chunks and pages that other has in common with the manifest. Call it before Add.
 func (c *Chunks) Reuse(other *State) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.base = other
 	reuseChunks(c.validators, c.isPresent, c.Manifest.ValidatorChunkRoots, &other.Validators)
 	reuseChunks(c.accounts, c.isPresent[len(c.validators):], c.Manifest.AccountChunkRoots, &other.Accounts)
 }
@@ -133,13 +137,13 @@ func (c *Chunks) Add(index int, data []byte) error {
 		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has size=%d, expected %d", index, len(data), c.GetChunkSize(index))
 	}
 	if index < len(c.validators) {
-		return addChunk(c, index, &c.validators[index], data)
+		return addChunk(c, index, &c.validators[index], pagedlist.DeriveChunk(&c.base.Validators, index, ssz.FromBytes[types.Validator](data)))
 	}
-	return addChunk(c, index, &c.accounts[index-len(c.validators)], data)
+	accountIndex := index - len(c.validators)
+	return addChunk(c, index, &c.accounts[accountIndex], pagedlist.DeriveChunk(&c.base.Accounts, accountIndex, ssz.FromBytes[types.Account](data)))
 }
 
-func addChunk[T any](c *Chunks, index int, target *pagedlist.Chunk[T], data []byte) error {
-	chunk := pagedlist.NewChunk(ssz.FromBytes[T](data))
+func addChunk[T any](c *Chunks, index int, target *pagedlist.Chunk[T], chunk pagedlist.Chunk[T]) error {
 	if root, expectedRoot := types.Root(chunk.Root()), c.GetChunkRoot(index); root != expectedRoot {
 		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has root=%s, expected %s", index, root, expectedRoot)
 	}
