@@ -90,7 +90,7 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
 	flags.IntVar(&b.peerBatchSize, "cometbft-batch", 10, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
-	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory")
+	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
 	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
 	flags.Int64Var(&b.maxDiskMiB, "max-disk-mib", 8192, "a network that uses more disk is stopped; five epochs at 16,667/s need about 16384")
 	return command

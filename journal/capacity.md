@@ -1,0 +1,58 @@
+# Capacity of four nodes with one core each
+
+## Problem
+
+The target is 16,667 transfers/s, sustained and finalized, for each client. A short run can flatter a node in three ways: a backlog hides in its pool, a proposer borrows other cores, or the generator falls behind and offers less than it says.
+
+## Method
+
+[bench/README.md](../bench/README.md) has the definitions. The choices:
+
+| Question | Options | Choice |
+|---|---|---|
+| What is "sustained"? | Everything final in the end; finalized transfers over the whole run; the slope of the backlog | The slope, sampled at each slot's end. The first passes any rate, because the drain finishes the work. The second mixes in the start and the drain |
+| From which count? | Acknowledged or due | Due. A node that answers slowly would otherwise have no backlog |
+| Steps on one network, or a network for each rate? | | A network for each, about 100 s. The backlog of a failed step would count against the next, and the block limit is a genesis parameter |
+| Checkpoints | 32 slots, or 4 | 4 by default, so that a ten-slot run ends. It holds an eighth of the unfinalized blocks, so memory needs the five-epoch run |
+| Import | The node's timer, or the process's CPU time | Both, on a node that replays blocks it has never seen. A validator has verified many of a block's signatures before, so its timer flatters it |
+
+## Measured
+
+One run for each rate, on an idle 8-core machine for each client, at commit 6ab960e: 11 slots, with node 0 being profiled. Every result and balance was right in every run. These are first measurements, from before the clients were tuned against them.
+
+| Client | Offered/s | Goodput/s | Backlog growth | CPU ms per 2,000 | Busiest core | Anonymous MiB | p99 inclusion, s |
+|---|---|---|---|---|---|---|---|
+| heron | 15,278 | 15,284 | -0.6% | 71 | 58% | 145 | 11.1 |
+| | **16,667** | 15,930 | **+4.8%** | 80 | 70% | 191 | 17.1 |
+| coot | **16,667** | 18,501 | -18.5% | 62 | 60% | 337 | 25.7 |
+| | 18,751 | 18,779 | -1.9% | 63 | 66% | 561 | 52.3 |
+| | 20,834 | 14,583 | +29.7% | 86 | 66% | 590 | 76.2 |
+| | 25,001 | 12,596 | +46.5% | 121 | 83% | 742 | 100.8 |
+| teal | **16,667** | 16,681 | 0.0% | 62 | 56% | 244 | 8.1 |
+| | 22,918 | 22,919 | +0.6% | 54 | 65% | 439 | 9.6 |
+| | 25,001 | 24,238 | +2.0% | 55 | 68% | 359 | 16.3 |
+
+So heron sustained 15,278/s and missed the target, coot 16,667/s, and teal 22,918/s. coot failed 18,751/s on its finality latency.
+
+At twice those rates, with pools of one block, banks were refused (1,223 to 3,546 requests) and goodput held: heron 16,879/s, coot 16,207/s, teal 28,327/s. With the default pool of four blocks, coot's goodput fell as the offered rate rose, and no request was refused within the run (the table's 20,834 and 25,001). The `overload` suite alone would not have shown that; the search's failed probes did.
+
+Cold import at commit 92f26d6 or shortly after, µs a transfer by the node's timer and in process CPU time: heron 13.1 and 14.3, coot 15.0 and 15.4, teal 20.3 and 21.2 (one run each, idle machine). On a machine with a load average of 60 to 120, heron took 17.7 and 24.1 µs of CPU time in two runs. So CPU time, too, depends on the machine's load.
+
+## Wrong guesses
+
+- **That a node saturates when its core is full.** At the first rate that failed, the busiest core was at 66 to 70%. A transfer costs a node 27 to 40 µs in all, about twice the cold import. The likely limit is the serial path in one slot: the next proposer must import a block, verify what the others forward and build, while the others wait. This is an inference from the idle time; each load now reports when the head reached every node, to test it.
+- **That the generator would be the limit.** It used 2.2 of its 4 cores at 45,836/s, and a signer at most 128 ms a slot.
+- **That coot's negative growth was noise.** Its slot 2 had no transfers at any rate. Its nodes took three slots to connect at start-up, so their signers fenced the first slots, and the run began with an extra slot of backlog. That inflates coot's latencies and goodput above, and may have cost it the 18,751/s probe. A load now starts after the first block.
+
+## Endpoints
+
+Node CPU ms a call at commit 92f26d6 or shortly after, with 90,500 transfers in a few blocks. One run each, on one idle machine.
+
+| | heron | coot | teal |
+|---|---|---|---|
+| Submit 1 / 100 / 10,000 | 0.66 / 4.7 / 311 | 0.68 / 3.6 / 216 | 0.62 / 5.1 / 259 |
+| Final status of 1 / 100 / 10,000 | 0.24 / 1.8 / 101 | 0.24 / 4.4 / **386** | **10.7** / 14 / 129 |
+| Account | 0.18 | 0.16 | 0.21 |
+| Feed page of 100 / 10,000 | 11 / 41 | **52** / 161 | 10 / 74 |
+
+The worst gaps were small queries against large blocks, which no steady load shows. In heron and teal, an empty block's head event reached the last of 200 subscribers 21 to 22 ms after the slot's start, and a single subscriber after 15 to 19 ms. JSON submissions were not timed.
