@@ -15,7 +15,7 @@ Ten one-line bugs were planted one at a time in a copy. Each build ran the vecto
 | A truncation does not rehash the last leaf's path | 2 | 40 | caught |
 | A reverted registry change keeps the cached roots | 2 | 30 | caught |
 
-The vectors caught nine and the fuzzer all ten. The survivor needs two operations on one account in a block that is then reverted; the undo test now has such a block. teal's own tests build blocks with teal's transition, so they cannot see a wrong rule; that is the vectors' job.
+The vectors caught nine and the fuzzer all ten. The survivor needs two operations on one account in a block that is then reverted; the undo test now has such a block and catches it, and so do 15 of the rollback vectors that were added for it. teal's own tests build blocks with teal's transition, so they cannot see a wrong rule; that is the vectors' job.
 
 ## Real bugs
 
@@ -27,4 +27,4 @@ The transition, fork choice and gossip rules passed every vector and 9,900 fuzz 
 
 ## The simulation
 
-The adapter runs the whole node, with SQLite and its goroutines, in one `testing/synctest` bubble for each process, instead of a separate I/O-free driver. That tests the wiring that a real node has. The cost is that goroutine and map order decide the order of outputs, so a seed fixes the faults but not the trace, and that a directory copy does not model lost fsyncs.
+The adapter runs the whole node, with SQLite and its goroutines, in one `testing/synctest` bubble for each process, instead of a separate I/O-free driver. That tests the wiring that a real node has. At first goroutine and map order decided the order of outputs. With the outputs of each call sorted, 15 of 16 seeds gave the same trace twice; in the other, two timers were due at the same instant. A directory copy does not model lost fsyncs.

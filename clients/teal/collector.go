@@ -7,10 +7,10 @@ import (
 )
 
 const (
-	minGCPercent = 12
+	minGCPercent = 8
 	maxGCPercent = 200
 	// freePagePercent is the share of the heap that may stay mapped while it is free.
-	freePagePercent = 8
+	freePagePercent = 5
 )
 
 // paceCollector makes each garbage collection start when the heap reaches getTargetBytes, or soon

@@ -7,6 +7,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"net"
 	"net/netip"
 	"sync"
@@ -32,8 +33,10 @@ import (
 const (
 	sessionProtocol = "/puddlewick/1/session"
 	requestProtocol = "/puddlewick/1/request"
-	// maxStreamWindowBytes bounds what one stream buffers; it carries 400 Mbit/s at 80 ms.
-	maxStreamWindowBytes = 4 << 20
+	// A stream buffers about max_block_bytes, within these bounds. The window must be a power of two:
+	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
+	minStreamWindowBytes = 2 << 20
+	maxStreamWindowBytes = 8 << 20
 	maxStreamsPerPeer    = 64
 )
 
@@ -105,7 +108,8 @@ func New(parameters Parameters) (*Host, error) {
 		return nil, err
 	}
 	multiplexer := *yamux.DefaultTransport
-	multiplexer.MaxStreamWindowSize, multiplexer.MaxIncomingStreams = maxStreamWindowBytes, maxStreamsPerPeer
+	multiplexer.MaxStreamWindowSize = min(max(uint32(1)<<(bits.Len(uint(h.Network.GetMaxBlockBytes()))-1), minStreamWindowBytes), maxStreamWindowBytes)
+	multiplexer.MaxIncomingStreams = maxStreamsPerPeer
 	// NET-TRANSPORT-1. This package enforces its own limits, so libp2p's managers are off.
 	h.host, err = libp2p.New(
 		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()),

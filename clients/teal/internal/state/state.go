@@ -3,6 +3,8 @@
 package state
 
 import (
+	"bytes"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -25,15 +27,16 @@ func New(encoded *types.State) *State {
 	return &State{Core: encoded.Core, validators: newValidatorTable(encoded.Validators), accounts: newAccountTable(encoded.Accounts)}
 }
 
-// NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks.
+// NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks. The
+// validators are copied, because clones share them and would otherwise keep all of data alive.
 func NewFromChunks(manifest *types.StateManifest, data []byte) *State {
 	split := manifest.ValidatorCount * types.ValidatorSize
-	return New(&types.State{Core: manifest.Core, Validators: data[:split:split], Accounts: data[split:]})
+	return New(&types.State{Core: manifest.Core, Validators: bytes.Clone(data[:split]), Accounts: data[split:]})
 }
 
 // Clone returns an independent copy.
 func (s *State) Clone() *State {
-	return &State{s.Core, s.validators.clone(), s.accounts.clone(), s.committee, s.registryRoots}
+	return &State{s.Core, s.validators.cloneLazily(), s.accounts.clone(), s.committee, s.registryRoots}
 }
 
 // CloneSharingTrees returns a copy that uses the same Merkle trees, so that it costs only its

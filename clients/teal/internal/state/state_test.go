@@ -47,6 +47,7 @@ func checkState(t *testing.T, current *state.State, expected []byte) {
 func TestRevertRestoresEveryEarlierState(t *testing.T) {
 	random, builder := rand.New(rand.NewPCG(1, 1)), testchain.New(t, 20, 2, 100)
 	current, _ := builder.BuildGenesis()
+	untouched, genesisEncoding := current.Clone(), ssz.Encode(current.GetView())
 	var blocks []*types.SignedBlock
 	var encodings, undoLogs [][]byte
 	for step := range 24 {
@@ -79,6 +80,7 @@ func TestRevertRestoresEveryEarlierState(t *testing.T) {
 	if current.Core.Sets.SetNumber != 1 || current.GetAccountCount() <= types.ChunkElements {
 		t.Fatalf("set_number=%d and accounts=%d, expected a promotion and a second chunk", current.Core.Sets.SetNumber, current.GetAccountCount())
 	}
+	checkState(t, untouched, genesisEncoding)
 	for step, block := range slices.Backward(blocks) {
 		undo, err := durable.Unseal[state.Undo](undoLogs[step])
 		testchain.Check(t, err)

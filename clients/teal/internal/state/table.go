@@ -22,6 +22,8 @@ type table struct {
 	hash       types.RecordHasher
 	// shared is nil until a root is needed.
 	shared *sharedTree
+	// isDataShared means that another table may have the same data, which a change must copy first.
+	isDataShared bool
 }
 
 // sharedTree is one Merkle tree for several versions of a table. It describes its owner, and moves
@@ -49,6 +51,7 @@ func (t *table) getRecord(index uint64) []byte {
 
 // editRecord returns a record for modification.
 func (t *table) editRecord(index uint64) []byte {
+	t.ownData()
 	if t.ownsTree() {
 		t.shared.Mark(uint32(index))
 	}
@@ -58,6 +61,10 @@ func (t *table) editRecord(index uint64) []byte {
 // resize truncates the table or appends zero records.
 func (t *table) resize(count uint64) {
 	oldSize, size := len(t.data), int(count)*t.recordSize
+	if size == oldSize {
+		return
+	}
+	t.ownData()
 	t.data = slices.Grow(t.data, max(0, size-oldSize))[:size]
 	clear(t.data[min(oldSize, size):])
 	if t.ownsTree() {
@@ -69,6 +76,20 @@ func (t *table) clone() table {
 	copied := *t
 	copied.data, copied.shared = bytes.Clone(t.data), nil
 	return copied
+}
+
+// cloneLazily is clone for a table that rarely changes.
+func (t *table) cloneLazily() table {
+	t.isDataShared = true
+	copied := *t
+	copied.shared = nil
+	return copied
+}
+
+func (t *table) ownData() {
+	if t.isDataShared {
+		t.data, t.isDataShared = bytes.Clone(t.data), false
+	}
 }
 
 // takeTree makes the tree describe t, by marking the records that differ from its owner's.
