@@ -33,3 +33,5 @@ Writing three clients and the executable spec from the text raised these. Each i
 | May a client open another client's data directory? | operator manual | Nothing forbade it, and all three did. Now none does |
 
 Independence paid in two ways. The differential fuzzer found that coot reported an unfinalized block as a checkpoint. But reviews then found a wrong checkpoint in heron and in teal too, each by a different path, and the same three classes of defect in all of them: a transient read error treated as corruption, a fetch that one lying peer could hold forever, and quadratic work in the candidate pool. Separate authors do not make separate mistakes where the spec is silent about how hard an input can be.
+
+heron's author raised three more late on, all now allowed in the text: jumping from a minority branch to an anchor that is not above its head, when nobody serves the blocks in between; listing a block's transfers by sender after the fair rounds have chosen them; and not importing a deep fork that cannot become the head.
