@@ -55,11 +55,31 @@ Each command now computes the genesis state once. Not measured: a new outbox on 
 
 No way to make the signer sign twice was found. The record is durable before every signature, a failed write is final, and slots from nodes are bounded before they reach the fence. Frames are bounded before allocation, and reports, routes and queues have limits. TLS pins the node's key in `VerifyConnection`, which runs despite `InsecureSkipVerify`. An EIP-3076 import only raises the record. These are results of reading, beside the existing tests.
 
+## Queries are proved by default
+
+`statement`, and `transfer status` and `account show` without `--verify`, returned one node's answer. `audit` and `checkpoint export` collected handoffs before verifying them, and accepted chunks of 64 MiB under a manifest that nothing had proved yet. Now each response with handoffs is verified before the next request, a chunk has at most 294,912 bytes, and `--verify` is gone (`TestQueriesDoNotTrustTheNode`, `TestInvalidHandoffEndsAuditAndCheckpointExport`).
+
+| Option for balances and statements | Why not, or why |
+|---|---|
+| Make the old `--verify` the default | It proves the epoch checkpoint, so a payment that has just settled is missing from the balance. |
+| The proved feed | A node can omit an item, and at the standard load every block has an item of every member anyway. |
+| **The checkpoint's account, and every block since** | Chosen. Nothing can be omitted, provided that the parent of the first header is checked too (`TestAccountHistoryRefusesOmissionsAndChanges`). A statement downloads every block from the start of its period. |
+
+On four mixed nodes with 100,000 accounts, one-second slots and a load average of 50 to 95 on 32 cores, `account show` took 0.2 to 0.7 s, and a statement of 100,007 entries out of 300,000 transfers took 1.7 s. A status of `superseded` has no proof, and is now an error.
+
+Single runs of `transfer import` with 100,000 rows on that network, one after the other and with proved results, in seconds:
+
+| Senders | Dry run | Until acknowledged | Rerun until finalized |
+|---|---|---|---|
+| 1 | 0.6 | 5.6 | 9.3 |
+| 2,500 of one member | 1.1 | 5.3 | 10.0 |
+| 100,000 of 40 members | 20.6 | 10.0 | 28.3 |
+
+The last dry run read the feeds of 38 new members, and downloaded and hashed the same blocks for each. With a cache of verified blocks, a new outbox read 40 feeds of 300,000 transfers in 31.2 and 31.8 s, against 61.4 and 48.3 s without it, alternately. The rest was not profiled, and the table was not measured again.
+
 ## What remains
 
 - A node can omit a feed item. The outbox notices, because its tip stops; a reader of incoming transfers does not. A proof would need every block and every account's member.
-- `statement`, `transfer status` and `account show` believe their node, the last two unless given `--verify`.
-- `Client.GetHandoffsBefore`, which `audit` and the checkpoint download use, still collects handoffs before they are verified.
 - With `required-clients: 1`, one node's header with a huge `justified_slot` raises the stored fence, as SIGNER-FENCE-1 requires. That stops the signer until its record is removed, and cannot make it sign twice.
 - The signer ignores reports of its group's votes until its fence is set. SIGNER-DUPLICATE-1 can be read to require an exit then, but a signer that has lost its record would exit on its own earlier votes.
 - `govulncheck` could not reach its database, so the modules have not been checked for known vulnerabilities.

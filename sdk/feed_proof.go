@@ -97,15 +97,15 @@ func readAncestors(ctx context.Context, client *Client, finalized types.BlockHea
 	return headers, err
 }
 
-// getBody returns the body that header commits to. It keeps the latest one, because a block may span many pages.
+// getBody returns the body that header commits to.
 func (v *Verifier) getBody(ctx context.Context, client *Client, header rootedHeader) (*types.BlockBody, error) {
-	if block := v.latestBlock.Load(); block != nil && block.Header == header.BlockHeader {
+	if block := v.blocks.findBlock(header.BlockHeader); block != nil {
 		return &block.Body, nil
 	}
 	block, err := getVerifiedBlock(ctx, client, header.root)
 	if err != nil {
 		return nil, err
 	}
-	v.latestBlock.Store(block)
+	v.blocks.addBlock(block)
 	return &block.Body, nil
 }

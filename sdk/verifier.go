@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/ssz"
@@ -26,8 +25,7 @@ var ErrSuperseded = errors.New("unproved status " + ReasonSuperseded)
 type Verifier struct {
 	chain   transition.Chain
 	genesis *types.State
-	// latestBlock is the last one whose body was checked.
-	latestBlock atomic.Pointer[types.SignedBlock]
+	blocks  blockCache
 
 	mutex    sync.Mutex // Guards the next fields, and is never held during a request.
 	proofs   *proofs.Verifier
