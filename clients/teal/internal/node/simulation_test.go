@@ -260,10 +260,16 @@ func (p *process) Observe() simulation.Observation {
 func (p *process) GetMemoryBytes() (total uint64) {
 	p.call(func() {
 		for name, usage := range p.node.MeasureMemory() {
-			if name == "signature_caches" || name == "index_buffer" { // These are meant to fill up.
-				usage.Size = usage.Limit
+			switch name {
+			case "signature_caches", "index_buffer": // These are meant to fill up.
+				total += uint64(usage.Limit)
+			case "block_tree": // NODE-MEMORY-1 exempts the index of unfinalized blocks, and only those.
+				if allowed := 512 * (p.node.GetClockSlot() - int64(p.node.GetView().GetFinalized().Header.Slot) + 8); int64(usage.Size) > allowed {
+					p.Host.Fail(fmt.Errorf("block_tree=%d bytes, expected at most %d for one block a slot", usage.Size, allowed))
+				}
+			default:
+				total += uint64(usage.Size)
 			}
-			total += uint64(usage.Size)
 		}
 	})
 	return total
