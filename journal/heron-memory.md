@@ -9,8 +9,9 @@ All runs have 100,000 accounts, 2,000 transfers/s and a partition, on a loaded m
 | `GOGC=50` | 10 nodes, 0.5 s slots, 200 slots apart | 237 | 3.16 |
 | A budget for the collector, one forwarded batch verified at a time, smaller shards, no fetch of the losing branch | 5 nodes, 1 s slots, 90 slots apart | 113 (node alone, sampled) | 1.33 |
 | The same | 6 nodes, 1 s slots, 130 slots apart | 156 | 1.62 |
+| Also loaded states that share pages, the vector verifier and fewer forwarded batches | The same | 137 | 1.42 |
 
-The networks differ and the changes were made together, so the rows do not give each change's gain. **The target is missed.** During the 130 slots of the last run, each node stayed between 71 and 90 MiB.
+The networks differ and the changes were made together, so the rows do not give each change's gain. **The target is missed.** During the 130 slots of the third run, each node stayed between 71 and 90 MiB.
 
 The live heap at that run's peak was 79 MB: 48 MB of state pages, 11 of queues, 8 of forwarding and selection buffers, and 12 of everything else. The states are the head, its parent, the finalized state, the other branch's tip, a built block and a checkpoint, and with full blocks they share few pages.
 

@@ -17,6 +17,6 @@ The last was chosen because CPU is the tighter target. Pages have no pointers, s
 
 **The cost.** A block of 10,000 transfers touches two thirds of the pages, so under a backlog each cached state is nearly a full copy. That is the largest part of the peak in [heron-memory.md](heron-memory.md). Keeping record roots only in the newest version would save about a fifth of it, and was not built.
 
-**Downloaded and loaded chunks** are compared with a state that the node already has, and share its unchanged pages. Before that, a joiner held the genesis state and the checkpoint in full: 2,440 MiB at 10 million accounts.
+**Downloaded and loaded chunks** are compared with a state that the node already has, and share its unchanged pages. Before that, a joiner held the genesis state and the checkpoint in full: 2,440 MiB at 10 million accounts. With it, a joiner at 1 million accounts peaked at 188 MiB of RSS, and the node that served it at 185 (one run); 10 million was not measured again.
 
 **The codec** reads struct declarations by reflection instead of using fastssz's generator, so each type is written once and canonical decoding is one function. fastssz supplies the hasher. Records whose memory is their encoding are never copied on decoding, and are hashed one tree level at a time with gohashtree.
