@@ -8,9 +8,13 @@
 |---|---|---|
 | First | 182 | 2.40 |
 | Queues keep hashes and a window of bytes; the log is reloaded in parts of 4,096; the branch's copy borrows the head's Merkle tree; the collector aims at a fixed heap | 103 | 1.34 |
-| A memory limit that follows the heap goal, so that free pages are returned at once; a holding area of two blocks | 92 | 1.24 |
+| A memory limit that follows the heap goal, so that free pages are returned at once; a holding area of two blocks | 92, 95, 97 | 1.24, 1.26, 1.28 |
+| Shared validators; 8% and 5% of headroom instead of 12% and 8%; a stream window of 1.3 MB | 101 | 1.36 |
+| The same with a window of 2 MiB | 91 | 1.12 |
 
-Each row is one run on a loaded machine, and the changes within a row were not measured separately. The first run was at a load average of 270 and also took 63 slots to resume finality; the other two took 11.
+Each figure is one run on a loaded machine, and the changes within a row were not measured separately. The first run was at a load average of 270 and also took 63 slots to resume finality; the next ones took 11 to 13. The last run met a load average of 630: nodes were descheduled for over 4 slots and returned to syncing, and 54,977 transfers had no reported final result when it ended, so it failed. Its healthy peak was also higher, which flatters its ratio; the nodes' samples in the slots after healing were at most 83 MiB.
+
+The window of 1.3 MB was a mistake of another kind: responses stalled until they timed out. go-yamux loses credit each time that it grows a window, and recovers only if each step doubles it, so the limit must be a power of two.
 
 ## What each change is for
 
@@ -18,4 +22,4 @@ Each row is one run on a loaded machine, and the changes within a row were not m
 - **The collector.** With `GOGC=50` every live byte of a backlog cost one and a half. Aiming at a fixed heap lets a backlog take the place of garbage. That also raises the healthy peak, by about 8 MiB over `GOGC=50`, so a part of the better ratio is a larger denominator; the absolute peak is the fairer figure.
 - **Free pages.** After the second row, 13 to 22 MiB of the heap was free but still mapped, because the 7.8 MB copy and the large blocks never fit into the holes.
 
-At 100,000 transfers a block a heap target of eight full blocks gave 244 MiB. It is now four, with the default network's target unchanged.
+At 100,000 transfers a block a heap target of eight full blocks gave 244 MiB. Four give 135 MiB, with the default network's target unchanged.

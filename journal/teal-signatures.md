@@ -17,7 +17,7 @@ curve25519-voi's `BatchVerifier` has one term for each signature's key, and afte
 
 A failed batch is bisected with the same coefficients, so the second half's sum is a subtraction and nothing is decompressed or hashed again.
 
-`BenchmarkImport` (decoding, the transition, the index and the fsync; 20,000 transfers) gave 14.9, 17.9 and 19.9 µs of wall time at a load average of 70, and 26 at 270. Half of the verification is point decompression. A cache of decompressed keys could save at most the quarter of that which belongs to keys, and was not built.
+`BenchmarkImport` (decoding, the transition, the index and the fsync; 20,000 transfers) gave 14.9, 17.9 and 19.9 µs of wall time at a load average of 70, and 26 at 270. Half of the verification is point decompression. On a quiet machine a joining node took 21 µs of process CPU for each transfer of such blocks, fetching included, which misses the target; I did not find where it differs from the benchmark. A cache of decompressed keys could save at most the quarter of that which belongs to keys, and was not built.
 
 ## Small batches were the real cost
 
