@@ -28,3 +28,5 @@ The transition, fork choice and gossip rules passed every vector and 9,900 fuzz 
 ## The simulation
 
 The adapter runs the whole node, with SQLite and its goroutines, in one `testing/synctest` bubble for each process, instead of a separate I/O-free driver. That tests the wiring that a real node has. At first goroutine and map order decided the order of outputs. With the outputs of each call sorted, 15 of 16 seeds gave the same trace twice; in the other, two timers were due at the same instant. A directory copy does not model lost fsyncs.
+
+NODE-MEMORY-1 exempts `block_tree` from the flat-memory check. Its first replacement allowed 512 bytes for each slot since finality, which is too weak when slots are empty. The adapter now records imports at the store and, at every tick, allows 512 bytes for the finalized block and for each distinct imported descendant. Two planted leaks, no deletion of finalized ancestors and an extra entry for every second import, each fail all 8 default seeds; without them these and seed 978 pass. An entry is reported as 384 bytes, so a leak below a third of the allowed entry count passes, and pruned side branches count until finality excludes them.

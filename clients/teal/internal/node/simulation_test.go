@@ -43,6 +43,7 @@ type process struct {
 	simulation.Environment
 	node    *Node
 	ports   *simulatedPorts
+	imports *importRecorder
 	signers map[int]*simulatedSigner
 
 	calls    chan func()
@@ -135,6 +136,9 @@ func (p *process) runBubble(settings *options.Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if p.imports, err = installImportRecorder(p.node); err != nil {
+		return errors.Join(err, p.node.Close())
+	}
 	var group sync.WaitGroup
 	group.Go(func() { err = p.node.Run(ctx) })
 	synctest.Wait()
@@ -174,7 +178,13 @@ func (p *process) call(action func()) {
 
 func (p *process) spawn(action func()) { p.call(func() { go action() }) }
 
-func (p *process) Tick() { p.call(func() {}) }
+func (p *process) Tick() { p.call(p.checkTreeSize) }
+
+func (p *process) checkTreeSize() {
+	if err := p.imports.checkTreeSize(); err != nil {
+		p.Host.Fail(err)
+	}
+}
 
 func (p *process) Close() {
 	close(p.calls)
@@ -263,10 +273,8 @@ func (p *process) GetMemoryBytes() (total uint64) {
 			switch name {
 			case "signature_caches", "index_buffer": // These are meant to fill up.
 				total += uint64(usage.Limit)
-			case "block_tree": // NODE-MEMORY-1 exempts the index of unfinalized blocks, and only those.
-				if allowed := 512 * (p.node.GetClockSlot() - int64(p.node.GetView().GetFinalized().Header.Slot) + 8); int64(usage.Size) > allowed {
-					p.Host.Fail(fmt.Errorf("block_tree=%d bytes, expected at most %d for one block a slot", usage.Size, allowed))
-				}
+			case "block_tree": // NODE-MEMORY-1 limits it for each unfinalized block, not in total.
+				p.checkTreeSize()
 			default:
 				total += uint64(usage.Size)
 			}
