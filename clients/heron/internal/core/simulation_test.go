@@ -3,9 +3,11 @@ package core
 import (
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"os"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -311,19 +314,52 @@ func (n *simulatedNode) Observe() simulation.Observation {
 	}
 }
 
+// GetMemoryBytes sums the collections that must not grow during a stall (NODE-MEMORY-1). The two
+// sliding windows vary with the number of recent blocks, so each sample asserts their bounds instead.
 func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 	for _, usage := range n.GetUsage() {
-		// These fill up by design. The last two are windows of 34 slots, which fill as far as those
-		// slots have blocks; one block's votes take under 5 KiB, so a leak shows within 60 blocks.
 		switch usage.Name {
-		case "store", "bls_messages", "bls_claims", "accepted_headers":
-			usage.Bytes = max(usage.Bytes, usage.LimitBytes)
+		case "store", "bls_messages", "bls_claims": // These caches fill up by design.
+			byteCount += uint64(max(usage.Bytes, usage.LimitBytes))
+		case "accepted_headers":
+			n.failOn(checkWindow(usage, listSlots(n.Gossip.Blocks, "accepted"), maxHeaderBytesPerSlot))
 		case "votes":
-			usage.Bytes = max(usage.Bytes, 34*5<<10)
+			n.failOn(checkWindow(usage, listSlots(n.Gossip.Votes, "slots"), maxVoteBytesPerSlot))
+		default:
+			byteCount += uint64(usage.Bytes)
 		}
-		byteCount += uint64(usage.Bytes)
 	}
 	return byteCount
+}
+
+const (
+	// maxWindowSlots covers clock_slot - 32 to clock_slot + 1 (GOSSIP-BLOCK-1, GOSSIP-BLOCK-2,
+	// GOSSIP-VOTE-1, GOSSIP-VOTE-2).
+	maxWindowSlots        = 34
+	maxHeaderBytesPerSlot = 1 << 10
+	maxVoteBytesPerSlot   = 5 << 10
+)
+
+// listSlots returns the keys of the map fieldName in the struct that owner points to. It uses
+// reflection because another package's export_test.go is not compiled into this package's tests.
+func listSlots(owner any, fieldName string) (slots []uint64) {
+	for _, key := range reflect.ValueOf(owner).Elem().FieldByName(fieldName).MapKeys() {
+		slots = append(slots, key.Uint())
+	}
+	return slots
+}
+
+// checkWindow checks the span of a window's retained slots, and its size for that slot count.
+func checkWindow(usage bounded.Usage, slots []uint64, maxBytesPerSlot int) error {
+	if len(slots) > 0 {
+		if first, last := slices.Min(slots), slices.Max(slots); last-first >= maxWindowSlots {
+			return fmt.Errorf("NODE-MEMORY-1: %s has span=%d slots (%d to %d), expected at most %d", usage.Name, last-first+1, first, last, maxWindowSlots)
+		}
+	}
+	if maxBytes := len(slots) * maxBytesPerSlot; usage.Bytes > maxBytes {
+		return fmt.Errorf("NODE-MEMORY-1: %s has bytes=%d for slot_count=%d, expected at most %d", usage.Name, usage.Bytes, len(slots), maxBytes)
+	}
+	return nil
 }
 
 func (n *simulatedNode) Close() {
