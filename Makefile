@@ -11,7 +11,7 @@ GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser bench \
+.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser test-install bench \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -54,6 +54,10 @@ bench: programs
 	go build -C bench/cometbft -trimpath -o $(abspath bin)/bench-cometbft .
 	bin/bench $(BENCH_FLAGS)
 
+# Installs the programs in three ways and settles a transfer with each.
+test-install:
+	go test -tags install -count=1 ./tests/install
+
 # Needs chromium on PATH.
 test-browser: build
 	go test -tags browser -count=1 ./tests/dashboard
@@ -71,7 +75,7 @@ campaign-generated: build
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser ./...
+	$(LINTER) run --build-tags faults,interop,browser,install ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

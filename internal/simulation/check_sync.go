@@ -43,14 +43,16 @@ func (n *nodeProcess) recordStatus(status types.Status) {
 
 // recordClockStep records a step of stepMs, in either direction, that has just happened.
 func (n *nodeProcess) recordClockStep(stepMs int64) {
-	n.expectResync(n.world.nowMs, stepMs)
-	n.lastStep = &clockStep{n.world.nowMs, stepMs}
+	step := &clockStep{timeMs: n.world.nowMs, stepMs: stepMs, wasResyncDue: n.isResyncDue}
+	n.expectResync(step.timeMs, stepMs)
+	n.lastStep = step
 }
 
 // expectResync records that a pause or clock step from startMs until now has moved the clock by changeMs.
 func (n *nodeProcess) expectResync(startMs, changeMs int64) {
 	if n.lastStep.mayCancel(startMs, changeMs) {
-		n.isResyncDue = false
+		// Only what lastStep made due is cancelled; an earlier pause or step still counts.
+		n.isResyncDue = n.isResyncDue && n.lastStep.wasResyncDue
 	} else if max(changeMs, -changeMs) >= resyncSlots*slotMs && n.view.State == Ready {
 		n.isResyncDue = true
 		n.beginSyncPeriod()
@@ -58,7 +60,11 @@ func (n *nodeProcess) expectResync(startMs, changeMs int64) {
 }
 
 // clockStep is a change of a node's system clock by stepMs at the true time timeMs.
-type clockStep struct{ timeMs, stepMs int64 }
+type clockStep struct {
+	timeMs, stepMs int64
+	// wasResyncDue is the monitor's isResyncDue just before the step.
+	wasResyncDue bool
+}
 
 // mayCancel reports whether one pair of slot ticks can span both s, which may be nil, and a later change of changeMs
 // at startMs, and read slots at most 4 apart. Ticks add up to a slot to the sum of both (SYNC-RETURN-1 (a)).
