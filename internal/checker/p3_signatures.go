@@ -3,6 +3,7 @@ package checker
 import (
 	"cmp"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -75,10 +76,17 @@ func (a *audit) checkSignatures() {
 	}
 }
 
+// checkpointVote is a vote with its block's checkpoint at the boundary of its slot.
+type checkpointVote struct {
+	*history.Signature
+	boundary       uint64
+	checkpointRoot types.Root
+}
+
 // checkGroup tests the signatures of one group, in ascending slot order.
 func (a *audit) checkGroup(node int, signatures []*history.Signature) {
 	var lastBlock *history.Signature
-	var votes []*history.Signature
+	var votes []checkpointVote
 	for _, signature := range signatures {
 		a.count(P3)
 		if signature.Header != nil {
@@ -89,10 +97,11 @@ func (a *audit) checkGroup(node int, signatures []*history.Signature) {
 			continue
 		}
 		if len(votes) > 0 {
-			a.checkConsecutiveVotes(node, votes[len(votes)-1], signature)
+			a.checkConsecutiveVotes(node, votes[len(votes)-1].Signature, signature)
 		}
 		a.checkCommit(votes, signature)
-		votes = append(votes, signature)
+		boundary := a.config.Boundary(signature.Slot)
+		votes = append(votes, checkpointVote{signature, boundary, a.getAncestor(signature.Vote.Data.BlockRoot, boundary)})
 	}
 }
 
@@ -111,17 +120,19 @@ func (a *audit) checkConsecutiveVotes(node int, earlier, later *history.Signatur
 
 // checkCommit tests what a commit bit asserts (SIGNER-VOTE-2): each earlier vote at a slot after
 // the source was for a block with the same checkpoint at that slot.
-func (a *audit) checkCommit(earlierVotes []*history.Signature, signature *history.Signature) {
+func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *history.Signature) {
 	if !signature.Vote.Commit {
 		return
 	}
-	root := signature.Vote.Data.BlockRoot
+	root, boundary := signature.Vote.Data.BlockRoot, uint64(math.MaxUint64)
 	for _, earlier := range slices.Backward(earlierVotes) {
 		if earlier.Slot <= signature.Vote.Data.Source.Slot {
 			return
 		}
-		boundary := a.config.Boundary(earlier.Slot)
-		if root = a.getAncestor(root, boundary); root != a.getAncestor(earlier.Vote.Data.BlockRoot, boundary) {
+		if earlier.boundary != boundary {
+			root, boundary = a.getAncestor(root, earlier.boundary), earlier.boundary
+		}
+		if root != earlier.checkpointRoot {
 			a.fail(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
 				signature.GroupID, signature.Slot, signature.Vote.Data.Source.Slot, earlier.Slot)
 			return

@@ -7,11 +7,15 @@ import (
 	"sort"
 
 	"puddlewick.example/puddlewick/internal/history"
+	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 )
+
+// prefetchedBlockCount blocks are decoded while the reference applies an earlier one.
+const prefetchedBlockCount = 4
 
 // finalizedBlock is a block that the reference has accepted.
 type finalizedBlock struct {
@@ -47,7 +51,25 @@ func (a *audit) findChain() (roots []types.Root) {
 	return roots
 }
 
+// storedBlock is a decoded block with the ids of its transfers, or the error of reading it.
+type storedBlock struct {
+	block *types.SignedBlock
+	ids   []types.TransferID
+	err   error
+}
+
+func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
+	if stored.block, stored.err = a.ReadBlock(root); stored.err == nil {
+		stored.ids = make([]types.TransferID, len(stored.block.Body.Transfers))
+		for index := range stored.ids {
+			stored.ids[index] = stored.block.Body.Transfers[index].Transfer.ID()
+		}
+	}
+	return stored
+}
+
 // replayChain runs the reference over the finalized chain, verifying every signature and root.
+// The reference spreads a block's signatures and hashes over the cores.
 func (a *audit) replayChain(head transition.Snapshot) {
 	a.heightOfRoot, a.heightOfSlot, a.setsByRoot = map[types.Root]int{}, map[uint64]int{}, map[types.Root]types.Sets{}
 	downloaded := map[types.Root]bool{}
@@ -58,21 +80,21 @@ func (a *audit) replayChain(head transition.Snapshot) {
 	}
 	ledger := newLedger(a, head.State)
 	a.appendFinalized(head, ledger, downloaded)
-	for _, root := range a.findChain() {
-		block, err := a.ReadBlock(root)
+	for stored := range parallel.Map(slices.Values(a.findChain()), prefetchedBlockCount, a.readStoredBlock) {
+		block, err := stored.block, stored.err
 		if err != nil {
 			a.fail(Recording, "%v", err)
 			break
 		}
 		parent := head
 		if head, err = a.chain.ApplyBlock(parent, block); err != nil {
-			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Slot, root, err)
+			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Slot, block.Root(), err)
 			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Slot)
 			break
 		}
 		a.count(Replay)
 		a.checkLogged(parent.State.Core.Sets, block)
-		a.recordInclusions(block)
+		a.recordInclusions(block, stored.ids)
 		ledger.applyBlock(block)
 		a.appendFinalized(head, ledger, downloaded)
 	}

@@ -16,6 +16,8 @@ type transfer struct {
 	heldMs            int64
 	// finalMs is when the bank first got a final result.
 	finalMs int64
+	// includedMs is set by findInclusionTimes.
+	includedMs int64
 }
 
 func (a *audit) readSubmissions() {
@@ -37,9 +39,9 @@ func (a *audit) readSubmissions() {
 }
 
 // recordInclusions matches the transfers of the next finalized block with the submissions.
-func (a *audit) recordInclusions(block *types.SignedBlock) {
+func (a *audit) recordInclusions(block *types.SignedBlock, ids []types.TransferID) {
 	for position, signed := range block.Body.Transfers {
-		id := signed.Transfer.ID()
+		id := ids[position]
 		index, ok := a.transferIndex[id]
 		if !ok {
 			if !a.Manifest.IsExternal {

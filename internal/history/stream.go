@@ -1,27 +1,35 @@
 package history
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
-	"iter"
 	"os"
+	"runtime"
 	"sync"
 
 	"github.com/klauspost/compress/gzip"
+
+	"puddlewick.example/puddlewick/internal/parallel"
 )
 
-// Stream writes records as compressed JSON lines. It is safe for concurrent use.
-// The first write error is kept and returned by Writer.Close.
+const (
+	// batchRecordCount records form one gzip member.
+	batchRecordCount = 4096
+	// maxQueuedBatches hold the results of an epoch of 100,000-transfer blocks, which arrive at once, in about 700 MB.
+	maxQueuedBatches = 1024
+)
+
+// Stream writes records as compressed JSON lines. It encodes them in the background, so that recording
+// does not delay a bank. It is safe for concurrent use. Writer.Close returns the first write error.
 type Stream[T any] struct {
-	mutex      sync.Mutex
-	file       *os.File
-	compressor *gzip.Writer
-	buffer     *bufio.Writer
-	count      int
-	err        error
+	batches chan []T
+	outcome chan error
+
+	mutex sync.Mutex
+	batch []T
+	count int
 }
 
 func createStream[T any](path string) (*Stream[T], error) {
@@ -29,58 +37,61 @@ func createStream[T any](path string) (*Stream[T], error) {
 	if err != nil {
 		return nil, err
 	}
-	compressor, _ := gzip.NewWriterLevel(file, gzip.BestSpeed) // The level is valid.
-	return &Stream[T]{file: file, compressor: compressor, buffer: bufio.NewWriterSize(compressor, 1<<16)}, nil
+	s := &Stream[T]{batches: make(chan []T, maxQueuedBatches), outcome: make(chan error, 1)}
+	go func() { s.outcome <- errors.Join(s.writeBatches(file), file.Close()) }()
+	return s, nil
 }
 
-// Append adds one record.
+// Append adds one record, which the caller must not modify afterwards. It blocks only if the queue is full.
 func (s *Stream[T]) Append(record T) {
-	line, err := json.Marshal(&record)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if err == nil {
-		_, err = s.buffer.Write(append(line, '\n'))
-	}
-	if s.err == nil {
-		s.err = err
-	}
 	s.count++
+	if s.batch = append(s.batch, record); len(s.batch) == batchRecordCount {
+		s.batches <- s.batch
+		s.batch = make([]T, 0, batchRecordCount)
+	}
 }
 
 func (s *Stream[T]) close() (count int, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.count, errors.Join(s.err, s.buffer.Flush(), s.compressor.Close(), s.file.Close())
+	s.batches <- s.batch
+	s.batch = nil
+	close(s.batches)
+	return s.count, <-s.outcome
 }
 
-// readStream yields the records of a stream file. An error is the last thing that it yields.
-func readStream[T any](path string) iter.Seq2[T, error] {
-	return func(yield func(T, error) bool) {
-		if err := decodeStream(path, yield); err != nil {
-			yield(*new(T), fmt.Errorf("read %s: %w", path, err))
+// writeBatches leaves three quarters of the cores to the banks. After an error it still drains the queue.
+func (s *Stream[T]) writeBatches(file *os.File) (err error) {
+	batches := func(yield func([]T) bool) {
+		for batch := range s.batches {
+			yield(batch)
 		}
 	}
+	for member := range parallel.Map(batches, max(runtime.GOMAXPROCS(0)/4, 1), encodeBatch) {
+		if err = cmp.Or(err, member.err); err == nil {
+			_, err = file.Write(member.values)
+		}
+	}
+	return err
 }
 
-func decodeStream[T any](path string, yield func(T, error) bool) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	decompressor, err := gzip.NewReader(file)
-	if err != nil {
-		return err
-	}
-	for decoder := json.NewDecoder(decompressor); ; {
-		var record T
-		if err := decoder.Decode(&record); errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		if !yield(record, nil) {
-			return nil
+// chunk is a run of a stream's bytes or records, and the error that follows them.
+type chunk[T any] struct {
+	values []T
+	err    error
+}
+
+func encodeBatch[T any](batch []T) chunk[byte] {
+	var compressed bytes.Buffer
+	compressor, _ := gzip.NewWriterLevel(&compressed, gzip.BestSpeed) // The level is valid.
+	encoder := json.NewEncoder(compressor)
+	for index := range batch {
+		if err := encoder.Encode(&batch[index]); err != nil {
+			return chunk[byte]{err: err}
 		}
 	}
+	err := compressor.Close()
+	return chunk[byte]{compressed.Bytes(), err}
 }

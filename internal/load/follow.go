@@ -97,15 +97,14 @@ func (b *bank) handleEvent(current *session, event timedEvent) error {
 		b.replayBlocks(branch)
 	}
 	b.mutex.Lock()
-	defer b.mutex.Unlock()
 	if !isFinalized || len(branch) > len(b.branch) || b.branch[len(branch)-1].root != event.Block {
 		b.setBranch(current, branch, event)
 	}
+	b.mutex.Unlock()
 	if isFinalized {
-		for _, finalized := range branch {
-			b.finalizeEntries(current, finalized, event.at)
+		for range branch {
+			b.finalizeFirstBlock(current, event.at)
 		}
-		b.finalizedRoot, b.finalizedSlot, b.branch = event.Block, event.Slot, append([]*block(nil), b.branch[len(branch):]...)
 	}
 	return nil
 }
@@ -153,8 +152,13 @@ func (b *bank) setBranch(current *session, branch []*block, event timedEvent) {
 	b.statistics.update(func(s *statistics) { s.progress.Included += firstCount })
 }
 
-// finalizeEntries needs the mutex.
-func (b *bank) finalizeEntries(current *session, finalized *block, at time.Time) {
+// finalizeFirstBlock holds the mutex for one block of the branch, so that the bank keeps submitting while it finalizes an epoch.
+func (b *bank) finalizeFirstBlock(current *session, at time.Time) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	finalized := b.branch[0]
+	b.branch[0] = nil
+	b.finalizedRoot, b.finalizedSlot, b.branch = finalized.root, finalized.slot, b.branch[1:]
 	b.forEachEntry(finalized, func(queue *senderQueue, e *entry, index uint32) {
 		if e != queue.entries[0] {
 			return // An earlier nonce went to another transfer, so this one cannot be valid. It stays unresolved.

@@ -51,6 +51,7 @@ type Sampler struct {
 	firstAt, lastAt time.Time
 	cpuByInstance   map[string]float64
 	clients         map[string]*clientTotals
+	apiClients      map[string]*sdk.Client
 }
 
 type clientTotals struct {
@@ -63,7 +64,7 @@ type clientTotals struct {
 func NewSampler(directory *devnetdir.Directory) (*Sampler, error) {
 	options, err := sdk.ReadOptions(directory.GetTokenPath(0), directory.GetAuthorityPath())
 	options.Timeout = metricsTimeout
-	return &Sampler{path: directory.Path, options: options, cpuByInstance: map[string]float64{}, clients: map[string]*clientTotals{}}, err
+	return &Sampler{path: directory.Path, options: options, cpuByInstance: map[string]float64{}, clients: map[string]*clientTotals{}, apiClients: map[string]*sdk.Client{}}, err
 }
 
 // Sample reads every process once, and skips those that are down. It reads the manifest
@@ -75,7 +76,9 @@ func (s *Sampler) Sample(ctx context.Context) error {
 	}
 	readings := make([][]reading, len(directory.Nodes))
 	var group errgroup.Group
-	group.SetLimit(sampleConcurrency)
+	if !directory.IsDeployment { // Requests to other hosts mostly wait for the network.
+		group.SetLimit(sampleConcurrency)
+	}
 	for index, node := range directory.Nodes {
 		group.Go(func() error {
 			if directory.IsDeployment || runtime.GOOS != "linux" {
@@ -155,12 +158,25 @@ func readProcess(pid *int) []reading {
 	return []reading{{fmt.Sprint(*pid, "/", stat.Starttime), stat.CPUTime(), float64(status.VmRSS), float64(status.RssAnon)}}
 }
 
+// getAPIClient reuses connections, so that a node's CPU time does not include a TLS handshake for each sample.
+func (s *Sampler) getAPIClient(url string) (*sdk.Client, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.apiClients[url] == nil {
+		client, err := sdk.NewClient(url, s.options)
+		if err != nil {
+			return nil, err
+		}
+		s.apiClients[url] = client
+	}
+	return s.apiClients[url], nil
+}
+
 func (s *Sampler) readMetrics(ctx context.Context, node devnetdir.Node) []reading {
-	client, err := sdk.NewClient(node.APIURL, s.options)
+	client, err := s.getAPIClient(node.APIURL)
 	if err != nil {
 		return nil
 	}
-	defer client.Close()
 	metrics, err := client.GetMetrics(ctx)
 	if err != nil {
 		return nil
