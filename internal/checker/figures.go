@@ -28,13 +28,6 @@ func getQuantile(values []float64, quantile float64) float64 {
 	return values[max(int(math.Ceil(quantile*float64(len(values))))-1, 0)]
 }
 
-func summarizeLatency(seconds []float64) Latency {
-	if len(seconds) == 0 {
-		return Latency{}
-	}
-	return Latency{Number(getQuantile(seconds, 0.5)), Number(getQuantile(seconds, 0.99)), Number(getQuantile(seconds, 1))}
-}
-
 // getScenarioSlot returns the scenario's slot at a time, with a fraction.
 func (a *audit) getScenarioSlot(timeMs int64) float64 {
 	return a.toSlots(timeMs - a.config.SlotStartMs(a.Manifest.BaseSlot))
@@ -42,57 +35,17 @@ func (a *audit) getScenarioSlot(timeMs int64) float64 {
 
 // measureRun fills the figures of the result.
 func (a *audit) measureRun() {
-	everything := window{interval: interval{0, never}}
-	a.result.FinalityLatency = summarizeLatency(a.getFinalityLatencies(everything))
-	a.result.InclusionLatency = summarizeLatency(a.getInclusionLatencies(everything))
-	for _, seconds := range a.getJoinSeconds(everything) {
+	a.measureLatencies()
+	for _, seconds := range a.getJoinSeconds(window{interval: interval{0, never}}) {
 		a.result.JoinSeconds = append(a.result.JoinSeconds, Number(seconds))
 	}
 	for _, stall := range a.stalls {
 		a.result.Stalls = append(a.result.Stalls, a.measureStall(stall))
 	}
 	a.result.Clients = map[string]*ClientFigures{}
-	for _, node := range a.Manifest.Nodes {
-		if a.result.Clients[node.Client] == nil {
-			a.result.Clients[node.Client] = a.measureClient(node.Client)
-		}
+	for _, client := range a.getClientNames() {
+		a.result.Clients[client] = a.measureClient(client)
 	}
-}
-
-func (a *audit) getFinalityLatencies(w window) (seconds []float64) {
-	for index := range a.transfers {
-		if submitted := &a.transfers[index]; w.containsTime(submitted.IntendedMs) {
-			seconds = append(seconds, toSeconds(submitted.IntendedMs, submitted.finalMs))
-		}
-	}
-	return seconds
-}
-
-// getInclusionLatencies measures until the node that first acknowledged a transfer imported the block
-// in which it became final. If that node never announced the block, the median node counts.
-func (a *audit) getInclusionLatencies(w window) (seconds []float64) {
-	importTimes := make([]map[int]int64, len(a.finalized))
-	allTimes := make([][]int64, len(a.finalized))
-	for _, event := range a.Events {
-		if height, ok := a.heightOfRoot[event.Root]; ok && event.Kind == history.KindImport {
-			if importTimes[height] == nil {
-				importTimes[height] = map[int]int64{}
-			}
-			importTimes[height][event.Node] = getOr(importTimes[height], event.Node, event.TimeMs)
-			allTimes[height] = append(allTimes[height], event.TimeMs)
-		}
-	}
-	for index := range a.transfers {
-		submitted := &a.transfers[index]
-		includedMs := submitted.finalMs
-		if times := allTimes[submitted.height]; len(times) > 0 && includedMs != never {
-			includedMs = min(includedMs, getOr(importTimes[submitted.height], submitted.firstNode, times[len(times)/2]))
-		}
-		if w.containsTime(submitted.IntendedMs) {
-			seconds = append(seconds, toSeconds(submitted.IntendedMs, includedMs))
-		}
-	}
-	return seconds
 }
 
 // getReadyTime returns when a probe sent from fromMs on first found the node ready.
@@ -150,6 +103,7 @@ func (a *audit) measureStall(stall interval) Stall {
 		CatchUpSlots:   Number(toSeconds(stall.toMs, readyMs) / slotSeconds),
 		ResumeSlots:    Number(toSeconds(min(readyMs, resumedMs), resumedMs) / slotSeconds),
 		BacklogSeconds: Number(toSeconds(stall.toMs, backlogMs)),
+		Clients:        a.measureStallCosts(stall),
 	}
 }
 
@@ -164,7 +118,6 @@ func (a *audit) measureClient(client string) *ClientFigures {
 	getSlot := func(timeMs int64) *slotObservations {
 		return &slots[min(max(int(a.getScenarioSlot(timeMs)), 0), len(slots)-1)]
 	}
-	var cpuMs, cpuSampleCount float64
 	var rss, anonymous, disk []float64
 	for _, event := range a.Events {
 		if a.Manifest.Nodes[event.Node].Client != client {
@@ -172,9 +125,6 @@ func (a *audit) measureClient(client string) *ClientFigures {
 		}
 		switch slot := getSlot(event.TimeMs); {
 		case event.Kind == history.KindUsage:
-			if event.Slot > a.Manifest.BaseSlot && event.Slot <= a.Manifest.BaseSlot+a.Manifest.SlotCount {
-				cpuMs, cpuSampleCount = cpuMs+event.CPUMs, cpuSampleCount+1
-			}
 			rss, anonymous = append(rss, float64(event.RSSBytes)/mebibyte), append(anonymous, float64(event.AnonymousBytes)/mebibyte)
 			slot = getSlot(a.config.SlotStartMs(event.Slot))
 			slot.anonymous = append(slot.anonymous, float64(event.AnonymousBytes)/mebibyte)
@@ -193,7 +143,7 @@ func (a *audit) measureClient(client string) *ClientFigures {
 	for index := range a.transfers {
 		if submitted := &a.transfers[index]; submitted.firstNode >= 0 && a.Manifest.Nodes[submitted.firstNode].Client == client {
 			slot := getSlot(submitted.IntendedMs)
-			slot.latencies = append(slot.latencies, toSeconds(submitted.IntendedMs, submitted.finalMs))
+			slot.latencies = append(slot.latencies, submitted.getFinalitySeconds())
 		}
 	}
 	transferCount := 0
@@ -201,8 +151,8 @@ func (a *audit) measureClient(client string) *ClientFigures {
 		transferCount += block.transferCount
 	}
 	figures := &ClientFigures{
-		CPUMsPerSlot: Number(cpuMs / cpuSampleCount), PeakRSSMiB: Number(getQuantile(rss, 1)), PeakAnonymousMiB: Number(getQuantile(anonymous, 1)),
-		DiskBytesPerTransfer: Number(getQuantile(disk, 1) / float64(transferCount)),
+		CPUMsPerSlot: Number(a.measureCPU(a.newWindow(0, 0), client)), PeakRSSMiB: Number(getQuantile(rss, 1)), PeakAnonymousMiB: Number(getQuantile(anonymous, 1)),
+		DiskBytesPerTransfer: Number(getQuantile(disk, 1) / float64(transferCount)), BlockCopies: Number(a.measureBlockCopies(a.newWindow(0, 0), client)),
 	}
 	baseSlot := float64(a.Manifest.BaseSlot)
 	for _, slot := range slots {

@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"maps"
 	"math"
+	"runtime"
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/history"
+	"puddlewick.example/puddlewick/internal/parallel"
 	"puddlewick.example/puddlewick/reference/types"
 )
 
@@ -16,13 +18,14 @@ type window struct {
 	interval
 }
 
-func (w window) containsTime(timeMs int64) bool { return w.fromMs <= timeMs && timeMs < w.toMs }
-func (w window) containsSlot(slot uint64) bool  { return w.fromSlot <= slot && slot <= w.toSlot }
+func (w window) containsTime(timeMs int64) bool   { return w.fromMs <= timeMs && timeMs < w.toMs }
+func (w window) containsSlot(slot uint64) bool    { return w.fromSlot <= slot && slot <= w.toSlot }
+func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.fromMs <= toMs }
 
 // getMeasures returns the functions that an expectation can bound. One returns NaN
 // if the run has nothing for it to measure. docs/operator/scenarios.md defines each.
 func getMeasures() map[string]func(*audit, window) float64 {
-	return map[string]func(*audit, window) float64{
+	measures := map[string]func(*audit, window) float64{
 		"block_share":             (*audit).measureBlockShare,
 		"finality_delay_slots":    (*audit).measureFinalityDelay,
 		"finalized_blocks":        (*audit).countFinalizedBlocks,
@@ -31,19 +34,32 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"convicted_share":         (*audit).measureConvictedShare,
 		"set_changes":             (*audit).countSetChanges,
 		"exits":                   (*audit).countExits,
-		"memory_ratio":            (*audit).measureMemoryRatio,
+		"banned_peers":            (*audit).countBannedPeers,
+		"joiner_resyncs":          (*audit).countJoinerResyncs,
 		"compared_state_share":    (*audit).measureComparedStateShare,
 		"divergence_report_slots": (*audit).measureDivergenceReport,
+		"catch_up_slots": func(a *audit, w window) float64 {
+			return a.getWorstStall(w, func(s Stall) Number { return s.CatchUpSlots })
+		},
 		"resume_slots": func(a *audit, w window) float64 {
 			return a.getWorstStall(w, func(s Stall) Number { return s.ResumeSlots })
 		},
 		"backlog_seconds": func(a *audit, w window) float64 {
 			return a.getWorstStall(w, func(s Stall) Number { return s.BacklogSeconds })
 		},
-		"join_seconds":          func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
-		"finality_p99_seconds":  func(a *audit, w window) float64 { return getQuantile(a.getFinalityLatencies(w), 0.99) },
-		"inclusion_p99_seconds": func(a *audit, w window) float64 { return getQuantile(a.getInclusionLatencies(w), 0.99) },
+		"join_seconds": func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
+		"finality_p99_seconds": func(a *audit, w window) float64 {
+			return float64(a.summarizeLatency((*transfer).getFinalitySeconds, w.containsTransfer).P99)
+		},
+		"inclusion_p99_seconds": func(a *audit, w window) float64 {
+			return float64(a.summarizeLatency((*transfer).getInclusionSeconds, w.containsTransfer).P99)
+		},
+		"inclusion_during_bulk_p99_seconds": (*audit).measureInclusionDuringBulk,
 	}
+	for name, measure := range getClientMeasures() {
+		measures[name] = measure.measureHighest
+	}
+	return measures
 }
 
 // GetMeasureNames returns the names that history.Expectation.Measure can have, sorted.
@@ -60,8 +76,10 @@ func (a *audit) newWindow(fromSlot, toSlot uint64) window {
 func (a *audit) checkExpectations() {
 	measures := getMeasures()
 	a.result.Measures = map[string]Number{}
-	for name, measure := range measures {
-		a.result.Measures[name] = Number(measure(a, a.newWindow(0, 0)))
+	names := GetMeasureNames()
+	values := slices.Collect(parallel.Map(slices.Values(names), runtime.GOMAXPROCS(0), func(name string) float64 { return measures[name](a, a.newWindow(0, 0)) }))
+	for index, name := range names {
+		a.result.Measures[name] = Number(values[index])
 	}
 	for _, expectation := range a.Manifest.Expectations {
 		a.count(Expectations)
@@ -75,7 +93,11 @@ func (a *audit) checkExpectations() {
 			relation, isMet = "at least", value >= expectation.Limit
 		}
 		description := fmt.Sprintf("%s in slots %d..%d is %s %v", expectation.Measure, w.fromSlot-a.Manifest.BaseSlot, w.toSlot-a.Manifest.BaseSlot, relation, expectation.Limit)
-		a.result.Expectations = append(a.result.Expectations, ExpectationOutcome{description, Number(value), isMet})
+		outcome := ExpectationOutcome{Description: description, Value: Number(value), IsMet: isMet}
+		if measure, ok := getClientMeasures()[expectation.Measure]; ok {
+			outcome.Clients = measure.measureEach(a, w)
+		}
+		a.result.Expectations = append(a.result.Expectations, outcome)
 		if !isMet {
 			a.fail(Expectations, "%s=%s, expected that %s", expectation.Measure, Number(value), description)
 		}
@@ -182,24 +204,35 @@ func (a *audit) countExits(w window) (count float64) {
 	return count
 }
 
-// measureMemoryRatio returns the highest ratio, of any client, of the peak in the window to the peak before it.
-func (a *audit) measureMemoryRatio(w window) float64 {
-	before, during := map[string]float64{}, map[string]float64{}
+// countBannedPeers counts each reading of the counters that overlaps the window in full.
+func (a *audit) countBannedPeers(w window) float64 {
+	count, isMeasured := 0.0, false
 	for _, event := range a.Events {
-		client := a.Manifest.Nodes[event.Node].Client
-		switch {
-		case event.Kind != history.KindUsage:
-		case event.Slot < w.fromSlot && w.fromSlot > a.Manifest.BaseSlot+1:
-			before[client] = max(before[client], float64(event.AnonymousBytes))
-		case w.containsSlot(event.Slot):
-			during[client] = max(during[client], float64(event.AnonymousBytes))
+		if event.Kind == history.KindCounters && w.overlaps(event.StartMs, event.TimeMs) {
+			count, isMeasured = count+event.BannedPeerCount, true
 		}
 	}
-	var ratios []float64
-	for client, peak := range before {
-		ratios = append(ratios, during[client]/peak)
+	if !isMeasured {
+		return math.NaN()
 	}
-	return getQuantile(ratios, 1)
+	return count
+}
+
+// countJoinerResyncs counts the times that a new node went from ready to syncing without a restart.
+func (a *audit) countJoinerResyncs(w window) (count float64) {
+	for index, node := range a.Manifest.Nodes {
+		var previous history.Event
+		for _, probe := range a.probes[index] {
+			if !node.IsJoiner || probe.State == history.StateUnreachable {
+				continue
+			}
+			if previous.State == history.StateReady && probe.State == history.StateSyncing && w.containsTime(probe.TimeMs) && !a.hasStarted(index, previous.StartMs, probe.TimeMs) {
+				count++
+			}
+			previous = probe
+		}
+	}
+	return count
 }
 
 // measureComparedStateShare returns the share of the pairs of an initial node and a finalized epoch whose state was downloaded.

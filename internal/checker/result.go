@@ -41,10 +41,11 @@ type Result struct {
 		Expired    int `json:"expired"`
 		Unresolved int `json:"unresolved"`
 	} `json:"transfers"`
-	FinalityLatency  Latency                   `json:"finality_latency_seconds"`
-	InclusionLatency Latency                   `json:"inclusion_latency_seconds"`
-	JoinSeconds      []Number                  `json:"join_seconds"`
-	Clients          map[string]*ClientFigures `json:"clients"`
+	Latencies
+	// Phases has the latencies of each phase, if the load has several.
+	Phases      map[string]Latencies      `json:"phases,omitempty"`
+	JoinSeconds []Number                  `json:"join_seconds"`
+	Clients     map[string]*ClientFigures `json:"clients"`
 	// Measures has every measure over the whole run.
 	Measures     map[string]Number    `json:"measures"`
 	Stalls       []Stall              `json:"stalls"`
@@ -67,6 +68,14 @@ type ExpectationOutcome struct {
 	Description string `json:"description"`
 	Value       Number `json:"value"`
 	IsMet       bool   `json:"met"`
+	// Clients has each client's value of a measure whose Value is the highest of them.
+	Clients map[string]Number `json:"clients,omitempty"`
+}
+
+// Latencies has both latencies of a set of transfers.
+type Latencies struct {
+	FinalityLatency  Latency `json:"finality_latency_seconds"`
+	InclusionLatency Latency `json:"inclusion_latency_seconds"`
 }
 
 // Latency summarizes durations in seconds from the intended submit time.
@@ -82,6 +91,7 @@ type ClientFigures struct {
 	PeakRSSMiB           Number `json:"peak_rss_mib"`
 	PeakAnonymousMiB     Number `json:"peak_anonymous_mib"`
 	DiskBytesPerTransfer Number `json:"disk_bytes_per_transfer"`
+	BlockCopies          Number `json:"block_copies"`
 	// Timeline has one sample for each slot of the scenario, from slot 0.
 	Timeline []Sample `json:"-"`
 }
@@ -105,7 +115,19 @@ type Stall struct {
 	// ResumeSlots runs from then until a block made after the stall began is reported as finalized.
 	ResumeSlots Number `json:"resume_slots"`
 	// BacklogSeconds runs from the end of the fault until every earlier transfer has its final result.
-	BacklogSeconds Number `json:"backlog_seconds"`
+	BacklogSeconds Number               `json:"backlog_seconds"`
+	Clients        map[string]StallCost `json:"clients"`
+}
+
+// StallCost is the cost of one node of a client with its signer in a stall.
+type StallCost struct {
+	// The CPU times are those of the first and the last quarter of the stall.
+	EarlyCPUMsPerSlot Number `json:"early_cpu_ms_per_slot"`
+	LateCPUMsPerSlot  Number `json:"late_cpu_ms_per_slot"`
+	// The peaks are those before the stall, and from its start to the end of the recording.
+	HealthyPeakMiB Number `json:"healthy_peak_anonymous_mib"`
+	PeakMiB        Number `json:"peak_anonymous_mib"`
+	MemoryRatio    Number `json:"memory_ratio"`
 }
 
 // Number is a figure that may be infinite (it never happened) or NaN (it was not measured). Both are null in JSON.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -17,7 +18,12 @@ import (
 const extraBootNodeCount = 2
 
 // AddNodes writes the files of count new nodes without stake and returns them, ready for Start.
-func (n *Network) AddNodes(ctx context.Context, count int) (targets []Target, err error) {
+func (n *Network) AddNodes(ctx context.Context, count int) ([]Target, error) {
+	return n.AddNodesWithBootLimit(ctx, count, math.MaxInt)
+}
+
+// AddNodesWithBootLimit is AddNodes for nodes that know only the first bootNodeLimit of their boot nodes.
+func (n *Network) AddNodesWithBootLimit(ctx context.Context, count, bootNodeLimit int) (targets []Target, err error) {
 	err = n.update(func(directory *devnetdir.Directory) error {
 		firstIndex := len(directory.Nodes)
 		if directory.IsDeployment {
@@ -41,7 +47,8 @@ func (n *Network) AddNodes(ctx context.Context, count int) (targets []Target, er
 		}
 		targets = listTargets(directory.Nodes[firstIndex:]...)
 		return parallel.Run(ctx, count, func(offset int) error {
-			return writeNodeFiles(directory, firstIndex+offset, chooseBootAddresses(directory, runningNodes))
+			addresses := chooseBootAddresses(directory, runningNodes)
+			return writeNodeFiles(directory, firstIndex+offset, addresses[:min(len(addresses), bootNodeLimit)])
 		})
 	})
 	return targets, err

@@ -1,6 +1,9 @@
 package history
 
-import "puddlewick.example/puddlewick/reference/types"
+import (
+	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/reference/types"
+)
 
 // Kind is the kind of an Event.
 type Kind string
@@ -28,6 +31,8 @@ const (
 	KindExit Kind = "exit"
 	// KindUsage is the node and its signer in one slot: Slot, CPUMs, and the peaks RSSBytes and AnonymousBytes.
 	KindUsage Kind = "usage"
+	// KindCounters is the increase of the node's counters since StartMs: ReceivedBlockBytes, ImportedBlockBytes and BannedPeerCount.
+	KindCounters Kind = "counters"
 	// KindDisk is the space that the node's store occupies at the end: DiskBytes.
 	KindDisk Kind = "disk"
 )
@@ -66,6 +71,10 @@ type Event struct {
 	RSSBytes          uint64     `json:"rss_bytes,omitzero"`
 	AnonymousBytes    uint64     `json:"anonymous_bytes,omitzero"`
 	DiskBytes         uint64     `json:"disk_bytes,omitzero"`
+
+	ReceivedBlockBytes float64 `json:"received_block_bytes,omitzero"`
+	ImportedBlockBytes float64 `json:"imported_block_bytes,omitzero"`
+	BannedPeerCount    float64 `json:"banned_peer_count,omitzero"`
 }
 
 // Submission is one transfer that a bank signed.
@@ -74,6 +83,7 @@ type Submission struct {
 	Recipient  uint64           `json:"recipient"`
 	Amount     uint64           `json:"amount"`
 	IntendedMs int64            `json:"intended_ms"`
+	Phase      trace.Phase      `json:"phase,omitzero"`
 }
 
 // Answer is what a node told a bank about a transfer: a status (STATUS-1) or an error code.

@@ -139,7 +139,7 @@ func (b *bank) signBatch(numberedRows []numberedRow) []*entry {
 func (b *bank) enqueueEntries(entries []*entry) {
 	if b.Hooks.OnSigned != nil {
 		for _, e := range entries {
-			b.Hooks.OnSigned(Signed{Row: e.row, Transfer: e.signed, ID: e.id, IntendedTime: b.Start.Add(e.offset)})
+			b.Hooks.OnSigned(Signed{Row: e.row, Transfer: e.signed, ID: e.id, IntendedTime: b.Start.Add(e.offset), Phase: e.phase})
 		}
 	}
 	delay := Seconds((time.Since(b.Start) - entries[0].offset).Seconds())

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/trace"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -68,6 +69,7 @@ type Signed struct {
 	Transfer     types.SignedTransfer
 	ID           types.TransferID
 	IntendedTime time.Time
+	Phase        trace.Phase
 }
 
 // AnswerSource tells how a bank learned an Answer.

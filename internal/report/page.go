@@ -2,7 +2,8 @@ package report
 
 import (
 	"bytes"
-	_ "embed"
+	"embed"
+	"errors"
 	"fmt"
 	"html/template"
 	"maps"
@@ -14,14 +15,15 @@ import (
 	"puddlewick.example/puddlewick/internal/history"
 )
 
-//go:embed page.html
-var pageTemplate string
+//go:embed *.html
+var templateFiles embed.FS
 
-// The size of a plot, and the height of a row of the fault chart, in SVG units.
+// The size of a plot, the height of a row of the fault chart and the width of a legend entry, in SVG units.
 const (
 	plotWidth   = 900
 	plotHeight  = 110
 	faultHeight = 18
+	legendWidth = 85
 )
 
 type page struct {
@@ -56,6 +58,7 @@ type faultRow struct {
 
 // chart has one path for each client, in the order of ClientNames.
 type chart struct {
+	Page  *page
 	Title string
 	Ticks []tick
 	Paths []string
@@ -77,7 +80,8 @@ func getTicks(maximum float64, count float64) (values []float64, limit float64) 
 	return values, math.Ceil(maximum/step) * step
 }
 
-func renderPage(recorded *history.History, result *checker.Result) ([]byte, error) {
+// renderPage returns the HTML report, and its memory chart as an SVG file.
+func renderPage(recorded *history.History, result *checker.Result) (html, memoryImage []byte, err error) {
 	config := recorded.Genesis.Config
 	p := &page{
 		Result: result, NodeCount: len(recorded.Manifest.Nodes), SlotCount: 1, ClientNames: slices.Sorted(maps.Keys(result.Clients)),
@@ -100,10 +104,13 @@ func renderPage(recorded *history.History, result *checker.Result) ([]byte, erro
 	p.addChart("Latency: p99 seconds to finality, by slot of submission", func(_ checker.Number, s checker.Sample) checker.Number { return s.FinalityP99Seconds })
 	p.addChart("Memory: anonymous MiB of the largest node with its signer", func(_ checker.Number, s checker.Sample) checker.Number { return s.AnonymousMiB })
 
-	functions := template.FuncMap{"describeCheck": func(check *checker.CheckOutcome) string { return describeCheck(result, check) }}
-	var output bytes.Buffer
-	err := template.Must(template.New("page").Funcs(functions).Parse(pageTemplate)).Execute(&output, p)
-	return output.Bytes(), err
+	templates := template.Must(template.New("").Funcs(template.FuncMap{
+		"describeCheck": func(check *checker.CheckOutcome) string { return describeCheck(result, check) },
+		"getLegendX":    func(index int) int { return plotWidth - legendWidth*(len(p.ClientNames)-index) },
+	}).ParseFS(templateFiles, "*.html"))
+	var document, image bytes.Buffer
+	err = errors.Join(templates.ExecuteTemplate(&document, "page.html", p), templates.ExecuteTemplate(&image, "image", p.Charts[len(p.Charts)-1]))
+	return document.Bytes(), image.Bytes(), err
 }
 
 func (p *page) toX(slot float64) float64 {
@@ -150,7 +157,7 @@ func (p *page) addChart(title string, getValue func(slot checker.Number, sample 
 	_, limit := getTicks(maximum, 4)
 	values, _ := getTicks(limit, 4)
 	toY := func(value float64) float64 { return math.Round(10*plotHeight*(1-value/limit)) / 10 }
-	result := chart{Title: title}
+	result := chart{Page: p, Title: title}
 	for _, value := range values {
 		result.Ticks = append(result.Ticks, tick{toY(value), checker.Number(value)})
 	}

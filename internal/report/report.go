@@ -1,4 +1,4 @@
-// Package report writes the checker's result as report.json, balances.csv, report.html and a text summary.
+// Package report writes the checker's result as report.json, balances.csv, report.html, memory.svg and a text summary.
 package report
 
 import (
@@ -24,11 +24,11 @@ func WriteFiles(directory string, recorded *history.History, result *checker.Res
 	if err != nil {
 		return err
 	}
-	page, err := renderPage(recorded, result)
+	page, memoryImage, err := renderPage(recorded, result)
 	if err != nil {
 		return err
 	}
-	files := map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page}
+	files := map[string][]byte{"report.json": append(encoded, '\n'), "report.html": page, "memory.svg": memoryImage}
 	if recorded.FinalState != nil {
 		var balances bytes.Buffer
 		for index, account := range recorded.FinalState.Accounts {
@@ -71,10 +71,15 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 	}
 	for _, name := range slices.Sorted(maps.Keys(result.Clients)) {
 		figures := result.Clients[name]
-		fmt.Fprintf(table, "%s: cpu_ms_per_slot=%s peak_anonymous_mib=%s peak_rss_mib=%s\n", name, figures.CPUMsPerSlot, figures.PeakAnonymousMiB, figures.PeakRSSMiB)
+		fmt.Fprintf(table, "%s: cpu_ms_per_slot=%s peak_anonymous_mib=%s peak_rss_mib=%s block_copies=%s disk_bytes_per_transfer=%s\n",
+			name, figures.CPUMsPerSlot, figures.PeakAnonymousMiB, figures.PeakRSSMiB, figures.BlockCopies, figures.DiskBytesPerTransfer)
 	}
 	for _, expectation := range result.Expectations {
-		fmt.Fprintf(table, "expected that %s: %s\n", expectation.Description, expectation.Value)
+		fmt.Fprintf(table, "expected that %s: %s", expectation.Description, expectation.Value)
+		for _, name := range slices.Sorted(maps.Keys(expectation.Clients)) {
+			fmt.Fprintf(table, ", %s %s", name, expectation.Clients[name])
+		}
+		fmt.Fprintln(table)
 	}
 	return table.Flush()
 }

@@ -21,7 +21,7 @@ func getActionRules() map[history.Action]actionRule {
 		history.Rollback:            {[]string{"nodes", "snapshot_slot"}, process, both, false},
 		history.Partition:           {timed, nil, both, true},
 		history.ClockSkew:           {[]string{"nodes", "duration_slots", "offset_ms"}, nil, both, true},
-		history.Join:                {[]string{"count"}, nil, node, false},
+		history.Join:                {[]string{"count"}, []string{"boot_nodes"}, node, false},
 		history.Equivocate:          {timed, nil, signer, true},
 		history.Diverge:             {timed, nil, node, true},
 		history.Restart:             {[]string{"nodes", "duration_slots", "first"}, nil, both, false},

@@ -54,7 +54,7 @@ func (d *driver) startLoad(ctx context.Context, source trace.Source, options loa
 	options.Hooks = load.Hooks{
 		OnSigned: func(signed load.Signed) {
 			transfer := signed.Transfer.Transfer
-			d.writer.Submissions.Append(history.Submission{ID: signed.ID, Recipient: transfer.Recipient, Amount: transfer.Amount, IntendedMs: signed.IntendedTime.UnixMilli()})
+			d.writer.Submissions.Append(history.Submission{ID: signed.ID, Recipient: transfer.Recipient, Amount: transfer.Amount, IntendedMs: signed.IntendedTime.UnixMilli(), Phase: signed.Phase})
 		},
 		OnAnswer: func(answer load.Answer) {
 			if answer.Source == load.SourceHeadEvent {

@@ -1,10 +1,12 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -175,7 +177,7 @@ func (j *injector) begin(fault Fault) (err error) {
 	fmt.Fprintf(j.progress, "slot %d: %s\n", fault.Slot, fault)
 	switch fault.Action {
 	case history.Join:
-		fault.Nodes, err = j.addJoiners(fault.Count)
+		fault.Nodes, err = j.addJoiners(fault)
 	case history.ChangeSet:
 		err = j.startSetChange(fault)
 	}
@@ -201,8 +203,8 @@ func (j *injector) end(fault Fault) error {
 	return nil
 }
 
-func (j *injector) addJoiners(count int) (nodes []int, err error) {
-	targets, err := j.network.AddNodes(j.ctx, count)
+func (j *injector) addJoiners(fault Fault) (nodes []int, err error) {
+	targets, err := j.network.AddNodesWithBootLimit(j.ctx, fault.Count, cmp.Or(fault.BootNodeCount, math.MaxInt))
 	for _, target := range targets {
 		nodes = append(nodes, target.Index)
 	}
@@ -219,7 +221,7 @@ func (j *injector) startSetChange(fault Fault) (err error) {
 	}
 	var added []int
 	if fault.Count > 0 {
-		if added, err = j.addJoiners(fault.Count); err != nil {
+		if added, err = j.addJoiners(fault); err != nil {
 			return err
 		}
 	}

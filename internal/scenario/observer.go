@@ -39,11 +39,15 @@ type observer struct {
 	// nextMetricsTime belongs to the probe loop, and lastStatus to the finality loop.
 	nextMetricsTime time.Time
 	lastStatus      sdk.SyncStatus
+	// counters is the latest reading, from countersMs. Both belong to the counter loop.
+	counters   counterTotals
+	countersMs int64
 }
 
 func (o *observer) start(ctx context.Context, goroutines *sync.WaitGroup) {
 	goroutines.Go(func() { o.runProbes(ctx) })
 	goroutines.Go(func() { o.runEventStream(ctx) })
+	goroutines.Go(func() { o.runCounterQueries(ctx) })
 	goroutines.Go(func() {
 		for {
 			select {

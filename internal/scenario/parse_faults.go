@@ -59,7 +59,7 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	f.values, err = decodeMapping(item, "a fault", map[string]any{
 		"slot": &f.Slot, "action": &f.Action, "nodes": new(string), "first": new(string), "duration_slots": &f.DurationSlots, "process": &f.Process,
-		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member,
+		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member, "boot_nodes": &f.BootNodeCount,
 	})
 	if err != nil {
 		return f, err
@@ -106,6 +106,8 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 		return newLineError(values["snapshot_slot"], "snapshot_slot=%d, expected a slot before slot=%d", f.SnapshotSlot, f.Slot)
 	case values["count"] != nil && (f.Count < 1 || f.Count > maxJoinCount):
 		return newLineError(values["count"], "count=%d, expected 1 to %d", f.Count, maxJoinCount)
+	case values["boot_nodes"] != nil && f.BootNodeCount < 1:
+		return newLineError(values["boot_nodes"], "boot_nodes=%d, expected at least 1", f.BootNodeCount)
 	case f.OffsetMs > maxClockOffsetMs || f.OffsetMs < -maxClockOffsetMs:
 		return newLineError(values["offset_ms"], "offset_ms=%d, expected at most %d either way", f.OffsetMs, maxClockOffsetMs)
 	case f.Member >= p.Network.MemberCount:

@@ -62,7 +62,7 @@ func TestParseSelectsNodes(t *testing.T) {
 }
 
 func TestParseAppliesOverridesAndExpandsRestart(t *testing.T) {
-	text := fileHeader + "- {slot: 2, action: restart, nodes: all, first: heron, duration_slots: 3}\n- {slot: 9, action: join, count: 5}"
+	text := fileHeader + "- {slot: 2, action: restart, nodes: all, first: heron, duration_slots: 3}\n- {slot: 9, action: join, count: 5, boot_nodes: 3}"
 	s, err := Parse([]byte(text), Overrides{NodeCount: 4, SlotsPerCheckpoint: 1})
 	if err != nil {
 		t.Fatal(err)
@@ -70,7 +70,7 @@ func TestParseAppliesOverridesAndExpandsRestart(t *testing.T) {
 	expected := []Fault{
 		{Action: history.Kill, Slot: 2, Nodes: []int{0, 1, 2, 3}, Process: history.ProcessBoth},
 		{Action: history.Kill, Slot: 2, DurationSlots: 3, Nodes: []int{1, 2}, Process: history.ProcessNode},
-		{Action: history.Join, Slot: 9, Count: 2, Process: history.ProcessNode},
+		{Action: history.Join, Slot: 9, Count: 2, BootNodeCount: 3, Process: history.ProcessNode},
 	}
 	if !reflect.DeepEqual(s.Faults, expected) || s.Network.SlotsPerCheckpoint != 1 || s.Network.UsesFaultBuilds {
 		t.Fatalf("faults=%#v network=%+v, expected faults=%#v on production builds", s.Faults, s.Network, expected)

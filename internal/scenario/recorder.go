@@ -89,7 +89,7 @@ func (r *recorder) addNodes(directory *devnetdir.Directory) error {
 		r.manifest.Nodes = append(r.manifest.Nodes, history.Node{
 			Client: node.Client, PublicKey: ssz.FormatHex(node.PublicKey[:]), GroupID: node.GroupID, AddedMs: time.Now().UnixMilli(), IsJoiner: isJoiner,
 		})
-		o := &observer{recorder: r, index: index, client: client, statuses: make(chan sdk.SyncStatus, 1)}
+		o := &observer{recorder: r, index: index, client: client, statuses: make(chan sdk.SyncStatus, 1), countersMs: time.Now().UnixMilli()}
 		r.mutex.Lock()
 		r.observers = append(r.observers, o)
 		r.mutex.Unlock()
@@ -143,6 +143,7 @@ func (r *recorder) recordEnd(ctx context.Context) error {
 			if probe.State != history.StateUnreachable {
 				o.queryFinality(ctx, status)
 				o.queryRecord(ctx)
+				o.queryCounters(ctx)
 			}
 		})
 	}

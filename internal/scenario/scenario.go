@@ -39,7 +39,7 @@ type Fault struct {
 	Nodes                             []int
 	Process                           history.Process
 	OffsetMs                          int64
-	Count                             int
+	Count, BootNodeCount              int
 	Member                            uint64
 }
 
