@@ -84,9 +84,9 @@ func (s *Server) serveConnection(raw net.Conn) error {
 		if err != nil {
 			return err
 		}
-		batch, err := wire.Decode[types.TransferBatch](payload)
+		batch, err := types.ViewTransferBatch(payload)
 		if err != nil {
-			return err
+			return wire.MarkInvalid(err)
 		}
 		s.HandleBatch(connection.Key, batch)
 	}

@@ -3,7 +3,6 @@ package forwarder
 
 import (
 	"context"
-	"encoding/binary"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -124,7 +123,7 @@ func (f *Forwarder) forward(ctx context.Context) (hasTaken bool) {
 	transfers := f.Pool.TakeUnsent(nextSlot, int(blockChain.MaxTransfersPerBlock)-f.outboxCount, blockChain.GetDivergence() != nil)
 	f.outboxCount += len(transfers)
 	for batch := range slices.Chunk(transfers, maxBatchTransfers) {
-		f.outbox = append(f.outbox, encodeBatch(nextSlot, batch))
+		f.outbox = append(f.outbox, (&types.TransferBatch{Slot: nextSlot, Transfers: batch}).Encode())
 	}
 	f.outboxBytes.Store(int64(f.outboxCount * types.SignedTransferBytes))
 	for _, target := range targets {
@@ -136,17 +135,6 @@ func (f *Forwarder) forward(ctx context.Context) (hasTaken bool) {
 		}
 	}
 	return len(transfers) > 0
-}
-
-// encodeBatch returns the SSZ encoding of a TransferBatch.
-func encodeBatch(slot uint64, transfers []types.SignedTransfer) []byte {
-	const fixedBytes = 12
-	encoded := make([]byte, 0, fixedBytes+len(transfers)*types.SignedTransferBytes)
-	encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, slot), fixedBytes)
-	for index := range transfers {
-		encoded = transfers[index].AppendTo(encoded)
-	}
-	return encoded
 }
 
 // updateLinks implements FORWARD-2 and returns the links of the next slot's routes.

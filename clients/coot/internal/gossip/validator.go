@@ -20,6 +20,7 @@ import (
 // The names of the global topics.
 const (
 	TopicBlock         = "block"
+	TopicManifest      = "manifest"
 	TopicAggregate     = "aggregate"
 	TopicRoute         = "route"
 	TopicOperation     = "operation"
@@ -33,7 +34,7 @@ const maxMessageAgeSlots = 32
 
 // ListGlobalTopics returns the topics that every ready node subscribes to.
 func ListGlobalTopics() []string {
-	return []string{TopicBlock, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
+	return []string{TopicBlock, TopicManifest, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
 }
 
 // ListTopics returns the topics of a node that subscribes to subnets, and none if that is nil (GOSSIP-3).
@@ -80,10 +81,12 @@ func ignore(cause error) Result { return Result{Verdict: Ignore, Cause: cause} }
 type Host interface {
 	// VerifyBatched reports whether all items verify. It may wait for other items to verify with them.
 	VerifyBatched(items []bls.Item) bool
-	// WaitForImport returns once a running import of the block has ended, or after a timeout.
+	// WaitForImport returns once a running assembly or import of the block has ended, or after a timeout.
 	WaitForImport(root types.Root)
 	// ImportBlock is called at acceptance and returns the function that imports the block.
 	ImportBlock(block *types.Block) func()
+	// AssembleBlock is called at the acceptance of a manifest, whose block has that root.
+	AssembleBlock(root types.Root, manifest *types.BlockManifest)
 	// Submit validates and publishes a message that this node has made.
 	Submit(topic string, data []byte)
 	// HandleVote is called for each accepted vote. isFirstCounted marks the start of a candidate (AGG-2).
@@ -132,9 +135,13 @@ func validateDecoded[T any](data []byte, validate func(*T) Result) Result {
 func (v *Validator) Validate(topic string, data []byte) Result {
 	switch topic {
 	case TopicBlock:
-		return validateDecoded(data, func(signed *types.SignedBlock) Result {
-			return v.validateBlock(signed, func() *types.Block { return types.NewBlock(signed, data) })
-		})
+		signed, err := types.ViewBlock(data)
+		if err != nil {
+			return reject(err) // GOSSIP-4
+		}
+		return v.validateBlock(signed, func() *types.Block { return types.NewBlock(signed, data) })
+	case TopicManifest:
+		return validateDecoded(data, v.validateManifest)
 	case TopicAggregate:
 		return validateDecoded(data, v.validateAggregate)
 	case TopicRoute:
@@ -202,7 +209,7 @@ func (v *Validator) GetUsage() []limits.Usage {
 		routeCount += len(routes)
 	}
 	return []limits.Usage{
-		limits.CountUsage("gossip_blocks", blockCount, slotCount*2*committeesPerSlot, 320),
+		limits.CountUsage("gossip_blocks", blockCount, slotCount*4*committeesPerSlot, 336),
 		limits.CountUsage("votes", voteCount, slotCount*2*groupCount, 288),
 		limits.CountUsage("aggregates", aggregateCount, slotCount*3*(groupCount+(maxUnattachedData+2)*int(v.chain.VoteSubnetCount)), 464+groupCount/4),
 		limits.CountUsage("routes", routeCount, (maxRouteLeadSlots+1)*maxRouteGroupsPerSlot, 768),

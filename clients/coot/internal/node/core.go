@@ -4,12 +4,14 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
@@ -62,6 +64,7 @@ type core struct {
 
 	pool      *pool.Pool
 	validator *gossip.Validator
+	exchange  *broadcast.Exchange
 	syncer    *syncer.Syncer
 	server    *serve.Server
 	signers   *signerport.Port
@@ -96,9 +99,10 @@ func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Opti
 	n.pool = pool.New(n.chain, n.clock, heldLog, poolLimit)
 	n.chain.DropVerified = n.pool.DropVerified
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
+	n.exchange = broadcast.New(&n.chain.Config, n.clock, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
 	syncOptions.Chain, syncOptions.Clock, syncOptions.Network, syncOptions.Logger = n.chain, n.clock, n.peers, n.logger
-	syncOptions.IsImporting, syncOptions.NotifyChange = n.imports.isRunning, n.stateSignal.Notify
+	syncOptions.IsArriving, syncOptions.NotifyChange = n.isArriving, n.stateSignal.Notify
 	n.syncer = syncer.New(syncOptions)
 	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(uint64(max(0, n.getClockSlot())), types.MaxSlot)
@@ -109,7 +113,7 @@ func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Opti
 func (n *core) getClockSlot() int64 { return n.chain.GetSlotAt(n.clock.Now()) }
 
 func (n *core) getUsage() []limits.Usage {
-	return slices.Concat(n.chain.GetUsage(), n.chain.Verifier.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(), []limits.Usage{n.signers.GetUsage()})
+	return slices.Concat(n.chain.GetUsage(), n.chain.Verifier.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(), []limits.Usage{n.exchange.GetUsage(), n.signers.GetUsage()})
 }
 
 // task is a loop of a node. Its step runs at the start, and again when the signal is notified or the duration that it returned has passed.
@@ -125,6 +129,7 @@ func (n *core) listTasks(exit func(error)) []task {
 		{n.stateSignal, n.applyState},
 		{n.maintenanceSignal, n.maintain},
 		{n.aggregationSignal, n.publishAggregates},
+		{n.exchange.Signal, n.exchange.Step},
 		{n.syncSignal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {
 			wait, err := n.syncer.Backfill(n.ctx)

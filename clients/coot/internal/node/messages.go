@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
@@ -10,9 +8,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
-
-// parentWaitSlots is how long a gossiped block waits for its parent's import.
-const parentWaitSlots = 1.0 / 3
 
 // The methods of this file implement gossip.Host, p2p.Node and signerport.Node.
 
@@ -83,10 +78,6 @@ func (n *core) Submit(topic string, data []byte) {
 
 func (n *core) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
 
-func (n *core) SubmitBlock(block *types.Block) {
-	n.finishSubmission(gossip.TopicBlock, block.Encoded, n.validator.ValidateBlock(block))
-}
-
 func (n *core) SubmitVote(vote *types.SignedVote) {
 	if subnet, isFound := n.validator.FindVoteSubnet(vote); isFound {
 		topic, data := gossip.GetVoteTopic(subnet), types.Encode(vote)
@@ -117,27 +108,6 @@ func (n *core) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
 		subnet, _ := n.validator.FindVoteSubnet(vote)
 		n.Submit(gossip.TopicAggregate, types.Encode(&types.SubnetAggregate{Subnet: subnet, Certificate: *certificate}))
 	}
-}
-
-func (n *core) ImportBlock(block *types.Block) func() {
-	finish := n.imports.start(block.Root)
-	return func() {
-		defer finish()
-		if n.chain.FindFailure(block.Root) != nil {
-			return
-		}
-		if err := n.chain.Import(block); err != nil {
-			n.logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
-		}
-	}
-}
-
-func (n *core) WaitForImport(root types.Root) {
-	n.imports.waitUntil(func() bool { return !n.imports.isRunning(root) }, n.clock.After(n.chain.GetDuration(parentWaitSlots)))
-}
-
-func (n *core) WaitForBlock(root types.Root, timeout time.Duration) {
-	n.imports.waitUntil(func() bool { return n.chain.GetEntry(root) != nil }, n.clock.After(timeout))
 }
 
 func (n *core) BuildBlock(proposal *chain.Proposal) *types.Block {

@@ -228,6 +228,7 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 	n.assemble(n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
 		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
+	n.network.Exchange = n.exchange
 	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.FindInvalidTransfers, Interval: transferBatchInterval, BusyItems: busyTransferCount}
 	n.pool.FindInvalid = transferBatcher.FindInvalid
 	endpoint, err := direct.NewEndpoint(n.identity)

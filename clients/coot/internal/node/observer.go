@@ -11,6 +11,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	n.signers.HandleUpdate(update)
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
+		n.exchange.CompleteAssembly(block)
 		n.imports.finish(block.Root)
 		n.metrics.ImportedBlocks.Inc()
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
@@ -42,6 +43,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 
 // HandleFailedBlock implements chain.Observer.
 func (n *core) HandleFailedBlock(failure *chain.Failure) {
+	n.exchange.StopRequests(failure.Root)
 	n.metrics.FailedBlocks.Inc()
 	n.logger.Warn("a correctly signed block failed", "root", failure.Root, "slot", failure.Header.Slot, "error", failure.Cause)
 }

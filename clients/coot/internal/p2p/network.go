@@ -25,6 +25,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -36,7 +37,7 @@ const (
 	maxPendingPeers = 2048
 	// streamWindowBytes bounds what one stream buffers. It sustains 400 Mbit/s over an 80 ms round trip.
 	streamWindowBytes = 4 << 20
-	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, gossip and libp2p's identify.
+	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, parts, gossip and libp2p's identify.
 	maxStreamsPerConnection = 64
 	maxConnectionsPerPeer   = 4
 	// Each stream reserves its window, at least 256 KiB, of these limits. It uses that memory only while it is not read.
@@ -56,6 +57,8 @@ type Node interface {
 	Serve(kind uint8, payload []byte, send func([]byte) error) error
 	// ValidateGossip may block for the validation's delay.
 	ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result
+	// HandleAssembledBlock is called with a block whose last part has arrived.
+	HandleAssembledBlock(block *types.Block)
 	// CountGossip counts a message for puddlewick_gossip_messages_total.
 	CountGossip(topic, result string)
 	CountReceivedBlockBytes(byteCount int)
@@ -77,6 +80,9 @@ type Options struct {
 // Network is safe for concurrent use.
 type Network struct {
 	Options
+	// Exchange must be set before Start. Its lock is taken after mutex.
+	Exchange *broadcast.Exchange
+
 	config *types.Config
 	ctx    context.Context
 	stop   context.CancelFunc
@@ -150,6 +156,7 @@ func newResourceManager(maxPeerCount int) (network.ResourceManager, error) {
 func (n *Network) Start() error {
 	n.host.SetStreamHandler(sessionProtocol, n.readSession)
 	n.host.SetStreamHandler(requestProtocol, n.serveRequest)
+	n.host.SetStreamHandler(partsProtocol, n.readParts)
 	n.host.Network().Notify(&network.NotifyBundle{
 		ConnectedF:    func(_ network.Network, connection network.Conn) { n.attach(connection) },
 		DisconnectedF: func(_ network.Network, connection network.Conn) { n.detach(connection) },

@@ -41,7 +41,7 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payl
 		return err
 	}
 	defer release()
-	err = n.exchange(ctx, current, kind, payload, handle)
+	err = n.runRequest(ctx, current, kind, payload, handle)
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
 		return fmt.Errorf("%w: %w", wire.ErrTimeout, err)
 	} else if errors.Is(err, wire.ErrStop) {
@@ -52,11 +52,15 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payl
 	return err
 }
 
-func (n *Network) exchange(ctx context.Context, current *remote, requestKind uint8, payload []byte, handle func([]byte) error) error {
-	timeout := wire.GetRequestTimeout(n.config)
-	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "the peer is connected"), timeout)
+func (n *Network) openStream(ctx context.Context, current *remote, name protocol.ID, timeout time.Duration) (network.Stream, error) {
+	ctx, cancel := context.WithTimeout(network.WithNoDial(ctx, "the peer is connected"), timeout)
 	defer cancel()
-	stream, err := n.host.NewStream(openContext, current.id, requestProtocol)
+	return n.host.NewStream(ctx, current.id, name)
+}
+
+func (n *Network) runRequest(ctx context.Context, current *remote, requestKind uint8, payload []byte, handle func([]byte) error) error {
+	timeout := wire.GetRequestTimeout(n.config)
+	stream, err := n.openStream(ctx, current, requestProtocol, timeout)
 	if err != nil {
 		return err
 	}

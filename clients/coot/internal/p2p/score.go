@@ -20,6 +20,20 @@ const (
 	maxScores    = 4096
 )
 
+// slotCounter counts a peer's frames of one kind in the current slot.
+type slotCounter struct {
+	slot  int64
+	count int
+}
+
+func (c *slotCounter) increment(slot int64) int {
+	if slot != c.slot {
+		*c = slotCounter{slot: slot}
+	}
+	c.count++
+	return c.count
+}
+
 type score struct {
 	penalty int
 	// decayedAt and bannedUntil are monotonic times.

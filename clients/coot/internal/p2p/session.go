@@ -11,6 +11,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 	"github.com/multiformats/go-multistream"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
@@ -43,9 +44,10 @@ type remote struct {
 	connectedAt time.Duration
 	// sessions wakes the writer of each connection's session.
 	sessions map[network.Conn]limits.Signal
-	// settled is closed when the standing is no longer pending.
-	settled                  chan struct{}
+	// settled is closed when the standing is no longer pending, and closing when it is closing.
+	settled, closing         chan struct{}
 	requestSlots, serveSlots chan struct{}
+	parts                    *broadcast.Peer
 
 	standing     standing
 	isSurplus    bool
@@ -56,17 +58,28 @@ type remote struct {
 	helloTimer   *time.Timer
 	openRequests int
 
-	status                  *types.Status
-	statusAt                time.Duration
-	statusSlot, statusCount int64
+	status                        *types.Status
+	statusAt                      time.Duration
+	statusCounter, partSetCounter slotCounter
 }
 
-func (r *remote) setStanding(next standing) {
-	if r.standing == standingPending {
-		close(r.settled)
+// setStanding does nothing for a peer that is closing.
+func (n *Network) setStanding(current *remote, next standing) {
+	switch current.standing {
+	case next, standingClosing:
+		return
+	case standingPending:
+		close(current.settled)
+	case standingAuthenticated:
+		n.Exchange.RemovePeer(current.parts)
 	}
-	r.standing = next
-	r.wakeSessions()
+	switch current.standing = next; next {
+	case standingAuthenticated:
+		n.Exchange.AddPeer(current.parts)
+	case standingClosing:
+		close(current.closing)
+	}
+	current.wakeSessions()
 }
 
 func (r *remote) wakeSessions() {
@@ -87,7 +100,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 		key, _ := toNodeKey(id) // The gater has checked the key type.
 		current = &remote{
 			id: id, key: key, isOutbound: connection.Stat().Direction == network.DirOutbound, connectedAt: n.getElapsed(),
-			sessions: map[network.Conn]limits.Signal{}, settled: make(chan struct{}),
+			sessions: map[network.Conn]limits.Signal{}, settled: make(chan struct{}), closing: make(chan struct{}), parts: broadcast.NewPeer(key),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
 		created := current
@@ -98,6 +111,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 			}
 		})
 		n.peers[id] = current
+		go n.writeParts(current)
 	}
 	if current.sessions[connection] == nil {
 		for earlier := range current.sessions {
@@ -122,7 +136,7 @@ func (n *Network) detach(connection network.Conn) {
 	if delete(current.sessions, connection); len(current.sessions) == 0 {
 		n.Logger.Debug("peer disconnected", "peer", current.key)
 		current.helloTimer.Stop()
-		current.setStanding(standingClosing)
+		n.setStanding(current, standingClosing)
 		delete(n.peers, current.id)
 		n.dialSignal.Notify()
 	}
@@ -130,7 +144,7 @@ func (n *Network) detach(connection network.Conn) {
 
 // disconnect closes a peer's connections without a goodbye.
 func (n *Network) disconnect(current *remote) {
-	current.setStanding(standingClosing)
+	n.setStanding(current, standingClosing)
 	for connection := range current.sessions {
 		go connection.Close()
 	}
@@ -139,7 +153,7 @@ func (n *Network) disconnect(current *remote) {
 func (n *Network) sayGoodbye(current *remote, goodbye *types.Goodbye) {
 	if current.standing != standingClosing {
 		current.goodbye = goodbye
-		current.setStanding(standingClosing)
+		n.setStanding(current, standingClosing)
 		time.AfterFunc(goodbyeTimeout, func() {
 			defer n.lock()()
 			n.disconnect(current)
@@ -160,7 +174,12 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 	}
 	_ = stream.SetDeadline(time.Time{})
 	for signal.Notify(); err == nil; {
-		<-signal
+		select {
+		case <-signal:
+		case <-current.parts.PartSetSignal:
+			err = n.writePartSets(current, stream)
+			continue
+		}
 		unlock := n.lock()
 		standing, goodbye := current.standing, current.goodbye
 		unlock()
@@ -196,6 +215,8 @@ func (n *Network) readSession(stream network.Stream) {
 			hasHello = err == nil
 		case kind == wire.KindStatus && hasHello:
 			err = n.handleStatus(current, payload)
+		case (kind == wire.KindPartHave || kind == wire.KindPartRequest) && hasHello:
+			err = n.handlePartSet(current, kind, payload)
 		case kind == wire.KindGoodbye:
 			err = n.handleGoodbye(current, payload)
 		}
@@ -243,7 +264,7 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 		if current.standing == standingPending {
 			go n.requestPeers(current.key)
 		}
-		current.setStanding(standingSource)
+		n.setStanding(current, standingSource)
 	case err != nil:
 		n.Logger.Warn("a peer's credential failed", "peer", current.key, "error", err)
 		n.sayGoodbye(current, wire.NewCredentialGoodbye(err))
@@ -252,7 +273,7 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 
 func (n *Network) admit(current *remote) {
 	inboundCount := n.countPeers(func(other *remote) bool { return !other.isOutbound && !other.isSurplus })
-	current.setStanding(standingAuthenticated)
+	n.setStanding(current, standingAuthenticated)
 	n.Logger.Debug("peer authenticated", "peer", current.key, "client", string(current.hello.Client), "is_outbound", current.isOutbound)
 	n.book.add(types.PeerRecord{PublicKey: current.key, Member: current.hello.Credential.Credential.Member, PeerAddress: current.hello.PeerAddress}, true, n.getElapsed())
 	if current.isOutbound {

@@ -50,16 +50,13 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 		return err
 	}
 	unlock := n.lock()
-	if slot := n.getClockSlot(); slot != current.statusSlot {
-		current.statusSlot, current.statusCount = slot, 0
-	}
-	current.statusCount++
-	isExcessive := current.statusCount == maxTakenStatusesPerSlot*int64(len(current.sessions))+1
+	isExcessive := current.statusCounter.increment(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
 	current.status, current.statusAt = status, n.getElapsed()
 	unlock()
 	if isExcessive {
 		n.penalize(current.key, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
 	}
+	n.Exchange.HandleStatus(current.parts, status)
 	n.Node.HandleStatus()
 	return nil
 }

@@ -34,6 +34,9 @@ func (*isolatedNode) WaitForImport(types.Root)            {}
 func (*isolatedNode) Submit(string, []byte)               {}
 func (*isolatedNode) HandleVote(*types.SignedVote, bool)  {}
 func (*isolatedNode) HandleRoute()                        {}
+
+func (*isolatedNode) AssembleBlock(types.Root, *types.BlockManifest) {}
+
 func (n *isolatedNode) ImportBlock(block *types.Block) func() {
 	return func() { _ = n.chain.Import(block) }
 }

@@ -30,6 +30,7 @@ var containers = func() map[string]reflect.Type {
 		types.SignedBlock{}, types.SignedBlockHeader{}, types.SignedCredential{}, types.SignedOperation{}, types.SignedRoute{},
 		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{}, types.SubnetAggregate{},
 		types.Transfer{}, types.TransferBatch{}, types.Validator{}, types.Vote{}, types.VoteData{}, types.VoteEvidence{},
+		types.BlockManifest{}, types.BlockPart{}, types.PartSet{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

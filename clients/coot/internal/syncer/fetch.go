@@ -81,7 +81,7 @@ func (s *Syncer) stepFetches(ctx context.Context) (wait time.Duration) {
 		}
 		if now := s.Clock.Elapsed(); !wasNeeded && !lacksParent() {
 			dueAt = now + delay
-		} else if dueAt <= now && s.IsImporting(types.ComputeRoot(&peer.Head)) {
+		} else if dueAt <= now && (s.IsArriving(types.ComputeRoot(&peer.Head)) || s.IsArriving(peer.Head.ParentRoot) || hasOrphan && s.IsArriving(parent)) {
 			dueAt = now + delay
 		} else if dueAt <= now {
 			s.fetchRecord(ctx, &peer)

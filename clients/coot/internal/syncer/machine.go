@@ -60,8 +60,8 @@ type Options struct {
 	Network Network
 	Chunks  ChunkStore
 	Logger  *slog.Logger
-	// IsImporting reports whether gossip has delivered a block that is not imported yet.
-	IsImporting func(types.Root) bool
+	// IsArriving reports whether gossip is delivering a block (PART-SYNC-1), or has delivered one that is not imported yet.
+	IsArriving func(types.Root) bool
 	// NotifyChange is called after a change of State. It must not block.
 	NotifyChange func()
 	// ChunkRequestCount is the positive number of concurrent requests for chunks. With 1, Step starts no goroutine.

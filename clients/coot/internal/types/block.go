@@ -2,7 +2,6 @@ package types
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
@@ -100,9 +99,9 @@ func (b *Block) WithSignature(signature BLSSignature) *Block {
 	return &signed
 }
 
-// DecodeBlock decodes and hashes a SignedBlock.
+// DecodeBlock decodes and hashes a SignedBlock. The block aliases encoded.
 func DecodeBlock(encoded []byte) (*Block, error) {
-	signed, err := Decode[SignedBlock](encoded)
+	signed, err := ViewBlock(encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -116,6 +115,11 @@ func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
 
 // ComputeBodyRoot returns root(body), given HashTransfers(body.Transfers).
 func ComputeBodyRoot(body *BlockBody, transferHashes []Root) Root {
+	return combineBodyRoot(body, computeTransfersRoot(ComputePartRoots(body.Transfers, transferHashes), uint64(len(body.Transfers))))
+}
+
+// combineBodyRoot returns root(body) with transfersRoot as the root of its transfers.
+func combineBodyRoot(body *BlockBody, transfersRoot Root) Root {
 	const resultsHeight = 14
 	// The first four fields are the left half of the body's tree.
 	left := ComputeRoot(&struct {
@@ -125,13 +129,6 @@ func ComputeBodyRoot(body *BlockBody, transferHashes []Root) Root {
 		Operations    []SignedOperation `ssz-max:"4"`
 	}{body.Certificates, body.BlockEvidence, body.VoteEvidence, body.Operations})
 	resultsRoot := merkle.MixLength(merkle.MerkleizeBytes(body.Results, resultsHeight), uint64(len(body.Results)))
-	right := merkle.Merkleize([]merkle.Chunk{computeTransfersRoot(body.Transfers, transferHashes), resultsRoot}, 0, 2)
+	right := merkle.Merkleize([]merkle.Chunk{transfersRoot, resultsRoot}, 0, 2)
 	return merkle.HashPair(left, right)
-}
-
-// SliceTransfers returns the encoded transfers and the results of a valid encoded SignedBlock, without decoding it.
-func SliceTransfers(encoded []byte) (transfers, results []byte) {
-	body := encoded[BlockHeaderBytes+len(BLSSignature{})+4:]
-	transfersOffset, resultsOffset := binary.LittleEndian.Uint32(body[16:]), binary.LittleEndian.Uint32(body[20:])
-	return body[transfersOffset:resultsOffset], body[resultsOffset:]
 }

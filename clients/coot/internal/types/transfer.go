@@ -67,7 +67,10 @@ func (id *TransferID) UnmarshalText(text []byte) error {
 }
 
 // transferBatchLength transfers are hashed in one call, in 64 KiB of scratch memory.
-const transferBatchLength = 256
+const (
+	transferBatchHeight = 8
+	transferBatchLength = 1 << transferBatchHeight
+)
 
 type transferScratch [8 * transferBatchLength]merkle.Chunk
 
@@ -105,9 +108,8 @@ func HashTransfers(transfers []SignedTransfer) []Root {
 	return hashes
 }
 
-// computeTransfersRoot returns the root of List[SignedTransfer, MAX_TRANSFERS], given HashTransfers(transfers).
-func computeTransfersRoot(transfers []SignedTransfer, hashes []Root) Root {
-	const batchHeight, listHeight = 8, 19
+// computeBatchRoots returns the Merkle root of each transferBatchLength signed transfers, given HashTransfers(transfers).
+func computeBatchRoots(transfers []SignedTransfer, hashes []Root) []merkle.Chunk {
 	batchRoots := make([]merkle.Chunk, (len(transfers)+transferBatchLength-1)/transferBatchLength)
 	runTransferBatches(len(transfers), func(start, end int, scratch []merkle.Chunk) {
 		signatures, fields := scratch[:2*(end-start)], scratch[2*transferBatchLength:][:2*(end-start)]
@@ -118,9 +120,9 @@ func computeTransfersRoot(transfers []SignedTransfer, hashes []Root) Root {
 		for index, signatureRoot := range merkle.HashLevel(signatures) {
 			fields[2*index], fields[2*index+1] = hashes[start+index], signatureRoot
 		}
-		batchRoots[start/transferBatchLength] = merkle.Merkleize(merkle.HashLevel(fields), 0, batchHeight)
+		batchRoots[start/transferBatchLength] = merkle.Merkleize(merkle.HashLevel(fields), 0, transferBatchHeight)
 	})
-	return merkle.MixLength(merkle.Merkleize(batchRoots, batchHeight, listHeight), uint64(len(transfers)))
+	return batchRoots
 }
 
 // AppendTo appends the SSZ encoding, without reflection.

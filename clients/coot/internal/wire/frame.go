@@ -17,11 +17,14 @@ const (
 	LargeFrameLimit   = 16 << 20
 )
 
-// The kinds of session frames.
+// The kinds of frames on the session and parts streams.
 const (
 	KindHello uint8 = iota
 	KindStatus
 	KindGoodbye
+	KindPartHave
+	KindPartRequest
+	KindPart
 )
 
 // ErrInvalid marks data that costs its sender 100 points (NET-SCORE-1).
@@ -47,27 +50,41 @@ func GetBlockFrameLimit(config *types.Config) int { return config.GetMaxBlockByt
 // GetDefaultLimit is the limit function of a stream without large frames.
 func GetDefaultLimit(uint8) int { return DefaultFrameLimit }
 
-// ReadFrame reads one frame. It returns io.EOF only at a frame boundary.
-func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
+// ReadFramePrefix reads a frame up to its payload. It returns io.EOF only at a frame boundary.
+func ReadFramePrefix(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payloadLength int, err error) {
 	var prefix [5]byte
 	if _, err := io.ReadFull(reader, prefix[:4]); err != nil {
-		return 0, nil, err
+		return 0, 0, err
 	}
 	length := int(binary.LittleEndian.Uint32(prefix[:]))
 	if length == 0 {
-		return 0, nil, fmt.Errorf("%w: frame length=0, expected at least 1", ErrInvalid)
+		return 0, 0, fmt.Errorf("%w: frame length=0, expected at least 1", ErrInvalid)
 	}
-	if _, err = io.ReadFull(reader, prefix[4:]); err == nil {
-		if kind = prefix[4]; length > getLimit(kind) {
-			return 0, nil, fmt.Errorf("%w: frame of kind=%d has length=%d, expected at most %d", ErrInvalid, kind, length, getLimit(kind))
-		}
-		payload = make([]byte, length-1)
-		_, err = io.ReadFull(reader, payload)
+	if err := readWithinFrame(reader, prefix[4:]); err != nil {
+		return 0, 0, err
 	}
+	if kind = prefix[4]; length > getLimit(kind) {
+		return 0, 0, fmt.Errorf("%w: frame of kind=%d has length=%d, expected at most %d", ErrInvalid, kind, length, getLimit(kind))
+	}
+	return kind, length - 1, nil
+}
+
+func readWithinFrame(reader io.Reader, buffer []byte) error {
+	_, err := io.ReadFull(reader, buffer)
 	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
+		return io.ErrUnexpectedEOF
 	}
-	return kind, payload, err
+	return err
+}
+
+// ReadFrame reads one frame. It returns io.EOF only at a frame boundary.
+func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
+	kind, payloadLength, err := ReadFramePrefix(reader, getLimit)
+	if err != nil {
+		return 0, nil, err
+	}
+	payload = make([]byte, payloadLength)
+	return kind, payload, readWithinFrame(reader, payload)
 }
 
 // WriteFrame writes the concatenated parts as one frame. A small frame takes one write, and a large part is not copied.

@@ -1,0 +1,133 @@
+package p2p
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/protocol"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// The values of PART-STREAM-1 and PART-VERIFY-1.
+const (
+	partsProtocol      protocol.ID = "/puddlewick/1/parts"
+	partFrameLimit                 = 131_200
+	maxPartSetsPerSlot             = 2048
+)
+
+var partBuffers = sync.Pool{New: func() any { return new([partFrameLimit]byte) }}
+
+// writePartSets sends a peer's due requests and haves in one write.
+func (n *Network) writePartSets(current *remote, stream io.Writer) error {
+	var frames bytes.Buffer // Its writes never fail.
+	requests, haves := n.Exchange.TakePartSets(current.parts)
+	for _, request := range requests {
+		_ = wire.WriteFrame(&frames, wire.KindPartRequest, types.Encode(&request))
+	}
+	for _, have := range haves {
+		_ = wire.WriteFrame(&frames, wire.KindPartHave, types.Encode(&have))
+	}
+	_, err := frames.WriteTo(stream)
+	return err
+}
+
+func (n *Network) handlePartSet(current *remote, kind uint8, payload []byte) error {
+	set, err := wire.Decode[types.PartSet](payload)
+	if err != nil {
+		return err
+	}
+	unlock := n.lock()
+	frameCount := current.partSetCounter.increment(n.getClockSlot())
+	unlock()
+	if frameCount == maxPartSetsPerSlot+1 {
+		n.penalize(current.key, minorPenalty, fmt.Errorf("PART-VERIFY-1: more than %d PartSet frames in one slot", maxPartSetsPerSlot))
+	}
+	if kind == wire.KindPartHave {
+		n.Exchange.HandleHave(current.parts, set)
+	} else {
+		n.Exchange.HandleRequest(current.parts, set)
+	}
+	return nil
+}
+
+// writeParts serves one peer until it has disconnected. After a failed write, the next part opens a new stream.
+func (n *Network) writeParts(current *remote) {
+	var stream network.Stream
+	for {
+		select {
+		case <-current.closing:
+			return
+		case <-current.parts.PartSignal:
+		}
+		for part := n.Exchange.TakePart(current.parts); part != nil; part = n.Exchange.TakePart(current.parts) {
+			var err error
+			if stream, err = n.writePart(current, stream, part); err != nil {
+				n.Logger.Debug("cannot send a part", "peer", current.key, "error", err)
+			}
+		}
+	}
+}
+
+// writePart opens a stream if stream is nil, and returns the stream for the next part.
+func (n *Network) writePart(current *remote, stream network.Stream, part *types.EncodedPart) (_ network.Stream, err error) {
+	if stream == nil {
+		if stream, err = n.openStream(n.ctx, current, partsProtocol, idleReaderTimeout); err != nil {
+			return nil, err
+		}
+	}
+	_ = stream.SetWriteDeadline(time.Now().Add(idleReaderTimeout))
+	if err := wire.WriteFrame(stream, wire.KindPart, part.EncodePrefix(), part.Transfers); err != nil {
+		return nil, errors.Join(err, stream.Reset())
+	}
+	return stream, nil
+}
+
+// readParts implements the receiving side of PART-STREAM-1.
+func (n *Network) readParts(stream network.Stream) {
+	defer func() { _ = stream.Reset() }()
+	current := n.attach(stream.Conn())
+	if current == nil {
+		return
+	}
+	var err error
+	for <-current.settled; err == nil && n.isAuthenticated(current.id); {
+		err = n.readPart(current, stream)
+	}
+	if errors.Is(err, wire.ErrInvalid) {
+		n.penalize(current.key, banPenalty, err)
+	}
+}
+
+func (n *Network) readPart(current *remote, stream io.Reader) error {
+	kind, payloadLength, err := wire.ReadFramePrefix(stream, func(kind uint8) int {
+		if kind == wire.KindPart {
+			return partFrameLimit
+		}
+		return wire.DefaultFrameLimit
+	})
+	if err != nil {
+		return err
+	}
+	buffer := partBuffers.Get().(*[partFrameLimit]byte)
+	defer partBuffers.Put(buffer)
+	if _, err := io.ReadFull(stream, buffer[:payloadLength]); err != nil || kind != wire.KindPart {
+		return err
+	}
+	n.Node.CountReceivedBlockBytes(payloadLength)
+	part, err := types.ViewPart(buffer[:payloadLength])
+	if err != nil {
+		return wire.MarkInvalid(err)
+	}
+	block, err := n.Exchange.HandlePart(current.parts, part)
+	if block != nil {
+		n.Node.HandleAssembledBlock(block)
+	}
+	return wire.MarkInvalid(err)
+}
