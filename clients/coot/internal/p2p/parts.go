@@ -15,11 +15,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
+const partsProtocol protocol.ID = "/puddlewick/1/parts"
+
 // The values of PART-STREAM-1 and PART-VERIFY-1.
 const (
-	partsProtocol      protocol.ID = "/puddlewick/1/parts"
-	partFrameLimit                 = 131_200
-	maxPartSetsPerSlot             = 2048
+	partFrameLimit     = 131_200
+	maxPartSetsPerSlot = 2048
 )
 
 var partBuffers = sync.Pool{New: func() any { return new([partFrameLimit]byte) }}

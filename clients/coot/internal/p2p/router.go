@@ -108,14 +108,14 @@ func (r *router) computeScore(id peer.ID) float64 {
 	return -2
 }
 
-// inspectRPC counts every copy of a block. It also drops an unauthenticated peer's messages, because
+// inspectRPC counts every copy of a block or manifest. It also drops an unauthenticated peer's messages, because
 // gossipsub has no score for a peer that has refused this node's stream.
 func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
 	if !r.network.isAuthenticated(id) {
 		rpc.Publish, rpc.Control = nil, nil
 	}
 	for _, message := range rpc.Publish {
-		if r.getName(message) == gossip.TopicBlock {
+		if name := r.getName(message); name == gossip.TopicBlock || name == gossip.TopicManifest {
 			r.network.Node.CountReceivedBlockBytes(len(message.Data))
 		}
 	}
