@@ -1,14 +1,15 @@
 // Package pagedlist is a Merkleized list of flat SSZ records in copy-on-write pages.
 //
-// A page holds 8 records and their roots. Three levels of 8-ary nodes, which cache their
-// children's roots, make a chunk of 4,096 records. Versions of a list share every page that
-// neither has changed (journal/heron-state.md).
+// A record of type T is stored in two parts: its first 32 bytes, the key, which rarely changes,
+// and the rest, the Tail. A page holds 8 tails. Three levels of 8-ary nodes, which cache their
+// children's roots, make a chunk of 4,096 records. Versions of a list share every page and every
+// array of keys that neither has changed (journal/heron-state.md).
 package pagedlist
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
+	"unsafe"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 )
@@ -23,33 +24,55 @@ const (
 	ChunkLength = 1 << ChunkDepth
 )
 
-// page has no pointers, so the garbage collector does not scan it.
-type page[T any] struct {
-	records [fanout]T
-	roots   [fanout]ssz.Hash
+// splitRecord has the memory layout of a record.
+type splitRecord[Tail any] struct {
+	key  [32]byte
+	tail Tail
 }
 
-// node has pages at level 1 and children above. A dirty child belongs to this version alone,
-// and its root is stale.
-type node[T any] struct {
-	children     [fanout]*node[T]
-	pages        [fanout]*page[T]
-	roots        [fanout]ssz.Hash
+func getParts[Tail, T any](record *T) *splitRecord[Tail] {
+	if unsafe.Sizeof(*record) != unsafe.Sizeof(splitRecord[Tail]{}) {
+		panic("pagedlist: the size of a record is not 32 bytes plus the size of its tail")
+	}
+	return (*splitRecord[Tail])(unsafe.Pointer(record))
+}
+
+// node has keys and pages at level 1, and children above. A dirty child belongs to this version
+// alone, and its root is stale.
+type node[Tail any] struct {
+	children     [fanout]*node[Tail]
+	pages        [fanout]*[fanout]Tail
+	keys         *[fanout * fanout][32]byte
 	dirtyRecords [fanout]uint8
 	dirtyMask    uint8
+	// ownsKeys is set while keys belongs to this version alone.
+	ownsKeys bool
+	roots    [fanout]ssz.Hash
+}
+
+func (n *node[Tail]) getKey(index int) *[32]byte { return &n.keys[index&(fanout*fanout-1)] }
+func (n *node[Tail]) getTail(index int) *Tail {
+	return &n.pages[getDigit(index, 1)][getDigit(index, 0)]
+}
+
+func readRecord[T, Tail any](leaf *node[Tail], index int) (record T) {
+	parts := getParts[Tail](&record)
+	parts.key, parts.tail = *leaf.getKey(index), *leaf.getTail(index)
+	return record
 }
 
 // Chunk is one subtree of ChunkLength records.
-type Chunk[T any] struct {
-	top     *node[T]
+type Chunk[T, Tail any] struct {
+	top     *node[Tail]
+	cache   *rootCache
 	root    ssz.Hash
 	isDirty bool
 }
 
 // List is one version of a list. After Commit, a copy of the struct is an independent version,
 // and reading is safe from any goroutine. A list with uncommitted changes must not be copied.
-type List[T any] struct {
-	chunks  []Chunk[T]
+type List[T, Tail any] struct {
+	chunks  []Chunk[T, Tail]
 	length  int
 	depth   int
 	root    ssz.Hash
@@ -57,17 +80,17 @@ type List[T any] struct {
 }
 
 // New returns a list of records whose SSZ limit is 2^depth.
-func New[T any](depth int, records []T) List[T] {
-	var chunks []Chunk[T]
+func New[T, Tail any](depth int, records []T) List[T, Tail] {
+	var chunks []Chunk[T, Tail]
 	for part := range slices.Chunk(records, ChunkLength) {
-		chunks = append(chunks, NewChunk(part))
+		chunks = append(chunks, NewChunk[T, Tail](part))
 	}
 	return FromChunks(depth, chunks, len(records))
 }
 
 // NewChunk copies and hashes 1..ChunkLength records.
-func NewChunk[T any](records []T) Chunk[T] {
-	list := List[T]{depth: ChunkDepth}
+func NewChunk[T, Tail any](records []T) Chunk[T, Tail] {
+	list := List[T, Tail]{depth: ChunkDepth}
 	for _, record := range records {
 		list.Append(record)
 	}
@@ -77,17 +100,17 @@ func NewChunk[T any](records []T) Chunk[T] {
 
 // DeriveChunk is NewChunk for the records of chunk chunkIndex in another version of base. It
 // shares the pages that are unchanged, and does not hash them again.
-func DeriveChunk[T comparable](base *List[T], chunkIndex int, records []T) Chunk[T] {
+func DeriveChunk[T comparable, Tail any](base *List[T, Tail], chunkIndex int, records []T) Chunk[T, Tail] {
 	baseLength := min(ChunkLength, base.length-chunkIndex*ChunkLength)
 	if baseLength <= 0 || baseLength > len(records) {
-		return NewChunk(records)
+		return NewChunk[T, Tail](records)
 	}
-	list := List[T]{chunks: []Chunk[T]{base.chunks[chunkIndex]}, length: baseLength, depth: ChunkDepth}
+	list := List[T, Tail]{chunks: []Chunk[T, Tail]{base.chunks[chunkIndex]}, length: baseLength, depth: ChunkDepth}
 	for index := range records {
 		if index >= baseLength {
 			list.Append(records[index])
-		} else if *list.Get(index) != records[index] {
-			*list.Edit(index) = records[index]
+		} else if list.Get(index) != records[index] {
+			list.Set(index, records[index])
 		}
 	}
 	list.Commit()
@@ -95,11 +118,11 @@ func DeriveChunk[T comparable](base *List[T], chunkIndex int, records []T) Chunk
 }
 
 // Root returns the chunk's root (CHECKPOINT-CHUNK-1).
-func (c Chunk[T]) Root() ssz.Hash { return c.root }
+func (c Chunk[T, Tail]) Root() ssz.Hash { return c.root }
 
 // FromChunks returns the list of length records that chunks hold.
-func FromChunks[T any](depth int, chunks []Chunk[T], length int) List[T] {
-	list := List[T]{chunks: chunks, length: length, depth: depth}
+func FromChunks[T, Tail any](depth int, chunks []Chunk[T, Tail], length int) List[T, Tail] {
+	list := List[T, Tail]{chunks: chunks, length: length, depth: depth}
 	list.root = ComputeRoot(list.GetChunkRoots(), depth, length)
 	return list
 }
@@ -113,22 +136,33 @@ func ComputeRoot(chunkRoots []ssz.Hash, depth, length int) ssz.Hash {
 func CountChunks(length int) int { return (length + ChunkLength - 1) / ChunkLength }
 
 // Len returns the number of records.
-func (l *List[T]) Len() int { return l.length }
+func (l *List[T, Tail]) Len() int { return l.length }
 
 func getDigit(index, level int) int { return index >> (fanoutBits * level) & (fanout - 1) }
 
-func (c Chunk[T]) getPage(index int) *page[T] {
-	return c.top.children[getDigit(index, 3)].children[getDigit(index, 2)].pages[getDigit(index, 1)]
+// getLeaf returns the level-1 node of a record.
+func (c *Chunk[T, Tail]) getLeaf(index int) *node[Tail] {
+	return c.top.children[getDigit(index, 3)].children[getDigit(index, 2)]
 }
 
-// Get returns the record at index < Len(). The caller must not modify it.
-func (l *List[T]) Get(index int) *T {
-	return &l.chunks[index>>ChunkDepth].getPage(index).records[getDigit(index, 0)]
+// Get returns the record at index < Len().
+func (l *List[T, Tail]) Get(index int) T {
+	return readRecord[T](l.chunks[index>>ChunkDepth].getLeaf(index), index)
 }
 
-// All yields the records in order. The caller must not modify them.
-func (l *List[T]) All() iter.Seq[*T] {
-	return func(yield func(*T) bool) {
+// GetKey returns the key of the record at index < Len(). The caller must not modify it.
+func (l *List[T, Tail]) GetKey(index int) *[32]byte {
+	return l.chunks[index>>ChunkDepth].getLeaf(index).getKey(index)
+}
+
+// GetTail returns the tail of the record at index < Len(). The caller must not modify it.
+func (l *List[T, Tail]) GetTail(index int) *Tail {
+	return l.chunks[index>>ChunkDepth].getLeaf(index).getTail(index)
+}
+
+// All yields the records in order.
+func (l *List[T, Tail]) All() iter.Seq[T] {
+	return func(yield func(T) bool) {
 		for index := range l.length {
 			if !yield(l.Get(index)) {
 				return
@@ -137,10 +171,17 @@ func (l *List[T]) All() iter.Seq[*T] {
 	}
 }
 
-func cloneNode[T any](original *node[T], level int) *node[T] {
-	clone := new(node[T])
+// cloneValue returns a copy of *original, or a zero value if original is nil.
+func cloneValue[V any](original *V) *V {
+	if original == nil {
+		return new(V)
+	}
+	return new(*original)
+}
+
+func cloneNode[Tail any](original *node[Tail], level int) *node[Tail] {
+	clone := cloneValue(original)
 	if original != nil {
-		*clone = *original
 		return clone
 	}
 	for i := range clone.roots {
@@ -149,14 +190,14 @@ func cloneNode[T any](original *node[T], level int) *node[T] {
 	return clone
 }
 
-func (l *List[T]) markDirty() {
+func (l *List[T, Tail]) markDirty() {
 	if !l.isDirty {
 		l.chunks, l.isDirty = slices.Clone(l.chunks), true
 	}
 }
 
-// Edit returns the record at index < Len() for modification until the next Commit.
-func (l *List[T]) Edit(index int) *T {
+// editLeaf marks a record as changed, and returns its level-1 node with a page of this version's own.
+func (l *List[T, Tail]) editLeaf(index int) *node[Tail] {
 	l.markDirty()
 	chunk := &l.chunks[index>>ChunkDepth]
 	if !chunk.isDirty {
@@ -173,47 +214,56 @@ func (l *List[T]) Edit(index int) *T {
 	}
 	digit := getDigit(index, 1)
 	if current.dirtyMask&(1<<digit) == 0 {
-		clone := new(page[T])
-		if current.pages[digit] != nil {
-			*clone = *current.pages[digit]
-		}
-		current.pages[digit] = clone
+		current.pages[digit] = cloneValue(current.pages[digit])
 		current.dirtyMask |= 1 << digit
 	}
 	current.dirtyRecords[digit] |= 1 << getDigit(index, 0)
-	return &current.pages[digit].records[getDigit(index, 0)]
+	return current
+}
+
+// EditTail returns the tail of the record at index < Len() for modification until the next Commit.
+func (l *List[T, Tail]) EditTail(index int) *Tail { return l.editLeaf(index).getTail(index) }
+
+// Set replaces the record at index < Len().
+func (l *List[T, Tail]) Set(index int, record T) {
+	leaf, parts := l.editLeaf(index), getParts[Tail](&record)
+	*leaf.getTail(index) = parts.tail
+	if leaf.keys != nil && *leaf.getKey(index) == parts.key {
+		return
+	}
+	if !leaf.ownsKeys {
+		leaf.keys, leaf.ownsKeys = cloneValue(leaf.keys), true
+	}
+	*leaf.getKey(index) = parts.key
 }
 
 // Append adds a record. The caller checks the list's limit.
-func (l *List[T]) Append(record T) {
+func (l *List[T, Tail]) Append(record T) {
 	l.markDirty()
 	if l.length%ChunkLength == 0 {
-		l.chunks = append(l.chunks, Chunk[T]{})
+		l.chunks = append(l.chunks, Chunk[T, Tail]{cache: new(rootCache)})
 	}
 	l.length++
-	*l.Edit(l.length - 1) = record
+	l.Set(l.length-1, record)
 }
 
 // Commit hashes the changed records and returns hash_tree_root of the list.
-func (l *List[T]) Commit() ssz.Hash {
+func (l *List[T, Tail]) Commit() ssz.Hash {
 	if !l.isDirty {
 		return l.root
 	}
-	var hasher chunkHasher[T]
+	var hasher chunkHasher[T, Tail]
 	for i := range l.chunks {
 		if chunk := &l.chunks[i]; chunk.isDirty {
-			hasher.collect(chunk.top, nodeLevels, &chunk.root)
-			chunk.isDirty = false
-			hasher.flush(minBatchRecords)
+			hasher.hashChunk(chunk, min(ChunkLength, l.length-i*ChunkLength))
 		}
 	}
-	hasher.flush(0)
 	*l = FromChunks(l.depth, l.chunks, l.length)
 	return l.root
 }
 
 // GetChunkRoots returns the roots of a committed list's chunks.
-func (l *List[T]) GetChunkRoots() []ssz.Hash {
+func (l *List[T, Tail]) GetChunkRoots() []ssz.Hash {
 	roots := make([]ssz.Hash, len(l.chunks))
 	for i := range roots {
 		roots[i] = l.chunks[i].root
@@ -222,70 +272,18 @@ func (l *List[T]) GetChunkRoots() []ssz.Hash {
 }
 
 // GetChunk returns a chunk of a committed list.
-func (l *List[T]) GetChunk(chunkIndex int) Chunk[T] { return l.chunks[chunkIndex] }
+func (l *List[T, Tail]) GetChunk(chunkIndex int) Chunk[T, Tail] { return l.chunks[chunkIndex] }
 
 // AppendEncoding appends the encodings of the chunk's first length records to output.
-func (c Chunk[T]) AppendEncoding(output []byte, length int) []byte {
-	output = slices.Grow(output, length*len(ssz.AsBytes(c.getPage(0).records[:1])))
-	for index := 0; index < length; index += fanout {
-		output = append(output, ssz.AsBytes(c.getPage(index).records[:min(fanout, length-index)])...)
+func (c Chunk[T, Tail]) AppendEncoding(output []byte, length int) []byte {
+	var records [fanout * fanout]T
+	output = slices.Grow(output, length*len(ssz.AsBytes(records[:1])))
+	for start := 0; start < length; start += len(records) {
+		leaf, count := c.getLeaf(start), min(len(records), length-start)
+		for offset := range count {
+			records[offset] = readRecord[T](leaf, offset)
+		}
+		output = append(output, ssz.AsBytes(records[:count])...)
 	}
 	return output
-}
-
-// minBatchRecords is the number of changed records from which a batch is hashed.
-const minBatchRecords = 256
-
-// chunkHasher gathers the dirty paths of chunks, so that each level is hashed in one call.
-type chunkHasher[T any] struct {
-	records      []T
-	recordRoots  []*ssz.Hash
-	jobsPerLevel [nodeLevels + 1][]hashJob
-	buffer       []ssz.Hash
-}
-
-type hashJob struct {
-	input  *[fanout]ssz.Hash
-	output *ssz.Hash
-}
-
-func (h *chunkHasher[T]) collect(current *node[T], level int, output *ssz.Hash) {
-	h.jobsPerLevel[level] = append(h.jobsPerLevel[level], hashJob{&current.roots, output})
-	for ; current.dirtyMask != 0; current.dirtyMask &= current.dirtyMask - 1 {
-		digit := bits.TrailingZeros8(current.dirtyMask)
-		if level > 1 {
-			h.collect(current.children[digit], level-1, &current.roots[digit])
-			continue
-		}
-		dirtyPage := current.pages[digit]
-		h.jobsPerLevel[0] = append(h.jobsPerLevel[0], hashJob{&dirtyPage.roots, &current.roots[digit]})
-		for mask := &current.dirtyRecords[digit]; *mask != 0; *mask &= *mask - 1 {
-			index := bits.TrailingZeros8(*mask)
-			h.records = append(h.records, dirtyPage.records[index])
-			h.recordRoots = append(h.recordRoots, &dirtyPage.roots[index])
-		}
-	}
-}
-
-func (h *chunkHasher[T]) flush(minRecordCount int) {
-	if len(h.records) < minRecordCount {
-		return
-	}
-	h.buffer = slices.Grow(h.buffer[:0], len(h.records))[:len(h.records)]
-	ssz.HashEach(h.buffer, h.records)
-	for i, output := range h.recordRoots {
-		*output = h.buffer[i]
-	}
-	h.records, h.recordRoots = h.records[:0], h.recordRoots[:0]
-	for level, jobs := range h.jobsPerLevel {
-		h.buffer = h.buffer[:0]
-		for _, job := range jobs {
-			h.buffer = append(h.buffer, job.input[:]...)
-		}
-		roots := ssz.HashLayer(ssz.HashLayer(ssz.HashLayer(h.buffer)))
-		for i, job := range jobs {
-			*job.output = roots[i]
-		}
-		h.jobsPerLevel[level] = jobs[:0]
-	}
 }

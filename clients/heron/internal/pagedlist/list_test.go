@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -14,13 +15,15 @@ type record struct {
 	A, B, C, D uint64
 }
 
+type tail struct{ A, B, C, D uint64 }
+
 type model struct {
 	Records []record `limit:"1048576"`
 }
 
 func TestVersionsAreIndependentAndMatchPlainSSZ(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
-	lists, models := []List[record]{New[record](20, nil)}, []model{{}}
+	lists, models := []List[record, tail]{New[record, tail](20, nil)}, []model{{}}
 	for range 60 {
 		parent := len(lists) - 1 - random.IntN(min(3, len(lists)))
 		list, expected := lists[parent], model{slices.Clone(models[parent].Records)}
@@ -31,8 +34,12 @@ func TestVersionsAreIndependentAndMatchPlainSSZ(t *testing.T) {
 		}
 		for range min(list.Len(), random.IntN(400)) {
 			index := random.IntN(list.Len())
-			list.Edit(index).B++
+			list.EditTail(index).B++
 			expected.Records[index].B++
+			if random.IntN(8) == 0 {
+				expected.Records[index].Key[random.IntN(32)]++
+				list.Set(index, expected.Records[index])
+			}
 		}
 		list.Commit()
 		lists, models = append(lists, list), append(models, expected)
@@ -51,7 +58,7 @@ func TestVersionsAreIndependentAndMatchPlainSSZ(t *testing.T) {
 				t.Fatalf("version %d: derived chunk %d has root=%x, expected %x", version, chunk, derived.Root(), list.GetChunk(chunk).Root())
 			}
 		}
-		rebuilt := New(20, models[version].Records)
+		rebuilt := New[record, tail](20, models[version].Records)
 		if expected := ssz.Root(&models[version]); list.Commit() != expected || rebuilt.Commit() != expected {
 			t.Fatalf("version %d: root=%x, rebuilt root=%x, expected %x", version, list.Commit(), rebuilt.Commit(), expected)
 		}
@@ -61,11 +68,31 @@ func TestVersionsAreIndependentAndMatchPlainSSZ(t *testing.T) {
 	}
 }
 
+func TestConcurrentVersionsShareTheRootCache(t *testing.T) {
+	base := New[record, tail](20, make([]record, 100))
+	var workers sync.WaitGroup
+	for seed := range uint64(4) {
+		workers.Go(func() {
+			random, list, expected := rand.New(rand.NewPCG(seed, 1)), base, model{make([]record, 100)}
+			for step := range 200 {
+				index := random.IntN(list.Len())
+				list.EditTail(index).A++
+				expected.Records[index].A++
+				if root := list.Commit(); root != ssz.Root(&expected) {
+					t.Errorf("seed=%d, step=%d: root=%x, expected %x", seed, step, root, ssz.Root(&expected))
+					return
+				}
+			}
+		})
+	}
+	workers.Wait()
+}
+
 func BenchmarkEditAndCommit(b *testing.B) {
-	random, list := rand.New(rand.NewPCG(1, 1)), New(28, make([]record, 100_000))
+	random, list := rand.New(rand.NewPCG(1, 1)), New[record, tail](28, make([]record, 100_000))
 	for b.Loop() {
 		for range 3000 {
-			list.Edit(random.IntN(list.Len())).A++
+			list.EditTail(random.IntN(list.Len())).A++
 		}
 		list.Commit()
 	}

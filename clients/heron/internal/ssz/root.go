@@ -3,6 +3,7 @@ package ssz
 import (
 	"math/bits"
 	"reflect"
+	"slices"
 	"sync"
 
 	fastssz "github.com/ferranbt/fastssz"
@@ -13,6 +14,8 @@ import (
 const batchValueCount = 64
 
 var hashers = sync.Pool{New: func() any { return fastssz.NewHasherWithHashFn(gohashtree.HashByteSlice) }}
+
+var nodeBuffers = sync.Pool{New: func() any { return new([]Hash) }}
 
 // Root returns hash_tree_root of the value that pointer points to. Its lists must be within their limits.
 func Root(pointer any) Hash {
@@ -95,7 +98,10 @@ func (s *schema) getLeafCount() int {
 func (s *schema) hashFlat(roots []Hash, memory []byte, stride int) {
 	leafCount := s.getLeafCount()
 	width := leafCount + leafCount%2
-	buffer := make([]Hash, min(len(roots), batchValueCount)*(width+1))
+	pooled, length := nodeBuffers.Get().(*[]Hash), min(len(roots), batchValueCount)*(width+1)
+	defer nodeBuffers.Put(pooled)
+	*pooled = slices.Grow(*pooled, length)
+	buffer := (*pooled)[:length]
 	for start := 0; start < len(roots); start += batchValueCount {
 		batchRoots := roots[start:min(start+batchValueCount, len(roots))]
 		nodes := buffer[:len(batchRoots)*width]

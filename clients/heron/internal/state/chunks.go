@@ -29,8 +29,8 @@ func (s *State) GetManifest() *types.StateManifest {
 type Chunks struct {
 	Manifest   *types.StateManifest
 	mutex      sync.Mutex
-	validators []pagedlist.Chunk[types.Validator]
-	accounts   []pagedlist.Chunk[types.Account]
+	validators []pagedlist.Chunk[types.Validator, types.ValidatorTail]
+	accounts   []pagedlist.Chunk[types.Account, types.AccountTail]
 	isPresent  []bool
 	// base is the state with which added chunks share their unchanged pages.
 	base *State
@@ -57,8 +57,8 @@ func allocateChunks(manifest *types.StateManifest) *Chunks {
 	return &Chunks{
 		Manifest:   manifest,
 		base:       new(State),
-		validators: make([]pagedlist.Chunk[types.Validator], len(manifest.ValidatorChunkRoots)),
-		accounts:   make([]pagedlist.Chunk[types.Account], len(manifest.AccountChunkRoots)),
+		validators: make([]pagedlist.Chunk[types.Validator, types.ValidatorTail], len(manifest.ValidatorChunkRoots)),
+		accounts:   make([]pagedlist.Chunk[types.Account, types.AccountTail], len(manifest.AccountChunkRoots)),
 		isPresent:  make([]bool, CountChunks(manifest)),
 	}
 }
@@ -79,7 +79,7 @@ func (c *Chunks) Reuse(other *State) {
 	reuseChunks(c.accounts, c.isPresent[len(c.validators):], c.Manifest.AccountChunkRoots, &other.Accounts)
 }
 
-func reuseChunks[T any](chunks []pagedlist.Chunk[T], isPresent []bool, roots []ssz.Hash, list *pagedlist.List[T]) {
+func reuseChunks[T, Tail any](chunks []pagedlist.Chunk[T, Tail], isPresent []bool, roots []ssz.Hash, list *pagedlist.List[T, Tail]) {
 	for index := range min(len(chunks), pagedlist.CountChunks(list.Len())) {
 		if chunk := list.GetChunk(index); chunk.Root() == roots[index] {
 			chunks[index], isPresent[index] = chunk, true
@@ -143,7 +143,7 @@ func (c *Chunks) Add(index int, data []byte) error {
 	return addChunk(c, index, &c.accounts[accountIndex], pagedlist.DeriveChunk(&c.base.Accounts, accountIndex, ssz.FromBytes[types.Account](data)))
 }
 
-func addChunk[T any](c *Chunks, index int, target *pagedlist.Chunk[T], chunk pagedlist.Chunk[T]) error {
+func addChunk[T, Tail any](c *Chunks, index int, target *pagedlist.Chunk[T, Tail], chunk pagedlist.Chunk[T, Tail]) error {
 	if root, expectedRoot := types.Root(chunk.Root()), c.GetChunkRoot(index); root != expectedRoot {
 		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has root=%s, expected %s", index, root, expectedRoot)
 	}

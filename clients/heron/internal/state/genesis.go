@@ -92,8 +92,8 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	}
 	s := &State{
 		Core:       types.StateCore{ConfigRoot: ssz.Root(&genesis.Config), TotalSupply: totalSupply},
-		Validators: pagedlist.New[types.Validator](types.ValidatorsDepth, nil),
-		Accounts:   pagedlist.New[types.Account](types.AccountsDepth, nil),
+		Validators: pagedlist.New[types.Validator, types.ValidatorTail](types.ValidatorsDepth, nil),
+		Accounts:   pagedlist.New[types.Account, types.AccountTail](types.AccountsDepth, nil),
 	}
 	for _, member := range genesis.Members {
 		s.Core.Members = append(s.Core.Members, types.Member{PublicKey: member.PublicKey, Name: member.Name, IsActive: true})

@@ -15,14 +15,14 @@ import (
 type State struct {
 	Core       types.StateCore
 	Committee  *Committee
-	Validators pagedlist.List[types.Validator]
-	Accounts   pagedlist.List[types.Account]
+	Validators pagedlist.List[types.Validator, types.ValidatorTail]
+	Accounts   pagedlist.List[types.Account, types.AccountTail]
 	// A zero root marks a list that this version owns and has changed since Commit.
 	membersRoot, groupsRoot, participationRoot, revocationsRoot types.Root
 }
 
 // New builds a committed state from its parts.
-func New(core *types.StateCore, validators pagedlist.List[types.Validator], accounts pagedlist.List[types.Account]) *State {
+func New(core *types.StateCore, validators pagedlist.List[types.Validator, types.ValidatorTail], accounts pagedlist.List[types.Account, types.AccountTail]) *State {
 	s := &State{Core: *core, Committee: NewCommittee(core.Sets), Validators: validators, Accounts: accounts}
 	s.Commit()
 	return s
@@ -89,12 +89,21 @@ func combineRoots(core, validators, accounts ssz.Hash) types.Root {
 	return ssz.Merkleize([]ssz.Hash{core, validators, accounts}, 0, 2)
 }
 
-// GetAccount returns the account at index, or nil if there is none. The caller must not modify it.
+// HasAccount reports whether an account exists at index.
+func (s *State) HasAccount(index uint64) bool { return index < uint64(s.Accounts.Len()) }
+
+// GetAccount returns a copy of the account at index, or nil if there is none. It is small enough
+// to be inlined, which keeps the copy on the caller's stack.
 func (s *State) GetAccount(index uint64) *types.Account {
-	if index >= uint64(s.Accounts.Len()) {
+	return s.readAccount(index, new(types.Account))
+}
+
+func (s *State) readAccount(index uint64, output *types.Account) *types.Account {
+	if !s.HasAccount(index) {
 		return nil
 	}
-	return s.Accounts.Get(int(index))
+	*output = s.Accounts.Get(int(index))
+	return output
 }
 
 // IsActiveMember reports whether member exists and is active.

@@ -224,31 +224,31 @@ func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) e
 
 // applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. On error, the state is unchanged.
 func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (result uint8, err error) {
-	sender := e.state.GetAccount(transfer.Sender)
-	switch {
-	case sender == nil:
+	if !e.state.HasAccount(transfer.Sender) {
 		return 0, rule.NewError("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.Sender, e.state.Accounts.Len())
+	}
+	sender := e.state.Accounts.GetTail(int(transfer.Sender))
+	switch {
 	case transfer.Nonce != sender.Nonce:
 		return 0, rule.NewError("STF-TRANSFER-4", "wrong_nonce", "sender=%d has nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
 	case transfer.PreviousHash != sender.PreviousHash:
 		return 0, rule.NewError("STF-TRANSFER-5", "wrong_previous_hash", "sender=%d has previous_hash=%#x, expected %#x", transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
 	}
-	sender = e.state.Accounts.Edit(int(transfer.Sender))
+	sender = e.state.Accounts.EditTail(int(transfer.Sender))
 	sender.Nonce++
 	sender.PreviousHash = [8]byte(hash[:])
-	recipient := e.state.GetAccount(transfer.Recipient)
 	switch {
 	case e.state.Core.Slot > transfer.ExpirySlot:
 		return types.ResultExpired, nil
-	case recipient == nil:
+	case !e.state.HasAccount(transfer.Recipient):
 		return types.ResultUnknownRecipient, nil
-	case !e.state.IsActiveMember(sender.Member) || !e.state.IsActiveMember(recipient.Member):
+	case !e.state.IsActiveMember(sender.Member) || !e.state.IsActiveMember(e.state.Accounts.GetTail(int(transfer.Recipient)).Member):
 		return types.ResultInactiveMember, nil
 	case transfer.Amount > sender.Balance:
 		return types.ResultInsufficientFunds, nil
 	}
 	sender.Balance -= transfer.Amount
-	e.state.Accounts.Edit(int(transfer.Recipient)).Balance += transfer.Amount
+	e.state.Accounts.EditTail(int(transfer.Recipient)).Balance += transfer.Amount
 	return types.ResultSettled, nil
 }
 

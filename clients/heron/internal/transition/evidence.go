@@ -69,7 +69,7 @@ func (e *execution) processEvidence(conflict *Conflict) error {
 	group := &(*e.state.EditGroups())[conflict.GetOffender()]
 	group.IsConvicted, group.Stake = true, 0
 	for offset := range group.ValidatorCount {
-		e.state.Validators.Edit(int(group.FirstValidator + offset)).Stake = 0
+		e.state.Validators.EditTail(int(group.FirstValidator + offset)).Stake = 0
 	}
 	return nil
 }

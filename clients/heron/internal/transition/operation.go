@@ -129,11 +129,11 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	return nil
 }
 
-func (e *execution) editAccount(ruleID string, index uint64) (*types.Account, error) {
-	if e.state.GetAccount(index) == nil {
+func (e *execution) editAccount(ruleID string, index uint64) (*types.AccountTail, error) {
+	if !e.state.HasAccount(index) {
 		return nil, rule.NewError(ruleID, "unknown_account", "account=%d, expected below %d", index, e.state.Accounts.Len())
 	}
-	return e.state.Accounts.Edit(int(index)), nil
+	return e.state.Accounts.EditTail(int(index)), nil
 }
 
 func (e *execution) editActiveMember(ruleID string, index uint64) (*types.Member, error) {
@@ -235,7 +235,9 @@ func (e *execution) rotateAccountKey(member uint64, payload *types.RotateAccount
 	if account.Member != member {
 		return rule.NewError("GOV-ACCOUNTKEY-2", "not_account_owner", "member=%d, expected %d for account=%d", member, account.Member, payload.Account)
 	}
-	account.PublicKey = payload.PublicKey
+	rotated := e.state.Accounts.Get(int(payload.Account))
+	rotated.PublicKey = payload.PublicKey
+	e.state.Accounts.Set(int(payload.Account), rotated)
 	return nil
 }
 

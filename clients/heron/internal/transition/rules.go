@@ -120,7 +120,7 @@ func (r *Rules) FindInvalidTransfers(s *state.State, transfers []types.SignedTra
 func (r *Rules) newItemGetter(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) func(int, *edbatch.Item) {
 	return func(i int, item *edbatch.Item) {
 		transfer := &transfers[indices[i]]
-		item.PublicKey, item.Signature = s.GetAccount(transfer.Transfer.Sender).PublicKey, transfer.Signature
+		item.PublicKey, item.Signature = *s.Accounts.GetKey(int(transfer.Transfer.Sender)), transfer.Signature
 		item.Message = r.Domains.Transfer.ComputeMessage(hashes[indices[i]])
 	}
 }

@@ -26,9 +26,25 @@ type Validator struct {
 	Member    uint64
 }
 
+// ValidatorTail is the memory of a Validator after its first 32 bytes.
+type ValidatorTail struct {
+	PublicKeyEnd [16]byte
+	Stake        uint64
+	GroupID      uint64
+	Member       uint64
+}
+
 // Account is a ledger record.
 type Account struct {
 	PublicKey    EdKey
+	Balance      uint64
+	Nonce        uint64
+	PreviousHash [8]byte
+	Member       uint64
+}
+
+// AccountTail is the memory of an Account after its key.
+type AccountTail struct {
 	Balance      uint64
 	Nonce        uint64
 	PreviousHash [8]byte
