@@ -57,7 +57,7 @@ type candidateSet struct {
 
 func (s *candidateSet) initialize(config *types.Config) {
 	s.lists, s.receivedCounts = map[uint64]*candidateList{}, map[quotaKey]uint64{}
-	s.quota, s.capacity = config.MaxTransfersPerBlock, max(4*int(config.MaxTransfersPerBlock), 65536)
+	s.quota, s.capacity = config.MaxTransfersPerBlock, max(2*int(config.MaxTransfersPerBlock), 4096)
 }
 
 func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
@@ -137,17 +137,60 @@ func (s *candidateSet) dropExpired(clockSlot int64) {
 	}
 }
 
+// shareCapacity returns each sender's share of the capacity if the runs in added were candidates too.
+func (s *candidateSet) shareCapacity(added map[uint64]run, memberCount int) []run {
+	runs := make([]run, 0, len(s.lists)+len(added))
+	for sender, list := range s.lists {
+		runs = append(runs, run{list.member, sender, len(list.items) + added[sender].count})
+	}
+	for sender, r := range added {
+		if s.lists[sender] == nil {
+			runs = append(runs, r)
+		}
+	}
+	shareFairly(runs, s.capacity, 0, memberCount)
+	return runs
+}
+
+// arrival is a forwarded transfer that admit has passed.
+type arrival struct {
+	transfer     *types.SignedTransfer
+	member, slot uint64
+}
+
+// trimArrivals removes the arrivals that dropExcess would drop, which saves their verification.
+// It removes no candidate: the arrivals may be forged.
+func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arrival {
+	if s.count+len(arrivals) <= s.capacity {
+		return arrivals
+	}
+	added := map[uint64]run{}
+	for _, a := range arrivals {
+		sender := a.transfer.Transfer.Sender
+		added[sender] = run{a.member, sender, added[sender].count + 1}
+	}
+	shares := make(map[uint64]int, len(added))
+	for _, r := range s.shareCapacity(added, memberCount) {
+		if added[r.sender].count > 0 {
+			shares[r.sender] = r.count
+		}
+	}
+	return slices.DeleteFunc(arrivals, func(a arrival) bool {
+		transfer, lowerCount := &a.transfer.Transfer, 0
+		if list := s.lists[transfer.Sender]; list != nil {
+			lowerCount = list.search(transfer.Nonce)
+		}
+		shares[transfer.Sender]--
+		return shares[transfer.Sender] < lowerCount
+	})
+}
+
 // dropExcess drops from the members that have the most, highest nonces first.
 func (s *candidateSet) dropExcess(memberCount int) {
 	if s.count <= s.capacity {
 		return
 	}
-	var runs []run
-	for sender, list := range s.lists {
-		runs = append(runs, run{list.member, sender, len(list.items)})
-	}
-	shareFairly(runs, s.capacity, 0, memberCount)
-	for _, r := range runs {
+	for _, r := range s.shareCapacity(nil, memberCount) {
 		if items := s.lists[r.sender].items; r.count < len(items) {
 			s.setItems(r.sender, slices.Clone(items[:r.count]))
 		}

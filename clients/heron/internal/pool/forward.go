@@ -2,11 +2,10 @@ package pool
 
 import (
 	"maps"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
-	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -28,17 +27,18 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, slot uint64) []types.Si
 		if room == 0 || len(p.unsent) == 0 {
 			return
 		}
-		var runs []run
+		runs := make([]run, 0, len(p.unsent))
 		for sender, q := range p.unsent {
-			runs = append(runs, run{q.member, sender, len(q.entries) - q.sentCount})
+			runs = append(runs, run{q.member, sender, len(q.hashes) - q.sentCount})
 		}
 		shareFairly(runs, room, slot, len(view.HeadState.Core.Members))
+		l := p.newLookup()
+		defer l.close()
+		sent = slices.Grow(sent, sumCounts(runs))
 		for _, r := range runs {
 			q := p.unsent[r.sender]
-			for _, queued := range q.entries[q.sentCount:][:r.count] {
-				sent = append(sent, queued.SignedTransfer)
-			}
-			if q.sentCount += r.count; q.sentCount == len(q.entries) {
+			sent = append(sent, l.loadTransfers(q, q.sentCount+r.count)[q.sentCount:]...)
+			if q.sentCount += r.count; q.sentCount == len(q.hashes) {
 				delete(p.unsent, r.sender)
 			}
 		}
@@ -75,20 +75,23 @@ func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
 func (p *Pool) verifyReceived() {
 	var verifiedState *state.State
 	var unverified []int
-	fresh, slots := make([]types.SignedTransfer, 0, p.receivedCount), make([]uint64, 0, p.receivedCount)
+	var fresh []types.SignedTransfer
+	arrivals := make([]arrival, 0, p.receivedCount)
 	p.access(func(view *chain.View) {
 		verifiedState = view.HeadState
 		for _, batch := range p.received {
 			for index := range batch.transfers {
 				transfer := &batch.transfers[index]
-				account := verifiedState.GetAccount(transfer.Transfer.Sender)
-				if account == nil || !p.candidates.admit(&transfer.Transfer, account, batch.quotaKey) {
-					continue
+				if account := verifiedState.GetAccount(transfer.Transfer.Sender); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.quotaKey) {
+					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot})
 				}
-				if !p.isVerified(transfer, &account.PublicKey) {
-					unverified = append(unverified, len(fresh))
-				}
-				fresh, slots = append(fresh, *transfer), append(slots, batch.slot)
+			}
+		}
+		arrivals = p.candidates.trimArrivals(arrivals, len(verifiedState.Core.Members))
+		fresh = make([]types.SignedTransfer, len(arrivals))
+		for index, a := range arrivals {
+			if fresh[index] = *a.transfer; !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.Sender))) {
+				unverified = append(unverified, index)
 			}
 		}
 	})
@@ -100,7 +103,7 @@ func (p *Pool) verifyReceived() {
 		if sender := fresh[index].Transfer.Sender; len(invalid) > 0 && invalid[0] == index {
 			invalid = invalid[1:]
 		} else {
-			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, slots[index]})
+			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, arrivals[index].slot})
 		}
 	}
 	p.access(func(view *chain.View) {
@@ -110,68 +113,5 @@ func (p *Pool) verifyReceived() {
 			}
 		}
 		p.candidates.dropExcess(len(view.HeadState.Core.Members))
-	})
-}
-
-// findSuccessor returns a transfer at next that is verified under key: this node's own if it has one.
-func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next position) *entry {
-	if q != nil && q.key == *key {
-		if queued := q.find(next.nonce); queued != nil && queued.Transfer.PreviousHash == next.previousHash {
-			return queued
-		}
-	}
-	if list != nil && list.key == *key {
-		competitors := list.listAt(next.nonce)
-		for i := range competitors {
-			if competitors[i].Transfer.PreviousHash == next.previousHash {
-				return &competitors[i].entry
-			}
-		}
-	}
-	return nil
-}
-
-// SelectTransfers implements FORWARD-5 and sets the proposal's transfers. It leaves out the
-// accounts of the members for which isExcluded, if set, is true.
-func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func(member uint64) bool, proposal *transition.Proposal) {
-	limit := int(p.chain.Rules.Config.MaxTransfersPerBlock)
-	if p.receiving.TryLock() { // A proposal does not queue behind other nodes' batches.
-		p.verifyReceived()
-		p.receiving.Unlock()
-	}
-	p.access(func(*chain.View) {
-		p.candidates.dropExpired(p.chain.GetClockSlot())
-		var runs []run
-		var available []*entry
-		firstIndices := map[uint64]int{}
-		collect := func(sender uint64) {
-			account := parent.GetAccount(sender)
-			if _, isCollected := firstIndices[sender]; isCollected || account == nil || isExcluded != nil && isExcluded(account.Member) {
-				return
-			}
-			q, list, firstIndex := p.queues[sender], p.candidates.lists[sender], len(available)
-			for next := getAccountPosition(account); len(available)-firstIndex < limit; {
-				successor := findSuccessor(q, list, &account.PublicKey, next)
-				if successor == nil {
-					break
-				}
-				available, next = append(available, successor), successor.getNextPosition()
-			}
-			firstIndices[sender], runs = firstIndex, append(runs, run{account.Member, sender, len(available) - firstIndex})
-		}
-		for sender := range p.queues {
-			collect(sender)
-		}
-		for sender := range p.candidates.lists {
-			collect(sender)
-		}
-		shareFairly(runs, limit, slot, len(parent.Core.Members))
-		proposal.Transfers = make([]types.SignedTransfer, 0, min(limit, len(available)))
-		proposal.TransferHashes = make([]ssz.Hash, 0, cap(proposal.Transfers))
-		for _, r := range runs {
-			for _, selected := range available[firstIndices[r.sender]:][:r.count] {
-				proposal.Transfers, proposal.TransferHashes = append(proposal.Transfers, selected.SignedTransfer), append(proposal.TransferHashes, selected.hash)
-			}
-		}
 	})
 }

@@ -33,7 +33,9 @@ func getAccountPosition(account *types.Account) position {
 func getTransferPosition(transfer *types.Transfer) position {
 	return position{transfer.Nonce, transfer.PreviousHash}
 }
-func (e *entry) getNextPosition() position { return position{e.Transfer.Nonce + 1, [8]byte(e.hash[:])} }
+
+// getNext returns the position after the transfer with hash at p.
+func (p position) getNext(hash *types.Root) position { return position{p.nonce + 1, [8]byte(hash[:])} }
 
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
 type Pool struct {
@@ -111,7 +113,7 @@ func (p *Pool) IsActive() (isActive bool) {
 // isVerified reports whether the pool has verified these bytes under key.
 func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool {
 	if q := p.queues[transfer.Transfer.Sender]; q != nil && q.key == *key {
-		if queued := q.find(transfer.Transfer.Nonce); queued != nil && queued.SignedTransfer == *transfer {
+		if index := q.findIndex(transfer.Transfer.Nonce); index >= 0 && index < len(q.transfers) && q.transfers[index] == *transfer {
 			return true
 		}
 	}
@@ -167,7 +169,7 @@ func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, s
 	case current.nonce < account.Nonce:
 		batch.DeleteHeld(held.GetID())
 	case isSuperseded(held, account) || superseded[current]:
-		superseded[position{current.nonce + 1, [8]byte(held.Hash[:])}] = true
+		superseded[current.getNext(&held.Hash)] = true
 		if !held.IsSuperseded {
 			held.IsSuperseded = true
 			batch.PutHeld(held)

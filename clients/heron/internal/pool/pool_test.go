@@ -226,3 +226,51 @@ func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
 		t.Fatalf("candidate count=%d, expected %d", p.candidates.count, len(transfers))
 	}
 }
+
+func (p *testPool) countTransfersInMemory() (count int) {
+	p.access(func(*chain.View) {
+		for _, q := range p.queues {
+			count += len(q.transfers)
+		}
+	})
+	return count
+}
+
+// NODE-MEMORY-1
+func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
+	p := newTestPool(t, 1000)
+	blockLength := int(p.Rules.Config.MaxTransfersPerBlock)
+	own, parent := p.MakeTransfers(1, nil, 6*blockLength, 1), p.Genesis
+	p.Submit(own[:len(own)-1])
+	if count := p.countTransfersInMemory(); count != backlogBlocks*blockLength {
+		t.Fatalf("%d transfers are in memory, expected %d", count, backlogBlocks*blockLength)
+	}
+	p.losePower()
+	p.checkStatuses(p.Submit(own[len(own)-2:]), "pending", "pending")
+	for part := range slices.Chunk(own, blockLength) {
+		p.checkSelected(part)
+		if sent := p.AppendUnsent(nil, parent.Header.Slot+1); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
+			t.Fatalf("sent %d transfers with %d in memory, expected the next %d for both", len(sent), p.countTransfersInMemory(), blockLength)
+		}
+		parent = p.Extend(parent, 1, true, part...)[0]
+		p.importBlocks(parent)
+	}
+	p.checkSelected(nil)
+}
+
+// FORWARD-4
+func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
+	p := newTestPool(t, 100)
+	p.candidates.capacity = 8
+	bulk, other := p.MakeTransfers(1, nil, 12, 5), p.MakeTransfers(2, nil, 6, 5)
+	forged := slices.Clone(other)
+	for i := range forged {
+		forged[i].Signature[0]++
+	}
+	for _, step := range []struct{ received, expected []types.SignedTransfer }{
+		{bulk[4:], nil}, {bulk[:4], bulk[:8]}, {forged, bulk[:8]}, {other, slices.Concat(other[:4], bulk[:4])},
+	} {
+		p.ReceiveBatch(types.EdKey{byte(len(step.received))}, &wire.TransferBatch{Slot: 1, Transfers: step.received})
+		p.checkSelected(step.expected)
+	}
+}

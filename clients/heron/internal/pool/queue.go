@@ -1,11 +1,16 @@
 package pool
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
+
+// backlogBlocks is the number of full blocks in the queues from which new transfers stay on disk.
+const backlogBlocks = 2
 
 // queue is a sender's longest chain of held transfers that continues the head's account. A sender
 // without a queue has no held transfer at or above the head's nonce.
@@ -13,10 +18,13 @@ type queue struct {
 	sender, member uint64
 	key            types.EdKey
 	start          position
-	entries        []entry
-	// sentCount entries have been taken for Pool.forwardSlot.
+	// hashes covers the whole queue. transfers is the prefix that is in memory; the rest is read
+	// from disk when it is forwarded or proposed.
+	hashes    []types.Root
+	transfers []types.SignedTransfer
+	// sentCount transfers have been taken for Pool.forwardSlot.
 	sentCount int
-	// hasOthers is set if the disk has transfers at or above start that are not in entries.
+	// hasOthers is set if the disk has transfers at or above start that are not in the queue.
 	hasOthers bool
 	// isTruncated is set if the chain continues on disk because the pool is full.
 	isTruncated bool
@@ -26,18 +34,27 @@ func newQueue(sender uint64, account *types.Account) *queue {
 	return &queue{sender: sender, member: account.Member, key: account.PublicKey, start: getAccountPosition(account)}
 }
 
-func (q *queue) getEnd() position {
-	if len(q.entries) == 0 {
+// getPosition returns the position of the transfer at index <= len(q.hashes).
+func (q *queue) getPosition(index int) position {
+	if index == 0 {
 		return q.start
 	}
-	return q.entries[len(q.entries)-1].getNextPosition()
+	return position{q.start.nonce + uint64(index), [8]byte(q.hashes[index-1][:])}
 }
 
-func (q *queue) find(nonce uint64) *entry {
-	if nonce < q.start.nonce || nonce-q.start.nonce >= uint64(len(q.entries)) {
-		return nil
+func (q *queue) getEnd() position { return q.getPosition(len(q.hashes)) }
+
+// findIndex returns the index of the transfer with nonce, or -1.
+func (q *queue) findIndex(nonce uint64) int {
+	if nonce < q.start.nonce || nonce-q.start.nonce >= uint64(len(q.hashes)) {
+		return -1
 	}
-	return &q.entries[nonce-q.start.nonce]
+	return int(nonce - q.start.nonce)
+}
+
+func (q *queue) hasTransfer(id types.TransferID) bool {
+	index := q.findIndex(id.Nonce)
+	return index >= 0 && q.hashes[index] == id.Hash
 }
 
 func (p *Pool) addToCounts(q *queue, count int) {
@@ -45,14 +62,42 @@ func (p *Pool) addToCounts(q *queue, count int) {
 	p.memberCounts[q.member] += count
 }
 
-func (p *Pool) appendEntries(q *queue, entries ...entry) {
-	q.entries = append(q.entries, entries...)
-	p.addToCounts(q, len(entries))
+func (p *Pool) appendHashes(q *queue, hashes ...types.Root) {
+	q.hashes = append(q.hashes, hashes...)
+	p.addToCounts(q, len(hashes))
 	p.queues[q.sender], p.unsent[q.sender] = q, q
 }
 
+// appendSubmitted keeps the transfer itself in memory unless there is a backlog.
+func (p *Pool) appendSubmitted(q *queue, submitted *entry) {
+	if len(q.transfers) == len(q.hashes) && p.queuedCount < backlogBlocks*int(p.chain.Rules.Config.MaxTransfersPerBlock) {
+		q.transfers = append(q.transfers, submitted.SignedTransfer)
+	}
+	p.appendHashes(q, submitted.hash)
+}
+
+// loadTransfers returns the first count transfers of a queue, which then stay in memory.
+func (l *lookup) loadTransfers(q *queue, count int) []types.SignedTransfer {
+	q.transfers = slices.Grow(q.transfers, max(0, count-len(q.transfers)))
+	for index := len(q.transfers); index < count; index++ {
+		id := types.TransferID{Sender: q.sender, Nonce: q.start.nonce + uint64(index), Hash: q.hashes[index]}
+		held := l.findHeld(id)
+		if held == nil {
+			l.chain.Store.Fatal(fmt.Errorf("NODE-STORE-3: the store lacks the held transfer with nonce=%d of sender=%d", id.Nonce, id.Sender))
+			return nil
+		}
+		q.transfers = append(q.transfers, held.SignedTransfer)
+	}
+	return q.transfers[:count]
+}
+
+// dropFirst copies the rest of values, so that the memory of the first count is freed.
+func dropFirst[T any](values []T, count int) []T {
+	return append([]T(nil), values[min(count, len(values)):]...)
+}
+
 func (p *Pool) deleteQueue(q *queue) {
-	p.addToCounts(q, -len(q.entries))
+	p.addToCounts(q, -len(q.hashes))
 	delete(p.queues, q.sender)
 	delete(p.unsent, q.sender)
 }
@@ -65,12 +110,12 @@ func (p *Pool) isStale(held *store.Held, key *types.EdKey) bool {
 // extendQueue appends the longest chain on disk that continues the queue, as far as it fits.
 func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	type link struct {
-		entry
+		hash   types.Root
 		parent int
 	}
 	end := q.getEnd()
 	var links []link
-	// linkIndices maps the position after each reachable transfer to its link.
+	// linkIndices maps the position after each reachable transfer of the last two nonces to its link.
 	linkIndices := map[position]int{end: -1}
 	lastNonce, room := end.nonce, uint64(max(0, p.capacity-p.queuedCount))
 	q.isTruncated = false
@@ -91,17 +136,20 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 			q.hasOthers, q.isTruncated = true, true
 			break
 		}
-		links = append(links, link{entry{held.SignedTransfer, held.Hash}, parent})
-		next := links[len(links)-1].getNextPosition()
+		links = append(links, link{held.Hash, parent})
+		next := getTransferPosition(&held.Transfer).getNext(&held.Hash)
+		if next.nonce > lastNonce {
+			maps.DeleteFunc(linkIndices, func(passed position, _ int) bool { return passed.nonce < lastNonce })
+		}
 		linkIndices[next], lastNonce = len(links)-1, next.nonce
 	}
-	var longest []entry
+	var longest []types.Root
 	for index := len(links) - 1; index >= 0; index = links[index].parent {
-		longest = append(longest, links[index].entry)
+		longest = append(longest, links[index].hash)
 	}
 	slices.Reverse(longest)
 	if q.hasOthers = q.hasOthers || len(longest) < len(links); q.hasOthers || len(longest) > 0 {
-		p.appendEntries(q, longest...)
+		p.appendHashes(q, longest...)
 	}
 }
 
@@ -138,15 +186,15 @@ func (p *Pool) advanceQueues() {
 		}
 		start := getAccountPosition(account)
 		isUnchanged := start == q.start && account.PublicKey == q.key && account.Member == q.member
-		first := q.find(start.nonce)
+		includedCount := q.findIndex(start.nonce)
 		switch {
 		case isUnchanged:
-		case first != nil && account.PublicKey == q.key && first.Transfer.PreviousHash == start.previousHash:
-			includedCount := int(start.nonce - q.start.nonce)
-			q.entries, q.start, q.sentCount = slices.Clone(q.entries[includedCount:]), start, max(0, q.sentCount-includedCount)
+		case includedCount >= 0 && account.PublicKey == q.key && q.getPosition(includedCount) == start:
+			q.hashes, q.transfers = dropFirst(q.hashes, includedCount), dropFirst(q.transfers, includedCount)
+			q.start, q.sentCount = start, max(0, q.sentCount-includedCount)
 			p.addToCounts(q, -includedCount)
 		default:
-			if p.deleteQueue(q); q.hasOthers || first != nil {
+			if p.deleteQueue(q); q.hasOthers || includedCount >= 0 {
 				outdated = append(outdated, q)
 			}
 			continue

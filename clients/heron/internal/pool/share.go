@@ -12,6 +12,13 @@ type run struct {
 	count          int
 }
 
+func sumCounts(runs []run) (sum int) {
+	for _, r := range runs {
+		sum += r.count
+	}
+	return sum
+}
+
 // shareEvenly lowers the counts so that they add up to at most limit. The result is that of
 // taking one from each in turn, starting at firstIndex.
 func shareEvenly(counts []int, limit, firstIndex int) {

@@ -114,7 +114,7 @@ func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
 		return l.getFinalizedStatus(id)
 	}
 	status := Status{ID: id, Err: notReady}
-	if q := l.queues[id.Sender]; q != nil && q.find(id.Nonce) != nil && q.find(id.Nonce).hash == id.Hash {
+	if q := l.queues[id.Sender]; q != nil && q.hasTransfer(id) {
 		return status
 	}
 	if inclusion, isSame := l.findIncluded(id); isSame {

@@ -116,7 +116,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		q = newQueue(id.Sender, account)
 	}
 	expected := q.getEnd()
-	if queued := q.find(id.Nonce); queued != nil && queued.hash == id.Hash || q.isTruncated && s.isHeldAndValid(id, account) {
+	if q.hasTransfer(id) || q.isTruncated && s.isHeldAndValid(id, account) {
 		s.needsSync = true // The request that stored it may not have fsynced yet.
 		return Status{ID: id}
 	}
@@ -138,7 +138,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 			s.queuedCount, q.member, s.memberCounts[q.member], s.capacity, s.capacity/2)
 	}
 	s.hold(submitted, account.PublicKey)
-	s.appendEntries(q, *submitted)
+	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
 	if q.hasOthers {
 		s.extendQueue(q, s.getCursor())
