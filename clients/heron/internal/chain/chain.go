@@ -87,7 +87,7 @@ type Chain struct {
 	// index is held exclusively while the store's canonical chain differs from the view.
 	index sync.RWMutex
 	view  atomic.Pointer[View]
-	// snapshots serializes the writers of snapshot files.
+	// snapshots serializes the writers of snapshot files and of finalized segments.
 	snapshots sync.Mutex
 	// confirming is held while a confirmation replays blocks.
 	confirming sync.Mutex

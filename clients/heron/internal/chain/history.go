@@ -120,8 +120,8 @@ func (c *Chain) buildAnchorFor(record *types.FinalizedRecord) *types.CheckpointA
 	return anchor
 }
 
-// MaintainStorage writes and deletes snapshots (NODE-STORE-4) and applies the retention limit.
-// The node calls it in the background after each change.
+// MaintainStorage writes and deletes snapshots (NODE-STORE-4), applies the retention limit and
+// frees orphaned blocks. The node calls it in the background after each change.
 func (c *Chain) MaintainStorage() {
 	c.snapshots.Lock()
 	defer c.snapshots.Unlock()
@@ -148,6 +148,7 @@ func (c *Chain) MaintainStorage() {
 	}
 	c.states.releaseSaved(snapshots)
 	c.pruneHistory(min(c.deleteSpareSnapshots(view, snapshots), c.getRetentionSlot(view)))
+	c.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
 }
 
 // deleteSpareSnapshots returns the slot of the oldest finalized snapshot that it keeps.
@@ -201,6 +202,7 @@ func (c *Chain) pruneHistory(slot uint64) {
 				c.next.Earliest = following
 			}
 		})
+		c.Store.FreePrunedBlock(oldest, kept.Header.Slot)
 	}
 	c.Store.DeleteSegments(kept.Header.Slot)
 }
@@ -249,6 +251,8 @@ func (c *Chain) Backfill(child *store.Entry, block *types.Block) error {
 	if err := proof.VerifyAnchorBlock(c.Rules, block, child.Header.ParentRoot, c.GetView().FinalizedState); err != nil {
 		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
 	}
+	c.snapshots.Lock() // Until the entry is written, MaintainStorage would take the bytes for an orphan's.
+	defer c.snapshots.Unlock()
 	entry := c.Store.AppendBlock(block)
 	entry.ChildCount = 1
 	c.editHistory(func(batch *store.Batch) {

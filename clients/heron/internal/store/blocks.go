@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// slotsPerSegment slots share one segment file, which is the unit of deletion.
+// slotsPerSegment slots share one segment file.
 const slotsPerSegment = 32
 
 // Entry is a stored block's header, its position in its segment file and its place in the tree.
@@ -74,10 +74,20 @@ func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
 	return types.DecodeBlock(encoding)
 }
 
+// listSegments returns the first slot of each segment file.
+func (s *Store) listSegments() (firstSlots []uint64) {
+	for _, name := range s.listDirectory(segmentDirectory) {
+		if firstSlot, err := strconv.ParseUint(name, 10, 64); err == nil {
+			firstSlots = append(firstSlots, firstSlot)
+		}
+	}
+	return firstSlots
+}
+
 // DeleteSegments deletes the segment files whose slots are all below slot.
 func (s *Store) DeleteSegments(slot uint64) {
-	for _, name := range s.listDirectory(segmentDirectory) {
-		if firstSlot, err := strconv.ParseUint(name, 10, 64); err == nil && firstSlot+slotsPerSegment <= slot {
+	for _, firstSlot := range s.listSegments() {
+		if firstSlot+slotsPerSegment <= slot {
 			s.Sync()
 			s.check("delete a segment", s.FS.Remove(s.getSegmentPath(firstSlot)))
 		}
@@ -94,7 +104,7 @@ func (s *Store) GetEntry(root types.Root) *Entry {
 // PutEntry stores or replaces an entry.
 func (b *Batch) PutEntry(entry *Entry) { b.put(makeRootKey(prefixEntry, entry.Root), entry) }
 
-// DeleteEntry forgets a block. Its bytes stay until its segment is deleted.
+// DeleteEntry forgets a block. Its bytes stay until its segment is finalized.
 func (b *Batch) DeleteEntry(root types.Root) { b.delete(makeRootKey(prefixEntry, root)) }
 
 // PutTip records that a block has no child.

@@ -41,6 +41,7 @@ const (
 	keyWasSynced    = 's'
 	keyAddressBook  = 'a'
 	keySyncCount    = 'y'
+	keyFreedSlot    = 'e'
 	keyPin          = 'p'
 	prefixEntry     = 'b' // block root
 	prefixTip       = 't' // block root

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package store
+
+import "github.com/cockroachdb/pebble/v2/vfs"
+
+// punchHole keeps the bytes until their segment is deleted.
+func punchHole(vfs.File, byteRange) error { return nil }

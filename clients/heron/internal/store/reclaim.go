@@ -1,0 +1,77 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Space inside a segment file is freed by punching holes. The file keeps its size, so the other
+// blocks keep their offsets and no offset is used twice (journal/heron-store.md).
+
+type byteRange struct{ start, end uint64 }
+
+func (e *Entry) getRange() byteRange { return byteRange{e.Offset, e.Offset + e.Length} }
+
+// freeRanges frees ranges of the segment of slot to which no entry refers any more.
+func (s *Store) freeRanges(slot uint64, ranges []byteRange) {
+	if len(ranges) == 0 {
+		return
+	}
+	s.Sync() // A power loss must not restore an entry whose bytes are freed.
+	file, err := s.FS.OpenReadWrite(s.getSegmentPath(slot), vfs.WriteCategoryUnspecified)
+	s.check("open a segment", err)
+	for _, freed := range ranges {
+		err = errors.Join(err, punchHole(file, freed))
+	}
+	s.check("free space in a segment", errors.Join(err, file.Close()))
+}
+
+// FreePrunedBlock frees the bytes of a block whose entries have been deleted, unless
+// DeleteSegments(keptSlot) is going to.
+func (s *Store) FreePrunedBlock(entry *Entry, keptSlot uint64) {
+	if slot := entry.Header.Slot; slot/slotsPerSegment == keptSlot/slotsPerSegment {
+		s.freeRanges(slot, []byteRange{entry.getRange()})
+	}
+}
+
+// FreeOrphanedBlocks frees everything but the canonical blocks in the segments that end at or before
+// finalizedSlot, once for each segment. No block of those slots may be appended during the call.
+func (s *Store) FreeOrphanedBlocks(finalizedSlot uint64) {
+	startSlot := *cmp.Or(load[uint64](s, []byte{keyFreedSlot}), new(uint64))
+	endSlot := (finalizedSlot + 1) / slotsPerSegment * slotsPerSegment
+	if endSlot <= startSlot {
+		return
+	}
+	for _, firstSlot := range s.listSegments() {
+		if firstSlot >= startSlot && firstSlot < endSlot {
+			s.freeRanges(firstSlot, s.listOrphanedRanges(firstSlot))
+		}
+	}
+	s.Write(func(batch *Batch) { batch.put([]byte{keyFreedSlot}, &endSlot) })
+}
+
+// listOrphanedRanges returns the parts of a segment that no canonical block occupies.
+func (s *Store) listOrphanedRanges(firstSlot uint64) (orphaned []byteRange) {
+	info, err := s.FS.Stat(s.getSegmentPath(firstSlot))
+	s.check("stat a segment", err)
+	occupied := []byteRange{{uint64(info.Size()), uint64(info.Size())}}
+	s.ScanCanonical(firstSlot, func(entry *Entry) bool {
+		if entry.Header.Slot >= firstSlot+slotsPerSegment {
+			return false
+		}
+		occupied = append(occupied, entry.getRange())
+		return true
+	})
+	slices.SortFunc(occupied, func(a, b byteRange) int { return cmp.Compare(a.start, b.start) })
+	var offset uint64
+	for _, used := range occupied {
+		if used.start > offset {
+			orphaned = append(orphaned, byteRange{offset, used.start})
+		}
+		offset = max(offset, used.end)
+	}
+	return orphaned
+}
