@@ -4,11 +4,13 @@ package core
 
 import (
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
@@ -44,6 +46,8 @@ type Options struct {
 	Chain         *chain.Chain
 	Environment   Environment
 	PoolTransfers int
+	// Seed determines the order in which parts are requested, and should differ between nodes.
+	Seed uint64
 	// IsCensored, if set, names the members whose transfers a proposal leaves out (faults.md).
 	IsCensored func(member uint64) bool
 }
@@ -53,6 +57,7 @@ type Core struct {
 	Chain   *chain.Chain
 	Config  *types.Config
 	Gossip  *gossip.Validator
+	Parts   *broadcast.Exchange
 	Pool    *pool.Pool
 	Sync    *syncer.Machine
 	Fetcher *syncer.Fetcher
@@ -68,7 +73,13 @@ func New(options Options) *Core {
 	environment := options.Environment
 	c := &Core{Chain: options.Chain, Config: &options.Chain.Rules.Config, Pool: pool.New(options.Chain, options.PoolTransfers), environment: environment}
 	c.Gossip = gossip.NewValidator(votes.NewPool(votes.Options{Chain: c.Chain, IsAggregator: true}))
-	c.Sync = syncer.NewMachine(syncer.Options{Chain: c.Chain, ArePeersConfigured: environment.ArePeersConfigured, OnStateChange: environment.OnStateChange})
+	c.Parts = broadcast.NewExchange(broadcast.Options{
+		Config: c.Config, Clock: c.Chain.Clock, Random: rand.New(rand.NewPCG(options.Seed, 0)),
+		IsKnown: func(root types.Root) bool { return !syncer.IsMissing(c.Chain, root) },
+	})
+	c.Sync = syncer.NewMachine(syncer.Options{
+		Chain: c.Chain, ArePeersConfigured: environment.ArePeersConfigured, OnStateChange: environment.OnStateChange, GetFetchDelay: c.Parts.GetFetchDelay,
+	})
 	c.Fetcher = syncer.NewFetcher(c.Sync, environment)
 	c.Signers.core, c.Signers.subnetExpiries, c.isCensored = c, map[uint64]time.Duration{}, options.IsCensored
 	c.holding.limitBytes = max(8<<20, 2*c.Config.MaxBlockBytes())
@@ -110,8 +121,11 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 	message, err := c.Gossip.Validate(topic, data, c.environment.VerifyVotes)
 	switch code := rule.GetCode(err); {
 	case err == nil:
+		if message.Manifest != nil {
+			c.Parts.AddManifest(message.Manifest)
+		}
 		c.finishAccepted(topic, &message, nil)
-	case code == "unknown_parent" && !c.Chain.IsFailedOrFollower(message.Block.Header.ParentRoot):
+	case code == "unknown_parent" && topic == gossip.TopicBlock && !c.Chain.IsFailedOrFollower(message.Block.Header.ParentRoot):
 		c.holdBlock(peer, message.Block)
 	case code == "wrong_proposer" && topic == gossip.TopicRoute:
 		c.addRouteIfDiverged(data)
@@ -158,8 +172,11 @@ func (c *Core) Submit(topic string, data []byte, origin *Signer) error {
 	return err
 }
 
-// submitBlock validates and publishes a signer's block. On success the caller calls ImportAccepted.
+// submitBlock validates and publishes a signer's block (PART-PUBLISH-1). On success the caller calls ImportAccepted.
 func (c *Core) submitBlock(block *types.Block) error {
+	if len(block.Body.Transfers) > types.PartTransfers {
+		return c.submitManifest(block)
+	}
 	message, err := c.Gossip.ValidateBlock(block)
 	if err == nil {
 		c.environment.Publish(gossip.TopicBlock, block.GetEncoding())
@@ -168,7 +185,19 @@ func (c *Core) submitBlock(block *types.Block) error {
 	return err
 }
 
-// ImportAccepted imports a block that gossip validation accepted or that was held.
+func (c *Core) submitManifest(block *types.Block) error {
+	message, err := c.Gossip.ValidateManifest(block.BuildManifest())
+	if err == nil {
+		c.Parts.AddBlock(block)
+		c.environment.Publish(gossip.TopicManifest, ssz.Marshal(message.Manifest))
+	} else if !c.Parts.CompleteAssembly(block) { // Another node of the signer may have published it first.
+		return err
+	}
+	c.finishAccepted(gossip.TopicManifest, &message, nil)
+	return nil
+}
+
+// ImportAccepted imports a block that gossip validation accepted, or that was assembled or held.
 func (c *Core) ImportAccepted(block *types.Block) {
 	if c.Chain.IsFailedOrFollower(block.Root) || c.Chain.IsOnAbandonedBranch(&block.Header) {
 		return
@@ -201,7 +230,7 @@ func (c *Core) RunSlotDuties() {
 func (c *Core) GetUsage() []bounded.Usage {
 	keyCacheBytes := c.Chain.Rules.GetKeyCacheBytes()
 	return slices.Concat(c.Chain.GetUsage(), c.Chain.Store.GetUsage(), c.Chain.Rules.BLS.GetUsage(), c.Gossip.GetUsage(), c.Pool.GetUsage(),
-		[]bounded.Usage{c.holding.getUsage(), c.Signers.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
+		[]bounded.Usage{c.holding.getUsage(), c.Parts.GetUsage(), c.Signers.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
 }
 
 // IsWorthWaiting reports whether a block with an unknown parent is signed, and gossip has accepted

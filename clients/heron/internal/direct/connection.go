@@ -89,12 +89,16 @@ func (c *connection) handshake(checkKey func(types.EdKey) error) error {
 }
 
 func (c *connection) write(kind byte, payload []byte) error {
+	return c.writeWithTimeout(func() error { return wire.WriteFrame(c.stream, kind, payload) })
+}
+
+func (c *connection) writeWithTimeout(writeFrame func() error) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	if err := c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
 		return err
 	}
-	return wire.WriteFrame(c.stream, kind, payload)
+	return writeFrame()
 }
 
 // writeLast writes a frame and closes the connection.

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -180,7 +179,7 @@ func (l *link) connectAndSend(ctx context.Context) error {
 		}
 		for sentCount < len(transfers) && int64(slot) >= l.Core.Chain.GetClockSlot() && ctx.Err() == nil {
 			batch := wire.TransferBatch{Slot: slot, Transfers: transfers[sentCount:min(sentCount+maxBatchTransfers, len(transfers))]}
-			if err := c.write(wire.KindTransferBatch, ssz.Marshal(&batch)); err != nil {
+			if err := c.writeWithTimeout(func() error { return wire.WriteTransferBatch(c.stream, &batch) }); err != nil {
 				cancel(err)
 			}
 			sentCount += len(batch.Transfers)

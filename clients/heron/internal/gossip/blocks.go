@@ -15,11 +15,12 @@ import (
 const maxBlockAgeSlots = 32
 
 type acceptedHeader struct {
+	topic  string
 	root   types.Root
 	signed types.SignedBlockHeader
 }
 
-// BlockFilter remembers the headers that were accepted on the block topic, by slot.
+// BlockFilter remembers the headers that were accepted on the block and manifest topics, by slot.
 type BlockFilter struct {
 	chain    *chain.Chain
 	mutex    sync.Mutex
@@ -38,22 +39,27 @@ func (f *BlockFilter) IsAcceptedAfter(root types.Root, minSlot uint64) bool {
 	return false
 }
 
-// checkNew implements GOSSIP-BLOCK-3, and returns the proposer's other header, if any.
-func (f *BlockFilter) checkNew(block *types.Block) (other *types.SignedBlockHeader, err error) {
+// checkNew implements GOSSIP-BLOCK-3 for one topic, and returns the proposer's first other header on either, if any.
+func (f *BlockFilter) checkNew(topic string, block *types.Block) (other *types.SignedBlockHeader, err error) {
+	topicCount := 0
 	for _, header := range f.accepted[block.Header.Slot] {
 		if header.signed.Header.Proposer != block.Header.Proposer {
 			continue
 		}
-		if header.root == block.Root || other != nil {
-			return nil, rule.NewError("GOSSIP-BLOCK-3", "duplicate", "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
+		if header.topic == topic {
+			if topicCount++; header.root == block.Root || topicCount == 2 {
+				return nil, rule.NewError("GOSSIP-BLOCK-3", "duplicate", "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
+			}
 		}
-		other = &header.signed
+		if other == nil && header.root != block.Root {
+			other = &header.signed
+		}
 	}
 	return other, nil
 }
 
 // add implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5. It returns evidence for a second header.
-func (f *BlockFilter) add(block *types.Block) (*types.BlockEvidence, error) {
+func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidence, error) {
 	slot, clockSlot := block.Header.Slot, f.chain.GetClockSlot()
 	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
 		return nil, rule.NewError("GOSSIP-BLOCK-1", "future_slot", "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
@@ -62,7 +68,7 @@ func (f *BlockFilter) add(block *types.Block) (*types.BlockEvidence, error) {
 		return nil, rule.NewError("GOSSIP-BLOCK-2", "old_slot", "slot=%d, expected above %d and at least %d", slot, finalizedSlot, clockSlot-maxBlockAgeSlots)
 	}
 	f.mutex.Lock()
-	_, err := f.checkNew(block)
+	_, err := f.checkNew(topic, block)
 	f.mutex.Unlock()
 	if err == nil {
 		err = f.checkHeader(block)
@@ -72,12 +78,12 @@ func (f *BlockFilter) add(block *types.Block) (*types.BlockEvidence, error) {
 	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	other, err := f.checkNew(block)
+	other, err := f.checkNew(topic, block)
 	if err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(f.accepted, func(slot uint64, _ []acceptedHeader) bool { return types.IsOlder(slot, clockSlot, maxBlockAgeSlots) })
-	f.accepted[slot] = append(f.accepted[slot], acceptedHeader{block.Root, block.GetSignedHeader()})
+	f.accepted[slot] = append(f.accepted[slot], acceptedHeader{topic, block.Root, block.GetSignedHeader()})
 	if other == nil {
 		return nil, nil
 	}

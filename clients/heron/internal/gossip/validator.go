@@ -19,6 +19,7 @@ import (
 // Topic names (GOSSIP-3).
 const (
 	TopicBlock         = "block"
+	TopicManifest      = "manifest"
 	TopicAggregate     = "aggregate"
 	TopicRoute         = "route"
 	TopicOperation     = "operation"
@@ -29,7 +30,7 @@ const (
 
 // ListGlobalTopics returns the topics to which every ready node subscribes.
 func ListGlobalTopics() []string {
-	return []string{TopicBlock, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
+	return []string{TopicBlock, TopicManifest, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
 }
 
 // GetVoteTopic returns the name of a subnet's topic.
@@ -44,8 +45,10 @@ func ParseVoteTopic(topic string) (subnet uint64, isVoteTopic bool) {
 
 // Message is a validated message. The caller acts on the fields that are set.
 type Message struct {
-	// Block is set for a block that decodes, whatever the verdict.
+	// Block is set for a block that decodes, whatever the verdict. With Manifest, it is that manifest's stub.
 	Block *types.Block
+	// Manifest is set for a manifest that passes GOSSIP-MANIFEST-1, whatever the verdict.
+	Manifest *types.BlockManifest
 	// Vote is set for a vote that decodes, whatever the verdict.
 	Vote *types.SignedVote
 	// EvidenceTopic and Evidence are set if the message completed evidence, which the node publishes.
@@ -85,7 +88,7 @@ func decodeThen[T any](data []byte, validate func(*T) error) error {
 }
 
 // Validate checks a message and applies its effects, except that the caller imports an accepted
-// block. verify checks the signatures of votes and aggregates.
+// block or assembles an accepted manifest. verify checks the signatures of votes and aggregates.
 func (v *Validator) Validate(topic string, data []byte, verify votes.VerifyFunc) (message Message, err error) {
 	switch topic {
 	case TopicBlock:
@@ -94,6 +97,12 @@ func (v *Validator) Validate(topic string, data []byte, verify votes.VerifyFunc)
 			return message, rule.Reject(err)
 		}
 		return v.ValidateBlock(block)
+	case TopicManifest:
+		manifest, err := ssz.Decode[types.BlockManifest](data)
+		if err != nil {
+			return message, rule.Reject(err)
+		}
+		return v.ValidateManifest(manifest)
 	case TopicAggregate:
 		return message, decodeThen(data, func(aggregate *wire.SubnetAggregate) error { return v.Votes.AddAggregate(aggregate, verify) })
 	case TopicRoute:
@@ -125,8 +134,22 @@ func (v *Validator) Validate(topic string, data []byte, verify votes.VerifyFunc)
 
 // ValidateBlock is Validate for a decoded block.
 func (v *Validator) ValidateBlock(block *types.Block) (Message, error) {
-	message := Message{Block: block}
-	evidence, err := v.Blocks.add(block)
+	return v.validateHeader(TopicBlock, Message{Block: block})
+}
+
+// ValidateManifest is Validate for a decoded manifest (GOSSIP-MANIFEST-1, GOSSIP-MANIFEST-2).
+func (v *Validator) ValidateManifest(manifest *types.BlockManifest) (Message, error) {
+	count, limit := manifest.TransferCount, v.Chain.Rules.Config.MaxTransfersPerBlock
+	if body := &manifest.Block.Body; len(body.Transfers) > 0 || count < 1 || count > limit || len(body.Results) != int(count) || len(manifest.PartRoots) != types.CountParts(int(count)) {
+		return Message{}, rule.Reject(rule.NewError("GOSSIP-MANIFEST-1", "malformed_manifest",
+			"transfer_count=%d with %d results, %d part roots and %d transfers, expected 1..%d, as many results, one root for each part and no transfers",
+			count, len(body.Results), len(manifest.PartRoots), len(body.Transfers), limit))
+	}
+	return v.validateHeader(TopicManifest, Message{Block: manifest.BuildStub(), Manifest: manifest})
+}
+
+func (v *Validator) validateHeader(topic string, message Message) (Message, error) {
+	evidence, err := v.Blocks.add(topic, message.Block)
 	if evidence != nil {
 		message.EvidenceTopic, message.Evidence = TopicBlockEvidence, ssz.Marshal(evidence)
 	}

@@ -4,6 +4,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -106,7 +107,7 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 	if poolTransfers == 0 {
 		poolTransfers = max(200_000, 4*int(c.Rules.Config.MaxTransfersPerBlock))
 	}
-	shared.Core = core.New(core.Options{Chain: c, Environment: n, PoolTransfers: poolTransfers, IsCensored: options.Faults.IsCensored})
+	shared.Core = core.New(core.Options{Chain: c, Environment: n, PoolTransfers: poolTransfers, Seed: rand.Uint64(), IsCensored: options.Faults.IsCensored})
 	return n, nil
 }
 
@@ -161,6 +162,8 @@ func (n *node) OnMessage(topic string, message *gossip.Message) {
 	case message.Vote != nil:
 		n.Faults.OnVote(n.Core, message.Vote)
 		n.Signals.Votes.Notify()
+	case topic == gossip.TopicManifest:
+		n.ScheduleParts()
 	case topic == gossip.TopicRoute:
 		n.Signals.Routes.Notify()
 	}

@@ -24,6 +24,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 const (
@@ -215,16 +216,22 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 			g.Signals.Status.Notify()
 		}
 		return pubsub.ValidationIgnore
-	case message.Block != nil:
-		g.validatingBytes.Add(size)
-		// The pause lets gossipsub forward the block before the import takes the core.
-		time.AfterFunc(time.Millisecond, func() {
-			g.Core.ImportAccepted(message.Block)
-			g.validatingBytes.Add(-size)
-		})
+	case topic == gossip.TopicBlock:
+		g.scheduleImport(message.Block)
 	}
 	g.Metrics.CountGossip(topic, metrics.ResultAccept)
 	return pubsub.ValidationAccept
+}
+
+// scheduleImport imports an accepted or assembled block. The pause lets the node forward or
+// announce it before the import takes the core.
+func (g *gossipRouter) scheduleImport(block *types.Block) {
+	size := int64(len(block.GetEncoding()))
+	g.validatingBytes.Add(size)
+	time.AfterFunc(time.Millisecond, func() {
+		g.Core.ImportAccepted(block)
+		g.validatingBytes.Add(-size)
+	})
 }
 
 // retryAfterImports repeats attempt after each import for up to a third of a slot, until its result is final.
@@ -241,7 +248,7 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 }
 
 func (g *gossipRouter) countReceived(message *pubsub.Message) {
-	if g.getName(message.GetTopic()) == gossip.TopicBlock && message.ReceivedFrom != g.host.ID() {
+	if topic := g.getName(message.GetTopic()); (topic == gossip.TopicBlock || topic == gossip.TopicManifest) && message.ReceivedFrom != g.host.ID() {
 		g.Metrics.ReceivedBlockBytes.Add(float64(len(message.Data)))
 	}
 }

@@ -24,6 +24,7 @@ import (
 const (
 	sessionProtocol = "/puddlewick/1/session"
 	requestProtocol = "/puddlewick/1/request"
+	partsProtocol   = "/puddlewick/1/parts"
 )
 
 // Network is the peer port. It is safe for concurrent use.
@@ -35,6 +36,7 @@ type Network struct {
 	scores scoreTable
 	server requestServer
 	gossip *gossipRouter
+	parts  partScheduler
 	// peersChanged follows a change of the sessions or of the address book.
 	peersChanged       service.Signal
 	waitingStreamCount atomic.Int64
@@ -63,6 +65,7 @@ func (n *Network) Listen(ctx context.Context) (err error) {
 	defer close(isListening)
 	n.host.SetStreamHandler(sessionProtocol, n.readSession)
 	n.host.SetStreamHandler(requestProtocol, n.serveRequest)
+	n.host.SetStreamHandler(partsProtocol, n.readParts)
 	n.host.Network().Notify(&network.NotifyBundle{
 		ConnectedF: func(_ network.Network, connection network.Conn) {
 			go func() {

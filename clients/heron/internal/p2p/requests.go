@@ -88,9 +88,7 @@ func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, paylo
 	}
 	defer release()
 	timeout := wire.GetRequestTimeout(n.Core.Config)
-	openContext, cancel := context.WithTimeout(network.WithNoDial(ctx, "discovery dials"), timeout)
-	defer cancel()
-	stream, err := n.host.NewStream(openContext, ToPeerID(key), requestProtocol)
+	stream, err := n.openStream(ctx, key, requestProtocol, timeout)
 	if err != nil {
 		return err
 	}

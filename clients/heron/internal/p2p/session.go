@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"maps"
@@ -63,7 +64,10 @@ type session struct {
 	cancel context.CancelFunc
 	// isAuthenticated is closed when the peer is first authenticated.
 	isAuthenticated chan struct{}
-	statusRequests  chan struct{}
+	// framesDue wakes writeSessionFrames, and partsDue wakes writeParts, which partWriter starts.
+	framesDue, partsDue chan struct{}
+	partWriter          sync.Once
+	isStatusDue         atomic.Bool
 	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
 	requests, queuedResponses, activeResponses chan struct{}
 	waitingStreamCount, validatingBytes        atomic.Int64
@@ -73,10 +77,9 @@ type session struct {
 	credential  *wire.CredentialChecker
 	peerAddress []byte
 	// readerCount counts the open session streams that had a Hello; helloTimer runs while it is 0.
-	readerCount int
-	helloTimer  *time.Timer
-	statusSlot  int64
-	statusCount int
+	readerCount        int
+	helloTimer         *time.Timer
+	statuses, partSets slotCounter
 
 	writeMutex sync.Mutex
 	writers    []network.Stream
@@ -88,11 +91,18 @@ func (s *session) getInfo() sessionInfo {
 	return s.info
 }
 
-func (s *session) requestStatus() {
-	select {
-	case s.statusRequests <- struct{}{}:
-	default:
+// slotCounter counts frames in one clock slot.
+type slotCounter struct {
+	slot  int64
+	count int
+}
+
+func (c *slotCounter) increment(slot int64) int {
+	if c.slot != slot {
+		*c = slotCounter{slot: slot}
 	}
+	c.count++
+	return c.count
 }
 
 // waitForAuthentication holds a stream that has overtaken its peer's Hello. It reports false if the
@@ -112,24 +122,6 @@ func (n *Network) waitForAuthentication(s *session) bool {
 	case <-s.ctx.Done():
 		return false
 	}
-}
-
-func writeMessage(stream network.Stream, kind byte, payload []byte) error {
-	err := stream.SetWriteDeadline(time.Now().Add(writeTimeout))
-	if err == nil {
-		err = wire.WriteFrame(stream, kind, payload)
-	}
-	if err != nil {
-		_ = stream.Reset()
-	}
-	return err
-}
-
-// broadcast writes a frame to all of this node's session streams.
-func (s *session) broadcast(kind byte, payload []byte) {
-	s.writeMutex.Lock()
-	defer s.writeMutex.Unlock()
-	s.writers = slices.DeleteFunc(s.writers, func(stream network.Stream) bool { return writeMessage(stream, kind, payload) != nil })
 }
 
 func (n *Network) findSession(key types.EdKey) *session {
@@ -152,13 +144,13 @@ func (n *Network) getSession(connection network.Conn) *session {
 	s := n.sessions[key]
 	if s == nil {
 		s = &session{
-			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), statusRequests: make(chan struct{}, 1),
+			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
 			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer), queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnect(s) })
 		n.sessions[key] = s
-		go n.writeStatuses(s)
+		go n.writeSessionFrames(s)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -196,6 +188,8 @@ func (n *Network) endTrust(s *session) bool {
 	}
 	s.info.trust = trustClosing
 	n.Core.Sync.RemovePeer(s.key)
+	n.Core.Parts.RemovePeer(s.key)
+	go n.ScheduleParts() // The caller may hold n.mutex.
 	return true
 }
 
@@ -209,7 +203,7 @@ func (n *Network) sayGoodbye(s *session, goodbye *wire.Goodbye) {
 		for s.ctx.Err() == nil && !s.hasWriter() {
 			time.Sleep(10 * time.Millisecond)
 		}
-		s.broadcast(wire.KindGoodbye, ssz.Marshal(goodbye))
+		s.broadcast(appendFrame(nil, wire.KindGoodbye, goodbye))
 	}()
 	select {
 	case <-s.ctx.Done():
@@ -250,25 +244,12 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	s.requestStatus()
 }
 
-func (n *Network) writeStatuses(s *session) {
-	for {
-		select {
-		case <-s.ctx.Done():
-			return
-		case <-s.statusRequests:
-			if s.getInfo().trust == trustAuthenticated {
-				s.broadcast(wire.KindStatus, ssz.Marshal(n.Core.BuildStatus()))
-			}
-		}
-	}
-}
-
 // readSession reads one of a peer's session streams to its end.
 func (n *Network) readSession(stream network.Stream) {
 	defer stream.Close()
-	s, hasHello := n.getSession(stream.Conn()), false
+	s, reader, hasHello := n.getSession(stream.Conn()), bufio.NewReaderSize(stream, 512), false
 	for {
-		kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
+		kind, payload, err := wire.ReadFrame(reader, wire.GetDefaultLimit)
 		switch {
 		case err != nil:
 		case kind == wire.KindHello && !hasHello:
@@ -282,6 +263,11 @@ func (n *Network) readSession(stream network.Stream) {
 		case kind == wire.KindStatus && hasHello:
 			err = ssz.DecodeThen(payload, func(status *wire.Status) error {
 				n.handleStatus(s, status)
+				return nil
+			})
+		case (kind == wire.KindHave || kind == wire.KindPartRequest) && hasHello:
+			err = ssz.DecodeThen(payload, func(set *wire.PartSet) error {
+				n.handlePartSet(s, kind, set)
 				return nil
 			})
 		case kind == wire.KindGoodbye:
@@ -351,6 +337,7 @@ func (n *Network) checkCredential(s *session) {
 	isSource := isSyncing && s.info.isOutbound && !wasAuthenticated && (code == "unknown_member" || code == "bad_credential_signature")
 	if err == nil && !wasAuthenticated {
 		s.info.trust = trustAuthenticated
+		n.Core.Parts.AddPeer(s.key)
 		close(s.isAuthenticated)
 	} else if isSource {
 		s.info.trust = trustSource
@@ -387,15 +374,12 @@ func (n *Network) admit(s *session, record wire.PeerRecord) {
 func (n *Network) handleStatus(s *session, status *wire.Status) {
 	clockSlot := n.Core.Chain.GetClockSlot()
 	s.mutex.Lock()
-	if s.statusSlot != clockSlot {
-		s.statusSlot, s.statusCount = clockSlot, 0
-	}
-	s.statusCount++
-	isFlood := s.statusCount == maxReceivedStatuses+1
+	isFlood := s.statuses.increment(clockSlot) == maxReceivedStatuses+1
 	if s.info.trust == trustAuthenticated || s.info.trust == trustSource {
 		n.Core.Sync.NoteStatus(s.key, status, s.info.trust == trustSource)
 	}
 	s.mutex.Unlock()
+	n.Core.Parts.NoteStatus(s.key, status)
 	n.Signals.Status.Notify()
 	if isFlood {
 		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", "too_many_statuses", "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))

@@ -27,7 +27,6 @@ const (
 func (s State) String() string { return [...]string{"syncing", "ready", "diverged"}[s] }
 
 const (
-	livenessSlots     = 4
 	maxTickGapSlots   = 4
 	proofTimeoutSlots = 4
 	maxHeadLagSlots   = 2
@@ -43,6 +42,8 @@ type Options struct {
 	ArePeersConfigured func() bool
 	// OnStateChange follows each change of GetState.
 	OnStateChange func()
+	// GetFetchDelay returns how long a ready node leaves a block to its assembly, or 0 (PART-SYNC-1).
+	GetFetchDelay func(root types.Root) time.Duration
 }
 
 type peerState struct {
@@ -214,7 +215,7 @@ func (m *Machine) ExcludePeer(key types.EdKey, isTimeout bool) {
 }
 
 func (m *Machine) isRecent(peer *peerState) bool {
-	return m.getNow()-peer.receivedAt <= m.config.Slots(livenessSlots)
+	return m.getNow()-peer.receivedAt <= m.config.Slots(wire.LivenessSlots)
 }
 
 func (m *Machine) listLivePeers() (peers []*peerState) {

@@ -71,14 +71,15 @@ func needsRecord(c *chain.Chain, status *wire.Status) bool {
 	return status.FinalizedBoundary > max(c.GetView().Boundary, waitingBoundary)
 }
 
-func isMissing(c *chain.Chain, root types.Root) bool {
+// IsMissing reports whether a block is neither in the tree, nor failed, nor a follower.
+func IsMissing(c *chain.Chain, root types.Root) bool {
 	return !c.IsFailedOrFollower(root) && c.FindInTree(root) == nil
 }
 
 // needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
 // after a partition, its branch would take as long to import as the partition lasted.
 func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
-	return orphan != nil && !c.GetView().Head.Header.Outranks(orphan) && isMissing(c, orphan.ParentRoot)
+	return orphan != nil && !c.GetView().Head.Header.Outranks(orphan) && IsMissing(c, orphan.ParentRoot)
 }
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.
@@ -86,7 +87,7 @@ func needsBlocks(c *chain.Chain, status *wire.Status) bool {
 	if boundary, isWaiting := getWaitingBoundary(c); isWaiting && status.FinalizedBoundary >= boundary {
 		return true
 	}
-	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && isMissing(c, status.Head.Root())
+	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && IsMissing(c, status.Head.Root())
 }
 
 // needsHandoffs implements the last sentence of PROOF-HANDOFF-2.
@@ -137,12 +138,17 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	for _, peer := range peers {
 		task := &Task{Peer: peer.key, Status: peer.status, Orphan: peer.orphan}
 		if peer.orphan = nil; needsParent(m.Chain, task.Orphan) {
-			return task, 0
+			delay := m.GetFetchDelay(task.Orphan.ParentRoot)
+			if delay == 0 {
+				return task, 0
+			}
+			peer.orphan, wait = task.Orphan, min(wait, delay)
+			continue
 		}
 		if peer.isAttempted || !m.callsForFetch(peer) && !needsHandoffs(m.Chain) {
 			continue
 		}
-		remaining := peer.announcedAt + m.config.Slots(1)/6 - m.getNow()
+		remaining := max(peer.announcedAt+m.config.Slots(1)/6-m.getNow(), m.GetFetchDelay(peer.headRoot), m.GetFetchDelay(peer.status.Head.ParentRoot))
 		if remaining <= 0 {
 			peer.isAttempted = true
 			return task, 0

@@ -52,9 +52,13 @@ type BlockBody struct {
 
 // ComputeRoot returns root(body), given HashTransfers(b.Transfers).
 func (b *BlockBody) ComputeRoot(transferHashes []ssz.Hash) Root {
+	return b.computeRoot(computePartRoots(b.Transfers, transferHashes), len(b.Transfers))
+}
+
+func (b *BlockBody) computeRoot(partRoots []ssz.Hash, transferCount int) Root {
 	return ssz.Merkleize([]ssz.Hash{
 		ssz.FieldRoot(b, "Certificates"), ssz.FieldRoot(b, "BlockEvidence"), ssz.FieldRoot(b, "VoteEvidence"),
-		ssz.FieldRoot(b, "Operations"), computeTransfersRoot(b.Transfers, transferHashes), ssz.FieldRoot(b, "Results"),
+		ssz.FieldRoot(b, "Operations"), computeTransfersRoot(partRoots, transferCount), ssz.FieldRoot(b, "Results"),
 	}, 0, 3)
 }
 
@@ -73,6 +77,8 @@ type Block struct {
 	GetEncoding func() []byte
 	// GetTransferHashes returns HashTransfers(Body.Transfers).
 	GetTransferHashes func() []ssz.Hash
+	// GetPartRoots returns the root of each part of Body.Transfers (PART-ROOT-1).
+	GetPartRoots func() []ssz.Hash
 	// GetBodyRoot returns root(Body), which may differ from Header.BodyRoot.
 	GetBodyRoot func() Root
 }
@@ -81,7 +87,7 @@ type Block struct {
 func NewBlock(signed *SignedBlock, transferHashes []ssz.Hash) *Block {
 	block := &Block{SignedBlock: *signed, Root: signed.Header.Root()}
 	block.GetEncoding = sync.OnceValue(func() []byte { return ssz.Marshal(&block.SignedBlock) })
-	block.GetBodyRoot = sync.OnceValue(func() Root { return block.Body.ComputeRoot(block.GetTransferHashes()) })
+	block.setPartRoots(sync.OnceValue(func() []ssz.Hash { return computePartRoots(block.Body.Transfers, block.GetTransferHashes()) }), len(block.Body.Transfers))
 	block.GetTransferHashes = sync.OnceValue(func() []ssz.Hash {
 		if transferHashes != nil {
 			return transferHashes
@@ -89,6 +95,11 @@ func NewBlock(signed *SignedBlock, transferHashes []ssz.Hash) *Block {
 		return HashTransfers(block.Body.Transfers)
 	})
 	return block
+}
+
+func (b *Block) setPartRoots(getPartRoots func() []ssz.Hash, transferCount int) {
+	b.GetPartRoots = getPartRoots
+	b.GetBodyRoot = sync.OnceValue(func() Root { return b.Body.computeRoot(getPartRoots(), transferCount) })
 }
 
 // DecodeBlock decodes a SignedBlock. The block keeps and shares encoding.
@@ -110,6 +121,6 @@ func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
 // WithSignature returns a signed copy of a block whose body is known to have Header.BodyRoot.
 func (b *Block) WithSignature(signature BLSSignature) *Block {
 	block := NewBlock(&SignedBlock{Header: b.Header, Signature: signature, Body: b.Body}, b.GetTransferHashes())
-	block.GetBodyRoot = func() Root { return block.Header.BodyRoot }
+	block.GetPartRoots, block.GetBodyRoot = b.GetPartRoots, func() Root { return block.Header.BodyRoot }
 	return block
 }

@@ -63,21 +63,3 @@ func HashTransfers(transfers []SignedTransfer) []ssz.Hash {
 	ssz.HashEachPrefix[Transfer](hashes, transfers)
 	return hashes
 }
-
-// computeTransfersRoot returns the root of a List[SignedTransfer, MAX_TRANSFERS], reusing the hashes.
-func computeTransfersRoot(transfers []SignedTransfer, hashes []ssz.Hash) Root {
-	const batchDepth = 7
-	var batchRoots []ssz.Hash
-	var halves, pairs [2 << batchDepth]ssz.Hash
-	for start := 0; start < len(transfers); start += 1 << batchDepth {
-		batch := transfers[start:min(start+1<<batchDepth, len(transfers))]
-		for i := range batch {
-			halves[2*i], halves[2*i+1] = ssz.Hash(batch[i].Signature[:32]), ssz.Hash(batch[i].Signature[32:])
-		}
-		for i, signatureRoot := range ssz.HashLayer(halves[:2*len(batch)]) {
-			pairs[2*i], pairs[2*i+1] = hashes[start+i], signatureRoot
-		}
-		batchRoots = append(batchRoots, ssz.Merkleize(ssz.HashLayer(pairs[:2*len(batch)]), 0, batchDepth))
-	}
-	return ssz.MixInLength(ssz.Merkleize(batchRoots, batchDepth, TransfersDepth), len(transfers))
-}

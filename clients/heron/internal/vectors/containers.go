@@ -23,7 +23,8 @@ var containers = []any{
 	wire.PeerRecord{}, wire.PeerRecords{}, wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{},
 	wire.ChunksRequest{}, wire.SubnetAggregate{}, wire.RouteNode{}, wire.Route{}, wire.SignedRoute{},
 	wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{}, wire.BuildRequest{},
-	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{},
+	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{}, types.BlockManifest{},
+	wire.PartSet{}, wire.BlockPart{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.

@@ -95,7 +95,7 @@ func (n *node) runStep(s *step) string {
 		return "reject:" + rule.GetCode(err)
 	case err != nil:
 		return "ignore:" + rule.GetCode(err)
-	case message.Block != nil:
+	case s.Topic == gossip.TopicBlock:
 		_ = n.chain.Import(message.Block) // The step's result is the validation's.
 	}
 	return "accept"

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -16,6 +17,7 @@ const (
 	DefaultFrameLimit = 64 << 10
 	ProofFrameLimit   = 16 << 20
 	ChunkFrameLimit   = 294_913
+	PartFrameLimit    = 131_200
 	// MaxTextBytes limits the text of a Goodbye or an error response.
 	MaxTextBytes = 256
 	headerBytes  = 5
@@ -35,40 +37,81 @@ func GetRequestTimeout(config *types.Config) time.Duration {
 // GetDefaultLimit is the argument of ReadFrame for streams that have only small frames.
 func GetDefaultLimit(byte) int { return DefaultFrameLimit }
 
-// ReadFrame reads one frame. It returns io.EOF only before the frame's first byte, and the code
-// "malformed" for a length of 0 or above getLimit(kind).
+// GetPartsStreamLimit is the argument of ReadFrameHeader for a parts stream.
+func GetPartsStreamLimit(kind byte) int {
+	if kind == KindPart {
+		return PartFrameLimit
+	}
+	return DefaultFrameLimit
+}
+
+// ReadFrame is ReadFrameHeader and ReadPayload into a new buffer.
 func ReadFrame(reader io.Reader, getLimit func(kind byte) int) (kind byte, payload []byte, err error) {
-	var header [headerBytes]byte
-	if _, err := io.ReadFull(reader, header[:4]); err != nil {
-		return 0, nil, err
-	}
-	length := int(binary.LittleEndian.Uint32(header[:]))
-	if length == 0 {
-		return 0, nil, rule.NewError("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
-	}
-	if _, err = io.ReadFull(reader, header[4:]); err == nil {
-		if kind = header[4]; length > getLimit(kind) {
-			return 0, nil, rule.NewError("NET-SCORE-1", "malformed", "frame of kind=%d has length=%d, expected at most %d", kind, length, getLimit(kind))
-		}
-		payload = make([]byte, length-1)
-		_, err = io.ReadFull(reader, payload)
-	}
-	if errors.Is(err, io.EOF) {
-		err = io.ErrUnexpectedEOF
+	kind, payloadLength, err := ReadFrameHeader(reader, getLimit)
+	if err == nil {
+		payload = make([]byte, payloadLength)
+		err = ReadPayload(reader, payload)
 	}
 	if err != nil {
-		return 0, nil, fmt.Errorf("read a frame of length=%d: %w", length, err)
+		return 0, nil, err
 	}
 	return kind, payload, nil
 }
 
+// ReadFrameHeader reads a frame's length and kind. It returns io.EOF only before the frame's
+// first byte, and the code "malformed" for a length of 0 or above getLimit(kind).
+func ReadFrameHeader(reader io.Reader, getLimit func(kind byte) int) (kind byte, payloadLength int, err error) {
+	var header [headerBytes]byte
+	if _, err := io.ReadFull(reader, header[:4]); err != nil {
+		return 0, 0, err
+	}
+	length := int(binary.LittleEndian.Uint32(header[:]))
+	if length == 0 {
+		return 0, 0, rule.NewError("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
+	}
+	if err := ReadPayload(reader, header[4:]); err != nil {
+		return 0, 0, err
+	}
+	if kind = header[4]; length > getLimit(kind) {
+		return 0, 0, rule.NewError("NET-SCORE-1", "malformed", "frame of kind=%d has length=%d, expected at most %d", kind, length, getLimit(kind))
+	}
+	return kind, length - 1, nil
+}
+
+// ReadPayload fills payload from the rest of a frame. It never returns io.EOF.
+func ReadPayload(reader io.Reader, payload []byte) error {
+	_, err := io.ReadFull(reader, payload)
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	if err != nil {
+		return fmt.Errorf("read %d bytes of a frame: %w", len(payload), err)
+	}
+	return nil
+}
+
 // WriteFrame writes one frame: a small one in one call, a large one without copying it.
 func WriteFrame(writer io.Writer, kind byte, payload []byte) error {
-	prefixLength := min(len(payload), 4096)
-	prefix := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes+prefixLength), uint32(len(payload)+1))
-	_, err := writer.Write(append(append(prefix, kind), payload[:prefixLength]...))
-	if err == nil && prefixLength < len(payload) {
-		_, err = writer.Write(payload[prefixLength:])
+	return writeSplitFrame(writer, kind, nil, payload)
+}
+
+// WritePart writes a part's frame without copying its transfers.
+func WritePart(writer io.Writer, part *BlockPart) error {
+	return writeSplitFrame(writer, KindPart, ssz.Marshal(&BlockPart{BlockRoot: part.BlockRoot, Index: part.Index}), ssz.AsBytes(part.Transfers))
+}
+
+// WriteTransferBatch writes a batch's frame without copying its transfers.
+func WriteTransferBatch(writer io.Writer, batch *TransferBatch) error {
+	return writeSplitFrame(writer, KindTransferBatch, ssz.Marshal(&TransferBatch{Slot: batch.Slot}), ssz.AsBytes(batch.Transfers))
+}
+
+// writeSplitFrame writes the frame with the payload head ++ tail, and copies at most 4 KiB of tail.
+func writeSplitFrame(writer io.Writer, kind byte, head, tail []byte) error {
+	copiedLength := min(len(tail), 4096)
+	prefix := binary.LittleEndian.AppendUint32(make([]byte, 0, headerBytes+len(head)+copiedLength), uint32(1+len(head)+len(tail)))
+	_, err := writer.Write(append(append(append(prefix, kind), head...), tail[:copiedLength]...))
+	if err == nil && copiedLength < len(tail) {
+		_, err = writer.Write(tail[copiedLength:])
 	}
 	return err
 }

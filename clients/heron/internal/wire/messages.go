@@ -1,14 +1,25 @@
 // Package wire declares the messages and frames of the peer port and the direct port.
 package wire
 
-import "puddlewick.example/puddlewick/clients/heron/internal/types"
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
 
 // Frame kinds of a session.
 const (
 	KindHello byte = iota
 	KindStatus
 	KindGoodbye
+	KindHave
+	KindPartRequest
 )
+
+// KindPart is the only frame kind of a parts stream.
+const KindPart byte = 5
+
+// LivenessSlots is how long a status makes its sender live (NET-STATUS-1).
+const LivenessSlots = 4
 
 // Frame kinds of requests.
 const (
@@ -96,6 +107,19 @@ type Status struct {
 type Goodbye struct {
 	Reason  uint8
 	Message []byte `limit:"256"`
+}
+
+// PartSet announces or requests parts of a block.
+type PartSet struct {
+	BlockRoot types.Root
+	Parts     ssz.Bitlist `limit:"512"`
+}
+
+// BlockPart is one part of a block's transfers.
+type BlockPart struct {
+	BlockRoot types.Root
+	Index     uint64
+	Transfers []types.SignedTransfer `limit:"1024" alias:"true"`
 }
 
 // PeerRecord is a hint at where a node listens.

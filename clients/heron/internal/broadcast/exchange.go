@@ -1,0 +1,211 @@
+// Package broadcast assembles large blocks from their parts and serves those parts (broadcast.md).
+// It performs no I/O: after each event its owner calls Schedule, and sends what TakeFrames and
+// TakePart return.
+package broadcast
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Limits of PART-ASSEMBLE-2.
+const (
+	maxAssemblies    = 4
+	maxAssemblySlots = 2
+)
+
+// Options configures an Exchange.
+type Options struct {
+	Config *types.Config
+	Clock  types.Clock
+	// Random orders the requests for parts.
+	Random *rand.Rand
+	// IsKnown reports whether a block is in the tree or failed. It must not block.
+	IsKnown func(types.Root) bool
+}
+
+// Exchange holds the assemblies. It is safe for concurrent use.
+type Exchange struct {
+	Options
+
+	mutex      sync.Mutex
+	assemblies []*assembly
+	peers      []*peer
+}
+
+type assembly struct {
+	// block has valid transfers and transfer hashes only in the verified parts.
+	block    *types.Block
+	verified bitset
+	// requestOrder is a random permutation of the part indices.
+	requestOrder []int
+	// progressAt is the start or the arrival of the latest part; servedAt is when a part was last sent.
+	startedAt, progressAt, servedAt time.Duration
+	// announcedCount is the number of verified parts for which a have is due; further ones are due at announceAt.
+	announcedCount int
+	announceAt     time.Duration
+	links          map[types.EdKey]*link
+}
+
+// NewExchange returns an exchange without assemblies or peers.
+func NewExchange(options Options) *Exchange { return &Exchange{Options: options} }
+
+func (a *assembly) countParts() int  { return len(a.requestOrder) }
+func (a *assembly) isComplete() bool { return a.verified.count() == a.countParts() }
+
+func (a *assembly) complete(block *types.Block, now time.Duration) {
+	a.block, a.progressAt = block, now
+	for index := range a.countParts() {
+		a.verified.add(index)
+	}
+}
+
+func (e *Exchange) findAssembly(root types.Root) *assembly {
+	if index := slices.IndexFunc(e.assemblies, func(a *assembly) bool { return a.block.Root == root }); index >= 0 {
+		return e.assemblies[index]
+	}
+	return nil
+}
+
+// addAssembly returns nil if the block gets no assembly (PART-ASSEMBLE-2).
+func (e *Exchange) addAssembly(block *types.Block) *assembly {
+	if len(e.assemblies) == maxAssemblies {
+		if block.Header.Slot <= e.assemblies[0].block.Header.Slot {
+			return nil
+		}
+		e.assemblies = slices.Delete(e.assemblies, 0, 1)
+	}
+	now := e.Clock.Monotonic()
+	added := &assembly{
+		block: block, requestOrder: e.Random.Perm(types.CountParts(len(block.Body.Transfers))),
+		startedAt: now, progressAt: now, links: map[types.EdKey]*link{},
+	}
+	e.assemblies = append(e.assemblies, added)
+	slices.SortStableFunc(e.assemblies, func(a, b *assembly) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
+	return added
+}
+
+// AddManifest starts the assembly of a manifest that gossip validation accepted (PART-ASSEMBLE-1).
+func (e *Exchange) AddManifest(manifest *types.BlockManifest) {
+	if e.IsKnown(manifest.Block.Header.Root()) { // Such an assembly would stay empty.
+		return
+	}
+	block := manifest.AllocateBlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.addAssembly(block)
+}
+
+// AddBlock offers all parts of a block whose manifest this node publishes (PART-PUBLISH-1).
+func (e *Exchange) AddBlock(block *types.Block) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if a := e.addAssembly(block); a != nil {
+		a.complete(block, e.Clock.Monotonic())
+	}
+}
+
+// CompleteAssembly reports whether an incomplete assembly is that of block, and then takes all
+// parts from it. The caller imports the block.
+func (e *Exchange) CompleteAssembly(block *types.Block) bool {
+	if block.GetBodyRoot() != block.Header.BodyRoot {
+		return false
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	a := e.findAssembly(block.Root)
+	if a == nil || a.isComplete() || a.block.Signature != block.Signature {
+		return false
+	}
+	a.complete(block, e.Clock.Monotonic())
+	return true
+}
+
+// HandlePart implements PART-VERIFY-1, and keeps no reference to part. It returns the block if
+// the part completes it. An error calls for the sender's ban.
+func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
+	block := e.noteDelivery(key, part)
+	if block == nil {
+		return nil, nil
+	}
+	index, hashes := int(part.Index), types.HashTransfers(part.Transfers)
+	root, expectedRoot := types.Root(types.ComputePartRoot(part.Transfers, hashes)), types.Root(block.GetPartRoots()[index])
+	if expectedLength := len(types.GetPart(block.Body.Transfers, index)); len(part.Transfers) != expectedLength || root != expectedRoot {
+		e.RemovePeer(key)
+		return nil, rule.NewError("PART-VERIFY-1", "wrong_part", "part %d of block %s has length=%d and root=%s, expected %d and %s",
+			index, block.Root, len(part.Transfers), root, expectedLength, expectedRoot)
+	}
+	return e.storePart(part, hashes), nil
+}
+
+// noteDelivery returns the block of a part that is missing and was requested from the peer, or else nil.
+func (e *Exchange) noteDelivery(key types.EdKey, part *wire.BlockPart) *types.Block {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	a := e.findAssembly(part.BlockRoot)
+	if a == nil || part.Index >= uint64(a.countParts()) {
+		return nil
+	}
+	l := a.links[key]
+	if l == nil || !l.requested.has(int(part.Index)) {
+		return nil
+	}
+	if l.progressAt = e.Clock.Monotonic(); a.verified.has(int(part.Index)) {
+		return nil
+	}
+	return a.block
+}
+
+func (e *Exchange) storePart(part *wire.BlockPart, hashes []ssz.Hash) *types.Block {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	a, index := e.findAssembly(part.BlockRoot), int(part.Index)
+	if a == nil || a.verified.has(index) {
+		return nil
+	}
+	copy(types.GetPart(a.block.Body.Transfers, index), part.Transfers)
+	copy(types.GetPart(a.block.GetTransferHashes(), index), hashes)
+	if a.progressAt = e.Clock.Monotonic(); a.verified.count() == a.announcedCount {
+		a.announceAt = a.progressAt + e.Config.Slots(1)/haveDelaysPerSlot
+	}
+	a.verified.add(index)
+	for _, l := range a.links {
+		l.outstanding = slices.DeleteFunc(l.outstanding, func(r request) bool { return r.index == index })
+		l.unsent.remove(index)
+	}
+	if !a.isComplete() {
+		return nil
+	}
+	return a.block
+}
+
+// GetFetchDelay returns how long sync leaves a block to its assembly, or 0 (PART-SYNC-1).
+func (e *Exchange) GetFetchDelay(root types.Root) time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if a := e.findAssembly(root); a != nil && !e.IsKnown(root) {
+		return max(a.progressAt+e.Config.Slots(1)/3-e.Clock.Monotonic(), 0)
+	}
+	return 0
+}
+
+// GetUsage reports the memory of the assemblies: their encodings and their transfer hashes.
+func (e *Exchange) GetUsage() bounded.Usage {
+	const hashBytes = len(ssz.Hash{})
+	usage := bounded.Usage{Name: "assemblies", LimitBytes: maxAssemblies * (e.Config.MaxBlockBytes() + hashBytes*int(e.Config.MaxTransfersPerBlock))}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, a := range e.assemblies {
+		usage.Bytes += ssz.GetSize(&a.block.SignedBlock) + hashBytes*len(a.block.Body.Transfers)
+	}
+	return usage
+}

@@ -1,0 +1,170 @@
+package broadcast
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// maxOutstandingParts is the limit of PART-REQUEST-1.
+	maxOutstandingParts = 8
+	// The durations of PART-REQUEST-2.
+	idleTimeoutsPerSlot     = 6
+	partTimeoutsPerSlot     = 3
+	slowPeerTimeoutsPerSlot = 24
+	slowPeerSlots           = 8
+	// haveDelaysPerSlot leaves half of the limit of PART-HAVE-1 to a late timer.
+	haveDelaysPerSlot = 480
+)
+
+// Work is the result of Schedule.
+type Work struct {
+	// FramePeers have a result for TakeFrames, and PartPeers one for TakePart.
+	FramePeers, PartPeers []types.EdKey
+	// Wait is the time until Schedule is due without an event, or 0 for never.
+	Wait time.Duration
+}
+
+// isExpired reports whether remaining has run out, and otherwise limits w.Wait to it.
+func (w *Work) isExpired(remaining time.Duration) bool {
+	if remaining > 0 && (w.Wait == 0 || remaining < w.Wait) {
+		w.Wait = remaining
+	}
+	return remaining <= 0
+}
+
+// Schedule applies the timeouts and assigns the missing parts to peers.
+func (e *Exchange) Schedule() (work Work) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := e.Clock.Monotonic()
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return work.isExpired(e.getExpiry(a) - now) })
+	for _, a := range e.assemblies {
+		if count := a.verified.count(); count > a.announcedCount && (a.isComplete() || work.isExpired(a.announceAt-now)) {
+			a.announcedCount = count
+		}
+		if !a.isComplete() && !e.IsKnown(a.block.Root) {
+			e.expireRequests(a, now)
+			e.assignParts(a, now)
+			e.limitWait(a, now, &work)
+		}
+	}
+	for _, p := range e.peers {
+		hasFrame, hasPart := false, false
+		for _, a := range e.assemblies {
+			l := a.getLink(p.key)
+			hasFrame, hasPart = hasFrame || !l.unsent.isEmpty() || a.isHaveDue(p, l, now), hasPart || len(l.queue) > 0
+		}
+		if hasFrame {
+			work.FramePeers = append(work.FramePeers, p.key)
+		}
+		if hasPart {
+			work.PartPeers = append(work.PartPeers, p.key)
+		}
+	}
+	return work
+}
+
+// getExpiry implements the lifetime of PART-ASSEMBLE-2. A queued part counts as being served.
+func (e *Exchange) getExpiry(a *assembly) time.Duration {
+	expiry, isIdle := a.startedAt+e.Config.Slots(maxAssemblySlots), a.isComplete()
+	for _, l := range a.links {
+		isIdle = isIdle && len(l.queue) == 0
+	}
+	if isIdle {
+		return min(expiry, max(a.progressAt, a.servedAt)+e.Config.Slots(1)/2)
+	}
+	return expiry
+}
+
+// getTimeout returns when a peer times out, and false if all its outstanding parts already have.
+func (e *Exchange) getTimeout(l *link) (deadline time.Duration, isRunning bool) {
+	for _, r := range l.outstanding {
+		if !r.hasTimedOut {
+			return min(max(l.progressAt, r.sentAt)+e.Config.Slots(1)/idleTimeoutsPerSlot, r.sentAt+e.Config.Slots(1)/partTimeoutsPerSlot), true
+		}
+	}
+	return 0, false
+}
+
+// expireRequests implements the timeouts of PART-REQUEST-2.
+func (e *Exchange) expireRequests(a *assembly, now time.Duration) {
+	for _, p := range e.peers {
+		l := a.getLink(p.key)
+		if deadline, isRunning := e.getTimeout(l); isRunning && now >= deadline {
+			for i := range l.outstanding {
+				l.outstanding[i].overdueAt, l.outstanding[i].hasTimedOut = now, true
+			}
+			p.slowUntil = now + e.Config.Slots(slowPeerSlots)
+		}
+	}
+}
+
+// limitWait ends the wait at the next timeout or overdue part of an assembly.
+func (e *Exchange) limitWait(a *assembly, now time.Duration, work *Work) {
+	for _, l := range a.links {
+		if deadline, isRunning := e.getTimeout(l); isRunning {
+			work.isExpired(deadline - now)
+		}
+		for _, r := range l.outstanding {
+			work.isExpired(r.overdueAt - now)
+		}
+	}
+}
+
+// source is a peer that has announced parts of an assembly.
+type source struct {
+	*link
+	announced bitset
+	isSlow    bool
+}
+
+// assignParts implements PART-REQUEST-1.
+func (e *Exchange) assignParts(a *assembly, now time.Duration) {
+	var buffer [32]source
+	sources, assigned := buffer[:0], a.verified
+	for _, p := range e.peers {
+		l := a.getLink(p.key)
+		for _, r := range l.outstanding {
+			if now < r.overdueAt {
+				assigned.add(r.index)
+			}
+		}
+		if announced := p.getAnnounced(a); !announced.isSubsetOf(&a.verified) {
+			sources = append(sources, source{l, announced, now < p.slowUntil})
+		}
+	}
+	for _, index := range a.requestOrder {
+		if assigned.has(index) {
+			continue
+		}
+		chosen := chooseSource(sources, index)
+		if chosen == nil || len(chosen.outstanding) == maxOutstandingParts {
+			continue
+		}
+		timeout := e.Config.Slots(1) / partTimeoutsPerSlot
+		if chosen.isSlow {
+			timeout = e.Config.Slots(1) / slowPeerTimeoutsPerSlot
+		}
+		chosen.outstanding = append(chosen.outstanding, request{index: index, sentAt: now, overdueAt: now + timeout})
+		chosen.requested.add(index)
+		chosen.unsent.add(index)
+	}
+}
+
+// chooseSource returns the least loaded source that has not been asked for a part, and a slow one
+// only if there is no other.
+func chooseSource(sources []source, index int) (chosen *source) {
+	for i := range sources {
+		s := &sources[i]
+		if !s.announced.has(index) || s.requested.has(index) {
+			continue
+		}
+		if chosen == nil || chosen.isSlow && !s.isSlow || chosen.isSlow == s.isSlow && len(s.outstanding) < len(chosen.outstanding) {
+			chosen = s
+		}
+	}
+	return chosen
+}
