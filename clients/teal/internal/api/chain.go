@@ -299,7 +299,7 @@ func (c *call) getChunk() error {
 		if index >= uint64(len(roots.Validators)+len(roots.Accounts)) {
 			return nil, outOfRange
 		}
-		return append([]byte(nil), current.GetView().GetChunk(int(index))...), nil
+		return append([]byte(nil), current.ReadChunk(int(index), new([]byte))...), nil
 	}, func(stateRoot types.Root, manifest *types.StateManifest) ([]byte, error) {
 		if index >= uint64(manifest.GetChunkCount()) {
 			return nil, outOfRange

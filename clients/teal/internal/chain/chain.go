@@ -57,7 +57,8 @@ type Chain struct {
 	headChain []*Entry // From the finalized block to the head. Views share it, so it is only appended to.
 	sequence  uint64
 
-	// main is at the head between calls. side exists while a distant branch is being imported.
+	// main is at the head between calls. side, if not nil, follows one other branch. Its state and
+	// finalizedState are overlays of the state of main.
 	main, side    *cursor
 	snapshotEntry *Entry
 
@@ -94,15 +95,20 @@ func NewAtGenesis(parameters Parameters, genesisState *state.State, genesis *typ
 func (c *Chain) reset(block *types.SignedBlock, postState *state.State, finality Finality) error {
 	c.setFinalizedBlock(&block.Header, postState)
 	c.finality, c.checkpoint = finality, block.Header
-	return c.Store.Reset(block, &Snapshot{block.Header, postState.GetView(), c.finalizedChunkRoots}, &c.finality)
+	return c.Store.Reset(block, &Snapshot{block.Header, c.main.state, c.finalizedChunkRoots}, &c.finality)
 }
 
 func (c *Chain) setFinalizedBlock(header *types.BlockHeader, postState *state.State) {
 	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified}
 	c.entries, c.headChain = map[types.Root]*Entry{entry.Root: entry}, []*Entry{entry}
-	c.main, c.side, c.snapshotEntry = &cursor{postState, entry}, nil, nil
-	c.finalizedChunkRoots = postState.ComputeChunkRoots()
-	c.finalizedState = postState.Clone()
+	if c.main != nil { // The existing Merkle trees are valid for the records that are equal.
+		c.releaseSide()
+		c.finalizedState.Release()
+		c.main.state.Assign(postState)
+		postState = c.main.state
+	}
+	c.main, c.snapshotEntry = &cursor{postState, entry}, nil
+	c.finalizedChunkRoots, c.finalizedState = postState.ComputeChunkRoots(), postState.NewOverlay()
 }
 
 // GetHead returns the head.
@@ -271,9 +277,6 @@ func (c *Chain) setHead(head *Entry) error {
 	event := HeadEvent{Old: old, New: head, Ancestor: kept[len(kept)-1]}
 	event.IsEpochTransition = head.parent != nil && c.Verifier.GetEpoch(head.parent.Header.Slot) != c.Verifier.GetEpoch(head.Header.Slot)
 	c.events = append(c.events, event)
-	if c.side != nil && c.side.entry == head {
-		c.main, c.side = c.side, nil
-	}
 	return c.restoreMain()
 }
 
@@ -286,7 +289,7 @@ func (c *Chain) saveHeadState() error {
 		return nil
 	}
 	c.snapshotEntry = head
-	return c.Store.PutHeadState(&Snapshot{head.Header, c.main.state.GetView(), c.main.state.ComputeChunkRoots()})
+	return c.Store.PutHeadState(&Snapshot{head.Header, c.main.state, c.main.state.ComputeChunkRoots()})
 }
 
 // removeEntries deletes the entries for which isKept is false, which must include their descendants.
@@ -304,7 +307,7 @@ func (c *Chain) removeEntries(isKept func(*Entry) bool) error {
 
 func (c *Chain) dropStaleReferences() {
 	if c.side != nil && c.entries[c.side.entry.Root] != c.side.entry {
-		c.side = nil
+		c.releaseSide()
 	}
 	if c.snapshotEntry != nil && c.entries[c.snapshotEntry.Root] != c.snapshotEntry {
 		c.snapshotEntry = nil

@@ -9,9 +9,13 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// maxMainDistance is the number of blocks that the head's state is moved for one import. Beyond it
-// the import gets a copy of the state, or fetching a long branch would cost quadratic time.
-const maxMainDistance = 8
+const (
+	// maxMainDistance is the number of blocks that the head's state is moved for one import. Beyond it
+	// the import gets an overlay, or fetching a long branch would cost quadratic time.
+	maxMainDistance = 3
+	// maxConfirmDistance bounds the replay that a signer's request can cause.
+	maxConfirmDistance = 8
+)
 
 var errReplayFailed = errors.New("a stored block fails on replay")
 
@@ -41,22 +45,42 @@ func measureDistance(from, to *Entry) int {
 
 // IsNearHead reports whether an entry's post-state is at most a few blocks from the head's.
 func (c *Chain) IsNearHead(entry *Entry) bool {
-	return measureDistance(c.GetHead(), entry) <= maxMainDistance
+	return measureDistance(c.GetHead(), entry) <= maxConfirmDistance
 }
 
 // openCursor returns a cursor at target. The caller must call restoreMain afterwards.
 func (c *Chain) openCursor(target *Entry) (*cursor, error) {
 	position := c.main
-	if distance := measureDistance(c.main.entry, target); distance > maxMainDistance {
-		if c.side == nil || measureDistance(c.side.entry, target) > distance {
-			c.side = &cursor{c.main.state.CloneSharingTrees(), c.main.entry}
-		}
+	if c.isSideNearer(target) {
+		position = c.side
+	} else if measureDistance(c.main.entry, target) > maxMainDistance {
+		c.releaseSide()
+		c.side = &cursor{c.main.state.NewOverlayWithTrees(), c.main.entry}
 		position = c.side
 	}
 	return position, c.moveCursor(position, target)
 }
 
-func (c *Chain) restoreMain() error { return c.moveCursor(c.main, c.GetHead()) }
+func (c *Chain) isSideNearer(target *Entry) bool {
+	return c.side != nil && c.main.entry != target && measureDistance(c.side.entry, target) < measureDistance(c.main.entry, target)
+}
+
+func (c *Chain) releaseSide() {
+	if c.side != nil {
+		c.side.state.Release()
+		c.side = nil
+	}
+}
+
+// restoreMain moves the main cursor to the head. After a reorg onto the side cursor's branch, that
+// cursor keeps the former head, so that neither branch is replayed if both go on.
+func (c *Chain) restoreMain() error {
+	if c.isSideNearer(c.GetHead()) {
+		c.main.state.Swap(c.side.state)
+		c.main.entry, c.side.entry = c.side.entry, c.main.entry
+	}
+	return c.moveCursor(c.main, c.GetHead())
+}
 
 func (c *Chain) moveCursor(position *cursor, target *Entry) error {
 	reverted, applied := findPath(position.entry, target)
@@ -102,12 +126,11 @@ func (c *Chain) replayBlock(target *state.State, root types.Root, computeRoot st
 }
 
 // MeasureStates returns the bytes of the states with their Merkle trees, and their limit, which is
-// reached while a distant branch is imported.
+// reached if the finalized block and a side branch both differ from the head in every record.
 func (c *Chain) MeasureStates() (size, limit int) {
 	size = c.finalizedState.Measure() + c.main.state.Measure()
 	if c.side != nil {
 		size += c.side.state.Measure()
 	}
-	// A tree has as many bytes as the accounts' records.
-	return size, max(size, 4*c.main.state.MeasureRecords())
+	return size, max(size, 5*c.main.state.MeasureRecords())
 }

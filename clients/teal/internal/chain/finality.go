@@ -168,6 +168,7 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 	if err := c.advanceFinalizedState(path, boundary); err != nil {
 		return err
 	}
+	c.finalizedState.Compact()
 	finality := Finality{Root: source.Root, Boundary: boundary, Record: []types.FinalizedRecord{*record}}
 	if pending := c.finality.JumpRecord; len(pending) > 0 && c.getBoundary(&pending[0]) > boundary {
 		finality.JumpRecord = pending
@@ -254,7 +255,7 @@ func (c *Chain) advanceFinalizedState(path []*Entry, boundary uint64) error {
 		}
 		if c.checkpoint != current.Header {
 			c.checkpoint = current.Header
-			if err := c.Store.PutCheckpointState(&Snapshot{current.Header, c.finalizedState.GetView(), c.finalizedChunkRoots}); err != nil {
+			if err := c.Store.PutCheckpointState(&Snapshot{current.Header, c.finalizedState, c.finalizedChunkRoots}); err != nil {
 				return err
 			}
 		}

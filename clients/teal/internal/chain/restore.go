@@ -95,7 +95,7 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 		}
 		if last.Slot <= epochStart && (index+1 == len(headers) || headers[index+1].Slot > epochStart) {
 			c.checkpoint = *last
-			if err := c.Store.PutCheckpointState(&Snapshot{*last, current.GetView(), current.ComputeChunkRoots()}); err != nil {
+			if err := c.Store.PutCheckpointState(&Snapshot{*last, current, current.ComputeChunkRoots()}); err != nil {
 				return err
 			}
 		}
@@ -153,12 +153,15 @@ func isAncestor(ancestor, entry *Entry) bool {
 func (c *Chain) loadHeadState(archive Archive) {
 	for _, header := range archive.ListHeadStates() {
 		if entry := c.entries[header.ComputeRoot()]; entry != nil && isAncestor(entry, c.findBest()) {
-			c.main = nil // Its memory is free for the snapshot.
-			if loaded, err := loadCheckedState(archive, &header); err == nil {
-				c.main, c.snapshotEntry = &cursor{loaded, entry}, entry
+			loaded, err := archive.LoadState(header.StateRoot)
+			if err != nil {
+				continue
+			}
+			if c.main.state.Assign(loaded); c.main.state.ComputeRoot() == header.StateRoot {
+				c.main.entry, c.snapshotEntry = entry, entry
 				return
 			}
-			c.main = &cursor{c.finalizedState.Clone(), c.GetFinalized()}
+			c.main.state.Assign(c.finalizedState)
 		}
 	}
 }

@@ -28,10 +28,10 @@ type Finality struct {
 	JumpRecord []types.FinalizedRecord `max:"1"`
 }
 
-// Snapshot is the post-state of one block. Its lists are valid only during the call that takes it.
+// Snapshot is the post-state of one block. Its state is valid only during the call that takes it.
 type Snapshot struct {
 	Header     types.BlockHeader
-	State      *types.State
+	State      *state.State
 	ChunkRoots types.ChunkRoots
 }
 

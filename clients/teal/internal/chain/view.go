@@ -20,7 +20,7 @@ type View struct {
 	Record         *types.FinalizedRecord
 	IsProofWaiting bool
 	Handoffs       []types.FinalizedRecord
-	// StateBytes is the size of the records of the head's state.
+	// StateBytes is the size of the records and trees of the head's state.
 	StateBytes    int
 	HeadCore      types.StateCore
 	HeadCommittee *committee.Committee
@@ -30,7 +30,7 @@ type View struct {
 func (c *Chain) GetView() *View {
 	view := &View{
 		Entries: slices.Clip(c.headChain), FinalizedBoundary: c.finality.Boundary, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Boundary),
-		StateBytes: c.main.state.MeasureRecords(), Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
+		StateBytes: c.main.state.Measure(), Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
 	}
 	_, view.IsProofWaiting = c.GetWaitingSource()
 	if len(c.finality.Record) > 0 {

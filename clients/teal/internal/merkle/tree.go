@@ -9,31 +9,48 @@ const hashBatchPairs = 1024
 type LeafFunc func(indices []uint32, leaves []Node)
 
 // Tree is an incremental Merkle tree over records that the caller owns. The caller marks changed
-// records, and Update rehashes only their paths, one level at a time. It holds 64 bytes a leaf.
+// records, and Update rehashes only their paths, one level at a time. It stores the levels from
+// baseHeight up, which take 64 >> baseHeight bytes a leaf, and a change costs 1 << baseHeight leaves.
 // A Tree is not safe for concurrent use.
 type Tree struct {
-	depth     int
-	levels    [][]Node // levels[0] are the leaves; levels[depth] is empty or the root.
-	dirtyBits []uint64
-	dirty     []uint32
-	scratch   []Node
+	depth, baseHeight int
+	leafCount         int
+	levels            [][]Node // By height; levels[depth] is empty or the root.
+	dirtyBits         []uint64
+	dirty             []uint32 // Indices into levels[baseHeight].
+	scratch           []Node
+	leafIndices       []uint32
 }
 
 // NewTree returns an empty tree with room for 2^depth leaves.
-func NewTree(depth int) *Tree {
-	return &Tree{depth: depth, levels: make([][]Node, depth+1), scratch: make([]Node, 2*hashBatchPairs)}
+func NewTree(depth, baseHeight int) *Tree {
+	return &Tree{depth: depth, baseHeight: baseHeight, levels: make([][]Node, depth+1), scratch: make([]Node, 2*hashBatchPairs)}
 }
+
+// Clone returns a copy of an updated tree. baseHeight must not be below that of t.
+func (t *Tree) Clone(baseHeight int) *Tree {
+	copied := NewTree(t.depth, baseHeight)
+	for height := baseHeight; height <= t.depth; height++ {
+		copied.levels[height] = slices.Clone(t.levels[height])
+	}
+	copied.leafCount, copied.dirtyBits = t.leafCount, make([]uint64, (len(t.levels[baseHeight])+63)/64)
+	return copied
+}
+
+// Measure returns the approximate bytes of the stored nodes.
+func (t *Tree) Measure() int { return 2 * len(t.levels[t.baseHeight]) * len(Node{}) }
 
 // Resize sets the number of leaves. Added leaves are marked as changed.
 func (t *Tree) Resize(leafCount int) {
-	oldCount := len(t.levels[0])
+	oldCount := t.leafCount
 	if leafCount == oldCount {
 		return
 	}
-	for height, level := range t.levels {
-		t.levels[height] = resizeSlice(level, (leafCount+1<<height-1)>>height)
+	t.leafCount = leafCount
+	for height := t.baseHeight; height <= t.depth; height++ {
+		t.levels[height] = resizeSlice(t.levels[height], (leafCount+1<<height-1)>>height)
 	}
-	if wordCount := (leafCount + 63) / 64; wordCount > len(t.dirtyBits) {
+	if wordCount := (len(t.levels[t.baseHeight]) + 63) / 64; wordCount > len(t.dirtyBits) {
 		t.dirtyBits = append(t.dirtyBits, make([]uint64, wordCount-len(t.dirtyBits))...)
 	}
 	// After a truncation the path of the last leaf has new zero siblings.
@@ -48,6 +65,7 @@ func resizeSlice(nodes []Node, length int) []Node {
 
 // Mark records that the leaf at index has changed.
 func (t *Tree) Mark(index uint32) {
+	index >>= t.baseHeight
 	if word, bit := &t.dirtyBits[index/64], uint64(1)<<(index%64); *word&bit == 0 {
 		*word |= bit
 		t.dirty = append(t.dirty, index)
@@ -59,16 +77,15 @@ func (t *Tree) Update(computeLeaves LeafFunc) Node {
 	indices := t.dirty[:0]
 	for _, index := range t.dirty {
 		t.dirtyBits[index/64] = 0
-		if int(index) < len(t.levels[0]) {
+		if int(index) < len(t.levels[t.baseHeight]) {
 			indices = append(indices, index)
 		}
 	}
 	slices.Sort(indices)
-	for batch := range slices.Chunk(indices, hashBatchPairs) {
-		computeLeaves(batch, t.scratch[:len(batch)])
-		t.storeScratch(0, batch)
+	for batch := range slices.Chunk(indices, hashBatchPairs>>t.baseHeight) {
+		t.updateBaseNodes(batch, computeLeaves)
 	}
-	for height := range t.depth {
+	for height := t.baseHeight; height < t.depth; height++ {
 		for position := range indices {
 			indices[position] /= 2
 		}
@@ -89,25 +106,33 @@ func (t *Tree) Update(computeLeaves LeafFunc) Node {
 	return t.GetNode(t.depth, 0)
 }
 
+// updateBaseNodes computes nodes of the lowest stored level, at ascending indices, from their leaves.
+func (t *Tree) updateBaseNodes(indices []uint32, computeLeaves LeafFunc) {
+	t.leafIndices = t.leafIndices[:0]
+	for _, index := range indices {
+		for leafIndex := index << t.baseHeight; leafIndex < min((index+1)<<t.baseHeight, uint32(t.leafCount)); leafIndex++ {
+			t.leafIndices = append(t.leafIndices, leafIndex)
+		}
+	}
+	nodes := t.scratch[:len(indices)<<t.baseHeight]
+	computeLeaves(t.leafIndices, nodes[:len(t.leafIndices)])
+	clear(nodes[len(t.leafIndices):])
+	for range t.baseHeight {
+		nodes = HashLevel(nodes)
+	}
+	t.storeScratch(t.baseHeight, indices)
+}
+
 func (t *Tree) storeScratch(height int, indices []uint32) {
 	for position, index := range indices {
 		t.levels[height][index] = t.scratch[position]
 	}
 }
 
-// GetNode returns the node at height and index as of the last Update.
+// GetNode returns the node at a stored height and index as of the last Update.
 func (t *Tree) GetNode(height, index int) Node {
 	if level := t.levels[height]; index < len(level) {
 		return level[index]
 	}
 	return zeroRoots[height]
-}
-
-// GetBranch returns the bottom-up siblings of the node at height and index as of the last Update.
-func (t *Tree) GetBranch(height, index int) []Node {
-	branch := make([]Node, 0, t.depth-height)
-	for ; height < t.depth; height, index = height+1, index/2 {
-		branch = append(branch, t.GetNode(height, index^1))
-	}
-	return branch
 }

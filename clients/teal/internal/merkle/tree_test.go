@@ -18,9 +18,15 @@ func computeNaiveRoot(leaves []Node, depth int) Node {
 }
 
 func TestTreeMatchesNaiveRootAfterUpdatesAndResizes(t *testing.T) {
+	for baseHeight := range 3 {
+		checkRandomUpdates(t, baseHeight)
+	}
+}
+
+func checkRandomUpdates(t *testing.T, baseHeight int) {
 	const depth = 24
 	random := rand.New(rand.NewPCG(1, 2))
-	tree := NewTree(depth)
+	tree := NewTree(depth, baseHeight)
 	var records []Node
 	for step := range 200 {
 		for range random.IntN(3) {
@@ -45,13 +51,14 @@ func TestTreeMatchesNaiveRootAfterUpdatesAndResizes(t *testing.T) {
 		if oneShot := ComputeRoot(slices.Clone(records), depth); root != expected || oneShot != expected {
 			t.Fatalf("step=%d: incremental=%x, one-shot=%x, expected %x", step, root, oneShot, expected)
 		}
+		if step == 100 {
+			tree = tree.Clone(baseHeight + 1)
+		}
 		if len(records) == 0 {
 			continue
 		}
 		index := random.IntN(len(records))
-		branch := tree.GetBranch(0, index)
-		if FoldBranch(records[index], branch, uint64(index)) != expected ||
-			!slices.Equal(branch, ComputeBranch(slices.Clone(records), depth, index)) {
+		if FoldBranch(records[index], ComputeBranch(slices.Clone(records), depth, index), uint64(index)) != expected {
 			t.Fatalf("step=%d: branch of index=%d does not prove the root", step, index)
 		}
 	}

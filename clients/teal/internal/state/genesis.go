@@ -18,17 +18,17 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 	s := New(&types.State{
 		Core:       types.StateCore{ConfigRoot: ssz.ComputeRoot(&genesis.Config)},
 		Validators: make([]byte, 0, len(genesis.Validators)*types.ValidatorSize),
-		Accounts:   make([]byte, len(genesis.Accounts)*types.AccountSize),
+		Accounts:   make([]byte, genesis.Accounts.Len()*types.AccountSize),
 	})
 	for _, member := range genesis.Members {
 		s.Core.Members = append(s.Core.Members, types.Member{PublicKey: member.PublicKey, Name: member.Name, IsActive: true})
 	}
 	for _, group := range genesis.Groups {
-		validators := genesis.Validators[s.validators.getCount():][:group.ValidatorCount]
+		validators := genesis.Validators[s.validators.count:][:group.ValidatorCount]
 		s.Core.Sets.Active = append(s.Core.Sets.Active, s.appendGroup(group.Member, group.PublicKey, validators))
 	}
-	for index := range genesis.Accounts {
-		account := &genesis.Accounts[index]
+	for index := range genesis.Accounts.Len() {
+		account := genesis.Accounts.Get(index)
 		var carry uint64
 		if s.Core.TotalSupply, carry = bits.Add64(s.Core.TotalSupply, account.Balance, 0); carry != 0 {
 			return nil, nil, types.Reject("GEN-SUPPLY-1", "supply_overflow", "balances up to account=%d sum to 2^64 or more", index)
@@ -99,8 +99,8 @@ func checkGroups(genesis *types.Genesis) error {
 func isValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxValidatorStake }
 
 func checkAccounts(genesis *types.Genesis) error {
-	for index := range genesis.Accounts {
-		if member := genesis.Accounts[index].Member; member >= uint64(len(genesis.Members)) {
+	for index := range genesis.Accounts.Len() {
+		if member := genesis.Accounts.Get(index).Member; member >= uint64(len(genesis.Members)) {
 			return types.Reject("GEN-ACCOUNT-1", "invalid_accounts", "account=%d has member=%d, expected below %d", index, member, len(genesis.Members))
 		}
 	}

@@ -66,11 +66,11 @@ func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 				index, group.Member, len(group.Validators), types.MaxNewValidators)
 		}
 	}
-	groupCount, validatorCount := len(t.Core.Groups)+len(added), t.validators.getCount()+uint64(newCount)
+	groupCount, validatorCount := len(t.Core.Groups)+len(added), t.validators.count+uint64(newCount)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
 		return types.Reject("GOV-SET-4", "registry_full", "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
-	for index := range t.validators.getCount() {
+	for index := range t.validators.count {
 		delete(newKeys, types.BLSKey(t.validators.getRecord(index)))
 	}
 	if len(newKeys) != newCount {

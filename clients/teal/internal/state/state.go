@@ -3,8 +3,6 @@
 package state
 
 import (
-	"bytes"
-
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -14,8 +12,8 @@ import (
 type State struct {
 	// Core is read-only for other packages. A copy of it stays valid when the state changes.
 	Core       types.StateCore
-	validators table
-	accounts   table
+	validators *table
+	accounts   *table
 
 	// committee and registryRoots are derived from Core on demand; nil means stale.
 	committee     *committee.Committee
@@ -27,41 +25,51 @@ func New(encoded *types.State) *State {
 	return &State{Core: encoded.Core, validators: newValidatorTable(encoded.Validators), accounts: newAccountTable(encoded.Accounts)}
 }
 
-// NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks. The
-// validators are copied, because clones share them and would otherwise keep all of data alive.
+// NewFromChunks returns the state of a manifest and takes ownership of its concatenated chunks.
 func NewFromChunks(manifest *types.StateManifest, data []byte) *State {
 	split := manifest.ValidatorCount * types.ValidatorSize
-	return New(&types.State{Core: manifest.Core, Validators: bytes.Clone(data[:split]), Accounts: data[split:]})
+	return New(&types.State{Core: manifest.Core, Validators: data[:split:split], Accounts: data[split:]})
 }
 
 // Clone returns an independent copy.
 func (s *State) Clone() *State {
-	return &State{s.Core, s.validators.cloneLazily(), s.accounts.clone(), s.committee, s.registryRoots}
-}
-
-// CloneSharingTrees returns a copy that uses the same Merkle trees, so that it costs only its
-// records. A root costs a comparison of all records whenever the other copy computed the last one.
-// The two must not be used concurrently.
-func (s *State) CloneSharingTrees() *State {
-	copied := s.Clone()
-	copied.validators.shared, copied.accounts.shared = s.validators.shared, s.accounts.shared
+	copied := New(new(types.State))
+	copied.Assign(s)
 	return copied
 }
 
-// GetView returns the state as an SSZ container, which is valid until the state changes.
+// Assign gives s the contents of source. The next root hashes only the records that differed.
+func (s *State) Assign(source *State) {
+	s.Core, s.committee, s.registryRoots = source.Core, source.committee, source.registryRoots
+	s.validators.assign(source.validators)
+	s.accounts.assign(source.accounts)
+}
+
+// GetView returns the state as an SSZ container, which is valid until the state changes. For an
+// overlay it copies all records.
 func (s *State) GetView() *types.State {
-	return &types.State{Core: s.Core, Validators: s.validators.data, Accounts: s.accounts.data}
+	return &types.State{Core: s.Core, Validators: s.validators.readAll(), Accounts: s.accounts.readAll()}
+}
+
+// ReadChunk returns an existing chunk of CHECKPOINT-CHUNK-1, in place or in *buffer, which it may grow.
+func (s *State) ReadChunk(index int, buffer *[]byte) []byte {
+	records := s.validators
+	if index >= records.countChunks() {
+		records, index = s.accounts, index-records.countChunks()
+	}
+	start := uint64(index) * types.ChunkElements
+	return records.readRecords(start, min(start+types.ChunkElements, records.count), buffer)
 }
 
 // GetAccountCount returns the number of accounts.
-func (s *State) GetAccountCount() uint64 { return s.accounts.getCount() }
+func (s *State) GetAccountCount() uint64 { return s.accounts.count }
 
 // GetAccount returns a read-only account, valid until the state changes, or nil if it is unknown.
 func (s *State) GetAccount(index uint64) *types.AccountRecord {
-	if index >= uint64(len(s.accounts.data))/types.AccountSize {
+	if index >= s.accounts.count {
 		return nil
 	}
-	return (*types.AccountRecord)(s.accounts.data[index*types.AccountSize:])
+	return (*types.AccountRecord)(s.accounts.getRecord(index))
 }
 
 func (s *State) editAccount(index uint64) *types.AccountRecord {
@@ -102,7 +110,7 @@ type registry struct {
 // ComputeChunkRoots returns the roots of the state's chunks (CHECKPOINT-CHUNK-1).
 func (s *State) ComputeChunkRoots() types.ChunkRoots {
 	return types.ChunkRoots{
-		ValidatorCount: s.validators.getCount(), AccountCount: s.accounts.getCount(),
+		ValidatorCount: s.validators.count, AccountCount: s.accounts.count,
 		Validators: s.validators.computeChunkRoots(), Accounts: s.accounts.computeChunkRoots(),
 	}
 }
@@ -115,7 +123,7 @@ func (s *State) fillSummary(header *types.BlockHeader) {
 
 // appendGroup registers a group and its validators. The caller owns Groups and Participation.
 func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.GenesisValidator) types.SetEntry {
-	groupID, first := uint64(len(s.Core.Groups)), s.validators.getCount()
+	groupID, first := uint64(len(s.Core.Groups)), s.validators.count
 	group := types.Group{Member: member, PublicKey: key, FirstValidator: first, ValidatorCount: uint64(len(validators))}
 	s.validators.resize(first + group.ValidatorCount)
 	for index, validator := range validators {
@@ -128,7 +136,9 @@ func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.
 }
 
 // MeasureRecords returns the bytes of the two large lists.
-func (s *State) MeasureRecords() int { return len(s.validators.data) + len(s.accounts.data) }
+func (s *State) MeasureRecords() int {
+	return int(s.validators.count*types.ValidatorSize + s.accounts.count*types.AccountSize)
+}
 
-// Measure returns the approximate bytes of the two large lists and their trees.
+// Measure returns the approximate bytes of the records and trees that s itself stores.
 func (s *State) Measure() int { return s.validators.measure() + s.accounts.measure() }

@@ -12,125 +12,153 @@ import (
 const (
 	chunkDepth         = 12
 	minParallelRecords = 512
+	// The tree of a table above largeTableRecords omits its lowest levels, which saves three quarters
+	// of its memory. An overlay's tree omits one more (journal/teal-state.md).
+	largeTableRecords    = 1 << 20
+	largeTableBaseHeight = 2
+	overlayBaseHeight    = 3
 )
 
-// table is an SSZ list of fixed-size records, kept in encoded form.
-type table struct {
-	data       []byte
+// recordFormat describes the elements and the limit of an SSZ list.
+type recordFormat struct {
 	recordSize int
 	depth      int
 	hash       types.RecordHasher
-	// shared is nil until a root is needed.
-	shared *sharedTree
-	// isDataShared means that another table may have the same data, which a change must copy first.
-	isDataShared bool
 }
 
-// sharedTree is one Merkle tree for several versions of a table. It describes its owner, and moves
-// to whichever version needs a root.
-type sharedTree struct {
-	*merkle.Tree
-	owner *table
+// table is an SSZ list of fixed-size records, kept in encoded form. Either data has all records, or
+// the table is an overlay: overrides has the records that may differ from those of base.
+type table struct {
+	recordFormat
+	count uint64
+	// tree is nil until a root is needed.
+	tree *merkle.Tree
+
+	data     []byte
+	overlays []*table // The tables whose base this is.
+
+	base      *table
+	overrides recordMap
 }
 
-func (t *table) ownsTree() bool { return t.shared != nil && t.shared.owner == t }
-
-func newAccountTable(data []byte) table {
-	return table{data: data, recordSize: types.AccountSize, depth: merkle.GetDepth(types.MaxAccounts), hash: types.HashAccounts}
+func newTable(format recordFormat, data []byte) *table {
+	return &table{recordFormat: format, count: uint64(len(data) / format.recordSize), data: data}
 }
 
-func newValidatorTable(data []byte) table {
-	return table{data: data, recordSize: types.ValidatorSize, depth: merkle.GetDepth(types.MaxValidators), hash: types.HashValidators}
+func newAccountTable(data []byte) *table {
+	return newTable(recordFormat{types.AccountSize, merkle.GetDepth(types.MaxAccounts), types.HashAccounts}, data)
 }
 
-func (t *table) getCount() uint64 { return uint64(len(t.data) / t.recordSize) }
+func newValidatorTable(data []byte) *table {
+	return newTable(recordFormat{types.ValidatorSize, merkle.GetDepth(types.MaxValidators), types.HashValidators}, data)
+}
 
 func (t *table) getRecord(index uint64) []byte {
+	if t.base != nil {
+		if t.overrides.contains(index) {
+			return t.overrides.get(index)
+		}
+		t = t.base
+	}
 	return t.data[index*uint64(t.recordSize):][:t.recordSize]
 }
 
 // editRecord returns a record for modification.
 func (t *table) editRecord(index uint64) []byte {
-	t.ownData()
-	if t.ownsTree() {
-		t.shared.Mark(uint32(index))
+	if t.base != nil {
+		t.overrideRecord(index)
+	}
+	for _, overlay := range t.overlays {
+		overlay.overrideRecord(index)
+	}
+	if t.tree != nil {
+		t.tree.Mark(uint32(index))
 	}
 	return t.getRecord(index)
 }
 
+// readRecords returns the records in [start, end): in place, or for an overlay in *buffer.
+func (t *table) readRecords(start, end uint64, buffer *[]byte) []byte {
+	size := uint64(t.recordSize)
+	if t.base == nil {
+		return t.data[start*size : end*size]
+	}
+	*buffer = slices.Grow((*buffer)[:0], int((end-start)*size))[:(end-start)*size]
+	copy(*buffer, t.base.data[min(start, t.base.count)*size:])
+	for index := start; index < end; index++ {
+		if t.overrides.contains(index) {
+			copy((*buffer)[(index-start)*size:], t.overrides.get(index))
+		}
+	}
+	return *buffer
+}
+
+func (t *table) readAll() []byte { return t.readRecords(0, t.count, new([]byte)) }
+
 // resize truncates the table or appends zero records.
 func (t *table) resize(count uint64) {
-	oldSize, size := len(t.data), int(count)*t.recordSize
-	if size == oldSize {
-		return
+	for _, overlay := range t.overlays {
+		for index := count; index < t.count; index++ {
+			overlay.overrideRecord(index)
+		}
 	}
-	t.ownData()
-	t.data = slices.Grow(t.data, max(0, size-oldSize))[:size]
-	clear(t.data[min(oldSize, size):])
-	if t.ownsTree() {
-		t.shared.Resize(int(count))
+	if size := int(count) * t.recordSize; t.base == nil {
+		t.data = slices.Grow(t.data, max(0, size-len(t.data)))[:size]
 	}
-}
-
-func (t *table) clone() table {
-	copied := *t
-	copied.data, copied.shared = bytes.Clone(t.data), nil
-	return copied
-}
-
-// cloneLazily is clone for a table that rarely changes.
-func (t *table) cloneLazily() table {
-	t.isDataShared = true
-	copied := *t
-	copied.shared = nil
-	return copied
-}
-
-func (t *table) ownData() {
-	if t.isDataShared {
-		t.data, t.isDataShared = bytes.Clone(t.data), false
+	if t.tree != nil {
+		t.tree.Resize(int(count))
+	}
+	oldCount := t.count
+	t.count = count
+	for index := oldCount; index < count; index++ {
+		clear(t.editRecord(index))
 	}
 }
 
-// takeTree makes the tree describe t, by marking the records that differ from its owner's.
-func (t *table) takeTree() {
-	if t.shared == nil {
-		t.shared = &sharedTree{merkle.NewTree(t.depth), &table{recordSize: t.recordSize}}
-	}
-	previous := t.shared.owner
-	t.shared.owner = t
-	t.shared.Resize(int(t.getCount()))
-	for index := range min(t.getCount(), previous.getCount()) {
-		if !bytes.Equal(t.getRecord(index), previous.getRecord(index)) {
-			t.shared.Mark(uint32(index))
+// assign gives t the records of source, and edits only those that differ.
+func (t *table) assign(source *table) {
+	t.resize(source.count)
+	for index := range source.count {
+		if record := source.getRecord(index); !bytes.Equal(t.getRecord(index), record) {
+			copy(t.editRecord(index), record)
 		}
 	}
 }
 
 func (t *table) computeRoot() types.Root {
-	if !t.ownsTree() {
-		t.takeTree()
+	if t.tree == nil {
+		baseHeight := 0
+		if t.count > largeTableRecords {
+			baseHeight = largeTableBaseHeight
+		}
+		t.tree = merkle.NewTree(t.depth, baseHeight)
+		t.tree.Resize(int(t.count))
 	}
-	root := t.shared.Update(func(indices []uint32, leaves []merkle.Node) {
+	root := t.tree.Update(func(indices []uint32, leaves []merkle.Node) {
 		parallel.ForRanges(len(indices), minParallelRecords, len(indices), func(start, end int) {
 			t.hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position])) })
 		})
 	})
-	return merkle.MixLength(root, int(t.getCount()))
+	return merkle.MixLength(root, int(t.count))
+}
+
+func (t *table) countChunks() int {
+	return int(t.count+types.ChunkElements-1) / types.ChunkElements
 }
 
 func (t *table) computeChunkRoots() []types.Root {
 	t.computeRoot()
-	roots := make([]types.Root, (t.getCount()+types.ChunkElements-1)/types.ChunkElements)
+	roots := make([]types.Root, t.countChunks())
 	for index := range roots {
-		roots[index] = t.shared.GetNode(chunkDepth, index)
+		roots[index] = t.tree.GetNode(chunkDepth, index)
 	}
 	return roots
 }
 
 func (t *table) measure() int {
-	if !t.ownsTree() {
-		return len(t.data)
+	size := len(t.data) + t.overrides.measure()
+	if t.tree != nil {
+		size += t.tree.Measure()
 	}
-	return len(t.data) + int(t.getCount())*2*len(merkle.Node{})
+	return size
 }

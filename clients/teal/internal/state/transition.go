@@ -91,7 +91,7 @@ func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBloc
 // beginTransition implements STF-SLOT-1.
 func (s *State) beginTransition(verifier *committee.Verifier, header *types.BlockHeader, options Options) *transition {
 	t := &transition{State: s, verifier: verifier, options: options,
-		undo: Undo{Core: s.Core, ValidatorCount: s.validators.getCount(), AccountCount: s.accounts.getCount()}}
+		undo: Undo{Core: s.Core, ValidatorCount: s.validators.count, AccountCount: s.accounts.count}}
 	core := &s.Core
 	if core.Height == 0 {
 		core.Justified.Root = header.ParentRoot

@@ -109,21 +109,27 @@ func compareNewestFirst(a, b *snapshotFile) int { return cmp.Compare(b.Header.Sl
 
 func (s *snapshots) writeFile(name string, snapshot *chain.Snapshot) (*snapshotFile, error) {
 	trailer := &snapshotFile{Header: snapshot.Header, Manifest: *types.NewStateManifest(&snapshot.State.Core, &snapshot.ChunkRoots), path: filepath.Join(s.directory, name)}
-	for index := range trailer.Manifest.GetChunkCount() {
-		start, _ := trailer.Manifest.GetChunkRange(index)
-		trailer.Chunks = append(trailer.Chunks, durable.NewExtent(int64(start), snapshot.State.GetChunk(index)))
-	}
 	file, err := os.OpenFile(trailer.path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	sealed := durable.Seal(trailer)
-	for _, data := range [][]byte{snapshot.State.Validators, snapshot.State.Accounts, binary.LittleEndian.AppendUint32(sealed, uint32(len(sealed)))} {
-		if _, err = file.Write(data); err != nil {
-			break
+	return trailer, errors.Join(trailer.write(file, snapshot.State), file.Close())
+}
+
+// write writes the chunks of source, records their extents in f, and then writes f.
+func (f *snapshotFile) write(output io.Writer, source *state.State) error {
+	var buffer []byte
+	for index := range f.Manifest.GetChunkCount() {
+		start, _ := f.Manifest.GetChunkRange(index)
+		chunk := source.ReadChunk(index, &buffer)
+		f.Chunks = append(f.Chunks, durable.NewExtent(int64(start), chunk))
+		if _, err := output.Write(chunk); err != nil {
+			return err
 		}
 	}
-	return trailer, errors.Join(err, file.Close())
+	sealed := durable.Seal(f)
+	_, err := output.Write(binary.LittleEndian.AppendUint32(sealed, uint32(len(sealed))))
+	return err
 }
 
 // PutCheckpointState implements chain.Store. Finalize deletes the older states.

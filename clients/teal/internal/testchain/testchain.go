@@ -64,7 +64,8 @@ func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64
 		b.genesis.Validators = append(b.genesis.Validators, types.GenesisValidator{PublicKey: key, Stake: 1})
 	}
 	for index := range uint64(accountCount) {
-		b.genesis.Accounts = append(b.genesis.Accounts, types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount})
+		account := types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount}
+		b.genesis.Accounts = append(b.genesis.Accounts, ssz.Encode(&account)...)
 	}
 	b.State, b.Block = b.BuildGenesis()
 	b.Verifier = committee.NewVerifier(types.NewNetwork(b.genesis.Config, b.Block.Header.ComputeRoot()))
@@ -143,7 +144,7 @@ func (b *Builder) SignSequence(random *rand.Rand, senders ...uint64) (transfers 
 
 // DrawSenders returns count Zipf(1.1)-distributed accounts.
 func (b *Builder) DrawSenders(random *rand.Rand, count int) []uint64 {
-	zipf, senders := rand.NewZipf(random, 1.1, 1, uint64(len(b.genesis.Accounts)-1)), make([]uint64, count)
+	zipf, senders := rand.NewZipf(random, 1.1, 1, uint64(b.genesis.Accounts.Len()-1)), make([]uint64, count)
 	for index := range senders {
 		senders[index] = zipf.Uint64()
 	}

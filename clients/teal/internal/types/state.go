@@ -1,40 +1,5 @@
 package types
 
-// GenesisMember is a member bank at genesis.
-type GenesisMember struct {
-	PublicKey EdKey
-	Name      [32]byte
-}
-
-// GenesisGroup is a key group at genesis.
-type GenesisGroup struct {
-	Member         uint64
-	PublicKey      BLSKey
-	ValidatorCount uint64
-}
-
-// GenesisValidator is a validator at genesis.
-type GenesisValidator struct {
-	PublicKey BLSKey
-	Stake     uint64
-}
-
-// GenesisAccount is an account at genesis.
-type GenesisAccount struct {
-	PublicKey EdKey
-	Balance   uint64
-	Member    uint64
-}
-
-// Genesis holds the inputs from which every node computes the genesis state.
-type Genesis struct {
-	Config     Config
-	Members    []GenesisMember    `max:"256"`
-	Groups     []GenesisGroup     `max:"32768"`
-	Validators []GenesisValidator `max:"1048576"`
-	Accounts   []GenesisAccount   `max:"268435456"`
-}
-
 // Member is a member bank.
 type Member struct {
 	PublicKey EdKey
@@ -128,16 +93,4 @@ type State struct {
 	Core       StateCore
 	Validators Validators `max:"1048576"`
 	Accounts   Accounts   `max:"268435456"`
-}
-
-// GetChunk returns a chunk of CHECKPOINT-CHUNK-1 in place, or nil if index is out of range.
-func (s *State) GetChunk(index int) []byte {
-	data, size := []byte(s.Validators), ChunkElements*ValidatorSize
-	if validatorChunkCount := (len(data) + size - 1) / size; index >= validatorChunkCount {
-		data, size, index = s.Accounts, ChunkElements*AccountSize, index-validatorChunkCount
-	}
-	if index >= (len(data)+size-1)/size {
-		return nil
-	}
-	return data[index*size : min(len(data), (index+1)*size)]
 }

@@ -1,0 +1,95 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+)
+
+// NewOverlay returns a copy of s that stores only the records in which the two come to differ. s must
+// not be an overlay. A change of s invalidates what was read from the overlay, and the two must not
+// be used concurrently. s refers to the overlay until Release.
+func (s *State) NewOverlay() *State {
+	return &State{s.Core, s.validators.newOverlay(), s.accounts.newOverlay(), s.committee, s.registryRoots}
+}
+
+// NewOverlayWithTrees is NewOverlay for a copy that will compute roots. It also copies the upper
+// levels of the Merkle trees.
+func (s *State) NewOverlayWithTrees() *State {
+	overlay := s.NewOverlay()
+	overlay.validators.copyBaseTree()
+	overlay.accounts.copyBaseTree()
+	return overlay
+}
+
+// Release detaches an overlay from its base. The overlay must not be used afterwards.
+func (s *State) Release() {
+	s.validators.detach()
+	s.accounts.detach()
+}
+
+// Compact frees the records of an overlay that equal those of its base.
+func (s *State) Compact() {
+	s.validators.compact()
+	s.accounts.compact()
+}
+
+// Swap exchanges the contents of s and one of its overlays, at a cost that follows their difference.
+func (s *State) Swap(overlay *State) {
+	s.Core, overlay.Core = overlay.Core, s.Core
+	s.committee, overlay.committee = overlay.committee, s.committee
+	s.registryRoots, overlay.registryRoots = overlay.registryRoots, s.registryRoots
+	overlay.validators.swapWithBase()
+	overlay.accounts.swapWithBase()
+}
+
+func (t *table) newOverlay() *table {
+	overlay := &table{recordFormat: t.recordFormat, count: t.count, base: t}
+	t.overlays = append(t.overlays, overlay)
+	return overlay
+}
+
+func (t *table) copyBaseTree() {
+	t.base.computeRoot()
+	t.tree = t.base.tree.Clone(overlayBaseHeight)
+}
+
+func (t *table) detach() {
+	t.base.overlays = slices.DeleteFunc(t.base.overlays, func(other *table) bool { return other == t })
+}
+
+// overrideRecord makes a record of an overlay independent of its base. Every record that the base
+// lacks has an override.
+func (t *table) overrideRecord(index uint64) {
+	if index >= t.count || t.overrides.contains(index) {
+		return
+	}
+	if record := t.overrides.add(index, t.recordSize); index < t.base.count {
+		copy(record, t.base.getRecord(index))
+	}
+}
+
+func (t *table) compact() {
+	t.overrides.retain(func(index uint64, record []byte) bool {
+		return index < t.count && (index >= t.base.count || !bytes.Equal(record, t.base.getRecord(index)))
+	})
+}
+
+func (t *table) swapWithBase() {
+	base, baseCount, overlayCount := t.base, t.base.count, t.count
+	t.resize(max(baseCount, overlayCount))
+	t.copyBaseTree()
+	base.resize(t.count)
+	previous := make([]byte, t.recordSize)
+	t.overrides.retain(func(index uint64, record []byte) bool {
+		if index >= t.count || bytes.Equal(record, base.getRecord(index)) {
+			return false
+		}
+		edited := base.editRecord(index)
+		copy(previous, edited)
+		copy(edited, record)
+		copy(record, previous)
+		return true
+	})
+	t.count = baseCount
+	base.resize(overlayCount)
+}
