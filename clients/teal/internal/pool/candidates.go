@@ -45,7 +45,7 @@ func (l *candidateList) findNonce(nonce uint64) []candidate {
 	return l.entries[start:end]
 }
 
-func (p *Pool) getCandidateLimit() int { return max(4*int(p.network.MaxTransfersPerBlock), 65536) }
+func (p *Pool) getCandidateLimit() int { return max(2*int(p.network.MaxTransfersPerBlock), 4096) }
 
 // MeasureCandidates returns the approximate bytes of the candidates, and their limit.
 func (p *Pool) MeasureCandidates() (size, limit int) {
@@ -65,15 +65,36 @@ func (p *Pool) refreshDuplicate(transfer *types.TransferRecord, slot uint64) boo
 }
 
 // FilterForwarded refreshes the duplicates in a batch for slot, and returns at most allowance of the
-// other transfers. It overwrites transfers.
+// other transfers, without those that evictCandidates would drop. It overwrites transfers.
 func (p *Pool) FilterForwarded(transfers types.Transfers, slot uint64, allowance int) types.Transfers {
-	fresh := transfers[:0]
+	fresh, isOverLimit := transfers[:0], p.newLimitPredicate()
 	for index := range transfers.Len() {
-		if transfer := transfers.Get(index); !p.refreshDuplicate(transfer, slot) && fresh.Len() < allowance {
+		if transfer := transfers.Get(index); !p.refreshDuplicate(transfer, slot) && fresh.Len() < allowance && !isOverLimit(transfer) {
 			fresh = append(fresh, transfer[:]...)
 		}
 	}
 	return fresh
+}
+
+// newLimitPredicate returns a test for a transfer that would extend a list of one of the members with
+// the most candidates while the limit is reached.
+func (p *Pool) newLimitPredicate() func(*types.TransferRecord) bool {
+	if p.candidateCount < p.getCandidateLimit() {
+		return func(*types.TransferRecord) bool { return false }
+	}
+	counts := p.countMemberCandidates()
+	maxCount := slices.Max(counts[:])
+	return func(transfer *types.TransferRecord) bool {
+		list := p.candidates[transfer.GetSender()]
+		return list != nil && counts[list.member]+1 >= maxCount && list.searchNonce(transfer.GetNonce()) == len(list.entries)
+	}
+}
+
+func (p *Pool) countMemberCandidates() (counts [types.MaxMembers]int) {
+	for _, list := range p.candidates {
+		counts[list.member] += len(list.entries)
+	}
+	return counts
 }
 
 // AddCandidates keeps the transfers of a verified batch that the head has not passed (FORWARD-4).
@@ -131,10 +152,7 @@ func (p *Pool) evictCandidates() {
 	if excess <= 0 {
 		return
 	}
-	var counts, dropCounts [types.MaxMembers]int
-	for _, list := range p.candidates {
-		counts[list.member] += len(list.entries)
-	}
+	counts, dropCounts := p.countMemberCandidates(), [types.MaxMembers]int{}
 	for range excess {
 		member := slices.Index(counts[:], slices.Max(counts[:]))
 		counts[member]--

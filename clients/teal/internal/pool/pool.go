@@ -87,18 +87,21 @@ func (p *Pool) IsVerified(transfer *types.TransferRecord, key *types.EdKey) bool
 
 // UpdateHead adapts the pool to a new head. ancestorHeight is that of the latest block that both
 // heads' chains have, or 0 if it is unknown.
-func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
-	isDescendant := ancestorHeight >= p.headHeight
-	if p.headHeight = head.Core.Height; !isDescendant {
-		if err := p.log.RevertHead(ancestorHeight); err != nil {
-			return err
-		}
+func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) (err error) {
+	isDescendant, areQueuesValid := ancestorHeight >= p.headHeight, false
+	if p.headHeight = head.Core.Height; isDescendant {
+		areQueuesValid = p.dropIncluded(head)
+	} else if err = p.log.RevertHead(ancestorHeight); err == nil {
+		areQueuesValid, err = p.requeueReverted(head)
+	}
+	if err != nil {
+		return err
 	}
 	p.filterCandidates(func(sender uint64, list *candidateList) {
 		current := getSequence(head.GetAccount(sender))
 		list.entries = slices.DeleteFunc(list.entries, func(c candidate) bool { return list.key != current.key || c.transfer.GetNonce() < current.nonce })
 	})
-	if !isDescendant || !p.dropIncluded(head) || p.hasOverflow && p.count <= p.limit*3/4 || len(p.detached) >= maxDetachedSenders {
+	if !areQueuesValid || p.hasOverflow && p.count <= p.limit*3/4 || len(p.detached) >= maxDetachedSenders {
 		return p.Reload(head)
 	}
 	for sender, previous := range p.detached {

@@ -3,6 +3,7 @@ package pool
 import (
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -243,5 +244,34 @@ func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	plan := f.UpdatePlan(nil, 1, testchain.MemberCount, false)
 	if resumed := f.UpdatePlan(plan, 2, testchain.MemberCount, true); plan.Transfers.Len() != 8 || resumed.Transfers.Len() != 1 {
 		t.Errorf("plans have %d and %d transfers, expected 8 and 1 (FORWARD-3)", plan.Transfers.Len(), resumed.Transfers.Len())
+	}
+}
+
+func TestReorgKeepsTheQueuesThatAReloadBuilds(t *testing.T) {
+	f := newFixture(t, 1000)
+	f.network.MaxTransfersPerBlock = 100
+	held := f.genesis.SignSequence(f.random, f.genesis.DrawSenders(f.random, 100)...)
+	f.checkSubmit(held, strings.TrimSpace(strings.Repeat("pending ", 100)))
+	for range 50 {
+		branch, includedCount := f.genesis.Fork(), f.random.IntN(101)
+		branch.Extend(1, state.Candidates{}, held[:includedCount*types.TransferSize])
+		isRequeued, err := f.requeueReverted(branch.State)
+		testchain.Check(t, err)
+		expected := New(f.network, f.log, f.limit)
+		testchain.Check(t, expected.Reload(branch.State))
+		f.checkQueued(100 - includedCount)
+		if !isRequeued || !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
+			t.Fatalf("included=%d: requeued=%t, expected true and the queues of a reload", includedCount, isRequeued)
+		}
+	}
+}
+
+func TestFullCandidatesDropTheLargestMemberBeforeVerification(t *testing.T) {
+	f := newFixture(t, 100)
+	limit := f.getCandidateLimit()
+	transfers := f.genesis.SignSequence(f.random, append(slices.Repeat([]uint64{0}, limit+1), 1, 4)...)
+	f.addCandidates(f.FilterForwarded(slices.Clone(transfers[:limit*types.TransferSize]), 1, limit))
+	if fresh := f.FilterForwarded(slices.Clone(transfers), 1, limit); !slices.Equal(fresh, pick(transfers, limit+1, limit+2)) {
+		t.Errorf("fresh=%d, expected only the transfers of senders 1 and 4", fresh.Len())
 	}
 }

@@ -48,6 +48,18 @@ func (q *queue) findLoaded(nonce uint64) *types.TransferRecord {
 	return &q.loaded[nonce-q.firstNonce]
 }
 
+// getEnd returns the nonce and previous hash of the transfer that continues the queue.
+func (q *queue) getEnd() (uint64, [8]byte) {
+	return q.firstNonce + uint64(len(q.hashes)), [8]byte(q.hashes[len(q.hashes)-1][:])
+}
+
+// addCounts records a change of the numbers of queued and of loaded transfers in held.
+func (p *Pool) addCounts(held *queue, queuedCount, loadedCount int) {
+	p.count, p.loadedCount = p.count+queuedCount, p.loadedCount+loadedCount
+	p.memberCounts[held.member] += queuedCount
+	p.memberLoadedCounts[held.member] += loadedCount
+}
+
 func (p *Pool) isQueued(position types.Position, hash types.Root) bool {
 	queued := p.queues[position.Sender].findHash(position.Nonce)
 	return queued != nil && *queued == hash
@@ -56,7 +68,7 @@ func (p *Pool) isQueued(position types.Position, hash types.Root) bool {
 // getExpected returns the nonce and previous hash that follow a sender's queue.
 func (p *Pool) getExpected(sender uint64, account *types.AccountRecord) (uint64, [8]byte) {
 	if held := p.queues[sender]; held != nil {
-		return held.firstNonce + uint64(len(held.hashes)), [8]byte(held.hashes[len(held.hashes)-1][:])
+		return held.getEnd()
 	}
 	return account.GetNonce(), account.GetPreviousHash()
 }
@@ -76,14 +88,12 @@ func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRec
 		p.load(held, transfer)
 	}
 	held.hashes = append(held.hashes, hash)
-	p.count++
-	p.memberCounts[held.member]++
+	p.addCounts(held, 1, 0)
 }
 
 func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
 	held.loaded = append(held.loaded, *transfer)
-	p.loadedCount++
-	p.memberLoadedCounts[held.member]++
+	p.addCounts(held, 0, 1)
 }
 
 // dropIncluded removes what the head's nonces have passed, and reports whether every queue still
@@ -93,9 +103,7 @@ func (p *Pool) dropIncluded(head *state.State) bool {
 		current := getSequence(head.GetAccount(sender))
 		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
 			unloadedCount := min(passedCount, len(held.loaded))
-			p.count, p.loadedCount = p.count-passedCount, p.loadedCount-unloadedCount
-			p.memberCounts[held.member] -= passedCount
-			p.memberLoadedCounts[held.member] -= unloadedCount
+			p.addCounts(held, -passedCount, -unloadedCount)
 			held.firstNonce, held.previousHash = current.nonce, [8]byte(held.hashes[passedCount-1][:])
 			held.hashes, held.loaded = slices.Clone(held.hashes[passedCount:]), slices.Clone(held.loaded[unloadedCount:])
 		}

@@ -9,11 +9,20 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Reload rebuilds the queues from the log (HOLD-2, HOLD-4). It reads the log in parts, and again
-// while a transfer that came before its predecessor may have become usable.
+// Reload rebuilds the queues from the log (HOLD-2, HOLD-4).
 func (p *Pool) Reload(head *state.State) error {
 	p.queues, p.hasOverflow, p.headHeight = map[uint64]*queue{}, false, head.Core.Height
 	p.count, p.loadedCount, p.memberCounts, p.memberLoadedCounts = 0, 0, [types.MaxMembers]int{}, [types.MaxMembers]int{}
+	if err := p.enqueueFromLog(head, func(types.Position) bool { return false }); err != nil {
+		return err
+	}
+	return p.fillWindow(head, p.getWindow())
+}
+
+// enqueueFromLog queues the held transfers that head has not passed, except those for which isKept is
+// true. It reads the log in parts, and again while a transfer that came before its predecessor may
+// have become usable.
+func (p *Pool) enqueueFromLog(head *state.State, isKept func(types.Position) bool) error {
 	p.generation++
 	var part []heldlog.Record
 	for {
@@ -24,7 +33,7 @@ func (p *Pool) Reload(head *state.State) error {
 			account := head.GetAccount(transfer.GetSender())
 			if account == nil {
 				p.markDetached(transfer.GetSender(), nil)
-			} else if !p.hasOverflow {
+			} else if !p.hasOverflow && !isKept(transfer.GetPosition()) {
 				if part = append(part, *record); len(part) == reloadPartRecords {
 					p.extendQueues(head, part)
 					part, partCount = part[:0], partCount+1
@@ -36,7 +45,7 @@ func (p *Pool) Reload(head *state.State) error {
 		}
 		p.extendQueues(head, part)
 		if part = part[:0]; partCount == 1 || len(p.detached) == 0 || p.hasOverflow || p.count == startCount {
-			return p.fillWindow(head, p.getWindow())
+			return nil
 		}
 	}
 }
