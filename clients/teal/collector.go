@@ -7,32 +7,35 @@ import (
 )
 
 const (
-	minGCPercent = 8
-	maxGCPercent = 200
-	// freePagePercent is the share of the heap that may stay mapped while it is free.
-	freePagePercent = 5
+	// The heap target has room for the head's state, networkBytes and targetBlockCount full blocks.
+	networkBytes     = 22 << 20
+	targetBlockCount = 4
+	// minHeadroomBytes is the least allocation between two collections.
+	minHeadroomBytes = 6 << 20
+	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
+	liveHeadroomDivisor = 4
 )
 
-// paceCollector makes each garbage collection start when the heap reaches getTargetBytes, or soon
-// after the previous one if the live heap is near or above that. A backlog then takes the place of
-// garbage instead of multiplying the peak (journal/teal-memory.md). Most of the heap has no
-// pointers, so frequent collections are cheap.
-func paceCollector(getTargetBytes func() int) {
-	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
-	}
+// heapSizes describes the heap after a collection, in bytes.
+type heapSizes struct{ live, scannable, state, maxBlock int }
+
+// computeGCPercent aims the next collection at a fixed heap size, so that a backlog takes the place
+// of garbage instead of multiplying the peak (journal/teal-memory.md). The headroom is never below
+// what a collection scans, which bounds the collector's work for each allocated byte.
+func computeGCPercent(sizes heapSizes) int {
+	targetBytes := sizes.state + networkBytes + targetBlockCount*sizes.maxBlock
+	headroomBytes := max(targetBytes-sizes.live, minHeadroomBytes, sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
+	return 100*headroomBytes/max(sizes.live, 1) + 1
+}
+
+// paceCollector applies computeGCPercent now and after each collection. It sets no memory limit: a
+// limit that the live heap has passed makes the runtime collect continuously.
+func paceCollector(getStateBytes func() int, maxBlockBytes int) {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
 	metrics.Read(samples)
-	liveBytes, overheadBytes := max(int(samples[0].Value.Uint64()), 1), int(samples[1].Value.Uint64())
-	for _, sample := range samples[2:] {
-		overheadBytes -= int(sample.Value.Uint64())
-	}
-	targetBytes := getTargetBytes()
-	percent := min(max(100*(targetBytes-liveBytes)/liveBytes, minGCPercent), maxGCPercent)
-	debug.SetGCPercent(percent)
-	// The limit makes the runtime return free pages at once when a large allocation needs new ones.
-	goalBytes := max(targetBytes, liveBytes*(100+percent)/100)
-	debug.SetMemoryLimit(int64(overheadBytes + goalBytes*(100+freePagePercent)/100))
+	debug.SetGCPercent(computeGCPercent(heapSizes{
+		live: int(samples[0].Value.Uint64()), scannable: int(samples[1].Value.Uint64()), state: getStateBytes(), maxBlock: maxBlockBytes,
+	}))
 	// The object is unreachable, so its cleanup runs after the next collection.
-	runtime.AddCleanup(new([64]byte), paceCollector, getTargetBytes)
+	runtime.AddCleanup(new([64]byte), func(struct{}) { paceCollector(getStateBytes, maxBlockBytes) }, struct{}{})
 }

@@ -28,6 +28,7 @@ func newRunCommand(client string) *cobra.Command {
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		raiseTimerSlack()
 		if err := parameters.Options.Complete(command.Flags()); err != nil {
 			return err
 		}
@@ -70,7 +71,7 @@ func runNode(ctx context.Context, parameters node.Parameters) error {
 	}
 	debug.FreeOSMemory() // The genesis inputs or a bundle are garbage now.
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		paceCollector(running.GetHeapTarget)
+		paceCollector(func() int { return running.GetView().StateBytes }, running.Network.GetMaxBlockBytes())
 	}
 	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),
 		"genesis_root", fmt.Sprintf("%#x", running.Network.GenesisRoot))

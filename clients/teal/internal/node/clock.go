@@ -46,6 +46,7 @@ func (n *Node) runClock(ctx context.Context) {
 }
 
 func (n *Node) tickMachine() {
+	n.machine.LastTickSlot = n.lastTickSlot.Load()
 	if cause := n.machine.HandleTick(n.observe()); cause != "" {
 		n.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
 	}

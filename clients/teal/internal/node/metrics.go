@@ -89,13 +89,6 @@ func (n *Node) MeasureMemory() map[string]MemoryUsage {
 	return usages
 }
 
-// GetHeapTarget returns the heap size in bytes that suffices under ordinary load: the states and their
-// tree, the network stack, and a few full blocks.
-func (n *Node) GetHeapTarget() int {
-	const networkBytes, blockCount = 22 << 20, 4
-	return 3*n.snapshot.Load().StateBytes + networkBytes + blockCount*n.Network.GetMaxBlockBytes()
-}
-
 // stateCollector reads the gauges at the time of a scrape.
 type stateCollector struct{ node *Node }
 

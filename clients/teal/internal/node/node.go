@@ -118,6 +118,7 @@ func (n *Node) Run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { n.Syncer.Run(ctx) })
 	group.Go(func() { n.runClock(ctx) })
+	group.Go(func() { n.watchClock(ctx) })
 	group.Go(func() { n.logProgress(ctx) })
 	group.Go(func() { n.Faults.Watch(ctx, n.handleFaultChange) })
 	group.Wait()
@@ -181,7 +182,7 @@ func (n *Node) GetSnapshot() *Snapshot {
 // lock takes the mutex and makes the comparison of SYNC-RETURN-1 (a).
 func (n *Node) lock() {
 	n.mutex.Lock()
-	if n.isReady() && syncer.IsClockStep(n.machine.LastTickSlot, n.GetClockSlot()) {
+	if n.isReady() && syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot()) {
 		n.tickMachine()
 	}
 }

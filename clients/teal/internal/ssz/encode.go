@@ -3,12 +3,16 @@ package ssz
 import (
 	"encoding/binary"
 	"reflect"
+	"slices"
 )
 
 // Encode returns the SSZ bytes of *pointer.
-func Encode(pointer any) []byte {
+func Encode(pointer any) []byte { return Append([]byte{}, pointer) }
+
+// Append appends the SSZ bytes of *pointer to output, which it grows at most once.
+func Append(output []byte, pointer any) []byte {
 	schema, value := resolvePointer(pointer)
-	return schema.appendValue(make([]byte, 0, schema.measureValue(value)), value)
+	return schema.appendValue(slices.Grow(output, schema.measureValue(value)), value)
 }
 
 // Measure returns the length of Encode(pointer).
