@@ -8,16 +8,45 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-func (v *Validator) validateBlock(block *types.SignedBlock, nowMs int64) error {
+// acceptedHeader is the header of a message that was accepted on TopicBlock or TopicManifest.
+type acceptedHeader struct {
+	topic  string
+	signed types.SignedBlockHeader
+}
+
+// listAccepted returns the headers accepted on topic for the slot and the proposer of header.
+func (v *Validator) listAccepted(topic string, header *types.BlockHeader) (headers []types.BlockHeader) {
+	for _, accepted := range v.headers[groupSlot{header.Proposer, header.Slot}] {
+		if accepted.topic == topic {
+			headers = append(headers, accepted.signed.Header)
+		}
+	}
+	return headers
+}
+
+// IsManifestAccepted reports whether a manifest with this header was accepted.
+func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
+	return slices.Contains(v.listAccepted(TopicManifest, header), *header)
+}
+
+// validateManifest implements GOSSIP-MANIFEST-1 and GOSSIP-MANIFEST-2.
+func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64) error {
+	if err := manifest.CheckForm(&v.verifier.Config); err != nil {
+		return err
+	}
+	return v.validateBlock(TopicManifest, manifest.BuildBlock(nil, nil), nowMs)
+}
+
+func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs int64) error {
 	header := &block.Header
 	key := groupSlot{header.Proposer, header.Slot}
-	accepted, parent := v.headers[key], v.chain.GetEntry(header.ParentRoot)
+	accepted, parent := v.listAccepted(topic, header), v.chain.GetEntry(header.ParentRoot)
 	switch {
 	case v.verifier.IsFuture(header.Slot, nowMs):
 		return Ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", header.Slot)
 	case header.Slot <= v.chain.GetFinalized().Header.Slot || v.verifier.IsOlderThan(header.Slot, maxAgeSlots, nowMs):
 		return Ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
-	case len(accepted) == 2 || len(accepted) == 1 && accepted[0].Header == *header:
+	case len(accepted) == 2 || slices.Contains(accepted, *header):
 		return Ignore("GOSSIP-BLOCK-3", "duplicate", "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
 	case parent == nil:
 		v.chain.ExpireCertificates(nowMs)
@@ -33,9 +62,9 @@ func (v *Validator) validateBlock(block *types.SignedBlock, nowMs int64) error {
 	if err := state.CheckSigned(v.verifier, &parent.Header, voters, block); err != nil {
 		return err
 	}
-	v.headers[key] = append(accepted, block.GetSignedHeader())
-	if len(accepted) == 1 {
-		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: accepted[0], Second: block.GetSignedHeader()}})
+	v.headers[key] = append(v.headers[key], acceptedHeader{topic, block.GetSignedHeader()})
+	if first := v.headers[key][0].signed; first.Header != *header {
+		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: first, Second: block.GetSignedHeader()}})
 	}
 	return nil
 }

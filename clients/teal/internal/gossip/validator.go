@@ -18,6 +18,7 @@ import (
 // Names of the global topics.
 const (
 	TopicBlock         = "block"
+	TopicManifest      = "manifest"
 	TopicAggregate     = "aggregate"
 	TopicRoute         = "route"
 	TopicOperation     = "operation"
@@ -32,7 +33,7 @@ const (
 
 // GetGlobalTopics returns the topics that every ready node subscribes to.
 func GetGlobalTopics() []string {
-	return []string{TopicBlock, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
+	return []string{TopicBlock, TopicManifest, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
 }
 
 // GetVoteTopic returns the name of a subnet's topic.
@@ -72,6 +73,8 @@ func Decode(topic string, data []byte) (any, error) {
 	switch topic {
 	case TopicBlock:
 		return types.Decode[types.SignedBlock](data)
+	case TopicManifest:
+		return types.Decode[types.BlockManifest](data)
 	case TopicAggregate:
 		return types.Decode[wire.SubnetAggregate](data)
 	case TopicRoute:
@@ -105,7 +108,7 @@ type Validator struct {
 	chain    *chain.Chain
 	verifier *committee.Verifier
 
-	headers    map[groupSlot][]types.SignedBlockHeader
+	headers    map[groupSlot][]acceptedHeader
 	votes      map[groupSlot][]types.SignedVote
 	slots      map[uint64]*slotVotes
 	routes     map[groupSlot]*heldRoute
@@ -120,7 +123,7 @@ type Validator struct {
 // NewValidator returns a validator with empty pools.
 func NewValidator(tree *chain.Chain) *Validator {
 	return &Validator{
-		chain: tree, verifier: tree.Verifier, headers: map[groupSlot][]types.SignedBlockHeader{}, votes: map[groupSlot][]types.SignedVote{},
+		chain: tree, verifier: tree.Verifier, headers: map[groupSlot][]acceptedHeader{}, votes: map[groupSlot][]types.SignedVote{},
 		slots: map[uint64]*slotVotes{}, routes: map[groupSlot]*heldRoute{}, evidence: map[uint64]any{},
 	}
 }
@@ -130,7 +133,9 @@ func NewValidator(tree *chain.Chain) *Validator {
 func (v *Validator) Validate(message any, nowMs int64) error {
 	switch typed := message.(type) {
 	case *types.SignedBlock:
-		return v.validateBlock(typed, nowMs)
+		return v.validateBlock(TopicBlock, typed, nowMs)
+	case *types.BlockManifest:
+		return v.validateManifest(typed, nowMs)
 	case SubnetVote:
 		return v.validateVote(typed, nowMs)
 	case *wire.SubnetAggregate:
@@ -176,7 +181,7 @@ func (v *Validator) TakeDiscoveredEvidence() []Publication {
 // Expire drops what the clock, the head or finality has made obsolete.
 func (v *Validator) Expire(nowMs int64) {
 	isOld := func(slot uint64) bool { return v.verifier.IsOlderThan(slot, maxAgeSlots, nowMs) }
-	maps.DeleteFunc(v.headers, func(key groupSlot, _ []types.SignedBlockHeader) bool { return isOld(key.slot) })
+	maps.DeleteFunc(v.headers, func(key groupSlot, _ []acceptedHeader) bool { return isOld(key.slot) })
 	maps.DeleteFunc(v.votes, func(key groupSlot, _ []types.SignedVote) bool { return isOld(key.slot) })
 	maps.DeleteFunc(v.slots, func(slot uint64, _ *slotVotes) bool { return isOld(slot) })
 	maps.DeleteFunc(v.routes, func(key groupSlot, _ *heldRoute) bool { return v.verifier.IsOlderThan(key.slot, 0, nowMs) })

@@ -52,6 +52,9 @@ func (n *Node) importBlock(block *types.SignedBlock) error {
 		n.Metrics.importSeconds.Observe(time.Since(start).Seconds())
 	}
 	root := block.Header.ComputeRoot()
+	if n.isBlockProcessed(root) {
+		n.Host.StopPartRequests(root)
+	}
 	for err == nil || n.chain.GetFailure(root) != nil {
 		index := slices.IndexFunc(n.holding, func(held heldBlock) bool { return held.block.Header.ParentRoot == root })
 		if index < 0 {

@@ -75,6 +75,7 @@ func (n *Node) ValidateGossip(topic string, data []byte) error {
 }
 
 func (n *Node) validateReceived(message any) error {
+	n.waitForParentAssembly(message)
 	n.lock()
 	if claims := n.gossip.GetClaims(message, n.GetTimeMs()); len(claims) > 0 {
 		n.unlock()
@@ -87,7 +88,10 @@ func (n *Node) validateReceived(message any) error {
 	}
 	err := n.validateMessage(message, nil)
 	block, isBlock := message.(*types.SignedBlock)
-	if isBlock && err == nil {
+	if manifest, isManifest := message.(*types.BlockManifest); isManifest && err == nil {
+		block = n.startAssembly(manifest)
+	}
+	if block != nil && err == nil {
 		// The block is forwarded once this function returns. The import keeps the mutex, so that the
 		// validation of a child cannot overtake it.
 		go func() {

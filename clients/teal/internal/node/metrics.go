@@ -63,7 +63,7 @@ func (m *Metrics) countReceivedBlock(block *types.SignedBlock) {
 func (n *Node) CountGossip(topic, result string, size int) {
 	if _, isVote := gossip.ParseVoteTopic(topic); isVote {
 		topic = "vote"
-	} else if topic == gossip.TopicBlock {
+	} else if topic == gossip.TopicBlock || topic == gossip.TopicManifest {
 		n.Metrics.receivedBlockBytes.Add(float64(size))
 	}
 	n.Metrics.gossipMessages.WithLabelValues(topic, result).Inc()
@@ -80,7 +80,7 @@ func (n *Node) MeasureMemory() map[string]MemoryUsage {
 			"states": n.chain.MeasureStates, "block_tree": n.chain.MeasureTree, "failed_blocks": n.chain.MeasureFailures, "holding_area": n.measureHolding,
 			"votes": n.gossip.MeasureVotes, "operations": n.gossip.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
 			"transfer_queues": n.pool.MeasureQueues, "candidates": n.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
-			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.Host.MeasureBook,
+			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.Host.MeasureBook, "assemblies": n.Host.MeasureAssemblies,
 		} {
 			size, limit := measure()
 			usages[name] = MemoryUsage{size, limit}

@@ -21,6 +21,9 @@ type PeerPort interface {
 	Start() error
 	SetTopics(names []string) error
 	Publish(topic string, data []byte) error
+	StartAssembly(manifest *types.BlockManifest, transfers types.Transfers)
+	StopPartRequests(root types.Root)
+	MeasureAssemblies() (size, limit int)
 	BroadcastStatus()
 	GetLastBroadcast() time.Time
 	CountLivePeers() int

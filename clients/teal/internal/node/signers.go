@@ -61,6 +61,14 @@ func (s *signerSession) keepBlock(block *types.SignedBlock) {
 	s.kept = append(s.kept, block)
 }
 
+// findKeptBlock returns the kept block with that header and adds the signature, or returns nil.
+func (s *signerSession) findKeptBlock(signed *types.SignedBlockHeader) *types.SignedBlock {
+	if index := slices.IndexFunc(s.kept, func(block *types.SignedBlock) bool { return block.Header == signed.Header }); index >= 0 {
+		return &types.SignedBlock{Header: signed.Header, Signature: signed.Signature, Body: s.kept[index].Body}
+	}
+	return nil
+}
+
 // ServeSigner serves an authenticated signer until its connection fails.
 func (n *Node) ServeSigner(connection SignerConnection) error {
 	session := &signerSession{connection: connection, outbox: make(chan []byte, maxQueuedFrames), counts: map[uint8]int{}}
@@ -292,8 +300,8 @@ func (n *Node) waitForBlock(root types.Root, timeout time.Duration) {
 }
 
 func (n *Node) submitHeader(session *signerSession, signed *types.SignedBlockHeader) {
-	if index := slices.IndexFunc(session.kept, func(block *types.SignedBlock) bool { return block.Header == signed.Header }); index >= 0 {
-		n.submitBlock(session, &types.SignedBlock{Header: signed.Header, Signature: signed.Signature, Body: session.kept[index].Body})
+	if block := session.findKeptBlock(signed); block != nil {
+		n.submitBlock(session, block)
 	}
 }
 
@@ -305,8 +313,8 @@ func (n *Node) submitBlock(session *signerSession, block *types.SignedBlock) {
 			delay := time.Duration(n.Network.GetSlotStartMs(clockSlot+1)-types.ClockToleranceMs-nowMs+1) * time.Millisecond
 			time.AfterFunc(delay, func() { n.runLocked(func() { n.submitBlock(session, block) }) })
 		}
-	} else if n.isReady() && n.validateAndPublish(gossip.Publication{Topic: gossip.TopicBlock, Message: block}, session) == nil {
-		n.importAccepted(block)
+	} else if n.isReady() {
+		n.publishBlock(session, block)
 	}
 }
 

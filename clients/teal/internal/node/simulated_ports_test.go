@@ -160,3 +160,9 @@ func (*simulatedPorts) ListPeers() []p2p.PeerSummary       { return nil }
 func (*simulatedPorts) GetPeerID() string                  { return "" }
 func (*simulatedPorts) CountTopics() int                   { return 0 }
 func (*simulatedPorts) CountBans() int                     { return 0 }
+
+// The simulation's blocks are small enough for the block topic.
+func (*simulatedPorts) StartAssembly(*types.BlockManifest, types.Transfers) {}
+func (*simulatedPorts) StopPartRequests(types.Root)                         {}
+func (*simulatedPorts) GetSyncDelay(types.Root) time.Duration               { return 0 }
+func (*simulatedPorts) MeasureAssemblies() (size, limit int)                { return 0, 0 }

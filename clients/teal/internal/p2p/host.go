@@ -1,5 +1,5 @@
 // Package p2p implements the peer port of network.md and the gossipsub transport: sessions,
-// discovery, requests with their quotas, and scoring.
+// discovery, requests with their quotas, the streams of block parts, and scoring.
 package p2p
 
 import (
@@ -7,7 +7,9 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/bits"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -26,6 +28,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -33,6 +36,7 @@ import (
 const (
 	sessionProtocol = "/puddlewick/1/session"
 	requestProtocol = "/puddlewick/1/request"
+	partsProtocol   = "/puddlewick/1/parts"
 	// A stream buffers about max_block_bytes, within these bounds. The window must be a power of two:
 	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
 	minStreamWindowBytes = 2 << 20
@@ -40,7 +44,7 @@ const (
 	maxStreamsPerPeer    = 64
 )
 
-// Handler is the node behind a Host. Only ServeRequest and ValidateGossip may block.
+// Handler is the node behind a Host. Only ServeRequest, ImportAssembled and ValidateGossip may block.
 type Handler interface {
 	GetHello() *wire.Hello
 	GetStatus() *wire.Status
@@ -55,6 +59,10 @@ type Handler interface {
 	ValidateGossip(topic string, data []byte) error
 	// CountGossip records the result of a message of size bytes that was not validated.
 	CountGossip(topic, result string, size int)
+	// CountPart records a received part of size bytes.
+	CountPart(size int)
+	// ImportAssembled imports a block whose parts have all arrived.
+	ImportAssembled(block *types.SignedBlock)
 }
 
 // Parameters configure a Host.
@@ -87,6 +95,8 @@ type Host struct {
 	peers            map[libp2ppeer.ID]*peer
 	book             addressBook
 	penalties        map[types.EdKey]*penalty
+	exchange         *broadcast.Exchange
+	exchangeTimer    *time.Timer
 	bannedCount      int
 	extraDialCount   int
 	signerSubnets    []uint64
@@ -103,6 +113,8 @@ func New(parameters Parameters) (*Host, error) {
 		wakeDialer: make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
 	}
 	h.book = newAddressBook(h.ownKey, parameters.BootNodes, parameters.KnownPeers)
+	h.exchange = broadcast.NewExchange(&h.Network.Config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	h.exchangeTimer = time.AfterFunc(math.MaxInt64, func() { h.updateExchange(func() {}) })
 	key, err := crypto.UnmarshalEd25519PrivateKey(parameters.Key)
 	if err != nil {
 		return nil, err

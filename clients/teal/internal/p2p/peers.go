@@ -29,6 +29,24 @@ func (h *Host) countPeers(matches func(*peer) bool) (count int) {
 	return count
 }
 
+// findPeer returns the connected peer with key, or nil.
+func (h *Host) findPeer(key types.EdKey) *peer { return h.peers[toPeerID(key)] }
+
+// frameCounter counts a peer's frames of one kind in windows of one slot.
+type frameCounter struct {
+	windowStart time.Time
+	count       int
+}
+
+// countFrame adds a frame and returns the count of the current window.
+func (c *frameCounter) countFrame(now time.Time, slotDuration time.Duration) int {
+	if now.Sub(c.windowStart) >= slotDuration {
+		*c = frameCounter{windowStart: now}
+	}
+	c.count++
+	return c.count
+}
+
 func (h *Host) hasRecentStatus(current *peer) bool {
 	return current.isAccepted() && current.status.IsRecent(h.slotDuration)
 }
@@ -115,7 +133,7 @@ func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
 	score.bannedUntil = now.Add(banSlots * h.slotDuration)
 	h.bannedCount++
 	h.Logger.Warn("peer is banned (NET-SCORE-1)", "peer", formatKey(key), "cause", cause)
-	if current := h.peers[toPeerID(key)]; current != nil {
+	if current := h.findPeer(key); current != nil {
 		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
 	}
 }

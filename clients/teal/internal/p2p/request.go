@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
@@ -61,7 +60,7 @@ func acquire(slots, cancelled chan struct{}) bool {
 // transport error.
 func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error {
 	h.mutex.Lock()
-	current := h.peers[toPeerID(key)]
+	current := h.findPeer(key)
 	h.mutex.Unlock()
 	if current == nil || !acquire(current.requestSlots, current.closed) {
 		return errNotConnected
@@ -110,29 +109,13 @@ func (h *Host) exchangeFrames(stream network.Stream, kind uint8, request any, ti
 	}
 }
 
-// admitStream waits for the peer's Hello (NET-SESSION-3) and counts the stream.
-func (h *Host) admitStream(current *peer) bool {
-	h.mutex.Lock()
-	current.servedStreamCount++
-	isWithinQuota := current.servedStreamCount <= maxServedStreamsPerPeer
-	h.mutex.Unlock()
-	if isWithinQuota {
-		<-current.decided
-	}
-	return isWithinQuota && h.isAuthenticated(current.id)
-}
-
 func (h *Host) serveStream(stream network.Stream) {
 	current := h.attach(stream.Conn())
 	if current == nil {
 		return
 	}
-	defer func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		current.servedStreamCount--
-	}()
-	if h.admitStream(current) && h.serveRequest(current, stream) == nil {
+	defer current.servedStreamCount.Add(-1)
+	if current.servedStreamCount.Add(1) <= maxServedStreamsPerPeer && h.waitForAuthentication(current) && h.serveRequest(current, stream) == nil {
 		_ = stream.Close()
 	} else {
 		_ = stream.Reset()
@@ -177,14 +160,8 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 }
 
 func (h *Host) writeThrottled(stream network.Stream, kind uint8, payload []byte) error {
-	for piece := range slices.Chunk(wire.NewFrame(kind, payload), h.serveLimiter.Burst()) {
-		if err := h.serveLimiter.WaitN(h.ctx, len(piece)); err != nil {
-			return err
-		}
-		_ = stream.SetWriteDeadline(time.Now().Add(slowReaderTimeout))
-		if _, err := stream.Write(piece); err != nil {
-			return err
-		}
+	if err := h.writePaced(stream, wire.NewFrameHead(kind, nil, len(payload)), h.serveLimiter); err != nil {
+		return err
 	}
-	return nil
+	return h.writePaced(stream, payload, h.serveLimiter)
 }

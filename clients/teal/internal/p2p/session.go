@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
-	"github.com/multiformats/go-multistream"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -40,33 +40,52 @@ type peer struct {
 	address     string
 	connectedAt time.Time
 	// decided is closed when the peer leaves standingPending, and closed when it is disconnected.
-	decided, closed          chan struct{}
-	requestSlots, serveSlots chan struct{}
+	decided, closed                    chan struct{}
+	requestSlots, serveSlots           chan struct{}
+	servedStreamCount, partStreamCount atomic.Int32
+	// partStream is the outbound part stream or nil. It belongs to the goroutine of sendParts.
+	partStream network.Stream
 
 	isOutbound, isSurplus bool
 	standing              standing
 	hello                 *wire.Hello
 	goodbye               *wire.Goodbye
-	writers               map[network.Conn]chan struct{}
+	writers               map[network.Conn]*sessionWriter
 	sessionCount          int
 	helloTimer            *time.Timer
-	servedStreamCount     int
 
-	status            wire.PeerStatus
-	statusWindowStart time.Time
-	statusCount       int
+	status                        wire.PeerStatus
+	statusCounter, partSetCounter frameCounter
+
+	// primary is the connection that carries the PartSet frames, which must stay in order.
+	primary        network.Conn
+	queuedPartSets []byte
+	isSendingParts bool
 }
 
-func (p *peer) setStanding(next standing) {
-	if p.standing == standingPending {
-		close(p.decided)
+// sessionWriter is the sending side of one connection's session.
+type sessionWriter struct {
+	wake        chan struct{}
+	isStatusDue bool
+}
+
+func (h *Host) setStanding(current *peer, next standing) {
+	previous := current.standing
+	current.standing = next
+	if previous == standingPending {
+		close(current.decided)
 	}
-	p.standing = next
+	if previous == standingAuthenticated {
+		h.exchange.RemovePeer(current.key)
+		h.pollExchange()
+	}
 }
 
+// wakeWriters makes every session send the goodbye, or else the status.
 func (p *peer) wakeWriters() {
-	for _, wake := range p.writers {
-		signal(wake)
+	for _, writer := range p.writers {
+		writer.isStatusDue = true
+		signal(writer.wake)
 	}
 }
 
@@ -90,7 +109,7 @@ func (h *Host) attach(connection network.Conn) *peer {
 	current := h.peers[id]
 	if current == nil {
 		current = &peer{
-			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]chan struct{}{},
+			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]*sessionWriter{}, primary: connection,
 			decided: make(chan struct{}), closed: make(chan struct{}),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
@@ -104,11 +123,11 @@ func (h *Host) attach(connection network.Conn) *peer {
 		return nil
 	}
 	if current.writers[connection] == nil {
-		wake := make(chan struct{}, 1)
-		current.writers[connection] = wake
+		writer := &sessionWriter{wake: make(chan struct{}, 1), isStatusDue: true}
+		current.writers[connection] = writer
 		current.isOutbound = current.isOutbound || connection.Stat().Direction == network.DirOutbound
-		go h.writeSession(current, connection, wake)
-		signal(wake)
+		go h.writeSession(current, connection, writer)
+		signal(writer.wake)
 	}
 	return current
 }
@@ -120,13 +139,16 @@ func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
 	if current == nil || current.writers[connection] == nil {
 		return
 	}
-	close(current.writers[connection])
+	close(current.writers[connection].wake)
 	if delete(current.writers, connection); len(current.writers) == 0 {
-		current.setStanding(standingClosing)
+		h.setStanding(current, standingClosing)
 		current.helloTimer.Stop()
 		close(current.closed)
 		delete(h.peers, current.id)
 		signal(h.wakeDialer)
+	} else if current.primary == connection {
+		current.primary = slices.Collect(maps.Keys(current.writers))[0]
+		signal(current.writers[current.primary].wake)
 	}
 }
 
@@ -141,7 +163,7 @@ func (h *Host) expireSession(current *peer) {
 
 // disconnect closes a peer's connections without a goodbye.
 func (h *Host) disconnect(current *peer) {
-	current.setStanding(standingClosing)
+	h.setStanding(current, standingClosing)
 	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
 		go func() { _ = connection.Close() }()
 	}
@@ -151,7 +173,7 @@ func (h *Host) sayGoodbye(current *peer, goodbye *wire.Goodbye) {
 	if current.goodbye != nil {
 		return
 	}
-	current.setStanding(standingClosing)
+	h.setStanding(current, standingClosing)
 	current.goodbye = goodbye
 	current.wakeWriters()
 	time.AfterFunc(goodbyeTimeout, func() {
@@ -161,29 +183,35 @@ func (h *Host) sayGoodbye(current *peer, goodbye *wire.Goodbye) {
 	})
 }
 
-// writeSession sends Hello, then a status or the goodbye on each wake-up.
-func (h *Host) writeSession(current *peer, connection network.Conn, wake chan struct{}) {
+// writeSession sends Hello, then the frames that are due or the goodbye on each wake-up.
+func (h *Host) writeSession(current *peer, connection network.Conn, writer *sessionWriter) {
 	defer connection.Close()
-	stream, err := connection.NewStream(h.ctx)
+	stream, err := h.openStream(connection, sessionProtocol)
 	if err != nil {
 		return
 	}
-	writer := multistream.NewMSSelect(stream, sessionProtocol)
-	if _, err := writer.Write(wire.EncodeFrame(wire.KindHello, h.Handler.GetHello())); err != nil {
+	if _, err := stream.Write(wire.EncodeFrame(wire.KindHello, h.Handler.GetHello())); err != nil {
 		return
 	}
-	for range wake {
+	for range writer.wake {
 		h.mutex.Lock()
-		goodbye, isAuthenticated := current.goodbye, current.standing == standingAuthenticated
+		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.standing == standingAuthenticated
+		var frames []byte
+		if writer.isStatusDue = false; connection == current.primary {
+			frames, current.queuedPartSets = current.queuedPartSets, nil
+		}
 		h.mutex.Unlock()
 		if goodbye != nil {
-			_, _ = writer.Write(wire.EncodeFrame(wire.KindGoodbye, goodbye))
+			_, _ = stream.Write(wire.EncodeFrame(wire.KindGoodbye, goodbye))
 			_ = stream.CloseWrite()
 			<-current.closed
 			return
 		}
-		if isAuthenticated {
-			if _, err := writer.Write(wire.EncodeFrame(wire.KindStatus, h.Handler.GetStatus())); err != nil {
+		if isStatusDue {
+			frames = append(frames, wire.EncodeFrame(wire.KindStatus, h.Handler.GetStatus())...)
+		}
+		if len(frames) > 0 {
+			if _, err := stream.Write(frames); err != nil {
 				// The peer no longer reads this stream; its own session may still say why.
 				time.Sleep(goodbyeTimeout)
 				return
@@ -242,6 +270,12 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 			h.handleStatus(current, status)
 		}
 		return err
+	case kind == wire.KindHave || kind == wire.KindPartRequest:
+		set, err := types.Decode[wire.PartSet](payload)
+		if err == nil && current.standing == standingAuthenticated {
+			h.handlePartSet(current, kind, set)
+		}
+		return err
 	case kind == wire.KindGoodbye:
 		goodbye, err := types.Decode[wire.Goodbye](payload)
 		if err == nil {
@@ -284,12 +318,12 @@ func (h *Host) checkCredential(current *peer) {
 	switch code := types.GetCode(err); {
 	case err == nil:
 		if current.standing != standingAuthenticated {
-			current.setStanding(standingAuthenticated)
+			h.setStanding(current, standingAuthenticated)
 			current.wakeWriters()
 		}
 		h.book.add(wire.PeerRecord{PublicKey: current.key, Member: current.getMember(), PeerAddress: current.hello.PeerAddress}, true)
 	case (code == "unknown_member" || code == "bad_credential_signature") && current.isOutbound && h.Handler.IsSyncing():
-		current.setStanding(standingSource)
+		h.setStanding(current, standingSource)
 	default:
 		h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", err)
 		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, code))
@@ -312,10 +346,7 @@ func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
 
 func (h *Host) handleStatus(current *peer, status *wire.Status) {
 	now := time.Now()
-	if now.Sub(current.statusWindowStart) >= h.slotDuration {
-		current.statusWindowStart, current.statusCount = now, 0
-	}
-	if current.statusCount++; current.statusCount == maxStatusesTaken+1 {
+	if current.statusCounter.countFrame(now, h.slotDuration) == maxStatusesTaken+1 {
 		h.addPenalty(current.key, wire.PenaltyGossip, fmt.Errorf("more than %d statuses in one slot", maxStatusesTaken))
 	}
 	current.status.Update(status, now)

@@ -30,6 +30,7 @@ type Peers interface {
 	ListStatuses() []wire.PeerStatus
 	Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error
 	Penalize(key types.EdKey, amount int, cause error)
+	GetSyncDelay(root types.Root) time.Duration
 }
 
 // Node is the node that a Syncer fills. It ends the process on a fatal error, so its methods return
@@ -273,7 +274,9 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 		if !isWaiting && !status.Head.Outranks(&view.GetHead().Header) && status.FinalizedBoundary <= view.FinalizedBoundary || !status.ReceivedAt.After(s.attempts[status.Key]) {
 			continue
 		}
-		if remaining := s.slotDuration/gossipGraceDivisor - time.Since(status.ChangedAt); remaining > 0 {
+		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
+		grace := s.slotDuration / gossipGraceDivisor
+		if remaining := min(grace, max(grace-time.Since(status.ChangedAt), s.peers.GetSyncDelay(status.Head.ComputeRoot()))); remaining > 0 {
 			if delay == 0 || remaining < delay {
 				delay = remaining
 			}

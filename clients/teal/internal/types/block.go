@@ -2,6 +2,7 @@ package types
 
 import (
 	"cmp"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -93,8 +94,8 @@ type BlockBody struct {
 	Transfers     Transfers         `max:"524288"`
 	Results       []byte            `max:"524288"`
 
-	hashes []Root
-	root   *Root
+	hashes, partRoots []Root
+	root              *Root
 }
 
 // GetTransferHashes returns the hash of each transfer. It is memoized: the body must not change
@@ -109,11 +110,22 @@ func (b *BlockBody) GetTransferHashes() []Root {
 // GetRoot returns root(body). It is memoized like GetTransferHashes.
 func (b *BlockBody) GetRoot() Root {
 	if b.root == nil {
-		roots := b.Transfers.computeSignedRoots(b.GetTransferHashes())
-		transfersRoot := merkle.MixLength(merkle.ComputeRoot(roots, merkle.GetDepth(MaxTransfers)), len(roots))
-		b.root = new(ssz.CombineFieldRoots(ssz.ComputeFieldRoots(b, map[string]Root{"Transfers": transfersRoot})))
+		b.root = new(b.computeRoot(b.getPartRoots(), b.Transfers.Len()))
 	}
 	return *b.root
+}
+
+func (b *BlockBody) getPartRoots() []Root {
+	if b.partRoots == nil {
+		b.partRoots = b.Transfers.computePartRoots(b.GetTransferHashes())
+	}
+	return b.partRoots
+}
+
+// computeRoot returns root(body) with root(transfers) by PART-ROOT-1.
+func (b *BlockBody) computeRoot(partRoots []Root, transferCount int) Root {
+	transfersRoot := merkle.MixLength(merkle.ComputeUpperRoot(slices.Clone(partRoots), partDepth, merkle.GetDepth(MaxTransfers)), transferCount)
+	return ssz.CombineFieldRoots(ssz.ComputeFieldRoots(b, map[string]Root{"Transfers": transfersRoot}))
 }
 
 // SignedBlock is a whole block.

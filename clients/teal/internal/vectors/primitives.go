@@ -31,6 +31,7 @@ var containers = func() map[string]reflect.Type {
 		wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.ChunksRequest{}, wire.SubnetAggregate{},
 		wire.RouteNode{}, wire.Route{}, wire.SignedRoute{}, wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{},
 		wire.BuildRequest{}, wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{},
+		types.BlockManifest{}, wire.PartSet{}, wire.BlockPart{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

@@ -16,6 +16,7 @@ const (
 	DefaultFrameLimit = 64 << 10
 	ProofFrameLimit   = 16 << 20
 	ChunkFrameLimit   = 294_913
+	PartFrameLimit    = 131_200
 )
 
 const frameHeaderSize = 5
@@ -26,10 +27,22 @@ func GetBlockFrameLimit(config *types.Config) int { return config.GetMaxBlockByt
 // GetDefaultLimit is the limit function of a stream whose frames are all small.
 func GetDefaultLimit(uint8) int { return DefaultFrameLimit }
 
+// GetPartStreamLimit is the limit function of a part stream (PART-STREAM-1).
+func GetPartStreamLimit(kind uint8) int {
+	if kind == KindBlockPart {
+		return PartFrameLimit
+	}
+	return DefaultFrameLimit
+}
+
 // NewFrame returns the bytes of a frame with an encoded payload.
-func NewFrame(kind uint8, payload []byte) []byte {
-	frame := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeaderSize+len(payload)), uint32(1+len(payload)))
-	return append(append(frame, kind), payload...)
+func NewFrame(kind uint8, payload []byte) []byte { return NewFrameHead(kind, payload, 0) }
+
+// NewFrameHead returns the start of a frame whose payload is prefix and tailSize further bytes, which
+// the caller writes without copying them.
+func NewFrameHead(kind uint8, prefix []byte, tailSize int) []byte {
+	head := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeaderSize+len(prefix)), uint32(1+len(prefix)+tailSize))
+	return append(append(head, kind), prefix...)
 }
 
 // EncodeFrame returns the bytes of a frame whose payload is *pointer.
@@ -38,26 +51,36 @@ func EncodeFrame(kind uint8, pointer any) []byte { return NewFrame(kind, ssz.Enc
 // ReadFrame reads one frame. It returns io.EOF at the end of the stream, and a RuleError, before
 // it allocates, if the length is zero or above getLimit(kind).
 func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
+	kind, size, err := ReadFrameHeader(reader, getLimit)
+	if err != nil {
+		return 0, nil, err
+	}
+	payload = make([]byte, size)
+	return kind, payload, ReadPayload(reader, payload)
+}
+
+// ReadFrameHeader is ReadFrame up to the payload, for a caller that has its own buffer.
+func ReadFrameHeader(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payloadSize int, err error) {
 	var header [frameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:4]); err != nil {
-		return 0, nil, err
+		return 0, 0, err
 	}
 	length := int(binary.LittleEndian.Uint32(header[:]))
 	if length == 0 {
-		return 0, nil, types.Reject("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
+		return 0, 0, types.Reject("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
 	}
-	if err := readRest(reader, header[4:]); err != nil {
-		return 0, nil, err
+	if err := ReadPayload(reader, header[4:]); err != nil {
+		return 0, 0, err
 	}
 	kind = header[4]
 	if limit := getLimit(kind); length > limit {
-		return 0, nil, types.Reject("NET-SCORE-1", "malformed", "frame kind=%d has length=%d, expected at most %d", kind, length, limit)
+		return 0, 0, types.Reject("NET-SCORE-1", "malformed", "frame kind=%d has length=%d, expected at most %d", kind, length, limit)
 	}
-	payload = make([]byte, length-1)
-	return kind, payload, readRest(reader, payload)
+	return kind, length - 1, nil
 }
 
-func readRest(reader io.Reader, buffer []byte) error {
+// ReadPayload fills buffer from within a frame, where the end of the stream is unexpected.
+func ReadPayload(reader io.Reader, buffer []byte) error {
 	_, err := io.ReadFull(reader, buffer)
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF

@@ -1,12 +1,18 @@
 package wire
 
-import "puddlewick.example/puddlewick/clients/teal/internal/types"
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
 
-// Frame kinds of a session and of the direct port.
+// Frame kinds of a session, a part stream and the direct port.
 const (
 	KindHello           = 0
 	KindStatus          = 1
 	KindGoodbye         = 2
+	KindHave            = 3
+	KindPartRequest     = 4
+	KindBlockPart       = 5
 	KindTransferBatch   = 16
 	KindAttach          = 32
 	KindNodeStatus      = 33
@@ -97,6 +103,19 @@ func NewGoodbye(reason uint8, message string) *Goodbye {
 
 // TruncateText cuts an ASCII text to the 256 bytes that a Goodbye or an error response allows.
 func TruncateText(text string) []byte { return []byte(text[:min(len(text), 256)]) }
+
+// PartSet announces or requests parts of a block, with one bit for each part.
+type PartSet struct {
+	BlockRoot types.Root
+	Parts     ssz.Bitlist `max:"512"`
+}
+
+// BlockPart carries the transfers of one part (PART-ROOT-1).
+type BlockPart struct {
+	BlockRoot types.Root
+	Index     uint64
+	Transfers types.Transfers `max:"1024"`
+}
 
 // PeerRecord is an entry of the address book.
 type PeerRecord struct {

@@ -1,0 +1,166 @@
+package broadcast
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// Limits of PART-ASSEMBLE-2 and PART-SYNC-1. A divisor gives a fraction of a slot.
+const (
+	maxAssemblies       = 4
+	assemblyLifeSlots   = 2
+	idleAssemblyDivisor = 2
+	syncDelayDivisor    = 3
+)
+
+// assembly is an accepted manifest with its verified parts.
+type assembly struct {
+	root     types.Root
+	manifest *types.BlockManifest
+	verified ssz.Bitlist
+	// transfers and hashes have the size of the whole block once a part has arrived. The bytes of a
+	// verified part never change, so the import and the writers of parts share them.
+	transfers types.Transfers
+	hashes    []types.Root
+	// isNeeded is false once the block is in the tree or has failed.
+	isNeeded     bool
+	requestOrder []int
+	links        map[types.EdKey]*link
+
+	acceptedAt time.Time
+	// grownAt is when it started or last gained a part; usedAt also covers serving one.
+	grownAt, usedAt time.Time
+	// announceAt is when the next have is due, or zero.
+	announceAt time.Time
+}
+
+// link is the exchange of one assembly's parts with one node key.
+type link struct {
+	asked       ssz.Bitlist
+	outstanding []request
+	// waitingSince is the peer's last delivery, or the start of the wait for the first.
+	waitingSince time.Time
+	granted      ssz.Bitlist // The parts that were ever queued.
+	queued       []int
+}
+
+func (a *assembly) countParts() int { return len(a.manifest.PartRoots) }
+
+func (a *assembly) isComplete() bool { return a.verified.Count() == a.countParts() }
+
+func (a *assembly) getSlot() uint64 { return a.manifest.Block.Header.Slot }
+
+func (a *assembly) openLink(peer types.EdKey) *link {
+	if a.links[peer] == nil {
+		a.links[peer] = &link{asked: ssz.NewBitlist(a.countParts()), granted: ssz.NewBitlist(a.countParts())}
+	}
+	return a.links[peer]
+}
+
+func (e *Exchange) findAssembly(root types.Root) *assembly {
+	if index := slices.IndexFunc(e.assemblies, func(current *assembly) bool { return current.root == root }); index >= 0 {
+		return e.assemblies[index]
+	}
+	return nil
+}
+
+func (e *Exchange) getExpiry(current *assembly) time.Time {
+	expiry, idleExpiry := current.acceptedAt.Add(assemblyLifeSlots*e.slotDuration), current.usedAt.Add(e.slotDuration/idleAssemblyDivisor)
+	if current.isComplete() && idleExpiry.Before(expiry) {
+		return idleExpiry
+	}
+	return expiry
+}
+
+// StartAssembly implements PART-ASSEMBLE-1 and PART-ASSEMBLE-2 for an accepted manifest. transfers is
+// nil, or all of the block's: they complete the assembly, even an existing one, and the caller imports
+// the block itself.
+func (e *Exchange) StartAssembly(manifest *types.BlockManifest, transfers types.Transfers, now time.Time) {
+	root, partCount := manifest.Block.Header.ComputeRoot(), len(manifest.PartRoots)
+	current := e.findAssembly(root)
+	if current == nil {
+		if len(e.assemblies) == maxAssemblies {
+			lowest := slices.MinFunc(e.assemblies, func(a, b *assembly) int { return cmp.Compare(a.getSlot(), b.getSlot()) })
+			if lowest.getSlot() >= manifest.Block.Header.Slot {
+				return
+			}
+			e.assemblies = slices.DeleteFunc(e.assemblies, func(other *assembly) bool { return other == lowest })
+		}
+		current = &assembly{
+			root: root, manifest: manifest, verified: ssz.NewBitlist(partCount), isNeeded: true,
+			requestOrder: e.random.Perm(partCount), links: map[types.EdKey]*link{}, acceptedAt: now, grownAt: now,
+		}
+		e.assemblies = append(e.assemblies, current)
+	}
+	if transfers != nil && !current.isComplete() {
+		current.transfers, current.hashes = transfers, nil
+		for index := range partCount {
+			e.markVerified(current, index, now)
+		}
+	}
+}
+
+func (e *Exchange) markVerified(current *assembly, index int, now time.Time) {
+	current.verified.Set(index)
+	current.grownAt, current.usedAt = now, now
+	for _, other := range current.links {
+		other.outstanding = slices.DeleteFunc(other.outstanding, func(pending request) bool { return pending.index == index })
+	}
+	if current.isComplete() {
+		current.announceAt = now
+	} else if current.announceAt.IsZero() {
+		current.announceAt = now.Add(e.slotDuration / announceDelayDivisor)
+	}
+}
+
+// StopRequests notes that the block with root is in the tree or has failed (PART-ASSEMBLE-1).
+func (e *Exchange) StopRequests(root types.Root) {
+	if current := e.findAssembly(root); current != nil {
+		current.isNeeded = false
+	}
+}
+
+// GetSyncDelay returns how much longer PART-SYNC-1 leaves the block with root to its assembly, or 0.
+func (e *Exchange) GetSyncDelay(root types.Root, now time.Time) time.Duration {
+	if current := e.findAssembly(root); current != nil && current.isNeeded {
+		return max(0, e.slotDuration/syncDelayDivisor-now.Sub(current.grownAt))
+	}
+	return 0
+}
+
+// FindManifest returns the manifest against which the caller must verify a peer's part, or nil if
+// PART-VERIFY-1 drops the part unchecked.
+func (e *Exchange) FindManifest(peer types.EdKey, part *wire.BlockPart) *types.BlockManifest {
+	current := e.findAssembly(part.BlockRoot)
+	if current == nil || part.Index >= uint64(current.countParts()) || current.verified.Get(int(part.Index)) || !current.openLink(peer).asked.Get(int(part.Index)) {
+		return nil
+	}
+	return current.manifest
+}
+
+// AddPart copies a part that passed VerifyPart with the result hashes. It returns the block if it is
+// now complete and must be imported, and otherwise nil.
+func (e *Exchange) AddPart(peer types.EdKey, part *wire.BlockPart, hashes []types.Root, now time.Time) *types.SignedBlock {
+	manifest := e.FindManifest(peer, part)
+	if manifest == nil {
+		return nil
+	}
+	current, index := e.findAssembly(part.BlockRoot), int(part.Index)
+	if current.transfers == nil {
+		current.transfers, current.hashes = make(types.Transfers, manifest.TransferCount*types.TransferSize), make([]types.Root, manifest.TransferCount)
+	}
+	copy(current.transfers.GetPart(index), part.Transfers)
+	copy(current.hashes[index*types.PartTransfers:], hashes)
+	current.links[peer].waitingSince = now
+	if e.markVerified(current, index, now); !current.isComplete() || !current.isNeeded {
+		return nil
+	}
+	block := manifest.BuildBlock(current.transfers, current.hashes)
+	current.hashes = nil
+	return block
+}

@@ -1,0 +1,57 @@
+package p2p
+
+import (
+	"io"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/multiformats/go-multistream"
+	"golang.org/x/time/rate"
+)
+
+// negotiatingStream names its protocol with its first write, and checks the answer at its first read.
+type negotiatingStream struct {
+	network.Stream
+	negotiator io.ReadWriter
+}
+
+func (s negotiatingStream) Read(buffer []byte) (int, error) { return s.negotiator.Read(buffer) }
+
+func (s negotiatingStream) Write(data []byte) (int, error) { return s.negotiator.Write(data) }
+
+// openStream opens a stream without the round trips of identify and of protocol negotiation.
+func (h *Host) openStream(connection network.Conn, protocolID string) (network.Stream, error) {
+	stream, err := connection.NewStream(h.ctx)
+	if err != nil {
+		return nil, err
+	}
+	return negotiatingStream{stream, multistream.NewMSSelect(stream, protocolID)}, nil
+}
+
+// writePaced writes data in pieces, and gives up on a reader that takes none for slowReaderTimeout.
+// limiter may be nil.
+func (h *Host) writePaced(stream network.Stream, data []byte, limiter *rate.Limiter) error {
+	pieceSize := maxWriteBytes
+	if limiter != nil {
+		pieceSize = limiter.Burst()
+	}
+	for piece := range slices.Chunk(data, pieceSize) {
+		if limiter != nil {
+			if err := limiter.WaitN(h.ctx, len(piece)); err != nil {
+				return err
+			}
+		}
+		_ = stream.SetWriteDeadline(time.Now().Add(slowReaderTimeout))
+		if _, err := stream.Write(piece); err != nil {
+			return err
+		}
+	}
+	return stream.SetWriteDeadline(time.Time{})
+}
+
+// waitForAuthentication waits for the peer's Hello (NET-SESSION-3) and reports whether it passed.
+func (h *Host) waitForAuthentication(current *peer) bool {
+	<-current.decided
+	return h.isAuthenticated(current.id)
+}
