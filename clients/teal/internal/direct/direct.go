@@ -243,14 +243,24 @@ func (p *Port) Close() error {
 
 // ReadFrame reads one frame and turns a Goodbye into an error.
 func (c *Connection) ReadFrame(getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
-	if kind, payload, err = wire.ReadFrame(c.Conn, getLimit); err != nil || kind != wire.KindGoodbye {
-		return kind, payload, err
+	kind, size, err := wire.ReadFrameHeader(c.Conn, getLimit)
+	if err == nil {
+		payload, err = c.ReadPayload(kind, size)
+	}
+	return kind, payload, err
+}
+
+// ReadPayload is the rest of ReadFrame after wire.ReadFrameHeader.
+func (c *Connection) ReadPayload(kind uint8, size int) ([]byte, error) {
+	payload := make([]byte, size)
+	if err := wire.ReadPayload(c.Conn, payload); err != nil || kind != wire.KindGoodbye {
+		return payload, err
 	}
 	goodbye, err := types.Decode[wire.Goodbye](payload)
 	if err != nil {
-		return 0, nil, err
+		return nil, err
 	}
-	return 0, nil, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
+	return nil, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
 }
 
 func (c *Connection) writeGoodbye(goodbye *wire.Goodbye) {

@@ -131,7 +131,7 @@ func (f *Forwarder) sendPlans(ctx context.Context, connection *direct.Connection
 		}
 		batch := latest.transfers[offset:min(offset+maxBatchBytes, len(latest.transfers))]
 		_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
-		if _, err := connection.Write(wire.EncodeFrame(wire.KindTransferBatch, &wire.TransferBatch{Slot: latest.slot, Transfers: batch})); err != nil {
+		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: batch}); err != nil {
 			return err
 		}
 		offset += len(batch)

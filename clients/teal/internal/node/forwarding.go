@@ -131,13 +131,15 @@ func (n *Node) acceptRouteForOwnUse(route *wire.SignedRoute) {
 	}
 }
 
-// ReceiveBatch implements FORWARD-4. Small batches are collected before they are verified, because a
-// signature costs a quarter as much in a large batch.
+// ReceiveBatch implements FORWARD-4 and keeps no reference to payload. Small batches are collected before
+// they are verified, because a signature costs a quarter as much in a large batch.
 func (n *Node) ReceiveBatch(sender types.EdKey, payload []byte) error {
 	received, err := types.Decode[wire.TransferBatch](payload)
 	if err != nil {
 		return err
 	}
+	n.forwardedMutex.Lock()
+	defer n.forwardedMutex.Unlock()
 	isFull := false
 	n.runLocked(func() {
 		current, nowMs := &n.forwarding, n.GetTimeMs()

@@ -91,6 +91,10 @@ type Node struct {
 	hello        atomic.Pointer[wire.Hello]
 	lastTickSlot atomic.Int64
 
+	// forwardedMutex lets one connection at a time verify forwarded transfers, which bounds the memory
+	// for that. It is taken before mutex.
+	forwardedMutex sync.Mutex
+
 	mutex            sync.Mutex // Guards the fields below.
 	isStopped        bool
 	chain            *chain.Chain

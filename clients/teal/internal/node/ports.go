@@ -87,16 +87,24 @@ func (n *Node) ServeDirect(connection *direct.Connection) error {
 	}
 	for {
 		_ = connection.SetReadDeadline(time.Now().Add(n.Network.GetDuration(silentForwarderSlots)))
-		kind, payload, err := connection.ReadFrame(n.getDirectLimit(wire.KindTransferBatch))
-		if err == nil && kind == wire.KindTransferBatch {
-			err = n.ReceiveBatch(connection.Key, payload)
-		} else if err == nil {
-			err = checkUnknownKind(kind)
-		}
-		if err != nil {
+		if err := n.readForwardedFrame(connection); err != nil {
 			return err
 		}
 	}
+}
+
+func (n *Node) readForwardedFrame(connection *direct.Connection) error {
+	kind, size, err := wire.ReadFrameHeader(connection, n.getDirectLimit(wire.KindTransferBatch))
+	if err != nil {
+		return err
+	}
+	if kind == wire.KindTransferBatch {
+		return wire.ReadBatch(connection, size, func(piece []byte) error { return n.ReceiveBatch(connection.Key, piece) })
+	}
+	if _, err := connection.ReadPayload(kind, size); err != nil {
+		return err
+	}
+	return checkUnknownKind(kind)
 }
 
 // IsBlocked implements p2p.Handler and direct.Handler.

@@ -135,6 +135,7 @@ func New(parameters Parameters) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.host.SetStreamHandler(sessionProtocol, h.readSession)
 	h.host.SetStreamHandler(requestProtocol, h.serveStream)
+	h.host.SetStreamHandler(partsProtocol, h.readParts)
 	h.host.Network().Notify(&network.NotifyBundle{ConnectedF: h.handleConnected, DisconnectedF: h.handleDisconnected})
 	return h, h.startGossip()
 }
