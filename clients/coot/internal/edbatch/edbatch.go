@@ -3,7 +3,7 @@
 package edbatch
 
 import (
-	"bytes"
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"sync"
@@ -51,13 +51,7 @@ func (v *Verifier) FindInvalid(items []Item) []int {
 	if len(items) == 0 {
 		return nil
 	}
-	order := make([]int32, len(items))
-	for index := range order {
-		order[index] = int32(index)
-	}
-	slices.SortFunc(order, func(left, right int32) int {
-		return bytes.Compare(items[left].PublicKey[:], items[right].PublicKey[:])
-	})
+	order := groupByKey(items)
 	segmentCount := max(divideRoundingUp(len(items), maxSegmentLength), min(runtime.GOMAXPROCS(0), len(items)/minSegmentLength))
 	var mutex sync.Mutex
 	var invalid []int
@@ -71,6 +65,21 @@ func (v *Verifier) FindInvalid(items []Item) []int {
 	})
 	slices.Sort(invalid)
 	return invalid
+}
+
+// groupByKey returns the indices of items, sorted by the first four bytes of their keys.
+// Keys that share those bytes may interleave, which costs only additional terms.
+func groupByKey(items []Item) []int32 {
+	sortKeys := make([]uint64, len(items))
+	for index := range items {
+		sortKeys[index] = uint64(binary.LittleEndian.Uint32(items[index].PublicKey[:]))<<32 | uint64(index)
+	}
+	slices.Sort(sortKeys)
+	order := make([]int32, len(items))
+	for position, sortKey := range sortKeys {
+		order[position] = int32(sortKey)
+	}
+	return order
 }
 
 func divideRoundingUp(dividend, divisor int) int { return (dividend + divisor - 1) / divisor }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 	"puddlewick.example/puddlewick/clients/coot/internal/testvectors"
 )
 
@@ -30,6 +31,31 @@ func makeItems(itemCount int) []Item {
 	return items
 }
 
+// expectVectorVerdict tests verifyVectorized by itself, because FindInvalid would hide a wrong rejection.
+func expectVectorVerdict(t *testing.T, items []Item, expected bool) {
+	t.Helper()
+	if edvector.IsSupported() && newSegment().verifyVectorized(items, groupByKey(items)) != expected {
+		t.Fatalf("verifyVectorized=%t for %d items, expected %t", !expected, len(items), expected)
+	}
+}
+
+func TestVectorizedVerificationRejectsEachCorruptedItem(t *testing.T) {
+	expectVectorVerdict(t, makeItems(1500), true)
+	items := makeItems(64)
+	for index, item := range items {
+		expectVectorVerdict(t, items[:index+1], true)
+		for _, corrupted := range []*byte{&item.Signature[index], &item.Message[index%32], &item.PublicKey[index%32]} {
+			*corrupted ^= 1 << (index % 8)
+			expectVectorVerdict(t, items, false)
+			*corrupted ^= 1 << (index % 8)
+		}
+	}
+	// These two errors would cancel under equal weights.
+	items[0].Signature[32]++
+	items[1].Signature[32]--
+	expectVectorVerdict(t, items, false)
+}
+
 func TestPublicVectors(t *testing.T) {
 	var items []Item
 	for line := range strings.Lines(string(testvectors.ReadFile(t, testvectors.GetPath(t, "ed25519", "sign.input")))) {
@@ -43,6 +69,7 @@ func TestPublicVectors(t *testing.T) {
 	if invalid := NewVerifier().FindInvalid(items); len(items) != 1024 || invalid != nil {
 		t.Fatalf("item_count=%d invalid=%v, expected 1024 valid items", len(items), invalid)
 	}
+	expectVectorVerdict(t, items, true)
 }
 
 func TestFindInvalidReturnsExactlyTheCorruptedItems(t *testing.T) {
@@ -83,6 +110,7 @@ func TestSmallOrderPointsAreAccepted(t *testing.T) {
 	if invalid := NewVerifier().FindInvalid(items); invalid != nil {
 		t.Fatalf("invalid=%v, expected none", invalid)
 	}
+	expectVectorVerdict(t, items, true)
 }
 
 func FuzzBatchAgreesWithSingle(f *testing.F) {
@@ -97,6 +125,7 @@ func FuzzBatchAgreesWithSingle(f *testing.F) {
 		if expected := Verify(*item.PublicKey, message, *item.Signature); isValidInBatch != expected {
 			t.Fatalf("batch=%t, expected %t", isValidInBatch, expected)
 		}
+		expectVectorVerdict(t, []Item{valid[1], item}, isValidInBatch)
 	})
 }
 

@@ -8,7 +8,12 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 )
+
+// weightBytes gives a weight 128 random bits (CRYPTO-BATCH-1).
+const weightBytes = 16
 
 // term is one signature's part of the equation [8](z*R + z*k*A - z*s*B) = 0, for a random z.
 type term struct {
@@ -29,6 +34,7 @@ type segment struct {
 	scalars    []*scalar.Scalar
 	points     []*curve.EdwardsPoint
 	hashInput  []byte
+	sum        edvector.Sum
 }
 
 func newSegment() *segment {
@@ -37,8 +43,11 @@ func newSegment() *segment {
 	return &segment{random: rand.NewChaCha8(seed)}
 }
 
-// findInvalid verifies items[i] for each i in order, which is sorted by public key.
+// findInvalid verifies items[i] for each i in order. Adjacent items with one public key share its term.
 func (s *segment) findInvalid(cache *keyCache, items []Item, order []int32) (invalid []int) {
+	if len(order) >= minVectorLength && edvector.IsSupported() && s.verifyVectorized(items, order) {
+		return nil
+	}
 	s.terms, s.keys = slices.Grow(s.terms[:0], len(order)), s.keys[:0]
 	var currentKey *[32]byte
 	var isKeyValid bool
@@ -61,20 +70,30 @@ func (s *segment) findInvalid(cache *keyCache, items []Item, order []int32) (inv
 
 // prepareTerm reports whether the signature is well formed: s canonical and R on the curve.
 func (s *segment) prepareTerm(target *term, item *Item) bool {
+	if _, err := target.commitment.SetCompressedY((*curve.CompressedEdwardsY)(item.Signature[:32])); err != nil {
+		return false
+	}
+	s.drawWeight(&target.weight)
+	return s.weighScalars(target, item)
+}
+
+// drawWeight sets weight to a random integer and returns its bytes.
+func (s *segment) drawWeight(weight *scalar.Scalar) [weightBytes]byte {
+	var encoded [scalar.ScalarSize]byte
+	_, _ = s.random.Read(encoded[:weightBytes])
+	_, _ = weight.SetBits(encoded[:]) // It fails only on a wrong input length.
+	return [weightBytes]byte(encoded[:])
+}
+
+// weighScalars sets target's products with its weight, and reports whether s is canonical.
+func (s *segment) weighScalars(target *term, item *Item) bool {
 	commitment, response := item.Signature[:32], item.Signature[32:]
 	if !scalar.ScMinimalVartime(response) {
 		return false
 	}
-	if _, err := target.commitment.SetCompressedY((*curve.CompressedEdwardsY)(commitment)); err != nil {
-		return false
-	}
 	s.hashInput = append(append(append(s.hashInput[:0], commitment...), item.PublicKey[:]...), item.Message...)
 	digest := sha512.Sum512(s.hashInput)
-	// CRYPTO-BATCH-1: a weight has 128 random bits.
-	var weight [32]byte
-	_, _ = s.random.Read(weight[:16])
 	// These setters fail only on a wrong input length.
-	_, _ = target.weight.SetBits(weight[:])
 	_, _ = target.weightedChallenge.SetBytesModOrderWide(digest[:])
 	_, _ = target.weightedResponse.SetBits(response)
 	target.weightedChallenge.Mul(&target.weightedChallenge, &target.weight)
