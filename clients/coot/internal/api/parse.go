@@ -196,6 +196,28 @@ func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemEr
 	return signed, itemError
 }
 
+// parseIDs is parseJSONBatch with parseID. It skips the JSON decoder if body is an array of well-formed ids without escapes.
+func parseIDs(body []byte) (batch[types.TransferID], error) {
+	const elementBytes = len(`"0x",`) + 96
+	ids := make([]types.TransferID, 0, min(len(body)/elementBytes, maxBatchItems))
+	for element := range bytes.SplitSeq(cutDelimiters(body, '[', ']'), []byte(",")) {
+		var id types.TransferID
+		if len(ids) == maxBatchItems || id.UnmarshalText(cutDelimiters(element, '"', '"')) != nil {
+			return parseJSONBatch(body, parseID)
+		}
+		ids = append(ids, id)
+	}
+	return batch[types.TransferID]{items: ids}, nil
+}
+
+// cutDelimiters returns what text has between opening and closing, or nil if more than JSON white space surrounds them.
+func cutDelimiters(text []byte, opening, closing byte) []byte {
+	if text = bytes.Trim(text, " \t\r\n"); len(text) < 2 || text[0] != opening || text[len(text)-1] != closing {
+		return nil
+	}
+	return text[1 : len(text)-1]
+}
+
 func parseID(element json.RawMessage) (id types.TransferID, itemError *pool.Answer) {
 	var text string
 	if json.Unmarshal(element, &text) != nil || id.UnmarshalText([]byte(text)) != nil {

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -39,14 +40,19 @@ func TestIsAcceptable(t *testing.T) {
 }
 
 func FuzzParseBatch(f *testing.F) {
-	for _, seed := range []string{"[" + formatTransfer(`"3"`) + ",null,7]", "[]", "[1,]", "[1]]", "[1", `["0x00"]`} {
+	id := `"0x` + strings.Repeat("1f", 48) + `"`
+	for _, seed := range []string{"[" + formatTransfer(`"3"`) + ",null,7]", "[]", "[1,]", "[1]]", "[1", `["0x00"]`,
+		"[" + id + ",\n " + id + "]\n", "[" + id + ",]", "[" + id + ",7]", "[" + id + "]x"} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, body []byte) {
 		var elements []json.RawMessage
 		isValid := json.Unmarshal(body, &elements) == nil && checkBatchLength(len(elements)) == nil
 		transfers, transfersErr := parseTransfers(mediaJSON, body)
-		ids, idsErr := parseJSONBatch(body, parseID)
+		ids, idsErr := parseIDs(body)
+		if expected, _ := parseJSONBatch(body, parseID); !slices.Equal(ids.items, expected.items) {
+			t.Fatalf("ids=%v, expected %v", ids.items, expected.items)
+		}
 		if (transfersErr == nil) != isValid || (idsErr == nil) != isValid {
 			t.Fatalf("errors=%v and %v, expected valid=%t", transfersErr, idsErr, isValid)
 		}

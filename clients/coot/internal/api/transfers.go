@@ -17,6 +17,9 @@ const (
 	maxFeedBlocks = 64
 	// maxFeedTransfers ends a page early when the blocks are large.
 	maxFeedTransfers = 500_000
+	// The usual encoded sizes of an answer without a block, and of the members that name one.
+	pendingAnswerBytes = 160
+	blockMembersBytes  = 128
 )
 
 // objectWriter appends JSON members without reflection: a batch's answer has up to 10,000 objects.
@@ -93,7 +96,13 @@ func (w *objectWriter) addAnswer(answer *pool.Answer, hasID bool) {
 // writeAnswers merges the answers for the well-formed items with the errors of the others.
 func (c *call) writeAnswers(answers []pool.Answer, malformed map[int]*pool.Answer) error {
 	itemCount := len(answers) + len(malformed)
-	writer := objectWriter{append(make([]byte, 0, 16+160*itemCount), `{"data":[`...)}
+	capacity := 16 + pendingAnswerBytes*itemCount
+	for index := range answers {
+		if answers[index].Block != nil {
+			capacity += blockMembersBytes
+		}
+	}
+	writer := objectWriter{append(make([]byte, 0, capacity), `{"data":[`...)}
 	for position := range itemCount {
 		writer.startObject()
 		if itemError := malformed[position]; itemError != nil {
@@ -139,7 +148,7 @@ func (c *call) lookUpStatuses(ids []types.TransferID) ([]pool.Answer, error) {
 
 func (c *call) getStatuses() error {
 	return c.withBody([]string{mediaJSON}, func(_ string, body []byte) error {
-		parsed, err := parseJSONBatch(body, parseID)
+		parsed, err := parseIDs(body)
 		if err != nil {
 			return err
 		}

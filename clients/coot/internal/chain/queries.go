@@ -163,23 +163,27 @@ func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
 
 // Inclusion is a transfer on the head's chain.
 type Inclusion struct {
-	TransferRecord
+	*TransferRecord
+	// Block is nil if no stored block has the transfer.
 	Block *Entry
 }
 
-// FindTransfer returns the transfer of the head's chain with a sender and nonce, or nil if no stored block has it.
-func (c *Chain) FindTransfer(sender, nonce uint64) (*Inclusion, error) {
+// FindTransfers returns the transfer of the head's chain with the sender and nonce of each id. The head cannot change until it returns.
+func (c *Chain) FindTransfers(ids []types.TransferID) ([]Inclusion, error) {
 	c.treeMutex.RLock()
 	defer c.treeMutex.RUnlock()
-	var block *Entry
-	record, err := c.tree.FindTransfer(sender, nonce, func(slot, location uint64) bool {
-		block = c.tree.findAtOrBefore(slot)
-		return block.Location == location
+	blocks := map[uint64]*Entry{}
+	records, err := c.tree.FindTransfers(ids, func(slot, location uint64) bool {
+		if block := c.tree.findAtOrBefore(slot); block.Location == location {
+			blocks[location] = block
+		}
+		return blocks[location] != nil
 	})
-	if record == nil {
-		return nil, err
+	inclusions := make([]Inclusion, len(records))
+	for index := range records {
+		inclusions[index] = Inclusion{&records[index], blocks[records[index].Location]}
 	}
-	return &Inclusion{*record, block}, nil
+	return inclusions, err
 }
 
 // FindRecord returns the first adopted record whose source block is at or above slot, or nil (NODE-STORE-5).

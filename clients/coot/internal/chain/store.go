@@ -38,6 +38,8 @@ type TransferRecord struct {
 	Signed types.SignedTransfer
 	Result uint8
 	Index  int
+	// Location is the block's, or zero if no block has the transfer.
+	Location uint64
 }
 
 // Table is an ordered key-value table. Reads see writes that are not committed yet.
@@ -65,8 +67,8 @@ type Store interface {
 	// VisitUncommittedBlocks visits the imported blocks that were appended after the last Commit of the previous run.
 	VisitUncommittedBlocks(visit func(header *types.SignedBlockHeader, location uint64))
 	ReadBlock(location uint64) ([]byte, error)
-	// FindTransfer searches the blocks that isCanonical accepts. It returns nil if none has the nonce.
-	FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (*TransferRecord, error)
+	// FindTransfers returns a record for the sender and nonce of each id, from the blocks that isCanonical accepts.
+	FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]TransferRecord, error)
 	// PruneBlocks may delete the blocks below a slot.
 	PruneBlocks(slot uint64)
 

@@ -128,15 +128,19 @@ func (s *Store) ReadBlock(location uint64) ([]byte, error) {
 	return s.getBlocks()[location-1].Encoded, nil
 }
 
-func (s *Store) FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (*chain.TransferRecord, error) {
+func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {
+	records := make([]chain.TransferRecord, len(ids))
 	for blockIndex, block := range s.getBlocks() {
+		location := uint64(blockIndex + 1)
 		for index, signed := range block.Body.Transfers {
-			if signed.Transfer.Sender == sender && signed.Transfer.Nonce == nonce && isCanonical(block.Header.Slot, uint64(blockIndex+1)) {
-				return &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index}, nil
+			for idIndex, id := range ids {
+				if signed.Transfer.Sender == id.Sender && signed.Transfer.Nonce == id.Nonce && isCanonical(block.Header.Slot, location) {
+					records[idIndex] = chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: location}
+				}
 			}
 		}
 	}
-	return nil, nil
+	return records, nil
 }
 
 func (s *Store) PruneBlocks(uint64) {}

@@ -17,6 +17,10 @@ type LogEntry struct {
 	Key types.EdKey
 }
 
+func (e *LogEntry) getID() types.TransferID {
+	return types.TransferID{Sender: e.Signed.Transfer.Sender, Nonce: e.Signed.Transfer.Nonce, Hash: e.Hash}
+}
+
 // Log keeps held transfers in the order of acceptance, in segments. It is safe for concurrent use, and does not return if the disk fails.
 type Log interface {
 	Append([]LogEntry)

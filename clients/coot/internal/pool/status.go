@@ -38,33 +38,6 @@ func newItemError(id types.TransferID, code, format string, arguments ...any) An
 	return Answer{ID: id, Error: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// lookup is what the head's chain has for an id's sender and nonce.
-type lookup struct {
-	// Inclusion is nil if no stored block has the nonce.
-	*chain.Inclusion
-	isSame bool
-}
-
-func (p *Pool) lookUp(id types.TransferID) (lookup, error) {
-	inclusion, err := p.chain.FindTransfer(id.Sender, id.Nonce)
-	return lookup{inclusion, inclusion != nil && types.ComputeRoot(&inclusion.Signed.Transfer) == id.Hash}, err
-}
-
-// getFinalAnswer implements the first three rows of STATUS-1 for a nonce that the finalized account has passed.
-func (l lookup) getFinalAnswer(id types.TransferID) Answer {
-	if l.Inclusion == nil {
-		return newItemError(id, "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)
-	}
-	if !l.isSame {
-		return newSupersededAnswer(id)
-	}
-	return NewFinalAnswer(id, l.Result, l.Block, l.Index)
-}
-
-func (l lookup) getIncludedAnswer(id types.TransferID) Answer {
-	return Answer{ID: id, Status: "included", Block: l.Block, Index: l.Index}
-}
-
 // GetStatuses implements STATUS-1. notReadyCode is "syncing" or "diverged", or empty for a ready node.
 func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answer, error) {
 	answers, err := p.findStatuses(ids)
@@ -98,13 +71,14 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 		}
 	})
 
+	lookups, err := p.lookUpIDs(ids, func(id types.TransferID) bool { return isPassed(view.HeadState, id.Sender, id.Nonce) })
+	if err != nil {
+		return nil, err
+	}
 	onDisk := map[types.TransferID]*Answer{}
 	for index, id := range ids {
 		if isPassed(view.HeadState, id.Sender, id.Nonce) {
-			found, err := p.lookUp(id)
-			if err != nil {
-				return nil, err
-			}
+			found := lookups[index]
 			if isPassed(view.FinalizedState, id.Sender, id.Nonce) {
 				answers[index] = found.getFinalAnswer(id)
 				continue
@@ -117,19 +91,22 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 			onDisk[id] = new(Answer)
 		}
 	}
+	if len(onDisk) == 0 {
+		return answers, nil
+	}
 	p.searchLog(view, onDisk)
 	// The log may have been compacted past view meanwhile.
 	finalized := p.chain.GetView().FinalizedState
+	lookups, err = p.lookUpIDs(ids, func(id types.TransferID) bool { return onDisk[id] != nil && isPassed(finalized, id.Sender, id.Nonce) })
+	if err != nil {
+		return nil, err
+	}
 	for index, id := range ids {
 		if onDisk[id] == nil {
 			continue
 		}
 		if answers[index] = *onDisk[id]; isPassed(finalized, id.Sender, id.Nonce) {
-			found, err := p.lookUp(id)
-			if err != nil {
-				return nil, err
-			}
-			answers[index] = found.getFinalAnswer(id)
+			answers[index] = lookups[index].getFinalAnswer(id)
 		}
 	}
 	return answers, nil
@@ -137,16 +114,13 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 
 // searchLog sets the answers of the held transfers among ids.
 func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer) {
-	if len(answers) == 0 {
-		return
-	}
 	p.searchMutex.Lock()
 	defer p.searchMutex.Unlock()
 	superseded := newSupersededFilter(view.FinalizedState)
 	var checks []verify.TransferCheck
 	var checked []*Answer
 	p.log.scanAll(func(entry *LogEntry) {
-		id := types.TransferID{Sender: entry.Signed.Transfer.Sender, Nonce: entry.Signed.Transfer.Nonce, Hash: entry.Hash}
+		id := entry.getID()
 		isSuperseded, answer := superseded.isSuperseded(entry), answers[id]
 		if answer == nil || answer.IsFinalized {
 			return

@@ -83,16 +83,20 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 	return isOnDisk
 }
 
-func (p *Pool) acceptBatch(submissions []submission) (answers []Answer, err error) {
-	answers = make([]Answer, len(submissions))
+func (p *Pool) acceptBatch(submissions []submission) ([]Answer, error) {
+	answers, ids := make([]Answer, len(submissions)), make([]types.TransferID, len(submissions))
+	for index := range submissions {
+		ids[index] = submissions[index].getID()
+	}
+	lookups, err := p.lookUpIDs(ids, func(id types.TransferID) bool { return isPassed(p.view.HeadState, id.Sender, id.Nonce) })
+	if err != nil {
+		return nil, err
+	}
 	var held []LogEntry
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
 		current, mustHold := &submissions[index], false
-		if answers[index], mustHold, err = p.accept(current, isOnDisk); err != nil {
-			break
-		}
-		if mustHold {
+		if answers[index], mustHold = p.accept(current, lookups[index], isOnDisk); mustHold {
 			if current.isValid {
 				current.Key = *current.checkedKey
 			}
@@ -107,45 +111,39 @@ func (p *Pool) acceptBatch(submissions []submission) (answers []Answer, err erro
 	if len(relinked) > 0 {
 		p.reload(relinked)
 	}
-	return answers, err
+	return answers, nil
 }
 
 // accept answers one transfer and queues it if it is new. mustHold says that it has to be written to the log.
-func (p *Pool) accept(current *submission, isOnDisk map[types.Root]bool) (answer Answer, mustHold bool, err error) {
+func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root]bool) (answer Answer, mustHold bool) {
 	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
-	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: current.Hash}
-	refuse := func(code, format string, arguments ...any) (Answer, bool, error) {
-		return newItemError(id, code, format, arguments...), false, nil
+	id := current.getID()
+	refuse := func(code, format string, arguments ...any) (Answer, bool) {
+		return newItemError(id, code, format, arguments...), false
 	}
 	account := accounts.Get(id.Sender)
 	if account == nil {
 		return refuse("unknown_sender", "SUBMIT-2: sender=%d, expected below %d", id.Sender, accounts.Len())
 	}
-	var found lookup
-	if id.Nonce < account.Nonce {
-		if found, err = p.lookUp(id); err != nil {
-			return Answer{}, false, err
-		}
-	}
 	if isPassed(p.view.FinalizedState, id.Sender, id.Nonce) {
-		if found.Inclusion != nil && !found.isSame {
+		if found.Block != nil && !found.isSame {
 			return refuse("nonce_reused", "SUBMIT-3: another finalized transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
 		}
-		return found.getFinalAnswer(id), false, nil
+		return found.getFinalAnswer(id), false
 	}
 	if !current.isValid && (!found.isSame || found.Signed != current.Signed) {
 		return refuse("bad_signature", "SUBMIT-4: the signature does not verify under the key of sender=%d on this chain", id.Sender)
 	}
-	if id.Nonce < account.Nonce && found.Inclusion == nil {
+	if id.Nonce < account.Nonce && found.Block == nil {
 		return refuse("syncing", "the head changed during the submission")
 	}
 	if found.isSame {
 		wasHeld, _ := p.heldAgain.ContainsOrAdd(current.Signed, struct{}{})
-		return found.getIncludedAnswer(id), !wasHeld, nil
+		return found.getIncludedAnswer(id), !wasHeld
 	}
 	expected := p.queues.getTail(id.Sender, account)
 	if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil || isOnDisk[id.Hash] {
-		return Answer{ID: id, Status: "pending"}, false, nil
+		return Answer{ID: id, Status: "pending"}, false
 	}
 	switch {
 	case id.Nonce < expected.nonce:
@@ -155,7 +153,7 @@ func (p *Pool) accept(current *submission, isOnDisk map[types.Root]bool) (answer
 	case id.Nonce > expected.nonce:
 		answer = newItemError(id, "nonce_gap", "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce
-		return answer, false, nil
+		return answer, false
 	case transfer.PreviousHash != expected.previousHash:
 		return refuse("wrong_previous_hash", "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
 	case p.queues.countAll() >= p.limit || p.queues.countMember(account.Member) >= p.limit/2:
@@ -166,5 +164,5 @@ func (p *Pool) accept(current *submission, isOnDisk map[types.Root]bool) (answer
 		isOnDisk[id.Hash] = true
 	}
 	p.forwarding.unsent[id.Sender] = true
-	return Answer{ID: id, Status: "pending"}, true, nil
+	return Answer{ID: id, Status: "pending"}, true
 }

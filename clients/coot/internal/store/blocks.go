@@ -75,21 +75,6 @@ func (r *blockRecord) readBlock() ([]byte, error) {
 	return encoded, err
 }
 
-// readTransfer reads the transfer at an index of the position table. A valid block ends with its transfers and then their results.
-func (r *blockRecord) readTransfer(tableIndex int64) (*chain.TransferRecord, error) {
-	blockEnd, buffer := blockPrefixBytes+r.blockBytes, make([]byte, types.SignedTransferBytes+1)
-	if _, err := r.ReadAt(buffer[:4], blockEnd+4*tableIndex); err != nil {
-		return nil, err
-	}
-	position, resultsStart := int64(binary.LittleEndian.Uint32(buffer)), blockEnd-r.transferCount
-	_, transferErr := r.ReadAt(buffer[:types.SignedTransferBytes], resultsStart-(r.transferCount-position)*types.SignedTransferBytes)
-	_, resultErr := r.ReadAt(buffer[types.SignedTransferBytes:], resultsStart+position)
-	if err := errors.Join(transferErr, resultErr); err != nil {
-		return nil, err
-	}
-	return &chain.TransferRecord{Signed: types.DecodeTransfer(buffer), Result: buffer[types.SignedTransferBytes], Index: int(position)}, nil
-}
-
 // indexedLog implements transferindex.Log.
 type indexedLog struct{ blocks *recordlog.Log }
 
@@ -214,37 +199,6 @@ func (s *Store) ReadBlock(location uint64) (encoded []byte, err error) {
 		return err
 	})
 	return encoded, err
-}
-
-// FindTransfer implements chain.Store.
-func (s *Store) FindTransfer(sender, nonce uint64, isCanonical func(slot, location uint64) bool) (found *chain.TransferRecord, err error) {
-	var readErr error
-	err = s.index.Find(sender, nonce, func(entry *transferindex.Entry) (verdict transferindex.Verdict) {
-		readErr = s.useBlockRecord(entry.Location, func(record *blockRecord) (err error) {
-			if !isCanonical(record.signedHeader.Header.Slot, entry.Location) {
-				return nil
-			}
-			if verdict = transferindex.Canonical; entry.HasNonce(nonce) {
-				found, err = record.readTransfer(int64(entry.TableIndex) + int64(nonce-entry.FirstNonce))
-			}
-			return err
-		})
-		if errors.Is(readErr, chain.ErrHistoryUnavailable) {
-			readErr = nil
-		}
-		if found != nil || readErr != nil {
-			return transferindex.Done
-		}
-		return verdict
-	})
-	if found != nil && (found.Signed.Transfer.Sender != sender || found.Signed.Transfer.Nonce != nonce) {
-		err = fmt.Errorf("the index entry for sender=%d nonce=%d names another transfer: %w", sender, nonce, pagefile.ErrDamaged)
-	}
-	s.checkIndex(err)
-	if errors.Is(readErr, pagefile.ErrDamaged) {
-		s.Fail(readErr)
-	}
-	return found, readErr
 }
 
 // checkIndex fails on an error. It deletes a damaged index first, so that a restart repairs it.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,11 +78,23 @@ func (f *fixture) expectHead(expected *testchain.Tip) {
 
 func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 	f.t.Helper()
+	var ids []types.TransferID
+	var expected []chain.Inclusion
 	for _, block := range blocks {
+		entry := f.chain.GetEntry(block.Root)
 		for index, signed := range block.Body.Transfers {
-			found, err := f.chain.FindTransfer(signed.Transfer.Sender, signed.Transfer.Nonce)
-			if err != nil || found == nil || found.Signed != signed || found.Block.Root != block.Root || found.Index != index || found.Result != block.Body.Results[index] {
-				f.t.Fatalf("transfer %d of slot=%d: found=%+v error=%v", index, block.Header.Slot, found, err)
+			// Each transfer is followed by an unused nonce of its sender.
+			ids = append(ids, testchain.GetID(signed), types.TransferID{Sender: signed.Transfer.Sender, Nonce: 1 << 40})
+			expected = append(expected,
+				chain.Inclusion{TransferRecord: &chain.TransferRecord{Signed: signed, Result: block.Body.Results[index], Index: index, Location: entry.Location}, Block: entry},
+				chain.Inclusion{TransferRecord: new(chain.TransferRecord)})
+		}
+	}
+	for _, batchLength := range []int{1, 7, len(ids)} {
+		for start := 0; start < len(ids); start += batchLength {
+			end := min(len(ids), start+batchLength)
+			if found, err := f.chain.FindTransfers(ids[start:end]); err != nil || !reflect.DeepEqual(found, expected[start:end]) {
+				f.t.Fatalf("ids[%d:%d]: found=%+v error=%v, expected %+v", start, end, found, err, expected[start:end])
 			}
 		}
 	}
@@ -161,7 +174,7 @@ func TestRetentionPrunesOldHistory(t *testing.T) {
 	f.expectTransfers(blocks[23:])
 	_, checkpointErr := f.chain.GetCheckpoint(2)
 	_, listErr := f.chain.ListBlocks(1, 30, 64)
-	if found, _ := f.chain.FindTransfer(0, 0); found != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
+	if found, _ := f.chain.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
 		t.Fatalf("NODE-STORE-5: transfer=%v, errors=%v and %v, expected unavailable history", found, checkpointErr, listErr)
 	}
 }
@@ -409,8 +422,8 @@ func BenchmarkImport(b *testing.B) {
 	}
 }
 
-// BenchmarkFindTransfer looks up the transfers of 40 blocks of 500, most of which the index has written to disk.
-func BenchmarkFindTransfer(b *testing.B) {
+// BenchmarkFindTransfers looks up the transfers of 40 blocks of 500, most of which the index has written to disk.
+func BenchmarkFindTransfers(b *testing.B) {
 	f := newFixture(b, testchain.New(b, 500, 500), chain.Options{})
 	senders, tip := make([]*testchain.Sender, 500), f.Genesis
 	for range 40 {
@@ -424,9 +437,17 @@ func BenchmarkFindTransfer(b *testing.B) {
 		tip = f.ExtendCertified(tip, transfers...)
 		f.Import(f.chain, tip)
 	}
-	for lookup := uint64(0); b.Loop(); lookup++ {
-		if found, err := f.chain.FindTransfer(lookup%500, lookup/500%40); found == nil {
-			b.Fatalf("lookup %d found nothing: %v", lookup, err)
-		}
+	ids := make([]types.TransferID, 40*500)
+	for index := range ids {
+		ids[index] = types.TransferID{Sender: uint64(index % 500), Nonce: uint64(index / 500)}
+	}
+	for _, batchLength := range []int{1, 2000} {
+		b.Run(fmt.Sprint("ids=", batchLength), func(b *testing.B) {
+			for start := 0; b.Loop(); start = (start + batchLength) % len(ids) {
+				if found, err := f.chain.FindTransfers(ids[start:][:batchLength]); err != nil || found[batchLength-1].Block == nil {
+					b.Fatalf("the batch at start=%d found nothing: %v", start, err)
+				}
+			}
+		})
 	}
 }

@@ -240,43 +240,6 @@ func (x *Index) Compact() error {
 	return err
 }
 
-// Verdict is a visitor's judgement of an entry.
-type Verdict uint8
-
-const (
-	// NotCanonical says that the entry's block is not on the head's chain.
-	NotCanonical Verdict = iota
-	// Canonical says that it is. Canonical entries do not overlap, so the run's earlier entries are skipped.
-	Canonical
-	// Done ends the search.
-	Done
-)
-
-// Find visits the entries that may have a sender's nonce, newest run first.
-func (x *Index) Find(sender, nonce uint64, visit func(*Entry) Verdict) error {
-	if sender >= types.MaxAccounts {
-		return nil
-	}
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	for _, runs := range [][]*run{x.recent, x.files} {
-		for _, current := range slices.Backward(runs) {
-			verdict := NotCanonical
-			err := current.visitCandidates(uint32(sender), nonce, func(entry Entry) bool {
-				// A run in memory has one block and so one entry for the sender: a miss there needs no visit.
-				if current.file != nil || entry.HasNonce(nonce) {
-					verdict = visit(&entry)
-				}
-				return verdict == NotCanonical
-			})
-			if verdict == Done || err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
 // Close closes the files.
 func (x *Index) Close() (err error) {
 	for _, current := range x.files {

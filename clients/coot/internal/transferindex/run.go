@@ -7,7 +7,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sort"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 )
@@ -56,27 +55,6 @@ func (r *run) newReader() io.ReaderAt {
 		return pagefile.NewReader(r.file)
 	}
 	return r.memory
-}
-
-// visitCandidates visits the sender's entries that start at or before nonce, latest first, until visit returns false.
-func (r *run) visitCandidates(sender uint32, nonce uint64, visit func(Entry) bool) (err error) {
-	reader, buffer := r.newReader(), make([]byte, entryBytes)
-	read := func(index int) Entry {
-		if err == nil {
-			_, err = reader.ReadAt(buffer, int64(index)*entryBytes)
-		}
-		return decodeEntry(buffer)
-	}
-	end := sort.Search(r.entryCount, func(index int) bool {
-		entry := read(index)
-		return entry.compareKey(sender, nonce) > 0
-	})
-	for index := end - 1; index >= 0; index-- {
-		if entry := read(index); err != nil || entry.Sender != sender || !visit(entry) {
-			break
-		}
-	}
-	return err
 }
 
 // cursor iterates over sorted entries. It returns io.EOF at their end.
