@@ -12,6 +12,10 @@ const (
 	// minVerificationBatch candidates are verified together, unless a block is built first. Nodes forward a few
 	// transfers at a time, and a signature in a batch of two costs several times one in a batch of this size.
 	minVerificationBatch = 256
+	// A forwarded batch is admitted and verified in parts of at most maxPartLength transfers. Parts of minSerialPartLength
+	// or more run one at a time, so that their working memory does not grow with the number of forwarding nodes.
+	maxPartLength       = 2048
+	minSerialPartLength = 512
 	// maxCompetingCandidates share one sender and nonce.
 	maxCompetingCandidates = 4
 )
@@ -23,22 +27,33 @@ type quotaKey struct {
 
 // getCandidateLimit has room for the next block and for a parent that is still on its way, within the range of FORWARD-4.
 // Under a backlog every node sends a full block's worth, and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
-func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 65_536) }
+func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 16_384) }
 
 // AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
 func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
 	clockSlot := uint64(max(p.chain.GetSlotAt(p.clock.Now()), 0))
 	if batch.Slot >= clockSlot && batch.Slot <= clockSlot+2 {
-		hashes := types.HashTransfers(batch.Transfers)
-		p.withLock(func() { p.admitCandidates(quotaKey{nodeKey, batch.Slot}, batch.Transfers, hashes) })
-		p.verifyCandidates(minVerificationBatch)
+		for part := range slices.Chunk(batch.Transfers, maxPartLength) {
+			p.addCandidatePart(quotaKey{nodeKey, batch.Slot}, part)
+		}
 	}
+}
+
+func (p *Pool) addCandidatePart(quota quotaKey, transfers []types.SignedTransfer) {
+	if len(transfers) >= minSerialPartLength {
+		p.admissionMutex.Lock()
+		defer p.admissionMutex.Unlock()
+	}
+	hashes := types.HashTransfers(transfers)
+	p.withLock(func() { p.admitCandidates(quota, transfers, hashes) })
+	p.verifyCandidates(minVerificationBatch)
 }
 
 // admitCandidates adds to unverified the transfers that are worth a verification.
 func (p *Pool) admitCandidates(quota quotaKey, transfers []types.SignedTransfer, hashes []types.Root) {
 	counts, admittedCount := p.candidates.memberCounts, p.quotas[quota]
 	highestCount := slices.Max(counts[:])
+	p.unverified = slices.Grow(p.unverified, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index].Transfer
 		account := p.view.HeadState.Accounts.Get(transfer.Sender)

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"slices"
 	"sort"
 	"sync"
 	"unsafe"
@@ -87,6 +88,9 @@ func (s *senderLists) getList(sender uint64, account *types.Account) *senderList
 func (s *senderLists) setItems(sender uint64, list *senderList, items []item) {
 	s.totalCount += len(items) - len(list.items)
 	s.memberCounts[list.member] += len(items) - len(list.items)
+	if cap(items) > 2*len(items)+1 {
+		items = slices.Clone(items) // Releases the memory of removed items.
+	}
 	if list.items = items; len(items) == 0 {
 		delete(s.lists, sender)
 	}
@@ -107,6 +111,8 @@ type Pool struct {
 
 	// searchMutex makes status queries take turns at reading the whole log.
 	searchMutex sync.Mutex
+	// admissionMutex serializes the large parts of forwarded batches. It is taken before mutex.
+	admissionMutex sync.Mutex
 
 	mutex sync.Mutex
 	// view is the one that the queues continue.
@@ -130,7 +136,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 		heldAgain: limits.NewCache[types.SignedTransfer, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
 		queues: queueSet{
 			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
-			memberWindow: windowBlocks * int(blockChain.MaxTransfersPerBlock), totalWindow: limit,
+			blockLength: int(blockChain.MaxTransfersPerBlock), maxItemCount: limit,
 		},
 		candidates: senderLists{lists: map[uint64]*senderList{}},
 		irregular:  map[uint64]irregularSender{}, quotas: map[quotaKey]int{}, forwarding: forwardingPass{unsent: map[uint64]bool{}},

@@ -135,8 +135,8 @@ func TestBacklogDrainsFromDiskWithoutStoppingOtherSenders(t *testing.T) {
 	f := newFixture(t, 1000)
 	bulk, other := signMany(f.NewSender(0), 50), f.NewSender(4).Sign(1, 1)
 	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 52)), append(slices.Clone(bulk), bulk[49], other)...)
-	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes != 17 || f.pool.CountQueued() != 51 {
-		t.Fatalf("usage=%+v queued_count=%d, expected 17 of 51 in memory", usage, f.pool.CountQueued())
+	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes != 9 || f.pool.CountQueued() != 51 {
+		t.Fatalf("usage=%+v queued_count=%d, expected 9 of 51 in memory", usage, f.pool.CountQueued())
 	}
 	// A duplicate on disk makes the log branch.
 	f.importBlock(f.Genesis, 1, bulk[0])
@@ -149,6 +149,21 @@ func TestBacklogDrainsFromDiskWithoutStoppingOtherSenders(t *testing.T) {
 	if nonce := tip.State.Accounts.Get(0).Nonce; nonce != 50 || f.pool.CountQueued() != 0 {
 		t.Fatalf("nonce=%d queued_count=%d, expected 50 and 0", nonce, f.pool.CountQueued())
 	}
+}
+
+func TestMembersShareTheQueuesInMemory(t *testing.T) {
+	f := newFixture(t, 1000)
+	var expected [8]types.SignedTransfer
+	for member := range testchain.MemberCount {
+		transfers := signMany(f.NewSender(uint64(member)), 50)
+		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 50)), transfers...)
+		expected[member], expected[testchain.MemberCount+member] = transfers[0], transfers[1]
+	}
+	f.restart()
+	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes > 2*len(expected) || f.pool.CountQueued() != 200 {
+		t.Fatalf("usage=%+v queued_count=%d, expected at most 16 of 200 in memory", usage, f.pool.CountQueued())
+	}
+	f.expectSelection(expected[:]...)
 }
 
 func TestSupersededChain(t *testing.T) {

@@ -2,17 +2,14 @@ package pool
 
 import (
 	"slices"
+	"sort"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-const (
-	// windowBlocks of one member's queued transfers are in memory: the next block's, and those of the block that may be on its way.
-	windowBlocks = 2
-	// minWindowItems of each sender are in memory in any case, so that one sender's backlog does not stop the member's others.
-	minWindowItems = 8
-)
+// minWindowItems of a sender may be in memory beyond one block's worth, so that one sender's backlog does not stop the member's others.
+const minWindowItems = 8
 
 // link is what a transfer must have to follow an account or another transfer.
 type link struct {
@@ -41,8 +38,10 @@ type queueSet struct {
 	overflows            map[uint64]*overflow
 	overflowCount        int
 	memberOverflowCounts [types.MaxMembers]int
-	// memberWindow and totalWindow limit the items in memory.
-	memberWindow, totalWindow int
+	// blockLength is max_transfers_per_block, and maxItemCount is --pool-transfers.
+	blockLength, maxItemCount int
+	// memberShare is the result of computeMemberShare at the last reload.
+	memberShare int
 }
 
 func (q *queueSet) countAll() int { return q.totalCount + q.overflowCount }
@@ -62,11 +61,29 @@ func (q *queueSet) getTail(sender uint64, account *types.Account) link {
 	return getAccountLink(account)
 }
 
-// hasRoom reports whether the next transfer of a sender's queue goes into memory.
+// hasRoom reports whether the next transfer of a sender's queue goes into memory. A node forwards or proposes at most
+// one block's worth in a slot, so beyond that there is room only for members and senders that would otherwise lose their turn.
 func (q *queueSet) hasRoom(sender, member uint64) bool {
-	list := q.lists[sender]
-	return q.overflows[sender] == nil && q.totalCount < q.totalWindow &&
-		(q.memberCounts[member] < q.memberWindow || list == nil || len(list.items) < minWindowItems)
+	if q.overflows[sender] != nil || q.totalCount >= q.maxItemCount {
+		return false
+	}
+	list, memberCount := q.lists[sender], q.memberCounts[member]
+	return q.totalCount < q.blockLength || memberCount < q.memberShare ||
+		memberCount < 2*q.memberShare && (list == nil || len(list.items) < minWindowItems)
+}
+
+// computeMemberShare returns the most transfers that the rounds of FORWARD-5 take from one member's queues for one block.
+func (q *queueSet) computeMemberShare() int {
+	if q.countAll() < q.blockLength {
+		return q.blockLength
+	}
+	return sort.Search(q.blockLength, func(share int) bool {
+		selectedCount := 0
+		for member := range uint64(types.MaxMembers) {
+			selectedCount += min(share, q.countMember(member))
+		}
+		return selectedCount >= q.blockLength
+	})
 }
 
 // push appends the transfer that follows a sender's queue.

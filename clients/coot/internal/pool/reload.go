@@ -22,6 +22,20 @@ type reloading struct {
 // reload rebuilds the queues of some senders, or of all if senders is nil.
 func (p *Pool) reload(senders map[uint64]bool) {
 	defer p.log.lock()()
+	if senders != nil {
+		p.queues.memberShare = p.queues.computeMemberShare()
+		p.readQueues(senders)
+		return
+	}
+	// After a start or a reorg, the members' shares are unknown until the log has been read once.
+	p.queues.memberShare = 0
+	p.readQueues(nil)
+	if p.queues.memberShare = p.queues.computeMemberShare(); len(p.queues.overflows) > 0 {
+		p.readQueues(nil)
+	}
+}
+
+func (p *Pool) readQueues(senders map[uint64]bool) {
 	isSelected := func(sender uint64) bool { return senders == nil || senders[sender] }
 	r := reloading{p, map[uint64]*senderList{}}
 	for _, sender := range slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.queues.overflows)) {

@@ -92,6 +92,7 @@ func (p *Pool) acceptBatch(submissions []submission) ([]Answer, error) {
 	if err != nil {
 		return nil, err
 	}
+	p.queues.memberShare = p.queues.computeMemberShare()
 	var held []LogEntry
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
