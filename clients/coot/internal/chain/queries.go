@@ -1,12 +1,9 @@
 package chain
 
 import (
-	"bytes"
-	"errors"
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -131,34 +128,6 @@ func (c *Chain) FindByStateRoot(stateRoot types.Root) *Entry {
 		}
 	}
 	return nil
-}
-
-func (c *Chain) readEncodedBlock(entry *Entry) ([]byte, error) {
-	if entry.Header.Height == 0 {
-		return types.Encode(&types.SignedBlock{Header: entry.Header}), nil
-	}
-	encoded, err := c.tree.ReadBlock(entry.Location)
-	if err == nil && !bytes.HasPrefix(encoded, types.Encode(&entry.Header)) {
-		return nil, fmt.Errorf("the block at location=%#x is not root=%s: %w", entry.Location, entry.Root, pagefile.ErrDamaged)
-	}
-	return encoded, err
-}
-
-func (c *Chain) readBlock(entry *Entry) (*types.Block, error) {
-	encoded, err := c.readEncodedBlock(entry)
-	if err != nil {
-		return nil, err
-	}
-	return types.DecodeBlock(encoded)
-}
-
-// ReadEncodedBlock returns the SSZ bytes of a block. Damage to a block that the chain still has is fatal (NODE-STORE-3).
-func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
-	encoded, err := c.readEncodedBlock(entry)
-	if isDamage(err) && c.GetEntry(entry.Root) != nil {
-		c.tree.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
-	}
-	return encoded, err
 }
 
 // Inclusion is a transfer on the head's chain.

@@ -163,8 +163,15 @@ func (e *edit) maintainSnapshots() {
 		return
 	}
 	snapshots := c.tree.ListSnapshots()
+	// Saves follow the deletions, which lowers the peak disk use, except for a new base of the previous finalized state.
+	var saves []func()
 	save := func(entry *Entry, post *state.State) {
-		c.tree.SaveSnapshot(entry.getSnapshotID(), post)
+		runSave := func() { c.tree.SaveSnapshot(entry.getSnapshotID(), post) }
+		if entry.Header.Height <= old.Finalized.Header.Height {
+			runSave()
+		} else {
+			saves = append(saves, runSave)
+		}
 		snapshots[entry.getSnapshotID()] = false
 	}
 	isKept := map[SnapshotID]bool{}
@@ -197,6 +204,9 @@ func (e *edit) maintainSnapshots() {
 		if !isKept[id] {
 			c.tree.DeleteSnapshot(id)
 		}
+	}
+	for _, runSave := range saves {
+		runSave()
 	}
 }
 

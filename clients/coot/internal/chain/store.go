@@ -2,6 +2,7 @@ package chain
 
 import (
 	"errors"
+	"io"
 	"io/fs"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
@@ -66,7 +67,8 @@ type Store interface {
 	SyncBlocks()
 	// VisitUncommittedBlocks visits the imported blocks that were appended after the last Commit of the previous run.
 	VisitUncommittedBlocks(visit func(header *types.SignedBlockHeader, location uint64))
-	ReadBlock(location uint64) ([]byte, error)
+	// UseBlock passes the encoded block at a location to use, and returns its error. The reader is valid during the call.
+	UseBlock(location uint64, use func(*io.SectionReader) error) error
 	// FindTransfers returns a record for the sender and nonce of each id, from the blocks that isCanonical accepts.
 	FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]TransferRecord, error)
 	// PruneBlocks may delete the blocks below a slot.

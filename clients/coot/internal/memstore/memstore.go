@@ -2,7 +2,9 @@
 package memstore
 
 import (
+	"bytes"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"sync"
@@ -124,8 +126,9 @@ func (s *Store) VisitUncommittedBlocks(visit func(*types.SignedBlockHeader, uint
 	}
 }
 
-func (s *Store) ReadBlock(location uint64) ([]byte, error) {
-	return s.getBlocks()[location-1].Encoded, nil
+func (s *Store) UseBlock(location uint64, use func(*io.SectionReader) error) error {
+	encoded := s.getBlocks()[location-1].Encoded
+	return use(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))))
 }
 
 func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, location uint64) bool) ([]chain.TransferRecord, error) {

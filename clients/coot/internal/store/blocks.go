@@ -23,7 +23,7 @@ const (
 	blockPrefixBytes  = 9
 	signedHeaderBytes = types.BlockHeaderBytes + 96
 	// blockSegmentBytes is the granularity of retention.
-	blockSegmentBytes = 16 << 20
+	blockSegmentBytes = 4 << 20
 )
 
 // Keys of the table that the chain does not use.
@@ -192,13 +192,11 @@ func (s *Store) useBlockRecord(location uint64, use func(*blockRecord) error) er
 	return err
 }
 
-// ReadBlock implements chain.Store.
-func (s *Store) ReadBlock(location uint64) (encoded []byte, err error) {
-	err = s.useBlockRecord(location, func(record *blockRecord) (err error) {
-		encoded, err = record.readBlock()
-		return err
+// UseBlock implements chain.Store.
+func (s *Store) UseBlock(location uint64, use func(*io.SectionReader) error) error {
+	return s.useBlockRecord(location, func(record *blockRecord) error {
+		return use(io.NewSectionReader(record, blockPrefixBytes, record.blockBytes))
 	})
-	return encoded, err
 }
 
 // checkIndex fails on an error. It deletes a damaged index first, so that a restart repairs it.

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -271,9 +272,9 @@ type countingStore struct {
 	readCount *int
 }
 
-func (s countingStore) ReadBlock(location uint64) ([]byte, error) {
+func (s countingStore) UseBlock(location uint64, use func(*io.SectionReader) error) error {
 	*s.readCount++
-	return s.Store.ReadBlock(location)
+	return s.Store.UseBlock(location, use)
 }
 
 func TestUnsignedBlockCausesNoReplay(t *testing.T) {
@@ -283,6 +284,37 @@ func TestUnsignedBlockCausesNoReplay(t *testing.T) {
 	unsigned := f.Extend(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
 	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != "bad_block_signature" || confirmErr == nil || readCount > 0 {
 		t.Fatalf("errors=%v and %v after %d blocks were read, expected two refusals and no replay", importErr, confirmErr, readCount)
+	}
+}
+
+// snapshotCountingStore records the number of snapshots after each change.
+type snapshotCountingStore struct {
+	*memstore.Store
+	counts []int
+}
+
+func (s *snapshotCountingStore) SaveSnapshot(id chain.SnapshotID, source state.Source) {
+	s.Store.SaveSnapshot(id, source)
+	s.counts = append(s.counts, len(s.ListSnapshots()))
+}
+
+func (s *snapshotCountingStore) DeleteSnapshot(id chain.SnapshotID) {
+	s.Store.DeleteSnapshot(id)
+	s.counts = append(s.counts, len(s.ListSnapshots()))
+}
+
+func TestSnapshotIsDeletedBeforeASaveUnlessItIsTheBase(t *testing.T) {
+	network, store := testchain.New(t, 8, 16), &snapshotCountingStore{Store: new(memstore.Store)}
+	f := &fixture{Network: network, t: t, chain: network.Open(store, chain.Options{})}
+	blocks := f.extend(f.Genesis, f.newSenders(), 30, true, 1)
+	// After this gap, the block that was already finalized becomes the checkpoint of both served epochs.
+	tip := f.Extend(blocks[f.chain.GetView().Finalized.Header.Height-1], 81, types.BlockBody{})
+	for range 5 {
+		f.Import(f.chain, tip)
+		tip = f.ExtendCertified(tip)
+	}
+	if expected := []int{1, 2, 1, 2, 3, 2, 1}; !slices.Equal(store.counts, expected) {
+		t.Fatalf("snapshot_counts=%v, expected %v", store.counts, expected)
 	}
 }
 
