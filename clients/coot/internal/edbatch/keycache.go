@@ -5,12 +5,19 @@ import (
 	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 )
 
-// KeyCacheBytes is the fixed size of the key cache.
-const KeyCacheBytes = keyCacheLength * 200
+const (
+	keyCacheLength = 8192
+	// smallKeyCacheLength is enough with edvector, which leaves only very short and invalid segments to use the cache.
+	smallKeyCacheLength = 1024
+	keyEntryBytes       = 200
+)
 
-const keyCacheLength = 8192
+// GetKeyCacheBytes returns the fixed size of the key cache.
+func (v *Verifier) GetKeyCacheBytes() int { return len(v.keys.entries) * keyEntryBytes }
 
 // maxKeyHits is the number of misses that a frequently used entry survives.
 const maxKeyHits = 3
@@ -29,12 +36,16 @@ type keyEntry struct {
 }
 
 func newKeyCache() keyCache {
-	return keyCache{seed: maphash.MakeSeed(), entries: make([]keyEntry, keyCacheLength)}
+	length := keyCacheLength
+	if edvector.IsSupported() {
+		length = smallKeyCacheLength
+	}
+	return keyCache{seed: maphash.MakeSeed(), entries: make([]keyEntry, length)}
 }
 
 // decompress sets point and reports whether encoded is a point on the curve.
 func (c *keyCache) decompress(point *curve.EdwardsPoint, encoded *[32]byte) bool {
-	entry := &c.entries[maphash.Bytes(c.seed, encoded[:])%keyCacheLength]
+	entry := &c.entries[maphash.Bytes(c.seed, encoded[:])%uint64(len(c.entries))]
 	c.mutex.Lock()
 	if entry.hits > 0 && entry.encoded == *encoded {
 		entry.hits = min(entry.hits+1, maxKeyHits)

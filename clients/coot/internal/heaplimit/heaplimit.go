@@ -29,17 +29,24 @@ func Start(maxTransfersPerBlock uint64) {
 	}
 }
 
+// computeGrowth returns the new memory that the heap may take until the next collection. Small objects fill the unused
+// slots of existing spans first, so half of unusedBytes counts as room, in place of up to half of the growth.
+func computeGrowth(liveBytes, unusedBytes uint64) uint64 {
+	growth := max(liveBytes/growthDivisor, minGrowthBytes)
+	return growth - min(growth, unusedBytes)/2
+}
+
 func adjustLimit(floorBytes uint64) {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	live, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64()
-	for _, sample := range samples[2:] {
+	live, unused, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
+	for _, sample := range samples[3:] {
 		overhead -= sample.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+max(live/growthDivisor, minGrowthBytes))))
+	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+computeGrowth(live, unused))))
 	// The object is garbage at once, so its cleanup runs after the next collection.
 	runtime.AddCleanup(new([64]byte), adjustLimit, floorBytes)
 }

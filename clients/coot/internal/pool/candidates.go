@@ -27,7 +27,7 @@ type quotaKey struct {
 
 // getCandidateLimit has room for the next block and for a parent that is still on its way, within the range of FORWARD-4.
 // Under a backlog every node sends a full block's worth, and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
-func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 16_384) }
+func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 4096) }
 
 // AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
 func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
@@ -101,6 +101,9 @@ func (p *Pool) verifyCandidates(minCount int) {
 		sorted = sorted[count:]
 	}
 	p.evictCandidates()
+	if p.unverified == nil {
+		p.unverified = batch[:0]
+	}
 }
 
 // mergeCandidates merges one sender's verified transfers, which are in nonce order, into its list in one pass.
@@ -160,6 +163,9 @@ func (p *Pool) expireCandidates() {
 	p.unverified = slices.DeleteFunc(p.unverified, func(current submission) bool {
 		return isObsolete(current.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.Sender, current.Signed.Transfer.Nonce)
 	})
+	if len(p.unverified) == 0 {
+		p.unverified = nil // Only a proposer's node needs the buffer.
+	}
 	for sender, list := range p.candidates.lists {
 		var remaining []item
 		if account := p.view.HeadState.Accounts.Get(sender); account != nil && account.PublicKey == list.key && account.Member == list.member {

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"crypto/sha256"
 	"slices"
 	"sort"
 	"sync"
@@ -124,8 +125,8 @@ type Pool struct {
 	candidates senderLists
 	// unverified candidates wait for enough others to fill a batch.
 	unverified []submission
-	// heldAgain has the included transfers that were recently written for SUBMIT-5, so that a retry writes nothing.
-	heldAgain *lru.Cache[types.SignedTransfer, struct{}]
+	// heldAgain has the digests of the included transfers that were recently written for SUBMIT-5, so that a retry writes nothing.
+	heldAgain *lru.Cache[[sha256.Size]byte, struct{}]
 	quotas    map[quotaKey]int
 }
 
@@ -133,7 +134,7 @@ type Pool struct {
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
 		FindInvalid: blockChain.FindInvalidTransfers, chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
-		heldAgain: limits.NewCache[types.SignedTransfer, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
+		heldAgain: limits.NewCache[[sha256.Size]byte, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
 		queues: queueSet{
 			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
 			blockLength: int(blockChain.MaxTransfersPerBlock), maxItemCount: limit,
@@ -196,7 +197,7 @@ func (p *Pool) GetUsage() []limits.Usage {
 	return []limits.Usage{
 		limits.CountUsage("transfer_queues", p.queues.totalCount, p.limit, itemBytes),
 		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+minVerificationBatch, itemBytes),
-		limits.CountUsage("resubmitted_transfers", p.heldAgain.Len(), heldAgainLength, 352),
+		limits.CountUsage("resubmitted_transfers", p.heldAgain.Len(), heldAgainLength, 160),
 		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
 }

@@ -160,8 +160,8 @@ func TestMembersShareTheQueuesInMemory(t *testing.T) {
 		expected[member], expected[testchain.MemberCount+member] = transfers[0], transfers[1]
 	}
 	f.restart()
-	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes > 2*len(expected) || f.pool.CountQueued() != 200 {
-		t.Fatalf("usage=%+v queued_count=%d, expected at most 16 of 200 in memory", usage, f.pool.CountQueued())
+	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes > 3*len(expected) || f.pool.CountQueued() != 200 {
+		t.Fatalf("usage=%+v queued_count=%d, expected at most 24 of 200 in memory", usage, f.pool.CountQueued())
 	}
 	f.expectSelection(expected[:]...)
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"crypto/sha256"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
@@ -139,7 +141,7 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 		return refuse("syncing", "the head changed during the submission")
 	}
 	if found.isSame {
-		wasHeld, _ := p.heldAgain.ContainsOrAdd(current.Signed, struct{}{})
+		wasHeld, _ := p.heldAgain.ContainsOrAdd(sha256.Sum256(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes))), struct{}{})
 		return found.getIncludedAnswer(id), !wasHeld
 	}
 	expected := p.queues.getTail(id.Sender, account)

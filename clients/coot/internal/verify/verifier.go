@@ -54,7 +54,7 @@ func (v *Verifier) GetUsage() []limits.Usage {
 	return []limits.Usage{
 		limits.CountUsage("bls_keys", v.keys.Len(), types.MaxGroups, 288),
 		limits.CountUsage("bls_messages", v.messages.Len()+v.verified.Len()+v.certificates.Len(), messageCacheLength+2*verifiedCacheLength, 448),
-		{Name: "ed25519_keys", Bytes: edbatch.KeyCacheBytes, LimitBytes: edbatch.KeyCacheBytes},
+		{Name: "ed25519_keys", Bytes: v.transfers.GetKeyCacheBytes(), LimitBytes: v.transfers.GetKeyCacheBytes()},
 	}
 }
 
