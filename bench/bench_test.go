@@ -21,13 +21,16 @@ func TestSearchBracketsTheSaturationRate(t *testing.T) {
 		{1e6, saturationResult{33_750, 0}},
 		{10, saturationResult{0, 1_317}},
 	} {
-		actual, err := searchSaturation(10_000, 50_000, func(rate float64) (bool, error) { return rate <= c.limit, nil })
+		actual, err := (searchOptions{1.5, 10}).searchSaturation(10_000, 50_000, func(rate float64) (bool, error) { return rate <= c.limit, nil })
 		if err != nil || actual != c.expected {
 			t.Errorf("limit=%g: result=%+v and error=%v, expected %+v", c.limit, actual, err, c.expected)
 		}
 	}
+	if actual, _ := (searchOptions{2, 2}).searchSaturation(10_000, 50_000, func(float64) (bool, error) { return true, nil }); actual.HighestSustained != 20_000 {
+		t.Errorf("result=%+v, expected 20000 after two probes", actual)
+	}
 	expected := errors.New("wrong answer")
-	if _, err := searchSaturation(10_000, 50_000, func(float64) (bool, error) { return true, expected }); !errors.Is(err, expected) {
+	if _, err := (searchOptions{1.5, 10}).searchSaturation(10_000, 50_000, func(float64) (bool, error) { return true, expected }); !errors.Is(err, expected) {
 		t.Errorf("error=%v, expected %v", err, expected)
 	}
 }
@@ -64,7 +67,7 @@ func TestCostsArePerNode(t *testing.T) {
 }
 
 func TestBadFlagsAreRefusedByName(t *testing.T) {
-	for _, arguments := range [][]string{{"suites", "capacty"}, {"slots", "3"}, {"rate", "0"}, {"cores", "0,1,2,3"}, {"cores", "0,1,2,3,3"}, {"repeat", "0"}} {
+	for _, arguments := range [][]string{{"suites", "capacty"}, {"slots", "3"}, {"rate", "0"}, {"cores", "0,1,2,3"}, {"cores", "0,1,2,3,3"}, {"repeat", "0"}, {"search-factor", "1"}, {"groups", "4"}} {
 		command := newCommand()
 		command.SilenceErrors = true
 		command.SetArgs(slices.Concat([]string{"--output", t.TempDir(), "--" + arguments[0]}, arguments[1:]))

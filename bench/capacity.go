@@ -11,10 +11,8 @@ import (
 const (
 	standardRate = 333
 	// blockHeadroom is the block limit over a slot's offered transfers. It lets a backlog shrink again.
-	blockHeadroom = 1.25
-	maxBlockLimit = 1 << 19
-	// The search multiplies the rate by searchFactor until the verdict changes, then bisects.
-	searchFactor   = 1.5
+	blockHeadroom  = 1.25
+	maxBlockLimit  = 1 << 19
 	bisectionCount = 2
 	minSearchRate  = 1000
 	// In an overload, goodput must be at least minOverloadGoodput of the sustained rate.
@@ -64,9 +62,17 @@ func (r saturationResult) String() string {
 	return fmt.Sprintf("sustains %.0f/s, not %.0f/s", r.HighestSustained, r.LowestUnsustained)
 }
 
+// searchOptions says how to search: it multiplies the rate by factor until the verdict changes, then bisects.
+type searchOptions struct {
+	factor        float64
+	maxProbeCount int
+}
+
 // searchSaturation probes rates from firstRate on, within minSearchRate to maxRate.
-func searchSaturation(firstRate, maxRate float64, isSustained func(rate float64) (bool, error)) (result saturationResult, err error) {
-	for rate, bisections := firstRate, 0; rate >= minSearchRate && rate <= maxRate && bisections <= bisectionCount; rate = math.Round(rate) {
+func (o searchOptions) searchSaturation(firstRate, maxRate float64, isSustained func(rate float64) (bool, error)) (result saturationResult, err error) {
+	probeCount := 0
+	for rate, bisections := firstRate, 0; probeCount < o.maxProbeCount && rate >= minSearchRate && rate <= maxRate && bisections <= bisectionCount; rate = math.Round(rate) {
+		probeCount++
 		if verdict, err := isSustained(rate); err != nil {
 			return result, err
 		} else if verdict {
@@ -76,9 +82,9 @@ func searchSaturation(firstRate, maxRate float64, isSustained func(rate float64)
 		}
 		switch {
 		case result.LowestUnsustained == 0:
-			rate *= searchFactor
+			rate *= o.factor
 		case result.HighestSustained == 0:
-			rate /= searchFactor
+			rate /= o.factor
 		default:
 			rate, bisections = (result.HighestSustained+result.LowestUnsustained)/2, bisections+1
 		}
@@ -87,7 +93,7 @@ func searchSaturation(firstRate, maxRate float64, isSustained func(rate float64)
 }
 
 func (b *benchmark) runSaturation(ctx context.Context, client string) error {
-	result, err := searchSaturation(b.rate, maxBlockLimit/b.slotDuration.Seconds(), func(rate float64) (bool, error) {
+	result, err := b.search.searchSaturation(b.rate, maxBlockLimit/b.slotDuration.Seconds(), func(rate float64) (bool, error) {
 		probe, err := b.measureRate(ctx, client, rate, rate)
 		if err != nil {
 			return false, err

@@ -18,13 +18,14 @@ type growthResult struct {
 	ValidatorCount uint64     `json:"validators"`
 	Load           loadResult `json:"load"`
 	Join           joinResult `json:"join"`
+	SlowJoin       joinResult `json:"slow_link_join"`
 	PeakDiskMiB    int64      `json:"network_peak_disk_mib"`
 }
 
 func (r growthResult) String() string {
-	return fmt.Sprintf("%d accounts, %d validators: node %.0f ms CPU a slot, %.0f MiB anonymous, %.0f RSS, p99 inclusion %.1f s; join %.1f s, %.1f s CPU, %.0f MiB anonymous; five nodes' disk %d MiB",
-		r.AccountCount, r.ValidatorCount, r.Load.NodeCPUMsPerSlot, r.Load.PeakAnonymousMiB, r.Load.PeakRSSMiB, r.Load.Report.Inclusion.P99,
-		r.Join.Seconds, r.Join.CPUSeconds, r.Join.AnonymousMiB, r.PeakDiskMiB)
+	return fmt.Sprintf("%d accounts, %d validators: %s; join %.1f s, %.1f s CPU, %.0f MiB anonymous; over 100 Mbit/s and 80 ms %.1f s for %.1f MB; five nodes' disk %d MiB",
+		r.AccountCount, r.ValidatorCount, r.Load.describeCost(), r.Join.Seconds, r.Join.CPUSeconds, r.Join.AnonymousMiB,
+		r.SlowJoin.Seconds, float64(r.SlowJoin.DownloadedBytes)/1e6, r.PeakDiskMiB)
 }
 
 func (b *benchmark) runGrowth(ctx context.Context, client string) (err error) {
@@ -52,7 +53,10 @@ func (b *benchmark) measureSize(ctx context.Context, options devnet.Options) err
 		if result.Load, err = b.offerLoad(ctx, n, standardRate, b.slotCount); err != nil {
 			return err
 		}
-		if result.Join, err = b.joinNode(ctx, n); err != nil {
+		if result.Join, err = b.joinNode(ctx, n, nil); err != nil {
+			return err
+		}
+		if result.SlowJoin, err = b.joinNode(ctx, n, newSlowLink()); err != nil {
 			return err
 		}
 		result.PeakDiskMiB = n.peakDiskMiB.Load()

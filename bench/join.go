@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
+	"puddlewick.example/puddlewick/bench/internal/link"
 	"puddlewick.example/puddlewick/internal/load/usage"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -14,6 +15,8 @@ import (
 type joinResult struct {
 	// Seconds is from process start to ready.
 	Seconds float64 `json:"seconds"`
+	// DownloadedBytes is what had crossed the slow link by then.
+	DownloadedBytes int64 `json:"downloaded_bytes,omitzero"`
 	// The other fields are read one slot later, so that they include deferred work.
 	CPUSeconds            float64 `json:"cpu_seconds"`
 	AnonymousMiB          float64 `json:"anonymous_mib"`
@@ -22,24 +25,38 @@ type joinResult struct {
 }
 
 // joinNode starts a node without stake, checks that it agrees with the others, and removes it.
-// It runs on the driver's last core, so no load should be running.
-func (b *benchmark) joinNode(ctx context.Context, n *network) (result joinResult, err error) {
+// It runs on the driver's last core, so no load should be running. slowLink may be nil.
+func (b *benchmark) joinNode(ctx context.Context, n *network, slowLink *link.Link) (result joinResult, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var nodeFlags []string
+	if slowLink != nil {
+		if nodeFlags, err = n.startRelays(ctx, slowLink); err != nil {
+			return result, err
+		}
+	}
 	targets, err := n.AddNodes(ctx, 1)
 	if err != nil {
 		return result, err
 	}
 	startedAt := time.Now()
-	if err := n.Start(targets); err != nil {
+	if err := n.Start(targets, nodeFlags...); err != nil {
 		return result, err
 	}
 	if err := n.attachNode(targets[0].Index, b.layout.Driver[len(b.layout.Driver)-1]); err != nil {
 		return result, err
 	}
-	client, pid := n.clients[cores.NodeCount], n.nodePIDs[cores.NodeCount]
+	client, pid := n.clients[n.nodeCount], n.nodePIDs[n.nodeCount]
 	if err := waitUntilReady(ctx, client); err != nil {
 		return result, err
 	}
 	result.Seconds = time.Since(startedAt).Seconds()
+	if slowLink != nil {
+		result.DownloadedBytes = slowLink.GetDownloadedBytes()
+		if err := n.checkRelayed(pid); err != nil {
+			return result, err
+		}
+	}
 	if err := sdk.Sleep(ctx, n.slotDuration); err != nil {
 		return result, err
 	}
@@ -58,7 +75,7 @@ func (b *benchmark) joinNode(ctx context.Context, n *network) (result joinResult
 		return result, err
 	}
 	client.Close()
-	n.clients, n.nodePIDs = n.clients[:cores.NodeCount], n.nodePIDs[:cores.NodeCount]
+	n.clients, n.nodePIDs = n.clients[:n.nodeCount], n.nodePIDs[:n.nodeCount]
 	if err := n.Kill(targets); err != nil {
 		return result, err
 	}
@@ -89,7 +106,7 @@ func (b *benchmark) runImport(ctx context.Context, client string) error {
 	options := b.newNetworkOptions(client, importBlockSize)
 	options.SlotsPerCheckpoint = 2
 	return b.withNetwork(ctx, options, nil, func(ctx context.Context, n *network) error {
-		before, err := b.joinNode(ctx, n)
+		before, err := b.joinNode(ctx, n, nil)
 		if err != nil {
 			return err
 		}
@@ -97,7 +114,7 @@ func (b *benchmark) runImport(ctx context.Context, client string) error {
 		if err != nil {
 			return err
 		}
-		after, err := b.joinNode(ctx, n)
+		after, err := b.joinNode(ctx, n, nil)
 		if err != nil {
 			return err
 		}

@@ -35,6 +35,9 @@ type benchmark struct {
 	repeatCount                    int
 	peerBatchSize                  int
 	accountCounts, validatorCounts []uint
+	groupCounts, historyCounts     []uint
+	maxFillDuration                time.Duration
+	search                         searchOptions
 	maxDiskMiB                     int64
 	isProfiling                    bool
 
@@ -59,6 +62,8 @@ func getSuites() map[string]suite {
 		"import":     {(*benchmark).runImport, false},
 		"endpoints":  {(*benchmark).runEndpoints, false},
 		"growth":     {(*benchmark).runGrowth, false},
+		"groups":     {(*benchmark).runGroups, false},
+		"history":    {(*benchmark).runHistory, false},
 	}
 }
 
@@ -77,7 +82,7 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth", "groups", "history"}, "the suites to run, in order")
 	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure; the first four suites accept "+peerName)
 	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
 	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
@@ -92,6 +97,11 @@ func newCommand() *cobra.Command {
 	flags.IntVar(&b.peerBatchSize, "cometbft-batch", 10, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
 	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
 	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
+	flags.UintSliceVar(&b.groupCounts, "groups", []uint{600, 2000, 20_000}, "groups: the numbers of key groups, from 600 to 20000")
+	flags.UintSliceVar(&b.historyCounts, "history", []uint{100_000, 10_000_000}, "history: ascending numbers of transfers; 100000000 needs a max-disk-mib of about 25000")
+	flags.DurationVar(&b.maxFillDuration, "max-fill-duration", time.Hour, "history: the chain stops growing after this time, or near max-disk-mib, and is measured as it is")
+	flags.Float64Var(&b.search.factor, "search-factor", 1.5, "saturation: the ratio of two probes' rates until the verdict changes")
+	flags.IntVar(&b.search.maxProbeCount, "max-probes", 10, "saturation: the highest number of probes")
 	flags.Int64Var(&b.maxDiskMiB, "max-disk-mib", 8192, "a network that uses more disk is stopped; five epochs at 16,667/s need about 16384")
 	return command
 }
@@ -109,6 +119,12 @@ func (b *benchmark) validate() (err error) {
 	if !(b.rate > 0) || b.slotsPerCheckpoint == 0 || b.repeatCount < 1 || b.peerBatchSize < 1 {
 		return fmt.Errorf("rate=%g, slots-per-checkpoint=%d, repeat=%d and cometbft-batch=%d, expected positive values", b.rate, b.slotsPerCheckpoint, b.repeatCount, b.peerBatchSize)
 	}
+	if !(b.search.factor > 1) {
+		return fmt.Errorf("search-factor=%g, expected more than 1", b.search.factor)
+	}
+	if slices.ContainsFunc(b.groupCounts, func(count uint) bool { return count < minGroupCount }) {
+		return fmt.Errorf("groups=%v, expected at least %d each", b.groupCounts, minGroupCount)
+	}
 	b.layout, err = cores.NewLayout(b.coreList)
 	return err
 }
@@ -117,8 +133,7 @@ func (b *benchmark) run(ctx context.Context) error {
 	if err := b.validate(); err != nil {
 		return err
 	}
-	// Every node and signer inherits GOMAXPROCS.
-	if err := errors.Join(b.layout.PinDriver(os.Getpid()), os.Setenv("GOMAXPROCS", "1"), os.MkdirAll(b.outputDirectory, 0o755)); err != nil {
+	if err := errors.Join(b.layout.PinDriver(os.Getpid()), os.MkdirAll(b.outputDirectory, 0o755)); err != nil {
 		return err
 	}
 	file, err := os.OpenFile(filepath.Join(b.outputDirectory, "results.jsonl"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)

@@ -11,16 +11,19 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
+	"puddlewick.example/puddlewick/bench/internal/groups"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// network is a running devnet of one client, with each node on its own core.
+// network is a running devnet of one client, with each node on its own cores.
 type network struct {
 	*devnet.Network
 	slotDuration time.Duration
+	// nodeCount leaves out the nodes of joinNode.
+	nodeCount int
 	// clients[i] calls node i.
 	clients              []*sdk.Client
 	nodePIDs, signerPIDs []int
@@ -48,7 +51,7 @@ func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nod
 	if err != nil {
 		return errors.Join(err, os.RemoveAll(path))
 	}
-	n := &network{Network: created, slotDuration: options.SlotDuration}
+	n := &network{Network: created, slotDuration: options.SlotDuration, nodeCount: options.NodeCount}
 	defer func() {
 		for _, client := range n.clients {
 			client.Close()
@@ -65,11 +68,26 @@ func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nod
 		if err := b.startNetwork(ctx, n, nodeFlags); err != nil {
 			return err
 		}
+		if options.GroupCount > options.NodeCount {
+			emulator, err := groups.Connect(ctx, n.GetDirectory())
+			if err != nil {
+				return err
+			}
+			go emulator.Run(ctx)
+		}
+		if err := n.waitForFirstBlock(ctx); err != nil {
+			return err
+		}
 		return measure(ctx, n)
 	})
 }
 
+// startNetwork divides the nodes' cores equally. Every node and signer inherits GOMAXPROCS.
 func (b *benchmark) startNetwork(ctx context.Context, n *network, nodeFlags []string) error {
+	coreCount := len(b.layout.Nodes) / n.nodeCount
+	if err := os.Setenv("GOMAXPROCS", fmt.Sprint(coreCount)); err != nil {
+		return err
+	}
 	if b.isProfiling {
 		placements, err := devnet.PlaceOnLoopback(1)
 		if err != nil {
@@ -84,12 +102,12 @@ func (b *benchmark) startNetwork(ctx context.Context, n *network, nodeFlags []st
 	if err := n.StartAll(ctx, nodeFlags...); err != nil {
 		return err
 	}
-	for index, core := range b.layout.Nodes {
-		if err := n.attachNode(index, core); err != nil {
+	for index := range n.nodeCount {
+		if err := n.attachNode(index, b.layout.Nodes[index*coreCount:][:coreCount]...); err != nil {
 			return err
 		}
 	}
-	return n.waitForFirstBlock(ctx)
+	return nil
 }
 
 // waitForFirstBlock keeps start-up out of the measurements: a signer whose node was ready late skips its first slots (SIGNER-FENCE-1).
@@ -103,7 +121,7 @@ func (n *network) waitForFirstBlock(ctx context.Context) error {
 }
 
 // attachNode pins the next node, which is running, and creates its API client.
-func (n *network) attachNode(index, core int) error {
+func (n *network) attachNode(index int, coreList ...int) error {
 	directory := n.GetDirectory()
 	node := directory.Nodes[index]
 	if node.PID == nil {
@@ -117,7 +135,7 @@ func (n *network) attachNode(index, core int) error {
 	if node.SignerPID != nil {
 		n.signerPIDs = append(n.signerPIDs, *node.SignerPID)
 	}
-	return cores.Pin(*node.PID, core)
+	return cores.Pin(*node.PID, coreList...)
 }
 
 func (n *network) getSlotStart(slot uint64) time.Time {

@@ -12,7 +12,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/load"
 	"puddlewick.example/puddlewick/sdk"
@@ -33,7 +32,7 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 		return result, err
 	}
 	directory = directory.Clone()
-	directory.Nodes = directory.Nodes[:cores.NodeCount] // Banks do not use the nodes of joinNode.
+	directory.Nodes = directory.Nodes[:n.nodeCount] // Banks do not use the nodes of joinNode.
 	options, err := load.NewOptions(directory)
 	if err != nil {
 		return result, err

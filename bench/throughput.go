@@ -58,6 +58,11 @@ func (r loadResult) String() string {
 		r.Report.MaxSigningDelay, r.SignerCPUMsPerSlot, r.Report.Inclusion.P99, r.Report.Finality.P99, r.Report.FailoverCount, r.getMedianDelay(), r.getMissedSlotCount())
 }
 
+func (r loadResult) describeCost() string {
+	return fmt.Sprintf("node %.0f ms CPU a slot, %.0f MiB anonymous, %.0f RSS, p99 inclusion %.1f s, %d slots missed",
+		r.NodeCPUMsPerSlot, r.PeakAnonymousMiB, r.PeakRSSMiB, r.Report.Inclusion.P99, r.getMissedSlotCount())
+}
+
 // sample is taken at the end of a slot.
 type sample struct {
 	at                        time.Time

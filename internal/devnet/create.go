@@ -133,18 +133,19 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 
 // deriveGenesis returns the genesis without its time, and each group's signing key.
 func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls.SecretKey, error) {
+	groupCount := options.getGroupCount()
 	genesis := &types.Genesis{
 		Config: options.GetConfig(), Members: make([]types.GenesisMember, options.MemberCount),
-		Groups: make([]types.GenesisGroup, options.NodeCount), Accounts: make([]types.GenesisAccount, options.AccountCount),
+		Groups: make([]types.GenesisGroup, groupCount), Accounts: make([]types.GenesisAccount, options.AccountCount),
 	}
 	for index := range genesis.Members {
 		genesis.Members[index].PublicKey = ed25519.GetPublicKey(options.Seed.DeriveMemberKey(uint64(index)))
 		copy(genesis.Members[index].Name[:], fmt.Sprintf("Bank %d", index))
 	}
 
-	signingKeys, validatorKeys := make([]*bls.SecretKey, options.NodeCount), make([][]*bls.SecretKey, options.NodeCount)
-	err := parallel.Run(ctx, options.NodeCount, func(index int) error {
-		size := getGroupSize(options.ValidatorCount, options.NodeCount, index)
+	signingKeys, validatorKeys := make([]*bls.SecretKey, groupCount), make([][]*bls.SecretKey, groupCount)
+	err := parallel.Run(ctx, groupCount, func(index int) error {
+		size := getGroupSize(options.ValidatorCount, groupCount, index)
 		group, err := options.Seed.DeriveGroup(index, size)
 		if err != nil {
 			return err

@@ -23,7 +23,9 @@ const (
 
 // Options describes a new network. Start from NewOptions.
 type Options struct {
-	NodeCount      int
+	NodeCount int
+	// GroupCount, if above NodeCount, adds key groups without a node or a signer. The caller must sign for them.
+	GroupCount     int
 	ValidatorCount uint64
 	MemberCount    uint64
 	AccountCount   uint64
@@ -73,7 +75,7 @@ func (o Options) GetConfig() types.Config {
 	return types.Config{
 		SlotDurationMs: uint64(o.SlotDuration.Milliseconds()), SlotsPerEpoch: o.SlotsPerEpoch,
 		SlotsPerCheckpoint: cmp.Or(o.SlotsPerCheckpoint, o.SlotsPerEpoch), MaxTransfersPerBlock: o.MaxTransfersPerBlock,
-		VoteSubnetCount: uint64(min(max(o.NodeCount/30, 1), 20)),
+		VoteSubnetCount: uint64(min(max(o.getGroupCount()/30, 1), 20)),
 		Currency:        [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
 	}
 }
@@ -83,8 +85,8 @@ func (o Options) Validate() error {
 	switch {
 	case o.NodeCount < 1 || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("nodes=%d, expected 1 to %d", o.NodeCount, maxNodeCount)
-	case o.ValidatorCount < uint64(o.NodeCount) || o.ValidatorCount > types.MaxValidators:
-		return fmt.Errorf("validators=%d, expected %d (one for each node) to %d", o.ValidatorCount, o.NodeCount, types.MaxValidators)
+	case o.ValidatorCount < uint64(o.getGroupCount()) || o.ValidatorCount > types.MaxValidators:
+		return fmt.Errorf("validators=%d, expected %d (one for each group) to %d", o.ValidatorCount, o.getGroupCount(), types.MaxValidators)
 	case o.MemberCount < 1 || o.MemberCount > types.MaxMembers:
 		return fmt.Errorf("members=%d, expected 1 to %d", o.MemberCount, types.MaxMembers)
 	case o.AccountCount > types.MaxAccounts:
@@ -109,6 +111,8 @@ func (o Options) Validate() error {
 	}
 	return transition.CheckConfig(o.GetConfig())
 }
+
+func (o Options) getGroupCount() int { return max(o.GroupCount, o.NodeCount) }
 
 func (o Options) getRetainEpochs() uint64 {
 	switch {
@@ -137,9 +141,9 @@ func (o Options) chooseBootNodes() map[int]bool {
 }
 
 // getGroupSize returns the validator count of a genesis group.
-func getGroupSize(validatorCount uint64, nodeCount, index int) int {
-	size := int(validatorCount) / nodeCount
-	if index < int(validatorCount)%nodeCount {
+func getGroupSize(validatorCount uint64, groupCount, index int) int {
+	size := int(validatorCount) / groupCount
+	if index < int(validatorCount)%groupCount {
 		size++
 	}
 	return size
