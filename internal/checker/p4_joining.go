@@ -12,6 +12,9 @@ import (
 // minReturnPauseSlots is the shortest pause after which SYNC-RETURN-1 certainly applies.
 const minReturnPauseSlots = 6
 
+// maxToleratedStepSlots is the largest clock step to which SYNC-RETURN-1 certainly does not apply.
+const maxToleratedStepSlots = 3
+
 // checkJoins checks P4: a node that is not ready refuses head queries, has no gossip subscription and
 // serves no signer, and its first answer after a start, a long pause or a sync is near the head.
 func (a *audit) checkJoins() {
@@ -40,7 +43,7 @@ func isNotReady(probe history.Event) bool {
 }
 
 func (a *audit) checkRefusals(node int, probes []history.Event) {
-	subscribedCount := 0
+	subscribedCount, usedSteps := 0, map[int64]bool{}
 	for _, probe := range probes {
 		// The recorder reads the state before and after such an answer. Over more than a slot it can have changed twice.
 		if !isNotReady(probe) || probe.TimeMs-probe.StartMs > a.slotMs {
@@ -48,7 +51,7 @@ func (a *audit) checkRefusals(node int, probes []history.Event) {
 			continue
 		}
 		a.count(P4)
-		if probe.HeadStatus != http.StatusServiceUnavailable {
+		if probe.HeadStatus != http.StatusServiceUnavailable && !a.claimClockStep(node, probe, usedSteps) {
 			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)", a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
 		}
 		// One probe with subscriptions may fall into the change of state.
@@ -58,6 +61,29 @@ func (a *audit) checkRefusals(node int, probes []history.Event) {
 			a.fail(P4, "%s has subscription_count=%d while syncing, expected 0 (SYNC-STATE-1)", a.describe(node, probe.TimeMs), probe.SubscriptionCount)
 		}
 	}
+}
+
+// claimClockStep reports whether a syncing node can have become ready, served a current head and
+// returned to syncing within one probe, because a fault stepped its clock at that time (SYNC-RETURN-1).
+// A step explains only one answer, so its time is added to usedSteps.
+func (a *audit) claimClockStep(node int, probe history.Event, usedSteps map[int64]bool) bool {
+	if probe.State != history.StateSyncing || probe.HeadStatus != http.StatusOK || int64(probe.Slot)+2 < a.config.SlotAt(probe.StartMs) {
+		return false
+	}
+	for _, fault := range a.Manifest.Faults {
+		isLargeStep := fault.Action == history.ClockSkew && max(fault.OffsetMs, -fault.OffsetMs) > maxToleratedStepSlots*a.slotMs
+		if !isLargeStep || !fault.Affects(node, history.ProcessNode) || fault.StartMs > probe.TimeMs {
+			continue
+		}
+		// A fault's start is recorded before the nodes' files are written, and its end afterwards.
+		for _, stepMs := range []int64{fault.StartMs, fault.EndMs} {
+			if !usedSteps[stepMs] && probe.StartMs-a.slotMs <= stepMs && stepMs <= probe.TimeMs+a.slotMs {
+				usedSteps[stepMs] = true
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // findNotReadyPeriods returns the periods in which closely spaced probes all found the node not ready.
