@@ -11,3 +11,5 @@ func getAvailableMemory() (uint64, error) { return unix.SysctlUint64("hw.memsize
 
 // newProcessAttributes gives a child its own session. macOS has no parent-death signal.
 func newProcessAttributes(bool) *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
+
+func getOwnNiceValue() (int, error) { return syscall.Getpriority(syscall.PRIO_PROCESS, 0) }

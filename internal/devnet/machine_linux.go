@@ -22,11 +22,18 @@ func getAvailableMemory() (uint64, error) {
 	return *memory.MemAvailableBytes, nil
 }
 
-// newProcessAttributes gives a child its own session, so that a terminal's signals reach only the
-// parent. Unless it is detached, the kernel kills it when the thread that started it exits.
+// newProcessAttributes gives a child its own process group, so that a terminal's signals reach only the
+// parent. Unless it is detached, the kernel kills it when the thread that started it exits, and it stays in
+// the parent's session: Linux's autogroup scheduling shares the cores among sessions, whatever their nice values.
 func newProcessAttributes(isDetached bool) *syscall.SysProcAttr {
 	if isDetached {
 		return &syscall.SysProcAttr{Setsid: true}
 	}
-	return &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
+	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+}
+
+// getOwnNiceValue undoes the offset of Linux's getpriority.
+func getOwnNiceValue() (int, error) {
+	priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
+	return 20 - priority, err
 }

@@ -32,6 +32,8 @@ type RunOptions struct {
 	// IsDetached lets the processes outlive this program. Otherwise, on Linux, they die with it.
 	IsDetached        bool
 	SkipResourceCheck bool
+	// NiceIncrement lowers the processes' priority below this program's.
+	NiceIncrement int
 	// OnExit, if not nil, is called from any goroutine for each exit of a process that this
 	// Network started, whatever the cause. The call may come after Kill or Stop has returned.
 	OnExit func(Target, *os.ProcessState)

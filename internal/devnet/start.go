@@ -10,7 +10,10 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
@@ -20,6 +23,8 @@ import (
 const (
 	startTimeout = 10 * time.Minute
 	pollInterval = 20 * time.Millisecond
+	// startConcurrency processes start at once, because each start waits until the child has been scheduled.
+	startConcurrency = 64
 )
 
 // StartError reports processes that exited during start-up. All the others are running.
@@ -91,12 +96,20 @@ func (n *Network) Start(targets []Target, nodeFlags ...string) error {
 		if err := os.MkdirAll(directory.GetLogDirectory(), 0o755); err != nil {
 			return err
 		}
-		for _, target := range targets {
-			if err := n.startProcess(directory, target, nodeFlags); err != nil {
-				return fmt.Errorf("start %s: %w", target, err)
+		var starters errgroup.Group
+		starters.SetLimit(startConcurrency)
+		for index, target := range targets {
+			if slices.Contains(targets[:index], target) {
+				continue
 			}
+			starters.Go(func() error {
+				if err := n.startProcess(directory, target, nodeFlags); err != nil {
+					return fmt.Errorf("start %s: %w", target, err)
+				}
+				return nil
+			})
 		}
-		return nil
+		return starters.Wait()
 	})
 }
 
@@ -130,6 +143,9 @@ func (n *Network) startProcess(directory *devnetdir.Directory, target Target, no
 		err := startWithPIDFile(command, pidPath)
 		if started <- err; err != nil {
 			return
+		}
+		if niceValue, err := getOwnNiceValue(); err == nil && n.options.NiceIncrement > 0 {
+			_ = syscall.Setpriority(syscall.PRIO_PGRP, command.Process.Pid, niceValue+n.options.NiceIncrement) // It fails only if the child has exited.
 		}
 		_ = command.Wait() // The outcome is in ProcessState.
 		if n.options.OnExit != nil {

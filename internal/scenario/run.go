@@ -21,6 +21,9 @@ import (
 // localClockToleranceMs covers the time between a signer's reading of the clock and its release of the signature.
 const localClockToleranceMs = 20
 
+// networkNiceIncrement keeps the banks, the probes and the faults on time when the network saturates the machine.
+const networkNiceIncrement = 5
+
 // Options says where a scenario runs.
 type Options struct {
 	// OutputDirectory must be empty or absent.
@@ -50,7 +53,8 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	}
 	fmt.Fprintf(options.Progress, "creating a network of %d nodes and %d validators for %d transfers\n", s.Network.NodeCount, s.Network.ValidatorCount, rowCount)
 	injector := newInjector(s, options)
-	injector.network, err = devnet.Create(ctx, filepath.Join(options.OutputDirectory, "devnet"), s.Network, devnet.RunOptions{BinDirectory: options.BinDirectory, OnExit: injector.noteExit})
+	injector.network, err = devnet.Create(ctx, filepath.Join(options.OutputDirectory, "devnet"), s.Network,
+		devnet.RunOptions{BinDirectory: options.BinDirectory, NiceIncrement: networkNiceIncrement, OnExit: injector.noteExit})
 	if err != nil {
 		return nil, err
 	}
