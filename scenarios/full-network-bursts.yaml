@@ -14,3 +14,4 @@ faults:
 expect:
   - {to_slot: 123, min_block_share: 0.99}
   - {from_slot: 124, min_block_share: 0.6, max_finality_delay_slots: 12}
+  - {max_banned_peers: 0, max_inclusion_during_bulk_p99_seconds: 12}

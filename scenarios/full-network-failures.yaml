@@ -12,3 +12,4 @@ expect:
   - {from_slot: 45, to_slot: 54, max_join_seconds: 12}
   - {from_slot: 56, to_slot: 154, max_finalized_blocks: 0, min_unfinalized_blocks: 45}
   - {from_slot: 55, max_memory_ratio: 1.25, max_resume_slots: 5, max_backlog_seconds: 900}
+  - {max_banned_peers: 0, max_joiner_resyncs: 0}

@@ -11,3 +11,4 @@ expect:
   - {to_slot: 49, max_join_seconds: 3}
   - {from_slot: 50, max_join_seconds: 12}
   - {from_slot: 40, min_block_share: 1}
+  - {max_banned_peers: 0, max_joiner_resyncs: 0}

@@ -8,3 +8,4 @@ expect:
   - {from_slot: 141, to_slot: 6139, max_finalized_blocks: 0, min_unfinalized_blocks: 3000}
   - {from_slot: 140, max_memory_ratio: 1.25, max_resume_slots: 5, max_backlog_seconds: 900}
   - {from_slot: 740, to_slot: 6139, max_memory_ratio: 1.1}
+  - {max_banned_peers: 0}

@@ -10,3 +10,4 @@ faults:
 expect:
   - {from_slot: 71, to_slot: 269, max_finalized_blocks: 0, min_unfinalized_blocks: 130}
   - {from_slot: 70, max_memory_ratio: 1.25, max_join_seconds: 60, max_resume_slots: 16, max_backlog_seconds: 900}
+  - {max_banned_peers: 0, max_joiner_resyncs: 0}
