@@ -69,6 +69,7 @@ func Connect(ctx context.Context, directory *devnetdir.Directory) (*Emulator, er
 			return nil, err
 		}
 		peer.Mute()
+		peer.Address.Address = "" // It gossips to the node that connected last, so the others must not discover it (NET-PEERS-1).
 		if err := peer.Connect(networkdir.NodeAddress{PublicKey: node.PublicKey, Address: node.GetAddress(node.PeerPort)}); err != nil {
 			return nil, err
 		}
