@@ -47,6 +47,8 @@ type connection struct {
 	reader *bufio.Reader
 	key    types.EdKey
 	hello  *wire.Hello
+	// batchPermits is set on an inbound forwarding connection.
+	batchPermits permitPool
 	// writeMutex keeps the parts of a frame together.
 	writeMutex sync.Mutex
 }
@@ -131,26 +133,43 @@ func isKnownKind(kind byte) bool {
 // readFrames passes each frame of a known kind to handle, until an error or a Goodbye (DIRECT-2).
 // An idleTimeout of 0 means none.
 func (c *connection) readFrames(idleTimeout time.Duration, handle func(kind byte, payload []byte) error) error {
-	getLimit := func(kind byte) int {
-		if kind == wire.KindTransferBatch || kind == wire.KindConfirmRequest || kind == wire.KindPublishBlock {
-			return wire.GetBlockFrameLimit(c.Core.Config)
-		}
-		return wire.DefaultFrameLimit
-	}
 	for {
 		if idleTimeout > 0 {
 			_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout)) // The read reports a closed connection.
 		}
-		kind, payload, err := wire.ReadFrame(c.reader, getLimit)
-		if err == nil && kind == wire.KindGoodbye {
-			err = ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
-				return fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
-			})
-		} else if err == nil && isKnownKind(kind) {
-			err = handle(kind, payload)
-		}
-		if err != nil {
+		if err := c.readFrame(handle); err != nil {
 			return err
 		}
 	}
+}
+
+func (c *connection) getFrameLimit(kind byte) int {
+	if kind == wire.KindTransferBatch || kind == wire.KindConfirmRequest || kind == wire.KindPublishBlock {
+		return wire.GetBlockFrameLimit(c.Core.Config)
+	}
+	return wire.DefaultFrameLimit
+}
+
+func (c *connection) readFrame(handle func(kind byte, payload []byte) error) error {
+	kind, length, err := wire.ReadFrameHeader(c.reader, c.getFrameLimit)
+	if err != nil {
+		return err
+	}
+	var payload []byte
+	readPayload := func() error {
+		payload = make([]byte, length)
+		return wire.ReadPayload(c.reader, payload)
+	}
+	if kind == wire.KindTransferBatch && length > smallBatchBytes && c.batchPermits != nil {
+		return c.batchPermits.runWithPermit(c.Core.Config.Slots(1)/permitLeasesPerSlot, readPayload, func() error { return handle(kind, payload) })
+	}
+	if err := readPayload(); err != nil || !isKnownKind(kind) {
+		return err
+	}
+	if kind == wire.KindGoodbye {
+		return ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
+			return fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
+		})
+	}
+	return handle(kind, payload)
 }

@@ -31,8 +31,9 @@ const (
 // Server accepts direct connections.
 type Server struct {
 	*service.Context
-	tlsConfig *tls.Config
-	listener  net.Listener
+	tlsConfig    *tls.Config
+	listener     net.Listener
+	batchPermits permitPool
 
 	mutex sync.Mutex
 	// admitted holds the credential of each authenticated connection.
@@ -41,7 +42,7 @@ type Server struct {
 
 // Listen opens the direct port and sets Identity.DirectAddress.
 func Listen(shared *service.Context) (*Server, error) {
-	s := &Server{Context: shared, admitted: map[*connection]*wire.CredentialChecker{}}
+	s := &Server{Context: shared, batchPermits: make(permitPool, maxBatchPermits), admitted: map[*connection]*wire.CredentialChecker{}}
 	var err error
 	if s.tlsConfig, err = newTLSConfig(shared.Identity.PrivateKey); err != nil {
 		return nil, err
@@ -119,6 +120,7 @@ func (s *Server) serve(ctx context.Context, c *connection) error {
 	if c.hello.Credential.Credential.Role == wire.RoleSigner {
 		return c.serveSigner(ctx)
 	}
+	c.batchPermits = s.batchPermits
 	return c.readFrames(s.Core.Config.Slots(forwardingIdleSlots), func(kind byte, payload []byte) error {
 		if kind != wire.KindTransferBatch {
 			return wire.NewWrongKindError(kind)
