@@ -2,38 +2,51 @@ package node
 
 import (
 	"os"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// The garbage collector gets a fixed budget instead of a fixed ratio: a small heap collects
-// rarely, and a backlog or a reorg that fills the budget collects often and barely raises the
-// peak. Most of the heap is pages without pointers, so a collection is cheap (journal/heron-memory.md).
+// The garbage collector gets a soft memory limit: a small heap collects rarely, and a backlog or a
+// reorg collects often and barely raises the peak. The limit rises with a live heap that does not
+// fit it, so the collector never runs continuously (journal/heron-memory.md).
 const (
-	heapBudgetBytes = 56 << 20
-	minGCPercent    = 15
-	maxGCPercent    = 100
-	// tuningInterval is short enough to follow the burst of one block.
-	tuningInterval = 250 * time.Millisecond
+	minBudgetBytes = 72 << 20
+	// budgetBytesPerTransfer applies to max_transfers_per_block; it exceeds the minimum from 25,000.
+	budgetBytesPerTransfer = 3 << 10
+	minHeadroomPercent     = 15
 )
 
-func chooseGCPercent(liveBytes uint64) int {
-	return min(max(int(100*heapBudgetBytes/max(liveBytes, 1))-100, minGCPercent), maxGCPercent)
+// chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
+func chooseMemoryLimit(maxTransfersPerBlock, liveBytes, overheadBytes uint64) uint64 {
+	return max(minBudgetBytes, budgetBytesPerTransfer*maxTransfersPerBlock, overheadBytes+liveBytes*(100+minHeadroomPercent)/100)
 }
 
-// newCollectorTuner returns a step that follows the live heap. GOGC in the environment turns it off.
-func newCollectorTuner() func() time.Duration {
-	samples, current := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
-	return func() time.Duration {
-		if os.Getenv("GOGC") != "" {
-			return 0
-		}
-		metrics.Read(samples)
-		if percent := chooseGCPercent(samples[0].Value.Uint64()); percent != current {
-			current = percent
-			debug.SetGCPercent(percent)
-		}
-		return tuningInterval
+// runAfterEachCollection calls step now and after each garbage collection, until it returns false.
+func runAfterEachCollection(step func() bool) {
+	if step() {
+		runtime.AddCleanup(new(*byte), runAfterEachCollection, step)
 	}
+}
+
+// tuneCollector makes the memory limit follow the live heap, unless GOGC or GOMEMLIMIT is set.
+func tuneCollector(config *types.Config) {
+	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
+		return
+	}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+	}
+	runAfterEachCollection(func() bool {
+		metrics.Read(samples)
+		overheadBytes := samples[1].Value.Uint64()
+		for _, sample := range samples[2:] {
+			overheadBytes -= sample.Value.Uint64()
+		}
+		debug.SetMemoryLimit(int64(chooseMemoryLimit(config.MaxTransfersPerBlock, samples[0].Value.Uint64(), overheadBytes)))
+		return true
+	})
 }

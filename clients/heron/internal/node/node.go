@@ -42,7 +42,6 @@ type node struct {
 // Run runs a node until ctx ends. The store is durable when it returns, and the caller then ends
 // the process, which is what releases the store and the ports.
 func Run(ctx context.Context, options Options) error {
-	go service.RunOnSignals(ctx, newCollectorTuner())
 	n, err := assemble(ctx, options)
 	if err != nil {
 		return err

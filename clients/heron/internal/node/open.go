@@ -101,6 +101,7 @@ func openChain(options Options, network *config.Network, logger *slog.Logger) (*
 	if flags.IsSyncAssumed {
 		database.MarkSynced()
 	}
+	tuneCollector(&stored.Config)
 	rules := transition.NewRules(stored.Config, network.GenesisRoot)
 	rules.DistortStateRoot = options.Faults.DistortStateRoot
 	return chain.Open(chain.Options{

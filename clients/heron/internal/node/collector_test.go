@@ -1,0 +1,29 @@
+package node
+
+import (
+	"runtime"
+	"testing"
+)
+
+func TestMemoryLimitLeavesHeadroom(t *testing.T) {
+	for _, c := range []struct{ maxTransfers, liveMiB, expectedMiB uint64 }{{10_000, 30, 72}, {10_000, 1000, 1170}, {102_400, 100, 300}} {
+		if limit := chooseMemoryLimit(c.maxTransfers, c.liveMiB<<20, 20<<20); limit != c.expectedMiB<<20 {
+			t.Errorf("%+v: limit=%d bytes", c, limit)
+		}
+	}
+}
+
+func TestStepRunsAfterEachCollection(t *testing.T) {
+	const expectedCount = 4
+	counts, count := make(chan int, expectedCount), 0
+	runAfterEachCollection(func() bool {
+		count++
+		counts <- count
+		return count < expectedCount
+	})
+	for collectionCount := 0; len(counts) < expectedCount; collectionCount++ {
+		if runtime.GC(); collectionCount == 100_000 {
+			t.Fatalf("the step ran %d times, expected %d", len(counts), expectedCount)
+		}
+	}
+}
