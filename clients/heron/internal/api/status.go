@@ -106,10 +106,14 @@ func (w *listWriter) finish(fields []byte) error {
 	return nil
 }
 
+func (w *listWriter) addStatuses(statuses []pool.Status) {
+	for i := range statuses {
+		w.addObject(func(output []byte) []byte { return appendStatusFields(output, &statuses[i]) })
+	}
+}
+
 func (r *request) writeStatuses(statuses []pool.Status) error {
 	list := r.startList()
-	for i := range statuses {
-		list.addObject(func(output []byte) []byte { return appendStatusFields(output, &statuses[i]) })
-	}
+	list.addStatuses(statuses)
 	return list.finish(nil)
 }

@@ -161,6 +161,10 @@ func (s *Server) getTransfer(r *request) error {
 	return r.writeFinalizable(json.RawMessage(closeList(appendStatusFields([]byte("{"), status), '}')), status.Stage >= pool.StageFinalized)
 }
 
+// statusPartLength ids are looked up and answered at a time. That bounds a query's memory, and the
+// time for which it delays an import.
+const statusPartLength = 512
+
 func (s *Server) postStatusQuery(r *request) error {
 	return s.withBody(r, []string{mediaJSON}, func(_ string, body []byte) error {
 		ids, itemErrors, err := parseArray(body, func(item json.RawMessage) (types.TransferID, error) {
@@ -171,7 +175,12 @@ func (s *Server) postStatusQuery(r *request) error {
 		if err != nil {
 			return err
 		}
-		return r.writeStatuses(processValid(ids, itemErrors, s.getStatuses))
+		list := r.startList()
+		for start := 0; start < len(ids); start += statusPartLength {
+			end := min(start+statusPartLength, len(ids))
+			list.addStatuses(processValid(ids[start:end], itemErrors[start:end], s.getStatuses))
+		}
+		return list.finish(nil)
 	})
 }
 

@@ -91,18 +91,14 @@ func (l *lookup) getFinalizedStatus(id types.TransferID) Status {
 // GetStatuses implements STATUS-1. notReady is nil for a ready node, and otherwise the error for
 // every answer that is not final.
 func (p *Pool) GetStatuses(ids []types.TransferID, notReady error) []Status {
-	// A large batch releases the locks between its parts, so that it does not delay an import.
-	const partLength = 512
 	statuses := make([]Status, len(ids))
-	for start := 0; start < len(ids); start += partLength {
-		p.access(func(*chain.View) {
-			l := p.newLookup()
-			defer l.close()
-			for index := start; index < min(start+partLength, len(ids)); index++ {
-				statuses[index] = l.getStatus(ids[index], notReady)
-			}
-		})
-	}
+	p.access(func(*chain.View) {
+		l := p.newLookup()
+		defer l.close()
+		for index, id := range ids {
+			statuses[index] = l.getStatus(id, notReady)
+		}
+	})
 	return statuses
 }
 
