@@ -82,8 +82,8 @@ func TestDeepReorgMovesTheIndexAndBoundsSnapshots(t *testing.T) {
 	back := network.Extend(first[59], 2, false)
 	fixture.Import(t, c, back...)
 	checkHead(t, c, back[1])
-	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != orphaned[0] || len(c.Store.ListSnapshots()) > 4 {
-		t.Fatalf("nonce 0 is %+v with %d snapshots, expected the first branch's transfer and at most 4", inclusion, len(c.Store.ListSnapshots()))
+	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != orphaned[0] || len(c.Store.ListSnapshots()) > 3 {
+		t.Fatalf("nonce 0 is %+v with %d snapshots, expected the first branch's transfer and at most 3", inclusion, len(c.Store.ListSnapshots()))
 	}
 }
 

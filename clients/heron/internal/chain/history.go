@@ -13,8 +13,9 @@ import (
 const (
 	// maxFinalizedSnapshots covers the two latest epoch checkpoints (REQ-CHUNKS-2).
 	maxFinalizedSnapshots = 2
-	// maxUnfinalizedSnapshots covers the checkpoints that the end of a stall finalizes.
-	maxUnfinalizedSnapshots = 3
+	// maxUnfinalizedSnapshots covers the checkpoints that the end of a stall finalizes. One more
+	// is kept while the justified block is in the epoch before the head's.
+	maxUnfinalizedSnapshots = 2
 	// maxBlocksPerStep bounds the time for which history maintenance delays an import.
 	maxBlocksPerStep = 1024
 	maxLocatorRoots  = 62
@@ -153,11 +154,14 @@ func (c *Chain) MaintainStorage() {
 
 // deleteSpareSnapshots returns the slot of the oldest finalized snapshot that it keeps.
 func (c *Chain) deleteSpareSnapshots(view *View, snapshots []store.SnapshotID) (oldestSlot uint64) {
-	finalizedCount, unfinalizedCount := 0, 0
+	finalizedCount, unfinalizedCount, unfinalizedLimit := 0, 0, maxUnfinalizedSnapshots
+	if config := &c.Rules.Config; config.Epoch(view.Head.Header.JustifiedSlot)+1 == config.Epoch(view.Head.Header.Slot) {
+		unfinalizedLimit++
+	}
 	for _, id := range snapshots {
 		isCanonical := c.Store.IsCanonical(id.Root, id.Slot)
 		switch {
-		case isCanonical && id.Slot > view.Finalized.Header.Slot && unfinalizedCount < maxUnfinalizedSnapshots:
+		case isCanonical && id.Slot > view.Finalized.Header.Slot && unfinalizedCount < unfinalizedLimit:
 			unfinalizedCount++
 		case isCanonical && id.Slot <= view.Finalized.Header.Slot && finalizedCount < maxFinalizedSnapshots:
 			finalizedCount++

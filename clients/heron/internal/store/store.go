@@ -26,7 +26,7 @@ import (
 
 const (
 	formatVersion   = 1
-	memTableBytes   = 4 << 20
+	memTableBytes   = 2 << 20
 	blockCacheBytes = 2 << 20
 	// maxMemTables counts the table being written and those being flushed.
 	maxMemTables = 2
@@ -108,9 +108,12 @@ func Open(options Options) (*Store, error) {
 		// Pebble charges the memtables to the cache.
 		CacheSize:    blockCacheBytes + maxMemTables*memTableBytes,
 		MemTableSize: memTableBytes, MemTableStopWritesThreshold: maxMemTables,
-		L0CompactionThreshold: 4, L0StopWritesThreshold: 200, MaxOpenFiles: 256,
+		L0CompactionThreshold: 8, L0StopWritesThreshold: 200, MaxOpenFiles: 256,
 		EventListener: &pebble.EventListener{BackgroundError: func(err error) { s.Fatal(fmt.Errorf("store: %w", err)) }},
 	}
+	// The default scheduler wakes ten times a second to see whether more compactions are allowed.
+	// The limit here is always one, and this scheduler starts the next when one ends.
+	pebbleOptions.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	pebbleOptions.Experimental.FileCacheShards = 1
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	pebbleOptions.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
