@@ -3,6 +3,7 @@ package bls
 import (
 	cryptorand "crypto/rand"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
@@ -39,6 +40,8 @@ func verifyBatch(items []Item) bool {
 	}
 	random := make([]byte, 8*len(items))
 	_, _ = cryptorand.Read(random) // Documented never to fail.
+	// One weight may be fixed: that item alone cannot cancel, and every other has a random weight.
+	binary.LittleEndian.PutUint64(random, 1)
 	signatureTerms := make([]weighted[curve.G2Affine], len(items))
 	keyTerms := map[*Message][]weighted[curve.G1Affine]{}
 	for index, item := range items {
@@ -61,37 +64,40 @@ type weighted[Affine any] struct {
 	weight uint64
 }
 
+type affine[Affine any] interface {
+	*Affine
+	Neg(*Affine) *Affine
+}
+
 type jacobian[Affine, Jacobian any] interface {
 	*Jacobian
 	AddMixed(*Affine) *Jacobian
-	AddAssign(*Jacobian) *Jacobian
 	DoubleAssign() *Jacobian
 }
 
-// sumWeighted is a bucket multi-scalar multiplication for 64-bit weights. The library's own
-// handles 255-bit scalars and starts a goroutine for each window.
-func sumWeighted[Affine, Jacobian any, Pointer jacobian[Affine, Jacobian]](terms []weighted[Affine]) *Jacobian {
-	windowBits := 2
-	if len(terms) > 48 {
-		windowBits = 4
-	}
-	var sum, runningSum Jacobian // A zero Z coordinate is the point at infinity.
-	buckets := make([]Jacobian, 1<<windowBits)
-	for shift := 64 - windowBits; shift >= 0; shift -= windowBits {
-		for range windowBits {
-			Pointer(&sum).DoubleAssign()
-		}
-		clear(buckets)
+// sumWeighted is a multi-scalar multiplication for 64-bit weights in non-adjacent form: 64 doublings in all, and about
+// 22 additions for each term. The library's own handles 255-bit scalars and starts a goroutine for each window.
+func sumWeighted[Affine, Jacobian any, Point affine[Affine], Sum jacobian[Affine, Jacobian]](terms []weighted[Affine]) *Jacobian {
+	sum, negated := Sum(new(Jacobian)), Point(new(Affine)) // A zero Z coordinate is the point at infinity.
+	for position := 64; position >= 0; position-- {
+		sum.DoubleAssign()
 		for _, term := range terms {
-			if digit := term.weight >> shift & (1<<windowBits - 1); digit != 0 {
-				Pointer(&buckets[digit]).AddMixed(term.point)
+			switch getSignedDigit(term.weight, position) {
+			case 1:
+				sum.AddMixed(term.point)
+			case -1:
+				sum.AddMixed(negated.Neg(term.point))
 			}
 		}
-		runningSum = buckets[0]
-		for digit := len(buckets) - 1; digit > 0; digit-- {
-			Pointer(&runningSum).AddAssign(&buckets[digit])
-			Pointer(&sum).AddAssign(&runningSum)
-		}
 	}
-	return &sum
+	return sum
+}
+
+// getSignedDigit returns a digit of the non-adjacent form of weight: bit position+1 of 3*weight, minus that bit of weight.
+func getSignedDigit(weight uint64, position int) int {
+	halfTriple, carry := bits.Add64(weight, weight>>1, 0)
+	if position == 64 {
+		return int(carry)
+	}
+	return int(halfTriple>>position&1) - int(weight>>1>>position&1)
 }

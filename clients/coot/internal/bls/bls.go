@@ -56,6 +56,18 @@ func (s *Signature) Bytes() [96]byte { return s.point.Bytes() }
 // Add aggregates other into s.
 func (s *Signature) Add(other *Signature) { s.point.Add(&s.point, &other.point) }
 
+// SignatureSum accumulates signatures without the inversion that each Signature.Add costs. The zero value is the empty sum.
+type SignatureSum struct{ point curve.G2Jac }
+
+// Add adds signature to the sum.
+func (s *SignatureSum) Add(signature *Signature) { s.point.AddMixed(&signature.point) }
+
+// GetSignature returns the sum as a signature.
+func (s *SignatureSum) GetSignature() (signature Signature) {
+	signature.point.FromJacobian(&s.point)
+	return signature
+}
+
 // KeySum accumulates public keys. The zero value is the empty sum.
 type KeySum struct{ point curve.G1Jac }
 

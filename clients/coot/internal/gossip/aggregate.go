@@ -25,9 +25,15 @@ type part struct {
 	signature bls.Signature
 }
 
-func (p *part) add(other *part) {
-	p.bits = p.bits.Union(other.bits)
-	p.signature.Add(&other.signature)
+// sumParts returns the sum of one or more disjoint parts.
+func sumParts(parts []*part) part {
+	var signature bls.SignatureSum
+	bits := parts[0].bits
+	for _, current := range parts {
+		bits = bits.Union(current.bits)
+		signature.Add(&current.signature)
+	}
+	return part{bits, signature.GetSignature()}
 }
 
 func (p *part) encode() types.Aggregate {
@@ -87,11 +93,12 @@ func (d *dataVotes) combine() *types.Certificate {
 		if !d.committee.CanBeQuorum(weight) {
 			continue
 		}
-		sum := newAggregate(d.committee)
+		var commitParts, plainParts []*part
 		for _, subnet := range d.subnets {
-			sum.commit.add(&subnet.getHeaviest(measure).commit)
-			sum.plain.add(&subnet.getHeaviest(measure).plain)
+			heaviest := subnet.getHeaviest(measure)
+			commitParts, plainParts = append(commitParts, &heaviest.commit), append(plainParts, &heaviest.plain)
 		}
+		sum := aggregate{commit: sumParts(commitParts), plain: sumParts(plainParts)}
 		counted := sum.commit.bits
 		if measure == bySignerWeight {
 			counted = counted.Union(sum.plain.bits)
