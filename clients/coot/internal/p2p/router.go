@@ -69,7 +69,7 @@ func newRouter(n *Network) (r *router, err error) {
 	parameters.HeartbeatInterval = min(700*time.Millisecond, slot/4)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slot, time.Second), max(slot, time.Second)
 	parameters.GraftFloodThreshold = parameters.PruneBackoff / 2
-	r.pubsub, err = pubsub.NewGossipSub(n.ctx, n.host,
+	r.pubsub, err = pubsub.NewGossipSub(n.ctx, coalescingHost{n.host, n.config.GetDuration(flushDelaySlots)},
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithGossipSubParams(parameters), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
