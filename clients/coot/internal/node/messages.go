@@ -14,8 +14,13 @@ import (
 func (n *core) GetState() syncer.State { return n.syncer.GetState() }
 func (n *core) IsSyncing() bool        { return n.GetState() == syncer.Syncing }
 func (n *core) GetPeerClockMs() uint64 { return n.peers.GetPeerClockMs() }
-func (n *core) HandleStatus()          { n.syncSignal.Notify() }
 func (n *core) HandleRoute()           { n.forwardSignal.Notify() }
+
+func (n *core) HandleStatus(status *types.Status) {
+	if n.syncer.IsAffectedBy(status) {
+		n.syncSignal.Notify()
+	}
+}
 
 func (n *core) CountGossip(topic, result string) { n.metrics.CountGossip(topic, result) }
 func (n *core) CountReceivedBlockBytes(byteCount int) {
@@ -31,7 +36,7 @@ func (n *core) GetStatus() *types.Status {
 	return status
 }
 
-func (n *core) Serve(kind uint8, payload []byte, send func([]byte) error) error {
+func (n *core) Serve(kind uint8, payload []byte, send wire.Send) error {
 	return n.server.Serve(kind, payload, send)
 }
 

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"iter"
 	"maps"
 	"math/rand/v2"
@@ -189,7 +190,7 @@ func (n *simulatedNode) HandlePeerDisconnected(peer int) { delete(n.statuses, pe
 
 func (n *simulatedNode) HandleStatus(peer int, status []byte) {
 	n.statuses[peer] = &wire.PeerStatus{Status: *decodeOrPanic[types.Status](status), Key: n.environment.Peers[peer].PublicKey, ReceivedAt: n.clock.Elapsed()}
-	n.core.HandleStatus()
+	n.core.HandleStatus(&n.statuses[peer].Status)
 	n.settle()
 }
 
@@ -201,9 +202,10 @@ func (n *simulatedNode) HandleGossip(peer int, topic string, data []byte, report
 
 func (n *simulatedNode) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
 	var frames []simulation.Frame
-	err := n.Serve(request.Kind, request.Payload, func(payload []byte) error {
-		frames = append(frames, simulation.Frame{Payload: bytes.Clone(payload)})
-		return nil
+	err := n.Serve(request.Kind, request.Payload, func(payload wire.Payload) error {
+		content, err := io.ReadAll(payload)
+		frames = append(frames, simulation.Frame{Payload: content})
+		return err
 	})
 	if err != nil {
 		kind, text := wire.EncodeResponseError(err)

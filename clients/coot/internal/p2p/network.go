@@ -35,8 +35,8 @@ import (
 const (
 	// maxPendingPeers bounds the peers that have connected and are not authenticated yet.
 	maxPendingPeers = 2048
-	// streamWindowBytes bounds what one stream buffers. It sustains 400 Mbit/s over an 80 ms round trip.
-	streamWindowBytes = 4 << 20
+	// streamWindowBytes bounds what one stream buffers. Half of it, which is always in flight, sustains 100 Mbit/s over an 80 ms round trip.
+	streamWindowBytes = 2 << 20
 	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, parts, gossip and libp2p's identify.
 	maxStreamsPerConnection = 64
 	maxConnectionsPerPeer   = 4
@@ -52,9 +52,9 @@ type Node interface {
 	GetStatus() *types.Status
 	IsSyncing() bool
 	// HandleStatus is called after a status has arrived. It must not block.
-	HandleStatus()
+	HandleStatus(status *types.Status)
 	// Serve answers a request other than peers.
-	Serve(kind uint8, payload []byte, send func([]byte) error) error
+	Serve(kind uint8, payload []byte, send wire.Send) error
 	// ValidateGossip may block for the validation's delay.
 	ValidateGossip(sender types.EdKey, topic string, data []byte) gossip.Result
 	// HandleAssembledBlock is called with a block whose last part has arrived.

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
@@ -139,11 +140,10 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 		defer release()
 	}
 	writer := &throttledWriter{network: n, stream: stream}
-	send := func(data []byte) error { return wire.WriteFrame(writer, wire.ResponseData, data) }
 	if kind == wire.RequestPeers && len(payload) == 0 {
-		return send(types.Encode(n.sampleRecords(current)))
+		return wire.WriteFrame(writer, wire.ResponseData, types.Encode(n.sampleRecords(current)))
 	}
-	if err = n.Node.Serve(kind, payload, send); err == nil || writer.err != nil {
+	if err = n.Node.Serve(kind, payload, writer.sendData); err == nil || writer.err != nil {
 		return writer.err
 	}
 	responseKind, text := wire.EncodeResponseError(err)
@@ -157,7 +157,22 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 type throttledWriter struct {
 	network *Network
 	stream  network.Stream
-	err     error
+	buffer  *bufio.Writer
+	// err means that the stream may end within a frame.
+	err error
+}
+
+// sendData implements wire.Send.
+func (w *throttledWriter) sendData(payload wire.Payload) error {
+	if w.buffer == nil {
+		w.buffer = bufio.NewWriterSize(w, writePieceBytes)
+	}
+	_, _ = w.buffer.Write(wire.AppendFramePrefix(nil, wire.ResponseData, int(payload.Size()))) // Flush repeats a write error.
+	_, err := w.buffer.ReadFrom(payload)
+	if w.err = err; err == nil {
+		w.err = w.buffer.Flush()
+	}
+	return w.err
 }
 
 func (w *throttledWriter) Write(data []byte) (int, error) {

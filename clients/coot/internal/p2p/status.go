@@ -57,7 +57,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 		n.penalize(current.key, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
 	}
 	n.Exchange.HandleStatus(current.parts, status)
-	n.Node.HandleStatus()
+	n.Node.HandleStatus(status)
 	return nil
 }
 
@@ -68,6 +68,7 @@ func (n *Network) hasRecentStatus(current *remote) bool {
 // ListStatuses returns the live peers and the sources, in random order.
 func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 	defer n.lock()()
+	statuses = make([]wire.PeerStatus, 0, len(n.peers))
 	for _, current := range n.peers {
 		if isSource := current.standing == standingSource; (isSource || current.standing == standingAuthenticated) && n.hasRecentStatus(current) {
 			statuses = append(statuses, wire.PeerStatus{Status: *current.status, Key: current.key, ReceivedAt: current.statusAt, IsSource: isSource})

@@ -2,8 +2,10 @@
 package serve
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -29,10 +31,9 @@ type Server struct {
 	OpenJump func(stateRoot types.Root) state.Source
 }
 
-// Send passes on one data frame. The payload is valid during the call only.
-type Send = func(payload []byte) error
+func sendEncoded(send wire.Send, value any) error { return send(bytes.NewReader(types.Encode(value))) }
 
-func serveDecoded[Request any](payload []byte, send Send, serve func(*Request, Send) error) error {
+func serveDecoded[Request any](payload []byte, send wire.Send, serve func(*Request, wire.Send) error) error {
 	request, err := types.Decode[Request](payload)
 	if err != nil {
 		return fmt.Errorf("%w: %w", wire.ErrInvalidRequest, err)
@@ -41,7 +42,7 @@ func serveDecoded[Request any](payload []byte, send Send, serve func(*Request, S
 }
 
 // Serve answers any request except peers. An error wraps wire.ErrInvalidRequest or wire.ErrUnavailable, or is a server error.
-func (s *Server) Serve(kind uint8, payload []byte, send Send) (err error) {
+func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) (err error) {
 	switch {
 	case kind == wire.RequestBlocksAfter:
 		err = serveDecoded(payload, send, s.serveBlocksAfter)
@@ -73,14 +74,14 @@ func checkCount(count uint64) error {
 	return nil
 }
 
-func (s *Server) sendBlocks(entries []*chain.Entry, send Send) error {
-	sentBytes := 0
+func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
+	var sentBytes int64
 	for _, entry := range entries {
-		encoded, err := s.Chain.ReadEncodedBlock(entry)
-		if err == nil {
-			err = send(encoded)
-		}
-		if sentBytes += len(encoded); err != nil || sentBytes >= maxBlockResponseBytes {
+		err := s.Chain.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+			sentBytes += block.Size()
+			return send(block)
+		})
+		if err != nil || sentBytes >= maxBlockResponseBytes {
 			return err
 		}
 	}
@@ -88,7 +89,7 @@ func (s *Server) sendBlocks(entries []*chain.Entry, send Send) error {
 }
 
 // serveBlocksAfter implements REQ-BLOCKS-1.
-func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send Send) error {
+func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send wire.Send) error {
 	if err := checkCount(request.Count); err != nil {
 		return err
 	}
@@ -100,7 +101,7 @@ func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send Send) 
 }
 
 // serveAncestors implements REQ-BLOCKS-2.
-func (s *Server) serveAncestors(request *types.AncestorsRequest, send Send) error {
+func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send) error {
 	if err := checkCount(request.Count); err != nil {
 		return err
 	}
@@ -115,30 +116,30 @@ func (s *Server) serveAncestors(request *types.AncestorsRequest, send Send) erro
 }
 
 // serveRecord implements REQ-RECORD-1.
-func (s *Server) serveRecord(send Send) error {
+func (s *Server) serveRecord(send wire.Send) error {
 	record := s.Chain.GetView().Record
 	if record == nil || !s.Chain.IsPinEstablished() {
 		return fmt.Errorf("%w: no finalized record", wire.ErrUnavailable)
 	}
-	return send(types.Encode(record))
+	return sendEncoded(send, record)
 }
 
 // serveHandoffs implements REQ-HANDOFFS-1.
-func (s *Server) serveHandoffs(request *types.HandoffsRequest, send Send) error {
-	return send(types.Encode(s.Chain.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes)))
+func (s *Server) serveHandoffs(request *types.HandoffsRequest, send wire.Send) error {
+	return sendEncoded(send, s.Chain.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
 }
 
 // serveAnchor implements REQ-ANCHOR-1.
-func (s *Server) serveAnchor(send Send) error {
+func (s *Server) serveAnchor(send wire.Send) error {
 	anchor, err := s.Chain.GetAnchor()
 	if anchor == nil {
 		return errors.Join(err, fmt.Errorf("%w: no anchor", wire.ErrUnavailable))
 	}
-	return send(types.Encode(anchor))
+	return sendEncoded(send, anchor)
 }
 
 // serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
-func (s *Server) serveChunks(request *types.ChunksRequest, send Send) (err error) {
+func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
 	source := s.OpenJump(request.StateRoot)
 	for _, checkpoint := range s.Chain.GetServedCheckpoints() {
 		if checkpoint.Header.StateRoot == request.StateRoot {
@@ -157,7 +158,7 @@ func (s *Server) serveChunks(request *types.ChunksRequest, send Send) (err error
 		if chunk, err = source.AppendChunk(chunk[:0], int(index)); err != nil {
 			return fmt.Errorf("%w: chunk %d: %w", wire.ErrUnavailable, index, err)
 		}
-		if err := send(chunk); err != nil {
+		if err := send(bytes.NewReader(chunk)); err != nil {
 			return err
 		}
 	}
@@ -165,10 +166,10 @@ func (s *Server) serveChunks(request *types.ChunksRequest, send Send) (err error
 }
 
 // serveRoutes implements REQ-ROUTES-1.
-func (s *Server) serveRoutes(send Send) error {
+func (s *Server) serveRoutes(send wire.Send) error {
 	routes := s.ListRoutes()
 	for _, route := range routes[:min(len(routes), maxRouteCount)] {
-		if err := send(types.Encode(route)); err != nil {
+		if err := sendEncoded(send, route); err != nil {
 			return err
 		}
 	}

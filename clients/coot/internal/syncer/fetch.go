@@ -149,9 +149,11 @@ type chainFetch struct {
 	lastSlot uint64
 	// frameCount counts the current response's blocks.
 	frameCount, followerCount int
-	// progressAt is when the fetch started or last imported a block.
-	progressAt  time.Duration
-	canContinue bool
+	// deadline is the monotonic time by which the peer must send a new block. This node's own processing postpones it.
+	deadline time.Duration
+	// initialHeadSlot is the head's slot at the start. A later block is new, even if gossip has delivered it meanwhile.
+	initialHeadSlot uint64
+	canContinue     bool
 }
 
 // fetchChain imports a peer's chain while isNeeded holds and the peer makes progress.
@@ -159,7 +161,8 @@ func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded
 	if s.fetches.followersReadAt > 0 && s.Clock.Elapsed() < s.fetches.followersReadAt+s.Chain.GetDuration(1) && s.Chain.FindFailure(peer.Head.ParentRoot) != nil {
 		return nil
 	}
-	for fetch := (&chainFetch{Syncer: s, peer: peer, canContinue: true, progressAt: s.Clock.Elapsed()}); fetch.canContinue && isNeeded(); {
+	fetch := &chainFetch{Syncer: s, peer: peer, canContinue: true, initialHeadSlot: s.Chain.GetView().Head.Header.Slot}
+	for fetch.restartTimeout(); fetch.canContinue && isNeeded(); {
 		locator := slices.Concat(fetch.last, s.Chain.GetLatestFollowers(), s.listSideTip(), s.Chain.GetLocator())
 		fetch.parents, fetch.canContinue, fetch.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: fetch.parents}
@@ -170,7 +173,12 @@ func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded
 	return nil
 }
 
+func (f *chainFetch) restartTimeout() {
+	f.deadline = f.Clock.Elapsed() + wire.GetRequestTimeout(&f.Chain.Config)
+}
+
 func (f *chainFetch) handleBlock(frame []byte) error {
+	receivedAt := f.Clock.Elapsed()
 	block, err := types.DecodeBlock(frame)
 	if err != nil {
 		return wire.MarkInvalid(err)
@@ -197,7 +205,7 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 		f.canContinue = f.followerCount <= maxFollowerReads
 	case err == nil:
 		f.fetches.importCount++
-		f.fetches.lastImported, f.progressAt = f.last, f.Clock.Elapsed()
+		f.fetches.lastImported = f.last
 		f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
 		f.canContinue = true
 	case code == "duplicate" || code == "finalized_slot":
@@ -208,8 +216,12 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 	if !f.canContinue {
 		return wire.ErrStop
 	}
-	if timeout := wire.GetRequestTimeout(&f.Chain.Config); f.Clock.Elapsed() > f.progressAt+timeout {
-		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, timeout)
+	if err == nil || block.Header.Slot > f.initialHeadSlot {
+		f.restartTimeout()
+	} else if receivedAt > f.deadline {
+		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, wire.GetRequestTimeout(&f.Chain.Config))
+	} else {
+		f.deadline += f.Clock.Elapsed() - receivedAt
 	}
 	return nil
 }

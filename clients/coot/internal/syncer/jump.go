@@ -46,8 +46,8 @@ func (s *Syncer) setJump(current *jump) {
 	s.jump = current
 }
 
-// jumpToCheckpoint implements SYNC-JUMP-2 with the first peer that serves a useful anchor.
-func (s *Syncer) jumpToCheckpoint(ctx context.Context) {
+// jumpToCheckpoint implements SYNC-JUMP-2 with the first peer that serves a useful anchor, and reports success.
+func (s *Syncer) jumpToCheckpoint(ctx context.Context) bool {
 	for _, peer := range s.listPeers() {
 		headSlot := s.Chain.GetView().Head.Header.Slot
 		if s.Chain.GetEpochStart(peer.FinalizedBoundary) <= headSlot {
@@ -59,9 +59,10 @@ func (s *Syncer) jumpToCheckpoint(ctx context.Context) {
 			return s.verifyWithSet(ctx, peer.Key, &anchor.Record, func() error { return s.Chain.GetView().Sets.VerifyAnchor(s.Chain.Verifier, anchor) })
 		})
 		if err == nil && anchor.GetAnchorHeader().Slot > headSlot && s.jumpToAnchor(ctx, anchor, peer) {
-			return
+			return true
 		}
 	}
+	return false
 }
 
 func (s *Syncer) jumpToAnchor(ctx context.Context, anchor *types.CheckpointAnchor, server wire.PeerStatus) bool {

@@ -167,8 +167,14 @@ func (s *Syncer) Tick() {
 
 func isLive(peer wire.PeerStatus) bool { return !peer.IsSource }
 
+// IsAffectedBy reports whether a peer's new status can give Step work. Most statuses only repeat this node's own head.
+func (s *Syncer) IsAffectedBy(status *types.Status) bool {
+	view := s.Chain.GetView()
+	return s.GetState() != Ready || view.Waiting != nil || status.FinalizedBoundary > s.Chain.GetBoundaryOf(view) || types.CompareRank(&status.Head, &view.Head.Header) > 0
+}
+
 // Step does the fetching that is due, and returns the time after which it should run again, or zero for at once.
-// It should also run when a status arrives or the state changes.
+// It should also run when a status that affects it arrives or the state changes.
 func (s *Syncer) Step(ctx context.Context) time.Duration {
 	if s.GetState() == Syncing {
 		return s.stepRounds(ctx)

@@ -79,7 +79,10 @@ func (s *Syncer) runRound(ctx context.Context, peers []wire.PeerStatus) {
 		}
 		if !hasTriedJump && s.isBehindRecord(distance) {
 			hasTriedJump = true
-			s.jumpToCheckpoint(ctx)
+			if s.jumpToCheckpoint(ctx) {
+				// The next round starts at once, with the peers found meanwhile, so that not all new nodes fetch blocks from a boot node.
+				return
+			}
 		}
 		err := s.fetchChain(ctx, &peer, func() bool { return s.needsBlocks(&peer) })
 		lacksHistory = lacksHistory || errors.Is(err, wire.ErrUnavailable)

@@ -17,6 +17,8 @@ type repeatingPeer struct {
 	status       wire.PeerStatus
 	frame        []byte
 	requestCount int
+	// beforeResponse may be nil.
+	beforeResponse func()
 }
 
 func (p *repeatingPeer) ListStatuses() []wire.PeerStatus { return []wire.PeerStatus{p.status} }
@@ -25,6 +27,9 @@ func (p *repeatingPeer) IsConfigured() bool              { return true }
 func (p *repeatingPeer) Request(_ context.Context, _ types.EdKey, _ uint8, _ []byte, handle func([]byte) error) error {
 	if p.requestCount++; p.requestCount > 100 {
 		return wire.ErrUnavailable
+	}
+	if p.beforeResponse != nil {
+		p.beforeResponse()
 	}
 	return handle(p.frame)
 }
@@ -54,5 +59,26 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	network.Import(syncer.Chain, known)
 	if syncer.Step(t.Context()); peer.requestCount != 2 || syncer.GetState() != Syncing {
 		t.Fatalf("SYNC-FETCH-2: request_count=%d state=%s, expected 2 and syncing", peer.requestCount, syncer.GetState())
+	}
+}
+
+func TestOnlyBlocksKnownBeforeTheFetchTimeOut(t *testing.T) {
+	for _, wasKnown := range []bool{false, true} {
+		network := testchain.New(t, 1, 1)
+		block := network.ExtendCertified(network.Genesis)
+		peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: block.Encoded}
+		syncer := newSyncer(network, peer)
+		if wasKnown {
+			network.Import(syncer.Chain, block)
+		}
+		peer.beforeResponse = func() {
+			if peer.beforeResponse = nil; !wasKnown {
+				network.Import(syncer.Chain, block) // As if gossip had delivered it.
+			}
+			network.Clock.Set(network.GetSlotStart(4))
+		}
+		if syncer.Step(t.Context()); syncer.leftOut[peer.status.Key].isTimeout != wasKnown {
+			t.Errorf("SYNC-ROUND-3: is_timeout=%t with was_known=%t, expected them to be equal", !wasKnown, wasKnown)
+		}
 	}
 }

@@ -87,13 +87,18 @@ func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, pay
 	return kind, payload, readWithinFrame(reader, payload)
 }
 
+// AppendFramePrefix appends the bytes of a frame that precede its payload.
+func AppendFramePrefix(output []byte, kind uint8, payloadLength int) []byte {
+	return append(binary.LittleEndian.AppendUint32(output, uint32(1+payloadLength)), kind)
+}
+
 // WriteFrame writes the concatenated parts as one frame. A small frame takes one write, and a large part is not copied.
 func WriteFrame(writer io.Writer, kind uint8, parts ...[]byte) error {
-	length := 1
+	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	pending := append(binary.LittleEndian.AppendUint32(make([]byte, 0, 4+min(length, 4096)), uint32(length)), kind)
+	pending := AppendFramePrefix(make([]byte, 0, 5+min(length, 4096)), kind, length)
 	for _, part := range parts {
 		if len(part) < DefaultFrameLimit {
 			pending = append(pending, part...)

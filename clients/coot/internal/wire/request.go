@@ -3,6 +3,7 @@ package wire
 import (
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 	"time"
@@ -43,6 +44,15 @@ const (
 	ResponseUnavailable
 	ResponseServerError
 )
+
+// Payload is the content of a data frame. It is read as it is sent, so that a served block is never in memory as a whole.
+type Payload interface {
+	io.Reader
+	Size() int64
+}
+
+// Send passes on one data frame. The payload is valid during the call only.
+type Send = func(payload Payload) error
 
 // EncodeResponseError returns the frame that ends a failed response. It does not disclose a server error's cause.
 func EncodeResponseError(err error) (kind uint8, text []byte) {

@@ -1,0 +1,142 @@
+package p2p
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/binary"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"time"
+
+	manet "github.com/multiformats/go-multiaddr/net"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// testNode is a ready node on the loopback interface that accepts all gossip. Its clock stands still, so no part times out.
+type testNode struct {
+	network   *Network
+	batcher   parallel.Batcher[struct{}]
+	assembled chan *types.Block
+}
+
+func (*testNode) GetStatus() *types.Status                  { return &types.Status{IsReady: true} }
+func (*testNode) IsSyncing() bool                           { return false }
+func (*testNode) HandleStatus(*types.Status)                {}
+func (*testNode) Serve(uint8, []byte, wire.Send) error      { return wire.ErrUnavailable }
+func (*testNode) CountGossip(_, _ string)                   {}
+func (*testNode) CountReceivedBlockBytes(int)               {}
+func (*testNode) CountBan()                                 {}
+func (n *testNode) HandleAssembledBlock(block *types.Block) { n.assembled <- block }
+
+func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
+	n.batcher.FindInvalid(make([]struct{}, 1))
+	return gossip.Result{Verdict: gossip.Accept}
+}
+
+// startNode starts a node that dials exactly bootNodes.
+func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootNodes ...*testNode) *testNode {
+	signed := types.SignedCredential{Credential: types.Credential{Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber), ExpiryTime: math.MaxInt64}}
+	signingRoot := genesis.Domains.Credential.GetSigningRoot(types.ComputeRoot(&signed.Credential))
+	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(1<<32)), signingRoot[:]))
+	node := &testNode{assembled: make(chan *types.Block, 1)}
+	node.batcher.Verify, node.batcher.Interval = func([]struct{}) []int { return nil }, 100*time.Millisecond
+	options := Options{
+		Identity: &wire.Identity{
+			Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
+			ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{signed}, nil },
+			IsBlocked:       func(types.EdKey) bool { return false },
+		},
+		Node: node, Logger: slog.New(slog.DiscardHandler), ListenAddress: "127.0.0.1:0", BookPath: filepath.Join(t.TempDir(), "peers"), TargetPeers: 10, MaxPeers: 48,
+	}
+	check := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, bootNode := range bootNodes {
+		address, err := manet.ToNetAddr(bootNode.network.host.Network().ListenAddresses()[0])
+		check(err)
+		options.BootNodes = append(options.BootNodes, types.PeerRecord{PublicKey: bootNode.network.Identity.GetPublicKey(), PeerAddress: []byte(address.String())})
+	}
+	check(options.Identity.RefreshCredential())
+	var err error
+	node.network, err = New(options)
+	check(err)
+	node.network.Exchange = broadcast.New(&genesis.Config, genesis.Clock, rand.New(rand.NewPCG(keyNumber, 0)))
+	check(node.network.Start())
+	t.Cleanup(func() { check(node.network.Close()) })
+	return node
+}
+
+func TestPartsAreRelayedOverTwoHops(t *testing.T) {
+	genesis := testchain.New(t, 1, 20_000)
+	signed := &types.SignedBlock{Header: types.BlockHeader{Slot: 1}}
+	for nonce := range uint64(10_000) {
+		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Nonce: nonce}})
+	}
+	signed.Header.BodyRoot = types.ComputeRoot(&signed.Body)
+	block, publisher := types.NewBlock(signed, nil), startNode(t, genesis, 0)
+	relay := startNode(t, genesis, 1, publisher)
+	receiver := startNode(t, genesis, 2, relay)
+	for _, node := range []*testNode{publisher, relay, receiver} {
+		node.network.Exchange.StartAssembly(block.Root, types.NewManifest(block))
+	}
+	publisher.network.Exchange.CompleteAssembly(block)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	select {
+	case assembled := <-receiver.assembled:
+		if !bytes.Equal(assembled.Encoded, block.Encoded) {
+			t.Fatal("the assembled block differs from the published one")
+		}
+	case <-ctx.Done():
+		t.Fatal("timeout before the block was assembled")
+	}
+}
+
+func readCPUTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkGossipSlot measures the transport's CPU time for a slot's 60 votes and aggregates, without their signatures.
+func BenchmarkGossipSlot(b *testing.B) {
+	const nodeCount, messageCount = 12, 60
+	genesis := testchain.New(b, 1, 1)
+	var nodes []*testNode
+	for keyNumber := range uint64(nodeCount) {
+		nodes = append(nodes, startNode(b, genesis, keyNumber, nodes...))
+		if err := nodes[keyNumber].network.SetSubnets(map[uint64]bool{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	time.Sleep(2 * time.Second) // The meshes form.
+	start, sequence := readCPUTime(b), uint64(0)
+	for b.Loop() {
+		for range messageCount {
+			sequence++
+			if err := nodes[sequence%nodeCount].network.Publish(gossip.TopicAggregate, binary.LittleEndian.AppendUint64(make([]byte, 400), sequence)); err != nil {
+				b.Fatal(err)
+			}
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+	b.ReportMetric((readCPUTime(b)-start).Seconds()*1000/float64(nodeCount*b.N), "cpu-ms/node")
+}
