@@ -18,7 +18,7 @@ import (
 
 const gossipMetric = "puddlewick_gossip_messages_total"
 
-var globalTopics = []string{"block", "aggregate", "route", "operation", "block_evidence", "vote_evidence"}
+var globalTopics = []string{"block", "manifest", "aggregate", "route", "operation", "block_evidence", "vote_evidence"}
 
 func getGossipCases() []testCase {
 	return []testCase{

@@ -198,6 +198,9 @@ func (h *history) deliverBlock(block snapshot) {
 	if hasParent {
 		h.seenSets[ssz.HashTreeRoot(&block.State.Core.Sets)] = true
 	}
+	if len(block.Block.Body.Transfers) > 0 && h.OneIn(2) || h.OneIn(20) {
+		h.publishManifest(block.Block)
+	}
 	data := vectors.Encode(block.Block)
 	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Slot) && !h.OneIn(4) {
 		h.applyStep(vectors.Step{Block: &data})

@@ -36,6 +36,19 @@ func (h *history) publishAgain() {
 	}
 }
 
+// publishManifest publishes the manifest of block, now and then after a mutant of it.
+func (h *history) publishManifest(block *types.SignedBlock) {
+	manifest, _ := types.SplitBlock(block)
+	if h.OneIn(3) {
+		mutant := ssz.Clone(manifest)
+		h.MutateValue(mutant)
+		// deliverBlock has checked that the sets of the original certificates are specified.
+		mutant.Block.Body.Certificates = manifest.Block.Body.Certificates
+		h.applyStep(vectors.Step{Topic: "manifest", Data: new(vectors.Encode(mutant))})
+	}
+	h.applyStep(vectors.Step{Topic: "manifest", Data: new(vectors.Encode(manifest))})
+}
+
 // publishAggregate publishes the votes of most groups of a subnet, or of half of them.
 func (h *history) publishAggregate(target snapshot, data types.VoteData, subnet uint64, absenceRate int) {
 	sets := target.State.Core.Sets

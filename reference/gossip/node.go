@@ -1,5 +1,5 @@
 // Package gossip is the executable form of the validation rules of
-// spec/gossip.md and of AGG-4, for a node that has no subnet of its own.
+// spec/gossip.md and spec/broadcast.md, and of AGG-4, for a node that has no subnet of its own.
 package gossip
 
 import (
@@ -58,6 +58,7 @@ type slotAndGroup struct{ slot, groupID uint64 }
 type Node struct {
 	Store      *forkchoice.Store
 	blocks     map[slotAndGroup][]types.Root
+	manifests  map[slotAndGroup][]types.Root
 	votes      map[slotAndGroup][]types.Vote
 	aggregates map[slotAndSubnet][]*keptAggregates
 	// routes holds the sequence numbers of the accepted routes, which ascend.
@@ -72,6 +73,7 @@ func NewNode(store *forkchoice.Store) *Node {
 	return &Node{
 		Store:      store,
 		blocks:     map[slotAndGroup][]types.Root{},
+		manifests:  map[slotAndGroup][]types.Root{},
 		votes:      map[slotAndGroup][]types.Vote{},
 		aggregates: map[slotAndSubnet][]*keptAggregates{},
 		routes:     map[slotAndGroup][]uint64{},
@@ -85,6 +87,8 @@ func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
 	switch topic {
 	case "block":
 		return decodeAndValidate(data, n.validateBlock), nil
+	case "manifest":
+		return decodeAndValidate(data, n.validateManifest), nil
 	case "aggregate":
 		return decodeAndValidate(data, n.validateAggregate), nil
 	case "route":

@@ -17,6 +17,30 @@ const (
 )
 
 func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
+	verdict := n.validateHeader(n.blocks, block, ssz.HashTreeRoot(&block.Body))
+	if _, isInTree := n.Store.FindBlock(block.Root()); verdict.Cause == nil && !isInTree {
+		parent, _ := n.Store.FindBlock(block.Header.ParentRoot)
+		// The block is accepted even if it fails the rest of the transition (FC-DIVERGE-1).
+		_ = n.Store.ImportCorrectlySignedBlock(parent, block)
+	}
+	return verdict
+}
+
+func (n *Node) validateManifest(manifest *types.BlockManifest) Verdict {
+	body, count, limit := &manifest.Block.Body, manifest.TransferCount, n.Store.Config.MaxTransfersPerBlock
+	if count < 1 || count > limit {
+		return reject("GOSSIP-MANIFEST-1", "malformed_manifest", "transfer_count=%d, expected 1 to %d", count, limit)
+	}
+	partCount := (count + types.TransfersPerPart - 1) / types.TransfersPerPart
+	if len(body.Transfers) > 0 || uint64(len(body.Results)) != count || uint64(len(manifest.PartRoots)) != partCount {
+		return reject("GOSSIP-MANIFEST-1", "malformed_manifest", "%d transfers, %d results and %d part roots, expected 0, %d and %d",
+			len(body.Transfers), len(body.Results), len(manifest.PartRoots), count, partCount)
+	}
+	return n.validateHeader(n.manifests, &manifest.Block, manifest.ComputeBodyRoot()) // GOSSIP-MANIFEST-2
+}
+
+// validateHeader implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5, and adds an accepted root to the topic's acceptedRoots.
+func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block *types.SignedBlock, bodyRoot types.Root) Verdict {
 	store, header, root := n.Store, block.Header, block.Root()
 	if store.IsFutureSlot(header.Slot) {
 		return ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d, clock_slot=%d", header.Slot, store.GetClockSlot())
@@ -25,7 +49,7 @@ func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
 		return ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d, finalized slot=%d, clock_slot=%d", header.Slot, finalizedSlot, store.GetClockSlot())
 	}
 	key := slotAndGroup{header.Slot, header.Proposer}
-	if accepted := n.blocks[key]; slices.Contains(accepted, root) || len(accepted) >= maxMessagesPerSlot {
+	if accepted := acceptedRoots[key]; slices.Contains(accepted, root) || len(accepted) >= maxMessagesPerSlot {
 		return ignore("GOSSIP-BLOCK-3", "duplicate", "block=%s or two others were accepted for slot=%d and proposer=%d", root, header.Slot, header.Proposer)
 	}
 	parent, found := store.FindBlock(header.ParentRoot)
@@ -33,14 +57,10 @@ func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
 		store.RecordFollower(block)
 		return ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot)
 	}
-	if err := store.CheckCorrectlySigned(parent, block); err != nil {
+	if err := store.CheckSignedHeader(parent, block.SignedHeader(), bodyRoot); err != nil {
 		return Verdict{Cause: cite("GOSSIP-BLOCK-5", err), IsRejected: true}
 	}
-	n.blocks[key] = append(n.blocks[key], root)
-	if _, found := store.FindBlock(root); !found {
-		// The block is accepted even if it fails the rest of the transition (FC-DIVERGE-1).
-		_ = store.ImportCorrectlySignedBlock(parent, block)
-	}
+	acceptedRoots[key] = append(acceptedRoots[key], root)
 	return Verdict{}
 }
 

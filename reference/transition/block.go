@@ -87,7 +87,12 @@ func (c Chain) CompleteBlock(parent Snapshot, block *types.SignedBlock) (Snapsho
 
 // CheckCorrectlySigned implements STF-HEADER-1 to STF-HEADER-5.
 func (c Chain) CheckCorrectlySigned(parent Snapshot, block *types.SignedBlock) error {
-	header := block.Header
+	return c.CheckSignedHeader(parent, block.SignedHeader(), ssz.HashTreeRoot(&block.Body))
+}
+
+// CheckSignedHeader is CheckCorrectlySigned for a block whose body has the root bodyRoot.
+func (c Chain) CheckSignedHeader(parent Snapshot, signed types.SignedBlockHeader, bodyRoot types.Root) error {
+	header := signed.Header
 	if parentRoot := parent.Block.Root(); header.ParentRoot != parentRoot {
 		return rule.Errorf("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
 	}
@@ -97,10 +102,10 @@ func (c Chain) CheckCorrectlySigned(parent Snapshot, block *types.SignedBlock) e
 	if proposer := c.GetProposer(parent.State.Core.Sets.Active, header.Slot); header.Proposer != proposer {
 		return rule.Errorf("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer)
 	}
-	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, c.GenesisRoot, block.Signature) {
+	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, c.GenesisRoot, signed.Signature) {
 		return rule.Errorf("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of group=%d", header.Proposer)
 	}
-	if bodyRoot := ssz.HashTreeRoot(&block.Body); header.BodyRoot != bodyRoot {
+	if header.BodyRoot != bodyRoot {
 		return rule.Errorf("STF-HEADER-5", "wrong_body_root", "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
 	}
 	return nil

@@ -16,7 +16,8 @@ var containers = []any{
 	Hello{}, Status{}, Goodbye{}, PeerRecord{}, PeerRecords{}, BlocksAfterRequest{},
 	AncestorsRequest{}, HandoffsRequest{}, ChunksRequest{}, SubnetAggregate{}, RouteNode{}, Route{},
 	SignedRoute{}, TransferBatch{}, Attach{}, NodeStatus{}, Offer{}, BuildRequest{},
-	BuildResponse{}, ConfirmRequest{}, ConfirmResponse{}, Headers{},
+	BuildResponse{}, ConfirmRequest{}, ConfirmResponse{}, Headers{}, BlockManifest{}, PartSet{},
+	BlockPart{},
 }
 
 // GetContainerNames returns the name of every container of the specification.

@@ -39,7 +39,7 @@ func GenerateFiles() ([]File, error) {
 		newSuite("bundle", addBundleCases),
 		newSuite("receipt", addReceiptCases),
 		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases, addRollbackCases),
-		newSuite("gossip", addBlockTopicCases, addVoteTopicCases, addAggregateTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
+		newSuite("gossip", addBlockTopicCases, addManifestTopicCases, addVoteTopicCases, addAggregateTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
 	}
 	var workers sync.WaitGroup
 	for _, s := range suites {
