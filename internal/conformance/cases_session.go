@@ -52,8 +52,8 @@ func (h *harness) expectNotPenalized(description string, peer *testpeer.Peer) {
 // expectNothingReceived checks NET-SESSION-3.
 func (h *harness) expectNothingReceived(description string, peer *testpeer.Peer) {
 	observed := peer.Observe()
-	expectEqual(h, "NET-SESSION-3: "+description+": counts of statuses, requests, messages and announcements",
-		[]int{len(observed.Statuses), len(observed.Requests), len(observed.Messages), observed.AnnouncementCount}, []int{0, 0, 0, 0})
+	expectEqual(h, "NET-SESSION-3: "+description+": counts of statuses, requests, messages, announcements, haves and parts",
+		[]int{len(observed.Statuses), len(observed.Requests), len(observed.Messages), observed.AnnouncementCount, len(observed.Haves), len(observed.Parts)}, make([]int, 6))
 }
 
 func checkStatuses(h *harness) {

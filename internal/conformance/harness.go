@@ -158,7 +158,7 @@ func (h *harness) waitUntil(description string, isMet func() bool) {
 	h.waitUntilNoError(description, func() error { return compare("condition", isMet(), true) })
 }
 
-// waitSlots lets time pass, for a rule that is about time or about something that must not happen.
+// waitSlots lets count slots of the default duration pass, for a rule that is about time or about something that must not happen.
 func (h *harness) waitSlots(count int) {
 	for end := time.Now().Add(time.Duration(count) * slotDuration); time.Now().Before(end); {
 		h.waitOneInterval()

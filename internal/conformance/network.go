@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"hash/crc64"
@@ -36,15 +37,19 @@ type networkOptions struct {
 	clockSlot          int64
 	accountCount       int
 	slotsPerCheckpoint uint64
+	// slotDuration (whole seconds) and maxTransfersPerBlock default to the constants of these names.
+	slotDuration         time.Duration
+	maxTransfersPerBlock uint64
 }
 
 // createNetwork writes the network directory of a chain that has no block yet.
 func (h *harness) createNetwork(options networkOptions) {
 	layout := builder.NewSmallLayout()
 	layout.Balances = slices.Repeat([]uint64{initialBalance}, signingAccountCount)
+	duration := cmp.Or(options.slotDuration, slotDuration)
 	layout.Config = types.Config{
-		GenesisTime: uint64(time.Now().Unix() - options.clockSlot), SlotDurationMs: uint64(slotDuration.Milliseconds()),
-		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: maxTransfersPerBlock,
+		GenesisTime: uint64(time.Now().Unix() - options.clockSlot*int64(duration.Seconds())), SlotDurationMs: uint64(duration.Milliseconds()),
+		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: cmp.Or(options.maxTransfersPerBlock, maxTransfersPerBlock),
 		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
 	}
 	keys := builder.NewKeyring(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)))

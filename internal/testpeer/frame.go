@@ -8,11 +8,14 @@ import (
 	"puddlewick.example/puddlewick/reference/ssz"
 )
 
-// The frame kinds of a session (NET-SESSION-1).
+// The frame kinds of a session (NET-SESSION-1) and of block parts (PART-STREAM-1).
 const (
 	KindHello uint8 = iota
 	KindStatus
 	KindGoodbye
+	KindHave
+	KindPartRequest
+	KindPart
 )
 
 // The frame kinds of a request.

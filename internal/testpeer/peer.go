@@ -33,6 +33,7 @@ import (
 const (
 	sessionProtocol protocol.ID = "/puddlewick/1/session"
 	requestProtocol protocol.ID = "/puddlewick/1/request"
+	partsProtocol   protocol.ID = "/puddlewick/1/parts"
 	gossipProtocol  protocol.ID = "/meshsub/1.2.0"
 )
 
@@ -59,6 +60,9 @@ type Observations struct {
 	Goodbyes []types.Goodbye
 	Requests []Frame
 	Messages []Message
+	// Haves, PartRequests and Parts are the frames of PART-STREAM-1.
+	Haves, PartRequests []types.PartSet
+	Parts               []types.BlockPart
 	// Subscriptions has each topic name that the node ever subscribed to: true if it still is.
 	Subscriptions map[string]bool
 	// Mesh has the topic names on which the node forwards messages to this peer.
@@ -131,6 +135,7 @@ func Start(ctx context.Context, chain *Chain, options Options) (*Peer, error) {
 	p.Address = networkdir.NodeAddress{PublicKey: ed25519.GetPublicKey(options.Key), Address: address.String()}
 	p.host.SetStreamHandler(sessionProtocol, p.readSession)
 	p.host.SetStreamHandler(requestProtocol, p.serveRequest)
+	p.host.SetStreamHandler(partsProtocol, p.readParts)
 	if !options.IsGossipSendOnly {
 		p.host.SetStreamHandler(gossipProtocol, p.readGossip)
 	}

@@ -23,11 +23,7 @@ func Unavailable() []Frame { return []Frame{{ResponseUnavailable, []byte("unavai
 
 // OpenRequest opens a request stream and writes data to it. The caller closes or resets it.
 func (p *Peer) OpenRequest(data []byte) (network.Stream, error) {
-	connections := p.host.Network().Conns()
-	if len(connections) == 0 {
-		return nil, ErrNotConnected
-	}
-	stream, err := p.openStream(connections[0], requestProtocol)
+	stream, err := p.openStreamOnAnyConnection(requestProtocol)
 	if err != nil {
 		return nil, err
 	}

@@ -29,6 +29,14 @@ func (p *Peer) openStream(connection network.Conn, id protocol.ID) (network.Stre
 	return stream, nil
 }
 
+func (p *Peer) openStreamOnAnyConnection(id protocol.ID) (network.Stream, error) {
+	connections := p.host.Network().Conns()
+	if len(connections) == 0 {
+		return nil, ErrNotConnected
+	}
+	return p.openStream(connections[0], id)
+}
+
 // openSession implements NET-SESSION-1. A failure means that the node closed the connection.
 func (p *Peer) openSession(connection network.Conn) {
 	if p.options.Hello == nil {
@@ -67,6 +75,10 @@ func (p *Peer) readSession(stream network.Stream) {
 				err = appendDecoded(&o.Statuses, frame)
 			case KindGoodbye:
 				err = appendDecoded(&o.Goodbyes, frame)
+			case KindHave:
+				err = appendDecoded(&o.Haves, frame)
+			case KindPartRequest:
+				err = appendDecoded(&o.PartRequests, frame)
 			}
 		})
 		if err != nil {
