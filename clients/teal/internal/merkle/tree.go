@@ -20,6 +20,9 @@ type Tree struct {
 	dirty             []uint32 // Indices into levels[baseHeight].
 	scratch           []Node
 	leafIndices       []uint32
+	// isStale marks the nodes at staleHeight that are valid although their stored descendants are not.
+	isStale     []bool
+	staleHeight int
 }
 
 // NewTree returns an empty tree with room for 2^depth leaves.
@@ -35,6 +38,21 @@ func (t *Tree) Clone(baseHeight int) *Tree {
 	}
 	copied.leafCount, copied.dirtyBits = t.leafCount, make([]uint64, (len(t.levels[baseHeight])+63)/64)
 	return copied
+}
+
+// SwapUpperLevels takes the place of an Update after the records of t and of a clone were exchanged,
+// and hashes nothing. Both must have been updated, with equal leaf counts, before the exchange, and
+// its changes must be marked in t. Every clone that is passed must have the same base height.
+func (t *Tree) SwapUpperLevels(clone *Tree) {
+	t.staleHeight = clone.baseHeight
+	t.isStale = append(t.isStale, make([]bool, max(0, len(t.levels[t.staleHeight])-len(t.isStale)))...)
+	for _, index := range t.dirty {
+		t.dirtyBits[index/64], t.isStale[index>>(t.staleHeight-t.baseHeight)] = 0, true
+	}
+	t.dirty = t.dirty[:0]
+	for height := t.staleHeight; height <= t.depth; height++ {
+		t.levels[height], clone.levels[height] = clone.levels[height], t.levels[height]
+	}
 }
 
 // Measure returns the approximate bytes of the stored nodes.
@@ -65,6 +83,12 @@ func resizeSlice(nodes []Node, length int) []Node {
 
 // Mark records that the leaf at index has changed.
 func (t *Tree) Mark(index uint32) {
+	if node := int(index >> t.staleHeight); node < len(t.isStale) && t.isStale[node] {
+		t.isStale[node] = false
+		for sibling := node << t.staleHeight; sibling < min((node+1)<<t.staleHeight, t.leafCount); sibling++ {
+			t.Mark(uint32(sibling))
+		}
+	}
 	index >>= t.baseHeight
 	if word, bit := &t.dirtyBits[index/64], uint64(1)<<(index%64); *word&bit == 0 {
 		*word |= bit

@@ -33,7 +33,8 @@ func (s *State) Compact() {
 	s.accounts.compact()
 }
 
-// Swap exchanges the contents of s and one of its overlays, at a cost that follows their difference.
+// Swap exchanges the contents of s and an overlay from NewOverlayWithTrees. It copies the records
+// that differ and does not hash them.
 func (s *State) Swap(overlay *State) {
 	s.Core, overlay.Core = overlay.Core, s.Core
 	s.committee, overlay.committee = overlay.committee, s.committee
@@ -76,9 +77,10 @@ func (t *table) compact() {
 
 func (t *table) swapWithBase() {
 	base, baseCount, overlayCount := t.base, t.base.count, t.count
-	t.resize(max(baseCount, overlayCount))
-	t.copyBaseTree()
-	base.resize(t.count)
+	for _, version := range []*table{t, base} {
+		version.resize(max(baseCount, overlayCount))
+		version.computeRoot()
+	}
 	previous := make([]byte, t.recordSize)
 	t.overrides.retain(func(index uint64, record []byte) bool {
 		if index >= t.count || bytes.Equal(record, base.getRecord(index)) {
@@ -90,6 +92,7 @@ func (t *table) swapWithBase() {
 		copy(record, previous)
 		return true
 	})
-	t.count = baseCount
+	base.tree.SwapUpperLevels(t.tree)
+	t.resize(baseCount)
 	base.resize(overlayCount)
 }
