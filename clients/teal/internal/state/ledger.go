@@ -34,7 +34,7 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 }
 
 func (s *State) checkSequence(transfer *types.TransferRecord) error {
-	switch sender := s.GetAccount(transfer.GetSender()); {
+	switch sender := s.readAccount(transfer.GetSender(), make([]byte, types.AccountSize)); {
 	case sender == nil:
 		return types.Reject("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.GetSender(), s.GetAccountCount())
 	case transfer.GetNonce() != sender.GetNonce():
@@ -48,7 +48,8 @@ func (s *State) checkSequence(transfer *types.TransferRecord) error {
 
 // computeResult implements the decision of STF-LEDGER-1.
 func (s *State) computeResult(transfer *types.TransferRecord) uint8 {
-	switch sender, recipient := s.GetAccount(transfer.GetSender()), s.GetAccount(transfer.GetRecipient()); {
+	var senderBuffer, recipientBuffer types.AccountRecord
+	switch sender, recipient := s.readAccount(transfer.GetSender(), senderBuffer[:]), s.readAccount(transfer.GetRecipient(), recipientBuffer[:]); {
 	case s.Core.Slot > transfer.GetExpirySlot():
 		return types.ResultExpired
 	case recipient == nil:
@@ -63,7 +64,7 @@ func (s *State) computeResult(transfer *types.TransferRecord) uint8 {
 
 // applyTransfer implements the effect of STF-LEDGER-1.
 func (t *transition) applyTransfer(transfer *types.TransferRecord, hashPrefix [8]byte, result uint8) {
-	t.editAccount(transfer.GetSender()).SetSequence(transfer.GetNonce()+1, hashPrefix)
+	t.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce()+1, hashPrefix)
 	if result == types.ResultSettled {
 		t.moveBalance(transfer.GetSender(), transfer.GetRecipient(), transfer.GetAmount())
 	}
@@ -71,7 +72,7 @@ func (t *transition) applyTransfer(transfer *types.TransferRecord, hashPrefix [8
 }
 
 func (s *State) moveBalance(from, to, amount uint64) {
-	debited, credited := s.editAccount(from), s.editAccount(to)
+	debited, credited := s.editLedgerFields(from), s.editLedgerFields(to)
 	debited.SetBalance(debited.GetBalance() - amount)
 	credited.SetBalance(credited.GetBalance() + amount)
 }

@@ -58,20 +58,41 @@ func (t *table) detach() {
 	t.base.overlays = slices.DeleteFunc(t.base.overlays, func(other *table) bool { return other == t })
 }
 
-// overrideRecord makes a record of an overlay independent of its base. Every record that the base
-// lacks has an override.
-func (t *table) overrideRecord(index uint64) {
-	if index >= t.count || t.overrides.contains(index) {
-		return
+// overrideRecord makes a record of an overlay independent of its base and returns it, or nil if the
+// overlay has none at index. Every record that the base lacks has such an override.
+func (t *table) overrideRecord(index uint64) []byte {
+	record := t.overrides.find(index)
+	switch {
+	case index >= t.count:
+		return nil
+	case record != nil:
+		return record
+	case index >= t.base.count:
+		return t.overrides.add(index, t.count, make([]byte, t.recordSize))
 	}
-	if record := t.overrides.add(index, t.recordSize); index < t.base.count {
-		copy(record, t.base.getRecord(index))
+	return t.overrides.add(index, t.count, t.getRecord(index, nil))
+}
+
+// overrideLedgerFields is overrideRecord for only the ledger fields of an account.
+func (t *table) overrideLedgerFields(index uint64) []byte {
+	if index >= t.count {
+		return nil
 	}
+	if record := t.overrides.find(index); record != nil {
+		return getLedgerFields(record)
+	}
+	if fields := t.ledgerOverrides.find(index); fields != nil {
+		return fields
+	}
+	return t.ledgerOverrides.add(index, t.count, getLedgerFields(t.base.getStored(index)))
 }
 
 func (t *table) compact() {
+	t.ledgerOverrides.retain(func(index uint64, fields []byte) bool {
+		return index < t.count && t.overrides.find(index) == nil && !bytes.Equal(fields, getLedgerFields(t.base.getStored(index)))
+	})
 	t.overrides.retain(func(index uint64, record []byte) bool {
-		return index < t.count && (index >= t.base.count || !bytes.Equal(record, t.base.getRecord(index)))
+		return index < t.count && (index >= t.base.count || !bytes.Equal(record, t.base.getStored(index)))
 	})
 }
 
@@ -81,17 +102,9 @@ func (t *table) swapWithBase() {
 		version.resize(max(baseCount, overlayCount))
 		version.computeRoot()
 	}
-	previous := make([]byte, t.recordSize)
-	t.overrides.retain(func(index uint64, record []byte) bool {
-		if index >= t.count || bytes.Equal(record, base.getRecord(index)) {
-			return false
-		}
-		edited := base.editRecord(index)
-		copy(previous, edited)
-		copy(edited, record)
-		copy(record, previous)
-		return true
-	})
+	t.compact()
+	t.overrides.swapRecords(base.editRecord)
+	t.ledgerOverrides.swapRecords(base.editLedgerFields)
 	base.tree.SwapUpperLevels(t.tree)
 	t.resize(baseCount)
 	base.resize(overlayCount)

@@ -36,7 +36,10 @@ func TestOverlaysMatchIndependentCopies(t *testing.T) {
 		default:
 			for range states[index].GetAccountCount() / 4 {
 				account, balance := random.Uint64N(states[index].GetAccountCount()), random.Uint64N(3)
-				states[index].editAccount(account).SetBalance(balance)
+				if random.IntN(20) == 0 {
+					states[index].editAccount(account)[0], expected[index][account*types.AccountSize] = byte(balance), byte(balance)
+				}
+				states[index].editLedgerFields(account).SetBalance(balance)
 				(*types.AccountRecord)(expected[index][account*types.AccountSize:]).SetBalance(balance)
 			}
 		}
@@ -56,10 +59,10 @@ func TestCompactFreesRecordsThatEqualTheBase(t *testing.T) {
 	base := New(&types.State{Accounts: make([]byte, 1000*types.AccountSize)})
 	overlay := base.NewOverlay()
 	for index := range uint64(1000) {
-		base.editAccount(index).SetBalance(1)
-		overlay.editAccount(index).SetBalance(min(index, 1))
+		base.editLedgerFields(index).SetBalance(1)
+		overlay.editLedgerFields(index).SetBalance(min(index, 1))
 	}
-	if overlay.Compact(); len(overlay.accounts.overrides.indices) != 1 {
-		t.Errorf("overrides=%d, expected 1", len(overlay.accounts.overrides.indices))
+	if overlay.Compact(); len(overlay.accounts.ledgerOverrides.indices) != 1 {
+		t.Errorf("overrides=%d, expected 1", len(overlay.accounts.ledgerOverrides.indices))
 	}
 }

@@ -71,7 +71,7 @@ func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 		return types.Reject("GOV-SET-4", "registry_full", "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 	for index := range t.validators.count {
-		delete(newKeys, types.BLSKey(t.validators.getRecord(index)))
+		delete(newKeys, types.BLSKey(t.validators.getRecord(index, nil)))
 	}
 	if len(newKeys) != newCount {
 		return types.Reject("GOV-SET-5", "duplicate_key", "distinct unregistered keys=%d, expected %d", len(newKeys), newCount)

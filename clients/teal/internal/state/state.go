@@ -65,15 +65,30 @@ func (s *State) ReadChunk(index int, buffer *[]byte) []byte {
 func (s *State) GetAccountCount() uint64 { return s.accounts.count }
 
 // GetAccount returns a read-only account, valid until the state changes, or nil if it is unknown.
-func (s *State) GetAccount(index uint64) *types.AccountRecord {
+func (s *State) GetAccount(index uint64) *types.AccountRecord { return s.readAccount(index, nil) }
+
+// readAccount is GetAccount with a buffer, which saves an overlay an allocation.
+func (s *State) readAccount(index uint64, buffer []byte) *types.AccountRecord {
 	if index >= s.accounts.count {
 		return nil
 	}
-	return (*types.AccountRecord)(s.accounts.getRecord(index))
+	return (*types.AccountRecord)(s.accounts.getRecord(index, buffer))
 }
 
 func (s *State) editAccount(index uint64) *types.AccountRecord {
 	return (*types.AccountRecord)(s.accounts.editRecord(index))
+}
+
+func (s *State) editLedgerFields(index uint64) *types.LedgerFields {
+	return (*types.LedgerFields)(s.accounts.editLedgerFields(index))
+}
+
+// GetNonce returns an account's nonce, or 0 if the account is unknown.
+func (s *State) GetNonce(index uint64) uint64 {
+	if account := s.readAccount(index, make([]byte, types.AccountSize)); account != nil {
+		return account.GetNonce()
+	}
+	return 0
 }
 
 // GetCommittee returns the committee of the state's sets.

@@ -27,7 +27,7 @@ type recordFormat struct {
 }
 
 // table is an SSZ list of fixed-size records, kept in encoded form. Either data has all records, or
-// the table is an overlay: overrides has the records that may differ from those of base.
+// the table is an overlay: it stores only what may differ from base.
 type table struct {
 	recordFormat
 	count uint64
@@ -37,8 +37,10 @@ type table struct {
 	data     []byte
 	overlays []*table // The tables whose base this is.
 
-	base      *table
-	overrides recordMap
+	base *table
+	// overrides has whole records. ledgerOverrides has only the ledger fields of accounts that are
+	// otherwise those of base, and applies where overrides has no record.
+	overrides, ledgerOverrides recordMap
 }
 
 func newTable(format recordFormat, data []byte) *table {
@@ -53,28 +55,56 @@ func newValidatorTable(data []byte) *table {
 	return newTable(recordFormat{types.ValidatorSize, merkle.GetDepth(types.MaxValidators), types.HashValidators}, data)
 }
 
-func (t *table) getRecord(index uint64) []byte {
-	if t.base != nil {
-		if t.overrides.contains(index) {
-			return t.overrides.get(index)
-		}
-		t = t.base
+// getRecord returns a read-only record: in place, or assembled in buffer, which may be nil.
+func (t *table) getRecord(index uint64, buffer []byte) []byte {
+	if t.base == nil {
+		return t.getStored(index)
 	}
+	if record := t.overrides.find(index); record != nil {
+		return record
+	}
+	record := t.base.getStored(index)
+	if fields := t.ledgerOverrides.find(index); fields != nil {
+		record = append(buffer[:0], record...)
+		copy(getLedgerFields(record), fields)
+	}
+	return record
+}
+
+func (t *table) getStored(index uint64) []byte {
 	return t.data[index*uint64(t.recordSize):][:t.recordSize]
+}
+
+func getLedgerFields(account []byte) []byte {
+	return (*types.AccountRecord)(account).GetLedgerFields()[:]
 }
 
 // editRecord returns a record for modification.
 func (t *table) editRecord(index uint64) []byte {
-	if t.base != nil {
-		t.overrideRecord(index)
+	if t.markChanged(index); t.base != nil {
+		return t.overrideRecord(index)
 	}
 	for _, overlay := range t.overlays {
 		overlay.overrideRecord(index)
 	}
+	return t.getStored(index)
+}
+
+// editLedgerFields is editRecord for only the ledger fields of an account.
+func (t *table) editLedgerFields(index uint64) []byte {
+	if t.markChanged(index); t.base != nil {
+		return t.overrideLedgerFields(index)
+	}
+	for _, overlay := range t.overlays {
+		overlay.overrideLedgerFields(index)
+	}
+	return getLedgerFields(t.getStored(index))
+}
+
+func (t *table) markChanged(index uint64) {
 	if t.tree != nil {
 		t.tree.Mark(uint32(index))
 	}
-	return t.getRecord(index)
 }
 
 // readRecords returns the records in [start, end): in place, or for an overlay in *buffer.
@@ -84,11 +114,9 @@ func (t *table) readRecords(start, end uint64, buffer *[]byte) []byte {
 		return t.data[start*size : end*size]
 	}
 	*buffer = slices.Grow((*buffer)[:0], int((end-start)*size))[:(end-start)*size]
-	copy(*buffer, t.base.data[min(start, t.base.count)*size:])
 	for index := start; index < end; index++ {
-		if t.overrides.contains(index) {
-			copy((*buffer)[(index-start)*size:], t.overrides.get(index))
-		}
+		target := (*buffer)[(index-start)*size:]
+		copy(target, t.getRecord(index, target))
 	}
 	return *buffer
 }
@@ -118,8 +146,9 @@ func (t *table) resize(count uint64) {
 // assign gives t the records of source, and edits only those that differ.
 func (t *table) assign(source *table) {
 	t.resize(source.count)
+	buffer := make([]byte, t.recordSize)
 	for index := range source.count {
-		if record := source.getRecord(index); !bytes.Equal(t.getRecord(index), record) {
+		if record := source.getRecord(index, buffer); !bytes.Equal(t.getRecord(index, nil), record) {
 			copy(t.editRecord(index), record)
 		}
 	}
@@ -136,7 +165,8 @@ func (t *table) computeRoot() types.Root {
 	}
 	root := t.tree.Update(func(indices []uint32, leaves []merkle.Node) {
 		parallel.ForRanges(len(indices), minParallelRecords, len(indices), func(start, end int) {
-			t.hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position])) })
+			buffer := make([]byte, t.recordSize)
+			t.hash(leaves[start:end], func(position int) []byte { return t.getRecord(uint64(indices[start+position]), buffer) })
 		})
 	})
 	return merkle.MixLength(root, int(t.count))
@@ -156,7 +186,7 @@ func (t *table) computeChunkRoots() []types.Root {
 }
 
 func (t *table) measure() int {
-	size := len(t.data) + t.overrides.measure()
+	size := len(t.data) + t.overrides.measure() + t.ledgerOverrides.measure()
 	if t.tree != nil {
 		size += t.tree.Measure()
 	}

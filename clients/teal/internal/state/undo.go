@@ -45,7 +45,7 @@ func (s *State) revertPrefix(undo *Undo, body *types.BlockBody, transferCount in
 	s.accounts.resize(undo.AccountCount)
 	for index := transferCount - 1; index >= 0; index-- {
 		transfer := body.Transfers.Get(index)
-		s.editAccount(transfer.GetSender()).SetSequence(transfer.GetNonce(), transfer.GetPreviousHash())
+		s.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce(), transfer.GetPreviousHash())
 		if body.Results[index] == types.ResultSettled {
 			s.moveBalance(transfer.GetRecipient(), transfer.GetSender(), transfer.GetAmount())
 		}

@@ -50,7 +50,7 @@ type AccountRecord [AccountSize]byte
 func (a *AccountRecord) GetKey() *EdKey { return (*EdKey)(a[:32]) }
 
 // GetBalance returns balance.
-func (a *AccountRecord) GetBalance() uint64 { return littleEndian.Uint64(a[32:]) }
+func (a *AccountRecord) GetBalance() uint64 { return a.GetLedgerFields().GetBalance() }
 
 // GetNonce returns nonce.
 func (a *AccountRecord) GetNonce() uint64 { return littleEndian.Uint64(a[40:]) }
@@ -62,12 +62,24 @@ func (a *AccountRecord) GetPreviousHash() [8]byte { return [8]byte(a[48:56]) }
 func (a *AccountRecord) GetMember() uint64 { return littleEndian.Uint64(a[56:]) }
 
 // SetBalance sets balance.
-func (a *AccountRecord) SetBalance(balance uint64) { littleEndian.PutUint64(a[32:], balance) }
+func (a *AccountRecord) SetBalance(balance uint64) { a.GetLedgerFields().SetBalance(balance) }
+
+// GetLedgerFields returns the ledger fields, in place.
+func (a *AccountRecord) GetLedgerFields() *LedgerFields { return (*LedgerFields)(a[32:]) }
+
+// LedgerFields are the fields of an AccountRecord that transfers change: balance, nonce and previous_hash.
+type LedgerFields [24]byte
+
+// GetBalance returns balance.
+func (f *LedgerFields) GetBalance() uint64 { return littleEndian.Uint64(f[:]) }
+
+// SetBalance sets balance.
+func (f *LedgerFields) SetBalance(balance uint64) { littleEndian.PutUint64(f[:], balance) }
 
 // SetSequence sets nonce and previous_hash.
-func (a *AccountRecord) SetSequence(nonce uint64, previousHash [8]byte) {
-	littleEndian.PutUint64(a[40:], nonce)
-	copy(a[48:56], previousHash[:])
+func (f *LedgerFields) SetSequence(nonce uint64, previousHash [8]byte) {
+	littleEndian.PutUint64(f[8:], nonce)
+	copy(f[16:], previousHash[:])
 }
 
 // Initialize sets the fields of a zero record that a new account has.
