@@ -19,7 +19,7 @@ const (
 	// which reads the part of the log that the head has not passed.
 	maxDetachedSenders = 65536
 	// reloadPartRecords bounds the working memory of a reload.
-	reloadPartRecords = 4096
+	reloadPartRecords = 1024
 )
 
 // Pool holds the queues and the candidates. Held transfers outside the queues are only in the log.
@@ -35,12 +35,10 @@ type Pool struct {
 	// loadedCount and memberLoadedCounts count the queued transfers whose bytes are in memory.
 	loadedCount        int
 	memberLoadedCounts [types.MaxMembers]int
-	// detached has the senders with held transfers at or above the head's nonce that are not
-	// queued, each with its account as of the last reload. A change of that account may queue them.
-	detached map[uint64]sequence
+	detached           detachments
 	// hasOverflow is set while the log has transfers of the queues that exceed limit (HOLD-2).
 	hasOverflow bool
-	// generation counts the reloads.
+	// generation changes whenever a queue is discarded.
 	generation uint64
 
 	candidates     map[uint64]*candidateList
@@ -87,27 +85,26 @@ func (p *Pool) IsVerified(transfer *types.TransferRecord, key *types.EdKey) bool
 
 // UpdateHead adapts the pool to a new head. ancestorHeight is that of the latest block that both
 // heads' chains have, or 0 if it is unknown.
-func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) (err error) {
-	isDescendant, areQueuesValid := ancestorHeight >= p.headHeight, false
-	if p.headHeight = head.Core.Height; isDescendant {
-		areQueuesValid = p.dropIncluded(head)
-	} else if err = p.log.RevertHead(ancestorHeight); err == nil {
-		areQueuesValid, err = p.requeueReverted(head)
-	}
-	if err != nil {
-		return err
+func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
+	isDescendant, updateQueues := ancestorHeight >= p.headHeight, p.advanceQueues
+	if p.headHeight = head.Core.Height; !isDescendant {
+		if err := p.log.RevertHead(ancestorHeight); err != nil {
+			return err
+		}
+		updateQueues = p.requeueReverted
 	}
 	p.filterCandidates(func(sender uint64, list *candidateList) {
 		current := getSequence(head.GetAccount(sender))
 		list.entries = slices.DeleteFunc(list.entries, func(c candidate) bool { return list.key != current.key || c.transfer.GetNonce() < current.nonce })
 	})
-	if !areQueuesValid || p.hasOverflow && p.count <= p.limit*3/4 || len(p.detached) >= maxDetachedSenders {
+	if p.hasOverflow && !isDescendant || len(p.detached) >= maxDetachedSenders {
 		return p.Reload(head)
 	}
-	for sender, previous := range p.detached {
-		if getSequence(head.GetAccount(sender)) != previous {
-			return p.Reload(head)
-		}
+	if err := updateQueues(head); err != nil {
+		return err
+	}
+	if p.count > p.limit || p.hasOverflow && p.count <= p.limit*3/4 {
+		return p.Reload(head)
 	}
 	return p.fillWindow(head, p.getWindow())
 }
@@ -119,6 +116,5 @@ func (p *Pool) scanPending(head *state.State, visit func(*heldlog.Record)) error
 
 // IsUsed reports whether the chain that leads to current has used a position.
 func IsUsed(current *state.State, position types.Position) bool {
-	account := current.GetAccount(position.Sender)
-	return account != nil && position.Nonce < account.GetNonce()
+	return position.Nonce < current.GetNonce(position.Sender)
 }

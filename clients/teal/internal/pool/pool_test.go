@@ -247,22 +247,40 @@ func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	}
 }
 
-func TestReorgKeepsTheQueuesThatAReloadBuilds(t *testing.T) {
+// TestIncrementalUpdatesMatchAReload lets the node hold arbitrary ranges of one valid sequence.
+func TestIncrementalUpdatesMatchAReload(t *testing.T) {
+	const count = 300
 	f := newFixture(t, 1000)
-	f.network.MaxTransfersPerBlock = 100
-	held := f.genesis.SignSequence(f.random, f.genesis.DrawSenders(f.random, 100)...)
-	f.checkSubmit(held, strings.TrimSpace(strings.Repeat("pending ", 100)))
-	for range 50 {
-		branch, includedCount := f.genesis.Fork(), f.random.IntN(101)
-		branch.Extend(1, state.Candidates{}, held[:includedCount*types.TransferSize])
-		isRequeued, err := f.requeueReverted(branch.State)
-		testchain.Check(t, err)
+	f.network.MaxTransfersPerBlock = count
+	transfers, previousCount := f.genesis.SignSequence(f.random, f.genesis.DrawSenders(f.random, count)...), 0
+	checkQueues := func() {
 		expected := New(f.network, f.log, f.limit)
-		testchain.Check(t, expected.Reload(branch.State))
-		f.checkQueued(100 - includedCount)
-		if !isRequeued || !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
-			t.Fatalf("included=%d: requeued=%t, expected true and the queues of a reload", includedCount, isRequeued)
+		testchain.Check(t, expected.Reload(f.current.Head))
+		if f.checkQueued(expected.count); !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
+			t.Fatalf("included=%d: the queues differ from those of a reload", previousCount)
 		}
+	}
+	for range 100 {
+		includedCount := f.random.IntN(count - 10)
+		f.include(transfers[:includedCount*types.TransferSize], includedCount >= previousCount)
+		previousCount = includedCount
+		checkQueues()
+		_, err := f.Submit(&f.current, NewBatch(f.network, transfers[includedCount*types.TransferSize:][:f.random.IntN(10)*types.TransferSize]))
+		testchain.Check(t, err)
+		checkQueues()
+	}
+}
+
+func TestOneSendersGapOrReorgLeavesOtherQueuesInPlace(t *testing.T) {
+	f := newFixture(t, 100)
+	f.checkSubmit(f.genesis.SignSequence(f.random, 1), "pending")
+	expected, transfers := f.queues[1], f.genesis.SignSequence(f.random, 2, 2)
+	f.include(pick(transfers, 0), true)
+	f.checkSubmit(pick(transfers, 1), "pending")
+	f.setHead(f.genesis, false, nil)
+	f.checkSubmit(pick(transfers, 0), "pending")
+	if f.checkQueued(3); f.queues[1] != expected {
+		t.Error("the queue of sender=1 was rebuilt, expected the same queue")
 	}
 }
 

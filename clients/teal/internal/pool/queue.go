@@ -96,9 +96,9 @@ func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
 	p.addCounts(held, 0, 1)
 }
 
-// dropIncluded removes what the head's nonces have passed, and reports whether every queue still
-// continues its account.
-func (p *Pool) dropIncluded(head *state.State) bool {
+// dropIncluded removes what the head's nonces have passed. It also removes the queues that no longer
+// continue their accounts, and returns their senders.
+func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 	for sender, held := range p.queues {
 		current := getSequence(head.GetAccount(sender))
 		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
@@ -110,10 +110,19 @@ func (p *Pool) dropIncluded(head *state.State) bool {
 		if len(held.hashes) == 0 {
 			delete(p.queues, sender)
 		} else if (sequence{held.key, held.firstNonce, held.previousHash}) != current {
-			return false
+			p.removeQueue(sender)
+			senders = append(senders, sender)
 		}
 	}
-	return true
+	return senders
+}
+
+func (p *Pool) removeQueue(sender uint64) {
+	if held := p.queues[sender]; held != nil {
+		p.addCounts(held, -len(held.hashes), -len(held.loaded))
+		delete(p.queues, sender)
+		p.generation++
+	}
 }
 
 // getMemberQuota returns the largest share of the window that every member can have.

@@ -13,29 +13,29 @@ import (
 func (p *Pool) Reload(head *state.State) error {
 	p.queues, p.hasOverflow, p.headHeight = map[uint64]*queue{}, false, head.Core.Height
 	p.count, p.loadedCount, p.memberCounts, p.memberLoadedCounts = 0, 0, [types.MaxMembers]int{}, [types.MaxMembers]int{}
-	if err := p.enqueueFromLog(head, func(types.Position) bool { return false }); err != nil {
+	p.detached = detachments{}
+	p.generation++
+	if err := p.enqueueFromLog(head, func(types.Position) bool { return true }); err != nil {
 		return err
 	}
 	return p.fillWindow(head, p.getWindow())
 }
 
-// enqueueFromLog queues the held transfers that head has not passed, except those for which isKept is
-// true. It reads the log in parts, and again while a transfer that came before its predecessor may
-// have become usable.
-func (p *Pool) enqueueFromLog(head *state.State, isKept func(types.Position) bool) error {
-	p.generation++
+// enqueueFromLog queues the selected held transfers that head has not passed, and adds those that it
+// cannot queue to the detached ones. It reads the log in parts, and again while a transfer that came
+// before its predecessor may have become usable.
+func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position) bool) error {
 	var part []heldlog.Record
 	for {
-		p.detached = map[uint64]sequence{}
-		partCount, startCount := 1, p.count
+		unqueued, partCount, startCount := detachments{}, 1, p.count
 		err := p.scanPending(head, func(record *heldlog.Record) {
-			transfer := record.GetTransfer()
-			account := head.GetAccount(transfer.GetSender())
-			if account == nil {
-				p.markDetached(transfer.GetSender(), nil)
-			} else if !p.hasOverflow && !isKept(transfer.GetPosition()) {
+			switch position := record.GetTransfer().GetPosition(); {
+			case p.hasOverflow || !isSelected(position):
+			case !p.isWithinOnePart(head, position):
+				unqueued.addPosition(head, position)
+			default:
 				if part = append(part, *record); len(part) == reloadPartRecords {
-					p.extendQueues(head, part)
+					p.extendQueues(head, part, unqueued)
 					part, partCount = part[:0], partCount+1
 				}
 			}
@@ -43,17 +43,30 @@ func (p *Pool) enqueueFromLog(head *state.State, isKept func(types.Position) boo
 		if err != nil {
 			return err
 		}
-		p.extendQueues(head, part)
-		if part = part[:0]; partCount == 1 || len(p.detached) == 0 || p.hasOverflow || p.count == startCount {
+		p.extendQueues(head, part, unqueued)
+		if part = part[:0]; partCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
+			for sender, detached := range unqueued {
+				p.detached.merge(sender, detached)
+			}
 			return nil
+		}
+		if len(unqueued) < maxDetachedSenders {
+			isSelected = func(position types.Position) bool {
+				detached, found := unqueued[position.Sender]
+				return found && position.Nonce >= detached.minNonce
+			}
 		}
 	}
 }
 
-func (p *Pool) markDetached(sender uint64, account *types.AccountRecord) {
-	if len(p.detached) < maxDetachedSenders {
-		p.detached[sender] = getSequence(account)
+// isWithinOnePart reports whether one part of the log can extend a sender's queue to position.
+func (p *Pool) isWithinOnePart(head *state.State, position types.Position) bool {
+	account := head.GetAccount(position.Sender)
+	if account == nil {
+		return false
 	}
+	nonce, _ := p.getExpected(position.Sender, account)
+	return position.Nonce < nonce+reloadPartRecords
 }
 
 // link is what a transfer needs of its predecessor.
@@ -71,8 +84,9 @@ func getSuccessorLink(position types.Position, hash types.Root) link {
 	return link{types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}, [8]byte(hash[:])}
 }
 
-// extendQueues appends to each queue the longest chain in records that continues it.
-func (p *Pool) extendQueues(head *state.State, records []heldlog.Record) {
+// extendQueues appends to each queue the longest chain in records that continues it, and adds the
+// other records to unqueued.
+func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueued detachments) {
 	batch := verifyRecords(p.network, head, records)
 	indices := batch.listValid()
 	slices.SortStableFunc(indices, func(a, b int) int {
@@ -100,7 +114,7 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record) {
 	}
 	for index, hash := range batch.hashes {
 		if position := batch.transfers.Get(index).GetPosition(); !p.isQueued(position, hash) {
-			p.markDetached(position.Sender, head.GetAccount(position.Sender))
+			unqueued.addPosition(head, position)
 		}
 	}
 }

@@ -8,12 +8,8 @@ import (
 )
 
 // requeueReverted adapts the queues to a reorg. It hashes only the transfers that the reorg returned
-// and puts the existing queues after them, so its cost does not follow the backlog. It reports false,
-// and Reload must follow, if held transfers compete or do not form one chain for each sender.
-func (p *Pool) requeueReverted(head *state.State) (bool, error) {
-	if p.hasOverflow || len(p.detached) >= maxDetachedSenders {
-		return false, nil
-	}
+// and puts the existing queues after them, except for senders whose held transfers are not one chain.
+func (p *Pool) requeueReverted(head *state.State) error {
 	// tails has the queues that start above their accounts' nonces.
 	tails := map[uint64]*queue{}
 	for sender, held := range p.queues {
@@ -24,29 +20,23 @@ func (p *Pool) requeueReverted(head *state.State) (bool, error) {
 			p.removeQueue(sender)
 		}
 	}
-	if !p.dropIncluded(head) {
-		return false, nil
-	}
+	p.dropIncluded(head)
+	clear(p.detached)
 	kept := maps.Clone(p.queues)
 	maps.Copy(kept, tails)
 	if err := p.enqueueFromLog(head, func(position types.Position) bool {
 		held := kept[position.Sender]
-		return held != nil && position.Nonce >= held.firstNonce
+		return held == nil || position.Nonce < held.firstNonce
 	}); err != nil {
-		return false, err
+		return err
 	}
+	firstNonces := map[uint64]uint64{}
 	for sender, tail := range tails {
 		if !p.appendTail(sender, tail) {
-			return false, nil
+			p.resetSender(sender, firstNonces)
 		}
 	}
-	return p.count <= p.limit, nil
-}
-
-func (p *Pool) removeQueue(sender uint64) {
-	held := p.queues[sender]
-	p.addCounts(held, -len(held.hashes), -len(held.loaded))
-	delete(p.queues, sender)
+	return p.enqueueSenders(head, firstNonces)
 }
 
 // appendTail appends tail to a sender's queue and reports true, if it is the only continuation.

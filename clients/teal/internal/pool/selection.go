@@ -85,7 +85,7 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, memberCount int, isResuming b
 				held.plannedNonce = 0
 			}
 		}
-		plan = &Plan{Slot: slot, generation: p.generation}
+		plan = &Plan{Slot: slot, Transfers: make(types.Transfers, 0, min(limit, p.loadedCount)*types.TransferSize), generation: p.generation}
 	}
 	if room := limit - plan.Transfers.Len(); room > 0 {
 		plan.Transfers = shareFairly(plan.Transfers, room, slot, memberCount, p.listUnplanned(), func(sender uint64) (uint64, source) {

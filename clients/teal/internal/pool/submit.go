@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"maps"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -12,8 +14,8 @@ type submission struct {
 	batch *Batch
 	// held has the batch's transfers that are in the log although they are not queued.
 	held map[types.TransferID][]heldlog.Record
-	// successors has the positions after the transfers that were queued for detached senders.
-	successors map[types.Position]bool
+	// extended has the detached senders whose queues the batch has extended, each with its next nonce.
+	extended map[uint64]uint64
 }
 
 // Submit implements SUBMIT-2 to SUBMIT-9. The caller must sync the log before it passes on an answer
@@ -32,21 +34,22 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &submission{p, current, batch, held, map[types.Position]bool{}}
+	s := &submission{p, current, batch, held, map[uint64]uint64{}}
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
 		answers[index] = s.submitTransfer(index, id)
 		answers[index].ID = id
 	}
-	for position := range s.successors {
-		if p.queues[position.Sender].findHash(position.Nonce) != nil {
-			delete(s.successors, position)
-		}
+	maps.DeleteFunc(s.extended, func(sender, nonce uint64) bool {
+		return nonce < p.detached[sender].minNonce || nonce > p.detached[sender].maxNonce
+	})
+	if len(s.extended) == 0 {
+		return answers, nil
 	}
-	if len(s.successors) > 0 && p.log.MayContain(s.successors) {
-		return answers, p.Reload(current.Head)
+	if err := p.enqueueSenders(current.Head, s.extended); err != nil {
+		return nil, err
 	}
-	return answers, nil
+	return answers, p.fillWindow(current.Head, p.getWindow())
 }
 
 func refuse(rule, code, format string, arguments ...any) Answer {
@@ -96,7 +99,7 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	s.log.Append(transfer, account.GetKey())
 	s.enqueue(account, transfer, id.GetHash(), true)
 	if _, isDetached := s.detached[position.Sender]; isDetached {
-		s.successors[types.Position{Sender: position.Sender, Nonce: position.Nonce + 1}] = true
+		s.extended[position.Sender] = position.Nonce + 1
 	}
 	return Answer{Status: StatusPending}
 }
