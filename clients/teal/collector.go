@@ -13,7 +13,7 @@ const (
 	// minHeadroomBytes is the least allocation between two collections.
 	minHeadroomBytes = 6 << 20
 	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
-	liveHeadroomDivisor = 4
+	liveHeadroomDivisor = 8
 )
 
 // heapSizes describes the heap after a collection, in bytes.

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"io"
 	"mime"
 	"net/http"
 	"slices"
@@ -26,6 +27,7 @@ const (
 	maxBatchItems        = 10_000
 	maxBodyBytes         = 8 << 20
 	maxBatchesInProgress = 16
+	responsePartItems    = 128
 	// smallBodyBytes is the size up to which a body needs no slot, so that slow senders of large
 	// bodies cannot keep out ordinary requests.
 	smallBodyBytes = 64 << 10
@@ -84,17 +86,28 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 	return formatted
 }
 
-// writeAnswers interleaves the answers for the well-formed items with the other items' errors.
+// writeAnswers interleaves the answers for the well-formed items with the other items' errors. It
+// encodes them in parts, because a whole response would take several times the memory of its request.
 func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
-	formatted := make([]answer, len(itemErrors))
-	for index, err := range itemErrors {
-		if err != nil {
-			formatted[index] = formatItemError(err)
-		} else {
-			formatted[index], answers = formatAnswer(&answers[0]), answers[1:]
+	c.writer.Header().Set("Content-Type", mediaJSON)
+	var buffer bytes.Buffer
+	formatted, prefix := make([]answer, min(len(itemErrors), responsePartItems)), `{"data":[`
+	for part := range slices.Chunk(itemErrors, responsePartItems) {
+		for index, err := range part {
+			if err != nil {
+				formatted[index] = formatItemError(err)
+			} else {
+				formatted[index], answers = formatAnswer(&answers[0]), answers[1:]
+			}
 		}
+		buffer.Reset()
+		_ = json.NewEncoder(&buffer).Encode(formatted[:len(part)])
+		_, _ = io.WriteString(c.writer, prefix)
+		_, _ = c.writer.Write(bytes.Trim(buffer.Bytes(), "[]\n"))
+		prefix = ","
 	}
-	return c.writeData(formatted)
+	_, _ = io.WriteString(c.writer, "]}\n")
+	return nil
 }
 
 // withBody passes handle the request's body and its media type, which must be one of mediaTypes.

@@ -17,8 +17,8 @@ import (
 const (
 	// minBatchSize is the smallest share of a batch that is worth another core.
 	minBatchSize = 256
-	// maxBatchSize bounds the working memory of one core to about 3 MiB.
-	maxBatchSize    = 4096
+	// maxBatchSize bounds the working memory of one core to about 2 MiB.
+	maxBatchSize    = 2048
 	coefficientSize = 16
 )
 
@@ -97,7 +97,7 @@ var batchPool = sync.Pool{New: func() any { return &batch{keyIndices: map[[32]by
 // load parses the entries in [start, end) and omits the malformed ones.
 func (b *batch) load(source Source, start, end int) {
 	if count := end - start; cap(b.entries) < count {
-		b.entries, b.randomness = make([]entry, 0, count), make([]byte, count*coefficientSize)
+		b.entries, b.keys, b.randomness = make([]entry, 0, count), make([]keyTerm, 0, count/2), make([]byte, count*coefficientSize)
 	}
 	b.entries, b.keys = b.entries[:0], b.keys[:0]
 	clear(b.keyIndices)

@@ -4,9 +4,9 @@
 package heldlog
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"slices"
 	"sync"
@@ -35,7 +35,7 @@ func (r *Record) IsVerifiedUnder(key *types.EdKey) bool {
 	return types.EdKey(r[types.TransferSize:]) == *key && *key != types.EdKey{}
 }
 
-var readBuffers = sync.Pool{New: func() any { return bytes.NewBuffer(make([]byte, 0, segmentBytes*9/8)) }}
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 type segment struct {
 	number uint32
@@ -92,18 +92,29 @@ func Open(directory string) (*Log, error) {
 	return l, l.startSegment(lastNumber, records)
 }
 
+// readFile is os.ReadFile into *buffer, which it replaces if it is too small.
+func readFile(path string, buffer *[]byte) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	information, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	*buffer = slices.Grow((*buffer)[:0], int(information.Size()))[:information.Size()]
+	_, err = io.ReadFull(file, *buffer)
+	return err
+}
+
 func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record)) error {
 	path := durable.GetSegmentPath(l.directory, number)
-	buffer := readBuffers.Get().(*bytes.Buffer)
+	buffer := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buffer)
-	file, err := os.Open(path)
+	err := readFile(path, buffer)
 	if err == nil {
-		defer file.Close()
-		buffer.Reset()
-		_, err = buffer.ReadFrom(file)
-	}
-	if err == nil {
-		err = parseSegment(buffer.Bytes(), allowsTornTail, visit)
+		err = parseSegment(*buffer, allowsTornTail, visit)
 	}
 	if err != nil {
 		return fmt.Errorf("read the held transfers in %s: %w", path, err)
