@@ -14,8 +14,10 @@ import (
 const (
 	// snapshotIntervalBlocks bounds the replay after a restart in a stall (NODE-STORE-4).
 	snapshotIntervalBlocks = 64
-	// maxUnfinalizedSnapshots bounds their disk use.
-	maxUnfinalizedSnapshots = 3
+	// Of the unfinalized snapshots, the first of each of the latest keptIntervalCount intervals is kept for deep reorgs,
+	// and the latest servedCheckpointCount for the end of the stall.
+	keptIntervalCount     = 3
+	servedCheckpointCount = 2
 )
 
 func (c *Chain) findStateInMemory(root types.Root) *state.State {
@@ -156,7 +158,21 @@ func (c *Chain) findServedCheckpoints(view *View) []*Entry {
 	return []*Entry{view.Checkpoint}
 }
 
-// maintainSnapshots saves the states of new checkpoints, and one of the head every snapshotIntervalBlocks.
+// findStalledCheckpoint returns, while finality stalls, the block that would become the checkpoint of the head's epoch if that is recent.
+// With its snapshot, the end of the stall needs no replay, which would hold further whole states in memory.
+func (e *edit) findStalledCheckpoint() *Entry {
+	c := e.chain
+	startSlot := c.GetEpochStart(e.Head.Header.Slot)
+	if c.GetEpoch(startSlot) < c.GetEpoch(e.SourceSlot)+2 || c.IsOlderThan(startSlot, servedCheckpointCount*int64(c.SlotsPerEpoch), c.options.Clock.Now()) {
+		return nil
+	}
+	if checkpoint := c.tree.findAtOrBefore(startSlot); checkpoint.Header.Slot > e.Finalized.Header.Slot {
+		return checkpoint
+	}
+	return nil
+}
+
+// maintainSnapshots saves the states of new and stalled checkpoints, and one of the head every snapshotIntervalBlocks.
 func (e *edit) maintainSnapshots() {
 	c, old := e.chain, e.update.Old
 	if e.Head.Root == old.Head.Root && e.Checkpoint.Root == old.Checkpoint.Root {
@@ -183,6 +199,12 @@ func (e *edit) maintainSnapshots() {
 			}
 		}
 	}
+	if checkpoint := e.findStalledCheckpoint(); checkpoint != nil {
+		_, isStored := snapshots[checkpoint.getSnapshotID()]
+		if post := c.findStateInMemory(checkpoint.Root); post != nil && !isStored {
+			save(checkpoint, post)
+		}
+	}
 	canonical := slices.DeleteFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool {
 		entry := c.tree.getEntry(id.BlockRoot)
 		return entry == nil || !c.tree.isCanonical(entry)
@@ -193,9 +215,14 @@ func (e *edit) maintainSnapshots() {
 		canonical = slices.Insert(canonical, 0, e.Head.getSnapshotID())
 	}
 	// Deletions become durable before this edit is committed, so the base of the previous finalized state stays.
+	intervalCount := 0
 	for index, id := range canonical {
+		isFirstOfInterval := index+1 == len(canonical) || canonical[index+1].Height/snapshotIntervalBlocks != id.Height/snapshotIntervalBlocks
+		if isFirstOfInterval {
+			intervalCount++
+		}
 		isBase := id.Height <= old.Finalized.Header.Height
-		isKept[id] = isKept[id] || isBase || index < maxUnfinalizedSnapshots
+		isKept[id] = isKept[id] || isBase || index < servedCheckpointCount || isFirstOfInterval && intervalCount <= keptIntervalCount
 		if isBase {
 			break
 		}

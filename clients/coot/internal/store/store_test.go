@@ -157,8 +157,8 @@ func TestStallKeepsFewSnapshots(t *testing.T) {
 	for id := range f.store.ListSnapshots() {
 		heights = append(heights, id.Height)
 	}
-	if slices.Sort(heights); !slices.Equal(heights, []uint64{192, 256, 320}) {
-		t.Fatalf("NODE-STORE-4: snapshot heights=%v, expected [192 256 320]", heights)
+	if slices.Sort(heights); !slices.Equal(heights, []uint64{192, 256, 320, 328}) {
+		t.Fatalf("NODE-STORE-4: snapshot heights=%v, expected [192 256 320 328]", heights)
 	}
 }
 
@@ -315,6 +315,18 @@ func TestSnapshotIsDeletedBeforeASaveUnlessItIsTheBase(t *testing.T) {
 	}
 	if expected := []int{1, 2, 1, 2, 3, 2, 1}; !slices.Equal(store.counts, expected) {
 		t.Fatalf("snapshot_counts=%v, expected %v", store.counts, expected)
+	}
+}
+
+func TestEndOfAStallCausesNoReplay(t *testing.T) {
+	network, readCount := testchain.New(t, 8, 16), 0
+	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	senders := f.newSenders()
+	f.extend(getLast(f.extend(f.Genesis, senders, 41, false, 1)), senders, 4, true, 2)
+	for index, checkpoint := range f.chain.GetServedCheckpoints() {
+		if source, err := f.chain.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.Slot != uint64(32+8*index) || readCount > 0 {
+			t.Fatalf("checkpoint_slot=%d error=%v read_count=%d, expected a snapshot at slot %d and no replay", checkpoint.Header.Slot, err, readCount, 32+8*index)
+		}
 	}
 }
 
