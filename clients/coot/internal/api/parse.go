@@ -140,10 +140,7 @@ func parseTransfers(mediaType string, body []byte) (parsed batch[types.SignedTra
 	if err := checkBatchLength(len(body) / types.SignedTransferBytes); err != nil {
 		return parsed, err
 	}
-	parsed.items = make([]types.SignedTransfer, 0, len(body)/types.SignedTransferBytes)
-	for encoded := range slices.Chunk(body, types.SignedTransferBytes) {
-		parsed.items = append(parsed.items, types.DecodeTransfer(encoded))
-	}
+	parsed.items = types.ViewTransfers(body)
 	return parsed, nil
 }
 

@@ -65,6 +65,8 @@ type Server struct {
 
 	// feedSlots and stateSlots limit the requests that each hold a decoded block or a whole state.
 	feedSlots, stateSlots chan struct{}
+	// bulkQueryMutex lets one large status query at a time hold its working memory. It is never held during network I/O.
+	bulkQueryMutex sync.Mutex
 	// limiterMutex guards the rest; bodyBytes may be read without it.
 	limiterMutex    sync.Mutex
 	limiters        [types.MaxMembers]*rate.Limiter

@@ -20,6 +20,8 @@ const (
 	// The usual encoded sizes of an answer without a block, and of the members that name one.
 	pendingAnswerBytes = 160
 	blockMembersBytes  = 128
+	// minBulkQueryBytes is the body of a status query with about 1,300 ids.
+	minBulkQueryBytes = 128 << 10
 )
 
 // objectWriter appends JSON members without reflection: a batch's answer has up to 10,000 objects.
@@ -93,8 +95,8 @@ func (w *objectWriter) addAnswer(answer *pool.Answer, hasID bool) {
 	}
 }
 
-// writeAnswers merges the answers for the well-formed items with the errors of the others.
-func (c *call) writeAnswers(answers []pool.Answer, malformed map[int]*pool.Answer) error {
+// encodeAnswers merges the answers for the well-formed items with the errors of the others.
+func encodeAnswers(answers []pool.Answer, malformed map[int]*pool.Answer) []byte {
 	itemCount := len(answers) + len(malformed)
 	capacity := 16 + pendingAnswerBytes*itemCount
 	for index := range answers {
@@ -113,7 +115,7 @@ func (c *call) writeAnswers(answers []pool.Answer, malformed map[int]*pool.Answe
 		}
 		writer.endObject()
 	}
-	return c.writeBody(mediaJSON, append(writer.encoded, "]}"...))
+	return append(writer.encoded, "]}"...)
 }
 
 func (c *call) submitTransfers() error {
@@ -135,7 +137,7 @@ func (c *call) submitTransfers() error {
 		if c.NoteAcceptance(); err != nil {
 			return err
 		}
-		return c.writeAnswers(answers, parsed.malformed)
+		return c.writeBody(mediaJSON, encodeAnswers(answers, parsed.malformed))
 	})
 }
 
@@ -148,16 +150,28 @@ func (c *call) lookUpStatuses(ids []types.TransferID) ([]pool.Answer, error) {
 
 func (c *call) getStatuses() error {
 	return c.withBody([]string{mediaJSON}, func(_ string, body []byte) error {
-		parsed, err := parseIDs(body)
+		encoded, err := c.answerStatusQuery(body)
 		if err != nil {
 			return err
 		}
-		answers, err := c.lookUpStatuses(parsed.items)
-		if err != nil {
-			return err
-		}
-		return c.writeAnswers(answers, parsed.malformed)
+		return c.writeBody(mediaJSON, encoded)
 	})
+}
+
+func (c *call) answerStatusQuery(body []byte) ([]byte, error) {
+	if len(body) >= minBulkQueryBytes {
+		c.bulkQueryMutex.Lock()
+		defer c.bulkQueryMutex.Unlock()
+	}
+	parsed, err := parseIDs(body)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := c.lookUpStatuses(parsed.items)
+	if err != nil {
+		return nil, err
+	}
+	return encodeAnswers(answers, parsed.malformed), nil
 }
 
 func (c *call) getStatus() error {

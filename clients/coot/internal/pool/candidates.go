@@ -12,7 +12,7 @@ const (
 	// minVerificationBatch candidates are verified together, unless a block is built first. Nodes forward a few
 	// transfers at a time, and a signature in a batch of two costs several times one in a batch of this size.
 	minVerificationBatch = 256
-	// A forwarded batch is admitted and verified in parts of at most maxPartLength transfers. Parts of minSerialPartLength
+	// A batch is processed in parts of at most maxPartLength transfers. Forwarded parts of minSerialPartLength
 	// or more run one at a time, so that their working memory does not grow with the number of forwarding nodes.
 	maxPartLength       = 2048
 	minSerialPartLength = 512

@@ -17,9 +17,8 @@ type lookup struct {
 	isSame bool
 }
 
-// lookUpIDs returns a lookup for each of ids. It is zero for an id that isSelected rejects.
-func (p *Pool) lookUpIDs(ids []types.TransferID, isSelected func(types.TransferID) bool) ([]lookup, error) {
-	lookups := make([]lookup, len(ids))
+// lookUpIDs calls visit, in order, for each of ids that isSelected accepts.
+func (p *Pool) lookUpIDs(ids []types.TransferID, isSelected func(types.TransferID) bool, visit func(index int, found lookup)) error {
 	var selected []int
 	for index, id := range ids {
 		if isSelected(id) {
@@ -33,16 +32,16 @@ func (p *Pool) lookUpIDs(ids []types.TransferID, isSelected func(types.TransferI
 		}
 		inclusions, err := p.chain.FindTransfers(batch)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for position, inclusion := range inclusions {
 			transfers[position] = inclusion.Signed
 		}
 		for position, hash := range types.HashTransfers(transfers) {
-			lookups[indices[position]] = lookup{inclusions[position], inclusions[position].Block != nil && hash == batch[position].Hash}
+			visit(indices[position], lookup{inclusions[position], inclusions[position].Block != nil && hash == batch[position].Hash})
 		}
 	}
-	return lookups, nil
+	return nil
 }
 
 // getFinalAnswer implements the first three rows of STATUS-1 for a nonce that the finalized account has passed.

@@ -166,6 +166,18 @@ func TestMembersShareTheQueuesInMemory(t *testing.T) {
 	f.expectSelection(expected[:]...)
 }
 
+func TestLargeBatchKeepsItsOrderAcrossParts(t *testing.T) {
+	const transferCount = 2500
+	f := newFixture(t, 4*transferCount)
+	own := signMany(f.NewSender(0), transferCount)
+	f.importBlock(f.Genesis, 1, own[0])
+	batch, expected := slices.Concat(own[1:], own[2000:2001], own[:1]), strings.Repeat("pending ", transferCount)+"included"
+	f.expectSubmission(expected, batch...)
+	f.restart()
+	f.expectStatuses(expected, batch...)
+	f.expectStatuses(strings.Repeat("included ", transferCount)+"pending", append(slices.Repeat(own[:1], transferCount), own[1])...)
+}
+
 func TestSupersededChain(t *testing.T) {
 	f := newFixture(t, 100)
 	own, rival := signMany(f.NewSender(0), 3), f.NewSender(0)

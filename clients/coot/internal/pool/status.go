@@ -50,7 +50,7 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answe
 		case notReadyCode != "":
 			*answer = newItemError(id, notReadyCode, "the node is %s, and the transfer is not finalized on it", notReadyCode)
 		case answer.Status == "":
-			*answer = newItemError(id, "transfer_not_found", "this node neither holds the transfer nor has it in a block")
+			*answer = Answer{ID: id, Error: "transfer_not_found", Message: "this node neither holds the transfer nor has it in a block"}
 		}
 	}
 	return answers, nil
@@ -71,45 +71,39 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 		}
 	})
 
-	lookups, err := p.lookUpIDs(ids, func(id types.TransferID) bool { return isPassed(view.HeadState, id.Sender, id.Nonce) })
+	err := p.lookUpIDs(ids, func(id types.TransferID) bool { return isPassed(view.HeadState, id.Sender, id.Nonce) }, func(index int, found lookup) {
+		switch id := ids[index]; {
+		case isPassed(view.FinalizedState, id.Sender, id.Nonce):
+			answers[index], mayBeOnDisk[index] = found.getFinalAnswer(id), false
+		case found.isSame:
+			answers[index] = found.getIncludedAnswer(id)
+		default:
+			mayBeOnDisk[index] = true
+		}
+	})
 	if err != nil {
 		return nil, err
 	}
+	// Equal ids share the answer of the last of them.
 	onDisk := map[types.TransferID]*Answer{}
 	for index, id := range ids {
-		if isPassed(view.HeadState, id.Sender, id.Nonce) {
-			found := lookups[index]
-			if isPassed(view.FinalizedState, id.Sender, id.Nonce) {
-				answers[index] = found.getFinalAnswer(id)
-				continue
-			}
-			if mayBeOnDisk[index] = true; found.isSame {
-				answers[index] = found.getIncludedAnswer(id)
-			}
-		}
 		if answers[index].Status == "" && mayBeOnDisk[index] {
-			onDisk[id] = new(Answer)
+			onDisk[id] = &answers[index]
 		}
 	}
 	if len(onDisk) == 0 {
 		return answers, nil
 	}
 	p.searchLog(view, onDisk)
+	for index, id := range ids {
+		if answer := onDisk[id]; answer != nil {
+			answers[index] = *answer
+		}
+	}
 	// The log may have been compacted past view meanwhile.
 	finalized := p.chain.GetView().FinalizedState
-	lookups, err = p.lookUpIDs(ids, func(id types.TransferID) bool { return onDisk[id] != nil && isPassed(finalized, id.Sender, id.Nonce) })
-	if err != nil {
-		return nil, err
-	}
-	for index, id := range ids {
-		if onDisk[id] == nil {
-			continue
-		}
-		if answers[index] = *onDisk[id]; isPassed(finalized, id.Sender, id.Nonce) {
-			answers[index] = lookups[index].getFinalAnswer(id)
-		}
-	}
-	return answers, nil
+	isFinalized := func(id types.TransferID) bool { return onDisk[id] != nil && isPassed(finalized, id.Sender, id.Nonce) }
+	return answers, p.lookUpIDs(ids, isFinalized, func(index int, found lookup) { answers[index] = found.getFinalAnswer(ids[index]) })
 }
 
 // searchLog sets the answers of the held transfers among ids.

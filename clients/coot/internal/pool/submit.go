@@ -19,6 +19,18 @@ type submission struct {
 
 // Submit implements SUBMIT-2 to SUBMIT-9, and returns once what it acknowledges is durable (HOLD-1).
 func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err error) {
+	answers = make([]Answer, len(transfers))
+	// The parts have equal lengths, because FindInvalid may delay a short one.
+	partCount := (len(transfers) + maxPartLength - 1) / maxPartLength
+	for part := 0; part < partCount && err == nil; part++ {
+		start, end := part*len(transfers)/partCount, (part+1)*len(transfers)/partCount
+		err = p.submitPart(transfers[start:end], answers[start:end])
+	}
+	p.log.Sync()
+	return answers, err
+}
+
+func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer) (err error) {
 	submissions := make([]submission, len(transfers))
 	for index, hash := range types.HashTransfers(transfers) {
 		submissions[index].LogEntry = LogEntry{Signed: transfers[index], Hash: hash}
@@ -28,10 +40,9 @@ func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err e
 	p.withLock(func() {
 		checks, checked := p.listChecks(submissions)
 		markInvalid(checked, p.chain.FindInvalidTransfers(checks))
-		answers, err = p.acceptBatch(submissions)
+		err = p.acceptBatch(submissions, answers)
 	})
-	p.log.Sync()
-	return answers, err
+	return err
 }
 
 func (p *Pool) verifyWithoutLock(submissions []submission) {
@@ -85,14 +96,14 @@ func (p *Pool) findInOverflow(submissions []submission) map[types.Root]bool {
 	return isOnDisk
 }
 
-func (p *Pool) acceptBatch(submissions []submission) ([]Answer, error) {
-	answers, ids := make([]Answer, len(submissions)), make([]types.TransferID, len(submissions))
+func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
+	lookups, ids := make([]lookup, len(submissions)), make([]types.TransferID, len(submissions))
 	for index := range submissions {
 		ids[index] = submissions[index].getID()
 	}
-	lookups, err := p.lookUpIDs(ids, func(id types.TransferID) bool { return isPassed(p.view.HeadState, id.Sender, id.Nonce) })
-	if err != nil {
-		return nil, err
+	isIncluded := func(id types.TransferID) bool { return isPassed(p.view.HeadState, id.Sender, id.Nonce) }
+	if err := p.lookUpIDs(ids, isIncluded, func(index int, found lookup) { lookups[index] = found }); err != nil {
+		return err
 	}
 	p.queues.memberShare = p.queues.computeMemberShare()
 	var held []LogEntry
@@ -114,7 +125,7 @@ func (p *Pool) acceptBatch(submissions []submission) ([]Answer, error) {
 	if len(relinked) > 0 {
 		p.reload(relinked)
 	}
-	return answers, nil
+	return nil
 }
 
 // accept answers one transfer and queues it if it is new. mustHold says that it has to be written to the log.
