@@ -3,7 +3,10 @@ package bls
 
 import (
 	"crypto/rand"
+	"runtime"
 	"slices"
+	"sync"
+	"sync/atomic"
 
 	blst "github.com/supranational/blst/bindings/go"
 )
@@ -15,7 +18,13 @@ const (
 	PossessionTag = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 	// coefficientBytes is the size of a batch's random coefficients (CRYPTO-BATCH-1).
 	coefficientBytes = 8
+	// minPossessionShardLength proofs amortize the final exponentiation of a batch.
+	minPossessionShardLength = 16
 )
+
+// With several threads, blst splits a Miller loop or a multi-scalar multiplication into terms that
+// share no doublings, which costs up to half as much again (journal/heron-network.md).
+func init() { blst.SetMaxProcs(1) }
 
 // PublicKey is a valid key. A nil *PublicKey stands for an invalid one, under which nothing verifies.
 type PublicKey = blst.P1Affine
@@ -135,12 +144,27 @@ func (m Message) verifyBatch(keys []*PublicKey, signatures []*Signature, indices
 		signaturePoints.Mult(coefficients, 8*coefficientBytes).ToAffine())
 }
 
-// VerifyPossessions checks in one batch that each of at least one valid key has its proof of
+// VerifyPossessions checks in batches that each of at least one valid key has its proof of
 // possession. It uses all cores.
 func VerifyPossessions(keys []*PublicKey, proofs []*Signature) bool {
-	if slices.Contains(keys, nil) || slices.Contains(proofs, nil) {
+	if len(keys) == 0 || len(proofs) != len(keys) || slices.Contains(keys, nil) || slices.Contains(proofs, nil) {
 		return false
 	}
+	var shards sync.WaitGroup
+	var hasFailed atomic.Bool
+	shardLength := max(minPossessionShardLength, len(keys)/runtime.GOMAXPROCS(0)+1)
+	for start := 0; start < len(keys); start += shardLength {
+		shards.Go(func() {
+			if end := min(start+shardLength, len(keys)); !verifyPossessionShard(keys[start:end], proofs[start:end]) {
+				hasFailed.Store(true)
+			}
+		})
+	}
+	shards.Wait()
+	return !hasFailed.Load()
+}
+
+func verifyPossessionShard(keys []*PublicKey, proofs []*Signature) bool {
 	messages := make([]blst.Message, len(keys))
 	for i, key := range keys {
 		messages[i] = key.Compress()

@@ -99,12 +99,14 @@ func TestVerifyEachFindsSwappedAndInvalidSignatures(t *testing.T) {
 func TestVerifyPossessionsRejectsSwappedProofs(t *testing.T) {
 	var keys []*PublicKey
 	var proofs []*Signature
-	for i := range 3 {
+	for i := range minPossessionShardLength + 2 {
 		secret := blst.KeyGen(append(make([]byte, 32), byte(i)))
 		keys = append(keys, new(PublicKey).From(secret))
 		proofs = append(proofs, new(Signature).Sign(secret, keys[i].Compress(), []byte(PossessionTag)))
 	}
-	if !VerifyPossessions(keys, proofs) || VerifyPossessions(keys, []*Signature{proofs[0], proofs[2], proofs[1]}) || VerifyPossessions(keys[:1], []*Signature{{}}) {
+	swapped := slices.Clone(proofs)
+	slices.Reverse(swapped[minPossessionShardLength:])
+	if !VerifyPossessions(keys, proofs) || VerifyPossessions(keys, swapped) || VerifyPossessions(keys[:1], []*Signature{{}}) {
 		t.Fatal("expected only the proofs in their own order to verify")
 	}
 }
@@ -112,13 +114,5 @@ func TestVerifyPossessionsRejectsSwappedProofs(t *testing.T) {
 func TestKeysThatSumToInfinityAreRejected(t *testing.T) {
 	if sum := SumKeys([]*PublicKey{&negatedGenerator, blst.P1Generator().ToAffine()}); sum != nil {
 		t.Fatalf("sum=%x, expected nil", sum.Compress())
-	}
-}
-
-func BenchmarkVerifyEach(b *testing.B) {
-	keys, signatures := signMany(30, []byte("vote"))
-	message := HashMessage([]byte("vote"), SignatureTag)
-	for b.Loop() {
-		message.VerifyEach(keys, signatures)
 	}
 }

@@ -24,11 +24,12 @@ func (p *Pool) AddAggregate(aggregate *wire.SubnetAggregate, verify VerifyFunc) 
 	}
 	p.mutex.Lock()
 	_, isImproving := p.testImprovement(data, aggregate.Subnet, offered.weights)
+	isVerified := isImproving && p.adoptCandidate(aggregate, offered)
 	p.mutex.Unlock()
 	if !isImproving {
 		return newNoImprovementError(aggregate)
 	}
-	if !p.verifyParts(certificate, committee, offered, verify) {
+	if !isVerified && !p.verifyParts(certificate, committee, offered, verify) {
 		return rule.Reject(rule.NewError("GOSSIP-AGGREGATE-6", "bad_certificate_signature", "the aggregate of subnet=%d in slot=%d does not verify", aggregate.Subnet, data.Slot))
 	}
 	combined, err := p.acceptAggregate(aggregate, committee, offered)
@@ -58,6 +59,18 @@ func (p *Pool) weighAggregate(aggregate *wire.SubnetAggregate, committee *state.
 		return nil
 	}
 	return offered
+}
+
+// adoptCandidate reports whether an aggregate is the sum of exactly the votes that this node has
+// verified for its subnet, and then stores their signatures in offered. It needs no pairing check.
+func (p *Pool) adoptCandidate(aggregate *wire.SubnetAggregate, offered *tally) bool {
+	certificate := &aggregate.Certificate
+	votes := p.getSlot(certificate.Data.Slot).findSubnet(&certificate.Data, aggregate.Subnet)
+	if votes == nil || votes.candidate == nil || !votes.candidate.commit.sumsTo(&certificate.Commit) || !votes.candidate.plain.sumsTo(&certificate.Plain) {
+		return false
+	}
+	offered.commit.signatures, offered.plain.signatures = slices.Clip(votes.candidate.commit.signatures), slices.Clip(votes.candidate.plain.signatures)
+	return true
 }
 
 // verifyParts verifies both parts (SET-4) and stores their signatures in offered.

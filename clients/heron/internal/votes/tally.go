@@ -23,6 +23,13 @@ type part struct {
 	signatures []*bls.Signature
 }
 
+// sumsTo reports whether aggregate is the valid sum of these votes. Signatures that sum to infinity
+// have keys that do, under which nothing verifies (CRYPTO-BLS-1).
+func (p *part) sumsTo(aggregate *types.Aggregate) bool {
+	return slices.Equal(p.bits, aggregate.Bits) && bls.SumSignatures(p.signatures) == aggregate.Signature &&
+		(len(p.signatures) == 0 || aggregate.Signature != bls.InfinitySignature())
+}
+
 // tally is a set of verified votes for one vote data.
 type tally struct {
 	commit, plain part
