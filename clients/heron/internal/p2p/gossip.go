@@ -2,10 +2,8 @@ package p2p
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -42,6 +40,8 @@ type gossipRouter struct {
 	*Network
 	ctx         context.Context
 	topicPrefix string
+	topicIDs    []string
+	recent      *recentMessages
 	topics      map[string]*pubsub.Topic
 	batcher     batcher
 	delayed     chan struct{}
@@ -56,24 +56,30 @@ type gossipRouter struct {
 // subscriptions wait in the stream, and nothing else of it is ever seen (NET-SESSION-3).
 type gatedHost struct {
 	host.Host
-	network *Network
+	router *gossipRouter
 }
 
 func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
 	h.Host.SetStreamHandler(id, func(stream network.Stream) {
-		if h.network.waitForAuthentication(h.network.getSession(stream.Conn())) {
-			handler(stream)
+		if h.router.waitForAuthentication(h.router.getSession(stream.Conn())) {
+			handler(newDeduplicatingStream(stream, h.router.recent, h.router.countDuplicate))
 		} else {
 			_ = stream.Reset()
 		}
 	})
 }
 
-func computeMessageID(message *pubsubpb.Message) string {
-	hasher := sha256.New()
-	_, _ = io.WriteString(hasher, message.GetTopic())
-	hasher.Write(message.Data)
-	return string(hasher.Sum(nil)[:20])
+func (h gatedHost) NewStream(ctx context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
+	stream, err := h.Host.NewStream(ctx, id, protocols...)
+	if err != nil {
+		return nil, err
+	}
+	return &coalescingStream{Stream: stream}, nil
+}
+
+func formatMessageID(message *pubsubpb.Message) string {
+	id := computeMessageID([]byte(message.GetTopic()), message.Data)
+	return string(id[:])
 }
 
 func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
@@ -82,6 +88,8 @@ func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
 	parameters.HeartbeatInterval = min(700*time.Millisecond, slotDuration/4)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slotDuration, time.Second), max(slotDuration, time.Second)
 	parameters.Connectors = 1
+	// A message is announced in one heartbeat instead of three, which still reaches D_lazy peers outside the mesh.
+	parameters.HistoryGossip = 1
 	return parameters
 }
 
@@ -90,26 +98,26 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 	g := &gossipRouter{
 		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/puddlewick/1/%x/", genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
 		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{},
+		recent:  newRecentMessages(config.Slots(1)),
 		batcher: batcher{verifier: n.Core.Chain.Rules.BLS, window: config.Slots(1) / batchWindowsPerSlot},
 	}
-	var topicIDs []string
 	for _, name := range gossip.ListGlobalTopics() {
-		topicIDs = append(topicIDs, g.topicPrefix+name)
+		g.topicIDs = append(g.topicIDs, g.topicPrefix+name)
 	}
 	for subnet := range config.VoteSubnetCount {
-		topicIDs = append(topicIDs, g.topicPrefix+gossip.GetVoteTopic(subnet))
+		g.topicIDs = append(g.topicIDs, g.topicPrefix+gossip.GetVoteTopic(subnet))
 	}
-	router, err := pubsub.NewGossipSub(ctx, gatedHost{n.host, n},
+	router, err := pubsub.NewGossipSub(ctx, gatedHost{n.host, g},
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
-		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
+		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(formatMessageID),
 		pubsub.WithGossipSubParams(getGossipParameters(config.Slots(1))), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(config.MaxBlockBytes()+1024),
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
-		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
+		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
 		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(dropCounter{g}),
 		pubsub.WithAppSpecificRpcInspector(g.filterMessages))
-	for index := 0; err == nil && index < len(topicIDs); index++ {
-		g.topics[g.getName(topicIDs[index])], err = router.Join(topicIDs[index])
+	for index := 0; err == nil && index < len(g.topicIDs); index++ {
+		g.topics[g.getName(g.topicIDs[index])], err = router.Join(g.topicIDs[index])
 	}
 	return g, err
 }
@@ -187,12 +195,13 @@ func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
 }
 
 func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
+	g.recent.add(messageID([]byte(received.ID)))
 	if received.ValidatorData != nil { // Publish takes only validated messages.
 		return pubsub.ValidationAccept
 	}
 	key, _ := toNodeKey(id)
 	topic, size := g.getName(received.GetTopic()), int64(len(received.Data))
-	g.countReceived(received)
+	g.countReceived(topic, len(received.Data))
 	if s := g.findSession(key); s != nil {
 		s.validatingBytes.Add(size)
 		defer s.validatingBytes.Add(-size)
@@ -228,7 +237,7 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 func (g *gossipRouter) scheduleImport(block *types.Block) {
 	size := int64(len(block.GetEncoding()))
 	g.validatingBytes.Add(size)
-	time.AfterFunc(time.Millisecond, func() {
+	time.AfterFunc(3*flushDelay, func() {
 		g.Core.ImportAccepted(block)
 		g.validatingBytes.Add(-size)
 	})
@@ -247,9 +256,17 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 	}
 }
 
-func (g *gossipRouter) countReceived(message *pubsub.Message) {
-	if topic := g.getName(message.GetTopic()); (topic == gossip.TopicBlock || topic == gossip.TopicManifest) && message.ReceivedFrom != g.host.ID() {
-		g.Metrics.ReceivedBlockBytes.Add(float64(len(message.Data)))
+func (g *gossipRouter) countReceived(topic string, dataLength int) {
+	if topic == gossip.TopicBlock || topic == gossip.TopicManifest {
+		g.Metrics.ReceivedBlockBytes.Add(float64(dataLength))
+	}
+}
+
+func (g *gossipRouter) countDuplicate(topicID string, dataLength int) {
+	// An id does not delimit its topic, so a duplicate may name any.
+	if topic := g.getName(topicID); slices.Contains(g.topicIDs, topicID) {
+		g.countReceived(topic, dataLength)
+		g.Metrics.CountGossip(topic, metrics.ResultDuplicate)
 	}
 }
 
@@ -257,8 +274,9 @@ func (g *gossipRouter) countReceived(message *pubsub.Message) {
 type dropCounter struct{ router *gossipRouter }
 
 func (c dropCounter) DuplicateMessage(message *pubsub.Message) {
-	c.router.countReceived(message)
-	c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDuplicate)
+	if message.ReceivedFrom != c.router.host.ID() {
+		c.router.countDuplicate(message.GetTopic(), len(message.Data))
+	}
 }
 
 func (c dropCounter) RejectMessage(message *pubsub.Message, reason string) {

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"context"
 	"crypto/ed25519"
 	"fmt"
 	"net"
@@ -63,7 +64,7 @@ func newHost(nodeKey ed25519.PrivateKey, client string, isRefused func(types.EdK
 	if err != nil {
 		return nil, err
 	}
-	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{security}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
+	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{wrappingTransport{security}}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
 	if err != nil {
 		return nil, err
 	}
@@ -85,6 +86,17 @@ func newHost(nodeKey ed25519.PrivateKey, client string, isRefused func(types.EdK
 	}
 	basicHost.Start()
 	return basicHost, nil
+}
+
+// wrappingTransport applies wrapSocket below TLS.
+type wrappingTransport struct{ sec.SecureTransport }
+
+func (t wrappingTransport) SecureInbound(ctx context.Context, socket net.Conn, id peer.ID) (sec.SecureConn, error) {
+	return t.SecureTransport.SecureInbound(ctx, wrapSocket(socket), id)
+}
+
+func (t wrappingTransport) SecureOutbound(ctx context.Context, socket net.Conn, id peer.ID) (sec.SecureConn, error) {
+	return t.SecureTransport.SecureOutbound(ctx, wrapSocket(socket), id)
 }
 
 // gater refuses banned keys and keys that are not Ed25519, and paces inbound handshakes.
