@@ -50,7 +50,10 @@ func (n *Node) tickMachine() {
 	if cause := n.machine.HandleTick(n.observe()); cause != "" {
 		n.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
 	}
-	n.lastTickSlot.Store(n.machine.LastTickSlot)
+	// After a pause the old value makes GetSnapshot wait until the syncing state is published.
+	if n.isReady() {
+		n.lastTickSlot.Store(n.machine.LastTickSlot)
+	}
 }
 
 func (n *Node) startSlot() {

@@ -2,12 +2,15 @@ package node
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -31,4 +34,23 @@ func TestHeldMutexIsNoPauseAndClockStepStaysDetectable(t *testing.T) {
 			}
 		}
 	})
+}
+
+type unconfiguredPeerPort struct{ PeerPort }
+
+func (unconfiguredPeerPort) IsConfigured() bool { return false }
+
+// The published snapshot still says ready until the tick's holder releases the mutex.
+func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8)
+	tree, err := chain.NewAtGenesis(chain.Parameters{
+		Verifier: builder.Verifier, GenesisSet: builder.State.Core.Sets.Active, Store: chain.NewMemoryStore(),
+	}, builder.State, builder.Block)
+	testchain.Check(t, err)
+	n := &Node{Network: builder.Verifier.Network, chain: tree, machine: syncer.Machine{State: syncer.StateReady}}
+	n.Host, n.Logger, n.Clock = unconfiguredPeerPort{}, slog.New(slog.DiscardHandler), func() int64 { return n.Network.GetSlotStartMs(6) }
+	n.tickMachine()
+	if n.isReady() || !syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot()) {
+		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", n.machine.State, n.lastTickSlot.Load())
+	}
 }
