@@ -10,7 +10,7 @@ import (
 )
 
 // segmentBytes is the size past which a new file starts. Retention deletes whole files.
-const segmentBytes = 16 << 20
+const segmentBytes = 4 << 20
 
 // Location identifies one stored block.
 type Location struct {
