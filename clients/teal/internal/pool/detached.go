@@ -1,0 +1,70 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// detachment describes a sender's held transfers at or above the head's nonce that are not queued.
+type detachment struct {
+	// account is the sender's when they were last examined. A change of it may queue them.
+	account            sequence
+	minNonce, maxNonce uint64
+}
+
+// detachments has at most maxDetachedSenders senders.
+type detachments map[uint64]detachment
+
+func (d detachments) merge(sender uint64, added detachment) {
+	if old, found := d[sender]; found {
+		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce)}
+	} else if len(d) < maxDetachedSenders {
+		d[sender] = added
+	}
+}
+
+func (d detachments) addPosition(head *state.State, position types.Position) {
+	d.merge(position.Sender, detachment{getSequence(head.GetAccount(position.Sender)), position.Nonce, position.Nonce})
+}
+
+// advanceQueues adapts the queues to a descendant of the previous head. It reads the log only for the
+// senders whose queues are invalid or have reached their detached transfers.
+func (p *Pool) advanceQueues(head *state.State) error {
+	firstNonces := map[uint64]uint64{}
+	for _, sender := range p.dropIncluded(head) {
+		p.resetSender(sender, firstNonces)
+	}
+	for sender, detached := range p.detached {
+		account := head.GetAccount(sender)
+		if getSequence(account) == detached.account {
+			continue
+		}
+		if account.GetNonce() > detached.maxNonce {
+			delete(p.detached, sender)
+		} else if nonce, _ := p.getExpected(sender, account); nonce >= detached.minNonce {
+			p.resetSender(sender, firstNonces)
+		}
+	}
+	return p.enqueueSenders(head, firstNonces)
+}
+
+// resetSender forgets a sender's held transfers and adds the sender to firstNonces.
+func (p *Pool) resetSender(sender uint64, firstNonces map[uint64]uint64) {
+	p.removeQueue(sender)
+	delete(p.detached, sender)
+	firstNonces[sender] = 0
+}
+
+// enqueueSenders is enqueueFromLog for the senders in firstNonces, each from that nonce on.
+func (p *Pool) enqueueSenders(head *state.State, firstNonces map[uint64]uint64) error {
+	if len(firstNonces) == 0 {
+		return nil
+	}
+	if p.hasOverflow {
+		return p.Reload(head)
+	}
+	return p.enqueueFromLog(head, func(position types.Position) bool {
+		firstNonce, found := firstNonces[position.Sender]
+		return found && position.Nonce >= firstNonce
+	})
+}
