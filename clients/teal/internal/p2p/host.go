@@ -39,9 +39,11 @@ const (
 	partsProtocol   = "/puddlewick/1/parts"
 	// A stream buffers about max_block_bytes, within these bounds. The window must be a power of two:
 	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
-	minStreamWindowBytes = 2 << 20
-	maxStreamWindowBytes = 8 << 20
-	maxStreamsPerPeer    = 64
+	// The initial window takes the 8 outstanding parts of PART-REQUEST-1 in one round trip.
+	initialStreamWindowBytes = 1 << 20
+	minStreamWindowBytes     = 2 << 20
+	maxStreamWindowBytes     = 8 << 20
+	maxStreamsPerPeer        = 64
 )
 
 // Handler is the node behind a Host. Only ServeRequest, ImportAssembled and ValidateGossip may block.
@@ -121,7 +123,7 @@ func New(parameters Parameters) (*Host, error) {
 	}
 	multiplexer := *yamux.DefaultTransport
 	multiplexer.MaxStreamWindowSize = min(max(uint32(1)<<(bits.Len(uint(h.Network.GetMaxBlockBytes()))-1), minStreamWindowBytes), maxStreamWindowBytes)
-	multiplexer.MaxIncomingStreams = maxStreamsPerPeer
+	multiplexer.InitialStreamWindowSize, multiplexer.MaxIncomingStreams = initialStreamWindowBytes, maxStreamsPerPeer
 	// NET-TRANSPORT-1. This package enforces its own limits, so libp2p's managers are off.
 	h.host, err = libp2p.New(
 		libp2p.Identity(key), libp2p.NoListenAddrs, libp2p.Transport(tcp.NewTCPTransport, tcp.DisableReuseport()),

@@ -222,18 +222,22 @@ func (s *Syncer) runRoundAndWait(ctx context.Context, syncingSince time.Time) {
 
 func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus) Round {
 	startCount, hasTriedJump, isReplayImpossible := s.importCount, false, false
-	tryJump := func() {
+	tryJump := func() (hasJumped bool) {
+		countBefore := s.importCount
 		if !hasTriedJump && inspect(s, func(tree *chain.Chain) bool { return ShouldJump(tree, isReplayImpossible) }) {
 			hasTriedJump = true
 			s.jump(ctx, statuses)
 		}
+		return s.importCount > countBefore
 	}
 	sawUnavailable := false
 	for index := range statuses {
 		status := &statuses[index]
 		err := s.fetchRecord(ctx, status)
 		if err == nil || errors.Is(err, wire.ErrUnavailable) {
-			tryJump()
+			if tryJump() {
+				break // The next round starts at once, and has the peers that connected meanwhile.
+			}
 			err = s.fetchChain(ctx, status)
 			sawUnavailable = sawUnavailable || errors.Is(err, wire.ErrUnavailable)
 		}
