@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -46,7 +47,10 @@ func NewFrameHead(kind uint8, prefix []byte, tailSize int) []byte {
 }
 
 // EncodeFrame returns the bytes of a frame whose payload is *pointer.
-func EncodeFrame(kind uint8, pointer any) []byte { return NewFrame(kind, ssz.Encode(pointer)) }
+func EncodeFrame(kind uint8, pointer any) []byte {
+	size := ssz.Measure(pointer)
+	return ssz.Append(slices.Grow(NewFrameHead(kind, nil, size), size), pointer)
+}
 
 // ReadFrame reads one frame. It returns io.EOF at the end of the stream, and a RuleError, before
 // it allocates, if the length is zero or above getLimit(kind).
