@@ -45,6 +45,25 @@ func computeMessageID(message *pubsubpb.Message) string {
 	return string(hash.Sum(nil)[:20])
 }
 
+// addImpliedIDontWant makes gossipsub note that the sender of an inbound RPC has its messages. Otherwise a
+// message goes back to every mesh peer whose duplicate arrived while it waited for its signature batch.
+// From thresholdBytes on, peers send IDONTWANT themselves.
+func addImpliedIDontWant(rpc *pubsub.RPC, thresholdBytes int) {
+	var ids []string
+	for _, message := range rpc.Publish {
+		if len(message.GetData()) < thresholdBytes {
+			ids = append(ids, computeMessageID(message))
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	if rpc.Control == nil {
+		rpc.Control = new(pubsubpb.ControlMessage)
+	}
+	rpc.Control.Idontwant = append(rpc.Control.Idontwant, &pubsubpb.ControlIDontWant{MessageIDs: ids})
+}
+
 // startGossip implements GOSSIP-2. The only score is the one that silences unauthenticated peers
 // (NET-SESSION-3).
 func (h *Host) startGossip() (err error) {
@@ -53,6 +72,8 @@ func (h *Host) startGossip() (err error) {
 	parameters := pubsub.DefaultGossipSubParams()
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
 	parameters.HeartbeatInterval = min(700*time.Millisecond, h.slotDuration/4)
+	// One round of IHAVE gives a node about six offers of each message that its mesh has lost.
+	parameters.HistoryGossip = 1
 	parameters.PruneBackoff = max(h.slotDuration, time.Second)
 	parameters.UnsubscribeBackoff = parameters.PruneBackoff
 	getScore := func(id libp2ppeer.ID) float64 {
@@ -61,11 +82,12 @@ func (h *Host) startGossip() (err error) {
 		}
 		return unauthenticatedScore
 	}
-	// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
-	dropUnauthenticatedData := func(id libp2ppeer.ID, rpc *pubsub.RPC) error {
+	inspectRPC := func(id libp2ppeer.ID, rpc *pubsub.RPC) error {
+		// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
 		if !h.isAuthenticated(id) {
 			rpc.Publish, rpc.Control = nil, nil
 		}
+		addImpliedIDontWant(rpc, parameters.IDontWantMessageThreshold)
 		return nil
 	}
 	names := gossip.GetGlobalTopics()
@@ -81,7 +103,7 @@ func (h *Host) startGossip() (err error) {
 		pubsub.WithMaxMessageSize(h.Network.GetMaxBlockBytes()+1024), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
 		pubsub.WithFloodPublish(false), pubsub.WithPeerOutboundQueueSize(gossipQueueMessages), pubsub.WithValidateQueueSize(gossipQueueMessages),
 		pubsub.WithValidateWorkers(1), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
-		pubsub.WithAppSpecificRpcInspector(dropUnauthenticatedData), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
+		pubsub.WithAppSpecificRpcInspector(inspectRPC), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
 		pubsub.WithPeerScore(
 			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1, DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
 			&pubsub.PeerScoreThresholds{SkipAtomicValidation: true, GossipThreshold: -1, PublishThreshold: -2, GraylistThreshold: -3}),
