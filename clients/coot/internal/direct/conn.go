@@ -129,6 +129,15 @@ func isKnownKind(kind uint8) bool {
 
 // Read returns the next frame that isExpected accepts. It skips unknown kinds; Goodbye and other known kinds are errors.
 func (c *Conn) Read(isExpected func(kind uint8) bool) (kind uint8, payload []byte, err error) {
+	kind, payloadLength, err := c.readPrefix(isExpected)
+	if err == nil {
+		payload, err = wire.ReadPayload(c.secured, payloadLength)
+	}
+	return kind, payload, err
+}
+
+// readPrefix is Read up to the payload.
+func (c *Conn) readPrefix(isExpected func(kind uint8) bool) (kind uint8, payloadLength int, err error) {
 	getLimit := func(kind uint8) int {
 		if isExpected(kind) && (kind == KindTransferBatch || kind == KindConfirmRequest || kind == KindPublishBlock) {
 			return wire.GetBlockFrameLimit(c.config)
@@ -136,17 +145,20 @@ func (c *Conn) Read(isExpected func(kind uint8) bool) (kind uint8, payload []byt
 		return wire.DefaultFrameLimit
 	}
 	for {
-		switch kind, payload, err = wire.ReadFrame(c.secured, getLimit); {
-		case err != nil || isExpected(kind):
-			return kind, payload, err
+		if kind, payloadLength, err = wire.ReadFramePrefix(c.secured, getLimit); err != nil || isExpected(kind) {
+			return kind, payloadLength, err
+		}
+		switch payload, err := wire.ReadPayload(c.secured, payloadLength); {
+		case err != nil:
+			return 0, 0, err
 		case kind == wire.KindGoodbye:
 			goodbye, err := wire.Decode[types.Goodbye](payload)
 			if err != nil {
-				return 0, nil, err
+				return 0, 0, err
 			}
-			return 0, nil, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
+			return 0, 0, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
 		case isKnownKind(kind):
-			return 0, nil, fmt.Errorf("%w: frame kind=%d is not expected on this connection", wire.ErrInvalid, kind)
+			return 0, 0, fmt.Errorf("%w: frame kind=%d is not expected on this connection", wire.ErrInvalid, kind)
 		}
 	}
 }

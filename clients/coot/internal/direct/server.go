@@ -33,12 +33,15 @@ type Server struct {
 	ServeSigner func(*Conn) error
 	HandleBatch func(sender types.EdKey, batch *types.TransferBatch)
 
+	gate *batchGate
+
 	mutex   sync.Mutex
 	holders map[*Conn]*verify.CredentialHolder
 }
 
 // Serve accepts connections until the listener is closed.
 func (s *Server) Serve(listener net.Listener) {
+	s.gate = newBatchGate(s.identity.Chain.GetDuration(batchReadSlots))
 	listener = netutil.LimitListener(listener, maxConnections+maxHandshakes)
 	for {
 		raw, err := listener.Accept()
@@ -78,18 +81,37 @@ func (s *Server) serveConnection(raw net.Conn) error {
 	if isSigner {
 		return s.ServeSigner(connection)
 	}
-	for {
-		connection.SetReadTimeout(connection.config.GetDuration(maxSilentSlots))
-		_, payload, err := connection.Read(func(kind uint8) bool { return kind == KindTransferBatch })
-		if err != nil {
-			return err
-		}
-		batch, err := types.ViewTransferBatch(payload)
-		if err != nil {
-			return wire.MarkInvalid(err)
-		}
-		s.HandleBatch(connection.Key, batch)
+	for err == nil {
+		err = s.receiveBatch(connection)
 	}
+	return err
+}
+
+func (s *Server) receiveBatch(connection *Conn) error {
+	connection.SetReadTimeout(connection.config.GetDuration(maxSilentSlots))
+	_, payloadLength, err := connection.readPrefix(func(kind uint8) bool { return kind == KindTransferBatch })
+	if err != nil {
+		return err
+	}
+	var payload []byte
+	read := func() (err error) {
+		payload, err = wire.ReadPayload(connection.secured, payloadLength)
+		return err
+	}
+	handle := func() error {
+		batch, err := types.ViewTransferBatch(payload)
+		if err == nil {
+			s.HandleBatch(connection.Key, batch)
+		}
+		return wire.MarkInvalid(err)
+	}
+	if payloadLength > wire.DefaultFrameLimit {
+		return s.gate.runBatch(connection.Hello.Credential.Credential.Member, read, handle)
+	}
+	if err := read(); err != nil {
+		return err
+	}
+	return handle()
 }
 
 func (s *Server) admit(connection *Conn, holder *verify.CredentialHolder) *types.Goodbye {

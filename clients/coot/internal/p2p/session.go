@@ -299,6 +299,8 @@ func (n *Network) handleGoodbye(current *remote, payload []byte) error {
 	defer n.lock()()
 	if entry := n.book.byKey[current.key]; entry != nil && goodbye.Reason == types.GoodbyeTooManyPeers {
 		entry.fullUntil = n.getElapsed() + n.config.GetDuration(fullPeerSlots)
+		// The dial did not fail, so a node without a live peer need not wait a slot to ask for peers again.
+		entry.retryAt = min(entry.retryAt, current.connectedAt+surplusPeerTime)
 	}
 	n.disconnect(current)
 	return nil

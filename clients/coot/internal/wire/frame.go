@@ -80,11 +80,16 @@ func readWithinFrame(reader io.Reader, buffer []byte) error {
 // ReadFrame reads one frame. It returns io.EOF only at a frame boundary.
 func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
 	kind, payloadLength, err := ReadFramePrefix(reader, getLimit)
-	if err != nil {
-		return 0, nil, err
+	if err == nil {
+		payload, err = ReadPayload(reader, payloadLength)
 	}
-	payload = make([]byte, payloadLength)
-	return kind, payload, readWithinFrame(reader, payload)
+	return kind, payload, err
+}
+
+// ReadPayload reads the rest of a frame after ReadFramePrefix.
+func ReadPayload(reader io.Reader, payloadLength int) ([]byte, error) {
+	payload := make([]byte, payloadLength)
+	return payload, readWithinFrame(reader, payload)
 }
 
 // AppendFramePrefix appends the bytes of a frame that precede its payload.
