@@ -65,7 +65,7 @@ func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err erro
 	return body, nil
 }
 
-func (b *byteBudget) release(body []byte) { b.usedBytes.Add(-int64(cap(body))) }
+func (b *byteBudget) release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
 
 // withBody calls use with the media type, one of allowedTypes, and the body (API-LIMIT-1).
 func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType string, body []byte) error) error {
@@ -79,7 +79,7 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 			maxBytes = int(r.ContentLength)
 		}
 		body, err := s.bodies.read(r.Body, maxBytes)
-		defer s.bodies.release(body)
+		defer s.bodies.release(cap(body)) // Holds no reference, so a parsed body can be collected.
 		if err != nil {
 			return err
 		} else if len(body) <= maxBytes {
