@@ -29,13 +29,13 @@ func newTerm(point *affinePoint, scalar *edwards25519.Scalar) term {
 	return result
 }
 
-func (t *term) getLibraryScalar() *edwards25519.Scalar {
+// toLibraryScalar sets scalar to the term's and returns it.
+func (t *term) toLibraryScalar(scalar *edwards25519.Scalar) *edwards25519.Scalar {
 	var encoding [32]byte
 	for i, limb := range t.scalar {
 		binary.LittleEndian.PutUint64(encoding[8*i:], limb)
 	}
-	scalar, err := edwards25519.NewScalar().SetCanonicalBytes(encoding[:])
-	if err != nil {
+	if _, err := scalar.SetCanonicalBytes(encoding[:]); err != nil {
 		panic("edbatch: a term's scalar is not reduced: " + err.Error())
 	}
 	return scalar
@@ -113,7 +113,7 @@ func combineWindows(windowSums []extendedPoint, windowBits uint) *edwards25519.P
 		for range windowBits {
 			total.Double(total)
 		}
-		total.Add(total, windowSums[window].toLibraryPoint())
+		total.Add(total, windowSums[window].toLibraryPoint(new(edwards25519.Point)))
 	}
 	return total
 }
@@ -141,7 +141,7 @@ func sumTermsByLibrary(terms []term) *edwards25519.Point {
 	for i := range terms {
 		var point extendedPoint
 		point.setAffine(terms[i].point, false)
-		scalars[i], points[i] = terms[i].getLibraryScalar(), point.toLibraryPoint()
+		scalars[i], points[i] = terms[i].toLibraryScalar(edwards25519.NewScalar()), point.toLibraryPoint(new(edwards25519.Point))
 	}
 	return edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)
 }

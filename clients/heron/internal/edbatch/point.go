@@ -99,9 +99,9 @@ func (p *extendedPoint) completeAddition(a, b, c, d *field.Element, isCNegated b
 	p.t.Multiply(&e, &h)
 }
 
-func (p *extendedPoint) toLibraryPoint() *edwards25519.Point {
-	point, err := new(edwards25519.Point).SetExtendedCoordinates(&p.x, &p.y, &p.z, &p.t)
-	if err != nil {
+// toLibraryPoint sets point to p and returns it.
+func (p *extendedPoint) toLibraryPoint(point *edwards25519.Point) *edwards25519.Point {
+	if _, err := point.SetExtendedCoordinates(&p.x, &p.y, &p.z, &p.t); err != nil {
 		panic("edbatch: a sum of curve points is not on the curve: " + err.Error())
 	}
 	return point

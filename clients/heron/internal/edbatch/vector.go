@@ -100,6 +100,8 @@ type vectorScratch struct {
 type multiplier struct {
 	scratch vectorScratch
 	buckets []extendedPoint
+	// windowSums fits the narrowest windows, of 2 bits.
+	windowSums [128]extendedPoint
 }
 
 // addAffine adds q to every lane of p.
@@ -159,7 +161,7 @@ func (s *multiplier) sumTerms(allTerms []term, shortCount int) *edwards25519.Poi
 	scratch, windowBits := &s.scratch, chooseVectorWindowBits(shortCount, len(allTerms)-shortCount)
 	scratch.twoD.broadcast(asWords(curveTwoD))
 	s.buckets = slices.Grow(s.buckets[:0], laneCount<<windowBits)[:laneCount<<windowBits]
-	windowSums := make([]extendedPoint, laneCount*countGroups(253, windowBits))
+	windowSums := s.windowSums[:laneCount*countGroups(253, windowBits)]
 	for firstWindow := 0; firstWindow < len(windowSums); firstWindow += laneCount {
 		offset, terms := uint(firstWindow)*windowBits, allTerms
 		if offset >= shortScalarBits {

@@ -178,7 +178,7 @@ func (s *shard) prepare(cache *keyCache, start, end int, getItem func(int, *Item
 		copy(input[64:], item.Message[:])
 		setChallenge(&signature.zh, input[:])
 		signature.z = [2]uint64{random.Uint64(), random.Uint64()}
-		z := (&term{scalar: [4]uint64{signature.z[0], signature.z[1]}}).getLibraryScalar()
+		z := (&term{scalar: [4]uint64{signature.z[0], signature.z[1]}}).toLibraryScalar(edwards25519.NewScalar())
 		signature.zh.Multiply(&signature.zh, z)
 		signature.zs.Multiply(&signature.zs, z)
 		keyIndex, isKnown := s.keyIndices[item.PublicKey]

@@ -1,6 +1,8 @@
 package transition
 
 import (
+	"runtime"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -211,6 +213,9 @@ func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) e
 		return rule.NewError("STF-TRANSFER-2", "wrong_result_count", "result count=%d, expected %d", len(body.Results), len(body.Transfers))
 	}
 	for index := range body.Transfers {
+		if index%prefetchLength == 0 {
+			e.prefetchAccounts(body.Transfers[index:min(index+prefetchLength, len(body.Transfers))])
+		}
 		result, err := e.applyTransfer(&body.Transfers[index].Transfer, &hashes[index])
 		if err != nil {
 			return err
@@ -220,6 +225,21 @@ func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) e
 		}
 	}
 	return nil
+}
+
+// prefetchLength transfers touch at most 170 KB of pages and nodes, which fit the L2 cache.
+const prefetchLength = 128
+
+// prefetchAccounts reads the transfers' accounts in a loop without dependencies, so that the
+// processor overlaps the cache misses that applyTransfer would take one after another.
+func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
+	var sum uint64
+	for index := range transfers {
+		if transfer := &transfers[index].Transfer; e.state.HasAccount(max(transfer.Sender, transfer.Recipient)) {
+			sum += e.state.Accounts.GetTail(int(transfer.Sender)).Member + e.state.Accounts.GetTail(int(transfer.Recipient)).Member
+		}
+	}
+	runtime.KeepAlive(sum)
 }
 
 // applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. On error, the state is unchanged.
