@@ -178,6 +178,31 @@ func TestLargeBatchKeepsItsOrderAcrossParts(t *testing.T) {
 	f.expectStatuses(strings.Repeat("included ", transferCount)+"pending", append(slices.Repeat(own[:1], transferCount), own[1])...)
 }
 
+// scanCountingLog counts the scans of segments.
+type scanCountingLog struct {
+	pool.Log
+	scanCount int
+}
+
+func (l *scanCountingLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
+	l.scanCount++
+	return l.Log.Scan(segment, visit)
+}
+
+func TestDuplicateRunsNeedNoSearchForTheLongestChain(t *testing.T) {
+	f := newFixture(t, 100)
+	own := signMany(f.NewSender(0), 6)
+	f.expectSubmission("pending pending pending pending pending pending", own...)
+	f.importBlock(f.Genesis, 1, own...)
+	f.expectSubmission("included included included included", own[0], own[2], own[3], own[5])
+	f.importBlock(f.Genesis, 2)
+	log := &scanCountingLog{Log: f.log}
+	if f.pool = pool.New(f.chain, f.Clock, log, f.limit); log.scanCount != 2 {
+		t.Fatalf("scan_count=%d, expected 2", log.scanCount)
+	}
+	f.expectSelection(own...)
+}
+
 func TestSupersededChain(t *testing.T) {
 	f := newFixture(t, 100)
 	own, rival := signMany(f.NewSender(0), 3), f.NewSender(0)

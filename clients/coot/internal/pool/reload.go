@@ -49,15 +49,22 @@ func (p *Pool) readQueues(senders map[uint64]bool) {
 	maps.DeleteFunc(p.irregular, func(sender uint64, _ irregularSender) bool { return isSelected(sender) })
 
 	// Nearly always, a sender's transfers are one chain in the order of the log.
-	branching := map[uint64]bool{}
+	branching, repeated := map[uint64]bool{}, repeatedRuns{}
 	r.scanUnpassed(isSelected, func(_ int, entry *LogEntry, account *types.Account) {
 		transfer := &entry.Signed.Transfer
-		if entry.isVerifiedBy(account) && getLink(transfer) == p.queues.getTail(transfer.Sender, account) {
+		switch tail, isVerified := p.queues.getTail(transfer.Sender, account), entry.isVerifiedBy(account); {
+		case isVerified && getLink(transfer) == tail:
 			p.queues.push(account, r.makeItem(entry))
-		} else {
+		case isVerified && transfer.Nonce < tail.nonce && len(repeated) < maxRepeatedRuns:
+			repeated.addEntry(entry, tail)
+		default:
 			branching[transfer.Sender] = true
 		}
 	})
+	r.removeDuplicateRuns(repeated)
+	for end := range repeated {
+		branching[end.sender] = true
+	}
 	if len(branching) > 0 {
 		r.resolveBranches(branching)
 	}
