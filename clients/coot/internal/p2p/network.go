@@ -207,7 +207,7 @@ func (n *Network) GetUsage() []limits.Usage {
 		limits.CountUsage("address_book", len(n.book.entries), maxBookEntries+len(n.BootNodes), 320),
 		limits.CountUsage("peers", len(n.peers), n.getMaxPeerCount(), peerBytes),
 		limits.CountUsage("peer_scores", n.scores.scores.Len(), maxScores, 160),
-		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, wire.GetBlockFrameLimit(n.config)),
+		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, writePieceBytes+wire.GetResponseLimit(n.config, wire.RequestChunks)),
 		n.router.getUsage(),
 	}
 }

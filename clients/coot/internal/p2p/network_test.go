@@ -9,6 +9,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"path/filepath"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -30,18 +31,22 @@ type testNode struct {
 	network   *Network
 	batcher   parallel.Batcher[struct{}]
 	assembled chan *types.Block
+
+	acceptedCount, duplicateCount atomic.Int64
 }
 
 func (*testNode) GetStatus() *types.Status                  { return &types.Status{IsReady: true} }
 func (*testNode) IsSyncing() bool                           { return false }
 func (*testNode) HandleStatus(*types.Status)                {}
 func (*testNode) Serve(uint8, []byte, wire.Send) error      { return wire.ErrUnavailable }
-func (*testNode) CountGossip(_, _ string)                   {}
 func (*testNode) CountReceivedBlockBytes(int)               {}
 func (*testNode) CountBan()                                 {}
 func (n *testNode) HandleAssembledBlock(block *types.Block) { n.assembled <- block }
 
+func (n *testNode) CountGossip(_, _ string) { n.duplicateCount.Add(1) }
+
 func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
+	n.acceptedCount.Add(1)
 	n.batcher.FindInvalid(make([]struct{}, 1))
 	return gossip.Result{Verdict: gossip.Accept}
 }
@@ -139,4 +144,10 @@ func BenchmarkGossipSlot(b *testing.B) {
 		}
 	}
 	b.ReportMetric((readCPUTime(b)-start).Seconds()*1000/float64(nodeCount*b.N), "cpu-ms/node")
+	var acceptedCount, duplicateCount int64
+	for _, node := range nodes {
+		acceptedCount, duplicateCount = acceptedCount+node.acceptedCount.Load(), duplicateCount+node.duplicateCount.Load()
+	}
+	b.ReportMetric(1+float64(duplicateCount)/float64(acceptedCount), "copies")
+	b.ReportMetric(float64(acceptedCount)/float64((nodeCount-1)*sequence), "delivered-share")
 }

@@ -119,7 +119,26 @@ func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
 			r.network.Node.CountReceivedBlockBytes(len(message.Data))
 		}
 	}
+	markUnwanted(rpc)
 	return nil
+}
+
+// markUnwanted treats each small message as an IDONTWANT from its sender. Gossipsub would otherwise forward a message
+// to the peers whose duplicates arrived while it waited for its signature batch.
+func markUnwanted(rpc *pubsub.RPC) {
+	unwanted := new(pb.ControlIDontWant)
+	for _, message := range rpc.Publish {
+		if len(message.Data) <= maxSmallMessageBytes {
+			unwanted.MessageIDs = append(unwanted.MessageIDs, computeMessageID(message))
+		}
+	}
+	if len(unwanted.MessageIDs) == 0 {
+		return
+	}
+	if rpc.Control == nil {
+		rpc.Control = new(pb.ControlMessage)
+	}
+	rpc.Control.Idontwant = append(rpc.Control.Idontwant, unwanted)
 }
 
 func (r *router) getValidationLimit() int {
