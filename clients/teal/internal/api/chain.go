@@ -2,8 +2,10 @@ package api
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"math"
+	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -270,15 +272,28 @@ func (c *call) getState() error {
 		return err
 	}
 	defer release()
-	return c.writeFromState(func(current *state.State, _ types.ChunkRoots) ([]byte, error) {
-		return ssz.Encode(current.GetView()), nil
-	}, func(stateRoot types.Root, _ *types.StateManifest) ([]byte, error) {
-		loaded, err := c.snapshot.Store.LoadState(stateRoot)
+	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
+		var buffer []byte
+		return encodeState(types.NewStateManifest(&current.Core, &roots), func(index int) ([]byte, error) { return current.ReadChunk(index, &buffer), nil })
+	}, func(stateRoot types.Root, manifest *types.StateManifest) ([]byte, error) {
+		return encodeState(manifest, func(index int) ([]byte, error) { return c.snapshot.Store.GetChunk(stateRoot, index) })
+	})
+}
+
+// encodeState returns the encoding of a manifest's state. It makes one copy of the records.
+func encodeState(manifest *types.StateManifest, readChunk func(index int) ([]byte, error)) ([]byte, error) {
+	const accountsOffsetPosition = 8
+	data := ssz.Encode(&types.State{Core: manifest.Core})
+	binary.LittleEndian.PutUint32(data[accountsOffsetPosition:], uint32(len(data))+uint32(manifest.ValidatorCount*types.ValidatorSize))
+	data = slices.Grow(data, manifest.GetDataSize())
+	for index := range manifest.GetChunkCount() {
+		chunk, err := readChunk(index)
 		if err != nil {
 			return nil, err
 		}
-		return ssz.Encode(loaded.GetView()), nil
-	})
+		data = append(data, chunk...)
+	}
+	return data, nil
 }
 
 func (c *call) getManifest() error {
