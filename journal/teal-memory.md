@@ -23,3 +23,14 @@ The window of 1.3 MB was a mistake of another kind: responses stalled until they
 - **Free pages.** After the second row, 13 to 22 MiB of the heap was free but still mapped, because the 7.8 MB copy and the large blocks never fit into the holes.
 
 At 100,000 transfers a block a heap target of eight full blocks gave 244 MiB. Four give 135 MiB, with the default network's target unchanged.
+
+## Without the memory limit
+
+The limit and the 8% of headroom are gone; see [teal-overload.md](teal-overload.md). The same scenario, unchanged, on 10 nodes, one run each:
+
+| Build | Peak anonymous MiB | Ratio | Largest live heap, MiB |
+|---|---|---|---|
+| No limit; overlays of whole records; 2 T candidates instead of 65,536 | 111 | 1.43 | 78 |
+| Overlays of 24 bytes (9 MB less); requeueing for single senders; parts of 1,024 records; answers encoded in parts; signature batches of 2,048; forwarded batches read in pieces; blocks broadcast in parts | 81 | 1.03 | 48 |
+
+The heap target fell from 54 to 47 MiB with the second copy of the records, so the better ratio does not come from a larger target. The first run met a load average of 600 and the second of 50.

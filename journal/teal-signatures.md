@@ -6,7 +6,7 @@ Ed25519 is 87% of a block's import (profile of `BenchmarkImport`), and the targe
 
 ## Batches
 
-curve25519-voi's `BatchVerifier` has one term for each signature's key, and after a failure verifies every entry singly. teal builds the same equation on the library's curve package, with one term for each distinct key, and sorts a block's transfers by sender first. I did not measure the library's verifier myself.
+curve25519-voi's `BatchVerifier` has one term for each signature's key, and after a failure verifies every entry singly. teal builds the same equation on the library's curve package, with one term for each distinct key, and sorts a block's transfers by sender first. That departs from the table in DESIGN.md, which gives teal the library's own batches and coot the merged ones; the two clients now share the method as well as the library. I did not measure the library's verifier myself.
 
 | Batch, Zipf(1.1) senders, one core | µs a signature |
 |---|---|
@@ -18,6 +18,8 @@ curve25519-voi's `BatchVerifier` has one term for each signature's key, and afte
 A failed batch is bisected with the same coefficients, so the second half's sum is a subtraction and nothing is decompressed or hashed again.
 
 `BenchmarkImport` (decoding, the transition, the index and the fsync; 20,000 transfers) gave 14.9, 17.9 and 19.9 µs of wall time at a load average of 70, and 26 at 270. Half of the verification is point decompression. On a quiet machine a joining node took 21 µs of process CPU for each transfer of such blocks, fetching included, which misses the target; I did not find where it differs from the benchmark. A cache of decompressed keys could save at most the quarter of that which belongs to keys, and was not built.
+
+After the changes to the collector in [teal-overload.md](teal-overload.md), the `import` suite gave 14.2 µs of process CPU time in one run, with the same equation and batches of 2,048. The collector is the likely cause of the earlier 21 µs, but the two builds differ in more than that.
 
 ## Small batches were the real cost
 

@@ -1,0 +1,22 @@
+# teal: recovery from CPU overload
+
+## Problem
+
+In `scenarios/stalls.yaml` with 60 nodes on 8 saturated cores, 18 of 20 teal nodes kept reporting a pause of more than 4 slots and returning to syncing. The other clients recovered.
+
+## What the profile did not show
+
+The suspects were the cost of side branches and the collector. On 10 nodes at a load average of 400 to 700, with 15 to 22 reorgs each, opening and moving cursors was 0.4% of CPU time, rebuilding the queues 0.2% and marking 1.2%. No node returned to syncing. The 60-node collapse was not reproduced at that size, so the causes below come from `stall-short.yaml`, which has six times the load, and their shares in the original failure are not known.
+
+## Causes
+
+- **A busy node took itself for paused.** The slot tick waited for the node's mutex, and ran on the goroutine that syncs the store. In one run 7 of 10 nodes reported a pause although none was injected. Each return drops the subscriptions and adds a catch-up. A goroutine without locks or I/O now provides the ticks of SYNC-RETURN-1 (a).
+- **One sender rebuilt every queue.** After a reorg, each submission that closed a nonce gap, and each block that changed a sender with such a gap, hashed the whole backlog under the mutex. That was 1.2 GB of one node's 3.9 GB of allocation. The pool now records the nonce range of each sender's unqueued transfers and requeues only a sender whose queue reaches it. My first fix covered only the reorg itself, which was the smaller part (0.24 GB).
+- **The pacer had no floor.** A live heap above the target got 8% of headroom under a memory limit that was computed from the previous cycle. The limit is gone, and the headroom is at least 6 MiB and at least the scannable heap, which is the bound on work that `GOGC=100` gives a heap of only pointers. The drain still causes up to 55 collections in one second, of about 1% of wall time over the run.
+- **Two live branches were replayed at each reorg.** See [teal-state.md](teal-state.md).
+
+The conformance case `sync/pause` then failed once and showed an older race: the tick that found a pause advanced the last tick slot before the syncing state was published, and a head query in between was answered.
+
+## Timer slack
+
+The runtime's monitor thread was 7% of a node's CPU time on 600 nodes and 12% on 10. It exists before `main`, so the node sets a slack of 1 ms and executes itself again. CPU time of 8 nodes over 12 s at 333 transfers/s, alternating, under a varying load: 4.73, 5.91 and 3.31 s without; 4.25, 3.08 and 2.91 s with.
