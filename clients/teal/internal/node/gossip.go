@@ -2,61 +2,14 @@ package node
 
 import (
 	"math"
-	"sync"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
-
-const (
-	// batchDelayDivisor gives the fraction of a slot for which votes and aggregates are collected
-	// for one verification. Several hops of it must fit into one step of AGG-1. It is prime, so that a
-	// batch does not end at the instant of a timer of AGG-2, which would make a simulation's order random.
-	batchDelayDivisor = 127
-	// maxBatchClaims keeps a batch well within the verifier's caches.
-	maxBatchClaims = 128
-)
-
-// batcher verifies the signatures of concurrently validated messages together.
-type batcher struct {
-	verifier *committee.Verifier
-	mutex    sync.Mutex
-	open     *claimBatch
-}
-
-type claimBatch struct {
-	claims []committee.Claim
-	done   chan struct{}
-}
-
-// preverify returns once the verifier has cached the results of claims.
-func (b *batcher) preverify(claims []committee.Claim) {
-	b.mutex.Lock()
-	if b.open == nil || len(b.open.claims) >= maxBatchClaims {
-		opened := &claimBatch{done: make(chan struct{})}
-		b.open = opened
-		time.AfterFunc(b.verifier.GetDuration(1)/batchDelayDivisor, func() { b.runBatch(opened) })
-	}
-	batch := b.open
-	batch.claims = append(batch.claims, claims...)
-	b.mutex.Unlock()
-	<-batch.done
-}
-
-func (b *batcher) runBatch(batch *claimBatch) {
-	b.mutex.Lock()
-	if b.open == batch {
-		b.open = nil
-	}
-	b.mutex.Unlock()
-	b.verifier.Preverify(batch.claims)
-	close(batch.done)
-}
 
 // ValidateGossip implements p2p.Handler.
 func (n *Node) ValidateGossip(topic string, data []byte) error {
@@ -78,8 +31,9 @@ func (n *Node) validateReceived(message any) error {
 	n.waitForParentAssembly(message)
 	n.lock()
 	if claims := n.gossip.GetClaims(message, n.GetTimeMs()); len(claims) > 0 {
+		delay := n.batcher.getDelay(message, n.chain.GetFinalizedBoundary())
 		n.unlock()
-		n.batcher.preverify(claims)
+		n.batcher.preverify(claims, delay)
 		n.lock()
 	}
 	if n.isStopped {
