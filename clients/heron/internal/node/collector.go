@@ -14,8 +14,8 @@ import (
 // fit it, so the collector never runs continuously (journal/heron-memory.md).
 const (
 	minBudgetBytes = 72 << 20
-	// budgetBytesPerTransfer applies to max_transfers_per_block; it exceeds the minimum from 25,000.
-	budgetBytesPerTransfer = 3 << 10
+	// budgetBytesPerTransfer applies to max_transfers_per_block; it exceeds the minimum from 50,000.
+	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 15
 )
 

@@ -12,7 +12,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// entryBytes allows for the slack of a growing slice and for a list of one entry.
+// entryBytes allows for the slack of a growing slice and for a list of one entry. It overstates a
+// backlog, of which memory holds only the hashes.
 const entryBytes = 384
 
 // entry is a transfer whose signature verifies under the key of the list that holds it.
