@@ -44,3 +44,7 @@ A single signature costs five to six times its share of a large batch, and on a 
 With the vector build and the merged submissions together, 4 nodes with one core each sustained 16,668 transfers/s at 2,623 ms of CPU a slot (loaded, one run). Before both, they reached 15,930/s at 3,839 ms (quiet).
 
 Shards were 8,192, then 4,096 to bound memory when many connections verify at once. A block now uses 32,768, since only one is verified at a time and more keys merge.
+
+## Allocations
+
+A batch allocated a scalar for each signature, and a small one 40 KB of window sums, which was an eighth of a node's allocations. Without them, 2,000 signatures make 14 allocations instead of 2,047, and 8 signatures allocate 3.6 KB instead of 44.6. The time for 2,000 did not change measurably (3.7 and 3.6 µs a signature, one run each).

@@ -11,15 +11,36 @@ All runs have 100,000 accounts, 2,000 transfers/s and a partition, on a loaded m
 | The same | 6 nodes, 1 s slots, 130 slots apart | 156 | 1.62 |
 | Also loaded states that share pages, the vector verifier and fewer forwarded batches | The same | 137 | 1.42 |
 
-The networks differ and the changes were made together, so the rows do not give each change's gain. **The target is missed.** During the 130 slots of the third run, each node stayed between 71 and 90 MiB.
+The networks differ and the changes were made together, so the rows do not give each change's gain. All of them miss the target. During the 130 slots of the third run, each node stayed between 71 and 90 MiB.
 
 The live heap at that run's peak was 79 MB: 48 MB of state pages, 11 of queues, 8 of forwarding and selection buffers, and 12 of everything else. The states are the head, its parent, the finalized state, the other branch's tip, a built block and a checkpoint, and with full blocks they share few pages.
 
+## Shrinking what grows
+
+These runs are `stall-short.yaml` with 10 heron nodes and a sampler of heap profiles, one run each.
+
+| Build | Load average | Peak, MiB | Ratio |
+|---|---|---|---|
+| Smaller pages, queues on disk, candidates limited to two blocks | about 600 | 123 | 1.26 |
+| Also a memory limit, one malloc arena, memtables of 2 MiB, status queries in parts, and blocks broadcast in parts | 40 to 200 | 90 | **1.13** |
+
+The first run also missed the limit on resuming finality, with 29 slots; the second took 7. The changes within a row were made together, so their shares come from the profiles:
+
+- **States** fell from 48 MB to 24 ([heron-state.md](heron-state.md)).
+- **Queues** keep a 32-byte hash for each transfer, and read the transfer when it is forwarded or proposed. A healthy node reads nothing, because up to two blocks stay in memory. They fell from 11 MB to 3 or 4.
+- **Candidates** that the limit would drop are dropped before verification, but only verified ones evict others.
+- **Memory outside Go** grew from about 10 to 27 MiB in the first run, although Pebble's limits are fixed. It stayed at 3 in the second, with one glibc arena, a fixed mmap threshold and the smaller memtables. No heap profile shows this part.
+- **Status queries** held 14 MB on the node of the largest bank, which asks for 10,000 ids in several requests at once. Results are now written 512 at a time. In the second run the bodies still held 7 MB; they are now released once parsed, which was not measured again.
+- **Whole-block gossip frames** held up to 21 MB in libp2p's buffer pool in the first run, and were not among the largest items in the second.
+
 ## The collector
 
-With a fixed `GOGC`, headroom is a multiple of the live heap, so it is largest exactly at the peak. heron instead sets the percentage four times a second so that the heap may grow to 56 MiB, within 15% to 100%. Part of the better ratio is simply that a healthy node now uses that budget: at the standard load it has about 66 MiB of anonymous memory, and 78 with its signer. A memory limit was rejected because the collector takes up to half of the CPU once the live heap exceeds it, which large blocks do.
+With a fixed `GOGC`, headroom is a multiple of the live heap, so it is largest exactly at the peak. The first design set the percentage four times a second for a heap of 56 MiB. It lagged: a live heap that jumped to 57 MiB got a goal of 85, and up to 25 MiB of free pages stayed resident.
+
+A fixed memory limit takes up to half of the CPU once the live heap exceeds it. heron therefore sets the limit after each collection: 72 MiB, or 15% above the live heap if that is more. The runtime also returns free pages to meet it. Part of the good ratio is that a healthy node uses this budget too. That is no more than Go's default takes: at 2,000 transfers a block, nodes with the limit and with `GOGC=100` both had 63 to 68 MiB.
+
+The budget grows with `max_transfers_per_block`. With 3 KiB a transfer, a node at 16,667 transfers/s took 261 MiB and 1,812 ms a slot, against 167 MiB and 1,902 ms for the first design without the other changes (one run each). That is too much memory for at most 5% of CPU time, so it is now 1.5 KiB, which was not measured.
 
 ## Options not taken
 
-- Dropping the other branch's tip at a reorg saves 10 MB, but each switch back would replay that branch.
-- Keeping queued transfers only on disk saves 160 bytes each, and costs a seek for each sender in each slot.
+Dropping the other branch's tip at a reorg saves 4 MB, but each switch back would replay that branch.

@@ -19,6 +19,16 @@
 - **Serving only between imports** let a busy server run its requester into the 5 s timeout. The wait is now at most a sixth of a slot.
 - **Proofs of possession** were checked one at a time, and a change with 1,024 validators took 6 to 7 s to import on a loaded machine although gossip had validated it. They are now checked in one batch, with a cache of their own and under one lock.
 
+## Disk space
+
+In a stall at 600 nodes with `--retain-epochs 2`, a store took 89 MB: five snapshots of 8 MB, 21 MB of Pebble and 31 MB of blocks.
+
+- **Logs.** Pebble keeps four logs, each preallocated to 110% of a memtable. Memtables of 2 MiB instead of 4 save 9 MB. The compaction threshold was doubled with them, so a compaction follows the same number of bytes.
+- **Snapshots.** The third unfinalized one matters only if the head enters a new epoch just as finality resumes. It is now kept only then, which saves 8 MB. With only one, the end of every stall would replay the whole stall for the previous checkpoint.
+- **Holes.** A pruned block stayed until all 32 slots of its segment were pruned, and an orphaned one forever without retention. Both are now punched out of the file. Rewriting a segment would work on every system, but it changes the offsets by which index entries name their blocks.
+
+A healthy store with 16-slot epochs and 2,000 transfers a block then took 36 MB after about 50 slots: 15 of snapshots, 11 of Pebble and 10 of blocks.
+
 ## Known limits
 
-Without `--retain-epochs`, the bytes of failed and orphaned blocks stay in their segments. Their index entries stay in either case. A reorg to a branch that forked before the three latest unfinalized snapshots replays from the finalized state.
+The index entries of orphaned blocks stay, and so do their bytes on a system without hole punching. A reorg to a branch that forked before the two latest unfinalized snapshots replays from the finalized state.
