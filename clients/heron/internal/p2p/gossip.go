@@ -61,8 +61,8 @@ type gatedHost struct {
 
 func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
 	h.Host.SetStreamHandler(id, func(stream network.Stream) {
-		if h.router.waitForAuthentication(h.router.getSession(stream.Conn())) {
-			handler(newDeduplicatingStream(stream, h.router.recent, h.router.countDuplicate))
+		if s := h.router.getSession(stream.Conn()); h.router.waitForAuthentication(s) {
+			handler(newDeduplicatingStream(stream, h.router.recent, s.receivedMessages, h.router.countDuplicate))
 		} else {
 			_ = stream.Reset()
 		}
@@ -74,7 +74,11 @@ func (h gatedHost) NewStream(ctx context.Context, id peer.ID, protocols ...proto
 	if err != nil {
 		return nil, err
 	}
-	return &coalescingStream{Stream: stream}, nil
+	key, _ := toNodeKey(id)
+	if s := h.router.findSession(key); s != nil {
+		stream = &coalescingStream{Stream: stream, received: s.receivedMessages}
+	}
+	return stream, nil
 }
 
 func formatMessageID(message *pubsubpb.Message) string {
@@ -98,7 +102,7 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 	g := &gossipRouter{
 		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/puddlewick/1/%x/", genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
 		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{},
-		recent:  newRecentMessages(config.Slots(1)),
+		recent:  &recentMessages{lifetime: config.Slots(1)},
 		batcher: batcher{verifier: n.Core.Chain.Rules.BLS, window: config.Slots(1) / batchWindowsPerSlot},
 	}
 	for _, name := range gossip.ListGlobalTopics() {

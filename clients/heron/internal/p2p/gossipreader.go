@@ -8,16 +8,10 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"google.golang.org/protobuf/encoding/protowire"
-
-	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 )
 
-const (
-	// maxRecentMessages exceeds the messages of several slots.
-	maxRecentMessages = 512
-	// gossipBufferBytes holds a dozen votes or aggregates.
-	gossipBufferBytes = 8 << 10
-)
+// gossipBufferBytes holds a dozen votes or aggregates.
+const gossipBufferBytes = 8 << 10
 
 // Protobuf field numbers of gossipsub's RPC and Message.
 const (
@@ -36,34 +30,29 @@ func computeMessageID(topic, data []byte) messageID {
 	return messageID(hasher.Sum(make([]byte, 0, sha256.Size)))
 }
 
-// recentMessages is a subset of gossipsub's seen cache, provided that lifetime is shorter than that cache's.
+// recentMessages is a direct-mapped cache of message ids. It may forget an id early, and never
+// reports one that was not added within lifetime.
 type recentMessages struct {
 	lifetime time.Duration
 	mutex    sync.Mutex
-	addedAt  *bounded.Map[messageID, time.Time]
+	entries  [256]recentMessage
 }
 
-func newRecentMessages(lifetime time.Duration) *recentMessages {
-	return &recentMessages{lifetime: lifetime, addedAt: bounded.NewMap[messageID, time.Time](maxRecentMessages)}
+type recentMessage struct {
+	id      messageID
+	addedAt time.Time
 }
 
 func (r *recentMessages) add(id messageID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.addedAt.Put(id, time.Now())
+	r.entries[id[0]] = recentMessage{id, time.Now()}
 }
 
 func (r *recentMessages) has(id messageID) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	addedAt, isPresent := r.addedAt.Get(id)
-	return isPresent && time.Since(addedAt) < r.lifetime
-}
-
-func (r *recentMessages) getUsage() bounded.Usage {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.addedAt.GetUsage("recent_messages", 192)
+	return r.entries[id[0]].id == id && time.Since(r.entries[id[0]].addedAt) < r.lifetime
 }
 
 // deduplicatingStream skips the RPCs that hold nothing but recent messages. Most RPCs do, and
@@ -71,15 +60,16 @@ func (r *recentMessages) getUsage() bounded.Usage {
 // else, malformed input included, reaches gossipsub unchanged.
 type deduplicatingStream struct {
 	network.Stream
-	reader      *bufio.Reader
-	recent      *recentMessages
-	onDuplicate func(topicID string, dataLength int)
+	reader *bufio.Reader
+	// recent is a subset of gossipsub's seen cache. received gets the ids of this peer's messages.
+	recent, received *recentMessages
+	onDuplicate      func(topicID string, dataLength int)
 	// remainingBytes is the unread rest of the current RPC.
 	remainingBytes uint64
 }
 
-func newDeduplicatingStream(stream network.Stream, recent *recentMessages, onDuplicate func(topicID string, dataLength int)) *deduplicatingStream {
-	return &deduplicatingStream{Stream: stream, reader: bufio.NewReaderSize(stream, gossipBufferBytes), recent: recent, onDuplicate: onDuplicate}
+func newDeduplicatingStream(stream network.Stream, recent, received *recentMessages, onDuplicate func(topicID string, dataLength int)) *deduplicatingStream {
+	return &deduplicatingStream{Stream: stream, reader: bufio.NewReaderSize(stream, gossipBufferBytes), recent: recent, received: received, onDuplicate: onDuplicate}
 }
 
 func (s *deduplicatingStream) Read(output []byte) (int, error) {
@@ -122,7 +112,12 @@ func (s *deduplicatingStream) inspectRPC() error {
 
 // reportDuplicates reports whether rpc holds only recent messages, and then calls onDuplicate for each.
 func (s *deduplicatingStream) reportDuplicates(rpc []byte) bool {
-	return visitMessages(rpc, func(topic, data []byte) bool { return s.recent.has(computeMessageID(topic, data)) }) &&
+	isRecent := func(topic, data []byte) bool {
+		id := computeMessageID(topic, data)
+		s.received.add(id)
+		return s.recent.has(id)
+	}
+	return visitMessages(rpc, isRecent) &&
 		visitMessages(rpc, func(topic, data []byte) bool {
 			s.onDuplicate(string(topic), len(data))
 			return true

@@ -48,9 +48,9 @@ func encodeRPC(control *pubsubpb.ControlMessage, payloads ...string) []byte {
 
 // filterInput reads input through a stream that saw the message "seen" age ago.
 func filterInput(input []byte, age time.Duration) (output []byte, duplicateCount int) {
-	recent := newRecentMessages(time.Hour)
-	recent.addedAt.Put(computeMessageID([]byte("topic"), []byte("seen")), time.Now().Add(-age))
-	output, _ = io.ReadAll(newDeduplicatingStream(&mockStream{input: iotest.OneByteReader(bytes.NewReader(input))}, recent, func(string, int) { duplicateCount++ }))
+	recent := &recentMessages{lifetime: time.Hour - age}
+	recent.add(computeMessageID([]byte("topic"), []byte("seen")))
+	output, _ = io.ReadAll(newDeduplicatingStream(&mockStream{input: iotest.OneByteReader(bytes.NewReader(input))}, recent, new(recentMessages), func(string, int) { duplicateCount++ }))
 	return output, duplicateCount
 }
 
@@ -90,7 +90,7 @@ func FuzzDeduplicatingStream(f *testing.F) {
 func TestWritesAreCoalescedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mock, large := new(mockStream), string(make([]byte, maxCoalescedBytes+1))
-		stream := &coalescingStream{Stream: mock}
+		stream := &coalescingStream{Stream: mock, received: new(recentMessages)}
 		for _, burst := range [][]string{{"a", "b"}, {"c"}, {"d", large, "e"}} {
 			time.Sleep(2 * flushDelay)
 			for _, text := range burst {
@@ -106,7 +106,7 @@ func TestWritesAreCoalescedInOrder(t *testing.T) {
 func TestFailedFlushResetsTheStream(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mock := &mockStream{writeErr: io.ErrClosedPipe}
-		stream := &coalescingStream{Stream: mock}
+		stream := &coalescingStream{Stream: mock, received: new(recentMessages)}
 		_, _ = stream.Write([]byte{1})
 		time.Sleep(flushDelay)
 		synctest.Wait()
@@ -114,4 +114,16 @@ func TestFailedFlushResetsTheStream(t *testing.T) {
 			t.Fatalf("error=%v and is_reset=%t, expected the flush's error and a reset", err, mock.isReset)
 		}
 	})
+}
+
+func TestMessagesAreNotReturnedToAPeerThatSentThem(t *testing.T) {
+	mock, received := &mockStream{input: bytes.NewReader(encodeRPC(nil, "first"))}, &recentMessages{lifetime: time.Hour}
+	_, _ = io.ReadAll(newDeduplicatingStream(mock, new(recentMessages), received, nil))
+	stream, kept := &coalescingStream{Stream: mock, received: received}, [][]byte{encodeRPC(nil, "second"), encodeRPC(new(pubsubpb.ControlMessage), "first")}
+	for _, rpc := range append(kept, encodeRPC(nil, "first")) {
+		_, _ = stream.Write(rpc)
+	}
+	if err := stream.Close(); err != nil || !bytes.Equal(slices.Concat(mock.writes...), slices.Concat(kept...)) {
+		t.Fatalf("writes=%q with error=%v, expected %q", mock.writes, err, kept)
+	}
 }

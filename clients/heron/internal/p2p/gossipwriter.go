@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 const (
@@ -16,17 +17,30 @@ const (
 )
 
 // coalescingStream joins the writes of flushDelay into one. Gossipsub writes each message
-// separately, which would cost a system call here and a wake-up at the peer.
+// separately, which would cost a system call here and a wake-up at the peer. It also drops the
+// messages that the peer has sent while they were in validation.
 type coalescingStream struct {
 	network.Stream
-	mutex   sync.Mutex
-	pending []byte
-	timer   *time.Timer
+	received *recentMessages
+	mutex    sync.Mutex
+	pending  []byte
+	timer    *time.Timer
 	// err is the first error of a write to Stream.
 	err error
 }
 
+// isEcho reports whether data is one RPC of nothing but messages that the peer has sent.
+func (s *coalescingStream) isEcho(data []byte) bool {
+	rpc, count := protowire.ConsumeBytes(data)
+	return count == len(data) && len(rpc) > 0 && count <= gossipBufferBytes &&
+		visitMessages(rpc, func(topic, data []byte) bool { return s.received.has(computeMessageID(topic, data)) })
+}
+
+// Write takes whole RPCs with their length prefixes, as gossipsub writes them.
 func (s *coalescingStream) Write(data []byte) (int, error) {
+	if s.isEcho(data) {
+		return len(data), nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.pending)+len(data) > maxCoalescedBytes {

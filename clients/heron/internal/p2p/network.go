@@ -141,7 +141,6 @@ func (n *Network) ListPeers() (peers []PeerInfo) {
 // at the size of a block, which is the largest.
 func (n *Network) GetUsage() []bounded.Usage {
 	return []bounded.Usage{
-		n.gossip.recent.getUsage(),
 		bounded.NewUsage("address_book", n.book.getLength(), maxBookRecords+len(n.book.bootKeys), 320),
 		bounded.NewUsage("waiting_streams", int(n.waitingStreamCount.Load()), maxWaitingStreams, 256<<10),
 		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), n.Core.Config.MaxBlockBytes()),
