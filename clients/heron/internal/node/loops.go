@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
@@ -9,7 +10,11 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-const progressLogInterval = 2 * time.Second
+const (
+	progressLogInterval = 2 * time.Second
+	// backfillDelaySlots leaves the servers to nodes that started together with this one and are still joining.
+	backfillDelaySlots = 3
+)
 
 // startLoops starts the goroutines that drive the core.
 func (n *node) startLoops(ctx context.Context) {
@@ -86,11 +91,34 @@ func (n *node) followChain() time.Duration {
 	return 0
 }
 
+// maintenanceSchedule keeps storage maintenance out of the time between a block and its votes.
+type maintenanceSchedule struct {
+	config *types.Config
+	// offset is the time within the head's slot at which maintenance is due.
+	offset time.Duration
+	// deferredSlot is the head slot whose maintenance is waiting, or 0.
+	deferredSlot uint64
+}
+
+// takeWait returns 0 if maintenance is due. A later head never postpones it further.
+func (s *maintenanceSchedule) takeWait(headSlot uint64, nowMs int64) time.Duration {
+	wait := time.Duration(s.config.SlotStartMs(int64(headSlot))-nowMs)*time.Millisecond + s.offset
+	if wait <= 0 || wait > s.config.Slots(1) || s.deferredSlot != 0 && s.deferredSlot != headSlot {
+		wait, headSlot = 0, 0
+	}
+	s.deferredSlot = headSlot
+	return wait
+}
+
 // newMaintenance writes snapshots and deletes what finality has released, behind the node's duties.
 func (n *node) newMaintenance() func() time.Duration {
 	var head, finalized types.Root
+	schedule := maintenanceSchedule{config: n.Core.Config, offset: (n.Core.Config.Slots(1) + rand.N(n.Core.Config.Slots(1))) / 3}
 	return func() time.Duration {
 		view := n.Core.Chain.GetView()
+		if wait := schedule.takeWait(view.Head.Header.Slot, n.Core.Chain.Clock.NowMs()); wait > 0 {
+			return wait
+		}
 		if view.Head.Root != head || view.Finalized.Root != finalized {
 			n.Core.Chain.MaintainStorage()
 		}
@@ -113,7 +141,14 @@ func (n *node) runSyncTasks(ctx context.Context) time.Duration {
 // newBackfill rests three times as long as it works, which keeps it behind the node's other work.
 func (n *node) newBackfill(ctx context.Context) func() time.Duration {
 	attempt := int(n.Identity.PublicKey[0])
+	var readyAt time.Time
 	return func() time.Duration {
+		if n.Core.IsReady() && readyAt.IsZero() {
+			readyAt = time.Now()
+		}
+		if time.Since(readyAt) < n.Core.Config.Slots(backfillDelaySlots) {
+			return 0
+		}
 		for ctx.Err() == nil {
 			startedAt := time.Now()
 			if attempt++; !n.Core.Fetcher.RunBackfill(ctx, attempt) {

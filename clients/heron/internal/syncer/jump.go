@@ -17,9 +17,11 @@ import (
 
 const (
 	maxReplaySlots = 64
-	// maxChunkPeers peers are asked in parallel, with two requests each to hide the round trip.
-	maxChunkPeers        = 8
-	chunkRequestsPerPeer = 2
+	// maxChunkPeers peers are asked in parallel, with maxChunkRequests requests in all. A stream starts
+	// with a window of 256 KiB, so the requests to one peer fill 100 Mbit/s at a round trip of 80 ms.
+	maxChunkPeers           = 8
+	maxChunkRequests        = 16
+	maxChunkRequestsPerPeer = 4
 )
 
 // download is the state that a jump is fetching.
@@ -135,14 +137,15 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 			return fmt.Errorf("no peer serves %d of the %d chunks of state %s", len(missing), chunks.Count(), header.StateRoot)
 		}
 		peers = peers[:min(len(peers), maxChunkPeers)]
-		requestLength := min(max(len(missing)/(len(peers)*chunkRequestsPerPeer), 1), wire.MaxChunksPerRequest)
+		requestsPerPeer := min(maxChunkRequests/len(peers), maxChunkRequestsPerPeer)
+		requestLength := min(max(len(missing)/(len(peers)*requestsPerPeer), 1), wire.MaxChunksPerRequest)
 		requests := make(chan []int, len(missing))
 		for indices := range slices.Chunk(missing, requestLength) {
 			requests <- indices
 		}
 		close(requests)
 		var workers []func()
-		for _, peer := range slices.Repeat(peers, chunkRequestsPerPeer) {
+		for _, peer := range slices.Repeat(peers, requestsPerPeer) {
 			workers = append(workers, func() {
 				for indices := range requests {
 					if f.fetchChunks(ctx, peer, header.StateRoot, chunks, indices) != nil {
