@@ -68,3 +68,5 @@ These bounds are computed, not measured by themselves.
 | 16 block responses | A whole block each, 21 MB | 64 KiB each, streamed from the block file |
 | Forwarded batches | 1 MiB for each sending connection | Two of 512 KiB, and those of senders slower than a sixtieth of a slot |
 | A stream's window | 4 MiB | 2 MiB |
+
+One run of `stall-short` with ten coot nodes after these changes failed: finality had not resumed 165 slots after healing, and the memory ratio was 1.46. The nodes ran at a low priority, and the load average rose from 24 to above 1,200 during the run. The minority node that I examined imported the majority's branch at 0.6 blocks a second and reached slot 190 of it. It still used 120 to 270 ms of CPU time a slot, far more than those imports need. My guess, not profiled, is that proposals, forwarding and resubmissions on the losing branch take that time from the fetch.
