@@ -27,7 +27,9 @@ type Batcher[T any] struct {
 }
 
 type pendingBatch[T any] struct {
-	items   []T
+	items []T
+	// start ends the leader's delay.
+	start   chan struct{}
 	done    chan struct{}
 	invalid []int
 }
@@ -40,13 +42,21 @@ func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
 	b.mutex.Lock()
 	isLeader, delay := b.collecting == nil, b.computeDelay(len(items))
 	if isLeader {
-		b.collecting = &pendingBatch[T]{done: make(chan struct{})}
+		b.collecting = &pendingBatch[T]{start: make(chan struct{}, 1), done: make(chan struct{})}
 	}
 	batch, first := b.collecting, len(b.collecting.items)
 	batch.items = append(batch.items, items...)
+	if b.isLarge(len(items)) && len(batch.start) == 0 {
+		batch.start <- struct{}{}
+	}
 	b.mutex.Unlock()
 	if isLeader {
-		time.Sleep(delay)
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-batch.start:
+			}
+		}
 		b.run(batch)
 	}
 	<-batch.done
@@ -58,6 +68,8 @@ func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
 	return invalid
 }
 
+func (b *Batcher[T]) isLarge(itemCount int) bool { return b.BusyItems > 0 && itemCount >= b.BusyItems }
+
 func (b *Batcher[T]) computeDelay(itemCount int) time.Duration {
 	now, window := time.Now(), rateWindowIntervals*b.Interval
 	if now.After(b.windowEndAt.Add(window)) {
@@ -67,7 +79,7 @@ func (b *Batcher[T]) computeDelay(itemCount int) time.Duration {
 		b.windowCounts, b.windowEndAt = [2]int{b.windowCounts[1], 0}, now.Add(window)
 	}
 	b.windowCounts[1] += itemCount
-	if max(b.windowCounts[0], b.windowCounts[1]) < b.BusyItems || b.BusyItems > 0 && itemCount >= b.BusyItems {
+	if max(b.windowCounts[0], b.windowCounts[1]) < b.BusyItems || b.isLarge(itemCount) {
 		return 0
 	}
 	return b.nextStartAt.Sub(now)

@@ -39,3 +39,15 @@ func TestBatcherGivesEachCallerItsOwnResult(t *testing.T) {
 		}
 	})
 }
+
+func TestLargeCallerEndsTheDelayOfAWaitingBatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		batcher, start := &Batcher[int]{Verify: func([]int) []int { return nil }, Interval: time.Second, BusyItems: 4}, time.Now()
+		batcher.FindInvalid(make([]int, 4))
+		go batcher.FindInvalid(make([]int, 1))
+		synctest.Wait()
+		if batcher.FindInvalid(make([]int, 4)); time.Since(start) != 0 {
+			t.Fatalf("delay=%s, expected 0", time.Since(start))
+		}
+	})
+}
