@@ -262,6 +262,7 @@ func (c *Chain) change(apply func(*edit)) {
 	current.resolveHeadState()
 	if !c.tree.isCanonical(current.update.Old.Head) {
 		next.ReorgCount++
+		current.dropOrphanedStates()
 	}
 	current.maintainSnapshots()
 	prunedSlot := current.pruneHistory()
@@ -273,6 +274,7 @@ func (c *Chain) change(apply func(*edit)) {
 		c.uncommittedCount = 0
 	}
 	c.view.Store(&next)
+	c.states.Remove(next.Finalized.Root) // The view has it, and it would displace the next state to be finalized.
 	c.treeMutex.Unlock()
 	if prunedSlot > 0 {
 		c.tree.PruneBlocks(prunedSlot)

@@ -65,15 +65,7 @@ func (c *Chain) Import(block *types.Block) error {
 			}
 		}
 	})
-	c.dropGrandparentState(header, post)
 	return nil
-}
-
-// dropGrandparentState frees a state that a block is unlikely to need, unless it may be the next to be finalized.
-func (c *Chain) dropGrandparentState(header *types.BlockHeader, post *state.State) {
-	if parent := c.tree.getEntry(header.ParentRoot); parent != nil && parent.Header.ParentRoot != post.Justified.Root {
-		c.states.Remove(parent.Header.ParentRoot)
-	}
 }
 
 // ErrNoProposal reports that FC-BUILD-1 gives no parent.

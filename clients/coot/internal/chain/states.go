@@ -86,6 +86,10 @@ func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, e
 			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Slot, err)
 		}
 	}
+	// A replay allocates its own copy of every account that it changes, also of those that the head has.
+	if head := c.GetView().HeadState; head != nil {
+		post = post.ShareWith(head)
+	}
 	c.addState(target.Root, post)
 	return post, nil, nil
 }
@@ -126,6 +130,14 @@ func (e *edit) resolveHeadState() {
 		} else {
 			e.HeadState = e.getState(e.Head)
 		}
+	}
+}
+
+// dropOrphanedStates frees the previous head's branch after a reorg of more than an epoch, when it shares little with the new one.
+func (e *edit) dropOrphanedStates() {
+	if previous := e.update.Old.Head; previous.Header.Slot > e.update.ForkSlot+e.chain.SlotsPerEpoch {
+		e.chain.states.Remove(previous.Root)
+		e.chain.states.Remove(previous.Header.ParentRoot)
 	}
 }
 
@@ -200,9 +212,11 @@ func (e *edit) maintainSnapshots() {
 		}
 	}
 	if checkpoint := e.findStalledCheckpoint(); checkpoint != nil {
-		_, isStored := snapshots[checkpoint.getSnapshotID()]
-		if post := c.findStateInMemory(checkpoint.Root); post != nil && !isStored {
-			save(checkpoint, post)
+		// The lookup renews a cached state, so it must not happen at every block of the epoch.
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored {
+			if post := c.findStateInMemory(checkpoint.Root); post != nil {
+				save(checkpoint, post)
+			}
 		}
 	}
 	canonical := slices.DeleteFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool {

@@ -59,6 +59,13 @@ func FromFlat(flat *types.FlatState) *State {
 	return draft.Commit()
 }
 
+// ShareWith returns an equal state that uses base's memory for the accounts that they have in common.
+func (s *State) ShareWith(base *State) *State {
+	shared := *s
+	shared.Accounts = s.Accounts.ShareWith(&base.Accounts)
+	return &shared
+}
+
 // ComputeRoot returns root(state).
 func (s *State) ComputeRoot() types.Root {
 	const participationHeight = 13
