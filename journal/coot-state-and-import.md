@@ -25,7 +25,36 @@ The heap at the standard load was 26 MB, 16 MB of it the states.
 
 Those were taken with 127-bit weights. The specification then asked for 128. Bisection computes the left half and subtracts it from the known sum, so one invalid signature doubles only the multiplication of its segment of 4,096.
 
-`BenchmarkImport` (decoding, transition, append and fsync) gave 24.1, 18.4 and 15.9 µs a transfer for blocks of 2,000, 20,000 and 100,000 at a load average of 42. Signatures were 88% of it, and point decompression alone 43%. The state's share was about 8%, so nothing but a multi-lane field multiplication would change the figure. That was not tried in this client.
+`BenchmarkImport` (decoding, transition, append and fsync) gave 24.1, 18.4 and 15.9 µs a transfer for blocks of 2,000, 20,000 and 100,000 at a load average of 42. Signatures were 88% of it, and point decompression alone 43%. The state's share was about 8%, so nothing but a multi-lane field multiplication would change the figure. The next section does that.
+
+## Eight lanes
+
+In a profile of 600 nodes, Ed25519 was 18% of a node's CPU: 7% decompression and 8% the multiplication. `edvector` does both with AVX-512 IFMA. Old and new ran alternately, three times each, on one core at a load average of about 55.
+
+| µs a transfer | curve25519-voi | With `edvector` |
+|---|---|---|
+| 2,000 signatures | 12.3, 11.1, 13.1 | 3.7, 3.2, 3.7 |
+| The same with one invalid | 15.9, 14.2, 17.4 | 20.4, 20.0, 20.9 |
+| 20,000 signatures | 10.4, 8.1, 9.8 | 2.5, 2.8, 3.3 |
+| The same with one invalid | 11.6, 9.6, 11.8 | 5.9, 5.5, 6.6 |
+| `BenchmarkImport`, 2,000 | 21.0, 18.8, 23.0 | 8.8, 9.6, 12.6 |
+| `BenchmarkImport`, 20,000 | 13.4, 11.4, 15.6 | 5.3, 7.4, 7.7 |
+
+The designs were compared by instruction counts only:
+
+- Vectorizing only the square root is not possible, because the library cannot build a point from coordinates.
+- One point in each lane makes two lanes collide on a bucket. One window in each lane cannot collide, and the eight bucket sums run in parallel too.
+- A bucket is one row of three cache lines, moved by three 8x8 transpositions instead of 20 gathers and 20 scatters.
+- A weight is 16 random signed digits. That is still 2^128 values, and needs no 17th window for a carry.
+- The kernels are Go assembly, so they need no experiment flag. The point formulas stay in Go.
+
+`edvector` only answers whether a whole segment is valid; the library bisects. That costs a quarter more for a segment with a bad signature, and a bug in the new code cannot reject a valid block. It would also hide such a bug, so the tests call the vector path directly. Of the remaining 3 µs, more than half is SHA-512 and the library's scalar arithmetic.
+
+## Timer slack and start-up
+
+The runtime's monitor thread was 7.5% of the same profile. Its slack must be set before it exists: `syscall.AllThreadsSyscall` does not work with cgo, another thread's `timerslack_ns` needs a capability, and a second exec repeats the program's initialization. A C constructor has none of these costs. Its gain was not measured by itself.
+
+Computing the genesis of 100,000 accounts takes 0.1 s of CPU, a quarter of it SHA-256, and was left alone. Most of a join's CPU is the import of up to 64 blocks.
 
 ## What the profiles changed
 

@@ -6,7 +6,7 @@ Every collection in memory needs a limit that does not depend on finality, every
 
 ## Choices
 
-**No key-value store for the transfer index.** Earlier library measurements gave 37 ms a slot for bbolt and 10 ms with 79 MB for Badger. The index is instead sorted runs that follow the append-only block log. It indexes every branch and asks at lookup whether a block is canonical, so a reorg and a crash need no index writes. In a 60-node profile it did not reach the 0.8% threshold. Its cost is at lookup: 10,000 finalized ids took 340 ms, three times the best client's. The guess was that opening a segment file for each explains it. `BenchmarkFindTransfer` (37 µs) says that opening is a fifth and the index's page reads a third, so it would take a page cache, and none was added.
+**No key-value store for the transfer index.** Earlier library measurements gave 37 ms a slot for bbolt and 10 ms with 79 MB for Badger. The index is instead sorted runs that follow the append-only block log. It indexes every branch and asks at lookup whether a block is canonical, so a reorg and a crash need no index writes. In a 60-node profile it did not reach the 0.8% threshold. Its cost is at lookup: 10,000 finalized ids took 340 ms, three times the best client's. The guess was that opening a segment file for each explains it. `BenchmarkFindTransfer` (37 µs) says that opening is a fifth and the index's page reads a third, so a page cache seemed necessary. Sorting the ids was enough: one ascending pass over each run and each block reads every page once. In alternating runs an id took 33, 28 and 34 µs before, and 1.1, 1.8 and 1.8 µs in a batch of 2,000.
 
 **The block tree is in bbolt, not in memory.** A tree in memory grows by 400 bytes a block for as long as a stall lasts. Committing bbolt for each import would add two fsyncs before a vote. So one write transaction stays open, reads go through it, and it is committed at finality or after 32 blocks; after a crash the block log's tail is read again. Two traps:
 
@@ -27,7 +27,30 @@ Every collection in memory needs a limit that does not depend on finality, every
 | Backlog on disk, heap limit from the live size | 146 MiB | 2.11 | 15.2 |
 | The same with smaller scratch buffers and headroom, at a load average of 139 | 156 MiB | 1.87 | 33.5 |
 
-The first two changes were measured together, and the machine's load differed. In the first and third runs, finality resumed after more than the limit of 16 slots. The logs show short reorgs throughout the drain, so blocks of 10,000 probably took more than a 500 ms slot on the saturated machine; a quiet machine has not confirmed that. In the second run memory is flat through the stall itself: 56 to 69 MiB before it, at most 77 MiB during it. The peak comes after healing, while blocks of 10,000 drain the backlog, ten times the healthy size. Even a node that joined late and holds no transfer reaches 89 MiB then, and a proposer's 65,536 candidates add 11 MB before slack. **The target of 1.25 is met in the stall and missed in the drain.**
+The first two changes were measured together, and the machine's load differed. In the first and third runs, finality resumed after more than the limit of 16 slots. The logs show short reorgs throughout the drain, so blocks of 10,000 probably took more than a 500 ms slot on the saturated machine; a quiet machine has not confirmed that. In the second run memory is flat through the stall itself: 56 to 69 MiB before it, at most 77 MiB during it. The peak comes after healing, while blocks of 10,000 drain the backlog, ten times the healthy size. Even a node that joined late and holds no transfer reaches 89 MiB then, and a proposer's 65,536 candidates add 11 MB before slack.
+
+### The peak after healing
+
+10 nodes on two cores each, 1 s slots, 2,000 transfers a block, with a heap profile at each new peak. The ratio was about 2 before these changes. One run each; the megabytes are from the profiles, and the changes of one row were measured together.
+
+| Changes, cumulative | Peak | Ratio | Slots until finality resumed |
+|---|---|---|---|
+| 2 T candidates instead of 65,536, verified one part at a time; one window for all members' queues; digests of resubmitted transfers (3 MB to 1.1); blocks in parts (15 MB of gossip buffers to 3); less heap growth when spans are fragmented | 99 MiB | 1.42 | 6.4 |
+| One large status query at a time (up to 13 MB); submissions in parts (12 MB); snapshots of stalled checkpoints, so that resuming replays nothing | 91 MiB | 1.34 | 10.5 |
+
+The healthy peak fell to 68 MiB meanwhile, so the allowance is 17 MiB. The guess was that full blocks cause the peak. It is in the two seconds around the reorg, when a node has three unrelated states of 8 MB, the banks query and resubmit everything, and garbage from fast imports survives a collection.
+
+The profiles of the second run and of a starved one led to three more changes:
+
+- One resubmitted transfer made its sender's log look like a branch, so every block ran the longest-chain search over that sender's backlog (7.6 MB). A run of duplicates is now checked by its last link.
+- The state cache kept the orphaned head while the pool was reloading (8 MB).
+- A replayed state shared almost nothing with the head (19 MB for two). It now takes the head's equal subtrees.
+
+Freeing the grandparent's state at each import was tried and removed: it saves one block's changes, but a fork two blocks deep then costs a snapshot load and a replay. Two runs with it, at a lowered priority under load averages of 600 to 1,500, missed many slots, needed 40 and about 100 slots to resume, and peaked at 110 and 105 MiB without the signer. How much of that was the starvation was not separated.
+
+## Disk
+
+Retention deletes whole segments, so they went from 16 MiB to 4 MiB. A replaced snapshot is deleted before its successor is written, because all nodes reach that 7.8 MB peak in the same slot. The first version of this could delete the only base of the finalized state when that block itself became a checkpoint after a gap; a test covers it. A transfer takes 133 bytes, 80 of them a signature and a reference that do not compress, so the format stayed.
 
 ## What a review found
 
