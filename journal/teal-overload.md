@@ -17,6 +17,12 @@ The suspects were the cost of side branches and the collector. On 10 nodes at a 
 
 The conformance case `sync/pause` then failed once and showed an older race: the tick that found a pause advanced the last tick slot before the syncing state was published, and a head query in between was answered.
 
+## Afterwards
+
+`stalls.yaml` passed with 10 nodes on one core. At a lowered priority and a load average of 1,000 to 1,400 it failed three expectations, because finality resumed only after 104 and 67 slots and too few blocks were made; no node returned to syncing and every transfer became final. In an overloaded network of 600 nodes none of 216 teal nodes reported a pause, and one returned to syncing because it was behind a proof.
+
+In that network's profile, transfer signatures in imports were 25% of CPU time, with 14 reorgs a node. Competing blocks have mostly the same transfers, so a table of 1 MiB now keeps salted hashes of those that verified. `BenchmarkCompetingBlock` applies and reverts a block of 10,000 known transfers in 16, 18 and 20 ms instead of 82, 84 and 102. Each transfer of every import pays one more SHA-256 of 176 bytes.
+
 ## Timer slack
 
 The runtime's monitor thread was 7% of a node's CPU time on 600 nodes and 12% on 10. It exists before `main`, so the node sets a slack of 1 ms and executes itself again. CPU time of 8 nodes over 12 s at 333 transfers/s, alternating, under a varying load: 4.73, 5.91 and 3.31 s without; 4.25, 3.08 and 2.91 s with.

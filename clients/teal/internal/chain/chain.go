@@ -72,6 +72,7 @@ type Chain struct {
 
 	committees     *lru.Cache[types.Root, *committee.Committee]
 	verifiedBlocks *lru.Cache[types.Root, struct{}]
+	signatureCache *state.SignatureCache
 	certificates   []heldCertificate
 	failures       failureSet
 	events         []Event
@@ -81,7 +82,7 @@ func newChain(parameters Parameters) *Chain {
 	return &Chain{
 		Parameters: parameters, sets: proof.NewSetHistory(parameters.Verifier, parameters.GenesisSet),
 		committees: lru.New[types.Root, *committee.Committee](knownSetEntries), verifiedBlocks: lru.New[types.Root, struct{}](verifiedBlockEntries),
-		failures: newFailureSet(),
+		failures: newFailureSet(), signatureCache: state.NewSignatureCache(),
 	}
 }
 
@@ -243,6 +244,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 func (c *Chain) getOptions(root types.Root) state.Options {
 	return state.Options{
 		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified, IsCertificateVerified: c.isHeld,
+		SignatureCache: c.signatureCache,
 	}
 }
 

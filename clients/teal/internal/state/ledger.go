@@ -81,7 +81,12 @@ func (s *State) moveBalance(from, to, amount uint64) {
 func (t *transition) verifyTransfers(body *types.BlockBody) bool {
 	type position struct{ sender, index uint32 }
 	unverified := make([]position, 0, body.Transfers.Len())
+	cache := t.options.SignatureCache
+	fingerprints := cache.computeFingerprints(t.State, body.Transfers)
 	for index := range body.Transfers.Len() {
+		if cache != nil && *cache.getEntry(fingerprints[index]) == fingerprints[index] {
+			continue
+		}
 		transfer := body.Transfers.Get(index)
 		if isVerified := t.options.IsTransferVerified; isVerified == nil || !isVerified(transfer, t.GetAccount(transfer.GetSender()).GetKey()) {
 			unverified = append(unverified, position{uint32(transfer.GetSender()), uint32(index)})
@@ -91,8 +96,14 @@ func (t *transition) verifyTransfers(body *types.BlockBody) bool {
 	slices.SortFunc(unverified, func(a, b position) int { return cmp.Compare(a.sender, b.sender) })
 	hashes := body.GetTransferHashes()
 	messages := t.verifier.TransferDomain.ComputeSigningRoots(len(unverified), func(index int) types.Root { return hashes[unverified[index].index] })
-	return edverify.VerifyAll(len(unverified), func(index int) (*[32]byte, []byte, *[64]byte) {
+	if !edverify.VerifyAll(len(unverified), func(index int) (*[32]byte, []byte, *[64]byte) {
 		current := unverified[index]
 		return t.GetAccount(uint64(current.sender)).GetKey(), messages[index][:], body.Transfers.Get(int(current.index)).GetSignature()
-	})
+	}) {
+		return false
+	}
+	for _, verified := range fingerprints {
+		*cache.getEntry(verified) = verified
+	}
+	return true
 }

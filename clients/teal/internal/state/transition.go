@@ -15,6 +15,8 @@ type Options struct {
 	ComputeRoot RootFunc
 	// IsTransferVerified reports that a transfer's signature is known to verify under key.
 	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
+	// SignatureCache, if not nil, is consulted and then given the block's valid transfers.
+	SignatureCache *SignatureCache
 	// IsCertificateVerified reports that a certificate is known to pass STF-CERT-4 to STF-CERT-6.
 	IsCertificateVerified func(*types.Certificate) bool
 	// InspectFailure receives the state at the point of failure, before it is reverted.
