@@ -52,7 +52,7 @@ The designs were compared by instruction counts only:
 
 ## Timer slack and start-up
 
-The runtime's monitor thread was 7.5% of the same profile. Its slack must be set before it exists: `syscall.AllThreadsSyscall` does not work with cgo, another thread's `timerslack_ns` needs a capability, and a second exec repeats the program's initialization. A C constructor has none of these costs. Its gain was not measured by itself.
+The runtime's monitor thread was 7.5% of the same profile. Its slack must be set before it exists: `syscall.AllThreadsSyscall` does not work with cgo, another thread's `timerslack_ns` needs a capability, and a second exec repeats the program's initialization. A C constructor has none of these costs. In a later profile, of an overloaded network and so not comparable, the thread was 3.0%.
 
 Computing the genesis of 100,000 accounts takes 0.1 s of CPU, a quarter of it SHA-256, and was left alone. Most of a join's CPU is the import of up to 64 blocks.
 
@@ -66,5 +66,7 @@ Computing the genesis of 100,000 accounts takes 0.1 s of CPU, a quarter of it SH
 | At 25,001 transfers/s offered to 4 one-core nodes, goodput fell to 12,596/s at 742 MiB | See below | |
 
 The collapse had two causes. Under a backlog every node sends the next proposer a full block's worth, so it verified three blocks' worth just when it had to import the parent. And Go shares a core equally among goroutines, so each open submission took as much as the import. A proposer now keeps two blocks' worth, and submissions and candidates share one batch at a time. Together with the backlog on disk (coot-store.md), 20,000/s offered on loaded cores then gave 18,223/s at 109 MiB with no missed slot; the earlier build gave 14,583/s at 590 MiB for 20,834/s on quiet cores. The three changes were not measured separately.
+
+Verifying candidates one part at a time first lowered the sustained rate from 25,000/s to 17,857/s, with the cores half idle. The likely cause: each part joined a batch whose leader, a small submission, was waiting out its 50 ms. A large caller now ends that wait.
 
 A wrong guess: the first block of a new network was missing, and this looked like a slow redial. In fact the rule that a node does not become ready while most peers announce future heads also matched the genesis block before slot 0.

@@ -46,7 +46,11 @@ The profiles of the second run and of a starved one led to three more changes:
 - The state cache kept the orphaned head while the pool was reloading (8 MB).
 - A replayed state shared almost nothing with the head (19 MB for two). It now takes the head's equal subtrees.
 
-Freeing the grandparent's state at each import was tried and removed: it saves one block's changes, but a fork two blocks deep then costs a snapshot load and a replay. Two runs with it, at a lowered priority under load averages of 600 to 1,500, missed many slots, needed 40 and about 100 slots to resume, and peaked at 110 and 105 MiB without the signer. How much of that was the starvation was not separated.
+Freeing the grandparent's state at each import was tried and removed: it saves one block's changes, but a fork two blocks deep then costs a snapshot load and a replay. Two runs with it, at a lowered priority under load averages of 600 to 1,500, missed many slots, needed 40 and about 100 slots to resume, and peaked at 110 and 105 MiB without the signer. How much of that was the starvation was not separated. The slower of the two ended with 35,619 transfers not yet final.
+
+Starvation also showed a feedback loop. Three imports on the head's branch evicted the state of the branch that was being fetched. Its next block then cost a replay from the fork, during which more imports queued up. The tip of a growing side branch now stays cached.
+
+The smaller heap growth has a price: in an overloaded network of 600 nodes, collections took 15% of the CPU.
 
 ## Disk
 

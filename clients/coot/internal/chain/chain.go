@@ -89,9 +89,10 @@ type Chain struct {
 	tree     tree
 	observer Observer
 
-	// importMutex serializes all writers and all replays. It guards uncommittedCount.
+	// importMutex serializes all writers and all replays. It guards uncommittedCount and sideTip.
 	importMutex      sync.Mutex
 	uncommittedCount int
+	sideTip          sideTip
 	// treeMutex makes a change of several table keys and the view atomic for readers.
 	treeMutex sync.RWMutex
 	view      atomic.Pointer[View]

@@ -65,6 +65,7 @@ func (c *Chain) Import(block *types.Block) error {
 			}
 		}
 	})
+	c.retainSideTip(entry)
 	return nil
 }
 

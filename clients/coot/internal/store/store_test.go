@@ -330,6 +330,22 @@ func TestEndOfAStallCausesNoReplay(t *testing.T) {
 	}
 }
 
+func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
+	network, readCount := testchain.New(t, 8, 16), 0
+	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	senders, head, side := f.newSenders(), f.Genesis, f.Genesis
+	for sideCount := range 8 {
+		if sideCount != 1 {
+			head = getLast(f.extend(head, senders, 5, false, 1))
+		}
+		side = f.Extend(side, side.Header.Slot+2, types.BlockBody{})
+		f.Import(f.chain, side)
+	}
+	if f.expectHead(head); readCount > 0 {
+		t.Fatalf("read_count=%d, expected no replay", readCount)
+	}
+}
+
 func TestJumpToASideBlockAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
