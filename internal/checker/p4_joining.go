@@ -43,15 +43,18 @@ func isNotReady(probe history.Event) bool {
 }
 
 func (a *audit) checkRefusals(node int, probes []history.Event) {
-	subscribedCount, usedSteps := 0, map[int64]bool{}
+	subscribedCount, lastReadyMs, usedSteps := 0, int64(0), map[int64]bool{}
 	for _, probe := range probes {
+		if probe.State == history.StateReady {
+			lastReadyMs = probe.TimeMs
+		}
 		// The recorder reads the state before and after such an answer. Over more than a slot it can have changed twice.
 		if !isNotReady(probe) || probe.TimeMs-probe.StartMs > a.slotMs {
 			subscribedCount = 0
 			continue
 		}
 		a.count(P4)
-		if probe.HeadStatus != http.StatusServiceUnavailable && !a.claimClockStep(node, probe, usedSteps) {
+		if probe.HeadStatus != http.StatusServiceUnavailable && !a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
 			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)", a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
 		}
 		// One probe with subscriptions may fall into the change of state.
@@ -65,8 +68,9 @@ func (a *audit) checkRefusals(node int, probes []history.Event) {
 
 // claimClockStep reports whether a syncing node can have become ready, served a current head and
 // returned to syncing within one probe, because a fault stepped its clock at that time (SYNC-RETURN-1).
-// A step explains only one answer, so its time is added to usedSteps.
-func (a *audit) claimClockStep(node int, probe history.Event, usedSteps map[int64]bool) bool {
+// A step explains only one answer, so its time is added to usedSteps. It explains none if the node was
+// ready (lastReadyMs) in the slot before it or later: then it caused the syncing state that the probe began with.
+func (a *audit) claimClockStep(node int, probe history.Event, lastReadyMs int64, usedSteps map[int64]bool) bool {
 	if probe.State != history.StateSyncing || probe.HeadStatus != http.StatusOK || int64(probe.Slot)+2 < a.config.SlotAt(probe.StartMs) {
 		return false
 	}
@@ -77,7 +81,7 @@ func (a *audit) claimClockStep(node int, probe history.Event, usedSteps map[int6
 		}
 		// A fault's start is recorded before the nodes' files are written, and its end afterwards.
 		for _, stepMs := range []int64{fault.StartMs, fault.EndMs} {
-			if !usedSteps[stepMs] && probe.StartMs-a.slotMs <= stepMs && stepMs <= probe.TimeMs+a.slotMs {
+			if !usedSteps[stepMs] && lastReadyMs < stepMs-a.slotMs && probe.StartMs-a.slotMs <= stepMs && stepMs <= probe.TimeMs+a.slotMs {
 				usedSteps[stepMs] = true
 				return true
 			}

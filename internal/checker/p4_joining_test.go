@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -22,10 +23,19 @@ func TestOnlyAClockStepExcusesOneCurrentHeadOfASyncingNode(t *testing.T) {
 		"a second answer": func(f *fixture, _ *history.Event, _ *history.Fault) {
 			f.findProbe(history.StateReady, steadyNode, 12).State = history.StateSyncing
 		},
+		"a node that was ready until the step": func(f *fixture, probe *history.Event, _ *history.Fault) {
+			earlier := f.findProbe(history.StateSyncing, steadyNode, 11)
+			earlier.State, earlier.HeadStatus, earlier.TimeMs = history.StateReady, http.StatusOK, probe.StartMs-900
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := loadFixture(t)
+			for index := range f.Events {
+				if event := &f.Events[index]; event.Kind == history.KindProbe && event.Node == steadyNode && f.getTime(11) <= event.TimeMs && event.TimeMs < f.getTime(12) {
+					event.State, event.HeadStatus = history.StateSyncing, http.StatusServiceUnavailable
+				}
+			}
 			probe := f.findProbe(history.StateReady, steadyNode, 12)
 			probe.State = history.StateSyncing
 			step := history.Fault{Action: history.ClockSkew, Nodes: []int{steadyNode}, Process: history.ProcessBoth, OffsetMs: 8000, StartMs: probe.StartMs, EndMs: f.getTime(18)}
