@@ -66,7 +66,6 @@ func run(arguments []string) error {
 	if err := injector.Load(); err != nil {
 		return err
 	}
-	applyProcessSettings()
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	defer stop()
 	return node.Run(ctx, node.Options{Flags: settings, Faults: injector, Client: "heron/" + version, Fatal: exitWithError})

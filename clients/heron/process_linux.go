@@ -2,7 +2,6 @@ package main
 
 import (
 	"os"
-	"runtime"
 	"syscall"
 	"time"
 )
@@ -15,17 +14,28 @@ const timerSlack = time.Millisecond
 // that is free in one thread's arena does not serve another's.
 const arenaVariable = "MALLOC_ARENA_MAX"
 
+// mmapThresholdVariable fixes glibc's threshold, so that free returns each memtable to the kernel.
+const mmapThresholdVariable = "MALLOC_MMAP_THRESHOLD_"
+
+// The exec belongs in init, which runs before any input is consumed, and on the main thread. An exec
+// from another thread would lose the parent-death signal that a supervisor has set.
+func init() { applyProcessSettings() }
+
 // applyProcessSettings executes the program again with settings that take effect only at the start
-// of a process (journal/heron-runtime.md): the monitor thread inherits its slack before main runs.
+// of a process (journal/heron-runtime.md): the monitor thread inherits its slack before init runs.
 // It returns if arenaVariable is set or exec fails; the node is correct without the settings.
 func applyProcessSettings() {
+	var fileLimit syscall.Rlimit
 	path, err := os.Executable()
-	if _, isSet := os.LookupEnv(arenaVariable); isSet || err != nil {
+	if _, isSet := os.LookupEnv(arenaVariable); isSet || err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
 		return
 	}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
+	environment := append(os.Environ(), arenaVariable+"=1")
+	if _, isSet := os.LookupEnv(mmapThresholdVariable); !isSet {
+		environment = append(environment, mmapThresholdVariable+"=131072")
+	}
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
-	// With a fixed threshold, free returns each memtable to the kernel.
-	_ = syscall.Exec(path, os.Args, append(os.Environ(), arenaVariable+"=1", "MALLOC_MMAP_THRESHOLD_=131072"))
+	_ = syscall.Exec(path, os.Args, environment)
+	// Even a failed Exec lowers the limit that the Go runtime raised at the start.
+	_ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &fileLimit)
 }
