@@ -17,9 +17,13 @@ One network of 12 nodes with `GOMAXPROCS=2`, 3 s slots and 2,000 transfers a blo
 
 1 ms was chosen. Every timer may be late by the slack, and the monitor is also what takes a processor from a thread that blocks in fsync, so a larger value would stall a node with one core.
 
+**What failed.** The exec first came after the flags were read, so `--config-file` was read twice. From a pipe the second read was empty, and the node silently ran without those settings. The exec is now in `init`, for every command. That also keeps it on the main thread, the only one that has a supervisor's parent-death signal; the old placement did not lose that signal in 120 starts, but nothing guaranteed it.
+
 ## Timers of an idle node
 
-The collector's tuner woke 4 times a second and Pebble's compaction scheduler 10 times; each was 0.47% of the profile, without the runtime's cost of waking. The tuner now runs after each collection. Pebble exports its scheduler without the timer only under a name that ends in `ForTest`. The timer exists to notice a higher concurrency limit, and heron's limit is always one. The gain of these two was not measured separately.
+The collector's tuner woke 4 times a second and Pebble's compaction scheduler 10 times; each was 0.47% of the profile, without the runtime's cost of waking. The tuner now runs after each collection. Pebble exports its scheduler without the timer only under a name that ends in `ForTest`. The timer exists to notice a higher concurrency limit, and heron's limit is always one. An idle store took 10.8 to 11.0 ms of CPU time in 6 s with the timer and 0.4 to 0.6 ms without (three runs each, side by side on a loaded machine, 1 ms of slack). The tuner's gain was not measured separately.
+
+In Pebble 2.1.7 that constructor returns the default scheduler's type and omits only the timer's goroutine. A scheduler of our own would repeat its locking. So the constructor stays, the limit of one is set explicitly, and a test writes past the level-0 stop threshold.
 
 ## Page faults
 

@@ -112,7 +112,9 @@ func Open(options Options) (*Store, error) {
 		EventListener: &pebble.EventListener{BackgroundError: func(err error) { s.Fatal(fmt.Errorf("store: %w", err)) }},
 	}
 	// The default scheduler wakes ten times a second to see whether more compactions are allowed.
-	// The limit here is always one, and this scheduler starts the next when one ends.
+	// This is the same type without that timer, which a constant limit does not need: the end of
+	// one compaction starts the next (journal/heron-runtime.md).
+	pebbleOptions.CompactionConcurrencyRange = func() (lower, upper int) { return 1, 1 }
 	pebbleOptions.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	pebbleOptions.Experimental.FileCacheShards = 1
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1

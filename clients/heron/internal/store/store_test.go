@@ -13,6 +13,14 @@ func openDirectory(directory string) (*Store, error) {
 	return Open(Options{FS: vfs.Default, Directory: directory, Fatal: func(err error) { panic(err) }})
 }
 
+func openInMemory(t *testing.T, fileSystem vfs.FS) *Store {
+	t.Helper()
+	s, err := Open(Options{FS: fileSystem, Directory: "/store", Fatal: func(err error) { panic(err) }})
+	check(t, err)
+	t.Cleanup(func() { check(t, s.Close()) })
+	return s
+}
+
 func check(t *testing.T, err error) {
 	t.Helper()
 	if err != nil {
@@ -47,6 +55,20 @@ func TestDamageToSyncedWritesIsFatal(t *testing.T) {
 				check(t, s.Close())
 			}
 		}
+	}
+}
+
+// Without a timer, only flushes and finished compactions start compactions. If they did not, the
+// writes would block at L0StopWritesThreshold.
+func TestCompactionsRunWithoutTimer(t *testing.T) {
+	const flushCount = 500
+	s := openInMemory(t, vfs.NewMem())
+	for range flushCount {
+		s.Write(func(batch *Batch) { batch.PutHeld(&Held{}) })
+		check(t, s.db.Flush())
+	}
+	if count := s.db.Metrics().Compact.Count; count < 2 {
+		t.Fatalf("compaction count=%d after %d flushes, expected at least 2", count, flushCount)
 	}
 }
 
