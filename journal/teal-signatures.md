@@ -19,7 +19,7 @@ A failed batch is bisected with the same coefficients, so the second half's sum 
 
 `BenchmarkImport` (decoding, the transition, the index and the fsync; 20,000 transfers) gave 14.9, 17.9 and 19.9 µs of wall time at a load average of 70, and 26 at 270. Half of the verification is point decompression. On a quiet machine a joining node took 21 µs of process CPU for each transfer of such blocks, fetching included, which misses the target; I did not find where it differs from the benchmark. A cache of decompressed keys could save at most the quarter of that which belongs to keys, and was not built.
 
-After the changes to the collector in [teal-overload.md](teal-overload.md), the `import` suite gave 14.2 µs of process CPU time in one run, with the same equation and batches of 2,048. The collector is the likely cause of the earlier 21 µs, but the two builds differ in more than that.
+After the changes to the collector in [teal-overload.md](teal-overload.md), the `import` suite gave 14.2 µs of process CPU time in one run, with the same equation and batches of 2,048. The collector is the likely cause of the earlier 21 µs, but the two builds differ in more than that. With the cache of verified transfers, whose hashing takes 0.2 µs a transfer, three runs gave 16.6, 16.5 and 15.3 µs; the first two ran beside large networks. Batches of 4,096 were no faster in `BenchmarkImport`: 11.9 to 12.3 µs against 11.6 to 12.8.
 
 ## Small batches were the real cost
 
