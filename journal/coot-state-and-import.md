@@ -29,7 +29,7 @@ Those were taken with 127-bit weights. The specification then asked for 128. Bis
 
 ## Eight lanes
 
-In a profile of 600 nodes, Ed25519 was 18% of a node's CPU: 7% decompression and 8% the multiplication. `edvector` does both with AVX-512 IFMA. Old and new ran alternately, three times each, on one core at a load average of about 55.
+In a profile of 600 nodes, Ed25519 was 18% of a node's CPU: 7% decompression and 8% the multiplication. The first `edvector` (commit 44804e8) did both with AVX-512 IFMA. Old and new ran alternately, three times each, on one core at a load average of about 55.
 
 | µs a transfer | curve25519-voi | With `edvector` |
 |---|---|---|
@@ -46,13 +46,24 @@ The designs were compared by instruction counts only:
 - One point in each lane makes two lanes collide on a bucket. One window in each lane cannot collide, and the eight bucket sums run in parallel too.
 - A bucket is one row of three cache lines, moved by three 8x8 transpositions instead of 20 gathers and 20 scatters.
 - A weight is 16 random signed digits. That is still 2^128 values, and needs no 17th window for a carry.
-- The kernels are Go assembly, so they need no experiment flag. The point formulas stay in Go.
 
-`edvector` only answers whether a whole segment is valid; the library bisects. That costs a quarter more for a segment with a bad signature, and a bug in the new code cannot reject a valid block. It would also hide such a bug, so the tests call the vector path directly. Of the remaining 3 µs, more than half is SHA-512 and the library's scalar arithmetic.
+`edvector` only answers whether a whole segment is valid; the library bisects. That costs a quarter more for a segment with a bad signature, and a bug in the new code cannot reject a valid block. It would also hide such a bug, so the tests call the vector path directly. Of the remaining 3 µs, more than half was SHA-512 and the library's scalar arithmetic.
+
+## The same in Go
+
+The IFMA kernels were assembly, and the project allows no assembly or C of its own, so that option is closed despite its figures. `simd/archsimd` has neither IFMA nor a widening 512-bit multiplication. The field now uses 12 floating-point limbs and fused multiply-adds, which are exact because no column exceeds 53 bits; a test computes that bound. Signed limbs need no carry after an addition. Ten integer limbs with the 64-bit multiplication were not tried. One core, alternately, at a load average of about 40:
+
+| µs a signature | curve25519-voi | IFMA assembly | Go |
+|---|---|---|---|
+| 2,000 | 10.3, 12.6, 11.1 | 3.0, 3.3, 3.1 | 6.5, 7.5, 7.6 |
+| 20,000 | 8.3, 11.5, 8.7 | 2.7, 2.8, 3.1 | 5.3, 6.6, 6.0 |
+
+- A wrong guess: instruction counts predicted 3.5 µs. The compiler uses 15 of the 32 vector registers here, so a multiplication by whole rows spilled heavily and gave 8.2 µs. Half the columns at a time, and squaring by columns, gave the figures above. Loading the constants only once added spills and gave 7.0 to 8.1 µs.
+- The fixed cost of an equation is about 1 ms, so the length at which `edvector` overtakes the library rose from 10 signatures to 256.
 
 ## Timer slack and start-up
 
-The runtime's monitor thread was 7.5% of the same profile. Its slack must be set before it exists: `syscall.AllThreadsSyscall` does not work with cgo, another thread's `timerslack_ns` needs a capability, and a second exec repeats the program's initialization. A C constructor has none of these costs. In a later profile, of an overloaded network and so not comparable, the thread was 3.0%.
+The runtime's monitor thread was 7.5% of the same profile. Its slack must be set before it exists: `syscall.AllThreadsSyscall` does not work with cgo, another thread's `timerslack_ns` needs a capability, and a second exec repeats the program's initialization. A C constructor (commit a2b79d5) had none of these costs, but it was C of the project's own. The second exec replaced it, and adds about 8 ms of CPU to a start. In a later profile with the constructor, of an overloaded network and so not comparable, the thread was 3.0%.
 
 Computing the genesis of 100,000 accounts takes 0.1 s of CPU, a quarter of it SHA-256, and was left alone. Most of a join's CPU is the import of up to 64 blocks.
 

@@ -2,6 +2,7 @@ package edbatch
 
 import (
 	"crypto/ed25519"
+	"crypto/sha512"
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 	"puddlewick.example/puddlewick/clients/coot/internal/testvectors"
@@ -111,6 +113,45 @@ func TestSmallOrderPointsAreAccepted(t *testing.T) {
 		t.Fatalf("invalid=%v, expected none", invalid)
 	}
 	expectVectorVerdict(t, items, true)
+}
+
+// ZIP-215 accepts a key and a commitment with any torsion components, and rejects s + L.
+func TestMixedOrderPointsAreAccepted(t *testing.T) {
+	random := rand.NewChaCha8([32]byte{})
+	generatePoint := func(torsion *curve.EdwardsPoint) (*scalar.Scalar, []byte) {
+		secret, _ := scalar.New().SetRandom(random)
+		point := curve.NewEdwardsPoint().Mul(curve.ED25519_BASEPOINT_POINT, secret)
+		return secret, curve.NewCompressedEdwardsY().SetEdwardsPoint(point.Add(point, torsion))[:]
+	}
+	items := make([]Item, minVectorLength)
+	for index := range items {
+		secret, publicKey := generatePoint(curve.EIGHT_TORSION[index%8])
+		nonce, commitment := generatePoint(curve.EIGHT_TORSION[index/8%8])
+		digest := sha512.Sum512(slices.Concat(commitment, publicKey))
+		response, _ := scalar.NewFromBytesModOrderWide(digest[:])
+		encoded, _ := response.Add(response.Mul(response, secret), nonce).MarshalBinary()
+		items[index] = Item{(*[32]byte)(publicKey), nil, (*[64]byte)(slices.Concat(commitment, encoded))}
+		if !Verify(*items[index].PublicKey, nil, *items[index].Signature) {
+			t.Fatalf("Verify(items[%d])=false, expected true", index)
+		}
+	}
+	expectInvalid := func(expected []int) {
+		t.Helper()
+		for _, itemCount := range []int{minVectorLength - 1, minVectorLength} {
+			if invalid := NewVerifier().FindInvalid(items[:itemCount]); !slices.Equal(invalid, expected) {
+				t.Fatalf("invalid=%v of item_count=%d, expected %v", invalid, itemCount, expected)
+			}
+		}
+		expectVectorVerdict(t, items, expected == nil)
+	}
+	expectInvalid(nil)
+	groupOrder, _ := scalar.BASEPOINT_ORDER.MarshalBinary()
+	response, carry := items[9].Signature[32:], 0
+	for index := range response {
+		carry = carry>>8 + int(response[index]) + int(groupOrder[index])
+		response[index] = byte(carry)
+	}
+	expectInvalid([]int{9})
 }
 
 func FuzzBatchAgreesWithSingle(f *testing.F) {

@@ -9,8 +9,8 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/edvector"
 )
 
-// minVectorLength is the segment length from which edvector's fixed cost is below the library's total.
-const minVectorLength = 10
+// minVectorLength is the segment length from which edvector, with its fixed cost of about 1 ms, is faster than the library.
+const minVectorLength = 256
 
 // weightBias is the difference between a weight's biased digits, read as an integer, and the weight.
 var weightBias, _ = scalar.NewFromBits(append(bytes.Repeat([]byte{edvector.DigitBias}, weightBytes), make([]byte, scalar.ScalarSize-weightBytes)...))

@@ -18,7 +18,7 @@ func (d *decompressor) decompressBlock(target *[blockVectors]affineVector, terms
 	}
 	for index := range blockVectors {
 		u, v := &d.u[index], &d.v[index]
-		multiplyElements(u, &d.y[index], &d.y[index])
+		squareElements(u, &d.y[index])
 		multiplyElements(v, u, &curveD)
 		addAndSubtractElements(&d.sum, u, u, &one)
 		addAndSubtractElements(v, &d.difference, v, &one)
@@ -43,10 +43,12 @@ func (d *decompressor) decompressBlock(target *[blockVectors]affineVector, terms
 
 // correctRoots multiplies x by sqrt(-1) in the lanes where v*x^2 = -u, and reports whether v*x^2 = u in all others.
 func (d *decompressor) correctRoots(x, u, v *elementVector) bool {
-	multiplyElements(&d.sum, x, x)
+	squareElements(&d.sum, x)
 	multiplyElements(&d.rotated, x, &sqrtMinusOne)
 	multiplyElements(&d.sum, &d.sum, v)
 	addAndSubtractElements(&d.sum, &d.difference, &d.sum, u)
+	d.sum.reduceLimbs()
+	d.difference.reduceLimbs()
 	for lane := range laneCount {
 		if d.difference.isLaneZero(lane) {
 			continue

@@ -2,6 +2,7 @@ package edvector
 
 import (
 	"bytes"
+	"math"
 	"math/big"
 	"math/rand/v2"
 	"testing"
@@ -14,33 +15,57 @@ var modulus = new(big.Int).Sub(new(big.Int).Lsh(big.NewInt(1), 255), big.NewInt(
 
 func skipIfUnsupported(t testing.TB) {
 	if !IsSupported() {
-		t.Skip("the processor lacks AVX-512 IFMA")
+		t.Skip("edvector needs GOEXPERIMENT=simd and AVX-512")
 	}
 }
 
 func convertLane(vector *elementVector, lane int) *big.Int {
 	value := new(big.Int)
-	for limb := limbCount - 1; limb >= 0; limb-- {
-		value.Lsh(value, limbBits).Add(value, new(big.Int).SetUint64(vector[limb][lane]))
+	for limb := range vector {
+		integer, _ := big.NewFloat(vector[limb][lane]).Int(nil)
+		value.Add(value, integer)
 	}
 	return value.Mod(value, modulus)
 }
 
-// generateVector returns limbs up to maxLimb, most of them at a boundary. Lane 0 has maxLimb throughout, and lane 1 is near p.
-func generateVector(random *rand.Rand, maxLimb uint64) (vector elementVector) {
-	for limb := range vector {
-		for lane := range laneCount {
-			vector[limb][lane] = []uint64{0, 1, limbMask - 18, limbMask, limbMask + 1, maxLimb, random.Uint64N(maxLimb)}[random.IntN(7)]
+// getMaxDigit returns the bound of a limb, in units of 2^limbOffsets[limb].
+func getMaxDigit(limb int, magnitude float64) float64 {
+	return math.Floor(math.Ldexp(0.51*magnitude, limbOffsets[limb+1]-limbOffsets[limb]))
+}
+
+func TestColumnsFitTheSignificand(t *testing.T) {
+	const maxMagnitudeProduct, maxCarry = 9, 19 << 32
+	var columns [limbCount]float64
+	for left := range limbCount {
+		for right := range limbCount {
+			column, product := (left+right)%limbCount, getMaxDigit(left, maxMagnitudeProduct)*(getMaxDigit(right, 1)+1)
+			shift := limbOffsets[left] + limbOffsets[right] - limbOffsets[column]
+			if left+right >= limbCount {
+				product, shift = 19*product, shift-255
+			}
+			if columns[column] += math.Ldexp(product, shift); shift < 0 || columns[column]+maxCarry >= 1<<53 {
+				t.Fatalf("column=%d has bound=%g and shift=%d, expected an integer below 2^53", column, columns[column], shift)
+			}
 		}
-		vector[limb][0], vector[limb][1] = maxLimb, limbMask
 	}
-	vector[0][1] -= 17 + random.Uint64N(3)
+}
+
+// generateVector returns limbs of that magnitude, most of them at a boundary. Lane 0 is near the maximum throughout, and lane 1 is -1, 0 or 1.
+func generateVector(random *rand.Rand, magnitude float64) (vector elementVector) {
+	for limb := range vector {
+		maxDigit := getMaxDigit(limb, magnitude)
+		for lane := 2; lane < laneCount; lane++ {
+			digit := []float64{0, 1, 1 << 20, maxDigit, math.Floor(random.Float64() * maxDigit)}[random.IntN(5)]
+			vector[limb][lane] = math.Ldexp(math.Copysign(digit, random.NormFloat64()), limbOffsets[limb])
+		}
+		vector[limb][0] = math.Ldexp(maxDigit-float64(random.IntN(2)), limbOffsets[limb])
+	}
+	vector[0][1] = float64(random.IntN(3) - 1)
 	return vector
 }
 
 func TestFieldOperationsAgreeWithBigIntegers(t *testing.T) {
 	skipIfUnsupported(t)
-	const maxReducedLimb = 1<<limbBits + 1<<15 - 1
 	random := rand.New(rand.NewPCG(1, 2))
 	expectResult := func(name string, actual, left, right *elementVector, operation func(result, left, right *big.Int) *big.Int) {
 		for lane := range laneCount {
@@ -51,19 +76,27 @@ func TestFieldOperationsAgreeWithBigIntegers(t *testing.T) {
 				t.Fatalf("%s=%v is_zero=%t is_odd=%t, expected %v", name, convertLane(actual, lane), isZero, isOdd, expected)
 			}
 			for limb := range actual {
-				if actual[limb][lane] > maxReducedLimb {
-					t.Fatalf("%s has limb=%#x, expected at most %#x", name, actual[limb][lane], uint64(maxReducedLimb))
+				if digit := math.Ldexp(actual[limb][lane], -limbOffsets[limb]); digit != math.Floor(digit) || math.Abs(digit) > getMaxDigit(limb, 1) {
+					t.Fatalf("%s has digit=%g in limb=%d, expected an integer of at most %g", name, digit, limb, getMaxDigit(limb, 1))
 				}
 			}
 		}
 	}
 	for range 1000 {
 		var product, sum, difference elementVector
-		left, right := generateVector(random, 1<<52-1), generateVector(random, 1<<52-1)
-		multiplyElements(&product, &left, &right)
-		expectResult("product", &product, &left, &right, (*big.Int).Mul)
-		left, right = generateVector(random, maxReducedLimb), generateVector(random, maxReducedLimb)
+		for _, magnitude := range []float64{1, 3, 9} {
+			left, right := generateVector(random, magnitude), generateVector(random, 9/magnitude)
+			multiplyElements(&product, &left, &right)
+			expectResult("product", &product, &left, &right, (*big.Int).Mul)
+		}
+		left, right := generateVector(random, 3), generateVector(random, 3)
+		encodedModulus := decodeElement((*[32]byte)(append(append([]byte{0xed}, bytes.Repeat([]byte{0xff}, 30)...), 0x7f)))
+		left.setLane(2, &encodedModulus)
+		squareElements(&product, &left)
+		expectResult("square", &product, &left, &left, (*big.Int).Mul)
 		addAndSubtractElements(&sum, &difference, &left, &right)
+		sum.reduceLimbs()
+		difference.reduceLimbs()
 		expectResult("sum", &sum, &left, &right, (*big.Int).Add)
 		expectResult("difference", &difference, &left, &right, (*big.Int).Sub)
 	}

@@ -1,32 +1,55 @@
 package edvector
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"math"
+)
+
+//go:generate go run generate.go
 
 const (
 	laneCount = 8
-	limbCount = 5
-	limbBits  = 51
-	limbMask  = 1<<limbBits - 1
+	limbCount = 12
 	// blockVectors independent vectors hide the latency of a chain of multiplications.
 	blockVectors = 2
 	blockLanes   = blockVectors * laneCount
 )
 
+// limbOffsets[i] is 21.25 * i, rounded up.
+var limbOffsets = [limbCount + 1]int{0, 22, 43, 64, 85, 107, 128, 149, 170, 192, 213, 234, 255}
+
 type (
-	// element is an integer modulo p = 2^255 - 19 in radix 2^51. Each limb is below 2^51 + 2^15.
-	element [limbCount]uint64
+	// element is an integer modulo p = 2^255 - 19: the sum of its limbs, of which limb i is a multiple of 2^limbOffsets[i].
+	// It has the magnitude m if each |limb i| <= 0.51 * m * 2^limbOffsets[i+1], and is reduced if m = 1.
+	// A multiplication is exact, because no column exceeds 53 bits, if the product of its inputs' magnitudes is at most 9.
+	element [limbCount]float64
 	// elementVector has one element in each lane.
-	elementVector [limbCount][laneCount]uint64
+	elementVector [limbCount][laneCount]float64
 	elementBlock  [blockVectors]elementVector
 )
 
+// These constants have a magnitude of at most 2.
 var (
-	zero         = elementVector{}
-	one          = broadcastElement(element{1})
-	curveD       = broadcastElement(element{0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff})
-	doubleCurveD = broadcastElement(element{0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff})
-	sqrtMinusOne = broadcastElement(element{0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d})
+	zero   = elementVector{}
+	one    = broadcastElement(element{1})
+	curveD = broadcastElement(element{
+		0x1978a3p0, 0x17284dp22, 0xebd69p43, 0x1d8abp64, 0x126a0ap85, 0xe01p107,
+		0x19e898p128, 0x3cbbbp149, 0x2331d0p170, 0xffe73p192, 0x7715bp213, 0x1480dbp234,
+	})
+	doubleCurveD = broadcastElement(element{
+		0x32f159p0, 0xe509ap22, 0x1d7ad3p43, 0x3b156p64, 0x24d414p85, 0x1c02p107,
+		0x13d130p128, 0x79777p149, 0x663a0p170, 0x1ffce7p192, 0xee2b6p213, 0x901b6p234,
+	})
+	sqrtMinusOne = broadcastElement(element{
+		0xea0b0p0, 0xc9d28p22, 0x189dc3p43, 0xfe478p64, 0x3569p85, 0x5e863p107,
+		0x1bd7a7p128, 0x4c9efp149, 0xad340p170, 0x1df0bp192, 0x4027ep213, 0xae0c9p234,
+	})
 )
+
+func getPowerOfTwo(exponent int) float64 {
+	const exponentBias, fractionBits = 1023, 52
+	return math.Float64frombits(uint64(exponent+exponentBias) << fractionBits)
+}
 
 func broadcastElement(value element) (vector elementVector) {
 	for lane := range laneCount {
@@ -35,13 +58,15 @@ func broadcastElement(value element) (vector elementVector) {
 	return vector
 }
 
-// decodeElement reads the low 255 bits, which may exceed p.
-func decodeElement(encoded *[32]byte) element {
-	order := binary.LittleEndian
-	return element{
-		order.Uint64(encoded[:]) & limbMask, order.Uint64(encoded[6:]) >> 3 & limbMask, order.Uint64(encoded[12:]) >> 6 & limbMask,
-		order.Uint64(encoded[19:]) >> 1 & limbMask, order.Uint64(encoded[24:]) >> 12 & limbMask,
+// decodeElement reads the low 255 bits, which may exceed p. The result has the magnitude 2.
+func decodeElement(encoded *[32]byte) (value element) {
+	for limb := range value {
+		start, end := limbOffsets[limb], limbOffsets[limb+1]
+		byteIndex := min(start/8, len(encoded)-4)
+		digit := binary.LittleEndian.Uint32(encoded[byteIndex:]) >> (start - 8*byteIndex) & (1<<(end-start) - 1)
+		value[limb] = float64(digit) * getPowerOfTwo(start)
 	}
+	return value
 }
 
 func (v *elementVector) setLane(lane int, value *element) {
@@ -56,22 +81,17 @@ func (v *elementVector) copyLane(lane int, source *elementVector) {
 	}
 }
 
-// classifyLane describes the canonical value of a lane.
+func (v *elementVector) reduceLimbs() { multiplyElements(v, v, &one) }
+
+// classifyLane describes the canonical value of a lane, which must be reduced.
 func (v *elementVector) classifyLane(lane int) (isZero, isOdd bool) {
-	// The value is below 2p. It is at least p if adding 19 carries into bit 255.
-	carry := uint64(19)
+	// The highest non-zero limb outweighs all others, so rounding cannot change the sign of the sum or make it zero.
+	var sum float64
 	for limb := range v {
-		carry = (v[limb][lane] + carry) >> limbBits
+		sum += v[limb][lane]
 	}
-	carry *= 19
-	isOdd = (v[0][lane]+carry)&1 == 1
-	var setBits uint64
-	for limb := range v {
-		carry += v[limb][lane]
-		setBits |= carry & limbMask
-		carry >>= limbBits
-	}
-	return setBits == 0, isOdd
+	// The value is between -p and p. Adding p to a negative one inverts its parity.
+	return sum == 0, (int64(v[0][lane])&1 == 1) != (sum < 0)
 }
 
 func (v *elementVector) isLaneZero(lane int) bool {
@@ -83,7 +103,7 @@ func (v *elementVector) isLaneZero(lane int) bool {
 func (b *elementBlock) squareAndMultiply(base *elementBlock, squaringCount int, factor *elementBlock) {
 	for range squaringCount {
 		for index := range b {
-			multiplyElements(&b[index], &base[index], &base[index])
+			squareElements(&b[index], &base[index])
 		}
 		base = b
 	}

@@ -1,15 +1,12 @@
 package edvector
 
 type (
-	// pointVector has one point in extended coordinates in each lane.
+	// pointVector has one point in reduced extended coordinates in each lane.
 	pointVector struct{ x, y, z, t elementVector }
-	// affineVector has one point with z = 1 in each lane, in the form that an addition needs.
+	// affineVector has one point with z = 1 in each lane, in the form that an addition needs. Its magnitudes are 3, 3 and 1.
 	affineVector struct{ yPlusX, yMinusX, doubleDXY elementVector }
-	// pointRow is one lane of a pointVector, padded to three cache lines.
-	pointRow struct {
-		x, y, z, t element
-		_          [4]uint64
-	}
+	// pointRow is one lane of a pointVector. It fills six cache lines.
+	pointRow struct{ x, y, z, t element }
 )
 
 var (
@@ -18,7 +15,7 @@ var (
 )
 
 // adder has the intermediate values of the complete addition formula of Hisil, Wong, Carter and Dawson
-// ("Twisted Edwards Curves Revisited", section 3.1), under that paper's names.
+// ("Twisted Edwards Curves Revisited", section 3.1), under that paper's names. The largest magnitude is 3, in f and g.
 type adder struct{ a, b, c, d, e, f, g, h elementVector }
 
 // addAffine adds addend to sum.

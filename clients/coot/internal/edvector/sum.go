@@ -1,4 +1,4 @@
-// Package edvector evaluates a multi-scalar multiplication on edwards25519 with AVX-512 IFMA, in variable time.
+// Package edvector evaluates a multi-scalar multiplication on edwards25519 with AVX-512, in variable time.
 // It decompresses eight points in each instruction, and runs Pippenger's bucket method with one 8-bit window in each lane.
 package edvector
 
@@ -94,6 +94,7 @@ func (s *Sum) IsSmallOrder() bool {
 	total := w.combineLanes(&w.windowSum)
 	w.doublePoint(total, cofactorBits)
 	addAndSubtractElements(&w.sum, &w.difference, &total.y, &total.z)
+	w.difference.reduceLimbs()
 	return total.x.isLaneZero(0) && w.difference.isLaneZero(0) && !total.z.isLaneZero(0)
 }
 
@@ -120,12 +121,12 @@ func (w *workspace) clearBuckets() {
 func (w *workspace) fillBuckets(list *termList, firstDigit int) {
 	var rows [laneCount]*pointRow
 	for index := range list.terms {
-		var negationMask uint16
+		var negationMask uint8
 		for lane, biased := range (*[laneCount]byte)(list.terms[index].biasedDigits[firstDigit:]) {
 			digit := int(biased) - DigitBias
 			sign := digit >> windowBits // -1 or 0; a branch would be mispredicted for half the digits.
 			rows[lane] = &w.buckets[(digit^sign)-sign][lane]
-			negationMask |= uint16(sign&1) << lane
+			negationMask |= uint8(sign&1) << lane
 		}
 		gatherPoints(&w.gathered, &rows)
 		broadcastLane(&w.addend, &list.points[index/blockLanes][index%blockLanes/laneCount], index%laneCount, negationMask)
