@@ -77,7 +77,8 @@ func checkConfiguration(h *harness) {
 	seed := strings.TrimPrefix(strings.TrimSpace(string(must(os.ReadFile(keyPath))(h))), "0x")
 	h.requireNoError(os.WriteFile(keyPath, []byte("  0x"+strings.ToUpper(seed)+"\r\n"), 0o600), "rewrite the key")
 	offset, dataDirectory := len(h.node.readLog()), h.node.getPath("other-data")
-	h.node.start("--log-format", "json", "--debug-level", "debug", "--datadir", dataDirectory)
+	// The failed starts may have taken more than two slots, after which a new store needs --assume-synced.
+	h.node.start("--log-format", "json", "--debug-level", "debug", "--datadir", dataDirectory, "--assume-synced")
 	h.waitUntilSynced() // No peer is configured (SYNC-ROUND-2).
 	h.node.stop()
 	expectEqual(h, "mode of the --datadir that overrides the file's", must(os.Stat(dataDirectory))(h).Mode().Perm(), 0o700)
