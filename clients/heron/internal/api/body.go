@@ -86,6 +86,8 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 			return use(mediaType, body)
 		}
 	}
+	// Otherwise net/http delays the response until it has read more of the body.
+	r.writer.Header().Set("Connection", "close")
 	return newError("batch_too_large", "the body exceeds %d bytes", maxBodyBytes)
 }
 
