@@ -33,6 +33,8 @@ const (
 	maxDelayedMessages = 256
 	// smallMessageBytes is the size up to which a message never counts as too much for validation.
 	smallMessageBytes = 16 << 10
+	// importDelay lets the node forward or announce a block before its import takes the CPU.
+	importDelay = 3 * flushDelay
 )
 
 // gossipRouter runs gossipsub (GOSSIP-1 to GOSSIP-3).
@@ -118,7 +120,7 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(config.MaxBlockBytes()+1024),
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
-		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(dropCounter{g}),
+		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(metricsTracer{g}),
 		pubsub.WithAppSpecificRpcInspector(g.filterMessages))
 	for index := 0; err == nil && index < len(g.topicIDs); index++ {
 		g.topics[g.getName(g.topicIDs[index])], err = router.Join(g.topicIDs[index])
@@ -236,12 +238,11 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	return pubsub.ValidationAccept
 }
 
-// scheduleImport imports an accepted or assembled block. The pause lets the node forward or
-// announce it before the import takes the core.
+// scheduleImport imports an accepted or assembled block after importDelay.
 func (g *gossipRouter) scheduleImport(block *types.Block) {
 	size := int64(len(block.GetEncoding()))
 	g.validatingBytes.Add(size)
-	time.AfterFunc(3*flushDelay, func() {
+	time.AfterFunc(importDelay, func() {
 		g.Core.ImportAccepted(block)
 		g.validatingBytes.Add(-size)
 	})
@@ -259,52 +260,3 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 	default:
 	}
 }
-
-func (g *gossipRouter) countReceived(topic string, dataLength int) {
-	if topic == gossip.TopicBlock || topic == gossip.TopicManifest {
-		g.Metrics.ReceivedBlockBytes.Add(float64(dataLength))
-	}
-}
-
-func (g *gossipRouter) countDuplicate(topicID string, dataLength int) {
-	// An id does not delimit its topic, so a duplicate may name any.
-	if topic := g.getName(topicID); slices.Contains(g.topicIDs, topicID) {
-		g.countReceived(topic, dataLength)
-		g.Metrics.CountGossip(topic, metrics.ResultDuplicate)
-	}
-}
-
-// dropCounter is a pubsub.RawTracer that counts duplicates and drops.
-type dropCounter struct{ router *gossipRouter }
-
-func (c dropCounter) DuplicateMessage(message *pubsub.Message) {
-	if message.ReceivedFrom != c.router.host.ID() {
-		c.router.countDuplicate(message.GetTopic(), len(message.Data))
-	}
-}
-
-func (c dropCounter) RejectMessage(message *pubsub.Message, reason string) {
-	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
-		c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDropped)
-	}
-}
-
-func (c dropCounter) DropRPC(rpc *pubsub.RPC, _ peer.ID) {
-	for _, message := range rpc.Publish {
-		c.router.Metrics.CountGossip(c.router.getName(message.GetTopic()), metrics.ResultDropped)
-	}
-}
-
-func (dropCounter) OnNewOutboundStream(peer.ID, protocol.ID)             {}
-func (dropCounter) OnClosedOutboundStream(peer.ID)                       {}
-func (dropCounter) Join(string)                                          {}
-func (dropCounter) Leave(string)                                         {}
-func (dropCounter) Graft(peer.ID, string)                                {}
-func (dropCounter) Prune(peer.ID, string)                                {}
-func (dropCounter) ValidateMessage(*pubsub.Message)                      {}
-func (dropCounter) DeliverMessage(*pubsub.Message)                       {}
-func (dropCounter) ThrottlePeer(peer.ID)                                 {}
-func (dropCounter) RecvRPC(*pubsub.RPC)                                  {}
-func (dropCounter) SendRPC(*pubsub.RPC, peer.ID)                         {}
-func (dropCounter) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
-func (dropCounter) UndeliverableMessage(*pubsub.Message)                 {}

@@ -27,8 +27,8 @@ type rootCacheEntry struct {
 type hashJob struct {
 	input  *[fanout]ssz.Hash
 	output *ssz.Hash
-	// copy, if not nil, receives the root as well.
-	copy *ssz.Hash
+	// cachedRoot, if not nil, receives the root as well.
+	cachedRoot *ssz.Hash
 }
 
 // chunkHasher gathers the dirty paths of a chunk, so that each level is hashed in batches.
@@ -100,8 +100,8 @@ func (h *chunkHasher[T, Tail]) hashLevel(level int) {
 	}
 	roots := ssz.HashLayer(ssz.HashLayer(ssz.HashLayer(h.buffer)))
 	for i, job := range jobs {
-		if *job.output = roots[i]; job.copy != nil {
-			*job.copy = roots[i]
+		if *job.output = roots[i]; job.cachedRoot != nil {
+			*job.cachedRoot = roots[i]
 		}
 	}
 	h.jobsPerLevel[level] = jobs[:0]

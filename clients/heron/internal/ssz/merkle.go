@@ -59,15 +59,3 @@ func MixInLength(root Hash, length int) Hash {
 	binary.LittleEndian.PutUint64(chunk[:], uint64(length))
 	return HashPair(root, chunk)
 }
-
-// ComputeBranchRoot returns the root that branch proves for leaf at index.
-func ComputeBranchRoot(leaf Hash, index uint64, branch []Hash) Hash {
-	for level, sibling := range branch {
-		if index>>level&1 == 0 {
-			leaf = HashPair(leaf, sibling)
-		} else {
-			leaf = HashPair(sibling, leaf)
-		}
-	}
-	return leaf
-}

@@ -1,0 +1,78 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// minVerifiedBatch forwarded transfers are verified together. Nodes forward a few at a time, and
+// one signature alone costs five times as much. A proposal verifies the rest, in about 3 ms.
+const minVerifiedBatch = 256
+
+// forwardedBatch is a batch that waits for verification.
+type forwardedBatch struct {
+	quotaKey
+	transfers []types.SignedTransfer
+}
+
+// ReceiveBatch implements FORWARD-4 for a batch from the node with nodeKey. It keeps batch.Transfers.
+func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
+	if firstSlot := uint64(max(p.chain.GetClockSlot(), 0)); batch.Slot < firstSlot || batch.Slot > firstSlot+2 || len(batch.Transfers) == 0 {
+		return
+	}
+	p.receiving.Lock()
+	defer p.receiving.Unlock()
+	p.received = append(p.received, forwardedBatch{quotaKey{nodeKey, batch.Slot}, batch.Transfers})
+	if p.receivedCount += len(batch.Transfers); p.receivedCount >= minVerifiedBatch {
+		// A sender that was behind has sent what the running import is verifying and will include.
+		p.chain.WaitForImport()
+		p.verifyReceived()
+	}
+}
+
+// verifyReceived turns the waiting batches into candidates. The caller holds p.receiving.
+func (p *Pool) verifyReceived() {
+	var verifiedState *state.State
+	var unverified []int
+	var fresh []types.SignedTransfer
+	arrivals := make([]arrival, 0, p.receivedCount)
+	p.access(func(view *chain.View) {
+		verifiedState = view.HeadState
+		for _, batch := range p.received {
+			for index := range batch.transfers {
+				transfer := &batch.transfers[index]
+				if account := verifiedState.GetAccount(transfer.Transfer.Sender); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.quotaKey) {
+					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot})
+				}
+			}
+		}
+		arrivals = p.candidates.trimArrivals(arrivals, len(verifiedState.Core.Members))
+		fresh = make([]types.SignedTransfer, len(arrivals))
+		for index, a := range arrivals {
+			if fresh[index] = *a.transfer; !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.Sender))) {
+				unverified = append(unverified, index)
+			}
+		}
+	})
+	p.received, p.receivedCount = nil, 0
+	hashes := types.HashTransfers(fresh)
+	invalid := p.chain.Rules.FindInvalidTransfers(verifiedState, fresh, hashes, unverified)
+	bySender := map[uint64][]candidate{}
+	for index := range fresh {
+		if sender := fresh[index].Transfer.Sender; len(invalid) > 0 && invalid[0] == index {
+			invalid = invalid[1:]
+		} else {
+			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, arrivals[index].slot})
+		}
+	}
+	p.access(func(view *chain.View) {
+		for sender, added := range bySender {
+			if account := view.HeadState.GetAccount(sender); account != nil && account.PublicKey == verifiedState.GetAccount(sender).PublicKey {
+				p.candidates.add(added, account)
+			}
+		}
+		p.candidates.dropExcess(len(view.HeadState.Core.Members))
+	})
+}

@@ -1,0 +1,55 @@
+package pool
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// ReleaseFinalized deletes the held transfers whose nonce is finalized (HOLD-2), and marks those
+// that are superseded (HOLD-3). Calls must not overlap.
+func (p *Pool) ReleaseFinalized() {
+	const maxBatchWrites = 4096
+	finalized := p.chain.GetView().FinalizedState
+	cursor := p.chain.Store.NewHeldCursor()
+	defer cursor.Close()
+	// superseded holds the positions that follow a superseded transfer of the current sender.
+	superseded := map[position]bool{}
+	for held := cursor.Seek(types.TransferID{}); held != nil; {
+		p.chain.Store.Write(func(batch *store.Batch) {
+			for writeCount := 0; held != nil && writeCount < maxBatchWrites; writeCount++ {
+				sender := held.Transfer.Sender
+				if releaseHeld(batch, held, finalized.GetAccount(sender), superseded) {
+					held = cursor.Next()
+				} else {
+					held = cursor.Seek(types.TransferID{Sender: sender + 1})
+				}
+				if held != nil && held.Transfer.Sender != sender {
+					clear(superseded)
+				}
+			}
+		})
+	}
+}
+
+// releaseHeld deletes or marks one transfer. It returns false if the sender's later ones need neither.
+func releaseHeld(batch *store.Batch, held *store.Held, account *types.Account, superseded map[position]bool) bool {
+	current := getTransferPosition(&held.Transfer)
+	switch {
+	case account == nil || current.nonce > account.Nonce && len(superseded) == 0:
+		return false
+	case current.nonce < account.Nonce:
+		batch.DeleteHeld(held.GetID())
+	case isSuperseded(held, account) || superseded[current]:
+		superseded[current.getNext(&held.Hash)] = true
+		if !held.IsSuperseded {
+			held.IsSuperseded = true
+			batch.PutHeld(held)
+		}
+	}
+	return true
+}
+
+// isSuperseded also covers a transfer that ReleaseFinalized has not marked yet.
+func isSuperseded(held *store.Held, finalized *types.Account) bool {
+	return held.IsSuperseded || finalized != nil && held.Transfer.Nonce == finalized.Nonce && held.Transfer.PreviousHash != finalized.PreviousHash
+}

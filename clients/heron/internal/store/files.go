@@ -1,0 +1,76 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+func computeChecksum(data []byte) uint32 { return crc32.Checksum(data, checksumTable) }
+
+func (s *Store) syncDirectory(path string) {
+	directory, err := s.FS.OpenDir(path)
+	s.check("open a directory", err)
+	s.check("fsync "+path, errors.Join(directory.Sync(), directory.Close()))
+}
+
+func (s *Store) writeFile(path string, isDurable bool, write func(io.Writer) error) {
+	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
+	s.check("create a file", err)
+	if err = write(file); err == nil && isDurable {
+		err = file.Sync()
+	}
+	s.check("write "+path, errors.Join(err, file.Close()))
+}
+
+// writeBytes may modify data, as vfs.File does.
+func (s *Store) writeBytes(path string, isDurable bool, data []byte) {
+	s.writeFile(path, isDurable, func(writer io.Writer) error {
+		_, err := writer.Write(data)
+		return err
+	})
+}
+
+// readFile returns up to maxBytes of a file; nothing for a missing one.
+func (s *Store) readFile(path string, maxBytes int64) ([]byte, error) {
+	file, err := s.FS.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(io.LimitReader(file, maxBytes))
+}
+
+// IsSystemError reports whether a read failed in the operating system, for example for lack of
+// file descriptors. Such an error does not show that the data is damaged.
+func IsSystemError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isErrno && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *Store) listDirectory(name string) []string {
+	names, err := s.FS.List(s.getPath(name))
+	s.check("list a directory", err)
+	return names
+}
+
+// readRange reads length bytes at offset, and checks their checksum.
+func readRange(file vfs.File, offset, length uint64, checksum uint32) ([]byte, error) {
+	data := make([]byte, length)
+	if count, err := file.ReadAt(data, int64(offset)); count < len(data) {
+		return nil, fmt.Errorf("read %d bytes at offset=%d: %w", length, offset, errors.Join(io.ErrUnexpectedEOF, err))
+	}
+	if actual := computeChecksum(data); actual != checksum {
+		return nil, fmt.Errorf("%d bytes at offset=%d have checksum=%#x, expected %#x", length, offset, actual, checksum)
+	}
+	return data, nil
+}
