@@ -143,8 +143,10 @@ func (p *Pool) followHead(previous *state.State) {
 		}
 		p.queues.setItems(sender, queue, remaining)
 	}
+	// Memory is below one block's worth if an earlier reload has removed items, for example after a key rotation.
+	hasFreeRoom := p.queues.totalCount < max(previousCount, min(p.queues.blockLength, p.queues.maxItemCount))
 	for sender := range p.queues.overflows {
-		if p.queues.totalCount < previousCount || describeSender(accounts.Get(sender)) != describeSender(previous.Accounts.Get(sender)) {
+		if hasFreeRoom || describeSender(accounts.Get(sender)) != describeSender(previous.Accounts.Get(sender)) {
 			changed[sender] = true
 		}
 	}
