@@ -30,8 +30,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	if view.Head.Root != old.Head.Root {
 		n.peers.BroadcastStatus()
 		n.validator.Expire()
-		n.pool.Maintain()
-		n.forwardSignal.Notify()
+		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}
 	if view.Waiting != nil {
 		n.syncSignal.Notify()

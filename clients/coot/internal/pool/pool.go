@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -114,6 +115,8 @@ type Pool struct {
 	searchMutex sync.Mutex
 	// admissionMutex serializes the large parts of forwarded batches. It is taken before mutex.
 	admissionMutex sync.Mutex
+	// isReloading says that mutex is held for a read of the log.
+	isReloading atomic.Bool
 
 	mutex sync.Mutex
 	// view is the one that the queues continue.
@@ -203,7 +206,11 @@ func (p *Pool) GetUsage() []limits.Usage {
 }
 
 // DropVerified is transition.Processor.DropVerified: a signature that the pool has verified under the same key is not verified again.
+// During a reload it drops nothing, because verifying takes less time than waiting.
 func (p *Pool) DropVerified(transfers []types.SignedTransfer, checks []verify.TransferCheck) []verify.TransferCheck {
+	if p.isReloading.Load() {
+		return checks
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	remaining := checks[:0]

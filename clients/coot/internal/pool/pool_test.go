@@ -178,17 +178,6 @@ func TestLargeBatchKeepsItsOrderAcrossParts(t *testing.T) {
 	f.expectStatuses(strings.Repeat("included ", transferCount)+"pending", append(slices.Repeat(own[:1], transferCount), own[1])...)
 }
 
-// scanCountingLog counts the scans of segments.
-type scanCountingLog struct {
-	pool.Log
-	scanCount int
-}
-
-func (l *scanCountingLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
-	l.scanCount++
-	return l.Log.Scan(segment, visit)
-}
-
 func TestDuplicateRunsNeedNoSearchForTheLongestChain(t *testing.T) {
 	f := newFixture(t, 100)
 	own := signMany(f.NewSender(0), 6)
@@ -196,11 +185,45 @@ func TestDuplicateRunsNeedNoSearchForTheLongestChain(t *testing.T) {
 	f.importBlock(f.Genesis, 1, own...)
 	f.expectSubmission("included included included included", own[0], own[2], own[3], own[5])
 	f.importBlock(f.Genesis, 2)
-	log := &scanCountingLog{Log: f.log}
-	if f.pool = pool.New(f.chain, f.Clock, log, f.limit); log.scanCount != 2 {
-		t.Fatalf("scan_count=%d, expected 2", log.scanCount)
+	scanCount := 0
+	log := &hookedLog{f.log, func() { scanCount++ }}
+	if f.pool = pool.New(f.chain, f.Clock, log, f.limit); scanCount != 2 {
+		t.Fatalf("scan_count=%d, expected 2", scanCount)
 	}
 	f.expectSelection(own...)
+}
+
+// hookedLog calls beforeScan, if it is set, at each scan.
+type hookedLog struct {
+	pool.Log
+	beforeScan func()
+}
+
+func (l *hookedLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) bool {
+	if l.beforeScan != nil {
+		l.beforeScan()
+	}
+	return l.Log.Scan(segment, visit)
+}
+
+func TestImportDoesNotWaitForAReload(t *testing.T) {
+	f := newFixture(t, 100)
+	log := &hookedLog{Log: f.log}
+	f.pool = pool.New(f.chain, f.Clock, log, f.limit)
+	f.chain.DropVerified = f.pool.DropVerified
+	own := signMany(f.NewSender(0), 2)
+	f.expectSubmission("pending pending", own...)
+	f.importBlock(f.Genesis, 1, own...)
+	rival := f.Extend(f.Genesis, 2, types.BlockBody{})
+	f.Import(f.chain, rival)
+	// This deadlocks if the import takes the pool's lock.
+	log.beforeScan = func() {
+		log.beforeScan = nil
+		f.Import(f.chain, f.Extend(rival, 3, types.BlockBody{Transfers: slices.Clone(own[:1])}))
+	}
+	f.pool.Maintain()
+	f.expectStatuses("included pending", own...)
+	f.expectSelection(own[1])
 }
 
 func TestSupersededChain(t *testing.T) {

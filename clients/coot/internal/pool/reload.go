@@ -21,6 +21,8 @@ type reloading struct {
 
 // reload rebuilds the queues of some senders, or of all if senders is nil.
 func (p *Pool) reload(senders map[uint64]bool) {
+	p.isReloading.Store(true)
+	defer p.isReloading.Store(false)
 	defer p.log.lock()()
 	if senders != nil {
 		p.queues.memberShare = p.queues.computeMemberShare()

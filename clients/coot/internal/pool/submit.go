@@ -114,7 +114,8 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 			if current.isValid {
 				current.Key = *current.checkedKey
 			}
-			if held = append(held, current.LogEntry); p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
+			// An included transfer is behind the head, so it cannot link anything to the queue.
+			if held = append(held, current.LogEntry); !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
 				relinked[current.Signed.Transfer.Sender] = true
 			}
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
@@ -20,6 +19,8 @@ const (
 	heldSegmentBytes = 4 << 20
 	// heldEntryBytes has the SignedTransfer, its hash and the key that verified it.
 	heldEntryBytes = types.SignedTransferBytes + 64
+	// scanBufferEntries of a record are read at a time.
+	scanBufferEntries = 128
 )
 
 // HeldLog implements pool.Log. A record is one submitted batch.
@@ -92,17 +93,19 @@ var errStop = errors.New("stop")
 
 // Scan implements pool.Log.
 func (h *HeldLog) Scan(segment uint32, visit func(*pool.LogEntry) bool) (isComplete bool) {
-	var buffer []byte
 	var entry pool.LogEntry
+	buffer := make([]byte, scanBufferEntries*heldEntryBytes)
 	err := h.log.Scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), func(_ recordlog.Position, record *io.SectionReader) error {
-		buffer = slices.Grow(buffer[:0], int(record.Size()))[:record.Size()]
-		if _, err := record.ReadAt(buffer, 0); err != nil {
-			return err
-		}
-		for rest := buffer; len(rest) >= heldEntryBytes; rest = rest[heldEntryBytes:] {
-			entry.Signed, entry.Hash, entry.Key = types.DecodeTransfer(rest), types.Root(rest[types.SignedTransferBytes:]), types.EdKey(rest[heldEntryBytes-32:])
-			if !visit(&entry) {
-				return errStop
+		for offset := int64(0); offset < record.Size(); offset += int64(len(buffer)) {
+			rest := buffer[:min(int64(len(buffer)), record.Size()-offset)]
+			if _, err := record.ReadAt(rest, offset); err != nil {
+				return err
+			}
+			for ; len(rest) >= heldEntryBytes; rest = rest[heldEntryBytes:] {
+				entry.Signed, entry.Hash, entry.Key = types.DecodeTransfer(rest), types.Root(rest[types.SignedTransferBytes:]), types.EdKey(rest[heldEntryBytes-32:])
+				if !visit(&entry) {
+					return errStop
+				}
 			}
 		}
 		return nil

@@ -346,6 +346,22 @@ func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
 	}
 }
 
+func TestHeldRecordLongerThanTheScanBuffer(t *testing.T) {
+	f, expected := newFixture(t, testchain.New(t, 8, 16), chain.Options{}), make([]pool.LogEntry, 2*scanBufferEntries+1)
+	for index := range expected {
+		expected[index].Signed.Transfer.Nonce = uint64(index)
+	}
+	f.store.Held.Append(expected)
+	var actual []pool.LogEntry
+	f.store.Held.Scan(1, func(entry *pool.LogEntry) bool {
+		actual = append(actual, *entry)
+		return true
+	})
+	if !slices.Equal(actual, expected) {
+		t.Fatalf("entry_count=%d, expected the %d appended entries in order", len(actual), len(expected))
+	}
+}
+
 func TestJumpToASideBlockAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
