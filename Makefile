@@ -2,7 +2,7 @@ PREFIX  ?= /usr/local
 VERSION ?= 0.1.0
 GOLANGCI_LINT_VERSION := v2.15.0
 
-# Adds heron's AVX-512 signature verifier, which it selects at run time (journal/README.md).
+# Adds heron's and coot's AVX-512 signature verifiers, which they select at run time (journal/README.md).
 export GOEXPERIMENT := simd
 
 CLIENTS  := heron coot teal
@@ -11,7 +11,7 @@ GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser test-install bench \
+.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser test-install test-upgrade bench \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -31,7 +31,7 @@ test: build
 	go vet ./...
 	go vet -tags faults ./...
 	go test -timeout 30m ./...
-	GOEXPERIMENT= go test ./clients/heron/internal/edbatch
+	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch
 	go test -C bench/cometbft ./...
 
 # Needs promtool, from Prometheus.
@@ -58,6 +58,10 @@ bench: programs
 test-install:
 	go test -tags install -count=1 ./tests/install
 
+# Upgrades a loaded network from the programs of the commit FROM to this checkout's. Takes about three minutes.
+test-upgrade: programs
+	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
+
 # Needs chromium on PATH.
 test-browser: build
 	go test -tags browser -count=1 ./tests/dashboard
@@ -75,7 +79,7 @@ campaign-generated: build
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser,install ./...
+	$(LINTER) run --build-tags faults,interop,browser,install,upgrade ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)

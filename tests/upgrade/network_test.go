@@ -1,0 +1,132 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/shell"
+)
+
+const (
+	nodeCount    = 6
+	accountCount = 5000
+)
+
+// network is a devnet that the old programs created. Shell and upgraded run this checkout's programs.
+type network struct {
+	*shell.Shell
+	oldShell *shell.Shell
+	upgraded *devnet.Network
+	clients  []*sdk.Client
+}
+
+// buildOldPrograms returns the directory with the programs of the commit in PUDDLEWICK_UPGRADE_FROM.
+func buildOldPrograms(t *testing.T) string {
+	commit, directory := os.Getenv("PUDDLEWICK_UPGRADE_FROM"), t.TempDir()
+	if commit == "" {
+		t.Fatal("PUDDLEWICK_UPGRADE_FROM is empty, expected a commit: make test-upgrade FROM=COMMIT")
+	}
+	const script = `git -C ../.. archive --output "$2/source.tar" "$1" && cd "$2" && tar -xf source.tar && make programs`
+	if output, err := exec.CommandContext(t.Context(), "sh", "-c", script, "sh", commit, directory).CombinedOutput(); err != nil {
+		t.Fatalf("build commit=%s: %v\n%s", commit, err, output)
+	}
+	return filepath.Join(directory, "bin")
+}
+
+func newShell(t *testing.T, binDirectory string) *shell.Shell {
+	t.Setenv("PUDDLEWICK_BIN_DIR", binDirectory)
+	return shell.New(t)
+}
+
+func startOldNetwork(t *testing.T) *network {
+	oldShell := newShell(t, buildOldPrograms(t))
+	binDirectory, err := filepath.Abs("../../bin")
+	oldShell.Must(err)
+	n := &network{Shell: newShell(t, binDirectory), oldShell: oldShell}
+	oldShell.Directory = n.Directory
+	n.RunAtCleanup("devnet down --dir net")
+	oldShell.Run(fmt.Sprintf("devnet up --dir net --nodes %d --members %[1]d --validators 600 --accounts %d "+
+		"--slot-duration 1s --slots-per-epoch 8 --slots-per-checkpoint 4 --skip-resource-check --detach", nodeCount, accountCount))
+	n.upgraded, err = devnet.Open(filepath.Join(n.Directory, "net"), devnet.RunOptions{BinDirectory: binDirectory})
+	n.Must(err)
+	directory := n.upgraded.GetDirectory()
+	for _, node := range directory.Nodes {
+		client, err := directory.NewClient(node)
+		n.Must(err)
+		t.Cleanup(client.Close)
+		n.clients = append(n.clients, client)
+	}
+	n.waitForNewFinality()
+	return n
+}
+
+func listSigners() (targets []devnet.Target) {
+	for index := range nodeCount {
+		targets = append(targets, devnet.Target{Index: index, Process: devnetdir.SignerProcess})
+	}
+	return targets
+}
+
+func (n *network) startUpgraded(targets []devnet.Target) {
+	n.Logf("slot %d: starting the new program for %v", n.getClockSlot(), targets)
+	n.Must(n.upgraded.Start(targets))
+	n.Must(n.upgraded.WaitUntilStarted(n.Ctx, targets))
+}
+
+func (n *network) getClockSlot() uint64 {
+	return uint64(max(n.upgraded.GetDirectory().Network.Config.SlotAt(time.Now().UnixMilli()), 0))
+}
+
+func (n *network) getSyncStatus(index int) sdk.SyncStatus {
+	status, err := n.clients[index].GetSyncStatus(n.Ctx)
+	n.Must(err)
+	return status
+}
+
+// waitForNewFinality waits until every node has finalized a block that does not exist yet.
+func (n *network) waitForNewFinality() {
+	slot := n.getClockSlot()
+	for index := range n.clients {
+		n.WaitUntil(fmt.Sprintf("node=%d has finalized_slot above %d", index, slot), func() bool { return n.getSyncStatus(index).FinalizedSlot > slot })
+	}
+}
+
+func (n *network) waitForNewVote(index int) {
+	countVotes := func() int {
+		return strings.Count(n.ReadFile(fmt.Sprintf("net/logs/signatures-%d.jsonl", index)), `"vote"`)
+	}
+	voteCount := countVotes()
+	n.WaitUntil(fmt.Sprintf("signer=%d votes", index), func() bool { return countVotes() > voteCount })
+}
+
+// submitTransfer sends the first transfer of the account with a node's index to that node, once.
+func (n *network) submitTransfer(index int) types.TransferID {
+	directory := n.upgraded.GetDirectory()
+	transfer := types.Transfer{Sender: uint64(index), Recipient: accountCount - 1, Amount: 2500, ExpirySlot: math.MaxUint64}
+	signed := sdk.SignTransfer(directory.Seed.DeriveAccountKey(transfer.Sender), transfer, directory.GenesisRoot)
+	statuses, err := n.clients[index].SubmitTransfers(n.Ctx, []types.SignedTransfer{signed})
+	n.Must(err)
+	n.Must(statuses[0].Err())
+	return transfer.ID()
+}
+
+func (n *network) waitUntilSettled(id types.TransferID) {
+	for index, client := range n.clients {
+		n.WaitUntil(fmt.Sprintf("node=%d reports id=%s as settled and finalized", index, id), func() bool {
+			status, err := client.GetTransferStatus(n.Ctx, id)
+			return err == nil && status.Finalized && status.Status == sdk.StatusSettled
+		})
+	}
+}

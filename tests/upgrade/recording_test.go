@@ -1,0 +1,54 @@
+//go:build upgrade
+
+package upgrade
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+)
+
+// loadSlotCount is about twice the length of the upgrade.
+const loadSlotCount = 130
+
+// buildTrace leaves the first nodeCount accounts to submitTransfer. Every third slot has enough rows
+// for a block that is broadcast in parts.
+func buildTrace() string {
+	random := rand.New(rand.NewPCG(83, 1))
+	senders := rand.NewZipf(random, 1.1, 1, accountCount-nodeCount-1)
+	var trace strings.Builder
+	trace.WriteString("offset_ms,sender,recipient,amount\n")
+	for slot := range loadSlotCount {
+		for range []int{1500, 100, 100}[slot%3] {
+			fmt.Fprintf(&trace, "%d,%d,%d,%d\n", 1000*slot+random.IntN(200), nodeCount+senders.Uint64(), random.IntN(accountCount), 1+random.IntN(1000))
+		}
+	}
+	return trace.String()
+}
+
+// startRecording loads and observes the network. No bank resends an acknowledged transfer.
+// finish waits for the end of the load, and runs the history checker.
+func (n *network) startRecording() (finish func()) {
+	n.WriteFile("trace.csv", buildTrace())
+	n.WriteFile("load.yaml", fmt.Sprintf("slots: %d\ntrace: trace.csv\nresubmit: false\n", loadSlotCount))
+	var output bytes.Buffer
+	command := n.NewCommand("puddlewick scenario record load.yaml --devnet net --output run")
+	command.Stdout, command.Stderr = &output, &output
+	lastLoadSlot := n.getClockSlot() + loadSlotCount
+	n.Must(command.Start())
+	return func() {
+		if slot := n.getClockSlot(); slot > lastLoadSlot {
+			n.Errorf("the upgrade ended in slot=%d, expected by slot=%d, the end of the load", slot, lastLoadSlot)
+		}
+		if err := command.Wait(); err != nil {
+			n.Fatalf("%s: %v\n%s", command, err, &output)
+		}
+		n.Must(n.upgraded.Stop(listSigners()))
+		for index := range nodeCount {
+			name := fmt.Sprintf("signatures-%d.jsonl", index)
+			n.WriteFile("run/history/signatures/"+name, n.ReadFile("net/logs/"+name))
+		}
+		n.Run("scenario check run")
+	}
+}
