@@ -34,11 +34,12 @@ Joining, stalls and disks, sentence by sentence:
 | While syncing: 503, nothing for signers, no subscription | `join/checkpoint`, the P4 check |
 | Phase, progress and time left in the log and the API | Only by hand |
 | The same after lost peers, a pause or an old disk | `api/syncing`, `sync/pause`, `sync/behind`, `lost-disks.yaml` |
-| A node that is far behind jumps and keeps its held transfers | Only by hand |
+| A node that is far behind jumps and keeps its held transfers | It had none. Now `join/held_transfers` |
 | An interrupted join resumes | `join/interrupted` |
 | The holding area is bounded | `hostile/gossip_orphan_blocks` |
 | Servers serve fifty joiners and keep their duties | `request/fifty_joiners`, `join.yaml` |
-| They encode once and share fairly; a joiner serves chunks before it is ready | None found, and not tried. `join/checkpoint` asks for chunks only after the join |
+| They encode a checkpoint once and share bandwidth fairly | None found, and not measured |
+| A joiner serves the chunks that it has verified | It had none. Now `join/serves_chunks` |
 | Backfill is verified; until then history is unavailable | `join/backfill`, `join/forged_backfill` |
 | Limits are exported and kept | `program/metrics`, `hostile/*` |
 | Unfinalized history is on disk; restarts and deep reorgs | `sync/stall`, `sync/stall_disk`, `sync/deep_reorg` |

@@ -38,6 +38,8 @@ func getJoinCases() []testCase {
 		{"join/wrong_chunk", retryRules + "CHECKPOINT-3", checkWrongChunk},
 		{"join/wrong_anchor_block", retryRules + "CHECKPOINT-4", checkWrongAnchorBlock},
 		{"join/interrupted", "SYNC-JUMP-3", checkInterruptedJoin},
+		{"join/serves_chunks", "REQ-CHUNKS-2", checkJoinerServesChunks},
+		{"join/held_transfers", "SYNC-JUMP-1 SYNC-JUMP-3 HOLD-2", checkJumpKeepsHeldTransfers},
 		{"join/right_pin", "SYNC-PIN-1", checkRightPin},
 		{"join/wrong_pin", "SYNC-PIN-1", checkWrongPin},
 		{"join/bundle", "SYNC-BUNDLE-1", checkBundle},
@@ -424,4 +426,53 @@ func checkEmptyEpoch(h *harness) {
 	h.expectCheckpoints(2)
 	h.extendBy(2)
 	h.waitUntilSynced()
+}
+
+// checkJoinerServesChunks gives the node one chunk and withholds the others, so that it cannot finish its jump.
+func checkJoinerServesChunks(h *harness) {
+	h.createHistory()
+	h.isPlaying = false
+	var servedIndex atomic.Pointer[uint64]
+	withhold := withholdBlocks(newSlotLimit(slotsPerEpoch))
+	h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		var chunks types.ChunksRequest
+		if request.Kind != testpeer.RequestChunks || ssz.Unmarshal(request.Payload, &chunks) != nil || len(chunks.Indices) == 0 {
+			return withhold(ctx, request, response)
+		}
+		if !servedIndex.CompareAndSwap(nil, &chunks.Indices[0]) {
+			<-ctx.Done()
+			return nil
+		}
+		if len(response) > 1 {
+			return append(response[:1], testpeer.Unavailable()...)
+		}
+		return response
+	})
+	h.waitUntil("the node requests chunks", func() bool { return servedIndex.Load() != nil })
+	request := h.newChunksRequest(h.chain.GetFinalizedEpoch(), *servedIndex.Load())
+	expected := must(h.chain.BuildResponse(request))(h)
+	h.waitUntilNoError("a joining node serves its verified chunk", func() error { return h.checkResponse(h.peer, request, expected) })
+	h.expectOnlyGenesisFinalized("with chunks missing")
+}
+
+// checkJumpKeepsHeldTransfers restarts a node 90 slots behind a server that lacks the blocks in between.
+func checkJumpKeepsHeldTransfers(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 93})
+	h.extendBy(3)
+	firstSlot := newSlotLimit(0)
+	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
+	h.waitUntilSynced()
+	transfers := h.buildTransfers(1, 3)
+	h.expectSubmission("before the jump", transfers, "pending", "pending", "pending")
+	h.node.kill()
+	h.extendWith(types.BlockBody{Transfers: transfers[:1]})
+	h.extendBy(89)
+	firstSlot.Store(2 * slotsPerEpoch)
+	h.node.start()
+	h.expectJoined()
+	h.expectStatuses("after the jump", transfers[1:], "pending", "pending")
+	firstSlot.Store(0)
+	h.waitUntilNoError("the skipped block is backfilled", func() error {
+		return compare("statuses", describeStatuses(h.getStatuses(transfers)), []string{"settled", "pending", "pending"})
+	})
 }
