@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -108,11 +109,47 @@ func TestSmallOrderAndNonCanonicalPointsAreAccepted(t *testing.T) {
 	}
 }
 
+func TestEveryBatchSizeNearTheThresholds(t *testing.T) {
+	entries := generateEntries(2 * minLargeBatchSize)
+	for count := 1; count <= len(entries); count++ {
+		checkAgainstOracle(t, entries[:count])
+		entries[count/3].message[0] ^= 1
+		checkAgainstOracle(t, entries[:count])
+		entries[count/3].message[0] ^= 1
+	}
+}
+
+func TestErrorsThatCancelWithoutCoefficientsAreRejected(t *testing.T) {
+	entries := generateEntries(2 * minLargeBatchSize)
+	entries[1] = entries[0]
+	entries[0].signature[32]++
+	entries[1].signature[32]--
+	if validCount := checkAgainstOracle(t, entries); validCount != len(entries)-2 {
+		t.Errorf("valid=%d, expected %d", validCount, len(entries)-2)
+	}
+}
+
+func FuzzVerifyEach(f *testing.F) {
+	original := generateEntries(minLargeBatchSize)
+	f.Add(uint8(0), original[0].key[:], original[0].signature[:])
+	f.Add(uint8(7), make([]byte, 32), make([]byte, 64))
+	f.Add(uint8(9), make([]byte, 32), bytes.Repeat([]byte{0xff}, 64))
+	f.Fuzz(func(t *testing.T, index uint8, key, signature []byte) {
+		entries := slices.Clone(original)
+		target := &entries[int(index)%len(entries)]
+		copy(target.key[:], key)
+		copy(target.signature[:], signature)
+		checkAgainstOracle(t, entries)
+	})
+}
+
 func BenchmarkVerifyEach(b *testing.B) {
-	for _, size := range []struct{ count, invalidCount int }{{64, 0}, {2000, 0}, {2000, 1}, {20000, 0}} {
+	for _, size := range []struct{ count, invalidCount int }{
+		{8, 0}, {24, 0}, {24, 1}, {64, 0}, {64, 1}, {256, 0}, {2000, 0}, {2000, 1}, {2000, 100}, {2000, 1999}, {20000, 0},
+	} {
 		entries := generateEntries(size.count)
 		for index := range size.invalidCount {
-			entries[index].message[0]++
+			entries[index*size.count/size.invalidCount].message[0]++
 		}
 		b.Run(fmt.Sprintf("count=%d/invalid=%d", size.count, size.invalidCount), func(b *testing.B) {
 			for b.Loop() {
