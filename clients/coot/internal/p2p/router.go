@@ -44,9 +44,10 @@ type router struct {
 	relays map[string]pubsub.RelayCancelFunc
 }
 
+// computeMessageID implements GOSSIP-1.
 func computeMessageID(message *pb.Message) string {
 	digest := sha256.New()
-	digest.Write([]byte(message.GetTopic()))
+	digest.Write(append([]byte(message.GetTopic()), 0))
 	digest.Write(message.GetData())
 	return string(digest.Sum(nil)[:20])
 }
