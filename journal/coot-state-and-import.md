@@ -78,6 +78,6 @@ Computing the genesis of 100,000 accounts takes 0.1 s of CPU, a quarter of it SH
 
 The collapse had two causes. Under a backlog every node sends the next proposer a full block's worth, so it verified three blocks' worth just when it had to import the parent. And Go shares a core equally among goroutines, so each open submission took as much as the import. A proposer now keeps two blocks' worth, and submissions and candidates share one batch at a time. Together with the backlog on disk (coot-store.md), 20,000/s offered on loaded cores then gave 18,223/s at 109 MiB with no missed slot; the earlier build gave 14,583/s at 590 MiB for 20,834/s on quiet cores. The three changes were not measured separately.
 
-Verifying candidates one part at a time first lowered the sustained rate from 25,000/s to 17,857/s, with the cores half idle. The likely cause: each part joined a batch whose leader, a small submission, was waiting out its 50 ms. A large caller now ends that wait.
+Verifying candidates one part at a time first lowered the sustained rate from 25,000/s to 17,857/s, with the cores half idle. The likely cause: each part joined a batch whose leader, a small submission, was waiting out its 50 ms. A large caller now ends that wait, and one run of six slots then sustained 25,000/s with the busiest core at 28%.
 
 A wrong guess: the first block of a new network was missing, and this looked like a slow redial. In fact the rule that a node does not become ready while most peers announce future heads also matched the genesis block before slot 0.

@@ -50,11 +50,21 @@ Freeing the grandparent's state at each import was tried and removed: it saves o
 
 Starvation also showed a feedback loop. Three imports on the head's branch evicted the state of the branch that was being fetched. Its next block then cost a replay from the fork, during which more imports queued up. The tip of a growing side branch now stays cached.
 
+The next run's allocation profile showed a second brake on catching up: on a node with a backlog, every import waited for up to three scans of the held log, and every part of a resubmission caused three more. That node collected 650 times in 30 s. Imports no longer wait for the pool, and a scan has a fixed buffer.
+
+| Further changes, one run each | Peak | Ratio | Slots until finality resumed |
+|---|---|---|---|
+| The three changes above and the side branch's tip | 91 MiB | 1.31 | 6.4 |
+| Imports independent of the held log. From here on without the profiler, which has its own memory | 81 MiB | 1.14 | 6.3 |
+| The same with the earlier, larger heap growth (rejected) | 100 MiB | 1.42 | 4.4 |
+
 The smaller heap growth has a price: in an overloaded network of 600 nodes, collections took 15% of the CPU.
 
 ## Disk
 
 Retention deletes whole segments, so they went from 16 MiB to 4 MiB. A replaced snapshot is deleted before its successor is written, because all nodes reach that 7.8 MB peak in the same slot. The first version of this could delete the only base of the finalized state when that block itself became a checkpoint after a gap; a test covers it. A transfer takes 133 bytes, 80 of them a signature and a reference that do not compress, so the format stayed.
+
+Dead branches are found by the time of their last import, not by their slots: a branch that is being fetched after an hour's partition has only old slots. Locations rise with time, so one remembered location for each sweep replaces a timestamp for each block.
 
 ## What a review found
 

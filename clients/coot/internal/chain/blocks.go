@@ -48,7 +48,7 @@ func (c *Chain) readBlock(entry *Entry) (*types.Block, error) {
 // Damage to a block that the chain still has is fatal (NODE-STORE-3).
 func (c *Chain) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
 	err := c.useEncodedBlock(entry, use)
-	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && c.GetEntry(entry.Root) != nil {
+	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && c.tree.hasBlockAt(entry.Root, entry.Location) {
 		c.tree.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
 	}
 	return err

@@ -89,10 +89,13 @@ type Chain struct {
 	tree     tree
 	observer Observer
 
-	// importMutex serializes all writers and all replays. It guards uncommittedCount and sideTip.
-	importMutex      sync.Mutex
-	uncommittedCount int
-	sideTip          sideTip
+	// importMutex serializes all writers and all replays. It guards the next three fields.
+	importMutex        sync.Mutex
+	uncommittedCount   int
+	sideTip            sideTip
+	lastImportLocation uint64
+	// lastSweep belongs to the caller of PruneDeadBranches.
+	lastSweep branchSweep
 	// treeMutex makes a change of several table keys and the view atomic for readers.
 	treeMutex sync.RWMutex
 	view      atomic.Pointer[View]
@@ -249,9 +252,10 @@ func (c *Chain) GetUsage() []limits.Usage {
 // edit is a change of the chain in progress. Its View is the next view.
 type edit struct {
 	*View
-	chain       *Chain
-	update      Update
-	needsCommit bool
+	chain            *Chain
+	update           Update
+	needsCommit      bool
+	removedLocations []uint64
 }
 
 // change applies a function atomically and tells the observer. The caller holds importMutex.
@@ -277,6 +281,9 @@ func (c *Chain) change(apply func(*edit)) {
 	c.view.Store(&next)
 	c.states.Remove(next.Finalized.Root) // The view has it, and it would displace the next state to be finalized.
 	c.treeMutex.Unlock()
+	if len(current.removedLocations) > 0 {
+		c.tree.FreeBlocks(current.removedLocations, c.tree.hasBlockAt)
+	}
 	if prunedSlot > 0 {
 		c.tree.PruneBlocks(prunedSlot)
 	}
@@ -291,4 +298,4 @@ func (e *edit) setHead(head *Entry) {
 }
 
 // chooseHead removes what does not descend from the finalized block and applies FC-HEAD-1 to the rest.
-func (e *edit) chooseHead() { e.setHead(e.chain.tree.pruneSide(e.Finalized)) }
+func (e *edit) chooseHead() { e.setHead(e.chain.tree.pruneSide(e.Finalized, e.removeBlock)) }

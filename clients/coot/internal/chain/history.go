@@ -19,6 +19,14 @@ func (p *Pin) String() string { return fmt.Sprintf("%s:%d", p.Root, p.Epoch) }
 // IsPinEstablished reports whether there is no pin or the finalized chain is known to have it.
 func (c *Chain) IsPinEstablished() bool { return c.isPinEstablished.Load() }
 
+// GetUnfinalizedPin returns the pin if its epoch is not finalized on this node yet, and otherwise nil.
+func (c *Chain) GetUnfinalizedPin() *Pin {
+	if c.IsPinEstablished() || c.options.Pin.Epoch <= c.GetEpoch(c.GetView().SourceSlot) {
+		return nil
+	}
+	return c.options.Pin
+}
+
 // CheckPin tries to establish the pin. It returns an error if the finalized chain has another checkpoint.
 func (c *Chain) CheckPin() error {
 	if c.IsPinEstablished() {

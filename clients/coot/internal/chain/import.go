@@ -50,6 +50,7 @@ func (c *Chain) Import(block *types.Block) error {
 	duration := c.options.Clock.Elapsed() - start
 	entry := &Entry{*header, block.Signature, block.Root, c.tree.AppendBlock(block, KindImported)}
 	c.uncommittedCount++
+	c.lastImportLocation = entry.Location
 	c.addState(block.Root, post)
 	c.change(func(edit *edit) {
 		edit.update.Imported, edit.update.ImportedState, edit.update.ImportDuration = block, post, duration

@@ -171,12 +171,12 @@ func (t tree) setHead(head *Entry) (forkSlot uint64) {
 	return fork.Header.Slot
 }
 
-// pruneSide removes the side blocks that do not descend from finalized, which is canonical, and returns the best block of the tree.
-func (t tree) pruneSide(finalized *Entry) (best *Entry) {
+// pruneSide calls remove for the side blocks that do not descend from finalized, which is canonical, and returns the best block of the tree.
+func (t tree) pruneSide(finalized *Entry, remove func(*Entry)) (best *Entry) {
 	best = t.getHead()
 	for entry := range t.scanEntries([]byte{prefixSide}) { // Parents come first, because keys start with the slot.
 		if t.getTreeEntry(entry.Header.ParentRoot, finalized) == nil {
-			t.removeSide(entry)
+			remove(entry)
 		} else if entry.outranks(best) {
 			best = entry
 		}

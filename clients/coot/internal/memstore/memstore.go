@@ -146,6 +146,8 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 	return records, nil
 }
 
+func (s *Store) FreeBlocks([]uint64, func(types.Root, uint64) bool) {}
+
 func (s *Store) PruneBlocks(uint64) {}
 func (s *Store) SyncSnapshots()     {}
 func (s *Store) Fail(err error)     { panic(err) }

@@ -159,8 +159,7 @@ func (n *core) tick() time.Duration {
 	n.forwardSignal.Notify()
 	if progress := n.syncer.GetProgress(); progress.Phase != "none" && n.clock.Elapsed() >= n.lastLogAt+progressLogInterval {
 		n.lastLogAt = n.clock.Elapsed()
-		n.logger.Info("syncing", "phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-			"head_slot", n.chain.GetView().Head.Header.Slot, "clock_slot", slot)
+		logSyncProgress(n.logger, n.chain, progress, slot)
 	}
 	return min(maxTickInterval, now.Add(tickDuration-offset%tickDuration).Sub(n.clock.Now()))
 }
@@ -181,6 +180,7 @@ func (n *core) maintain() time.Duration {
 		n.compactedEpoch = epoch
 		n.pool.Compact()
 	}
+	n.chain.PruneDeadBranches()
 	return forever
 }
 

@@ -208,14 +208,3 @@ func (s *Store) checkIndex(err error) {
 }
 
 func (s *Store) getIndexDirectory() string { return filepath.Join(s.chainDirectory, "index") }
-
-// PruneBlocks implements chain.Store.
-func (s *Store) PruneBlocks(slot uint64) {
-	segments := s.blocks.ListSegments()
-	for _, segment := range segments[:len(segments)-1] {
-		if s.getNumber(makeSegmentKey(segment)) < slot {
-			s.check(s.blocks.DeleteSegment(segment))
-			s.Delete(makeSegmentKey(segment))
-		}
-	}
-}

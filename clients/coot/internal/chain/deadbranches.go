@@ -1,0 +1,65 @@
+package chain
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// deadBranchSlots is the time without a new block after which a side branch may be deleted (NODE-STORE-4).
+const deadBranchSlots = 64
+
+// branchSweep is the clock slot of a run of PruneDeadBranches, and the location of the latest block that was imported before it.
+type branchSweep struct {
+	clockSlot int64
+	location  uint64
+}
+
+// PruneDeadBranches deletes, at most once in deadBranchSlots, the side branches without an import since it last did so.
+// The time of import counts, not the slot, so an old branch survives while it is being fetched. Call it from one goroutine.
+func (c *Chain) PruneDeadBranches() {
+	previous, clockSlot := c.lastSweep, c.GetSlotAt(c.options.Clock.Now())
+	if clockSlot < previous.clockSlot+deadBranchSlots {
+		return
+	}
+	c.importMutex.Lock()
+	defer c.importMutex.Unlock()
+	c.lastSweep = branchSweep{clockSlot, c.lastImportLocation}
+	if dead := c.tree.listDeadBlocks(previous.location); len(dead) > 0 {
+		c.change(func(edit *edit) {
+			for _, root := range dead {
+				edit.removeBlock(c.tree.requireEntry(root))
+			}
+		})
+	}
+}
+
+// listDeadBlocks returns the side blocks that are, with all their descendants, at or below lastLocation.
+func (t tree) listDeadBlocks(lastLocation uint64) (dead []types.Root) {
+	var roots []types.Root
+	for _, root := range t.scan([]byte{prefixSide}) {
+		roots = append(roots, types.Root(root))
+	}
+	hasLiveChild := map[types.Root]bool{}
+	for _, root := range slices.Backward(roots) { // Children come first, because keys start with the slot.
+		if entry := t.requireEntry(root); entry.Location > lastLocation || hasLiveChild[root] {
+			hasLiveChild[entry.Header.ParentRoot] = true
+		} else {
+			dead = append(dead, root)
+		}
+	}
+	return dead
+}
+
+// removeBlock removes a side block from the tree. Its disk space is freed after the commit.
+func (e *edit) removeBlock(entry *Entry) {
+	e.chain.tree.removeSide(entry)
+	e.chain.states.Remove(entry.Root)
+	e.removedLocations, e.needsCommit = append(e.removedLocations, entry.Location), true
+}
+
+// hasBlockAt reports whether the tree or the history refers to the stored copy of a block at a location.
+func (t tree) hasBlockAt(root types.Root, location uint64) bool {
+	entry := t.getEntry(root)
+	return entry != nil && entry.Location == location
+}

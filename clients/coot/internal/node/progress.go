@@ -1,0 +1,21 @@
+package node
+
+import (
+	"log/slog"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+)
+
+func logSyncProgress(logger *slog.Logger, blockChain *chain.Chain, progress syncer.Progress, clockSlot int64) {
+	view := blockChain.GetView()
+	attributes := []any{
+		"phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
+		"head_slot", view.Head.Header.Slot, "clock_slot", clockSlot,
+	}
+	if pin := blockChain.GetUnfinalizedPin(); pin != nil {
+		attributes = append(attributes, "reason", "the epoch of --wss-checkpoint is not finalized yet",
+			"wss_checkpoint", pin.String(), "finalized_epoch", blockChain.GetEpoch(view.SourceSlot))
+	}
+	logger.Info("syncing", attributes...)
+}

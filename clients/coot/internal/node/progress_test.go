@@ -1,0 +1,28 @@
+package node
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
+	network, pin := testchain.New(t, 8, 8), &chain.Pin{Root: types.Root{7}, Epoch: 1}
+	blockChain, tip := network.Open(new(memstore.Store), chain.Options{Pin: pin}), network.Genesis
+	for range 12 {
+		tip = network.ExtendCertified(tip)
+		network.Import(blockChain, tip)
+		var output strings.Builder
+		logSyncProgress(slog.New(slog.NewTextHandler(&output, nil)), blockChain, syncer.Progress{Phase: "blocks"}, 0)
+		// The block of slot 10 finalizes slot 8.
+		if expected := tip.Header.Slot < 10; strings.Contains(output.String(), `not finalized yet" wss_checkpoint=`+pin.String()) != expected {
+			t.Fatalf("log=%q, expected names_pin=%t", output.String(), expected)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package store
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// PruneBlocks implements chain.Store.
+func (s *Store) PruneBlocks(slot uint64) {
+	s.deleteSegments(func(segment uint32) bool { return s.getNumber(makeSegmentKey(segment)) < slot })
+}
+
+// FreeBlocks implements chain.Store. It deletes the segments of locations in which no block is needed.
+func (s *Store) FreeBlocks(locations []uint64, isReferenced func(types.Root, uint64) bool) {
+	s.deleteSegments(func(segment uint32) bool {
+		isInSegment := func(location uint64) bool { return recordlog.Position(location).GetSegment() == segment }
+		return slices.ContainsFunc(locations, isInSegment) && !s.isSegmentNeeded(segment, isReferenced)
+	})
+}
+
+// isSegmentNeeded reports whether a segment has a referenced or failed block, or damage that may hide one.
+func (s *Store) isSegmentNeeded(segment uint32, isReferenced func(types.Root, uint64) bool) bool {
+	err := s.blocks.Scan(recordlog.GetSegmentStart(segment), recordlog.GetSegmentStart(segment+1), func(position recordlog.Position, reader *io.SectionReader) error {
+		record, err := openBlockRecord(reader)
+		if err == nil && (record.kind == chain.KindFailed || isReferenced(types.ComputeRoot(&record.signedHeader.Header), uint64(position))) {
+			return errStop
+		}
+		return err
+	})
+	if !errors.Is(err, errStop) && !errors.Is(err, pagefile.ErrDamaged) {
+		s.check(err)
+	}
+	return err != nil
+}
+
+// deleteSegments deletes the block segments that isSelected accepts, except the active one.
+func (s *Store) deleteSegments(isSelected func(segment uint32) bool) {
+	segments := s.blocks.ListSegments()
+	for _, segment := range segments[:len(segments)-1] {
+		if isSelected(segment) {
+			s.check(s.blocks.DeleteSegment(segment))
+			s.Delete(makeSegmentKey(segment))
+		}
+	}
+}

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func (f *fixture) expectInTree(blocks []*testchain.Tip, expected bool) {
+	f.t.Helper()
+	for _, block := range blocks {
+		if isInTree := f.chain.GetEntry(block.Root) != nil; isInTree != expected {
+			f.t.Fatalf("NODE-STORE-4: the block at slot=%d has is_in_tree=%t, expected %t", block.Header.Slot, isInTree, expected)
+		}
+	}
+}
+
+func TestDeadBranchIsPrunedWithoutFinality(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	pruneAt := func(slot int64) {
+		f.Clock.Set(f.GetSlotStart(slot))
+		f.chain.PruneDeadBranches()
+	}
+	// Segment 1 has only dead blocks. Segment 2 has dead blocks and the head's chain.
+	deadSenders := f.newSenders()
+	dead := f.extend(f.Genesis, deadSenders, 3, false, 1)
+	mustSucceed(t, f.store.blocks.Rotate())
+	dead = append(dead, f.extend(getLast(dead), deadSenders, 2, false, 2)...)
+	first := f.Extend(f.Genesis, 2, types.BlockBody{})
+	f.Import(f.chain, first)
+	canonical := f.extend(first, f.newSenders(), 10, false, 3)
+	mustSucceed(t, f.store.blocks.Rotate())
+	growing := []*testchain.Tip{f.Extend(f.Genesis, 3, types.BlockBody{})}
+	f.Import(f.chain, growing[0])
+
+	pruneAt(64)
+	growing = append(growing, f.Extend(growing[0], 4, types.BlockBody{}))
+	f.Import(f.chain, growing[1])
+	pruneAt(127)
+	f.expectInTree(dead, true)
+	pruneAt(128)
+	for range 2 {
+		f.expectInTree(dead, false)
+		f.expectInTree(growing, true)
+		f.expectHead(getLast(canonical))
+		f.expectTransfers(canonical)
+		if segments := f.store.blocks.ListSegments(); !slices.Equal(segments, []uint32{2, 3}) {
+			t.Fatalf("segments=%v, expected [2 3]", segments)
+		}
+		f.restart()
+	}
+
+	// A pruned branch can be imported again and become the head's.
+	f.Import(f.chain, dead...)
+	dead = append(dead, f.extend(getLast(dead), deadSenders, 10, false, 4)...)
+	f.expectHead(getLast(dead))
+	f.expectTransfers(dead)
+}
