@@ -22,10 +22,11 @@ const (
 
 type messageID [20]byte
 
-// computeMessageID implements GOSSIP-1.
+// computeMessageID implements GOSSIP-1. The zero byte delimits topic, which can be a prefix of another topic.
 func computeMessageID(topic, data []byte) messageID {
 	hasher := sha256.New()
 	hasher.Write(topic)
+	hasher.Write([]byte{0})
 	hasher.Write(data)
 	return messageID(hasher.Sum(make([]byte, 0, sha256.Size)))
 }

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"bytes"
+	"encoding/hex"
 	"errors"
 	"io"
 	"slices"
@@ -52,6 +53,17 @@ func filterInput(input []byte, age time.Duration) (output []byte, duplicateCount
 	recent.add(computeMessageID([]byte("topic"), []byte("seen")))
 	output, _ = io.ReadAll(newDeduplicatingStream(&mockStream{input: iotest.OneByteReader(bytes.NewReader(input))}, recent, new(recentMessages), func(string, int) { duplicateCount++ }))
 	return output, duplicateCount
+}
+
+// GOSSIP-1
+func TestMessageIDDelimitsTheTopic(t *testing.T) {
+	const expected = "59b271ae1bbcb1d31d41929817f4b16fb439eb4f" // The first 20 bytes of sha256(61 00 62).
+	if actual := hex.EncodeToString([]byte(formatMessageID(&pubsubpb.Message{Topic: new("a"), Data: []byte("b")}))); actual != expected {
+		t.Errorf("id=%s for topic=a and data=b, expected %s", actual, expected)
+	}
+	if id := computeMessageID([]byte("vote_1"), []byte("0data")); id == computeMessageID([]byte("vote_10"), []byte("data")) {
+		t.Errorf("id=%x for both topic=vote_1 and topic=vote_10, expected distinct ids", id)
+	}
 }
 
 func TestOnlyRPCsOfRecentMessagesAreSkipped(t *testing.T) {
