@@ -203,9 +203,14 @@ func (c *Chain) putFinality(batch *store.Batch) {
 	batch.PutFinality(&store.Finality{Root: c.next.Finalized.Root, Boundary: c.next.Boundary, EarliestRoot: c.next.Earliest.Root})
 }
 
+// IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
+func (c *Chain) IsPinUnfinalized(view *View) bool {
+	return view.IsPinPending && c.Pin.Epoch > c.GetFinalizedEpoch(view)
+}
+
 // checkPin implements SYNC-PIN-1.
 func (c *Chain) checkPin() {
-	if !c.next.IsPinPending || c.Pin.Epoch > c.GetFinalizedEpoch(&c.next) {
+	if !c.next.IsPinPending || c.IsPinUnfinalized(&c.next) {
 		return
 	}
 	checkpoint := c.FindCheckpoint(&c.next, c.Pin.Epoch)

@@ -49,9 +49,7 @@ func (n *node) runClock() time.Duration {
 // logProgress implements the log of SYNC-STATE-1.
 func (n *node) logProgress() time.Duration {
 	if n.Core.Sync.GetState() == syncer.Syncing {
-		progress := n.Core.Fetcher.GetProgress()
-		n.Logger.Info("syncing", "phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-			"head_slot", n.Core.Chain.GetView().Head.Header.Slot, "clock_slot", n.Core.Chain.GetClockSlot(), "peers", len(n.ListPeers()))
+		logSyncProgress(n.Logger, n.Core.Chain, n.Core.Fetcher.GetProgress(), len(n.ListPeers()))
 	}
 	return progressLogInterval
 }
