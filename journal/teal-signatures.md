@@ -21,6 +21,46 @@ A failed batch is bisected with the same coefficients, so the second half's sum 
 
 After the changes to the collector in [teal-overload.md](teal-overload.md), the `import` suite gave 14.2 µs of process CPU time in one run, with the same equation and batches of 2,048. The collector is the likely cause of the earlier 21 µs, but the two builds differ in more than that. With the cache of verified transfers, whose hashing takes 0.2 µs a transfer, three runs gave 16.6, 16.5 and 15.3 µs; the first two ran beside large networks. Batches of 4,096 were no faster in `BenchmarkImport`: 11.9 to 12.3 µs against 11.6 to 12.8.
 
+## Eight lanes
+
+The import still straddled its target, and on 600 nodes at 2,000 transfers a block Ed25519 was 18% of teal's CPU time. Batches of 24 or more now decompress and multiply in AVX-512, through `simd/archsimd`. Other processors, smaller batches and single signatures use the library.
+
+Go 1.26 exposes neither IFMA nor a 512-bit widening multiplication. That left 64-bit integer products, which I expected to be slow on Intel and did not try, and float64 multiply-add: 12 signed limbs of 21 or 22 bits, with every partial sum exact. Column 0 of a product of reduced elements is at most 249 × 2^41, which leaves a factor of 16 below 2^53. The point formulas need 9, so additions never carry. The test at the limb bounds passes at 16 and fails at 24.
+
+Decompression has one point in each lane. Pippenger's method has one window in each lane, so lanes never share a bucket and nothing is sorted.
+
+Each figure is the best of five runs of `BenchmarkVerifyEach` on one core of a loaded Zen 5, in µs a signature. A range spans repeated measurements; the noise hides differences below 15%.
+
+| Step, cumulative | 2,000 | 16 |
+|---|---|---|
+| Library | 7.5 to 13.7, mostly near 9 | 17.4 to 19.8 |
+| Unrolled product, all limbs in variables | 6.2 to 6.7 | 27.8 to 30.9 |
+| Loop with 12 rotating accumulators | 8.8 | 45.0 |
+| Doubling with the four coordinates in four lanes | 8.2 | 38.6 |
+| No inlined helpers in the products | 7.3 | 35.0 |
+| Unrolled again, each column behind a store and a load | 4.2 to 5.8 | 18.7 |
+| Scalars summed unreduced, one reduction for each key | 4.3 to 5.0, once 7.4 | library |
+
+I predicted 2.4 µs and assumed 32 vector registers. The compiler used 15, hoisted every load that no store precedes, and spilled to a stack that is not aligned to cache lines: the first product had 172 vector accesses to the stack. The loop fits 15 registers on paper, but its 12 loads were hoisted and it was slower. The final form has no spill, at the price that a product may not alias a factor. Check the disassembly after a Go upgrade.
+
+The last step is within the noise in time; in the profile, hashing and scalar arithmetic fell from about 20% to 12%. I did not measure the pairing of two exponentiations by itself.
+
+| Alternating runs | Library | Eight lanes |
+|---|---|---|
+| `import` suite, process CPU time for each transfer | 13.1, 16.7, 14.5 | 9.8, 11.2, 11.5 |
+| `BenchmarkImport` | 11.0, 11.2, 11.9 | 6.7, 7.7, 7.9 |
+| Batch of 64 | 14.9, 15.0 | 10.8, 12.0 |
+| 256 | 11.6, 11.9 | 7.2, 8.2 |
+| 2,000 | 8.8, 9.4 | 5.0, 4.8 |
+| 64 with one invalid | 26.6, 28.1 | 34.2, 33.2 |
+| 2,000 with one invalid | 13.8, 13.4 | 9.7, 8.9 |
+| 2,000 with 100 invalid | 49.1, 48.6 | 53.5, 59.6 |
+| 2,000 with 1,999 invalid | 80.3, 81.7 | 81.9, 80.0 |
+
+A vector sum has a high fixed cost, so bisection down to single entries took 415 µs a signature in the last row with the first product. A failed group of at most 8 is now verified singly. Two rows remain 10 to 30% slower than the library, which I accepted. With AVX-512 disabled, the new code is as fast as the old within the noise.
+
+Decompression is now 34% of a batch, and most of its points are commitments. I estimate that a cache of keys would save under 0.5 µs, and did not build it. Products and squares take 39%, carries 22% and bucket transposition 9%. IFMA would need 50 multiplications for a product instead of 144, and is the next step if Go exposes it.
+
 ## Small batches were the real cost
 
 I expected import to dominate a running node. In a profile at 8,000 transfers/s it was 17%. Verifying submissions and forwarded transfers as they arrived was 42%, in batches so small that the library used Straus's method. On 9 nodes at 333 transfers/s, forwarded batches had one or two transfers and took 20% of the node.
