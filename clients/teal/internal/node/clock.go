@@ -14,7 +14,6 @@ import (
 )
 
 const (
-	progressInterval = 4 * time.Second
 	// stalledJustificationSlots is the age of head.justified_slot past which NET-PEERS-4 dials more.
 	stalledJustificationSlots = 3
 	bookSaveIntervalSlots     = 4
@@ -156,20 +155,5 @@ func (n *Node) updateSubscriptions() {
 	}
 	if n.machine.State != syncer.StateDiverged && !n.isStopped {
 		n.CheckFatal(n.Host.SetTopics(topics))
-	}
-}
-
-// logProgress implements the log lines of SYNC-STATE-1.
-func (n *Node) logProgress(ctx context.Context) {
-	for ticks := time.Tick(progressInterval); ; {
-		if snapshot, progress := n.snapshot.Load(), n.Syncer.GetProgress(); snapshot.State == syncer.StateSyncing {
-			n.Logger.Info("syncing", "phase", progress.Phase, "progress_percent", progress.Percent, "seconds_left", progress.SecondsLeft,
-				"head_slot", snapshot.GetHead().Header.Slot, "clock_slot", n.GetClockSlot(), "live_peers", n.Host.CountLivePeers())
-		}
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticks:
-		}
 	}
 }

@@ -41,6 +41,7 @@ type gossipState struct {
 func computeMessageID(message *pubsubpb.Message) string {
 	hash := sha256.New()
 	hash.Write([]byte(message.GetTopic()))
+	hash.Write([]byte{0})
 	hash.Write(message.GetData())
 	return string(hash.Sum(nil)[:20])
 }

@@ -1,12 +1,20 @@
 package p2p
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 )
+
+func TestMessageIDSeparatesTopicAndData(t *testing.T) {
+	const expected = "0x59b271ae1bbcb1d31d41929817f4b16fb439eb4f"
+	if actual := fmt.Sprintf("%#x", computeMessageID(&pubsubpb.Message{Topic: new("a"), Data: []byte("b")})); actual != expected {
+		t.Errorf("id=%s, expected %s (GOSSIP-1)", actual, expected)
+	}
+}
 
 func TestSmallMessageImpliesIDontWant(t *testing.T) {
 	rpc := new(pubsub.RPC)
