@@ -1,9 +1,15 @@
 package store_test
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -58,4 +64,55 @@ func BenchmarkAlternatingBranches(b *testing.B) {
 		testchain.Check(b, f.Import(block, nowMs))
 		f.TakeEvents()
 	}
+}
+
+func TestRandomBranchesKeepBothStatesAndCheckpointsExact(t *testing.T) {
+	for seed := range uint64(2) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			head := testchain.New(t, 61, 4, 100)
+			f := newFixture(t, head)
+			f.random = rand.New(rand.NewPCG(seed, 0))
+			for range 3 {
+				head = f.importRandomBranches(head, 60)
+				if f.random.IntN(2) == 0 {
+					testchain.Check(t, errors.Join(f.store.Sync(), f.crash(func() {})))
+				}
+				f.extend(head, 8, true)
+				f.checkHead(head.Block)
+				expected := f.GetView().Checkpoint.StateRoot
+				stored, err := f.store.LoadState(expected)
+				if testchain.Check(t, err); stored.ComputeRoot() != expected {
+					t.Fatalf("stored checkpoint state_root=%x, expected %x", stored.ComputeRoot(), expected)
+				}
+				if !reflect.DeepEqual(f.GetFinalizedChunkRoots(), f.GetFinalizedState().Clone().ComputeChunkRoots()) {
+					t.Fatal("the finalized chunk roots differ from those of the finalized records")
+				}
+			}
+		})
+	}
+}
+
+// importRandomBranches imports blocks on three branches that also open accounts and rotate keys, and
+// returns the head's branch.
+func (f *fixture) importRandomBranches(start *testchain.Builder, blockCount int) *testchain.Builder {
+	head, branches := start, []*testchain.Builder{start.Fork(), start.Fork(), start.Fork()}
+	for range blockCount {
+		branch := branches[f.random.IntN(len(branches))]
+		key, member := branch.NewKey(fmt.Sprint(f.random.Uint32())), f.random.Uint64N(testchain.MemberCount)
+		operation := branch.SignOperation(types.KindRotateAccountKey, member, &types.RotateAccountKey{Account: member, PublicKey: key})
+		if f.random.IntN(2) == 0 {
+			operation = branch.SignOperation(types.KindOpenAccounts, member, &types.OpenAccounts{PublicKeys: slices.Repeat([]types.EdKey{key}, 1+f.random.IntN(9))})
+		}
+		transfers := branch.SignSequence(f.random, branch.DrawSenders(f.random, 10)...)
+		block := branch.Extend(1+f.random.Uint64N(2), state.Candidates{Operations: []types.SignedOperation{operation}}, transfers)
+		if len(block.Body.Operations) != 1 {
+			f.t.Fatalf("operations=%d, expected 1", len(block.Body.Operations))
+		}
+		if testchain.Check(f.t, f.Import(block, nowMs)); block.Header.Outranks(&head.Block.Header) {
+			head = branch.Fork()
+		}
+		f.checkHead(head.Block)
+	}
+	return head
 }
