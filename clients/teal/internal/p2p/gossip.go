@@ -21,7 +21,7 @@ import (
 
 const (
 	gossipQueueMessages = 1024
-	// maxLargeValidations bounds the blocks, and the operations, that wait for the node's lock.
+	// maxLargeValidations bounds the blocks, the manifests and the operations that wait for the node's lock.
 	maxLargeValidations = 16
 	// maxEvidenceValidations bounds the work for wrong evidence, which costs its sender no score.
 	maxEvidenceValidations = 128
@@ -118,7 +118,7 @@ func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
 	}
 	concurrency := gossipQueueMessages
 	switch name {
-	case gossip.TopicBlock, gossip.TopicOperation:
+	case gossip.TopicBlock, gossip.TopicManifest, gossip.TopicOperation:
 		concurrency = maxLargeValidations
 	case gossip.TopicBlockEvidence, gossip.TopicVoteEvidence:
 		concurrency = maxEvidenceValidations

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,9 +22,10 @@ const testTimeout = time.Minute
 
 // testHandler is a ready node that accepts every credential and message.
 type testHandler struct {
-	hello     wire.Hello
-	assembled chan *types.SignedBlock
-	validate  func()
+	hello      wire.Hello
+	assembled  chan *types.SignedBlock
+	validate   func()
+	hasDropped atomic.Bool
 }
 
 func (h *testHandler) GetHello() *wire.Hello                    { return &h.hello }
@@ -33,11 +35,16 @@ func (*testHandler) GetStatus() *wire.Status                    { return &wire.S
 func (*testHandler) IsSyncing() bool                            { return false }
 func (*testHandler) IsBlocked(types.EdKey) bool                 { return false }
 func (*testHandler) HandleStatus()                              {}
-func (*testHandler) CountGossip(string, string, int)            {}
 func (*testHandler) CountPart(int)                              {}
 
 func (*testHandler) CheckCredential(*wire.SignedCredential, uint8, [32]byte) error { return nil }
 func (*testHandler) ServeRequest(uint8, []byte, func([]byte) error) error          { return wire.ErrUnavailable }
+
+func (h *testHandler) CountGossip(_, result string, _ int) {
+	if result == "dropped" {
+		h.hasDropped.Store(true)
+	}
+}
 
 // startHost starts a host on a free loopback port, connected to neighbours only: its Hello has no address.
 func startHost(t testing.TB, slotDuration time.Duration, handler *testHandler, neighbours ...*Host) *Host {
