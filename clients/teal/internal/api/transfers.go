@@ -27,7 +27,7 @@ const (
 	maxBatchItems        = 10_000
 	maxBodyBytes         = 8 << 20
 	maxBatchesInProgress = 16
-	responsePartItems    = 128
+	responseChunkItems   = 128
 	// smallBodyBytes is the size up to which a body needs no slot, so that slow senders of large
 	// bodies cannot keep out ordinary requests.
 	smallBodyBytes = 64 << 10
@@ -87,13 +87,13 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 }
 
 // writeAnswers interleaves the answers for the well-formed items with the other items' errors. It
-// encodes them in parts, because a whole response would take several times the memory of its request.
+// encodes them in chunks, because a whole response would take several times the memory of its request.
 func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	var buffer bytes.Buffer
-	formatted, prefix := make([]answer, min(len(itemErrors), responsePartItems)), `{"data":[`
-	for part := range slices.Chunk(itemErrors, responsePartItems) {
-		for index, err := range part {
+	formatted, prefix := make([]answer, min(len(itemErrors), responseChunkItems)), `{"data":[`
+	for chunk := range slices.Chunk(itemErrors, responseChunkItems) {
+		for index, err := range chunk {
 			if err != nil {
 				formatted[index] = formatItemError(err)
 			} else {
@@ -101,7 +101,7 @@ func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
 			}
 		}
 		buffer.Reset()
-		_ = json.NewEncoder(&buffer).Encode(formatted[:len(part)])
+		_ = json.NewEncoder(&buffer).Encode(formatted[:len(chunk)])
 		_, _ = io.WriteString(c.writer, prefix)
 		_, _ = c.writer.Write(bytes.Trim(buffer.Bytes(), "[]\n"))
 		prefix = ","

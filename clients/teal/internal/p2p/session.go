@@ -3,8 +3,6 @@ package p2p
 import (
 	"bufio"
 	"fmt"
-	"maps"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -93,80 +91,6 @@ func (p *peer) getMember() uint64 { return p.hello.Credential.Credential.Member 
 
 func (p *peer) isAccepted() bool {
 	return p.standing == standingAuthenticated || p.standing == standingSource
-}
-
-func (h *Host) handleConnected(_ network.Network, connection network.Conn) { h.attach(connection) }
-
-// attach returns the peer of a connection and starts its session writer. It returns nil if the
-// connection is closed, or must be because its peer is being disconnected.
-func (h *Host) attach(connection network.Conn) *peer {
-	id := connection.RemotePeer()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if connection.IsClosed() {
-		return nil
-	}
-	current := h.peers[id]
-	if current == nil {
-		current = &peer{
-			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]*sessionWriter{}, primary: connection,
-			decided: make(chan struct{}), closed: make(chan struct{}),
-			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
-		}
-		current.key, _ = toNodeKey(id)
-		current.status.Key = current.key
-		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
-		h.peers[id] = current
-	}
-	if current.writers[connection] == nil && current.standing == standingClosing {
-		go func() { _ = connection.Close() }()
-		return nil
-	}
-	if current.writers[connection] == nil {
-		writer := &sessionWriter{wake: make(chan struct{}, 1), isStatusDue: true}
-		current.writers[connection] = writer
-		current.isOutbound = current.isOutbound || connection.Stat().Direction == network.DirOutbound
-		go h.writeSession(current, connection, writer)
-		signal(writer.wake)
-	}
-	return current
-}
-
-func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	current := h.peers[connection.RemotePeer()]
-	if current == nil || current.writers[connection] == nil {
-		return
-	}
-	close(current.writers[connection].wake)
-	if delete(current.writers, connection); len(current.writers) == 0 {
-		h.setStanding(current, standingClosing)
-		current.helloTimer.Stop()
-		close(current.closed)
-		delete(h.peers, current.id)
-		signal(h.wakeDialer)
-	} else if current.primary == connection {
-		current.primary = slices.Collect(maps.Keys(current.writers))[0]
-		signal(current.writers[current.primary].wake)
-	}
-}
-
-// expireSession implements the timeout of NET-SESSION-1.
-func (h *Host) expireSession(current *peer) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if current.sessionCount == 0 {
-		h.disconnect(current)
-	}
-}
-
-// disconnect closes a peer's connections without a goodbye.
-func (h *Host) disconnect(current *peer) {
-	h.setStanding(current, standingClosing)
-	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
-		go func() { _ = connection.Close() }()
-	}
 }
 
 func (h *Host) sayGoodbye(current *peer, goodbye *wire.Goodbye) {
@@ -344,15 +268,6 @@ func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
 	}
 }
 
-func (h *Host) handleStatus(current *peer, status *wire.Status) {
-	now := time.Now()
-	if current.statusCounter.countFrame(now, h.slotDuration) == maxStatusesTaken+1 {
-		h.addPenalty(current.key, wire.PenaltyGossip, fmt.Errorf("more than %d statuses in one slot", maxStatusesTaken))
-	}
-	current.status.Update(status, now)
-	h.Handler.HandleStatus()
-}
-
 func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 	log := h.Logger.Warn
 	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
@@ -363,34 +278,6 @@ func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 		entry.avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
 	}
 	h.disconnect(current)
-}
-
-// BroadcastStatus sends the node's status to every authenticated peer, at once or, to stay within
-// NET-STATUS-1, a sixteenth of a slot after the previous one.
-func (h *Host) BroadcastStatus() {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.isBroadcastDue {
-		return
-	}
-	h.isBroadcastDue = true
-	time.AfterFunc(time.Until(h.lastBroadcast.Add(h.slotDuration/maxStatusesSent)), func() {
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		h.isBroadcastDue, h.lastBroadcast = false, time.Now()
-		for _, current := range h.peers {
-			if current.standing == standingAuthenticated {
-				current.wakeWriters()
-			}
-		}
-	})
-}
-
-// GetLastBroadcast returns when the status was last sent to all peers.
-func (h *Host) GetLastBroadcast() time.Time {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.lastBroadcast
 }
 
 func formatKey(key types.EdKey) string { return fmt.Sprintf("%#x", key) }

@@ -18,8 +18,8 @@ const (
 	// maxDetachedSenders bounds the detached map; past it every new head causes a reload,
 	// which reads the part of the log that the head has not passed.
 	maxDetachedSenders = 65536
-	// reloadPartRecords bounds the working memory of a reload.
-	reloadPartRecords = 1024
+	// reloadBatchRecords bounds the working memory of a reload.
+	reloadBatchRecords = 1024
 )
 
 // Pool holds the queues and the candidates. Held transfers outside the queues are only in the log.

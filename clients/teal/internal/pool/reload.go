@@ -22,29 +22,29 @@ func (p *Pool) Reload(head *state.State) error {
 }
 
 // enqueueFromLog queues the selected held transfers that head has not passed, and adds those that it
-// cannot queue to the detached ones. It reads the log in parts, and again while a transfer that came
+// cannot queue to the detached ones. It reads the log in batches, and again while a transfer that came
 // before its predecessor may have become usable.
 func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position) bool) error {
-	var part []heldlog.Record
+	var batch []heldlog.Record
 	for {
-		unqueued, partCount, startCount := detachments{}, 1, p.count
+		unqueued, batchCount, startCount := detachments{}, 1, p.count
 		err := p.scanPending(head, func(record *heldlog.Record) {
 			switch position := record.GetTransfer().GetPosition(); {
 			case p.hasOverflow || !isSelected(position):
-			case !p.isWithinOnePart(head, position):
+			case !p.isWithinOneBatch(head, position):
 				unqueued.addPosition(head, position)
 			default:
-				if part = append(part, *record); len(part) == reloadPartRecords {
-					p.extendQueues(head, part, unqueued)
-					part, partCount = part[:0], partCount+1
+				if batch = append(batch, *record); len(batch) == reloadBatchRecords {
+					p.extendQueues(head, batch, unqueued)
+					batch, batchCount = batch[:0], batchCount+1
 				}
 			}
 		})
 		if err != nil {
 			return err
 		}
-		p.extendQueues(head, part, unqueued)
-		if part = part[:0]; partCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
+		p.extendQueues(head, batch, unqueued)
+		if batch = batch[:0]; batchCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
 			for sender, detached := range unqueued {
 				p.detached.merge(sender, detached)
 			}
@@ -59,14 +59,14 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 	}
 }
 
-// isWithinOnePart reports whether one part of the log can extend a sender's queue to position.
-func (p *Pool) isWithinOnePart(head *state.State, position types.Position) bool {
+// isWithinOneBatch reports whether one batch of the log can extend a sender's queue to position.
+func (p *Pool) isWithinOneBatch(head *state.State, position types.Position) bool {
 	account := head.GetAccount(position.Sender)
 	if account == nil {
 		return false
 	}
 	nonce, _ := p.getExpected(position.Sender, account)
-	return position.Nonce < nonce+reloadPartRecords
+	return position.Nonce < nonce+reloadBatchRecords
 }
 
 // link is what a transfer needs of its predecessor.

@@ -1,0 +1,83 @@
+package p2p
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/libp2p/go-libp2p/core/network"
+)
+
+func (h *Host) handleConnected(_ network.Network, connection network.Conn) { h.attach(connection) }
+
+// attach returns the peer of a connection and starts its session writer. It returns nil if the
+// connection is closed, or must be because its peer is being disconnected.
+func (h *Host) attach(connection network.Conn) *peer {
+	id := connection.RemotePeer()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if connection.IsClosed() {
+		return nil
+	}
+	current := h.peers[id]
+	if current == nil {
+		current = &peer{
+			id: id, address: connection.RemoteMultiaddr().String(), connectedAt: time.Now(), writers: map[network.Conn]*sessionWriter{}, primary: connection,
+			decided: make(chan struct{}), closed: make(chan struct{}),
+			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
+		}
+		current.key, _ = toNodeKey(id)
+		current.status.Key = current.key
+		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
+		h.peers[id] = current
+	}
+	if current.writers[connection] == nil && current.standing == standingClosing {
+		go func() { _ = connection.Close() }()
+		return nil
+	}
+	if current.writers[connection] == nil {
+		writer := &sessionWriter{wake: make(chan struct{}, 1), isStatusDue: true}
+		current.writers[connection] = writer
+		current.isOutbound = current.isOutbound || connection.Stat().Direction == network.DirOutbound
+		go h.writeSession(current, connection, writer)
+		signal(writer.wake)
+	}
+	return current
+}
+
+func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	current := h.peers[connection.RemotePeer()]
+	if current == nil || current.writers[connection] == nil {
+		return
+	}
+	close(current.writers[connection].wake)
+	if delete(current.writers, connection); len(current.writers) == 0 {
+		h.setStanding(current, standingClosing)
+		current.helloTimer.Stop()
+		close(current.closed)
+		delete(h.peers, current.id)
+		signal(h.wakeDialer)
+	} else if current.primary == connection {
+		current.primary = slices.Collect(maps.Keys(current.writers))[0]
+		signal(current.writers[current.primary].wake)
+	}
+}
+
+// expireSession implements the timeout of NET-SESSION-1.
+func (h *Host) expireSession(current *peer) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if current.sessionCount == 0 {
+		h.disconnect(current)
+	}
+}
+
+// disconnect closes a peer's connections without a goodbye.
+func (h *Host) disconnect(current *peer) {
+	h.setStanding(current, standingClosing)
+	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
+		go func() { _ = connection.Close() }()
+	}
+}
