@@ -28,3 +28,30 @@ In Pebble 2.1.7 that constructor returns the default scheduler's type and omits 
 ## Page faults
 
 **Wrong guess:** that the runtime returned and took back memory in each cycle at a tenth of the CPU time. With the changes of [heron-state.md](heron-state.md), a node whose heap has reached its size takes 50 to 110 faults a slot, with the memory limit and with plain `GOGC=100` alike. The count before those changes was not measured. In the 600-node profile, clearing new pages was 9% by weight but under 3% of the samples, so part of it is probably the virtual machine's cost of touching a page for the first time.
+
+## CPU time at 25,000 transfers a second
+
+**Problem.** An earlier build did not sustain 25,000/s on one core, and a transfer cost 18 µs at 16,667/s although import takes 7. The failure did not recur in `bin/bench --suites capacity --clients heron --rate 25000 --profile`, even before the change below, so its cause is unknown.
+
+Node 0's profile, in µs for each of the network's 1.2 million transfers, one run each on a shared machine:
+
+| Work | Before | After |
+|---|---|---|
+| Signatures of submissions | 3.5 | 2.7 |
+| Signatures of forwarded batches | 1.8 | 1.4 |
+| Signatures on import | 1.8 | 1.3 |
+| Submission, other work | 2.1 | 1.8 |
+| Forwarded batches and import, other work | 1.1 | 0.8 |
+| Pebble's compactions and flushes | 3.1 | 3.2 |
+| Pebble's write-ahead log | 0.6 | 0.1 |
+| Network, block building, garbage collection and the rest | 2.9 | 3.2 |
+| Total | 16.8 | 14.5 |
+
+A node receives about a quarter of the submissions, so their signatures cost about 14 µs each. `BenchmarkFindInvalid` takes 25 µs a signature in batches of 8, 9 in batches of 64 and 4 in batches of 2,000, which suggests small batches; their sizes were not counted. A group of submissions opened only while another request was active, and one core mostly runs requests in sequence. A group now also opens within two windows of the last overlap. A lone client never overlaps, so it still never waits; concurrent clients wait up to 30 ms more often.
+
+| CPU ms a slot; every run was sustained | Before | After |
+|---|---|---|
+| 8 slots of 2 s, alternating, seeds 1 to 3 | 813, 803, 830 | 767, 725, 695 |
+| 10 slots of 6 s, one run | 2,289 | 2,069 |
+
+In the last run p99 inclusion rose from 8.0 to 8.9 s and the peak of unacknowledged transfers from 1,536 to 9,212, but the load average also rose from under 20 to 135. In the alternating runs p99 inclusion was 2.7 to 3.1 s before and 2.7 to 2.8 s after. Compaction is now the largest single cost, and was not changed.

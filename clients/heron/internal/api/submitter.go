@@ -26,6 +26,9 @@ type submitter struct {
 	mutex       sync.Mutex
 	open        *submissionGroup
 	activeCount int
+	// lastOverlapAt is when a request last arrived during another. On one core, requests that
+	// are not grouped mostly run in sequence, so activeCount alone misses concurrent clients.
+	lastOverlapAt time.Time
 	// recentCount transfers have finished since recentStart.
 	recentCount int
 	recentStart time.Time
@@ -41,8 +44,10 @@ type submissionGroup struct {
 func (s *submitter) join(transfers []types.SignedTransfer) (group *submissionGroup, offset int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.activeCount++
-	isBusy := s.activeCount > 1 && s.recentCount >= minBusyTransfers && time.Since(s.recentStart) < 2*s.window
+	if s.activeCount++; s.activeCount > 1 {
+		s.lastOverlapAt = time.Now()
+	}
+	isBusy := time.Since(s.lastOverlapAt) < 2*s.window && s.recentCount >= minBusyTransfers && time.Since(s.recentStart) < 2*s.window
 	if len(transfers) == 0 || len(transfers) >= maxGroupedRequest || s.open == nil && !isBusy {
 		return nil, 0
 	}

@@ -38,3 +38,31 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 		}
 	})
 }
+
+func TestSequentialSubmissionsWaitOnlyAfterARecentOverlap(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &submitter{window: maxGroupWindow, process: func(transfers []types.SignedTransfer) []pool.Status {
+			time.Sleep(time.Millisecond)
+			return make([]pool.Status, len(transfers))
+		}}
+		transfers := make([]types.SignedTransfer, minBusyTransfers)
+		checkWait := func(condition string, expectedWait time.Duration) {
+			startedAt := time.Now()
+			s.submit(transfers)
+			if wait := time.Since(startedAt) - time.Millisecond; wait != expectedWait {
+				t.Errorf("%s: wait=%s, expected %s", condition, wait, expectedWait)
+			}
+		}
+		for range 3 {
+			checkWait("without an overlap", 0)
+		}
+		var clients sync.WaitGroup
+		for range 2 {
+			clients.Go(func() { s.submit(make([]types.SignedTransfer, maxGroupedRequest)) })
+		}
+		clients.Wait()
+		checkWait("just after an overlap", s.window)
+		checkWait("one window after an overlap", s.window)
+		checkWait("two windows after an overlap", 0)
+	})
+}
