@@ -56,7 +56,14 @@ The next run's allocation profile showed a second brake on catching up: on a nod
 |---|---|---|---|
 | The three changes above and the side branch's tip | 91 MiB | 1.31 | 6.4 |
 | Imports independent of the held log. From here on without the profiler, which has its own memory | 81 MiB | 1.14 | 6.3 |
+| The same again, with dead branches pruned | 89 MiB | 1.26 | 7.1 |
 | The same with the earlier, larger heap growth (rejected) | 100 MiB | 1.42 | 4.4 |
+
+At 60 mixed nodes the ratio was 1.32, on nodes that met forks of full blocks. States were 32 to 36 MB there, because a full block copies 4 MB of the tree. Three changes, measured together on 50 nodes with a 70-slot partition, lowered the median node's peak from 74 to 68 MiB without its signer, but not the highest (83 and 84):
+
+- A replay edits one draft for all its blocks and hashes once.
+- The cache evicts before a post-state is computed instead of afterwards.
+- The heap grows by a fifth of the live heap beyond 40 MiB. This replaced the discount for fragmented spans, which gave the most room just when the live heap was largest.
 
 The smaller heap growth has a price: in an overloaded network of 600 nodes, collections took 15% of the CPU.
 

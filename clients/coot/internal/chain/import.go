@@ -42,6 +42,7 @@ func (c *Chain) Import(block *types.Block) error {
 	post, isPrepared := c.prepared.Get(block.Root)
 	c.prepared.Purge()
 	if !isPrepared {
+		c.makeRoomForState()
 		var err error
 		if post, err = c.ApplyBody(parent, block); err != nil {
 			return c.noteFailure(block, err)
@@ -105,6 +106,7 @@ func (c *Chain) PrepareProposal(slot uint64) (*Proposal, error) {
 // BuildBlock returns an unsigned block with the valid items of candidates, and keeps its post-state for the import.
 func (c *Chain) BuildBlock(proposal *Proposal, candidates *types.BlockBody) *types.Block {
 	candidates.Certificates = proposal.Certificates
+	c.makeRoomForState()
 	block, post := c.Build(proposal.ParentRoot, proposal.Parent, proposal.Slot, candidates)
 	c.prepared.Add(block.Root, post)
 	return block
@@ -123,6 +125,7 @@ func (c *Chain) Confirm(block *types.Block) error {
 	if err := transition.CheckBodyRoot(block); err != nil {
 		return err
 	}
+	c.makeRoomForState()
 	post, err := c.ApplyBody(parent, block)
 	if err == nil {
 		c.prepared.Add(block.Root, post)

@@ -76,7 +76,28 @@ func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, e
 		}
 		path, entry = append(path, entry.Root), parent
 	}
-	for _, root := range slices.Backward(path) {
+	slices.Reverse(path)
+	c.makeRoomForState()
+	if post, failed, err = c.replayPath(post, path); err != nil {
+		return nil, failed, err
+	}
+	// A replay allocates its own copy of every account that it changes, also of those that the head has.
+	if head := c.GetView().HeadState; head != nil {
+		post = post.ShareWith(head)
+	}
+	c.addState(target.Root, post)
+	return post, nil, nil
+}
+
+// replayPath applies consecutive blocks to post. If they fail together, it applies them one by one to return the one that fails.
+func (c *Chain) replayPath(post *state.State, path []types.Root) (*state.State, *Entry, error) {
+	if len(path) > 1 {
+		readBlock := func(index int) (*types.Block, error) { return c.readBlock(c.tree.requireEntry(path[index])) }
+		if replayed, err := c.ReplayChain(post, len(path), readBlock); err == nil {
+			return replayed, nil, nil
+		}
+	}
+	for _, root := range path {
 		entry := c.tree.requireEntry(root)
 		block, err := c.readBlock(entry)
 		if err == nil {
@@ -86,12 +107,14 @@ func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, e
 			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Slot, err)
 		}
 	}
-	// A replay allocates its own copy of every account that it changes, also of those that the head has.
-	if head := c.GetView().HeadState; head != nil {
-		post = post.ShareWith(head)
-	}
-	c.addState(target.Root, post)
 	return post, nil, nil
+}
+
+// makeRoomForState evicts, before a post-state is computed, the state that addState would evict afterwards.
+func (c *Chain) makeRoomForState() {
+	if c.states.Len() == stateCacheLength {
+		c.states.RemoveOldest()
+	}
 }
 
 func (c *Chain) addState(root types.Root, post *state.State) {

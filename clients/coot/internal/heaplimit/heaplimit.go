@@ -17,9 +17,10 @@ const (
 	// Larger blocks allocate more in each slot, and would spend a tenth of the CPU on collections under that limit.
 	standardBlockTransfers = 10_000
 	floorBytesPerTransfer  = 1 << 10
-	// Above that, the heap may grow by a fifth of the live heap, and at least minGrowthBytes, between two collections.
+	// Above that, the heap may grow between two collections by a fifth of the live heap beyond baseLiveBytes, and at least minGrowthBytes.
 	growthDivisor  = 5
-	minGrowthBytes = 8 << 20
+	baseLiveBytes  = 40 << 20
+	minGrowthBytes = 4 << 20
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
@@ -29,24 +30,17 @@ func Start(maxTransfersPerBlock uint64) {
 	}
 }
 
-// computeGrowth returns the new memory that the heap may take until the next collection. Small objects fill the unused
-// slots of existing spans first, so half of unusedBytes counts as room, in place of up to half of the growth.
-func computeGrowth(liveBytes, unusedBytes uint64) uint64 {
-	growth := max(liveBytes/growthDivisor, minGrowthBytes)
-	return growth - min(growth, unusedBytes)/2
-}
-
 func adjustLimit(floorBytes uint64) {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/total:bytes"},
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 	}
 	metrics.Read(samples)
-	live, unused, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
-	for _, sample := range samples[3:] {
+	live, overhead := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+	for _, sample := range samples[2:] {
 		overhead -= sample.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+computeGrowth(live, unused))))
+	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+max((live-min(live, baseLiveBytes))/growthDivisor, minGrowthBytes))))
 	// The object is garbage at once, so its cleanup runs after the next collection.
 	runtime.AddCleanup(new([64]byte), adjustLimit, floorBytes)
 }

@@ -362,6 +362,18 @@ func TestHeldRecordLongerThanTheScanBuffer(t *testing.T) {
 	}
 }
 
+func TestReplayReadsEachBlockOnce(t *testing.T) {
+	network, readCount := testchain.New(t, 8, 16), 0
+	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
+	senders, blocks := f.newSenders(), []*testchain.Tip{f.Genesis}
+	for index := range uint64(14) {
+		blocks = append(blocks, f.extend(getLast(blocks), senders, 1, index == 2, index)...)
+	}
+	if f.Import(f.chain, f.Extend(blocks[9], 15, types.BlockBody{})); readCount != 9 {
+		t.Fatalf("read_count=%d, expected 9", readCount)
+	}
+}
+
 func TestJumpToASideBlockAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})

@@ -10,7 +10,7 @@ import (
 // the transfers' signatures must have been verified, the latter under the parent state's keys.
 // It takes ownership of candidates.Transfers.
 func (p *Processor) Build(parentRoot types.Root, parent *state.State, slot uint64, candidates *types.BlockBody) (*types.Block, *state.State) {
-	current := p.startRun(parent, parentRoot, slot, true)
+	current := p.startRun(parent.Edit(), parentRoot, slot, true)
 	var block types.SignedBlock
 	body := &block.Body
 	body.Certificates = selectValid(candidates.Certificates, 1, current.applyCertificate)

@@ -50,7 +50,7 @@ func (r *run) applyCertificate(certificate *types.Certificate) error {
 
 // SelectCertificate implements FC-BUILD-2 for verified certificates in the order in which they were first held.
 func (p *Processor) SelectCertificate(parentRoot types.Root, parent *state.State, slot uint64, held []*types.Certificate) (best *types.Certificate) {
-	current := p.startRun(parent, parentRoot, slot, true)
+	current := p.startRun(parent.Edit(), parentRoot, slot, true)
 	for _, certificate := range held {
 		if (best == nil || certificate.Data.Slot > best.Data.Slot) && current.checkVoteData(&certificate.Data) == nil {
 			best = certificate

@@ -86,8 +86,30 @@ func (p *Processor) Replay(parent *state.State, block *types.Block) (*state.Stat
 	return p.apply(parent, block, true)
 }
 
+// ReplayChain is Replay for one or more consecutive blocks, which readBlock provides. It copies and hashes each changed
+// account once for all of them, and so checks only the last state root. An error does not tell which block is wrong.
+func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock func(index int) (*types.Block, error)) (*state.State, error) {
+	draft := parent.Edit()
+	var expected types.Root
+	for index := range blockCount {
+		block, err := readBlock(index)
+		if err == nil {
+			err = p.startRun(draft, block.Header.ParentRoot, block.Header.Slot, true).applyBody(block)
+		}
+		if err != nil {
+			return nil, err
+		}
+		expected = block.Header.StateRoot
+	}
+	post := draft.Commit()
+	if actual := post.ComputeRoot(); actual != expected {
+		return nil, types.Reject("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", expected, actual)
+	}
+	return post, nil
+}
+
 func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool) (*state.State, error) {
-	current := p.startRun(parent, block.Header.ParentRoot, block.Header.Slot, isTrusted)
+	current := p.startRun(parent.Edit(), block.Header.ParentRoot, block.Header.Slot, isTrusted)
 	err := current.applyBody(block)
 	post := current.Commit()
 	if err != nil {
@@ -109,12 +131,11 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 }
 
 // startRun implements STF-SLOT-1.
-func (p *Processor) startRun(parent *state.State, parentRoot types.Root, slot uint64, isTrusted bool) *run {
-	draft := parent.Edit()
+func (p *Processor) startRun(draft *state.Draft, parentRoot types.Root, slot uint64, isTrusted bool) *run {
 	if draft.Height == 0 {
 		draft.Justified.Root = parentRoot
 	}
-	for earlier := slot - min(slot-parent.Slot, types.RecentRootCount); earlier < slot; earlier++ {
+	for earlier := slot - min(slot-draft.Slot, types.RecentRootCount); earlier < slot; earlier++ {
 		draft.RecentRoots[earlier%types.RecentRootCount] = parentRoot
 	}
 	draft.Slot = slot
