@@ -71,11 +71,14 @@ func (p *process) addOutput(send func(), key ...any) {
 
 // flushOutputs sends the outputs of one call in an order that goroutines and maps do not decide.
 func (p *process) flushOutputs() {
-	slices.SortStableFunc(p.outputs, func(a, b output) int { return strings.Compare(a.key, b.key) })
-	for _, current := range p.outputs {
+	p.outputMutex.Lock()
+	outputs := p.outputs
+	p.outputs = nil
+	p.outputMutex.Unlock()
+	slices.SortStableFunc(outputs, func(a, b output) int { return strings.Compare(a.key, b.key) })
+	for _, current := range outputs {
 		current.send()
 	}
-	p.outputs = nil
 }
 
 func writeConfiguration(environment simulation.Environment) (*options.Options, error) {
