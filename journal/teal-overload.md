@@ -17,6 +17,8 @@ The suspects were the cost of side branches and the collector. On 10 nodes at a 
 
 The conformance case `sync/pause` then failed once and showed an older race: the tick that found a pause advanced the last tick slot before the syncing state was published, and a head query in between was answered.
 
+Simulation seed 71215, one of 240 new ones, showed that only a ready node noticed a pause. A syncing node that was paused for 7 slots took exit (b) of SYNC-ROUND-2 on a status from before the pause, and reported ready with the head of slot 1 in slot 19. A pause now starts a new period of syncing, which needs a new status and another slot's wait.
+
 ## Afterwards
 
 `stalls.yaml` passed with 10 nodes on one core. At a lowered priority and a load average of 1,000 to 1,400 it failed three expectations, because finality resumed only after 104 and 67 slots and too few blocks were made; no node returned to syncing and every transfer became final. In an overloaded network of 600 nodes none of 216 teal nodes reported a pause, and one returned to syncing because it was behind a proof.

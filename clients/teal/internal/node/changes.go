@@ -68,16 +68,20 @@ func (n *Node) importBlock(block *types.SignedBlock) error {
 }
 
 func (n *Node) publishSnapshot() {
-	old := n.snapshot.Load()
+	old, clockSlot := n.snapshot.Load(), n.GetClockSlot()
 	snapshot := &Snapshot{
 		Reader: history.Reader{View: n.chain.GetView(), Store: n.store, Config: &n.Network.Config},
 		State:  n.machine.State, StateSince: time.Now(), IsPinned: n.isPinned, replaced: make(chan struct{}),
 	}
-	if old != nil && old.State == snapshot.State {
+	isSamePeriod := old != nil && old.State == snapshot.State && !n.hasPausedWhileSyncing()
+	if isSamePeriod {
 		snapshot.StateSince = old.StateSince
 	}
 	if n.snapshot.Store(snapshot); old != nil {
 		close(old.replaced)
+	}
+	if !isSamePeriod && snapshot.State == syncer.StateSyncing {
+		n.lastTickSlot.Store(clockSlot)
 	}
 }
 

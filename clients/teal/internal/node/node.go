@@ -243,8 +243,15 @@ func (n *Node) FinishRound(round syncer.Round) {
 	n.lock()
 	defer n.unlock()
 	n.checkPin()
-	hadSynced := n.machine.HasSynced
-	if n.isPinned && n.machine.HandleRound(round, n.observe()) {
+	hadSynced, observation := n.machine.HasSynced, n.observe()
+	if n.hasPausedWhileSyncing() {
+		n.publishSnapshot()
+	}
+	// A round does not count the wait of an earlier period towards SYNC-ROUND-2 (b).
+	if !round.SyncingSince.Equal(n.snapshot.Load().StateSince) {
+		round.Delay = 0
+	}
+	if n.isPinned && n.machine.HandleRound(round, observation) {
 		n.lastTickSlot.Store(n.machine.LastTickSlot)
 		if !hadSynced {
 			n.CheckFatal(n.recordSynced())

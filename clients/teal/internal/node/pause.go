@@ -9,7 +9,7 @@ import (
 
 // watchClock provides the slot ticks of SYNC-RETURN-1 (a) without the mutex and without I/O, so that
 // an overloaded node does not take its own backlog for a pause (journal/teal-overload.md). After a
-// real pause or clock step it leaves lastTickSlot unchanged until tickMachine has acted on it.
+// real pause or clock step it leaves lastTickSlot unchanged until a new period of syncing starts.
 func (n *Node) watchClock(ctx context.Context) {
 	for ticks := time.Tick(n.Network.GetDuration(1)); ; {
 		select {
@@ -21,4 +21,10 @@ func (n *Node) watchClock(ctx context.Context) {
 			n.lastTickSlot.CompareAndSwap(lastSlot, slot)
 		}
 	}
+}
+
+// hasPausedWhileSyncing reports a pause or clock step in the current period of syncing. The next
+// snapshot then starts a new period, because earlier statuses no longer describe the peers' heads.
+func (n *Node) hasPausedWhileSyncing() bool {
+	return n.machine.State == syncer.StateSyncing && syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot())
 }

@@ -40,17 +40,37 @@ type unconfiguredPeerPort struct{ PeerPort }
 
 func (unconfiguredPeerPort) IsConfigured() bool { return false }
 
-// The published snapshot still says ready until the tick's holder releases the mutex.
-func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
+func newGenesisNode(t *testing.T, syncState syncer.State) *Node {
 	builder := testchain.New(t, 4, 1, 8)
 	tree, err := chain.NewAtGenesis(chain.Parameters{
 		Verifier: builder.Verifier, GenesisSet: builder.State.Core.Sets.Active, Store: chain.NewMemoryStore(),
 	}, builder.State, builder.Block)
 	testchain.Check(t, err)
-	n := &Node{Network: builder.Verifier.Network, chain: tree, machine: syncer.Machine{State: syncer.StateReady}}
+	return &Node{Network: builder.Verifier.Network, chain: tree, machine: syncer.Machine{State: syncState}}
+}
+
+// The published snapshot still says ready until the tick's holder releases the mutex.
+func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
+	n := newGenesisNode(t, syncer.StateReady)
 	n.Host, n.Logger, n.Clock = unconfiguredPeerPort{}, slog.New(slog.DiscardHandler), func() int64 { return n.Network.GetSlotStartMs(6) }
 	n.tickMachine()
 	if n.isReady() || !syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot()) {
 		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", n.machine.State, n.lastTickSlot.Load())
 	}
+}
+
+func TestRoundFromBeforeAPauseDoesNotEndSyncing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n, start := newGenesisNode(t, syncer.StateSyncing), time.Now()
+		n.Host, n.Clock = unconfiguredPeerPort{}, func() int64 { return n.Network.GetSlotStartMs(100) + time.Since(start).Milliseconds() }
+		n.isPinned, n.machine.HasSynced, n.machine.SlotDuration = true, true, time.Second
+		if n.publishSnapshot(); n.hasPausedWhileSyncing() {
+			t.Fatal("has_paused=true at the start, expected false")
+		}
+		time.Sleep(n.Network.GetDuration(7))
+		n.FinishRound(syncer.Round{IsConfigured: true, SyncingSince: start, Delay: time.Second, LiveCount: 1, CompletedCount: 1})
+		if actual, since := n.GetSyncState(); actual != syncer.StateSyncing || time.Since(since) != 0 || n.hasPausedWhileSyncing() {
+			t.Errorf("state=%s for %s, expected a new period of syncing", actual, time.Since(since))
+		}
+	})
 }

@@ -66,6 +66,8 @@ func ShouldJump(tree *chain.Chain, isReplayImpossible bool) bool {
 type Round struct {
 	IsConfigured bool
 	HasImported  bool
+	// SyncingSince is the start of the period of syncing in which the round started.
+	SyncingSince time.Time
 	// Delay is the time from the first status of this period of syncing to the round's start.
 	Delay time.Duration
 	// LiveCount counts the live peers. Of them, CompletedCount completed the round, FetchCount are

@@ -207,7 +207,7 @@ func (s *Syncer) runRoundAndWait(ctx context.Context, syncingSince time.Time) {
 		s.firstStatusAt = start
 	}
 	round := s.runRound(ctx, statuses)
-	round.Delay = start.Sub(s.firstStatusAt)
+	round.SyncingSince, round.Delay = syncingSince, start.Sub(s.firstStatusAt)
 	s.node.FinishRound(round)
 	isNew := func(status wire.PeerStatus) bool {
 		return !slices.ContainsFunc(statuses, func(old wire.PeerStatus) bool { return old.Key == status.Key && old.IsLive == status.IsLive })
