@@ -59,8 +59,8 @@ Six nodes with stake and six without, 1 s slots, 100,000 accounts, each trial wi
 | A bundle from a file and from a URL; a right pin | Ready within 4 s |
 | A truncated bundle; a wrong or malformed pin | Exit status 1 with the cause. The store that refused a wrong pin then accepts the right one |
 | A synced node restarts, and its bundle's URL answers 404 | Exit status 1. The manual now says to remove the flag |
-| A pin for an epoch that is not finalized yet | **Defect**, in all three: it waits in the phase `blocks`, and no log line names the pin |
-| Four orphaned blocks, 76 slots later in the same stall | teal had deleted them. heron deletes only above 64 branches. **Defect:** coot had no such rule |
+| A pin for an epoch that is not finalized yet | **Defect**, in all three: it waits in the phase `blocks`, and no log line named the pin. Changed in fde5b92, 4806376 and 4b0199f; the trial was not repeated |
+| Four orphaned blocks, 76 slots later in the same stall | teal had deleted them. heron deletes only above 64 branches. **Defect:** coot had no such rule. Added in 4806376; the trial was not repeated |
 | Three joiners, servers limited to 100 kB/s, killed after 19 s | All were ready within 50 s, after asking six peers at once. They open so many requests that a chunk takes longer than the 5 s timeout, so coot and teal replayed instead, and heron made no progress until they had stopped asking. The default rate is 1,000 times higher |
 
 ## New scenarios
@@ -77,7 +77,7 @@ Six nodes with stake and six without, 1 s slots, 100,000 accounts, each trial wi
 
 A node that silently discarded its old store would sync again within a second, and a check at the end would pass. So the test reads each new program's first answers. For held transfers it pauses every signer: without blocks, only the old store can make a transfer `pending`. With a planted deletion of the store, it fails at the first node.
 
-From c60a902, which has no broadcast in parts, the upgrade of six nodes and signers took 44 slots. All 140 slots had a block, and 74,600 transfers settled with a p99 of 5.0 s, although a third of the blocks had 1,500 transfers.
+From c60a902, which has no broadcast in parts, the upgrade of six nodes and signers took 44 slots. All 140 slots had a block, and 74,600 transfers settled with a p99 of 5.0 s, although a third of the blocks had 1,500 transfers. That was to ab012df; the run to 3c246fd gave the same counts and 5.1 s.
 
 ## Changed tests
 
