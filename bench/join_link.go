@@ -38,7 +38,7 @@ func (n *network) checkRelayed(pid int) error {
 	if err := errors.Join(filesystemError, processError); err != nil {
 		return err
 	}
-	sockets, socketsError := filesystem.NetTCP()
+	sockets, socketsError := filesystem.NetTCP() //nolint:staticcheck // Its successor needs a netlink dependency, and one read of /proc for each join is cheap.
 	files, filesError := process.FileDescriptorTargets()
 	for _, socket := range sockets {
 		usesPeerPort := slices.ContainsFunc(n.GetDirectory().Nodes, func(node devnetdir.Node) bool {
