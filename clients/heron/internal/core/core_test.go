@@ -86,9 +86,13 @@ func (n *testNode) runSlots(slotCount int) {
 		}
 		n.Sync.Tick()
 		n.RunSlotDuties()
-		for task, _ := n.Sync.NextTask(); task != nil; task, _ = n.Sync.NextTask() {
-			n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
-		}
+		n.runTasks()
+	}
+}
+
+func (n *testNode) runTasks() {
+	for task, _ := n.Sync.NextTask(); task != nil; task, _ = n.Sync.NextTask() {
+		n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
 	}
 }
 

@@ -53,6 +53,8 @@ type peerState struct {
 	isSource bool
 	// receivedAt is when the status arrived, announcedAt when its head or boundary first did.
 	receivedAt, announcedAt time.Duration
+	// isStale is set if the status arrived before the latest pause or clock step (SYNC-ROUND-4).
+	isStale bool
 	// isAttempted is set once a ready node has acted on this status.
 	isAttempted bool
 	// fruitlessAt is when the peer's latest task ended, if it imported nothing; otherwise 0.
@@ -115,15 +117,24 @@ func (m *Machine) GetState() State {
 	return m.state
 }
 
+// detectClockGap starts a new period of syncing after a pause or a clock step (SYNC-RETURN-1 a,
+// SYNC-ROUND-4). It handles each gap once, so that it keeps the statuses that follow the gap.
 func (m *Machine) detectClockGap() (clockSlot int64) {
 	clockSlot = m.Chain.GetClockSlot()
-	if m.state == Ready && max(clockSlot-m.lastTickSlot, m.lastTickSlot-clockSlot) > maxTickGapSlots {
+	if max(clockSlot-m.lastTickSlot, m.lastTickSlot-clockSlot) <= maxTickGapSlots {
+		return clockSlot
+	}
+	m.lastTickSlot, m.period = clockSlot, syncingPeriod{}
+	for _, peer := range m.peers {
+		peer.isStale = true
+	}
+	if m.state == Ready {
 		m.setState(Syncing, "SYNC-RETURN-1: a pause or a clock step")
 	}
 	return clockSlot
 }
 
-// Tick implements SYNC-RETURN-1. The node calls it at least once a slot.
+// Tick implements SYNC-RETURN-1 and SYNC-ROUND-4. The node calls it at least once a slot.
 func (m *Machine) Tick() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -171,8 +182,9 @@ func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool
 	headRoot := status.Head.Root()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.detectClockGap()
 	now, peer := m.getNow(), m.peers[key]
-	if peer == nil || !m.isRecent(peer) || peer.isSource != isSource {
+	if peer == nil || peer.isStale || !m.isRecent(peer) || peer.isSource != isSource {
 		m.period.hasNewPeer = true
 	}
 	if peer == nil {
@@ -185,7 +197,8 @@ func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool
 			peer.announcedAt = now
 		}
 	}
-	peer.status, peer.headRoot, peer.isSource, peer.receivedAt, peer.isAttempted = *status, headRoot, isSource, now, false
+	peer.status, peer.headRoot, peer.isSource, peer.receivedAt = *status, headRoot, isSource, now
+	peer.isStale, peer.isAttempted = false, false
 	if !m.period.hasStatus {
 		m.period.hasStatus, m.period.firstStatusAt = true, now
 	}

@@ -19,7 +19,8 @@ type Task struct {
 	// IsHistoryUnavailable is set if no peer could serve the next blocks in the last round (SYNC-JUMP-1).
 	IsHistoryUnavailable bool
 	round                *round
-	isSource             bool
+	// canCompleteRound is false for a source and for a stale status.
+	canCompleteRound bool
 }
 
 // Result is the outcome of a Task.
@@ -48,7 +49,7 @@ type round struct {
 	isCompleted bool
 }
 
-// syncingPeriod is the state of one stay in the syncing state.
+// syncingPeriod is the state of one period of syncing. A state change, a pause or a clock step resets it.
 type syncingPeriod struct {
 	hasStatus            bool
 	firstStatusAt        time.Duration
@@ -122,7 +123,7 @@ func (m *Machine) NextTask() (*Task, time.Duration) {
 			if current.remaining = current.remaining[1:]; isConnected && m.isTaskNeeded(task) {
 				return task, 0
 			}
-			current.isCompleted = current.isCompleted || isConnected && !task.isSource
+			current.isCompleted = current.isCompleted || isConnected && task.canCompleteRound
 		}
 		m.finishRound(current)
 	}
@@ -177,7 +178,7 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 	if current := task.round; current != nil {
 		current.HasImported = current.HasImported || result.HasImported
 		current.IsUnavailable = current.IsUnavailable || result.IsUnavailable
-		current.isCompleted = current.isCompleted || !task.isSource && !m.isTaskNeeded(task)
+		current.isCompleted = current.isCompleted || task.canCompleteRound && !m.isTaskNeeded(task)
 	}
 }
 
@@ -193,13 +194,18 @@ func (m *Machine) startRound() time.Duration {
 	period.round, period.hasNewPeer = &round{startedAt: now}, false
 	for _, peer := range peers {
 		period.round.remaining = append(period.round.remaining, &Task{
-			Peer: peer.key, Status: peer.status, IsHistoryUnavailable: period.isHistoryUnavailable, round: period.round, isSource: peer.isSource,
+			Peer: peer.key, Status: peer.status, IsHistoryUnavailable: period.isHistoryUnavailable, round: period.round,
+			canCompleteRound: !peer.isSource && !peer.isStale,
 		})
 	}
 	return 0
 }
 
 func (m *Machine) finishRound(finished *round) {
+	// A gap discards the round (SYNC-ROUND-4). GetState detects one that follows this check.
+	if m.detectClockGap(); m.period.round != finished {
+		return
+	}
 	period := &m.period
 	wasHistoryUnavailable := period.isHistoryUnavailable
 	period.round, period.nextRoundAt = nil, finished.startedAt+m.config.Slots(1)
@@ -209,7 +215,6 @@ func (m *Machine) finishRound(finished *round) {
 	}
 	if cause := m.findExit(finished); cause != "" {
 		m.Chain.Store.MarkSynced()
-		m.lastTickSlot = m.Chain.GetClockSlot()
 		m.setState(Ready, cause)
 	}
 }

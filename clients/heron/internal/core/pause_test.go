@@ -1,0 +1,89 @@
+package core
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// SYNC-ROUND-4: exit (b) waits a slot after a pause, in which buffered statuses are replaced.
+func TestStatusBufferedDuringAPauseDoesNotEndSyncing(t *testing.T) {
+	for name, isTickFirst := range map[string]bool{"tick first": true, "status first": false} {
+		t.Run(name, func(t *testing.T) {
+			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+			blocks := network.Extend(network.Genesis, 3, true)
+			network.Clock.Advance(network.Rules.Config.Slots(3))
+			peer := newTestNode(t, network, chain.Options{}, blocks)
+			n := newTestNode(t, network, chain.Options{}, blocks, peer)
+			n.Chain.Store.MarkSynced()
+			n.runSlots(1)
+			n.check(t, syncer.Syncing, blocks[2])
+
+			bufferedStatus := peer.BuildStatus()
+			newBlocks := network.Extend(blocks[2], 8, true) // The clock advances by 5 slots.
+			fixture.Import(t, peer.Chain, newBlocks...)
+			if isTickFirst {
+				n.Sync.Tick()
+			}
+			n.Sync.NoteStatus(types.EdKey{}, bufferedStatus, false)
+			n.runTasks()
+			n.check(t, syncer.Syncing, blocks[2])
+			n.runSlots(2)
+			n.check(t, syncer.Ready, newBlocks[7])
+		})
+	}
+}
+
+// SYNC-ROUND-4: a round that a peer completed before a pause ends nothing, even before the next tick.
+func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
+	for name, test := range map[string]struct {
+		isPaused, isTickFirst bool
+		expectedState         syncer.State
+	}{
+		"no pause":    {expectedState: syncer.Ready},
+		"tick first":  {isPaused: true, isTickFirst: true, expectedState: syncer.Syncing},
+		"round first": {isPaused: true, expectedState: syncer.Syncing},
+	} {
+		t.Run(name, func(t *testing.T) {
+			network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+			blocks := network.Extend(network.Genesis, 6, true)
+			n := newTestNode(t, network, chain.Options{}, blocks[:3], newTestNode(t, network, chain.Options{}, blocks[:3]))
+			n.Chain.Store.MarkSynced()
+			n.runSlots(1)
+			network.Clock.Advance(n.Config.Slots(1))
+			n.Sync.Tick()
+			// The fetch from a source keeps the round running.
+			n.Sync.NoteStatus(types.EdKey{1}, newTestNode(t, network, chain.Options{}, blocks).BuildStatus(), true)
+			task, _ := n.Sync.NextTask()
+			if task == nil {
+				t.Fatal("task=nil, expected a fetch from the source")
+			}
+			if test.isPaused {
+				network.Clock.Advance(n.Config.Slots(5))
+			}
+			if test.isTickFirst {
+				n.Sync.Tick()
+			}
+			n.Sync.CompleteTask(task, syncer.Result{})
+			n.runTasks()
+			n.check(t, test.expectedState, blocks[2])
+		})
+	}
+}
+
+// SYNC-ROUND-4: a peer stays live across a clock step, but only its next status completes a round.
+func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 3, true)
+	network.Clock.Advance(network.Rules.Config.Slots(5))
+	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
+	n.Sync.NoteStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
+	n.runTasks()
+	n.check(t, syncer.Syncing, blocks[2])
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[2])
+}
