@@ -125,17 +125,20 @@ func (s *Syncer) setState(next State, cause string) {
 	}
 }
 
-// refreshState applies the transitions that may not wait for a tick: divergence and SYNC-RETURN-1 (a).
-func (s *Syncer) refreshState() {
+// refreshState applies the transitions that may not wait for a tick: divergence, SYNC-RETURN-1 (a) and SYNC-ROUND-4.
+// It returns the clock slot that it compared with lastTickSlot.
+func (s *Syncer) refreshState() int64 {
 	if isDiverged := s.Chain.GetDivergence() != nil; isDiverged {
 		s.setState(Diverged, "a failed block has a certificate")
 	} else if s.state == Diverged {
 		s.setState(Syncing, "the failed block has imported or is obsolete")
 	}
-	if slot := s.getClockSlot(); max(slot-s.lastTickSlot, s.lastTickSlot-slot) > maxTickDistanceSlots && s.state != Diverged {
+	slot := s.getClockSlot()
+	if max(slot-s.lastTickSlot, s.lastTickSlot-slot) > maxTickDistanceSlots && s.state != Diverged {
 		s.setState(Syncing, fmt.Sprintf("the clock moved from slot %d to %d", s.lastTickSlot, slot))
 		s.lastTickSlot = slot
 	}
+	return slot
 }
 
 // GetState returns the state as of now.
@@ -149,8 +152,8 @@ func (s *Syncer) GetState() State {
 func (s *Syncer) Tick() {
 	isIsolated := s.Network.IsConfigured() && !slices.ContainsFunc(s.Network.ListStatuses(), isLive)
 	defer s.lock()()
-	s.refreshState()
-	s.lastTickSlot = s.getClockSlot()
+	// The clock is read once: a pause between the comparison and a second read would never be detected.
+	s.lastTickSlot = s.refreshState()
 	if isIsolated && s.state == Ready {
 		s.setState(Syncing, "no peer is live")
 	}

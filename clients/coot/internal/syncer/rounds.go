@@ -58,7 +58,10 @@ func (s *Syncer) stepRounds(ctx context.Context) time.Duration {
 	if rounds.nextRoundAt = start + slot; hasImported {
 		rounds.nextRoundAt = 0
 	}
-	isCompleted := !isConfigured || slices.ContainsFunc(peers, func(peer wire.PeerStatus) bool { return isLive(peer) && !s.needsFetch(&peer) })
+	isCompleted := !isConfigured || slices.ContainsFunc(peers, func(peer wire.PeerStatus) bool {
+		// SYNC-ROUND-4: a status from before this period completes no round.
+		return isLive(peer) && peer.ReceivedAt >= rounds.periodStart && !s.needsFetch(&peer)
+	})
 	if isCompleted {
 		s.tryExit(!hasImported && (!isConfigured || start >= rounds.firstStatusAt+slot))
 	}
@@ -118,11 +121,29 @@ func (s *Syncer) tryExit(isQuiet bool) {
 		}
 		cause = "no peer has a better head"
 	}
+	s.endSyncing(cause)
+}
+
+// endSyncing writes syncedFlag and makes the node ready, unless the round's period has ended (SYNC-ROUND-4).
+// The write may wait for the disk, so it runs without the mutex and the check is repeated after it.
+func (s *Syncer) endSyncing(cause string) {
+	unlock := s.lock()
+	isCurrent := s.checkRoundPeriod()
+	unlock()
+	if !isCurrent {
+		return
+	}
 	s.Chain.SetFlag(syncedFlag)
 	defer s.lock()()
-	if s.refreshState(); s.state == Syncing && s.periodStart == s.rounds.periodStart {
+	if s.checkRoundPeriod() {
 		s.setState(Ready, cause)
 	}
+}
+
+// checkRoundPeriod refreshes the state and reports whether the round's period of syncing continues. The caller holds the mutex.
+func (s *Syncer) checkRoundPeriod() bool {
+	s.refreshState()
+	return s.state == Syncing && s.periodStart == s.rounds.periodStart
 }
 
 func (s *Syncer) isHeadRecent(head *types.BlockHeader) bool {
