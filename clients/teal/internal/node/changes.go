@@ -90,6 +90,9 @@ func (n *Node) applyChanges() {
 	n.updateDivergence()
 	old, chainEvents := n.snapshot.Load(), n.chain.TakeEvents()
 	if len(chainEvents) == 0 && old.State == n.machine.State && old.IsPinned == n.isPinned && n.chain.IsCurrent(old.View) {
+		if n.hasPausedWhileSyncing() {
+			n.publishSnapshot() // Starts a new period of syncing (SYNC-ROUND-4).
+		}
 		return
 	}
 	n.publishSnapshot()

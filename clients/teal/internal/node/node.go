@@ -186,6 +186,11 @@ func (n *Node) GetSnapshot() *Snapshot {
 // lock takes the mutex and makes the comparison of SYNC-RETURN-1 (a).
 func (n *Node) lock() {
 	n.mutex.Lock()
+	n.checkClockStep()
+}
+
+// checkClockStep returns a ready node to syncing after a pause or clock step. The mutex must be held.
+func (n *Node) checkClockStep() {
 	if n.isReady() && syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot()) {
 		n.tickMachine()
 	}
@@ -244,18 +249,16 @@ func (n *Node) FinishRound(round syncer.Round) {
 	defer n.unlock()
 	n.checkPin()
 	hadSynced, observation := n.machine.HasSynced, n.observe()
-	if n.hasPausedWhileSyncing() {
-		n.publishSnapshot()
-	}
-	// A round does not count the wait of an earlier period towards SYNC-ROUND-2 (b).
-	if !round.SyncingSince.Equal(n.snapshot.Load().StateSince) {
-		round.Delay = 0
+	// SYNC-ROUND-4: an interrupted round ends nothing. If no tick has started the new period, unlock does.
+	if syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !round.SyncingSince.Equal(n.snapshot.Load().StateSince) {
+		return
 	}
 	if n.isPinned && n.machine.HandleRound(round, observation) {
 		n.lastTickSlot.Store(n.machine.LastTickSlot)
 		if !hadSynced {
 			n.CheckFatal(n.recordSynced())
 		}
+		n.checkClockStep() // After a pause during the write, unlock must not publish the ready state.
 	}
 }
 

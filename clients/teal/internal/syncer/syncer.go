@@ -206,7 +206,7 @@ func (s *Syncer) runRoundAndWait(ctx context.Context, syncingSince time.Time) {
 		}
 		s.firstStatusAt = start
 	}
-	round := s.runRound(ctx, statuses)
+	round := s.runRound(ctx, statuses, syncingSince)
 	round.SyncingSince, round.Delay = syncingSince, start.Sub(s.firstStatusAt)
 	s.node.FinishRound(round)
 	isNew := func(status wire.PeerStatus) bool {
@@ -220,7 +220,7 @@ func (s *Syncer) runRoundAndWait(ctx context.Context, syncingSince time.Time) {
 	}
 }
 
-func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus) Round {
+func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus, syncingSince time.Time) Round {
 	startCount, hasTriedJump, isReplayImpossible := s.importCount, false, false
 	tryJump := func() (hasJumped bool) {
 		countBefore := s.importCount
@@ -260,7 +260,9 @@ func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus) Round
 		if isUsable && need.CallsForFetch() {
 			round.FetchCount++
 		}
-		if index := slices.IndexFunc(statuses, hasKey); isUsable && index >= 0 && !s.getNeed(&statuses[index]).CallsForFetch() {
+		// SYNC-ROUND-4: a status from before syncingSince completes no round.
+		index := slices.IndexFunc(statuses, hasKey)
+		if isUsable && index >= 0 && statuses[index].ReceivedAt.After(syncingSince) && !s.getNeed(&statuses[index]).CallsForFetch() {
 			round.CompletedCount++
 		}
 	}
