@@ -32,6 +32,8 @@ type testNode struct {
 	// onRequest, if set, runs before this node answers, and may replace the request.
 	onRequest func(kind byte, payload []byte) []byte
 	banned    []types.EdKey
+	// stateChangeCount counts the calls of OnStateChange.
+	stateChangeCount int
 }
 
 func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
@@ -72,7 +74,7 @@ func (n *testNode) ArePeersConfigured() bool                      { return len(n
 func (*testNode) Publish(string, []byte)                          {}
 func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
 func (*testNode) OnFailedBlock()                                  {}
-func (*testNode) OnStateChange()                                  {}
+func (n *testNode) OnStateChange()                                { n.stateChangeCount++ }
 func (*testNode) OnMessage(string, *gossip.Message)               {}
 
 // runSlots receives the peers' statuses and runs all tasks, for slotCount slots.

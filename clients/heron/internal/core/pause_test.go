@@ -87,3 +87,61 @@ func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	n.runSlots(1)
 	n.check(t, syncer.Ready, blocks[2])
 }
+
+// hookedClock calls beforeRead before each read of the wall clock.
+type hookedClock struct {
+	types.Clock
+	beforeRead func()
+}
+
+func (c hookedClock) NowMs() int64 {
+	c.beforeRead()
+	return c.Clock.NowMs()
+}
+
+// SYNC-ROUND-4: a backward step makes an old head recent. Whichever clock read of a round it
+// precedes, that round does not record that the node has been synced.
+func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 3, true)
+	for stepIndex := 0; ; stepIndex++ {
+		network.Clock.Advance(network.Rules.Config.Slots(5))
+		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
+		n.Sync.NoteStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+		readCount := 0
+		n.Chain.Clock = hookedClock{network.Clock, func() {
+			if readCount == stepIndex {
+				network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
+			}
+			readCount++
+		}}
+		n.runTasks()
+		if n.Chain.Store.WasSynced() {
+			t.Fatalf("stepIndex=%d: WasSynced=true, expected false", stepIndex)
+		}
+		if readCount <= stepIndex {
+			return
+		}
+	}
+}
+
+// SYNC-ROUND-4: a pause during MarkSynced prevents the transition to ready.
+func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 3, true)
+	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
+	hasPaused := false
+	n.Chain.Clock = hookedClock{network.Clock, func() {
+		if !hasPaused && n.Chain.Store.WasSynced() {
+			hasPaused = true
+			network.Clock.Advance(n.Config.Slots(5))
+		}
+	}}
+	n.runSlots(1)
+	n.check(t, syncer.Syncing, blocks[2])
+	if !hasPaused || n.stateChangeCount != 0 {
+		t.Fatalf("hasPaused=%t and stateChangeCount=%d, expected true and 0", hasPaused, n.stateChangeCount)
+	}
+	n.runSlots(2)
+	n.check(t, syncer.Ready, blocks[2])
+}

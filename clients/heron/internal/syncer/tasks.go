@@ -201,9 +201,25 @@ func (m *Machine) startRound() time.Duration {
 	return 0
 }
 
+// detectInterruption reports whether a pause or a clock step has discarded current (SYNC-ROUND-4).
+func (m *Machine) detectInterruption(current *round) bool {
+	m.detectClockGap()
+	return m.period.round != current
+}
+
 func (m *Machine) finishRound(finished *round) {
-	// A gap discards the round (SYNC-ROUND-4). GetState detects one that follows this check.
-	if m.detectClockGap(); m.period.round != finished {
+	// findExit reads the clock, so the comparison must follow it.
+	cause := m.findExit(finished)
+	if m.detectInterruption(finished) {
+		return
+	}
+	if cause != "" {
+		// MarkSynced may block in an fsync. The record stays valid after a pause there, because the
+		// round ended before it. GetState detects a gap that follows the second comparison.
+		m.Chain.Store.MarkSynced()
+		if !m.detectInterruption(finished) {
+			m.setState(Ready, cause)
+		}
 		return
 	}
 	period := &m.period
@@ -212,10 +228,6 @@ func (m *Machine) finishRound(finished *round) {
 	period.isHistoryUnavailable = finished.IsUnavailable && !finished.HasImported
 	if finished.HasImported || period.isHistoryUnavailable && !wasHistoryUnavailable {
 		period.nextRoundAt = 0
-	}
-	if cause := m.findExit(finished); cause != "" {
-		m.Chain.Store.MarkSynced()
-		m.setState(Ready, cause)
 	}
 }
 
