@@ -24,6 +24,7 @@ func getGossipCases() []testCase {
 	return []testCase{
 		{"gossip/subscriptions", "GOSSIP-1 GOSSIP-3", checkSubscriptions},
 		{"gossip/relay", "GOSSIP-1 GOSSIP-2 REQ-ROUTES-1 FORWARD-1", checkRelay},
+		{"gossip/message_id", "GOSSIP-1", checkMessageID},
 		{"gossip/aggregation", "AGG-2 AGG-4 FC-FINAL-2", checkAggregation},
 		{"gossip/aggregation_timer", "AGG-1 AGG-2", checkAggregationTimer},
 		{"gossip/aggregation_own_votes", "AGG-1 AGG-2 AGG-3", checkOwnVoteAggregation},
@@ -116,6 +117,23 @@ func checkRelay(h *harness) {
 	operation := h.BuildOperation(head.State, 1, types.RevokeCredential{Serial: 1})
 	must(h.node.SubmitOperation(h.ctx, operation))(h)
 	h.waitForMessage("the node publishes an operation from the API", observer, "operation", &operation)
+}
+
+// checkMessageID requests a block by its message id. The requester has no subscription, so it receives
+// only answers to IWANT. Each slot has a new block, because the message cache lasts only a few heartbeats.
+func checkMessageID(h *harness) {
+	h.startReadyNode(0)
+	sender, requester := h.connectPeer("block"), h.connectPeer()
+	blocks := []*types.SignedBlock{h.gossipBlock(sender).Block}
+	h.waitUntil("GOSSIP-1: the node answers an IWANT for the first 20 bytes of sha256(topic ++ 0x00 ++ data)", func() bool {
+		if h.getClockSlot() > h.getHeadSlot() {
+			blocks = append(blocks, h.gossipBlock(sender).Block)
+		}
+		return slices.ContainsFunc(blocks, func(block *types.SignedBlock) bool {
+			h.requireNoError(requester.RequestMessage("block", ssz.MarshalUnchecked(block)), "send an IWANT")
+			return countMessages(requester, "block", block) > 0
+		})
+	})
 }
 
 // checkAggregation finalizes from votes alone, with no aggregator in the node's subnet but the node.

@@ -1,6 +1,7 @@
 package testpeer
 
 import (
+	"crypto/sha256"
 	"encoding/binary"
 	"strings"
 
@@ -39,6 +40,21 @@ func (p *Peer) openGossip(connection network.Conn) {
 // Publish sends data on the topic with that name.
 func (p *Peer) Publish(name string, data []byte) error {
 	return p.sendRPC(&pb.RPC{Publish: []*pb.Message{{Data: data, Topic: new(p.topicPrefix + name)}}})
+}
+
+// RequestMessage sends an IWANT for the message with data on the topic with that name.
+func (p *Peer) RequestMessage(name string, data []byte) error {
+	return p.sendIWant(computeMessageID(p.topicPrefix+name, data))
+}
+
+// computeMessageID implements GOSSIP-1. topic includes its prefix.
+func computeMessageID(topic string, data []byte) string {
+	digest := sha256.Sum256(append([]byte(topic+"\x00"), data...))
+	return string(digest[:20])
+}
+
+func (p *Peer) sendIWant(messageIDs ...string) error {
+	return p.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: messageIDs}}}})
 }
 
 func (p *Peer) sendRPC(rpc *pb.RPC) error {
@@ -80,7 +96,7 @@ func (p *Peer) readGossip(stream network.Stream) {
 			}
 		}
 		for _, announcement := range rpc.GetControl().GetIhave() {
-			_ = p.sendRPC(&pb.RPC{Control: &pb.ControlMessage{Iwant: []*pb.ControlIWant{{MessageIDs: announcement.MessageIDs}}}})
+			_ = p.sendIWant(announcement.MessageIDs...)
 		}
 	}
 }
