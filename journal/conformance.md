@@ -50,3 +50,23 @@ Two corrections had lost strictness, and one had lost coverage.
 - The large floods had gone from 400 to 300 messages, so a node could keep 74% of a flood instead of 55%. With the timeout for each message, 400 pass for all three clients, and are back.
 - The 503 that SYNC-PIN-1 allows was accepted by a helper that nine cases without a pin share. It is now accepted only with a pin.
 - `sync/stall` waits for the restarted node before finality resumes, which is right because the node may jump. Nothing then covered a stall that ends during a restart; `sync/stall_ends_during_restart` does, and waits for the backfill.
+
+## A pause while syncing, and the message id
+
+The suite missed two defects. `sync/pause` stops only a ready node, so a node that was paused while syncing could become ready with an old head (SYNC-ROUND-4). The scripted peer only echoed the ids of IHAVE, so any message id passed (GOSSIP-1).
+
+**`sync/pause_while_syncing`.** The simple design leaves old and new statuses in the socket and withholds the blocks. It was not built: a faulty node would fail only if it acted between the two reads. The peer instead sends old statuses for one slot of the pause, and is then muted until three quarters of a slot after SIGCONT. A correct node waits a whole slot from a time after SIGCONT, and the case ignores responses that arrive after its deadline. Load can therefore hide a defect, but cannot make a correct response look wrong.
+
+**`gossip/message_id`.** A peer without subscriptions sends IWANT for the id that it computes. A slow machine could miss the few heartbeats for which one message is cached, so the case publishes a new block in each slot until one is returned. A wrong id fails by the timeout.
+
+All runs were pinned to two cores of a loaded machine, with 4 to 20 runs at once.
+
+| Build | `sync/pause_while_syncing` | `gossip/message_id` |
+|---|---|---|
+| teal at `3c246fd` | 20 of 20 failed | |
+| heron at `8ed6c1f` | 20 of 20 failed | |
+| coot at `8ed6c1f` | 20 of 20 passed | |
+| Each client at `dc0277e` (`--timeout 8s`) | | 20 of 20 failed |
+| Each client at `70e8f08` | 40 of 40 passed | 40 of 40 passed |
+
+The wrong guess was that coot would fail before its fix. It already started a new period after a pause. The case does not reach the three gaps that `a60c7d0` closed: a pause between two clock reads, a clock step, and the synced record written by an interrupted round.

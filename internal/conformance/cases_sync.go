@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/http"
 	"syscall"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/testpeer"
 	"puddlewick.example/puddlewick/reference/builder"
@@ -16,6 +17,7 @@ import (
 func getSyncCases() []testCase {
 	return []testCase{
 		{"sync/pause", "SYNC-RETURN-1", checkPause},
+		{"sync/pause_while_syncing", "SYNC-ROUND-4 SYNC-ROUND-2", checkPauseWhileSyncing},
 		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
 		{"sync/behind", "SYNC-ROUND-2 SYNC-FETCH-2", checkBehind},
 		{"sync/stall", "SYNC-FETCH-2 SYNC-ROUND-2 FC-FINAL-1 NODE-STORE-4", checkJoinInStall},
@@ -49,6 +51,43 @@ func checkPause(h *harness) {
 	h.expectHeadRefused(sdk.ErrSyncing)
 	firstSlot.Store(0)
 	h.expectJoined()
+}
+
+// checkPauseWhileSyncing stops a restarted node for six slots during the wait of SYNC-ROUND-2's exit (b).
+// Its socket then holds only statuses with the old head, and the new head is announced after the node resumes.
+// If SIGSTOP is late and the node is already ready, SYNC-RETURN-1 requires the same responses.
+func checkPauseWhileSyncing(h *harness) {
+	h.startReadyNode(20)
+	h.node.stop()
+	statusCount := len(h.peer.Observe().Statuses)
+	h.node.start()
+	h.waitUntil("NET-STATUS-1: the restarted node sends a status", func() bool { return len(h.peer.Observe().Statuses) > statusCount })
+	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/4), "wait for the node's first round")
+	h.node.sendSignal(syscall.SIGSTOP)
+	h.waitSlots(1)
+	h.peer.Mute()
+	h.extendBy(5)
+	h.waitSlots(5)
+
+	// The new period's wait of a slot starts after SIGCONT, so it ends after deadline on a machine of any speed.
+	deadline := time.Now().Add(slotDuration * 3 / 4)
+	h.node.sendSignal(syscall.SIGCONT)
+	h.expectSyncingUntil("less than a slot after the pause", deadline)
+	h.peer.Unmute()
+	h.expectJoined()
+}
+
+// expectSyncingUntil polls the node's state and head, and ignores responses that arrive after deadline.
+func (h *harness) expectSyncingUntil(description string, deadline time.Time) {
+	for {
+		head, state := h.node.get("/eth/v1/beacon/headers/head"), must(h.node.GetSyncStatus(h.ctx))(h).State
+		if time.Now().After(deadline) {
+			return
+		}
+		expectEqual(h, description+": state", state, sdk.NodeSyncing)
+		h.expectError(head, http.StatusServiceUnavailable, sdk.ErrSyncing)
+		h.waitOneInterval()
+	}
 }
 
 // checkStaleHead has no block for 20 slots. Only a node that has been synced before may resume such a network.

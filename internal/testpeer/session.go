@@ -131,6 +131,12 @@ func (p *Peer) sendStatus() {
 // Mute ends the peer's statuses, so that it stays connected but is no longer live.
 func (p *Peer) Mute() { p.isMuted.Store(true) }
 
+// Unmute resumes the peer's statuses, and sends one at once.
+func (p *Peer) Unmute() {
+	p.isMuted.Store(false)
+	p.sendStatus()
+}
+
 // sendStatuses keeps the peer live (NET-STATUS-1).
 func (p *Peer) sendStatuses(interval time.Duration) {
 	ticker := time.NewTicker(interval)
