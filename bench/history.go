@@ -21,6 +21,8 @@ const (
 	historySlotDuration = time.Second
 	// historyWindow transfers may wait for inclusion while the history is filled. It is also the block limit.
 	historyWindow = 200_000
+	// historyInitialBalance keeps the busiest sender funded, as checkFinalStatus expects. It spends about 1,300 minor units for each transfer of the chain.
+	historyInitialBalance = 100_000_000_000_000
 	// The cost is measured over two epochs of standard blocks.
 	historySlotCount = 64 + warmUpSlots
 	historyRate      = 2000
@@ -60,7 +62,7 @@ type historyRun struct {
 func (b *benchmark) runHistory(ctx context.Context, client string) error {
 	defer debug.SetGCPercent(debug.SetGCPercent(historyGCPercent))
 	options := b.newNetworkOptions(client, historyWindow)
-	options.NodeCount, options.SlotDuration = 1, historySlotDuration
+	options.NodeCount, options.SlotDuration, options.InitialBalance = 1, historySlotDuration, historyInitialBalance
 	return b.withNetwork(ctx, options, nil, func(ctx context.Context, n *network) error {
 		r, deadline := &historyRun{benchmark: b, network: n}, time.Now().Add(b.maxFillDuration)
 		isAtLimit := func() bool {
