@@ -2,7 +2,7 @@ PREFIX  ?= /usr/local
 VERSION ?= 0.1.0
 GOLANGCI_LINT_VERSION := v2.15.0
 
-# Adds heron's and coot's AVX-512 signature verifiers, which they select at run time (journal/README.md).
+# Adds each client's AVX-512 signature verifier, which it selects at run time (journal/README.md).
 export GOEXPERIMENT := simd
 
 CLIENTS  := heron coot teal
@@ -31,7 +31,7 @@ test: build
 	go vet ./...
 	go vet -tags faults ./...
 	go test -timeout 30m ./...
-	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch
+	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
 # Needs promtool, from Prometheus.
