@@ -69,6 +69,24 @@ One run of 60 mixed nodes then peaked at 81 MiB, a ratio of 1.17.
 
 The smaller heap growth has a price: in an overloaded network of 600 nodes, collections took 15% of the CPU.
 
+## CPU time and memory while diverged
+
+In `full-network-failures`, all 200 coot nodes are diverged from slot 10 to 30. A node's CPU time was 170 ms a slot until slot 19, 510 to 550 ms from slot 24, and above 300 ms until slot 47. Its anonymous memory rose from 51 to 68 MiB.
+
+The guess was that a diverged node's live heap grows to the soft limit, so that the collector runs without pause. That was wrong. On 30 and on 120 nodes the live heap fell from about 22 to 16 to 19 MB while diverged, and collections were 6 to 9 s apart. At 600 nodes, CPU time also rose two slots before memory did.
+
+The signers' logs had the cause. A signer without a usable coot node tries the next one in each slot. The first ten are in its own subnet, and from slot 20 on they are not. A diverged node subscribed to the subnet of every signer that attached, for 9 slots, and three attach in each slot. So it verified and relayed the votes of up to 20 subnets instead of one, and dialled peers in them. A diverged node refuses signers (FC-DIVERGE-2), so it now adds no subnet for one that attaches meanwhile.
+
+120 nodes, which have 4 subnets, with 4 s slots and 2,000 transfers a block; diverged from slot 8 to 26. One run each. Subnets are one node's; CPU time is the mean for a node and its signer, with heron's in parentheses.
+
+| Slots | Subnets before | Subnets after | CPU ms a slot before | CPU ms a slot after |
+|---|---|---|---|---|
+| 11 to 16 | 1 | 1 | 133 (143) | 153 (166) |
+| 19 to 24 | 4 | 1 | 185 (142) | 152 (151) |
+| 29 to 36, ready again | 4 | 4 | 201 (155) | 204 (157) |
+
+The last row remains: GOSSIP-3 requires the subnets of the signers that are attached when the node becomes ready, until 8 slots after they have gone. The change was not measured at 600 nodes.
+
 ## Disk
 
 Retention deletes whole segments, so they went from 16 MiB to 4 MiB. A replaced snapshot is deleted before its successor is written, because all nodes reach that 7.8 MB peak in the same slot. The first version of this could delete the only base of the finalized state when that block itself became a checkpoint after a gap; a test covers it. A transfer takes 133 bytes, 80 of them a signature and a reference that do not compress, so the format stayed.

@@ -80,11 +80,14 @@ func (p *Port) GetUsage() limits.Usage {
 }
 
 // ListSubnets returns the subnets of the signers that are attached or were within 8 slots (GOSSIP-3).
+// It omits a signer that a diverged node has refused since it attached (FC-DIVERGE-2). When a whole client diverges,
+// every signer tries another of its nodes in each slot, which would subscribe each of them to all subnets.
 func (p *Port) ListSubnets() map[uint64]bool {
 	defer p.lock()()
-	now, groups := p.clock.Elapsed(), p.chain.GetView().HeadState.Groups
+	now, groups, isReady := p.clock.Elapsed(), p.chain.GetView().HeadState.Groups, p.isReady()
 	for _, current := range p.sessions {
-		if current.groupID < uint64(len(groups)) {
+		current.needsSubnet = current.needsSubnet || isReady
+		if current.needsSubnet && current.groupID < uint64(len(groups)) {
 			p.subnetExpiry[p.chain.GetSubnet(groups[current.groupID].Member)] = now + p.chain.GetDuration(subnetHoldoffSlots+1)
 		}
 	}

@@ -35,9 +35,10 @@ type Session struct {
 	groupID   uint64
 	send      func(kind uint8, parts ...[]byte)
 	submitted *lru.Cache[types.Vote, struct{}]
-	// Port.mutex guards these two.
+	// Port.mutex guards these three.
 	reportedState syncer.State
 	lastOffered   types.Root
+	needsSubnet   bool
 	// The reading goroutine owns these two.
 	requestSlot   int64
 	requestCounts map[uint8]int
