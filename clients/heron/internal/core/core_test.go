@@ -205,6 +205,33 @@ func TestDivergenceAndRecovery(t *testing.T) {
 	n.check(t, syncer.Ready, blocks[5])
 }
 
+// GOSSIP-3: discovery and the subscriptions both use ListSubnets.
+func TestSignerAttachedWhileDivergedAddsNoSubnetUntilReady(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 6, true)
+	n := newTestNode(t, network, chain.Options{}, blocks[:2], newTestNode(t, network, chain.Options{}, blocks))
+	attachSigner := func(groupID uint64) {
+		_, err := n.Signers.Connect(func(byte, []byte) {}).HandleFrame(wire.KindAttach, ssz.Marshal(&wire.Attach{GroupID: groupID}))
+		fixture.Check(t, err)
+	}
+	checkSubnets := func(expected ...uint64) {
+		t.Helper()
+		if actual := n.Signers.ListSubnets(); !slices.Equal(actual, expected) {
+			t.Fatalf("subnets=%v in state=%s, expected %v", actual, n.Sync.GetState(), expected)
+		}
+	}
+	attachSigner(0)
+	n.Chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
+	n.runSlots(2)
+	n.check(t, syncer.Diverged, blocks[1])
+	attachSigner(1)
+	checkSubnets(0)
+	n.Chain.Rules.DistortStateRoot = nil
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[5])
+	checkSubnets(0, 1)
+}
+
 // SYNC-HOLD-1, then AGG-1 to AGG-4
 func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)

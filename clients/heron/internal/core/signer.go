@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -39,6 +40,9 @@ type Signer struct {
 	send       func(kind byte, payload []byte)
 	groupID    uint64
 	isAttached bool
+	// isSubnetDeferred is true from an attachment to a diverged node until the node is ready
+	// (GOSSIP-3). After the attachment, SignerHub.mutex guards it.
+	isSubnetDeferred bool
 	// reported belongs to SignerHub.Update, and the quotas to HandleFrame.
 	reported              reportedStatus
 	builds, confirmations slotQuota
@@ -116,6 +120,7 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 
 func (s *Signer) attach(request *wire.Attach) error {
 	s.groupID, s.isAttached = request.GroupID, true
+	s.isSubnetDeferred = s.core.Sync.GetState() == syncer.Diverged
 	s.core.Chain.Logger.Info("a signer attached", "group", s.groupID)
 	h := &s.core.Signers
 	h.mutex.Lock()

@@ -40,13 +40,15 @@ func (h *SignerHub) list() []*Signer {
 // GetCount returns the number of attached signers.
 func (h *SignerHub) GetCount() int { return len(h.list()) }
 
-// ListSubnets returns the subnets of the signers that are attached or recently were.
+// ListSubnets returns the subnets of the signers that are attached or recently were, except
+// the deferred ones.
 func (h *SignerHub) ListSubnets() []uint64 {
-	now := h.core.Chain.Clock.Monotonic()
+	now, isReady := h.core.Chain.Clock.Monotonic(), h.core.IsReady()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, signer := range h.signers {
-		if subnet, isRegistered := h.core.getGroupSubnet(signer.groupID); isRegistered {
+		signer.isSubnetDeferred = signer.isSubnetDeferred && !isReady
+		if subnet, isRegistered := h.core.getGroupSubnet(signer.groupID); isRegistered && !signer.isSubnetDeferred {
 			h.subnetExpiries[subnet] = now + h.core.Config.Slots(subnetLingerSlots)
 		}
 	}
