@@ -45,9 +45,7 @@ The table has the slot of recovery in each run, and "no" for a run that ended wi
 | Pairs, 2.6 s | 19, 17, 15, at once | | 25, 15, 17, at once | |
 | Pairs, 2.7 s | no, no, 19, no | | | no, 19, no, 19 |
 
-† A and B waited up to 16 slots here.
-
-In pairs that did not recover, the old signers made 550 to 640 failovers, A about 430, and C 11 and 23. With A, `heron-killed.yaml` passed, and `heron-ready-first.yaml` stayed overloaded from the restart until we stopped it at slot 111. `lockstep.yaml` was overloaded by slot 11 on 8 cores, both with the old signer and with C.
+† A and B waited up to 16 slots here. In pairs that did not recover, the old signers made 550 to 640 failovers, A about 430, and C 11 and 23. With A, `heron-killed.yaml` passed, and `heron-ready-first.yaml` stayed overloaded from the restart until we stopped it at slot 111. `lockstep.yaml` was overloaded by slot 11 on 8 cores, both with the old signer and with C.
 
 ## Wrong guesses
 - That failover sustains the overload. It is a symptom that costs some CPU: with almost none, two of four networks still did not recover.
