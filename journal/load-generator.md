@@ -39,3 +39,7 @@ Single runs against heron, on a shared 32-core machine. Every block was finalize
 | 20,000/s for 51 s, 3 nodes over TLS with tokens, 3-second slots, load average 70 to 175 | 1,020,183 right; p99 3.77 s and 6.85 s | 129 s of CPU (126 µs a transfer, 2.5 cores), 274 MiB, signing at most 0.26 s late |
 
 In a profile at 8,000/s, signing was 6.1 s of the banks' 7.8 s, and submitting 1.2 s. `crypto/ed25519` was replaced by curve25519-voi's signer, which gives the same bytes: hashing and signing one row went from 26-34 µs to 17-22 µs (`BenchmarkSign`, five runs each, loaded machine). Signing ahead of the run was not needed: even before this change the generator offered 45,836/s with 2.2 cores and signed at most 0.9 s late, and it would cost memory for the whole trace.
+
+## The generator stalled at each checkpoint
+
+On 40 nodes in three sites at 16,667/s, the second block after each epoch's checkpoint was small (4,000 to 53,000 transfers instead of 100,000), and p99 to inclusion was 31 s. We suspected the nodes' snapshots, and coot, which had proposed four of those five blocks. The history showed that all 40 banks had stopped submitting together, for up to 9 s. Each bank held its own mutex while it recorded a finalized block's results, 3.2 million in all, through two shared mutexes. The one dispatcher waited for each bank's mutex in turn. Results are now recorded outside the bank's mutex.

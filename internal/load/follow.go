@@ -152,24 +152,38 @@ func (b *bank) setBranch(current *session, branch []*block, event timedEvent) {
 	b.statistics.update(func(s *statistics) { s.progress.Included += firstCount })
 }
 
-// finalizeFirstBlock holds the mutex for one block of the branch, so that the bank keeps submitting while it finalizes an epoch.
+// finalizeFirstBlock reports the results outside the mutex. All banks report an epoch's results at
+// once, and the dispatcher would wait for each bank's mutex in turn (journal/load-generator.md).
 func (b *bank) finalizeFirstBlock(current *session, at time.Time) {
+	for _, final := range b.removeFirstBlock(at) {
+		b.reportAnswer(at, current.Index, final.row, SourceFinalizedEvent, final.block.getStatus(final.id, final.index, true))
+	}
+}
+
+// removeFirstBlock counts and returns the bank's transfers in the first block of the branch.
+func (b *bank) removeFirstBlock(at time.Time) (finals []statusCheck) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	finalized := b.branch[0]
 	b.branch[0] = nil
 	b.finalizedRoot, b.finalizedSlot, b.branch = finalized.root, finalized.slot, b.branch[1:]
+	var entries []*entry
 	b.forEachEntry(finalized, func(queue *senderQueue, e *entry, index uint32) {
 		if e != queue.entries[0] {
 			return // An earlier nonce went to another transfer, so this one cannot be valid. It stays unresolved.
 		}
 		queue.entries[0] = nil
 		queue.entries, queue.firstNonce = queue.entries[1:], queue.firstNonce+1
-		b.statistics.update(func(s *statistics) { s.addResult(e, finalized.results[index], at.Sub(b.Start)) })
-		status := finalized.getStatus(e.id, index, true)
-		b.reportAnswer(at, current.Index, e.row, SourceFinalizedEvent, status)
+		final := statusCheck{row: e.row, id: e.id, block: finalized, index: index}
+		entries, finals = append(entries, e), append(finals, final)
 		if e.row%b.StatusCheckInterval == 0 {
-			b.uncheckedRows = append(b.uncheckedRows, statusCheck{row: e.row, id: e.id, block: finalized, index: index})
+			b.uncheckedRows = append(b.uncheckedRows, final)
 		}
 	})
+	b.statistics.update(func(s *statistics) {
+		for position, e := range entries {
+			s.addResult(e, finalized.results[finals[position].index], at.Sub(b.Start))
+		}
+	})
+	return finals
 }

@@ -88,6 +88,20 @@ func TestHealthyNetwork(t *testing.T) {
 	}
 }
 
+func TestRecordingResultsDoesNotDelaySubmissions(t *testing.T) {
+	report, network := runLoad(t, advanceSlot, func(_ *sdktest.Network, options *Options) {
+		options.Hooks.OnAnswer = func(answer Answer) {
+			if answer.Source == SourceFinalizedEvent && answer.Row == 0 {
+				time.Sleep(5 * time.Second)
+			}
+		}
+	})
+	requireComplete(t, report, network)
+	if report.MaxSigningDelay > 0.1 {
+		t.Errorf("MaxSigningDelay=%v, expected at most 0.1", report.MaxSigningDelay)
+	}
+}
+
 func TestBanksOutlastFailures(t *testing.T) {
 	setBehavior := func(behavior sdktest.Behavior) func(*sdktest.Network) {
 		return func(network *sdktest.Network) { network.Nodes[0].SetBehavior(behavior) }
