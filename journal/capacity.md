@@ -16,7 +16,7 @@ The target is 16,667 transfers/s, sustained and finalized, for each client. A sh
 | Checkpoints | 32 slots, or 4 | 4 by default, so that a ten-slot run ends. It holds an eighth of the unfinalized blocks, so memory needs the five-epoch run |
 | Import | The node's timer, or the process's CPU time | Both, on a node that replays blocks it has never seen. A validator has verified many of a block's signatures before, so its timer flatters it |
 
-## Measured
+## Before tuning
 
 One run for each rate, on an idle 8-core machine for each client, at commit 6ab960e: 11 slots, with node 0 being profiled. Every result and balance was right in every run. These are first measurements, from before the clients were tuned against them.
 
@@ -38,9 +38,50 @@ At twice those rates, with pools of one block, banks were refused (1,223 to 3,54
 
 Cold import at commit 92f26d6 or shortly after, µs a transfer by the node's timer and in process CPU time: heron 13.1 and 14.3, coot 15.0 and 15.4, teal 20.3 and 21.2 (one run each, idle machine). On a machine with a load average of 60 to 120, heron took 17.7 and 24.1 µs of CPU time in two runs. So CPU time, too, depends on the machine's load.
 
+## After tuning
+
+Commit 4127aaf. Every result and balance was right in every run. [docs/benchmarks.md](../docs/benchmarks.md) has the medians.
+
+**Against the baseline.** Four networks ran side by side on a 32-core virtual machine (AMD EPYC family 25). heron alternated between the two versions, while the other networks ran the new programs every time and so serve as controls. In run order:
+
+| | Old | New | Old | New | Old | New |
+|---|---|---|---|---|---|---|
+| heron, CPU ms a slot at 16,667/s | 3,750, **not sustained** | 2,098 | 2,840 | 2,739 | 2,830 | 2,307 |
+| heron, CPU ms a slot at 333/s | 396 | 261 | 428 | 284 | 361 | 248 |
+| heron, import in µs of CPU | 13.3 | 17.7 | 15.2 | 16.4 | 13.0 | 12.5 |
+| coot's import (control) | 14.3 | 16.5 | 14.8 | 16.6 | 14.3 | 13.7 |
+| teal's import (control) | 14.0 | 19.3 | 14.7 | 17.5 | 14.1 | 14.0 |
+| Seconds that the cores waited for the host | 275 | 56 | 98 | 378 | 1 | 1 |
+
+A slot costs a fifth less at 16,667/s and a third less at 333/s. The import shows no gain on this machine. heron's two slow imports are not evidence of a regression, because the unchanged controls were slow in the same runs.
+
+**Saturation.** Two searches for each client, on different 8-core Zen 5 virtual machines; the first profiled node 0. The baseline has one.
+
+| Client | Sustained/s | Not sustained/s | At that rate: busiest core | Head on all nodes, s | Goodput/s at twice the sustained rate | Refused requests |
+|---|---|---|---|---|---|---|
+| heron, baseline | 18,900 | 19,950 | 73% | 9.3 | | |
+| heron | 32,500 | 34,938 | 69% | 3.6 | 39,438 | 1,901 |
+| | 33,600 | 35,700 | 65% | 3.6 | 40,510 | 2,307 |
+| coot | 32,500 | 34,938 | 61% | 5.9 | 35,330 | 2,453 |
+| | 25,536 | 26,880 | 56% | 4.3 | 31,354 | 1,652 |
+| teal | 32,500 | 34,938 | 70% | 3.8 | 38,348 | 1,339 |
+| | 37,800 | 39,900 | 63% | 3.4 | 44,261 | 1,172 |
+
+| Share of node 0's profile at 42,250/s | heron | coot | teal |
+|---|---|---|---|
+| Ed25519, wherever it is called | 36% | 55% | 46% |
+| Submissions, with their signatures | 26% | 43% | 37% |
+| Block import, with its signatures | 10% | 25% | 28% |
+| Compaction | 15% | | |
+
+- No core is full. A block needs over half of its slot to reach every head, and coot's up to a whole slot. That supports the serial path as the limit, but its stages were not timed.
+- Goodput in overload is 9 to 23% above the sustained rate. So a ten-slot probe probably also fails on a backlog that would have levelled off. No rate above 16,667/s was run for five epochs.
+- The machines' speed drifted. On one of them heron's cost rose from 27 ms for 2,000 transfers at 32,500/s to 36 ms at 34,938/s, and the generator's from 1.4 to 2.2 cores. The searches' last steps of 5 to 8% are finer than that noise.
+- In heron's second overload, two banks left a node that had included none of their transfers for eight blocks, and returned 7 to 13 s later.
+
 ## Wrong guesses
 
-- **That a node saturates when its core is full.** At the first rate that failed, the busiest core was at 66 to 70%. A transfer costs a node 27 to 40 µs in all, about twice the cold import. The likely limit is the serial path in one slot: the next proposer must import a block, verify what the others forward and build, while the others wait. This is an inference from the idle time; each load now reports when the head reached every node, to test it.
+- **That a node saturates when its core is full.** At the first rate that failed, the busiest core was at 66 to 70%. A transfer costs a node 27 to 40 µs in all, about twice the cold import. The likely limit is the serial path in one slot: the next proposer must import a block, verify what the others forward and build, while the others wait. This is an inference from the idle time, which the head delays above support.
 - **That the generator would be the limit.** It used 2.2 of its 4 cores at 45,836/s, and a signer at most 128 ms a slot.
 - **That coot's negative growth was noise.** Its slot 2 had no transfers at any rate. Its nodes took three slots to connect at start-up, so their signers fenced the first slots, and the run began with an extra slot of backlog. That inflates coot's latencies and goodput above, and may have cost it the 18,751/s probe. A load now starts after the first block.
 
@@ -55,4 +96,13 @@ Node CPU ms a call at commit 92f26d6 or shortly after, with 90,500 transfers in 
 | Account | 0.18 | 0.16 | 0.21 |
 | Feed page of 100 / 10,000 | 11 / 41 | **52** / 161 | 10 / 74 |
 
-The worst gaps were small queries against large blocks, which no steady load shows. In heron and teal, an empty block's head event reached the last of 200 subscribers 21 to 22 ms after the slot's start, and a single subscriber after 15 to 19 ms. JSON submissions were not timed.
+The worst gaps were small queries against large blocks, which no steady load shows. The same at commit 4127aaf, as the median of three runs on 8-core Zen 5 virtual machines:
+
+| | heron | coot | teal |
+|---|---|---|---|
+| Submit 1 / 100 / 10,000 | 0.62 / 3.4 / 169 | 0.44 / 5.4 / 169 | 0.52 / 3.2 / 160 |
+| Final status of 1 / 100 / 10,000 | 0.16 / 1.6 / 116 | 0.16 / 1.5 / 63 | 0.22 / 4.6 / 96 |
+| Account | 0.12 | 0.15 | 0.13 |
+| Feed page of 100 / 10,000 | 5.7 / 41 | 8.3 / 76 | 5.0 / 65 |
+
+The three gaps in bold are closed. The worst one left is in wall time: coot answers a lone client's batch of 100 after 51 ms, and the others after 5 ms. That matches its 50 ms wait for more signatures to batch. JSON submissions were not timed.
