@@ -53,7 +53,16 @@ Commit 4127aaf. Every result and balance was right in every run. [docs/benchmark
 | teal's import (control) | 14.0 | 19.3 | 14.7 | 17.5 | 14.1 | 14.0 |
 | Seconds that the cores waited for the host | 275 | 56 | 98 | 378 | 1 | 1 |
 
-A slot costs a fifth less at 16,667/s and a third less at 333/s. The import shows no gain on this machine. heron's two slow imports are not evidence of a regression, because the unchanged controls were slow in the same runs.
+A slot costs a fifth less at 16,667/s and a third less at 333/s. The import shows no gain on this machine. heron's two slow imports are not evidence of a regression, because the unchanged controls were slow in the same runs. The likely cause of no gain is a processor without AVX-512, but the runs did not record its flags. So the import was repeated on 8-core Zen 5 virtual machines, which have it, with the two herons alternating on one:
+
+| µs a transfer, three runs | The node's timer | Process CPU time |
+|---|---|---|
+| heron, baseline | 18.7, 17.0, 17.2 | 20.0, 18.3, 18.4 |
+| heron | 9.2, 9.0, 8.7 | 11.4, 11.3, 10.8 |
+| coot | 9.9, 10.5, 12.1 | 11.6, 12.3, 14.3 |
+| teal | 12.0, 12.5, 12.8 | 12.4, 13.2, 13.3 |
+
+heron gains 39% in CPU time. It meets 10 µs by its timer, but not with the download and storage. Forty minutes earlier the baseline took 12.1 and 12.9 µs on the same machine, so only alternating runs can be compared.
 
 **Saturation.** Two searches for each client, on different 8-core Zen 5 virtual machines; the first profiled node 0. The baseline has one.
 
