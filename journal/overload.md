@@ -52,8 +52,31 @@ The table has the slot of recovery in each run, and "no" for a run that ended wi
 - That attached signers make nodes subscribe to more vote subnets. The number of subscriptions did not rise.
 - That the first single runs showed a gain. The machines' headroom differed more between runs than the versions did.
 
+## Aggregation rules, prototyped in heron
+None is in the code. 180 heron nodes (6 subnets), `slots_per_checkpoint: 1`, 50 transfers a second, slots of 2.9 to 3.7 s to suit each of six 8-core virtual machines, and 128 busy loops in slots 8 to 11 of 30. Variants moved between machines. Counts are aggregates for a node and slot, as means of nine nodes; ranges are over runs. Seven runs that lagged before the spike are left out: two of today's rule, and one each of c, a+b, g, capped g and b+g+h.
+
+| Rule | Cores before the spike | Accepted before it | Accepted, and ignored, in slots 8 to 15 | Runs recovered (slot) |
+|---|---|---|---|---|
+| Today | 6.4 to 7.5 | 20 to 26 | 25 to 34, 30 to 43 | 0 of 5 |
+| a: stop once accepted aggregates give a finality proof or a later certificate | 5.9 to 7.1 | 17 to 22 | 25 to 29, 33 to 46 | 0 of 3 |
+| b: no cap on turns | 5.5 to 6.1 | 17 to 20 | 23 to 37, 8 to 31 | 1 of 3 (18) |
+| c: one publication for each subnet and data | 4.7 to 5.6 | 13 to 17 | 18 to 27, 4 to 18 | 1 of 2 (never lagged) |
+| d: each accepted aggregate doubles the timer, up to 4 times its length | 5.2 to 7.5 | 16 to 23 | 22 to 23, 10 to 17 | 1 of 3 (16) |
+| a+b | 5.5 to 7.0 | 15 to 23 | 24 to 30, 11 to 29 | 2 of 3 (15, 18) |
+| b+h; h: the turn also counts the previous slot's voters | 6.1 to 6.6 | 16 to 17 | 24 to 30, 12 to 21 | 1 of 3 (20) |
+| g: each counted vote restarts the timer | 5.0 to 5.8 | 6 to 8 | 9 to 23, 0 to 13 | 3 of 5 (14 to 20) |
+| Capped g: only in the candidate's first 8 steps | 4.4 to 5.4 | 6 | 22 to 28, 7 to 35 | 1 of 4 (15) |
+| **b+g+h** | 4.2 to 5.5 | 6 | 6 to 11, 0 to 2 | 5 of 5 (by 17) |
+
+Runs that did not recover had 0.14 to 0.9 reorgs a slot after slot 15, with 27 to 53 aggregates accepted and 27 to 112 ignored, whatever the rule; the others had no reorg then. Only g reaches one aggregate for each subnet: the others still publish while votes arrive.
+
+**With 30% of consecutive aggregators faulty,** by reasoning: a and c add no wait, but a must not count the node's own candidate, or the last subnets all withhold theirs, and c can strand late votes. With b, nine silent nodes cost 22 steps instead of 12. With d, two useless aggregates quadruple every timer. With g, each of nine withheld votes can restart the timer: 36 steps at turn 0. So b, d and g break the bound of half a slot. In one run each with 30% silent (90 nodes, 2 s slots, no spike), today's rule, a, b, capped g, and b with a hashed order kept finality one slot behind; b+g+h was two or three behind in its first three samples, then one.
+
+**Recommendation:** b+g+h, once a test with withheld votes has priced it. AGG-1: "Its *turn* is the number of groups with a lower precedence than all its own that are in the candidate, or whose vote the node counted in the latest earlier slot for which it counted any in that subnet; without an own group it is the number of all such groups, and at least 4." AGG-2: "It starts when the candidate begins to improve, and starts again whenever the candidate gains a vote or another node's aggregate for that subnet and data is accepted." The section's promise of half a slot must then go.
+
+**Unknown:** dishonest aggregators and voters; a cap on g that keeps its gain; whether b and h are both needed; 600 nodes and mixed clients; and recovery at equal headroom, since g also lowers the healthy load. The runs are few, and one machine's speed drifted by more than most variants differ. No rule ended an overload that began before the spike.
+
 ## Not tried
-- Aggregation timers that lengthen while a node receives blocks late or ignores many aggregates, and a last turn that is spread over time. That changes AGG-2 and every client.
 - A proposer that waits briefly for a previous block that it knows to be on its way.
 
 Until then, leave at least a quarter of the CPU idle. Every single run with at least 2 of 8 cores idle before the spike recovered, and none with about one.
