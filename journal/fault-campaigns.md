@@ -19,3 +19,5 @@ The lesson of the second row: three independent authors do not outvote a gap in 
 Sixty nodes with 1 s slots and their runner need about eight cores. On 8-core Zen 4 machines with no idle time, or with CPU time stolen by the host, `lockstep` (both checkpoint lengths), `stalls` and `dishonest` (per slot), `heron-killed` (98.5% of slots with a block) and `heron-ready-first` (97.5%) missed timing expectations at `3c246fd`. `lockstep` and `stalls` missed them again at `692c220`, when five networks shared 32 cores. `lost-disks` passed on eight cores and failed on five or six. P1 to P5 held in each of these runs.
 
 Our first reading was "the machine is too small, so the result says nothing". That was half right. A network that is short of CPU may be late, but it should recover when the spike ends, and it did not. We changed no scenario's limits.
+
+At `9c9068a`, with two networks at a time on 30 cores, all six of those runs passed unchanged: `lockstep` had 99.4% and 100% of its blocks, and the two heron scenarios 100%. That shows what they need. It does not fix the overload.
