@@ -92,8 +92,8 @@ func (s *Session) DecodeTask(kind uint8, payload []byte) (func(), error) {
 	case direct.KindBuildRequest:
 		return makeTask(payload, func(request *types.BuildRequest) { s.buildBlock(request.Slot, isAllowed) })
 	case direct.KindConfirmRequest:
-		// The block follows the 4-byte offset of its only field.
-		return makeTask(payload, func(request *types.ConfirmRequest) { s.confirmBlock(&request.Block, payload[4:], isAllowed) })
+		request, err := types.ViewConfirmRequest(payload)
+		return func() { s.confirmBlock(&request.Block, payload[types.ConfirmRequestFixedBytes:], isAllowed) }, wire.MarkInvalid(err)
 	case direct.KindVote:
 		task, err = makeTask(payload, func(vote *types.SignedVote) {
 			s.submitted.Add(vote.Vote, struct{}{})
@@ -104,7 +104,8 @@ func (s *Session) DecodeTask(kind uint8, payload []byte) (func(), error) {
 	case direct.KindPublishHeader:
 		task, err = makeTask(payload, s.publishKept)
 	default:
-		task, err = makeTask(payload, func(signed *types.SignedBlock) { s.publishBlock(types.NewBlock(signed, payload)) })
+		signed, decodeErr := types.ViewBlock(payload)
+		task, err = func() { s.publishBlock(types.NewBlock(signed, payload)) }, wire.MarkInvalid(decodeErr)
 	}
 	if !isReady {
 		task = func() {}

@@ -37,9 +37,13 @@ func (p *Processor) Build(parentRoot types.Root, parent *state.State, slot uint6
 	}
 	post.Summarize(&block.Header)
 	block.Header.StateRoot = p.ComputeStateRoot(post)
+	// The transfers alias the encoding, so that the block does not retain a second copy.
+	encoded := types.Encode(&block)
+	encodedTransfers, _ := types.SliceTransfers(encoded)
+	body.Transfers = types.ViewTransfers(encodedTransfers)
 	return &types.Block{
 		SignedBlock: block, Root: types.ComputeRoot(&block.Header), TransferHashes: hashes,
-		ActualBodyRoot: block.Header.BodyRoot, Encoded: types.Encode(&block),
+		ActualBodyRoot: block.Header.BodyRoot, Encoded: encoded,
 	}, post
 }
 

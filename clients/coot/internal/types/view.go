@@ -67,6 +67,21 @@ func ViewBlock(encoded []byte) (*SignedBlock, error) {
 	return signed, err
 }
 
+// ConfirmRequestFixedBytes precede the block in an encoded ConfirmRequest: the offset of its only field.
+const ConfirmRequestFixedBytes = 4
+
+// ViewConfirmRequest is Decode for a ConfirmRequest, with ViewBlock for its block.
+func ViewConfirmRequest(encoded []byte) (*ConfirmRequest, error) {
+	if len(encoded) < ConfirmRequestFixedBytes || binary.LittleEndian.Uint32(encoded) != ConfirmRequestFixedBytes {
+		return nil, Reject("SSZ-2", "malformed", "ConfirmRequest of %d bytes does not start with offset=%d", len(encoded), ConfirmRequestFixedBytes)
+	}
+	signed, err := ViewBlock(encoded[ConfirmRequestFixedBytes:])
+	if err != nil {
+		return nil, err
+	}
+	return &ConfirmRequest{*signed}, nil
+}
+
 // sliceFinalTransfers checks a container whose only variable field is a final list of transfers, and returns that list's encoding.
 func sliceFinalTransfers(encoded []byte, fixedBytes, maxTransferCount int) ([]byte, error) {
 	if !isTransferList(len(encoded)-fixedBytes, maxTransferCount) || int(binary.LittleEndian.Uint32(encoded[fixedBytes-4:])) != fixedBytes {
