@@ -69,6 +69,18 @@ One run of 60 mixed nodes then peaked at 81 MiB, a ratio of 1.17.
 
 The smaller heap growth has a price: in an overloaded network of 600 nodes, collections took 15% of the CPU.
 
+### The drain in stall-one-hour
+
+The scenario failed with a peak of 94.7 MiB, 1.35 times the healthy 70.4. **This is not fixed, and the hour has not been repeated.** The peaks are in the drain, mostly in slots in which the node's member proposes. The guess was the forwarders' receive buffers. In heap profiles of 10 nodes (1 s slots, 4,000 transfers/s, a 55-slot partition) they were at most 3.3 MB of 51 to 74. States were 25 to 46 MB, concurrent submissions up to 19 (with four members on each node) and the queues up to 5.
+
+Replaying the hour's blocks in one process gave a live heap of 25 to 27 MiB in the drain, nearly all states: with a checkpoint every 32 slots, the finalized state shares little with the head. 20,000 candidates added 4 to 5 MiB.
+
+A built block had its transfers twice, decoded and encoded. They now alias the encoding, as do those of a block to confirm or publish. In the replay, the live heap after a build fell from 36.1 to 34.7 MiB. On the 10 nodes that is within the noise: the peak went from 97.5 to 91.0 MiB on four cores with the profiler, and from 79.8 to 81.0 on seven cores with a 50-slot partition. Those are single runs, and include the eviction below.
+
+With `slots_per_checkpoint: 1`, a cached state that finality has skipped is never evicted, because the cache no longer overflows. Evicting it lowered the live heap of 5 nodes from 26 to 30 MiB to 18 to 23, and their peak from 65.2 to 61.1 (one run each). It changes nothing in the replay of the hour. It lowers the healthy peak but probably not a stall's, so it could raise the ratio in `full-network-failures`, which was not run. The commit "Evict coot's cached states at finality" has it with a test, and "Remove coot's eviction at finality until its ratio is measured" removes it.
+
+Not tried: keeping the finalized state on disk (up to 8 MB), limiting concurrent submissions, and releasing the previous queues during a reload.
+
 ## CPU time and memory while diverged
 
 In `full-network-failures`, all 200 coot nodes are diverged from slot 10 to 30. A node's CPU time was 170 ms a slot until slot 19, 510 to 550 ms from slot 24, and above 300 ms until slot 47. Its anonymous memory rose from 51 to 68 MiB.
