@@ -77,7 +77,7 @@ Replaying the hour's blocks in one process gave a live heap of 25 to 27 MiB in t
 
 A built block had its transfers twice, decoded and encoded. They now alias the encoding, as do those of a block to confirm or publish. In the replay, the live heap after a build fell from 36.1 to 34.7 MiB. On the 10 nodes that is within the noise: the peak went from 97.5 to 91.0 MiB on four cores with the profiler, and from 79.8 to 81.0 on seven cores with a 50-slot partition. Those are single runs, and include the eviction below.
 
-With `slots_per_checkpoint: 1`, a cached state that finality has skipped is never evicted, because the cache no longer overflows. Evicting it lowered the live heap of 5 nodes from 26 to 30 MiB to 18 to 23, and their peak from 65.2 to 61.1 (one run each). It changes nothing in the replay of the hour. It lowers the healthy peak but probably not a stall's, so it could raise the ratio in `full-network-failures`, which was not run. The commit "Evict coot's cached states at finality" has it with a test, and "Remove coot's eviction at finality until its ratio is measured" removes it.
+With `slots_per_checkpoint: 1`, a cached state that finality has skipped was never evicted, because the cache no longer overflowed. Evicting it lowered the live heap of 5 nodes from 26 to 30 MiB to 18 to 23, and their peak from 65.2 to 61.1 (one run each). It changes nothing in the replay of the hour. It lowers the healthy peak but probably not a stall's, so it could raise the ratio in `full-network-failures`, which was not run. We first removed it again for that reason. That was wrong: a leak that raises the healthy peak only flatters the ratio. The eviction is in the code.
 
 Not tried: keeping the finalized state on disk (up to 8 MB), limiting concurrent submissions, and releasing the previous queues during a reload.
 

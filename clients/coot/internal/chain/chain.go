@@ -279,7 +279,7 @@ func (c *Chain) change(apply func(*edit)) {
 		c.uncommittedCount = 0
 	}
 	c.view.Store(&next)
-	c.states.Remove(next.Finalized.Root) // The view has it, and it would displace the next state to be finalized.
+	c.dropFinalizedStates(next.Finalized.Header.Slot)
 	c.treeMutex.Unlock()
 	if len(current.removedLocations) > 0 {
 		c.tree.FreeBlocks(current.removedLocations, c.tree.hasBlockAt)

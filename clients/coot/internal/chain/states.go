@@ -164,6 +164,16 @@ func (e *edit) dropOrphanedStates() {
 	}
 }
 
+// dropFinalizedStates evicts the states at or before finalizedSlot: the view has the finalized one, and no import can use the others.
+// While each slot is finalized the cache does not overflow, so they would stay until they share no account with the head.
+func (c *Chain) dropFinalizedStates(finalizedSlot uint64) {
+	for _, root := range c.states.Keys() {
+		if cached, isCached := c.states.Peek(root); isCached && cached.Slot <= finalizedSlot {
+			c.states.Remove(root)
+		}
+	}
+}
+
 // GetTreeState returns the post-state of a block of the tree, or nil. It waits for a running import, and may replay.
 func (c *Chain) GetTreeState(root types.Root) *state.State {
 	c.importMutex.Lock()

@@ -330,6 +330,27 @@ func TestEndOfAStallCausesNoReplay(t *testing.T) {
 	}
 }
 
+func TestFinalityEvictsOlderStates(t *testing.T) {
+	network := testchain.New(t, 8, 16)
+	f := &fixture{Network: network, t: t, chain: network.Open(new(memstore.Store), chain.Options{})}
+	blocks := f.extend(f.Genesis, f.newSenders(), 3, false, 1)
+	for range 4 {
+		// As on a healthy network, each certificate arrives before the block that includes it.
+		parent := getLast(blocks)
+		child := f.ExtendCertified(parent)
+		f.chain.HandleCertificate(&child.Body.Certificates[0], parent.State.Committee)
+		f.Import(f.chain, child)
+		blocks = append(blocks, child)
+	}
+	const finalizedSlot = 5
+	for _, block := range blocks {
+		source, err := f.chain.OpenState(f.chain.GetEntry(block.Root))
+		if expected := block.Header.Slot >= finalizedSlot; err != nil || (source != nil) != expected {
+			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t", block.Header.Slot, f.chain.GetView().Finalized.Header.Slot, source != nil, err, expected)
+		}
+	}
+}
+
 func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
 	network, readCount := testchain.New(t, 8, 16), 0
 	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
