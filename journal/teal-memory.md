@@ -34,3 +34,21 @@ The limit and the 8% of headroom are gone; see [teal-overload.md](teal-overload.
 | Overlays of 24 bytes (9 MB less); requeueing for single senders; parts of 1,024 records; answers encoded in parts; signature batches of 2,048; forwarded batches read in pieces; blocks broadcast in parts | 81 | 1.03 | 48 |
 
 The heap target fell from 54 to 47 MiB with the second copy of the records, so the better ratio does not come from a larger target. The first run met a load average of 600 and the second of 50.
+
+## The drain after one hour
+
+`stall-one-hour.yaml` gave 91.0 MiB, a ratio of 1.249, in short peaks while blocks were full. **The hour has not been repeated.** The proxy has 10 teal nodes with `GOMAXPROCS=1`, 40 members, 500 ms slots, 4,000 transfers/s and a 40% partition of 120 slots. Its builds wrote heap profiles.
+
+I suspected the forwarders' receive buffers, but they were not in the profiles of the largest live heaps (the proxy has only 10 forwarders). Those had 4 to 8 MB of verifier memory on one core, because each preempted submission keeps its own; 10 MB of inclusions of concurrent status queries; the previous slot's forwarding plan, 1.2 MB; and 5 to 6 MB of overlays, which stay. Other nodes peaked with a small live heap and up to 18 MiB of free pages that were still mapped.
+
+| Build | Peak anonymous MiB | Mean of the nodes' peaks | Healthy peak | Ratio |
+|---|---|---|---|---|
+| Before | 84.2, 89.7, 81.7 | 78.6, 78.9, 77.7 | 70.0, 69.0, 71.2 | 1.20, 1.30, 1.15 |
+| Only a memory limit 2 MiB above the heap goal | 83.0 | 75.9 | 66.4 | 1.25 |
+| Only one large submission for each core, and earlier plans released | 86.0 | 78.3 | 68.6 | 1.25 |
+| That, and one large status query for each core | 87.2, 80.7 | 77.0, 77.2 | 67.7, 70.4 | 1.29, 1.15 |
+| That, and a limit 4 MiB above the goal (chosen) | 78.2, 79.6 | 74.5, 75.4 | 69.0, 66.9 | 1.13, 1.19 |
+
+Neither half lowers the peak beyond the noise by itself: the permits bound the live heap, and the limit bounds the free pages. CPU time was 87 and 88 ms a slot, against 82, 88 and 87. Unlike the limit that was removed, this one is above a goal that has the floor on headroom, so a live heap can pass it only until the end of the next collection. It has not been run under CPU overload, and the time of a proposal was not measured separately.
+
+The hour's 291 disk bytes a transfer are the maximum over nodes: one node had 388 MiB and the others 202 to 220. Nodes that left the dead branch had only 7 MiB more than the rest, so that branch is not the cause. The outlier's log shows nothing unusual and its store was not kept, so the cause is unknown.

@@ -14,10 +14,13 @@ const (
 	minHeadroomBytes = 6 << 20
 	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
 	liveHeadroomDivisor = 8
+	// The allowance for free pages is minFreePageBytes or this share of the heap goal.
+	minFreePageBytes = 4 << 20
+	freePageDivisor  = 24
 )
 
 // heapSizes describes the heap after a collection, in bytes.
-type heapSizes struct{ live, scannable, state, maxBlock int }
+type heapSizes struct{ live, scannable, roots, overhead, state, maxBlock int }
 
 // computeGCPercent aims the next collection at a fixed heap size, so that a backlog takes the place
 // of garbage instead of multiplying the peak (journal/teal-memory.md). The headroom is never below
@@ -28,14 +31,34 @@ func computeGCPercent(sizes heapSizes) int {
 	return 100*headroomBytes/max(sizes.live, 1) + 1
 }
 
-// paceCollector applies computeGCPercent now and after each collection. It sets no memory limit: a
-// limit that the live heap has passed makes the runtime collect continuously.
+// computeMemoryLimit returns the runtime's soft limit: the heap goal of computeGCPercent, the runtime's
+// overhead, and an allowance for free pages. At the limit the allocator releases free pages before it
+// maps new ones. The allowance exceeds the 3% that the runtime reserves, so the limit does not lower the goal.
+func computeMemoryLimit(sizes heapSizes) int {
+	goalBytes := sizes.live + (sizes.live+sizes.roots)*computeGCPercent(sizes)/100
+	return goalBytes + sizes.overhead + max(minFreePageBytes, goalBytes/freePageDivisor)
+}
+
+// paceCollector applies computeGCPercent and computeMemoryLimit now and after each collection.
 func paceCollector(getStateBytes func() int, maxBlockBytes int) {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}}
-	metrics.Read(samples)
-	debug.SetGCPercent(computeGCPercent(heapSizes{
-		live: int(samples[0].Value.Uint64()), scannable: int(samples[1].Value.Uint64()), state: getStateBytes(), maxBlock: maxBlockBytes,
-	}))
+	sizes := readHeapSizes()
+	sizes.state, sizes.maxBlock = getStateBytes(), maxBlockBytes
+	debug.SetGCPercent(computeGCPercent(sizes))
+	debug.SetMemoryLimit(int64(computeMemoryLimit(sizes)))
 	// The object is unreachable, so its cleanup runs after the next collection.
 	runtime.AddCleanup(new([64]byte), func(struct{}) { paceCollector(getStateBytes, maxBlockBytes) }, struct{}{})
+}
+
+func readHeapSizes() heapSizes {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/total:bytes"}, {Name: "/gc/scan/stack:bytes"}, {Name: "/gc/scan/globals:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"},
+	}
+	metrics.Read(samples)
+	getBytes := func(index int) int { return int(samples[index].Value.Uint64()) }
+	return heapSizes{
+		live: getBytes(0), scannable: getBytes(1), roots: getBytes(2) + getBytes(3),
+		overhead: getBytes(4) - getBytes(5) - getBytes(6) - getBytes(7),
+	}
 }

@@ -14,3 +14,16 @@ func TestCollectorHeadroomCoversItsScanWork(t *testing.T) {
 		}
 	}
 }
+
+// A limit below the heap goal would make the runtime collect continuously.
+func TestMemoryLimitDoesNotLowerHeapGoal(t *testing.T) {
+	const mebibyte = 1 << 20
+	for liveMiB := 16; liveMiB < 2000; liveMiB++ {
+		sizes := heapSizes{live: liveMiB * mebibyte, scannable: liveMiB * mebibyte / 4, roots: mebibyte, overhead: 12 * mebibyte, state: 15 * mebibyte, maxBlock: mebibyte}
+		goalBytes := sizes.live + (sizes.live+sizes.roots)*computeGCPercent(sizes)/100
+		// The runtime subtracts its overhead from the limit, and then 3%.
+		if limitGoalBytes := (computeMemoryLimit(sizes) - sizes.overhead) * 97 / 100; limitGoalBytes < goalBytes || limitGoalBytes > goalBytes*102/100+4*mebibyte {
+			t.Fatalf("sizes=%+v: the limit allows a heap of %d bytes, expected %d and at most 2%% and 4 MiB more", sizes, limitGoalBytes, goalBytes)
+		}
+	}
+}

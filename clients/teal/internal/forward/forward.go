@@ -32,6 +32,14 @@ type link struct {
 	latest atomic.Pointer[delivery]
 }
 
+func (l *link) setDelivery(latest *delivery) {
+	l.latest.Store(latest)
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
 type linkKey struct {
 	key     types.EdKey
 	address string
@@ -77,15 +85,17 @@ func (f *Forwarder) SetNodes(required, kept []wire.RouteNode) {
 	}
 }
 
-// Send makes the connections to nodes send the part of plan that they have not sent.
+// Send makes the connections to nodes send the part of plan that they have not sent. It releases
+// the plans of earlier slots.
 func (f *Forwarder) Send(nodes []wire.RouteNode, plan *pool.Plan) {
+	for _, current := range f.links {
+		if latest := current.latest.Load(); latest != nil && latest.slot < plan.Slot {
+			current.setDelivery(nil)
+		}
+	}
 	for _, node := range nodes {
 		if current := f.links[getLinkKey(node)]; current != nil {
-			current.latest.Store(&delivery{plan, plan.Slot, plan.Transfers})
-			select {
-			case current.wake <- struct{}{}:
-			default:
-			}
+			current.setDelivery(&delivery{plan, plan.Slot, plan.Transfers})
 		}
 	}
 }
@@ -117,7 +127,9 @@ func (f *Forwarder) sendPlans(ctx context.Context, connection *direct.Connection
 	var plan *pool.Plan
 	for offset := 0; ctx.Err() == nil; {
 		latest := current.latest.Load()
-		if latest != nil && latest.plan != plan {
+		if latest == nil {
+			plan = nil
+		} else if latest.plan != plan {
 			plan, offset = latest.plan, 0
 		}
 		if latest == nil || offset == len(latest.transfers) {

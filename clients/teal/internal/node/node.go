@@ -94,6 +94,8 @@ type Node struct {
 	// forwardedMutex lets one connection at a time verify forwarded transfers, which bounds the memory
 	// for that. It is taken before mutex.
 	forwardedMutex sync.Mutex
+	// Each semaphore has one permit for each core. A large request takes one before mutex.
+	submissionSemaphore, statusSemaphore chan struct{}
 
 	mutex            sync.Mutex // Guards the fields below.
 	isStopped        bool

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"time"
@@ -51,6 +52,7 @@ type savedPeers struct {
 // Open loads or creates the store and opens the direct port. Run starts the node.
 func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 	n := &Node{Parameters: parameters, signers: map[*signerSession]struct{}{}, signerSubnets: map[uint64]int64{}}
+	n.submissionSemaphore, n.statusSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, runtime.GOMAXPROCS(0))
 	directory, err := options.ReadNetworkDirectory(n.Options.NetworkDirectory)
 	if err != nil {
 		return nil, err

@@ -7,7 +7,21 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-const maxStatusAttempts = 3
+const (
+	maxStatusAttempts = 3
+	// minLargeRequestItems is the size from which a submission or a status query needs a permit. A
+	// preempted request keeps its working memory, which is several MiB at 10,000 items.
+	minLargeRequestItems = 256
+)
+
+// acquirePermit waits for a permit of semaphore unless itemCount is below minLargeRequestItems.
+func acquirePermit(semaphore chan struct{}, itemCount int) (release func()) {
+	if itemCount < minLargeRequestItems {
+		return func() {}
+	}
+	semaphore <- struct{}{}
+	return func() { <-semaphore }
+}
 
 // lockWithInclusions takes the mutex and returns the chain with the head's chain's transfers for
 // ids. It reads blocks, and runs prepare, before that; it reads again under the mutex only what a
@@ -43,6 +57,16 @@ func (n *Node) lockWithInclusions(ids []types.TransferID, schedule, prepare func
 // SubmitTransfers implements the submission of transfers.md. It answers only once every accepted
 // transfer is durable (HOLD-1).
 func (n *Node) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error) {
+	answers, err := n.acceptTransfers(transfers)
+	if err == nil {
+		n.CheckFatal(n.heldLog.Sync())
+	}
+	return answers, err
+}
+
+// acceptTransfers is SubmitTransfers without the fsync, which concurrent submissions share.
+func (n *Node) acceptTransfers(transfers types.Transfers) ([]pool.Answer, error) {
+	defer acquirePermit(n.submissionSemaphore, transfers.Len())()
 	batch := pool.NewBatch(n.Network, transfers)
 	schedule := func() { n.pool.ScheduleChecks(batch, n.chain.GetHeadState(), n.chain.GetFinalizedState()) }
 	current, err := n.lockWithInclusions(batch.GetIDs(), schedule, batch.Verify)
@@ -59,12 +83,12 @@ func (n *Node) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error)
 		n.scheduleForwarding()
 	}
 	n.unlock()
-	n.CheckFatal(n.heldLog.Sync())
 	return answers, nil
 }
 
 // GetStatuses implements STATUS-1.
 func (n *Node) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
+	defer acquirePermit(n.statusSemaphore, len(ids))()
 	for attempt := 1; ; attempt++ {
 		current, err := n.lockWithInclusions(ids, func() {}, func() {})
 		if err != nil {

@@ -1,0 +1,22 @@
+package forward
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+func TestSendReleasesOnlyPlansOfEarlierSlots(t *testing.T) {
+	nodes := []wire.RouteNode{{PublicKey: types.EdKey{1}}, {PublicKey: types.EdKey{2}}}
+	first := new(link)
+	forwarder := &Forwarder{links: map[linkKey]*link{getLinkKey(nodes[0]): first, getLinkKey(nodes[1]): new(link)}}
+	forwarder.Send(nodes[:1], &pool.Plan{Slot: 5})
+	if forwarder.Send(nodes[1:], &pool.Plan{Slot: 5}); first.latest.Load() == nil {
+		t.Fatal("the delivery for slot=5 is nil after another plan for slot=5, expected it to be kept")
+	}
+	if forwarder.Send(nodes[1:], &pool.Plan{Slot: 6}); first.latest.Load() != nil {
+		t.Fatal("the delivery for slot=5 is kept after a plan for slot=6, expected nil")
+	}
+}
