@@ -61,6 +61,8 @@ A vector sum has a high fixed cost, so bisection down to single entries took 415
 
 Decompression is now 34% of a batch, and most of its points are commitments. I estimate that a cache of keys would save under 0.5 µs, and did not build it. Products and squares take 39%, carries 22% and bucket transposition 9%. IFMA would need 50 multiplications for a product instead of 144, and is the next step if Go exposes it.
 
+A duplicate scan found that the permutation steps of `transposeBuckets` coincided with another client's, so I rewrote it from its doc comment as three identical perfect shuffles instead of exchanges of 1, 2 and 4 lanes. In alternating one-second runs, a batch of 2,000 took 2.09, 2.03 and 1.95 µs a signature before and 1.95, 1.94 and 1.79 after; the ranges touch, so I claim no gain.
+
 ## Small batches were the real cost
 
 I expected import to dominate a running node. In a profile at 8,000 transfers/s it was 17%. Verifying submissions and forwarded transfers as they arrived was 42%, in batches so small that the library used Straus's method. On 9 nodes at 333 transfers/s, forwarded batches had one or two transfers and took 20% of the node.
