@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
-	"puddlewick.example/puddlewick/internal/load"
+	"puddlewick.example/puddlewick/internal/testing/load"
 )
 
 func TestSearchBracketsTheSaturationRate(t *testing.T) {

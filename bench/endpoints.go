@@ -13,9 +13,9 @@ import (
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/workload"
-	"puddlewick.example/puddlewick/internal/load"
-	"puddlewick.example/puddlewick/internal/trace"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/testing/load"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -99,7 +99,7 @@ func (r *endpointRun) signTransfers(context.Context) error {
 	if err != nil {
 		return err
 	}
-	var rows []trace.Row
+	var rows []traffic.Row
 	for row := range source {
 		if rows = append(rows, row); len(rows) == rowCount {
 			break
@@ -153,7 +153,7 @@ func (r *endpointRun) waitForFinality(ctx context.Context) error {
 
 func checkFinalStatus(status sdk.TransferStatus, id types.TransferID, amount uint64) error {
 	expected := sdk.StatusSettled
-	if amount == trace.UnfundedAmount {
+	if amount == traffic.UnfundedAmount {
 		expected = sdk.StatusRejected
 	}
 	if status.ID != id || status.Status != expected || !status.Finalized {

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"puddlewick.example/puddlewick/internal/load/usage"
+	"puddlewick.example/puddlewick/internal/testing/load/usage"
 	"puddlewick.example/puddlewick/sdk"
 )
 

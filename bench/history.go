@@ -12,8 +12,8 @@ import (
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/load"
-	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/internal/testing/load"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -106,7 +106,7 @@ func (r *historyRun) fillHistory(ctx context.Context, targetCount uint64, isAtLi
 	}
 	prepared.Start = time.Now()
 	var waitError error
-	report, err := prepared.Run(ctx, func(yield func(trace.Row) bool) {
+	report, err := prepared.Run(ctx, func(yield func(traffic.Row) bool) {
 		for row := range rows {
 			if r.transferCount%historySampleInterval == 0 {
 				waitError = workload.WaitUntil(ctx, "the node includes transfers", time.Minute, func() bool {

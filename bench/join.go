@@ -7,7 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/link"
-	"puddlewick.example/puddlewick/internal/load/usage"
+	"puddlewick.example/puddlewick/internal/testing/load/usage"
 	"puddlewick.example/puddlewick/sdk"
 )
 

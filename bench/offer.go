@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/bench/internal/workload"
-	"puddlewick.example/puddlewick/internal/load"
+	"puddlewick.example/puddlewick/internal/testing/load"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/bench/internal/peer"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
-	"puddlewick.example/puddlewick/internal/load"
+	"puddlewick.example/puddlewick/internal/testing/load"
 )
 
 const peerName = "cometbft"

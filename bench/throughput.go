@@ -10,7 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/workload"
-	"puddlewick.example/puddlewick/internal/load"
+	"puddlewick.example/puddlewick/internal/testing/load"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -26,7 +26,7 @@ About 215 rewritten copies of five files (other delimiters, encodings, number fo
 
 ## Speed
 
-`go test -bench Read100000 -count 3 ./internal/payments`, AMD EPYC, 100,000 payments:
+`go test -bench Read100000 -count 3 ./internal/paymentfile`, AMD EPYC, 100,000 payments:
 
 | Input | Size | Three runs |
 |---|---|---|

@@ -10,7 +10,7 @@ These options were weighed, not built.
 |---|---|
 | A simulator in each client | Three copies, and each author would check their own reading of the rules |
 | Real libp2p over an in-memory network | Covers more code, but goroutine scheduling decides the order, so a seed does not replay |
-| Typed messages | Clients may not import `reference/types`; every adapter would convert every container |
+| Typed messages | Clients may not import `protocol/types`; every adapter would convert every container |
 | **The specification's SSZ bytes, with outputs queued on a `Host`** | Chosen. Callbacks for verdicts, responses and acknowledgements fit both immediate and deferred cores. All three adapters were written without a change to the interface |
 
 - A crash is one method, `Disk.Snapshot`, taken before `Close`, so that an orderly close cannot flush anything. An old disk is an earlier snapshot.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"fmt"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // ShortHash is the first 8 bytes of a transfer's hash. Its text form is 0x hex.

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"math"
 
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // BalanceChange is a settled transfer, an issuance or a redemption of one account, in minor units.
@@ -145,7 +145,7 @@ func (r *accountReplay) applyBlock(block *types.SignedBlock, changes []BalanceCh
 		}
 	}
 	for _, signed := range block.Body.Operations {
-		payload, err := transition.DecodePayload(signed.Operation)
+		payload, err := consensus.DecodePayload(signed.Operation)
 		if err != nil {
 			return err
 		}
@@ -182,7 +182,7 @@ func listBalanceChanges(block *types.SignedBlock, account uint64) (changes []Bal
 		}
 	}
 	for _, signed := range block.Body.Operations {
-		payload, err := transition.DecodePayload(signed.Operation)
+		payload, err := consensus.DecodePayload(signed.Operation)
 		if err != nil {
 			return nil, err
 		}

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // A block may span many pages of a feed, and the feeds of several members name the same blocks.

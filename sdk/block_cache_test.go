@@ -3,7 +3,7 @@ package sdk
 import (
 	"testing"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func TestBlockCacheEvictsTheOldestAtEachLimit(t *testing.T) {

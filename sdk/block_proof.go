@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // getLatestFinalizedHeader returns the source of the node's latest record, or a header with slot 0 if it has none.

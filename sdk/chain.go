@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"strconv"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // ID names a block or a state (API-ID-1).

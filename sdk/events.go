@@ -12,7 +12,7 @@ import (
 	"net/url"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Topic is a kind of event.

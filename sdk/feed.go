@@ -8,8 +8,8 @@ import (
 	"strconv"
 	"strings"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Cursor is a position on the finalized chain. It is the same on every node,

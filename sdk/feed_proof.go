@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"reflect"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // GetFeedPage is Client.GetFeedPage, and proves that each item, with its result, is in a finalized

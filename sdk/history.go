@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"iter"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // ReadHeaders yields the headers of the node's chain with a slot in fromSlot..toSlot, oldest

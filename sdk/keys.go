@@ -9,8 +9,8 @@ import (
 	"strings"
 	"sync"
 
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // ErrKeyNotFound reports that the private key for an account's public key is missing.

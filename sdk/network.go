@@ -1,6 +1,6 @@
 package sdk
 
-import "puddlewick.example/puddlewick/internal/networkdir"
+import "puddlewick.example/puddlewick/protocol/networkdir"
 
 // Network is a network directory: its Config and its pinned GenesisRoot.
 type Network = networkdir.Network

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/http"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // NodeState is the state of a node's sync machine.

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // PollInterval is the pause between two attempts of a call that waits.

@@ -17,8 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )

@@ -6,8 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // MaxBatchSize is the largest number of transfers or ids in one request (API-LIMIT-1).

@@ -7,10 +7,10 @@ import (
 	"slices"
 	"sync"
 
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // ErrNoReceipt reports a transfer that no finalized block includes.
@@ -23,7 +23,7 @@ var ErrSuperseded = errors.New("unproved status " + ReasonSuperseded)
 // Verifier checks a node's responses against finality proofs (spec/finality-proofs.md).
 // It trusts only the genesis, and is safe for concurrent use.
 type Verifier struct {
-	chain   transition.Chain
+	chain   consensus.Chain
 	genesis *types.State
 	blocks  blockCache
 
@@ -42,7 +42,7 @@ func NewVerifier(network *Network) (*Verifier, error) {
 }
 
 // NewVerifierFromGenesis trusts genesis as the genesis state of chain.
-func NewVerifierFromGenesis(chain transition.Chain, genesis *types.State) *Verifier {
+func NewVerifierFromGenesis(chain consensus.Chain, genesis *types.State) *Verifier {
 	return &Verifier{chain: chain, genesis: genesis, proofs: proofs.NewVerifier(chain, genesis.Core.Sets.Active)}
 }
 

@@ -18,13 +18,13 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/internal/signer/signertest"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

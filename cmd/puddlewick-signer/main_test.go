@@ -9,10 +9,10 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const killedExitCode = -1

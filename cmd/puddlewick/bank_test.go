@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/statement"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 

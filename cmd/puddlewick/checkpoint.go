@@ -9,8 +9,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/checkpoint"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/conformance"
+	"puddlewick.example/puddlewick/internal/testing/conformance"
 )
 
 func newConformanceCommand() *cobra.Command {

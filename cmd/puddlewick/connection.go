@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -151,14 +151,14 @@ func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, 
 	return outbox.Open(path, outbox.Options{Config: c.network.Config, Nodes: nodes, Keys: keys, Logger: slog.New(slog.NewTextHandler(log, nil))})
 }
 
-func (c *connection) getCurrency() payments.Currency {
-	return payments.Currency{Code: string(c.network.Config.Currency[:]), Decimals: c.network.Config.CurrencyDecimals}
+func (c *connection) getCurrency() paymentfile.Currency {
+	return paymentfile.Currency{Code: string(c.network.Config.Currency[:]), Decimals: c.network.Config.CurrencyDecimals}
 }
 
 // formatMoney returns minor units as major units with the currency's code.
 func (c *connection) formatMoney(minorUnits uint64) string {
 	currency := c.getCurrency()
-	return fmt.Sprintf("%s %s", payments.FormatAmount(minorUnits, currency.Decimals), currency.Code)
+	return fmt.Sprintf("%s %s", paymentfile.FormatAmount(minorUnits, currency.Decimals), currency.Code)
 }
 
 // devnetKeys derives the genesis accounts' keys, and takes rotated or new ones from --key.

@@ -16,7 +16,7 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func newCredentialCommand() *cobra.Command {

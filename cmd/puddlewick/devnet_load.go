@@ -10,9 +10,9 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/internal/load"
-	"puddlewick.example/puddlewick/internal/trace"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/testing/load"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -26,7 +26,7 @@ const (
 
 // demonstrationLoad is the traffic of `devnet up --load`.
 type demonstrationLoad struct {
-	source trace.Source
+	source traffic.Source
 	// failure is why the load ended, if it has.
 	failure atomic.Pointer[error]
 }
@@ -39,7 +39,7 @@ func newDemonstrationLoad(accountCount, memberCount uint64, rate float64) (*demo
 	if accountCount < userAccountCount+2 {
 		return nil, fmt.Errorf("--load with accounts=%d, expected at least %d", accountCount, userAccountCount+2)
 	}
-	source, err := trace.Generate(trace.Profile{Seed: uint64(time.Now().UnixNano()), Rate: rate, FirstAccount: userAccountCount, AccountCount: accountCount, MemberCount: memberCount})
+	source, err := traffic.Generate(traffic.Profile{Seed: uint64(time.Now().UnixNano()), Rate: rate, FirstAccount: userAccountCount, AccountCount: accountCount, MemberCount: memberCount})
 	if err != nil {
 		return nil, fmt.Errorf("--load: %w", err)
 	}

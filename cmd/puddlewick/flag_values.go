@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // decimalValue is a flag of decimal digits. pflag's own integers would read 0100 as octal.

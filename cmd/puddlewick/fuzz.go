@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/differential"
+	"puddlewick.example/puddlewick/internal/testing/differential"
 )
 
 func newFuzzCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -6,10 +6,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/member"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func newKeysCommand() *cobra.Command {

@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/audit"
-	"puddlewick.example/puddlewick/internal/load"
-	"puddlewick.example/puddlewick/internal/load/usage"
-	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/internal/statement"
-	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/internal/testing/load"
+	"puddlewick.example/puddlewick/internal/testing/load/usage"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -26,7 +26,7 @@ const unfundedShare = 0.001
 
 type loadFlags struct {
 	connectionFlags
-	profile                         trace.Profile
+	profile                         traffic.Profile
 	slotCount                       uint64
 	tracePath, traceOutputPath      string
 	separator                       *string
@@ -77,9 +77,9 @@ func newLoadCommand() *cobra.Command {
 	return command
 }
 
-func (f *loadFlags) openSource(c *connection, slotDuration time.Duration) (trace.Source, error) {
+func (f *loadFlags) openSource(c *connection, slotDuration time.Duration) (traffic.Source, error) {
 	if f.tracePath != "" {
-		rows, err := trace.ReadFile(f.tracePath, c.devnet.AccountCount, payments.DecimalSeparator(*f.separator))
+		rows, err := traffic.ReadFile(f.tracePath, c.devnet.AccountCount, paymentfile.DecimalSeparator(*f.separator))
 		if err == nil && len(rows) == 0 {
 			err = fmt.Errorf("trace %s has no rows, expected at least one", f.tracePath)
 		}
@@ -95,7 +95,7 @@ func (f *loadFlags) openSource(c *connection, slotDuration time.Duration) (trace
 	if f.hasBursts {
 		profile = profile.WithStandardBursts()
 	}
-	return trace.Generate(profile)
+	return traffic.Generate(profile)
 }
 
 func (f *loadFlags) runLoad(command *cobra.Command) error {
@@ -109,7 +109,7 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 		return err
 	}
 	if f.traceOutputPath != "" {
-		return writeOutput(command, f.traceOutputPath, func(output io.Writer) error { return trace.Write(output, source) })
+		return writeOutput(command, f.traceOutputPath, func(output io.Writer) error { return traffic.Write(output, source) })
 	}
 	options, err := load.NewOptions(c.devnet)
 	if err != nil {
@@ -145,8 +145,8 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 }
 
 // sampleDuring samples while source is being consumed, so that the idle wait for finality does not lower the mean.
-func sampleDuring(ctx context.Context, source trace.Source, sampler *usage.Sampler, slotDuration time.Duration) trace.Source {
-	return func(yield func(trace.Row) bool) {
+func sampleDuring(ctx context.Context, source traffic.Source, sampler *usage.Sampler, slotDuration time.Duration) traffic.Source {
+	return func(yield func(traffic.Row) bool) {
 		sourceContext, stop := context.WithCancel(ctx)
 		done := make(chan struct{})
 		go func() {
@@ -180,7 +180,7 @@ func formatLoadOutput(output loadOutput) string {
 	fmt.Fprintf(&text, "transfers   %d submitted: %d settled, %d rejected, %d expired, %d unresolved\n", counts.Submitted, counts.Settled, counts.Rejected, counts.Expired, counts.Unresolved)
 	fmt.Fprintf(&text, "rate        %.0f/s offered, %.0f/s included\n", output.OfferedPerSecond, output.IncludedPerSecond)
 	fmt.Fprintf(&text, "inclusion   %s\nfinality    %s\n", output.Inclusion, output.Finality)
-	for phase := range trace.PhaseCount {
+	for phase := range traffic.PhaseCount {
 		if latencies, exists := output.Phases[phase.String()]; exists {
 			fmt.Fprintf(&text, "  %-8s  inclusion %s; finality %s\n", phase, latencies.Inclusion, latencies.Finality)
 		}

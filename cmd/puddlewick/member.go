@@ -10,7 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -11,8 +11,8 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const defaultCredentialLifetime = 365 * 24 * time.Hour

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/checker"
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/report"
-	"puddlewick.example/puddlewick/internal/scenario"
+	"puddlewick.example/puddlewick/internal/testing/checker"
+	"puddlewick.example/puddlewick/internal/testing/reportpage"
+	"puddlewick.example/puddlewick/internal/testing/scenario"
 )
 
 func newScenarioCommand() *cobra.Command {
@@ -37,7 +37,7 @@ func addGeneratorFlags(command *cobra.Command, options *scenario.GeneratorOption
 }
 
 func printScenarioResult(command *cobra.Command, result *checker.Result, directory string) error {
-	if err := errors.Join(report.WriteSummary(command.OutOrStdout(), result), scenario.GetVerdict(result, directory)); err != nil {
+	if err := errors.Join(reportpage.WriteSummary(command.OutOrStdout(), result), scenario.GetVerdict(result, directory)); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), "scenario %s passed; the reports are in %s\n", result.Name, directory)

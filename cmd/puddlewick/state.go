@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/statediff"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 func TestStateDiffExplainsADivergedDirectory(t *testing.T) {

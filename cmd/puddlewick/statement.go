@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/internal/statement"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -48,7 +48,7 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (payments.Statement, error) {
+		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (paymentfile.Statement, error) {
 			return statement.Build(command.Context(), c.network.Config, verifier, client, account, period)
 		})
 		if err != nil {
@@ -57,11 +57,11 @@ func newStatementCommand() *cobra.Command {
 		return writeOutput(command, *outputPath, func(output io.Writer) error {
 			switch {
 			case *isJSON:
-				return payments.WriteStatementJSON(output, c.getCurrency(), result)
+				return paymentfile.WriteStatementJSON(output, c.getCurrency(), result)
 			case *format == "csv":
-				return payments.WriteStatementCSV(output, c.getCurrency(), result)
+				return paymentfile.WriteStatementCSV(output, c.getCurrency(), result)
 			}
-			return payments.WriteStatementCamt053(output, c.getCurrency(), newMessageHeader(), result)
+			return paymentfile.WriteStatementCamt053(output, c.getCurrency(), newMessageHeader(), result)
 		})
 	}
 	return command

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -45,13 +45,13 @@ type feedItemOutput struct {
 }
 
 func newFeedItemOutput(item sdk.FeedItem) feedItemOutput {
-	return feedItemOutput{UETR: payments.UETR(item.Reference).String(), FeedItem: item}
+	return feedItemOutput{UETR: paymentfile.UETR(item.Reference).String(), FeedItem: item}
 }
 
 func (c *connection) describeFeedItem(item sdk.FeedItem) string {
-	return fmt.Sprintf("%s  %s from account %d to account %d  %s", payments.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
+	return fmt.Sprintf("%s  %s from account %d to account %d  %s", paymentfile.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
 }
 
-func newMessageHeader() payments.MessageHeader {
-	return payments.MessageHeader{MessageID: strings.ReplaceAll(payments.NewUETR().String(), "-", ""), CreatedAt: time.Now()}
+func newMessageHeader() paymentfile.MessageHeader {
+	return paymentfile.MessageHeader{MessageID: strings.ReplaceAll(paymentfile.NewUETR().String(), "-", ""), CreatedAt: time.Now()}
 }

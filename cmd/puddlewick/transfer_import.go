@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/payments"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/internal/statement"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -65,13 +65,13 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := payments.Options{Currency: c.getCurrency(), DecimalSeparator: payments.DecimalSeparator(*separator), Parties: payments.Parties(*parties), AllowFutureDates: *allowsFutureDates}
+		options := paymentfile.Options{Currency: c.getCurrency(), DecimalSeparator: paymentfile.DecimalSeparator(*separator), Parties: paymentfile.Parties(*parties), AllowFutureDates: *allowsFutureDates}
 		if *mappingPath != "" {
-			if options.Mapping, err = readInputFile(*mappingPath, payments.ReadMapping); err != nil {
+			if options.Mapping, err = readInputFile(*mappingPath, paymentfile.ReadMapping); err != nil {
 				return err
 			}
 		}
-		file, err := readInputFile(arguments[0], func(input io.Reader) (*payments.File, error) { return payments.Read(input, options) })
+		file, err := readInputFile(arguments[0], func(input io.Reader) (*paymentfile.File, error) { return paymentfile.Read(input, options) })
 		if err != nil {
 			return err
 		}
@@ -133,9 +133,9 @@ func newTransferResumeCommand() *cobra.Command {
 		if err := errors.Join(err, flags.checkOutputPath()); err != nil {
 			return err
 		}
-		file := &payments.File{Format: payments.FormatCSV}
+		file := &paymentfile.File{Format: paymentfile.FormatCSV}
 		for _, payment := range queued {
-			file.Payments = append(file.Payments, payments.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount})
+			file.Payments = append(file.Payments, paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount})
 		}
 		return flags.runBatch(command, c, box, file, false)
 	}
@@ -143,7 +143,7 @@ func newTransferResumeCommand() *cobra.Command {
 }
 
 // runBatch enqueues and delivers a file. After an interrupt or a timeout it still writes the results so far.
-func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox.Outbox, file *payments.File, isDryRun bool) (err error) {
+func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox.Outbox, file *paymentfile.File, isDryRun bool) (err error) {
 	var output *outputFile
 	if *f.outputPath != "" {
 		if output, err = createOutput(command, *f.outputPath); err != nil {
@@ -189,7 +189,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 }
 
 // admitFile names the lines of the payments that the outbox refuses.
-func admitFile(ctx context.Context, box *outbox.Outbox, file *payments.File, isDryRun bool) ([]outbox.Payment, batchSummary, error) {
+func admitFile(ctx context.Context, box *outbox.Outbox, file *paymentfile.File, isDryRun bool) ([]outbox.Payment, batchSummary, error) {
 	batch := make([]outbox.Payment, len(file.Payments))
 	for index, payment := range file.Payments {
 		batch[index] = outbox.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
@@ -200,9 +200,9 @@ func admitFile(ctx context.Context, box *outbox.Outbox, file *payments.File, isD
 	}
 	results, err := admit(ctx, batch)
 	if refusals, ok := errors.AsType[outbox.PaymentErrors](err); ok {
-		var lineErrors payments.ValidationErrors
+		var lineErrors paymentfile.ValidationErrors
 		for _, refusal := range refusals {
-			lineErrors = append(lineErrors, payments.LineError{Line: file.Payments[refusal.Index].Line, Cause: refusal})
+			lineErrors = append(lineErrors, paymentfile.LineError{Line: file.Payments[refusal.Index].Line, Cause: refusal})
 		}
 		err = lineErrors
 	}
@@ -219,10 +219,10 @@ func admitFile(ctx context.Context, box *outbox.Outbox, file *payments.File, isD
 	return batch, summary, nil
 }
 
-func (f *batchFlags) writeResults(output io.Writer, c *connection, file *payments.File, results []outbox.Result) error {
-	rows := make([]payments.Result, len(results))
+func (f *batchFlags) writeResults(output io.Writer, c *connection, file *paymentfile.File, results []outbox.Result) error {
+	rows := make([]paymentfile.Result, len(results))
 	for index, result := range results {
-		rows[index] = payments.Result{Payment: file.Payments[index], Status: payments.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
+		rows[index] = paymentfile.Result{Payment: file.Payments[index], Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
 		if result.ID != (types.TransferID{}) {
 			rows[index].TransferID = result.ID.String()
 		}
@@ -231,9 +231,9 @@ func (f *batchFlags) writeResults(output io.Writer, c *connection, file *payment
 		}
 	}
 	if *f.format == "csv" {
-		return payments.WriteResultsCSV(output, c.getCurrency(), rows)
+		return paymentfile.WriteResultsCSV(output, c.getCurrency(), rows)
 	}
-	return payments.WriteResultsPacs002(output, c.getCurrency(), newMessageHeader(), file, rows)
+	return paymentfile.WriteResultsPacs002(output, c.getCurrency(), newMessageHeader(), file, rows)
 }
 
 func (f *batchFlags) printSummary(command *cobra.Command, summary batchSummary) error {

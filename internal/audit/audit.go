@@ -7,8 +7,9 @@ import (
 	"fmt"
 	"iter"
 
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -36,7 +37,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	last, err := transition.Replay(genesis, readBlocksAfterGenesis(ctx, client, target.Slot), func(snapshot transition.Snapshot) error {
+	last, err := transition.Replay(genesis, readBlocksAfterGenesis(ctx, client, target.Slot), func(snapshot consensus.Snapshot) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
@@ -56,7 +57,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 }
 
 // fetchFinalizedHeader returns the source of the node's verified record, or the genesis header if it reports nothing else as finalized.
-func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain transition.Chain, origin transition.Snapshot) (types.BlockHeader, error) {
+func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consensus.Chain, origin consensus.Snapshot) (types.BlockHeader, error) {
 	reported, err := client.GetHeader(ctx, sdk.Finalized)
 	if err != nil || reported.Header == origin.Block.Header {
 		return reported.Header, err

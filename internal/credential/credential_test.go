@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func newTestIssuer(seed byte) Issuer {

@@ -11,9 +11,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // writeSecret atomically writes a file with mode 0600. It fails with fs.ErrExist instead of replacing one.

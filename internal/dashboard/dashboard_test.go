@@ -12,10 +12,10 @@ import (
 	"testing"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -35,7 +35,7 @@ func newFixture(nodeCount int) fixture {
 	network := &networkdir.Network{Config: types.Config{SlotDurationMs: 6000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 1}}
 	f := fixture{&observation{network: network, clockSlot: 100, tree: blockTree{}, core: &types.StateCore{}, delayHistory: []int64{1}}, map[uint64]sdk.Header{}}
 	f.inventory.HostsByGroupID = map[uint64]Host{}
-	certificate := types.Certificate{Commit: transition.NewEmptyAggregate(nodeCount), Plain: transition.NewEmptyAggregate(nodeCount)}
+	certificate := types.Certificate{Commit: consensus.NewEmptyAggregate(nodeCount), Plain: consensus.NewEmptyAggregate(nodeCount)}
 	for index := range uint64(nodeCount) {
 		f.core.Sets.Active = append(f.core.Sets.Active, types.SetEntry{GroupID: index, Member: index % 40, Stake: 1})
 		f.inventory.HostsByGroupID[index] = Host{ClientName: clientNames[index%3]}

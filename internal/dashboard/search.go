@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -151,13 +151,13 @@ func (s searcher) findTransfer(id types.TransferID) card {
 
 func (s searcher) describeTransfer(transfer types.Transfer) transferRow {
 	return transferRow{
-		ID: transfer.ID().String(), UETR: payments.UETR(transfer.Reference).String(), Amount: s.formatMoney(transfer.Amount),
+		ID: transfer.ID().String(), UETR: paymentfile.UETR(transfer.Reference).String(), Amount: s.formatMoney(transfer.Amount),
 		Sender: transfer.Sender, Recipient: transfer.Recipient,
 	}
 }
 
 func (s searcher) formatMoney(minorUnits uint64) string {
-	return payments.FormatAmount(minorUnits, s.config.CurrencyDecimals) + " " + string(s.config.Currency[:])
+	return paymentfile.FormatAmount(minorUnits, s.config.CurrencyDecimals) + " " + string(s.config.Currency[:])
 }
 
 func newSlotField(name string, slot uint64) field {

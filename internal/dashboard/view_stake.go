@@ -7,9 +7,10 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // participationSlots is the number of complete slots whose certificates count.
@@ -120,14 +121,14 @@ func countProposals(o *observation, canonical branch, rowsByGroup map[uint64][]*
 // countVotes covers the recent certificates of the current sets, and returns their number.
 func countVotes(o *observation, canonical branch, rowsByGroup map[uint64][]*stakeRow) (certificateCount int) {
 	_, endSlot := o.getCompleteSlots(canonical)
-	setsRoot, committee := ssz.HashTreeRoot(&o.core.Sets), transition.GetCommittee(o.core.Sets)
+	setsRoot, committee := ssz.HashTreeRoot(&o.core.Sets), consensus.GetCommittee(o.core.Sets)
 	for slot, known := range canonical.blocksBySlot {
 		for _, certificate := range known.certificates {
 			if slot+participationSlots < endSlot || certificate.Data.SetsRoot != setsRoot || transition.CheckCertificateBits(committee, certificate) != nil {
 				continue
 			}
 			certificateCount++
-			signers := transition.GetSigners(committee, certificate.Commit, certificate.Plain)
+			signers := consensus.GetSigners(committee, certificate.Commit, certificate.Plain)
 			for _, entry := range o.core.Sets.Active {
 				for _, row := range rowsByGroup[entry.GroupID] {
 					if signers[entry.GroupID] {

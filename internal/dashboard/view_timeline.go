@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The geometry of the timeline, in SVG units.

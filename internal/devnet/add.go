@@ -9,9 +9,9 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/parallel"
 )
 
 // extraBootNodeCount running nodes join a new node's boot nodes, in case the network's are down.

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Create writes a new network into path, which must be empty or absent, and starts nothing. The

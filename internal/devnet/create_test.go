@@ -9,13 +9,13 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/reference/credential"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/credential"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func TestCreatedFilesMatchTheGenesis(t *testing.T) {
@@ -57,7 +57,7 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 			proofs = append(proofs, key.ProvePossession())
 		}
 	}
-	must(t, transition.CheckGenesisKeys(genesis, proofs))
+	must(t, consensus.CheckGenesisKeys(genesis, proofs))
 	for index, account := range genesis.Accounts {
 		if account.PublicKey != ed25519.GetPublicKey(directory.Seed.DeriveAccountKey(uint64(index))) || account.Member != directory.GetAccountMember(uint64(index)) {
 			t.Errorf("account %d=%+v, expected the derived key and member", index, account)

@@ -8,7 +8,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Faults is a fault file (spec/faults.md). The zero value means no fault.

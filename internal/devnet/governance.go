@@ -8,9 +8,9 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -78,7 +78,7 @@ func (n *Network) waitForState(ctx context.Context, state sdk.ID, isReached func
 func hasNoPendingSet(core *types.StateCore) bool { return len(core.Sets.Pending) == 0 }
 
 func isActiveGroup(core *types.StateCore, groupID uint64) bool {
-	_, isActive := transition.FindEntry(core.Sets.Active, groupID)
+	_, isActive := consensus.FindEntry(core.Sets.Active, groupID)
 	return isActive
 }
 

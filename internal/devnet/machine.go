@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // FindProgram returns the path of a program in binDirectory or, if that is empty, beside this

@@ -8,8 +8,8 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -109,7 +109,7 @@ func (o Options) Validate() error {
 			return err
 		}
 	}
-	return transition.CheckConfig(o.GetConfig())
+	return consensus.CheckConfig(o.GetConfig())
 }
 
 func (o Options) getGroupCount() int { return max(o.GroupCount, o.NodeCount) }

@@ -13,7 +13,7 @@ import (
 	"reflect"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

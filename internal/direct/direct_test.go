@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func must[T any](value T, err error) T {

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"io"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 const (

@@ -1,6 +1,6 @@
 package direct
 
-import "puddlewick.example/puddlewick/reference/types"
+import "puddlewick.example/puddlewick/protocol/types"
 
 // Message is a pointer to the decoded payload of a frame. A message is immutable once it is sent or received.
 type Message interface{ FrameKind() Kind }

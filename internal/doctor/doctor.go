@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -9,7 +9,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/reference/credential"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/credential"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -135,7 +135,7 @@ func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
 	if e.core.Groups[groupID].IsConvicted {
 		return newFinding(check, Failure, "Stop every copy of this signer, and register a new key group.", "group %d is convicted of double signing", groupID)
 	}
-	if _, isInCommittee := transition.FindEntry(transition.GetCommittee(e.core.Sets), groupID); !isInCommittee {
+	if _, isInCommittee := consensus.FindEntry(consensus.GetCommittee(e.core.Sets), groupID); !isInCommittee {
 		return newFinding(check, Warning, "Stop this signer; a removed group never returns.", "group %d has left the validator set", groupID)
 	}
 	return newFinding(check, Passed, "", "group %d has voted in %d certificates; the chain has %d blocks", groupID, e.core.Participation[groupID], e.core.Height)

@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strings"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // contributionsDirectoryName holds, inside a real network's directory, the inputs of its genesis.
@@ -32,7 +32,7 @@ type Assembly struct {
 // Assemble builds a real network's genesis and applies GEN-KEYS-1. Members are numbered in the
 // byte order of their names, so the result does not depend on the order of contributions.
 func Assemble(config types.Config, contributions []*Contribution) (*Assembly, error) {
-	if err := (payments.Currency{Code: string(config.Currency[:]), Decimals: config.CurrencyDecimals}).Validate(); err != nil {
+	if err := (paymentfile.Currency{Code: string(config.Currency[:]), Decimals: config.CurrencyDecimals}).Validate(); err != nil {
 		return nil, err
 	}
 	config.IsDevelopment = false
@@ -52,7 +52,7 @@ func Assemble(config types.Config, contributions []*Contribution) (*Assembly, er
 			}
 		}
 	}
-	return assembly, transition.CheckGenesisKeys(assembly.Genesis, proofs)
+	return assembly, consensus.CheckGenesisKeys(assembly.Genesis, proofs)
 }
 
 // claimIdentifiers fails if the contribution repeats a name, a node key or an address in owners.

@@ -16,12 +16,12 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

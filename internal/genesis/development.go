@@ -6,10 +6,10 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The keys that are recognized: those of a devnet of the standard size with the default seed.

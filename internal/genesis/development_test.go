@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func TestReadKeyFileRefusesAnyDevnetOnRealNetwork(t *testing.T) {

@@ -3,7 +3,7 @@ package genesis
 import (
 	"fmt"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // MemberSummary is what a founding member has at genesis. Its accounts have consecutive indices.

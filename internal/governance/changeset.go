@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // NewChangeSet drafts a change that removes the ascending groups in removed and adds the
@@ -17,7 +17,7 @@ func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*gene
 	if len(core.Sets.Pending) > 0 {
 		return change, fmt.Errorf("GOV-SET-2: a set change is pending since slot=%d, expected none; try again when it is finalized", core.PendingSlot)
 	}
-	remaining, isValid := transition.RemoveEntries(core.Sets.Active, removed)
+	remaining, isValid := consensus.RemoveEntries(core.Sets.Active, removed)
 	if !isValid {
 		return change, fmt.Errorf("GOV-SET-3: removed=%v, expected ids of active groups", removed)
 	}

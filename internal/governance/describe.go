@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Description is an operation in plain terms. It is computed from the signed bytes alone.
@@ -25,7 +25,7 @@ type Description struct {
 // Describe explains the operation. config gives the currency and the slot clock.
 func (f *File) Describe(config types.Config) (Description, error) {
 	operation := f.Operation
-	payload, err := transition.DecodePayload(operation)
+	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return Description{}, err
 	}
@@ -52,7 +52,7 @@ func (f *File) Describe(config types.Config) (Description, error) {
 func describePayload(payload types.Payload, member uint64, config types.Config) (effects []string, err error) {
 	addEffect := func(format string, arguments ...any) { effects = append(effects, fmt.Sprintf(format, arguments...)) }
 	formatMoney := func(amount uint64) string {
-		return fmt.Sprintf("%s %s (%d minor units)", payments.FormatAmount(amount, config.CurrencyDecimals), config.Currency[:], amount)
+		return fmt.Sprintf("%s %s (%d minor units)", paymentfile.FormatAmount(amount, config.CurrencyDecimals), config.Currency[:], amount)
 	}
 	switch payload := payload.(type) {
 	case *types.Issue:
@@ -91,7 +91,7 @@ func describePayload(payload types.Payload, member uint64, config types.Config) 
 
 // CheckKeys fails if the operation would register a development key on a real network.
 func (f *File) CheckKeys(config types.Config) error {
-	payload, err := transition.DecodePayload(f.Operation)
+	payload, err := consensus.DecodePayload(f.Operation)
 	if err != nil || config.IsDevelopment {
 		return err
 	}

@@ -12,10 +12,10 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const formatVersion = 1
@@ -74,7 +74,7 @@ func parseFile(content []byte, genesisRoot types.Root) (*File, error) {
 	if file.GenesisRoot != genesisRoot {
 		return nil, fmt.Errorf("genesis_root=%s, expected this network's, %s", file.GenesisRoot, genesisRoot)
 	}
-	if _, err := transition.DecodePayload(file.Operation); err != nil {
+	if _, err := consensus.DecodePayload(file.Operation); err != nil {
 		return nil, err
 	}
 	for index, approval := range file.Approvals {

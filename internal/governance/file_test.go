@@ -8,9 +8,10 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
@@ -64,7 +65,7 @@ func TestApprovalsCollectedSeparatelyPassTheTransition(t *testing.T) {
 	must(t, file.Merge(chain.draftFile(t, payload, 9, 2)))
 	signed, err := file.SelectApprovals(&chain.state.Core)
 	must(t, err)
-	must(t, chain.CheckPooledOperation(chain.state, 1, signed))
+	must(t, transition.CheckPooledOperation(chain.Chain, chain.state, 1, signed))
 
 	other := chain.draftFile(t, types.Issue{Account: 1, Amount: 6}, 9, 1)
 	expectError(t, file.Merge(other), "operation root=")

@@ -2,8 +2,8 @@ package governance
 
 import (
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Registry is what governance controls, as of one state.
@@ -46,7 +46,7 @@ func SummarizeRegistry(core *types.StateCore, accountCount uint64) Registry {
 			}
 		}
 		for _, entry := range core.Sets.Pending {
-			if _, isActive := transition.FindEntry(core.Sets.Active, entry.GroupID); !isActive && entry.Member == summary.Index {
+			if _, isActive := consensus.FindEntry(core.Sets.Active, entry.GroupID); !isActive && entry.Member == summary.Index {
 				summary.JoiningGroups = append(summary.JoiningGroups, entry.GroupID)
 			}
 		}

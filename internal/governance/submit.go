@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -11,12 +11,12 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // networkDirectoryName is a node directory's own copy of the network directory.

@@ -8,13 +8,13 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/genesis"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/reference/credential"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/credential"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func must(t *testing.T, err error) {

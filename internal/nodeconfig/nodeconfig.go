@@ -8,8 +8,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/networkdir"
 )
 
 // The files of a node directory.

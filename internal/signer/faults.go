@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"puddlewick.example/puddlewick/internal/signer/core"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const faultPollInterval = 100 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // FaultOptions is empty: the production build has no misbehaviour (spec/faults.md).

@@ -8,10 +8,10 @@ import (
 	"sync/atomic"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/internal/networkdir"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // maxQueuedFrames bounds what waits for a slow node. At most a few of them are blocks, because a

@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/internal/signer/core"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // ErrDuplicate reports that another process signs with this group's key.

@@ -7,8 +7,8 @@ import (
 	"strconv"
 	"strings"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Absent stands for a list element that only the other state has.

@@ -7,9 +7,10 @@ import (
 	"path/filepath"
 	"strings"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -102,7 +103,7 @@ func readFile[T any](path string) (*T, error) {
 }
 
 // LoadDivergence returns the post-state in a directory that a diverged node saved, and the executable spec's.
-func LoadDivergence(chain transition.Chain, directory string) (states [2]*types.State, err error) {
+func LoadDivergence(chain consensus.Chain, directory string) (states [2]*types.State, err error) {
 	if states[0], err = readFile[types.State](filepath.Join(directory, postStateFileName)); err == nil {
 		states[1], err = replayDivergence(chain, directory)
 	}
@@ -112,7 +113,7 @@ func LoadDivergence(chain transition.Chain, directory string) (states [2]*types.
 // replayDivergence returns the executable spec's post-state for the pre-state and the block in a
 // directory that a diverged node saved. The directory lacks the parent's header, so STF-HEADER-1 to
 // STF-HEADER-5, which a failed block has passed, are not checked again.
-func replayDivergence(chain transition.Chain, directory string) (*types.State, error) {
+func replayDivergence(chain consensus.Chain, directory string) (*types.State, error) {
 	preState, err := readFile[types.State](filepath.Join(directory, preStateFileName))
 	if err != nil {
 		return nil, err
@@ -127,7 +128,7 @@ func replayDivergence(chain transition.Chain, directory string) (*types.State, e
 	if err := checkRegistry(preState); err != nil {
 		return nil, fmt.Errorf("%s is inconsistent: %w", preStateFileName, err)
 	}
-	post, err := chain.ApplyCorrectlySignedBlock(transition.Snapshot{State: preState}, block)
+	post, err := transition.ApplyCorrectlySignedBlock(chain, consensus.Snapshot{State: preState}, block)
 	if err != nil {
 		return nil, fmt.Errorf("the executable spec also rejects %s on %s: %w", blockFileName, preStateFileName, err)
 	}
@@ -145,7 +146,7 @@ func checkRegistry(state *types.State) error {
 			return fmt.Errorf("groups[%d] has %d validators from index=%d, expected them below %d", index, group.ValidatorCount, group.FirstValidator, validatorCount)
 		}
 	}
-	for _, entry := range transition.GetCommittee(core.Sets) {
+	for _, entry := range consensus.GetCommittee(core.Sets) {
 		if entry.GroupID >= uint64(len(core.Groups)) {
 			return fmt.Errorf("a set has group_id=%d, expected below %d", entry.GroupID, len(core.Groups))
 		}

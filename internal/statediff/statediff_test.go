@@ -11,9 +11,9 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

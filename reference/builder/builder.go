@@ -8,19 +8,20 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // Builder builds objects for one chain, and remembers the blocks that it has built.
 type Builder struct {
-	transition.Chain
+	consensus.Chain
 	Keys    *Keyring
 	Genesis *types.Genesis
 	// Origin is the genesis block and state.
-	Origin    transition.Snapshot
-	snapshots map[types.Root]transition.Snapshot
+	Origin    consensus.Snapshot
+	snapshots map[types.Root]consensus.Snapshot
 }
 
 func must[T any](value T, err error) T {
@@ -38,15 +39,15 @@ func New(seed uint64, layout Layout) *Builder {
 
 // NewForGenesis returns a builder for a valid genesis whose keys are in keys.
 func NewForGenesis(keys *Keyring, genesis *types.Genesis) *Builder {
-	chain, origin, err := transition.BuildGenesis(genesis)
+	chain, origin, err := consensus.BuildGenesis(genesis)
 	if err != nil {
 		panic(err)
 	}
-	return &Builder{Chain: chain, Keys: keys, Genesis: genesis, Origin: origin, snapshots: map[types.Root]transition.Snapshot{chain.GenesisRoot: origin}}
+	return &Builder{Chain: chain, Keys: keys, Genesis: genesis, Origin: origin, snapshots: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin}}
 }
 
 // GetSnapshot returns the genesis block or a block that TryExtend built, by its root.
-func (b *Builder) GetSnapshot(root types.Root) (transition.Snapshot, error) {
+func (b *Builder) GetSnapshot(root types.Root) (consensus.Snapshot, error) {
 	snapshot, ok := b.snapshots[root]
 	if !ok {
 		return snapshot, fmt.Errorf("block=%s was not built", root)
@@ -64,7 +65,7 @@ func (b *Builder) GetHeader(root types.Root) (types.BlockHeader, error) {
 }
 
 // GetAncestry returns the blocks from the child of the genesis block to tip.
-func (b *Builder) GetAncestry(tip transition.Snapshot) (blocks []*types.SignedBlock) {
+func (b *Builder) GetAncestry(tip consensus.Snapshot) (blocks []*types.SignedBlock) {
 	for ; tip.Block.Root() != b.GenesisRoot; tip = must(b.GetSnapshot(tip.Block.Header.ParentRoot)) {
 		blocks = append(blocks, tip.Block)
 	}
@@ -75,25 +76,25 @@ func (b *Builder) GetAncestry(tip transition.Snapshot) (blocks []*types.SignedBl
 // TryExtend returns a correctly signed block on parent with the given slot and
 // body, and computes its results. If the body breaks a rule other than a
 // signature check, it returns the block together with that error.
-func (b *Builder) TryExtend(parent transition.Snapshot, slot uint64, body types.BlockBody) (transition.Snapshot, error) {
-	snapshot, err := b.CompleteBlock(parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
+func (b *Builder) TryExtend(parent consensus.Snapshot, slot uint64, body types.BlockBody) (consensus.Snapshot, error) {
+	snapshot, err := transition.CompleteBlock(b.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
 	snapshot.Block.Signature = b.SignHeader(parent.State, snapshot.Block.Header).Signature
 	return b.Remember(snapshot.Block, snapshot.State), err
 }
 
 // Remember records state as the post-state of block, so that even an invalid block can be extended and certified.
-func (b *Builder) Remember(block *types.SignedBlock, state *types.State) transition.Snapshot {
-	b.snapshots[block.Root()] = transition.Snapshot{Block: block, State: state}
+func (b *Builder) Remember(block *types.SignedBlock, state *types.State) consensus.Snapshot {
+	b.snapshots[block.Root()] = consensus.Snapshot{Block: block, State: state}
 	return b.snapshots[block.Root()]
 }
 
 // Extend is TryExtend for a valid body.
-func (b *Builder) Extend(parent transition.Snapshot, slot uint64, body types.BlockBody) transition.Snapshot {
+func (b *Builder) Extend(parent consensus.Snapshot, slot uint64, body types.BlockBody) consensus.Snapshot {
 	return must(b.TryExtend(parent, slot, body))
 }
 
 // ExtendCertified is Extend with a certificate for parent in which every group commits. The genesis block gets none.
-func (b *Builder) ExtendCertified(parent transition.Snapshot, slot uint64, body types.BlockBody) transition.Snapshot {
+func (b *Builder) ExtendCertified(parent consensus.Snapshot, slot uint64, body types.BlockBody) consensus.Snapshot {
 	if parent.Block.Header.Slot > 0 {
 		body.Certificates = []types.Certificate{b.CertifyAll(parent)}
 	}

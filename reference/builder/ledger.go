@@ -3,7 +3,7 @@ package builder
 import (
 	"math"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // NewTransfer returns a transfer that never expires. ChainTransfers completes it.

@@ -3,14 +3,14 @@ package builder
 import (
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // GetGroupIDs returns the ids of the committee of sets.
 func GetGroupIDs(sets types.Sets) (ids []uint64) {
-	for _, entry := range transition.GetCommittee(sets) {
+	for _, entry := range consensus.GetCommittee(sets) {
 		ids = append(ids, entry.GroupID)
 	}
 	return ids
@@ -23,8 +23,8 @@ func (b *Builder) SignVote(state *types.State, groupID uint64, vote types.Vote) 
 
 // Aggregate returns the aggregate of vote by those of groupIDs that are in the committee of sets.
 func (b *Builder) Aggregate(sets types.Sets, vote types.Vote, groupIDs []uint64) types.Aggregate {
-	committee := transition.GetCommittee(sets)
-	aggregate := transition.NewEmptyAggregate(len(committee))
+	committee := consensus.GetCommittee(sets)
+	aggregate := consensus.NewEmptyAggregate(len(committee))
 	var keys []types.BLSKey
 	for index, entry := range committee {
 		if slices.Contains(groupIDs, entry.GroupID) {
@@ -48,17 +48,17 @@ func (b *Builder) CertifyData(sets types.Sets, data types.VoteData, commitIDs, p
 }
 
 // Certify is CertifyData for the vote data of target.
-func (b *Builder) Certify(target transition.Snapshot, commitIDs, plainIDs []uint64) types.Certificate {
+func (b *Builder) Certify(target consensus.Snapshot, commitIDs, plainIDs []uint64) types.Certificate {
 	return b.CertifyData(target.State.Core.Sets, target.GetVoteData(), commitIDs, plainIDs)
 }
 
 // CertifyAll returns a certificate for target in which every group commits.
-func (b *Builder) CertifyAll(target transition.Snapshot) types.Certificate {
+func (b *Builder) CertifyAll(target consensus.Snapshot) types.Certificate {
 	return b.Certify(target, GetGroupIDs(target.State.Core.Sets), nil)
 }
 
 // BuildRecord returns the record in which commitIDs vote for target, and so finalize its justified block.
-func (b *Builder) BuildRecord(target transition.Snapshot, commitIDs []uint64) types.FinalizedRecord {
+func (b *Builder) BuildRecord(target consensus.Snapshot, commitIDs []uint64) types.FinalizedRecord {
 	certificate := b.Certify(target, commitIDs, nil)
 	proof := types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
 	return proofs.BuildRecord(proof, must(b.GetHeader(proof.Data.Source.Root)), target.State.Core.Sets)

@@ -3,7 +3,8 @@ package forkchoice
 import (
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
 )
 
 // The limits of FC-DIVERGE-1.
@@ -66,7 +67,7 @@ func (s *Store) RecordFollower(block *types.SignedBlock) {
 	}
 	s.addSuspect(&s.followers, maxFollowerRoots, suspect{block.Root(), parent.failedHeader})
 	for _, certificate := range block.Body.Certificates {
-		if sets, found := s.FindSets(certificate.Data.SetsRoot); found && s.VerifyCertificate(sets, certificate) == nil {
+		if sets, found := s.FindSets(certificate.Data.SetsRoot); found && transition.VerifyCertificate(s.Chain, sets, certificate) == nil {
 			s.handleCertificate(sets, certificate)
 		}
 	}

@@ -3,9 +3,9 @@ package forkchoice
 import (
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 type heldCertificate struct {
@@ -21,7 +21,7 @@ type verifiedProof struct {
 }
 
 // GetFinalized returns the finalized block.
-func (s *Store) GetFinalized() transition.Snapshot { return s.tree[0] }
+func (s *Store) GetFinalized() consensus.Snapshot { return s.tree[0] }
 
 // GetFinalizedBoundary implements FC-FINAL-1.
 func (s *Store) GetFinalizedBoundary() uint64 {
@@ -43,8 +43,8 @@ func (s *Store) HoldCertificate(sets types.Sets, certificate types.Certificate) 
 	s.handleCertificate(sets, certificate)
 	candidate := heldCertificate{
 		Certificate:      certificate,
-		hasFinalityProof: transition.ContainsFinalityProof(sets, certificate),
-		signerCount:      len(transition.GetSigners(transition.GetCommittee(sets), certificate.Commit, certificate.Plain)),
+		hasFinalityProof: consensus.ContainsFinalityProof(sets, certificate),
+		signerCount:      len(consensus.GetSigners(consensus.GetCommittee(sets), certificate.Commit, certificate.Plain)),
 	}
 	index := slices.IndexFunc(s.held, func(held heldCertificate) bool { return held.Data == certificate.Data })
 	if index < 0 {
@@ -58,7 +58,7 @@ func (s *Store) HoldCertificate(sets types.Sets, certificate types.Certificate) 
 // handleCertificate applies FC-DIVERGE-2 and FC-FINAL-2 to a certificate that was verified under sets.
 func (s *Store) handleCertificate(sets types.Sets, certificate types.Certificate) {
 	s.checkDivergence(certificate.Data)
-	if transition.ContainsFinalityProof(sets, certificate) {
+	if consensus.ContainsFinalityProof(sets, certificate) {
 		s.handleProof(verifiedProof{types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}, sets})
 	}
 }
@@ -122,7 +122,7 @@ func (s *Store) pruneTree(finalizedRoot types.Root) {
 		header := ancestor.Block.Header
 		s.history, root = slices.Insert(s.history, previousLength, header), header.ParentRoot
 	}
-	var tree []transition.Snapshot
+	var tree []consensus.Snapshot
 	isKept := map[types.Root]bool{}
 	for _, snapshot := range s.tree {
 		if root := snapshot.Block.Root(); root == finalizedRoot || isKept[snapshot.Block.Header.ParentRoot] {

@@ -4,19 +4,20 @@
 package forkchoice
 
 import (
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // Store is one node's view of the chain. It is not safe for concurrent use.
 type Store struct {
-	transition.Chain
+	consensus.Chain
 	nowMs int64
 	// tree is in import order, so tree[0] is the finalized block.
-	tree []transition.Snapshot
+	tree []consensus.Snapshot
 	// history holds the header of the finalized block and of each of its ancestors, oldest first.
 	history []types.BlockHeader
 	// finalizedProof is the zero value at first, whose source slot is 0 (FC-FINAL-1).
@@ -29,11 +30,11 @@ type Store struct {
 }
 
 // NewStore returns a store that has only the genesis block, with its clock at the start of slot 0.
-func NewStore(chain transition.Chain, genesis transition.Snapshot) *Store {
+func NewStore(chain consensus.Chain, genesis consensus.Snapshot) *Store {
 	return &Store{
 		Chain:    chain,
 		nowMs:    chain.Config.SlotStartMs(0),
-		tree:     []transition.Snapshot{genesis},
+		tree:     []consensus.Snapshot{genesis},
 		history:  []types.BlockHeader{genesis.Block.Header},
 		verifier: proofs.NewVerifier(chain, genesis.State.Core.Sets.Active),
 	}
@@ -57,16 +58,16 @@ func (s *Store) IsOldSlot(slot uint64) bool {
 }
 
 // GetTree returns the finalized block and its imported descendants, in import order. The caller must not modify it.
-func (s *Store) GetTree() []transition.Snapshot { return s.tree }
+func (s *Store) GetTree() []consensus.Snapshot { return s.tree }
 
 // FindBlock returns the block of the tree with the given root.
-func (s *Store) FindBlock(root types.Root) (transition.Snapshot, bool) {
+func (s *Store) FindBlock(root types.Root) (consensus.Snapshot, bool) {
 	for _, snapshot := range s.tree {
 		if snapshot.Block.Root() == root {
 			return snapshot, true
 		}
 	}
-	return transition.Snapshot{}, false
+	return consensus.Snapshot{}, false
 }
 
 // FindSets implements FC-SETS-1.
@@ -80,7 +81,7 @@ func (s *Store) FindSets(setsRoot types.Root) (types.Sets, bool) {
 }
 
 // GetHead implements FC-HEAD-1.
-func (s *Store) GetHead() transition.Snapshot {
+func (s *Store) GetHead() consensus.Snapshot {
 	head := s.tree[0]
 	for _, snapshot := range s.tree {
 		if snapshot.Block.Header.Outranks(head.Block.Header) {
@@ -107,15 +108,15 @@ func (s *Store) ImportBlock(block *types.SignedBlock) error {
 		s.RecordFollower(block)
 		return rule.Errorf("FC-IMPORT-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot)
 	}
-	if err := s.CheckCorrectlySigned(parent, block); err != nil {
+	if err := transition.CheckCorrectlySigned(s.Chain, parent, block); err != nil {
 		return err
 	}
 	return s.ImportCorrectlySignedBlock(parent, block)
 }
 
 // ImportCorrectlySignedBlock is the rest of ImportBlock, for a block that is not in the tree and passed STF-HEADER-1 to STF-HEADER-5.
-func (s *Store) ImportCorrectlySignedBlock(parent transition.Snapshot, block *types.SignedBlock) error {
-	snapshot, err := s.ApplyCorrectlySignedBlock(parent, block)
+func (s *Store) ImportCorrectlySignedBlock(parent consensus.Snapshot, block *types.SignedBlock) error {
+	snapshot, err := transition.ApplyCorrectlySignedBlock(s.Chain, parent, block)
 	if err != nil {
 		s.recordFailure(block)
 		return err
@@ -133,7 +134,7 @@ func (s *Store) ImportCorrectlySignedBlock(parent transition.Snapshot, block *ty
 
 // Proposal is the parent of a new block, with the certificate that the block includes.
 type Proposal struct {
-	Parent transition.Snapshot
+	Parent consensus.Snapshot
 	// Certificates has at most one element.
 	Certificates []types.Certificate
 }

@@ -3,8 +3,8 @@ package forkchoice
 import (
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // The rules that a vector can express are tested by the cases of reference/vectors/generate.

@@ -4,9 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // maxUnattachedData is how many unattached vote data are kept for one slot and subnet (GOSSIP-AGGREGATE-5).
@@ -29,7 +30,7 @@ func (n *Node) validateAggregate(message *types.SubnetAggregate) Verdict {
 		return verdict
 	}
 
-	committee := transition.GetCommittee(sets)
+	committee := consensus.GetCommittee(sets)
 	if err := transition.CheckCertificateBits(committee, candidate.Certificate); err != nil {
 		return Verdict{Cause: cite("GOSSIP-AGGREGATE-4", err), IsRejected: true}
 	}
@@ -60,7 +61,7 @@ func (n *Node) validateAggregate(message *types.SubnetAggregate) Verdict {
 		replaced != nil && candidate.signerWeight <= replaced.bySigners.signerWeight {
 		return ignore("GOSSIP-AGGREGATE-5", "no_improvement", "signer weight=%d and commit weight=%d are not above those kept", candidate.signerWeight, candidate.commitWeight)
 	}
-	if err := n.Store.CheckCertificateSignatures(sets, candidate.Certificate); err != nil {
+	if err := transition.CheckCertificateSignatures(n.Store.Chain, sets, candidate.Certificate); err != nil {
 		return Verdict{Cause: cite("GOSSIP-AGGREGATE-6", err), IsRejected: true}
 	}
 
@@ -95,8 +96,8 @@ func (n *Node) findKept(key slotAndSubnet, data types.VoteData) *keptAggregates 
 
 // combineSubnets implements AGG-4.
 func (n *Node) combineSubnets(sets types.Sets, data types.VoteData) {
-	committee := transition.GetCommittee(sets)
-	empty := transition.NewEmptyAggregate(len(committee))
+	committee := consensus.GetCommittee(sets)
+	empty := consensus.NewEmptyAggregate(len(committee))
 	byCommits := types.Certificate{Data: data, Commit: empty, Plain: empty}
 	bySigners := byCommits
 	for subnet := range n.Store.Config.VoteSubnetCount {
@@ -104,9 +105,9 @@ func (n *Node) combineSubnets(sets types.Sets, data types.VoteData) {
 			byCommits, bySigners = addCertificates(byCommits, kept.byCommits.Certificate), addCertificates(bySigners, kept.bySigners.Certificate)
 		}
 	}
-	if transition.ContainsFinalityProof(sets, byCommits) {
+	if consensus.ContainsFinalityProof(sets, byCommits) {
 		n.Store.HoldCertificate(sets, byCommits)
-	} else if transition.GetSigners(committee, bySigners.Commit, bySigners.Plain).AreQuorum(sets) {
+	} else if consensus.GetSigners(committee, bySigners.Commit, bySigners.Plain).AreQuorum(sets) {
 		n.Store.HoldCertificate(sets, bySigners)
 	}
 }

@@ -8,11 +8,11 @@ import (
 	"strconv"
 	"strings"
 
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/forkchoice"
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // ErrUnknownTopic is returned for a topic name that the specification does not define.

@@ -3,9 +3,10 @@ package gossip
 import (
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 const (
@@ -57,7 +58,7 @@ func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block
 		store.RecordFollower(block)
 		return ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot)
 	}
-	if err := store.CheckSignedHeader(parent, block.SignedHeader(), bodyRoot); err != nil {
+	if err := transition.CheckSignedHeader(store.Chain, parent, block.SignedHeader(), bodyRoot); err != nil {
 		return Verdict{Cause: cite("GOSSIP-BLOCK-5", err), IsRejected: true}
 	}
 	acceptedRoots[key] = append(acceptedRoots[key], root)
@@ -89,8 +90,8 @@ func (n *Node) validateVote(subnet uint64, signed *types.SignedVote) Verdict {
 	if verdict.Cause != nil {
 		return verdict
 	}
-	committee := transition.GetCommittee(sets)
-	index, found := transition.FindEntry(committee, signed.GroupID)
+	committee := consensus.GetCommittee(sets)
+	index, found := consensus.FindEntry(committee, signed.GroupID)
 	if !found || GetSubnet(n.Store.Config, committee[index]) != subnet {
 		return reject("GOSSIP-VOTE-4", "wrong_subnet", "group=%d, expected a committee entry of subnet=%d", signed.GroupID, subnet)
 	}
@@ -128,7 +129,7 @@ func (n *Node) validateRoute(signed *types.SignedRoute) Verdict {
 
 func (n *Node) validateOperation(signed *types.SignedOperation) Verdict {
 	operation, root := signed.Operation, ssz.HashTreeRoot(&signed.Operation)
-	if _, err := transition.DecodePayload(operation); err != nil {
+	if _, err := consensus.DecodePayload(operation); err != nil {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-1", err), IsRejected: true}
 	}
 	var sameAuthority []int
@@ -140,7 +141,7 @@ func (n *Node) validateOperation(signed *types.SignedOperation) Verdict {
 			sameAuthority = append(sameAuthority, index)
 		}
 	}
-	if err := n.Store.CheckPooledOperation(n.Store.GetHead().State, n.Store.GetClockSlot()+1, *signed); err != nil {
+	if err := transition.CheckPooledOperation(n.Store.Chain, n.Store.GetHead().State, n.Store.GetClockSlot()+1, *signed); err != nil {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-3", err)}
 	}
 	if len(sameAuthority) == maxOperationsPerAuthority {

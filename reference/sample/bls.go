@@ -6,7 +6,7 @@ import (
 
 	blst "github.com/supranational/blst/bindings/go"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The flags in the first byte of a compressed point.

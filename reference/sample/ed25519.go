@@ -7,8 +7,8 @@ import (
 
 	"filippo.io/edwards25519"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func must[T any](value T, err error) T {

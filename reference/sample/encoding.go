@@ -5,7 +5,7 @@ import (
 	"math"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // Corruption is an edit that makes an encoding invalid, or nearly so.

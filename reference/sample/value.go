@@ -9,8 +9,8 @@ import (
 	"reflect"
 	"strconv"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Random is a seeded generator.

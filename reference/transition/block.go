@@ -1,5 +1,5 @@
-// Package transition is the executable form of spec/transition.md: validator
-// sets, genesis and the state transition. It has no caches and does no I/O.
+// Package transition is the executable form of spec/transition.md:
+// the state transition. It has no caches and does no I/O.
 // Every rejection is a *rule.Error.
 package transition
 
@@ -7,91 +7,75 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
-
-// Chain identifies a network.
-type Chain struct {
-	Config      types.Config
-	GenesisRoot types.Root
-}
-
-// Snapshot is a block with its post-state. Neither is modified after it is returned.
-type Snapshot struct {
-	Block *types.SignedBlock
-	State *types.State
-}
-
-// GetVoteData implements STF-VOTE-1.
-func (s Snapshot) GetVoteData() types.VoteData {
-	return types.VoteData{Slot: s.Block.Header.Slot, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
-}
 
 // blockTransition is one run of the state transition on a copy of the parent state.
 type blockTransition struct {
-	Chain
+	consensus.Chain
 	state   *types.State
 	core    *types.StateCore
 	block   *types.SignedBlock
-	signers Signers
+	signers consensus.Signers
 	// isProposal is true in CompleteBlock: results are written instead of compared, and signatures are not verified.
 	isProposal bool
 	// isPooledOperation is true in CheckPooledOperation, where there is no block and so no signer.
 	isPooledOperation bool
 }
 
-func (c Chain) newBlockTransition(parent Snapshot, block *types.SignedBlock) *blockTransition {
+func newBlockTransition(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) *blockTransition {
 	state := ssz.Clone(parent.State)
-	return &blockTransition{Chain: c, state: state, core: &state.Core, block: block}
+	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block}
 }
 
 // ApplyBlock runs the state transition. It reads only the header of parent.Block.
-func (c Chain) ApplyBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
-	if err := c.CheckCorrectlySigned(parent, block); err != nil {
-		return Snapshot{}, err
+func ApplyBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
+	if err := CheckCorrectlySigned(chain, parent, block); err != nil {
+		return consensus.Snapshot{}, err
 	}
-	return c.ApplyCorrectlySignedBlock(parent, block)
+	return ApplyCorrectlySignedBlock(chain, parent, block)
 }
 
 // ApplyCorrectlySignedBlock runs the state transition of a block that passed CheckCorrectlySigned.
-func (c Chain) ApplyCorrectlySignedBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
-	t := c.newBlockTransition(parent, block)
+func ApplyCorrectlySignedBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
+	t := newBlockTransition(chain, parent, block)
 	if err := t.processBody(); err != nil {
-		return Snapshot{}, err
+		return consensus.Snapshot{}, err
 	}
 	if err := t.checkCommitments(); err != nil {
-		return Snapshot{}, err
+		return consensus.Snapshot{}, err
 	}
-	return Snapshot{Block: block, State: t.state}, nil
+	return consensus.Snapshot{Block: block, State: t.state}, nil
 }
 
 // CompleteBlock fills in the results and the header of a block on parent, given
 // its slot and the rest of its body. It verifies no signature and signs nothing.
 // If the body breaks a rule, it returns that error and the state at the point
 // of failure, and still fills in the header, so that tests can sign invalid blocks.
-func (c Chain) CompleteBlock(parent Snapshot, block *types.SignedBlock) (Snapshot, error) {
+func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
 	block.Header.ParentRoot = parent.Block.Root()
-	block.Header.Proposer = c.GetProposer(parent.State.Core.Sets.Active, block.Header.Slot)
+	block.Header.Proposer = chain.GetProposer(parent.State.Core.Sets.Active, block.Header.Slot)
 	block.Body.Results = make([]uint8, len(block.Body.Transfers))
-	t := c.newBlockTransition(parent, block)
+	t := newBlockTransition(chain, parent, block)
 	t.isProposal = true
 	err := checkSlot(parent, block.Header)
 	if err == nil {
 		err = t.processBody()
 	}
-	setCommitments(block, t.state)
-	return Snapshot{Block: block, State: t.state}, err
+	consensus.SetCommitments(block, t.state)
+	return consensus.Snapshot{Block: block, State: t.state}, err
 }
 
 // CheckCorrectlySigned implements STF-HEADER-1 to STF-HEADER-5.
-func (c Chain) CheckCorrectlySigned(parent Snapshot, block *types.SignedBlock) error {
-	return c.CheckSignedHeader(parent, block.SignedHeader(), ssz.HashTreeRoot(&block.Body))
+func CheckCorrectlySigned(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) error {
+	return CheckSignedHeader(chain, parent, block.SignedHeader(), ssz.HashTreeRoot(&block.Body))
 }
 
 // CheckSignedHeader is CheckCorrectlySigned for a block whose body has the root bodyRoot.
-func (c Chain) CheckSignedHeader(parent Snapshot, signed types.SignedBlockHeader, bodyRoot types.Root) error {
+func CheckSignedHeader(chain consensus.Chain, parent consensus.Snapshot, signed types.SignedBlockHeader, bodyRoot types.Root) error {
 	header := signed.Header
 	if parentRoot := parent.Block.Root(); header.ParentRoot != parentRoot {
 		return rule.Errorf("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
@@ -99,10 +83,10 @@ func (c Chain) CheckSignedHeader(parent Snapshot, signed types.SignedBlockHeader
 	if err := checkSlot(parent, header); err != nil {
 		return err
 	}
-	if proposer := c.GetProposer(parent.State.Core.Sets.Active, header.Slot); header.Proposer != proposer {
+	if proposer := chain.GetProposer(parent.State.Core.Sets.Active, header.Slot); header.Proposer != proposer {
 		return rule.Errorf("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer)
 	}
-	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, c.GenesisRoot, signed.Signature) {
+	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, chain.GenesisRoot, signed.Signature) {
 		return rule.Errorf("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of group=%d", header.Proposer)
 	}
 	if header.BodyRoot != bodyRoot {
@@ -111,7 +95,7 @@ func (c Chain) CheckSignedHeader(parent Snapshot, signed types.SignedBlockHeader
 	return nil
 }
 
-func checkSlot(parent Snapshot, header types.BlockHeader) error {
+func checkSlot(parent consensus.Snapshot, header types.BlockHeader) error {
 	if parentSlot := parent.Block.Header.Slot; header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
 		return rule.Errorf("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's slot=%d and below 2^40", header.Slot, parentSlot)
 	}
@@ -171,24 +155,9 @@ func (t *blockTransition) removeConvictedGroups() {
 	}
 }
 
-// summarizeState returns header with the five fields that commit to state replaced.
-func summarizeState(header types.BlockHeader, state *types.State) types.BlockHeader {
-	header.StateRoot = ssz.HashTreeRoot(state)
-	header.Height = state.Core.Height
-	header.JustifiedSlot = state.Core.Justified.Slot
-	header.SetsRoot = ssz.HashTreeRoot(&state.Core.Sets)
-	header.RecentRootsRoot = ssz.HashTreeRoot(&state.Core.RecentRoots)
-	return header
-}
-
-func setCommitments(block *types.SignedBlock, state *types.State) {
-	block.Header = summarizeState(block.Header, state)
-	block.Header.BodyRoot = ssz.HashTreeRoot(&block.Body)
-}
-
 func (t *blockTransition) checkCommitments() error {
 	header := t.block.Header
-	expected := summarizeState(header, t.state)
+	expected := consensus.SummarizeState(header, t.state)
 	if header.Height != expected.Height || header.JustifiedSlot != expected.JustifiedSlot || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
 		return rule.Errorf("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
 			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,

@@ -1,13 +1,14 @@
 package transition
 
 import (
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // CheckCertificateContext applies STF-CERT-1 to STF-CERT-3 to the vote data of a certificate in a block at slot on parent.
-func CheckCertificateContext(parent Snapshot, slot uint64, data types.VoteData) error {
+func CheckCertificateContext(parent consensus.Snapshot, slot uint64, data types.VoteData) error {
 	core := parent.State.Core
 	advanceSlot(&core, parent.Block.Root(), slot)
 	return checkCertificateContext(&core, data)
@@ -31,11 +32,11 @@ func getRecentRoot(core *types.StateCore, slot uint64) types.Root {
 }
 
 // VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
-func (c Chain) VerifyCertificate(sets types.Sets, certificate types.Certificate) error {
+func VerifyCertificate(chain consensus.Chain, sets types.Sets, certificate types.Certificate) error {
 	if err := checkCertificateSigners(sets, certificate); err != nil {
 		return err
 	}
-	return c.CheckCertificateSignatures(sets, certificate)
+	return CheckCertificateSignatures(chain, sets, certificate)
 }
 
 // CheckCertificateBits implements STF-CERT-4.
@@ -53,23 +54,23 @@ func CheckCertificateBits(committee []types.SetEntry, certificate types.Certific
 }
 
 func checkCertificateSigners(sets types.Sets, certificate types.Certificate) error {
-	committee := GetCommittee(sets)
+	committee := consensus.GetCommittee(sets)
 	if err := CheckCertificateBits(committee, certificate); err != nil {
 		return err
 	}
-	if signers := GetSigners(committee, certificate.Commit, certificate.Plain); !signers.AreQuorum(sets) {
+	if signers := consensus.GetSigners(committee, certificate.Commit, certificate.Plain); !signers.AreQuorum(sets) {
 		return rule.Errorf("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
 	}
 	return nil
 }
 
 // CheckCertificateSignatures implements STF-CERT-6 for a certificate that passed STF-CERT-4.
-func (c Chain) CheckCertificateSignatures(sets types.Sets, certificate types.Certificate) error {
-	committee := GetCommittee(sets)
-	if !c.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, certificate.Commit) {
+func CheckCertificateSignatures(chain consensus.Chain, sets types.Sets, certificate types.Certificate) error {
+	committee := consensus.GetCommittee(sets)
+	if !chain.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, certificate.Commit) {
 		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the commit aggregate does not verify")
 	}
-	if !c.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, certificate.Plain) {
+	if !chain.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, certificate.Plain) {
 		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the plain aggregate does not verify")
 	}
 	return nil
@@ -84,20 +85,20 @@ func (t *blockTransition) processCertificate(certificate types.Certificate) erro
 		return err
 	}
 	if !t.isProposal {
-		if err := t.CheckCertificateSignatures(core.Sets, certificate); err != nil {
+		if err := CheckCertificateSignatures(t.Chain, core.Sets, certificate); err != nil {
 			return err
 		}
 	}
 
 	// STF-CERT-7
 	core.Justified = types.Justified{Slot: data.Slot, Root: getRecentRoot(core, t.Config.Boundary(data.Slot))}
-	t.signers = GetSigners(GetCommittee(core.Sets), certificate.Commit, certificate.Plain)
+	t.signers = consensus.GetSigners(consensus.GetCommittee(core.Sets), certificate.Commit, certificate.Plain)
 	for groupID := range t.signers {
 		core.Participation[groupID]++
 	}
 
 	// STF-CERT-8
-	if ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
+	if consensus.ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
 		core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
 		core.PendingSlot = 0
 	}

@@ -1,9 +1,11 @@
 package transition
 
 import (
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
@@ -34,7 +36,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		usedKeys[validator.PublicKey] = true
 	}
 
-	if index := findInvalid(len(newValidators), func(index int) bool {
+	if index := parallel.FindInvalid(len(newValidators), func(index int) bool {
 		return t.isProposal || bls.VerifyPossession(newValidators[index].PublicKey, newValidators[index].PossessionProof)
 	}); index >= 0 {
 		return rule.Errorf("GOV-SET-6", "bad_possession_proof", "public_key=%s is invalid or its proof does not verify", newValidators[index].PublicKey)
@@ -51,7 +53,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 			return rule.Errorf("GOV-SET-6", "bad_possession_proof", "the keys of added[%d] do not sum to a valid key", index)
 		}
 		// GOV-SET-8. If a later check fails, the whole copy of the state is discarded.
-		newSet = append(newSet, registerGroup(t.state, group.Member, groupKey, validators))
+		newSet = append(newSet, consensus.RegisterGroup(t.state, group.Member, groupKey, validators))
 	}
 
 	if len(newSet) == 0 || !t.isPooledOperation && !t.signers.HoldTwoThirds(newSet) {
@@ -70,7 +72,7 @@ func checkChangeSetShape(core *types.StateCore, change *types.ChangeSet) (remain
 	if len(change.Removed) == 0 && len(change.Added) == 0 {
 		return reject("removed and added are both empty")
 	}
-	remaining, ok := RemoveEntries(core.Sets.Active, change.Removed)
+	remaining, ok := consensus.RemoveEntries(core.Sets.Active, change.Removed)
 	if !ok {
 		return reject("removed=%v, expected ascending ids of the active set", change.Removed)
 	}
@@ -84,7 +86,7 @@ func checkChangeSetShape(core *types.StateCore, change *types.ChangeSet) (remain
 		return reject("new validator count=%d, expected at most %d", len(newValidators), types.MaxNewValidators)
 	}
 	for _, validator := range newValidators {
-		if !isValidStake(validator.Stake) {
+		if !consensus.IsValidStake(validator.Stake) {
 			return reject("stake=%d, expected 1 to 2^40", validator.Stake)
 		}
 	}

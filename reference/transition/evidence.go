@@ -1,8 +1,8 @@
 package transition
 
 import (
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // SignedMessage is one half of block evidence or vote evidence.

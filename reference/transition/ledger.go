@@ -1,8 +1,9 @@
 package transition
 
 import (
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func (t *blockTransition) processTransfers() error {
@@ -35,7 +36,7 @@ func (t *blockTransition) processTransfers() error {
 		}
 	}
 
-	if index := findInvalid(len(transfers), func(index int) bool {
+	if index := parallel.FindInvalid(len(transfers), func(index int) bool {
 		signed := &transfers[index]
 		return t.isProposal || types.VerifyEd(accounts[signed.Transfer.Sender].PublicKey, &signed.Transfer, t.GenesisRoot, signed.Signature)
 	}); index >= 0 {

@@ -4,9 +4,9 @@ import (
 	"math"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func isActiveMember(core *types.StateCore, member uint64) bool {
@@ -15,41 +15,29 @@ func isActiveMember(core *types.StateCore, member uint64) bool {
 
 // CheckPooledOperation runs every check of an operation in a block at slot on
 // state, except the signer condition of GOV-SET-7. It does not modify state.
-func (c Chain) CheckPooledOperation(state *types.State, slot uint64, signed types.SignedOperation) error {
-	t := c.newBlockTransition(Snapshot{State: state}, nil)
+func CheckPooledOperation(chain consensus.Chain, state *types.State, slot uint64, signed types.SignedOperation) error {
+	t := newBlockTransition(chain, consensus.Snapshot{State: state}, nil)
 	t.core.Slot, t.isPooledOperation = slot, true
 	return t.processOperation(signed)
 }
 
 // checkOperation applies GOV-1 to GOV-6 to an operation in a block at slot, and returns its payload.
-func (c Chain) checkOperation(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
+func checkOperation(chain consensus.Chain, core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
 	payload, err := checkUnsignedOperation(core, slot, signed)
 	if err != nil {
 		return nil, err
 	}
 	for _, approval := range signed.Approvals {
-		if !types.VerifyEd(core.Members[approval.Member].PublicKey, signed.Operation, c.GenesisRoot, approval.Signature) {
+		if !types.VerifyEd(core.Members[approval.Member].PublicKey, signed.Operation, chain.GenesisRoot, approval.Signature) {
 			return nil, rule.Errorf("GOV-6", "bad_approval_signature", "the approval of member=%d does not verify", approval.Member)
 		}
 	}
 	return payload, nil
 }
 
-// DecodePayload implements GOV-1. It returns a pointer to one of the payload types.
-func DecodePayload(operation types.Operation) (types.Payload, error) {
-	payload := types.NewPayload(operation.Kind)
-	if payload == nil {
-		return nil, rule.Errorf("GOV-1", "malformed_operation", "kind=%d, expected 1 to 9", operation.Kind)
-	}
-	if err := ssz.UnmarshalAny(operation.Payload, payload); err != nil {
-		return nil, rule.Errorf("GOV-1", "malformed_operation", "%v", err)
-	}
-	return payload, nil
-}
-
 func checkUnsignedOperation(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
 	operation := signed.Operation
-	payload, err := DecodePayload(operation)
+	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +96,9 @@ func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
 }
 
 func (t *blockTransition) processOperation(signed types.SignedOperation) error {
-	check := t.checkOperation
+	check := func(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
+		return checkOperation(t.Chain, core, slot, signed)
+	}
 	if t.isProposal {
 		check = checkUnsignedOperation
 	}
@@ -196,7 +186,7 @@ func (t *blockTransition) applyRemoveMember(remove *types.RemoveMember) error {
 	if !isActiveMember(t.core, remove.Member) {
 		return rule.Errorf("GOV-REMOVE-1", "unknown_member", "member=%d, expected an active member", remove.Member)
 	}
-	for _, entry := range GetCommittee(t.core.Sets) {
+	for _, entry := range consensus.GetCommittee(t.core.Sets) {
 		if entry.Member == remove.Member {
 			return rule.Errorf("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a validator set", remove.Member, entry.GroupID)
 		}

@@ -6,11 +6,12 @@ import (
 	"slices"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // The rules that nodes apply are tested by the cases of reference/vectors/generate.
@@ -37,7 +38,7 @@ func TestCheckGenesisKeys(t *testing.T) {
 	} {
 		genesis, possessionProofs := ssz.Clone(b.Genesis), slices.Clone(valid)
 		c.edit(genesis, &possessionProofs)
-		if _, code := rule.Identify(transition.CheckGenesisKeys(genesis, possessionProofs)); code != c.code {
+		if _, code := rule.Identify(consensus.CheckGenesisKeys(genesis, possessionProofs)); code != c.code {
 			t.Errorf("%s: GEN-KEYS-1 code=%q, expected %q", name, code, c.code)
 		}
 	}
@@ -65,7 +66,7 @@ func TestReplay(t *testing.T) {
 	tip := b.ExtendCertified(first, 3, types.BlockBody{Transfers: b.ChainTransfers(first.State, slices.Repeat([]types.Transfer{builder.NewTransfer(0, 1, 4)}, 300)...)})
 
 	var balances []uint64
-	_, err := transition.Replay(b.Genesis, yieldBlocks(b.GetAncestry(tip), nil), func(snapshot transition.Snapshot) error {
+	_, err := transition.Replay(b.Genesis, yieldBlocks(b.GetAncestry(tip), nil), func(snapshot consensus.Snapshot) error {
 		balances = append(balances, snapshot.State.Accounts[1].Balance)
 		return nil
 	})
@@ -97,7 +98,7 @@ func BenchmarkApplyBlock(bench *testing.B) {
 	first := b.Extend(b.Origin, 1, types.BlockBody{})
 	second := b.ExtendCertified(first, 2, types.BlockBody{Transfers: b.ChainTransfers(first.State, transfers...)})
 	for bench.Loop() {
-		if _, err := b.ApplyBlock(first, second.Block); err != nil {
+		if _, err := transition.ApplyBlock(b.Chain, first, second.Block); err != nil {
 			bench.Fatal(err)
 		}
 	}

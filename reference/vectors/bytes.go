@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strconv"
 
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 const (

@@ -3,9 +3,9 @@ package vectors
 import (
 	"fmt"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/forkchoice"
 	"puddlewick.example/puddlewick/reference/gossip"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // Step is one step of a fork-choice case. Exactly one of its forms is set.

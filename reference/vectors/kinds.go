@@ -7,14 +7,15 @@ import (
 	"slices"
 	"strconv"
 
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/credential"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/rule"
-	"puddlewick.example/puddlewick/reference/ssz"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/credential"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // Input is the input of one kind of case. Run panics if it breaks a
@@ -78,15 +79,15 @@ func require(err error) {
 
 func hashEncoding(value any) types.Root { return sha256.Sum256(ssz.MarshalUnchecked(value)) }
 
-func decodeGenesis(data Bytes) (transition.Chain, transition.Snapshot, error) {
+func decodeGenesis(data Bytes) (consensus.Chain, consensus.Snapshot, error) {
 	var genesis types.Genesis
 	if err := decode(data, &genesis); err != nil {
-		return transition.Chain{}, transition.Snapshot{}, err
+		return consensus.Chain{}, consensus.Snapshot{}, err
 	}
-	return transition.BuildGenesis(&genesis)
+	return consensus.BuildGenesis(&genesis)
 }
 
-func requireGenesis(data Bytes) (transition.Chain, transition.Snapshot) {
+func requireGenesis(data Bytes) (consensus.Chain, consensus.Snapshot) {
 	chain, origin, err := decodeGenesis(data)
 	require(err)
 	return chain, origin
@@ -97,12 +98,12 @@ func requireVerifier(genesis Bytes) *proofs.Verifier {
 	return proofs.NewVerifier(chain, origin.State.Core.Sets.Active)
 }
 
-func applyEncodedBlock(chain transition.Chain, parent transition.Snapshot, data Bytes) (transition.Snapshot, error) {
+func applyEncodedBlock(chain consensus.Chain, parent consensus.Snapshot, data Bytes) (consensus.Snapshot, error) {
 	var block types.SignedBlock
 	if err := decode(data, &block); err != nil {
-		return transition.Snapshot{}, err
+		return consensus.Snapshot{}, err
 	}
-	return chain.ApplyBlock(parent, &block)
+	return transition.ApplyBlock(chain, parent, &block)
 }
 
 // SSZ is the input of the kind ssz.

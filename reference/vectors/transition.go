@@ -1,8 +1,8 @@
 package vectors
 
 import (
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // Transition is the input of the kind transition.
@@ -31,8 +31,8 @@ type TransitionRun struct {
 	Input    Transition
 	Failures Failures
 	// Head is the last accepted block.
-	Head    transition.Snapshot
-	chain   transition.Chain
+	Head    consensus.Snapshot
+	chain   consensus.Chain
 	results []Object
 }
 

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"

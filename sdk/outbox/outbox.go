@@ -19,19 +19,19 @@ import (
 	"fmt"
 	"log/slog"
 
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
 // UETR is a payment's unique end-to-end transaction reference, a UUID.
-type UETR = payments.UETR
+type UETR = paymentfile.UETR
 
 // NewUETR returns a random UETR. Store it before paying, so that a retry can use it again.
-func NewUETR() UETR { return payments.NewUETR() }
+func NewUETR() UETR { return paymentfile.NewUETR() }
 
 // ParseUETR parses a UUID.
-func ParseUETR(text string) (UETR, error) { return payments.ParseUETR(text) }
+func ParseUETR(text string) (UETR, error) { return paymentfile.ParseUETR(text) }
 
 // Payment is an order to pay. Amount is in minor units.
 type Payment struct {
@@ -92,7 +92,7 @@ func (e PaymentErrors) Unwrap() (errs []error) {
 }
 
 func (e *PaymentErrors) addError(index int, payment Payment, cause error) {
-	if len(*e) < payments.MaxReportedErrors {
+	if len(*e) < paymentfile.MaxReportedErrors {
 		*e = append(*e, &PaymentError{index, payment.UETR, cause})
 	}
 }

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strconv"
 
-	"puddlewick.example/puddlewick/reference/proofs"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -140,12 +140,12 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 }
 
 // withSnapshot resolves the block or state id of a request (API-ID-1, API-READY-1).
-func (n *Node) withSnapshot(serve func(request *http.Request, snapshot transition.Snapshot, isFinalized bool) any) func(*http.Request) any {
+func (n *Node) withSnapshot(serve func(request *http.Request, snapshot consensus.Snapshot, isFinalized bool) any) func(*http.Request) any {
 	return func(request *http.Request) any {
 		id, chain := cmp.Or(request.PathValue("id"), request.URL.Query().Get("state"), "finalized"), n.network.chain
 		index, isNamed := map[string]int{"genesis": 0, "finalized": n.network.finalizedIndex, "head": len(chain) - 1}[id]
 		if !isNamed {
-			index = slices.IndexFunc(chain, func(s transition.Snapshot) bool {
+			index = slices.IndexFunc(chain, func(s consensus.Snapshot) bool {
 				return id == fmt.Sprint(s.Block.Header.Slot) || id == s.Block.Header.StateRoot.String() || id == s.Block.Root().String()
 			})
 		}
@@ -163,27 +163,27 @@ func (n *Node) withSnapshot(serve func(request *http.Request, snapshot transitio
 	}
 }
 
-func serveHeader(_ *http.Request, snapshot transition.Snapshot, isFinalized bool) any {
+func serveHeader(_ *http.Request, snapshot consensus.Snapshot, isFinalized bool) any {
 	message := toObject(ssz.JSON[types.BlockHeader]{Value: snapshot.Block.Header})
 	message["proposer_index"] = message["proposer"]
 	delete(message, "proposer")
 	return wrapData(object{"root": snapshot.Block.Root(), "canonical": true, "header": object{"message": message, "signature": ssz.FormatHex(snapshot.Block.Signature[:])}}, isFinalized)
 }
 
-func serveBlock(_ *http.Request, snapshot transition.Snapshot, _ bool) any {
+func serveBlock(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	return ssz.MarshalUnchecked(snapshot.Block)
 }
 
-func serveState(_ *http.Request, snapshot transition.Snapshot, _ bool) any {
+func serveState(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	return ssz.MarshalUnchecked(snapshot.State)
 }
 
-func serveManifest(_ *http.Request, snapshot transition.Snapshot, _ bool) any {
+func serveManifest(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	manifest, _ := proofs.SplitState(snapshot.State)
 	return ssz.MarshalUnchecked(&manifest)
 }
 
-func serveChunk(request *http.Request, snapshot transition.Snapshot, _ bool) any {
+func serveChunk(request *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	_, chunks := proofs.SplitState(snapshot.State)
 	if index := parseUint(request.PathValue("index")); index < uint64(len(chunks)) {
 		return chunks[index]
@@ -191,7 +191,7 @@ func serveChunk(request *http.Request, snapshot transition.Snapshot, _ bool) any
 	return sdk.ErrNotFound
 }
 
-func serveAccount(request *http.Request, snapshot transition.Snapshot, isFinalized bool) any {
+func serveAccount(request *http.Request, snapshot consensus.Snapshot, isFinalized bool) any {
 	index := parseUint(request.PathValue("index"))
 	if index >= uint64(len(snapshot.State.Accounts)) {
 		return sdk.ErrNotFound

@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"puddlewick.example/puddlewick/internal/keys"
+	"puddlewick.example/puddlewick/protocol/keys"
 )
 
 // Bank is what a program needs to use a Network over sockets.

@@ -12,11 +12,12 @@ import (
 	"slices"
 	"sync"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/proofs"
 	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -29,13 +30,13 @@ const (
 
 // Network is one chain that all its nodes see. It is safe for concurrent use.
 type Network struct {
-	transition.Chain
+	consensus.Chain
 	Genesis *types.Genesis
 	Nodes   []*Node
 
 	mutex          sync.Mutex // Also guards the nodes.
 	builder        *builder.Builder
-	chain          []transition.Snapshot // From the genesis to the head.
+	chain          []consensus.Snapshot // From the genesis to the head.
 	finalizedIndex int
 	lastSlot       uint64
 	records        []types.FinalizedRecord
@@ -49,7 +50,7 @@ func NewNetwork(seed uint64, nodeCount int) *Network {
 	layout.Config.SlotsPerCheckpoint, layout.Config.MaxTransfersPerBlock = 1, 10_000
 	layout.Config.Currency, layout.Config.CurrencyDecimals = [3]byte([]byte("EUR")), 2
 	b := builder.New(seed, layout)
-	n := &Network{Chain: b.Chain, Genesis: b.Genesis, builder: b, chain: []transition.Snapshot{b.Origin}}
+	n := &Network{Chain: b.Chain, Genesis: b.Genesis, builder: b, chain: []consensus.Snapshot{b.Origin}}
 	for index := range nodeCount {
 		n.Nodes = append(n.Nodes, newNode(n, index))
 	}
@@ -66,10 +67,10 @@ func (n *Network) lock() (unlock func()) {
 	return n.mutex.Unlock
 }
 
-func (n *Network) getHead() transition.Snapshot { return n.chain[len(n.chain)-1] }
+func (n *Network) getHead() consensus.Snapshot { return n.chain[len(n.chain)-1] }
 
 // GetFinalizedChain returns the finalized blocks with their states, the genesis first.
-func (n *Network) GetFinalizedChain() []transition.Snapshot {
+func (n *Network) GetFinalizedChain() []consensus.Snapshot {
 	defer n.lock()()
 	return slices.Clone(n.chain[:n.finalizedIndex+1])
 }
@@ -166,7 +167,7 @@ func (n *Network) extendChain(transfers []types.SignedTransfer, operations ...ty
 		return
 	}
 	n.chain = append(n.chain, n.builder.ExtendCertified(parent, n.lastSlot, body))
-	if _, err := n.ApplyBlock(parent, n.getHead().Block); err != nil {
+	if _, err := transition.ApplyBlock(n.Chain, parent, n.getHead().Block); err != nil {
 		panic(fmt.Errorf("sdktest built an invalid block: %w", err))
 	}
 	for _, node := range n.Nodes {
@@ -193,7 +194,7 @@ func (n *Network) collectTransfers() (transfers []types.SignedTransfer) {
 
 // findTransfer returns the block index and the position of a sender's nonce on the head's chain.
 func (n *Network) findTransfer(sender, nonce uint64) (blockIndex, position int, exists bool) {
-	blockIndex = slices.IndexFunc(n.chain, func(s transition.Snapshot) bool {
+	blockIndex = slices.IndexFunc(n.chain, func(s consensus.Snapshot) bool {
 		return sender < uint64(len(s.State.Accounts)) && s.State.Accounts[sender].Nonce > nonce
 	})
 	if blockIndex < 0 {

@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // blockMask is a set of block indices. Index 0 is the genesis block.

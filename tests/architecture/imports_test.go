@@ -14,7 +14,7 @@ import (
 const (
 	modulePrefix   = "puddlewick.example/puddlewick/"
 	repositoryRoot = "../.."
-	simulator      = "internal/simulation"
+	simulator      = "internal/testing/simulation"
 )
 
 // getClient returns the client that owns a repository-relative path, or "".
@@ -42,12 +42,12 @@ func TestImportRuleSeparatesClients(t *testing.T) {
 	}{
 		{"clients/heron/main.go", "clients/heron/internal/store", true},
 		{"clients/heron/main.go", "clients/coot/internal/store", false},
-		{"clients/heron/main.go", "reference/types", false},
-		{"clients/heron/main_test.go", "reference/types", false},
+		{"clients/heron/main.go", "protocol/types", false},
+		{"clients/heron/main_test.go", "protocol/types", false},
 		{"clients/heron/main.go", simulator, false},
 		{"clients/heron/main_test.go", simulator, true},
 		{"cmd/puddlewick/main.go", "clients/teal", false},
-		{"cmd/puddlewick/main.go", "reference/types", true},
+		{"cmd/puddlewick/main.go", "protocol/types", true},
 	} {
 		if actual := isImportAllowed(testCase.file, testCase.imported); actual != testCase.expected {
 			t.Errorf("isImportAllowed(%q, %q) = %t, expected %t", testCase.file, testCase.imported, actual, testCase.expected)

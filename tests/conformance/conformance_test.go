@@ -10,7 +10,7 @@ import (
 	"sync"
 	"testing"
 
-	"puddlewick.example/puddlewick/internal/conformance"
+	"puddlewick.example/puddlewick/internal/testing/conformance"
 )
 
 // TestClientsConform uses the programs in PUDDLEWICK_BIN_DIR or else in bin/, and the clients in

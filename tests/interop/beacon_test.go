@@ -16,7 +16,7 @@ import (
 	"github.com/attestantio/go-eth2-client/spec/phase0"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // disabledLogLevel is zerolog.Disabled.

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // checkWithVerifier runs the TypeScript program, which trusts only the genesis, and compares the

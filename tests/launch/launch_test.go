@@ -13,8 +13,8 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/internal/payments"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/tests/shell"
 )
@@ -122,7 +122,7 @@ func (c *consortium) importPaymentsAcrossCrashes() {
 	balances := [founderCount]uint64{initialBalance, initialBalance, initialBalance, initialBalance}
 	file := "uetr,sender,recipient,amount\n"
 	for row := range uint64(paymentCount) {
-		file += fmt.Sprintf("00000000-0000-4000-8000-%012d,0,%d,%s\n", row, 1+row%3, payments.FormatAmount(101+row, 2))
+		file += fmt.Sprintf("00000000-0000-4000-8000-%012d,0,%d,%s\n", row, 1+row%3, paymentfile.FormatAmount(101+row, 2))
 		balances[0] -= 101 + row
 		balances[1+row%3] += 101 + row
 	}
@@ -173,7 +173,7 @@ func (c *consortium) reconcileStatements(expectedBalances [founderCount]uint64) 
 			return account.Nonce >= paymentCount
 		})
 		balances := c.readColumn(c.Run(fmt.Sprintf("statement --account %d %s", member, online)), "balance")
-		if closing, expected := balances[len(balances)-1], payments.FormatAmount(expectedBalance, 2); closing != expected || account.Nonce != paymentCount {
+		if closing, expected := balances[len(balances)-1], paymentfile.FormatAmount(expectedBalance, 2); closing != expected || account.Nonce != paymentCount {
 			c.Fatalf("account %d has closing balance=%s and the sender has nonce=%d, expected %s and %d", member, closing, account.Nonce, expected, paymentCount)
 		}
 		feed := json.NewDecoder(strings.NewReader(c.Run(fmt.Sprintf("feed --member 0 --json --cursor %s %s", cursor, online))))

@@ -7,7 +7,7 @@ import (
 	"reflect"
 	"strings"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/tests/shell"
 )

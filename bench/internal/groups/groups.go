@@ -12,14 +12,14 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/internal/testpeer"
-	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/internal/testing/testpeer"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -28,7 +28,7 @@ const routeLeadSlots = 2
 
 // Emulator holds the keys of every group. Group i has a real signer if node i exists.
 type Emulator struct {
-	transition.Chain
+	consensus.Chain
 	nodes     []devnetdir.Node
 	committee []types.SetEntry // Indexed by group id, like groupKeys.
 	groupKeys []*bls.SecretKey

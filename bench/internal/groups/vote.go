@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -52,7 +52,7 @@ func (e *Emulator) publishVotes(ctx context.Context, vote types.Vote) error {
 		for _, groupID := range e.subnets[index].groupIDs {
 			commit.Bits[groupID] = true
 		}
-		certificate := types.Certificate{Data: vote.Data, Commit: commit, Plain: transition.NewEmptyAggregate(len(e.committee))}
+		certificate := types.Certificate{Data: vote.Data, Commit: commit, Plain: consensus.NewEmptyAggregate(len(e.committee))}
 		err = e.peers[index%len(e.peers)].Publish("aggregate", ssz.MarshalUnchecked(&types.SubnetAggregate{Subnet: uint64(index), Certificate: certificate}))
 	}
 	return err

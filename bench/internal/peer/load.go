@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/bench/internal/workload"
-	"puddlewick.example/puddlewick/internal/load"
-	"puddlewick.example/puddlewick/internal/trace"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/testing/load"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -42,7 +42,7 @@ type timedTransfer struct {
 }
 
 // NewLoad signs every row, and checks that the network refuses a forged signature.
-func (n *Network) NewLoad(ctx context.Context, source trace.Source) (*Load, error) {
+func (n *Network) NewLoad(ctx context.Context, source traffic.Source) (*Load, error) {
 	accounts, rows := n.options.Accounts, slices.Collect(source)
 	l := &Load{network: n, queues: make([][]timedTransfer, accounts.MemberCount), expected: workload.NewLedger(accounts.AccountCount, accounts.InitialBalance)}
 	signer := load.Signer{GetAccountKey: accounts.Seed.DeriveAccountKey, ExpirySlot: math.MaxUint64}

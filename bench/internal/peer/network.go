@@ -16,9 +16,9 @@ import (
 	"puddlewick.example/puddlewick/bench/internal/cores"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
-	"puddlewick.example/puddlewick/internal/parallel"
-	"puddlewick.example/puddlewick/reference/ed25519"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

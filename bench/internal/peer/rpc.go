@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/workload"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The result codes of bench/cometbft.

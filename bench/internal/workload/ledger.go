@@ -3,12 +3,12 @@ package workload
 import (
 	"fmt"
 
-	"puddlewick.example/puddlewick/internal/trace"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Ledger has the expected accounts after a set of generated transfers. Their order does not
-// matter, because only trace.UnfundedAmount can exceed a balance in a benchmark.
+// matter, because only traffic.UnfundedAmount can exceed a balance in a benchmark.
 type Ledger []Account
 
 // Account is the part of an account that transfers change.
@@ -26,7 +26,7 @@ func NewLedger(accountCount, initialBalance uint64) Ledger {
 // ApplyTransfer consumes a nonce and moves the amount, unless it is unfunded.
 func (l Ledger) ApplyTransfer(transfer types.Transfer) {
 	l[transfer.Sender].Nonce++
-	if transfer.Amount != trace.UnfundedAmount {
+	if transfer.Amount != traffic.UnfundedAmount {
 		l[transfer.Sender].Balance -= transfer.Amount
 		l[transfer.Recipient].Balance += transfer.Amount
 	}

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/trace"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -18,8 +18,8 @@ const (
 )
 
 // Generate returns the standard uneven traffic at rate.
-func Generate(seed uint64, rate float64, duration time.Duration, accountCount uint64) (trace.Source, error) {
-	return trace.Generate(trace.Profile{Seed: seed, Rate: rate, Duration: duration, AccountCount: accountCount, MemberCount: MemberCount, UnfundedShare: 0.001})
+func Generate(seed uint64, rate float64, duration time.Duration, accountCount uint64) (traffic.Source, error) {
+	return traffic.Generate(traffic.Profile{Seed: seed, Rate: rate, Duration: duration, AccountCount: accountCount, MemberCount: MemberCount, UnfundedShare: 0.001})
 }
 
 // GetSlope returns the least-squares increase of values from one index to the next.

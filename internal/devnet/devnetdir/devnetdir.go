@@ -11,8 +11,8 @@ import (
 	"slices"
 	"strconv"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // FormatVersion is the version of devnet.json and of the layout.

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"puddlewick.example/puddlewick/reference/ed25519"
+	"puddlewick.example/puddlewick/protocol/ed25519"
 )
 
 func TestMemberNodesStartWithItsOwn(t *testing.T) {

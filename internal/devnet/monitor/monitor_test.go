@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 

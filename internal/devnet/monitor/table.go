@@ -7,7 +7,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // FormatSummary returns the status as one line.

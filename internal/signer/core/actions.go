@@ -3,7 +3,7 @@ package core
 import (
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Action is one of Dial, Close, Send, Persist, LogSignature and Stop. If Persist or LogSignature

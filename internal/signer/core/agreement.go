@@ -6,8 +6,8 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

@@ -4,7 +4,7 @@ package core
 
 import (
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The production build has no misbehaviour (spec/faults.md), so every hook is empty.

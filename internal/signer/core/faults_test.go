@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func TestEquivocatingSignerSubmitsBothCommitBits(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/internal/signer/signertest"
-	"puddlewick.example/puddlewick/reference/bls"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

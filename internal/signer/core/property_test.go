@@ -7,7 +7,7 @@ import (
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/signertest"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // randomRun drives a signer with forks, node failures, crashes, clock steps and lost disks, and

@@ -6,8 +6,8 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // proposal is the state of SIGNER-BLOCK-1 and SIGNER-BLOCK-2 for one slot. It is building while

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // SIGNER-BLOCK-1 to SIGNER-BLOCK-3. Each case proposes in slot 14 with one node of each client.

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const formatVersion = "5"

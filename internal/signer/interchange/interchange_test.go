@@ -11,7 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 var (

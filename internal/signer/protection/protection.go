@@ -6,7 +6,7 @@ package protection
 import (
 	"cmp"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Record is the state that must be on stable storage before a signature is released (SIGNER-RECORD-1).

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 var validYAML = `network-dir: ../network

@@ -12,8 +12,8 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

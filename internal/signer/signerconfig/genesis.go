@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"puddlewick.example/puddlewick/internal/networkdir"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // genesisPrefix is the fixed part of an encoded Genesis.

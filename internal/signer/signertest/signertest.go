@@ -4,8 +4,8 @@ package signertest
 
 import (
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // Block is an immutable block with a link to its parent.

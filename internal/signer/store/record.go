@@ -7,8 +7,8 @@ import (
 	"fmt"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (

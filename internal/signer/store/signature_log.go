@@ -8,8 +8,8 @@ import (
 	"os"
 	"path/filepath"
 
-	"puddlewick.example/puddlewick/internal/keys"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // maxLogLineBytes is far above the longest line, which has about 1,200 bytes with three clients.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/keys"
 )
 
 // The names of the files in the data directory.

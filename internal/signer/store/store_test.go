@@ -10,9 +10,9 @@ import (
 	"sync"
 	"testing"
 
-	"puddlewick.example/puddlewick/internal/keys"
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 var (

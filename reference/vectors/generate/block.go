@@ -5,10 +5,10 @@ import (
 	"math"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/sample"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strings"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/sample"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 

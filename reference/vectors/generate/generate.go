@@ -10,9 +10,9 @@ import (
 	"strings"
 	"sync"
 
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -108,7 +108,7 @@ func listRules(prefix string, first, last int) (rules string) {
 
 // Short names for the types that nearly every case mentions.
 type (
-	snapshot = transition.Snapshot
+	snapshot = consensus.Snapshot
 	body     = types.BlockBody
 	ids      = []uint64
 )

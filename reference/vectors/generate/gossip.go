@@ -3,8 +3,8 @@ package generate
 import (
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // publishMalformed shows GOSSIP-4 on a topic.

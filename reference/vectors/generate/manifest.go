@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 type manifest = types.BlockManifest

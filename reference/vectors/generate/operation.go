@@ -5,8 +5,9 @@ import (
 	"math"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -31,7 +32,7 @@ func (n network) withSequence(parent snapshot, member uint64, payloads ...types.
 	state := parent.State
 	for _, payload := range payloads {
 		content.Operations = append(content.Operations, n.BuildOperation(state, member, payload))
-		partial, _ := n.CompleteBlock(parent, &signedBlock{Header: types.BlockHeader{Slot: parent.Block.Header.Slot + 1}, Body: content})
+		partial, _ := transition.CompleteBlock(n.Chain, parent, &signedBlock{Header: types.BlockHeader{Slot: parent.Block.Header.Slot + 1}, Body: content})
 		state = partial.State
 	}
 	return content

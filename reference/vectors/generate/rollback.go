@@ -1,8 +1,8 @@
 package generate
 
 import (
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
-	"puddlewick.example/puddlewick/reference/types"
 )
 
 // addRollbackCases discards a block that writes one value twice, and then imports a block that depends on the

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/types"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 

@@ -5,12 +5,12 @@ import (
 	"math/big"
 	"slices"
 
-	"puddlewick.example/puddlewick/reference/bls"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/sample"
-	"puddlewick.example/puddlewick/reference/ssz"
-	"puddlewick.example/puddlewick/reference/transition"
-	"puddlewick.example/puddlewick/reference/types"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -191,7 +191,7 @@ func addRemovalCases(s *suite) {
 	tip := n.extendTo(n.Extend(stalled, 121, body{}), 123)
 	n.acceptSets("removal/conviction_during_a_set_change_during_a_stall", tip, 1, ids{0, 2, 3, 4, 5}, rule+" STF-EVIDENCE-5")
 	retired := n.extendTo(changed, 6)
-	_, isInSet := transition.FindEntry(retired.State.Core.Sets.Active, 1)
+	_, isInSet := consensus.FindEntry(retired.State.Core.Sets.Active, 1)
 	n.require("removal/retired_offender", isInSet, false)
 	n.acceptSets("removal/retired_offender", n.ExtendCertified(retired, 7, n.withConvictions(retired, 1)), 1, nil, rule+" STF-EVIDENCE-2")
 	content = changed.Block.Body

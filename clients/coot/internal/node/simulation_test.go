@@ -26,7 +26,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
-	"puddlewick.example/puddlewick/internal/simulation"
+	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
 var simulationOptions = simulation.Options{NewNode: newSimulatedNode, NewDisk: func(string) (simulation.Disk, error) {

@@ -25,7 +25,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
-	"puddlewick.example/puddlewick/internal/simulation"
+	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
 func TestSimulation(t *testing.T) {

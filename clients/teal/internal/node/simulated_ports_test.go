@@ -15,7 +15,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
-	"puddlewick.example/puddlewick/internal/simulation"
+	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
 // simulatedPorts implements PeerPort, DirectPort and Forwarder on the simulator's host.

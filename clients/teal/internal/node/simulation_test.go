@@ -24,7 +24,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
-	"puddlewick.example/puddlewick/internal/simulation"
+	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
 // TestSimulation runs the whole Node, with its real stores, on simulated ports.

@@ -1,0 +1,91 @@
+package paymentfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strings"
+)
+
+var (
+	bicPattern      = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
+	ibanPattern     = regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[A-Z0-9]{11,30}$`)
+	memberIDPattern = regexp.MustCompile(`^[A-Z0-9._/-]{0,35}:[A-Z0-9._/-]{1,35}$`)
+)
+
+// Mapping maps BICs, IBANs and clearing member ids (SYSTEM:MEMBER) to account
+// indices. A nil Mapping is empty.
+type Mapping struct {
+	accountByIdentifier map[string]uint64
+}
+
+// ReadMapping validates a whole CSV file with the columns identifier and account.
+func ReadMapping(input io.Reader) (*Mapping, error) {
+	text, err := readText(input, MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := openTable(text, []string{"identifier", "account"})
+	if err != nil {
+		return nil, err
+	}
+	mapping := &Mapping{accountByIdentifier: map[string]uint64{}}
+	var validationErrors ValidationErrors
+	rows.readRows(&validationErrors, func(line int, cells []string) {
+		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
+	})
+	if len(validationErrors) > 0 {
+		return nil, validationErrors
+	}
+	if len(mapping.accountByIdentifier) == 0 {
+		return nil, errors.New("the mapping has no rows, expected at least one")
+	}
+	return mapping, nil
+}
+
+// GetAccount ignores letter case and spaces. An 8-character BIC equals the same
+// BIC with the branch XXX; any other branch needs its own row.
+func (m *Mapping) GetAccount(identifier string) (account uint64, exists bool) {
+	if m == nil {
+		return 0, false
+	}
+	account, exists = m.accountByIdentifier[normalizeIdentifier(identifier)]
+	return account, exists
+}
+
+func (m *Mapping) addRow(identifierText, accountText string) error {
+	identifier := normalizeIdentifier(identifierText)
+	if err := validateIdentifier(identifier); err != nil {
+		return describeValue("identifier", identifierText, err)
+	}
+	account, err := parseSpreadsheetNumber(accountText, 0, DecimalUnspecified)
+	if err != nil {
+		return describeValue("account", accountText, errors.New("expected an account index, in digits only"))
+	}
+	if previous, exists := m.accountByIdentifier[identifier]; exists && previous != account {
+		return fmt.Errorf("identifier=%q has account=%d, but an earlier row has account=%d", identifierText, account, previous)
+	}
+	if len(m.accountByIdentifier) == MaxRowCount {
+		return errTooManyRows
+	}
+	m.accountByIdentifier[identifier] = account
+	return nil
+}
+
+func normalizeIdentifier(text string) string {
+	identifier := strings.ToUpper(strings.Join(strings.Fields(text), ""))
+	if len(identifier) == 8 && !strings.Contains(identifier, ":") {
+		return identifier + "XXX"
+	}
+	return identifier
+}
+
+// validateIdentifier checks the syntax only. IBAN check digits would add no
+// safety, because a mistyped identifier matches no payment.
+func validateIdentifier(identifier string) error {
+	if bicPattern.MatchString(identifier) || ibanPattern.MatchString(identifier) || memberIDPattern.MatchString(identifier) {
+		return nil
+	}
+	return errors.New("expected a BIC, an IBAN or a clearing member id such as USABA:011104238")
+}

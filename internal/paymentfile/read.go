@@ -1,0 +1,166 @@
+package paymentfile
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"time"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// Input limits. A file is held in memory while it is validated.
+const (
+	MaxFileBytes = 512 << 20 // 100,000 pacs.008 transactions with full postal addresses take about 300 MiB.
+	MaxRowCount  = 1_000_000 // Payments in a payment file, or identifiers in a mapping.
+	MaxLineBytes = 64 << 10  // One CSV line.
+	MaxXMLDepth  = 64        // The schemas nest fewer than 20 levels.
+)
+
+// FormatCSV is File.Format for a CSV file.
+const FormatCSV = "csv"
+
+// Payment is one validated row or transaction.
+type Payment struct {
+	UETR      UETR
+	Sender    uint64 // Account index. The caller checks that the account exists.
+	Recipient uint64 // Account index.
+	Amount    uint64 // Minor units, greater than zero.
+
+	Line          int    // 1-based line in the file.
+	InstructionID string // PmtId/InstrId; empty for CSV.
+	EndToEndID    string // PmtId/EndToEndId; empty for CSV.
+}
+
+// File is a validated payment file. It has at least one payment, and no UETR twice.
+type File struct {
+	Format    string // FormatCSV or the message name, such as "pacs.008.001.08".
+	MessageID string // GrpHdr/MsgId; empty for CSV.
+	Payments  []Payment
+	Total     uint64 // Sum of the amounts, in minor units.
+}
+
+// Options configures Read. Only Currency is required.
+type Options struct {
+	Currency         Currency
+	Mapping          *Mapping         // --mapping
+	DecimalSeparator DecimalSeparator // --decimal-separator
+	Parties          Parties          // --parties
+	AllowFutureDates bool             // --allow-future-dates
+	Now              time.Time        // Its date is the latest valid settlement date. The default is the local time.
+}
+
+func (o Options) validate() error {
+	if !slices.Contains([]DecimalSeparator{DecimalUnspecified, DecimalPoint, DecimalComma}, o.DecimalSeparator) {
+		return fmt.Errorf("--decimal-separator=%q, expected point or comma", o.DecimalSeparator)
+	}
+	if !slices.Contains([]Parties{PartiesUnspecified, PartiesAgents, PartiesAccounts}, o.Parties) {
+		return fmt.Errorf("--parties=%q, expected agents or accounts", o.Parties)
+	}
+	return o.Currency.Validate()
+}
+
+// Read validates a whole CSV, pacs.008 or pacs.009 file; input that starts with
+// "<" is XML. Errors in rows are returned together as ValidationErrors.
+func Read(input io.Reader, options Options) (*File, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if options.Now.IsZero() {
+		options.Now = time.Now()
+	}
+	text, err := readText(input, MaxFileBytes)
+	if err != nil {
+		return nil, err
+	}
+	builder := &fileBuilder{options: options, lineByUETR: map[UETR]int{}}
+	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("<")) {
+		err = readPacs(text, builder)
+	} else {
+		err = readPaymentCSV(text, builder)
+	}
+	switch {
+	case err != nil:
+		return nil, err
+	case len(builder.errors) > 0:
+		slices.SortStableFunc(builder.errors, func(a, b LineError) int { return cmp.Compare(a.Line, b.Line) })
+		return nil, builder.errors
+	case len(builder.file.Payments) == 0:
+		return nil, errors.New("the file has no payments, expected at least one")
+	}
+	return &builder.file, nil
+}
+
+// readText returns the input without a byte order mark, and UTF-16 as UTF-8.
+func readText(input io.Reader, maxBytes int64) ([]byte, error) {
+	limited := &io.LimitedReader{R: input, N: maxBytes + 1}
+	text, err := io.ReadAll(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
+	if limited.N == 0 {
+		return nil, fmt.Errorf("file size exceeds the limit of %d bytes; split the file", maxBytes)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read file: %w", err)
+	}
+	return text, nil
+}
+
+// fileBuilder applies the checks that all input formats share.
+type fileBuilder struct {
+	options    Options
+	file       File
+	errors     ValidationErrors
+	lineByUETR map[UETR]int
+}
+
+// addPayment records the errors of the payment's fields or, if all are nil, the payment.
+func (b *fileBuilder) addPayment(payment Payment, fieldErrors ...error) {
+	errorCount := len(b.errors)
+	for _, err := range fieldErrors {
+		b.errors.addError(payment.Line, err)
+	}
+	if firstLine, exists := b.lineByUETR[payment.UETR]; exists {
+		b.errors.addError(payment.Line, fmt.Errorf("duplicate uetr=%s, first used on line %d", payment.UETR, firstLine))
+	} else if payment.UETR != (UETR{}) {
+		b.lineByUETR[payment.UETR] = payment.Line
+	}
+	if len(b.errors) > errorCount {
+		return
+	}
+	total, carry := bits.Add64(b.file.Total, payment.Amount, 0)
+	switch {
+	case payment.Amount == 0:
+		b.errors.addError(payment.Line, errors.New("amount=0, expected a positive amount"))
+	case carry != 0:
+		b.errors.addError(payment.Line, fmt.Errorf("overflow: the sum of the amounts exceeds %s", FormatAmount(^uint64(0), b.options.Currency.Decimals)))
+	case len(b.file.Payments) == MaxRowCount:
+		b.errors.addError(payment.Line, errTooManyRows)
+	default:
+		b.file.Total = total
+		b.file.Payments = append(b.file.Payments, payment)
+	}
+}
+
+var errTooManyRows = fmt.Errorf("row count exceeds the limit of %d", MaxRowCount)
+
+// checkControlSum compares a declared total with the payments so far. After an
+// error the sum is incomplete, so the comparison is omitted.
+func (b *fileBuilder) checkControlSum(name string, declared uint64) error {
+	if len(b.errors) > 0 || declared == b.file.Total {
+		return nil
+	}
+	decimals := b.options.Currency.Decimals
+	return fmt.Errorf("control sum %s=%s, expected the sum of the amounts, %s",
+		name, FormatAmount(declared, decimals), FormatAmount(b.file.Total, decimals))
+}
+
+func (b *fileBuilder) checkCurrency(code string) error {
+	if code != b.options.Currency.Code {
+		return fmt.Errorf("currency=%.20q, expected the network's currency %s", code, b.options.Currency.Code)
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package paymentfile
+
+import (
+	"cmp"
+	"errors"
+	"regexp"
+	"strings"
+)
+
+var (
+	// paymentRowPattern matches a UUID and, in another cell, a digit.
+	paymentRowPattern = regexp.MustCompile(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
+	totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
+)
+
+func readPaymentCSV(text []byte, builder *fileBuilder) error {
+	builder.file.Format = FormatCSV
+	rows, err := openTable(text, []string{"uetr", "sender", "recipient", "amount"}, "currency")
+	if err != nil {
+		return err
+	}
+	for index, title := range rows.titleLines {
+		if paymentRowPattern.MatchString(title) {
+			builder.errors.addError(index+1, errors.New("a row with a UETR precedes the header, expected payments below the header"))
+		}
+	}
+	options := builder.options
+	rows.readRows(&builder.errors, func(line int, cells []string) {
+		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
+		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)
+		amountError = describeValue("amount", amountText, amountError)
+		uetr, uetrError := ParseUETR(uetrText)
+		if uetrError != nil && totalLabelPattern.MatchString(cmp.Or(uetrText, senderText, recipientText)) {
+			builder.errors.addError(line, amountError)
+			builder.errors.addError(line, builder.checkControlSum("total", amount))
+			return
+		}
+		sender, senderError := parseAccountCell("sender", senderText, options)
+		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
+		var currencyError error
+		if currencyText != "" {
+			currencyError = builder.checkCurrency(strings.ToUpper(currencyText))
+		}
+		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line},
+			uetrError, senderError, recipientError, amountError, currencyError)
+	})
+	return nil
+}
+
+// parseAccountCell accepts an account index or an identifier in the mapping.
+func parseAccountCell(name, text string, options Options) (uint64, error) {
+	if text != "" && text[0] >= '0' && text[0] <= '9' {
+		account, err := parseSpreadsheetNumber(text, 0, options.DecimalSeparator)
+		return account, describeValue(name, text, err)
+	}
+	if account, exists := options.Mapping.GetAccount(text); exists {
+		return account, nil
+	}
+	return 0, describeValue(name, text, errors.New("expected an account index or an identifier in the --mapping file"))
+}

@@ -1,0 +1,81 @@
+package paymentfile
+
+import (
+	"errors"
+	"io"
+	"time"
+)
+
+// maxEntryInformationLength is the limit of AddtlNtryInf (Max500Text).
+const maxEntryInformationLength = 500
+
+// WriteStatementCamt053 writes a camt.053.001.08 statement. Both balances need a Time.
+func WriteStatementCamt053(output io.Writer, currency Currency, header MessageHeader, statement Statement) error {
+	postings, err := statement.computePostings(currency)
+	if err != nil {
+		return err
+	}
+	if statement.Opening.Time.IsZero() || statement.Closing.Time.IsZero() {
+		return errors.New("statement period is incomplete, expected Opening.Time and Closing.Time")
+	}
+	return writeDocument(output, "camt.053.001.08", "BkToCstmrStmt", header, currency, func(w *xmlWriter) {
+		w.writeGroup("Stmt", func() {
+			w.writeIdentifier("Id", header.MessageID)
+			w.writeText("CreDtTm", formatTime(header.CreatedAt))
+			w.writeGroup("FrToDt", func() {
+				w.writeText("FrDtTm", formatTime(statement.Opening.Time))
+				w.writeText("ToDtTm", formatTime(statement.Closing.Time))
+			})
+			w.writeGroup("Acct", func() {
+				w.writeText("Id/Othr/Id", formatInteger(statement.Account))
+				w.writeText("Ccy", currency.Code)
+			})
+			writeBalance(w, "OPBD", statement.Opening.Amount, statement.Opening.Time)
+			writeBalance(w, "CLBD", statement.Closing.Amount, statement.Closing.Time)
+			for _, posting := range postings {
+				w.writeGroup("Ntry", func() { writePosting(w, posting) })
+			}
+		})
+	})
+}
+
+func writeBalance(w *xmlWriter, code string, amount uint64, timestamp time.Time) {
+	w.writeGroup("Bal", func() {
+		w.writeText("Tp/CdOrPrtry/Cd", code)
+		w.writeAmount("Amt", amount)
+		w.writeText("CdtDbtInd", "CRDT")
+		w.writeText("Dt/DtTm", formatTime(timestamp))
+	})
+}
+
+func writePosting(w *xmlWriter, posting posting) {
+	direction := "DBIT"
+	if posting.isCredit {
+		direction = "CRDT"
+	}
+	w.writeAmount("Amt", posting.Amount)
+	w.writeText("CdtDbtInd", direction)
+	w.writeText("Sts/Cd", "BOOK")
+	w.writeText("BookgDt/DtTm", formatTime(posting.Time))
+	w.writeText("ValDt/DtTm", formatTime(posting.Time))
+	w.writeText("BkTxCd/Prtry/Cd", string(posting.Kind))
+	w.writeGroup("NtryDtls/TxDtls", func() {
+		w.writeGroup("Refs", func() {
+			if posting.UETR != (UETR{}) {
+				writeReference(w, "TxId", "UETR", posting.UETR)
+			}
+			w.writeText("ClrSysRef", formatInteger(posting.BlockSlot))
+		})
+		w.writeGroup("RltdPties", func() {
+			if posting.Kind != EntryIssuance {
+				w.writeAccount("DbtrAcct", posting.Sender)
+			}
+			if posting.Kind != EntryRedemption {
+				w.writeAccount("CdtrAcct", posting.Recipient)
+			}
+		})
+	})
+	if posting.TransferID != "" {
+		w.writeLimitedText("AddtlNtryInf", "id="+posting.TransferID, maxEntryInformationLength)
+	}
+}

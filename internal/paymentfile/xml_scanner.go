@@ -1,0 +1,123 @@
+package paymentfile
+
+import (
+	"bytes"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+)
+
+// maxElementCount bounds the tree of one transaction, which usually has fewer than 200 elements.
+const maxElementCount = 100_000
+
+// xmlElement is the tree of a group header or of one transaction. Unlike
+// xml.Unmarshal, in which the last occurrence wins, it preserves duplicates.
+type xmlElement struct {
+	name     string
+	text     string
+	currency string // The Ccy attribute.
+	line     int
+	children []*xmlElement
+}
+
+// xmlScanner walks a document and enforces MaxXMLDepth.
+type xmlScanner struct {
+	decoder      *xml.Decoder
+	depth        int
+	elementCount int
+}
+
+func (s *xmlScanner) getLine() int {
+	line, _ := s.decoder.InputPos()
+	return line
+}
+
+// readChildren consumes the current element, or at depth 0 the input. It appends
+// the character data to text unless that is nil. readChild must consume the child.
+func (s *xmlScanner) readChildren(text *[]byte, readChild func(xml.StartElement) error) error {
+	for {
+		token, err := s.decoder.Token()
+		if errors.Is(err, io.EOF) { // Token reports EOF inside an element as a syntax error.
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		switch token := token.(type) {
+		case xml.StartElement:
+			if s.depth++; s.depth > MaxXMLDepth {
+				return fmt.Errorf("nesting depth exceeds the limit of %d", MaxXMLDepth)
+			}
+			if err := readChild(token); err != nil {
+				return err
+			}
+		case xml.EndElement:
+			s.depth--
+			return nil
+		case xml.CharData:
+			if text != nil && (len(*text) > 0 || len(bytes.TrimSpace(token)) > 0) {
+				*text = append(*text, token...)
+			}
+		case xml.Directive:
+			return errors.New("a DOCTYPE declaration is not permitted in an ISO 20022 message")
+		}
+	}
+}
+
+// readElement consumes the element that start opens and returns its tree.
+func (s *xmlScanner) readElement(start xml.StartElement) (*xmlElement, error) {
+	s.elementCount = 0
+	return s.readSubtree(start)
+}
+
+func (s *xmlScanner) readSubtree(start xml.StartElement) (*xmlElement, error) {
+	if s.elementCount++; s.elementCount > maxElementCount {
+		return nil, fmt.Errorf("element count of one transaction exceeds the limit of %d", maxElementCount)
+	}
+	element := &xmlElement{name: start.Name.Local, line: s.getLine()}
+	for _, attribute := range start.Attr {
+		if attribute.Name == (xml.Name{Local: "Ccy"}) {
+			if element.currency != "" {
+				return nil, errors.New("duplicate attribute Ccy, expected it once")
+			}
+			element.currency = attribute.Value
+		}
+	}
+	var text []byte
+	err := s.readChildren(&text, func(childStart xml.StartElement) error {
+		child, err := s.readSubtree(childStart)
+		element.children = append(element.children, child)
+		return err
+	})
+	element.text = string(bytes.TrimSpace(text))
+	return element, err
+}
+
+// xmlQuery looks up elements that may occur at most once, and records a duplicate in err.
+type xmlQuery struct{ err error }
+
+// getElement returns nil if element is nil or the path is absent.
+func (q *xmlQuery) getElement(element *xmlElement, path ...string) *xmlElement {
+	if element == nil || len(path) == 0 {
+		return element
+	}
+	var match *xmlElement
+	for _, child := range element.children {
+		if child.name != path[0] {
+			continue
+		}
+		if match != nil && q.err == nil {
+			q.err = fmt.Errorf("duplicate element %s on line %d, expected it once", child.name, child.line)
+		}
+		match = child
+	}
+	return q.getElement(match, path[1:]...)
+}
+
+func (q *xmlQuery) getText(element *xmlElement, path ...string) string {
+	if match := q.getElement(element, path...); match != nil {
+		return match.text
+	}
+	return ""
+}

@@ -1,8 +1,0 @@
-// Package payments reads payment files (CSV, pacs.008, pacs.009) and writes
-// results (CSV, pacs.002) and statements (CSV, camt.053). It uses no network.
-// docs/bank/payment-files.md describes the formats.
-//
-// Read returns payments only if the whole file is valid. The writers validate
-// their input before they write the first byte. Error messages name the command
-// line options that correspond to the fields of Options.
-package payments

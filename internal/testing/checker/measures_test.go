@@ -1,0 +1,81 @@
+package checker
+
+import (
+	"math"
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/internal/testing/traffic"
+)
+
+func (f *fixture) measureWindow(measure string, fromSlot, toSlot uint64) ExpectationOutcome {
+	f.Manifest.Expectations = []recording.Expectation{{Measure: measure, FromSlot: fromSlot, ToSlot: toSlot}}
+	return f.check().Expectations[0]
+}
+
+func TestCostMeasuresFollowEachClient(t *testing.T) {
+	f := loadFixture(t)
+	growing, other := f.Manifest.Nodes[steadyNode].Client, f.Manifest.Nodes[steadyNode+1].Client
+	f.deleteEvents(func(event recording.Event) bool { return event.Kind == recording.KindUsage && event.Slot == 33 })
+	for index := range f.Events {
+		if event := &f.Events[index]; event.Kind == recording.KindUsage {
+			event.CPUMs, event.AnonymousBytes = 10, mebibyte
+			if event.Slot == 34 {
+				event.CPUMs = 20 // It includes the missed sample.
+			} else if event.Slot >= 36 && f.Manifest.Nodes[event.Node].Client == growing {
+				event.CPUMs, event.AnonymousBytes = 30, 2*mebibyte
+			}
+		}
+	}
+	for measure, expected := range map[string][2]Number{"cpu_growth_ratio": {3, 1}, "memory_ratio": {2, 1}, "cpu_ms_per_slot": {20, 10}} {
+		if outcome := f.measureWindow(measure, 32, 39); outcome.Value != expected[0] || [2]Number{outcome.Clients[growing], outcome.Clients[other]} != expected {
+			t.Errorf("outcome=%+v, expected %v for %s and %s", outcome, expected, growing, other)
+		}
+	}
+}
+
+func TestCounterMeasuresSumTheReadingsThatOverlapTheWindow(t *testing.T) {
+	f := loadFixture(t)
+	f.deleteEvents(func(event recording.Event) bool { return event.Kind == recording.KindCounters })
+	for slot := uint64(0); slot < 32; slot += 8 {
+		f.Events = append(f.Events, recording.Event{
+			Kind: recording.KindCounters, StartMs: f.getTime(slot), TimeMs: f.getTime(slot + 8), ReceivedBlockBytes: float64(slot), ImportedBlockBytes: 8, BannedPeerCount: 1,
+		})
+	}
+	copies, bans, unobserved := f.measureWindow("block_copies", 10, 20).Value, f.measureWindow("banned_peers", 10, 20).Value, f.measureWindow("banned_peers", 40, 0).Value
+	if copies != 1.5 || bans != 2 || unobserved.IsFinite() {
+		t.Errorf("block_copies=%s banned_peers=%s and %s without a reading, expected 1.5, 2 and not measured", copies, bans, unobserved)
+	}
+}
+
+func TestJoinerResyncIsCounted(t *testing.T) {
+	f := loadFixture(t)
+	before := f.measureWindow("joiner_resyncs", 10, 21).Value
+	f.editProbes(joinerNode, 18, 20, markSyncing)
+	f.editProbes(steadyNode, 18, 20, markSyncing)
+	if after := f.measureWindow("joiner_resyncs", 10, 21).Value; before != 0 || after != 1 {
+		t.Errorf("joiner_resyncs=%s and then %s, expected 0 and 1", before, after)
+	}
+}
+
+func TestInclusionDuringBulkSelectsOtherMembersWhileItIsPending(t *testing.T) {
+	a := &audit{lastState: loadFixture(t).FinalState} // Account i belongs to member i mod 3.
+	for _, row := range []struct {
+		sender                 byte
+		intendedMs, includedMs int64
+		phase                  traffic.Phase
+	}{{0, 10_000, 30_000, traffic.PhaseBulk}, {3, 11_000, 40_000, 0}, {1, 12_000, 15_000, 0}, {2, 1000, 9000, 0}, {2, 31_000, 50_000, 0}} {
+		submitted := transfer{Submission: recording.Submission{IntendedMs: row.intendedMs, Phase: row.phase}, includedMs: row.includedMs}
+		submitted.ID[7] = row.sender
+		a.transfers = append(a.transfers, submitted)
+	}
+	everything := window{interval: interval{0, never}}
+	if seconds := a.measureInclusionDuringBulk(everything); seconds != 3 {
+		t.Errorf("seconds=%g, expected 3", seconds)
+	}
+	a.transfers = slices.Delete(a.transfers, 0, 1)
+	if seconds := a.measureInclusionDuringBulk(everything); !math.IsNaN(seconds) {
+		t.Errorf("seconds=%g without a bulk file, expected NaN", seconds)
+	}
+}

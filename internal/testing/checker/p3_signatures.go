@@ -1,0 +1,192 @@
+package checker
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func (a *audit) indexSignatures(genesis types.BlockHeader) {
+	a.signedHeaders = map[types.Root]types.BlockHeader{a.chain.GenesisRoot: genesis}
+	a.votes = map[types.Vote][]*recording.Signature{}
+	for index := range a.Signatures {
+		if signature := &a.Signatures[index]; signature.Header != nil {
+			a.signedHeaders[signature.Header.Root()] = *signature.Header
+		} else {
+			a.votes[*signature.Vote] = append(a.votes[*signature.Vote], signature)
+		}
+	}
+}
+
+// checkLogged tests that the signature logs have every signature in a finalized block.
+func (a *audit) checkLogged(sets types.Sets, block *types.SignedBlock) {
+	if _, ok := a.signedHeaders[block.Root()]; !ok {
+		a.fail(Recording, "the signature of finalized block slot=%d by group=%d is in no signature log", block.Header.Slot, block.Header.Proposer)
+	}
+	committee := consensus.GetCommittee(sets)
+	for _, certificate := range block.Body.Certificates {
+		for index, aggregate := range []types.Aggregate{certificate.Commit, certificate.Plain} {
+			missing := consensus.GetSigners(committee, aggregate)
+			for _, signature := range a.votes[types.Vote{Data: certificate.Data, Commit: index == 0}] {
+				delete(missing, signature.GroupID)
+			}
+			if len(missing) > 0 {
+				a.fail(Recording, "the certified votes for slot=%d by groups=%v are in no signature log", certificate.Data.Slot, slices.Sorted(maps.Keys(missing)))
+			}
+		}
+	}
+}
+
+// checkSignatures checks P3 for every group, apart from the slots in which a fault made it equivocate.
+func (a *audit) checkSignatures() {
+	a.verifyLoggedSignatures()
+	byGroup := map[uint64][]*recording.Signature{}
+	for index := range a.Signatures {
+		signature := &a.Signatures[index]
+		byGroup[signature.GroupID] = append(byGroup[signature.GroupID], signature)
+	}
+	nodes := a.getGroupNodes()
+	for _, groupID := range slices.Sorted(maps.Keys(byGroup)) {
+		node, ok := nodes[groupID]
+		if !ok {
+			a.fail(Recording, "group=%d has signatures but is not in the manifest", groupID)
+			continue
+		}
+		signatures := slices.DeleteFunc(byGroup[groupID], func(signature *recording.Signature) bool {
+			signed := a.getSigningTime(node, signature)
+			return a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate)
+		})
+		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return cmp.Compare(x.Slot, y.Slot) })
+		a.checkGroup(node, signatures)
+	}
+	for groupID, group := range a.lastState.Core.Groups {
+		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted && !a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate) {
+			a.fail(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
+		}
+	}
+}
+
+// checkpointVote is a vote with its block's checkpoint at the boundary of its slot.
+type checkpointVote struct {
+	*recording.Signature
+	boundary       uint64
+	checkpointRoot types.Root
+}
+
+// checkGroup tests the signatures of one group, in ascending slot order.
+func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
+	var lastBlock *recording.Signature
+	var votes []checkpointVote
+	for _, signature := range signatures {
+		a.count(P3)
+		if signature.Header != nil {
+			if lastBlock != nil && lastBlock.Slot == signature.Slot && *lastBlock.Header != *signature.Header {
+				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s and root=%s", signature.GroupID, signature.Slot, lastBlock.Header.Root(), signature.Header.Root())
+			}
+			lastBlock = signature
+			continue
+		}
+		if len(votes) > 0 {
+			a.checkConsecutiveVotes(node, votes[len(votes)-1].Signature, signature)
+		}
+		a.checkCommit(votes, signature)
+		boundary := a.config.Boundary(signature.Slot)
+		votes = append(votes, checkpointVote{signature, boundary, a.getAncestor(signature.Vote.Data.BlockRoot, boundary)})
+	}
+}
+
+func (a *audit) checkConsecutiveVotes(node int, earlier, later *recording.Signature) {
+	fromMs, toMs := a.getSigningTime(node, earlier).fromMs, a.getSigningTime(node, later).toMs
+	hasLostRecord := a.hasLostData(node, recording.ProcessSigner, fromMs, toMs)
+	a.markExercised(P3, hasLostRecord || a.hasFault(node, recording.ProcessSigner, fromMs, toMs, recording.Kill, recording.Pause, recording.CrashAfterRecord, recording.FullDisk, recording.ClockSkew))
+	switch {
+	case earlier.Slot == later.Slot && *earlier.Vote != *later.Vote:
+		a.fail(P3, "group=%d signed two votes for slot=%d: block_root=%s commit=%t and block_root=%s commit=%t", later.GroupID, later.Slot,
+			earlier.Vote.Data.BlockRoot, earlier.Vote.Commit, later.Vote.Data.BlockRoot, later.Vote.Commit)
+	case later.Vote.Data.Source.Slot < earlier.Vote.Data.Source.Slot && !hasLostRecord:
+		a.fail(P3, "group=%d voted in slot=%d with source.slot=%d, below its lock_slot=%d (SIGNER-VOTE-1)", later.GroupID, later.Slot, later.Vote.Data.Source.Slot, earlier.Vote.Data.Source.Slot)
+	}
+}
+
+// checkCommit tests what a commit bit asserts (SIGNER-VOTE-2): each earlier vote at a slot after
+// the source was for a block with the same checkpoint at that slot.
+func (a *audit) checkCommit(earlierVotes []checkpointVote, signature *recording.Signature) {
+	if !signature.Vote.Commit {
+		return
+	}
+	root, boundary := signature.Vote.Data.BlockRoot, uint64(math.MaxUint64)
+	for _, earlier := range slices.Backward(earlierVotes) {
+		if earlier.Slot <= signature.Vote.Data.Source.Slot {
+			return
+		}
+		if earlier.boundary != boundary {
+			root, boundary = a.getAncestor(root, earlier.boundary), earlier.boundary
+		}
+		if root != earlier.checkpointRoot {
+			a.fail(P3, "group=%d committed in slot=%d with source.slot=%d, although its vote in slot=%d has another checkpoint (SIGNER-VOTE-2)",
+				signature.GroupID, signature.Slot, signature.Vote.Data.Source.Slot, earlier.Slot)
+			return
+		}
+	}
+}
+
+// getAncestor returns the root of a block's latest ancestor at or before slot, or of the first one that is in no log.
+func (a *audit) getAncestor(root types.Root, slot uint64) types.Root {
+	for header, ok := a.signedHeaders[root]; ok && header.Slot > slot; header, ok = a.signedHeaders[root] {
+		root = header.ParentRoot
+	}
+	return root
+}
+
+// verifyLoggedSignatures tests that the logs hold real signatures. The signatures of one vote are verified as their sum.
+func (a *audit) verifyLoggedSignatures() {
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	verify := func(object types.Signable, signatures ...*recording.Signature) {
+		workers.Go(func() error {
+			if !a.verifySum(object, signatures) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				a.fail(Recording, "a logged signature of a %T for slot=%d does not verify", object, signatures[0].Slot)
+			}
+			return nil
+		})
+	}
+	for vote, signatures := range a.votes {
+		verify(vote, signatures...)
+	}
+	for index := range a.Signatures {
+		if signature := &a.Signatures[index]; signature.Header != nil {
+			verify(*signature.Header, signature)
+		}
+	}
+	_ = workers.Wait() // No worker returns an error.
+}
+
+func (a *audit) verifySum(object types.Signable, signatures []*recording.Signature) bool {
+	var keys []types.BLSKey
+	var parts []types.BLSSignature
+	for _, signature := range signatures {
+		// A group that an unfinalized block registers has no known key, and no weight in any check.
+		if groups := a.lastState.Core.Groups; signature.GroupID < uint64(len(groups)) {
+			keys, parts = append(keys, groups[signature.GroupID].PublicKey), append(parts, signature.Signature)
+		}
+	}
+	if len(keys) == 0 {
+		return true
+	}
+	sum, err := bls.AggregateSignatures(parts)
+	message := types.ComputeSigningRoot(object, a.chain.GenesisRoot)
+	return err == nil && bls.VerifyAggregate(keys, message[:], sum)
+}

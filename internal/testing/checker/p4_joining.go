@@ -1,0 +1,187 @@
+package checker
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sort"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// minReturnPauseSlots is the shortest pause after which SYNC-RETURN-1 certainly applies.
+const minReturnPauseSlots = 6
+
+// maxToleratedStepSlots is the largest clock step to which SYNC-RETURN-1 certainly does not apply.
+const maxToleratedStepSlots = 3
+
+// checkJoins checks P4: a node that is not ready refuses head queries, has no gossip subscription and
+// serves no signer, and its first answer after a start, a long pause or a sync is near the head.
+func (a *audit) checkJoins() {
+	notReady := map[string][]interval{}
+	for node, probes := range a.probes {
+		a.checkRefusals(node, probes)
+		a.checkFirstAnswers(node, probes)
+		notReady[a.Manifest.Nodes[node].PublicKey] = a.findNotReadyPeriods(node, probes)
+	}
+	nodes := a.getGroupNodes()
+	for index := range a.Signatures {
+		signature := &a.Signatures[index]
+		signed := a.getSigningTime(nodes[signature.GroupID], signature)
+		for _, key := range signature.NodeKeys {
+			a.count(P4)
+			if slices.ContainsFunc(notReady[key], func(period interval) bool { return period.fromMs < signed.fromMs && signed.toMs < period.toMs }) {
+				node := slices.IndexFunc(a.Manifest.Nodes, func(node recording.Node) bool { return node.PublicKey == key })
+				a.fail(P4, "group=%d signed for slot=%d on the word of %s, which was not ready (SERVE-1)", signature.GroupID, signature.Slot, a.describe(node, signature.TimeMs))
+			}
+		}
+	}
+}
+
+func isNotReady(probe recording.Event) bool {
+	return probe.State == recording.StateSyncing || probe.State == recording.StateDiverged
+}
+
+func (a *audit) checkRefusals(node int, probes []recording.Event) {
+	subscribedCount, lastReadyMs, usedSteps := 0, int64(0), map[int64]bool{}
+	for _, probe := range probes {
+		if probe.State == recording.StateReady {
+			lastReadyMs = probe.TimeMs
+		}
+		// The recorder reads the state before and after such an answer. Over more than a slot it can have changed twice.
+		if !isNotReady(probe) || probe.TimeMs-probe.StartMs > a.slotMs {
+			subscribedCount = 0
+			continue
+		}
+		a.count(P4)
+		if probe.HeadStatus != http.StatusServiceUnavailable && !a.claimClockStep(node, probe, lastReadyMs, usedSteps) {
+			a.fail(P4, "%s answers a head query with status=%d while state=%s, expected 503 (API-READY-1)", a.describe(node, probe.TimeMs), probe.HeadStatus, probe.State)
+		}
+		// One probe with subscriptions may fall into the change of state.
+		if probe.SubscriptionCount == 0 {
+			subscribedCount = 0
+		} else if subscribedCount++; subscribedCount == 2 {
+			a.fail(P4, "%s has subscription_count=%d while syncing, expected 0 (SYNC-STATE-1)", a.describe(node, probe.TimeMs), probe.SubscriptionCount)
+		}
+	}
+}
+
+// claimClockStep reports whether a syncing node can have become ready, served a current head and
+// returned to syncing within one probe, because a fault stepped its clock at that time (SYNC-RETURN-1).
+// A step explains only one answer, so its time is added to usedSteps. It explains none if the node was
+// ready (lastReadyMs) in the slot before it or later: then it caused the syncing state that the probe began with.
+func (a *audit) claimClockStep(node int, probe recording.Event, lastReadyMs int64, usedSteps map[int64]bool) bool {
+	if probe.State != recording.StateSyncing || probe.HeadStatus != http.StatusOK || int64(probe.Slot)+2 < a.config.SlotAt(probe.StartMs) {
+		return false
+	}
+	for _, fault := range a.Manifest.Faults {
+		isLargeStep := fault.Action == recording.ClockSkew && max(fault.OffsetMs, -fault.OffsetMs) > maxToleratedStepSlots*a.slotMs
+		if !isLargeStep || !fault.Affects(node, recording.ProcessNode) || fault.StartMs > probe.TimeMs {
+			continue
+		}
+		// A fault's start is recorded before the nodes' files are written, and its end afterwards.
+		for _, stepMs := range []int64{fault.StartMs, fault.EndMs} {
+			if !usedSteps[stepMs] && lastReadyMs < stepMs-a.slotMs && probe.StartMs-a.slotMs <= stepMs && stepMs <= probe.TimeMs+a.slotMs {
+				usedSteps[stepMs] = true
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// findNotReadyPeriods returns the periods in which closely spaced probes all found the node not ready.
+// A period starts a slot late unless the process is new, because offers may still be in flight.
+func (a *audit) findNotReadyPeriods(node int, probes []recording.Event) (periods []interval) {
+	var previous recording.Event
+	for _, probe := range probes {
+		switch {
+		case !isNotReady(probe):
+		case isNotReady(previous) && probe.TimeMs-previous.StartMs <= a.slotMs:
+			periods[len(periods)-1].toMs = probe.StartMs
+		case a.hasStarted(node, probe.TimeMs-a.slotMs, probe.StartMs):
+			periods = append(periods, interval{probe.TimeMs + a.slotMs/4, probe.StartMs})
+		default:
+			periods = append(periods, interval{probe.TimeMs + a.slotMs, probe.StartMs})
+		}
+		previous = probe
+	}
+	return periods
+}
+
+func (a *audit) checkFirstAnswers(node int, probes []recording.Event) {
+	// A request sent after a reset's fromMs is answered after its toMs, when the node was not ready.
+	var resets []interval
+	for _, startMs := range a.starts[node] {
+		resets = append(resets, interval{startMs, startMs})
+	}
+	for _, fault := range a.Manifest.Faults {
+		if !a.Manifest.IsExternal && fault.Action == recording.Pause && fault.Affects(node, recording.ProcessNode) && fault.EndMs-fault.StartMs >= minReturnPauseSlots*a.slotMs {
+			resets = append(resets, interval{fault.StartMs + eventGraceMs, fault.EndMs})
+		}
+	}
+	for _, probe := range probes {
+		if isNotReady(probe) {
+			resets = append(resets, interval{probe.StartMs, probe.StartMs})
+		}
+	}
+	slices.SortFunc(resets, func(x, y interval) int { return cmp.Compare(x.fromMs, y.fromMs) })
+	for _, probe := range probes {
+		count := sort.Search(len(resets), func(index int) bool { return resets[index].fromMs > probe.StartMs })
+		if probe.State == recording.StateReady && probe.HeadStatus == http.StatusOK && count > 0 {
+			a.checkCaughtUp(node, resets[count-1].toMs, probe)
+			resets = resets[count:]
+		}
+	}
+}
+
+// checkCaughtUp compares a node's first answer with what most of the nodes that it could reach
+// had reported by notReadyMs, the last time at which it was not ready.
+func (a *audit) checkCaughtUp(node int, notReadyMs int64, answer recording.Event) {
+	fromMs := notReadyMs - 4*a.slotMs
+	if a.hasFault(node, recording.ProcessNode, fromMs, answer.TimeMs, recording.ClockSkew, recording.Diverge) {
+		return
+	}
+	side := a.getSide(node, fromMs, answer.TimeMs)
+	var heads, earlier []recording.Event
+	for peer := range a.probes {
+		if peer == node || a.getSide(peer, fromMs, answer.TimeMs) != side {
+			continue
+		}
+		if probe, ok := a.getReadyProbe(peer, notReadyMs); ok {
+			heads = append(heads, probe)
+		}
+		if probe, ok := a.getReadyProbe(peer, notReadyMs-2*a.slotMs); ok {
+			earlier = append(earlier, probe)
+		}
+	}
+	if len(heads) == 0 || len(earlier) == 0 {
+		return
+	}
+	a.count(P4)
+	a.markExercised(P4, true)
+	head := getMedian(heads, func(probe recording.Event) uint64 { return probe.Slot })
+	if answer.Slot+2 < head.Slot && a.signedHeaders[head.Root].Outranks(a.signedHeaders[answer.Root]) {
+		a.fail(P4, "%s became ready with head_slot=%d, expected within 2 slots of its peers' head_slot=%d (SYNC-ROUND-2)", a.describe(node, answer.TimeMs), answer.Slot, head.Slot)
+	}
+	if expected := getMedian(earlier, func(probe recording.Event) uint64 { return probe.FinalizedSlot }).FinalizedSlot; answer.FinalizedSlot < expected {
+		a.fail(P4, "%s became ready with finalized_slot=%d, expected at least its peers' %d (SYNC-FETCH-1)", a.describe(node, answer.TimeMs), answer.FinalizedSlot, expected)
+	}
+}
+
+// getReadyProbe returns a node's last probe by timeMs, if that is recent and found the node ready.
+func (a *audit) getReadyProbe(node int, timeMs int64) (recording.Event, bool) {
+	probes := a.probes[node]
+	count := sort.Search(len(probes), func(index int) bool { return probes[index].TimeMs > timeMs })
+	if count == 0 {
+		return recording.Event{}, false
+	}
+	probe := probes[count-1]
+	return probe, probe.State == recording.StateReady && probe.HeadStatus == http.StatusOK && timeMs-probe.TimeMs <= 2*a.slotMs
+}
+
+// getMedian sorts values by key and returns the lower median.
+func getMedian[T any, K cmp.Ordered](values []T, key func(T) K) T {
+	slices.SortFunc(values, func(x, y T) int { return cmp.Compare(key(x), key(y)) })
+	return values[(len(values)-1)/2]
+}

@@ -1,0 +1,172 @@
+package checker
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+	"sort"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/parallel"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
+)
+
+// prefetchedBlockCount blocks are decoded while the reference applies an earlier one.
+const prefetchedBlockCount = 4
+
+// finalizedBlock is a block that the reference has accepted.
+type finalizedBlock struct {
+	header types.BlockHeader
+	root   types.Root
+	// stateDigest is the SHA-256 of the encoded post-state, if a node's download is compared with it.
+	stateDigest   types.Root
+	transferCount int
+}
+
+// getHeightAt returns the height of the latest finalized block at or before slot.
+func (a *audit) getHeightAt(slot uint64) int {
+	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Slot > slot }) - 1
+}
+
+// findChain returns the roots from the first block to the latest stored block that a node reported as finalized.
+func (a *audit) findChain() (roots []types.Root) {
+	root, slot := a.chain.GenesisRoot, uint64(0)
+	for _, event := range a.Events {
+		if header, ok := a.Headers[event.Root]; ok && event.Kind == recording.KindFinalized && header.Slot > slot {
+			root, slot = event.Root, header.Slot
+		}
+	}
+	for root != a.chain.GenesisRoot {
+		header, ok := a.Headers[root]
+		if !ok {
+			a.fail(Recording, "finalized block root=%s is missing", root)
+			return nil
+		}
+		roots, root = append(roots, root), header.ParentRoot
+	}
+	slices.Reverse(roots)
+	return roots
+}
+
+// storedBlock is a decoded block with the ids of its transfers, or the error of reading it.
+type storedBlock struct {
+	block *types.SignedBlock
+	ids   []types.TransferID
+	err   error
+}
+
+func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
+	if stored.block, stored.err = a.ReadBlock(root); stored.err == nil {
+		stored.ids = make([]types.TransferID, len(stored.block.Body.Transfers))
+		for index := range stored.ids {
+			stored.ids[index] = stored.block.Body.Transfers[index].Transfer.ID()
+		}
+	}
+	return stored
+}
+
+// replayChain runs the reference over the finalized chain, verifying every signature and root.
+// The reference spreads a block's signatures and hashes over the cores.
+func (a *audit) replayChain(head consensus.Snapshot) {
+	a.heightOfRoot, a.heightOfSlot, a.setsByRoot = map[types.Root]int{}, map[uint64]int{}, map[types.Root]types.Sets{}
+	downloaded := map[types.Root]bool{}
+	for _, event := range a.Events {
+		if event.Kind == recording.KindStateDigest {
+			downloaded[event.StateRoot] = true
+		}
+	}
+	ledger := newLedger(a, head.State)
+	a.appendFinalized(head, ledger, downloaded)
+	for stored := range parallel.Map(slices.Values(a.findChain()), prefetchedBlockCount, a.readStoredBlock) {
+		block, err := stored.block, stored.err
+		if err != nil {
+			a.fail(Recording, "%v", err)
+			break
+		}
+		parent := head
+		if head, err = transition.ApplyBlock(a.chain, parent, block); err != nil {
+			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Slot, block.Root(), err)
+			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Slot)
+			break
+		}
+		a.count(Replay)
+		a.checkLogged(parent.State.Core.Sets, block)
+		a.recordInclusions(block, stored.ids)
+		ledger.applyBlock(block)
+		a.appendFinalized(head, ledger, downloaded)
+	}
+	a.markExercised(Replay, len(a.finalized) > 1)
+	if a.FinalState != nil && !ledger.isCompared {
+		a.fail(Conservation, "the final state has slot=%d, which is not the slot of a finalized block", a.FinalState.Core.Slot)
+	}
+	a.checkRecords()
+}
+
+func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, downloaded map[types.Root]bool) {
+	header := snapshot.Block.Header
+	block := finalizedBlock{header: header, root: header.Root(), transferCount: len(snapshot.Block.Body.Transfers)}
+	if downloaded[header.StateRoot] {
+		block.stateDigest = sha256.Sum256(ssz.MarshalUnchecked(snapshot.State))
+	}
+	a.heightOfRoot[block.root], a.heightOfSlot[header.Slot] = len(a.finalized), len(a.finalized)
+	a.finalized = append(a.finalized, block)
+	a.setsByRoot[header.SetsRoot] = snapshot.State.Core.Sets
+	a.lastState = snapshot.State
+	if a.FinalState != nil && a.FinalState.Core.Slot == header.Slot {
+		ledger.compare(a.FinalState)
+		if root := ssz.HashTreeRoot(a.FinalState); root != header.StateRoot {
+			a.fail(P2, "the final state has root=%s at slot=%d, expected %s", root, header.Slot, header.StateRoot)
+		}
+	}
+}
+
+// checkRecords verifies the finalized records that nodes served. The handoffs come from the replay,
+// so a record needs only a quorum of the sets that it names (PROOF-3 to PROOF-7).
+func (a *audit) checkRecords() {
+	activeSets := map[uint64][]types.SetEntry{}
+	for _, sets := range a.setsByRoot {
+		activeSets[sets.SetNumber] = sets.Active
+	}
+	if last := a.lastState.Core.Sets; len(last.Pending) > 0 {
+		activeSets[last.SetNumber+1] = last.Pending
+	}
+	verified := map[string]bool{}
+	for _, event := range a.Events {
+		if event.Kind != recording.KindRecord || verified[string(event.Data)] {
+			continue
+		}
+		verified[string(event.Data)] = true
+		a.count(Replay)
+		if err := a.verifyRecord(event.Data, activeSets); err != nil {
+			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
+		}
+	}
+}
+
+func (a *audit) verifyRecord(encoded []byte, activeSets map[uint64][]types.SetEntry) error {
+	var record types.FinalizedRecord
+	if err := ssz.Unmarshal(encoded, &record); err != nil {
+		return err
+	}
+	sets := types.Sets{SetNumber: record.SetNumber, Active: activeSets[record.SetNumber]}
+	if len(record.Delta.Removed)+len(record.Delta.Added) > 0 {
+		remaining, _ := consensus.RemoveEntries(sets.Active, record.Delta.Removed) // A wrong delta gives a wrong root.
+		sets.Pending = slices.Concat(remaining, record.Delta.Added)
+	}
+	data := record.Proof.Data
+	if root := ssz.HashTreeRoot(&sets); root != data.SetsRoot {
+		return fmt.Errorf("PROOF-3: sets_root=%s, expected %s", data.SetsRoot, root)
+	}
+	if root := record.SourceHeader.Root(); root != data.Source.Root {
+		return fmt.Errorf("PROOF-4: source.root=%s, expected %s", data.Source.Root, root)
+	}
+	if err := proofs.VerifyFinalityProof(a.chain, sets, record.Proof); err != nil {
+		return err
+	}
+	a.setsByRoot[data.SetsRoot] = sets
+	return nil
+}

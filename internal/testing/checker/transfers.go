@@ -1,0 +1,152 @@
+package checker
+
+import (
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// transfer is what the history says about one submitted transfer.
+type transfer struct {
+	recording.Submission
+	// height is that of the finalized block that includes it, or 0.
+	height int
+	result uint8
+	// firstNode is the first node that acknowledged it, and holder the latest, at heldMs. Both start as -1.
+	firstNode, holder int
+	heldMs            int64
+	// finalMs is when the bank first got a final result.
+	finalMs int64
+	// includedMs is set by findInclusionTimes.
+	includedMs int64
+}
+
+func (a *audit) readSubmissions() {
+	a.transferIndex = map[types.TransferID]int{}
+	for submission, err := range a.Submissions {
+		if err != nil {
+			a.fail(Recording, "%v", err)
+			break
+		}
+		if _, ok := a.transferIndex[submission.ID]; ok {
+			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
+		}
+		a.transferIndex[submission.ID] = len(a.transfers)
+		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, finalMs: never})
+	}
+	if len(a.transfers) != a.Manifest.RowCount {
+		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
+	}
+}
+
+// recordInclusions matches the transfers of the next finalized block with the submissions.
+func (a *audit) recordInclusions(block *types.SignedBlock, ids []types.TransferID) {
+	for position, signed := range block.Body.Transfers {
+		id := ids[position]
+		index, ok := a.transferIndex[id]
+		if !ok {
+			if !a.Manifest.IsExternal {
+				a.fail(Transfers, "finalized block slot=%d includes id=%s, which no bank submitted", block.Header.Slot, id)
+			}
+			continue
+		}
+		submitted := &a.transfers[index]
+		if submitted.height != 0 || submitted.Recipient != signed.Transfer.Recipient || submitted.Amount != signed.Transfer.Amount {
+			a.fail(Transfers, "finalized block slot=%d includes id=%s with recipient=%d amount=%d, expected one inclusion with recipient=%d amount=%d",
+				block.Header.Slot, id, signed.Transfer.Recipient, signed.Transfer.Amount, submitted.Recipient, submitted.Amount)
+		}
+		submitted.height, submitted.result = len(a.finalized), block.Body.Results[position]
+	}
+}
+
+// checkAnswers tests every answer to a bank against the finalized chain, and that every transfer got a final one.
+func (a *audit) checkAnswers() {
+	answerCount := 0
+	for answer, err := range a.Answers {
+		if err != nil {
+			a.fail(Recording, "%v", err)
+			break
+		}
+		answerCount++
+		index, ok := a.transferIndex[answer.ID]
+		if !ok || answer.Node < 0 || answer.Node >= len(a.Manifest.Nodes) {
+			a.fail(Recording, "the answer of node=%d for id=%s has no submission or no such node", answer.Node, answer.ID)
+			continue
+		}
+		a.count(Transfers)
+		a.checkAnswer(&a.transfers[index], answer)
+	}
+	if answerCount != a.Manifest.AnswerCount {
+		a.fail(Recording, "answer_count=%d, expected %d", answerCount, a.Manifest.AnswerCount)
+	}
+	for _, problem := range a.Manifest.BankProblems {
+		a.fail(Transfers, "the load generator reports: %s", problem)
+	}
+	counts := &a.result.Transfers
+	counts.Submitted = len(a.transfers)
+	a.markExercised(Transfers, counts.Submitted > 0)
+	for index := range a.transfers {
+		switch submitted := &a.transfers[index]; {
+		case submitted.finalMs == never:
+			counts.Unresolved++
+			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.holder, submitted.height > 0)
+		case submitted.result == types.ResultSettled:
+			counts.Settled++
+		case submitted.result == types.ResultExpired:
+			counts.Expired++
+		default:
+			counts.Rejected++
+		}
+	}
+}
+
+func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
+	switch answer.Status {
+	case "":
+		a.checkRefusal(submitted, answer)
+		return
+	case "pending", "included":
+		if answer.IsFinalized {
+			a.fail(P5, "%s answers id=%s with status=%s and finalized=true (STATUS-1)", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status)
+		}
+		if header, ok := a.signedHeaders[answer.BlockRoot]; answer.Status == "included" && (!ok || header.Slot != answer.BlockSlot) {
+			a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		}
+		if answer.IsSubmission {
+			submitted.holder, submitted.heldMs = answer.Node, answer.TimeMs
+		}
+	default:
+		a.checkFinalAnswer(submitted, answer)
+	}
+	if submitted.firstNode < 0 {
+		submitted.firstNode = answer.Node
+	}
+}
+
+func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
+	block := a.finalized[submitted.height]
+	status, reason := types.DescribeResult(submitted.result)
+	if submitted.height == 0 {
+		status, reason = "none", ""
+	}
+	if !answer.IsFinalized || answer.Status != status || answer.Reason != reason || answer.BlockSlot != block.header.Slot || answer.BlockRoot != block.root {
+		a.fail(Transfers, "%s answers id=%s with status=%s reason=%q finalized=%t block_slot=%d block_root=%s, expected status=%s reason=%q block_slot=%d block_root=%s (STATUS-1)",
+			a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status, answer.Reason, answer.IsFinalized, answer.BlockSlot, answer.BlockRoot, status, reason, block.header.Slot, block.root)
+		return
+	}
+	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)
+	submitted.finalMs = min(submitted.finalMs, answer.TimeMs)
+}
+
+// checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.
+func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
+	switch answer.Error {
+	case "malformed_transfer", "amount_overflow", "bad_signature", "nonce_reused", "nonce_conflict", "wrong_previous_hash", "unknown_sender", "unknown_recipient":
+		a.fail(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Error)
+	case "transfer_not_found":
+		// Without a restart in between, the query may have overtaken the submission.
+		if answer.Node == submitted.holder && a.hasStarted(answer.Node, submitted.heldMs, answer.TimeMs) &&
+			!a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
+			a.fail(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)", a.describe(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
+		}
+	}
+}

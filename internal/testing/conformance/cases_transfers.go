@@ -1,0 +1,260 @@
+package conformance
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func getTransferCases() []testCase {
+	return []testCase{
+		{"transfers/malformed", "SUBMIT-1 API-JSON-1", checkMalformedTransfers},
+		{"transfers/refusals", "SUBMIT-2 SUBMIT-3 SUBMIT-4 SUBMIT-5 SUBMIT-6 SUBMIT-7 SUBMIT-8", checkRefusals},
+		{"transfers/pool_full", "SUBMIT-9", checkPoolLimit},
+		{"transfers/resubmission", "SUBMIT-3 SUBMIT-5 STATUS-1 API-FEED-1", checkResubmission},
+		{"transfers/durability", "HOLD-1 HOLD-2 NODE-STORE-2", checkDurability},
+		{"transfers/superseded", "HOLD-3 STATUS-1", checkSuperseded},
+		{"transfers/stale_key", "HOLD-4 SUBMIT-4", checkStaleKey},
+	}
+}
+
+// buildTransfers returns the next count transfers of sender on the head.
+func (h *harness) buildTransfers(sender uint64, count int) []types.SignedTransfer {
+	return h.ChainTransfers(h.getState(), slices.Repeat([]types.Transfer{builder.NewTransfer(sender, sender+1, 5)}, count)...)
+}
+
+// alterTransfer returns a correctly signed variant of a transfer.
+func (h *harness) alterTransfer(original types.SignedTransfer, edit func(*types.Transfer)) types.SignedTransfer {
+	edit(&original.Transfer)
+	return h.SignTransfer(h.getState(), original.Transfer)
+}
+
+func raiseAmount(transfer *types.Transfer) { transfer.Amount++ }
+
+func flattenTransfer(signed types.SignedTransfer) map[string]any {
+	t := signed.Transfer
+	return map[string]any{
+		"sender": fmt.Sprint(t.Sender), "recipient": fmt.Sprint(t.Recipient), "amount": fmt.Sprint(t.Amount), "nonce": fmt.Sprint(t.Nonce),
+		"previous_hash": ssz.FormatHex(t.PreviousHash[:]), "expiry_slot": fmt.Sprint(t.ExpirySlot),
+		"reference": ssz.FormatHex(t.Reference[:]), "signature": ssz.FormatHex(signed.Signature[:]),
+	}
+}
+
+// describeStatuses returns each answer's status, reason and error, joined by slashes.
+func describeStatuses(statuses []sdk.TransferStatus) (descriptions []string) {
+	for _, status := range statuses {
+		descriptions = append(descriptions, strings.Join(strings.Fields(fmt.Sprint(status.Status, " ", status.Reason, " ", string(status.Code))), "/"))
+	}
+	return descriptions
+}
+
+func (h *harness) expectSubmission(description string, transfers []types.SignedTransfer, expected ...string) []sdk.TransferStatus {
+	statuses := must(h.node.SubmitTransfers(h.ctx, transfers))(h)
+	expectEqual(h, "submission "+description, describeStatuses(statuses), expected)
+	return statuses
+}
+
+func (h *harness) getStatuses(transfers []types.SignedTransfer) []sdk.TransferStatus {
+	var ids []types.TransferID
+	for _, transfer := range transfers {
+		ids = append(ids, transfer.Transfer.ID())
+	}
+	return must(h.node.GetTransferStatuses(h.ctx, ids))(h)
+}
+
+func (h *harness) expectStatuses(description string, transfers []types.SignedTransfer, expected ...string) []sdk.TransferStatus {
+	statuses := h.getStatuses(transfers)
+	expectEqual(h, "STATUS-1: statuses "+description, describeStatuses(statuses), expected)
+	return statuses
+}
+
+func checkMalformedTransfers(h *harness) {
+	h.startReadyNode(0)
+	transfers := h.buildTransfers(1, 1)
+	valid := flattenTransfer(transfers[0])
+	submit := func(item map[string]any, expected string) {
+		answer := h.node.post(transfersPath, jsonType, must(json.Marshal([]any{item}))(h))
+		var response struct{ Data []sdk.TransferStatus }
+		h.requireNoError(json.Unmarshal(answer.body, &response), "decode the answer")
+		h.expect(slices.Equal(describeStatuses(response.Data), []string{expected}), "item=%v: answer=%s, expected %s", item, answer.body, expected)
+	}
+	replaceField := func(field string, value any) map[string]any {
+		item := maps.Clone(valid)
+		item[field] = value
+		return item
+	}
+	for field := range valid {
+		item := maps.Clone(valid)
+		delete(item, field)
+		submit(item, "malformed_transfer")
+		submit(replaceField(field, nil), "malformed_transfer")
+	}
+	for _, amount := range []any{5, "", "-5", "+5", "5.0", "5e0", " 5", "0x5", []any{"5"}} {
+		submit(replaceField("amount", amount), "malformed_transfer")
+	}
+	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
+		submit(replaceField("reference", reference), "malformed_transfer")
+	}
+	submit(replaceField("nonce", "18446744073709551616"), "malformed_transfer")
+	submit(replaceField("amount", "18446744073709551616"), "amount_overflow")
+	submit(replaceField("amount", strings.Repeat("9", 100)), "amount_overflow")
+	h.expectStatuses("after malformed items", transfers, "transfer_not_found")
+	valid["signature"] = "0x" + strings.ToUpper(valid["signature"].(string)[2:])
+	submit(replaceField("unknown_field", true), "pending")
+}
+
+func checkRefusals(h *harness) {
+	h.startReadyNode(10)
+	// Account 1's nonce 0 is finalized, 1 is included, 2 is pending and 3 is next.
+	transfers := h.buildTransfers(1, 5)
+	h.extendWith(types.BlockBody{Transfers: transfers[:1]})
+	h.extendBy(1)
+	h.extendWith(types.BlockBody{Transfers: transfers[1:2]})
+	h.waitUntilSynced()
+	h.expectSubmission("of the next transfer", transfers[2:3], "pending")
+	next := transfers[3]
+	unsigned, foreign := h.alterTransfer(next, raiseAmount), h.alterTransfer(next, raiseAmount)
+	unsigned.Signature[0] ^= 1
+	foreign.Signature = types.SignEd(h.Keys.GetEdKey(h.Genesis.Accounts[1].PublicKey), foreign.Transfer, types.Root{1})
+	for _, refusal := range []struct {
+		transfer     types.SignedTransfer
+		code, status string
+	}{
+		{h.alterTransfer(next, func(t *types.Transfer) { t.Sender = 16 }), "unknown_sender", "transfer_not_found"},
+		{h.alterTransfer(transfers[0], raiseAmount), "nonce_reused", "rejected/superseded"},
+		{unsigned, "bad_signature", "transfer_not_found"},
+		{foreign, "bad_signature", "transfer_not_found"},
+		{h.alterTransfer(transfers[1], raiseAmount), "nonce_conflict", "transfer_not_found"},
+		{h.alterTransfer(transfers[2], raiseAmount), "nonce_conflict", "transfer_not_found"},
+		{h.alterTransfer(transfers[4], func(t *types.Transfer) { t.Recipient = 16 }), "unknown_recipient", "transfer_not_found"},
+		{transfers[4], "nonce_gap", "transfer_not_found"},
+		{h.alterTransfer(next, func(t *types.Transfer) { t.PreviousHash[0] ^= 1 }), "wrong_previous_hash", "transfer_not_found"},
+	} {
+		batch := []types.SignedTransfer{refusal.transfer}
+		status := h.expectSubmission("that breaks a rule", batch, refusal.code)[0]
+		if refusal.code == "nonce_gap" {
+			expectEqual(h, "SUBMIT-7: expected_nonce", status.ExpectedNonce, 3)
+		}
+		h.expectStatuses("after "+refusal.code, append(batch, transfers[:4]...), refusal.status, "settled", "included", "pending", "transfer_not_found")
+	}
+	h.waitForMetric("puddlewick_pending_transfers", 1)
+	h.expectAccount(must(h.node.GetHeadAccount(h.ctx, 1))(h), h.chain.GetHead(), false)
+	h.expectSubmission("of a mixed batch", []types.SignedTransfer{unsigned, next, next, h.alterTransfer(next, raiseAmount), transfers[4]},
+		"bad_signature", "pending", "pending", "nonce_conflict", "pending")
+}
+
+func checkPoolLimit(h *harness) {
+	h.startReadyNode(5, "--pool-transfers", "4")
+	first, second, third := h.buildTransfers(1, 3), h.buildTransfers(2, 2), h.buildTransfers(3, 1)
+	h.expectSubmission("past a member's half", first, "pending", "pending", "pool_full")
+	h.expectSubmission("past the whole pool", append(second, third...), "pending", "pending", "pool_full")
+	h.expectSubmission("again into a full pool", first[:2], "pending", "pending")
+	h.expectStatuses("after pool_full", append(third, first[2]), "transfer_not_found", "transfer_not_found")
+	h.extendWith(types.BlockBody{Transfers: first[:2]})
+	h.waitUntilSynced()
+	h.expectSubmission("after the queue drained", append(third, first[2]), "pending", "pending")
+}
+
+func checkResubmission(h *harness) {
+	h.startReadyNode(10)
+	expired := builder.NewTransfer(1, 2, 5)
+	expired.ExpirySlot = 1
+	transfers := h.ChainTransfers(h.getState(), builder.NewTransfer(1, 2, 5), expired, builder.NewTransfer(1, 2, 2*initialBalance), builder.NewTransfer(1, 1, 0))
+	expectTwice := func(stage string, expected ...string) []sdk.TransferStatus {
+		h.expectSubmission(stage, transfers, expected...)
+		submitted := h.expectSubmission(stage+", again", transfers, expected...)
+		expectEqual(h, "statuses "+stage, h.getStatuses(transfers), submitted)
+		expectEqual(h, "GET of a status "+stage, must(h.node.GetTransferStatus(h.ctx, transfers[2].Transfer.ID()))(h), submitted[2])
+		return submitted
+	}
+	expectTwice("before inclusion", slices.Repeat([]string{"pending"}, 4)...)
+	h.waitForMetric("puddlewick_pending_transfers", 4)
+	block := h.extendWith(types.BlockBody{Transfers: transfers}).Block
+	h.waitUntilSynced()
+	included := expectTwice("after inclusion", slices.Repeat([]string{"included"}, 4)...)
+	expectEqual(h, "unfinalized transfers in the feed", len(must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h).Items), 0)
+	h.finalizeHead()
+	final := expectTwice("after finality", "settled", "expired", "rejected/insufficient_funds", "settled")
+	var items []sdk.FeedItem
+	for index, transfer := range transfers {
+		items = append(items, sdk.NewFeedItem(transfer.Transfer, block.Header, uint64(index), block.Body.Results[index]))
+		expectEqual(h, "final status", final[index], items[index].TransferStatus)
+		expectEqual(h, "block and finalized of an included transfer", []any{included[index].BlockRoot, included[index].Finalized}, []any{block.Root(), false})
+	}
+	h.waitForMetric("puddlewick_pending_transfers", 0)
+	expectEqual(h, "balance after resubmissions", must(h.node.GetAccount(h.ctx, 1))(h).Balance, initialBalance-5)
+
+	end := sdk.Cursor{Slot: block.Header.Slot + 1}
+	expectEqual(h, "the sender's feed", must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 10))(h), sdk.FeedPage{Items: items, NextCursor: end, IsComplete: true})
+	expectEqual(h, "the recipient's feed", must(h.node.GetFeedPage(h.ctx, 2, sdk.Cursor{}, 10))(h).Items, []sdk.FeedItem{items[0], items[2]})
+	page := must(h.node.GetFeedPage(h.ctx, 1, sdk.Cursor{}, 3))(h)
+	expectEqual(h, "a feed in two pages", append(page.Items, must(h.node.GetFeedPage(h.ctx, 1, page.NextCursor, 3))(h).Items...), items)
+}
+
+func checkDurability(h *harness) {
+	h.startReadyNode(10)
+	transfers := h.buildTransfers(1, 3)
+	h.expectSubmission("before SIGKILL", transfers, "pending", "pending", "pending")
+	restart := func() {
+		h.node.kill()
+		h.node.start()
+		h.waitUntilSynced()
+	}
+	restart()
+	h.expectStatuses("after SIGKILL", transfers, "pending", "pending", "pending")
+	parent := h.chain
+	h.setChain(parent.Extend(4, types.BlockBody{Transfers: transfers[:2]}))
+	h.waitUntilSynced()
+	restart()
+	h.expectStatuses("after inclusion and SIGKILL", transfers, "included", "included", "pending")
+	h.setChain(parent.Extend(5, types.BlockBody{}))
+	h.finalizeHead()
+	h.expectStatuses("after a reorg", transfers, "pending", "pending", "pending")
+	h.waitForMetric("puddlewick_pending_transfers", 3)
+}
+
+func checkSuperseded(h *harness) {
+	h.startReadyNode(10)
+	held := h.buildTransfers(1, 3)
+	h.expectSubmission("of a chain", held, "pending", "pending", "pending")
+	rival := []types.SignedTransfer{h.alterTransfer(held[0], raiseAmount)}
+	h.extendWith(types.BlockBody{Transfers: rival})
+	h.waitUntilSynced()
+	h.expectStatuses("while the rival is not finalized", append(rival, held...), "included", "pending", "pending", "pending")
+	h.finalizeHead()
+	const superseded = "rejected/superseded"
+	h.waitUntilNoError("HOLD-3", func() error {
+		return compare("statuses", describeStatuses(h.getStatuses(append(rival, held...))), []string{"settled", superseded, superseded, superseded})
+	})
+	h.node.stop()
+	h.node.start()
+	h.waitUntilSynced()
+	h.expectStatuses("after a restart", held, superseded, superseded, superseded)
+	h.expectSubmission("that continues the rival", h.buildTransfers(1, 1), "pending")
+}
+
+func checkStaleKey(h *harness) {
+	h.startReadyNode(10)
+	old := h.buildTransfers(1, 1)
+	h.expectSubmission("under the old key", old, "pending")
+	rotation := h.BuildOperation(h.getState(), 1, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
+	for range 2 {
+		expectEqual(h, "root of a submitted operation", must(h.node.SubmitOperation(h.ctx, rotation))(h), ssz.HashTreeRoot(&rotation.Operation))
+	}
+	h.extendWith(types.BlockBody{Operations: []types.SignedOperation{rotation}})
+	h.waitUntilSynced()
+	h.expectStatuses("after the rotation", old, "pending/stale_key")
+	h.expectSubmission("under the replaced key", old, "bad_signature")
+	h.expectSubmission("under the new key", h.buildTransfers(1, 1), "pending")
+	h.expectStatuses("after signing again", old, "pending")
+	foreign := h.BuildOperation(h.getState(), 2, types.RotateAccountKey{Account: 1})
+	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, "not_account_owner")
+}

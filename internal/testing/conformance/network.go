@@ -1,0 +1,229 @@
+package conformance
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"hash/crc64"
+	"math"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/testing/testpeer"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// Every test network has 4 members, 6 groups of equal stake and 2 subnets. Group g is member g mod 3's
+// and account a is member a mod 4's. The node is member 0's, so groups 0, 2, 3 and 5 are in its subnet.
+const (
+	slotDuration         = time.Second
+	slotsPerEpoch        = 8
+	initialBalance       = 1_000_000
+	maxTransfersPerBlock = 64
+	// signingAccountCount is the number of accounts that have a key.
+	signingAccountCount = 16
+)
+
+// networkOptions describes a test network. Its zero value has 16 accounts and finalizes every block.
+type networkOptions struct {
+	// clockSlot is the current slot. The slots before it can be filled with blocks without waiting.
+	clockSlot          int64
+	accountCount       int
+	slotsPerCheckpoint uint64
+	// slotDuration (whole seconds) and maxTransfersPerBlock default to the constants of these names.
+	slotDuration         time.Duration
+	maxTransfersPerBlock uint64
+}
+
+// createNetwork writes the network directory of a chain that has no block yet.
+func (h *harness) createNetwork(options networkOptions) {
+	layout := builder.NewSmallLayout()
+	layout.Balances = slices.Repeat([]uint64{initialBalance}, signingAccountCount)
+	duration := cmp.Or(options.slotDuration, slotDuration)
+	layout.Config = types.Config{
+		GenesisTime: uint64(time.Now().Unix() - options.clockSlot*int64(duration.Seconds())), SlotDurationMs: uint64(duration.Milliseconds()),
+		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: cmp.Or(options.maxTransfersPerBlock, maxTransfersPerBlock),
+		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
+	}
+	keys := builder.NewKeyring(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)))
+	genesis := keys.NewGenesis(layout)
+	for index := signingAccountCount; index < options.accountCount; index++ {
+		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{Balance: uint64(index)})
+	}
+	h.Builder = builder.NewForGenesis(keys, genesis)
+	h.chain = testpeer.NewChain(h.Builder)
+	must(networkdir.Create(h.getNetworkDirectory(), h.Genesis, nil))(h)
+}
+
+// buildForeignChain returns the builder of a chain whose genesis differs only in one balance.
+func (h *harness) buildForeignChain() *builder.Builder {
+	genesis := ssz.Clone(h.Genesis)
+	genesis.Accounts[0].Balance++
+	return builder.NewForGenesis(h.Keys, genesis)
+}
+
+func (h *harness) getNetworkDirectory() string { return filepath.Join(h.directory, "network") }
+
+// startReadyNode starts a node on a chain with three blocks, and waits until it is ready.
+// The head is spareSlots behind the clock, so the case can add that many blocks without waiting.
+func (h *harness) startReadyNode(spareSlots int64, flags ...string) {
+	h.createNetwork(networkOptions{clockSlot: 3 + spareSlots})
+	h.extendBy(3)
+	h.joinNetwork(append(flags, "--assume-synced")...)
+	h.waitUntilSynced()
+}
+
+// joinNetwork starts a node whose boot node is a correct server.
+func (h *harness) joinNetwork(flags ...string) { h.joinThrough(nil, flags...) }
+
+// joinThrough starts a node whose boot node's responses pass through intercept.
+func (h *harness) joinThrough(intercept testpeer.Interceptor, flags ...string) {
+	options := h.newPeerOptions()
+	options.Intercept = intercept
+	h.peer = h.startServer(options)
+	h.node = h.newNode(h.peer)
+	h.node.start(flags...)
+}
+
+func (h *harness) getClockSlot() uint64 {
+	if h.Builder == nil {
+		return 0
+	}
+	return uint64(max(0, h.Config.SlotAt(time.Now().UnixMilli())))
+}
+
+func (h *harness) getHeadSlot() uint64 { return h.chain.GetHead().Block.Header.Slot }
+
+func (h *harness) getState() *types.State { return h.chain.GetHead().State }
+
+func (h *harness) waitForSlot(slot uint64) {
+	h.requireNoError(sdk.Sleep(h.ctx, time.Until(time.UnixMilli(h.Config.SlotStartMs(slot)))), "wait for a slot")
+}
+
+// waitForNewSlot returns the first slot that is above the head's and not in the past, once it has started.
+func (h *harness) waitForNewSlot() uint64 {
+	slot := max(h.getClockSlot(), h.getHeadSlot()+1)
+	h.waitForSlot(slot)
+	return slot
+}
+
+// setChain makes the servers announce chain, once the slot of its head has started.
+func (h *harness) setChain(chain *testpeer.Chain) consensus.Snapshot {
+	h.waitForSlot(chain.GetHead().Block.Header.Slot)
+	h.chain = chain
+	for _, server := range h.servers {
+		server.SetChain(chain)
+	}
+	return chain.GetHead()
+}
+
+// extendAt adds an empty block that certifies its parent, and so finalizes the block before that.
+func (h *harness) extendAt(slot uint64) consensus.Snapshot {
+	return h.setChain(h.chain.ExtendCertified(slot, types.BlockBody{}))
+}
+
+// extendWith adds a block with body in the slot after the head's.
+func (h *harness) extendWith(body types.BlockBody) consensus.Snapshot {
+	return h.setChain(h.chain.ExtendCertified(h.getHeadSlot()+1, body))
+}
+
+// extendBy adds count empty blocks in the slots after the head's, and announces only the last.
+func (h *harness) extendBy(count int) {
+	h.setChain(buildBlocks(h.chain, count, (*testpeer.Chain).ExtendCertified))
+}
+
+// buildBlocks returns chain followed by count empty blocks in consecutive slots.
+func buildBlocks(chain *testpeer.Chain, count int, extend func(*testpeer.Chain, uint64, types.BlockBody) *testpeer.Chain) *testpeer.Chain {
+	for range count {
+		chain = extend(chain, chain.GetHead().Block.Header.Slot+1, types.BlockBody{})
+	}
+	return chain
+}
+
+// finalizeHead finalizes the current head, and waits for the node.
+func (h *harness) finalizeHead() {
+	h.extendBy(2)
+	h.waitUntilSynced()
+}
+
+// waitUntilSynced waits until the node is ready and has the chain's current head and finalized block, or later ones.
+func (h *harness) waitUntilSynced() {
+	target := h.chain
+	h.waitUntilNoError("the node follows the chain", func() error {
+		status, err := h.node.GetSyncStatus(h.ctx)
+		if err != nil || status.State != sdk.NodeReady {
+			return errors.Join(err, fmt.Errorf("status=%+v, expected ready", status))
+		}
+		return errors.Join(h.checkHasReached(sdk.Head, target.GetHead()), h.checkHasReached(sdk.Finalized, target.GetFinalized()))
+	})
+}
+
+func (h *harness) checkHasReached(id sdk.ID, target consensus.Snapshot) error {
+	header, err := h.node.GetHeader(h.ctx, id)
+	if err == nil && h.chain.FindBlock(header.Root) < h.chain.FindBlock(target.Block.Root()) {
+		return fmt.Errorf("%s has slot=%d root=%s, expected slot=%d root=%s", id, header.Header.Slot, header.Root, target.Block.Header.Slot, target.Block.Root())
+	}
+	return err
+}
+
+func (h *harness) newKey() ed25519.PrivateKey { return h.Keys.GetEdKey(h.Keys.NewEdKey()) }
+
+// newCredential returns an unsigned credential of member 0 for key. Its serial is derived from the key.
+func newCredential(role uint8, key ed25519.PrivateKey) types.Credential {
+	subject := ed25519.GetPublicKey(key)
+	return types.Credential{Role: role, Subject: subject, Serial: crc64.Checksum(subject[:], crc64.MakeTable(crc64.ISO)), ExpiryTime: math.MaxUint32}
+}
+
+func (h *harness) newHello(credential types.Credential) *types.Hello {
+	return &types.Hello{GenesisRoot: h.GenesisRoot, Config: h.Config, Credential: h.SignCredential(h.Origin.State, credential), Client: []byte("testpeer/1")}
+}
+
+// newPeerOptions returns the options of a correct peer with a new key.
+func (h *harness) newPeerOptions(topics ...string) testpeer.Options {
+	key := h.newKey()
+	return testpeer.Options{Key: key, Hello: h.newHello(newCredential(types.RoleNode, key)), Topics: topics}
+}
+
+// startPeer starts a peer that keeps announcing chain.
+func (h *harness) startPeer(chain *testpeer.Chain, options testpeer.Options) *testpeer.Peer {
+	peer := must(testpeer.Start(h.ctx, chain, options))(h)
+	h.cleanups = append(h.cleanups, func() {
+		for _, violation := range peer.Observe().Violations {
+			h.addFailure("%v", violation)
+		}
+	})
+	return peer
+}
+
+// startServer starts a peer that follows h.chain.
+func (h *harness) startServer(options testpeer.Options) *testpeer.Peer {
+	peer := h.startPeer(h.chain, options)
+	h.servers = append(h.servers, peer)
+	return peer
+}
+
+// connect dials the node, and waits until it has authenticated peer and put it in its topics' meshes.
+func (h *harness) connect(peer *testpeer.Peer, topics ...string) *testpeer.Peer {
+	h.requireNoError(peer.Connect(h.node.peerAddress), "NET-TRANSPORT-1: dial the peer port")
+	h.waitUntil("NET-STATUS-1: the node sends a status to a peer with a valid credential", func() bool {
+		return len(peer.Observe().Statuses) > 0 && peer.WriteGossip(nil) == nil
+	})
+	for _, topic := range topics {
+		h.waitUntil("GOSSIP-2: the node grafts a subscriber of "+topic, func() bool { return peer.Observe().Mesh[topic] })
+	}
+	return peer
+}
+
+// connectPeer connects a new correct peer that announces only the genesis block.
+func (h *harness) connectPeer(topics ...string) *testpeer.Peer {
+	return h.connect(h.startPeer(h.newEmptyChain(), h.newPeerOptions(topics...)), topics...)
+}
+
+func (h *harness) newEmptyChain() *testpeer.Chain { return testpeer.NewChain(h.Builder) }

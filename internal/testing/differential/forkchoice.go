@@ -1,0 +1,232 @@
+package differential
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/forkchoice"
+	"puddlewick.example/puddlewick/reference/sample"
+	"puddlewick.example/puddlewick/reference/vectors"
+)
+
+// maxHistoryBlocks keeps a case within the 64 blocks that a node may not forget, mutants included.
+const maxHistoryBlocks = 25
+
+// history generates fork-choice steps. It stays inside what the specification
+// determines: no two finality proofs conflict, no message names sets that only
+// some nodes remember (FC-SETS-1), and no node returns to syncing (FC-DIVERGE-3).
+type history struct {
+	*network
+	run   *vectors.ForkChoiceRun
+	store *forkchoice.Store
+	nowMs int64
+	// built holds every block but the genesis block, delivered or not, valid or not.
+	built, withheld []snapshot
+	// seenSets holds the sets roots that a node may have computed or verified.
+	seenSets map[types.Root]bool
+	// finalizable is the highest source for which commit votes were signed.
+	finalizable types.Justified
+	// published holds the gossip steps so far.
+	published                       []message
+	forkRate, failureRate, holdRate int
+}
+
+func (g *generator) generateForkChoice() vectors.Case {
+	n := g.newNetwork()
+	run := vectors.StartForkChoice(n.encodeGenesis())
+	h := &history{
+		network: n, run: run, store: run.Store, nowMs: n.Config.SlotStartMs(0), seenSets: map[types.Root]bool{}, finalizable: types.Justified{Root: n.GenesisRoot},
+		forkRate: sample.Choose(g.Random, 2, 4, 10), failureRate: sample.Choose(g.Random, 6, 20, 1000), holdRate: sample.Choose(g.Random, 4, 10, 100),
+	}
+	n.mayFinalize, n.gapRate, n.transferRate = h.mayFinalize, 2*n.gapRate, 2*n.transferRate
+	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.propose}
+	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.publishAggregates, h.publishAggregates, h.publishUnattachedAggregates, h.publishVotes, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
+		if g.OneIn(2) {
+			actions = append(actions, action)
+		}
+	}
+	h.addBlock()
+	for stepCount := 15 + g.IntN(50); len(run.Input.Steps) < stepCount && !h.isOver() && len(h.built) < maxHistoryBlocks; {
+		sample.Choose(g.Random, actions...)()
+	}
+	g.events["steps"] += uint64(len(run.Input.Steps))
+	return vectors.AssembleCase(g.name, run.Input, run.GetOutput(), run.Failures)
+}
+
+func (h *history) isOver() bool { return h.store.GetRecoveryCount() > 0 }
+
+func (h *history) applyStep(step vectors.Step) {
+	if h.isOver() {
+		return
+	}
+	head, boundary, wasDiverged := h.store.GetHead(), h.store.GetFinalizedBoundary(), h.store.IsDiverged()
+	h.run.ApplyStep(step)
+	if h.isOver() {
+		h.run.DropLastStep()
+		return
+	}
+	for _, block := range h.store.GetTree() {
+		h.Remember(block.Block, block.State)
+		h.seenSets[block.Block.Header.SetsRoot] = true
+	}
+	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Slot) != head.Block.Root(), "reorgs")
+	h.countIf(h.store.GetFinalizedBoundary() > boundary, "finalizations")
+	h.countIf(h.store.IsDiverged() && !wasDiverged, "nodes_diverged")
+}
+
+// getCheckpoint returns the latest ancestor of root at or before slot.
+func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
+	for header := must(h.GetHeader(root)); header.Slot > slot; header = must(h.GetHeader(root)) {
+		root = header.ParentRoot
+	}
+	return root
+}
+
+// mayFinalize allows commit votes for target only if its source agrees with every earlier such source.
+func (h *history) mayFinalize(target snapshot) bool {
+	lower, higher := h.finalizable, target.State.Core.Justified
+	if higher.Slot < lower.Slot {
+		lower, higher = higher, lower
+	}
+	if h.getCheckpoint(higher.Root, h.Config.Boundary(lower.Slot)) != lower.Root {
+		return false
+	}
+	h.finalizable = higher
+	return true
+}
+
+// isUnspecified reports whether only some correct nodes know the sets with this root.
+func (h *history) isUnspecified(setsRoot types.Root) bool {
+	_, isInTree := h.store.FindSets(setsRoot)
+	return h.seenSets[setsRoot] && !isInTree
+}
+
+// chooseBlock returns a built block, usually a recent one.
+func (h *history) chooseBlock() snapshot {
+	return h.built[len(h.built)-1-h.IntN(min(len(h.built), sample.Choose(h.Random, 1, 1, 3, len(h.built))))]
+}
+
+func (h *history) setClock(nowMs int64) {
+	if nowMs > h.nowMs {
+		h.nowMs = nowMs
+		h.applyStep(vectors.Step{ClockMs: new(vectors.Uint(nowMs))})
+	}
+}
+
+func (h *history) advanceClock() {
+	offsetMs := sample.Choose[int64](h.Random, 0, 0, -1, -types.ClockToleranceMs, -types.ClockToleranceMs-1)
+	h.setClock(h.Config.SlotStartMs(h.store.GetClockSlot()+h.chooseGap()) + offsetMs)
+}
+
+// buildBlock returns a valid block or, at the failure rate, a correctly signed one with a wrong state root.
+func (h *history) buildBlock(parent snapshot, slot uint64) (child snapshot) {
+	if h.OneIn(h.failureRate) {
+		child, _ = h.TryExtend(parent, slot, h.newBody(parent, slot))
+		child = h.Remember(h.Alter(child.Block, func(b *types.SignedBlock) { b.Header.StateRoot[0] ^= 1 }), child.State)
+	} else {
+		child = h.extendValidly(parent, slot)
+	}
+	h.built = append(h.built, child)
+	return child
+}
+
+// announceBranch acts like a peer that is ahead: records arrive before the blocks that they finalize.
+func (h *history) announceBranch() {
+	branch := []snapshot{sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.store.GetFinalized())}
+	for range 2 + h.IntN(5) {
+		tip := branch[len(branch)-1]
+		branch = append(branch, h.buildBlock(tip, tip.Block.Header.Slot+max(h.chooseGap(), 1+h.Uint64N(h.Config.SlotsPerCheckpoint))))
+	}
+	h.setClock(h.Config.SlotStartMs(branch[len(branch)-1].Block.Header.Slot))
+	for _, block := range branch[1:] {
+		if !h.OneIn(4) {
+			h.addRecordFor(block)
+		}
+	}
+	for _, block := range branch[1:] {
+		h.deliverBlock(block)
+	}
+}
+
+func (h *history) addBlock() {
+	parent := h.store.GetHead()
+	if len(h.built) > 0 && h.OneIn(h.forkRate) {
+		parent = sample.Choose(h.Random, sample.Choose(h.Random, h.store.GetTree()...), h.chooseBlock())
+	} else if len(h.built) > 0 && h.OneIn(3) {
+		parent = h.built[len(h.built)-1]
+	}
+	slot := parent.Block.Header.Slot + h.chooseGap()
+	if !h.OneIn(4) {
+		slot = max(slot, h.store.GetClockSlot())
+	}
+
+	child := h.buildBlock(parent, slot)
+	if h.store.IsFutureSlot(slot) && !h.OneIn(12) {
+		h.setClock(h.Config.SlotStartMs(slot))
+	}
+	if h.OneIn(h.holdRate) {
+		h.withheld = append(h.withheld, child)
+		return
+	}
+	if h.OneIn(8) {
+		// The signature or the body root no longer matches, so the copy is not the proposer's block.
+		forged := ssz.Clone(child.Block)
+		h.MutateValue(sample.Choose[any](h.Random, forged, &forged.Header.Proposer, &forged.Signature))
+		h.deliverBlock(snapshot{Block: forged, State: child.State})
+	}
+	h.deliverBlock(child)
+	if _, found := h.store.FindBlock(child.Block.Root()); !found {
+		h.withheld = append(h.withheld, child)
+	}
+}
+
+func (h *history) deliverEarlierBlock() {
+	if len(h.withheld) == 0 || h.OneIn(4) {
+		h.deliverBlock(h.chooseBlock())
+		return
+	}
+	h.deliverBlock(h.withheld[0])
+	h.withheld = h.withheld[1:]
+}
+
+func (h *history) deliverBlock(block snapshot) {
+	_, hasParent := h.store.FindBlock(block.Block.Header.ParentRoot)
+	if !hasParent && slices.ContainsFunc(block.Block.Body.Certificates, func(c types.Certificate) bool { return h.isUnspecified(c.Data.SetsRoot) }) {
+		return
+	}
+	if hasParent {
+		h.seenSets[ssz.HashTreeRoot(&block.State.Core.Sets)] = true
+	}
+	if len(block.Block.Body.Transfers) > 0 && h.OneIn(2) || h.OneIn(20) {
+		h.publishManifest(block.Block)
+	}
+	data := vectors.Encode(block.Block)
+	if h.OneIn(2) || h.store.IsOldSlot(block.Block.Header.Slot) && !h.OneIn(4) {
+		h.applyStep(vectors.Step{Block: &data})
+	} else {
+		h.applyStep(vectors.Step{Topic: "block", Data: &data})
+	}
+}
+
+func (h *history) addRecord() { h.addRecordFor(h.chooseBlock()) }
+
+func (h *history) addRecordFor(target snapshot) {
+	if h.mayFinalize(target) {
+		record := h.BuildRecord(target, h.chooseSigners(target.State.Core.Sets))
+		h.seenSets[record.Proof.Data.SetsRoot] = true
+		h.applyStep(vectors.Step{Record: new(h.encodeMostlyValid(&record))})
+	}
+}
+
+func (h *history) propose() {
+	slot := sample.Choose(h.Random, h.store.GetClockSlot(), h.store.GetHead().Block.Header.Slot, h.chooseBlock().Block.Header.Slot) + sample.Choose(h.Random, 0, 1, 1, h.chooseGap(), 32, 33)
+	h.applyStep(vectors.Step{Propose: new(vectors.Uint(slot))})
+}
+
+func (h *history) encodeMostlyValid(pointer any) vectors.Bytes {
+	if h.OneIn(6) {
+		return h.encodeNearly(pointer, 100)
+	}
+	return vectors.Encode(pointer)
+}

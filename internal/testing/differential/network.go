@@ -1,0 +1,277 @@
+package differential
+
+import (
+	"math"
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/sample"
+	"puddlewick.example/puddlewick/reference/transition"
+	"puddlewick.example/puddlewick/reference/vectors"
+)
+
+type snapshot = consensus.Snapshot
+
+// network generates the contents of blocks for one random genesis. Each rate r
+// means "in one of r blocks". The rates differ between cases, so that features
+// that are rare on average are frequent together in some cases.
+type network struct {
+	*generator
+	*builder.Builder
+	gapRate, missingCertificateRate, plainVoteRate, evidenceRate, setChangeRate, operationRate, transferRate int
+	// mayFinalize reports whether a certificate for target may contain a finality proof.
+	mayFinalize func(target snapshot) bool
+}
+
+func (g *generator) newNetwork() *network {
+	keys := builder.NewKeyring(g.Uint64())
+	genesis := keys.NewGenesis(g.newLayout())
+	if len(genesis.Accounts) > 0 && g.OneIn(12) {
+		// Grow the ledger to just below a power of two, so that new accounts start a new page or subtree.
+		unfunded := genesis.Accounts[0]
+		unfunded.Balance = 0
+		count := sample.Choose(g.Random, 16, 32, 64, 128, 256, 512, 1024) - g.IntN(3) - len(genesis.Accounts)
+		genesis.Accounts = append(genesis.Accounts, slices.Repeat([]types.GenesisAccount{unfunded}, count)...)
+	}
+	choose := func(rates ...int) int { return sample.Choose(g.Random, rates...) }
+	return &network{
+		generator: g, Builder: builder.NewForGenesis(keys, genesis),
+		gapRate: choose(3, 6, 30), missingCertificateRate: choose(2, 5, 20, 20), plainVoteRate: choose(2, 6, 30), evidenceRate: choose(3, 8, 100),
+		setChangeRate: choose(2, 4, 100), operationRate: choose(1, 3, 10), transferRate: choose(1, 2, 5),
+		mayFinalize: func(snapshot) bool { return true },
+	}
+}
+
+func (n *network) encodeGenesis() vectors.Bytes { return vectors.Encode(n.Genesis) }
+
+// chooseGap returns the distance to the next block. Long ones lie around the certificate age and the length of recent_roots.
+func (n *network) chooseGap() uint64 {
+	if !n.OneIn(n.gapRate) {
+		return 1
+	}
+	return sample.Choose(n.Random, 2, 2, 3, 1+n.Uint64N(9), 30+n.Uint64N(4), 62+n.Uint64N(5), n.Uint64N(300)+1)
+}
+
+func (n *network) getParent(child snapshot) snapshot {
+	return must(n.GetSnapshot(child.Block.Header.ParentRoot))
+}
+
+// chooseSigners returns all groups of sets, a quorum that needs its last group, or that quorum without it.
+func (n *network) chooseSigners(sets types.Sets) (groupIDs []uint64) {
+	groupIDs = builder.GetGroupIDs(sets)
+	if n.OneIn(2) {
+		return groupIDs
+	}
+	n.Shuffle(len(groupIDs), func(i, j int) { groupIDs[i], groupIDs[j] = groupIDs[j], groupIDs[i] })
+	signers := consensus.Signers{}
+	for !signers.AreQuorum(sets) {
+		signers[groupIDs[len(signers)]] = true
+	}
+	if n.OneIn(12) {
+		return groupIDs[:len(signers)-1]
+	}
+	return groupIDs[:len(signers)]
+}
+
+// splitVotes divides groupIDs into commit votes and plain votes.
+func (n *network) splitVotes(target snapshot, groupIDs []uint64) (commitIDs, plainIDs []uint64) {
+	if !n.mayFinalize(target) {
+		return nil, groupIDs
+	}
+	plainCount := 0
+	if n.OneIn(n.plainVoteRate) {
+		plainCount = n.IntN(len(groupIDs) + 1)
+	}
+	return groupIDs[plainCount:], groupIDs[:plainCount]
+}
+
+// newCertificates returns a certificate for parent or an earlier block, or none. Few of them are too old.
+func (n *network) newCertificates(parent snapshot, slot uint64) []types.Certificate {
+	target := parent
+	for target.Block.Header.Slot > 0 && n.OneIn(10) {
+		target = n.getParent(target)
+	}
+	targetSlot := target.Block.Header.Slot
+	isUsable := targetSlot > parent.Block.Header.JustifiedSlot && slot-targetSlot <= types.MaxCertificateAge
+	if targetSlot == 0 || n.OneIn(n.missingCertificateRate) || !isUsable && !n.OneIn(4) {
+		return nil
+	}
+	commitIDs, plainIDs := n.splitVotes(target, n.chooseSigners(target.State.Core.Sets))
+	return []types.Certificate{n.Certify(target, commitIDs, plainIDs)}
+}
+
+func (n *network) addEvidence(body *types.BlockBody, state *types.State) {
+	offender := n.chooseIndex(len(state.Core.Groups))
+	if n.OneIn(3) {
+		offender = uint64(len(state.Core.Groups) - 1)
+	}
+	if n.OneIn(2) {
+		body.BlockEvidence = append(body.BlockEvidence, n.BuildBlockEvidence(state, offender, n.NewEdgeUint()))
+	} else {
+		body.VoteEvidence = append(body.VoteEvidence, n.BuildVoteEvidence(state, offender, n.NewEdgeUint()))
+	}
+}
+
+// chooseAccount favours the first and the last accounts, so that senders repeat in a large ledger.
+func (n *network) chooseAccount(state *types.State) uint64 {
+	count := len(state.Accounts)
+	index := n.chooseIndex(min(count, 8))
+	if index < uint64(count) && n.OneIn(3) {
+		return sample.Choose(n.Random, uint64(count-1)-index, uint64(n.IntN(count)))
+	}
+	return index
+}
+
+// chooseAmount returns an amount around the balance of account, or any other.
+func (n *network) chooseAmount(state *types.State, account uint64) uint64 {
+	var balance uint64
+	if account < uint64(len(state.Accounts)) {
+		balance = state.Accounts[account].Balance
+	}
+	return sample.Choose(n.Random, balance, balance+1, balance/2, balance/3, n.Uint64N(20), n.Uint64N(20), n.NewEdgeUint())
+}
+
+func (n *network) chooseExpiry(slot uint64) uint64 {
+	if n.OneIn(5) {
+		return sample.Choose(n.Random, slot-1, slot, slot, slot+1, slot+2)
+	}
+	return math.MaxUint64
+}
+
+func (n *network) newTransfers(state *types.State, slot uint64) []types.SignedTransfer {
+	if len(state.Accounts) == 0 && !n.OneIn(10) {
+		return nil
+	}
+	count := min(sample.Choose(n.Random, 1, 2, 4, 1+n.Uint64N(40)), n.Config.MaxTransfersPerBlock+uint64(n.IntN(8)/7))
+	transfers := make([]types.Transfer, count)
+	for index := range transfers {
+		sender := n.chooseAccount(state)
+		if len(state.Accounts) > 0 && !n.OneIn(8) {
+			sender %= uint64(len(state.Accounts))
+		}
+		transfers[index] = types.Transfer{Sender: sender, Recipient: n.chooseAccount(state), Amount: n.chooseAmount(state, sender), ExpirySlot: n.chooseExpiry(slot)}
+		n.FillBytes(transfers[index].Reference[:])
+	}
+	return n.ChainTransfers(state, transfers...)
+}
+
+func (n *network) newSetChange(state *types.State) types.Payload {
+	sets := state.Core.Sets
+	change := &types.ChangeSet{SetNumber: sets.SetNumber}
+	for _, entry := range sets.Active {
+		if n.OneIn(len(sets.Active) + 1) {
+			change.Removed = append(change.Removed, entry.GroupID)
+		}
+	}
+	for len(change.Removed)+len(change.Added) == 0 || n.OneIn(3) {
+		scale := min(max(sets.Active[0].Stake/2, 1), types.MaxValidatorStake)
+		stakes := []uint64{n.newStake(scale), n.newStake(scale)}
+		change.Added = append(change.Added, n.Keys.NewGroup(n.chooseIndex(len(state.Core.Members)), stakes[:1+n.IntN(4)/3]...))
+	}
+	if len(change.Added) > 0 && n.OneIn(15) {
+		key := sample.Choose(n.Random, state.Validators...).PublicKey
+		change.Added[0].Validators[0] = types.NewValidator{PublicKey: key, Stake: 1, PossessionProof: n.Keys.GetBLSKey(key).ProvePossession()}
+	}
+	if len(change.Added) > 0 && n.OneIn(15) {
+		change.Added = append(change.Added, types.NewGroup{Validators: slices.Clone(change.Added[0].Validators)})
+	}
+	return change
+}
+
+// newPayload returns a payload of any kind but ChangeSet, and the member that would submit it.
+func (n *network) newPayload(state *types.State) (member uint64, payload types.Payload) {
+	core, account := &state.Core, n.chooseAccount(state)
+	member, key := n.chooseIndex(len(core.Members)), n.Keys.NewEdKey()
+	if n.OneIn(10) {
+		key = sample.Choose(n.Random, core.Members...).PublicKey
+	}
+	switch n.IntN(8) {
+	case 0:
+		return 0, &types.Issue{Account: account, Amount: sample.Choose(n.Random, n.Uint64N(500), n.Uint64N(500), math.MaxUint64-core.TotalSupply+n.Uint64N(2))}
+	case 1:
+		return 0, &types.Redeem{Account: account, Amount: n.chooseAmount(state, account)}
+	case 2:
+		return 0, &types.AdmitMember{PublicKey: key, Name: n.NewRoot()}
+	case 3:
+		return 0, &types.RemoveMember{Member: sample.Choose(n.Random, member, uint64(len(core.Members)-1))}
+	case 4:
+		return 0, &types.RotateMemberKey{Member: member, PublicKey: key}
+	case 5:
+		return member, &types.OpenAccounts{PublicKeys: slices.Repeat([]types.EdKey{key}, sample.Choose(n.Random, 1, 1, 2, 3, n.IntN(70)))}
+	case 6:
+		if account < uint64(len(state.Accounts)) && !n.OneIn(6) {
+			member = state.Accounts[account].Member
+		}
+		return member, &types.RotateAccountKey{Account: account, PublicKey: key}
+	}
+	return member, &types.RevokeCredential{Serial: n.Uint64N(3)}
+}
+
+// newOperation returns an approved operation. Its payload or its envelope is sometimes changed before it is signed.
+func (n *network) newOperation(state *types.State, slot uint64, isSetChange bool) types.SignedOperation {
+	member, payload := n.newPayload(state)
+	if isSetChange {
+		payload = n.newSetChange(state)
+	}
+	if n.OneIn(12) {
+		n.MutateValue(payload)
+	}
+	operation := builder.NewOperation(state, member, payload)
+	operation.ExpirySlot = n.chooseExpiry(slot)
+	if n.OneIn(25) {
+		n.MutateValue(&operation)
+	}
+	if !n.OneIn(12) {
+		return n.Approve(state, operation)
+	}
+	var approvers []uint64
+	for index := range uint64(len(state.Core.Members)) {
+		if !n.OneIn(3) {
+			approvers = append(approvers, index)
+		}
+	}
+	return n.ApproveAs(state, operation, approvers...)
+}
+
+// predictState returns the state that body leaves, or the state at the point where it breaks a rule.
+func (n *network) predictState(parent snapshot, slot uint64, body types.BlockBody) *types.State {
+	predicted, _ := transition.CompleteBlock(n.Chain, parent, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: body})
+	return predicted.State
+}
+
+// newBody returns a body that is usually valid.
+func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
+	body := types.BlockBody{Certificates: n.newCertificates(parent, slot)}
+	for count := 0; count < types.MaxEvidence/2 && n.OneIn(n.evidenceRate); count++ {
+		n.addEvidence(&body, parent.State)
+	}
+	if n.OneIn(n.transferRate) {
+		body.Transfers = n.newTransfers(parent.State, slot)
+	}
+	if n.OneIn(n.setChangeRate) {
+		state := n.predictState(parent, slot, body)
+		if len(body.Certificates) > 0 && len(state.Core.Sets.Pending) == 0 || n.OneIn(10) {
+			body.Operations = append(body.Operations, n.newOperation(state, slot, true))
+		}
+	}
+	for hasMore := n.OneIn(n.operationRate); hasMore && len(body.Operations) < types.MaxOperations; hasMore = n.OneIn(3) {
+		body.Operations = append(body.Operations, n.newOperation(n.predictState(parent, slot, body), slot, false))
+	}
+	return body
+}
+
+// extendValidly returns a valid child of parent. Signatures are checked too, because a mutated operation can store a key that nobody holds.
+func (n *network) extendValidly(parent snapshot, slot uint64) snapshot {
+	for {
+		if child, err := n.TryExtend(parent, slot, n.newBody(parent, slot)); err == nil {
+			if _, err := transition.ApplyCorrectlySignedBlock(n.Chain, parent, child.Block); err == nil {
+				return child
+			}
+		}
+		if n.OneIn(4) {
+			return n.Extend(parent, slot, types.BlockBody{})
+		}
+	}
+}

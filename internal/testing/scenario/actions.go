@@ -1,0 +1,38 @@
+package scenario
+
+import "puddlewick.example/puddlewick/internal/testing/recording"
+
+// actionRule describes the keys of an action besides slot, and what it needs.
+type actionRule struct {
+	required, optional []string
+	// process is the default, or the only one if process is not an optional key.
+	process recording.Process
+	// usesFaultFile is true for an action that needs the builds of spec/faults.md. Only these can start at slot 0.
+	usesFaultFile bool
+}
+
+func getActionRules() map[recording.Action]actionRule {
+	nodes, timed, process := []string{"nodes"}, []string{"nodes", "duration_slots"}, []string{"process"}
+	both, node, signer := recording.ProcessBoth, recording.ProcessNode, recording.ProcessSigner
+	return map[recording.Action]actionRule{
+		recording.Kill:                {timed, process, both, false},
+		recording.Pause:               {timed, process, both, false},
+		recording.Wipe:                {nodes, process, both, false},
+		recording.Rollback:            {[]string{"nodes", "snapshot_slot"}, process, both, false},
+		recording.Partition:           {timed, nil, both, true},
+		recording.ClockSkew:           {[]string{"nodes", "duration_slots", "offset_ms"}, nil, both, true},
+		recording.Join:                {[]string{"count"}, []string{"boot_nodes"}, node, false},
+		recording.Equivocate:          {timed, nil, signer, true},
+		recording.Diverge:             {timed, nil, node, true},
+		recording.Restart:             {[]string{"nodes", "duration_slots", "first"}, nil, both, false},
+		recording.SilentAggregator:    {timed, nil, node, true},
+		recording.DishonestAggregator: {timed, nil, node, true},
+		recording.WithholdBlocks:      {timed, nil, signer, true},
+		recording.Censor:              {[]string{"nodes", "duration_slots", "member"}, nil, node, true},
+		recording.CrashAfterRecord:    {timed, nil, signer, true},
+		recording.FullDisk:            {timed, process, node, false},
+		recording.CorruptStore:        {nodes, process, node, false},
+		recording.TruncateStore:       {nodes, process, node, false},
+		recording.ChangeSet:           {nil, []string{"nodes", "count"}, signer, false},
+	}
+}

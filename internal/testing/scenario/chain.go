@@ -1,0 +1,106 @@
+package scenario
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// chainCollector downloads each finalized block once, during the run, before nodes prune it.
+type chainCollector struct {
+	recorder *recorder
+	wakeup   chan struct{}
+
+	mutex    sync.Mutex
+	latest   types.BlockHeader
+	reporter *observer
+
+	// These belong to whoever calls collect. A complete block's ancestors are stored too.
+	parents    map[types.Root]types.Root
+	isComplete map[types.Root]bool
+}
+
+func newChainCollector(r *recorder, genesisRoot types.Root) *chainCollector {
+	return &chainCollector{recorder: r, wakeup: make(chan struct{}, 1), parents: map[types.Root]types.Root{}, isComplete: map[types.Root]bool{genesisRoot: true}}
+}
+
+// noteFinalized tells the collector that a node has finalized a block.
+func (c *chainCollector) noteFinalized(reporter *observer, header types.BlockHeader) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if header.Slot > c.latest.Slot {
+		c.latest, c.reporter = header, reporter
+		select {
+		case c.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (c *chainCollector) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-c.wakeup:
+			_ = c.collect(ctx) // The next call continues, and the error of the last one fails the run.
+		}
+	}
+}
+
+// collect stores the latest finalized block, its ancestors and a record that finalizes it.
+func (c *chainCollector) collect(ctx context.Context) error {
+	c.mutex.Lock()
+	latest, source := c.latest, c.reporter
+	c.mutex.Unlock()
+	if source == nil {
+		return nil
+	}
+	source.queryRecord(ctx)
+	for root := latest.Root(); !c.isComplete[root]; root = c.parents[root] {
+		if _, isStored := c.parents[root]; !isStored {
+			var err error
+			if source, err = c.storeBlock(ctx, source, root); err != nil {
+				return err
+			}
+		}
+	}
+	c.isComplete[latest.Root()] = true
+	return nil
+}
+
+// storeBlock asks preferred first, then the other reachable nodes, and returns the one that had the block.
+func (c *chainCollector) storeBlock(ctx context.Context, preferred *observer, root types.Root) (*observer, error) {
+	var firstErr error
+	for _, source := range slices.Concat([]*observer{preferred}, c.recorder.getObservers()) {
+		if probe := source.lastProbe.Load(); probe == nil || probe.State == recording.StateUnreachable {
+			continue
+		}
+		block, err := source.client.GetBlockByRoot(ctx, root)
+		if err == nil {
+			if err = c.recorder.writer.WriteBlock(root, ssz.MarshalUnchecked(block)); err == nil {
+				c.parents[root] = block.Header.ParentRoot
+			}
+			return source, err
+		}
+		if firstErr == nil {
+			firstErr = err
+		}
+	}
+	return nil, errors.Join(fmt.Errorf("no node serves the finalized block root=%s", root), firstErr)
+}
+
+// queryRecord records the node's current finalized record, if it has one and answers.
+func (o *observer) queryRecord(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if record, _, err := o.client.GetBytes(ctx, "/puddlewick/v1/finality_proofs/latest"); err == nil {
+		o.record(recording.Event{Kind: recording.KindRecord, Data: record})
+	}
+}

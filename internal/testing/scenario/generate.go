@@ -1,0 +1,121 @@
+package scenario
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// The shape of a generated scenario. Its faults start in firstFaultSlot..lastFaultSlot, and quiet slots follow.
+const (
+	generatedSlotCount            = 80
+	firstFaultSlot, lastFaultSlot = 8, 48
+	maxFaultDurationSlots         = 20
+	minGeneratedNodeCount         = 6
+	generatedMemberCount          = 5
+)
+
+// GeneratorOptions selects a generated scenario.
+type GeneratorOptions struct {
+	Seed uint64
+	// NodeCount is drawn from 7 to 12 if it is 0.
+	NodeCount    int
+	SlotDuration time.Duration
+	Clients      []string
+}
+
+// generator draws faults within the promises' assumptions (docs/promises.md).
+type generator struct {
+	*rand.Rand
+	nodeCount int
+	// Only faulty nodes equivocate, lose a signer record or a store, or have a wrong clock.
+	// They hold less than a third of the stake.
+	faulty, all []int
+	client      string
+	// clientCount decides whether one client can diverge: signers need two that agree.
+	clientCount int
+}
+
+// Generate returns the text of a scenario file that depends only on options.
+func Generate(options GeneratorOptions) ([]byte, error) {
+	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), nodeCount: options.NodeCount, clientCount: len(options.Clients)}
+	if drawn := 7 + g.IntN(6); g.nodeCount == 0 {
+		g.nodeCount = drawn
+	}
+	if g.nodeCount < minGeneratedNodeCount || g.clientCount == 0 {
+		return nil, fmt.Errorf("nodes=%d and clients=%q, expected at least %d nodes and one client", g.nodeCount, options.Clients, minGeneratedNodeCount)
+	}
+	g.all = g.Perm(g.nodeCount)
+	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, options.Clients...)
+	clients := strings.Join(options.Clients, ",")
+	var text strings.Builder
+	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, options.SlotDuration, clients)
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d}\n",
+		g.nodeCount, clients, 8*g.nodeCount, generatedMemberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8))
+	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
+	slots := make([]int, 3+g.IntN(5))
+	for index := range slots {
+		slots[index] = firstFaultSlot + g.IntN(lastFaultSlot-firstFaultSlot+1)
+	}
+	slices.Sort(slots)
+	for _, slot := range slots {
+		action, keys := g.drawFault(slot)
+		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s}\n", slot, action, keys)
+	}
+	_, err := Parse([]byte(text.String()), Overrides{})
+	return []byte(text.String()), err
+}
+
+func pickOne[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
+
+// drawNodes returns the nodes key for a non-empty subset of candidates with at most maxCount elements.
+func (g generator) drawNodes(candidates []int, maxCount int) string {
+	var terms []string
+	positions := g.Perm(len(candidates))[:1+g.IntN(min(maxCount, len(candidates)))]
+	slices.SortFunc(positions, func(x, y int) int { return candidates[x] - candidates[y] })
+	for _, position := range positions {
+		terms = append(terms, strconv.Itoa(candidates[position]))
+	}
+	return fmt.Sprintf("nodes: %q", strings.Join(terms, ","))
+}
+
+func (g generator) drawFault(slot int) (recording.Action, string) {
+	faulty, anyNodes := g.drawNodes(g.faulty, g.nodeCount), g.drawNodes(g.all, g.nodeCount)
+	duration := fmt.Sprintf(", duration_slots: %d", 1+g.IntN(maxFaultDurationSlots))
+	process := ", process: " + pickOne(g, "node", "signer", "both", "both")
+	action := pickOne(g, recording.Kill, recording.Kill, recording.Pause, recording.Partition, recording.Partition, recording.Wipe, recording.Rollback, recording.ClockSkew,
+		recording.Join, recording.Equivocate, recording.Diverge, recording.Restart, recording.SilentAggregator, recording.DishonestAggregator, recording.WithholdBlocks,
+		recording.Censor, recording.CrashAfterRecord, recording.FullDisk, recording.CorruptStore, recording.TruncateStore)
+	switch action {
+	case recording.Kill, recording.Pause, recording.FullDisk:
+		return action, anyNodes + duration + process
+	case recording.Partition:
+		return action, g.drawNodes(g.all, g.nodeCount/2) + duration
+	case recording.Wipe, recording.CorruptStore, recording.TruncateStore:
+		return action, faulty + process
+	case recording.Rollback:
+		return action, fmt.Sprintf("%s, snapshot_slot: %d%s", faulty, 1+g.IntN(slot-1), process)
+	case recording.ClockSkew:
+		return action, fmt.Sprintf("%s, offset_ms: %d%s", faulty, pickOne(g, -1, 1)*pickOne(g, 300, 1500, 4000, 20_000, 3_600_000), duration)
+	case recording.Join:
+		return action, fmt.Sprintf("count: %d", 1+g.IntN(3))
+	case recording.Diverge:
+		if g.clientCount < 3 {
+			return g.drawFault(slot)
+		}
+		return action, "nodes: " + g.client + duration
+	case recording.Restart:
+		return action, "nodes: all, first: " + g.client + duration
+	case recording.Censor:
+		return action, fmt.Sprintf("%s, member: %d%s", faulty, g.IntN(generatedMemberCount), duration)
+	case recording.CrashAfterRecord:
+		return action, anyNodes + duration
+	default:
+		return action, faulty + duration
+	}
+}

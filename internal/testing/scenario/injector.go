@@ -1,0 +1,295 @@
+package scenario
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
+// undoes one directly: it keeps the list of active faults, and reconcile makes the processes match it.
+// One goroutine owns it; only noteExit and the set changes run on others.
+type injector struct {
+	*recorder
+	scenario          *Scenario
+	network           *devnet.Network
+	progress          io.Writer
+	snapshotDirectory string
+
+	active    []activeFault
+	processes map[devnet.Target]*processState
+	exits     chan exit
+
+	// setChanges has the outcome of the latest set change, which waits for the one before.
+	setChanges     chan error
+	setChangeGroup sync.WaitGroup
+}
+
+// activeFault is a fault that has started and not ended. index is its position in the manifest.
+type activeFault struct {
+	Fault
+	index int
+}
+
+func newInjector(s *Scenario, options Options) *injector {
+	return &injector{
+		scenario: s, progress: options.Progress, snapshotDirectory: filepath.Join(options.OutputDirectory, "snapshots"),
+		processes: map[devnet.Target]*processState{}, exits: make(chan exit, maxQueuedExits),
+	}
+}
+
+// startNetwork applies the faults of slot 0, starts every process and begins to observe the nodes.
+func (j *injector) startNetwork(ctx context.Context) error {
+	for _, fault := range j.scenario.Faults {
+		if fault.Slot == 0 {
+			j.activate(fault)
+		}
+	}
+	if err := j.writeFaultFiles(); err != nil {
+		return err
+	}
+	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
+		j.noteStart(target)
+	}
+	err := j.network.StartAll(ctx)
+	// A node that diverges at genesis refuses to start (NODE-GENESIS-1).
+	if failure, ok := errors.AsType[*devnet.StartError](err); ok && !slices.ContainsFunc(failure.Targets, func(target devnet.Target) bool { return !j.isUnder(target, recording.Diverge) }) {
+		err = nil
+	}
+	if err != nil {
+		return err
+	}
+	return errors.Join(j.addNodes(j.network.GetDirectory()), j.startSampling(j.network.GetDirectory()))
+}
+
+// stopNetwork stops every process and copies the signature logs.
+func (j *injector) stopNetwork() error {
+	j.stop()
+	j.setChangeGroup.Wait()
+	errs := []error{j.network.StopAll()}
+	directory := j.network.GetDirectory()
+	for index := range j.manifest.Nodes {
+		j.record(recording.Event{Kind: recording.KindDisk, Node: index, DiskBytes: measureDisk(directory.GetDataPath(index, devnetdir.NodeProcess))})
+		if groupID := directory.Nodes[index].GroupID; groupID != nil {
+			j.manifest.Nodes[index].GroupID = groupID
+			errs = append(errs, j.writer.CopySignatureLog(index, directory.GetSignatureLogPath(index)))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// removeData deletes the stores and the snapshots of a stopped network.
+func (j *injector) removeData() error {
+	errs := []error{os.RemoveAll(j.snapshotDirectory)}
+	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
+		errs = append(errs, j.network.WipeData(target))
+	}
+	return errors.Join(errs...)
+}
+
+func (j *injector) runSlot(ctx context.Context, slot uint64) error {
+	if err := j.applySlot(slot); err != nil {
+		return fmt.Errorf("apply the faults of slot=%d: %w", slot, err)
+	}
+	end := time.After(time.Until(j.getSlotStart(slot + 1)))
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-end:
+			return nil
+		case exited := <-j.exits:
+			if err := j.handleExit(exited); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// isOutage reports whether the checker relies on the action being in effect throughout its recorded
+// time. For any other action it relies on the opposite: that it has no effect outside that time.
+func isOutage(action recording.Action) bool {
+	return action == recording.Kill || action == recording.Pause || action == recording.Partition
+}
+
+func (j *injector) applySlot(slot uint64) error {
+	firstNew, wasActive := len(j.manifest.Faults), slices.Clone(j.active)
+	if err := j.takeSnapshots(slot); err != nil {
+		return err
+	}
+	for _, fault := range j.scenario.Faults {
+		if fault.Slot == slot && slot > 0 {
+			if err := j.begin(fault); err != nil {
+				return err
+			}
+		}
+	}
+	// The new faults take effect before the old ones end, so that there is no gap between them.
+	if len(j.manifest.Faults) > firstNew {
+		if err := j.reconcile(); err != nil {
+			return err
+		}
+		for index := firstNew; index < len(j.manifest.Faults); index++ {
+			if isOutage(j.manifest.Faults[index].Action) {
+				j.manifest.Faults[index].StartMs = time.Now().UnixMilli()
+			}
+		}
+		wasActive = slices.Clone(j.active)
+	}
+	hasEnded := func(fault activeFault) bool { return fault.Slot+fault.DurationSlots <= slot }
+	j.active = slices.DeleteFunc(j.active, hasEnded)
+	ended := slices.DeleteFunc(wasActive, func(fault activeFault) bool { return !hasEnded(fault) })
+	endMs := time.Now().UnixMilli()
+	for _, fault := range ended {
+		if err := j.end(fault.Fault); err != nil {
+			return err
+		}
+	}
+	// A set change adds a signer at a time of its own.
+	err := j.reconcile()
+	for _, fault := range ended {
+		if j.manifest.Faults[fault.index].EndMs = time.Now().UnixMilli(); isOutage(fault.Action) {
+			j.manifest.Faults[fault.index].EndMs = endMs
+		}
+	}
+	return err
+}
+
+func (j *injector) activate(fault Fault) {
+	j.active = append(j.active, activeFault{fault, len(j.manifest.Faults)})
+	j.manifest.Faults = append(j.manifest.Faults, fault.describe(time.Now().UnixMilli()))
+}
+
+// begin activates a fault and carries out whatever reconcile does not derive from the active faults.
+func (j *injector) begin(fault Fault) (err error) {
+	fmt.Fprintf(j.progress, "slot %d: %s\n", fault.Slot, fault)
+	switch fault.Action {
+	case recording.Join:
+		fault.Nodes, err = j.addJoiners(fault)
+	case recording.ChangeSet:
+		err = j.startSetChange(fault)
+	}
+	j.activate(fault)
+	if slices.Contains(recording.GetDataLossActions(), fault.Action) {
+		return j.replaceData(fault)
+	}
+	return err
+}
+
+// end does what an operator would do after a fault: it restarts the processes that the fault has stopped.
+func (j *injector) end(fault Fault) error {
+	targets := j.listFaultTargets(fault)
+	for _, target := range targets {
+		if state := j.getState(target); state.awaitedAction == fault.Action {
+			state.awaitedAction = ""
+		}
+	}
+	if fault.Action == recording.FullDisk {
+		// A signer that has failed to write signs nothing until it is restarted (SIGNER-RECORD-1).
+		return j.kill(targets)
+	}
+	return nil
+}
+
+func (j *injector) addJoiners(fault Fault) (nodes []int, err error) {
+	targets, err := j.network.AddNodesWithBootLimit(j.ctx, fault.Count, cmp.Or(fault.BootNodeCount, math.MaxInt))
+	for _, target := range targets {
+		nodes = append(nodes, target.Index)
+	}
+	return nodes, err
+}
+
+// startSetChange removes the groups of the fault's nodes and then adds its count of groups, each with a new node.
+func (j *injector) startSetChange(fault Fault) (err error) {
+	var removed []uint64
+	for _, node := range fault.Nodes {
+		if groupID := j.manifest.Nodes[node].GroupID; groupID != nil {
+			removed = append(removed, *groupID)
+		}
+	}
+	var added []int
+	if fault.Count > 0 {
+		if added, err = j.addJoiners(fault); err != nil {
+			return err
+		}
+	}
+	previous, outcome := j.setChanges, make(chan error, 1)
+	j.setChanges = outcome
+	j.setChangeGroup.Go(func() {
+		var err error
+		if previous != nil {
+			err = <-previous
+		}
+		if err == nil && len(removed) > 0 {
+			err = j.network.RemoveGroups(j.ctx, removed)
+		}
+		for _, node := range added {
+			if err == nil {
+				_, err = j.network.AddGroup(j.ctx, node)
+			}
+		}
+		outcome <- err
+	})
+	return nil
+}
+
+// getSetChangeError returns the outcome of the set changes once the run has ended.
+func (j *injector) getSetChangeError() error {
+	if j.setChanges == nil {
+		return nil
+	}
+	if err := <-j.setChanges; err != nil {
+		return fmt.Errorf("action=change_set did not complete: %w", err)
+	}
+	return nil
+}
+
+func (j *injector) isBusy(slot uint64) bool {
+	isChangingSet := j.setChanges != nil && len(j.setChanges) == 0 && slot <= j.scenario.SlotCount+drainSlots
+	return isChangingSet || j.scenario.hasFaultToEnd(slot)
+}
+
+func (j *injector) hasFailed(node int) bool {
+	return j.getState(devnet.Target{Index: node, Process: devnetdir.NodeProcess}).awaitedAction != ""
+}
+
+// listTargets returns the selected processes of nodes, or of every node if nodes is nil.
+func (j *injector) listTargets(nodes []int, process recording.Process) (targets []devnet.Target) {
+	for _, node := range j.network.GetDirectory().Nodes {
+		if nodes != nil && !slices.Contains(nodes, node.Index) {
+			continue
+		}
+		if process.Includes(recording.ProcessNode) {
+			targets = append(targets, devnet.Target{Index: node.Index, Process: devnetdir.NodeProcess})
+		}
+		if process.Includes(recording.ProcessSigner) && node.GroupID != nil {
+			targets = append(targets, devnet.Target{Index: node.Index, Process: devnetdir.SignerProcess})
+		}
+	}
+	return targets
+}
+
+func (j *injector) listFaultTargets(fault Fault) []devnet.Target {
+	return j.listTargets(append([]int{}, fault.Nodes...), fault.Process)
+}
+
+func (f Fault) affects(target devnet.Target) bool {
+	return f.Process.Includes(recording.Process(target.Process)) && slices.Contains(f.Nodes, target.Index)
+}
+
+// isUnder reports whether an active fault with that action applies to a process.
+func (j *injector) isUnder(target devnet.Target, action recording.Action) bool {
+	return slices.ContainsFunc(j.active, func(fault activeFault) bool { return fault.Action == action && fault.affects(target) })
+}

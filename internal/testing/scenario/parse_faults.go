@@ -1,0 +1,119 @@
+package scenario
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// parsedFault is a fault whose node selectors are still text.
+type parsedFault struct {
+	Fault
+	values mapping
+}
+
+func (p *parser) parseFaults(node *yaml.Node) error {
+	items, err := getItems(node, "faults")
+	if err != nil {
+		return err
+	}
+	faults := make([]parsedFault, len(items))
+	for index, item := range items {
+		if faults[index], err = p.parseFault(item); err != nil {
+			return err
+		}
+	}
+	slices.SortStableFunc(faults, func(x, y parsedFault) int { return cmp.Compare(x.Slot, y.Slot) })
+	nodeCount := p.Network.NodeCount
+	for _, fault := range faults {
+		selections := map[string][]int{}
+		for _, key := range []string{"nodes", "first"} {
+			if value := fault.values[key]; value != nil {
+				if selections[key], err = parseSelector(value.Value, p.Network, nodeCount); err != nil {
+					return newLineError(value, "%s has %w", key, err)
+				}
+			}
+		}
+		fault.Nodes = selections["nodes"]
+		hasJoiner := len(fault.Nodes) > 0 && slices.Max(fault.Nodes) >= p.Network.NodeCount
+		switch {
+		case hasJoiner && fault.Process == recording.ProcessSigner:
+			return newLineError(fault.values["nodes"], "nodes=%q includes a node that joined, which has no signer", fault.values["nodes"].Value)
+		case fault.Action == recording.Join:
+			nodeCount += fault.Count
+		case fault.Action == recording.Restart:
+			// Everything is killed. The signers and the first nodes come back at once.
+			p.Faults = append(p.Faults, Fault{Action: recording.Kill, Slot: fault.Slot, Nodes: fault.Nodes, Process: recording.ProcessBoth})
+			fault.Action, fault.Process = recording.Kill, recording.ProcessNode
+			fault.Nodes = slices.DeleteFunc(slices.Clone(fault.Nodes), func(node int) bool { return slices.Contains(selections["first"], node) })
+		}
+		p.Faults = append(p.Faults, fault.Fault)
+	}
+	return nil
+}
+
+func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
+	f.values, err = decodeMapping(item, "a fault", map[string]any{
+		"slot": &f.Slot, "action": &f.Action, "nodes": new(string), "first": new(string), "duration_slots": &f.DurationSlots, "process": &f.Process,
+		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member, "boot_nodes": &f.BootNodeCount,
+	})
+	if err != nil {
+		return f, err
+	}
+	rules := getActionRules()
+	rule, isKnown := rules[f.Action]
+	if !isKnown {
+		return f, newLineError(cmp.Or(f.values["action"], item), "action=%q, expected one of %s", f.Action, joinKeys(rules))
+	}
+	required := slices.Concat([]string{"slot", "action"}, rule.required)
+	for _, key := range required {
+		if f.values[key] == nil {
+			return f, newLineError(item, "action=%s lacks the key %s", f.Action, key)
+		}
+	}
+	allowed := slices.Concat(required, rule.optional)
+	for pair := range slices.Chunk(item.Content, 2) {
+		if !slices.Contains(allowed, pair[0].Value) {
+			return f, newLineError(pair[0], "action=%s does not take the key %s, expected only %s", f.Action, pair[0].Value, strings.Join(allowed, ", "))
+		}
+	}
+	f.Process = cmp.Or(f.Process, rule.process)
+	p.Network.UsesFaultBuilds = p.Network.UsesFaultBuilds || rule.usesFaultFile
+	if err := p.checkFaultValues(f, item, rule); err != nil {
+		return f, err
+	}
+	if f.Action == recording.Join {
+		f.Count = (f.Count*p.Network.NodeCount + p.fileNodeCount - 1) / p.fileNodeCount
+	}
+	return f, nil
+}
+
+func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRule) error {
+	values, minSlot := f.values, uint64(1)
+	if rule.usesFaultFile {
+		minSlot = 0
+	}
+	switch {
+	case !slices.Contains([]recording.Process{recording.ProcessNode, recording.ProcessSigner, recording.ProcessBoth}, f.Process):
+		return newLineError(values["process"], "process=%q, expected node, signer or both", f.Process)
+	case values["duration_slots"] != nil && f.DurationSlots > maxSlotCount:
+		return newLineError(values["duration_slots"], "duration_slots=%d, expected at most %d", f.DurationSlots, maxSlotCount)
+	case values["snapshot_slot"] != nil && f.SnapshotSlot >= f.Slot:
+		return newLineError(values["snapshot_slot"], "snapshot_slot=%d, expected a slot before slot=%d", f.SnapshotSlot, f.Slot)
+	case values["count"] != nil && (f.Count < 1 || f.Count > maxJoinCount):
+		return newLineError(values["count"], "count=%d, expected 1 to %d", f.Count, maxJoinCount)
+	case values["boot_nodes"] != nil && f.BootNodeCount < 1:
+		return newLineError(values["boot_nodes"], "boot_nodes=%d, expected at least 1", f.BootNodeCount)
+	case f.OffsetMs > maxClockOffsetMs || f.OffsetMs < -maxClockOffsetMs:
+		return newLineError(values["offset_ms"], "offset_ms=%d, expected at most %d either way", f.OffsetMs, maxClockOffsetMs)
+	case f.Member >= p.Network.MemberCount:
+		return newLineError(values["member"], "member=%d, expected 0 to %d", f.Member, p.Network.MemberCount-1)
+	case f.Action == recording.ChangeSet && values["nodes"] == nil && values["count"] == nil:
+		return newLineError(item, "action=change_set changes nothing, expected nodes to remove or a count of groups to add")
+	}
+	return p.checkSlot(values["slot"], "slot", f.Slot, minSlot)
+}

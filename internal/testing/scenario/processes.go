@@ -1,0 +1,234 @@
+package scenario
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"reflect"
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+const (
+	// maxQueuedExits is above the number of processes, so that reporting an exit does not block.
+	maxQueuedExits = 1 << 14
+	// fileConcurrency is the number of processes whose files are written at once.
+	fileConcurrency = 16
+)
+
+// processState is what the injector knows about one process.
+type processState struct {
+	isRunning, isPaused, isDiskFull bool
+	// killedPIDs are the instances that the injector has killed and whose exit it has not seen yet.
+	killedPIDs []int
+	// awaitedAction is set after an exit of its own. The process stays down until a fault with that action ends.
+	awaitedAction recording.Action
+	// isDamaged is true from the corruption of the store until it is replaced.
+	isDamaged bool
+	// hasStore is true once the node has started without a diverge fault, and so has passed the genesis check.
+	hasStore bool
+	faults   devnet.Faults
+}
+
+type exit struct {
+	target devnet.Target
+	state  *os.ProcessState
+	timeMs int64
+}
+
+func (j *injector) getState(target devnet.Target) *processState {
+	if j.processes[target] == nil {
+		j.processes[target] = &processState{}
+	}
+	return j.processes[target]
+}
+
+func (j *injector) noteStart(target devnet.Target) {
+	state := j.getState(target)
+	state.isRunning, state.hasStore = true, state.hasStore || !j.isUnder(target, recording.Diverge)
+	j.record(recording.Event{Kind: recording.KindStart, Node: target.Index, Process: recording.Process(target.Process)})
+}
+
+func (j *injector) noteExit(target devnet.Target, state *os.ProcessState) {
+	j.exits <- exit{target, state, time.Now().UnixMilli()}
+}
+
+func (s *processState) markStopped() { s.isRunning, s.isPaused, s.isDiskFull = false, false, false }
+
+func (j *injector) kill(targets []devnet.Target) error {
+	targets = j.filterTargets(targets, func(_ devnet.Target, state *processState) bool { return state.isRunning })
+	if len(targets) == 0 {
+		return nil
+	}
+	for _, target := range targets {
+		pid, err := j.network.GetPID(target)
+		if err != nil {
+			return err
+		}
+		state := j.getState(target)
+		state.killedPIDs = append(state.killedPIDs, pid)
+		state.markStopped()
+	}
+	return j.network.Kill(targets)
+}
+
+func (j *injector) filterTargets(targets []devnet.Target, isSelected func(devnet.Target, *processState) bool) []devnet.Target {
+	return slices.DeleteFunc(slices.Clone(targets), func(target devnet.Target) bool { return !isSelected(target, j.getState(target)) })
+}
+
+// reconcile makes every process match the active faults.
+func (j *injector) reconcile() error {
+	targets := j.listTargets(nil, recording.ProcessBoth)
+	killed := j.filterTargets(targets, func(target devnet.Target, _ *processState) bool { return j.isUnder(target, recording.Kill) })
+	if err := errors.Join(j.kill(killed), j.writeFaultFiles(), j.addNodes(j.network.GetDirectory())); err != nil {
+		return err
+	}
+	started := j.filterTargets(targets, func(target devnet.Target, state *processState) bool {
+		return !state.isRunning && state.awaitedAction == "" && !j.isUnder(target, recording.Kill)
+	})
+	for _, target := range started {
+		j.noteStart(target)
+	}
+	var errs []error
+	if len(started) > 0 {
+		errs = append(errs, j.network.Start(started))
+	}
+	for _, target := range targets {
+		state := j.getState(target)
+		if isPaused := state.isRunning && j.isUnder(target, recording.Pause); isPaused != state.isPaused {
+			state.isPaused = isPaused
+			errs = append(errs, j.setPaused(target, isPaused))
+		}
+		if state.isRunning && !state.isDiskFull && j.isUnder(target, recording.FullDisk) {
+			state.isDiskFull = true
+			errs = append(errs, j.fillDisk(target))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (j *injector) setPaused(target devnet.Target, isPaused bool) error {
+	signal := syscall.SIGCONT
+	if isPaused {
+		signal = syscall.SIGSTOP
+	}
+	return j.network.Signal([]devnet.Target{target}, signal)
+}
+
+func (j *injector) fillDisk(target devnet.Target) error {
+	pid, err := j.network.GetPID(target)
+	if err != nil || pid == 0 {
+		return err
+	}
+	return failFileWrites(pid)
+}
+
+// writeFaultFiles replaces the fault files that differ from the active faults.
+func (j *injector) writeFaultFiles() error {
+	var writers errgroup.Group
+	writers.SetLimit(fileConcurrency)
+	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
+		if state, faults := j.getState(target), j.getFaults(target); !reflect.DeepEqual(faults, state.faults) {
+			state.faults = faults
+			writers.Go(func() error { return j.network.SetFaults(target, faults) })
+		}
+	}
+	return writers.Wait()
+}
+
+// getFaults returns the content of a process's fault file. Overlapping clock skews add up.
+func (j *injector) getFaults(target devnet.Target) (faults devnet.Faults) {
+	for _, fault := range j.active {
+		if fault.Action == recording.Partition {
+			// Signers only dial nodes, so it is enough that each process blocks the nodes of the other side.
+			for _, node := range j.network.GetDirectory().Nodes {
+				if _, isListed := slices.BinarySearch(fault.Nodes, node.Index); isListed != fault.affects(target) {
+					faults.BlockedKeys = append(faults.BlockedKeys, node.PublicKey)
+				}
+			}
+		}
+		if !fault.affects(target) {
+			continue
+		}
+		switch fault.Action {
+		case recording.ClockSkew:
+			faults.ClockOffsetMs += fault.OffsetMs
+		case recording.Diverge:
+			faults.Diverge = true
+		case recording.SilentAggregator:
+			faults.Aggregator = "silent"
+		case recording.DishonestAggregator:
+			faults.Aggregator = "dishonest"
+		case recording.Censor:
+			faults.CensorMember = &fault.Member
+		case recording.Equivocate:
+			faults.Equivocate = true
+		case recording.WithholdBlocks:
+			faults.WithholdBlocks = true
+		case recording.CrashAfterRecord:
+			faults.CrashAfterRecord = true
+		}
+	}
+	return faults
+}
+
+// handleExit records an exit that the injector did not cause, and reacts as an operator would.
+// Only a clear fatal error (status 1) is an expected answer to a full disk or to damage.
+func (j *injector) handleExit(exited exit) error {
+	target, pid, code := exited.target, exited.state.Pid(), exited.state.ExitCode()
+	state := j.getState(target)
+	wasKilled := slices.Contains(state.killedPIDs, pid)
+	state.killedPIDs = slices.DeleteFunc(state.killedPIDs, func(killed int) bool { return killed == pid })
+	if wasKilled && code == -1 {
+		return nil
+	}
+	wasUnder := func(action recording.Action) bool {
+		return slices.ContainsFunc(j.manifest.Faults, func(fault recording.Fault) bool {
+			return fault.Action == action && fault.Affects(target.Index, recording.Process(target.Process)) && fault.Overlaps(exited.timeMs-j.slotDuration.Milliseconds(), exited.timeMs)
+		})
+	}
+	event := recording.Event{
+		Kind: recording.KindExit, Node: target.Index, TimeMs: exited.timeMs, Process: recording.Process(target.Process), ExitCode: code, IsExpected: true,
+		Message: "see " + j.network.GetDirectory().GetLogPath(target.Index, target.Process),
+	}
+	var awaitedAction recording.Action
+	isRepaired := false
+	switch {
+	case code == -1 && wasUnder(recording.CrashAfterRecord):
+	case code == 1 && wasUnder(recording.FullDisk):
+		awaitedAction = recording.FullDisk
+	case code == 1 && target.Process == devnetdir.NodeProcess && !state.hasStore && wasUnder(recording.Diverge):
+		awaitedAction = recording.Diverge
+	case code == 1 && state.isDamaged:
+		isRepaired = true
+	default:
+		event.IsExpected, awaitedAction = false, recording.Kill
+		fmt.Fprintf(j.progress, "%s exited unexpectedly (%s): %s\n", target, exited.state, event.Message)
+	}
+	j.record(event)
+	// A fault may have restarted the process since.
+	if current, err := j.network.GetPID(target); err != nil || current != 0 {
+		return err
+	}
+	state.markStopped()
+	if !event.IsExpected || j.isUnder(target, awaitedAction) {
+		state.awaitedAction = awaitedAction
+	}
+	if isRepaired {
+		repair := Fault{Action: recording.Wipe, Nodes: []int{target.Index}, Process: event.Process}
+		record := repair.describe(time.Now().UnixMilli())
+		record.EndMs = record.StartMs
+		j.manifest.Faults = append(j.manifest.Faults, record)
+		if err := j.replaceData(repair); err != nil {
+			return err
+		}
+	}
+	return j.reconcile()
+}

@@ -1,0 +1,179 @@
+package simulation
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	// liveSlots is how long a status keeps a peer live (NET-STATUS-1).
+	liveSlots = 4
+	// resyncSlots is a pause or clock step that is certain to cause SYNC-RETURN-1 (a).
+	resyncSlots = 6
+)
+
+// syncMonitor has what the checks of P4 know about one node process.
+type syncMonitor struct {
+	// wasReady is the state before the current call.
+	wasReady bool
+	// syncStartMs is no later than the start of the current or latest period of syncing.
+	syncStartMs int64
+	// isResyncDue is true from a long pause or clock step until the node is seen syncing or caught up.
+	isResyncDue bool
+	// lastStep is nil until the clock steps.
+	lastStep *clockStep
+	// statuses has those that arrived since liveSlots before syncStartMs.
+	statuses     []receivedStatus
+	lastStatusMs int64
+}
+
+type receivedStatus struct {
+	types.Status
+	timeMs int64
+	// isFuture is true if the head was in the future on arrival.
+	isFuture bool
+}
+
+func (n *nodeProcess) recordStatus(status types.Status) {
+	n.lastStatusMs = n.world.nowMs
+	n.statuses = append(n.statuses, receivedStatus{status, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())})
+}
+
+// recordClockStep records a step of stepMs, in either direction, that has just happened.
+func (n *nodeProcess) recordClockStep(stepMs int64) {
+	step := &clockStep{timeMs: n.world.nowMs, stepMs: stepMs, wasResyncDue: n.isResyncDue}
+	n.expectResync(step.timeMs, stepMs)
+	n.lastStep = step
+}
+
+// expectResync records that a pause or clock step from startMs until now has moved the clock by changeMs.
+func (n *nodeProcess) expectResync(startMs, changeMs int64) {
+	if n.lastStep.mayCancel(startMs, changeMs) {
+		// Only what lastStep made due is cancelled; an earlier pause or step still counts.
+		n.isResyncDue = n.isResyncDue && n.lastStep.wasResyncDue
+	} else if max(changeMs, -changeMs) >= resyncSlots*slotMs && n.view.State == Ready {
+		n.isResyncDue = true
+		n.beginSyncPeriod()
+	}
+}
+
+// clockStep is a change of a node's system clock by stepMs at the true time timeMs.
+type clockStep struct {
+	timeMs, stepMs int64
+	// wasResyncDue is the monitor's isResyncDue just before the step.
+	wasResyncDue bool
+}
+
+// mayCancel reports whether one pair of slot ticks can span both s, which may be nil, and a later change of changeMs
+// at startMs, and read slots at most 4 apart. Ticks add up to a slot to the sum of both (SYNC-RETURN-1 (a)).
+func (s *clockStep) mayCancel(startMs, changeMs int64) bool {
+	if s == nil || startMs-s.timeMs >= slotMs {
+		return false
+	}
+	sumMs := s.stepMs + changeMs
+	return -resyncSlots*slotMs < sumMs && sumMs < (resyncSlots-1)*slotMs
+}
+
+func (n *nodeProcess) beginSyncPeriod() {
+	n.syncStartMs = n.world.nowMs
+	n.statuses = slices.DeleteFunc(n.statuses, func(status receivedStatus) bool { return status.timeMs < n.syncStartMs-liveSlots*slotMs })
+}
+
+// checkSyncState checks the transition that the latest call made.
+func (n *nodeProcess) checkSyncState() {
+	if n.view.State == Ready {
+		if !n.wasReady {
+			n.checkSyncExit("became ready")
+		}
+		return
+	}
+	if n.isResyncDue = false; n.wasReady {
+		n.beginSyncPeriod()
+	}
+	if len(n.view.Topics) > 0 {
+		n.world.fail("SYNC-STATE-1", "%s is syncing with topics=%v, expected no subscription", n.name, n.view.Topics)
+	}
+}
+
+// checkSyncExit checks the necessary conditions of SYNC-ROUND-2 that are visible from outside.
+func (n *nodeProcess) checkSyncExit(action string) {
+	w, head, image := n.world, n.getHead(), &n.owner.image
+	hasCompletedPeer := slices.ContainsFunc(n.statuses, func(status receivedStatus) bool {
+		return (status.isFuture || w.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs()) || !status.Head.Outranks(head) || !n.mayImport(status.Head)) &&
+			status.FinalizedBoundary <= n.view.FinalizedBoundary
+	})
+	isNearClock := n.isNearClock()
+	switch {
+	case !hasCompletedPeer:
+		w.fail("P4", "%s %s with head_slot=%d boundary=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Slot, n.view.FinalizedBoundary)
+	case !isNearClock && !image.mayHaveSynced:
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-ROUND-2)", n.name, action, head.Slot, n.getClockSlot())
+	case !isNearClock && w.nowMs < n.syncStartMs+slotMs:
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-ROUND-2 (b))",
+			n.name, action, head.Slot, n.getClockSlot(), w.nowMs-n.syncStartMs)
+	}
+	image.mayHaveSynced, n.isResyncDue = true, false
+}
+
+// isNearClock is the condition of SYNC-ROUND-2 (a).
+func (n *nodeProcess) isNearClock() bool { return int64(n.getHead().Slot) >= n.getClockSlot()-2 }
+
+// mayImport reports whether a peer's head descends from the node's finalized block.
+func (n *nodeProcess) mayImport(header types.BlockHeader) bool {
+	b := n.world.history.blocks[header.Root()]
+	return b != nil && b.descendsFrom(n.owner.image.finalized)
+}
+
+// checkReturnToSyncing checks SYNC-RETURN-1 (a) and (b) after a tick. (b) may wait for a slot tick.
+func (n *nodeProcess) checkReturnToSyncing() {
+	if n.view.State != Ready || n.world.violation != nil {
+		return
+	}
+	// A node whose head is recent may have left and re-entered the ready state within one call.
+	n.isResyncDue = n.isResyncDue && !n.isNearClock()
+	if n.isResyncDue && n.world.nowMs > n.syncStartMs+slotMs {
+		n.world.fail("SYNC-RETURN-1", "%s is still ready with an old head a slot after a pause or clock step of at least %d slots", n.name, resyncSlots)
+	}
+	if silenceMs := n.world.nowMs - max(n.lastStatusMs, n.syncStartMs); silenceMs > (liveSlots+1)*slotMs+tickMs && !n.isResyncDue {
+		n.world.fail("SYNC-RETURN-1", "%s is ready %d ms after its last status from a peer, expected syncing after %d slots", n.name, silenceMs, liveSlots)
+	}
+}
+
+// checkService checks that the node may do what only a ready node does (P4).
+func (n *nodeProcess) checkService(action string) {
+	if n.isResyncDue {
+		n.checkSyncExit(action + " after a pause or clock step")
+	} else if !n.wasReady && n.view.State != Ready {
+		n.world.fail("P4", "%s %s while syncing (SYNC-STATE-1)", n.name, action)
+	}
+}
+
+// checkSignerMessage checks a frame to a signer, and records the blocks in it.
+func (n *nodeProcess) checkSignerMessage(message direct.Message) {
+	h := &n.world.history
+	switch message := message.(type) {
+	case *direct.NodeStatus:
+		if message.State == direct.StateReady {
+			n.checkService("told a signer that it is ready")
+		}
+	case *direct.BuildResponse:
+		for _, built := range message.Blocks {
+			n.checkService("built a block")
+			h.bodies[built.Root()] = built.Body
+		}
+	case *direct.ConfirmResponse:
+		if message.Verdict == direct.VerdictMismatch {
+			n.world.fail("P2", "%s reports a mismatch for block %s, which another instance built (SERVE-5)", n.name, message.BlockRoot)
+		}
+	case *direct.Offer:
+		n.checkService("sent an offer")
+		offered, image := h.blocks[message.Header.Root()], &n.owner.image
+		if offered == nil || offered.GetVoteData() != message.Data || offered.State.Core.RecentRoots != message.RecentRoots {
+			n.world.fail("P2", "%s offered %+v, expected the reference's vote data and recent_roots of a signed block", n.name, message.Data)
+		} else if image.bestOffer == nil || offered.header.Outranks(image.bestOffer.header) {
+			image.bestOffer = offered
+		}
+	}
+}

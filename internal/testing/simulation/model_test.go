@@ -1,0 +1,361 @@
+package simulation
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/forkchoice"
+	"puddlewick.example/puddlewick/reference/transition"
+)
+
+// defect names a planted fault of the model. The empty string is none.
+type defect string
+
+// model is a node over the reference's fork choice, for testing the simulator. It replays instead
+// of jumping, forwards no transfers, and counts the votes of both subnets without verifying them.
+type model struct {
+	host   *Host
+	disk   *MemoryDisk
+	defect defect
+	store  *forkchoice.Store
+	// operations has the accepted set change, which is not stored.
+	operations []types.SignedOperation
+
+	// blocks has every imported block. It and transfers stand for data on disk.
+	blocks    map[types.Root]consensus.Snapshot
+	transfers []types.SignedTransfer
+	// sets is by root, and proofs by boundary.
+	sets    map[types.Root]types.Sets
+	proofs  map[uint64]types.FinalityProof
+	votes   map[types.VoteData]map[uint64]types.SignedVote
+	signers map[int]*modelSigner
+
+	// view and lastTickSlot are as last announced.
+	view         Observation
+	lastTickSlot int64
+	modelSync
+}
+
+type modelSigner struct {
+	groupID uint64
+	block   types.SignedBlock
+}
+
+func mustDecode[T any](data []byte) *T {
+	var value T
+	if err := ssz.Unmarshal(data, &value); err != nil {
+		panic(err)
+	}
+	return &value
+}
+
+func getModelOptions(planted defect) Options {
+	return Options{StallSlots: 80, NewNode: func(environment Environment) (Node, error) {
+		chain, origin, err := consensus.BuildGenesis(mustDecode[types.Genesis](environment.Genesis))
+		if err != nil {
+			return nil, err
+		}
+		m := &model{
+			host: environment.Host, disk: environment.Disk.(*MemoryDisk), defect: planted, store: forkchoice.NewStore(chain, origin),
+			blocks: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin},
+			sets:   map[types.Root]types.Sets{origin.Block.Header.SetsRoot: origin.State.Core.Sets},
+			proofs: map[uint64]types.FinalityProof{}, votes: map[types.VoteData]map[uint64]types.SignedVote{}, signers: map[int]*modelSigner{},
+		}
+		return m, m.recoverDisk()
+	}}
+}
+
+func (m *model) recoverDisk() error {
+	m.store.SetClock(m.store.Config.SlotStartMs(1 << 20))
+	for _, name := range m.disk.List("block/") {
+		content, _ := m.disk.Read(name)
+		// A block whose parent was not synced is discarded.
+		_ = m.importBlock(mustDecode[types.SignedBlock](content))
+	}
+	if content, exists := m.disk.Read("record"); exists {
+		if err := m.addRecord(content); err != nil {
+			return err
+		}
+	}
+	for _, name := range m.disk.List("transfer/") {
+		content, _ := m.disk.Read(name)
+		m.transfers = append(m.transfers, *mustDecode[types.SignedTransfer](content))
+	}
+	if m.lastTickSlot = m.getClockSlot(); m.lastTickSlot < 0 {
+		m.markSynced()
+	}
+	m.setClock()
+	m.announceChanges()
+	return nil
+}
+
+func (m *model) getClockSlot() int64 { return m.store.Config.SlotAt(m.host.GetUnixMs()) }
+
+func (m *model) getHead() types.BlockHeader { return m.store.GetHead().Block.Header }
+
+// setClock starts every call.
+func (m *model) setClock() {
+	m.store.SetClock(max(m.host.GetUnixMs(), m.store.Config.SlotStartMs(0)))
+	if difference := m.getClockSlot() - m.lastTickSlot; max(difference, -difference) > 4 && m.defect != "ignores pauses" {
+		m.returnToSyncing()
+		m.lastTickSlot = m.getClockSlot()
+	}
+}
+
+// announceChanges ends every call.
+func (m *model) announceChanges() {
+	m.advanceSync()
+	previous, finalized := m.view, m.store.GetFinalized().Block.Header
+	m.view = Observation{State: m.state, HeadRoot: m.getHead().Root(), FinalizedRoot: finalized.Root(),
+		FinalizedStateRoot: finalized.StateRoot, FinalizedBoundary: m.store.GetFinalizedBoundary()}
+	if m.state == Ready || m.defect == "subscribes while syncing" {
+		m.view.Topics = []string{"block", "operation", "vote_0", "vote_1"}
+	}
+	if m.view.FinalizedBoundary != previous.FinalizedBoundary && m.defect != "does not store finality" {
+		m.disk.Write("record", m.encodeRecord())
+		m.disk.Sync("record")
+		m.disk.Sync("block/")
+	}
+	if m.view.HeadRoot != previous.HeadRoot {
+		m.broadcastStatus()
+	}
+	if m.view.HeadRoot != previous.HeadRoot || m.state != previous.State {
+		for _, connection := range slices.Sorted(maps.Keys(m.signers)) {
+			m.sendNodeStatus(connection)
+			if m.state != previous.State {
+				m.sendOffer(connection, m.store.GetHead())
+			}
+		}
+	}
+}
+
+func (m *model) Observe() Observation {
+	view := m.view
+	switch m.defect {
+	case "reports the head as finalized":
+		view.FinalizedRoot, view.FinalizedStateRoot = view.HeadRoot, m.getHead().StateRoot
+	case "reports another state root":
+		view.FinalizedStateRoot[0] ^= byte(view.FinalizedBoundary)
+	}
+	return view
+}
+
+func (m *model) GetMemoryBytes() uint64 { return uint64(len(m.votes)) * 1024 }
+
+func (m *model) Close() {}
+
+func (m *model) HandleTransferBatch(int, []byte) {}
+
+func (m *model) Tick() {
+	m.setClock()
+	if slot := m.getClockSlot(); slot != m.lastTickSlot {
+		m.lastTickSlot = slot
+		maps.DeleteFunc(m.votes, func(data types.VoteData, _ map[uint64]types.SignedVote) bool {
+			if m.defect == "prunes votes only at finality" {
+				return data.Slot < m.store.GetFinalizedBoundary()
+			}
+			return m.store.IsOldSlot(data.Slot)
+		})
+		m.checkLivePeers()
+		m.broadcastStatus()
+		for _, connection := range slices.Sorted(maps.Keys(m.signers)) {
+			m.sendNodeStatus(connection)
+		}
+	}
+	m.announceChanges()
+}
+
+func (m *model) importBlock(signed *types.SignedBlock) error {
+	parent := m.blocks[signed.Header.ParentRoot]
+	if err := m.store.ImportBlock(signed); err != nil {
+		return err
+	}
+	snapshot, exists := m.store.FindBlock(signed.Root())
+	if !exists {
+		return errors.New("the block's own certificate finalized another branch")
+	}
+	m.blocks[signed.Root()], m.sets[signed.Header.SetsRoot] = snapshot, snapshot.State.Core.Sets
+	m.disk.Write("block/"+formatSortable(signed.Header.Slot)+signed.Root().String(), ssz.MarshalUnchecked(signed))
+	for _, certificate := range signed.Body.Certificates {
+		m.noteProof(parent.State.Core.Sets, certificate)
+	}
+	for _, connection := range slices.Sorted(maps.Keys(m.signers)) {
+		m.sendOffer(connection, snapshot)
+	}
+	return nil
+}
+
+func (m *model) noteProof(sets types.Sets, certificate types.Certificate) {
+	if consensus.ContainsFinalityProof(sets, certificate) {
+		m.proofs[m.store.Config.Boundary(certificate.Data.Source.Slot)] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
+	}
+}
+
+func (m *model) addRecord(data []byte) error {
+	var record types.FinalizedRecord
+	if err := ssz.Unmarshal(data, &record); err != nil {
+		return err
+	}
+	if err := m.store.AddRecord(&record); err != nil {
+		return err
+	}
+	m.proofs[m.store.Config.Boundary(record.Proof.Data.Source.Slot)] = record.Proof
+	return nil
+}
+
+func (m *model) encodeRecord() []byte {
+	proof := m.proofs[m.store.GetFinalizedBoundary()]
+	return ssz.MarshalUnchecked(proofs.BuildRecord(proof, m.store.GetFinalized().Block.Header, m.sets[proof.Data.SetsRoot]))
+}
+
+func (m *model) HandleGossip(_ int, topic string, data []byte, report func(Verdict)) {
+	m.setClock()
+	if topic == "operation" {
+		m.operations = []types.SignedOperation{*mustDecode[types.SignedOperation](data)}
+		report(Accept)
+	} else if topic != "block" {
+		m.countVote(mustDecode[types.SignedVote](data))
+		report(Accept)
+	} else if m.importBlock(mustDecode[types.SignedBlock](data)) == nil {
+		report(Accept)
+	} else if m.defect == "rejects blocks that it cannot verify yet" {
+		report(Reject)
+	}
+	m.announceChanges()
+}
+
+func (m *model) countVote(vote *types.SignedVote) {
+	data := vote.Vote.Data
+	if m.votes[data] == nil {
+		m.votes[data] = map[uint64]types.SignedVote{}
+	}
+	sets, isKnown := m.sets[data.SetsRoot]
+	if m.votes[data][vote.GroupID] = *vote; !isKnown || len(m.votes[data]) < groupCount-1 || m.store.IsFutureSlot(data.Slot) {
+		return
+	}
+	size := len(consensus.GetCommittee(sets))
+	certificate := types.Certificate{Data: data, Commit: consensus.NewEmptyAggregate(size), Plain: consensus.NewEmptyAggregate(size)}
+	for groupID, counted := range m.votes[data] {
+		aggregate := &certificate.Plain
+		if counted.Vote.Commit {
+			aggregate = &certificate.Commit
+		}
+		aggregate.Bits[groupID] = true
+		aggregate.Signature, _ = bls.AggregateSignatures([]bls.Signature{aggregate.Signature, counted.Signature})
+	}
+	m.noteProof(sets, certificate)
+	m.store.HoldCertificate(sets, certificate)
+}
+
+func (m *model) SubmitTransfer(data []byte, acknowledge func()) {
+	if m.setClock(); m.state == Ready {
+		signed := mustDecode[types.SignedTransfer](data)
+		m.transfers = append(m.transfers, *signed)
+		m.disk.Write("transfer/"+formatSortable(signed.Transfer.Nonce), data)
+		if m.defect != "does not sync transfers" {
+			m.disk.Sync("transfer/")
+		}
+		acknowledge()
+	}
+	m.announceChanges()
+}
+
+func (m *model) sendMessage(connection int, message direct.Message) {
+	m.host.SendSignerFrame(connection, Frame{Kind: uint8(message.FrameKind()), Payload: ssz.MarshalUnchecked(message)})
+}
+
+func (m *model) sendNodeStatus(connection int) {
+	status := &direct.NodeStatus{State: uint8(m.state), PeerClockMs: uint64(m.getPeerClockMs()), Head: m.getHead()}
+	for slot := max(m.getClockSlot(), 1); slot <= max(m.getClockSlot(), 0)+4 && m.state == Ready; slot++ {
+		if m.store.GetProposer(m.store.GetHead().State.Core.Sets.Active, uint64(slot)) == m.signers[connection].groupID {
+			status.ProposalSlots = append(status.ProposalSlots, uint64(slot))
+		}
+	}
+	m.sendMessage(connection, status)
+}
+
+func (m *model) sendOffer(connection int, snapshot consensus.Snapshot) {
+	header := snapshot.Block.Header
+	if m.state != Ready && m.defect != "offers while syncing" || header.Slot == 0 || int64(header.Slot) < m.getClockSlot()-4 {
+		return
+	}
+	if m.defect != "does not sync before an offer" {
+		m.disk.Sync("block/")
+	}
+	m.sendMessage(connection, &direct.Offer{Header: header, Data: snapshot.GetVoteData(), RecentRoots: snapshot.State.Core.RecentRoots})
+}
+
+func (m *model) HandleSignerDisconnected(connection int) { delete(m.signers, connection) }
+
+func (m *model) HandleSignerFrame(connection int, frame Frame) {
+	m.setClock()
+	defer m.announceChanges()
+	switch signer := m.signers[connection]; direct.Kind(frame.Kind) {
+	case direct.KindAttach:
+		if m.defect == "serves signers only from the start" && m.getClockSlot() > 0 {
+			return
+		}
+		m.signers[connection] = &modelSigner{groupID: mustDecode[types.Attach](frame.Payload).GroupID}
+		m.sendNodeStatus(connection)
+		m.sendOffer(connection, m.store.GetHead())
+	case direct.KindSubmitVote:
+		if vote := mustDecode[types.SignedVote](frame.Payload); m.state == Ready {
+			m.countVote(vote)
+			m.host.Publish([]string{"vote_0", "vote_1"}[vote.GroupID%2], frame.Payload)
+		}
+	case direct.KindBuildRequest:
+		response := &direct.BuildResponse{Slot: mustDecode[types.BuildRequest](frame.Payload).Slot}
+		if proposal, exists := m.store.ChooseProposal(response.Slot); exists && m.state == Ready {
+			signer.block = m.buildBlock(proposal, response.Slot)
+			response.Blocks = []types.SignedBlock{signer.block}
+		}
+		m.sendMessage(connection, response)
+	case direct.KindConfirmRequest:
+		signer.block = mustDecode[types.ConfirmRequest](frame.Payload).Block
+		response := &direct.ConfirmResponse{BlockRoot: signer.block.Root(), Verdict: direct.VerdictCannotTell}
+		if _, hasParent := m.blocks[signer.block.Header.ParentRoot]; hasParent && m.state == Ready {
+			response.Verdict = direct.VerdictConfirmed
+		}
+		m.sendMessage(connection, response)
+	case direct.KindPublishHeader:
+		signer.block.Signature = mustDecode[types.SignedBlockHeader](frame.Payload).Signature
+		m.publishBlock(ssz.Clone(&signer.block))
+	case direct.KindPublishBlock:
+		m.publishBlock(mustDecode[types.SignedBlock](frame.Payload))
+	}
+}
+
+func (m *model) publishBlock(signed *types.SignedBlock) {
+	if m.state == Ready && m.importBlock(signed) == nil {
+		m.host.Publish("block", ssz.MarshalUnchecked(signed))
+	}
+}
+
+func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.SignedBlock {
+	built := types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: types.BlockBody{Certificates: proposal.Certificates}}
+	if proposal.Parent.State.Core.GovernanceNonce == 0 && len(proposal.Certificates) > 0 {
+		built.Body.Operations = m.operations
+	}
+	nonces := map[uint64]uint64{}
+	for _, held := range m.transfers {
+		sender := held.Transfer.Sender
+		if held.Transfer.Nonce == proposal.Parent.State.Accounts[sender].Nonce+nonces[sender] && uint64(len(built.Body.Transfers)) < m.store.Config.MaxTransfersPerBlock {
+			built.Body.Transfers = append(built.Body.Transfers, held)
+			nonces[sender]++
+		}
+	}
+	if _, err := transition.CompleteBlock(m.store.Chain, proposal.Parent, &built); err != nil {
+		m.host.Fail(err)
+	}
+	if m.defect == "builds with a wrong state root" && len(built.Body.Transfers) > 0 {
+		built.Header.StateRoot[0] ^= 1
+	}
+	return built
+}

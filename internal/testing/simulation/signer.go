@@ -1,0 +1,188 @@
+package simulation
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/core"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
+
+const requiredClients = 2
+
+// signerMachine is one group's record and its current signer process.
+type signerMachine struct {
+	*machine
+	current *signerProcess // nil while the signer is down
+	record  protection.Record
+	// crashesAfterRecord makes the process crash between its next write and the release of that signature.
+	crashesAfterRecord bool
+}
+
+// signerProcess executes the actions of the real signer logic.
+type signerProcess struct {
+	*process
+	owner *signerMachine
+	core  *core.Core
+	// links is by the core's node index. An entry without a link is a dial in progress.
+	links [nodeCount]*signerLink
+	// timerSequence invalidates the timers of earlier events.
+	timerSequence int
+}
+
+// signerLink is a connection between a signer and a node.
+type signerLink struct {
+	*link
+	signer *signerProcess
+	node   *nodeProcess
+	// entry is the node's index in the signer's configuration, and connection the number that the node sees.
+	entry, connection int
+	isAttached        bool
+}
+
+func getClientLabel(node int) string { return fmt.Sprint("client", node%clientCount) }
+
+// getNodeIndex maps an entry of the failover list, which starts with the signer's own node, to a node.
+func (m *signerMachine) getNodeIndex(entry int) int { return (m.index + entry) % nodeCount }
+
+func (m *signerMachine) start() {
+	w := m.world
+	config := core.Config{
+		Chain: w.chain.Config, GenesisRoot: w.chain.GenesisRoot, GroupID: uint64(m.index), RequiredClients: requiredClients,
+		Key: w.chain.Keys.GetBLSKey(w.chain.Genesis.Groups[m.index].PublicKey), Logger: w.newLogger(m.name),
+	}
+	for entry := range nodeCount {
+		node := m.getNodeIndex(entry)
+		config.Nodes = append(config.Nodes, signerconfig.Node{Client: getClientLabel(node), Address: w.peers[node].DirectAddress, PublicKey: w.peers[node].PublicKey})
+	}
+	m.current = &signerProcess{process: m.newProcess(), owner: m, core: core.New(config, m.record)}
+	m.current.handleTimer()
+}
+
+func (m *signerMachine) crash() {
+	if m.crashesAfterRecord = false; m.current != nil {
+		m.current.markCrashed()
+		m.current = nil
+	}
+}
+
+func (m *signerMachine) pause() { m.current.isPaused = true }
+
+func (m *signerMachine) resume() { m.current.resume(m.current.handleTimer) }
+
+func (s *signerProcess) readTime() core.Time {
+	return core.Time{UnixMs: s.getUnixMs(), MonotonicMs: s.getMonotonicMs()}
+}
+
+func (s *signerProcess) handleTimer() { s.executeActions(s.core.HandleTimer(s.readTime())) }
+
+func (s *signerProcess) executeActions(actions []core.Action) {
+	for _, action := range actions {
+		if !s.isCrashed {
+			s.executeAction(action)
+		}
+	}
+	s.timerSequence++
+	sequence := s.timerSequence
+	s.schedule(max(s.core.GetWakeTimeMs()-s.getMonotonicMs(), 1), func() {
+		if sequence == s.timerSequence {
+			s.handleTimer()
+		}
+	})
+}
+
+func (s *signerProcess) executeAction(action core.Action) {
+	switch action := action.(type) {
+	case core.Dial:
+		l := &signerLink{signer: s, entry: action.Node}
+		s.links[action.Node] = l
+		s.schedule(s.world.drawDelayMs(), l.completeDial)
+	case core.Close:
+		if l := s.links[action.Node]; l.link != nil {
+			// A close follows the frames that were sent before it, or waits for a timeout on a broken link.
+			l.sendOrdered(l.node.process, l.close)
+		}
+		s.links[action.Node] = nil
+	case core.Send:
+		frame := Frame{Kind: uint8(action.Message.FrameKind()), Payload: ssz.MarshalUnchecked(action.Message)}
+		for _, entry := range action.Nodes {
+			l := s.links[entry]
+			l.sendOrdered(l.node.process, func() { l.deliverToNode(frame) })
+		}
+	case core.Persist:
+		if s.owner.record = action.Record; action.IsForSignature && s.owner.crashesAfterRecord {
+			s.owner.crash()
+		}
+	case core.LogSignature:
+		if action.Header != nil {
+			s.world.recordBlock(action.Header)
+		} else {
+			s.world.recordVote(action.Vote)
+		}
+	case core.Stop:
+		s.world.fail("SIGNER-DUPLICATE-1", "%s stopped on a vote for slot=%d, but no second copy is running", s.name, action.Vote.Vote.Data.Slot)
+	}
+}
+
+func (l *signerLink) isCurrent() bool { return l.signer.links[l.entry] == l }
+
+// completeDial leaves a dial to an unreachable or paused node to the signer's own timeout.
+func (l *signerLink) completeDial() {
+	s, w := l.signer, l.signer.world
+	target := w.nodes[s.owner.getNodeIndex(l.entry)]
+	switch {
+	case !l.isCurrent() || target.side != s.side:
+	case target.current == nil:
+		l.notifySigner()
+	case target.current.isResponsive():
+		w.network.connectionCount++
+		l.node, l.connection = target.current, w.network.connectionCount
+		l.link = w.openLink([2]*process{s.process, l.node.process}, [2]func(){l.notifySigner, l.notifyNode})
+		l.node.signerLinks[l.connection] = l
+		w.trace("%s connects to %s: connection=%d", s.name, target.name, l.connection)
+		s.executeActions(s.core.HandleConnected(s.readTime(), l.entry, getClientLabel(target.index)+"/simulation"))
+	}
+}
+
+func (l *signerLink) notifySigner() {
+	if s := l.signer; l.isCurrent() {
+		s.links[l.entry] = nil
+		s.executeActions(s.core.HandleDisconnected(s.readTime(), l.entry))
+	}
+}
+
+func (l *signerLink) notifyNode() {
+	delete(l.node.signerLinks, l.connection)
+	if l.isAttached {
+		l.node.call(func() { l.node.adapter.HandleSignerDisconnected(l.connection) })
+	}
+}
+
+func (l *signerLink) deliverToNode(frame Frame) {
+	l.isAttached = true
+	l.node.world.trace("%s receives frame kind=%d from %s", l.node.name, frame.Kind, l.signer.name)
+	l.node.call(func() { l.node.adapter.HandleSignerFrame(l.connection, frame) })
+}
+
+func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
+	encoded := append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(frame.Payload))), frame.Kind)
+	message, err := direct.ReadMessage(bytes.NewReader(append(encoded, frame.Payload...)), n.world.chain.Config.MaxBlockBytes())
+	if err != nil {
+		n.world.fail("DIRECT-2", "%s sent a signer an invalid frame of kind=%d: %v", n.name, frame.Kind, err)
+		return
+	}
+	n.checkSignerMessage(message)
+	if l := n.signerLinks[connection]; l != nil {
+		s := l.signer
+		l.sendOrdered(s.process, func() {
+			if l.isCurrent() {
+				n.world.trace("%s receives frame kind=%d from %s", s.name, frame.Kind, n.name)
+				s.executeActions(s.core.HandleMessage(s.readTime(), l.entry, message))
+			}
+		})
+	}
+}

@@ -1,0 +1,54 @@
+// Package consensus has the rules that a verifier needs without the state
+// transition: genesis, validator sets and quorums. Every rejection is a *rule.Error.
+package consensus
+
+import (
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// Chain identifies a network.
+type Chain struct {
+	Config      types.Config
+	GenesisRoot types.Root
+}
+
+// Snapshot is a block with its post-state. Neither is modified after it is returned.
+type Snapshot struct {
+	Block *types.SignedBlock
+	State *types.State
+}
+
+// GetVoteData implements STF-VOTE-1.
+func (s Snapshot) GetVoteData() types.VoteData {
+	return types.VoteData{Slot: s.Block.Header.Slot, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
+}
+
+// SummarizeState returns header with the five fields that commit to state replaced.
+func SummarizeState(header types.BlockHeader, state *types.State) types.BlockHeader {
+	header.StateRoot = ssz.HashTreeRoot(state)
+	header.Height = state.Core.Height
+	header.JustifiedSlot = state.Core.Justified.Slot
+	header.SetsRoot = ssz.HashTreeRoot(&state.Core.Sets)
+	header.RecentRootsRoot = ssz.HashTreeRoot(&state.Core.RecentRoots)
+	return header
+}
+
+// SetCommitments writes every header field that commits to state or to the body.
+func SetCommitments(block *types.SignedBlock, state *types.State) {
+	block.Header = SummarizeState(block.Header, state)
+	block.Header.BodyRoot = ssz.HashTreeRoot(&block.Body)
+}
+
+// DecodePayload implements GOV-1. It returns a pointer to one of the payload types.
+func DecodePayload(operation types.Operation) (types.Payload, error) {
+	payload := types.NewPayload(operation.Kind)
+	if payload == nil {
+		return nil, rule.Errorf("GOV-1", "malformed_operation", "kind=%d, expected 1 to 9", operation.Kind)
+	}
+	if err := ssz.UnmarshalAny(operation.Payload, payload); err != nil {
+		return nil, rule.Errorf("GOV-1", "malformed_operation", "%v", err)
+	}
+	return payload, nil
+}

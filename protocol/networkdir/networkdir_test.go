@@ -1,0 +1,63 @@
+package networkdir
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func createNetwork(t *testing.T) *Network {
+	config, _ := types.LoadPreset("small")
+	genesis := &types.Genesis{
+		Config: config, Members: make([]types.GenesisMember, 1),
+		Groups: []types.GenesisGroup{{ValidatorCount: 1}}, Validators: []types.GenesisValidator{{Stake: 1}},
+	}
+	network, err := Create(t.TempDir(), genesis, []NodeAddress{{types.EdKey{1}, "[2001:db8::1]:9000"}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return network
+}
+
+func TestOpenReturnsWhatWasCreated(t *testing.T) {
+	created := createNetwork(t)
+	if opened, err := Open(created.Path); err != nil || !reflect.DeepEqual(opened, created) {
+		t.Errorf("network=%+v and error=%v, expected %+v", opened, err, created)
+	}
+}
+
+func TestBuildGenesisChecksThePin(t *testing.T) {
+	network := createNetwork(t)
+	network.GenesisRoot[0]++
+	if _, _, err := network.BuildGenesis(); err == nil || !strings.Contains(err.Error(), "NODE-GENESIS-1") {
+		t.Errorf("error=%v, expected NODE-GENESIS-1", err)
+	}
+}
+
+func TestOpenNamesTheCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"format_version: 2": "format_version=2", "format_version: 1": "genesis_root is missing", "boot_nodes: [example:9000]": "0x<public key>@host:port",
+	} {
+		network := createNetwork(t)
+		if err := os.WriteFile(filepath.Join(network.Path, PinFileName), []byte(content), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Open(network.Path); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("content=%q: error=%v, expected %q", content, err, expected)
+		}
+	}
+}
+
+func FuzzNodeAddress(f *testing.F) {
+	f.Add(NodeAddress{Address: "a.example:1"}.String())
+	f.Fuzz(func(t *testing.T, text string) {
+		var first, second NodeAddress
+		if first.UnmarshalText([]byte(text)) == nil && (second.UnmarshalText([]byte(first.String())) != nil || first != second) {
+			t.Errorf("address=%v, expected it to survive a round trip", first)
+		}
+	})
+}

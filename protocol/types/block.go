@@ -1,0 +1,73 @@
+package types
+
+import "puddlewick.example/puddlewick/protocol/ssz"
+
+// BlockHeader identifies a block. Its last four fields repeat values of the post-state.
+type BlockHeader struct {
+	Slot            uint64 `json:"slot"`
+	Proposer        uint64 `json:"proposer"`
+	ParentRoot      Root   `json:"parent_root"`
+	StateRoot       Root   `json:"state_root"`
+	BodyRoot        Root   `json:"body_root"`
+	Height          uint64 `json:"height"`
+	JustifiedSlot   uint64 `json:"justified_slot"`
+	SetsRoot        Root   `json:"sets_root"`
+	RecentRootsRoot Root   `json:"recent_roots_root"`
+}
+
+// SignedBlockHeader is a header with its proposer's signature.
+type SignedBlockHeader struct {
+	Header    BlockHeader  `json:"header"`
+	Signature BLSSignature `json:"signature"`
+}
+
+// BlockEvidence is two different headers that one group signed for one slot.
+type BlockEvidence struct {
+	First  SignedBlockHeader `json:"first"`
+	Second SignedBlockHeader `json:"second"`
+}
+
+// VoteEvidence is two different votes that one group signed for one slot.
+type VoteEvidence struct {
+	First  SignedVote `json:"first"`
+	Second SignedVote `json:"second"`
+}
+
+// BlockBody is the content of a block. Results has one element for each transfer.
+type BlockBody struct {
+	Certificates  []Certificate     `json:"certificates" limit:"1"`
+	BlockEvidence []BlockEvidence   `json:"block_evidence" limit:"16"`
+	VoteEvidence  []VoteEvidence    `json:"vote_evidence" limit:"16"`
+	Operations    []SignedOperation `json:"operations" limit:"4"`
+	Transfers     []SignedTransfer  `json:"transfers" limit:"524288"`
+	Results       []uint8           `json:"results" limit:"524288"`
+}
+
+// SignedBlock is a complete block.
+type SignedBlock struct {
+	Header    BlockHeader  `json:"header"`
+	Signature BLSSignature `json:"signature"`
+	Body      BlockBody    `json:"body"`
+}
+
+// Root returns the root of the block that has this header.
+func (h BlockHeader) Root() Root { return ssz.HashTreeRoot(&h) }
+
+// Root returns the root of the block's header.
+func (b *SignedBlock) Root() Root { return b.Header.Root() }
+
+// SignedHeader returns the block without its body.
+func (b *SignedBlock) SignedHeader() SignedBlockHeader {
+	return SignedBlockHeader{Header: b.Header, Signature: b.Signature}
+}
+
+// Outranks reports whether h ranks strictly above other (FC-HEAD-1).
+func (h BlockHeader) Outranks(other BlockHeader) bool {
+	if h.JustifiedSlot != other.JustifiedSlot {
+		return h.JustifiedSlot > other.JustifiedSlot
+	}
+	if h.Height != other.Height {
+		return h.Height > other.Height
+	}
+	return h.Slot > other.Slot
+}

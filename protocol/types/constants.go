@@ -1,0 +1,41 @@
+// Package types defines the protocol's SSZ types, its constants, its signing
+// domains and its slot clock (spec/types.md). Encode and hash the types with
+// package ssz; for JSON use ssz.MarshalJSON or ssz.JSON, not encoding/json directly.
+package types
+
+import (
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
+
+// The constants of spec/presets/constants.yaml.
+const (
+	MaxSlot                 = 1 << 40
+	MaxMembers              = 256
+	MaxGroups               = 1 << 15
+	MaxValidators           = 1 << 20
+	MaxValidatorStake       = 1 << 40
+	MaxAccounts             = 1 << 28
+	MaxTransfers            = 1 << 19
+	MaxRevocations          = 1 << 16
+	MaxRevocationsPerMember = 256
+	MaxOperations           = 4
+	MaxOperationBytes       = 1 << 18
+	MaxEvidence             = 16
+	MaxNewValidators        = 1024
+	MaxNewAccounts          = 4096
+	RecentRootCount         = 64
+	MaxCertificateAge       = 32
+	ChunkElements           = 4096
+	ClockToleranceMs        = 500
+)
+
+// The byte-vector types under their names in the specification.
+type (
+	Root         = ssz.Root
+	BLSKey       = bls.PublicKey
+	BLSSignature = bls.Signature
+	EdKey        = ed25519.PublicKey
+	EdSignature  = ed25519.Signature
+)

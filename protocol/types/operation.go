@@ -1,0 +1,154 @@
+package types
+
+import "puddlewick.example/puddlewick/protocol/ssz"
+
+// The kinds of operation.
+const (
+	KindIssue uint8 = iota + 1
+	KindRedeem
+	KindAdmitMember
+	KindRemoveMember
+	KindChangeSet
+	KindRotateMemberKey
+	KindOpenAccounts
+	KindRotateAccountKey
+	KindRevokeCredential
+)
+
+// Operation is a governance action. Payload is the SSZ encoding of the type that Kind names.
+type Operation struct {
+	Kind       uint8  `json:"kind"`
+	Member     uint64 `json:"member"`
+	Nonce      uint64 `json:"nonce"`
+	ExpirySlot uint64 `json:"expiry_slot"`
+	Payload    []byte `json:"payload" limit:"262144"`
+}
+
+// Approval is one member's signature of an Operation.
+type Approval struct {
+	Member    uint64      `json:"member"`
+	Signature EdSignature `json:"signature"`
+}
+
+// SignedOperation is an operation with its approvals, in ascending member order.
+type SignedOperation struct {
+	Operation Operation  `json:"operation"`
+	Approvals []Approval `json:"approvals" limit:"256"`
+}
+
+// NewValidator is a validator that a ChangeSet registers.
+type NewValidator struct {
+	PublicKey       BLSKey       `json:"public_key"`
+	Stake           uint64       `json:"stake"`
+	PossessionProof BLSSignature `json:"possession_proof"`
+}
+
+// NewGroup is a key group that a ChangeSet registers.
+type NewGroup struct {
+	Member     uint64         `json:"member"`
+	Validators []NewValidator `json:"validators" limit:"1024"`
+}
+
+// Issue creates money in an account.
+type Issue struct {
+	Account uint64 `json:"account"`
+	Amount  uint64 `json:"amount"`
+}
+
+// Redeem destroys money in an account.
+type Redeem struct {
+	Account uint64 `json:"account"`
+	Amount  uint64 `json:"amount"`
+}
+
+// AdmitMember appends a member.
+type AdmitMember struct {
+	PublicKey EdKey    `json:"public_key"`
+	Name      [32]byte `json:"name"`
+}
+
+// RemoveMember deactivates a member for good.
+type RemoveMember struct {
+	Member uint64 `json:"member"`
+}
+
+// ChangeSet makes a new validator set pending.
+type ChangeSet struct {
+	SetNumber uint64     `json:"set_number"`
+	Removed   []uint64   `json:"removed" limit:"32768"`
+	Added     []NewGroup `json:"added" limit:"1024"`
+}
+
+// RotateMemberKey replaces a member's key.
+type RotateMemberKey struct {
+	Member    uint64 `json:"member"`
+	PublicKey EdKey  `json:"public_key"`
+}
+
+// OpenAccounts appends one account of the approving member for each key.
+type OpenAccounts struct {
+	PublicKeys []EdKey `json:"public_keys" limit:"4096"`
+}
+
+// RotateAccountKey replaces the key of one of the approving member's accounts.
+type RotateAccountKey struct {
+	Account   uint64 `json:"account"`
+	PublicKey EdKey  `json:"public_key"`
+}
+
+// RevokeCredential revokes a credential that the approving member issued.
+type RevokeCredential struct {
+	Serial uint64 `json:"serial"`
+}
+
+// Payload is the decoded payload of an operation.
+type Payload interface{ Kind() uint8 }
+
+// Kind implements Payload.
+func (Issue) Kind() uint8 { return KindIssue }
+
+// Kind implements Payload.
+func (Redeem) Kind() uint8 { return KindRedeem }
+
+// Kind implements Payload.
+func (AdmitMember) Kind() uint8 { return KindAdmitMember }
+
+// Kind implements Payload.
+func (RemoveMember) Kind() uint8 { return KindRemoveMember }
+
+// Kind implements Payload.
+func (ChangeSet) Kind() uint8 { return KindChangeSet }
+
+// Kind implements Payload.
+func (RotateMemberKey) Kind() uint8 { return KindRotateMemberKey }
+
+// Kind implements Payload.
+func (OpenAccounts) Kind() uint8 { return KindOpenAccounts }
+
+// Kind implements Payload.
+func (RotateAccountKey) Kind() uint8 { return KindRotateAccountKey }
+
+// Kind implements Payload.
+func (RevokeCredential) Kind() uint8 { return KindRevokeCredential }
+
+// NewPayload returns a pointer to a zero payload of the given kind, or nil for an unknown kind.
+func NewPayload(kind uint8) Payload {
+	payloads := []Payload{&Issue{}, &Redeem{}, &AdmitMember{}, &RemoveMember{}, &ChangeSet{}, &RotateMemberKey{}, &OpenAccounts{}, &RotateAccountKey{}, &RevokeCredential{}}
+	if kind < KindIssue || kind > KindRevokeCredential {
+		return nil
+	}
+	return payloads[kind-KindIssue]
+}
+
+// IsConsortiumKind reports whether an operation of this kind needs two thirds of the members rather than one.
+func IsConsortiumKind(kind uint8) bool { return kind <= KindRotateMemberKey }
+
+// NewOperation encodes payload into an operation. member is 0 for a consortium kind.
+func NewOperation(payload Payload, member, nonce, expirySlot uint64) (Operation, error) {
+	encoded, err := ssz.Marshal(payload)
+	if err != nil {
+		return Operation{}, err
+	}
+	operation := Operation{Kind: payload.Kind(), Member: member, Nonce: nonce, ExpirySlot: expirySlot, Payload: encoded}
+	return operation, ssz.Validate(&operation)
+}

@@ -1,0 +1,86 @@
+package types
+
+import (
+	"encoding/binary"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
+
+// Transfer is a payment order. Amount is in minor units and Reference is the UETR.
+type Transfer struct {
+	Sender       uint64   `json:"sender"`
+	Recipient    uint64   `json:"recipient"`
+	Amount       uint64   `json:"amount"`
+	Nonce        uint64   `json:"nonce"`
+	PreviousHash [8]byte  `json:"previous_hash"`
+	ExpirySlot   uint64   `json:"expiry_slot"`
+	Reference    [16]byte `json:"reference"`
+}
+
+// SignedTransfer is a transfer with the sender account's signature.
+type SignedTransfer struct {
+	Transfer  Transfer    `json:"transfer"`
+	Signature EdSignature `json:"signature"`
+}
+
+// Hash returns the transfer's hash, which leaves out the signature (SIGN-ID-1).
+func (t Transfer) Hash() Root { return ssz.HashTreeRoot(&t) }
+
+// ID returns the transfer's id (SIGN-ID-1).
+func (t Transfer) ID() (id TransferID) {
+	binary.BigEndian.PutUint64(id[0:], t.Sender)
+	binary.BigEndian.PutUint64(id[8:], t.Nonce)
+	hash := t.Hash()
+	copy(id[16:], hash[:])
+	return id
+}
+
+// TransferID is the sender, the nonce and the hash of a transfer. Its text form is 0x hex.
+type TransferID [48]byte
+
+// Sender returns the index of the sending account.
+func (id TransferID) Sender() uint64 { return binary.BigEndian.Uint64(id[0:]) }
+
+// Nonce returns the transfer's nonce.
+func (id TransferID) Nonce() uint64 { return binary.BigEndian.Uint64(id[8:]) }
+
+// Hash returns the transfer's hash.
+func (id TransferID) Hash() Root { return Root(id[16:]) }
+
+// NextPreviousHash returns the previous_hash of the sender's next transfer.
+func (id TransferID) NextPreviousHash() [8]byte { return [8]byte(id[16:]) }
+
+// String returns the text form.
+func (id TransferID) String() string { return ssz.FormatHex(id[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id TransferID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *TransferID) UnmarshalText(text []byte) error { return ssz.ParseHexInto(id[:], string(text)) }
+
+// The results of an included transfer (STF-LEDGER-1).
+const (
+	ResultSettled uint8 = iota
+	ResultExpired
+	ResultInsufficientFunds
+	ResultUnknownRecipient
+	ResultInactiveMember
+)
+
+// DescribeResult returns the status and the reason of a result. The status is empty for an unknown result.
+func DescribeResult(result uint8) (status, reason string) {
+	switch result {
+	case ResultSettled:
+		return "settled", ""
+	case ResultExpired:
+		return "expired", ""
+	case ResultInsufficientFunds:
+		return "rejected", "insufficient_funds"
+	case ResultUnknownRecipient:
+		return "rejected", "unknown_recipient"
+	case ResultInactiveMember:
+		return "rejected", "inactive_member"
+	}
+	return "", ""
+}
