@@ -84,7 +84,7 @@ func writeSignerFiles(directory *devnetdir.Directory, index int, signingKey *bls
 	}
 	config := nodeconfig.NewSigner(
 		getConfigPath(directory, directory.GetNetworkPath()), getConfigPath(directory, directory.GetDataPath(index, devnetdir.SignerProcess)),
-		*node.GroupID, nodeconfig.OrderFailover(candidates, index, directory.Network.Config.VoteSubnetCount))
+		*node.GroupID, nodeconfig.OrderFailover(candidates, index, nodeconfig.ChooseDevelopmentScope(candidates)))
 	config.SignatureLog = getConfigPath(directory, directory.GetSignatureLogPath(index))
 
 	key := directory.Seed.DeriveProcessKey(index, devnetdir.SignerProcess)

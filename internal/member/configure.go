@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/google/renameio/v2"
+
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
@@ -43,7 +45,7 @@ type configurator struct {
 	network *networkdir.Network
 	core    *types.StateCore
 	issuer  credential.Issuer
-	// candidates has this member's nodes first, then the other founders'.
+	// candidates has this member's nodes.
 	candidates []nodeconfig.Candidate
 }
 
@@ -51,26 +53,20 @@ type configurator struct {
 // expire at expiryTime, node.yaml and signer.yaml. It finds the member's index and its group ids
 // in core, the genesis state or a finalized one. It keeps the configuration files that exist and
 // the credentials that the member's current key has signed, so it can be run again after a change.
+// Only a signer.yaml that the signer would refuse for its nodes is rewritten.
 func (d *Directory) Configure(network *networkdir.Network, core *types.StateCore, expiryTime uint64) (Configuration, error) {
 	publicKey := ed25519.GetPublicKey(d.Key)
 	member, isMember := governance.FindMember(core, publicKey)
 	if !isMember {
 		return Configuration{}, fmt.Errorf("no active member has the key %s at slot %d; a member that was admitted later needs --node to find its index", publicKey, core.Slot)
 	}
-	founders, err := genesis.ReadFoundingContributions(network)
-	if err != nil {
-		return Configuration{}, err
-	}
 	specs, err := d.listNodeSpecs()
 	if err != nil {
 		return Configuration{}, err
 	}
 	c := configurator{network: network, core: core, issuer: credential.Issuer{Member: member, Key: d.Key, GenesisRoot: network.GenesisRoot, ExpiryTime: expiryTime}}
-	c.addCandidates(member, d.Contribution)
-	for founder, contribution := range founders {
-		if founder < len(core.Members) && core.Members[founder].IsActive {
-			c.addCandidates(uint64(founder), contribution)
-		}
+	for _, node := range d.Contribution.Nodes {
+		c.candidates = append(c.candidates, nodeconfig.Candidate{Member: member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: node.PublicKey}})
 	}
 
 	configuration := Configuration{Member: member, Nodes: []ConfiguredNode{}}
@@ -87,14 +83,6 @@ func (d *Directory) Configure(network *networkdir.Network, core *types.StateCore
 		configuration.Nodes = append(configuration.Nodes, result)
 	}
 	return configuration, nil
-}
-
-func (c *configurator) addCandidates(member uint64, contribution *genesis.Contribution) {
-	for _, node := range contribution.Nodes {
-		if !slices.ContainsFunc(c.candidates, func(candidate nodeconfig.Candidate) bool { return candidate.PublicKey == node.PublicKey }) {
-			c.candidates = append(c.candidates, nodeconfig.Candidate{Member: member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: node.PublicKey}})
-		}
-	}
 }
 
 func (c *configurator) configureNode(nodePath string, spec NodeSpec, publicKey types.EdKey) error {
@@ -134,11 +122,31 @@ func (c *configurator) configureSigner(nodePath string, position int, validators
 	if err := c.ensureCredential(filepath.Join(nodePath, nodeconfig.SignerCredentialFileName), types.RoleSigner, ed25519.GetPublicKey(signerKey)); err != nil {
 		return nil, err
 	}
-	if isPresent(filepath.Join(nodePath, nodeconfig.SignerFileName)) {
-		return &groupID, nil
+	nodes := nodeconfig.OrderFailover(c.candidates, position, nodeconfig.OwnNodes)
+	if path := filepath.Join(nodePath, nodeconfig.SignerFileName); isPresent(path) {
+		return &groupID, c.restrictSignerFile(path, nodes)
 	}
-	nodes := nodeconfig.OrderFailover(c.candidates, position, c.network.Config.VoteSubnetCount)
 	return &groupID, nodeconfig.WriteSigner(nodePath, nodeconfig.NewSigner(networkDirectoryName, "signer-data", groupID, nodes))
+}
+
+// restrictSignerFile rewrites a signer.yaml that may list other members' nodes, and keeps the
+// previous content in signer.yaml.old.
+func (c *configurator) restrictSignerFile(path string, ownNodes []signerconfig.Node) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	restricted, err := signerconfig.RestrictToMember(content, c.issuer.Member, ownNodes)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if restricted == nil {
+		return nil
+	}
+	if err := renameio.WriteFile(path+".old", content, 0o644); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, restricted, 0o644)
 }
 
 func (c *configurator) ensureCredential(path string, role uint8, subject types.EdKey) error {

@@ -4,7 +4,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/genesis"
@@ -64,8 +63,9 @@ func TestConfigureWritesARunnableNode(t *testing.T) {
 	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
 	must(t, err)
 	must(t, signer.Validate())
-	if clients := []string{signer.Nodes[0].Client, signer.Nodes[1].Client, signer.Nodes[2].Client}; strings.Join(clients, ",") != "coot,teal,heron" {
-		t.Errorf("failover order=%v, expected its own node, its member's, then the others'", clients)
+	must(t, signer.CheckMembership(false))
+	if len(signer.Nodes) != 2 || signer.Nodes[0].Client != "coot" || signer.Nodes[1].Client != "teal" {
+		t.Errorf("nodes=%+v, expected its own node and its member's other node", signer.Nodes)
 	}
 	signingKey, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
 	must(t, err)
@@ -94,6 +94,26 @@ func TestConfigureWritesARunnableNode(t *testing.T) {
 	}
 	if _, err := alder.Configure(otherNetwork, otherCore, 1000); err == nil {
 		t.Error("Configure accepted a key that no member has, expected an error")
+	}
+}
+
+func TestConfigureRemovesForeignNodesFromAnOldSignerFile(t *testing.T) {
+	alder, birch := createMember(t, "alder", "heron"), createMember(t, "birch", "coot")
+	network, core := assembleNetwork(t, alder, birch)
+	old := nodeconfig.NewSigner("network", "moved-data", 1, []signerconfig.Node{
+		{Client: "coot", Address: "birch.example:9001", PublicKey: birch.Contribution.Nodes[0].PublicKey},
+		{Client: "heron", Address: "alder.example:9001", PublicKey: alder.Contribution.Nodes[0].PublicKey},
+	})
+	old.FormatVersion = 0
+	must(t, nodeconfig.WriteSigner(birch.GetNodePath(0), old))
+	_, err := birch.Configure(network, core, 1000)
+	must(t, err)
+	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
+	must(t, err)
+	must(t, signer.Validate())
+	must(t, signer.CheckMembership(false))
+	if len(signer.Nodes) != 1 || *signer.Member != 1 || filepath.Base(signer.DataDirectory) != "moved-data" {
+		t.Errorf("signer=%+v, expected only member 1's node and the same datadir", signer)
 	}
 }
 

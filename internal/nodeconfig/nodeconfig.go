@@ -52,17 +52,14 @@ func NewNode(networkPath, dataPath string) Node {
 	}
 }
 
-// NewSigner returns a configuration with the standard file names. It requires two clients unless
-// nodes has only one (SIGNER-AGREE-1).
+// NewSigner returns a configuration with the standard file names, for the member of nodes[0], the
+// signer's own node. It requires two clients unless nodes has only one (SIGNER-AGREE-1).
 func NewSigner(networkPath, dataPath string, groupID uint64, nodes []signerconfig.Node) signerconfig.File {
-	clients := map[string]bool{}
-	for _, node := range nodes {
-		clients[node.Client] = true
-	}
 	return signerconfig.File{
+		FormatVersion: signerconfig.FormatVersion, Member: nodes[0].Member,
 		NetworkDirectory: networkPath, DataDirectory: dataPath, GroupID: &groupID,
 		Keystore: KeystoreFileName, PasswordFile: PasswordFileName, SignerKey: SignerKeyFileName, Credential: SignerCredentialFileName,
-		RequiredClients: min(len(clients), 2), Nodes: nodes,
+		RequiredClients: min(signerconfig.CountClients(nodes), 2), Nodes: nodes,
 	}
 }
 

@@ -11,26 +11,30 @@ import (
 )
 
 func TestFailoverSpreadsSignersEvenly(t *testing.T) {
-	for nodeCount, maxSignerCount := range map[int]int{12: 3, 60: 5, 600: 3} {
-		subnetCount, candidates := uint64(max(nodeCount/30, 1)), make([]Candidate, nodeCount)
+	for nodeCount, maxSignerCount := range map[int]int{12: 3, 60: 5, 120: 3, 600: 3} {
+		candidates := make([]Candidate, nodeCount)
 		indexByAddress := map[string]int{}
 		for index := range candidates {
 			candidates[index] = Candidate{Member: uint64(index % 40), Node: signerconfig.Node{Client: fmt.Sprint(index % 3), Address: fmt.Sprint(index)}}
 			indexByAddress[candidates[index].Address] = index
 		}
 		signerCounts := make([]int, nodeCount)
+		scope, expectedCount := ChooseDevelopmentScope(candidates), nodeCount
+		if nodeCount >= 120 {
+			expectedCount = nodeCount / 40
+		}
 		for ownIndex, own := range candidates {
-			nodes, isConnected := OrderFailover(candidates, ownIndex, subnetCount), map[string]bool{}
-			if len(nodes) != nodeCount || nodes[0] != own.Node {
-				t.Fatalf("nodes=%d: signer %d starts with %v, expected its own node and then all others", nodeCount, ownIndex, nodes[0])
+			nodes, isConnected := OrderFailover(candidates, ownIndex, scope), map[string]bool{}
+			if len(nodes) != expectedCount || nodes[0].Address != own.Address {
+				t.Fatalf("nodes=%d: signer %d has %d entries from %v, expected %d from its own node", nodeCount, ownIndex, len(nodes), nodes[0], expectedCount)
 			}
 			for _, node := range nodes {
-				if index := indexByAddress[node.Address]; !isConnected[node.Client] {
+				if scope == OwnNodes && *node.Member != own.Member {
+					t.Errorf("nodes=%d: signer %d lists a node of member %d, expected %d", nodeCount, ownIndex, *node.Member, own.Member)
+				}
+				if !isConnected[node.Client] {
 					isConnected[node.Client] = true
-					signerCounts[index]++
-					if member := candidates[index].Member; member%subnetCount != own.Member%subnetCount || nodeCount == 600 && member != own.Member {
-						t.Errorf("nodes=%d: signer %d first uses node %d, expected its subnet and, where possible, its member", nodeCount, ownIndex, index)
-					}
+					signerCounts[indexByAddress[node.Address]]++
 				}
 			}
 		}

@@ -43,6 +43,10 @@ func newDialer(config *signerconfig.File, network *networkdir.Network, client st
 			return nil, fmt.Errorf("CRED-1: %s has role=%d subject=%#x, expected role %d and signer-key's public key %s",
 				config.Credential, credential.Role, credential.Subject, types.RoleSigner, publicKey)
 		}
+		if config.Member != nil && signed.Credential.Member != *config.Member {
+			return nil, fmt.Errorf("SIGNER-NODES-1: %s has member=%d, expected the configured member %d; `puddlewick member configure` rewrites both files",
+				config.Credential, signed.Credential.Member, *config.Member)
+		}
 	}
 	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client)})
 	return &dialer{identity: identity, credentialPath: config.Credential}, err

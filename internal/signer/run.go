@@ -54,6 +54,9 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := config.CheckMembership(group.network.Config.IsDevelopment); err != nil {
+		return err
+	}
 	if p.faults, err = newFaultInjector(options.Faults, group.network.Config); err != nil {
 		return err
 	}
@@ -132,7 +135,7 @@ func (p *process) handleLinkEvent(event linkEvent) []core.Action {
 		}
 		return p.core.HandleDisconnected(p.readTime(), node)
 	case event.hello != nil:
-		return p.core.HandleConnected(p.readTime(), node, string(event.hello.Client))
+		return p.core.HandleConnected(p.readTime(), node, event.hello)
 	default:
 		delete(p.lastFailures, node)
 		return p.core.HandleMessage(p.readTime(), node, event.message)

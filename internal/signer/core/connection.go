@@ -7,6 +7,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -58,9 +59,23 @@ func (c *Core) openConnection(list *failoverList, position int) *connection {
 	return conn
 }
 
-func (c *Core) establishConnection(conn *connection, helloClient string) {
-	if name, _, _ := strings.Cut(helloClient, "/"); name != c.config.Nodes[conn.node].Client {
-		c.logger.Warn("SIGNER-NODES-1: the node runs another client than the configured one", "node", c.describeNode(conn), "client", helloClient)
+// checkHello compares a node's Hello with its entry. The entry's pinned key is what the signer
+// trusts: it has no state with which to verify the credential, so this only finds a wrong entry.
+func checkHello(entry *signerconfig.Node, hello *direct.Hello) error {
+	client, _, _ := strings.Cut(string(hello.Client), "/")
+	if client != entry.Client {
+		return fmt.Errorf("client=%q, expected %q", hello.Client, entry.Client)
+	}
+	member := hello.Credential.Credential.Member
+	if entry.Member != nil && member != *entry.Member {
+		return fmt.Errorf("its credential has member=%d, expected %d", member, *entry.Member)
+	}
+	return nil
+}
+
+func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
+	if err := checkHello(&c.config.Nodes[conn.node], hello); err != nil {
+		c.logger.Warn("SIGNER-NODES-1: the node does not match its entry in the configuration", "node", c.describeNode(conn), "error", err)
 		c.closeConnection(conn)
 		return
 	}

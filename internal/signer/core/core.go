@@ -90,11 +90,10 @@ func (c *Core) HandleTimer(now Time) []Action {
 }
 
 // HandleConnected reports that a Dial has completed the Hello exchange for this chain.
-// helloClient is the node's Hello.client.
-func (c *Core) HandleConnected(now Time, node int, helloClient string) []Action {
+func (c *Core) HandleConnected(now Time, node int, hello *direct.Hello) []Action {
 	return c.handleEvent(now, func() {
 		if conn := c.findConnection(node); conn != nil && !conn.isEstablished {
-			c.establishConnection(conn, helloClient)
+			c.establishConnection(conn, hello)
 		}
 	})
 }

@@ -3,6 +3,7 @@ package core
 import (
 	"bytes"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -139,5 +140,28 @@ func TestFlappingNodeCannotFillTheLog(t *testing.T) {
 	}
 	if count := bytes.Count(log.Bytes(), []byte("node is not usable")); count != 1 {
 		t.Fatalf("warning count=%d in one slot, expected 1", count)
+	}
+}
+
+// With one client down, two nodes of another member claim a better head that no own node has.
+func TestForeignNodesCannotObtainAVote(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	forged := h.head.Extend(14, 13, 66)
+	for _, node := range h.nodes[3:] {
+		node.helloMember, node.isStuck = 1, true
+	}
+	h.killNode(2)
+	for range 12 {
+		h.produceBlocks(1)
+		forged = forged.ExtendCertified(h.getSlot()+1, 66)
+		h.importBlock(forged, 3, 4, 5)
+	}
+	for _, entry := range h.logged {
+		if slices.Max(entry.Nodes) >= 3 {
+			t.Fatalf("signed for slot %d on the word of nodes %v, expected only own nodes", entry.Vote.Vote.Data.Slot, entry.Nodes)
+		}
+	}
+	if h.disk.LastVoteSlot != h.getSlot() {
+		t.Fatalf("last_vote_slot=%d, expected %d", h.disk.LastVoteSlot, h.getSlot())
 	}
 }

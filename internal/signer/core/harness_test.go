@@ -30,6 +30,7 @@ type failer interface {
 // mockNode follows SERVE-1 to SERVE-5 unless a field says otherwise.
 type mockNode struct {
 	helloClient   string
+	helloMember   uint64
 	isDown        bool // dials fail
 	isPaused      bool // dials hang, and it sends nothing
 	state         uint8
@@ -78,7 +79,7 @@ func newHarness(t failer, nodeCount, clientCount int, options ...func(*harness))
 		config: Config{Chain: chain, GenesisRoot: types.Root{9}, Key: key, RequiredClients: min(2, clientCount)}}
 	for index := range nodeCount {
 		client := clientNames[index%clientCount]
-		h.config.Nodes = append(h.config.Nodes, signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}})
+		h.config.Nodes = append(h.config.Nodes, signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}, Member: new(uint64)})
 		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
 		node.build = func(slot uint64) *direct.BuildResponse {
 			if node.head.Header.Slot >= slot {
@@ -204,7 +205,9 @@ func (h *harness) dialNode(index int) {
 		h.pending = append(h.pending, func() []Action { return h.core.HandleDisconnected(h.readTime(), index) })
 	} else if !node.isPaused {
 		node.isConnected = true
-		h.pending = append(h.pending, func() []Action { return h.core.HandleConnected(h.readTime(), index, node.helloClient) })
+		hello := &direct.Hello{Client: []byte(node.helloClient)}
+		hello.Credential.Credential.Member = node.helloMember
+		h.pending = append(h.pending, func() []Action { return h.core.HandleConnected(h.readTime(), index, hello) })
 	}
 }
 

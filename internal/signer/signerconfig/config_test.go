@@ -94,3 +94,40 @@ func FuzzFindGroupKey(f *testing.F) {
 		}
 	})
 }
+
+func TestRealNetworkAcceptsOnlyOwnNodes(t *testing.T) {
+	current := "format-version: 2\nmember: 0\n" + strings.ReplaceAll(validYAML, "{client", "{member: 0, client")
+	for content, expectedText := range map[string]string{
+		current:   "",
+		validYAML: "format-version=1",
+		strings.Replace(current, "member: 0\n", "", 1):                    "member is required",
+		strings.Replace(current, "{member: 0, ", "{", 1):                  "nodes[0]: member is required",
+		strings.Replace(current, "0, client: coot", "4, client: coot", 1): "nodes[1]: member=4",
+	} {
+		file, err := checkContent([]byte(content))
+		if err != nil || file.CheckMembership(true) != nil {
+			t.Fatalf("err=%v, expected a development network to accept %q", err, content)
+		}
+		err = file.CheckMembership(false)
+		if (err == nil) != (expectedText == "") ||
+			err != nil && (!strings.Contains(err.Error(), expectedText) || !strings.Contains(err.Error(), "puddlewick member configure")) {
+			t.Errorf("err=%v, expected %q and the command that rewrites the file", err, expectedText)
+		}
+	}
+}
+
+func TestRestrictToMemberKeepsTheOperatorsEdits(t *testing.T) {
+	own := []Node{{Client: "heron", Address: "other:1", PublicKey: types.EdKey{1}}, {Client: "heron", Address: "public:1", PublicKey: types.EdKey(bytes.Repeat([]byte{0xaa}, 32))}}
+	content, err := RestrictToMember([]byte(validYAML+"# audited\nsignature-log: log\n"), 3, own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	file, err := checkContent(content)
+	if err != nil || file.CheckMembership(false) != nil || *file.Member != 3 || file.RequiredClients != 1 || len(file.Nodes) != 2 ||
+		file.Nodes[0].Address != "127.0.0.1:9001" || !bytes.Contains(content, []byte("# audited\nsignature-log: log\n")) {
+		t.Fatalf("err=%v, expected two own nodes, the edited address first, and the comment in:\n%s", err, content)
+	}
+	if again, err := RestrictToMember(content, 3, own); again != nil || err != nil {
+		t.Errorf("content=%q err=%v, expected no second rewrite", again, err)
+	}
+}

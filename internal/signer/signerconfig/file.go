@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,14 +18,20 @@ import (
 )
 
 const (
+	// FormatVersion is the value of format-version in the files that the tools write.
+	FormatVersion = 2
+
 	defaultRequiredClients = 2
 	maxAddressBytes        = 128
 )
 
 // File is the signer's YAML configuration (spec/signer.md).
 type File struct {
-	NetworkDirectory string `yaml:"network-dir"`
-	DataDirectory    string `yaml:"datadir"`
+	// FormatVersion and Member may be absent only on a development network (CheckMembership).
+	FormatVersion    int     `yaml:"format-version,omitempty"`
+	Member           *uint64 `yaml:"member,omitempty"`
+	NetworkDirectory string  `yaml:"network-dir"`
+	DataDirectory    string  `yaml:"datadir"`
 	// GroupID is a pointer because 0 is a valid id and the key is required.
 	GroupID         *uint64 `yaml:"group-id"`
 	Keystore        string  `yaml:"keystore"`
@@ -33,7 +40,10 @@ type File struct {
 	Credential      string  `yaml:"credential"`
 	RequiredClients int     `yaml:"required-clients"`
 	SignatureLog    string  `yaml:"signature-log,omitempty"`
-	Nodes           []Node  `yaml:"nodes"`
+	// MetricsAddress is the host of /metrics and /health; empty means loopback. MetricsPort 0 disables both.
+	MetricsAddress string `yaml:"metrics-address,omitempty"`
+	MetricsPort    int    `yaml:"metrics-port,omitempty"`
+	Nodes          []Node `yaml:"nodes"`
 }
 
 // Node is one entry of a failover list.
@@ -43,6 +53,8 @@ type Node struct {
 	// Address is the node's direct port as host:port.
 	Address   string      `yaml:"address"`
 	PublicKey types.EdKey `yaml:"public-key"`
+	// Member is the member that runs the node. The credential in the node's Hello must name it too.
+	Member *uint64 `yaml:"member,omitempty"`
 }
 
 // PathKey describes a key of File whose value is a path.
@@ -97,6 +109,12 @@ func parseFile(content []byte) (*File, error) {
 
 // Validate checks everything that needs no other file.
 func (f *File) Validate() error {
+	if err := f.checkFormatVersion(); err != nil {
+		return err
+	}
+	if f.MetricsPort < 0 || f.MetricsPort > math.MaxUint16 {
+		return fmt.Errorf("metrics-port=%d, expected 0 to %d", f.MetricsPort, math.MaxUint16)
+	}
 	for _, key := range f.ListPathKeys() {
 		if *key.Value == "" && !key.IsOptional {
 			return fmt.Errorf("%s is required: %s", key.Name, key.Usage)
@@ -108,7 +126,7 @@ func (f *File) Validate() error {
 	if *f.GroupID >= types.MaxGroups {
 		return fmt.Errorf("group-id=%d, expected less than %d", *f.GroupID, types.MaxGroups)
 	}
-	clients, indexByKey := map[string]bool{}, map[types.EdKey]int{}
+	indexByKey := map[types.EdKey]int{}
 	for index, node := range f.Nodes {
 		if err := node.validate(); err != nil {
 			return fmt.Errorf("nodes[%d]: %w", index, err)
@@ -116,10 +134,18 @@ func (f *File) Validate() error {
 		if earlierIndex, isRepeated := indexByKey[node.PublicKey]; isRepeated {
 			return fmt.Errorf("nodes[%d]: public-key=%s repeats nodes[%d], expected each node once", index, node.PublicKey, earlierIndex)
 		}
-		clients[node.Client], indexByKey[node.PublicKey] = true, index
+		indexByKey[node.PublicKey] = index
 	}
-	if f.RequiredClients < 1 || f.RequiredClients > len(clients) {
-		return fmt.Errorf("SIGNER-AGREE-1: required-clients=%d, expected at least 1 and at most the %d different clients in nodes", f.RequiredClients, len(clients))
+	clientCount := CountClients(f.Nodes)
+	if f.RequiredClients < 1 || f.RequiredClients > clientCount {
+		return fmt.Errorf("SIGNER-AGREE-1: required-clients=%d, expected at least 1 and at most the %d different clients in nodes", f.RequiredClients, clientCount)
+	}
+	return nil
+}
+
+func (f *File) checkFormatVersion() error {
+	if f.FormatVersion < 0 || f.FormatVersion > FormatVersion {
+		return fmt.Errorf("format-version=%d, expected %d", f.FormatVersion, FormatVersion)
 	}
 	return nil
 }

@@ -144,7 +144,7 @@ func (l *signerLink) completeDial() {
 		l.link = w.openLink([2]*process{s.process, l.node.process}, [2]func(){l.notifySigner, l.notifyNode})
 		l.node.signerLinks[l.connection] = l
 		w.trace("%s connects to %s: connection=%d", s.name, target.name, l.connection)
-		s.executeActions(s.core.HandleConnected(s.readTime(), l.entry, getClientLabel(target.index)+"/simulation"))
+		s.executeActions(s.core.HandleConnected(s.readTime(), l.entry, &direct.Hello{Client: []byte(getClientLabel(target.index) + "/simulation")}))
 	}
 }
 
