@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -18,8 +19,9 @@ var ErrKeyNotFound = errors.New("no private key")
 
 // Keys finds private keys. Implementations are safe for concurrent use.
 type Keys interface {
-	// GetKey returns the private half of publicKey, which is the key of account, or ErrKeyNotFound.
-	GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error)
+	// GetKey returns an Ed25519 signer for publicKey, which is the key of account, or ErrKeyNotFound.
+	// The signer is called concurrently. An ed25519.PrivateKey is one.
+	GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error)
 }
 
 // KeyFiles finds keys by their public half, so an old and a new key may coexist during a rotation.
@@ -73,7 +75,7 @@ func listKeyFiles(path string) (filePaths []string, err error) {
 }
 
 // GetKey implements Keys.
-func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.keys[publicKey] == nil {

@@ -282,7 +282,7 @@ func TestKeyFilesFindAKeyAddedLater(t *testing.T) {
 		t.Fatalf("error=%v, expected ErrKeyNotFound", err)
 	}
 	requireNoError(t, keys.WriteEd25519File(filepath.Join(directory, "any-name.key"), network.GetAccountKey(3), keys.Unsynced))
-	if key, err := files.GetKey(3, publicKey); err != nil || !key.Equal(network.GetAccountKey(3)) {
+	if key, err := files.GetKey(3, publicKey); err != nil || !network.GetAccountKey(3).Equal(key) {
 		t.Fatalf("error=%v, expected the key of account 3", err)
 	}
 }

@@ -2,7 +2,9 @@ package sdk
 
 import (
 	"context"
+	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 
@@ -60,6 +62,19 @@ func (s TransferStatus) Err() error {
 // SignTransfer signs transfer with its sender's key for the chain that genesisRoot names.
 func SignTransfer(key ed25519.PrivateKey, transfer types.Transfer, genesisRoot types.Root) types.SignedTransfer {
 	return types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(key, transfer, genesisRoot)}
+}
+
+// SignTransferWith is SignTransfer for any Ed25519 signer, such as a hardware module.
+func SignTransferWith(signer crypto.Signer, transfer types.Transfer, genesisRoot types.Root) (types.SignedTransfer, error) {
+	signingRoot := types.ComputeSigningRoot(transfer, genesisRoot)
+	signature, err := signer.Sign(rand.Reader, signingRoot[:], crypto.Hash(0))
+	if err == nil && len(signature) != ed25519.SignatureSize {
+		err = fmt.Errorf("the signature has %d bytes, expected %d", len(signature), ed25519.SignatureSize)
+	}
+	if err != nil {
+		return types.SignedTransfer{}, fmt.Errorf("sign for account=%d: %w", transfer.Sender, err)
+	}
+	return types.SignedTransfer{Transfer: transfer, Signature: types.EdSignature(signature)}, nil
 }
 
 // SubmitTransfers submits 1 to MaxBatchSize transfers and returns one answer for

@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -167,7 +168,7 @@ type devnetKeys struct {
 	files sdk.Keys
 }
 
-func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	if key := k.seed.DeriveAccountKey(account); types.EdKey(key[ed25519.SeedSize:]) == publicKey {
 		return key, nil
 	}

@@ -53,5 +53,5 @@ func (c *connection) describeFeedItem(item sdk.FeedItem) string {
 }
 
 func newMessageHeader() paymentfile.MessageHeader {
-	return paymentfile.MessageHeader{MessageID: strings.ReplaceAll(paymentfile.NewUETR().String(), "-", ""), CreatedAt: time.Now()}
+	return paymentfile.MessageHeader{MessageID: strings.ReplaceAll(sdk.NewUETR().String(), "-", ""), CreatedAt: time.Now()}
 }

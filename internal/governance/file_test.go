@@ -46,7 +46,7 @@ func (c testChain) draftFile(t testing.TB, payload types.Payload, expirySlot uin
 	for _, member := range approvers {
 		key, err := c.GetKey(0, c.state.Core.Members[member].PublicKey)
 		must(t, err)
-		must(t, file.Approve(member, key))
+		must(t, file.Approve(member, key.(ed25519.PrivateKey)))
 	}
 	return file
 }

@@ -5,6 +5,8 @@ import (
 	"math/big"
 	"strings"
 	"testing"
+
+	"puddlewick.example/puddlewick/sdk"
 )
 
 var euro = Currency{Code: "EUR", Decimals: 2}
@@ -92,7 +94,7 @@ func FuzzParseUETR(f *testing.F) {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {
-		uetr, err := ParseUETR(text)
+		uetr, err := sdk.ParseUETR(text)
 		normalized := strings.Trim(strings.TrimPrefix(strings.ToLower(text), "urn:uuid:"), "{}")
 		if err == nil && strings.ReplaceAll(normalized, "-", "") != strings.ReplaceAll(uetr.String(), "-", "") {
 			t.Fatalf("text=%q parsed as %s", text, uetr)

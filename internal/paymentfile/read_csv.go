@@ -5,6 +5,8 @@ import (
 	"errors"
 	"regexp"
 	"strings"
+
+	"puddlewick.example/puddlewick/sdk"
 )
 
 var (
@@ -29,7 +31,7 @@ func readPaymentCSV(text []byte, builder *fileBuilder) error {
 		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
 		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)
 		amountError = describeValue("amount", amountText, amountError)
-		uetr, uetrError := ParseUETR(uetrText)
+		uetr, uetrError := sdk.ParseUETR(uetrText)
 		if uetrError != nil && totalLabelPattern.MatchString(cmp.Or(uetrText, senderText, recipientText)) {
 			builder.errors.addError(line, amountError)
 			builder.errors.addError(line, builder.checkControlSum("total", amount))

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/html/charset"
+
+	"puddlewick.example/puddlewick/sdk"
 )
 
 const isoNamespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
@@ -96,7 +98,7 @@ func (r *pacsReader) readMessagePart(start xml.StartElement) error {
 
 func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	query, options := &xmlQuery{}, r.builder.options
-	uetr, uetrError := ParseUETR(query.getText(transaction, "PmtId", "UETR"))
+	uetr, uetrError := sdk.ParseUETR(query.getText(transaction, "PmtId", "UETR"))
 	amount, amountError := r.parseMoney("IntrBkSttlmAmt", query.getElement(transaction, "IntrBkSttlmAmt"))
 	sender, senderError := resolveParty(query, senderRole, transaction, r.header, options)
 	recipient, recipientError := resolveParty(query, recipientRole, transaction, r.header, options)

@@ -66,7 +66,8 @@ var isoReasonCodes = map[string]string{"insufficient_funds": "AM04", "unknown_re
 // writeReference writes a version 4 UUID to uetrPath. The schemas forbid any
 // other reference there, so it goes to fallbackPath as 32 hexadecimal digits.
 func writeReference(w *xmlWriter, fallbackPath, uetrPath string, reference UETR) {
-	if text := reference.formatISO(); text != "" {
+	if reference.IsVersion4() {
+		text := reference.String()
 		w.writeText(uetrPath, text)
 	} else {
 		w.writeText(fallbackPath, hex.EncodeToString(reference[:]))

@@ -275,7 +275,7 @@ func (d *delivery) loadResults(t *transaction) (map[uint64][]int, error) {
 			continue
 		}
 		r, exists := t.getRecord(payment.UETR, payment.Sender)
-		if !exists || !r.isFinalized() && !payment.hasSameTerms(Payment(r.Payment)) {
+		if !exists || !r.isFinalized() && !payment.hasSameTerms(r.Payment.getPayment()) {
 			return nil, storeError{&PaymentError{index, payment.UETR, ErrNotEnqueued}}
 		}
 		d.results[index], d.links[index] = r.getResult(payment), nil

@@ -255,14 +255,14 @@ func (a *admission) validatePayment(t *transaction, payment Payment) (Result, er
 	}
 	s, records := a.senders[payment.Sender], t.listRecords(payment.UETR)
 	for _, r := range records {
-		if payment.hasSameTerms(Payment(r.Payment)) {
+		if payment.hasSameTerms(r.Payment.getPayment()) {
 			return r.getResult(payment), nil
 		}
 	}
 	for _, r := range records {
 		other := r.Payment.Sender
 		if member, isResolved := a.otherMembers[other]; !isResolved || member == s.Member || a.senders[other] != nil {
-			return Result{}, describeConflict(Payment(r.Payment))
+			return Result{}, describeConflict(r.Payment.getPayment())
 		}
 	}
 	return Result{Payment: payment, TransferStatus: sdk.TransferStatus{Status: sdk.StatusPending}, IsNew: true}, s.keyError

@@ -19,19 +19,18 @@ import (
 	"fmt"
 	"log/slog"
 
-	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
 // UETR is a payment's unique end-to-end transaction reference, a UUID.
-type UETR = paymentfile.UETR
+type UETR = sdk.UETR
 
 // NewUETR returns a random UETR. Store it before paying, so that a retry can use it again.
-func NewUETR() UETR { return paymentfile.NewUETR() }
+func NewUETR() UETR { return sdk.NewUETR() }
 
 // ParseUETR parses a UUID.
-func ParseUETR(text string) (UETR, error) { return paymentfile.ParseUETR(text) }
+func ParseUETR(text string) (UETR, error) { return sdk.ParseUETR(text) }
 
 // Payment is an order to pay. Amount is in minor units.
 type Payment struct {
@@ -40,7 +39,13 @@ type Payment struct {
 	// ExpirySlot is the last slot in which the payment may settle. Zero means that it
 	// never expires. A payment that the outbox knows keeps its first ExpirySlot.
 	ExpirySlot uint64
+	// Digest identifies the payment's business details, which stay off the chain. Zero means none.
+	// The same UETR with two different non-zero digests gives ErrConflict.
+	Digest Digest
 }
+
+// Digest is the first 16 bytes of a cryptographic hash.
+type Digest [16]byte
 
 func (p Payment) hasSameTerms(other Payment) bool {
 	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
@@ -63,6 +68,7 @@ var (
 	ErrConflict       = errors.New("the UETR belongs to another payment")
 	ErrUnknownAccount = errors.New("unknown account")
 	ErrMissingUETR    = errors.New("the UETR is nil")
+	ErrUnknownUETR    = errors.New("the outbox has no payment with this UETR")
 	ErrNotEnqueued    = errors.New("the payment was not enqueued")
 )
 
@@ -92,7 +98,7 @@ func (e PaymentErrors) Unwrap() (errs []error) {
 }
 
 func (e *PaymentErrors) addError(index int, payment Payment, cause error) {
-	if len(*e) < paymentfile.MaxReportedErrors {
+	if len(*e) < 20 {
 		*e = append(*e, &PaymentError{index, payment.UETR, cause})
 	}
 }
@@ -141,6 +147,23 @@ func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 	}
 	return results[0], nil
 }
+
+// Lookup returns the payments with uetr, or ErrUnknownUETR. It never pays.
+func (o *Outbox) Lookup(_ context.Context, uetr UETR) (results []Result, err error) {
+	err = o.store.view(func(t *transaction) error {
+		for _, r := range t.listRecords(uetr) {
+			results = append(results, r.getResult(r.Payment.getPayment()))
+		}
+		return nil
+	})
+	if err == nil && len(results) == 0 {
+		err = ErrUnknownUETR
+	}
+	return results, err
+}
+
+// Close releases the outbox.
+func (o *Outbox) Close() error { return nil }
 
 // ListQueued returns the payments without a final result, by sender and in order.
 // Pass them to Deliver after a restart.

@@ -3,6 +3,7 @@ package outbox_test
 import (
 	"bytes"
 	"context"
+	"crypto"
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
@@ -167,7 +168,7 @@ type keysWithout struct {
 	hidden types.EdKey
 }
 
-func (k *keysWithout) GetKey(account uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+func (k *keysWithout) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	if publicKey == k.hidden {
 		return nil, sdk.ErrKeyNotFound
 	}

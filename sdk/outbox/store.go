@@ -86,7 +86,7 @@ func (r *record) getResult(payment Payment) Result {
 	switch {
 	case !r.isFinalized():
 		result.Status = sdk.StatusPending
-	case !payment.hasSameTerms(Payment(r.Payment)):
+	case !payment.hasSameTerms(r.Payment.getPayment()):
 		result.Status, result.Reason, result.Finalized = sdk.StatusRejected, ReasonConflict, true
 	default:
 		status, reason := types.DescribeResult(r.Result)
@@ -292,18 +292,26 @@ func (t *transaction) listRecords(uetr UETR) []record {
 // listQueued returns the queued payments whose key starts with prefix.
 func (t *transaction) listQueued(prefix []byte) (queued []Payment) {
 	for _, stored := range listValues[storedPayment](t, queueBucket, prefix) {
-		queued = append(queued, Payment(stored))
+		queued = append(queued, stored.getPayment())
 	}
 	return queued
 }
 
 func (t *transaction) enqueuePayment(payment Payment) error {
 	sequence, err := t.tx.Bucket([]byte(queueBucket)).NextSequence()
-	t.putRecord(record{Payment: storedPayment(payment), Sequence: sequence})
-	t.putValue(queueBucket, buildKey(nil, payment.Sender, sequence), new(storedPayment(payment)))
+	t.putRecord(record{Payment: newStoredPayment(payment), Sequence: sequence})
+	t.putValue(queueBucket, buildKey(nil, payment.Sender, sequence), new(newStoredPayment(payment)))
 	return err
 }
 
 func (t *transaction) dequeueRecord(r record) {
 	t.setBytes(queueBucket, buildKey(nil, r.Payment.Sender, r.Sequence), nil)
+}
+
+func newStoredPayment(p Payment) storedPayment {
+	return storedPayment{p.UETR, p.Sender, p.Recipient, p.Amount, p.ExpirySlot}
+}
+
+func (p storedPayment) getPayment() Payment {
+	return Payment{UETR: p.UETR, Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, ExpirySlot: p.ExpirySlot}
 }

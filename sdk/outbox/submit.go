@@ -2,7 +2,7 @@ package outbox
 
 import (
 	"context"
-	"crypto/ed25519"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
@@ -163,9 +163,9 @@ func (d *delivery) submitBatch(ctx context.Context, batch []chainLink) (isPoolFu
 		return false, err
 	}
 	signed := make([]types.SignedTransfer, len(batch))
-	err = parallel.Run(ctx, len(batch), func(index int) error {
-		signed[index] = sdk.SignTransfer(keys[batch[index].chain], batch[index].transfer, d.options.Nodes.GetGenesisRoot())
-		return nil
+	err = parallel.Run(ctx, len(batch), func(index int) (err error) {
+		signed[index], err = sdk.SignTransferWith(keys[batch[index].chain], batch[index].transfer, d.options.Nodes.GetGenesisRoot())
+		return err
 	})
 	if err != nil {
 		return false, err
@@ -180,14 +180,14 @@ func (d *delivery) submitBatch(ctx context.Context, batch []chainLink) (isPoolFu
 }
 
 // findKeys sets the failure of a chain whose current key is missing.
-func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]ed25519.PrivateKey, error) {
+func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]crypto.Signer, error) {
 	var chains []*chain
 	for _, item := range batch {
 		if len(chains) == 0 || chains[len(chains)-1] != item.chain {
 			chains = append(chains, item.chain)
 		}
 	}
-	keys, errs := make([]ed25519.PrivateKey, len(chains)), make([]error, len(chains))
+	keys, errs := make([]crypto.Signer, len(chains)), make([]error, len(chains))
 	err := parallel.Run(ctx, len(chains), func(index int) error {
 		keys[index], errs[index] = d.options.Keys.GetKey(chains[index].sender, chains[index].account.PublicKey)
 		return nil // A missing key fails only its chain.
@@ -195,7 +195,7 @@ func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]
 	if err != nil {
 		return nil, err
 	}
-	keyByChain := map[*chain]ed25519.PrivateKey{}
+	keyByChain := map[*chain]crypto.Signer{}
 	for index, c := range chains {
 		key, keyError := keys[index], errs[index]
 		if errors.Is(keyError, sdk.ErrKeyNotFound) { // The old key may have been deleted after a rotation.

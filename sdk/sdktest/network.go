@@ -6,6 +6,7 @@
 package sdktest
 
 import (
+	"crypto"
 	"crypto/ed25519"
 	"fmt"
 	"maps"
@@ -76,7 +77,7 @@ func (n *Network) GetFinalizedChain() []consensus.Snapshot {
 }
 
 // GetKey implements sdk.Keys with every key of the network.
-func (n *Network) GetKey(_ uint64, publicKey types.EdKey) (ed25519.PrivateKey, error) {
+func (n *Network) GetKey(_ uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	defer n.lock()()
 	return n.builder.Keys.GetEdKey(publicKey), nil
 }
