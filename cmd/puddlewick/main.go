@@ -62,6 +62,6 @@ func main() {
 	stop()
 	if err != nil {
 		fmt.Fprintln(os.Stderr, "puddlewick:", err)
-		os.Exit(1)
+		os.Exit(getExitStatus(err))
 	}
 }

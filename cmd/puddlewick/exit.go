@@ -1,0 +1,27 @@
+package main
+
+import "errors"
+
+// The exit statuses besides 0.
+const (
+	exitFailure = 1
+	// exitRejected means that the command worked, and a payment's final result is rejected or expired.
+	// The Go runtime exits with 2 after a panic, when the result is unknown.
+	exitRejected = 3
+)
+
+// exitError is an error with its own exit status.
+type exitError struct {
+	status int
+	err    error
+}
+
+func (e exitError) Error() string { return e.err.Error() }
+func (e exitError) Unwrap() error { return e.err }
+
+func getExitStatus(err error) int {
+	if exit, ok := errors.AsType[exitError](err); ok {
+		return exit.status
+	}
+	return exitFailure
+}
