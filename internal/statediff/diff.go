@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// Absent stands for a list element that only the other state has.
+// Absent stands for a list element or a field that only the other state has.
 const Absent = "(absent)"
 
 // Difference is one field with its value in each state.
@@ -41,7 +41,8 @@ func Compare(first, second *types.State, limit int) Result {
 }
 
 func (r *Result) addDifference(path, first, second string) {
-	if r.DifferenceCount++; len(r.Differences) < r.limit {
+	r.DifferenceCount++
+	if len(r.Differences) < r.limit {
 		r.Differences = append(r.Differences, Difference{strings.TrimPrefix(path, "."), first, second})
 	}
 }
@@ -58,13 +59,26 @@ func isKnownEqual(t *ssz.Type, first, second reflect.Value) bool {
 func (r *Result) compareValues(path string, t *ssz.Type, first, second reflect.Value) {
 	switch {
 	case t.Kind == ssz.KindContainer:
-		for index, field := range t.Fields {
-			r.compareValues(path+"."+field.Name, field.Type, first.Field(index), second.Field(index))
-		}
+		r.compareContainers(path, t, first, second)
 	case t.Element != nil && !t.IsBytes():
 		r.compareSequences(path, t.Element, first, second)
 	case !isKnownEqual(t, first, second):
 		r.addDifference(path, formatValue(t, first), formatValue(t, second))
+	}
+}
+
+func (r *Result) compareContainers(path string, t *ssz.Type, first, second reflect.Value) {
+	firstCount, secondCount := len(t.GetFields(first)), len(t.GetFields(second))
+	for index, field := range t.Fields[:max(firstCount, secondCount)] {
+		fieldPath, firstField, secondField := path+"."+field.Name, first.Field(field.Index), second.Field(field.Index)
+		switch {
+		case index >= firstCount:
+			r.addDifference(fieldPath, Absent, formatValue(field.Type, secondField))
+		case index >= secondCount:
+			r.addDifference(fieldPath, formatValue(field.Type, firstField), Absent)
+		default:
+			r.compareValues(fieldPath, field.Type, firstField, secondField)
+		}
 	}
 }
 

@@ -151,6 +151,22 @@ func VerifyAggregate(keys []PublicKey, message []byte, signature Signature) bool
 	return err == nil && Verify(sum, message, signature)
 }
 
+// VerifySum is VerifyAggregate, except that no keys, or valid keys whose sum is the identity, verify
+// exactly the infinity signature. The sum of two accepted aggregates is therefore accepted.
+func VerifySum(keys []PublicKey, message []byte, signature Signature) bool {
+	if len(keys) == 0 {
+		return signature == GetInfinitySignature()
+	}
+	sum, err := SumPublicKeys(keys)
+	if err != nil {
+		return false
+	}
+	if sum == (PublicKey{0xc0}) {
+		return signature == GetInfinitySignature()
+	}
+	return Verify(sum, message, signature)
+}
+
 // VerifyPossession implements PopVerify of the ciphersuite.
 func VerifyPossession(key PublicKey, proof Signature) bool {
 	return verify(key, key[:], proof, possessionTag)

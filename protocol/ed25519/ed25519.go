@@ -4,6 +4,8 @@ package ed25519
 import (
 	"crypto/ed25519"
 
+	"filippo.io/edwards25519"
+	"filippo.io/edwards25519/field"
 	"github.com/hdevalence/ed25519consensus"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -49,4 +51,22 @@ func Sign(key PrivateKey, message []byte) Signature { return Signature(ed25519.S
 // any encoding of key and R that decodes to a curve point.
 func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519consensus.Verify(key[:], message, signature[:])
+}
+
+// IsStrongKey reports whether key is the canonical encoding of a curve point that is not of small
+// order. Under a small-order key, ZIP-215 accepts a signature that anyone can compute.
+func IsStrongKey(key PublicKey) bool {
+	point, err := new(edwards25519.Point).SetBytes(key[:])
+	if err != nil || !hasReducedCoordinate(key) {
+		return false
+	}
+	return point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 0
+}
+
+// hasReducedCoordinate reports whether the encoded y is below 2^255 - 19. The only other
+// non-canonical encodings have x = 0 with the sign bit set, and those points are of small order.
+func hasReducedCoordinate(key PublicKey) bool {
+	key[31] &= 0x7f
+	y, err := new(field.Element).SetBytes(key[:])
+	return err == nil && PublicKey(y.Bytes()) == key
 }

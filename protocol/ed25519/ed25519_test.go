@@ -2,6 +2,7 @@ package ed25519
 
 import (
 	"encoding/hex"
+	"slices"
 	"strings"
 	"testing"
 
@@ -29,4 +30,60 @@ func TestVerifyAcceptsSmallOrderPoints(t *testing.T) {
 	if !Verify(PublicKey{}, []byte("message"), Signature{}) {
 		t.Error("expected ZIP-215 to accept a small-order key and R with S=0")
 	}
+}
+
+func TestIsStrongKey(t *testing.T) {
+	// y = 3 is a point of large order, and 2^255 - 16 is its second encoding.
+	unreduced := PublicKey(slices.Concat([]byte{0xf0}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
+	orderEight, _ := hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
+	for key, expected := range map[PublicKey]bool{
+		GetPublicKey(NewKeyFromSeed([32]byte{1})): true, {3}: true, {3, 31: 0x80}: true,
+		{}: false, {1}: false, {1, 31: 0x80}: false, {2}: false, unreduced: false, PublicKey(orderEight): false,
+	} {
+		if actual := IsStrongKey(key); actual != expected {
+			t.Errorf("IsStrongKey(%s)=%t, expected %t", key, actual, expected)
+		}
+	}
+}
+
+func signDigests(count int) []SignedDigest {
+	items := make([]SignedDigest, count)
+	for index := range items {
+		digest := [32]byte{byte(index), byte(index >> 8)}
+		key := NewKeyFromSeed(digest)
+		items[index] = SignedDigest{Key: GetPublicKey(key), Digest: digest, Signature: Sign(key, digest[:])}
+	}
+	return items
+}
+
+func TestFindInvalidReturnsTheLowestIndex(t *testing.T) {
+	items := signDigests(700)
+	items[5] = SignedDigest{} // Valid under ZIP-215 only.
+	for _, count := range []int{0, 1, 700} {
+		if actual := FindInvalid(items[:count]); actual != -1 {
+			t.Errorf("count=%d: index=%d, expected -1", count, actual)
+		}
+	}
+	for _, expected := range []int{699, 350, 128, 127, 0} {
+		items[expected].Digest[31] ^= 1
+		if actual := FindInvalid(items); actual != expected {
+			t.Errorf("index=%d, expected %d", actual, expected)
+		}
+	}
+}
+
+func BenchmarkVerify2048(b *testing.B) {
+	items := signDigests(maxBatchSize)
+	b.Run("single", func(b *testing.B) {
+		for b.Loop() {
+			for _, item := range items {
+				Verify(item.Key, item.Digest[:], item.Signature)
+			}
+		}
+	})
+	b.Run("batch", func(b *testing.B) {
+		for b.Loop() {
+			FindInvalidInBatch(items)
+		}
+	})
 }

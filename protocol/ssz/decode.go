@@ -39,6 +39,14 @@ func decodeValue(data []byte, t *Type, value reflect.Value) error {
 		return nil
 	case KindBitvector, KindBitlist:
 		return decodeBits(data, t, value)
+	case KindContainer:
+		if t.hasCodec {
+			getCodec(value).DecodeSSZ(data)
+			return nil
+		}
+		if t.HasExtension() {
+			t.ResetToShape(value, hasExtendedShape(data, t))
+		}
 	case KindList:
 		length, err := getListLength(data, t)
 		if err != nil {
@@ -53,6 +61,18 @@ func decodeValue(data []byte, t *Type, value reflect.Value) error {
 		return nil
 	}
 	return decodeChildren(data, t, value)
+}
+
+// hasExtendedShape reports whether the first offset in data is the size of the fixed part of all fields of t.
+func hasExtendedShape(data []byte, t *Type) bool {
+	offsetPosition, fixedSize := -1, 0
+	for _, field := range t.Fields {
+		if field.Type.Size == 0 && offsetPosition < 0 {
+			offsetPosition = fixedSize
+		}
+		fixedSize += field.Type.getHeadSize()
+	}
+	return len(data) >= fixedSize && int(binary.LittleEndian.Uint32(data[offsetPosition:])) == fixedSize
 }
 
 // resizeSequence checks length against t and, for a list or bitlist, allocates that many elements.
@@ -88,7 +108,7 @@ func decodeChildren(data []byte, t *Type, value reflect.Value) error {
 	position := 0
 	for index := range t.countChildren(value) {
 		childType, child := t.getChild(value, index)
-		end := position + childType.headSize()
+		end := position + childType.getHeadSize()
 		if end > len(data) {
 			return fmt.Errorf("size=%d bytes, expected at least %d", len(data), end)
 		}

@@ -3,6 +3,7 @@ package ssz
 import (
 	"encoding/binary"
 	"reflect"
+	"slices"
 )
 
 // Validate returns an error if a list in value is longer than its limit.
@@ -41,7 +42,12 @@ func MarshalUnchecked(value any) []byte {
 }
 
 func appendValue(output []byte, t *Type, value reflect.Value) []byte {
+	if t.Kind == KindList {
+		output = slices.Grow(output, value.Len()*t.Element.getHeadSize())
+	}
 	switch {
+	case t.hasCodec:
+		return getCodec(value).AppendSSZ(output)
 	case t.Kind == KindBoolean:
 		if value.Bool() {
 			return append(output, 1)

@@ -118,12 +118,16 @@ func decodeJSON(document any, t *Type, value reflect.Value) error {
 }
 
 func decodeJSONObject(object map[string]any, t *Type, value reflect.Value) error {
-	for index, field := range t.Fields {
+	if t.HasExtension() {
+		_, isExtended := object[t.Fields[t.BaseFieldCount].Name]
+		t.ResetToShape(value, isExtended)
+	}
+	for index, field := range t.GetFields(value) {
 		member, ok := object[field.Name]
 		if !ok {
 			return fmt.Errorf("field %q is missing", field.Name)
 		}
-		if err := decodeJSON(member, field.Type, value.Field(index)); err != nil {
+		if err := decodeJSON(member, field.Type, value.Field(field.Index)); err != nil {
 			return t.wrapChildError(index, err)
 		}
 		delete(object, field.Name)

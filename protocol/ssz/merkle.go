@@ -53,11 +53,12 @@ func MerkleizeSubtrees(subtreeRoots []Root, subtreeDepth, depth int) Root {
 
 // MixInLength returns the root of a list, given the root of its contents.
 func MixInLength(contentsRoot Root, length uint64) Root {
-	return HashPair(contentsRoot, getLengthChunk(length))
+	return HashPair(contentsRoot, PackUint(length))
 }
 
-func getLengthChunk(length uint64) (chunk Root) {
-	binary.LittleEndian.PutUint64(chunk[:], length)
+// PackUint returns the root of an integer.
+func PackUint(value uint64) (chunk Root) {
+	binary.LittleEndian.PutUint64(chunk[:], value)
 	return chunk
 }
 
@@ -89,14 +90,14 @@ func (t *Type) isPacked() bool {
 
 func (t *Type) hasLength() bool { return t.Kind == KindList || t.Kind == KindBitlist }
 
-// Depth returns the depth of the tree of t's contents, without the length mix-in of a list.
-func (t *Type) Depth() int {
+// getDepth returns the depth of the tree of value's contents, without the length mix-in of a list.
+func (t *Type) getDepth(value reflect.Value) int {
 	chunkCount := t.Capacity
 	switch {
 	case t.isBasic():
 		return 0
 	case t.Kind == KindContainer:
-		chunkCount = uint64(len(t.Fields))
+		chunkCount = uint64(len(t.GetFields(value)))
 	case t.Element == nil:
 		chunkCount = (t.Capacity + 255) / 256
 	case t.Element.isBasic():
@@ -112,6 +113,9 @@ type hasher struct {
 }
 
 func (h *hasher) hashValue(t *Type, value reflect.Value) Root {
+	if t.hasCodec {
+		return getCodec(value).HashSSZ()
+	}
 	if t.hasLength() {
 		if err := t.checkLength(value.Len()); err != nil {
 			panic(fmt.Sprintf("ssz: hash %s: %v", value.Type(), err))
@@ -123,7 +127,7 @@ func (h *hasher) hashValue(t *Type, value reflect.Value) Root {
 	} else {
 		base := len(h.stack)
 		h.pushLeaves(t, value)
-		root = reduceNodes(h.stack[base:], 0, t.Depth())
+		root = reduceNodes(h.stack[base:], 0, t.getDepth(value))
 		h.stack = h.stack[:base]
 	}
 	if t.hasLength() {
@@ -168,7 +172,7 @@ func hashLongList(t *Type, value reflect.Value) Root {
 		})
 	}
 	workers.Wait()
-	return reduceNodes(subtreeRoots, parallelSubtreeDepth, t.Depth())
+	return reduceNodes(subtreeRoots, parallelSubtreeDepth, t.getDepth(value))
 }
 
 // GetLeaves returns the leaves of the tree of value's contents, without padding.
@@ -242,9 +246,9 @@ func prove(t *Type, value reflect.Value, path []any) (proof Proof, err error) {
 		proof.Leaf = h.stack[index]
 	}
 	proof.Index |= uint64(index) << len(proof.Branch)
-	proof.Branch = append(proof.Branch, BuildBranch(h.stack, uint64(index), t.Depth())...)
+	proof.Branch = append(proof.Branch, BuildBranch(h.stack, uint64(index), t.getDepth(value))...)
 	if t.hasLength() {
-		proof.Branch = append(proof.Branch, getLengthChunk(uint64(value.Len())))
+		proof.Branch = append(proof.Branch, PackUint(uint64(value.Len())))
 	}
 	return proof, nil
 }

@@ -2,6 +2,7 @@ package ssz
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"reflect"
 	"regexp"
@@ -234,5 +235,53 @@ func BenchmarkHashTreeRoot100000(b *testing.B) {
 	value := newNestedStruct(100_000)
 	for b.Loop() {
 		HashTreeRoot(value)
+	}
+}
+
+type baseShape struct {
+	A uint16
+	B []byte `limit:"8"`
+}
+
+type extendedShape struct {
+	A uint16
+	B []byte `limit:"8"`
+	C uint64
+	D []byte `limit:"8"`
+}
+
+type twoShapes struct {
+	A          uint16
+	B          []byte `limit:"8"`
+	IsExtended Extension
+	C          uint64
+	D          []byte `limit:"8"`
+}
+
+func TestEachShapeEqualsItsPlainContainer(t *testing.T) {
+	for _, c := range []struct {
+		value twoShapes
+		plain any
+	}{
+		{twoShapes{}, baseShape{}},
+		{twoShapes{A: 1, B: []byte{18, 0, 0, 0}}, baseShape{1, []byte{18, 0, 0, 0}}},
+		{twoShapes{IsExtended: true}, extendedShape{}},
+		{twoShapes{1, []byte{2}, true, 3, []byte{4}}, extendedShape{1, []byte{2}, 3, []byte{4}}},
+	} {
+		data, text := MarshalUnchecked(c.plain), MarshalJSON(c.plain)
+		if !bytes.Equal(MarshalUnchecked(c.value), data) || !bytes.Equal(MarshalJSON(c.value), text) || HashTreeRoot(c.value) != HashTreeRoot(c.plain) {
+			t.Errorf("value=%+v, expected the encodings and the root of %+v", c.value, c.plain)
+		}
+		fromSSZ := twoShapes{IsExtended: !c.value.IsExtended, C: 9}
+		fromJSON := fromSSZ
+		err := errors.Join(Unmarshal(data, &fromSSZ), UnmarshalJSON(text, &fromJSON))
+		if err != nil || !reflect.DeepEqual(fromSSZ, c.value) || !reflect.DeepEqual(fromJSON, c.value) {
+			t.Errorf("decoded=%+v and %+v (error=%v), expected %+v", fromSSZ, fromJSON, err, c.value)
+		}
+	}
+	data := MarshalUnchecked(extendedShape{})
+	data[2] = 14 // The size of the fixed part without D.
+	if Unmarshal(data, new(twoShapes)) == nil {
+		t.Error("first offset=14 was accepted, expected only 6 or 18")
 	}
 }

@@ -10,10 +10,12 @@
 // A list takes its limit from the field's `limit:"N"` tag (`limit:"N,M"` for a
 // list of lists) or from its type's Limit method. Functions accept a value or a
 // pointer to one. A Go type without an SSZ equivalent is a programming error
-// and causes a panic.
+// and causes a panic. A struct may have two shapes (Extension), and may replace
+// reflection with its own code (Codec).
 package ssz
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"strconv"
@@ -23,6 +25,19 @@ import (
 
 // Bit is an element of a bitlist or bitvector.
 type Bit bool
+
+// Extension is the type of a marker field, which is not encoded. The fields after it are part of
+// the container only if it is true, and are zero otherwise. A variable-size field must precede
+// it, because a decoder tells the two shapes apart by the first offset.
+type Extension bool
+
+// Codec is implemented by pointers to fixed-size containers that are too frequent for reflection.
+// Every byte string of the right size must be a valid encoding.
+type Codec interface {
+	AppendSSZ(output []byte) []byte
+	DecodeSSZ(data []byte)
+	HashSSZ() Root
+}
 
 // Limited is implemented by named slice types that carry their own list limit.
 type Limited interface{ Limit() uint64 }
@@ -52,15 +67,39 @@ type Type struct {
 	Capacity uint64
 	// Element is the element type of a vector or list.
 	Element *Type
-	// Fields are the fields of a container, in order.
+	// Fields are the fields of a container, in order, including those after an Extension.
 	Fields []Field
+	// BaseFieldCount is the number of Fields before the Extension, or all of them if there is none.
+	BaseFieldCount int
+	hasCodec       bool
 }
 
 // Field is a named field of a container.
 type Field struct {
 	Name string
 	Type *Type
+	// Index is the field's index in the Go struct.
+	Index int
 }
+
+// HasExtension reports whether t is a container with two shapes.
+func (t *Type) HasExtension() bool { return t.BaseFieldCount < len(t.Fields) }
+
+// GetFields returns the fields of the shape that value has.
+func (t *Type) GetFields(value reflect.Value) []Field {
+	if t.HasExtension() && !value.Field(t.BaseFieldCount).Bool() {
+		return t.Fields[:t.BaseFieldCount]
+	}
+	return t.Fields
+}
+
+// ResetToShape makes value the zero value of one shape of a container that has an Extension.
+func (t *Type) ResetToShape(value reflect.Value, isExtended bool) {
+	value.SetZero()
+	value.Field(t.BaseFieldCount).SetBool(isExtended)
+}
+
+func getCodec(value reflect.Value) Codec { return value.Addr().Interface().(Codec) }
 
 // IsBytes reports whether t is a vector or list of uint8.
 func (t *Type) IsBytes() bool {
@@ -69,8 +108,8 @@ func (t *Type) IsBytes() bool {
 
 func (t *Type) isBasic() bool { return t.Kind == KindBoolean || t.Kind == KindUint }
 
-// headSize is the number of bytes that t occupies in the fixed part of its parent.
-func (t *Type) headSize() int {
+// getHeadSize is the number of bytes that t occupies in the fixed part of its parent.
+func (t *Type) getHeadSize() int {
 	if t.Size == 0 {
 		return offsetSize
 	}
@@ -80,7 +119,7 @@ func (t *Type) headSize() int {
 // getChild returns the type and value of the field or element at index.
 func (t *Type) getChild(value reflect.Value, index int) (*Type, reflect.Value) {
 	if t.Kind == KindContainer {
-		return t.Fields[index].Type, value.Field(index)
+		return t.Fields[index].Type, value.Field(t.Fields[index].Index)
 	}
 	return t.Element, value.Index(index)
 }
@@ -88,7 +127,7 @@ func (t *Type) getChild(value reflect.Value, index int) (*Type, reflect.Value) {
 // countChildren returns the number of fields or elements of a composite value.
 func (t *Type) countChildren(value reflect.Value) int {
 	if t.Kind == KindContainer {
-		return len(t.Fields)
+		return len(t.GetFields(value))
 	}
 	return value.Len()
 }
@@ -176,15 +215,24 @@ func parseLimit(goType reflect.Type, limits string) (limit uint64, innerLimits s
 }
 
 func describeContainer(goType reflect.Type) *Type {
-	t := &Type{Kind: KindContainer}
+	t := &Type{Kind: KindContainer, BaseFieldCount: goType.NumField()}
+	t.hasCodec = reflect.PointerTo(goType).Implements(reflect.TypeFor[Codec]())
 	isVariable := false
-	for goField := range goType.Fields() {
-		name, _, _ := strings.Cut(goField.Tag.Get("json"), ",")
-		if name == "" {
-			name = goField.Name
+	for index := range goType.NumField() {
+		goField := goType.Field(index)
+		if goField.Type == reflect.TypeFor[Extension]() {
+			if !isVariable || t.BaseFieldCount < index {
+				panic(fmt.Sprintf("ssz: %s.%s, expected one Extension, after a variable-size field", goType, goField.Name))
+			}
+			t.BaseFieldCount = index
+			continue
 		}
+		if goField.Anonymous {
+			t.hasCodec = false // The methods may be those of the embedded field.
+		}
+		name, _, _ := strings.Cut(goField.Tag.Get("json"), ",")
 		fieldType := describeType(goField.Type, goField.Tag.Get("limit"))
-		t.Fields = append(t.Fields, Field{Name: name, Type: fieldType})
+		t.Fields = append(t.Fields, Field{Name: cmp.Or(name, goField.Name), Type: fieldType, Index: index})
 		t.Size += fieldType.Size
 		isVariable = isVariable || fieldType.Size == 0
 	}

@@ -24,7 +24,7 @@ type SignedTransfer struct {
 }
 
 // Hash returns the transfer's hash, which leaves out the signature (SIGN-ID-1).
-func (t Transfer) Hash() Root { return ssz.HashTreeRoot(&t) }
+func (t Transfer) Hash() Root { return t.HashSSZ() }
 
 // ID returns the transfer's id (SIGN-ID-1).
 func (t Transfer) ID() (id TransferID) {

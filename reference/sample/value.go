@@ -92,8 +92,11 @@ func (f Filler) fillValue(t *ssz.Type, value reflect.Value) {
 	case ssz.KindUint:
 		value.SetUint(f.GetUint() & (math.MaxUint64 >> (64 - 8*t.Size)))
 	case ssz.KindContainer:
-		for index, field := range t.Fields {
-			f.fillValue(field.Type, value.Field(index))
+		if t.HasExtension() {
+			t.ResetToShape(value, f.GetUint()&1 == 1)
+		}
+		for _, field := range t.GetFields(value) {
+			f.fillValue(field.Type, value.Field(field.Index))
 		}
 	default:
 		if value.Kind() == reflect.Slice {
@@ -132,8 +135,8 @@ func appendNodes(nodes []Node, node Node) []Node {
 }
 
 func (n Node) listChildren() (children []Node) {
-	for index, field := range n.Type.Fields {
-		children = append(children, Node{n.Path + "." + field.Name, field.Type, n.Value.Field(index)})
+	for _, field := range n.Type.GetFields(n.Value) {
+		children = append(children, Node{n.Path + "." + field.Name, field.Type, n.Value.Field(field.Index)})
 	}
 	if n.Type.Element != nil && !n.Type.IsBytes() {
 		for index := range n.Value.Len() {

@@ -1,0 +1,51 @@
+package types
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"testing"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
+
+func TestCodecsAgreeWithReflection(t *testing.T) {
+	// A defined type has the fields of its underlying type, but not its methods.
+	type (
+		plainTransfer       Transfer
+		plainSignedTransfer SignedTransfer
+		plainAccount        Account
+	)
+	random := rand.NewChaCha8([32]byte{})
+	for fast, plain := range map[ssz.Codec]any{&Transfer{}: &plainTransfer{}, &SignedTransfer{}: &plainSignedTransfer{}, &Account{}: &plainAccount{}} {
+		data := ssz.MarshalUnchecked(plain)
+		_, _ = random.Read(data)
+		fast.DecodeSSZ(data)
+		if err := ssz.UnmarshalAny(data, plain); err != nil {
+			t.Fatal(err)
+		}
+		if !bytes.Equal(ssz.MarshalJSON(fast), ssz.MarshalJSON(plain)) || !bytes.Equal(fast.AppendSSZ(nil), data) || fast.HashSSZ() != ssz.HashTreeRoot(plain) {
+			t.Errorf("%T=%+v, expected the fields, the encoding and the root of %+v", fast, fast, plain)
+		}
+	}
+}
+
+func BenchmarkBodyOf10000Transfers(b *testing.B) {
+	body := BlockBody{Transfers: make([]SignedTransfer, 10_000), Results: make([]uint8, 10_000)}
+	data := ssz.MarshalUnchecked(&body)
+	for name, run := range map[string]func(){
+		"encode": func() { ssz.MarshalUnchecked(&body) },
+		"decode": func() { _ = ssz.Unmarshal(data, new(BlockBody)) },
+		"root":   func() { ssz.HashTreeRoot(&body) },
+		"ids": func() {
+			for index := range body.Transfers {
+				body.Transfers[index].Transfer.ID()
+			}
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				run()
+			}
+		})
+	}
+}
