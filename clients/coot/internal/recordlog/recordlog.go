@@ -3,6 +3,7 @@
 package recordlog
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -36,7 +37,8 @@ func (p Position) Advance(payloadBytes int64) Position {
 
 func (p Position) getPage() int64 { return int64(uint32(p)) }
 
-// Log is safe for concurrent use. After an error from a write or an fsync it must not be used.
+// Log is safe for concurrent use. It latches the first error of a write or an fsync and returns it from every later
+// Append, Rotate and Sync: Linux reports a failed writeback once, so a second fsync would succeed although the data is lost.
 type Log struct {
 	directory    string
 	segmentPages int64
@@ -45,6 +47,8 @@ type Log struct {
 	segments []uint32
 	active   *os.File
 	end      Position
+	failure  error
+
 	// syncMutex is taken before mutex. It makes concurrent callers of Sync share one fsync, and keeps active open during it.
 	syncMutex sync.Mutex
 	synced    Position
@@ -117,13 +121,15 @@ func (l *Log) Rotate() error {
 	defer l.syncMutex.Unlock()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.end.getPage() == 0 {
-		return nil
+	if l.failure != nil || l.end.getPage() == 0 {
+		return l.failure
 	}
-	if err := errors.Join(l.active.Sync(), l.active.Close()); err != nil {
-		return err
+
+	l.failure = errors.Join(l.active.Sync(), l.active.Close())
+	if l.failure == nil {
+		l.failure = l.createSegment(l.end.GetSegment() + 1)
 	}
-	return l.createSegment(l.end.GetSegment() + 1)
+	return l.failure
 }
 
 // Append writes the concatenated parts as one record. It is durable after Sync.
@@ -139,6 +145,10 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.failure != nil {
+		return 0, l.failure
+	}
+
 	position := l.end
 	writer := pagefile.NewWriter(l.active, position.getPage())
 	_, err := writer.Write(binary.LittleEndian.AppendUint32(nil, uint32(length)))
@@ -148,10 +158,11 @@ func (l *Log) Append(parts ...[]byte) (Position, error) {
 		}
 	}
 	nextPage, finishErr := writer.Finish()
-	if err = errors.Join(err, finishErr); err == nil {
+	l.failure = errors.Join(err, finishErr)
+	if l.failure == nil {
 		l.end = GetSegmentStart(position.GetSegment()) + Position(nextPage)
 	}
-	return position, err
+	return position, l.failure
 }
 
 // GetEnd returns a position above every record so far, and not above the next one.
@@ -166,14 +177,23 @@ func (l *Log) Sync() (Position, error) {
 	required := l.GetEnd()
 	l.syncMutex.Lock()
 	defer l.syncMutex.Unlock()
-	if l.synced < required {
-		end := l.GetEnd()
-		if err := l.active.Sync(); err != nil {
-			return 0, err
-		}
+	end, err := l.latchFailure(nil)
+	if err != nil || l.synced >= required {
+		return l.synced, err
+	}
+	_, err = l.latchFailure(l.active.Sync())
+	if err == nil {
 		l.synced = end
 	}
-	return l.synced, nil
+	return l.synced, err
+}
+
+// latchFailure records err unless there is an earlier failure. It returns the log's end and its first failure.
+func (l *Log) latchFailure(err error) (Position, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.failure = cmp.Or(l.failure, err)
+	return l.end, l.failure
 }
 
 func openRecord(reader *pagefile.Reader, position Position) (*io.SectionReader, error) {

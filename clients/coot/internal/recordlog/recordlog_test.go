@@ -2,6 +2,7 @@ package recordlog
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"math"
 	"os"
@@ -75,4 +76,37 @@ func FuzzRecovery(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Linux reports a failed writeback to one fsync only, so the next one succeeds although the data is lost.
+func TestFirstFailureIsLatched(t *testing.T) {
+	operations := map[string]func(*Log) error{
+		"Sync": func(log *Log) error {
+			_, err := log.Sync()
+			return err
+		},
+		"Append": func(log *Log) error {
+			_, err := log.Append([]byte{1})
+			return err
+		},
+		"Rotate": (*Log).Rotate,
+	}
+	for failingName, runFailing := range operations {
+		for laterName, runLater := range operations {
+			log := openLog(t, t.TempDir(), 1<<20)
+			appendRecords(t, log, []int{10})
+			workingFile := log.active
+			closedFile, err := os.Open(workingFile.Name())
+			if err != nil || closedFile.Close() != nil {
+				t.Fatal(err)
+			}
+			log.active = closedFile
+			firstErr := runFailing(log)
+			log.active = workingFile
+			laterErr := runLater(log)
+			if !errors.Is(firstErr, os.ErrClosed) || !errors.Is(laterErr, os.ErrClosed) {
+				t.Errorf("%s returned %v and then %s returned %v, expected the first error twice", failingName, firstErr, laterName, laterErr)
+			}
+		}
+	}
 }
