@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
+
+	iso4217 "github.com/bojanz/currency"
 )
 
 // MaxDecimals is the largest number of decimals with which one major unit fits uint64.
@@ -18,7 +20,16 @@ type Currency struct {
 	Decimals uint8  // One major unit is 10^Decimals minor units.
 }
 
-// Validate checks the code and the number of decimals.
+// LookupCurrency returns a current ISO 4217 currency with its number of decimals.
+func LookupCurrency(code string) (Currency, error) {
+	decimals, exists := iso4217.GetDigits(code)
+	if !exists {
+		return Currency{}, fmt.Errorf("currency=%.20q, expected a current ISO 4217 code in uppercase, such as EUR", code)
+	}
+	return Currency{Code: code, Decimals: decimals}, nil
+}
+
+// Validate checks only the syntax, because an existing network cannot change its currency.
 func (c Currency) Validate() error {
 	if !currencyCodePattern.MatchString(c.Code) {
 		return fmt.Errorf("currency code=%q, expected three uppercase letters", c.Code)

@@ -101,3 +101,16 @@ func FuzzParseUETR(f *testing.F) {
 		}
 	})
 }
+
+func TestLookupCurrencyFollowsISO4217(t *testing.T) {
+	// CLDR, which describes everyday usage, gives IQD no decimals.
+	for _, expected := range []Currency{{"EUR", 2}, {"JPY", 0}, {"KWD", 3}, {"IQD", 3}, {"HUF", 2}} {
+		if actual, err := LookupCurrency(expected.Code); err != nil || actual != expected {
+			t.Errorf("currency=%v error=%v, expected %v", actual, err, expected)
+		}
+	}
+	for _, code := range []string{"EUE", "eur", "DEM", "XXX", ""} {
+		_, err := LookupCurrency(code)
+		requireError(t, err, "ISO 4217")
+	}
+}

@@ -18,18 +18,19 @@ func WriteEd25519File(path string, key ed25519.PrivateKey, durability Durability
 // ReadEd25519File reads a file in the format of WriteEd25519File. It refuses a file that its group
 // or others can read.
 func ReadEd25519File(path string) (ed25519.PrivateKey, error) {
-	content, err := readSecretFile(path)
+	content, err := ReadSecretFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("read Ed25519 key: %w", err)
 	}
-	key, err := parseEd25519Seed(content)
+	key, err := ParseEd25519Seed(content)
 	if err != nil {
 		return nil, fmt.Errorf("read Ed25519 key %s: %w", path, err)
 	}
 	return key, nil
 }
 
-func parseEd25519Seed(content []byte) (ed25519.PrivateKey, error) {
+// ParseEd25519Seed parses the content of a file in the format of WriteEd25519File.
+func ParseEd25519Seed(content []byte) (ed25519.PrivateKey, error) {
 	seed, err := decodeHexFile(content)
 	if err != nil {
 		return nil, err

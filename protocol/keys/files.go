@@ -51,8 +51,8 @@ func SyncDirectory(path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-// readSecretFile is readSmallFile, and refuses a file that its group or others can read.
-func readSecretFile(path string) ([]byte, error) {
+// ReadSecretFile reads a file of at most 64 KiB, and refuses one that its group or others can read.
+func ReadSecretFile(path string) ([]byte, error) {
 	if info, err := os.Stat(path); err == nil && info.Mode().Perm()&0o044 != 0 {
 		return nil, fmt.Errorf("%s: mode=%04o, expected no read permission for group or others (chmod 600)", path, info.Mode().Perm())
 	}

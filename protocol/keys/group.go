@@ -91,7 +91,7 @@ func ReadKeystore(keystorePath, passwordPath string) (*bls.SecretKey, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read keystore: %w", err)
 	}
-	password, err := readSecretFile(passwordPath)
+	password, err := ReadSecretFile(passwordPath)
 	if err != nil {
 		return nil, fmt.Errorf("read password file: %w", err)
 	}

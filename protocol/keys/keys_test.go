@@ -174,7 +174,7 @@ func TestEd25519FileFormat(t *testing.T) {
 		t.Errorf("err=%v, expected a refusal of mode=0640", err)
 	}
 	for _, content := range []string{"", strings.Repeat("07", 31), strings.Repeat("zz", 32)} {
-		if _, err := parseEd25519Seed([]byte(content)); err == nil {
+		if _, err := ParseEd25519Seed([]byte(content)); err == nil {
 			t.Errorf("%q was accepted", content)
 		}
 	}
@@ -209,7 +209,7 @@ func FuzzDecryptKey(f *testing.F) {
 func FuzzParseEd25519Seed(f *testing.F) {
 	f.Add([]byte("0x" + strings.Repeat("aB", 32) + "\r\n"))
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if key, err := parseEd25519Seed(content); err == nil && !strings.Contains(strings.ToLower(string(content)), hex.EncodeToString(key.Seed())) {
+		if key, err := ParseEd25519Seed(content); err == nil && !strings.Contains(strings.ToLower(string(content)), hex.EncodeToString(key.Seed())) {
 			t.Fatalf("seed=%x differs from content=%q", key.Seed(), content)
 		}
 	})

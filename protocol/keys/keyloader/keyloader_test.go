@@ -1,0 +1,107 @@
+package keyloader
+
+import (
+	"bytes"
+	"crypto"
+	"crypto/ed25519"
+	"encoding/hex"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/testing/softhsm"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+var testKey = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{7}, ed25519.SeedSize))
+
+func writeSecret(t *testing.T, content string) string {
+	path := filepath.Join(t.TempDir(), "secret")
+	requireNoError(t, os.WriteFile(path, []byte(content+"\n"), 0o600))
+	return path
+}
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func requireRefusal(t *testing.T, path, expected string) {
+	t.Helper()
+	signer, err := Open(path)
+	if signer != nil || err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("error=%v, expected one with %q", err, expected)
+	}
+}
+
+// checkSignature relies on Ed25519 being deterministic.
+func checkSignature(t *testing.T, signer crypto.Signer, amount uint64) {
+	transfer := types.Transfer{Amount: amount}
+	signature, err := keys.SignMessage(signer, transfer, types.Root{1})
+	if err != nil || signature != types.SignEd(testKey, transfer, types.Root{1}) || keys.GetPublicKey(signer) != keys.GetPublicKey(testKey) {
+		t.Errorf("signature=%s error=%v, expected the test key's signature", signature, err)
+	}
+}
+
+func TestEncryptedKeyNeedsItsPassword(t *testing.T) {
+	seedText := hex.EncodeToString(testKey.Seed())
+	path := writeSecret(t, seedText)
+	t.Setenv(PasswordFileVariable, writeSecret(t, ""))
+	_, err := EncryptFile(path)
+	if err == nil {
+		t.Fatal("EncryptFile accepted an empty password")
+	}
+	signer, err := Open(path)
+	requireNoError(t, err)
+	checkSignature(t, signer, 1)
+
+	t.Setenv(PasswordFileVariable, writeSecret(t, "password"))
+	_, err = EncryptFile(path)
+	requireNoError(t, err)
+	content, err := os.ReadFile(path)
+	if err != nil || strings.Contains(string(content), seedText) {
+		t.Fatalf("error=%v content=%s, expected no plaintext seed", err, content)
+	}
+	signer, err = Open(path)
+	requireNoError(t, err)
+	checkSignature(t, signer, 1)
+
+	t.Setenv(PasswordFileVariable, writeSecret(t, "other"))
+	requireRefusal(t, path, "password is wrong")
+	t.Setenv(PasswordFileVariable, "")
+	requireRefusal(t, path, PasswordFileVariable+" is unset")
+	requireNoError(t, os.Chmod(path, 0o640))
+	requireRefusal(t, path, "mode=0640")
+}
+
+func TestDeviceKeySignsConcurrentlyAndAfterSessionLoss(t *testing.T) {
+	uri := softhsm.CreateToken(t).ImportKey("account", testKey)
+	withoutPIN, _, _ := strings.Cut(uri, "&pin-source")
+	for invalidURI, expected := range map[string]string{
+		withoutPIN:                     "invalid PKCS#11 URI",
+		withoutPIN + "&pin-value=0000": "CKR_PIN_INCORRECT",
+		strings.Replace(uri, "token=", "token=x", 1):   "0 tokens match",
+		strings.Replace(uri, "object=", "object=x", 1): "0 private Ed25519 keys",
+		strings.Replace(uri, ".so", ".missing", 1):     "cannot be loaded",
+	} {
+		requireRefusal(t, writeSecret(t, invalidURI), expected)
+	}
+
+	signer, err := Open(writeSecret(t, uri))
+	requireNoError(t, err)
+	device := signer.(*deviceKey)
+	// The library reads SOFTHSM2_CONF only when it is initialized, which matters with -count.
+	defer func() { requireNoError(t, device.module.Finalize()) }()
+	var group sync.WaitGroup
+	for amount := range uint64(32) {
+		group.Go(func() { checkSignature(t, signer, amount) })
+	}
+	group.Wait()
+	requireNoError(t, device.module.CloseSession(device.session))
+	checkSignature(t, signer, 1)
+}
