@@ -9,6 +9,9 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"unsafe"
+
+	"github.com/prysmaticlabs/gohashtree"
 )
 
 const (
@@ -31,6 +34,16 @@ func HashPair(left, right Root) Root {
 	copy(input[:], left[:])
 	copy(input[chunkSize:], right[:])
 	return sha256.Sum256(input[:])
+}
+
+// HashPairs replaces the start of nodes with the HashPair of each complete pair, and returns those
+// parents. It hashes several pairs at once, which is several times as fast as calls of HashPair.
+func HashPairs(nodes []Root) []Root {
+	if len(nodes) >= 2 {
+		chunks := unsafe.Slice((*[chunkSize]byte)(&nodes[0]), len(nodes)&^1)
+		gohashtree.HashChunks(chunks, chunks)
+	}
+	return nodes[:len(nodes)/2]
 }
 
 // HashTreeRoot returns hash_tree_root(value). It panics if a list is longer
@@ -68,14 +81,11 @@ func reduceNodes(nodes []Root, fromHeight, toHeight int) Root {
 		return zeroRoots[toHeight]
 	}
 	for height := fromHeight; height < toHeight; height++ {
-		for left := 0; left < len(nodes); left += 2 {
-			right := zeroRoots[height]
-			if left+1 < len(nodes) {
-				right = nodes[left+1]
-			}
-			nodes[left/2] = HashPair(nodes[left], right)
+		last, isOdd := nodes[len(nodes)-1], len(nodes)%2 == 1
+		nodes = HashPairs(nodes)
+		if isOdd {
+			nodes = append(nodes, HashPair(last, zeroRoots[height]))
 		}
-		nodes = nodes[:(len(nodes)+1)/2]
 	}
 	if len(nodes) != 1 {
 		panic(fmt.Sprintf("ssz: more leaves than fit a tree of depth=%d", toHeight))
@@ -137,6 +147,11 @@ func (h *hasher) hashValue(t *Type, value reflect.Value) Root {
 }
 
 func (h *hasher) pushLeaves(t *Type, value reflect.Value) {
+	if t.Kind == KindList && t.Element.hasCodec && value.Len() > 0 {
+		elements := value.Convert(reflect.SliceOf(value.Type().Elem())).Interface()
+		h.stack = getCodec(value.Index(0)).AppendRootsSSZ(h.stack, elements)
+		return
+	}
 	if !t.isPacked() {
 		for index := range t.countChildren(value) {
 			root := h.hashValue(t.getChild(value, index))

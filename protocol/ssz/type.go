@@ -37,6 +37,8 @@ type Codec interface {
 	AppendSSZ(output []byte) []byte
 	DecodeSSZ(data []byte)
 	HashSSZ() Root
+	// AppendRootsSSZ appends the root of each of elements, which is a slice of the receiver's type.
+	AppendRootsSSZ(roots []Root, elements any) []Root
 }
 
 // Limited is implemented by named slice types that carry their own list limit.

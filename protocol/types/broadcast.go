@@ -42,14 +42,15 @@ func SplitBlock(block *SignedBlock) (manifest *BlockManifest, parts []BlockPart)
 	manifest = &BlockManifest{Block: *block, TransferCount: uint64(len(block.Body.Transfers))}
 	manifest.Block.Body.Transfers = nil
 	for transfers := range slices.Chunk(block.Body.Transfers, TransfersPerPart) {
-		leaves := make([]Root, len(transfers))
-		for index := range transfers {
-			leaves[index] = ssz.HashTreeRoot(&transfers[index])
-		}
-		manifest.PartRoots = append(manifest.PartRoots, ssz.Merkleize(leaves, partDepth))
+		manifest.PartRoots = append(manifest.PartRoots, ComputePartRoot(transfers))
 		parts = append(parts, BlockPart{BlockRoot: block.Root(), Index: uint64(len(parts)), Transfers: transfers})
 	}
 	return manifest, parts
+}
+
+// ComputePartRoot returns the root of at most TransfersPerPart transfers, an inner node of the block's list (PART-ROOT-1).
+func ComputePartRoot(transfers []SignedTransfer) Root {
+	return ssz.Merkleize(new(SignedTransfer).AppendRootsSSZ(nil, transfers), partDepth)
 }
 
 // ComputeBodyRoot returns the root of the complete block's body (PART-ROOT-1).

@@ -2,6 +2,7 @@ package types
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 )
@@ -13,7 +14,30 @@ func packBytes(data []byte) (chunk Root) {
 	return chunk
 }
 
-func hashFour(a, b, c, d Root) Root { return ssz.HashPair(ssz.HashPair(a, b), ssz.HashPair(c, d)) }
+// hashBatchSize keeps the leaves of a batch within the first-level cache.
+const hashBatchSize = 64
+
+// appendRoots appends the root of each element, given the eight leaves of its tree.
+func appendRoots[Element any](roots []Root, elements []Element, getLeaves func(*Element) [8]Root) []Root {
+	roots = slices.Grow(roots, len(elements))
+	leaves := make([]Root, 8*min(len(elements), hashBatchSize))
+	for batch := range slices.Chunk(elements, hashBatchSize) {
+		for index := range batch {
+			*(*[8]Root)(leaves[8*index:]) = getLeaves(&batch[index])
+		}
+		roots = append(roots, hashThreeLevels(leaves[:8*len(batch)])...)
+	}
+	return roots
+}
+
+func hashThreeLevels(leaves []Root) []Root {
+	return ssz.HashPairs(ssz.HashPairs(ssz.HashPairs(leaves)))
+}
+
+// HashTransfers returns the hash of each transfer. It is faster than calls of Transfer.Hash.
+func HashTransfers(transfers []SignedTransfer) []Root {
+	return appendRoots(nil, transfers, func(signed *SignedTransfer) [8]Root { return signed.Transfer.getLeaves() })
+}
 
 // AppendSSZ implements ssz.Codec.
 func (t *Transfer) AppendSSZ(output []byte) []byte {
@@ -39,11 +63,22 @@ func (t *Transfer) DecodeSSZ(data []byte) {
 	}
 }
 
+func (t *Transfer) getLeaves() [8]Root {
+	return [8]Root{
+		ssz.PackUint(t.Sender), ssz.PackUint(t.Recipient), ssz.PackUint(t.Amount), ssz.PackUint(t.Nonce),
+		packBytes(t.PreviousHash[:]), ssz.PackUint(t.ExpirySlot), packBytes(t.Reference[:]),
+	}
+}
+
 // HashSSZ implements ssz.Codec.
 func (t *Transfer) HashSSZ() Root {
-	return ssz.HashPair(
-		hashFour(ssz.PackUint(t.Sender), ssz.PackUint(t.Recipient), ssz.PackUint(t.Amount), ssz.PackUint(t.Nonce)),
-		hashFour(packBytes(t.PreviousHash[:]), ssz.PackUint(t.ExpirySlot), packBytes(t.Reference[:]), Root{}))
+	leaves := t.getLeaves()
+	return hashThreeLevels(leaves[:])[0]
+}
+
+// AppendRootsSSZ implements ssz.Codec.
+func (*Transfer) AppendRootsSSZ(roots []Root, elements any) []Root {
+	return appendRoots(roots, elements.([]Transfer), (*Transfer).getLeaves)
 }
 
 // AppendSSZ implements ssz.Codec.
@@ -58,8 +93,22 @@ func (t *SignedTransfer) DecodeSSZ(data []byte) {
 }
 
 // HashSSZ implements ssz.Codec.
-func (t *SignedTransfer) HashSSZ() Root {
-	return ssz.HashPair(t.Transfer.HashSSZ(), ssz.HashPair(Root(t.Signature[:32]), Root(t.Signature[32:])))
+func (t *SignedTransfer) HashSSZ() Root { return t.AppendRootsSSZ(nil, []SignedTransfer{*t})[0] }
+
+// AppendRootsSSZ implements ssz.Codec.
+func (*SignedTransfer) AppendRootsSSZ(roots []Root, elements any) []Root {
+	transfers := elements.([]SignedTransfer)
+	nodes := make([]Root, 2*len(transfers))
+	for index := range transfers {
+		signature := &transfers[index].Signature
+		nodes[2*index], nodes[2*index+1] = Root(signature[:32]), Root(signature[32:])
+	}
+	ssz.HashPairs(nodes)
+	// In descending order, no signature's root is overwritten before it is read.
+	for index, hash := range slices.Backward(HashTransfers(transfers)) {
+		nodes[2*index], nodes[2*index+1] = hash, nodes[index]
+	}
+	return append(roots, ssz.HashPairs(nodes)...)
 }
 
 // AppendSSZ implements ssz.Codec.
@@ -82,9 +131,17 @@ func (a *Account) DecodeSSZ(data []byte) {
 	}
 }
 
+func (a *Account) getLeaves() [8]Root {
+	return [8]Root{Root(a.PublicKey), ssz.PackUint(a.Balance), ssz.PackUint(a.Nonce), packBytes(a.PreviousHash[:]), ssz.PackUint(a.Member)}
+}
+
 // HashSSZ implements ssz.Codec.
 func (a *Account) HashSSZ() Root {
-	return ssz.HashPair(
-		hashFour(Root(a.PublicKey), ssz.PackUint(a.Balance), ssz.PackUint(a.Nonce), packBytes(a.PreviousHash[:])),
-		hashFour(ssz.PackUint(a.Member), Root{}, Root{}, Root{}))
+	leaves := a.getLeaves()
+	return hashThreeLevels(leaves[:])[0]
+}
+
+// AppendRootsSSZ implements ssz.Codec.
+func (*Account) AppendRootsSSZ(roots []Root, elements any) []Root {
+	return appendRoots(roots, elements.([]Account), (*Account).getLeaves)
 }

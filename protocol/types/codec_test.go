@@ -49,3 +49,20 @@ func BenchmarkBodyOf10000Transfers(b *testing.B) {
 		})
 	}
 }
+
+func TestListFunctionsAgreeWithThoseOfOneTransfer(t *testing.T) {
+	random, genesisRoot := rand.NewChaCha8([32]byte{}), Root{7}
+	transfers := make([]SignedTransfer, 2*hashBatchSize+3)
+	for index := range transfers {
+		var data [128]byte
+		_, _ = random.Read(data[:])
+		transfers[index].DecodeSSZ(data[:])
+	}
+	roots := new(SignedTransfer).AppendRootsSSZ(nil, transfers)
+	items := DescribeTransferSignatures(transfers, func(uint64) EdKey { return EdKey{} }, genesisRoot)
+	for index, signed := range transfers {
+		if roots[index] != signed.HashSSZ() || items[index].Digest != ComputeSigningRoot(signed.Transfer, genesisRoot) {
+			t.Errorf("transfers[%d] has root=%s and digest=%x, expected %s and its signing root", index, roots[index], items[index].Digest, signed.HashSSZ())
+		}
+	}
+}

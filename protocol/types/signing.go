@@ -62,3 +62,18 @@ func VerifyEd(key EdKey, object Signable, genesisRoot Root, signature EdSignatur
 	signingRoot := ComputeSigningRoot(object, genesisRoot)
 	return ed25519.Verify(key, signingRoot[:], signature)
 }
+
+// DescribeTransferSignatures returns the signatures of transfers for ed25519.FindInvalid. getKey returns a sender's key.
+func DescribeTransferSignatures(transfers []SignedTransfer, getKey func(sender uint64) EdKey, genesisRoot Root) []ed25519.SignedDigest {
+	domain := ComputeDomain(Transfer{}.SigningTag(), genesisRoot)
+	pairs := make([]Root, 0, 2*len(transfers))
+	for _, hash := range HashTransfers(transfers) {
+		pairs = append(pairs, hash, domain)
+	}
+	items := make([]ed25519.SignedDigest, len(transfers))
+	for index, signingRoot := range ssz.HashPairs(pairs) {
+		signed := &transfers[index]
+		items[index] = ed25519.SignedDigest{Key: getKey(signed.Transfer.Sender), Digest: signingRoot, Signature: signed.Signature}
+	}
+	return items
+}

@@ -27,10 +27,12 @@ type SignedTransfer struct {
 func (t Transfer) Hash() Root { return t.HashSSZ() }
 
 // ID returns the transfer's id (SIGN-ID-1).
-func (t Transfer) ID() (id TransferID) {
-	binary.BigEndian.PutUint64(id[0:], t.Sender)
-	binary.BigEndian.PutUint64(id[8:], t.Nonce)
-	hash := t.Hash()
+func (t Transfer) ID() TransferID { return NewTransferID(t.Sender, t.Nonce, t.Hash()) }
+
+// NewTransferID returns the id of the transfer with these fields and this hash.
+func NewTransferID(sender, nonce uint64, hash Root) (id TransferID) {
+	binary.BigEndian.PutUint64(id[0:], sender)
+	binary.BigEndian.PutUint64(id[8:], nonce)
 	copy(id[16:], hash[:])
 	return id
 }
