@@ -1,5 +1,5 @@
 # An acknowledged transfer survives a crash although no bank ever sends it again.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 70
 load: {rate: 333}
 resubmit: false

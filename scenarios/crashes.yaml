@@ -1,5 +1,5 @@
 # 30% of the nodes killed at the peak of a 10x burst, rolling restarts, long pauses, and every process killed at once.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 170
 load: {rate: 333, unfunded_share: 0.01, bursts: [{slot: 10, duration_slots: 10, factor: 10}]}
 faults:

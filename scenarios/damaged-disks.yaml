@@ -1,5 +1,5 @@
 # A full disk, and corrupt and truncated stores: a clear error or a resync, never a wrong answer.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 110
 load: {rate: 333, unfunded_share: 0.01}
 compare_states: true

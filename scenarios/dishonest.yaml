@@ -1,7 +1,7 @@
 # Dead and dishonest aggregators, proposers that withhold blocks or leave out one member's transfers,
 # and 30% of the stake equivocating until it is convicted and removed.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
-slots: 156
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
+slots: 176
 load: {rate: 333, unfunded_share: 0.01}
 faults:
   - {slot: 6, action: silent_aggregator, nodes: 30%, duration_slots: 16}

@@ -1,6 +1,6 @@
 # The standard load's bursts at the operator's size: a bulk file, 4x for ten minutes, and 10x for 30 s
 # with 30% of the nodes killed at that peak. Short epochs and retention let 600 stores fit one disk.
-network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 8, slots_per_checkpoint: 1, retain_epochs: 2}
+network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 8, slots_per_checkpoint: 1, retain_epochs: 2, max_transfers_per_block: 10000}
 slots: 150
 load:
   rate: 333

@@ -1,6 +1,6 @@
 # F1, F2 and F3 at the operator's size: one client with a wrong encoding, fifty joiners, and a stall of 100 slots.
 # Short epochs and retention let 650 stores fit one disk.
-network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 16, slots_per_checkpoint: 1, retain_epochs: 2}
+network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 16, slots_per_checkpoint: 1, retain_epochs: 2, max_transfers_per_block: 10000}
 slots: 170
 load: {rate: 333}
 faults:

@@ -1,5 +1,5 @@
 # F2: one node of each client joins alone, and then fifty join together. No slot is missed because of them.
-network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32}
+network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 62
 load: {rate: 333}
 faults:

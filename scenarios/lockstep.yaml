@@ -1,6 +1,6 @@
 # Three clients agree on every state root and on every checkpoint's bytes for five epochs,
 # through a conviction for double signing, the addition of a group and the removal of another.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 160
 load: {rate: 333, unfunded_share: 0.01}
 compare_states: true

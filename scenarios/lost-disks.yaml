@@ -1,6 +1,6 @@
 # Nodes and signers come back with an empty or an old disk, signers die between their write and their
 # reply, and clocks step both ways. Only the first 30% of the stake ever loses a signer's record.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 170
 load: {rate: 333, unfunded_share: 0.01}
 faults:

@@ -1,5 +1,5 @@
 # F3: memory stays flat over 6,000 unfinalized slots of 2,000 transfers.
-network: {nodes: 12, validators: 20000, members: 40, accounts: 100000, slot_duration: 500ms, slots_per_epoch: 32}
+network: {nodes: 12, validators: 20000, members: 40, accounts: 100000, slot_duration: 500ms, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 6200
 load: {rate: 4000}
 faults:

@@ -1,6 +1,6 @@
 # F3: 40% of the stake is cut off for an hour and builds a competing branch. Meanwhile
 # some groups equivocate, nodes restart, and fifty nodes join, the last of them at the very end.
-network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32}
+network: {nodes: 120, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 700
 load: {rate: 333}
 faults:

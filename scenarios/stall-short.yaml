@@ -1,5 +1,5 @@
 # The one-hour stall in five minutes: 200 slots of 2,000 transfers, a competing branch, equivocation, restarts and joiners.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 300
 load: {rate: 2000}
 faults:

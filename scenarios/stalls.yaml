@@ -1,7 +1,7 @@
 # 40% of the stake down, then 40% cut off, then an even split. Finality stops, blocks go on
 # unfinalized, and the transfers of orphaned blocks settle exactly once afterwards.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
-slots: 188
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
+slots: 200
 load: {rate: 333, unfunded_share: 0.01}
 faults:
   - {slot: 36, action: kill, nodes: 40%, duration_slots: 34}

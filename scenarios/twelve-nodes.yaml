@@ -1,5 +1,5 @@
 # The standard load on 12 nodes for three epochs. A node and a signer are killed, and a new node joins.
-network: {nodes: 12, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32}
+network: {nodes: 12, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 96
 load: {rate: 333}
 compare_states: true

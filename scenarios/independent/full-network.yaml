@@ -1,6 +1,6 @@
 # P1 to P5 on the operator's network under the standard load, with a fault across each of three epoch checkpoints.
 # At most 30 nodes restart in one slot, so that the run fits one machine. Only the first 10% of the stake is ever faulty.
-network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, retain_epochs: 2}
+network: {nodes: 600, validators: 20000, members: 40, accounts: 100000, slot_duration: 6s, slots_per_epoch: 32, retain_epochs: 2, max_transfers_per_block: 10000}
 slots: 122
 load: {rate: 333, seed: 740213, unfunded_share: 0.02, bulk_rows: 4000, bulk_slot: 20}
 faults:

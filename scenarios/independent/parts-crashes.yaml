@@ -1,6 +1,6 @@
 # Blocks of more than 1,024 transfers travel in parts (spec/broadcast.md). Here the nodes that have announced
 # parts are killed, paused and cut off before they serve them, and no bank resends an acknowledged transfer.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 16}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 16, max_transfers_per_block: 10000}
 slots: 140
 load: {rate: 1500, seed: 518807, unfunded_share: 0.02}
 resubmit: false

@@ -1,6 +1,6 @@
 # Blocks of more than 1,024 transfers travel in parts (spec/broadcast.md). Here manifests arrive three slots
 # late or two for one slot, also while other nodes are paused, killed or cut off.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 16, slots_per_checkpoint: 4}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 16, slots_per_checkpoint: 4, max_transfers_per_block: 10000}
 slots: 130
 load: {rate: 1500, seed: 962441, unfunded_share: 0.02, bulk_rows: 6000, bulk_slot: 14}
 compare_states: true

@@ -1,5 +1,5 @@
 # F1: every node of teal is killed, and the signers stay up.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 211
 load: {rate: 333}
 faults:

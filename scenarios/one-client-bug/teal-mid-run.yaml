@@ -1,5 +1,5 @@
 # F1: teal starts to encode one field differently in the middle of a run, and is repaired at the end.
-network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32}
+network: {nodes: 60, validators: 20000, members: 40, accounts: 100000, slot_duration: 1s, slots_per_epoch: 32, max_transfers_per_block: 10000}
 slots: 211
 load: {rate: 333}
 faults:

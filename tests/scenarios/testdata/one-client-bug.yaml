@@ -1,5 +1,5 @@
 # One client computes wrong roots, an old disk comes back, and every process is killed at once.
-network: {nodes: 6, validators: 24, members: 4, accounts: 4, initial_balance: 1000, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 1}
+network: {nodes: 6, validators: 24, members: 4, accounts: 4, initial_balance: 1000, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 1, max_transfers_per_block: 10000}
 slots: 40
 trace: trace.csv
 faults:

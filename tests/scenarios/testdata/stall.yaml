@@ -1,5 +1,5 @@
 # A crash, a join, lost disks, a stall with a competing branch, and a conviction.
-network: {nodes: 7, validators: 28, members: 4, accounts: 200, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 2}
+network: {nodes: 7, validators: 28, members: 4, accounts: 200, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 2, max_transfers_per_block: 10000}
 slots: 52
 load: {rate: 20, unfunded_share: 0.05}
 compare_states: true
