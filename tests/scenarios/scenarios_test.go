@@ -6,7 +6,6 @@ import (
 	"bufio"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"os"
 	"os/exec"
@@ -16,43 +15,11 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/tests/shell"
 )
 
-var binDirectory string
-
-func TestMain(m *testing.M) {
-	var err error
-	if binDirectory, err = os.MkdirTemp("", "puddlewick-scenarios"); err == nil {
-		defer os.RemoveAll(binDirectory)
-		err = buildPrograms()
-	}
-	if err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
-// buildPrograms builds the command line and the fault-injection builds, which every scenario here uses.
-func buildPrograms() error {
-	for _, arguments := range [][]string{
-		{"-tags", "faults", "-o", binDirectory, "./cmd/puddlewick-signer", "./clients/heron", "./clients/coot", "./clients/teal"},
-		{"-o", binDirectory, "./cmd/puddlewick"},
-	} {
-		command := exec.Command("go", append([]string{"build", "-trimpath"}, arguments...)...)
-		command.Dir = "../.."
-		if output, err := command.CombinedOutput(); err != nil {
-			return fmt.Errorf("%s: %w\n%s", command, err, output)
-		}
-	}
-	var errs []error
-	for _, name := range []string{"puddlewick-signer", "heron", "coot", "teal"} {
-		errs = append(errs, os.Rename(filepath.Join(binDirectory, name), filepath.Join(binDirectory, name+"-faults")))
-	}
-	return errors.Join(errs...)
-}
-
 func newScenarioCommand(t *testing.T, arguments ...string) *exec.Cmd {
-	return exec.CommandContext(t.Context(), filepath.Join(binDirectory, "puddlewick"), append([]string{"scenario"}, arguments...)...)
+	return exec.CommandContext(t.Context(), filepath.Join(shell.PrepareBinDirectory(t), "puddlewick"), append([]string{"scenario"}, arguments...)...)
 }
 
 func requireSuccess(t *testing.T, arguments ...string) {

@@ -1,9 +1,8 @@
-// Package shell lets a test run the built programs as a user would, as real processes.
+// Package shell lets a test build the programs and run them as a user would, as real processes.
 package shell
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"os"
@@ -27,17 +26,17 @@ type Shell struct {
 	Clients                 []string
 }
 
-// New uses the programs in PUDDLEWICK_BIN_DIR or else in bin/, and the clients in
-// PUDDLEWICK_CLIENTS or else all three.
-func New(t *testing.T) *Shell {
-	binDirectory, err := filepath.Abs(cmp.Or(os.Getenv("PUDDLEWICK_BIN_DIR"), "../../bin"))
+// New uses the programs of PrepareBinDirectory and the clients of GetClients.
+func New(t *testing.T) *Shell { return NewWithPrograms(t, PrepareBinDirectory(t)) }
+
+// NewWithPrograms uses the programs in binDirectory, an absolute path. A missing program fails the test.
+func NewWithPrograms(t *testing.T, binDirectory string) *Shell {
 	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
 	t.Cleanup(cancel)
-	s := &Shell{t, ctx, binDirectory, t.TempDir(), strings.Split(cmp.Or(os.Getenv("PUDDLEWICK_CLIENTS"), "heron,coot,teal"), ",")}
-	s.Must(err)
+	s := &Shell{t, ctx, binDirectory, t.TempDir(), GetClients()}
 	for _, name := range append([]string{"puddlewick", "puddlewick-signer"}, s.Clients...) {
 		if _, err := os.Stat(filepath.Join(binDirectory, name)); err != nil {
-			t.Skipf("run `make build` first: %v", err)
+			t.Fatalf("program=%s is missing: %v", name, err)
 		}
 	}
 	t.Cleanup(s.logProcessOutput)

@@ -45,20 +45,15 @@ func buildOldPrograms(t *testing.T) string {
 	return filepath.Join(directory, "bin")
 }
 
-func newShell(t *testing.T, binDirectory string) *shell.Shell {
-	t.Setenv("PUDDLEWICK_BIN_DIR", binDirectory)
-	return shell.New(t)
-}
-
 func startOldNetwork(t *testing.T) *network {
-	oldShell := newShell(t, buildOldPrograms(t))
-	binDirectory, err := filepath.Abs("../../bin")
-	oldShell.Must(err)
-	n := &network{Shell: newShell(t, binDirectory), oldShell: oldShell}
+	oldShell := shell.NewWithPrograms(t, buildOldPrograms(t))
+	binDirectory := shell.PrepareBinDirectory(t)
+	n := &network{Shell: shell.NewWithPrograms(t, binDirectory), oldShell: oldShell}
 	oldShell.Directory = n.Directory
 	n.RunAtCleanup("devnet down --dir net")
 	oldShell.Run(fmt.Sprintf("devnet up --dir net --nodes %d --members %[1]d --validators 600 --accounts %d "+
 		"--slot-duration 1s --slots-per-epoch 8 --slots-per-checkpoint 4 --skip-resource-check --detach", nodeCount, accountCount))
+	var err error
 	n.upgraded, err = devnet.Open(filepath.Join(n.Directory, "net"), devnet.RunOptions{BinDirectory: binDirectory})
 	n.Must(err)
 	directory := n.upgraded.GetDirectory()
