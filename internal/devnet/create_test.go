@@ -3,6 +3,7 @@ package devnet
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -61,6 +62,28 @@ func TestCreatedFilesMatchTheGenesis(t *testing.T) {
 	for index, account := range genesis.Accounts {
 		if account.PublicKey != ed25519.GetPublicKey(directory.Seed.DeriveAccountKey(uint64(index))) || account.Member != directory.GetAccountMember(uint64(index)) {
 			t.Errorf("account %d=%+v, expected the derived key and member", index, account)
+		}
+	}
+}
+
+func TestSignersListOwnNodesIfEveryStakedMemberHasAllClients(t *testing.T) {
+	for _, test := range []struct {
+		nodeCount, memberCount, expectedCount int
+	}{{6, 3, 2}, {12, 3, 4}, {5, 3, 5}, {4, 2, 4}} {
+		options, runOptions := newStubOptions(t, "alpha", "beta")
+		options.NodeCount, options.MemberCount, options.ValidatorCount = test.nodeCount, uint64(test.memberCount), 12
+		directory := createNetwork(t, options, runOptions).GetDirectory()
+		members := map[types.EdKey]uint64{}
+		for _, node := range directory.Nodes {
+			members[node.PublicKey] = node.Member
+		}
+		for _, node := range directory.Nodes {
+			signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(node.Index), nodeconfig.SignerFileName))
+			must(t, err)
+			hasForeignNode := slices.ContainsFunc(signer.Nodes, func(listed signerconfig.Node) bool { return members[listed.PublicKey] != node.Member })
+			if len(signer.Nodes) != test.expectedCount || hasForeignNode != (test.expectedCount == test.nodeCount) || signer.RequiredClients != 2 {
+				t.Errorf("%+v: signer=%d has node_count=%d has_foreign_node=%t required_clients=%d", test, node.Index, len(signer.Nodes), hasForeignNode, signer.RequiredClients)
+			}
 		}
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/keys"
@@ -76,15 +75,9 @@ func writeNodeFiles(directory *devnetdir.Directory, index int, bootNodes []netwo
 // writeSignerFiles writes a signer's keys, credential and configuration. Its credential's serial is 2*index+2.
 func writeSignerFiles(directory *devnetdir.Directory, index int, signingKey *bls.SecretKey) error {
 	node, nodePath := directory.Nodes[index], directory.GetNodePath(index)
-	candidates := make([]nodeconfig.Candidate, len(directory.Nodes))
-	for candidateIndex, candidate := range directory.Nodes {
-		candidates[candidateIndex] = nodeconfig.Candidate{Member: candidate.Member, Site: candidate.Site, Node: signerconfig.Node{
-			Client: candidate.Client, Address: candidate.GetAddress(candidate.DirectPort), PublicKey: candidate.PublicKey,
-		}}
-	}
 	config := nodeconfig.NewSigner(
 		getConfigPath(directory, directory.GetNetworkPath()), getConfigPath(directory, directory.GetDataPath(index, devnetdir.SignerProcess)),
-		*node.GroupID, nodeconfig.OrderFailover(candidates, index, nodeconfig.ChooseDevelopmentScope(candidates)))
+		*node.GroupID, nodeconfig.OrderFailover(listCandidates(directory), index, ChooseFailoverScope(directory)))
 	config.SignatureLog = getConfigPath(directory, directory.GetSignatureLogPath(index))
 
 	key := directory.Seed.DeriveProcessKey(index, devnetdir.SignerProcess)

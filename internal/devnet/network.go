@@ -78,7 +78,8 @@ func (n *Network) update(change func(*devnetdir.Directory) error) error {
 	if changeErr != nil {
 		directory = saved.Clone()
 	}
-	if err = recordPIDs(directory); err == nil && !reflect.DeepEqual(directory.Manifest, saved.Manifest) {
+	err = recordPIDs(directory)
+	if err == nil && !reflect.DeepEqual(directory.Manifest, saved.Manifest) {
 		err = WriteManifest(directory)
 	}
 	if err == nil {

@@ -19,6 +19,8 @@ const (
 	maxNodeCount      = 4096
 	maxBootNodeCount  = 6
 	validatorStake    = 32
+	// defaultMaxTransfersPerBlock lets a tenfold burst of the standard load survive a missed slot.
+	defaultMaxTransfersPerBlock = 50_000
 )
 
 // Options describes a new network. Start from NewOptions.
@@ -65,7 +67,7 @@ func NewOptions() Options {
 	return Options{
 		NodeCount: 6, ValidatorCount: 20_000, MemberCount: 40, AccountCount: 100_000, InitialBalance: 100_000_000_000,
 		SlotDuration:  time.Duration(preset.SlotDurationMs) * time.Millisecond,
-		SlotsPerEpoch: preset.SlotsPerEpoch, MaxTransfersPerBlock: preset.MaxTransfersPerBlock,
+		SlotsPerEpoch: preset.SlotsPerEpoch, MaxTransfersPerBlock: defaultMaxTransfersPerBlock,
 		Clients: []string{"heron", "coot", "teal"}, Seed: devnetdir.DefaultSeed,
 	}
 }

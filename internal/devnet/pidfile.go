@@ -29,7 +29,8 @@ func startWithPIDFile(command *exec.Cmd, path string) error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	if _, err = file.WriteString(strconv.Itoa(command.Process.Pid)); err == nil {
+	_, err = file.WriteString(strconv.Itoa(command.Process.Pid))
+	if err == nil {
 		err = os.Rename(file.Name(), path)
 	}
 	if err != nil {
