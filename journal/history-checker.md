@@ -29,3 +29,25 @@ Each of these would have been a false alarm, and shaped the recording:
 The tests load the history of a real run, change one thing in it, and expect the right check to fail with the right message. The first run of these tests caught all but one. The miss was the test's: it set the finalized slot of all of a node's probes to zero, and the twenty listed violations were all regressions, which hid the expected one.
 
 A second recording then exposed a real gap. P1 kept only each node's highest claim. When a restarted node's event for a new finalized block arrived just before the planted regression, that claim was too recent to count, and the older ones were forgotten. The check now compares with the highest claim made before the request left.
+
+## Answers that are wrong only in sequence
+
+An independent test made 28 changes to a real history, and the checker passed eight. It compared each answer with the finalized chain, but hardly with what the same node had said before, and `pending` is true of every transfer at some time. It now detects all 28.
+
+| Missed change | Rejected option | Chosen rule |
+|---|---|---|
+| `settled`, then `pending` or `transfer_not_found` | A state for each pair of transfer and node: it grows with their product, and sees only pairs with two answers | A status must be final if the node had reported that block as finalized, to the recorder or to the bank, before the request was sent |
+| Acknowledged, then not found without a restart | A fixed allowance for a query that overtakes the submission: a paused node exceeds any allowance | Each answer records when its request was sent |
+| `history_unavailable` on an archive node | Forbid it there: an archive node rightly gives it while it backfills after a checkpoint sync | Forbidden within the node's retention if it has been ready, without a fault, since the block's slot |
+| `included` in a block without the transfer | Download orphaned blocks: nodes may drop them first | Exact for finalized blocks. An orphan is refuted only if an ancestor has the transfer |
+| A finalized event goes back | Compare it with the node's probes: an event stream may lag behind them without bound | Events are compared with events, and queries with queries |
+| A ready node serves an old head | Compare it with the clock: wrong while proposers are down | The head is never below the node's own finalized block. Without a fault it is not below what the network finalized 8 slots (at least 8 s) earlier |
+| No finalized record | One for each node: a query that times out would fail the run | Some valid record reaches the last finalized block |
+
+Tests of permitted histories (a slow query, a wipe, pruning, a partition) stand beside those of the violations.
+
+## Signers that use only their member's nodes
+
+The stall finder assumed that a signer whose node is down fails over. That is false once it lists only three nodes, so the history names each signer's nodes, and a signer counts only while it can reach two clients among them. A signature that names any other node is a violation.
+
+For the same reason a generated scenario with `--members` draws whole members as faulty. Three arbitrary nodes of twelve can be two of one member, which affect its three signers, and one equivocator elsewhere: a third of the stake.

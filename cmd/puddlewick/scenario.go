@@ -31,7 +31,8 @@ func addScenarioRunFlags(command *cobra.Command, options *scenario.Options) {
 
 func addGeneratorFlags(command *cobra.Command, options *scenario.GeneratorOptions, seedUsage string) {
 	command.Flags().Uint64Var(&options.Seed, "seed", 1, seedUsage)
-	command.Flags().IntVar(&options.NodeCount, "nodes", 0, "number of nodes (default: 7 to 12, by the seed)")
+	command.Flags().IntVar(&options.NodeCount, "nodes", 0, "number of nodes (default: 7 to 12, by the seed; with --members, one of each client for each member)")
+	command.Flags().IntVar(&options.MemberCount, "members", 0, "number of members (default: 5); if set, the faulty nodes are those of whole members")
 	command.Flags().DurationVar(&options.SlotDuration, "slot-duration", time.Second, "length of a slot")
 	command.Flags().StringSliceVar(&options.Clients, "clients", devnet.NewOptions().Clients, "the clients, which the nodes run in rotation")
 }
@@ -66,6 +67,7 @@ func newScenarioRunCommand() *cobra.Command {
 	}
 	addScenarioRunFlags(command, &options)
 	command.Flags().IntVar(&overrides.NodeCount, "nodes", 0, "override network.nodes; join counts scale with it")
+	command.Flags().Uint64Var(&overrides.MemberCount, "members", 0, "override network.members; a fault's member is taken modulo it")
 	command.Flags().Uint64Var(&overrides.SlotsPerCheckpoint, "slots-per-checkpoint", 0, "override network.slots_per_checkpoint")
 	command.Flags().DurationVar(&overrides.SlotDuration, "slot-duration", 0, "override network.slot_duration")
 	command.Flags().StringSliceVar(&overrides.Clients, "clients", nil, "override network.clients")

@@ -35,6 +35,8 @@ type audit struct {
 	lastState    *types.State
 	// finalityTimes has, by height, when any node first reported that block or a descendant as finalized.
 	finalityTimes []int64
+	// nodeClaims has each node's claims about its latest finalized block, in order of time.
+	nodeClaims [][]nodeClaim
 	// proofTimes has, by height, when a quorum had first signed a proof for that block or a descendant.
 	proofTimes []int64
 

@@ -19,6 +19,7 @@ import (
 const (
 	killedNode = 0
 	wipedNode  = 1
+	bankNode   = 2
 	steadyNode = 4
 	joinerNode = 7
 )
@@ -137,6 +138,35 @@ func (f *fixture) editAnswer(status string, edit func(*recording.Answer)) {
 	})
 }
 
+// appendAnswerAfter adds answer delayMs after bankNode's first answer with status, for the same
+// transfer. A StartMs other than 0 is relative to that first answer too.
+func (f *fixture) appendAnswerAfter(status string, delayMs int64, answer recording.Answer) {
+	f.editAnswers(func(answers []recording.Answer) []recording.Answer {
+		first := findFirst(f, answers, func(answer recording.Answer) bool { return answer.Node == bankNode && answer.Status == status })
+		answer.ID, answer.Node, answer.TimeMs = first.ID, first.Node, first.TimeMs+delayMs
+		if answer.StartMs != 0 {
+			answer.StartMs += first.TimeMs
+		}
+		return append(answers, answer)
+	})
+}
+
+// freezeChain makes a node repeat its probe of fromSlot, without an event, until toSlot.
+func (f *fixture) freezeChain(node int, fromSlot, toSlot uint64) {
+	frozen := *f.findProbe(recording.StateReady, node, fromSlot)
+	f.editProbes(node, fromSlot, toSlot, func(probe *recording.Event) {
+		frozen.StartMs, frozen.TimeMs = probe.StartMs, probe.TimeMs
+		*probe = frozen
+	})
+	f.deleteEvents(func(event recording.Event) bool {
+		return event.Node == node && event.Kind != recording.KindProbe && f.getTime(fromSlot) <= event.TimeMs && event.TimeMs < f.getTime(toSlot)
+	})
+}
+
+func (f *fixture) addFault(action recording.Action, node int, fromSlot, toSlot uint64) {
+	f.Manifest.Faults = append(f.Manifest.Faults, recording.Fault{Action: action, Nodes: []int{node}, Process: recording.ProcessNode, StartMs: f.getTime(fromSlot), EndMs: f.getTime(toSlot)})
+}
+
 func (f *fixture) editSubmissions(edit func([]recording.Submission) []recording.Submission) {
 	f.Manifest.RowCount = editRecords(f, &f.Submissions, edit)
 }
@@ -182,6 +212,10 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 			f.findProbe(recording.StateReady, wipedNode, 17).FinalizedSlot = 0
 			f.Manifest.Faults = slices.DeleteFunc(f.Manifest.Faults, func(fault recording.Fault) bool { return fault.Action == recording.Wipe })
 		}},
+		{"a finalized event goes back", P1, "FC-FINAL-3", func(f *fixture) {
+			old, event := f.findEvent(recording.KindFinalized, steadyNode, 5), f.findEvent(recording.KindFinalized, steadyNode, 44)
+			event.Slot, event.Root, event.StateRoot = old.Slot, old.Root, old.StateRoot
+		}},
 		{"a node ends behind", P1, "ends with finalized_slot=0", func(f *fixture) {
 			f.editProbes(steadyNode, 46, 1000, func(probe *recording.Event) { probe.FinalizedSlot = 0 })
 		}},
@@ -222,6 +256,14 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 			old, first := f.findEvent(recording.KindHead, steadyNode, 5), f.findProbe(recording.StateReady, joinerNode, 0)
 			first.Slot, first.Root, first.StateRoot = old.Slot, old.Root, old.StateRoot
 		}},
+		{"a ready node serves a head below its finalized block", P4, "its own finalized_slot", func(f *fixture) {
+			old := f.findEvent(recording.KindHead, steadyNode, 1)
+			f.editProbes(steadyNode, 38, 48, func(probe *recording.Event) {
+				probe.Slot, probe.Root, probe.StateRoot = old.Slot, old.Root, old.StateRoot
+			})
+		}},
+		{"a ready node stops following the chain", P4, "SYNC-RETURN-1", func(f *fixture) { f.freezeChain(steadyNode, 4, 20) }},
+		{"a signer uses another member's node", P4, "SIGNER-NODES-1", func(f *fixture) { f.Manifest.Nodes[steadyNode].SignerNodes = []int{steadyNode} }},
 		{"a joiner is ready without a checkpoint", P4, "SYNC-FETCH-1", func(f *fixture) { f.findProbe(recording.StateReady, joinerNode, 0).FinalizedSlot = 0 }},
 
 		{"a head is labeled finalized", P5, "before two thirds", func(f *fixture) {
@@ -235,6 +277,12 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		{"a pending transfer is labeled finalized", P5, "STATUS-1", func(f *fixture) {
 			f.editAnswer("pending", func(answer *recording.Answer) { answer.IsFinalized = true })
 		}},
+		{"finality goes on without the signers' nodes", P5, "has been unreachable", func(f *fixture) {
+			for index := range f.Manifest.Nodes {
+				f.Manifest.Nodes[index].SignerNodes = []int{bankNode, bankNode + 1}
+			}
+			f.addFault(recording.Kill, bankNode, 10, 20)
+		}},
 		{"finality goes on in a partition", P5, "has been unreachable", func(f *fixture) {
 			findFirst(f, f.Manifest.Faults, func(fault recording.Fault) bool { return fault.Action == recording.Partition }).StartMs = f.getTime(12)
 		}},
@@ -245,6 +293,29 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 		{"a result in another block", Transfers, "STATUS-1", func(f *fixture) { f.editAnswer("settled", func(answer *recording.Answer) { answer.BlockSlot++ }) }},
 		{"an inclusion in no block", Transfers, "nobody signed", func(f *fixture) {
 			f.editAnswer("pending", func(answer *recording.Answer) { answer.Status = "included" })
+		}},
+		{"settled, then pending", Transfers, "with pending, expected the final result", func(f *fixture) {
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Status: "pending"})
+		}},
+		{"settled, then not found", Transfers, "with transfer_not_found, expected the final result", func(f *fixture) {
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Error: "transfer_not_found"})
+		}},
+		{"settled, then syncing", Transfers, "with syncing, expected the final result", func(f *fixture) {
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Error: "syncing"})
+		}},
+		{"settled, then unavailable on an archive node", Transfers, "retain_epochs=0", func(f *fixture) {
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Error: "history_unavailable"})
+		}},
+		{"settled, then unavailable within the retention", Transfers, "retain_epochs=8", func(f *fixture) {
+			f.Manifest.Nodes[bankNode].RetainEpochs = 8
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Error: "history_unavailable"})
+		}},
+		{"acknowledged, then not found without a restart", Transfers, "HOLD-2", func(f *fixture) {
+			f.appendAnswerAfter("pending", 900, recording.Answer{Error: "transfer_not_found"})
+		}},
+		{"an inclusion in a block without the transfer", Transfers, "does not include it", func(f *fixture) {
+			head := f.findEvent(recording.KindHead, steadyNode, 12)
+			f.appendAnswerAfter("pending", 1, recording.Answer{Status: "included", BlockSlot: head.Slot, BlockRoot: head.Root})
 		}},
 		{"no result", Transfers, "has no final result", func(f *fixture) {
 			f.editAnswers(func(answers []recording.Answer) []recording.Answer {
@@ -326,6 +397,14 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 				return event.Node == steadyNode && event.Kind == recording.KindCheckpoint
 			})
 		}},
+		{"no finalized record", Recording, "records reach slot=0", func(f *fixture) {
+			f.deleteEvents(func(event recording.Event) bool { return event.Kind == recording.KindRecord })
+		}},
+		{"no finalized record for the last blocks", Recording, "records reach", func(f *fixture) {
+			f.deleteEvents(func(event recording.Event) bool {
+				return event.Kind == recording.KindRecord && event.TimeMs > f.getTime(40)
+			})
+		}},
 		{"a missing block", Recording, "is missing", func(f *fixture) { delete(f.Headers, f.findEvent(recording.KindFinalized, steadyNode, 10).Root) }},
 		{"a forged log entry", Recording, "does not verify", func(f *fixture) { f.findVote(10).Signature = f.findVote(12).Signature }},
 		{"a missing signature log", Recording, "in no signature log", func(f *fixture) {
@@ -351,6 +430,45 @@ func TestPlantedViolationIsCaught(t *testing.T) {
 				if isHeld && (promise == test.check || test.check == Recording) {
 					t.Errorf("promises[%s]=true, expected false", promise)
 				}
+			}
+		})
+	}
+}
+
+func TestPermittedAnswerIsNoViolation(t *testing.T) {
+	for _, test := range []struct {
+		name, check string
+		edit        func(*fixture)
+	}{
+		{"a slow query that was sent before finality", Transfers, func(f *fixture) {
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Status: "pending", StartMs: -500})
+		}},
+		{"a query that overtook the submission", Transfers, func(f *fixture) {
+			f.appendAnswerAfter("pending", 900, recording.Answer{Error: "transfer_not_found", StartMs: -1})
+		}},
+		{"not found after a wipe", Transfers, func(f *fixture) {
+			f.addFault(recording.Wipe, bankNode, 6, 20)
+			f.appendAnswerAfter("settled", 5000, recording.Answer{Error: "transfer_not_found"})
+		}},
+		{"a pruned block", Transfers, func(f *fixture) {
+			f.Manifest.Nodes[bankNode].RetainEpochs = 2
+			f.appendAnswerAfter("settled", 10_000, recording.Answer{Error: "history_unavailable"})
+		}},
+		{"a block that a checkpoint sync skipped", Transfers, func(f *fixture) {
+			f.addFault(recording.Pause, bankNode, 6, 8)
+			f.appendAnswerAfter("settled", 10_000, recording.Answer{Error: "history_unavailable"})
+		}},
+		{"an old head in a partition", P4, func(f *fixture) {
+			f.addFault(recording.Partition, steadyNode, 4, 20)
+			f.freezeChain(steadyNode, 4, 20)
+		}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := loadFixture(t)
+			test.edit(f)
+			if check := f.check().GetCheck(test.check); check.ViolationCount > 0 {
+				t.Errorf("violations=%q, expected none", check.Violations)
 			}
 		})
 	}

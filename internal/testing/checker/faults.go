@@ -11,6 +11,9 @@ import (
 // never is the time of something that did not happen.
 const never = math.MaxInt64
 
+// requiredClientCount is required-clients of a devnet's signer that lists several clients.
+const requiredClientCount = 2
+
 type interval struct{ fromMs, toMs int64 }
 
 // hasFault reports whether one of actions applied to a process at some time in fromMs..toMs.
@@ -40,7 +43,7 @@ func (a *audit) getSide(node int, fromMs, toMs int64) (side string) {
 }
 
 // findStalls returns the periods in which, by the faults alone, no quorum of signers could
-// communicate. A signer whose own node is down still counts, because it fails over.
+// communicate. A signer whose own node is down still counts if it can fail over.
 func (a *audit) findStalls() (stalls []interval) {
 	changes := []int64{a.Manifest.EndMs}
 	for _, fault := range a.Manifest.Faults {
@@ -68,7 +71,7 @@ func (a *audit) findStalls() (stalls []interval) {
 func (a *audit) hasReachableQuorum(timeMs int64) bool {
 	sides := map[string]consensus.Signers{}
 	for index, node := range a.Manifest.Nodes {
-		if node.GroupID == nil || a.hasFault(index, recording.ProcessSigner, timeMs, timeMs, recording.Kill, recording.Pause) {
+		if node.GroupID == nil || a.hasFault(index, recording.ProcessSigner, timeMs, timeMs, recording.Kill, recording.Pause) || !a.canReachClients(index, timeMs) {
 			continue
 		}
 		side := a.getSide(index, timeMs, timeMs)
@@ -84,6 +87,21 @@ func (a *audit) hasReachableQuorum(timeMs int64) bool {
 		}
 	}
 	return false
+}
+
+// canReachClients reports whether the signer of a node can reach nodes of as many clients as must
+// agree (SIGNER-AGREE-1). A signer that uses every node of the network is assumed to.
+func (a *audit) canReachClients(signerNode int, timeMs int64) bool {
+	listed, reachable := map[string]bool{}, map[string]bool{}
+	for _, node := range a.Manifest.Nodes[signerNode].SignerNodes {
+		client := a.Manifest.Nodes[node].Client
+		listed[client] = true
+		isRunning := !a.hasFault(node, recording.ProcessNode, timeMs, timeMs, recording.Kill, recording.Pause)
+		if isRunning && a.getSide(node, timeMs, timeMs) == a.getSide(signerNode, timeMs, timeMs) {
+			reachable[client] = true
+		}
+	}
+	return len(reachable) >= min(len(listed), requiredClientCount)
 }
 
 // getGroupNodes maps each group to the index of its signer's node.

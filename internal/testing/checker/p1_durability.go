@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"sort"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
@@ -46,7 +47,8 @@ func getOr[K comparable, V any](values map[K]V, key K, fallback V) V {
 // node with an intact disk goes back on one (FC-FINAL-3, NODE-STORE-2), and at the end every node has them all.
 func (a *audit) checkDurability() {
 	a.finalityTimes = newTimes(len(a.finalized))
-	rises := make([][]finalityClaim, len(a.Manifest.Nodes))
+	a.nodeClaims = make([][]nodeClaim, len(a.Manifest.Nodes))
+	progress := finalityProgress{map[int][]finalityClaim{}, map[claimSource][]finalityClaim{}}
 	var drainedSlot uint64
 	for claim := range a.getFinalityClaims {
 		a.count(P1)
@@ -58,7 +60,7 @@ func (a *audit) checkDurability() {
 		if claim.TimeMs <= a.Manifest.DrainedMs {
 			drainedSlot = max(drainedSlot, claim.Slot)
 		}
-		rises[claim.Node] = a.checkProgress(rises[claim.Node], claim)
+		a.checkProgress(progress, claim)
 	}
 	propagateToAncestors(a.finalityTimes)
 	for node, last := range a.getLastProbes() {
@@ -71,22 +73,71 @@ func (a *audit) checkDurability() {
 	}
 }
 
-// checkProgress compares a probe's finalized slot with the highest claim that its node had made
-// before the probe was sent. rises has the node's claims that exceeded all before them, and is returned with claim's effect.
-func (a *audit) checkProgress(rises []finalityClaim, claim finalityClaim) []finalityClaim {
-	if claim.Kind == recording.KindProbe && claim.Root == (types.Root{}) {
-		count := sort.Search(len(rises), func(index int) bool { return rises[index].TimeMs+eventGraceMs >= claim.StartMs })
-		if count > 0 && claim.height < rises[count-1].height {
-			if previous := rises[count-1]; !a.hasLostData(claim.Node, recording.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs) {
-				a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)", a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
-			}
-			rises = nil
-		}
+// nodeClaim is the compact form of a claim about a node's latest finalized block.
+type nodeClaim struct {
+	// startMs is when the request was sent, or timeMs for an event.
+	startMs, timeMs int64
+	slot            uint64
+	height          int
+}
+
+// claimSource identifies a sequence of claims that arrive in the order in which the node made them.
+type claimSource struct {
+	node    int
+	isQuery bool
+}
+
+// finalityProgress holds the claims that exceeded all before them.
+type finalityProgress struct {
+	byNode map[int][]finalityClaim
+	// bySource has only KindFinalized. An event stream may lag behind the node's answers, so each source is compared with itself.
+	bySource map[claimSource][]finalityClaim
+}
+
+// checkProgress tests that a claim about a node's latest finalized block is not below the node's earlier claims.
+func (a *audit) checkProgress(progress finalityProgress, claim finalityClaim) {
+	isStatus := claim.Kind == recording.KindProbe && claim.Root == (types.Root{})
+	if isStatus {
+		progress.byNode[claim.Node] = a.checkRegression(progress.byNode[claim.Node], claim, claim.StartMs)
 	}
-	if len(rises) == 0 || claim.height > rises[len(rises)-1].height {
-		rises = append(rises, claim)
+	progress.byNode[claim.Node] = appendMaximum(progress.byNode[claim.Node], claim)
+	if claim.Kind == recording.KindFinalized {
+		source := claimSource{claim.Node, claim.StartMs != 0}
+		maxima := a.checkRegression(progress.bySource[source], claim, claim.TimeMs)
+		progress.bySource[source] = appendMaximum(maxima, claim)
 	}
-	return rises
+	if isStatus || claim.Kind == recording.KindFinalized {
+		a.nodeClaims[claim.Node] = append(a.nodeClaims[claim.Node], nodeClaim{cmp.Or(claim.StartMs, claim.TimeMs), claim.TimeMs, claim.Slot, claim.height})
+	}
+}
+
+// checkRegression compares claim with the highest of maxima that arrived before requestMs. It returns maxima, or nil if claim is lower.
+func (a *audit) checkRegression(maxima []finalityClaim, claim finalityClaim, requestMs int64) []finalityClaim {
+	count := sort.Search(len(maxima), func(index int) bool { return maxima[index].TimeMs+eventGraceMs >= requestMs })
+	if count == 0 || claim.height >= maxima[count-1].height {
+		return maxima
+	}
+	if previous := maxima[count-1]; !a.hasLostData(claim.Node, recording.ProcessNode, previous.TimeMs-a.slotMs, claim.TimeMs) {
+		a.fail(P1, "%s has finalized_slot=%d, after it reported %d at time_ms=%d (FC-FINAL-3)", a.describe(claim.Node, claim.TimeMs), claim.Slot, previous.Slot, previous.TimeMs)
+	}
+	return nil
+}
+
+func appendMaximum(maxima []finalityClaim, claim finalityClaim) []finalityClaim {
+	if len(maxima) == 0 || claim.height > maxima[len(maxima)-1].height {
+		return append(maxima, claim)
+	}
+	return maxima
+}
+
+// getPrecedingClaim returns the node's last claim before a request, unless the node may have lost data between that claim and answerMs.
+func (a *audit) getPrecedingClaim(node int, requestMs, answerMs int64) (nodeClaim, bool) {
+	claims := a.nodeClaims[node]
+	count := sort.Search(len(claims), func(index int) bool { return claims[index].timeMs+eventGraceMs >= requestMs })
+	if count == 0 {
+		return nodeClaim{}, false
+	}
+	return claims[count-1], !a.hasLostData(node, recording.ProcessNode, claims[count-1].startMs-a.slotMs, answerMs)
 }
 
 func newTimes(count int) []int64 {

@@ -16,20 +16,25 @@ const minReturnPauseSlots = 6
 const maxToleratedStepSlots = 3
 
 // checkJoins checks P4: a node that is not ready refuses head queries, has no gossip subscription and
-// serves no signer, and its first answer after a start, a long pause or a sync is near the head.
+// serves no signer, its first answer after a start, a long pause or a sync is near the head, and no later one is stale.
 func (a *audit) checkJoins() {
 	notReady := map[string][]interval{}
 	for node, probes := range a.probes {
 		a.checkRefusals(node, probes)
 		a.checkFirstAnswers(node, probes)
+		a.checkHeadsAreCurrent(node, probes)
 		notReady[a.Manifest.Nodes[node].PublicKey] = a.findNotReadyPeriods(node, probes)
 	}
 	nodes := a.getGroupNodes()
 	for index := range a.Signatures {
 		signature := &a.Signatures[index]
 		signed := a.getSigningTime(nodes[signature.GroupID], signature)
+		listed := a.Manifest.Nodes[nodes[signature.GroupID]].SignerNodes
 		for _, key := range signature.NodeKeys {
 			a.count(P4)
+			if len(listed) > 0 && !slices.ContainsFunc(listed, func(node int) bool { return a.Manifest.Nodes[node].PublicKey == key }) {
+				a.fail(P4, "group=%d signed for slot=%d with node_key=%s, expected one of its member's nodes=%v (SIGNER-NODES-1)", signature.GroupID, signature.Slot, key, listed)
+			}
 			if slices.ContainsFunc(notReady[key], func(period interval) bool { return period.fromMs < signed.fromMs && signed.toMs < period.toMs }) {
 				node := slices.IndexFunc(a.Manifest.Nodes, func(node recording.Node) bool { return node.PublicKey == key })
 				a.fail(P4, "group=%d signed for slot=%d on the word of %s, which was not ready (SERVE-1)", signature.GroupID, signature.Slot, a.describe(node, signature.TimeMs))
@@ -60,7 +65,10 @@ func (a *audit) checkRefusals(node int, probes []recording.Event) {
 		// One probe with subscriptions may fall into the change of state.
 		if probe.SubscriptionCount == 0 {
 			subscribedCount = 0
-		} else if subscribedCount++; subscribedCount == 2 {
+			continue
+		}
+		subscribedCount++
+		if subscribedCount == 2 {
 			a.fail(P4, "%s has subscription_count=%d while syncing, expected 0 (SYNC-STATE-1)", a.describe(node, probe.TimeMs), probe.SubscriptionCount)
 		}
 	}

@@ -53,7 +53,8 @@ func (a *audit) findProofTimes() {
 		height, ok := a.heightOfRoot[vote.Data.Source.Root]
 		if !ok {
 			last := a.finalized[len(a.finalized)-1]
-			if height = len(a.finalized) - 1; a.getAncestor(vote.Data.Source.Root, last.header.Slot) != last.root {
+			height = len(a.finalized) - 1
+			if a.getAncestor(vote.Data.Source.Root, last.header.Slot) != last.root {
 				continue
 			}
 		}

@@ -60,7 +60,8 @@ type storedBlock struct {
 }
 
 func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
-	if stored.block, stored.err = a.ReadBlock(root); stored.err == nil {
+	stored.block, stored.err = a.ReadBlock(root)
+	if stored.err == nil {
 		stored.ids = make([]types.TransferID, len(stored.block.Body.Transfers))
 		for index := range stored.ids {
 			stored.ids[index] = stored.block.Body.Transfers[index].Transfer.ID()
@@ -135,23 +136,30 @@ func (a *audit) checkRecords() {
 		activeSets[last.SetNumber+1] = last.Pending
 	}
 	verified := map[string]bool{}
+	var provenSlot uint64
 	for _, event := range a.Events {
 		if event.Kind != recording.KindRecord || verified[string(event.Data)] {
 			continue
 		}
 		verified[string(event.Data)] = true
 		a.count(Replay)
-		if err := a.verifyRecord(event.Data, activeSets); err != nil {
-			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
+		var record types.FinalizedRecord
+		err := ssz.Unmarshal(event.Data, &record)
+		if err == nil {
+			err = a.verifyRecord(&record, activeSets)
 		}
+		if err != nil {
+			a.fail(Replay, "%s served an invalid finalized record: %v", a.describe(event.Node, event.TimeMs), err)
+			continue
+		}
+		provenSlot = max(provenSlot, record.SourceHeader.Slot)
+	}
+	if lastSlot := a.finalized[len(a.finalized)-1].header.Slot; provenSlot < lastSlot {
+		a.fail(Recording, "the valid finalized records reach slot=%d, expected the last finalized slot=%d", provenSlot, lastSlot)
 	}
 }
 
-func (a *audit) verifyRecord(encoded []byte, activeSets map[uint64][]types.SetEntry) error {
-	var record types.FinalizedRecord
-	if err := ssz.Unmarshal(encoded, &record); err != nil {
-		return err
-	}
+func (a *audit) verifyRecord(record *types.FinalizedRecord, activeSets map[uint64][]types.SetEntry) error {
 	sets := types.Sets{SetNumber: record.SetNumber, Active: activeSets[record.SetNumber]}
 	if len(record.Delta.Removed)+len(record.Delta.Added) > 0 {
 		remaining, _ := consensus.RemoveEntries(sets.Active, record.Delta.Removed) // A wrong delta gives a wrong root.

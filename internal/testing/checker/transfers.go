@@ -16,6 +16,9 @@ type transfer struct {
 	heldMs            int64
 	// finalMs is when the bank first got a final result.
 	finalMs int64
+	// lastFinalNode gave the latest final result, at lastFinalMs. It starts as -1.
+	lastFinalNode int
+	lastFinalMs   int64
 	// includedMs is set by findInclusionTimes.
 	includedMs int64
 }
@@ -31,7 +34,7 @@ func (a *audit) readSubmissions() {
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
-		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, finalMs: never})
+		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, lastFinalNode: -1, finalMs: never})
 	}
 	if len(a.transfers) != a.Manifest.RowCount {
 		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
@@ -108,8 +111,9 @@ func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 		if answer.IsFinalized {
 			a.fail(P5, "%s answers id=%s with status=%s and finalized=true (STATUS-1)", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Status)
 		}
-		if header, ok := a.signedHeaders[answer.BlockRoot]; answer.Status == "included" && (!ok || header.Slot != answer.BlockSlot) {
-			a.fail(Transfers, "%s answers id=%s with block_slot=%d block_root=%s, which nobody signed", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.BlockSlot, answer.BlockRoot)
+		a.checkNotFinalYet(submitted, answer)
+		if answer.Status == "included" {
+			a.checkInclusion(submitted, answer)
 		}
 		if answer.IsSubmission {
 			submitted.holder, submitted.heldMs = answer.Node, answer.TimeMs
@@ -135,6 +139,7 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)
 	submitted.finalMs = min(submitted.finalMs, answer.TimeMs)
+	submitted.lastFinalNode, submitted.lastFinalMs = answer.Node, answer.TimeMs
 }
 
 // checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.
@@ -143,10 +148,13 @@ func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
 	case "malformed_transfer", "amount_overflow", "bad_signature", "nonce_reused", "nonce_conflict", "wrong_previous_hash", "unknown_sender", "unknown_recipient":
 		a.fail(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Error)
 	case "transfer_not_found":
-		// Without a restart in between, the query may have overtaken the submission.
-		if answer.Node == submitted.holder && a.hasStarted(answer.Node, submitted.heldMs, answer.TimeMs) &&
-			!a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
-			a.fail(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)", a.describe(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
+		a.checkNotFinalYet(submitted, answer)
+		a.checkNotHeld(submitted, answer)
+	case "syncing", "diverged":
+		if !answer.IsSubmission {
+			a.checkNotFinalYet(submitted, answer)
 		}
+	case "history_unavailable":
+		a.checkHistoryUnavailable(submitted, answer)
 	}
 }

@@ -78,6 +78,10 @@ type Node struct {
 	PublicKey string `json:"public_key"`
 	// GroupID is the group of the node's signer, or nil for a node without stake.
 	GroupID *uint64 `json:"group_id"`
+	// SignerNodes has the indices of the nodes that its signer uses. It is empty if the signer uses all.
+	SignerNodes []int `json:"signer_nodes,omitempty"`
+	// RetainEpochs is 0 for a node that prunes nothing.
+	RetainEpochs uint64 `json:"retain_epochs,omitzero"`
 	// AddedMs is when the recorder began to observe the node.
 	AddedMs  int64 `json:"added_ms"`
 	IsJoiner bool  `json:"is_joiner"`

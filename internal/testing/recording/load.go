@@ -39,6 +39,11 @@ func Load(directory string) (*History, error) {
 	if h.Manifest.FormatVersion != FormatVersion {
 		return nil, fmt.Errorf("read %s: format_version=%d, expected %d", manifestPath, h.Manifest.FormatVersion, FormatVersion)
 	}
+	for index, node := range h.Manifest.Nodes {
+		if slices.ContainsFunc(node.SignerNodes, func(listed int) bool { return listed < 0 || listed >= len(h.Manifest.Nodes) }) {
+			return nil, fmt.Errorf("read %s: nodes[%d].signer_nodes=%v, expected indices below %d", manifestPath, index, node.SignerNodes, len(h.Manifest.Nodes))
+		}
+	}
 	if h.Genesis, err = readSSZ[types.Genesis](filepath.Join(directory, genesisFile)); err != nil {
 		return nil, err
 	}

@@ -17,7 +17,7 @@ const (
 	KindImport Kind = "import"
 	// KindHead is a head event: Slot, Root and StateRoot.
 	KindHead Kind = "head"
-	// KindFinalized is the node's finalized block, from an event or a query: Slot, Root and StateRoot.
+	// KindFinalized is the node's finalized block, from an event or a query: Slot, Root, StateRoot, and StartMs for a query.
 	KindFinalized Kind = "finalized"
 	// KindCheckpoint is a finalized epoch checkpoint: Epoch, Slot, Root and StateRoot.
 	KindCheckpoint Kind = "checkpoint"
@@ -90,8 +90,9 @@ type Submission struct {
 type Answer struct {
 	ID   types.TransferID `json:"id"`
 	Node int              `json:"node"`
-	// TimeMs is when the answer arrived.
-	TimeMs int64 `json:"time_ms"`
+	// TimeMs is when the answer arrived, and StartMs when the request was sent. An answer from an event has no StartMs.
+	TimeMs  int64 `json:"time_ms"`
+	StartMs int64 `json:"start_ms,omitzero"`
 	// IsSubmission is true for the answer to a submission, and false for that to a query.
 	IsSubmission bool       `json:"is_submission,omitzero"`
 	Status       string     `json:"status,omitzero"`

@@ -47,7 +47,8 @@ func (s *Stream[T]) Append(record T) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.count++
-	if s.batch = append(s.batch, record); len(s.batch) == batchRecordCount {
+	s.batch = append(s.batch, record)
+	if len(s.batch) == batchRecordCount {
 		s.batches <- s.batch
 		s.batch = make([]T, 0, batchRecordCount)
 	}
@@ -70,7 +71,8 @@ func (s *Stream[T]) writeBatches(file *os.File) (err error) {
 		}
 	}
 	for member := range parallel.Map(batches, max(runtime.GOMAXPROCS(0)/4, 1), encodeBatch) {
-		if err = cmp.Or(err, member.err); err == nil {
+		err = cmp.Or(err, member.err)
+		if err == nil {
 			_, err = file.Write(member.values)
 		}
 	}

@@ -54,7 +54,8 @@ func readLines(path string, yield func(chunk[byte]) bool) error {
 	}
 	for reader := bufio.NewReader(decompressor); ; {
 		lines := bytes.NewBuffer(make([]byte, 0, decodeChunkBytes+reader.Size()))
-		if _, err = io.CopyN(lines, reader, decodeChunkBytes); err == nil {
+		_, err = io.CopyN(lines, reader, decodeChunkBytes)
+		if err == nil {
 			var remainder []byte
 			remainder, err = reader.ReadBytes('\n')
 			lines.Write(remainder)

@@ -149,7 +149,8 @@ func (p *page) addChart(title string, getValue func(slot checker.Number, sample 
 	for index, name := range p.ClientNames {
 		for slot, sample := range p.Clients[name].Timeline {
 			value := getValue(checker.Number(slot), sample)
-			if series[index] = append(series[index], value); value.IsFinite() {
+			series[index] = append(series[index], value)
+			if value.IsFinite() {
 				maximum = max(maximum, float64(value))
 			}
 		}

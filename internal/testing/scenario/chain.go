@@ -84,7 +84,8 @@ func (c *chainCollector) storeBlock(ctx context.Context, preferred *observer, ro
 		}
 		block, err := source.client.GetBlockByRoot(ctx, root)
 		if err == nil {
-			if err = c.recorder.writer.WriteBlock(root, ssz.MarshalUnchecked(block)); err == nil {
+			err = c.recorder.writer.WriteBlock(root, ssz.MarshalUnchecked(block))
+			if err == nil {
 				c.parents[root] = block.Header.ParentRoot
 			}
 			return source, err

@@ -112,7 +112,8 @@ func corruptFile(path string, size int64, random *rand.Rand) error {
 	for range corruptByteCount {
 		var value [1]byte
 		offset := random.Int64N(size)
-		if _, err = file.ReadAt(value[:], offset); err == nil {
+		_, err = file.ReadAt(value[:], offset)
+		if err == nil {
 			_, err = file.WriteAt([]byte{^value[0]}, offset)
 		}
 		if err != nil {

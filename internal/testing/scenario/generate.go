@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The shape of a generated scenario. Its faults start in firstFaultSlot..lastFaultSlot, and quiet slots follow.
@@ -18,13 +20,16 @@ const (
 	maxFaultDurationSlots         = 20
 	minGeneratedNodeCount         = 6
 	generatedMemberCount          = 5
+	generatedMaxTransfersPerBlock = 10_000
 )
 
 // GeneratorOptions selects a generated scenario.
 type GeneratorOptions struct {
 	Seed uint64
-	// NodeCount is drawn from 7 to 12 if it is 0.
-	NodeCount    int
+	// NodeCount, if 0, is one node of each client for each member if MemberCount is set, and otherwise drawn from 7 to 12.
+	NodeCount int
+	// MemberCount, if not 0, replaces generatedMemberCount, and makes the faulty nodes those of whole members.
+	MemberCount  int
 	SlotDuration time.Duration
 	Clients      []string
 }
@@ -32,7 +37,7 @@ type GeneratorOptions struct {
 // generator draws faults within the promises' assumptions (docs/promises.md).
 type generator struct {
 	*rand.Rand
-	nodeCount int
+	nodeCount, memberCount int
 	// Only faulty nodes equivocate, lose a signer record or a store, or have a wrong clock.
 	// They hold less than a third of the stake.
 	faulty, all []int
@@ -43,20 +48,29 @@ type generator struct {
 
 // Generate returns the text of a scenario file that depends only on options.
 func Generate(options GeneratorOptions) ([]byte, error) {
-	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), nodeCount: options.NodeCount, clientCount: len(options.Clients)}
-	if drawn := 7 + g.IntN(6); g.nodeCount == 0 {
-		g.nodeCount = drawn
+	g := generator{Rand: rand.New(rand.NewPCG(options.Seed, 0)), memberCount: cmp.Or(options.MemberCount, generatedMemberCount), clientCount: len(options.Clients)}
+	if options.MemberCount < 0 || options.MemberCount > types.MaxMembers {
+		return nil, fmt.Errorf("members=%d, expected 1 to %d", options.MemberCount, types.MaxMembers)
 	}
+	drawnNodeCount := 7 + g.IntN(6)
+	g.nodeCount = cmp.Or(options.NodeCount, options.MemberCount*g.clientCount, drawnNodeCount)
 	if g.nodeCount < minGeneratedNodeCount || g.clientCount == 0 {
 		return nil, fmt.Errorf("nodes=%d and clients=%q, expected at least %d nodes and one client", g.nodeCount, options.Clients, minGeneratedNodeCount)
 	}
 	g.all = g.Perm(g.nodeCount)
 	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, options.Clients...)
+	var memberFlag string
+	if options.MemberCount != 0 {
+		g.faulty, memberFlag = g.listFaultyMemberNodes(), fmt.Sprintf(" --members %d", g.memberCount)
+		if len(g.faulty) == 0 {
+			return nil, fmt.Errorf("members=%d and nodes=%d, expected a member with less than a third of the nodes", g.memberCount, g.nodeCount)
+		}
+	}
 	clients := strings.Join(options.Clients, ",")
 	var text strings.Builder
-	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, options.SlotDuration, clients)
-	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d}\n",
-		g.nodeCount, clients, 8*g.nodeCount, generatedMemberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8))
+	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d}\n",
+		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock)
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))
 	for index := range slots {
@@ -69,6 +83,19 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	}
 	_, err := Parse([]byte(text.String()), Overrides{})
 	return []byte(text.String()), err
+}
+
+// listFaultyMemberNodes returns the nodes of as many members as hold less than a third of the stake
+// together. A faulty node affects every signer of its member, because these use no other member's nodes.
+func (g generator) listFaultyMemberNodes() (faulty []int) {
+	// Node i belongs to member i mod memberCount, so the low indices of g.all are the members in random order.
+	for _, member := range g.all {
+		nodes := slices.DeleteFunc(slices.Clone(g.all), func(node int) bool { return node%g.memberCount != member })
+		if 3*(len(faulty)+len(nodes)) < g.nodeCount {
+			faulty = append(faulty, nodes...)
+		}
+	}
+	return faulty
 }
 
 func pickOne[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
@@ -112,7 +139,7 @@ func (g generator) drawFault(slot int) (recording.Action, string) {
 	case recording.Restart:
 		return action, "nodes: all, first: " + g.client + duration
 	case recording.Censor:
-		return action, fmt.Sprintf("%s, member: %d%s", faulty, g.IntN(generatedMemberCount), duration)
+		return action, fmt.Sprintf("%s, member: %d%s", faulty, g.IntN(g.memberCount), duration)
 	case recording.CrashAfterRecord:
 		return action, anyNodes + duration
 	default:

@@ -160,7 +160,8 @@ func (j *injector) applySlot(slot uint64) error {
 	// A set change adds a signer at a time of its own.
 	err := j.reconcile()
 	for _, fault := range ended {
-		if j.manifest.Faults[fault.index].EndMs = time.Now().UnixMilli(); isOutage(fault.Action) {
+		j.manifest.Faults[fault.index].EndMs = time.Now().UnixMilli()
+		if isOutage(fault.Action) {
 			j.manifest.Faults[fault.index].EndMs = endMs
 		}
 	}

@@ -153,7 +153,8 @@ func (o *observer) querySubscriptions(ctx context.Context, probe *recording.Even
 	if match == nil {
 		return errors.New("NODE-METRICS-1: /metrics lacks puddlewick_gossip_subscriptions")
 	}
-	if probe.SubscriptionCount, err = strconv.Atoi(string(match[1])); probe.SubscriptionCount == 0 {
+	probe.SubscriptionCount, err = strconv.Atoi(string(match[1]))
+	if probe.SubscriptionCount == 0 {
 		o.nextMetricsTime = time.Now().Add(o.recorder.slotDuration)
 	}
 	return err
@@ -178,11 +179,12 @@ func (o *observer) runEventStream(ctx context.Context) {
 // queryFinality records the finalized block and each checkpoint that is new since the last call.
 // After a failure, the next status repeats it.
 func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
+	startMs := time.Now().UnixMilli()
 	header, err := o.client.GetHeader(ctx, sdk.Finalized)
 	if err != nil {
 		return
 	}
-	o.record(recording.Event{Kind: recording.KindFinalized, Slot: header.Header.Slot, Root: header.Root, StateRoot: header.Header.StateRoot})
+	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs, Slot: header.Header.Slot, Root: header.Root, StateRoot: header.Header.StateRoot})
 	o.recorder.chain.noteFinalized(o, header.Header)
 	firstEpoch := o.lastStatus.FinalizedEpoch + 1
 	if status.FinalizedEpoch < o.lastStatus.FinalizedEpoch {

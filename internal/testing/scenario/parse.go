@@ -47,8 +47,9 @@ func ReadFile(path string, overrides Overrides) (*Scenario, error) {
 // parser holds what later parts of a file need from earlier ones.
 type parser struct {
 	*Scenario
-	// fileNodeCount is the node count before an override.
-	fileNodeCount int
+	// fileNodeCount and fileMemberCount are the counts before an override.
+	fileNodeCount   int
+	fileMemberCount uint64
 }
 
 // Parse is ReadFile for the content of a file.
@@ -92,7 +93,7 @@ func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 	if err != nil {
 		return err
 	}
-	p.fileNodeCount = max(n.NodeCount, 1)
+	p.fileNodeCount, p.fileMemberCount = max(n.NodeCount, 1), n.MemberCount
 	n.NodeCount, n.SlotDuration = cmp.Or(overrides.NodeCount, n.NodeCount), cmp.Or(overrides.SlotDuration, n.SlotDuration)
 	n.AccountCount, n.MemberCount = cmp.Or(overrides.AccountCount, n.AccountCount), cmp.Or(overrides.MemberCount, n.MemberCount)
 	n.SlotsPerCheckpoint = cmp.Or(overrides.SlotsPerCheckpoint, n.SlotsPerCheckpoint)

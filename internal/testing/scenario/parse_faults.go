@@ -86,6 +86,7 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	if err := p.checkFaultValues(f, item, rule); err != nil {
 		return f, err
 	}
+	f.Member %= p.Network.MemberCount
 	if f.Action == recording.Join {
 		f.Count = (f.Count*p.Network.NodeCount + p.fileNodeCount - 1) / p.fileNodeCount
 	}
@@ -110,8 +111,8 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 		return newLineError(values["boot_nodes"], "boot_nodes=%d, expected at least 1", f.BootNodeCount)
 	case f.OffsetMs > maxClockOffsetMs || f.OffsetMs < -maxClockOffsetMs:
 		return newLineError(values["offset_ms"], "offset_ms=%d, expected at most %d either way", f.OffsetMs, maxClockOffsetMs)
-	case f.Member >= p.Network.MemberCount:
-		return newLineError(values["member"], "member=%d, expected 0 to %d", f.Member, p.Network.MemberCount-1)
+	case f.Member >= max(p.fileMemberCount, p.Network.MemberCount):
+		return newLineError(values["member"], "member=%d, expected 0 to %d", f.Member, max(p.fileMemberCount, p.Network.MemberCount)-1)
 	case f.Action == recording.ChangeSet && values["nodes"] == nil && values["count"] == nil:
 		return newLineError(item, "action=change_set changes nothing, expected nodes to remove or a count of groups to add")
 	}

@@ -94,8 +94,8 @@ func TestTraceIsRelativeToTheFileAndLengthensTheRun(t *testing.T) {
 }
 
 func TestRepositoryScenariosParseAtFullAndSmallSize(t *testing.T) {
-	paths, _ := filepath.Glob("../../scenarios/*.yaml")
-	nested, _ := filepath.Glob("../../scenarios/*/*.yaml")
+	paths, _ := filepath.Glob("../../../scenarios/*.yaml")
+	nested, _ := filepath.Glob("../../../scenarios/*/*.yaml")
 	if len(paths) == 0 || len(nested) == 0 {
 		t.Fatal("found no scenario files")
 	}
@@ -138,6 +138,44 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		if !actions[action] && action != recording.Restart && action != recording.ChangeSet {
 			t.Errorf("action=%s was never generated", action)
 		}
+	}
+}
+
+func TestGeneratedFaultsStayWithinOneOfFourMembers(t *testing.T) {
+	restricted := append(recording.GetDataLossActions(), recording.Equivocate, recording.ClockSkew)
+	options := GeneratorOptions{MemberCount: 4, SlotDuration: time.Second, Clients: []string{"heron", "coot", "teal"}}
+	for options.Seed = range uint64(200) {
+		text, err := Generate(options)
+		if err != nil {
+			t.Fatal(err)
+		}
+		s, _ := Parse(text, Overrides{})
+		faultyMembers := map[int]bool{}
+		for _, fault := range s.Faults {
+			for _, node := range fault.Nodes {
+				if slices.Contains(restricted, fault.Action) {
+					faultyMembers[node%4] = true
+				}
+			}
+		}
+		if n := s.Network; n.NodeCount != 12 || n.MemberCount != 4 || n.MaxTransfersPerBlock != 10_000 || len(faultyMembers) > 1 {
+			t.Errorf("seed=%d: faulty_members=%v, expected at most 1 of 4, 12 nodes and blocks of 10000:\n%s", options.Seed, faultyMembers, text)
+		}
+	}
+	for _, options.MemberCount = range []int{-1, 3} {
+		if _, err := Generate(options); err == nil || !strings.Contains(err.Error(), "members=") {
+			t.Errorf("members=%d: err=%v, expected an error that names members", options.MemberCount, err)
+		}
+	}
+}
+
+func TestMemberOverrideAppliesToLoadAndFaults(t *testing.T) {
+	s, err := Parse([]byte(fileHeader+"- {slot: 1, action: censor, nodes: all, member: 7, duration_slots: 2}\nload: {rate: 5}"), Overrides{NodeCount: 12, MemberCount: 4})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if s.Network.MemberCount != 4 || s.Load.MemberCount != 4 || s.Faults[0].Member != 3 || s.Network.MaxTransfersPerBlock != 50_000 {
+		t.Errorf("network=%+v load=%+v member=%d, expected 4 members, blocks of 50000 and member=3", s.Network, s.Load, s.Faults[0].Member)
 	}
 }
 

@@ -9,7 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -79,7 +81,11 @@ func (r *recorder) addNodes(directory *devnetdir.Directory) error {
 	isJoiner := len(r.manifest.Nodes) > 0
 	for index, node := range directory.Nodes {
 		if index < len(r.manifest.Nodes) {
-			r.manifest.Nodes[index].GroupID = node.GroupID
+			recorded := &r.manifest.Nodes[index]
+			if recorded.GroupID == nil {
+				recorded.SignerNodes = listSignerNodes(directory, node)
+			}
+			recorded.GroupID = node.GroupID
 			continue
 		}
 		client, err := directory.NewClient(node)
@@ -88,6 +94,7 @@ func (r *recorder) addNodes(directory *devnetdir.Directory) error {
 		}
 		r.manifest.Nodes = append(r.manifest.Nodes, recording.Node{
 			Client: node.Client, PublicKey: ssz.FormatHex(node.PublicKey[:]), GroupID: node.GroupID, AddedMs: time.Now().UnixMilli(), IsJoiner: isJoiner,
+			SignerNodes: listSignerNodes(directory, node), RetainEpochs: node.RetainEpochs,
 		})
 		o := &observer{recorder: r, index: index, client: client, statuses: make(chan sdk.SyncStatus, 1), countersMs: time.Now().UnixMilli()}
 		r.mutex.Lock()
@@ -96,6 +103,19 @@ func (r *recorder) addNodes(directory *devnetdir.Directory) error {
 		o.start(r.ctx, &r.goroutines)
 	}
 	return nil
+}
+
+// listSignerNodes returns the value of recording.Node.SignerNodes for a signer that has just been configured.
+func listSignerNodes(directory *devnetdir.Directory, node devnetdir.Node) (indices []int) {
+	if node.GroupID == nil || devnet.ChooseFailoverScope(directory) == nodeconfig.AllNodes {
+		return nil
+	}
+	for _, candidate := range directory.Nodes {
+		if candidate.Member == node.Member {
+			indices = append(indices, candidate.Index)
+		}
+	}
+	return indices
 }
 
 func (r *recorder) getObservers() []*observer {
@@ -173,7 +193,8 @@ func (r *recorder) close(runErr error) error {
 	for _, o := range r.getObservers() {
 		o.client.Close()
 	}
-	if r.manifest.IsComplete = runErr == nil; r.manifest.EndMs == 0 {
+	r.manifest.IsComplete = runErr == nil
+	if r.manifest.EndMs == 0 {
 		r.manifest.EndMs = time.Now().UnixMilli()
 	}
 	return errors.Join(runErr, r.writer.Close(r.manifest))

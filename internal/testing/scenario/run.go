@@ -63,14 +63,16 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	}
 	injector.manifest.RowCount, injector.manifest.ClockToleranceMs = rowCount, localClockToleranceMs
 	err = runNetwork(ctx, injector, source)
-	if err = injector.close(errors.Join(err, injector.stopNetwork())); ctx.Err() != nil {
+	err = injector.close(errors.Join(err, injector.stopNetwork()))
+	if ctx.Err() != nil {
 		return nil, fmt.Errorf("interrupted: every process was stopped, and the history in %s is incomplete", options.OutputDirectory)
 	} else if err != nil && len(injector.manifest.Nodes) == 0 {
 		return nil, err
 	}
 	fmt.Fprintln(options.Progress, "checking the history")
 	result, checkErr := Check(options.OutputDirectory)
-	if err = errors.Join(err, checkErr); err == nil && result.IsPassed && !options.KeepsData {
+	err = errors.Join(err, checkErr)
+	if err == nil && result.IsPassed && !options.KeepsData {
 		err = injector.removeData()
 	}
 	return result, err

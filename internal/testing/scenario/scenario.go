@@ -50,8 +50,10 @@ type Overrides struct {
 	SlotDuration       time.Duration
 	SlotsPerCheckpoint uint64
 	Clients            []string
-	// AccountCount and MemberCount are those of a network that is already running.
-	AccountCount, MemberCount uint64
+	// MemberCount also reduces the member of each fault modulo the count.
+	MemberCount uint64
+	// AccountCount is that of a network that is already running.
+	AccountCount uint64
 }
 
 // openSource returns the scenario's transfers and their number. It lengthens a scenario that ends before its trace.

@@ -20,7 +20,8 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 			first, step = position, len(network.Clients)
 		} else if term != "all" {
 			var ok bool
-			if first, end, ok = parseRange(term, network.NodeCount); !ok || end > nodeCount {
+			first, end, ok = parseRange(term, network.NodeCount)
+			if !ok || end > nodeCount {
 				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, or a share such as 30%% or 30%%-60%%",
 					term, strings.Join(network.Clients, ", "), nodeCount-1)
 			}
@@ -41,13 +42,15 @@ func parseRange(term string, nodeCount int) (first, end int, ok bool) {
 		high = low
 	}
 	if isShare {
-		if low, high = strings.TrimSuffix(low, "%"), strings.TrimSuffix(high, "%"); !isRange {
+		low, high = strings.TrimSuffix(low, "%"), strings.TrimSuffix(high, "%")
+		if !isRange {
 			low = "0"
 		}
 	}
 	from, fromErr := strconv.ParseUint(low, 10, 16)
 	to, toErr := strconv.ParseUint(high, 10, 16)
-	if ok = fromErr == nil && toErr == nil && from <= to; !isShare {
+	ok = fromErr == nil && toErr == nil && from <= to
+	if !isShare {
 		return int(from), int(to) + 1, ok
 	}
 	first = int(from) * nodeCount / 100

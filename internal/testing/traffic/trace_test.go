@@ -23,7 +23,8 @@ func TestStandardLoadIsUnevenAndSurvivesAFile(t *testing.T) {
 	rows := collectRows(t, standardProfile)
 	largeBankRows, rowsBySender := 0, map[uint64]int{}
 	for _, row := range rows {
-		if rowsBySender[row.Sender]++; row.Sender%40 < largeBankCount {
+		rowsBySender[row.Sender]++
+		if row.Sender%40 < largeBankCount {
 			largeBankRows++
 		}
 	}

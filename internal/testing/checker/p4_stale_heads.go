@@ -1,0 +1,60 @@
+package checker
+
+import (
+	"net/http"
+	"sort"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// A ready node's head may lack a finalized block for maxStaleSlots: the four of SYNC-RETURN-1 (c), and
+// as many for the proof to arrive. Network timeouts do not shrink with the slot, hence minStaleLimitMs.
+const (
+	maxStaleSlots   = 8
+	minStaleLimitMs = 8000
+)
+
+// checkHeadsAreCurrent compares every head that a node serves with its own finalized block and with the network's.
+func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
+	limitMs := max(maxStaleSlots*a.slotMs, minStaleLimitMs)
+	for _, probe := range probes {
+		if probe.State != recording.StateReady || probe.HeadStatus != http.StatusOK {
+			continue
+		}
+		a.count(P4)
+		if claim, ok := a.getPrecedingClaim(node, probe.StartMs, probe.TimeMs); ok && probe.Slot < claim.slot {
+			a.fail(P4, "%s serves head_slot=%d, expected at least its own finalized_slot=%d", a.describe(node, probe.TimeMs), probe.Slot, claim.slot)
+			continue
+		}
+		fromMs := probe.StartMs - limitMs
+		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
+		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Slot
+		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) {
+			a.fail(P4, "%s stays ready with head_slot=%d, expected at least slot=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
+				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
+		}
+	}
+}
+
+// hasFollowedChain reports whether a node was ready throughout fromMs..toMs, without a fault that keeps blocks from it.
+func (a *audit) hasFollowedChain(node int, fromMs, toMs int64) bool {
+	isPartitioned := a.getSide(node, fromMs, toMs) != ""
+	if isPartitioned || a.hasStarted(node, fromMs, toMs) || a.hasLostData(node, recording.ProcessNode, fromMs, toMs) ||
+		a.hasFault(node, recording.ProcessNode, fromMs, toMs, recording.Kill, recording.Pause, recording.ClockSkew, recording.Diverge, recording.FullDisk) {
+		return false
+	}
+	probes := a.probes[node]
+	firstIndex := sort.Search(len(probes), func(index int) bool { return probes[index].TimeMs > fromMs }) - 1
+	if firstIndex < 0 {
+		return false
+	}
+	for _, probe := range probes[firstIndex:] {
+		if probe.State != recording.StateReady {
+			return false
+		}
+		if probe.TimeMs >= toMs {
+			break
+		}
+	}
+	return true
+}
