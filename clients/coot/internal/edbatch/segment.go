@@ -77,22 +77,25 @@ func (s *segment) prepareTerm(target *term, item *Item) bool {
 	return s.weighScalars(target, item)
 }
 
-// drawWeight sets weight to a random integer and returns its bytes.
-func (s *segment) drawWeight(weight *scalar.Scalar) [weightBytes]byte {
+// drawWeight sets weight to a random integer.
+func (s *segment) drawWeight(weight *scalar.Scalar) {
 	var encoded [scalar.ScalarSize]byte
 	_, _ = s.random.Read(encoded[:weightBytes])
 	_, _ = weight.SetBits(encoded[:]) // It fails only on a wrong input length.
-	return [weightBytes]byte(encoded[:])
+}
+
+func (s *segment) hashChallenge(item *Item) [sha512.Size]byte {
+	s.hashInput = append(append(append(s.hashInput[:0], item.Signature[:32]...), item.PublicKey[:]...), item.Message...)
+	return sha512.Sum512(s.hashInput)
 }
 
 // weighScalars sets target's products with its weight, and reports whether s is canonical.
 func (s *segment) weighScalars(target *term, item *Item) bool {
-	commitment, response := item.Signature[:32], item.Signature[32:]
+	response := item.Signature[32:]
 	if !scalar.ScMinimalVartime(response) {
 		return false
 	}
-	s.hashInput = append(append(append(s.hashInput[:0], commitment...), item.PublicKey[:]...), item.Message...)
-	digest := sha512.Sum512(s.hashInput)
+	digest := s.hashChallenge(item)
 	// These setters fail only on a wrong input length.
 	_, _ = target.weightedChallenge.SetBytesModOrderWide(digest[:])
 	_, _ = target.weightedResponse.SetBits(response)

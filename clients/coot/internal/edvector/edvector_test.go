@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/big"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
@@ -34,19 +35,25 @@ func getMaxDigit(limb int, magnitude float64) float64 {
 }
 
 func TestColumnsFitTheSignificand(t *testing.T) {
-	const maxMagnitudeProduct, maxCarry = 9, 19 << 32
-	var columns [limbCount]float64
+	const maxMagnitudeProduct = 9
+	// highs bounds each column in units of the next limb.
+	var highs [limbCount]float64
 	for left := range limbCount {
 		for right := range limbCount {
 			column, product := (left+right)%limbCount, getMaxDigit(left, maxMagnitudeProduct)*(getMaxDigit(right, 1)+1)
-			shift := limbOffsets[left] + limbOffsets[right] - limbOffsets[column]
+			offset := limbOffsets[left] + limbOffsets[right]
 			if left+right >= limbCount {
-				product, shift = 19*product, shift-255
+				product, offset = 19*product, offset-255
 			}
-			if columns[column] += math.Ldexp(product, shift); shift < 0 || columns[column]+maxCarry >= 1<<53 {
-				t.Fatalf("column=%d has bound=%g and shift=%d, expected an integer below 2^53", column, columns[column], shift)
+			if offset < limbOffsets[column] {
+				t.Fatalf("limbs %d and %d have offset=%d, expected at least %d", left, right, offset, limbOffsets[column])
 			}
+			highs[column] += math.Ldexp(product, offset-limbOffsets[column+1]) + 1
 		}
+	}
+	const maxLow = limbCount << 42
+	if slices.Max(highs[:]) >= 1<<51 || 19*highs[limbCount-1]+maxLow >= 1<<53 {
+		t.Fatalf("bounds=%g, expected below 2^51, and below 2^53 after the wrap", highs)
 	}
 }
 
@@ -55,7 +62,7 @@ func generateVector(random *rand.Rand, magnitude float64) (vector elementVector)
 	for limb := range vector {
 		maxDigit := getMaxDigit(limb, magnitude)
 		for lane := 2; lane < laneCount; lane++ {
-			digit := []float64{0, 1, 1 << 20, maxDigit, math.Floor(random.Float64() * maxDigit)}[random.IntN(5)]
+			digit := []float64{0, 1, 1 << 41, maxDigit, math.Floor(random.Float64() * maxDigit)}[random.IntN(5)]
 			vector[limb][lane] = math.Ldexp(math.Copysign(digit, random.NormFloat64()), limbOffsets[limb])
 		}
 		vector[limb][0] = math.Ldexp(maxDigit-float64(random.IntN(2)), limbOffsets[limb])

@@ -9,19 +9,19 @@ import (
 
 const (
 	laneCount = 8
-	limbCount = 12
+	limbCount = 6
 	// blockVectors independent vectors hide the latency of a chain of multiplications.
-	blockVectors = 2
+	blockVectors = 4
 	blockLanes   = blockVectors * laneCount
 )
 
-// limbOffsets[i] is 21.25 * i, rounded up.
-var limbOffsets = [limbCount + 1]int{0, 22, 43, 64, 85, 107, 128, 149, 170, 192, 213, 234, 255}
+// limbOffsets[i] is 42.5 * i, rounded up.
+var limbOffsets = [limbCount + 1]int{0, 43, 85, 128, 170, 213, 255}
 
 type (
 	// element is an integer modulo p = 2^255 - 19: the sum of its limbs, of which limb i is a multiple of 2^limbOffsets[i].
 	// It has the magnitude m if each |limb i| <= 0.51 * m * 2^limbOffsets[i+1], and is reduced if m = 1.
-	// A multiplication is exact, because no column exceeds 53 bits, if the product of its inputs' magnitudes is at most 9.
+	// A multiplication is exact, because no column leaves the range of its rounder, if the product of its inputs' magnitudes is at most 9.
 	element [limbCount]float64
 	// elementVector has one element in each lane.
 	elementVector [limbCount][laneCount]float64
@@ -30,20 +30,11 @@ type (
 
 // These constants have a magnitude of at most 2.
 var (
-	zero   = elementVector{}
-	one    = broadcastElement(element{1})
-	curveD = broadcastElement(element{
-		0x1978a3p0, 0x17284dp22, 0xebd69p43, 0x1d8abp64, 0x126a0ap85, 0xe01p107,
-		0x19e898p128, 0x3cbbbp149, 0x2331d0p170, 0xffe73p192, 0x7715bp213, 0x1480dbp234,
-	})
-	doubleCurveD = broadcastElement(element{
-		0x32f159p0, 0xe509ap22, 0x1d7ad3p43, 0x3b156p64, 0x24d414p85, 0x1c02p107,
-		0x13d130p128, 0x79777p149, 0x663a0p170, 0x1ffce7p192, 0xee2b6p213, 0x901b6p234,
-	})
-	sqrtMinusOne = broadcastElement(element{
-		0xea0b0p0, 0xc9d28p22, 0x189dc3p43, 0xfe478p64, 0x3569p85, 0x5e863p107,
-		0x1bd7a7p128, 0x4c9efp149, 0xad340p170, 0x1df0bp192, 0x4027ep213, 0xae0c9p234,
-	})
+	zero         = elementVector{}
+	one          = broadcastElement(element{1})
+	curveD       = broadcastElement(element{0x5ca135978a3p0, 0x3b156ebd69p43, 0x380526a0ap85, 0x797779e898p128, 0x3ff9ce331d0p170, 0x2901b67715bp213})
+	doubleCurveD = broadcastElement(element{0x39426b2f159p0, 0x762add7ad3p43, 0x700a4d414p85, 0xf2eef3d130p128, 0x7ff39c663a0p170, 0x12036cee2b6p213})
+	sqrtMinusOne = broadcastElement(element{0x3274a0ea0b0p0, 0x1fc8f189dc3p43, 0x17a18c03569p85, 0x993dfbd7a7p128, 0x77c2cad340p170, 0x15c1924027ep213})
 )
 
 func getPowerOfTwo(exponent int) float64 {
@@ -62,8 +53,8 @@ func broadcastElement(value element) (vector elementVector) {
 func decodeElement(encoded *[32]byte) (value element) {
 	for limb := range value {
 		start, end := limbOffsets[limb], limbOffsets[limb+1]
-		byteIndex := min(start/8, len(encoded)-4)
-		digit := binary.LittleEndian.Uint32(encoded[byteIndex:]) >> (start - 8*byteIndex) & (1<<(end-start) - 1)
+		byteIndex := min(start/8, len(encoded)-8)
+		digit := binary.LittleEndian.Uint64(encoded[byteIndex:]) >> (start - 8*byteIndex) & (1<<(end-start) - 1)
 		value[limb] = float64(digit) * getPowerOfTwo(start)
 	}
 	return value

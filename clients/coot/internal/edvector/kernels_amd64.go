@@ -11,7 +11,16 @@ import (
 func IsSupported() bool { return archsimd.X86.AVX512() }
 
 // wrapFactor maps a multiple of 2^255 to a congruent multiple of 19.
-var wrapFactor, halfWrapFactor = broadcastElement(element{19 * 0x1p-255})[0], broadcastElement(element{19 * 0x1p-256})[0]
+var wrapFactor = broadcastElement(element{19 * 0x1p-255})[0]
+
+// viewRow replaces archsimd's loads and stores, whose signatures differ between Go 1.26 and 1.27.
+func viewRow(row *[laneCount]float64) *archsimd.Float64x8 {
+	return (*archsimd.Float64x8)(unsafe.Pointer(row))
+}
+
+func (v *elementVector) viewLimbs() *[limbCount]archsimd.Float64x8 {
+	return (*[limbCount]archsimd.Float64x8)(unsafe.Pointer(v))
+}
 
 // Adding and subtracting rounders[i] rounds to the nearest multiple of 2^limbOffsets[i+1].
 var rounders = func() elementVector {
@@ -25,9 +34,9 @@ var rounders = func() elementVector {
 // addAndSubtractElements accepts outputs that alias the inputs. The magnitude of each is the sum of the inputs' magnitudes.
 func addAndSubtractElements(sum, difference, left, right *elementVector) {
 	for limb := range limbCount {
-		first, second := archsimd.LoadFloat64x8(&left[limb]), archsimd.LoadFloat64x8(&right[limb])
-		first.Add(second).Store(&sum[limb])
-		first.Sub(second).Store(&difference[limb])
+		first, second := *viewRow(&left[limb]), *viewRow(&right[limb])
+		*viewRow(&sum[limb]) = first.Add(second)
+		*viewRow(&difference[limb]) = first.Sub(second)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -38,9 +47,9 @@ func broadcastLane(target, source *affineVector, lane int, negationMask uint8) {
 	for limb := range limbCount {
 		yPlusX, yMinusX := archsimd.BroadcastFloat64x8(source.yPlusX[limb][lane]), archsimd.BroadcastFloat64x8(source.yMinusX[limb][lane])
 		doubleDXY := archsimd.BroadcastFloat64x8(source.doubleDXY[limb][lane])
-		yMinusX.Merge(yPlusX, isNegated).Store(&target.yPlusX[limb])
-		yPlusX.Merge(yMinusX, isNegated).Store(&target.yMinusX[limb])
-		archsimd.LoadFloat64x8(&zero[limb]).Sub(doubleDXY).Merge(doubleDXY, isNegated).Store(&target.doubleDXY[limb])
+		*viewRow(&target.yPlusX[limb]) = yMinusX.Merge(yPlusX, isNegated)
+		*viewRow(&target.yMinusX[limb]) = yPlusX.Merge(yMinusX, isNegated)
+		*viewRow(&target.doubleDXY[limb]) = viewRow(&zero[limb]).Sub(doubleDXY).Merge(doubleDXY, isNegated)
 	}
 	archsimd.ClearAVXUpperBits()
 }
@@ -86,11 +95,11 @@ var evenIndices, oddIndices = [laneCount]uint64{0, 2, 4, 6, 8, 10, 12, 14}, [lan
 
 // transposeTile separates the even from the odd entries three times. Each round rotates an entry's 6-bit index by one bit.
 func transposeTile(targets, sources *[laneCount]*tileRow) {
-	even, odd := archsimd.LoadUint64x8(&evenIndices), archsimd.LoadUint64x8(&oddIndices)
-	a0, a4 := deinterleave(archsimd.LoadFloat64x8(sources[0]), archsimd.LoadFloat64x8(sources[1]), even, odd)
-	a1, a5 := deinterleave(archsimd.LoadFloat64x8(sources[2]), archsimd.LoadFloat64x8(sources[3]), even, odd)
-	a2, a6 := deinterleave(archsimd.LoadFloat64x8(sources[4]), archsimd.LoadFloat64x8(sources[5]), even, odd)
-	a3, a7 := deinterleave(archsimd.LoadFloat64x8(sources[6]), archsimd.LoadFloat64x8(sources[7]), even, odd)
+	even, odd := *(*archsimd.Uint64x8)(unsafe.Pointer(&evenIndices)), *(*archsimd.Uint64x8)(unsafe.Pointer(&oddIndices))
+	a0, a4 := deinterleave(*viewRow(sources[0]), *viewRow(sources[1]), even, odd)
+	a1, a5 := deinterleave(*viewRow(sources[2]), *viewRow(sources[3]), even, odd)
+	a2, a6 := deinterleave(*viewRow(sources[4]), *viewRow(sources[5]), even, odd)
+	a3, a7 := deinterleave(*viewRow(sources[6]), *viewRow(sources[7]), even, odd)
 	b0, b4 := deinterleave(a0, a1, even, odd)
 	b1, b5 := deinterleave(a2, a3, even, odd)
 	b2, b6 := deinterleave(a4, a5, even, odd)
@@ -99,14 +108,14 @@ func transposeTile(targets, sources *[laneCount]*tileRow) {
 	a1, a5 = deinterleave(b2, b3, even, odd)
 	a2, a6 = deinterleave(b4, b5, even, odd)
 	a3, a7 = deinterleave(b6, b7, even, odd)
-	a0.Store(targets[0])
-	a1.Store(targets[1])
-	a2.Store(targets[2])
-	a3.Store(targets[3])
-	a4.Store(targets[4])
-	a5.Store(targets[5])
-	a6.Store(targets[6])
-	a7.Store(targets[7])
+	*viewRow(targets[0]) = a0
+	*viewRow(targets[1]) = a1
+	*viewRow(targets[2]) = a2
+	*viewRow(targets[3]) = a3
+	*viewRow(targets[4]) = a4
+	*viewRow(targets[5]) = a5
+	*viewRow(targets[6]) = a6
+	*viewRow(targets[7]) = a7
 }
 
 func deinterleave(first, second archsimd.Float64x8, even, odd archsimd.Uint64x8) (evenEntries, oddEntries archsimd.Float64x8) {
