@@ -38,9 +38,9 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	case id == "finalized":
 		entry = view.Finalized
 	case id == "genesis" || needsReady && view.HeadState.Height == 0:
-		entry = c.Chain.GetEntry(c.Chain.GenesisRoot)
+		entry = c.Chain.Tree.GetEntry(c.Chain.Network.GenesisRoot)
 	case needsReady:
-		if entry = c.Chain.GetEntry(view.HeadState.Justified.Root); entry == nil {
+		if entry = c.Chain.Tree.GetEntry(view.HeadState.Justified.Root); entry == nil {
 			err = chain.ErrHistoryUnavailable
 		}
 	case strings.HasPrefix(id, "0x"):
@@ -54,14 +54,14 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 		if parseErr != nil {
 			return nil, parseErr
 		}
-		if entry, err = c.Chain.GetAncestorAt(slot); err == nil && entry.Header.Slot != slot {
+		if entry, err = c.Chain.Tree.GetAncestorAt(slot); err == nil && entry.Header.Slot != slot {
 			entry = nil
 		}
 		needsReady = slot > view.Finalized.Header.Slot
 	}
 	found := &resolved{Entry: entry, view: view}
 	if entry != nil {
-		found.isCanonical, found.isFinalized = c.Chain.GetStanding(entry)
+		found.isCanonical, found.isFinalized = c.Chain.Tree.ClassifyEntry(entry)
 	}
 	// A node that has not established its pin is never ready.
 	isHidden := !c.Chain.IsPinEstablished() && (entry == nil || entry.Header.Height > 0)
@@ -74,8 +74,8 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	return found, err
 }
 
-func (c *call) resolveBlockID() (*resolved, error) { return c.resolveID(false, c.Chain.GetEntry) }
-func (c *call) resolveStateID() (*resolved, error) { return c.resolveID(true, c.Chain.FindByStateRoot) }
+func (c *call) resolveBlockID() (*resolved, error) { return c.resolveID(false, c.Chain.Tree.GetEntry) }
+func (c *call) resolveStateID() (*resolved, error) { return c.resolveID(true, c.Chain.Tree.FindByStateRoot) }
 
 func (c *call) getHeader() error {
 	block, err := c.resolveBlockID()
@@ -105,16 +105,16 @@ func (c *call) getFinalityCheckpoints() error {
 		return newNotFoundError("id=%s, expected head or finalized", c.PathValue("id"))
 	}
 	finalized := object{"epoch": "0", "root": types.Root{}}
-	if _, sourceSlot := c.Chain.GetReportedFinality(view); c.Chain.GetEpoch(sourceSlot) > 0 {
-		finalized = object{"epoch": formatNumber(c.Chain.GetEpoch(sourceSlot)), "root": view.Checkpoint.Root}
+	if _, sourceSlot := c.Chain.GetReportedFinality(view); c.Chain.Network.GetEpoch(sourceSlot) > 0 {
+		finalized = object{"epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)), "root": view.Checkpoint.Root}
 	}
-	justified := object{"epoch": formatNumber(c.Chain.GetEpoch(post.Justified.Slot)), "root": post.Justified.Root}
+	justified := object{"epoch": formatNumber(c.Chain.Network.GetEpoch(post.Justified.Slot)), "root": post.Justified.Root}
 	return c.writeFlaggedData(object{"previous_justified": finalized, "current_justified": justified, "finalized": finalized}, block.isFinalized)
 }
 
 func (c *call) getCheckpoint() (err error) {
 	_, sourceSlot := c.Chain.GetReportedFinality(c.Chain.GetView())
-	finalizedEpoch := c.Chain.GetEpoch(sourceSlot)
+	finalizedEpoch := c.Chain.Network.GetEpoch(sourceSlot)
 	epoch := finalizedEpoch
 	if text := c.PathValue("epoch"); text != "finalized" {
 		if epoch, err = parseNumber("epoch", text); err != nil {
@@ -124,7 +124,7 @@ func (c *call) getCheckpoint() (err error) {
 	if epoch > finalizedEpoch {
 		return newNotFoundError("epoch=%d, expected at most the finalized %d", epoch, finalizedEpoch)
 	}
-	checkpoint, err := c.Chain.GetCheckpoint(epoch)
+	checkpoint, err := c.Chain.Tree.GetCheckpoint(epoch)
 	if err != nil {
 		return err
 	}
@@ -165,7 +165,7 @@ func (c *call) getBlock() error {
 	if err != nil {
 		return err
 	}
-	encoded, err := c.Chain.ReadEncodedBlock(block.Entry)
+	encoded, err := c.Chain.Tree.ReadEncodedBlock(block.Entry)
 	if err != nil {
 		return err
 	}
@@ -185,7 +185,7 @@ func (c *call) getHeaders() error {
 			return notReadyErr
 		}
 	}
-	entries, err := c.Chain.ListBlocks(firstSlot, lastSlot, int(count))
+	entries, err := c.Chain.Tree.ListBlocks(firstSlot, lastSlot, int(count))
 	if err != nil {
 		return err
 	}
@@ -207,7 +207,7 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 	case block.view.Finalized.Root:
 		source = block.view.FinalizedState
 	default:
-		if source, err = c.Chain.OpenState(block.Entry); err == nil && source == nil {
+		if source, err = c.Chain.States.OpenState(block.Entry); err == nil && source == nil {
 			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Slot)
 		}
 	}
@@ -266,7 +266,7 @@ func (c *call) getFinalityProof() error {
 		if err != nil {
 			return err
 		}
-		encoded = c.Chain.FindRecord(slot)
+		encoded = c.Chain.Tree.FindRecord(slot)
 	} else if view.Record != nil {
 		encoded = types.Encode(view.Record)
 	}
@@ -282,7 +282,7 @@ func (c *call) getHandoffs() error {
 	if err = errors.Join(err, pinErr); err != nil {
 		return err
 	}
-	return c.writeSSZ(types.Encode(c.Chain.ListHandoffs(first, serve.MaxHandoffsBytes)), true)
+	return c.writeSSZ(types.Encode(c.Chain.Tree.ListHandoffs(first, serve.MaxHandoffsBytes)), true)
 }
 
 func (c *call) getAnchor() error {

@@ -77,7 +77,7 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 	if block := update.Imported; isReady && block != nil {
 		e.publish("block", object{"slot": formatNumber(block.Header.Slot), "block": block.Root})
 	}
-	epoch := blockChain.GetEpoch(head.Header.Slot)
+	epoch := blockChain.Network.GetEpoch(head.Header.Slot)
 	if isReady && update.New.ReorgCount != update.Old.ReorgCount {
 		e.publish("chain_reorg", object{
 			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - update.ForkSlot), "epoch": formatNumber(epoch),
@@ -85,14 +85,14 @@ func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isR
 		})
 	}
 	if isReady && head.Root != old.Root {
-		parent := blockChain.GetEntry(head.Header.ParentRoot)
+		parent := blockChain.Tree.GetEntry(head.Header.ParentRoot)
 		e.publish("head", object{
 			"slot": formatNumber(head.Header.Slot), "block": head.Root, "state": head.Header.StateRoot,
-			"epoch_transition":             parent != nil && blockChain.GetEpoch(parent.Header.Slot) != epoch,
-			"previous_duty_dependent_root": blockChain.GenesisRoot, "current_duty_dependent_root": blockChain.GenesisRoot,
+			"epoch_transition":             parent != nil && blockChain.Network.GetEpoch(parent.Header.Slot) != epoch,
+			"previous_duty_dependent_root": blockChain.Network.GenesisRoot, "current_duty_dependent_root": blockChain.Network.GenesisRoot,
 		})
 	}
-	if finalizedEpoch, checkpoint := blockChain.GetEpoch(update.New.SourceSlot), update.New.Checkpoint; finalizedEpoch > blockChain.GetEpoch(update.Old.SourceSlot) {
+	if finalizedEpoch, checkpoint := blockChain.Network.GetEpoch(update.New.SourceSlot), update.New.Checkpoint; finalizedEpoch > blockChain.Network.GetEpoch(update.Old.SourceSlot) {
 		e.publish("finalized_checkpoint", object{"block": checkpoint.Root, "state": checkpoint.Header.StateRoot, "epoch": formatNumber(finalizedEpoch)})
 	}
 	if finalized := update.New.Finalized; finalized.Root != update.Old.Finalized.Root {
@@ -130,7 +130,7 @@ func (c *call) streamEvents() error {
 	defer c.Events.subscribe(current)()
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
-	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.GetDuration(1)))
+	keepAlive := time.NewTicker(min(keepAliveInterval, c.Chain.Network.GetDuration(1)))
 	defer keepAlive.Stop()
 	for controller.Flush() == nil && ctx.Err() == nil {
 		event := []byte(":\n\n")

@@ -32,11 +32,11 @@ func (c *call) getSyncStatus() error {
 	}
 	finalizedSlot, sourceSlot := c.Chain.GetReportedFinality(view)
 	return c.writeData(object{
-		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, c.Chain.GetSlotAt(now)-int64(view.Head.Header.Slot)))),
+		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.Slot)))),
 		"is_syncing": syncState != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": syncState.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.Network.GetPeerClockMs()),
-		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.GetEpoch(sourceSlot)),
+		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)),
 		"earliest_slot": formatNumber(view.Earliest.Header.Slot),
 	})
 }
@@ -74,17 +74,17 @@ func (c *call) getPeerCount() error {
 }
 
 func (c *call) getGenesis() error {
-	return c.writeData(object{"genesis_time": formatNumber(c.Chain.GenesisTime), "genesis_validators_root": c.Chain.GenesisRoot, "genesis_fork_version": "0x00000001"})
+	return c.writeData(object{"genesis_time": formatNumber(c.Chain.Network.GenesisTime), "genesis_validators_root": c.Chain.Network.GenesisRoot, "genesis_fork_version": "0x00000001"})
 }
 
 func (c *call) getConfig() error {
-	config := &c.Chain.Config
+	config := &c.Chain.Network.Config
 	return c.writeData(object{
 		"genesis_time": formatNumber(config.GenesisTime), "slot_duration_ms": formatNumber(config.SlotDurationMs),
 		"slots_per_epoch": formatNumber(config.SlotsPerEpoch), "slots_per_checkpoint": formatNumber(config.SlotsPerCheckpoint),
 		"max_transfers_per_block": formatNumber(config.MaxTransfersPerBlock), "vote_subnet_count": formatNumber(config.VoteSubnetCount),
 		"currency": types.GetName(config.Currency[:]), "currency_decimals": formatNumber(uint64(config.CurrencyDecimals)),
-		"is_development": config.IsDevelopment, "genesis_root": c.Chain.GenesisRoot,
+		"is_development": config.IsDevelopment, "genesis_root": c.Chain.Network.GenesisRoot,
 	})
 }
 

@@ -245,13 +245,13 @@ func (c *call) fillFeed(page *feedPage, finalizedSlot uint64) error {
 		return newError(http.StatusTooManyRequests, "rate_limited", "%d other feed pages are being read", maxRunningFeeds)
 	}
 	defer release()
-	entries, err := c.Chain.ListBlocks(page.next.slot, finalizedSlot, maxFeedBlocks)
+	entries, err := c.Chain.Tree.ListBlocks(page.next.slot, finalizedSlot, maxFeedBlocks)
 	examinedCount := 0
 	for _, entry := range entries {
 		if page.remainingCount == 0 || examinedCount >= maxFeedTransfers {
 			break
 		}
-		encoded, err := c.Chain.ReadEncodedBlock(entry)
+		encoded, err := c.Chain.Tree.ReadEncodedBlock(entry)
 		if err != nil {
 			return err
 		}

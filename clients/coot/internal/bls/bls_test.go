@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/testvectors"
 )
 

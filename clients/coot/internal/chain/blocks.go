@@ -10,12 +10,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-func (c *Chain) useEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
+func (t *Tree) useEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
 	if entry.Header.Height == 0 {
 		encoded := types.Encode(&types.SignedBlock{Header: entry.Header})
 		return use(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))))
 	}
-	return c.tree.UseBlock(entry.Location, func(reader *io.SectionReader) error {
+	return t.store.UseBlock(entry.Location, func(reader *io.SectionReader) error {
 		header := make([]byte, types.BlockHeaderBytes)
 		if _, err := reader.ReadAt(header, 0); err != nil {
 			return err
@@ -36,9 +36,9 @@ func makeFullRead(encoded *[]byte) func(*io.SectionReader) error {
 	}
 }
 
-func (c *Chain) readBlock(entry *Entry) (*types.Block, error) {
+func (t *Tree) readBlock(entry *Entry) (*types.Block, error) {
 	var encoded []byte
-	if err := c.useEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
+	if err := t.useEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
 		return nil, err
 	}
 	return types.DecodeBlock(encoded)
@@ -46,18 +46,19 @@ func (c *Chain) readBlock(entry *Entry) (*types.Block, error) {
 
 // UseEncodedBlock passes a reader of a block's SSZ bytes to use, without a lock, and returns its error.
 // Damage to a block that the chain still has is fatal (NODE-STORE-3).
-func (c *Chain) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
-	err := c.useEncodedBlock(entry, use)
-	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && c.tree.hasBlockAt(entry.Root, entry.Location) {
-		c.tree.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
+func (t *Tree) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
+	err := t.useEncodedBlock(entry, use)
+	isReferenced := func(*View) bool { return t.index.hasBlockAt(entry.Root, entry.Location) }
+	if (errors.Is(err, pagefile.ErrDamaged) || errors.Is(err, ErrHistoryUnavailable)) && readTree(t, isReferenced) {
+		t.store.Fail(fmt.Errorf("read the block at slot=%d: %w", entry.Header.Slot, errors.Join(err, pagefile.ErrDamaged)))
 	}
 	return err
 }
 
 // ReadEncodedBlock returns the bytes that UseEncodedBlock provides.
-func (c *Chain) ReadEncodedBlock(entry *Entry) ([]byte, error) {
+func (t *Tree) ReadEncodedBlock(entry *Entry) ([]byte, error) {
 	var encoded []byte
-	if err := c.UseEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
+	if err := t.UseEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
 		return nil, err
 	}
 	return encoded, nil

@@ -30,9 +30,9 @@ func (p *certificatePool) count() int {
 }
 
 func (c *Chain) expireCertificates() {
-	now := c.options.Clock.Now()
+	now := c.clock.Now()
 	c.certificates.held = slices.DeleteFunc(c.certificates.held, func(held heldCertificate) bool {
-		return c.IsOlderThan(held.Data.Slot, types.MaxCertificateAge, now)
+		return c.Network.IsOlderThan(held.Data.Slot, types.MaxCertificateAge, now)
 	})
 }
 
@@ -77,7 +77,7 @@ func (c *Chain) holdCertificate(certificate *types.Certificate, committee *state
 
 // HandleCertificate holds a verified certificate and passes its finality proof, if it has one, to FC-FINAL-2.
 func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *state.Committee) {
-	c.NoteCertificate(certificate)
+	c.Processor.NoteCertificate(certificate)
 	if record := c.holdCertificate(certificate, committee); record != nil {
 		c.handleVerifiedProof(record, false)
 	}

@@ -18,24 +18,24 @@ type branchSweep struct {
 // PruneDeadBranches deletes, at most once in deadBranchSlots, the side branches without an import since it last did so.
 // The time of import counts, not the slot, so an old branch survives while it is being fetched. Call it from one goroutine.
 func (c *Chain) PruneDeadBranches() {
-	previous, clockSlot := c.lastSweep, c.GetSlotAt(c.options.Clock.Now())
+	previous, clockSlot := c.lastSweep, c.Network.GetSlotAt(c.clock.Now())
 	if clockSlot < previous.clockSlot+deadBranchSlots {
 		return
 	}
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	c.lastSweep = branchSweep{clockSlot, c.lastImportLocation}
-	if dead := c.tree.listDeadBlocks(previous.location); len(dead) > 0 {
+	if dead := c.index.listDeadBlocks(previous.location); len(dead) > 0 {
 		c.change(func(edit *edit) {
 			for _, root := range dead {
-				edit.removeBlock(c.tree.requireEntry(root))
+				edit.removeBlock(c.index.requireEntry(root))
 			}
 		})
 	}
 }
 
 // listDeadBlocks returns the side blocks that are, with all their descendants, at or below lastLocation.
-func (t tree) listDeadBlocks(lastLocation uint64) (dead []types.Root) {
+func (t *blockIndex) listDeadBlocks(lastLocation uint64) (dead []types.Root) {
 	var roots []types.Root
 	for _, root := range t.scan([]byte{prefixSide}) {
 		roots = append(roots, types.Root(root))
@@ -53,13 +53,13 @@ func (t tree) listDeadBlocks(lastLocation uint64) (dead []types.Root) {
 
 // removeBlock removes a side block from the tree. Its disk space is freed after the commit.
 func (e *edit) removeBlock(entry *Entry) {
-	e.chain.tree.removeSide(entry)
-	e.chain.states.Remove(entry.Root)
+	e.chain.index.removeSide(entry)
+	e.chain.States.recent.Remove(entry.Root)
 	e.removedLocations, e.needsCommit = append(e.removedLocations, entry.Location), true
 }
 
 // hasBlockAt reports whether the tree or the history refers to the stored copy of a block at a location.
-func (t tree) hasBlockAt(root types.Root, location uint64) bool {
+func (t *blockIndex) hasBlockAt(root types.Root, location uint64) bool {
 	entry := t.getEntry(root)
 	return entry != nil && entry.Location == location
 }

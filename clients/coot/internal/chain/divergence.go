@@ -28,39 +28,39 @@ func (f *Failure) Error() string {
 
 func (f *Failure) Unwrap() error { return f.Cause }
 
-// failureSet maps failed blocks and followers to their failed ancestor (FC-DIVERGE-1).
-type failureSet struct {
+// Failures maps failed blocks and followers to their failed ancestor (FC-DIVERGE-1). It is safe for concurrent use.
+type Failures struct {
 	failed, followers *lru.Cache[types.Root, *Failure]
 	diverged          atomic.Pointer[Failure]
 }
 
-func newFailureSet() failureSet {
-	return failureSet{failed: limits.NewCache[types.Root, *Failure](maxFailedBlocks), followers: limits.NewCache[types.Root, *Failure](maxFollowers)}
+func newFailures() *Failures {
+	return &Failures{failed: limits.NewCache[types.Root, *Failure](maxFailedBlocks), followers: limits.NewCache[types.Root, *Failure](maxFollowers)}
 }
 
 // FindFailure returns the failure of a failed block or a follower, and otherwise nil.
-func (c *Chain) FindFailure(root types.Root) *Failure {
-	failure, isFailed := c.failures.failed.Peek(root)
+func (f *Failures) FindFailure(root types.Root) *Failure {
+	failure, isFailed := f.failed.Peek(root)
 	if !isFailed {
-		failure, _ = c.failures.followers.Peek(root)
+		failure, _ = f.followers.Peek(root)
 	}
 	return failure
 }
 
 // GetLatestFollowers returns the roots of the latest follower and the latest failed block, as far as there are any.
-func (c *Chain) GetLatestFollowers() (roots []types.Root) {
-	for _, keys := range [][]types.Root{c.failures.followers.Keys(), c.failures.failed.Keys()} {
+func (f *Failures) GetLatestFollowers() (roots []types.Root) {
+	for _, keys := range [][]types.Root{f.followers.Keys(), f.failed.Keys()} {
 		roots = append(roots, keys[max(0, len(keys)-1):]...)
 	}
 	return roots
 }
 
 // GetDivergence returns the failed block that a certificate supports, or nil (FC-DIVERGE-2).
-func (c *Chain) GetDivergence() *Failure { return c.failures.diverged.Load() }
+func (f *Failures) GetDivergence() *Failure { return f.diverged.Load() }
 
 func (c *Chain) testDivergence(data *types.VoteData) {
 	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
-		if failure := c.FindFailure(root); failure != nil && c.failures.diverged.CompareAndSwap(nil, failure) && c.observer != nil {
+		if failure := c.Failures.FindFailure(root); failure != nil && c.Failures.diverged.CompareAndSwap(nil, failure) && c.observer != nil {
 			c.observer.HandleDivergence(failure)
 		}
 	}
@@ -76,10 +76,10 @@ func (c *Chain) testHeldCertificates() {
 }
 
 func (c *Chain) noteFailure(block *types.Block, cause error) *Failure {
-	failure, isKnown := c.failures.failed.Peek(block.Root)
+	failure, isKnown := c.Failures.failed.Peek(block.Root)
 	if !isKnown {
-		failure = &Failure{Entry{block.Header, block.Signature, block.Root, c.tree.AppendBlock(block, KindFailed)}, cause}
-		c.failures.failed.Add(block.Root, failure)
+		failure = &Failure{Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindFailed)}, cause}
+		c.Failures.failed.Add(block.Root, failure)
 		if c.observer != nil {
 			c.observer.HandleFailedBlock(failure)
 		}
@@ -90,24 +90,24 @@ func (c *Chain) noteFailure(block *types.Block, cause error) *Failure {
 
 // TestFollower notes a block with an unknown parent if it is a follower, and reports whether it is one.
 func (c *Chain) TestFollower(block *types.SignedBlock, root types.Root) bool {
-	if c.FindFailure(block.Header.ParentRoot) == nil {
+	if c.Failures.FindFailure(block.Header.ParentRoot) == nil {
 		return false
 	}
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	return c.testFollower(block, root)
 }
 
 func (c *Chain) testFollower(block *types.SignedBlock, root types.Root) bool {
-	failure := c.FindFailure(block.Header.ParentRoot)
-	if failure == nil || !c.VerifyProposerSignature(c.GetView().HeadState.Groups, &block.Header, block.Signature) {
+	failure := c.Failures.FindFailure(block.Header.ParentRoot)
+	if failure == nil || !c.Processor.VerifyProposerSignature(c.GetView().HeadState.Groups, &block.Header, block.Signature) {
 		return false
 	}
-	c.failures.followers.Add(root, failure)
+	c.Failures.followers.Add(root, failure)
 	c.testHeldCertificates()
 	for _, certificate := range block.Body.Certificates {
-		committee := c.GetCommittee(certificate.Data.SetsRoot)
-		if committee == nil || c.VerifyCertificate(committee, &certificate) != nil {
+		committee := c.States.GetCommittee(certificate.Data.SetsRoot)
+		if committee == nil || c.Processor.VerifyCertificate(committee, &certificate) != nil {
 			continue
 		}
 		c.testDivergence(&certificate.Data)
@@ -120,29 +120,29 @@ func (c *Chain) testFollower(block *types.SignedBlock, root types.Root) bool {
 
 // RetryDivergence implements FC-DIVERGE-3.
 func (c *Chain) RetryDivergence() {
-	failure := c.GetDivergence()
+	failure := c.Failures.GetDivergence()
 	if failure == nil {
 		return
 	}
-	if c.GetTreeEntry(failure.Header.ParentRoot) != nil {
-		block, err := c.readBlock(&failure.Entry)
-		if err == nil && c.Import(block) != nil && c.GetTreeEntry(failure.Root) == nil {
+	if c.Tree.GetTreeEntry(failure.Header.ParentRoot) != nil {
+		block, err := c.Tree.readBlock(&failure.Entry)
+		if err == nil && c.Import(block) != nil && c.Tree.GetTreeEntry(failure.Root) == nil {
 			return
 		}
 	}
-	c.failures.failed.Purge()
-	c.failures.followers.Purge()
-	c.failures.diverged.Store(nil)
+	c.Failures.failed.Purge()
+	c.Failures.followers.Purge()
+	c.Failures.diverged.Store(nil)
 }
 
 // ReproduceFailure returns a failed block, its pre-state and the state at the point of failure.
 func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, post *state.State, err error) {
-	if block, err = c.readBlock(&failure.Entry); err != nil {
+	if block, err = c.Tree.readBlock(&failure.Entry); err != nil {
 		return nil, nil, nil, err
 	}
 	if pre = c.GetTreeState(failure.Header.ParentRoot); pre == nil {
 		return nil, nil, nil, fmt.Errorf("parent_root=%s is not in the tree", failure.Header.ParentRoot)
 	}
-	post, _ = c.ApplyBody(pre, block)
+	post, _ = c.Processor.ApplyBody(pre, block)
 	return block, pre, post, nil
 }

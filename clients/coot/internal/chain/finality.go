@@ -12,11 +12,11 @@ func (c *Chain) GetHighestProofSlot() uint64 { return c.highestProofSlot.Load() 
 
 // HandleRecord verifies a peer's record and passes it to FC-FINAL-2.
 func (c *Chain) HandleRecord(record *types.FinalizedRecord) error {
-	committee, err := c.GetView().Sets.VerifyRecord(c.Verifier, record)
+	committee, err := c.GetView().Sets.VerifyRecord(c.Processor.Verifier, record)
 	if err != nil {
 		return err
 	}
-	c.committees.Add(committee.Root, committee)
+	c.States.committees.Add(committee.Root, committee)
 	c.testDivergence(&record.Proof.Data)
 	c.handleVerifiedProof(record, true)
 	return nil
@@ -24,13 +24,13 @@ func (c *Chain) HandleRecord(record *types.FinalizedRecord) error {
 
 // HandleHandoffs verifies and stores the handoffs that the chain lacks.
 func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	sets := c.GetView().Sets
 	for len(records) > 0 && records[0].SetNumber < sets.CountHandoffs() {
 		records = records[1:]
 	}
-	if _, err := sets.AppendHandoffs(c.Verifier, records); err != nil || len(records) == 0 {
+	if _, err := sets.AppendHandoffs(c.Processor.Verifier, records); err != nil || len(records) == 0 {
 		return err
 	}
 	c.change(func(edit *edit) {
@@ -47,13 +47,13 @@ func (c *Chain) noteProofSlot(slot uint64) {
 	}
 }
 
-// handleVerifiedProof takes importMutex only if the proof can change something.
+// handleVerifiedProof takes writeMutex only if the proof can change something.
 func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader bool) {
 	sourceSlot, view := record.Proof.Data.Source.Slot, c.GetView()
 	c.noteProofSlot(sourceSlot)
-	if c.GetBoundary(sourceSlot) > c.GetBoundaryOf(view) || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
-		c.importMutex.Lock()
-		defer c.importMutex.Unlock()
+	if c.Network.GetBoundary(sourceSlot) > c.GetBoundaryOf(view) || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
+		c.writeMutex.Lock()
+		defer c.writeMutex.Unlock()
 		c.change(func(edit *edit) { edit.handleProof(record, hasHeader) })
 	}
 }
@@ -61,7 +61,7 @@ func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader boo
 // storeHandoff implements PROOF-HANDOFF-2 for a verified record with its source header.
 func (e *edit) storeHandoff(record *types.FinalizedRecord) {
 	if record.SetNumber == e.Sets.CountHandoffs() && record.IsHandoff() {
-		e.chain.tree.Put(makeKey(prefixHandoff, record.SetNumber), types.Encode(record))
+		e.chain.index.Put(makeKey(prefixHandoff, record.SetNumber), types.Encode(record))
 		e.Sets, e.needsCommit = e.Sets.Append(record), true
 	}
 }
@@ -76,14 +76,14 @@ func (e *edit) retryWaiting() {
 func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 	c, record := e.chain, *verified
 	c.noteProofSlot(record.Proof.Data.Source.Slot)
-	source := c.tree.getTreeEntry(record.Proof.Data.Source.Root, e.Finalized)
+	source := c.index.getTreeEntry(record.Proof.Data.Source.Root, e.Finalized)
 	if source != nil {
 		record.SourceHeader = source.Header
 	}
 	if source != nil || hasHeader {
 		e.storeHandoff(&record)
 	}
-	boundary := c.GetBoundary(record.Proof.Data.Source.Slot)
+	boundary := c.Network.GetBoundary(record.Proof.Data.Source.Slot)
 	if boundary <= c.GetBoundaryOf(e.View) {
 		return
 	}
@@ -92,11 +92,11 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 		sourceState = e.getState(source)
 	}
 	if sourceState != nil {
-		if !c.tree.isCanonical(source) {
+		if !c.index.isCanonical(source) {
 			e.setHead(source)
 		}
 		e.finalize(source, sourceState, record.Proof.Data.Source.Slot, &record)
-	} else if e.Waiting == nil || boundary > c.GetBoundary(e.Waiting.Proof.Data.Source.Slot) {
+	} else if e.Waiting == nil || boundary > c.Network.GetBoundary(e.Waiting.Proof.Data.Source.Slot) {
 		e.Waiting = &record
 	}
 }
@@ -105,26 +105,20 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, record *types.FinalizedRecord) {
 	c := e.chain
 	e.Finalized, e.FinalizedState, e.SourceSlot, e.Record, e.needsCommit = block, post, sourceSlot, record, true
-	e.Checkpoint = c.findCheckpoint(e.View, c.GetEpoch(sourceSlot))
+	e.Checkpoint = c.index.findCheckpoint(e.View, c.Network.GetEpoch(sourceSlot))
 	if record != nil {
-		c.tree.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
+		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
-	if e.Waiting != nil && c.GetBoundary(e.Waiting.Proof.Data.Source.Slot) <= c.GetBoundary(sourceSlot) {
+	if e.Waiting != nil && c.Network.GetBoundary(e.Waiting.Proof.Data.Source.Slot) <= c.Network.GetBoundary(sourceSlot) {
 		e.Waiting = nil
 	}
 	e.chooseHead()
 }
 
-// findCheckpoint implements FC-FINAL-4 for a finalized epoch. It returns nil if the history has a gap there.
-// The finalized block can be older than the epoch's start, and the head's chain may have other blocks in between.
-func (c *Chain) findCheckpoint(view *View, epoch uint64) *Entry {
-	return c.tree.findAncestorAt(min(epoch*c.SlotsPerEpoch, view.Finalized.Header.Slot))
-}
-
 // Jump implements SYNC-JUMP-3 for a verified anchor and anchor block. It does nothing unless the block is above the head.
 func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks state.Source) error {
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	view := c.GetView()
 	if block.Header.Slot <= view.Head.Header.Slot {
 		return nil
@@ -133,20 +127,20 @@ func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks 
 	if err != nil {
 		return fmt.Errorf("load the anchor state at slot=%d: %w", block.Header.Slot, err)
 	}
-	entry := &Entry{block.Header, block.Signature, block.Root, c.tree.AppendBlock(block, KindBackfilled)}
-	c.tree.SaveSnapshot(entry.getSnapshotID(), post)
-	c.tree.SyncSnapshots()
-	c.states.Purge()
-	c.addState(entry.Root, post)
+	entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
+	c.store.SaveSnapshot(entry.getSnapshotID(), post)
+	c.store.SyncSnapshots()
+	c.States.recent.Purge()
+	c.States.addState(entry.Root, post)
 	c.change(func(edit *edit) {
 		edit.setHead(edit.Finalized)
-		c.tree.removeSide(entry) // The anchor block may have been imported on a branch that ranks lower than the head.
-		c.tree.addCanonical(entry)
+		c.index.removeSide(entry) // The anchor block may have been imported on a branch that ranks lower than the head.
+		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.
 		if record.Proof.Data.Source.Root == entry.Root {
 			edit.finalize(entry, post, record.Proof.Data.Source.Slot, &record)
 		} else {
-			edit.finalize(entry, post, c.GetEpochStart(record.Proof.Data.Source.Slot), nil)
+			edit.finalize(entry, post, c.Network.GetEpochStart(record.Proof.Data.Source.Slot), nil)
 		}
 		edit.handleProof(&record, true)
 		edit.setEarliest(entry)

@@ -8,6 +8,9 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
+// maxPrunedBlocks bounds one edit when --retain-epochs is first set on a long history. Later epochs prune the rest.
+const maxPrunedBlocks = 4096
+
 // Pin is a checkpoint that the operator trusts (SYNC-PIN-1).
 type Pin struct {
 	Root  types.Root
@@ -21,7 +24,7 @@ func (c *Chain) IsPinEstablished() bool { return c.isPinEstablished.Load() }
 
 // GetUnfinalizedPin returns the pin if its epoch is not finalized on this node yet, and otherwise nil.
 func (c *Chain) GetUnfinalizedPin() *Pin {
-	if c.IsPinEstablished() || c.options.Pin.Epoch <= c.GetEpoch(c.GetView().SourceSlot) {
+	if c.IsPinEstablished() || c.options.Pin.Epoch <= c.Network.GetEpoch(c.GetView().SourceSlot) {
 		return nil
 	}
 	return c.options.Pin
@@ -33,7 +36,7 @@ func (c *Chain) CheckPin() error {
 		return nil
 	}
 	pin := c.options.Pin
-	checkpoint, _ := c.GetCheckpoint(pin.Epoch)
+	checkpoint, _ := c.Tree.GetCheckpoint(pin.Epoch)
 	if checkpoint == nil {
 		return nil
 	}
@@ -47,14 +50,14 @@ func (c *Chain) CheckPin() error {
 
 // getRetainedSlot returns the slot whose latest block is the oldest that the node keeps.
 func (c *Chain) getRetainedSlot(view *View) uint64 {
-	epoch := c.GetEpoch(view.SourceSlot)
+	epoch := c.Network.GetEpoch(view.SourceSlot)
 	if !c.IsPinEstablished() {
-		return min(epoch, c.options.Pin.Epoch) * c.SlotsPerEpoch
+		return min(epoch, c.options.Pin.Epoch) * c.Network.SlotsPerEpoch
 	}
 	if c.options.RetainEpochs == 0 {
 		return 0
 	}
-	return (epoch - min(epoch, c.options.RetainEpochs)) * c.SlotsPerEpoch
+	return (epoch - min(epoch, c.options.RetainEpochs)) * c.Network.SlotsPerEpoch
 }
 
 // GetMissingAncestor returns the root of the next block to backfill, if there is one (SYNC-BACKFILL-1).
@@ -68,16 +71,16 @@ func (c *Chain) AddAncestor(block *types.Block) error {
 	if err := transition.CheckBodyRoot(block); err != nil {
 		return err
 	}
-	if !c.VerifyProposerSignature(c.GetView().FinalizedState.Groups, &block.Header, block.Signature) {
+	if !c.Processor.VerifyProposerSignature(c.GetView().FinalizedState.Groups, &block.Header, block.Signature) {
 		return types.Reject("SYNC-BACKFILL-1", "bad_block_signature", "the signature at slot=%d does not verify", block.Header.Slot)
 	}
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	if root, isMissing := c.GetMissingAncestor(); isMissing && root == block.Root {
-		entry := &Entry{block.Header, block.Signature, block.Root, c.tree.AppendBlock(block, KindBackfilled)}
+		entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
 		c.uncommittedCount++
 		c.change(func(edit *edit) {
-			c.tree.addCanonical(entry)
+			c.index.addCanonical(entry)
 			edit.setEarliest(entry)
 			edit.needsCommit = edit.Earliest.Header.Slot <= c.getRetainedSlot(edit.View)
 		})
@@ -87,7 +90,7 @@ func (c *Chain) AddAncestor(block *types.Block) error {
 
 // setEarliest extends the gapless part of the history from a finalized block down through what is stored.
 func (e *edit) setEarliest(entry *Entry) {
-	for ; entry != nil; entry = e.chain.tree.getEntry(entry.Header.ParentRoot) {
+	for ; entry != nil; entry = e.chain.index.getEntry(entry.Header.ParentRoot) {
 		e.Earliest = entry
 	}
 }
@@ -95,29 +98,36 @@ func (e *edit) setEarliest(entry *Entry) {
 // pruneHistory applies --retain-epochs when the finalized epoch has risen, and returns the slot below which blocks are gone.
 func (e *edit) pruneHistory() (prunedSlot uint64) {
 	c := e.chain
-	if c.options.RetainEpochs == 0 || !c.IsPinEstablished() || c.GetEpoch(e.SourceSlot) == c.GetEpoch(e.update.Old.SourceSlot) {
+	if c.options.RetainEpochs == 0 || !c.IsPinEstablished() || c.Network.GetEpoch(e.SourceSlot) == c.Network.GetEpoch(e.update.Old.SourceSlot) {
 		return 0
 	}
 	// The finalized state must remain reachable from a durable snapshot.
 	var snapshotSlot uint64
-	for id, isDurable := range c.tree.ListSnapshots() {
-		if entry := c.tree.getEntry(id.BlockRoot); isDurable && entry != nil && entry.Header.Slot <= e.Finalized.Header.Slot {
+	for id, isDurable := range c.store.ListSnapshots() {
+		if entry := c.index.getEntry(id.BlockRoot); isDurable && entry != nil && entry.Header.Slot <= e.Finalized.Header.Slot {
 			snapshotSlot = max(snapshotSlot, entry.Header.Slot)
 		}
 	}
-	oldest := c.tree.findAtOrBefore(min(snapshotSlot, c.getRetainedSlot(e.View)))
-	for entry := range c.tree.scanEntries(makeKey(prefixCanonical, 1)) {
+	oldest := c.index.findAtOrBefore(min(snapshotSlot, c.getRetainedSlot(e.View)))
+	deletedCount := 0
+	for entry := range c.index.scanEntries(makeKey(prefixCanonical, 1)) {
 		if entry.Header.Slot >= oldest.Header.Slot {
 			break
 		}
-		c.tree.Delete(makeKey(prefixCanonical, entry.Header.Slot))
-		c.tree.Delete(makeEntryKey(entry.Root))
+
+		if deletedCount == maxPrunedBlocks {
+			oldest = entry
+			break
+		}
+		deletedCount++
+		c.index.Delete(makeKey(prefixCanonical, entry.Header.Slot))
+		c.index.Delete(makeEntryKey(entry.Root))
 	}
-	for key := range c.tree.scan([]byte{prefixRecord}) {
+	for key := range c.index.scan([]byte{prefixRecord}) {
 		if binary.BigEndian.Uint64(key[1:]) >= oldest.Header.Slot {
 			break
 		}
-		c.tree.Delete(key)
+		c.index.Delete(key)
 	}
 	if oldest.Header.Slot > e.Earliest.Header.Slot {
 		e.Earliest = oldest
@@ -138,7 +148,27 @@ func (c *Chain) GetStatus() *types.Status {
 	view := c.GetView()
 	_, sourceSlot := c.GetReportedFinality(view)
 	return &types.Status{
-		ClockMs: uint64(c.options.Clock.Now().UnixMilli()), Head: view.Head.Header,
-		FinalizedBoundary: c.GetBoundary(sourceSlot), EarliestSlot: view.Earliest.Header.Slot,
+		ClockMs: uint64(c.clock.Now().UnixMilli()), Head: view.Head.Header,
+		FinalizedBoundary: c.Network.GetBoundary(sourceSlot), EarliestSlot: view.Earliest.Header.Slot,
 	}
+}
+
+// GetAnchor returns what a new node needs to jump to the finalized epoch's checkpoint (REQ-ANCHOR-1), or nil if the node has none.
+func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) {
+	view := c.GetView()
+	if view.Record == nil || c.Network.GetEpoch(view.SourceSlot) == 0 || !c.IsPinEstablished() {
+		return nil, nil
+	}
+	source, err := c.States.OpenState(view.Checkpoint)
+	if err != nil || source == nil {
+		return nil, err
+	}
+	anchor := &types.CheckpointAnchor{Record: *view.Record, Manifest: *source.GetManifest()}
+	for entry := view.Finalized; entry.Root != view.Checkpoint.Root; {
+		if entry = c.Tree.GetEntry(entry.Header.ParentRoot); entry == nil {
+			return nil, nil
+		}
+		anchor.Headers = append(anchor.Headers, entry.Header)
+	}
+	return anchor, nil
 }

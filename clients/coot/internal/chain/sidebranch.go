@@ -12,15 +12,15 @@ type sideTip struct {
 	remainingImports int
 }
 
-// retainSideTip runs after each import, under importMutex.
+// retainSideTip runs after each import, under writeMutex.
 func (c *Chain) retainSideTip(imported *Entry) {
-	switch parent := c.tree.getEntry(imported.Header.ParentRoot); {
-	case parent != nil && !c.tree.isCanonical(parent):
+	switch parent := c.index.getEntry(imported.Header.ParentRoot); {
+	case parent != nil && !c.index.isCanonical(parent):
 		c.sideTip = sideTip{imported.Root, sideTipImports}
 	case imported.Header.ParentRoot == c.sideTip.root:
 		c.sideTip = sideTip{}
 	case c.sideTip.remainingImports > 0:
 		c.sideTip.remainingImports--
-		c.states.Get(c.sideTip.root)
+		c.States.recent.Get(c.sideTip.root)
 	}
 }

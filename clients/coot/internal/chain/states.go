@@ -1,107 +1,143 @@
 package chain
 
 import (
-	"cmp"
 	"fmt"
-	"maps"
+	"log/slog"
 	"slices"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
-	// snapshotIntervalBlocks bounds the replay after a restart in a stall (NODE-STORE-4).
-	snapshotIntervalBlocks = 64
-	// Of the unfinalized snapshots, the first of each of the latest keptIntervalCount intervals is kept for deep reorgs,
-	// and the latest servedCheckpointCount for the end of the stall.
-	keptIntervalCount     = 3
-	servedCheckpointCount = 2
+	// stateCacheLength recently used states are kept, besides the head's and the finalized one. A miss costs a replay.
+	stateCacheLength = 3
+	// preparedCacheLength post-states of built or confirmed blocks wait for their signatures.
+	preparedCacheLength  = 2
+	committeeCacheLength = 16
 )
 
-func (c *Chain) findStateInMemory(root types.Root) *state.State {
-	switch view := c.GetView(); root {
+// States provides the post-states of blocks, from memory, snapshots or a replay. Its exported methods are safe for concurrent use and never replay.
+type States struct {
+	tree        *Tree
+	processor   *transition.Processor
+	logger      *slog.Logger
+	loadGenesis func() (*state.State, error)
+
+	recent, prepared *lru.Cache[types.Root, *state.State]
+	committees       *lru.Cache[types.Root, *state.Committee]
+}
+
+func newStates(tree *Tree, options *Options) *States {
+	return &States{
+		tree: tree, processor: options.Processor, logger: options.Logger, loadGenesis: options.LoadGenesis,
+		recent:     limits.NewCache[types.Root, *state.State](stateCacheLength),
+		prepared:   limits.NewCache[types.Root, *state.State](preparedCacheLength),
+		committees: limits.NewCache[types.Root, *state.Committee](committeeCacheLength),
+	}
+
+}
+
+// GetCommittee returns the known sets with a root (FC-SETS-1), or nil.
+func (s *States) GetCommittee(setsRoot types.Root) *state.Committee {
+	view := s.tree.GetView()
+	for _, committee := range []*state.Committee{view.HeadState.Committee, view.FinalizedState.Committee} {
+		if committee.Root == setsRoot {
+			return committee
+		}
+
+	}
+	committee, _ := s.committees.Get(setsRoot)
+	return committee
+}
+
+func (s *States) findStateInMemory(root types.Root) *state.State {
+	switch view := s.tree.GetView(); root {
 	case view.Head.Root:
 		return view.HeadState
 	case view.Finalized.Root:
 		return view.FinalizedState
 	}
-	cached, _ := c.states.Get(root)
+	cached, _ := s.recent.Get(root)
 	return cached
 }
 
 // loadState returns a block's post-state if that needs no replay, and otherwise nil.
-func (c *Chain) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.State, error) {
-	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+func (s *States) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.State, error) {
+	if loaded := s.findStateInMemory(entry.Root); loaded != nil {
 		return loaded, nil
 	}
 	if entry.Header.Height == 0 {
-		return c.options.LoadGenesis()
+		return s.loadGenesis()
 	}
 	if _, isStored := snapshots[entry.getSnapshotID()]; !isStored {
 		return nil, nil
 	}
-	source, err := c.tree.OpenSnapshot(entry.getSnapshotID())
+	source, err := s.tree.store.OpenSnapshot(entry.getSnapshotID())
 	var loaded *state.State
 	if err == nil {
-		loaded, err = state.Load(source, entry.Header.StateRoot, c.GetView().HeadState)
+		loaded, err = state.Load(source, entry.Header.StateRoot, s.tree.GetView().HeadState)
 	}
 	if err != nil && !isDamage(err) {
-		c.tree.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
+		s.tree.store.Fail(fmt.Errorf("read the snapshot at slot=%d: %w", entry.Header.Slot, err))
 	} else if err != nil {
-		c.options.Logger.Warn("discarding a damaged snapshot", "slot", entry.Header.Slot, "error", err)
-		c.tree.DeleteSnapshot(entry.getSnapshotID())
+		s.logger.Warn("discarding a damaged snapshot", "slot", entry.Header.Slot, "error", err)
+		s.tree.store.DeleteSnapshot(entry.getSnapshotID())
 	}
 	return loaded, nil
 }
 
 // computeState returns a block's post-state, replaying from the nearest ancestor that has one.
-// With an error it also returns the block that could not be replayed. The caller holds importMutex.
-func (c *Chain) computeState(target *Entry) (post *state.State, failed *Entry, err error) {
-	if post = c.findStateInMemory(target.Root); post != nil {
+// With an error it also returns the block that could not be replayed. The caller holds writeMutex.
+func (s *States) computeState(index *blockIndex, target *Entry) (post *state.State, failed *Entry, err error) {
+	if post = s.findStateInMemory(target.Root); post != nil {
 		return post, nil, nil
 	}
-	snapshots := c.tree.ListSnapshots()
+	snapshots := s.tree.store.ListSnapshots()
 	var path []types.Root
 	for entry := target; ; {
-		if post, err = c.loadState(entry, snapshots); err != nil {
+		if post, err = s.loadState(entry, snapshots); err != nil {
 			return nil, entry, err
 		} else if post != nil {
 			break
 		}
-		parent := c.tree.getEntry(entry.Header.ParentRoot)
+		parent := index.getEntry(entry.Header.ParentRoot)
 		if parent == nil {
 			return nil, entry, fmt.Errorf("no snapshot at or before slot=%d: %w", entry.Header.Slot, pagefile.ErrDamaged)
 		}
 		path, entry = append(path, entry.Root), parent
 	}
 	slices.Reverse(path)
-	c.makeRoomForState()
-	if post, failed, err = c.replayPath(post, path); err != nil {
+	s.evictOldestIfFull()
+	if post, failed, err = s.replayPath(index, post, path); err != nil {
 		return nil, failed, err
 	}
 	// A replay allocates its own copy of every account that it changes, also of those that the head has.
-	if head := c.GetView().HeadState; head != nil {
+	if head := s.tree.GetView().HeadState; head != nil {
 		post = post.ShareWith(head)
 	}
-	c.addState(target.Root, post)
+	s.addState(target.Root, post)
 	return post, nil, nil
 }
 
 // replayPath applies consecutive blocks to post. If they fail together, it applies them one by one to return the one that fails.
-func (c *Chain) replayPath(post *state.State, path []types.Root) (*state.State, *Entry, error) {
+func (s *States) replayPath(index *blockIndex, post *state.State, path []types.Root) (*state.State, *Entry, error) {
 	if len(path) > 1 {
-		readBlock := func(index int) (*types.Block, error) { return c.readBlock(c.tree.requireEntry(path[index])) }
-		if replayed, err := c.ReplayChain(post, len(path), readBlock); err == nil {
+		readBlock := func(position int) (*types.Block, error) { return s.tree.readBlock(index.requireEntry(path[position])) }
+		if replayed, err := s.processor.ReplayChain(post, len(path), readBlock); err == nil {
 			return replayed, nil, nil
 		}
 	}
 	for _, root := range path {
-		entry := c.tree.requireEntry(root)
-		block, err := c.readBlock(entry)
+		entry := index.requireEntry(root)
+		block, err := s.tree.readBlock(entry)
 		if err == nil {
-			post, err = c.Replay(post, block)
+			post, err = s.processor.Replay(post, block)
 		}
 		if err != nil {
 			return nil, entry, fmt.Errorf("replay the block at slot=%d: %w", entry.Header.Slot, err)
@@ -110,21 +146,21 @@ func (c *Chain) replayPath(post *state.State, path []types.Root) (*state.State, 
 	return post, nil, nil
 }
 
-// makeRoomForState evicts, before a post-state is computed, the state that addState would evict afterwards.
-func (c *Chain) makeRoomForState() {
-	if c.states.Len() == stateCacheLength {
-		c.states.RemoveOldest()
+// evictOldestIfFull evicts, before a post-state is computed, the state that addState would evict afterwards.
+func (s *States) evictOldestIfFull() {
+	if s.recent.Len() == stateCacheLength {
+		s.recent.RemoveOldest()
 	}
 }
 
-func (c *Chain) addState(root types.Root, post *state.State) {
-	c.states.Add(root, post)
-	c.committees.Add(post.Committee.Root, post.Committee)
+func (s *States) addState(root types.Root, post *state.State) {
+	s.recent.Add(root, post)
+	s.committees.Add(post.Committee.Root, post.Committee)
 }
 
 // getState is computeState that returns nil after it has discarded a block that fails on replay.
 func (e *edit) getState(entry *Entry) *state.State {
-	post, failed, err := e.chain.computeState(entry)
+	post, failed, err := e.chain.States.computeState(e.chain.index, entry)
 	if err != nil {
 		e.discard(failed, err)
 	}
@@ -133,9 +169,9 @@ func (e *edit) getState(entry *Entry) *state.State {
 
 // discard removes an unfinalized block and its descendants (NODE-STORE-3).
 func (e *edit) discard(failed *Entry, cause error) {
-	tree := e.chain.tree
+	tree := e.chain.index
 	if failed.Header.Slot <= e.Finalized.Header.Slot || !isDamage(cause) {
-		tree.Fail(cause)
+		e.chain.store.Fail(cause)
 	}
 	e.chain.options.Logger.Warn("discarding a stored block and its descendants", "root", failed.Root, "error", cause)
 	if tree.isCanonical(failed) {
@@ -158,158 +194,63 @@ func (e *edit) resolveHeadState() {
 
 // dropOrphanedStates frees the previous head's branch after a reorg of more than an epoch, when it shares little with the new one.
 func (e *edit) dropOrphanedStates() {
-	if previous := e.update.Old.Head; previous.Header.Slot > e.update.ForkSlot+e.chain.SlotsPerEpoch {
-		e.chain.states.Remove(previous.Root)
-		e.chain.states.Remove(previous.Header.ParentRoot)
+	if previous := e.update.Old.Head; previous.Header.Slot > e.update.ForkSlot+e.chain.Network.SlotsPerEpoch {
+		e.chain.States.recent.Remove(previous.Root)
+		e.chain.States.recent.Remove(previous.Header.ParentRoot)
 	}
 }
 
 // dropFinalizedStates evicts the states at or before finalizedSlot: the view has the finalized one, and no import can use the others.
 // While each slot is finalized the cache does not overflow, so they would stay until they share no account with the head.
-func (c *Chain) dropFinalizedStates(finalizedSlot uint64) {
-	for _, root := range c.states.Keys() {
-		if cached, isCached := c.states.Peek(root); isCached && cached.Slot <= finalizedSlot {
-			c.states.Remove(root)
+func (s *States) dropFinalizedStates(finalizedSlot uint64) {
+	evictUpToSlot(s.recent, finalizedSlot)
+	evictUpToSlot(s.prepared, finalizedSlot)
+}
+
+func evictUpToSlot(cache *lru.Cache[types.Root, *state.State], lastSlot uint64) {
+	for _, root := range cache.Keys() {
+		if cached, isCached := cache.Peek(root); isCached && cached.Slot <= lastSlot {
+			cache.Remove(root)
 		}
 	}
 }
 
-// GetTreeState returns the post-state of a block of the tree, or nil. It waits for a running import, and may replay.
+// GetTreeState returns the post-state of a block of the tree, or nil. It may replay.
 func (c *Chain) GetTreeState(root types.Root) *state.State {
-	c.importMutex.Lock()
-	defer c.importMutex.Unlock()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	return c.getTreeState(root)
 }
 
 func (c *Chain) getTreeState(root types.Root) *state.State {
-	entry := c.tree.getTreeEntry(root, c.GetView().Finalized)
+	entry := c.index.getTreeEntry(root, c.GetView().Finalized)
 	if entry == nil {
 		return nil
 	}
-	post, failed, err := c.computeState(entry)
+	post, failed, err := c.States.computeState(c.index, entry)
 	if err != nil {
 		c.change(func(edit *edit) { edit.discard(failed, err) })
 	}
 	return post
 }
 
-// findServedCheckpoints returns the stored ones among the checkpoints of a view's two latest finalized epochs, older first.
-func (c *Chain) findServedCheckpoints(view *View) []*Entry {
-	if epoch := c.GetEpoch(view.SourceSlot); epoch > 0 {
-		if previous := c.findCheckpoint(view, epoch-1); previous != nil && previous.Root != view.Checkpoint.Root {
-			return []*Entry{previous, view.Checkpoint}
-		}
-	}
-	return []*Entry{view.Checkpoint}
-}
-
-// findStalledCheckpoint returns, while finality stalls, the block that would become the checkpoint of the head's epoch if that is recent.
-// With its snapshot, the end of the stall needs no replay, which would hold further whole states in memory.
-func (e *edit) findStalledCheckpoint() *Entry {
-	c := e.chain
-	startSlot := c.GetEpochStart(e.Head.Header.Slot)
-	if c.GetEpoch(startSlot) < c.GetEpoch(e.SourceSlot)+2 || c.IsOlderThan(startSlot, servedCheckpointCount*int64(c.SlotsPerEpoch), c.options.Clock.Now()) {
-		return nil
-	}
-	if checkpoint := c.tree.findAtOrBefore(startSlot); checkpoint.Header.Slot > e.Finalized.Header.Slot {
-		return checkpoint
-	}
-	return nil
-}
-
-// maintainSnapshots saves the states of new and stalled checkpoints, and one of the head every snapshotIntervalBlocks.
-func (e *edit) maintainSnapshots() {
-	c, old := e.chain, e.update.Old
-	if e.Head.Root == old.Head.Root && e.Checkpoint.Root == old.Checkpoint.Root {
-		return
-	}
-	snapshots := c.tree.ListSnapshots()
-	// Saves follow the deletions, which lowers the peak disk use, except for a new base of the previous finalized state.
-	var saves []func()
-	save := func(entry *Entry, post *state.State) {
-		runSave := func() { c.tree.SaveSnapshot(entry.getSnapshotID(), post) }
-		if entry.Header.Height <= old.Finalized.Header.Height {
-			runSave()
-		} else {
-			saves = append(saves, runSave)
-		}
-		snapshots[entry.getSnapshotID()] = false
-	}
-	isKept := map[SnapshotID]bool{}
-	for _, checkpoint := range c.findServedCheckpoints(e.View) {
-		isKept[checkpoint.getSnapshotID()] = true
-		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && checkpoint.Header.Slot >= old.Finalized.Header.Slot {
-			if post := e.getState(checkpoint); post != nil {
-				save(checkpoint, post)
-			}
-		}
-	}
-	if checkpoint := e.findStalledCheckpoint(); checkpoint != nil {
-		// The lookup renews a cached state, so it must not happen at every block of the epoch.
-		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored {
-			if post := c.findStateInMemory(checkpoint.Root); post != nil {
-				save(checkpoint, post)
-			}
-		}
-	}
-	canonical := slices.DeleteFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool {
-		entry := c.tree.getEntry(id.BlockRoot)
-		return entry == nil || !c.tree.isCanonical(entry)
-	})
-	slices.SortFunc(canonical, func(left, right SnapshotID) int { return cmp.Compare(right.Height, left.Height) })
-	if newest := append(canonical, SnapshotID{})[0]; e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks {
-		save(e.Head, e.HeadState)
-		canonical = slices.Insert(canonical, 0, e.Head.getSnapshotID())
-	}
-	// Deletions become durable before this edit is committed, so the base of the previous finalized state stays.
-	intervalCount := 0
-	for index, id := range canonical {
-		isFirstOfInterval := index+1 == len(canonical) || canonical[index+1].Height/snapshotIntervalBlocks != id.Height/snapshotIntervalBlocks
-		if isFirstOfInterval {
-			intervalCount++
-		}
-		isBase := id.Height <= old.Finalized.Header.Height
-		isKept[id] = isKept[id] || isBase || index < servedCheckpointCount || isFirstOfInterval && intervalCount <= keptIntervalCount
-		if isBase {
-			break
-		}
-	}
-	for id := range snapshots {
-		if !isKept[id] {
-			c.tree.DeleteSnapshot(id)
-		}
-	}
-	for _, runSave := range saves {
-		runSave()
-	}
-}
-
-// restoreCheckpointSnapshot saves the state of the finalized epoch's checkpoint if the previous run stopped before it could.
-func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
-	if _, isStored := c.tree.ListSnapshots()[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 {
-		if post, _, err := c.computeState(checkpoint); err == nil {
-			c.tree.SaveSnapshot(checkpoint.getSnapshotID(), post)
-		}
-	}
-}
-
 // OpenState returns the state of the head, the finalized block, one of the two latest checkpoints or a cached block; otherwise nil.
-func (c *Chain) OpenState(entry *Entry) (state.Source, error) {
-	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+func (s *States) OpenState(entry *Entry) (state.Source, error) {
+	if loaded := s.findStateInMemory(entry.Root); loaded != nil {
 		return loaded, nil
 	}
-	if entry.Header.Height == 0 && c.GetServedCheckpoints()[0].Root == entry.Root {
-		return c.options.LoadGenesis()
+	if entry.Header.Height == 0 && s.tree.GetServedCheckpoints()[0].Root == entry.Root {
+		return s.loadGenesis()
 	}
-	return c.OpenSnapshot(entry)
+	return s.OpenSnapshot(entry)
 }
 
 // OpenSnapshot returns a block's state as it is encoded on disk or else in memory, or nil. It never computes one.
-func (c *Chain) OpenSnapshot(entry *Entry) (state.Source, error) {
-	if _, isStored := c.tree.ListSnapshots()[entry.getSnapshotID()]; isStored {
-		return c.tree.OpenSnapshot(entry.getSnapshotID())
+func (s *States) OpenSnapshot(entry *Entry) (state.Source, error) {
+	if _, isStored := s.tree.store.ListSnapshots()[entry.getSnapshotID()]; isStored {
+		return s.tree.store.OpenSnapshot(entry.getSnapshotID())
 	}
-	if loaded := c.findStateInMemory(entry.Root); loaded != nil {
+	if loaded := s.findStateInMemory(entry.Root); loaded != nil {
 		return loaded, nil
 	}
 	return nil, nil

@@ -43,23 +43,29 @@ type TransferRecord struct {
 	Location uint64
 }
 
-// Table is an ordered key-value table. Reads see writes that are not committed yet.
+// Table is an ordered key-value table. Its results are read-only.
 type Table interface {
 	// Get returns nil for a missing key.
 	Get(key []byte) []byte
-	Put(key, value []byte)
-	Delete(key []byte)
-	// FindAtOrAfter and FindAtOrBefore return the nearest entry, or a nil key.
-	FindAtOrAfter(key []byte) (foundKey, value []byte)
-	FindAtOrBefore(key []byte) (foundKey, value []byte)
+	// FindNext returns the nearest row beyond key, or the zero value.
+	FindNext(key []byte, direction Direction) Row
 }
+
+// Direction is an order of keys.
+type Direction int
+
+// The directions have the values of bytes.Compare(next, key).
+const (
+	Ascending  Direction = 1
+	Descending Direction = -1
+)
 
 // Store is all the I/O that a Chain needs. It is safe for concurrent use. A method without
 // an error result does not return if the disk fails (NODE-STORE-2).
 type Store interface {
 	Table
-	// Commit atomically makes the table, and all blocks appended so far, durable.
-	Commit()
+	// Commit atomically applies rows to the table and makes it, and all blocks appended so far, durable. Readers do not wait for it.
+	Commit(rows []Row)
 
 	// AppendBlock returns the block's location, which is positive and above all earlier ones.
 	AppendBlock(block *types.Block, kind BlockKind) uint64

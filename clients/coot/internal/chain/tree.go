@@ -1,185 +1,235 @@
 package chain
 
 import (
-	"encoding/binary"
 	"fmt"
-	"iter"
-	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// The first byte of each key in the table.
-const (
-	prefixEntry     = 'e' // block root: Entry
-	prefixCanonical = 'c' // slot: root of the head's chain's block, finalized history included
-	prefixSide      = 's' // slot, root: a block of the tree that is not on the head's chain
-	prefixHandoff   = 'h' // set number: FinalizedRecord
-	prefixRecord    = 'r' // source block slot, source.slot: FinalizedRecord
-	prefixNamed     = 'n' // name: a single value
-)
+// Tree answers queries about the block tree and the finalized history. It is safe for concurrent use.
+// Writers edit their own copy of the index, so a query never waits for a transition, a replay or an fsync.
+type Tree struct {
+	store  Store
+	config *types.Config
+	view   atomic.Pointer[View]
 
-// Entry is a stored block without its body.
-type Entry struct {
-	Header    types.BlockHeader
-	Signature types.BLSSignature
-	Root      types.Root
-	// Location orders blocks by import. It is zero for the genesis block, which needs no storage.
-	Location uint64
+	// mutex guards index. A writer holds it only to replace index and view together.
+	mutex sync.RWMutex
+	index *blockIndex
 }
 
-// outranks implements FC-HEAD-1.
-func (e *Entry) outranks(other *Entry) bool {
-	order := types.CompareRank(&e.Header, &other.Header)
-	return order > 0 || order == 0 && e.Location < other.Location
+// GetView never blocks.
+func (t *Tree) GetView() *View { return t.view.Load() }
+
+func (t *Tree) publish(index *blockIndex, view *View) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.index = index
+	t.view.Store(view)
 }
 
-func (e *Entry) getSnapshotID() SnapshotID { return SnapshotID{e.Header.Height, e.Root} }
-
-func makeKey(prefix byte, numbers ...uint64) []byte {
-	key := []byte{prefix}
-	for _, number := range numbers {
-		key = binary.BigEndian.AppendUint64(key, number)
+// pinRows keeps the current values of the keys of rows visible to queries while a commit overwrites them. Only the writer calls it.
+func (t *Tree) pinRows(rows []Row) {
+	pinned := t.index.clone()
+	for _, row := range rows {
+		pinned.Put(row.Key, t.index.Get(row.Key))
 	}
-	return key
+	t.publish(pinned, t.GetView())
 }
 
-func makeEntryKey(root types.Root) []byte { return append([]byte{prefixEntry}, root[:]...) }
-func makeNamedKey(name string) []byte     { return append([]byte{prefixNamed}, name...) }
-func makeSideKey(entry *Entry) []byte {
-	return append(makeKey(prefixSide, entry.Header.Slot), entry.Root[:]...)
+// readTree runs a query that sees no partial change.
+func readTree[T any](t *Tree, query func(view *View) T) T {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	return query(t.GetView())
 }
 
-// tree is the block tree and the finalized history. It lives in the table, so a stall costs no memory.
-type tree struct{ Store }
+// GetEntry returns a block of the tree or of the finalized history, or nil.
+func (t *Tree) GetEntry(root types.Root) *Entry {
+	return readTree(t, func(*View) *Entry { return t.index.getEntry(root) })
+}
 
-// decodeValue returns nil for a missing value.
-func decodeValue[T any](store Store, value []byte) *T {
-	if value == nil {
-		return nil
+// GetTreeEntry returns a block of the tree, or nil.
+func (t *Tree) GetTreeEntry(root types.Root) *Entry {
+	return readTree(t, func(view *View) *Entry { return t.index.getTreeEntry(root, view.Finalized) })
+}
+
+// ClassifyEntry reports whether a block is on the head's chain, and whether it is finalized.
+func (t *Tree) ClassifyEntry(entry *Entry) (isCanonical, isFinalized bool) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	isCanonical = t.index.isCanonical(entry)
+	return isCanonical, isCanonical && entry.Header.Slot <= t.GetView().Finalized.Header.Slot
+}
+
+// GetAncestorAt returns the latest block of the head's chain up to slot, or ErrHistoryUnavailable.
+func (t *Tree) GetAncestorAt(slot uint64) (*Entry, error) {
+	if entry := readTree(t, func(*View) *Entry { return t.index.findAncestorAt(slot) }); entry != nil {
+		return entry, nil
 	}
-	decoded, err := types.Decode[T](value)
-	if err != nil {
-		store.Fail(fmt.Errorf("read the chain table: %w", err))
-	}
-	return decoded
+	return nil, fmt.Errorf("slot=%d: %w", slot, ErrHistoryUnavailable)
 }
 
-// scan iterates over the keys with the prefix of start, from start on. The caller may modify the table meanwhile.
-func (t tree) scan(start []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		key, value := t.FindAtOrAfter(start)
-		for key != nil && key[0] == start[0] && yield(key, value) {
-			key, value = t.FindAtOrAfter(append(key[:len(key):len(key)], 0))
+// GetCheckpoint implements FC-FINAL-4. It returns nil for an epoch that is not finalized.
+func (t *Tree) GetCheckpoint(epoch uint64) (*Entry, error) {
+	if epoch > t.config.GetEpoch(t.GetView().SourceSlot) {
+		return nil, nil
+	}
+	if entry := readTree(t, func(view *View) *Entry { return t.index.findCheckpoint(view, epoch) }); entry != nil {
+		return entry, nil
+	}
+	return nil, fmt.Errorf("epoch=%d: %w", epoch, ErrHistoryUnavailable)
+}
+
+// GetServedCheckpoints returns the checkpoints of the two latest finalized epochs, older first; one if they are equal or the older is missing.
+func (t *Tree) GetServedCheckpoints() []*Entry {
+	return readTree(t, func(view *View) []*Entry { return t.index.findServedCheckpoints(view) })
+}
+
+// ListBlocks returns up to limit consecutive blocks of the head's chain with slots in firstSlot..lastSlot.
+// It stops at a gap in the history, and returns ErrHistoryUnavailable if the range starts in one.
+func (t *Tree) ListBlocks(firstSlot, lastSlot uint64, limit int) (entries []*Entry, err error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	var previous *Entry
+	for entry := range t.index.scanEntries(makeKey(prefixCanonical, firstSlot)) {
+		if previous == nil && entry.Header.Slot > firstSlot {
+			previous = t.index.findAtOrBefore(firstSlot)
 		}
+		if previous != nil && entry.Header.ParentRoot != previous.Root {
+			if len(entries) == 0 {
+				err = fmt.Errorf("slot=%d: %w", firstSlot, ErrHistoryUnavailable)
+			}
+			break
+		}
+		if entry.Header.Slot > lastSlot || len(entries) == limit {
+			break
+		}
+		entries, previous = append(entries, entry), entry
 	}
+	return entries, err
 }
 
-// scanEntries is scan for keys whose values are block roots.
-func (t tree) scanEntries(start []byte) iter.Seq[*Entry] {
-	return func(yield func(*Entry) bool) {
-		for _, root := range t.scan(start) {
-			if !yield(t.requireEntry(types.Root(root))) {
-				return
+// ListBlocksAfter implements REQ-BLOCKS-1.
+func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error) {
+	for _, root := range locator {
+		start := t.GetEntry(root)
+		if start == nil {
+			continue
+		}
+		if isCanonical, _ := t.ClassifyEntry(start); !isCanonical {
+			continue
+		}
+		entries, err := t.ListBlocks(start.Header.Slot+1, types.MaxSlot, limit)
+		if len(entries) == 0 || entries[0].Header.ParentRoot == root {
+			return entries, err
+		}
+		break
+	}
+	return nil, fmt.Errorf("no successor of a locator root: %w", ErrHistoryUnavailable)
+}
+
+// GetLocator returns the head, its ancestors at distances 1, 2, 4 and so on, and the finalized block (SYNC-FETCH-2).
+// Past 64 blocks it doubles the distance in slots, so that its cost is logarithmic in the length of a stall.
+func (t *Tree) GetLocator() []types.Root {
+	const walkedBlocks = 64
+	return readTree(t, func(view *View) (roots []types.Root) {
+		entry, headSlot := view.Head, view.Head.Header.Slot
+		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
+			if distance&(distance-1) == 0 || distance > walkedBlocks {
+				roots = append(roots, entry.Root)
+			}
+			if distance < walkedBlocks {
+				entry = t.index.requireEntry(entry.Header.ParentRoot)
+			} else {
+				entry = t.index.findAtOrBefore(headSlot - min(headSlot, 2*(headSlot-entry.Header.Slot)))
 			}
 		}
-	}
+		return append(roots, view.Finalized.Root)
+	})
 }
 
-func (t tree) getEntry(root types.Root) *Entry {
-	return decodeValue[Entry](t.Store, t.Get(makeEntryKey(root)))
-}
-
-func (t tree) requireEntry(root types.Root) *Entry {
-	entry := t.getEntry(root)
-	if entry == nil {
-		t.Fail(fmt.Errorf("read the chain table: block root=%s is referenced but missing", root))
-	}
-	return entry
-}
-
-func (t tree) isCanonical(entry *Entry) bool {
-	return string(t.Get(makeKey(prefixCanonical, entry.Header.Slot))) == string(entry.Root[:])
-}
-
-// findAtOrBefore returns the latest stored canonical block up to slot. The genesis block always qualifies.
-func (t tree) findAtOrBefore(slot uint64) *Entry {
-	key, root := t.FindAtOrBefore(makeKey(prefixCanonical, slot))
-	if key == nil || key[0] != prefixCanonical {
-		t.Fail(fmt.Errorf("read the chain table: no block up to slot=%d, expected the genesis block", slot))
-	}
-	return t.requireEntry(types.Root(root))
-}
-
-func (t tree) findAfter(slot uint64) *Entry {
-	for entry := range t.scanEntries(makeKey(prefixCanonical, slot+1)) {
-		return entry
+// FindByStateRoot searches the genesis block, the served checkpoints, the finalized block and the rest of the head's chain, a few blocks under each lock.
+func (t *Tree) FindByStateRoot(stateRoot types.Root) *Entry {
+	genesis := readTree(t, func(*View) *Entry { return t.index.findAtOrBefore(0) })
+	for entries, nextSlot := append(t.GetServedCheckpoints(), genesis), t.GetView().Finalized.Header.Slot; len(entries) > 0; {
+		if index := slices.IndexFunc(entries, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
+			return entries[index]
+		}
+		if entries, _ = t.ListBlocks(nextSlot, types.MaxSlot, 64); len(entries) > 0 {
+			nextSlot = entries[len(entries)-1].Header.Slot + 1
+		}
 	}
 	return nil
 }
 
-// findAncestorAt returns the latest block of the head's chain up to slot, or nil if a gap in the history may hide it.
-func (t tree) findAncestorAt(slot uint64) *Entry {
-	entry := t.findAtOrBefore(slot)
-	if entry.Header.Slot < slot {
-		if next := t.findAfter(entry.Header.Slot); next != nil && next.Header.ParentRoot != entry.Root {
-			return nil
+// Inclusion is a transfer on the head's chain.
+type Inclusion struct {
+	*TransferRecord
+	// Block is nil if no stored block has the transfer.
+	Block *Entry
+}
+
+// FindTransfers returns the transfer of the head's chain with the sender and nonce of each id. The head cannot change until it returns.
+func (t *Tree) FindTransfers(ids []types.TransferID) ([]Inclusion, error) {
+	t.mutex.RLock()
+	defer t.mutex.RUnlock()
+	blocks := map[uint64]*Entry{}
+	records, err := t.store.FindTransfers(ids, func(slot, location uint64) bool {
+		if block := t.index.findAtOrBefore(slot); block.Location == location {
+			blocks[location] = block
 		}
+		return blocks[location] != nil
+	})
+	inclusions := make([]Inclusion, len(records))
+	for index := range records {
+		inclusions[index] = Inclusion{&records[index], blocks[records[index].Location]}
 	}
-	return entry
+	return inclusions, err
 }
 
-func (t tree) getHead() *Entry { return t.findAtOrBefore(math.MaxUint64) }
-
-// getTreeEntry returns a block of the tree below finalized, or nil.
-func (t tree) getTreeEntry(root types.Root, finalized *Entry) *Entry {
-	if entry := t.getEntry(root); entry != nil && entry.Header.Slot >= finalized.Header.Slot {
-		return entry
-	}
-	return nil
-}
-
-func (t tree) addCanonical(entry *Entry) {
-	t.Put(makeEntryKey(entry.Root), types.Encode(entry))
-	t.Put(makeKey(prefixCanonical, entry.Header.Slot), entry.Root[:])
-}
-
-func (t tree) addSide(entry *Entry) {
-	t.Put(makeEntryKey(entry.Root), types.Encode(entry))
-	t.Put(makeSideKey(entry), entry.Root[:])
-}
-
-func (t tree) removeSide(entry *Entry) {
-	t.Delete(makeEntryKey(entry.Root))
-	t.Delete(makeSideKey(entry))
-}
-
-// setHead makes the chain that ends in head canonical, and returns the slot at which it leaves the previous one.
-func (t tree) setHead(head *Entry) (forkSlot uint64) {
-	fork := head
-	for !t.isCanonical(fork) {
-		fork = t.requireEntry(fork.Header.ParentRoot)
-	}
-	for entry := range t.scanEntries(makeKey(prefixCanonical, fork.Header.Slot+1)) {
-		t.Delete(makeKey(prefixCanonical, entry.Header.Slot))
-		t.Put(makeSideKey(entry), entry.Root[:])
-	}
-	for entry := head; entry.Root != fork.Root; entry = t.requireEntry(entry.Header.ParentRoot) {
-		t.Delete(makeSideKey(entry))
-		t.Put(makeKey(prefixCanonical, entry.Header.Slot), entry.Root[:])
-	}
-	return fork.Header.Slot
-}
-
-// pruneSide calls remove for the side blocks that do not descend from finalized, which is canonical, and returns the best block of the tree.
-func (t tree) pruneSide(finalized *Entry, remove func(*Entry)) (best *Entry) {
-	best = t.getHead()
-	for entry := range t.scanEntries([]byte{prefixSide}) { // Parents come first, because keys start with the slot.
-		if t.getTreeEntry(entry.Header.ParentRoot, finalized) == nil {
-			remove(entry)
-		} else if entry.outranks(best) {
-			best = entry
+// FindRecord returns the first adopted record whose source block is at or above slot, or nil (NODE-STORE-5).
+func (t *Tree) FindRecord(slot uint64) []byte {
+	return readTree(t, func(*View) []byte {
+		for _, encoded := range t.index.scan(makeKey(prefixRecord, slot)) {
+			return encoded
 		}
-	}
-	return best
+		return nil
+	})
+}
+
+// ListHandoffs returns consecutive handoffs from a set number on, within maxBytes of encoding.
+func (t *Tree) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs {
+	return readTree(t, func(*View) *types.Handoffs {
+		var handoffs types.Handoffs
+		for _, encoded := range t.index.scan(makeKey(prefixHandoff, firstSetNumber)) {
+			if maxBytes -= len(encoded) + 4; maxBytes < 0 {
+				break
+			}
+			handoffs.Records = append(handoffs.Records, *decodeValue[types.FinalizedRecord](t.store, encoded))
+		}
+		return &handoffs
+	})
+}
+
+// IsTreeVoteData reports whether data is the vote data of a block in the tree (STF-VOTE-1), without a replay.
+func (t *Tree) IsTreeVoteData(data *types.VoteData) bool {
+	return readTree(t, func(view *View) bool {
+		entry := t.index.getTreeEntry(data.BlockRoot, view.Finalized)
+		if entry == nil || entry.Header.Height == 0 || entry.Header.Slot != data.Slot ||
+			entry.Header.SetsRoot != data.SetsRoot || entry.Header.JustifiedSlot != data.Source.Slot {
+			return false
+		}
+		boundary := t.config.GetBoundary(data.Source.Slot)
+		for entry.Header.Slot > boundary && !t.index.isCanonical(entry) {
+			entry = t.index.requireEntry(entry.Header.ParentRoot)
+		}
+		if entry.Header.Slot > boundary {
+			entry = t.index.findAtOrBefore(boundary)
+		}
+		return entry.Root == data.Source.Root
+	})
 }

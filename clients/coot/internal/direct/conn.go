@@ -76,7 +76,7 @@ type Conn struct {
 
 // handshake takes ownership of raw. expectedKey is nil on the accepting side.
 func (e *Endpoint) handshake(raw net.Conn, secured *tls.Conn, expectedKey *types.EdKey) (_ *Conn, err error) {
-	c := &Conn{raw: raw, secured: secured, config: &e.identity.Chain.Config}
+	c := &Conn{raw: raw, secured: secured, config: &e.identity.Chain.Network.Config}
 	defer func() {
 		if err != nil {
 			c.Close()

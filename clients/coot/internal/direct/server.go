@@ -41,7 +41,7 @@ type Server struct {
 
 // Serve accepts connections until the listener is closed.
 func (s *Server) Serve(listener net.Listener) {
-	s.gate = newBatchGate(s.identity.Chain.GetDuration(batchReadSlots))
+	s.gate = newBatchGate(s.identity.Chain.Network.GetDuration(batchReadSlots))
 	listener = netutil.LimitListener(listener, maxConnections+maxHandshakes)
 	for {
 		raw, err := listener.Accept()
@@ -164,6 +164,6 @@ func (s *Server) GetUsage() limits.Usage {
 	defer s.mutex.Unlock()
 	return limits.Usage{
 		Name: "direct_connections", Bytes: len(s.holders) * connectionBytes,
-		LimitBytes: maxConnections * (connectionBytes + wire.GetBlockFrameLimit(&s.identity.Chain.Config)),
+		LimitBytes: maxConnections * (connectionBytes + wire.GetBlockFrameLimit(&s.identity.Chain.Network.Config)),
 	}
 }

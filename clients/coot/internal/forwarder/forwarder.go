@@ -75,7 +75,7 @@ func (f *Forwarder) NoteAcceptance() {
 
 // GetUsage reports the outbox.
 func (f *Forwarder) GetUsage() limits.Usage {
-	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 2 * int(f.Identity.Chain.MaxTransfersPerBlock) * (types.SignedTransferBytes + 12)}
+	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 2 * int(f.Identity.Chain.Network.MaxTransfersPerBlock) * (types.SignedTransferBytes + 12)}
 }
 
 // Run forwards until ctx ends. Signal must be notified on new routes, head changes and at least at the start and half of each slot.
@@ -88,7 +88,7 @@ func (f *Forwarder) Run(ctx context.Context) {
 		case <-f.Signal:
 		}
 		if hasSent := f.forward(ctx); hasSent {
-			config, now := &f.Identity.Chain.Config, f.Identity.Clock.Now()
+			config, now := &f.Identity.Chain.Network.Config, f.Identity.Clock.Now()
 			untilLate := config.GetSlotStart(config.GetSlotAt(now)).Add(config.GetDuration(lateOffsetSlots)).Sub(now)
 			time.Sleep(max(min(untilLate, config.GetDuration(earlyIntervalSlots)), config.GetDuration(lateIntervalSlots)))
 		}
@@ -97,10 +97,10 @@ func (f *Forwarder) Run(ctx context.Context) {
 
 func (f *Forwarder) forward(ctx context.Context) (hasTaken bool) {
 	blockChain, now, elapsed := f.Identity.Chain, f.Identity.Clock.Now(), f.Identity.Clock.Elapsed()
-	slot := max(blockChain.GetSlotAt(now), 0)
+	slot := max(blockChain.Network.GetSlotAt(now), 0)
 	nextSlot, hasQueue := uint64(slot)+1, f.Pool.CountQueued() > 0
 	acceptedAt := time.Duration(f.acceptedAt.Load())
-	isActive := hasQueue || acceptedAt > 0 && elapsed < acceptedAt+blockChain.GetDuration(recentAcceptanceSlots)
+	isActive := hasQueue || acceptedAt > 0 && elapsed < acceptedAt+blockChain.Network.GetDuration(recentAcceptanceSlots)
 	if !isActive && len(f.links) == 0 {
 		return false
 	}
@@ -109,18 +109,18 @@ func (f *Forwarder) forward(ctx context.Context) (hasTaken bool) {
 		f.outbox, f.outboxSlot, f.outboxCount = nil, nextSlot, 0
 		f.outboxBytes.Store(0)
 	}
-	isDue := blockChain.GetView().Head.Header.Slot >= uint64(slot) || now.Sub(blockChain.GetSlotStart(slot)) >= blockChain.GetDuration(0.5)
+	isDue := blockChain.GetView().Head.Header.Slot >= uint64(slot) || now.Sub(blockChain.Network.GetSlotStart(slot)) >= blockChain.Network.GetDuration(0.5)
 	if !hasQueue || !isDue {
 		return false
 	}
-	if !hasRoute && (f.routesAskedAt == 0 || elapsed >= f.routesAskedAt+blockChain.GetDuration(0.5)) {
+	if !hasRoute && (f.routesAskedAt == 0 || elapsed >= f.routesAskedAt+blockChain.Network.GetDuration(0.5)) {
 		f.routesAskedAt = elapsed
 		f.RequestRoutes()
 	}
 	if len(targets) == 0 {
 		return false
 	}
-	transfers := f.Pool.TakeUnsent(nextSlot, int(blockChain.MaxTransfersPerBlock)-f.outboxCount, blockChain.GetDivergence() != nil)
+	transfers := f.Pool.TakeUnsent(nextSlot, int(blockChain.Network.MaxTransfersPerBlock)-f.outboxCount, blockChain.Failures.GetDivergence() != nil)
 	f.outboxCount += len(transfers)
 	for batch := range slices.Chunk(transfers, maxBatchTransfers) {
 		f.outbox = append(f.outbox, (&types.TransferBatch{Slot: nextSlot, Transfers: batch}).Encode())
@@ -152,7 +152,7 @@ func (f *Forwarder) updateLinks(ctx context.Context, nextSlot uint64, isActive b
 			if isNamed[key] = true; !isActive || route.Slot != nextSlot && route.Slot != nextSlot+1 {
 				continue
 			}
-			if current := f.links[key]; current == nil || current.ctx.Err() != nil && now >= current.openedAt+f.Identity.Chain.GetDuration(redialSlots) {
+			if current := f.links[key]; current == nil || current.ctx.Err() != nil && now >= current.openedAt+f.Identity.Chain.Network.GetDuration(redialSlots) {
 				f.links[key] = f.openLink(ctx, node)
 			}
 			if route.Slot == nextSlot {

@@ -123,10 +123,10 @@ func (v *Validator) checkImprovement(data *types.VoteData, subnet uint64, weight
 			rivals = append(rivals, votes)
 		}
 	}
-	if len(rivals) < maxUnattachedData || v.chain.IsTreeVoteData(data) {
+	if len(rivals) < maxUnattachedData || v.chain.Tree.IsTreeVoteData(data) {
 		return true, nil
 	}
-	if rivals = slices.DeleteFunc(rivals, func(votes *dataVotes) bool { return v.chain.IsTreeVoteData(&votes.data) }); len(rivals) < maxUnattachedData {
+	if rivals = slices.DeleteFunc(rivals, func(votes *dataVotes) bool { return v.chain.Tree.IsTreeVoteData(&votes.data) }); len(rivals) < maxUnattachedData {
 		return true, nil
 	}
 	getWeight := func(votes *dataVotes) uint64 {
@@ -148,7 +148,7 @@ func (v *Validator) weighAggregate(message *types.SubnetAggregate, committee *st
 	weighed := &aggregate{commit: part{bits: certificate.Commit.Bits}, plain: part{bits: certificate.Plain.Bits}}
 	for index := range signers.All {
 		entry := &committee.Entries[index]
-		if v.chain.GetSubnet(entry.Member) != message.Subnet {
+		if v.chain.Network.GetSubnet(entry.Member) != message.Subnet {
 			return nil, types.Reject("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "group=%d is not in subnet=%d", entry.GroupID, message.Subnet)
 		}
 		if weighed.weights[bySignerWeight] += entry.Stake; certificate.Commit.Bits.Has(index) {
@@ -170,7 +170,7 @@ func (v *Validator) copyFromCandidate(target *aggregate, message *types.SubnetAg
 }
 
 func (v *Validator) verifySignatures(target *aggregate, committee *state.Committee, certificate *types.Certificate) bool {
-	items, isValid := v.chain.PrepareCertificate(committee, certificate)
+	items, isValid := v.chain.Processor.PrepareCertificate(committee, certificate)
 	if !isValid || !v.host.VerifyBatched(items) {
 		return false
 	}

@@ -38,7 +38,7 @@ func (a *aggregate) hasSigner(index int) bool {
 // listSubnetEntries returns the committee indices of a subnet.
 func (v *Validator) listSubnetEntries(committee *state.Committee, subnet uint64) (indices []int) {
 	for index := range committee.Entries {
-		if v.chain.GetSubnet(committee.Entries[index].Member) == subnet {
+		if v.chain.Network.GetSubnet(committee.Entries[index].Member) == subnet {
 			indices = append(indices, index)
 		}
 	}
@@ -101,7 +101,7 @@ func (v *Validator) getRemainingTime(slot *slotVotes, votes *dataVotes, subnet u
 	if turn == 0 && v.isCandidateComplete(votes, subnet, indices) {
 		return 0
 	}
-	return own.timerStart + v.chain.GetDuration(float64(firstTurnSteps+stepsPerTurn*turn)/stepsPerSlot) - v.clock.Elapsed()
+	return own.timerStart + v.chain.Network.GetDuration(float64(firstTurnSteps+stepsPerTurn*turn)/stepsPerSlot) - v.clock.Elapsed()
 }
 
 // TakeDueAggregates returns the candidates to publish now, and the time after which to call it again, or zero.

@@ -38,10 +38,10 @@ func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *t
 
 func (v *Validator) validateManifest(manifest *types.BlockManifest) Result {
 	transferCount, partCount := manifest.TransferCount, uint64(len(manifest.PartRoots))
-	if len(manifest.Block.Body.Transfers) > 0 || transferCount == 0 || transferCount > v.chain.MaxTransfersPerBlock ||
+	if len(manifest.Block.Body.Transfers) > 0 || transferCount == 0 || transferCount > v.chain.Network.MaxTransfersPerBlock ||
 		uint64(len(manifest.Block.Body.Results)) != transferCount || partCount != (transferCount+types.PartTransfers-1)/types.PartTransfers {
 		return reject(types.Reject("GOSSIP-MANIFEST-1", "malformed_manifest", "transfer_count=%d with %d results, %d part roots and %d listed transfers, expected 1..%d, a result for each transfer, a root for each part and an empty list",
-			transferCount, len(manifest.Block.Body.Results), partCount, len(manifest.Block.Body.Transfers), v.chain.MaxTransfersPerBlock))
+			transferCount, len(manifest.Block.Body.Results), partCount, len(manifest.Block.Body.Transfers), v.chain.Network.MaxTransfersPerBlock))
 	}
 	root := types.ComputeRoot(&manifest.Block.Header)
 	result := v.acceptHeader(TopicManifest, &manifest.Block, root, manifest.ComputeBodyRoot) // GOSSIP-MANIFEST-2
@@ -86,7 +86,7 @@ func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, root t
 		return ignore(err)
 	}
 	v.host.WaitForImport(header.ParentRoot)
-	parent := v.chain.GetTreeEntry(header.ParentRoot)
+	parent := v.chain.Tree.GetTreeEntry(header.ParentRoot)
 	if parent == nil {
 		result := ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot))
 		if !v.chain.TestFollower(signed, root) {
@@ -94,11 +94,11 @@ func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, root t
 		}
 		return result
 	}
-	committee := v.chain.GetCommittee(parent.Header.SetsRoot)
+	committee := v.chain.States.GetCommittee(parent.Header.SetsRoot)
 	if committee == nil {
 		return ignore(types.Reject("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%s is not known", parent.Header.SetsRoot))
 	}
-	if err := v.chain.CheckSignedHeader(parent.Header.Slot, committee, signed); err != nil {
+	if err := v.chain.Processor.CheckSignedHeader(parent.Header.Slot, committee, signed); err != nil {
 		return reject(err)
 	}
 	if err := transition.CheckBodyRoot(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()}); err != nil {

@@ -16,7 +16,7 @@ type heldEvidence struct {
 }
 
 func (v *Validator) validateBlockEvidence(evidence *types.BlockEvidence) Result {
-	offence, err := v.chain.GetBlockOffence(evidence)
+	offence, err := v.chain.Processor.GetBlockOffence(evidence)
 	if err != nil {
 		return reject(err)
 	}
@@ -24,7 +24,7 @@ func (v *Validator) validateBlockEvidence(evidence *types.BlockEvidence) Result 
 }
 
 func (v *Validator) validateVoteEvidence(evidence *types.VoteEvidence) Result {
-	offence, err := v.chain.GetVoteOffence(evidence)
+	offence, err := v.chain.Processor.GetVoteOffence(evidence)
 	if err != nil {
 		return reject(err)
 	}
@@ -48,7 +48,7 @@ func (v *Validator) holdEvidence(offence *transition.Offence, evidence heldEvide
 	err := v.checkNewOffender(offence.GroupID)
 	unlock()
 	if err == nil {
-		err = v.chain.VerifyOffence(offence, groups)
+		err = v.chain.Processor.VerifyOffence(offence, groups)
 	}
 	defer v.lock()()
 	if err == nil {

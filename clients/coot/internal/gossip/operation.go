@@ -83,7 +83,7 @@ func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 		return ignore(types.Reject("GOSSIP-OPERATION-2", "duplicate", "operation root=%s is held", root))
 	}
 	slot := v.getNonNegativeSlot()
-	if err := v.chain.CheckOperation(v.chain.GetView().HeadState, slot+1, signed); err != nil {
+	if err := v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, signed); err != nil {
 		return ignore(err)
 	}
 	defer v.lock()()
@@ -111,7 +111,7 @@ func (v *Validator) TakeDueOperations() (valid []*types.SignedOperation) {
 	}
 	unlock()
 	for _, held := range due {
-		if v.chain.CheckOperation(v.chain.GetView().HeadState, slot+1, held.SignedOperation) == nil {
+		if v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, held.SignedOperation) == nil {
 			valid = append(valid, held.SignedOperation)
 			unlock := v.lock()
 			v.operations.held = v.operations.held.add(held)

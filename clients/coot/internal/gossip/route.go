@@ -50,9 +50,9 @@ func (v *Validator) ValidateRoute(signed *types.SignedRoute) Result {
 		return ignore(err)
 	}
 	head := v.chain.GetView().HeadState
-	if proposer := head.Committee.GetProposer(v.chain.GenesisRoot, route.Slot); proposer.GroupID != route.GroupID {
+	if proposer := head.Committee.GetProposer(v.chain.Network.GenesisRoot, route.Slot); proposer.GroupID != route.GroupID {
 		result := ignore(types.Reject("GOSSIP-ROUTE-2", "wrong_proposer", "group=%d at slot=%d, expected %d", route.GroupID, route.Slot, proposer.GroupID))
-		if v.chain.GetDivergence() != nil && route.GroupID < uint64(len(head.Groups)) {
+		if v.chain.Failures.GetDivergence() != nil && route.GroupID < uint64(len(head.Groups)) {
 			result.Effect = v.holdRoute(signed, head.Groups[route.GroupID].PublicKey).Effect
 		}
 		return result
@@ -68,7 +68,7 @@ func (v *Validator) holdRoute(signed *types.SignedRoute, key types.BLSKey) Resul
 	if err != nil {
 		return ignore(err)
 	}
-	item, isValid := v.chain.Prepare([]types.BLSKey{key}, v.chain.Domains.Route.GetSigningRoot(types.ComputeRoot(route)), signed.Signature)
+	item, isValid := v.chain.Processor.Prepare([]types.BLSKey{key}, v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route)), signed.Signature)
 	if len(route.Nodes) == 0 || !isValid || !v.host.VerifyBatched([]bls.Item{item}) {
 		err := types.Reject("GOSSIP-ROUTE-4", "bad_route", "the route of group=%d has %d nodes, expected a node and a valid signature", route.GroupID, len(route.Nodes))
 		if len(route.Nodes) > 0 && route.GroupID >= uint64(len(v.chain.GetView().FinalizedState.Groups)) {

@@ -163,10 +163,10 @@ func (v *Validator) Validate(topic string, data []byte) Result {
 // checkSlot implements the first two rules of blocks, votes and aggregates.
 func (v *Validator) checkSlot(rulePrefix string, slot uint64) error {
 	now := v.clock.Now()
-	if v.chain.IsFuture(slot, now) {
+	if v.chain.Network.IsFuture(slot, now) {
 		return types.Reject(rulePrefix+"-1", "future_slot", "slot=%d is in the future", slot)
 	}
-	if v.chain.IsOlderThan(slot, maxMessageAgeSlots, now) {
+	if v.chain.Network.IsOlderThan(slot, maxMessageAgeSlots, now) {
 		return types.Reject(rulePrefix+"-2", "old_slot", "slot=%d is more than %d slots old", slot, maxMessageAgeSlots)
 	}
 	return nil
@@ -174,7 +174,7 @@ func (v *Validator) checkSlot(rulePrefix string, slot uint64) error {
 
 // getNonNegativeSlot returns max(clock_slot, 0).
 func (v *Validator) getNonNegativeSlot() uint64 {
-	return uint64(max(v.chain.GetSlotAt(v.clock.Now()), 0))
+	return uint64(max(v.chain.Network.GetSlotAt(v.clock.Now()), 0))
 }
 
 // Expire forgets what the clock or the chain has made obsolete. Call it in each slot and on each change of the chain.
@@ -211,7 +211,7 @@ func (v *Validator) GetUsage() []limits.Usage {
 	return []limits.Usage{
 		limits.CountUsage("gossip_blocks", blockCount, slotCount*4*committeesPerSlot, 336),
 		limits.CountUsage("votes", voteCount, slotCount*2*groupCount, 288),
-		limits.CountUsage("aggregates", aggregateCount, slotCount*3*(groupCount+(maxUnattachedData+2)*int(v.chain.VoteSubnetCount)), 464+groupCount/4),
+		limits.CountUsage("aggregates", aggregateCount, slotCount*3*(groupCount+(maxUnattachedData+2)*int(v.chain.Network.VoteSubnetCount)), 464+groupCount/4),
 		limits.CountUsage("routes", routeCount, (maxRouteLeadSlots+1)*maxRouteGroupsPerSlot, 768),
 		v.operations.getUsage(len(head.Members)),
 		limits.CountUsage("evidence", len(v.evidence), groupCount, 640),

@@ -60,7 +60,7 @@ func (v *Validator) checkVoteData(rulePrefix string, data *types.VoteData) (*sta
 	if err := v.checkSlot(rulePrefix, data.Slot); err != nil {
 		return nil, err
 	}
-	committee := v.chain.GetCommittee(data.SetsRoot)
+	committee := v.chain.States.GetCommittee(data.SetsRoot)
 	if committee == nil {
 		return nil, types.Reject(rulePrefix+"-3", "unknown_sets", "sets_root=%s is not known", data.SetsRoot)
 	}
@@ -78,9 +78,9 @@ func (v *Validator) checkNewVote(signed *types.SignedVote) error {
 
 // FindVoteSubnet returns the subnet of a vote's group, if its sets are known and have it.
 func (v *Validator) FindVoteSubnet(signed *types.SignedVote) (subnet uint64, isFound bool) {
-	if committee := v.chain.GetCommittee(signed.Vote.Data.SetsRoot); committee != nil {
+	if committee := v.chain.States.GetCommittee(signed.Vote.Data.SetsRoot); committee != nil {
 		if index, isFound := state.FindEntry(committee.Entries, signed.GroupID); isFound {
-			return v.chain.GetSubnet(committee.Entries[index].Member), true
+			return v.chain.Network.GetSubnet(committee.Entries[index].Member), true
 		}
 	}
 	return 0, false
@@ -93,7 +93,7 @@ func (v *Validator) validateVote(signed *types.SignedVote, subnet uint64) Result
 		return ignore(err)
 	}
 	index, isFound := state.FindEntry(committee.Entries, signed.GroupID)
-	if !isFound || v.chain.GetSubnet(committee.Entries[index].Member) != subnet {
+	if !isFound || v.chain.Network.GetSubnet(committee.Entries[index].Member) != subnet {
 		return reject(types.Reject("GOSSIP-VOTE-4", "wrong_subnet", "group=%d is not a committee entry of subnet=%d", signed.GroupID, subnet))
 	}
 	unlock := v.lock()
@@ -102,7 +102,7 @@ func (v *Validator) validateVote(signed *types.SignedVote, subnet uint64) Result
 	if err != nil {
 		return ignore(err)
 	}
-	item, isValid := v.chain.Prepare([]types.BLSKey{committee.Entries[index].PublicKey}, v.chain.GetVoteSigningRoot(&signed.Vote), signed.Signature)
+	item, isValid := v.chain.Processor.Prepare([]types.BLSKey{committee.Entries[index].PublicKey}, v.chain.Processor.GetVoteSigningRoot(&signed.Vote), signed.Signature)
 	if !isValid || !v.host.VerifyBatched([]bls.Item{item}) {
 		return reject(types.Reject("GOSSIP-VOTE-6", "bad_vote_signature", "the signature of group=%d at slot=%d does not verify", signed.GroupID, data.Slot))
 	}

@@ -14,11 +14,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-type row struct {
-	key   string
-	value []byte
-}
-
 type storedBlock struct {
 	*types.Block
 	kind chain.BlockKind
@@ -27,7 +22,7 @@ type storedBlock struct {
 // Store implements chain.Store. The zero value is an empty store.
 type Store struct {
 	mutex                       sync.Mutex
-	rows, committedRows         []row
+	table                       chain.Overlay
 	blocks                      []storedBlock // A block's location is its index plus one.
 	syncedCount, committedCount int
 	snapshots                   map[chain.SnapshotID]state.Source
@@ -37,7 +32,7 @@ type Store struct {
 func (s *Store) CopyDurable() *Store {
 	defer s.lock()()
 	return &Store{
-		rows: slices.Clone(s.committedRows), committedRows: s.committedRows, snapshots: maps.Clone(s.snapshots),
+		table: s.table.Clone(), snapshots: maps.Clone(s.snapshots),
 		blocks: slices.Clone(s.blocks[:s.syncedCount]), syncedCount: s.syncedCount, committedCount: s.committedCount,
 	}
 }
@@ -47,59 +42,22 @@ func (s *Store) lock() (unlock func()) {
 	return s.mutex.Unlock
 }
 
-func (s *Store) search(key []byte) (int, bool) {
-	return slices.BinarySearchFunc(s.rows, key, func(row row, key []byte) int { return slices.Compare([]byte(row.key), key) })
-}
-
-func (s *Store) getRow(index int) (key, value []byte) {
-	if index < 0 || index >= len(s.rows) {
-		return nil, nil
-	}
-	return []byte(s.rows[index].key), s.rows[index].value
-}
-
 func (s *Store) Get(key []byte) []byte {
 	defer s.lock()()
-	if index, isFound := s.search(key); isFound {
-		return s.rows[index].value
+	return s.table.Get(key)
+}
+
+func (s *Store) FindNext(key []byte, direction chain.Direction) chain.Row {
+	defer s.lock()()
+	return s.table.FindNext(key, direction)
+}
+
+func (s *Store) Commit(rows []chain.Row) {
+	defer s.lock()()
+	for _, row := range rows {
+		s.table.Put(row.Key, row.Value)
 	}
-	return nil
-}
-
-func (s *Store) Put(key, value []byte) {
-	defer s.lock()()
-	index, isFound := s.search(key)
-	if !isFound {
-		s.rows = slices.Insert(s.rows, index, row{})
-	}
-	s.rows[index] = row{string(key), slices.Clone(value)}
-}
-
-func (s *Store) Delete(key []byte) {
-	defer s.lock()()
-	if index, isFound := s.search(key); isFound {
-		s.rows = slices.Delete(s.rows, index, index+1)
-	}
-}
-
-func (s *Store) FindAtOrAfter(key []byte) (foundKey, value []byte) {
-	defer s.lock()()
-	index, _ := s.search(key)
-	return s.getRow(index)
-}
-
-func (s *Store) FindAtOrBefore(key []byte) (foundKey, value []byte) {
-	defer s.lock()()
-	index, isFound := s.search(key)
-	if !isFound {
-		index--
-	}
-	return s.getRow(index)
-}
-
-func (s *Store) Commit() {
-	defer s.lock()()
-	s.committedRows, s.syncedCount, s.committedCount = slices.Clone(s.rows), len(s.blocks), len(s.blocks)
+	s.syncedCount, s.committedCount = len(s.blocks), len(s.blocks)
 }
 
 func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
@@ -149,8 +107,10 @@ func (s *Store) FindTransfers(ids []types.TransferID, isCanonical func(slot, loc
 func (s *Store) FreeBlocks([]uint64, func(types.Root, uint64) bool) {}
 
 func (s *Store) PruneBlocks(uint64) {}
-func (s *Store) SyncSnapshots()     {}
-func (s *Store) Fail(err error)     { panic(err) }
+
+func (s *Store) SyncSnapshots() {}
+
+func (s *Store) Fail(err error) { panic(err) }
 
 func (s *Store) SaveSnapshot(id chain.SnapshotID, source state.Source) {
 	defer s.lock()()

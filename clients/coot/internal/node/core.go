@@ -97,7 +97,6 @@ func newCore(ctx context.Context, timeSource clock.Clock, injector *faults.Injec
 // assemble creates the parts that depend on the chain. It completes syncOptions with what the core has.
 func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Options) {
 	n.pool = pool.New(n.chain, n.clock, heldLog, poolLimit)
-	n.chain.DropVerified = n.pool.DropVerified
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
 	n.exchange = broadcast.New(&n.chain.Config, n.clock, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
@@ -107,7 +106,6 @@ func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Opti
 	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(uint64(max(0, n.getClockSlot())), types.MaxSlot)
 	}}
-	n.chain.SetObserver(n)
 }
 
 func (n *core) getClockSlot() int64 { return n.chain.GetSlotAt(n.clock.Now()) }

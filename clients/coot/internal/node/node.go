@@ -32,23 +32,15 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/store"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
-	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
-	// blsBatchSlots is the least time between two batches of gossip signatures. Each hop may wait that long,
-	// so it is a fifth of the time between two aggregation turns (AGG-2).
-	blsBatchSlots = 1.0 / 60
 	// maxRunningEffects of accepted messages may wait for an import. Past that, validation waits.
 	maxRunningEffects = 256
 	chunkRequestCount = 8
-	// From 2,000 transfers a second on, submissions wait up to 50 ms for each other, which halves the cost of a signature.
-	// One batch runs at a time, so that on one core an import gets at least half of it.
-	transferBatchInterval = 50 * time.Millisecond
-	busyTransferCount     = 400
 )
 
 // Options are what the program gives a node.
@@ -142,10 +134,9 @@ func (n *node) openChain(networkFile *config.NetworkFile) error {
 		return err
 	}
 	heaplimit.Start(origin.Config.MaxTransfersPerBlock)
-	processor := transition.NewProcessor(types.NewNetwork(origin.Config, networkFile.GenesisRoot))
-	processor.ComputeStateRoot = n.Faults.ComputeStateRoot
+	processor := n.newProcessor(types.NewNetwork(origin.Config, networkFile.GenesisRoot))
 	n.chain, err = chain.Open(chain.Options{
-		Processor: processor, Store: n.store, Clock: n.clock, Logger: n.logger, RetainEpochs: n.Settings.RetainEpochs, Pin: pin,
+		Processor: processor, Observer: n.core, Store: n.store, Clock: n.clock, Logger: n.logger, RetainEpochs: n.Settings.RetainEpochs, Pin: pin,
 		LoadGenesis: func() (*state.State, error) {
 			genesisMutex.Lock()
 			defer genesisMutex.Unlock()
@@ -214,7 +205,6 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 	if err != nil {
 		return err
 	}
-	n.batcher.Interval = n.chain.GetDuration(blsBatchSlots)
 	n.metrics, n.peers, n.saveDivergence = metrics.New(n.readGauges), n.network, n.writeDivergence
 	n.getOwnSubnet = n.identity.GetSubnet
 	effectSlots := make(chan struct{}, maxRunningEffects)
@@ -229,7 +219,7 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
 	n.network.Exchange = n.exchange
-	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.FindInvalidTransfers, Interval: transferBatchInterval, BusyItems: busyTransferCount}
+	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.FindInvalidTransfers}
 	n.pool.FindInvalid = transferBatcher.FindInvalid
 	endpoint, err := direct.NewEndpoint(n.identity)
 	if err != nil {

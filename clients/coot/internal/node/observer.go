@@ -3,7 +3,9 @@ package node
 import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
 // HandleUpdate implements chain.Observer. Signers come first, because their votes are on the critical path.
@@ -57,4 +59,14 @@ func (n *core) HandleDivergence(failure *chain.Failure) {
 			n.logger.Error("cannot save the divergence", "error", err)
 		}
 	}()
+}
+
+// newProcessor returns a processor that skips the signatures that the pool has verified.
+func (n *core) newProcessor(network *types.Network) *transition.Processor {
+	return &transition.Processor{
+		Verifier: verify.New(network), ComputeStateRoot: n.faults.ComputeStateRoot,
+		DropVerified: func(transfers []types.SignedTransfer, checks []verify.TransferCheck) []verify.TransferCheck {
+			return n.pool.DropVerified(transfers, checks)
+		},
+	}
 }

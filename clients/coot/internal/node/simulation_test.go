@@ -23,7 +23,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
-	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 	"puddlewick.example/puddlewick/internal/testing/simulation"
@@ -105,7 +104,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 		chain.Initialize(disk.store, genesis.Config, &block.Header, genesisState)
 	}
 	n.chain, err = chain.Open(chain.Options{
-		Processor: transition.NewProcessor(types.NewNetwork(genesis.Config, block.Root)), Store: disk.store, Clock: n.clock, Logger: environment.Logger,
+		Observer: n.core, Processor: n.newProcessor(types.NewNetwork(genesis.Config, block.Root)), Store: disk.store, Clock: n.clock, Logger: environment.Logger,
 		LoadGenesis: func() (*state.State, error) { return genesisState, nil },
 	})
 	if err != nil {

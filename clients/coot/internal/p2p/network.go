@@ -107,7 +107,7 @@ type Network struct {
 // New creates the host. It neither listens nor dials before Start.
 func New(options Options) (*Network, error) {
 	n := &Network{
-		Options: options, config: &options.Identity.Chain.Config, peers: map[peer.ID]*remote{},
+		Options: options, config: &options.Identity.Chain.Network.Config, peers: map[peer.ID]*remote{},
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(options.ServeBytesPerSecond), writePieceBytes),
 		statusSignal: limits.NewSignal(), dialSignal: limits.NewSignal(), discovery: discoveryState{dialing: map[types.EdKey]*bookEntry{}},
 	}

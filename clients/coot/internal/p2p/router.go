@@ -54,7 +54,7 @@ func computeMessageID(message *pb.Message) string {
 
 func newRouter(n *Network) (r *router, err error) {
 	r = &router{
-		network: n, prefix: fmt.Sprintf("/puddlewick/1/%x/", n.Identity.Chain.GenesisRoot[:8]),
+		network: n, prefix: fmt.Sprintf("/puddlewick/1/%x/", n.Identity.Chain.Network.GenesisRoot[:8]),
 		topics: map[string]*pubsub.Topic{}, relays: map[string]pubsub.RelayCancelFunc{},
 	}
 	names := gossip.ListGlobalTopics()

@@ -27,11 +27,11 @@ type quotaKey struct {
 
 // getCandidateLimit has room for the next block and for a parent that is still on its way, within the range of FORWARD-4.
 // Under a backlog every node sends a full block's worth, and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
-func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.MaxTransfersPerBlock), 4096) }
+func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.Network.MaxTransfersPerBlock), 4096) }
 
 // AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
 func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
-	clockSlot := uint64(max(p.chain.GetSlotAt(p.clock.Now()), 0))
+	clockSlot := uint64(max(p.chain.Network.GetSlotAt(p.clock.Now()), 0))
 	if batch.Slot >= clockSlot && batch.Slot <= clockSlot+2 {
 		for part := range slices.Chunk(batch.Transfers, maxPartLength) {
 			p.addCandidatePart(quotaKey{nodeKey, batch.Slot}, part)
@@ -57,7 +57,7 @@ func (p *Pool) admitCandidates(quota quotaKey, transfers []types.SignedTransfer,
 	for index := range transfers {
 		transfer := &transfers[index].Transfer
 		account := p.view.HeadState.Accounts.Get(transfer.Sender)
-		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], quota.slot) || admittedCount >= int(p.chain.MaxTransfersPerBlock) {
+		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], quota.slot) || admittedCount >= int(p.chain.Network.MaxTransfersPerBlock) {
 			continue
 		}
 		if counts[account.Member] >= highestCount && p.candidates.totalCount+len(p.unverified) >= p.getCandidateLimit() {
@@ -157,7 +157,7 @@ func (p *Pool) evictCandidates() {
 }
 
 func (p *Pool) expireCandidates() {
-	clockSlot := uint64(max(p.chain.GetSlotAt(p.clock.Now()), 0))
+	clockSlot := uint64(max(p.chain.Network.GetSlotAt(p.clock.Now()), 0))
 	isObsolete := func(slot uint64) bool { return clockSlot > slot+1 || slot > clockSlot+2 }
 	maps.DeleteFunc(p.quotas, func(key quotaKey, _ int) bool { return isObsolete(key.slot) })
 	p.unverified = slices.DeleteFunc(p.unverified, func(current submission) bool {

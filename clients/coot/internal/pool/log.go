@@ -73,7 +73,7 @@ func (l *segmentedLog) lock() (unlock func()) {
 func (l *segmentedLog) forgetOrphanedMarks(blockChain *chain.Chain) {
 	defer l.lock()()
 	maps.DeleteFunc(l.passedBy, func(_ uint32, block *chain.Entry) bool {
-		isCanonical, _ := blockChain.GetStanding(block)
+		isCanonical, _ := blockChain.Tree.ClassifyEntry(block)
 		return !isCanonical
 	})
 }

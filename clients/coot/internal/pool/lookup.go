@@ -30,7 +30,7 @@ func (p *Pool) lookUpIDs(ids []types.TransferID, isSelected func(types.TransferI
 		for position, index := range indices {
 			batch[position] = ids[index]
 		}
-		inclusions, err := p.chain.FindTransfers(batch)
+		inclusions, err := p.chain.Tree.FindTransfers(batch)
 		if err != nil {
 			return err
 		}

@@ -136,11 +136,11 @@ type Pool struct {
 // New loads the queues from the log.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		FindInvalid: blockChain.FindInvalidTransfers, chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
+		FindInvalid: blockChain.Processor.FindInvalidTransfers, chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
 		heldAgain: limits.NewCache[[sha256.Size]byte, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
 		queues: queueSet{
 			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
-			blockLength: int(blockChain.MaxTransfersPerBlock), maxItemCount: limit,
+			blockLength: int(blockChain.Network.MaxTransfersPerBlock), maxItemCount: limit,
 		},
 		candidates: senderLists{lists: map[uint64]*senderList{}},
 		irregular:  map[uint64]irregularSender{}, quotas: map[quotaKey]int{}, forwarding: forwardingPass{unsent: map[uint64]bool{}},

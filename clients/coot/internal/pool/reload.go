@@ -167,7 +167,7 @@ func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 	var positions []int
 	var checks []verify.TransferCheck
 	runChecks := func() {
-		for _, index := range r.chain.FindInvalidTransfers(checks) {
+		for _, index := range r.chain.Processor.FindInvalidTransfers(checks) {
 			r.markIrregular(unverified[index].Signed.Transfer.Sender, false)
 			unverified[index] = nil
 		}

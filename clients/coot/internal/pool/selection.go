@@ -50,7 +50,7 @@ func copyTransfers(items []*item) []types.SignedTransfer {
 func (p *Pool) SelectForBlock(parent *state.State, slot uint64, isExcluded func(member uint64) bool) []types.SignedTransfer {
 	p.verifyCandidates(1)
 	defer p.lock()()
-	limit, chains := int(p.chain.MaxTransfersPerBlock), make(memberChains, len(parent.Members))
+	limit, chains := int(p.chain.Network.MaxTransfersPerBlock), make(memberChains, len(parent.Members))
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
 	// The order of senders rotates, so that a member with more senders than room starves none of them.

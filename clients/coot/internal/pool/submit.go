@@ -39,7 +39,7 @@ func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer) (e
 	p.verifyWithoutLock(submissions)
 	p.withLock(func() {
 		checks, checked := p.listChecks(submissions)
-		markInvalid(checked, p.chain.FindInvalidTransfers(checks))
+		markInvalid(checked, p.chain.Processor.FindInvalidTransfers(checks))
 		err = p.acceptBatch(submissions, answers)
 	})
 	return err

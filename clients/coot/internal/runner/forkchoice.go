@@ -63,7 +63,7 @@ func runForkChoice(in *input) (object, error) {
 		view := node.chain.GetView()
 		outputs = append(outputs, object{
 			"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "checkpoint_root": view.Checkpoint.Root,
-			"finalized_boundary": fmt.Sprint(node.chain.GetBoundaryOf(view)), "is_diverged": node.chain.GetDivergence() != nil,
+			"finalized_boundary": fmt.Sprint(node.chain.GetBoundaryOf(view)), "is_diverged": node.chain.Failures.GetDivergence() != nil,
 		})
 	}
 	return object{"steps": outputs}, nil

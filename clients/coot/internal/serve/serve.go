@@ -77,7 +77,7 @@ func checkCount(count uint64) error {
 func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
 	var sentBytes int64
 	for _, entry := range entries {
-		err := s.Chain.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+		err := s.Chain.Tree.UseEncodedBlock(entry, func(block *io.SectionReader) error {
 			sentBytes += block.Size()
 			return send(block)
 		})
@@ -93,7 +93,7 @@ func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send wire.S
 	if err := checkCount(request.Count); err != nil {
 		return err
 	}
-	entries, err := s.Chain.ListBlocksAfter(request.Locator, int(request.Count))
+	entries, err := s.Chain.Tree.ListBlocksAfter(request.Locator, int(request.Count))
 	if err != nil {
 		return err
 	}
@@ -106,8 +106,8 @@ func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send)
 		return err
 	}
 	var entries []*chain.Entry
-	for entry := s.Chain.GetEntry(request.Root); entry != nil && entry.Header.Height > 0 && len(entries) < int(request.Count); {
-		entries, entry = append(entries, entry), s.Chain.GetEntry(entry.Header.ParentRoot)
+	for entry := s.Chain.Tree.GetEntry(request.Root); entry != nil && entry.Header.Height > 0 && len(entries) < int(request.Count); {
+		entries, entry = append(entries, entry), s.Chain.Tree.GetEntry(entry.Header.ParentRoot)
 	}
 	if len(entries) == 0 {
 		return fmt.Errorf("%w: block root=%s", wire.ErrUnavailable, request.Root)
@@ -126,7 +126,7 @@ func (s *Server) serveRecord(send wire.Send) error {
 
 // serveHandoffs implements REQ-HANDOFFS-1.
 func (s *Server) serveHandoffs(request *types.HandoffsRequest, send wire.Send) error {
-	return sendEncoded(send, s.Chain.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
+	return sendEncoded(send, s.Chain.Tree.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
 }
 
 // serveAnchor implements REQ-ANCHOR-1.
@@ -141,9 +141,9 @@ func (s *Server) serveAnchor(send wire.Send) error {
 // serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
 func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
 	source := s.OpenJump(request.StateRoot)
-	for _, checkpoint := range s.Chain.GetServedCheckpoints() {
+	for _, checkpoint := range s.Chain.Tree.GetServedCheckpoints() {
 		if checkpoint.Header.StateRoot == request.StateRoot {
-			source, err = s.Chain.OpenSnapshot(checkpoint)
+			source, err = s.Chain.States.OpenSnapshot(checkpoint)
 		}
 	}
 	if source == nil || err != nil {

@@ -65,7 +65,7 @@ func (p *Port) lock() (unlock func()) {
 	return p.mutex.Unlock
 }
 
-func (p *Port) getClockSlot() int64 { return p.chain.GetSlotAt(p.clock.Now()) }
+func (p *Port) getClockSlot() int64 { return p.chain.Network.GetSlotAt(p.clock.Now()) }
 func (p *Port) isReady() bool       { return p.node.GetState() == syncer.Ready }
 
 // CountSigners returns the number of attached signers.
@@ -76,7 +76,7 @@ func (p *Port) CountSigners() int {
 
 // GetUsage reports the kept blocks.
 func (p *Port) GetUsage() limits.Usage {
-	return limits.CountUsage("kept_blocks", int(p.keptCount.Load()), maxKeptBlocks, 2*p.chain.GetMaxBlockBytes()+32*int(p.chain.MaxTransfersPerBlock))
+	return limits.CountUsage("kept_blocks", int(p.keptCount.Load()), maxKeptBlocks, 2*p.chain.Network.GetMaxBlockBytes()+32*int(p.chain.Network.MaxTransfersPerBlock))
 }
 
 // ListSubnets returns the subnets of the signers that are attached or were within 8 slots (GOSSIP-3).
@@ -88,7 +88,7 @@ func (p *Port) ListSubnets() map[uint64]bool {
 	for _, current := range p.sessions {
 		current.needsSubnet = current.needsSubnet || isReady
 		if current.needsSubnet && current.groupID < uint64(len(groups)) {
-			p.subnetExpiry[p.chain.GetSubnet(groups[current.groupID].Member)] = now + p.chain.GetDuration(subnetHoldoffSlots+1)
+			p.subnetExpiry[p.chain.Network.GetSubnet(groups[current.groupID].Member)] = now + p.chain.Network.GetDuration(subnetHoldoffSlots+1)
 		}
 	}
 	maps.DeleteFunc(p.subnetExpiry, func(_ uint64, expiry time.Duration) bool { return expiry <= now })
@@ -105,7 +105,7 @@ func (p *Port) sendStatus(current *Session) {
 	status := &types.NodeStatus{State: uint8(syncState), PeerClockMs: p.node.GetPeerClockMs(), Head: view.Head.Header}
 	clockSlot := uint64(max(p.getClockSlot(), 0))
 	for slot := max(clockSlot, 1); syncState == syncer.Ready && slot <= clockSlot+proposalLeadSlots; slot++ {
-		if view.HeadState.Committee.GetProposer(p.chain.GenesisRoot, slot).GroupID == current.groupID {
+		if view.HeadState.Committee.GetProposer(p.chain.Network.GenesisRoot, slot).GroupID == current.groupID {
 			status.ProposalSlots = append(status.ProposalSlots, slot)
 		}
 	}
@@ -119,7 +119,7 @@ func (p *Port) sendStatus(current *Session) {
 // sendOffer implements SERVE-2.
 func (p *Port) sendOffer(current *Session, header *types.BlockHeader, root types.Root, post *state.State) {
 	_, isMember := state.FindEntry(post.Committee.Entries, current.groupID)
-	if isMember && header.Height > 0 && current.lastOffered != root && !p.chain.IsOlderThan(header.Slot, maxOfferAgeSlots, p.clock.Now()) {
+	if isMember && header.Height > 0 && current.lastOffered != root && !p.chain.Network.IsOlderThan(header.Slot, maxOfferAgeSlots, p.clock.Now()) {
 		p.chain.SyncBlocks()
 		current.lastOffered = root
 		current.send(direct.KindOffer, types.Encode(&types.Offer{Header: *header, Data: post.GetVoteData(root), RecentRoots: post.RecentRoots}))

@@ -120,7 +120,7 @@ func (s *Session) buildBlock(slot uint64, isAllowed bool) {
 	response := [][]byte{binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, slot), fixedBytes)}
 	if distance := int64(slot) - p.getClockSlot(); isAllowed && slot < types.MaxSlot && distance >= -1 && distance <= 1 {
 		proposal, err := p.chain.PrepareProposal(slot)
-		if err == nil && proposal.Parent.Committee.GetProposer(p.chain.GenesisRoot, slot).GroupID == s.groupID {
+		if err == nil && proposal.Parent.Committee.GetProposer(p.chain.Network.GenesisRoot, slot).GroupID == s.groupID {
 			block := p.node.BuildBlock(proposal)
 			s.keep(block)
 			response = append(response, binary.LittleEndian.AppendUint32(nil, elementOffset), block.Encoded)
@@ -135,7 +135,7 @@ func (s *Session) confirmBlock(signed *types.SignedBlock, encoded []byte, isAllo
 	response := &types.ConfirmResponse{BlockRoot: types.ComputeRoot(&signed.Header), Verdict: verdictCannotTell}
 	if isAllowed {
 		block := types.NewBlock(signed, encoded)
-		p.node.WaitForBlock(block.Header.ParentRoot, p.chain.GetDuration(parentWaitSlots))
+		p.node.WaitForBlock(block.Header.ParentRoot, p.chain.Network.GetDuration(parentWaitSlots))
 		if err := p.chain.Confirm(block); err == nil {
 			response.Verdict = verdictConfirmed
 			s.keep(block)
@@ -174,7 +174,7 @@ func (s *Session) keep(block *types.Block) {
 // expireKept drops blocks that are too old to be published.
 func (s *Session) expireKept() {
 	s.editKept(func(kept []*types.Block) []*types.Block {
-		if len(kept) > 0 && s.port.chain.IsOlderThan(kept[0].Header.Slot, keptBlockSlots, s.port.clock.Now()) {
+		if len(kept) > 0 && s.port.chain.Network.IsOlderThan(kept[0].Header.Slot, keptBlockSlots, s.port.clock.Now()) {
 			return nil
 		}
 		return kept
@@ -195,7 +195,7 @@ func (s *Session) publishKept(signed *types.SignedBlockHeader) {
 		return
 	}
 	s.publishBlock(found.WithSignature(signed.Signature))
-	if s.port.chain.GetEntry(found.Root) != nil {
+	if s.port.chain.Tree.GetEntry(found.Root) != nil {
 		s.editKept(func(kept []*types.Block) []*types.Block {
 			return slices.DeleteFunc(kept, func(block *types.Block) bool { return block.Root == found.Root })
 		})
@@ -206,7 +206,7 @@ func (s *Session) publishKept(signed *types.SignedBlockHeader) {
 func (s *Session) publishBlock(block *types.Block) {
 	p := s.port
 	if nextSlot := p.getClockSlot() + 1; int64(block.Header.Slot) == nextSlot {
-		<-p.clock.After(p.chain.GetSlotStart(nextSlot).Sub(p.clock.Now()) - (types.ClockToleranceMs-1)*time.Millisecond)
+		<-p.clock.After(p.chain.Network.GetSlotStart(nextSlot).Sub(p.clock.Now()) - (types.ClockToleranceMs-1)*time.Millisecond)
 	}
 	if p.isReady() {
 		p.node.SubmitBlock(block)

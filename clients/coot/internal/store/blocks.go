@@ -37,11 +37,18 @@ func makeSegmentKey(segment uint32) []byte {
 }
 
 func (s *Store) getNumber(key []byte) uint64 {
-	return binary.BigEndian.Uint64(append(s.Get(key), make([]byte, 8)...))
+	value, isPending := s.pendingRows[string(key)]
+	if !isPending {
+		value = s.Get(key)
+	}
+	if value == nil {
+		return 0
+	}
+	return binary.BigEndian.Uint64(value)
 }
 
 func (s *Store) putNumber(key []byte, number uint64) {
-	s.Put(key, binary.BigEndian.AppendUint64(nil, number))
+	s.pendingRows[string(key)] = binary.BigEndian.AppendUint64(nil, number)
 }
 
 // blockRecord is a record with its prefix and signed header read.
@@ -160,11 +167,16 @@ func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
 func (s *Store) SyncBlocks() { s.check(indexedLog{s.blocks}.Sync()) }
 
 // Commit implements chain.Store.
-func (s *Store) Commit() {
+func (s *Store) Commit(rows []chain.Row) {
 	end, err := s.blocks.Sync()
 	s.check(err)
 	s.putNumber(committedEndKey, uint64(end))
-	s.commitTransaction()
+	rows = slices.Clip(rows)
+	for key, value := range s.pendingRows {
+		rows = append(rows, chain.Row{Key: []byte(key), Value: value})
+	}
+	s.writeRows(rows)
+	clear(s.pendingRows)
 }
 
 // VisitUncommittedBlocks implements chain.Store.

@@ -45,7 +45,7 @@ func (s *Store) deleteSegments(isSelected func(segment uint32) bool) {
 	for _, segment := range segments[:len(segments)-1] {
 		if isSelected(segment) {
 			s.check(s.blocks.DeleteSegment(segment))
-			s.Delete(makeSegmentKey(segment))
+			s.pendingRows[string(makeSegmentKey(segment))] = nil
 		}
 	}
 }

@@ -40,6 +40,8 @@ type Store struct {
 	exit           func(error)
 	blocks         *recordlog.Log
 	index          *transferindex.Index
+	// pendingRows has the store's own changes of the table until the next Commit. The chain's write lock guards it.
+	pendingRows map[string][]byte
 	// committedEnd is the end of the block log at the previous run's last commit.
 	committedEnd recordlog.Position
 	compaction   limits.Signal
@@ -51,7 +53,10 @@ func Open(directory string, exit func(error)) (*Store, error) {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	s := &Store{lock: flock.New(filepath.Join(directory, "lock")), chainDirectory: filepath.Join(directory, "chain"), exit: exit, compaction: limits.NewSignal()}
+	s := &Store{
+		lock: flock.New(filepath.Join(directory, "lock")), chainDirectory: filepath.Join(directory, "chain"), exit: exit,
+		compaction: limits.NewSignal(), pendingRows: map[string][]byte{},
+	}
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, errors.Join(fmt.Errorf("datadir=%s is locked by another process", directory), err)
 	}
@@ -147,5 +152,5 @@ func (s *Store) Close() error {
 	close(s.compaction)
 	close(s.snapshotTasks)
 	s.workers.Wait()
-	return errors.Join(s.closeTable(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
+	return errors.Join(s.database.Close(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
 }

@@ -475,23 +475,6 @@ func TestOpenRefusesLockedDirectory(t *testing.T) {
 	}
 }
 
-func TestTableFindsPredecessorAcrossEmptiedPages(t *testing.T) {
-	opened, err := openTable(filepath.Join(t.TempDir(), "table.db"), panicWith)
-	mustSucceed(t, err)
-	defer func() { mustSucceed(t, opened.closeTable()) }()
-	makeKey := func(number int) []byte { return fmt.Appendf(nil, "%04d", number) }
-	for number := range 1000 {
-		opened.Put(makeKey(number), make([]byte, 200))
-	}
-	opened.commitTransaction()
-	for number := 10; number < 990; number++ {
-		opened.Delete(makeKey(number))
-	}
-	if key, _ := opened.FindAtOrBefore(makeKey(989)); string(key) != "0009" {
-		t.Fatalf("key=%q, expected 0009", key)
-	}
-}
-
 // BenchmarkImport times everything from a block's bytes to its fsynced record, on 100,000 accounts.
 // Each iteration has a new chain, so no key or signature is cached. Run it with -cpu 1.
 func BenchmarkImport(b *testing.B) {

@@ -9,24 +9,18 @@ import (
 	"io/fs"
 	"os"
 	"runtime/debug"
-	"sync"
+	"slices"
 
-	"go.etcd.io/bbolt"
-
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 )
 
 var bucketName = []byte("chain")
 
-// table is a chain.Table on one bbolt write transaction that stays open between commits, so an import costs
-// it no fsync. bbolt checks only its meta pages, so each value ends in a checksum of its key and content.
+// table is a chain.Table in bbolt. bbolt checks only its meta pages, so each value ends in a checksum of its key and content.
 type table struct {
 	database *bbolt.DB
 	fail     func(error)
-
-	mutex       sync.Mutex
-	transaction *bbolt.Tx
-	bucket      *bbolt.Bucket
 }
 
 func openTable(path string, fail func(error)) (opened *table, err error) {
@@ -38,15 +32,17 @@ func openTable(path string, fail func(error)) (opened *table, err error) {
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w: %w", path, err, pagefile.ErrDamaged)
 	}
-	opened = &table{database: database, fail: fail}
-	if err := opened.begin(); err != nil {
+	info, err := os.Stat(path)
+	if err != nil {
 		return nil, err
 	}
-	info, err := os.Stat(path)
-	if err == nil && info.Size() < opened.transaction.Size() {
-		err = fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), opened.transaction.Size(), pagefile.ErrDamaged)
-	}
-	return opened, err
+	return &table{database, fail}, database.Update(func(transaction *bbolt.Tx) error {
+		if info.Size() < transaction.Size() {
+			return fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), transaction.Size(), pagefile.ErrDamaged)
+		}
+		_, err := transaction.CreateBucketIfNotExists(bucketName)
+		return err
+	})
 }
 
 // recoverDamage turns bbolt's panic on a damaged page, or the fault from a page past the end of its mapped file, into an error.
@@ -56,85 +52,67 @@ func recoverDamage(err *error) {
 	}
 }
 
-func (t *table) begin() (err error) {
-	if t.transaction, err = t.database.Begin(true); err == nil {
-		t.bucket, err = t.transaction.CreateBucketIfNotExists(bucketName)
-	}
-	return err
-}
-
-// use runs one operation under the lock.
-func (t *table) use(operation func() error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+// useBucket runs an operation in a transaction of transact, which is DB.View or DB.Update.
+func (t *table) useBucket(transact func(func(*bbolt.Tx) error) error, operation func(*bbolt.Bucket) error) {
 	err := func() (err error) {
 		defer recoverDamage(&err)
 		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-		return operation()
+		return transact(func(transaction *bbolt.Tx) error { return operation(transaction.Bucket(bucketName)) })
 	}()
 	if err != nil {
 		t.fail(fmt.Errorf("%s: %w", t.database.Path(), err))
 	}
 }
 
-// find returns copies of the key and the checked value that locate returns.
-func (t *table) find(locate func() (key, stored []byte)) (key, value []byte) {
-	t.use(func() error {
-		foundKey, stored := locate()
+// findRow returns copies of the key and the checked value that locate returns.
+func (t *table) findRow(locate func(*bbolt.Bucket) (key, stored []byte)) (row chain.Row) {
+	t.useBucket(t.database.View, func(bucket *bbolt.Bucket) error {
+		key, stored := locate(bucket)
 		if stored == nil {
 			return nil
 		}
 		length := len(stored) - crc32.Size
-		if length < 0 || binary.LittleEndian.Uint32(stored[length:]) != pagefile.ComputeChecksum(foundKey, stored[:length]) {
-			return fmt.Errorf("key=%x has a wrong checksum: %w", foundKey, pagefile.ErrDamaged)
+		if length < 0 || binary.LittleEndian.Uint32(stored[length:]) != pagefile.ComputeChecksum(key, stored[:length]) {
+			return fmt.Errorf("key=%x has a wrong checksum: %w", key, pagefile.ErrDamaged)
 		}
-		key, value = bytes.Clone(foundKey), bytes.Clone(stored[:length])
+		row = chain.Row{Key: bytes.Clone(key), Value: bytes.Clone(stored[:length])}
 		return nil
 	})
-	return key, value
+	return row
 }
 
 func (t *table) Get(key []byte) []byte {
-	_, value := t.find(func() ([]byte, []byte) { return key, t.bucket.Get(key) })
-	return value
+	return t.findRow(func(bucket *bbolt.Bucket) ([]byte, []byte) { return key, bucket.Get(key) }).Value
 }
 
-func (t *table) FindAtOrAfter(key []byte) (foundKey, value []byte) {
-	return t.find(func() ([]byte, []byte) { return t.bucket.Cursor().Seek(key) })
-}
-
-func (t *table) FindAtOrBefore(key []byte) (foundKey, value []byte) {
-	return t.find(func() ([]byte, []byte) {
-		cursor := t.bucket.Cursor()
-		if first, _ := cursor.First(); first == nil || bytes.Compare(first, key) > 0 {
-			return nil, nil
-		}
+func (t *table) FindNext(key []byte, direction chain.Direction) chain.Row {
+	return t.findRow(func(bucket *bbolt.Bucket) ([]byte, []byte) {
+		cursor := bucket.Cursor()
 		found, stored := cursor.Seek(key)
-		if found == nil {
+		switch {
+		case direction == chain.Descending && found == nil:
 			return cursor.Last()
-		}
-		// Prev returns nil on a leaf that this transaction has emptied. A smaller key exists, so the loop ends.
-		for found == nil || bytes.Compare(found, key) > 0 {
-			found, stored = cursor.Prev()
+		case direction == chain.Descending:
+			return cursor.Prev()
+		case bytes.Equal(found, key):
+			return cursor.Next()
 		}
 		return found, stored
 	})
 }
 
-func (t *table) Put(key, value []byte) {
-	stored := binary.LittleEndian.AppendUint32(bytes.Clone(value), pagefile.ComputeChecksum(key, value))
-	t.use(func() error { return t.bucket.Put(key, stored) })
-}
-
-func (t *table) Delete(key []byte) { t.use(func() error { return t.bucket.Delete(key) }) }
-
-func (t *table) commitTransaction() {
-	t.use(func() error {
-		if err := t.transaction.Commit(); err != nil {
-			return err
+func (t *table) writeRows(rows []chain.Row) {
+	t.useBucket(t.database.Update, func(bucket *bbolt.Bucket) (err error) {
+		for _, row := range rows {
+			if row.Value == nil {
+				err = bucket.Delete(row.Key)
+			} else {
+				err = bucket.Put(row.Key, binary.LittleEndian.AppendUint32(slices.Clip(row.Value), pagefile.ComputeChecksum(row.Key, row.Value)))
+			}
+			if err != nil {
+				return err
+			}
 		}
-		return t.begin()
+		return nil
 	})
 }
-
-func (t *table) closeTable() error { return errors.Join(t.transaction.Rollback(), t.database.Close()) }

@@ -24,7 +24,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		s.NotifyChange()
 	}
 	root, isMissing := s.Chain.GetMissingAncestor()
-	idle := s.Chain.GetDuration(1)
+	idle := s.Chain.Network.GetDuration(1)
 	if !s.Chain.IsPinEstablished() {
 		idle /= 8
 	} else if s.GetState() != Ready {

@@ -36,22 +36,22 @@ type fetchState struct {
 func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
 	view := s.Chain.GetView()
 	return peer.FinalizedBoundary > s.Chain.GetBoundaryOf(view) &&
-		(view.Waiting == nil || peer.FinalizedBoundary > s.Chain.GetBoundary(view.Waiting.Proof.Data.Source.Slot))
+		(view.Waiting == nil || peer.FinalizedBoundary > s.Chain.Network.GetBoundary(view.Waiting.Proof.Data.Source.Slot))
 }
 
 // isUnusableHead reports whether a head is in the future, failed or a follower. The genesis block never is, even before its slot.
 func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
-	return head.Slot > 0 && s.Chain.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.FindFailure(types.ComputeRoot(head)) != nil
+	return head.Slot > 0 && s.Chain.Network.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.Failures.FindFailure(types.ComputeRoot(head)) != nil
 }
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.
 func (s *Syncer) needsBlocks(peer *wire.PeerStatus) bool {
 	view := s.Chain.GetView()
-	if waiting := view.Waiting; waiting != nil && peer.FinalizedBoundary >= s.Chain.GetBoundary(waiting.Proof.Data.Source.Slot) &&
-		s.Chain.FindFailure(waiting.Proof.Data.Source.Root) == nil {
+	if waiting := view.Waiting; waiting != nil && peer.FinalizedBoundary >= s.Chain.Network.GetBoundary(waiting.Proof.Data.Source.Slot) &&
+		s.Chain.Failures.FindFailure(waiting.Proof.Data.Source.Root) == nil {
 		return true
 	}
-	return types.CompareRank(&peer.Head, &view.Head.Header) > 0 && !s.isUnusableHead(&peer.Head) && s.Chain.GetEntry(types.ComputeRoot(&peer.Head)) == nil
+	return types.CompareRank(&peer.Head, &view.Head.Header) > 0 && !s.isUnusableHead(&peer.Head) && s.Chain.Tree.GetEntry(types.ComputeRoot(&peer.Head)) == nil
 }
 
 func (s *Syncer) needsFetch(peer *wire.PeerStatus) bool {
@@ -70,12 +70,12 @@ func (s *Syncer) stepFetches(ctx context.Context) (wait time.Duration) {
 	missingParents := maps.Clone(s.missingParents)
 	clear(s.missingParents)
 	unlock()
-	peers, previous, delay := s.listPeers(), s.fetches.dueAt, s.Chain.GetDuration(gossipDelaySlots)
-	s.fetches.dueAt, wait = map[types.EdKey]time.Duration{}, s.Chain.GetDuration(1)
+	peers, previous, delay := s.listPeers(), s.fetches.dueAt, s.Chain.Network.GetDuration(gossipDelaySlots)
+	s.fetches.dueAt, wait = map[types.EdKey]time.Duration{}, s.Chain.Network.GetDuration(1)
 	for _, peer := range peers {
 		dueAt, wasNeeded := previous[peer.Key]
 		parent, hasOrphan := missingParents[peer.Key]
-		lacksParent := func() bool { return hasOrphan && s.Chain.GetEntry(parent) == nil && s.Chain.FindFailure(parent) == nil }
+		lacksParent := func() bool { return hasOrphan && s.Chain.Tree.GetEntry(parent) == nil && s.Chain.Failures.FindFailure(parent) == nil }
 		if !lacksParent() && !s.needsFetch(&peer) {
 			continue
 		}
@@ -101,7 +101,7 @@ func (s *Syncer) stepFetches(ctx context.Context) (wait time.Duration) {
 // repairHandoffs implements the last sentence of PROOF-HANDOFF-2.
 func (s *Syncer) repairHandoffs(ctx context.Context, peers []wire.PeerStatus) {
 	view, now := s.Chain.GetView(), s.Clock.Elapsed()
-	if view.Record != nil && view.Record.SetNumber > view.Sets.CountHandoffs() && len(peers) > 0 && now >= s.fetches.handoffsAskedAt+s.Chain.GetDuration(1) {
+	if view.Record != nil && view.Record.SetNumber > view.Sets.CountHandoffs() && len(peers) > 0 && now >= s.fetches.handoffsAskedAt+s.Chain.Network.GetDuration(1) {
 		s.fetches.handoffsAskedAt = now
 		s.fetchHandoffs(ctx, peers[int(now/time.Millisecond)%len(peers)].Key, view.Record.SetNumber)
 	}
@@ -158,12 +158,12 @@ type chainFetch struct {
 
 // fetchChain imports a peer's chain while isNeeded holds and the peer makes progress.
 func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded func() bool) error {
-	if s.fetches.followersReadAt > 0 && s.Clock.Elapsed() < s.fetches.followersReadAt+s.Chain.GetDuration(1) && s.Chain.FindFailure(peer.Head.ParentRoot) != nil {
+	if s.fetches.followersReadAt > 0 && s.Clock.Elapsed() < s.fetches.followersReadAt+s.Chain.Network.GetDuration(1) && s.Chain.Failures.FindFailure(peer.Head.ParentRoot) != nil {
 		return nil
 	}
 	fetch := &chainFetch{Syncer: s, peer: peer, canContinue: true, initialHeadSlot: s.Chain.GetView().Head.Header.Slot}
 	for fetch.restartTimeout(); fetch.canContinue && isNeeded(); {
-		locator := slices.Concat(fetch.last, s.Chain.GetLatestFollowers(), s.listSideTip(), s.Chain.GetLocator())
+		locator := slices.Concat(fetch.last, s.Chain.Failures.GetLatestFollowers(), s.listSideTip(), s.Chain.Tree.GetLocator())
 		fetch.parents, fetch.canContinue, fetch.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: fetch.parents}
 		if err := s.request(ctx, peer.Key, wire.RequestBlocksAfter, request, fetch.handleBlock); err != nil {
@@ -174,7 +174,7 @@ func (s *Syncer) fetchChain(ctx context.Context, peer *wire.PeerStatus, isNeeded
 }
 
 func (f *chainFetch) restartTimeout() {
-	f.deadline = f.Clock.Elapsed() + wire.GetRequestTimeout(&f.Chain.Config)
+	f.deadline = f.Clock.Elapsed() + wire.GetRequestTimeout(&f.Chain.Network.Config)
 }
 
 func (f *chainFetch) handleBlock(frame []byte) error {
@@ -194,12 +194,12 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 		return wire.ErrStop
 	}
 	f.parents, f.last, f.lastSlot = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Slot
-	if f.Chain.FindFailure(block.Root) == nil {
+	if f.Chain.Failures.FindFailure(block.Root) == nil {
 		err = f.Chain.Import(block)
 	}
 	_, isFailure := errors.AsType[*chain.Failure](err)
 	switch code := types.GetCode(err); {
-	case isFailure || f.Chain.FindFailure(block.Root) != nil:
+	case isFailure || f.Chain.Failures.FindFailure(block.Root) != nil:
 		f.fetches.followersReadAt = f.Clock.Elapsed()
 		f.followerCount++
 		f.canContinue = f.followerCount <= maxFollowerReads
@@ -209,7 +209,7 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 		f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
 		f.canContinue = true
 	case code == "duplicate" || code == "finalized_slot":
-		f.canContinue = f.Chain.GetEntry(block.Root) != nil
+		f.canContinue = f.Chain.Tree.GetEntry(block.Root) != nil
 	case code != "future_slot" && code != "unknown_parent":
 		return wire.MarkInvalid(err)
 	}
@@ -219,7 +219,7 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 	if err == nil || block.Header.Slot > f.initialHeadSlot {
 		f.restartTimeout()
 	} else if receivedAt > f.deadline {
-		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, wire.GetRequestTimeout(&f.Chain.Config))
+		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, wire.GetRequestTimeout(&f.Chain.Network.Config))
 	} else {
 		f.deadline += f.Clock.Elapsed() - receivedAt
 	}
@@ -229,11 +229,11 @@ func (f *chainFetch) handleBlock(frame []byte) error {
 // listSideTip returns lastImported if it is on a side branch.
 func (s *Syncer) listSideTip() []types.Root {
 	return slices.DeleteFunc(slices.Clone(s.fetches.lastImported), func(root types.Root) bool {
-		entry := s.Chain.GetTreeEntry(root)
+		entry := s.Chain.Tree.GetTreeEntry(root)
 		if entry == nil {
 			return true
 		}
-		isCanonical, _ := s.Chain.GetStanding(entry)
+		isCanonical, _ := s.Chain.Tree.ClassifyEntry(entry)
 		return isCanonical
 	})
 }

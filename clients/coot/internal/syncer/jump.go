@@ -50,13 +50,13 @@ func (s *Syncer) setJump(current *jump) {
 func (s *Syncer) jumpToCheckpoint(ctx context.Context) bool {
 	for _, peer := range s.listPeers() {
 		headSlot := s.Chain.GetView().Head.Header.Slot
-		if s.Chain.GetEpochStart(peer.FinalizedBoundary) <= headSlot {
+		if s.Chain.Network.GetEpochStart(peer.FinalizedBoundary) <= headSlot {
 			continue
 		}
 		var anchor *types.CheckpointAnchor
 		err := requestOne(ctx, s, peer.Key, wire.RequestAnchor, nil, func(received *types.CheckpointAnchor) error {
 			anchor = received
-			return s.verifyWithSet(ctx, peer.Key, &anchor.Record, func() error { return s.Chain.GetView().Sets.VerifyAnchor(s.Chain.Verifier, anchor) })
+			return s.verifyWithSet(ctx, peer.Key, &anchor.Record, func() error { return s.Chain.GetView().Sets.VerifyAnchor(s.Chain.Processor.Verifier, anchor) })
 		})
 		if err == nil && anchor.GetAnchorHeader().Slot > headSlot && s.jumpToAnchor(ctx, anchor, peer) {
 			return true
@@ -74,7 +74,7 @@ func (s *Syncer) jumpToAnchor(ctx context.Context, anchor *types.CheckpointAncho
 	current := &jump{anchor: anchor, chunks: s.Chunks}
 	s.setJump(current)
 	defer s.setJump(nil)
-	if !s.fetchChunks(ctx, current) || s.Chain.GetDivergence() != nil {
+	if !s.fetchChunks(ctx, current) || s.Chain.Failures.GetDivergence() != nil {
 		return false
 	}
 	if err := s.Chain.Jump(anchor, block, &jump{anchor, s.Chunks, true}); err != nil {
@@ -91,7 +91,7 @@ func (s *Syncer) fetchAnchorBlock(ctx context.Context, anchor *types.CheckpointA
 	for _, peer := range slices.Insert(s.listPeers(), 0, server) {
 		err := requestOne(ctx, s, peer.Key, wire.RequestAncestors, request, func(signed *types.SignedBlock) error {
 			block = types.NewBlock(signed, nil)
-			return wire.MarkInvalid(proof.VerifyAnchorBlock(s.Chain.Verifier, anchor, block))
+			return wire.MarkInvalid(proof.VerifyAnchorBlock(s.Chain.Processor.Verifier, anchor, block))
 		})
 		if err == nil {
 			return block

@@ -112,7 +112,7 @@ func (s *Syncer) lock() (unlock func()) {
 	return s.mutex.Unlock
 }
 
-func (s *Syncer) getClockSlot() int64 { return s.Chain.GetSlotAt(s.Clock.Now()) }
+func (s *Syncer) getClockSlot() int64 { return s.Chain.Network.GetSlotAt(s.Clock.Now()) }
 
 func (s *Syncer) setState(next State, cause string) {
 	if next == Syncing {
@@ -128,7 +128,7 @@ func (s *Syncer) setState(next State, cause string) {
 // refreshState applies the transitions that may not wait for a tick: divergence, SYNC-RETURN-1 (a) and SYNC-ROUND-4.
 // It returns the clock slot that it compared with lastTickSlot.
 func (s *Syncer) refreshState() int64 {
-	if isDiverged := s.Chain.GetDivergence() != nil; isDiverged {
+	if isDiverged := s.Chain.Failures.GetDivergence() != nil; isDiverged {
 		s.setState(Diverged, "a failed block has a certificate")
 	} else if s.state == Diverged {
 		s.setState(Syncing, "the failed block has imported or is obsolete")
@@ -159,7 +159,7 @@ func (s *Syncer) Tick() {
 	}
 	now := s.Clock.Elapsed()
 	if sourceSlot := s.Chain.GetHighestProofSlot(); sourceSlot > s.highestProof {
-		s.highestProof, s.proofDeadlines = sourceSlot, append(s.proofDeadlines, proofDeadline{sourceSlot, now + s.Chain.GetDuration(proofTimeoutSlots)})
+		s.highestProof, s.proofDeadlines = sourceSlot, append(s.proofDeadlines, proofDeadline{sourceSlot, now + s.Chain.Network.GetDuration(proofTimeoutSlots)})
 	}
 	for ; len(s.proofDeadlines) > 0 && s.proofDeadlines[0].deadline <= now; s.proofDeadlines = s.proofDeadlines[1:] {
 		if sourceSlot := s.proofDeadlines[0].sourceSlot; s.state == Ready && s.Chain.GetView().Head.Header.JustifiedSlot < sourceSlot {

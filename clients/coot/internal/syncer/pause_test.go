@@ -64,7 +64,7 @@ func (f *pauseFixture) IsConfigured() bool { return true }
 func (f *pauseFixture) ListStatuses() []wire.PeerStatus {
 	defer runHookOnce(&f.afterList)
 	return slices.DeleteFunc(slices.Clone(f.statuses), func(peer wire.PeerStatus) bool {
-		return f.clock.Elapsed() > peer.ReceivedAt+f.syncer.Chain.GetDuration(wire.LivenessSlots)
+		return f.clock.Elapsed() > peer.ReceivedAt+f.syncer.Chain.Network.GetDuration(wire.LivenessSlots)
 	})
 }
 
@@ -79,7 +79,7 @@ func (f *pauseFixture) receiveStatus(peer wire.PeerStatus) {
 }
 
 func (f *pauseFixture) advanceClock(slotCount float64) {
-	f.clock.Set(f.clock.Manual.Now().Add(f.syncer.Chain.GetDuration(slotCount)))
+	f.clock.Set(f.clock.Manual.Now().Add(f.syncer.Chain.Network.GetDuration(slotCount)))
 }
 
 // prepareExit delivers a live peer's status and lets exit (b)'s wait of a slot pass, so the next round can end syncing.
@@ -111,8 +111,8 @@ func TestPauseWhileSyncingStartsNewPeriod(t *testing.T) {
 		"pause during a round":  func(f *pauseFixture) { f.afterList = f.simulatePause },
 		"pause during a tick":   func(f *pauseFixture) { f.clock.afterRead = f.simulatePause; f.syncer.Tick() },
 		"pause before the exit": func(f *pauseFixture) { f.afterList = func() { f.afterList = f.simulatePause } },
-		"forward clock step":    func(f *pauseFixture) { f.clock.offset = f.syncer.Chain.GetDuration(pauseSlots) },
-		"backward clock step":   func(f *pauseFixture) { f.clock.offset = -f.syncer.Chain.GetDuration(maxTickDistanceSlots + 2) },
+		"forward clock step":    func(f *pauseFixture) { f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots) },
+		"backward clock step":   func(f *pauseFixture) { f.clock.offset = -f.syncer.Chain.Network.GetDuration(maxTickDistanceSlots + 2) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newPauseFixture(t, true)
@@ -128,7 +128,7 @@ func TestPauseWhileSyncingStartsNewPeriod(t *testing.T) {
 func TestStatusFromBeforeClockStepCompletesNoRound(t *testing.T) {
 	f := newPauseFixture(t, true)
 	f.prepareExit()
-	f.clock.offset = f.syncer.Chain.GetDuration(pauseSlots)
+	f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots)
 	f.syncer.Tick()
 	// A source's status starts the rounds, while the other peer is still live by the monotonic clock.
 	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, IsSource: true})
@@ -143,7 +143,7 @@ func TestInterruptedRoundDoesNotSetSyncedFlag(t *testing.T) {
 	f := newPauseFixture(t, false)
 	f.prepareExit()
 	// After this clock step the head meets exit (a).
-	f.afterList = func() { f.clock.offset = -f.syncer.Chain.GetDuration(pauseSlots) }
+	f.afterList = func() { f.clock.offset = -f.syncer.Chain.Network.GetDuration(pauseSlots) }
 	f.assertStateAfterStep(Syncing)
 	if f.syncer.Chain.HasFlag(syncedFlag) {
 		t.Fatalf("SYNC-ROUND-4: flag=%q is set, expected it unset because the node was never ready", syncedFlag)

@@ -46,7 +46,7 @@ func (s *Syncer) request(ctx context.Context, peer types.EdKey, kind uint8, payl
 	// A timeout that spans this node's own pause is not the peer's.
 	if isTimeout := errors.Is(err, wire.ErrTimeout) && started >= s.periodStart; isTimeout || errors.Is(err, wire.ErrInvalid) {
 		s.Logger.Warn("leaving a peer out of sync (SYNC-ROUND-3)", "peer", peer, "request_kind", kind, "error", err)
-		s.leftOut[peer] = exclusion{s.Clock.Elapsed() + s.Chain.GetDuration(exclusionSlots), isTimeout}
+		s.leftOut[peer] = exclusion{s.Clock.Elapsed() + s.Chain.Network.GetDuration(exclusionSlots), isTimeout}
 	} else if err != nil {
 		s.Logger.Debug("a request failed", "peer", peer, "request_kind", kind, "error", err)
 	}

@@ -35,7 +35,7 @@ func (s *Syncer) stepRounds(ctx context.Context) time.Duration {
 	}
 	clear(s.missingParents)
 	unlock()
-	rounds, peers, slot := &s.rounds, s.listPeers(), s.Chain.GetDuration(1)
+	rounds, peers, slot := &s.rounds, s.listPeers(), s.Chain.Network.GetDuration(1)
 	hasNewPeer := false
 	for _, peer := range peers {
 		if peer.ReceivedAt >= rounds.periodStart && (rounds.firstStatusAt == 0 || peer.ReceivedAt < rounds.firstStatusAt) {
@@ -98,7 +98,7 @@ func (s *Syncer) runRound(ctx context.Context, peers []wire.PeerStatus) {
 // isBehindRecord reports whether the waiting proof's epoch starts more than distance slots after the head.
 func (s *Syncer) isBehindRecord(distance uint64) bool {
 	view := s.Chain.GetView()
-	return view.Waiting != nil && s.Chain.GetDivergence() == nil && s.Chain.GetEpochStart(view.Waiting.Proof.Data.Source.Slot) > view.Head.Header.Slot+distance
+	return view.Waiting != nil && s.Chain.Failures.GetDivergence() == nil && s.Chain.Network.GetEpochStart(view.Waiting.Proof.Data.Source.Slot) > view.Head.Header.Slot+distance
 }
 
 // tryExit implements SYNC-ROUND-2 after a completed round. isQuiet says that the round meets the conditions that exit (b) sets on it.
@@ -147,5 +147,5 @@ func (s *Syncer) checkRoundPeriod() bool {
 }
 
 func (s *Syncer) isHeadRecent(head *types.BlockHeader) bool {
-	return !s.Chain.IsOlderThan(head.Slot, maxHeadAgeSlots, s.Clock.Now())
+	return !s.Chain.Network.IsOlderThan(head.Slot, maxHeadAgeSlots, s.Clock.Now())
 }

@@ -69,12 +69,12 @@ func (i *Identity) GetCredential() types.SignedCredential {
 }
 
 // GetSubnet returns the node's own subnet (NET-PEERS-1).
-func (i *Identity) GetSubnet() uint64 { return i.Chain.GetSubnet(i.GetCredential().Credential.Member) }
+func (i *Identity) GetSubnet() uint64 { return i.Chain.Network.GetSubnet(i.GetCredential().Credential.Member) }
 
 // EncodeHello returns the payload of this node's Hello.
 func (i *Identity) EncodeHello() []byte {
 	return types.Encode(&types.Hello{
-		GenesisRoot: i.Chain.GenesisRoot, Config: i.Chain.Config, Credential: i.GetCredential(),
+		GenesisRoot: i.Chain.Network.GenesisRoot, Config: i.Chain.Network.Config, Credential: i.GetCredential(),
 		Client: []byte(i.Client), PeerAddress: []byte(i.PeerAddress), DirectAddress: []byte(i.DirectAddress),
 	})
 }
@@ -99,15 +99,15 @@ func (i *Identity) CheckNetwork(hello *types.Hello) *types.Goodbye {
 		}
 		return NewGoodbye(types.GoodbyeWrongNetwork, fmt.Sprintf("%s=%v, expected %v", field, remote, local))
 	}
-	remote, local := reflect.ValueOf(hello.Config), reflect.ValueOf(i.Chain.Config)
+	remote, local := reflect.ValueOf(hello.Config), reflect.ValueOf(i.Chain.Network.Config)
 	for index := range local.NumField() {
 		if !remote.Field(index).Equal(local.Field(index)) {
 			field := strings.ToLower(upperCaseLetter.ReplaceAllString(local.Type().Field(index).Name, "_$0"))
 			return describe(field, remote.Field(index).Interface(), local.Field(index).Interface())
 		}
 	}
-	if hello.GenesisRoot != i.Chain.GenesisRoot {
-		return describe("genesis_root", hello.GenesisRoot, i.Chain.GenesisRoot)
+	if hello.GenesisRoot != i.Chain.Network.GenesisRoot {
+		return describe("genesis_root", hello.GenesisRoot, i.Chain.Network.GenesisRoot)
 	}
 	return nil
 }

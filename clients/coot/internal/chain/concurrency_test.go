@@ -1,0 +1,39 @@
+package chain_test
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+type hookedStore struct {
+	memstore.Store
+	afterCommit func()
+}
+
+func (s *hookedStore) Commit(rows []chain.Row) {
+	s.Store.Commit(rows)
+	s.afterCommit()
+}
+
+func TestQueriesDuringCommitSeeThePreviousView(t *testing.T) {
+	network, store := testchain.New(t, 4, 4), &hookedStore{afterCommit: func() {}}
+	blockChain, tip, commitCount := network.Open(store, chain.Options{}), network.Genesis, 0
+	store.afterCommit = func() {
+		commitCount++
+		head, err := blockChain.Tree.GetAncestorAt(types.MaxSlot)
+		if err != nil || head.Root != blockChain.GetView().Head.Root || head.Root == tip.Root {
+			t.Errorf("head=%v error=%v during the commit of slot=%d, expected its parent", head, err, tip.Header.Slot)
+		}
+	}
+	for range 5 {
+		tip = network.ExtendCertified(tip)
+		network.Import(blockChain, tip)
+	}
+	if commitCount == 0 {
+		t.Fatal("commit_count=0, expected a commit for each finalized block")
+	}
+}

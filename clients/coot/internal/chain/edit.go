@@ -1,0 +1,70 @@
+package chain
+
+import (
+	"math"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// maxUncommittedBlocks bounds the index's changes in memory while nothing is finalized.
+const maxUncommittedBlocks = 32
+
+// edit is a change of the chain in progress. Its View is the next view.
+type edit struct {
+	*View
+	chain            *Chain
+	update           Update
+	needsCommit      bool
+	removedLocations []uint64
+}
+
+func (c *Chain) lockAndChange(apply func(*edit)) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.change(apply)
+}
+
+// change applies a function, publishes its result atomically and tells the observer. The caller holds writeMutex.
+func (c *Chain) change(apply func(*edit)) {
+	next := *c.GetView()
+	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
+	apply(current)
+	current.resolveHeadState()
+	if !c.index.isCanonical(current.update.Old.Head) {
+		next.ReorgCount++
+		current.dropOrphanedStates()
+	}
+	current.maintainSnapshots()
+	prunedSlot := current.pruneHistory()
+	if current.needsCommit || c.uncommittedCount >= maxUncommittedBlocks {
+		current.commit() // Nothing is reported as final before it is durable (FC-FINAL-3).
+	}
+	c.Tree.publish(c.index.clone(), &next)
+	c.States.dropFinalizedStates(next.Finalized.Header.Slot)
+	if c.observer != nil {
+		c.observer.HandleUpdate(&current.update)
+	}
+
+	if len(current.removedLocations) > 0 {
+		c.store.FreeBlocks(current.removedLocations, c.index.hasBlockAt)
+	}
+	if prunedSlot > 0 {
+		c.store.PruneBlocks(prunedSlot)
+	}
+}
+
+func (e *edit) commit() {
+	c := e.chain
+	c.index.Put(finalityKey, types.Encode(&finalityMark{e.Finalized.Root, e.Earliest.Root, e.SourceSlot, makeOptional(e.Record), makeOptional(e.Waiting)}))
+	c.Tree.pinRows(c.index.rows)
+	c.index.commit()
+	c.uncommittedCount = 0
+}
+
+func (e *edit) setHead(head *Entry) {
+	e.update.ForkSlot = min(e.update.ForkSlot, e.chain.index.setHead(head))
+	e.Head = head
+}
+
+// chooseHead removes what does not descend from the finalized block and applies FC-HEAD-1 to the rest.
+func (e *edit) chooseHead() { e.setHead(e.chain.index.pruneSide(e.Finalized, e.removeBlock)) }

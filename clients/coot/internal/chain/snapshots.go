@@ -1,0 +1,108 @@
+package chain
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+)
+
+const (
+	// snapshotIntervalBlocks bounds the replay after a restart in a stall (NODE-STORE-4).
+	snapshotIntervalBlocks = 64
+	// Of the unfinalized snapshots, the first of each of the latest keptIntervalCount intervals is kept for deep reorgs,
+	// and the latest servedCheckpointCount for the end of the stall.
+	keptIntervalCount     = 3
+	servedCheckpointCount = 2
+)
+
+// findStalledCheckpoint returns, while finality stalls, the block that would become the checkpoint of the head's epoch if that is recent.
+// With its snapshot, the end of the stall needs no replay, which would hold further whole states in memory.
+func (e *edit) findStalledCheckpoint() *Entry {
+	c := e.chain
+	startSlot := c.Network.GetEpochStart(e.Head.Header.Slot)
+	if c.Network.GetEpoch(startSlot) < c.Network.GetEpoch(e.SourceSlot)+2 || c.Network.IsOlderThan(startSlot, servedCheckpointCount*int64(c.Network.SlotsPerEpoch), c.clock.Now()) {
+		return nil
+	}
+	if checkpoint := c.index.findAtOrBefore(startSlot); checkpoint.Header.Slot > e.Finalized.Header.Slot {
+		return checkpoint
+	}
+	return nil
+}
+
+// maintainSnapshots saves the states of new and stalled checkpoints, and one of the head every snapshotIntervalBlocks.
+func (e *edit) maintainSnapshots() {
+	c, old := e.chain, e.update.Old
+	if e.Head.Root == old.Head.Root && e.Checkpoint.Root == old.Checkpoint.Root {
+		return
+	}
+	snapshots := c.store.ListSnapshots()
+	// Saves follow the deletions, which lowers the peak disk use, except for a new base of the previous finalized state.
+	var saves []func()
+	save := func(entry *Entry, post *state.State) {
+		runSave := func() { c.store.SaveSnapshot(entry.getSnapshotID(), post) }
+		if entry.Header.Height <= old.Finalized.Header.Height {
+			runSave()
+		} else {
+			saves = append(saves, runSave)
+		}
+		snapshots[entry.getSnapshotID()] = false
+	}
+	isKept := map[SnapshotID]bool{}
+	for _, checkpoint := range c.index.findServedCheckpoints(e.View) {
+		isKept[checkpoint.getSnapshotID()] = true
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 && checkpoint.Header.Slot >= old.Finalized.Header.Slot {
+			if post := e.getState(checkpoint); post != nil {
+				save(checkpoint, post)
+			}
+		}
+	}
+	if checkpoint := e.findStalledCheckpoint(); checkpoint != nil {
+		// The lookup renews a cached state, so it must not happen at every block of the epoch.
+		if _, isStored := snapshots[checkpoint.getSnapshotID()]; !isStored {
+			if post := c.States.findStateInMemory(checkpoint.Root); post != nil {
+				save(checkpoint, post)
+			}
+		}
+	}
+	canonical := slices.DeleteFunc(slices.Collect(maps.Keys(snapshots)), func(id SnapshotID) bool {
+		entry := c.index.getEntry(id.BlockRoot)
+		return entry == nil || !c.index.isCanonical(entry)
+	})
+	slices.SortFunc(canonical, func(left, right SnapshotID) int { return cmp.Compare(right.Height, left.Height) })
+	if newest := append(canonical, SnapshotID{})[0]; e.Head.Header.Height >= newest.Height+snapshotIntervalBlocks {
+		save(e.Head, e.HeadState)
+		canonical = slices.Insert(canonical, 0, e.Head.getSnapshotID())
+	}
+	// Deletions become durable before this edit is committed, so the base of the previous finalized state stays.
+	intervalCount := 0
+	for index, id := range canonical {
+		isFirstOfInterval := index+1 == len(canonical) || canonical[index+1].Height/snapshotIntervalBlocks != id.Height/snapshotIntervalBlocks
+		if isFirstOfInterval {
+			intervalCount++
+		}
+		isBase := id.Height <= old.Finalized.Header.Height
+		isKept[id] = isKept[id] || isBase || index < servedCheckpointCount || isFirstOfInterval && intervalCount <= keptIntervalCount
+		if isBase {
+			break
+		}
+	}
+	for id := range snapshots {
+		if !isKept[id] {
+			c.store.DeleteSnapshot(id)
+		}
+	}
+	for _, runSave := range saves {
+		runSave()
+	}
+}
+
+// restoreCheckpointSnapshot saves the state of the finalized epoch's checkpoint if the previous run stopped before it could.
+func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
+	if _, isStored := c.store.ListSnapshots()[checkpoint.getSnapshotID()]; !isStored && checkpoint.Header.Height > 0 {
+		if post, _, err := c.States.computeState(c.index, checkpoint); err == nil {
+			c.store.SaveSnapshot(checkpoint.getSnapshotID(), post)
+		}
+	}
+}
