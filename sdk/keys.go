@@ -2,7 +2,6 @@ package sdk
 
 import (
 	"crypto"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/keys/keyloader"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -29,15 +29,15 @@ type KeyFiles struct {
 	paths []string
 
 	mutex      sync.Mutex
-	keys       map[types.EdKey]ed25519.PrivateKey
+	keys       map[types.EdKey]crypto.Signer
 	isFileRead map[string]bool
 }
 
 // OpenKeyFiles reads key files, and every *.key file of the paths that are directories. A
-// file has an Ed25519 seed as 64 hex digits, and is readable only by its owner. A key that
+// file has a seed, an encrypted keystore or a PKCS#11 URI (package keyloader). A key that
 // is not found later makes it read the files that are new in those directories.
 func OpenKeyFiles(paths ...string) (*KeyFiles, error) {
-	files := &KeyFiles{paths: paths, keys: map[types.EdKey]ed25519.PrivateKey{}, isFileRead: map[string]bool{}}
+	files := &KeyFiles{paths: paths, keys: map[types.EdKey]crypto.Signer{}, isFileRead: map[string]bool{}}
 	return files, files.readNewFiles()
 }
 
@@ -51,11 +51,11 @@ func (f *KeyFiles) readNewFiles() error {
 			if f.isFileRead[filePath] {
 				continue
 			}
-			key, err := keys.ReadEd25519File(filePath)
+			key, err := keyloader.Open(filePath)
 			if err != nil {
 				return err
 			}
-			f.keys[types.EdKey(key[ed25519.SeedSize:])], f.isFileRead[filePath] = key, true
+			f.keys[keys.GetPublicKey(key)], f.isFileRead[filePath] = key, true
 		}
 	}
 	return nil

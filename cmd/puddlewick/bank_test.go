@@ -119,20 +119,20 @@ func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
 	f.runCommand("transfer resume", "payments  0")
 
 	f.runCommand("transfer import "+path, "3 new", "pending   3")
-	f.runCommand("transfer resume --wait finalized", "settled   2", "rejected  1")
-	results := f.runCommand("transfer import --output - "+path, "settled,,1,", "rejected,insufficient_funds,1,")
+	f.runRejected("transfer resume --wait finalized", "settled   2", "rejected  1")
+	results := f.runRejected("transfer import --output - "+path, "settled,,1,", "rejected,insufficient_funds,1,")
 	if err := os.Remove(f.OutboxPath); err != nil {
 		t.Fatal(err)
 	}
-	f.runCommand("transfer import --json "+path, `"new": 0`)
-	f.runCommand("transfer import --output - "+path, results)
-	f.runCommand("transfer import --output - --format pacs.002 "+path, "ACSC", "AM04")
+	f.runRejected("transfer import --json "+path, `"new": 0`)
+	f.runRejected("transfer import --output - "+path, results)
+	f.runRejected("transfer import --output - --format pacs.002 "+path, "ACSC", "AM04")
 	f.runCommand("account show 0", "9987.43 EUR", "nonce       2")
 }
 
 func TestStatementFeedAndAudit(t *testing.T) {
 	f := newBankFixture(t)
-	f.runCommand("transfer import --wait finalized " + f.writeFile(bankPaymentFile))
+	f.runRejected("transfer import --wait finalized " + f.writeFile(bankPaymentFile))
 	cursorPath := filepath.Join(t.TempDir(), "cursor.json")
 	if lines := f.runCommand("feed --member 0 --cursor-file " + cursorPath); strings.Count(lines, "\n") != 3 {
 		t.Errorf("feed=%q, expected 3 lines", lines)

@@ -6,12 +6,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/paymentbatch"
 	"puddlewick.example/puddlewick/internal/paymentfile"
-	"puddlewick.example/puddlewick/internal/statement"
-	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -39,6 +39,8 @@ type batchSummary struct {
 	Total        string `json:"total"`
 	NewCount     int    `json:"new"`
 	KnownCount   int    `json:"known"`
+	// LateCount of the new payments are past their time limit.
+	LateCount int `json:"late,omitempty"`
 	// Statuses is empty in a dry run.
 	Statuses map[sdk.Status]int `json:"statuses,omitempty"`
 }
@@ -48,16 +50,20 @@ func newTransferImportCommand() *cobra.Command {
 		Use:   "import FILE",
 		Short: "Send the payments of a CSV, pacs.008 or pacs.009 file",
 		Long: "Check a whole payment file, store it in the outbox and send it. One invalid row refuses the file.\n" +
-			"Running the command again is safe: a UETR is paid once, and the rerun reports its result.",
-		Example: "  puddlewick transfer import payments.csv --devnet DIR --wait finalized --output results.csv",
+			"Running the command again is safe: a UETR is paid once, and the rerun reports its result.\n" +
+			"The exit status is 3 if a payment is rejected or expired.",
+		Example: "  puddlewick transfer import payments.csv --devnet DIR --output results.csv",
 		Args:    cobra.ExactArgs(1),
 	}
 	flags := addBatchFlags(command)
 	isDryRun := command.Flags().Bool("dry-run", false, "check the file, the accounts, the keys and the UETRs, and send nothing")
-	mappingPath := command.Flags().String("mapping", "", "CSV `file` that maps BICs and IBANs to accounts")
+	mappingPath := addMappingFlag(command)
 	separator := addDecimalSeparatorFlag(command)
 	parties := addChoiceFlag(command, "parties", "", "elements of a pacs message that identify the accounts", "agents", "accounts")
-	allowsFutureDates := command.Flags().Bool("allow-future-dates", false, "settle now even if IntrBkSttlmDt is after today")
+	var options paymentfile.Options
+	command.Flags().BoolVar(&options.AllowFutureDates, "allow-future-dates", false, "settle now even if the settlement date is after today")
+	command.Flags().BoolVar(&options.AllowPastDates, "allow-past-dates", false, "settle now even if the settlement date is before today")
+	command.Flags().StringArrayVar(&options.IgnoredColumns, "ignore-column", nil, "`name` of a CSV column that does not affect the payments; may be repeated")
 	command.MarkFlagsMutuallyExclusive("dry-run", "output")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -65,11 +71,10 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		options := paymentfile.Options{Currency: c.getCurrency(), DecimalSeparator: paymentfile.DecimalSeparator(*separator), Parties: paymentfile.Parties(*parties), AllowFutureDates: *allowsFutureDates}
-		if *mappingPath != "" {
-			if options.Mapping, err = readInputFile(*mappingPath, paymentfile.ReadMapping); err != nil {
-				return err
-			}
+		options.Currency, options.DecimalSeparator, options.Parties = c.getCurrency(), paymentfile.DecimalSeparator(*separator), paymentfile.Parties(*parties)
+		options.Mapping, err = readMappingFile(*mappingPath)
+		if err != nil {
+			return err
 		}
 		file, err := readInputFile(arguments[0], func(input io.Reader) (*paymentfile.File, error) { return paymentfile.Read(input, options) })
 		if err != nil {
@@ -82,9 +87,21 @@ func newTransferImportCommand() *cobra.Command {
 		if err := flags.checkOutputPath(arguments[0], *mappingPath); err != nil {
 			return err
 		}
-		return flags.runBatch(command, c, box, file, *isDryRun)
+		return flags.runBatch(command, c, box, paymentbatch.New(file, c.network.Config, time.Now()), *isDryRun)
 	}
 	return command
+}
+
+func addMappingFlag(command *cobra.Command) *string {
+	return command.Flags().String("mapping", "", "CSV `file` that maps BICs and IBANs to accounts")
+}
+
+// readMappingFile returns the empty mapping for an empty path.
+func readMappingFile(path string) (*paymentfile.Mapping, error) {
+	if path == "" {
+		return nil, nil
+	}
+	return readInputFile(path, paymentfile.ReadMapping)
 }
 
 func addDecimalSeparatorFlag(command *cobra.Command) *string {
@@ -98,7 +115,7 @@ func readInputFile[T any](path string, read func(io.Reader) (T, error)) (value T
 	}
 	defer input.Close()
 	if value, err = read(input); err != nil {
-		return value, fmt.Errorf("%s is invalid, and nothing was sent:\n%w", path, err)
+		return value, fmt.Errorf("%s is invalid, and this run sent nothing:\n%w", path, err)
 	}
 	return value, nil
 }
@@ -133,39 +150,33 @@ func newTransferResumeCommand() *cobra.Command {
 		if err := errors.Join(err, flags.checkOutputPath()); err != nil {
 			return err
 		}
-		file := &paymentfile.File{Format: paymentfile.FormatCSV}
-		for _, payment := range queued {
-			file.Payments = append(file.Payments, paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount})
-		}
-		return flags.runBatch(command, c, box, file, false)
+		return flags.runBatch(command, c, box, paymentbatch.FromQueue(queued, c.network.Config), false)
 	}
 	return command
 }
 
 // runBatch enqueues and delivers a file. After an interrupt or a timeout it still writes the results so far.
-func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox.Outbox, file *paymentfile.File, isDryRun bool) (err error) {
+func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox.Outbox, batch *paymentbatch.Batch, isDryRun bool) (err error) {
 	var output *outputFile
 	if *f.outputPath != "" {
-		if output, err = createOutput(command, *f.outputPath); err != nil {
+		output, err = createOutput(command, *f.outputPath)
+		if err != nil {
 			return err
 		}
 		defer output.discard()
 	}
 	ctx, cancel := f.applyTimeout()
 	defer cancel()
-	batch, summary, err := admitFile(ctx, box, file, isDryRun)
+	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)
 	if err != nil {
-		return err
-	}
-	if file.Total != 0 {
-		summary.Total = c.formatMoney(file.Total)
+		return fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", err)
 	}
 	if isDryRun {
 		return f.printSummary(command, summary)
 	}
 
-	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch), "")
-	results, deliveryError := box.Deliver(ctx, batch, stage, func(progress outbox.Progress) {
+	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch.Payments), "")
+	results, deliveryError := box.Deliver(ctx, batch.Payments, stage, func(progress outbox.Progress) {
 		bar.Describe(fmt.Sprintf("%d acknowledged, %d included, %d finalized", progress.Acknowledged, progress.Included, progress.Finalized))
 		_ = bar.Set(progress.GetCount(stage)) // A failure to draw does not stop the payments.
 	})
@@ -181,59 +192,42 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		summary.Statuses[result.Status]++
 	}
 	if output != nil {
-		if err = f.writeResults(output, c, file, results); err == nil {
+		err = f.writeResults(output, c, batch, results)
+		if err == nil {
 			err = output.commit()
 		}
 	}
-	return errors.Join(f.printSummary(command, summary), deliveryError, err)
+	err = errors.Join(f.printSummary(command, summary), deliveryError, err)
+	if count := summary.Statuses[sdk.StatusRejected] + summary.Statuses[sdk.StatusExpired]; err == nil && count > 0 {
+		return exitError{exitRejected, fmt.Errorf("%d of %d payments are rejected or expired", count, len(results))}
+	}
+	return err
 }
 
-// admitFile names the lines of the payments that the outbox refuses.
-func admitFile(ctx context.Context, box *outbox.Outbox, file *paymentfile.File, isDryRun bool) ([]outbox.Payment, batchSummary, error) {
-	batch := make([]outbox.Payment, len(file.Payments))
-	for index, payment := range file.Payments {
-		batch[index] = outbox.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
+func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.Outbox, batch *paymentbatch.Batch, isDryRun bool) (batchSummary, error) {
+	summary := batchSummary{IsDryRun: isDryRun, PaymentCount: len(batch.Payments)}
+	if batch.File.Total != 0 {
+		summary.Total = c.formatMoney(batch.File.Total)
 	}
-	admit := box.Enqueue
+	if *f.format == "pacs.002" {
+		if err := batch.CheckISOAmounts(c.getCurrency()); err != nil {
+			return summary, err
+		}
+	}
+	admit := batch.Enqueue
 	if isDryRun {
-		admit = box.Check
+		admit = batch.Check
 	}
-	results, err := admit(ctx, batch)
-	if refusals, ok := errors.AsType[outbox.PaymentErrors](err); ok {
-		var lineErrors paymentfile.ValidationErrors
-		for _, refusal := range refusals {
-			lineErrors = append(lineErrors, paymentfile.LineError{Line: file.Payments[refusal.Index].Line, Cause: refusal})
-		}
-		err = lineErrors
-	}
-	if err != nil {
-		return nil, batchSummary{}, fmt.Errorf("nothing was sent:\n%w", err)
-	}
-	summary := batchSummary{IsDryRun: isDryRun, PaymentCount: len(batch)}
-	for _, result := range results {
-		if result.IsNew {
-			summary.NewCount++
-		}
-	}
-	summary.KnownCount = len(batch) - summary.NewCount
-	return batch, summary, nil
+	counts, err := admit(ctx, box)
+	summary.NewCount, summary.KnownCount, summary.LateCount = counts.NewCount, summary.PaymentCount-counts.NewCount, counts.LateCount
+	return summary, err
 }
 
-func (f *batchFlags) writeResults(output io.Writer, c *connection, file *paymentfile.File, results []outbox.Result) error {
-	rows := make([]paymentfile.Result, len(results))
-	for index, result := range results {
-		rows[index] = paymentfile.Result{Payment: file.Payments[index], Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
-		if result.ID != (types.TransferID{}) {
-			rows[index].TransferID = result.ID.String()
-		}
-		if result.BlockSlot != 0 {
-			rows[index].Time = statement.GetSlotTime(c.network.Config, result.BlockSlot)
-		}
-	}
+func (f *batchFlags) writeResults(output io.Writer, c *connection, batch *paymentbatch.Batch, results []outbox.Result) error {
 	if *f.format == "csv" {
-		return paymentfile.WriteResultsCSV(output, c.getCurrency(), rows)
+		return paymentfile.WriteResultsCSV(output, c.getCurrency(), batch.ConvertResults(results))
 	}
-	return paymentfile.WriteResultsPacs002(output, c.getCurrency(), newMessageHeader(), file, rows)
+	return paymentfile.WriteResultsPacs002(output, c.getCurrency(), paymentfile.NewMessageHeader(), batch.File, batch.ConvertResults(results))
 }
 
 func (f *batchFlags) printSummary(command *cobra.Command, summary batchSummary) error {
@@ -247,6 +241,9 @@ func (f *batchFlags) printSummary(command *cobra.Command, summary batchSummary) 
 	text := fmt.Sprintf("payments  %d (%d new, %d known from an earlier run)\n", summary.PaymentCount, summary.NewCount, summary.KnownCount)
 	if summary.Total != "" {
 		text += fmt.Sprintf("total     %s\n", summary.Total)
+	}
+	if summary.LateCount > 0 {
+		text += fmt.Sprintf("late      %d (past their time limit, so they expire)\n", summary.LateCount)
 	}
 	for _, status := range []sdk.Status{sdk.StatusSettled, sdk.StatusRejected, sdk.StatusExpired, sdk.StatusIncluded, sdk.StatusPending} {
 		if count := summary.Statuses[status]; count > 0 {

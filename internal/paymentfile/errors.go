@@ -16,6 +16,9 @@ type LineError struct {
 
 func (e LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Cause) }
 
+// Unwrap returns the cause.
+func (e LineError) Unwrap() error { return e.Cause }
+
 // ValidationErrors lists up to MaxReportedErrors causes for refusing a file.
 type ValidationErrors []LineError
 
@@ -28,6 +31,14 @@ func (e ValidationErrors) Error() string {
 		lines = append(lines, fmt.Sprintf("validation stopped after %d errors", MaxReportedErrors))
 	}
 	return strings.Join(lines, "\n")
+}
+
+// Unwrap returns the errors of the lines.
+func (e ValidationErrors) Unwrap() (errs []error) {
+	for _, lineError := range e {
+		errs = append(errs, lineError)
+	}
+	return errs
 }
 
 func (e ValidationErrors) isFull() bool { return len(e) >= MaxReportedErrors }

@@ -22,11 +22,7 @@ type Mapping struct {
 
 // ReadMapping validates a whole CSV file with the columns identifier and account.
 func ReadMapping(input io.Reader) (*Mapping, error) {
-	text, err := readText(input, MaxFileBytes)
-	if err != nil {
-		return nil, err
-	}
-	rows, err := openTable(text, []string{"identifier", "account"})
+	rows, err := openTable(openText(input, MaxFileBytes), []string{"identifier", "account"})
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +55,9 @@ func (m *Mapping) addRow(identifierText, accountText string) error {
 	if err := validateIdentifier(identifier); err != nil {
 		return describeValue("identifier", identifierText, err)
 	}
-	account, err := parseSpreadsheetNumber(accountText, 0, DecimalUnspecified)
+	account, err := parseAccountIndex(accountText, DecimalUnspecified)
 	if err != nil {
-		return describeValue("account", accountText, errors.New("expected an account index, in digits only"))
+		return describeValue("account", accountText, errors.New("expected an account index, in digits only and without leading zeros"))
 	}
 	if previous, exists := m.accountByIdentifier[identifier]; exists && previous != account {
 		return fmt.Errorf("identifier=%q has account=%d, but an earlier row has account=%d", identifierText, account, previous)

@@ -77,7 +77,8 @@ func getAgentIdentifiers(query *xmlQuery, role partyRole, transaction, header *x
 		agent = cmp.Or(agent, query.getElement(transaction, name))
 	}
 	var identifiers []partyIdentifier
-	if bic := query.getText(agent, "FinInstnId", "BICFI"); bic != "" {
+	// Version 001.02 has BIC, and later ones BICFI.
+	if bic := cmp.Or(query.getText(agent, "FinInstnId", "BICFI"), query.getText(agent, "FinInstnId", "BIC")); bic != "" {
 		identifiers = append(identifiers, partyIdentifier{agent.name, bic})
 	}
 	if member := query.getElement(agent, "FinInstnId", "ClrSysMmbId"); member != nil {

@@ -9,16 +9,13 @@ import (
 	"math/bits"
 	"slices"
 	"time"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
 )
 
-// Input limits. A file is held in memory while it is validated.
+// Input limits. A file is read as a stream, and only its payments stay in memory.
 const (
-	MaxFileBytes = 512 << 20 // 100,000 pacs.008 transactions with full postal addresses take about 300 MiB.
+	MaxFileBytes = 1 << 30   // 300,000 pacs.008 transactions with full postal addresses take about 900 MiB.
 	MaxRowCount  = 1_000_000 // Payments in a payment file, or identifiers in a mapping.
-	MaxLineBytes = 64 << 10  // One CSV line.
+	MaxLineBytes = 64 << 10  // One CSV row.
 	MaxXMLDepth  = 64        // The schemas nest fewer than 20 levels.
 )
 
@@ -32,17 +29,39 @@ type Payment struct {
 	Recipient uint64 // Account index.
 	Amount    uint64 // Minor units, greater than zero.
 
-	Line          int    // 1-based line in the file.
-	InstructionID string // PmtId/InstrId; empty for CSV.
-	EndToEndID    string // PmtId/EndToEndId; empty for CSV.
+	Line int // 1-based line in the file.
+	// Restriction is why the payment must not be started now, such as another settlement date. It is
+	// not an error of the file, because a payment that was made earlier still has a result to report.
+	Restriction error
+	// details is nil for CSV, which keeps a row at 72 bytes.
+	details *Details
+}
+
+// Details are the fields that only a pacs transaction has.
+type Details struct {
+	InstructionID, EndToEndID, TransactionID, ClearingSystemReference string // The children of PmtId.
+	// DeadlineMs is the earliest of RjctTm, TillTm, CLSTm and XpryDtTm in Unix milliseconds, or zero.
+	DeadlineMs int64
+	// Digest covers the business details, so that a reused UETR can be told from a repeated payment.
+	Digest [16]byte
+}
+
+// GetDetails returns the zero value for a CSV row.
+func (p Payment) GetDetails() Details {
+	if p.details == nil {
+		return Details{}
+	}
+	return *p.details
 }
 
 // File is a validated payment file. It has at least one payment, and no UETR twice.
 type File struct {
-	Format    string // FormatCSV or the message name, such as "pacs.008.001.08".
-	MessageID string // GrpHdr/MsgId; empty for CSV.
-	Payments  []Payment
-	Total     uint64 // Sum of the amounts, in minor units.
+	Format            string // FormatCSV or the message name, such as "pacs.008.001.08".
+	MessageID         string // GrpHdr/MsgId; empty for CSV.
+	CreationTime      string // GrpHdr/CreDtTm, as written.
+	BusinessMessageID string // AppHdr/BizMsgIdr.
+	Payments          []Payment
+	Total             uint64 // Sum of the amounts, in minor units.
 }
 
 // Options configures Read. Only Currency is required.
@@ -52,7 +71,9 @@ type Options struct {
 	DecimalSeparator DecimalSeparator // --decimal-separator
 	Parties          Parties          // --parties
 	AllowFutureDates bool             // --allow-future-dates
-	Now              time.Time        // Its date is the latest valid settlement date. The default is the local time.
+	AllowPastDates   bool             // --allow-past-dates
+	IgnoredColumns   []string         // --ignore-column
+	Now              time.Time        // Its date is the valid settlement date. The default is the local time.
 }
 
 func (o Options) validate() error {
@@ -66,7 +87,8 @@ func (o Options) validate() error {
 }
 
 // Read validates a whole CSV, pacs.008 or pacs.009 file; input that starts with
-// "<" is XML. Errors in rows are returned together as ValidationErrors.
+// "<" is XML. Errors in rows are returned together as ValidationErrors. A caller
+// that pays must honour each payment's Restriction and DeadlineMs, as package paymentbatch does.
 func Read(input io.Reader, options Options) (*File, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -74,12 +96,13 @@ func Read(input io.Reader, options Options) (*File, error) {
 	if options.Now.IsZero() {
 		options.Now = time.Now()
 	}
-	text, err := readText(input, MaxFileBytes)
-	if err != nil {
-		return nil, err
+	text := openText(input, MaxFileBytes)
+	prefix, err := text.Peek(text.Size())
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, fmt.Errorf("read file: %w", err)
 	}
 	builder := &fileBuilder{options: options, lineByUETR: map[UETR]int{}}
-	if bytes.HasPrefix(bytes.TrimSpace(text), []byte("<")) {
+	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
 		err = readPacs(text, builder)
 	} else {
 		err = readPaymentCSV(text, builder)
@@ -96,25 +119,14 @@ func Read(input io.Reader, options Options) (*File, error) {
 	return &builder.file, nil
 }
 
-// readText returns the input without a byte order mark, and UTF-16 as UTF-8.
-func readText(input io.Reader, maxBytes int64) ([]byte, error) {
-	limited := &io.LimitedReader{R: input, N: maxBytes + 1}
-	text, err := io.ReadAll(transform.NewReader(limited, unicode.BOMOverride(transform.Nop)))
-	if limited.N == 0 {
-		return nil, fmt.Errorf("file size exceeds the limit of %d bytes; split the file", maxBytes)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("read file: %w", err)
-	}
-	return text, nil
-}
-
 // fileBuilder applies the checks that all input formats share.
 type fileBuilder struct {
 	options    Options
 	file       File
 	errors     ValidationErrors
 	lineByUETR map[UETR]int
+	// lastRestriction is shared by consecutive payments with the same one, such as all rows of an old file.
+	lastRestriction error
 }
 
 // addPayment records the errors of the payment's fields or, if all are nil, the payment.
@@ -140,6 +152,10 @@ func (b *fileBuilder) addPayment(payment Payment, fieldErrors ...error) {
 	case len(b.file.Payments) == MaxRowCount:
 		b.errors.addError(payment.Line, errTooManyRows)
 	default:
+		if payment.Restriction != nil && b.lastRestriction != nil && payment.Restriction.Error() == b.lastRestriction.Error() {
+			payment.Restriction = b.lastRestriction
+		}
+		b.lastRestriction = payment.Restriction
 		b.file.Total = total
 		b.file.Payments = append(b.file.Payments, payment)
 	}

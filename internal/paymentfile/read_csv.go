@@ -3,19 +3,20 @@ package paymentfile
 import (
 	"cmp"
 	"errors"
+	"io"
 	"regexp"
-	"strings"
 
 	"puddlewick.example/puddlewick/sdk"
 )
 
 var (
 	// paymentRowPattern matches a UUID and, in another cell, a digit.
-	paymentRowPattern = regexp.MustCompile(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
-	totalLabelPattern = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
+	paymentRowPattern  = regexp.MustCompile(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
+	leadingZeroPattern = regexp.MustCompile(`^\+?0[0-9]`)
+	totalLabelPattern  = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
 )
 
-func readPaymentCSV(text []byte, builder *fileBuilder) error {
+func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 	builder.file.Format = FormatCSV
 	rows, err := openTable(text, []string{"uetr", "sender", "recipient", "amount"}, "currency")
 	if err != nil {
@@ -27,6 +28,7 @@ func readPaymentCSV(text []byte, builder *fileBuilder) error {
 		}
 	}
 	options := builder.options
+	extraColumns := listExtraColumns(rows, options.IgnoredColumns)
 	rows.readRows(&builder.errors, func(line int, cells []string) {
 		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
 		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)
@@ -39,24 +41,28 @@ func readPaymentCSV(text []byte, builder *fileBuilder) error {
 		}
 		sender, senderError := parseAccountCell("sender", senderText, options)
 		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
-		var currencyError error
-		if currencyText != "" {
-			currencyError = builder.checkCurrency(strings.ToUpper(currencyText))
-		}
-		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line},
-			uetrError, senderError, recipientError, amountError, currencyError)
+		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record)
+		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
+			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)
 	})
 	return nil
 }
 
 // parseAccountCell accepts an account index or an identifier in the mapping.
 func parseAccountCell(name, text string, options Options) (uint64, error) {
-	if text != "" && text[0] >= '0' && text[0] <= '9' {
-		account, err := parseSpreadsheetNumber(text, 0, options.DecimalSeparator)
-		return account, describeValue(name, text, err)
-	}
 	if account, exists := options.Mapping.GetAccount(text); exists {
 		return account, nil
 	}
+	if text != "" && text[0] >= '0' && text[0] <= '9' {
+		account, err := parseAccountIndex(text, options.DecimalSeparator)
+		return account, describeValue(name, text, err)
+	}
 	return 0, describeValue(name, text, errors.New("expected an account index or an identifier in the --mapping file"))
+}
+
+func parseAccountIndex(text string, separator DecimalSeparator) (uint64, error) {
+	if leadingZeroPattern.MatchString(text) {
+		return 0, errors.New("a leading zero indicates a bank account number, expected an account index of the network")
+	}
+	return parseSpreadsheetNumber(text, 0, separator)
 }

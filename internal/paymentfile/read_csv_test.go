@@ -1,10 +1,14 @@
 package paymentfile
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"golang.org/x/text/encoding/unicode"
@@ -94,7 +98,7 @@ func TestRejectCSV(t *testing.T) {
 		csvHeader + "00000000-0000-0000-0000-000000000000,1,2,1":        "non-nil UUID",
 		csvHeader + "U1,1,2,184467440737095516.15\nU2,1,2,0.01":         "line 3: overflow",
 		csvHeader + strings.Repeat("x,1,2,3\n", 100):                    "stopped after 20 errors",
-		csvHeader + strings.Repeat(",", MaxLineBytes+1):                 "line 2: length=65537",
+		csvHeader + strings.Repeat(",", MaxLineBytes+1):                 "line 2: row length exceeds",
 		"uetr,sender,recipient,amount,\nU1,1,2,12,50":                   "line 2: cell count",
 		"uetr,sender,recipient,amount,,note\nU1,1,2,12,50,":             "line 2: cell count",
 		"uetr,sender,recipient,amount,note\nU1,1,2,12,50,":              "line 2: cell count",
@@ -132,12 +136,21 @@ func TestRejectMapping(t *testing.T) {
 }
 
 func TestEnforceSizeLimits(t *testing.T) {
-	_, err := readText(strings.NewReader("12345"), 5)
+	_, err := io.ReadAll(openText(strings.NewReader("12345"), 5))
 	requireNoError(t, err)
-	_, err = readText(strings.NewReader("123456"), 5)
-	requireError(t, err, "limit of 5 bytes")
+	_, err = io.ReadAll(openText(strings.NewReader("123456"), 5))
+	requireError(t, err, "file size exceeds")
 	_, err = Read(strings.NewReader(generateCSV(MaxRowCount+1)), newOptions(t))
 	requireError(t, err, fmt.Sprintf("line %d: row count exceeds", MaxRowCount+2))
+}
+
+func TestInterruptedInputRefusesWholeFile(t *testing.T) {
+	for _, text := range []string{generateCSV(2), generateCSV(5000), expandUETRs(cleanPacs) + strings.Repeat(" ", 2*MaxLineBytes)} {
+		_, err := Read(io.MultiReader(strings.NewReader(text), iotest.ErrReader(io.ErrUnexpectedEOF)), newOptions(t))
+		if !errors.Is(err, io.ErrUnexpectedEOF) {
+			t.Fatalf("error=%v after %d bytes, expected the reader's error", err, len(text))
+		}
+	}
 }
 
 func generateUETR(index int) string { return fmt.Sprintf("11111111-2222-4333-8444-%012x", index) }
@@ -175,6 +188,7 @@ func BenchmarkRead100000(b *testing.B) {
 func FuzzRead(f *testing.F) {
 	f.Add(expandUETRs(cleanCSV))
 	f.Add(expandUETRs(cleanPacs))
+	f.Add(expandUETRs(envelopedPacs))
 	options := newOptions(f)
 	f.Fuzz(func(t *testing.T, text string) {
 		file, err := Read(strings.NewReader(text), options)
@@ -184,10 +198,10 @@ func FuzzRead(f *testing.F) {
 		// An accepted file survives a round trip through the results CSV.
 		var results []Result
 		for _, payment := range file.Payments {
-			results = append(results, Result{Payment: payment, Status: StatusPending, Reason: payment.EndToEndID[:min(len(payment.EndToEndID), 35)]})
+			results = append(results, Result{Payment: payment, Status: StatusPending, Reason: payment.GetDetails().EndToEndID})
 		}
 		var output strings.Builder
-		requireNoError(t, WriteResultsCSV(&output, euro, results))
+		requireNoError(t, WriteResultsCSV(&output, euro, slices.Values(results)))
 		reread, err := Read(strings.NewReader(output.String()), options)
 		requireNoError(t, err)
 		if reread.Total != file.Total || len(reread.Payments) != len(file.Payments) {

@@ -11,11 +11,7 @@ import (
 // values of each valid row, in a slice that it reuses. Errors in rows, those of
 // handleRow included, are returned together as ValidationErrors.
 func ReadIntegerTable(input io.Reader, columns []string, separator DecimalSeparator, handleRow func(values []uint64) error) error {
-	text, err := readText(input, MaxFileBytes)
-	if err != nil {
-		return err
-	}
-	rows, err := openTable(text, columns)
+	rows, err := openTable(openText(input, MaxFileBytes), columns)
 	if err != nil {
 		return err
 	}
@@ -28,7 +24,8 @@ func ReadIntegerTable(input io.Reader, columns []string, separator DecimalSepara
 	values := make([]uint64, len(columns))
 	rows.readRows(&validationErrors, func(line int, cells []string) {
 		for index, name := range columns {
-			if values[index], err = parseSpreadsheetNumber(cells[index], 0, separator); err != nil {
+			values[index], err = parseSpreadsheetNumber(cells[index], 0, separator)
+			if err != nil {
 				validationErrors.addError(line, describeValue(name, cells[index], err))
 				return
 			}

@@ -1,7 +1,7 @@
 package paymentfile
 
 import (
-	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -9,9 +9,6 @@ import (
 	"regexp"
 	"strconv"
 	"strings"
-	"time"
-
-	"golang.org/x/net/html/charset"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -23,58 +20,59 @@ var (
 	errErrorLimit        = errors.New("error limit reached")
 )
 
-// pacsReader reads one pacs.008 or pacs.009 document, bare or in an envelope.
+// pacsReader reads one pacs.008 or pacs.009 message, bare or in an envelope.
 type pacsReader struct {
 	*xmlScanner
 	builder          *fileBuilder
 	header           *xmlElement // GrpHdr; nil until it is read.
 	transactionCount uint64
+	// envelopeRestriction applies to every payment. The application header may follow the message.
+	envelopeRestriction error
 }
 
-func readPacs(text []byte, builder *fileBuilder) error {
-	decoder := xml.NewDecoder(bytes.NewReader(text))
-	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
-		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
-			return input, nil // readText has decoded it.
-		}
-		return charset.NewReaderLabel(label, input)
-	}
-	reader := &pacsReader{xmlScanner: &xmlScanner{decoder: decoder}, builder: builder}
+func readPacs(text io.Reader, builder *fileBuilder) error {
+	reader := &pacsReader{xmlScanner: newXMLScanner(text), builder: builder}
 	err := reader.readChildren(nil, reader.readEnvelope)
 	switch {
 	case errors.Is(err, errErrorLimit):
 	case err != nil:
 		builder.errors.addError(reader.getLine(), err)
 	case reader.header == nil:
-		return errors.New("the XML has no Document with a GrpHdr, expected pacs.008 or pacs.009")
+		return errors.New("the XML has no FIToFICstmrCdtTrf or FICdtTrf with a GrpHdr, expected pacs.008 or pacs.009")
 	default:
-		reader.checkHeader()
+		reader.checkTotals()
+	}
+	for index := range builder.file.Payments {
+		payment := &builder.file.Payments[index]
+		payment.Restriction = cmp.Or(payment.Restriction, reader.envelopeRestriction)
 	}
 	return nil
 }
 
 func (r *pacsReader) readEnvelope(start xml.StartElement) error {
 	switch start.Name.Local {
-	case "Document":
-	case "CdtTrfTxInf":
-		return errors.New("element CdtTrfTxInf is outside a Document, expected pacs.008 or pacs.009")
-	default:
-		return r.readChildren(nil, r.readEnvelope)
-	}
-	match := pacsNamespacePattern.FindStringSubmatch(start.Name.Space)
-	if match == nil {
-		return fmt.Errorf("namespace=%.80q, expected %spacs.008.001.NN or pacs.009.001.NN", start.Name.Space, isoNamespacePrefix)
-	}
-	if r.builder.file.Format != "" {
-		return errors.New("a second Document, expected one in each file")
-	}
-	r.builder.file.Format = match[1]
-	return r.readChildren(nil, func(message xml.StartElement) error {
-		if name := message.Name.Local; name != "FIToFICstmrCdtTrf" && name != "FICdtTrf" {
-			return fmt.Errorf("element=%.80q, expected FIToFICstmrCdtTrf or FICdtTrf", name)
+	case "FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf": // The last is pacs.009.001.02.
+		if r.header != nil {
+			return errors.New("a second message, expected one in each file")
 		}
 		return r.readChildren(nil, r.readMessagePart)
-	})
+	case "AppHdr":
+		return r.checkEnvelopeElement(start, r.readApplicationHeader)
+	case "TstCode":
+		return r.checkEnvelopeElement(start, checkTestCode)
+	case "GrpHdr", "CdtTrfTxInf", "Assgnmt":
+		// Another message in the same envelope, such as a cancellation, must not be dropped.
+		return fmt.Errorf("element %s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
+	}
+	return r.readChildren(nil, r.readEnvelope)
+}
+
+func (r *pacsReader) checkEnvelopeElement(start xml.StartElement, check func(*xmlElement) error) error {
+	element, err := r.readElement(start)
+	if err == nil {
+		r.builder.errors.addError(element.line, check(element))
+	}
+	return err
 }
 
 func (r *pacsReader) readMessagePart(start xml.StartElement) error {
@@ -83,7 +81,13 @@ func (r *pacsReader) readMessagePart(start xml.StartElement) error {
 	case err != nil:
 		return err
 	case element.name == "GrpHdr" && r.header == nil:
-		r.header = element
+		// A scheme may declare the message element in its own namespace, so the header's counts.
+		match := pacsNamespacePattern.FindStringSubmatch(start.Name.Space)
+		if match == nil {
+			return fmt.Errorf("namespace=%.80q, expected %spacs.008.001.NN or pacs.009.001.NN", start.Name.Space, isoNamespacePrefix)
+		}
+		r.header, r.builder.file.Format = element, match[1]
+		r.builder.errors.addError(element.line, r.readGroupHeader())
 	case element.name == "CdtTrfTxInf" && r.header != nil:
 		r.transactionCount++
 		r.addTransaction(element)
@@ -96,19 +100,43 @@ func (r *pacsReader) readMessagePart(start xml.StartElement) error {
 	return nil
 }
 
+func (r *pacsReader) readGroupHeader() error {
+	query, file := &xmlQuery{}, &r.builder.file
+	file.MessageID = query.getIdentifier(r.header, "MsgId")
+	file.CreationTime = query.getText(r.header, "CreDtTm")
+	_, _, err := parseISODateTime(file.CreationTime)
+	if err != nil && file.CreationTime != "" {
+		return describeValue("CreDtTm", file.CreationTime, errors.New("expected YYYY-MM-DDThh:mm:ss"))
+	}
+	err = checkInstruction(query, r.header)
+	return cmp.Or(query.err, err)
+}
+
 func (r *pacsReader) addTransaction(transaction *xmlElement) {
 	query, options := &xmlQuery{}, r.builder.options
-	uetr, uetrError := sdk.ParseUETR(query.getText(transaction, "PmtId", "UETR"))
-	amount, amountError := r.parseMoney("IntrBkSttlmAmt", query.getElement(transaction, "IntrBkSttlmAmt"))
-	sender, senderError := resolveParty(query, senderRole, transaction, r.header, options)
-	recipient, recipientError := resolveParty(query, recipientRole, transaction, r.header, options)
-	dateError := r.checkSettlementDate(query, transaction)
-	payment := Payment{
-		UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: transaction.line,
-		InstructionID: query.getText(transaction, "PmtId", "InstrId"),
-		EndToEndID:    query.getText(transaction, "PmtId", "EndToEndId"),
+	instructionError := checkInstruction(query, transaction)
+	timing, timingError := r.readTiming(query, transaction)
+	ids := query.getElement(transaction, "PmtId")
+	details := &Details{
+		InstructionID:           query.getIdentifier(ids, "InstrId"),
+		EndToEndID:              query.getIdentifier(ids, "EndToEndId"),
+		TransactionID:           query.getIdentifier(ids, "TxId"),
+		ClearingSystemReference: query.getIdentifier(ids, "ClrSysRef"),
+		DeadlineMs:              timing.deadlineMs,
+		Digest:                  computeDigest(transaction, timing.date),
 	}
-	fieldErrors := []error{query.err, uetrError, senderError, recipientError, amountError, dateError}
+	payment := Payment{Line: transaction.line, Restriction: timing.restriction, details: details}
+	var uetrError, amountError, senderError, recipientError error
+	if element := query.getElement(ids, "UETR"); element != nil {
+		payment.UETR, uetrError = sdk.ParseUETR(element.text)
+	} else {
+		sender := getSenderIdentifier(query, transaction, r.header)
+		payment.UETR, uetrError = deriveUETR(sender, cmp.Or(timing.date, r.getCreationDate()), r.builder.file.MessageID, details)
+	}
+	payment.Amount, amountError = r.parseMoney("IntrBkSttlmAmt", query.getElement(transaction, "IntrBkSttlmAmt"))
+	payment.Sender, senderError = resolveParty(query, senderRole, transaction, r.header, options)
+	payment.Recipient, recipientError = resolveParty(query, recipientRole, transaction, r.header, options)
+	fieldErrors := []error{query.err, instructionError, uetrError, senderError, recipientError, amountError, timingError}
 	for index, err := range fieldErrors {
 		if err != nil {
 			fieldErrors[index] = fmt.Errorf("transaction %d: %w", r.transactionCount, err)
@@ -136,29 +164,9 @@ func (r *pacsReader) parseNumber(element *xmlElement) (uint64, error) {
 	return value, describeValue(element.name, element.text, err)
 }
 
-// checkSettlementDate refuses a future date, because a transfer settles at once.
-func (r *pacsReader) checkSettlementDate(query *xmlQuery, transaction *xmlElement) error {
-	text := query.getText(transaction, "IntrBkSttlmDt")
-	if text == "" {
-		text = query.getText(r.header, "IntrBkSttlmDt")
-	}
-	if text == "" {
-		return nil
-	}
-	date := text[:min(len(text), len(time.DateOnly))] // A time zone may follow.
-	if _, err := time.Parse(time.DateOnly, date); err != nil {
-		return describeValue("IntrBkSttlmDt", text, errors.New("expected YYYY-MM-DD"))
-	}
-	if today := r.builder.options.Now.Format(time.DateOnly); date > today && !r.builder.options.AllowFutureDates {
-		return fmt.Errorf("IntrBkSttlmDt=%s is after today, %s; import the file on that date, or pass --allow-future-dates to settle now", date, today)
-	}
-	return nil
-}
-
-// checkHeader checks the transaction count and the control sums.
-func (r *pacsReader) checkHeader() {
+// checkTotals checks the transaction count and the control sums.
+func (r *pacsReader) checkTotals() {
 	query, builder := &xmlQuery{}, r.builder
-	builder.file.MessageID = query.getText(r.header, "MsgId")
 	for _, name := range []string{"CtrlSum", "TtlIntrBkSttlmAmt"} {
 		element := query.getElement(r.header, name)
 		if element == nil {

@@ -99,16 +99,10 @@ func TestResolveParties(t *testing.T) {
 	requirePayments(t, format("", agents+iban+strings.ReplaceAll(iban, "Cdtr", "Dbtr")), options, firstUETR+" 4 4 100")
 }
 
-func TestAllowFutureDates(t *testing.T) {
-	options := newOptions(t)
-	options.AllowFutureDates = true
-	requirePayments(t, strings.Replace(cleanPacs, "03-10", "03-11", 1), options, firstUETR+" 1 2 1250", secondUETR+" 1 2 7")
-}
-
 func TestRejectPacs(t *testing.T) {
 	for _, test := range []struct{ original, replacement, expected string }{
 		{"U2", "U1", "line 3: duplicate uetr"},
-		{"<UETR>U2</UETR>", "", `line 3: transaction 2: uetr=""`},
+		{"<UETR>U2</UETR>", "<UETR/>", `line 3: transaction 2: uetr=""`},
 		{`"EUR">0.07`, `"USD">0.07`, `currency="USD"`},
 		{`"EUR">12.570`, `"USD">12.570`, `currency="USD"`},
 		{`"EUR">0.07`, `"USD" Ccy="EUR">0.07`, "duplicate attribute"},
@@ -119,14 +113,14 @@ func TestRejectPacs(t *testing.T) {
 		{"12.57<", "12.58<", "control sum CtrlSum=12.58"},
 		{"12.570", "12.56", "control sum TtlIntrBkSttlmAmt=12.56"},
 		{"Txs>2", "Txs>3", `NbOfTxs="3"`},
-		{"03-10", "03-11", "--allow-future-dates"},
 		{"2026-03-10", "10/03/2026", "YYYY-MM-DD"},
 		{"pacs.008", "pacs.002", "namespace="},
 		{"</Document>", "", "unexpected EOF"},
-		{"</Document>", "</Document>" + cleanPacs, "second Document"},
+		{"</Document>", "</Document>" + cleanPacs, "second message"},
 		{"<Document", "<!DOCTYPE Document><Document", "DOCTYPE"},
 		{"E1", strings.Repeat("<a>", MaxXMLDepth), "nesting depth"},
 		{"E1", strings.Repeat("<a/>", maxElementCount), "element count"},
+		{"E1", strings.Repeat("a", maxElementBytes+MaxLineBytes), "size of one transaction"},
 		{agents, "", "sender has no identifier"},
 	} {
 		_, err := readString(strings.Replace(cleanPacs, test.original, test.replacement, 1), newOptions(t))

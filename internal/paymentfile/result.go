@@ -2,6 +2,7 @@ package paymentfile
 
 import (
 	"fmt"
+	"iter"
 	"time"
 )
 
@@ -33,9 +34,9 @@ type Result struct {
 	Time       time.Time // The block's time; zero if there is no block.
 }
 
-func validateResults(results []Result, currency Currency) error {
-	for index := range results {
-		if result := &results[index]; isoStatusCodes[result.Status] == "" {
+func validateResults(results iter.Seq[Result], currency Currency) error {
+	for result := range results {
+		if isoStatusCodes[result.Status] == "" {
 			return fmt.Errorf("result uetr=%s has status=%q, expected pending, included, settled, rejected or expired", result.UETR, result.Status)
 		}
 	}

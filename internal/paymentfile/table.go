@@ -20,7 +20,9 @@ const (
 
 // table reads named columns from CSV as spreadsheets save it.
 type table struct {
+	lines         *lineReader
 	reader        *csv.Reader
+	record        []string // All cells of the current row, trimmed.
 	titleLines    []string // The lines above the header.
 	header        []string // Normalized column names, without trailing unnamed columns.
 	headerWidth   int      // Cell count of the header, with trailing unnamed columns.
@@ -29,23 +31,23 @@ type table struct {
 }
 
 // openTable finds the header and thereby the delimiter.
-func openTable(text []byte, required []string, optional ...string) (*table, error) {
-	if bytes.HasPrefix(text, []byte("PK\x03\x04")) {
-		return nil, errors.New("the file is a ZIP archive or a workbook, expected CSV; save it as CSV UTF-8")
-	}
-	text = bytes.ReplaceAll(bytes.ReplaceAll(text, []byte("\r\n"), []byte("\n")), []byte("\r"), []byte("\n"))
-	lineNumber := 0
-	for line := range bytes.Lines(text) {
-		if lineNumber++; len(line) > MaxLineBytes {
-			return nil, LineError{lineNumber, fmt.Errorf("length=%d bytes, expected at most %d", len(line), MaxLineBytes)}
-		}
-	}
-	t := &table{columnNames: slices.Concat(required, optional, []string{versionColumn})}
+func openTable(text io.Reader, required []string, optional ...string) (*table, error) {
+	t := &table{lines: newLineReader(text), columnNames: slices.Concat(required, optional, []string{versionColumn})}
 	fewestMissing := required
-	for len(text) > 0 && len(t.titleLines) <= maxTitleLineCount {
-		line, remainder, _ := bytes.Cut(text, []byte("\n"))
+	for len(t.titleLines) <= maxTitleLineCount {
+		t.lines.recordBytes = 0
+		line, err := t.lines.readLine()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		if err != nil {
+			return nil, err
+		}
+		if bytes.HasPrefix(line, []byte("PK\x03\x04")) {
+			return nil, errors.New("the file is a ZIP archive or a workbook, expected CSV; save it as CSV UTF-8")
+		}
 		for _, delimiter := range csvDelimiters {
-			header, err := newCSVReader(line, delimiter).Read()
+			header, err := newCSVReader(bytes.NewReader(line), delimiter).Read()
 			if err != nil {
 				continue // A title line need not be valid CSV.
 			}
@@ -54,7 +56,7 @@ func openTable(text []byte, required []string, optional ...string) (*table, erro
 			}
 			missing := slices.DeleteFunc(slices.Clone(required), func(name string) bool { return slices.Contains(header, name) })
 			if len(missing) == 0 {
-				t.reader = newCSVReader(remainder, delimiter)
+				t.reader = newCSVReader(t.lines, delimiter)
 				return t, t.setHeader(header)
 			}
 			if len(missing) < len(fewestMissing) {
@@ -62,7 +64,6 @@ func openTable(text []byte, required []string, optional ...string) (*table, erro
 			}
 		}
 		t.titleLines = append(t.titleLines, string(line))
-		text = remainder
 	}
 	return nil, fmt.Errorf("no header in the first %d lines: missing columns %s; expected %s, separated by comma, semicolon, tab or |, in UTF-8",
 		maxTitleLineCount+1, strings.Join(fewestMissing, ", "), strings.Join(required, ","))
@@ -70,8 +71,8 @@ func openTable(text []byte, required []string, optional ...string) (*table, erro
 
 // newCSVReader keeps quoting strict: with LazyQuotes an unclosed quote would
 // silently absorb the following rows.
-func newCSVReader(text []byte, delimiter rune) *csv.Reader {
-	reader := csv.NewReader(bytes.NewReader(text))
+func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
+	reader := csv.NewReader(text)
 	reader.Comma = delimiter
 	reader.FieldsPerRecord = -1
 	reader.TrimLeadingSpace = delimiter != '\t' // It would merge consecutive tabs.
@@ -113,6 +114,7 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 	cells := make([]string, len(t.columnNames))
 	lineOffset := len(t.titleLines) + 1
 	for !validationErrors.isFull() {
+		t.lines.recordBytes = 0
 		record, err := t.reader.Read()
 		if errors.Is(err, io.EOF) {
 			return
@@ -121,6 +123,15 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 			validationErrors.addError(lineOffset+parseError.StartLine, parseError.Err)
 			continue
 		}
+		if lineError, ok := errors.AsType[LineError](err); ok {
+			validationErrors.addError(lineError.Line, lineError.Cause)
+			return
+		}
+		if err != nil {
+			validationErrors.addError(t.lines.lineCount, err)
+			return
+		}
+		t.record = record
 		line, _ := t.reader.FieldPos(0)
 		line += lineOffset
 		usedWidth := 0

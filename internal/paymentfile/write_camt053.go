@@ -1,7 +1,10 @@
 package paymentfile
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 )
@@ -20,22 +23,38 @@ func WriteStatementCamt053(output io.Writer, currency Currency, header MessageHe
 	}
 	return writeDocument(output, "camt.053.001.08", "BkToCstmrStmt", header, currency, func(w *xmlWriter) {
 		w.writeGroup("Stmt", func() {
-			w.writeIdentifier("Id", header.MessageID)
+			w.writeText("Id", statement.computeID())
 			w.writeText("CreDtTm", formatTime(header.CreatedAt))
 			w.writeGroup("FrToDt", func() {
 				w.writeText("FrDtTm", formatTime(statement.Opening.Time))
 				w.writeText("ToDtTm", formatTime(statement.Closing.Time))
 			})
-			w.writeGroup("Acct", func() {
-				w.writeText("Id/Othr/Id", formatInteger(statement.Account))
-				w.writeText("Ccy", currency.Code)
-			})
+			writeReportAccount(w, statement.Account)
 			writeBalance(w, "OPBD", statement.Opening.Amount, statement.Opening.Time)
 			writeBalance(w, "CLBD", statement.Closing.Amount, statement.Closing.Time)
 			for _, posting := range postings {
 				w.writeGroup("Ntry", func() { writePosting(w, posting) })
 			}
 		})
+	})
+}
+
+// computeID is the same whenever a period is requested, so that a ledger can detect a statement
+// that it has already loaded. The times distinguish networks.
+func (s Statement) computeID() string {
+	return computeReportID(s.Account, s.Opening.Slot, s.Opening.Time.UnixMilli(), s.Closing.Slot, s.Closing.Time.UnixMilli())
+}
+
+// computeReportID hashes fields into a Max35Text.
+func computeReportID(fields ...any) string {
+	hash := sha256.Sum256(fmt.Appendln(nil, fields...))
+	return hex.EncodeToString(hash[:16])
+}
+
+func writeReportAccount(w *xmlWriter, account uint64) {
+	w.writeGroup("Acct", func() {
+		w.writeText("Id/Othr/Id", formatInteger(account))
+		w.writeText("Ccy", w.currency.Code)
 	})
 }
 

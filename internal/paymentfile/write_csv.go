@@ -3,30 +3,33 @@ package paymentfile
 import (
 	"encoding/csv"
 	"io"
+	"iter"
 	"strconv"
 	"strings"
 	"time"
 	"unicode"
 )
 
-// WriteResultsCSV writes a header and one row for each result.
-func WriteResultsCSV(output io.Writer, currency Currency, results []Result) error {
+// WriteResultsCSV writes a header and one row for each result. It iterates more than once.
+func WriteResultsCSV(output io.Writer, currency Currency, results iter.Seq[Result]) error {
 	if err := validateResults(results, currency); err != nil {
 		return err
 	}
-	rows := [][]string{{"uetr", "sender", "recipient", "amount", "currency", "transfer_id", "status", "reason", "block_slot", "time", versionColumn}}
-	for _, result := range results {
+	writer := csv.NewWriter(output) // Its Error method returns the first error of Write.
+	_ = writer.Write([]string{"uetr", "sender", "recipient", "amount", "currency", "transfer_id", "status", "reason", "block_slot", "time", versionColumn})
+	for result := range results {
 		blockSlot := ""
 		if result.BlockSlot != 0 {
 			blockSlot = formatInteger(result.BlockSlot)
 		}
-		rows = append(rows, []string{
+		_ = writer.Write([]string{
 			result.UETR.String(), formatInteger(result.Sender), formatInteger(result.Recipient),
 			FormatAmount(result.Amount, currency.Decimals), currency.Code, escapeCell(result.TransferID),
 			string(result.Status), escapeCell(result.Reason), blockSlot, formatTime(result.Time), csvFormatVersion,
 		})
 	}
-	return csv.NewWriter(output).WriteAll(rows)
+	writer.Flush()
+	return writer.Error()
 }
 
 // WriteStatementCSV writes a header, the opening balance, the postings with a

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/hex"
 	"io"
+	"iter"
 	"slices"
 )
 
@@ -11,8 +12,8 @@ import (
 const maxAdditionalInformationLength = 105
 
 // WriteResultsPacs002 writes a pacs.002.001.10 status report. original is the
-// file that the results answer, or nil.
-func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHeader, original *File, results []Result) error {
+// file that the results answer, or nil. It iterates more than once.
+func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHeader, original *File, results iter.Seq[Result]) error {
 	if err := validateResults(results, currency); err != nil {
 		return err
 	}
@@ -21,24 +22,36 @@ func WriteResultsPacs002(output io.Writer, currency Currency, header MessageHead
 			w.writeGroup("OrgnlGrpInfAndSts", func() {
 				w.writeIdentifier("OrgnlMsgId", original.MessageID)
 				w.writeIdentifier("OrgnlMsgNmId", original.Format)
+				w.writeText("OrgnlCreDtTm", original.CreationTime)
+				w.writeText("OrgnlNbOfTxs", formatInteger(uint64(len(original.Payments))))
+				if original.BusinessMessageID != "" {
+					w.writeText("StsRsnInf/AddtlInf", "BizMsgIdr="+original.BusinessMessageID)
+				}
 			})
 		}
-		for _, result := range results {
+		for result := range results {
 			w.writeGroup("TxInfAndSts", func() { writeTransactionStatus(w, result) })
 		}
 	})
 }
 
 func writeTransactionStatus(w *xmlWriter, result Result) {
-	w.writeIdentifier("OrgnlInstrId", result.InstructionID)
-	w.writeIdentifier("OrgnlEndToEndId", result.EndToEndID)
-	writeReference(w, "OrgnlTxId", "OrgnlUETR", result.UETR)
+	details := result.GetDetails()
+	information := [][2]string{{"status", string(result.Status)}, {"reason", result.Reason}, {"id", result.TransferID}, {"ClrSysRef", details.ClearingSystemReference}}
+	w.writeIdentifier("OrgnlInstrId", details.InstructionID)
+	w.writeIdentifier("OrgnlEndToEndId", details.EndToEndID)
+	w.writeIdentifier("OrgnlTxId", details.TransactionID)
+	if result.UETR.IsVersion4() || details.TransactionID == "" {
+		writeReference(w, "OrgnlTxId", "OrgnlUETR", result.UETR)
+	} else {
+		information = append(information, [2]string{"uetr", result.UETR.String()})
+	}
 	w.writeText("TxSts", isoStatusCodes[result.Status])
 	w.writeGroup("StsRsnInf", func() {
 		if isoStatusCodes[result.Status] == "RJCT" {
-			w.writeText("Rsn/Cd", cmp.Or(isoReasonCodes[result.Reason], "NARR"))
+			w.writeText("Rsn/Cd", cmp.Or(isoReasonCodes[cmp.Or(result.Reason, string(result.Status))], "NARR"))
 		}
-		for _, field := range [][2]string{{"status", string(result.Status)}, {"reason", result.Reason}, {"id", result.TransferID}} {
+		for _, field := range information {
 			if field[1] == "" {
 				continue
 			}
@@ -60,8 +73,8 @@ func writeTransactionStatus(w *xmlWriter, result Result) {
 	})
 }
 
-// isoReasonCodes maps rejection reasons to ExternalStatusReason1Code.
-var isoReasonCodes = map[string]string{"insufficient_funds": "AM04", "unknown_recipient": "AC03"}
+// isoReasonCodes maps rejection reasons, and the status expired, to ExternalStatusReason1Code.
+var isoReasonCodes = map[string]string{"insufficient_funds": "AM04", "unknown_recipient": "AC03", "uetr_conflict": "AM05", "expired": "TM01"}
 
 // writeReference writes a version 4 UUID to uetrPath. The schemas forbid any
 // other reference there, so it goes to fallbackPath as 32 hexadecimal digits.

@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"os/exec"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -22,7 +24,7 @@ var (
 )
 
 func newResults() []Result {
-	payment := Payment{UETR: testUETR, Sender: 1, Recipient: 2, Amount: 1250, InstructionID: "I1", EndToEndID: "a&b"}
+	payment := Payment{UETR: testUETR, Sender: 1, Recipient: 2, Amount: 1250, details: &Details{InstructionID: "I1", EndToEndID: "a&b"}}
 	return []Result{
 		{Payment: payment, TransferID: testID, Status: StatusSettled, BlockSlot: 9, Time: blockTime},
 		{Payment: payment, Status: StatusPending},
@@ -67,7 +69,7 @@ func TestWriteResultsCSV(t *testing.T) {
 	results := newResults()[:2]
 	results[1].Reason = "=1+1"
 	var output strings.Builder
-	requireNoError(t, WriteResultsCSV(&output, euro, results))
+	requireNoError(t, WriteResultsCSV(&output, euro, slices.Values(results)))
 	requireText(t, output.String(), expandUETRs(`uetr,sender,recipient,amount,currency,transfer_id,status,reason,block_slot,time,format_version
 U1,1,2,12.50,EUR,`+testID+`,settled,,9,2026-03-10T12:00:06Z,1
 U1,1,2,12.50,EUR,,pending,'=1+1,,,1
@@ -82,7 +84,7 @@ func TestEscapeCell(t *testing.T) {
 
 func TestWriteResultsPacs002(t *testing.T) {
 	var output bytes.Buffer
-	requireNoError(t, WriteResultsPacs002(&output, euro, messageHeader, &File{Format: "pacs.008.001.08", MessageID: "M1"}, newResults()))
+	requireNoError(t, WriteResultsPacs002(&output, euro, messageHeader, &File{Format: "pacs.008.001.08", MessageID: "M1"}, slices.Values(newResults())))
 	var document struct {
 		OriginalID   string `xml:"FIToFIPmtStsRpt>OrgnlGrpInfAndSts>OrgnlMsgId"`
 		Transactions []struct {
@@ -94,7 +96,7 @@ func TestWriteResultsPacs002(t *testing.T) {
 	}
 	requireNoError(t, xml.Unmarshal(output.Bytes(), &document))
 	requireText(t, fmt.Sprint(document), expandUETRs("{M1 [{a&b U1  ACSC  12.50 1} {a&b U1  PDNG  12.50 1} {a&b U1  RJCT AM04 12.50 1} "+
-		"{a&b U1  PDNG  12.50 1} {a&b U1  RJCT NARR 12.50 1} {  01000000000000000000000000000000 RJCT NARR 0.01 0}]}"))
+		"{a&b U1  PDNG  12.50 1} {a&b U1  RJCT TM01 12.50 1} {  01000000000000000000000000000000 RJCT NARR 0.01 0}]}"))
 	validateSchema(t, "pacs.002.001.10", output.Bytes())
 }
 
@@ -143,11 +145,61 @@ func TestRejectInvalidOutput(t *testing.T) {
 	for expected, modify := range map[string]func(*Result){
 		`status="lost"`: func(r *Result) { r.Status = "lost" },
 		"18 digits":     func(r *Result) { r.Amount = math.MaxUint64 },
-		"length=36":     func(r *Result) { r.EndToEndID = strings.Repeat("a", 36) },
+		"length=36":     func(r *Result) { r.details.EndToEndID = strings.Repeat("a", 36) },
 	} {
 		results := newResults()
 		modify(&results[3])
-		requireError(t, WriteResultsPacs002(&output, euro, messageHeader, nil, results), expected)
+		requireError(t, WriteResultsPacs002(&output, euro, messageHeader, nil, slices.Values(results)), expected)
 	}
 	requireText(t, output.String(), "")
+}
+
+func TestPacs002EchoesEveryIdentifier(t *testing.T) {
+	const version1UETR = "11111111-2222-1333-8444-555555555551"
+	for uetr, expectedUETR := range map[string]string{firstUETR: "<OrgnlUETR>" + firstUETR, version1UETR: ">uetr=" + version1UETR} {
+		file, err := readString(strings.Replace(envelopedPacs, "U1", uetr, 1), newOptions(t))
+		requireNoError(t, err)
+		var output bytes.Buffer
+		requireNoError(t, WriteResultsPacs002(&output, euro, messageHeader, file, slices.Values([]Result{{Payment: file.Payments[0], Status: StatusPending}})))
+		for _, expected := range []string{"<OrgnlMsgId>M1", "<OrgnlCreDtTm>2026-03-09T08:00:00Z", ">BizMsgIdr=B1", "<OrgnlInstrId>I1", "<OrgnlEndToEndId>E1", "<OrgnlTxId>X1", ">ClrSysRef=C1", expectedUETR} {
+			if !strings.Contains(output.String(), expected+"<") {
+				t.Errorf("report lacks %s:\n%s", expected, &output)
+			}
+		}
+		validateSchema(t, "pacs.002.001.10", output.Bytes())
+	}
+}
+
+func TestStatementIDDependsOnlyOnAccountAndPeriod(t *testing.T) {
+	writeID := func(account, closingSlot uint64) string {
+		var output strings.Builder
+		statement := Statement{Account: account, Opening: Balance{1, 8, blockTime}, Closing: Balance{1, closingSlot, blockTime}}
+		requireNoError(t, WriteStatementCamt053(&output, euro, NewMessageHeader(), statement))
+		return regexp.MustCompile(`<Stmt>\s*<Id>\w+`).FindString(output.String())
+	}
+	if id := writeID(1, 12); id != writeID(1, 12) || id == writeID(2, 12) || id == writeID(1, 13) {
+		t.Fatalf("id=%q, expected the same one only for the same account and period", id)
+	}
+}
+
+func TestWriteCreditsCamt054(t *testing.T) {
+	var output bytes.Buffer
+	requireError(t, WriteCreditsCamt054(&output, euro, messageHeader, nil), "no credits")
+	requireNoError(t, WriteCreditsCamt054(&output, euro, messageHeader, []Entry{
+		{EntryTransfer, testUETR, 1, 3, 250, testID, 9, blockTime},
+		{EntryTransfer, UETR{1}, 1, 2, 100, testID, 9, blockTime},
+		{EntryTransfer, testUETR, 4, 3, 7, testID, 10, blockTime},
+	}))
+	var document struct {
+		Notifications []struct {
+			Account string `xml:"Acct>Id>Othr>Id"`
+			Ntry    []struct{ Amt, CdtDbtInd string }
+		} `xml:"BkToCstmrDbtCdtNtfctn>Ntfctn"`
+	}
+	requireNoError(t, xml.Unmarshal(output.Bytes(), &document))
+	requireText(t, fmt.Sprint(document), "{[{2 [{1.00 CRDT}]} {3 [{2.50 CRDT} {0.07 CRDT}]}]}")
+	// The public vectors have no camt.054 schema. A notification's elements have the types of a statement's, which adds a balance.
+	const balance = `<Bal><Tp><CdOrPrtry><Cd>OPBD</Cd></CdOrPrtry></Tp><Amt Ccy="EUR">0</Amt><CdtDbtInd>CRDT</CdtDbtInd><Dt><Dt>2026-03-10</Dt></Dt></Bal>`
+	asStatement := strings.NewReplacer("camt.054", "camt.053", "BkToCstmrDbtCdtNtfctn", "BkToCstmrStmt", "Ntfctn", "Stmt", "</Acct>", "</Acct>"+balance)
+	validateSchema(t, "camt.053.001.08", []byte(asStatement.Replace(output.String())))
 }

@@ -2,14 +2,21 @@ package paymentfile
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
+	"strings"
+
+	"golang.org/x/net/html/charset"
 )
 
 // maxElementCount bounds the tree of one transaction, which usually has fewer than 200 elements.
 const maxElementCount = 100_000
+
+// maxElementBytes bounds one transaction, and any text outside the transactions, which the decoder buffers whole.
+const maxElementBytes = 16 << 20
 
 // xmlElement is the tree of a group header or of one transaction. Unlike
 // xml.Unmarshal, in which the last occurrence wins, it preserves duplicates.
@@ -21,11 +28,24 @@ type xmlElement struct {
 	children []*xmlElement
 }
 
-// xmlScanner walks a document and enforces MaxXMLDepth.
+// xmlScanner walks a document and enforces its limits.
 type xmlScanner struct {
+	input        *boundedReader
 	decoder      *xml.Decoder
 	depth        int
 	elementCount int
+}
+
+func newXMLScanner(text io.Reader) *xmlScanner {
+	input := &boundedReader{text, maxElementBytes, fmt.Errorf("size of one transaction or of the envelope exceeds the limit of %d bytes", maxElementBytes)}
+	decoder := xml.NewDecoder(input)
+	decoder.CharsetReader = func(label string, input io.Reader) (io.Reader, error) {
+		if strings.HasPrefix(strings.ToLower(label), "utf-16") {
+			return input, nil // openText has decoded it.
+		}
+		return charset.NewReaderLabel(label, input)
+	}
+	return &xmlScanner{input: input, decoder: decoder}
 }
 
 func (s *xmlScanner) getLine() int {
@@ -46,7 +66,8 @@ func (s *xmlScanner) readChildren(text *[]byte, readChild func(xml.StartElement)
 		}
 		switch token := token.(type) {
 		case xml.StartElement:
-			if s.depth++; s.depth > MaxXMLDepth {
+			s.depth++
+			if s.depth > MaxXMLDepth {
 				return fmt.Errorf("nesting depth exceeds the limit of %d", MaxXMLDepth)
 			}
 			if err := readChild(token); err != nil {
@@ -67,12 +88,13 @@ func (s *xmlScanner) readChildren(text *[]byte, readChild func(xml.StartElement)
 
 // readElement consumes the element that start opens and returns its tree.
 func (s *xmlScanner) readElement(start xml.StartElement) (*xmlElement, error) {
-	s.elementCount = 0
+	s.elementCount, s.input.remainingBytes = 0, maxElementBytes
 	return s.readSubtree(start)
 }
 
 func (s *xmlScanner) readSubtree(start xml.StartElement) (*xmlElement, error) {
-	if s.elementCount++; s.elementCount > maxElementCount {
+	s.elementCount++
+	if s.elementCount > maxElementCount {
 		return nil, fmt.Errorf("element count of one transaction exceeds the limit of %d", maxElementCount)
 	}
 	element := &xmlElement{name: start.Name.Local, line: s.getLine()}
@@ -94,7 +116,7 @@ func (s *xmlScanner) readSubtree(start xml.StartElement) (*xmlElement, error) {
 	return element, err
 }
 
-// xmlQuery looks up elements that may occur at most once, and records a duplicate in err.
+// xmlQuery looks up elements that may occur at most once, and records the first violation in err.
 type xmlQuery struct{ err error }
 
 // getElement returns nil if element is nil or the path is absent.
@@ -120,4 +142,11 @@ func (q *xmlQuery) getText(element *xmlElement, path ...string) string {
 		return match.text
 	}
 	return ""
+}
+
+// getIdentifier is getText for a Max35Text. A longer one could not be echoed in the status report.
+func (q *xmlQuery) getIdentifier(element *xmlElement, name string) string {
+	text := q.getText(element, name)
+	q.err = cmp.Or(q.err, checkLength(name, text, maxIdentifierLength))
+	return text
 }

@@ -1,7 +1,7 @@
 package paymentfile
 
 import (
-	"bytes"
+	"bufio"
 	"encoding/xml"
 	"errors"
 	"fmt"
@@ -9,6 +9,8 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // Limits of the ISO 20022 types Max35Text and ActiveOrHistoricCurrencyAndAmount.
@@ -24,35 +26,42 @@ type MessageHeader struct {
 	CreatedAt time.Time
 }
 
-// xmlWriter builds an ISO 20022 document in memory, so that an error produces no
-// output. A path such as "Acct/Id" stands for nested elements.
+// NewMessageHeader returns a header with a random id and the current time.
+func NewMessageHeader() MessageHeader {
+	return MessageHeader{MessageID: strings.ReplaceAll(sdk.NewUETR().String(), "-", ""), CreatedAt: time.Now()}
+}
+
+// xmlWriter streams an ISO 20022 document. A path such as "Acct/Id" stands for nested elements.
 type xmlWriter struct {
-	buffer   bytes.Buffer
+	output   *bufio.Writer // Nil in the pass that only checks the values.
 	currency Currency
 	depth    int
 	err      error // The first value that the schema cannot represent.
 }
 
-// writeDocument writes a message with a group header and the content of writeBody.
+// writeDocument writes a message with a group header and the content of writeBody. It calls
+// writeBody twice, first without output, so that an invalid value produces no partial document.
 func writeDocument(output io.Writer, messageName, rootName string, header MessageHeader, currency Currency, writeBody func(*xmlWriter)) error {
 	if header.MessageID == "" || header.CreatedAt.IsZero() {
 		return errors.New("message header is incomplete, expected MessageID and CreatedAt")
 	}
-	w := &xmlWriter{currency: currency, depth: 1}
-	w.buffer.WriteString(xml.Header + `<Document xmlns="` + isoNamespacePrefix + messageName + "\">\n")
-	w.writeGroup(rootName, func() {
-		w.writeGroup("GrpHdr", func() {
-			w.writeIdentifier("MsgId", header.MessageID)
-			w.writeText("CreDtTm", formatTime(header.CreatedAt))
+	buffered := bufio.NewWriter(output)
+	for _, passOutput := range []*bufio.Writer{nil, buffered} {
+		w := &xmlWriter{output: passOutput, currency: currency, depth: 1, err: currency.Validate()}
+		w.writeMarkup(xml.Header, `<Document xmlns="`, isoNamespacePrefix, messageName, "\">\n")
+		w.writeGroup(rootName, func() {
+			w.writeGroup("GrpHdr", func() {
+				w.writeIdentifier("MsgId", header.MessageID)
+				w.writeText("CreDtTm", formatTime(header.CreatedAt))
+			})
+			writeBody(w)
 		})
-		writeBody(w)
-	})
-	w.buffer.WriteString("</Document>\n")
-	if w.err != nil {
-		return fmt.Errorf("write %s: %w", messageName, w.err)
+		w.writeMarkup("</Document>\n")
+		if w.err != nil {
+			return fmt.Errorf("write %s: %w", messageName, w.err)
+		}
 	}
-	_, err := w.buffer.WriteTo(output)
-	return err
+	return buffered.Flush()
 }
 
 func (w *xmlWriter) setError(err error) {
@@ -61,44 +70,55 @@ func (w *xmlWriter) setError(err error) {
 	}
 }
 
-func (w *xmlWriter) writeIndentation() { w.buffer.WriteString(strings.Repeat("\t", w.depth)) }
+func (w *xmlWriter) writeMarkup(parts ...string) {
+	if w.output == nil {
+		return
+	}
+	for _, part := range parts {
+		_, _ = w.output.WriteString(part) // Flush returns the first error.
+	}
+}
 
 // writeElement writes one line, or more if writeContent does. The attributes
 // belong to the innermost element.
 func (w *xmlWriter) writeElement(path, attributes string, writeContent func()) {
-	w.writeIndentation()
-	w.buffer.WriteString("<" + strings.ReplaceAll(path, "/", "><") + attributes + ">")
+	w.writeMarkup(strings.Repeat("\t", w.depth), "<", strings.ReplaceAll(path, "/", "><"), attributes, ">")
 	writeContent()
 	for path != "" {
 		index := strings.LastIndexByte(path, '/')
-		w.buffer.WriteString("</" + path[index+1:] + ">")
+		w.writeMarkup("</", path[index+1:], ">")
 		path = path[:max(index, 0)]
 	}
-	w.buffer.WriteByte('\n')
+	w.writeMarkup("\n")
 }
 
 func (w *xmlWriter) writeGroup(path string, writeChildren func()) {
 	w.writeElement(path, "", func() {
-		w.buffer.WriteByte('\n')
+		w.writeMarkup("\n")
 		w.depth++
 		writeChildren()
 		w.depth--
-		w.writeIndentation()
+		w.writeMarkup(strings.Repeat("\t", w.depth))
 	})
 }
 
 // writeText omits the element if text is empty.
 func (w *xmlWriter) writeText(path, text string) {
-	if text != "" {
-		w.writeElement(path, "", func() { w.setError(xml.EscapeText(&w.buffer, []byte(text))) })
+	if text != "" && w.output != nil {
+		w.writeElement(path, "", func() { w.setError(xml.EscapeText(w.output, []byte(text))) })
 	}
 }
 
-// writeLimitedText refuses text that exceeds maxLength; truncation would corrupt a reference.
-func (w *xmlWriter) writeLimitedText(path, text string, maxLength int) {
+// checkLength refuses text that exceeds maxLength; truncation would corrupt a reference.
+func checkLength(name, text string, maxLength int) error {
 	if length := utf8.RuneCountInString(text); length > maxLength {
-		w.setError(describeValue(path, text, fmt.Errorf("length=%d, expected at most %d", length, maxLength)))
+		return describeValue(name, text, fmt.Errorf("length=%d, expected at most %d", length, maxLength))
 	}
+	return nil
+}
+
+func (w *xmlWriter) writeLimitedText(path, text string, maxLength int) {
+	w.setError(checkLength(path, text, maxLength))
 	w.writeText(path, text)
 }
 
@@ -106,14 +126,20 @@ func (w *xmlWriter) writeIdentifier(path, text string) {
 	w.writeLimitedText(path, text, maxIdentifierLength)
 }
 
-func (w *xmlWriter) writeAmount(path string, minorUnits uint64) {
-	text := FormatAmount(minorUnits, w.currency.Decimals)
+// CheckISOAmount refuses an amount that an ISO 20022 message cannot represent.
+func CheckISOAmount(minorUnits uint64, currency Currency) error {
+	text := FormatAmount(minorUnits, currency.Decimals)
 	integer, fraction, _ := strings.Cut(text, ".")
 	fraction = strings.TrimRight(fraction, "0")
 	if len(integer)+len(fraction) > maxTotalDigits || len(fraction) > maxFractionDigits {
-		w.setError(fmt.Errorf("amount=%s, expected at most %d digits and %d decimals in ISO 20022; use CSV", text, maxTotalDigits, maxFractionDigits))
+		return fmt.Errorf("amount=%s, expected at most %d digits and %d decimals in ISO 20022; use CSV", text, maxTotalDigits, maxFractionDigits)
 	}
-	w.writeElement(path, ` Ccy="`+w.currency.Code+`"`, func() { w.buffer.WriteString(text) })
+	return nil
+}
+
+func (w *xmlWriter) writeAmount(path string, minorUnits uint64) {
+	w.setError(CheckISOAmount(minorUnits, w.currency))
+	w.writeElement(path, ` Ccy="`+w.currency.Code+`"`, func() { w.writeMarkup(FormatAmount(minorUnits, w.currency.Decimals)) })
 }
 
 func (w *xmlWriter) writeAccount(name string, account uint64) {

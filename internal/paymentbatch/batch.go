@@ -1,0 +1,144 @@
+// Package paymentbatch puts a payment file into an outbox, for the import command and the gateway.
+package paymentbatch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+// Batch is a payment file as orders for an outbox.
+type Batch struct {
+	File      *paymentfile.File
+	Payments  []outbox.Payment // One for each of File.Payments.
+	config    types.Config
+	clockSlot int64
+}
+
+// Counts describes the payments that neither the outbox nor the chain had before.
+type Counts struct {
+	NewCount int
+	// LateCount of them are past their deadline, and get the result expired.
+	LateCount int
+}
+
+// New converts the payments of file.
+func New(file *paymentfile.File, config types.Config, now time.Time) *Batch {
+	clockSlot := config.SlotAt(now.UnixMilli())
+	payments := make([]outbox.Payment, len(file.Payments))
+	for index := range file.Payments {
+		payment := &file.Payments[index]
+		details := payment.GetDetails()
+		payments[index] = outbox.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount, Digest: details.Digest}
+		if details.DeadlineMs == 0 {
+			continue
+		}
+		// A late payment is sent too: only the chain knows whether another outbox sent it in time.
+		lastSlot := config.SlotAt(details.DeadlineMs) - 1     // The last one that ends by the deadline.
+		payments[index].ExpirySlot = uint64(max(lastSlot, 1)) // Zero would mean no expiry.
+		if lastSlot < 1 && clockSlot <= 1 {
+			payment.Restriction = fmt.Errorf("time limit=%s, expected one after the network's first slot", time.UnixMilli(details.DeadlineMs).UTC().Format(time.RFC3339))
+		}
+	}
+	return &Batch{file, payments, config, clockSlot}
+}
+
+// FromQueue wraps payments that the outbox has already.
+func FromQueue(queued []outbox.Payment, config types.Config) *Batch {
+	file := &paymentfile.File{Format: paymentfile.FormatCSV, Payments: make([]paymentfile.Payment, len(queued))}
+	for index, payment := range queued {
+		file.Payments[index] = paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
+	}
+	return &Batch{File: file, Payments: queued, config: config}
+}
+
+// Check does what Enqueue does, but stores nothing.
+func (b *Batch) Check(ctx context.Context, box *outbox.Outbox) (Counts, error) {
+	results, err := box.Check(ctx, b.Payments)
+	if err != nil {
+		return Counts{}, b.addLineNumbers(err)
+	}
+	var refusals paymentfile.ValidationErrors
+	for index, payment := range b.File.Payments {
+		if payment.Restriction != nil && results[index].IsNew && len(refusals) < paymentfile.MaxReportedErrors {
+			refusals = append(refusals, paymentfile.LineError{Line: payment.Line, Cause: payment.Restriction})
+		}
+	}
+	if len(refusals) > 0 {
+		return Counts{}, refusals
+	}
+	return b.countNewPayments(results), nil
+}
+
+// Enqueue stores all payments or none. Refusals are returned as paymentfile.ValidationErrors.
+func (b *Batch) Enqueue(ctx context.Context, box *outbox.Outbox) (Counts, error) {
+	if slices.ContainsFunc(b.File.Payments, func(payment paymentfile.Payment) bool { return payment.Restriction != nil }) {
+		_, err := b.Check(ctx, box)
+		if err != nil {
+			return Counts{}, err
+		}
+	}
+	results, err := box.Enqueue(ctx, b.Payments)
+	return b.countNewPayments(results), b.addLineNumbers(err)
+}
+
+// CheckISOAmounts refuses a batch for which no pacs.002 could be written after paying it.
+func (b *Batch) CheckISOAmounts(currency paymentfile.Currency) error {
+	for _, payment := range b.File.Payments {
+		if err := paymentfile.CheckISOAmount(payment.Amount, currency); err != nil {
+			return paymentfile.ValidationErrors{{Line: payment.Line, Cause: err}}
+		}
+	}
+	return nil
+}
+
+func (b *Batch) countNewPayments(results []outbox.Result) (counts Counts) {
+	for _, result := range results {
+		if !result.IsNew {
+			continue
+		}
+		counts.NewCount++
+		if result.ExpirySlot != 0 && int64(result.ExpirySlot) <= b.clockSlot {
+			counts.LateCount++
+		}
+	}
+	return counts
+}
+
+func (b *Batch) addLineNumbers(err error) error {
+	refusals, isRefusal := errors.AsType[outbox.PaymentErrors](err)
+	if !isRefusal {
+		return err
+	}
+	var lineErrors paymentfile.ValidationErrors
+	for _, refusal := range refusals {
+		lineErrors = append(lineErrors, paymentfile.LineError{Line: b.File.Payments[refusal.Index].Line, Cause: refusal})
+	}
+	return lineErrors
+}
+
+// ConvertResults joins the outbox's results with the file's payments, one at a time.
+func (b *Batch) ConvertResults(results []outbox.Result) iter.Seq[paymentfile.Result] {
+	return func(yield func(paymentfile.Result) bool) {
+		for index, result := range results {
+			row := paymentfile.Result{Payment: b.File.Payments[index], Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
+			if result.ID != (types.TransferID{}) {
+				row.TransferID = result.ID.String()
+			}
+			if result.BlockSlot != 0 {
+				row.Time = statement.GetSlotTime(b.config, result.BlockSlot)
+			}
+			if !yield(row) {
+				return
+			}
+		}
+	}
+}

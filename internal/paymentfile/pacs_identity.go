@@ -1,0 +1,55 @@
+package paymentfile
+
+import (
+	"crypto/sha256"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+)
+
+// Outboxes store the results of this file's functions, so any change to their input makes a
+// file that was already paid conflict with itself, or pays it again.
+
+// undigestedElements are compared by value elsewhere, or are timestamps that a channel adds in transit.
+var undigestedElements = []string{"UETR", "IntrBkSttlmAmt", "IntrBkSttlmDt", "SttlmTmIndctn"}
+
+// computeDigest hashes a transaction's business details. Neither the XML's formatting nor the
+// message's own id affects it, so a transaction may be repeated in another message.
+func computeDigest(transaction *xmlElement, settlementDate string) [16]byte {
+	hash := sha256.Sum256(appendCanonicalForm(append(make([]byte, 0, 2048), settlementDate...), transaction))
+	return [16]byte(hash[:])
+}
+
+// appendCanonicalForm delimits with control characters, which XML cannot contain.
+func appendCanonicalForm(output []byte, element *xmlElement) []byte {
+	for _, field := range [...]string{element.name, element.currency, element.text} {
+		output = append(append(output, 0), field...)
+	}
+	for _, child := range element.children {
+		if !slices.Contains(undigestedElements, child.name) {
+			output = appendCanonicalForm(output, child)
+		}
+	}
+	return append(output, 1)
+}
+
+// deriveUETR returns the UETR of a transaction that has none (docs/bank/payment-files.md). sender is
+// the message's identifier, not the account, so that another mapping cannot make a new payment of it.
+func deriveUETR(sender, date, messageID string, details *Details) (UETR, error) {
+	if date == "" || messageID == "" || details.InstructionID+details.EndToEndID+details.TransactionID == "" {
+		return UETR{}, errors.New("no UETR, expected one, or MsgId, IntrBkSttlmDt and a transaction id from which to derive it")
+	}
+	fields := []string{"puddlewick/1/uetr", sender, date, messageID, details.InstructionID, details.EndToEndID, details.TransactionID}
+	// ISO 20022 accepts only the version bits of a random UUID.
+	return UETR(uuid.NewHash(sha256.New(), uuid.Nil, []byte(strings.Join(fields, "\x00")), 4)), nil
+}
+
+// getSenderIdentifier returns the first identifier of the sender, whatever --parties and --mapping say.
+func getSenderIdentifier(query *xmlQuery, transaction, header *xmlElement) string {
+	if identifiers := getAgentIdentifiers(query, senderRole, transaction, header); len(identifiers) > 0 {
+		return normalizeIdentifier(identifiers[0].value)
+	}
+	return normalizeIdentifier(query.getText(transaction, senderRole.account, "Id", "IBAN"))
+}

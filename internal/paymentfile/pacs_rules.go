@@ -1,0 +1,84 @@
+package paymentfile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// knownChildren lists the elements whose effect on settlement has been examined. Any other is
+// refused, since a later version of a schema may add a condition, as XpryDtTm did.
+var knownChildren = map[string][]string{
+	"GrpHdr":     strings.Fields("MsgId CreDtTm XpryDtTm BtchBookg NbOfTxs CtrlSum TtlIntrBkSttlmAmt IntrBkSttlmDt SttlmInf PmtTpInf InstgAgt InstdAgt"),
+	"SttlmInf":   {"SttlmMtd", "ClrSys"}, // The others name accounts and agents that settle elsewhere.
+	"SttlmTmReq": {"CLSTm", "TillTm", "FrTm", "RjctTm"},
+	"CdtTrfTxInf": strings.Fields(`PmtId PmtTpInf IntrBkSttlmAmt IntrBkSttlmDt SttlmPrty SttlmTmIndctn SttlmTmReq AccptncDtTm
+		PoolgAdjstmntDt InstdAmt XchgRate AgrdRate ChrgBr ChrgsInf MndtRltdInf PmtSgntr InstgAgt InstdAgt
+		PrvsInstgAgt PrvsInstgAgtAcct PrvsInstgAgt1 PrvsInstgAgt1Acct PrvsInstgAgt2 PrvsInstgAgt2Acct PrvsInstgAgt3 PrvsInstgAgt3Acct
+		IntrmyAgt1 IntrmyAgt1Acct IntrmyAgt2 IntrmyAgt2Acct IntrmyAgt3 IntrmyAgt3Acct
+		UltmtDbtr InitgPty Dbtr DbtrAcct DbtrAgt DbtrAgtAcct CdtrAgt CdtrAgtAcct Cdtr CdtrAcct UltmtCdtr
+		InstrForCdtrAgt InstrForNxtAgt Purp RgltryRptg Tax RltdRmtInf RmtInf
+		UndrlygAllcn UndrlygCstmrCdtTrf UndrlygFICdtTrf SplmtryData`),
+}
+
+// checkInstruction refuses a group header or a transaction that is not an order to settle here.
+func checkInstruction(query *xmlQuery, element *xmlElement) error {
+	if settlement := query.getElement(element, "SttlmInf"); settlement != nil {
+		if method := query.getText(settlement, "SttlmMtd"); method != "CLRG" {
+			return fmt.Errorf("SttlmMtd=%.20q, expected CLRG: with COVE, INDA and INGA the money moves elsewhere", method)
+		}
+	}
+	for _, choice := range []string{"Cd", "Prtry"} {
+		if strings.EqualFold(query.getText(element, "PmtTpInf", "LclInstrm", choice), "ADV") {
+			return fmt.Errorf("LclInstrm/%s=ADV marks an advice, expected a payment order", choice)
+		}
+	}
+	return checkChildren(element)
+}
+
+func checkChildren(element *xmlElement) error {
+	known := knownChildren[element.name]
+	if known == nil {
+		return nil
+	}
+	for _, child := range element.children {
+		if !slices.Contains(known, child.name) {
+			return fmt.Errorf("element %s/%.80s is not supported, and may decide whether, when or where to settle", element.name, child.name)
+		}
+		if err := checkChildren(child); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readApplicationHeader checks a business application header (head.001). PssblDplct needs no
+// rule, because a UETR is paid once.
+func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
+	query := &xmlQuery{}
+	if marker := query.getElement(header, "CpyDplct"); marker != nil {
+		return fmt.Errorf("CpyDplct=%.20q marks a message that is for information only, expected the original", marker.text)
+	}
+	if service := query.getText(header, "BizSvc"); slices.Contains(strings.Split(strings.ToLower(service), "."), "adv") {
+		return fmt.Errorf("BizSvc=%.40q marks an advice, expected a payment order", service)
+	}
+	r.builder.file.BusinessMessageID = query.getIdentifier(header, "BizMsgIdr")
+	if text := query.getText(header, "BizPrcgDt"); text != "" {
+		date, err := parseISODate("BizPrcgDt", text[:min(len(text), len(time.DateOnly))])
+		if err != nil {
+			return err
+		}
+		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, r.builder.options.checkSettlementDate("BizPrcgDt", date))
+	}
+	return query.err
+}
+
+// checkTestCode checks the element with which SEPA clearing houses' envelopes mark test files.
+func checkTestCode(element *xmlElement) error {
+	if element.text != "P" {
+		return fmt.Errorf("%s=%.20q marks a test file, expected P", element.name, element.text)
+	}
+	return nil
+}

@@ -1,0 +1,86 @@
+package paymentfile
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+)
+
+// timing is when a transaction may settle.
+type timing struct {
+	date        string // IntrBkSttlmDt as YYYY-MM-DD; empty if there is none.
+	deadlineMs  int64  // See Details.DeadlineMs.
+	restriction error  // See Payment.Restriction.
+}
+
+func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (result timing, err error) {
+	options := r.builder.options
+	result.date, err = r.readSettlementDate(query, transaction)
+	if err != nil {
+		return result, err
+	}
+	if result.date != "" {
+		result.restriction = options.checkSettlementDate("IntrBkSttlmDt", result.date)
+	}
+	var limits []*xmlElement
+	if request := query.getElement(transaction, "SttlmTmReq"); request != nil {
+		limits = append(limits, request.children...)
+	}
+	if expiry := query.getElement(r.header, "XpryDtTm"); expiry != nil {
+		limits = append(limits, expiry)
+	}
+	for _, element := range limits {
+		limit, err := parseTimeLimit(element, cmp.Or(result.date, r.getCreationDate()))
+		switch {
+		case err != nil:
+			return result, err
+		case element.name != "FrTm":
+			limitMs := max(limit.UnixMilli(), 1) // Zero would mean no deadline.
+			result.deadlineMs = min(limitMs, cmp.Or(result.deadlineMs, limitMs))
+		case limit.After(options.Now):
+			result.restriction = fmt.Errorf("FrTm=%s is in the future; import the file at that time", limit.Format(time.RFC3339))
+		}
+	}
+	return result, nil
+}
+
+func (r *pacsReader) readSettlementDate(query *xmlQuery, transaction *xmlElement) (settlementDate string, err error) {
+	for _, parent := range []*xmlElement{r.header, transaction} {
+		element := query.getElement(parent, "IntrBkSttlmDt")
+		if element == nil {
+			continue
+		}
+		date, err := parseISODate(element.name, element.text)
+		if err != nil {
+			return "", err
+		}
+		if settlementDate != "" && date != settlementDate {
+			return "", fmt.Errorf("IntrBkSttlmDt=%s, expected the group header's %s", date, settlementDate)
+		}
+		settlementDate = date
+	}
+	return settlementDate, nil
+}
+
+// getCreationDate returns the date of GrpHdr/CreDtTm, or "". Unlike today's date, it is the same in every run.
+func (r *pacsReader) getCreationDate() string {
+	text := r.builder.file.CreationTime
+	return text[:min(len(text), len(time.DateOnly))]
+}
+
+// parseTimeLimit parses XpryDtTm, or a time of day on date.
+func parseTimeLimit(element *xmlElement, date string) (time.Time, error) {
+	text := element.text
+	if element.name != "XpryDtTm" {
+		if date == "" {
+			return time.Time{}, fmt.Errorf("%s has no date, expected IntrBkSttlmDt", element.name)
+		}
+		text = date + "T" + text
+	}
+	limit, hasZone, _ := parseISODateTime(text)
+	if !hasZone {
+		return limit, describeValue(element.name, element.text, errors.New("expected a time with its UTC offset, such as 16:00:00+01:00"))
+	}
+	return limit, nil
+}
