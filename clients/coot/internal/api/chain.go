@@ -75,7 +75,9 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 }
 
 func (c *call) resolveBlockID() (*resolved, error) { return c.resolveID(false, c.Chain.Tree.GetEntry) }
-func (c *call) resolveStateID() (*resolved, error) { return c.resolveID(true, c.Chain.Tree.FindByStateRoot) }
+func (c *call) resolveStateID() (*resolved, error) {
+	return c.resolveID(true, c.Chain.Tree.FindByStateRoot)
+}
 
 func (c *call) getHeader() error {
 	block, err := c.resolveBlockID()

@@ -24,7 +24,7 @@ func (n *core) SubmitBlock(block *types.Block) {
 
 // isKnown reports whether a block is in the tree, failed or a follower.
 func (n *core) isKnown(root types.Root) bool {
-	return n.chain.GetEntry(root) != nil || n.chain.FindFailure(root) != nil
+	return n.chain.Tree.GetEntry(root) != nil || n.chain.Failures.FindFailure(root) != nil
 }
 
 // isArriving reports whether gossip is delivering a block, or has delivered one that is not imported yet.
@@ -47,7 +47,7 @@ func (n *core) ImportBlock(block *types.Block) func() {
 	finish := n.imports.start(block.Root)
 	return func() {
 		defer finish()
-		if n.chain.FindFailure(block.Root) != nil {
+		if n.chain.Failures.FindFailure(block.Root) != nil {
 			return
 		}
 		if err := n.chain.Import(block); err != nil {
@@ -58,10 +58,10 @@ func (n *core) ImportBlock(block *types.Block) func() {
 
 // WaitForImport implements gossip.Host.
 func (n *core) WaitForImport(root types.Root) {
-	n.imports.waitUntil(func() bool { return !n.isArriving(root) }, n.clock.After(n.chain.GetDuration(parentWaitSlots)))
+	n.imports.waitUntil(func() bool { return !n.isArriving(root) }, n.clock.After(n.chain.Network.GetDuration(parentWaitSlots)))
 }
 
 // WaitForBlock implements signerport.Node.
 func (n *core) WaitForBlock(root types.Root, timeout time.Duration) {
-	n.imports.waitUntil(func() bool { return n.chain.GetEntry(root) != nil }, n.clock.After(timeout))
+	n.imports.waitUntil(func() bool { return n.chain.Tree.GetEntry(root) != nil }, n.clock.After(timeout))
 }

@@ -98,7 +98,7 @@ func newCore(ctx context.Context, timeSource clock.Clock, injector *faults.Injec
 func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Options) {
 	n.pool = pool.New(n.chain, n.clock, heldLog, poolLimit)
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
-	n.exchange = broadcast.New(&n.chain.Config, n.clock, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	n.exchange = broadcast.New(&n.chain.Network.Config, n.clock, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
 	syncOptions.Chain, syncOptions.Clock, syncOptions.Network, syncOptions.Logger = n.chain, n.clock, n.peers, n.logger
 	syncOptions.IsArriving, syncOptions.NotifyChange = n.isArriving, n.stateSignal.Notify
@@ -108,10 +108,10 @@ func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Opti
 	}}
 }
 
-func (n *core) getClockSlot() int64 { return n.chain.GetSlotAt(n.clock.Now()) }
+func (n *core) getClockSlot() int64 { return n.chain.Network.GetSlotAt(n.clock.Now()) }
 
 func (n *core) getUsage() []limits.Usage {
-	return slices.Concat(n.chain.GetUsage(), n.chain.Verifier.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(), []limits.Usage{n.exchange.GetUsage(), n.signers.GetUsage()})
+	return slices.Concat(n.chain.GetUsage(), n.chain.Processor.Verifier.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(), []limits.Usage{n.exchange.GetUsage(), n.signers.GetUsage()})
 }
 
 // task is a loop of a node. Its step runs at the start, and again when the signal is notified or the duration that it returned has passed.
@@ -141,9 +141,9 @@ func (n *core) listTasks(exit func(error)) []task {
 
 // tick does the timed work that must not wait for an import.
 func (n *core) tick() time.Duration {
-	now, tickDuration := n.clock.Now(), n.chain.GetDuration(1)/ticksPerSlot
-	slot := n.chain.GetSlotAt(now)
-	offset := now.Sub(n.chain.GetSlotStart(slot))
+	now, tickDuration := n.clock.Now(), n.chain.Network.GetDuration(1)/ticksPerSlot
+	slot := n.chain.Network.GetSlotAt(now)
+	offset := now.Sub(n.chain.Network.GetSlotStart(slot))
 	n.syncer.Tick()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
@@ -174,7 +174,7 @@ func (n *core) maintain() time.Duration {
 		}
 	}
 	// Two slots into an epoch, its checkpoint is usually final.
-	if epoch := (n.getClockSlot() - 2) / int64(n.chain.SlotsPerEpoch); epoch != n.compactedEpoch {
+	if epoch := (n.getClockSlot() - 2) / int64(n.chain.Network.SlotsPerEpoch); epoch != n.compactedEpoch {
 		n.compactedEpoch = epoch
 		n.pool.Compact()
 	}

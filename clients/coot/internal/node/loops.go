@@ -9,7 +9,7 @@ import (
 func (n *node) startLoops() {
 	go n.forwarder.Run(n.ctx)
 	go n.Faults.Watch(n.ctx, n.checkConnections)
-	go n.chain.LoadKeys(n.chain.GetView().HeadState.Committee)
+	go n.chain.Processor.LoadKeys(n.chain.GetView().HeadState.Committee)
 	for _, current := range append(n.listTasks(n.Exit), task{n.connectionSignal, n.maintainConnections}) {
 		go n.runTask(current)
 	}

@@ -109,7 +109,7 @@ func (n *core) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
 	if !isFirstCounted {
 		return
 	}
-	if certificate := n.faults.MakeExtraCertificate(vote, n.chain.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
+	if certificate := n.faults.MakeExtraCertificate(vote, n.chain.States.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
 		subnet, _ := n.validator.FindVoteSubnet(vote)
 		n.Submit(gossip.TopicAggregate, types.Encode(&types.SubnetAggregate{Subnet: subnet, Certificate: *certificate}))
 	}

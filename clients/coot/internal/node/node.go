@@ -85,7 +85,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		return err
 	}
 	view := n.chain.GetView()
-	n.logger.Info("started", "version", n.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", n.chain.GenesisRoot,
+	n.logger.Info("started", "version", n.Client, "public_key", n.identity.GetPublicKey(), "genesis_root", n.chain.Network.GenesisRoot,
 		"head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
 	n.startLoops()
 	debug.FreeOSMemory()
@@ -174,7 +174,7 @@ func (n *node) applyBundle() error {
 	} else if err != nil {
 		return err
 	}
-	bundle, err := n.chain.GetView().Sets.VerifyBundle(n.chain.Verifier, encoded)
+	bundle, err := n.chain.GetView().Sets.VerifyBundle(n.chain.Processor.Verifier, encoded)
 	if err == nil {
 		err = n.chain.HandleHandoffs(bundle.Handoffs.Records)
 	}
@@ -215,11 +215,11 @@ func (n *node) connectParts(networkFile *config.NetworkFile) error {
 			<-effectSlots
 		}()
 	}
-	n.assemble(n.store.Held, settings.GetPoolLimit(&n.chain.Config), syncer.Options{
+	n.assemble(n.store.Held, settings.GetPoolLimit(&n.chain.Network.Config), syncer.Options{
 		Chunks: n.store.Chunks, ChunkRequestCount: chunkRequestCount, AssumeSynced: settings.AssumeSynced,
 	})
 	n.network.Exchange = n.exchange
-	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.FindInvalidTransfers}
+	transferBatcher := &parallel.Batcher[verify.TransferCheck]{Verify: n.chain.Processor.FindInvalidTransfers}
 	n.pool.FindInvalid = transferBatcher.FindInvalid
 	endpoint, err := direct.NewEndpoint(n.identity)
 	if err != nil {
@@ -263,7 +263,7 @@ func (n *node) listen() error {
 	if err := n.network.Start(); err != nil {
 		return err
 	}
-	if n.chain.IsDevelopment {
+	if n.chain.Network.IsDevelopment {
 		n.logger.Warn("this is a development network: its keys are public")
 	}
 	go n.direct.Serve(directListener)

@@ -25,7 +25,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 		n.metrics.Reorgs.Inc()
 		n.logger.Info("reorg", "old_head_slot", old.Head.Header.Slot, "head_slot", view.Head.Header.Slot, "fork_slot", update.ForkSlot)
 	}
-	if epoch := n.chain.GetEpoch(view.SourceSlot); epoch != n.chain.GetEpoch(old.SourceSlot) {
+	if epoch := n.chain.Network.GetEpoch(view.SourceSlot); epoch != n.chain.Network.GetEpoch(old.SourceSlot) {
 		n.logger.Info("finalized an epoch", "epoch", epoch, "root", view.Checkpoint.Root, "head_slot", view.Head.Header.Slot)
 	}
 	n.events.HandleUpdate(n.chain, update, n.GetState() == syncer.Ready)

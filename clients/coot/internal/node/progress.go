@@ -15,7 +15,7 @@ func logSyncProgress(logger *slog.Logger, blockChain *chain.Chain, progress sync
 	}
 	if pin := blockChain.GetUnfinalizedPin(); pin != nil {
 		attributes = append(attributes, "reason", "the epoch of --wss-checkpoint is not finalized yet",
-			"wss_checkpoint", pin.String(), "finalized_epoch", blockChain.GetEpoch(view.SourceSlot))
+			"wss_checkpoint", pin.String(), "finalized_epoch", blockChain.Network.GetEpoch(view.SourceSlot))
 	}
 	logger.Info("syncing", attributes...)
 }

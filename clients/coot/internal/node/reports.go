@@ -57,8 +57,8 @@ func (n *node) readGauges() ([]metrics.Gauge, []limits.Usage) {
 	}
 	add("libp2p_peers", "Authenticated peers.", float64(len(n.network.ListPeers())))
 	add("beacon_head_slot", "Slot of the head.", float64(view.Head.Header.Slot))
-	add("beacon_finalized_epoch", "The finalized epoch.", float64(n.chain.GetEpoch(sourceSlot)))
-	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(n.chain.GetEpoch(view.HeadState.Justified.Slot)))
+	add("beacon_finalized_epoch", "The finalized epoch.", float64(n.chain.Network.GetEpoch(sourceSlot)))
+	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(n.chain.Network.GetEpoch(view.HeadState.Justified.Slot)))
 	add("beacon_current_active_validators", "Validators of the head state's active set.", float64(activeValidators))
 	add("puddlewick_clock_slot", "Slot of the node's clock.", float64(n.getClockSlot()))
 	add("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalizedSlot))
@@ -69,11 +69,11 @@ func (n *node) readGauges() ([]metrics.Gauge, []limits.Usage) {
 	add("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.network.CountSubscriptions()))
 	add("puddlewick_pending_transfers", "Queued transfers.", float64(n.pool.CountQueued()))
 	return gauges, slices.Concat(
-		n.getUsage(), n.store.GetUsage(&n.chain.Config, view.HeadState.EstimateBytes()),
+		n.getUsage(), n.store.GetUsage(&n.chain.Network.Config, view.HeadState.EstimateBytes()),
 		n.network.GetUsage(), n.api.GetUsage(),
 		[]limits.Usage{
 			n.direct.GetUsage(), n.forwarder.GetUsage(),
-			limits.CountUsage("import_queue", n.imports.count(), maxRunningEffects, 2*n.chain.GetMaxBlockBytes()),
+			limits.CountUsage("import_queue", n.imports.count(), maxRunningEffects, 2*n.chain.Network.GetMaxBlockBytes()),
 		},
 	)
 }

@@ -111,7 +111,7 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 		return nil, err
 	}
 	n.logger, n.peers, n.metrics = environment.Logger, simulatedPeers{n}, metrics.New(nil)
-	n.getOwnSubnet = func() uint64 { return n.chain.GetSubnet(own.Member) }
+	n.getOwnSubnet = func() uint64 { return n.chain.Network.GetSubnet(own.Member) }
 	n.spawn = func(effect func()) { n.effects = append(n.effects, effect) }
 	n.saveDivergence = func(*chain.Failure) error { return nil }
 	n.assemble(disk.held, 1000, syncer.Options{Chunks: disk.chunks, ChunkRequestCount: 1})
@@ -155,7 +155,7 @@ func (n *simulatedNode) settle() {
 func (n *simulatedNode) forwardTransfers() time.Duration {
 	slot := uint64(max(0, n.getClockSlot())) + 1
 	for _, signed := range n.validator.ListRoutes(slot, slot) {
-		batch := &types.TransferBatch{Slot: slot, Transfers: n.pool.TakeUnsent(slot, int(n.chain.MaxTransfersPerBlock), false)}
+		batch := &types.TransferBatch{Slot: slot, Transfers: n.pool.TakeUnsent(slot, int(n.chain.Network.MaxTransfersPerBlock), false)}
 		for _, target := range signed.Route.Nodes {
 			if index := n.findPeer(target.PublicKey); len(batch.Transfers) > 0 && index != n.environment.Index {
 				n.environment.Host.SendTransferBatch(index, types.Encode(batch))
@@ -286,7 +286,7 @@ func (p simulatedPeers) GetPeerClockMs() uint64 {
 
 func (p simulatedPeers) ListStatuses() (live []wire.PeerStatus) {
 	for _, status := range p.statuses {
-		if status != nil && p.clock.Elapsed() <= status.ReceivedAt+p.chain.GetDuration(wire.LivenessSlots) {
+		if status != nil && p.clock.Elapsed() <= status.ReceivedAt+p.chain.Network.GetDuration(wire.LivenessSlots) {
 			live = append(live, *status)
 		}
 	}

@@ -57,7 +57,7 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 	signingRoot := genesis.Domains.Credential.GetSigningRoot(types.ComputeRoot(&signed.Credential))
 	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(1<<32)), signingRoot[:]))
 	node := &testNode{assembled: make(chan *types.Block, 1)}
-	node.batcher.Verify, node.batcher.Interval = func([]struct{}) []int { return nil }, 100*time.Millisecond
+	node.batcher.Verify = func([]struct{}) []int { return nil }
 	options := Options{
 		Identity: &wire.Identity{
 			Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),

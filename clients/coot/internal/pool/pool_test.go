@@ -32,7 +32,7 @@ func newFixture(t *testing.T, limit int) *fixture {
 func (f *fixture) restart() {
 	f.log = f.log.CopyDurable()
 	f.pool = pool.New(f.chain, f.Clock, f.log, f.limit)
-	f.chain.DropVerified = f.pool.DropVerified
+	f.chain.Processor.DropVerified = f.pool.DropVerified
 }
 
 func (f *fixture) importBlock(parent *testchain.Tip, slot uint64, transfers ...types.SignedTransfer) *testchain.Tip {
@@ -210,7 +210,7 @@ func TestImportDoesNotWaitForAReload(t *testing.T) {
 	f := newFixture(t, 100)
 	log := &hookedLog{Log: f.log}
 	f.pool = pool.New(f.chain, f.Clock, log, f.limit)
-	f.chain.DropVerified = f.pool.DropVerified
+	f.chain.Processor.DropVerified = f.pool.DropVerified
 	own := signMany(f.NewSender(0), 2)
 	f.expectSubmission("pending pending", own...)
 	f.importBlock(f.Genesis, 1, own...)

@@ -43,7 +43,9 @@ func TestDivergedNodeAddsNoSubnet(t *testing.T) {
 			t.Fatalf("%s: subnets=%v, expected %v", step, subnets, expected)
 		}
 	}
-	advanceClock := func(slotCount float64) { network.Clock.Set(network.Clock.Now().Add(blockChain.Network.GetDuration(slotCount))) }
+	advanceClock := func(slotCount float64) {
+		network.Clock.Set(network.Clock.Now().Add(blockChain.Network.GetDuration(slotCount)))
+	}
 
 	attachSigner(0)
 	node.state = syncer.Diverged

@@ -12,7 +12,7 @@ import (
 func (f *fixture) expectInTree(blocks []*testchain.Tip, expected bool) {
 	f.t.Helper()
 	for _, block := range blocks {
-		if isInTree := f.chain.GetEntry(block.Root) != nil; isInTree != expected {
+		if isInTree := f.chain.Tree.GetEntry(block.Root) != nil; isInTree != expected {
 			f.t.Fatalf("NODE-STORE-4: the block at slot=%d has is_in_tree=%t, expected %t", block.Header.Slot, isInTree, expected)
 		}
 	}

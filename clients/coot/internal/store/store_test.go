@@ -82,7 +82,7 @@ func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 	var ids []types.TransferID
 	var expected []chain.Inclusion
 	for _, block := range blocks {
-		entry := f.chain.GetEntry(block.Root)
+		entry := f.chain.Tree.GetEntry(block.Root)
 		for index, signed := range block.Body.Transfers {
 			// Each transfer is followed by an unused nonce of its sender.
 			ids = append(ids, testchain.GetID(signed), types.TransferID{Sender: signed.Transfer.Sender, Nonce: 1 << 40})
@@ -94,7 +94,7 @@ func (f *fixture) expectTransfers(blocks []*testchain.Tip) {
 	for _, batchLength := range []int{1, 7, len(ids)} {
 		for start := 0; start < len(ids); start += batchLength {
 			end := min(len(ids), start+batchLength)
-			if found, err := f.chain.FindTransfers(ids[start:end]); err != nil || !reflect.DeepEqual(found, expected[start:end]) {
+			if found, err := f.chain.Tree.FindTransfers(ids[start:end]); err != nil || !reflect.DeepEqual(found, expected[start:end]) {
 				f.t.Fatalf("ids[%d:%d]: found=%+v error=%v, expected %+v", start, end, found, err, expected[start:end])
 			}
 		}
@@ -139,7 +139,7 @@ func TestDeepReorgAndRestartKeepHeadAndIndex(t *testing.T) {
 	for range 2 {
 		f.expectHead(getLast(winning))
 		f.expectTransfers(slices.Concat(common, winning))
-		if entry := f.chain.GetEntry(orphaned[0].Root); entry != nil || f.chain.GetView().Finalized.Root != winning[102].Root {
+		if entry := f.chain.Tree.GetEntry(orphaned[0].Root); entry != nil || f.chain.GetView().Finalized.Root != winning[102].Root {
 			t.Fatalf("orphan=%v finalized_slot=%d, expected no orphan and slot %d", entry, f.chain.GetView().Finalized.Header.Slot, winning[102].Header.Slot)
 		}
 		f.close()
@@ -173,9 +173,9 @@ func TestRetentionPrunesOldHistory(t *testing.T) {
 		t.Fatalf("earliest_slot=%d, expected 24", earliest)
 	}
 	f.expectTransfers(blocks[23:])
-	_, checkpointErr := f.chain.GetCheckpoint(2)
-	_, listErr := f.chain.ListBlocks(1, 30, 64)
-	if found, _ := f.chain.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
+	_, checkpointErr := f.chain.Tree.GetCheckpoint(2)
+	_, listErr := f.chain.Tree.ListBlocks(1, 30, 64)
+	if found, _ := f.chain.Tree.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {
 		t.Fatalf("NODE-STORE-5: transfer=%v, errors=%v and %v, expected unavailable history", found, checkpointErr, listErr)
 	}
 }
@@ -233,7 +233,7 @@ func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
 			t.Fatalf("NODE-STORE-3: fatal error=%v, expected damaged data", err)
 		}
 	}()
-	_, _ = f.chain.ReadEncodedBlock(f.chain.GetEntry(blocks[0].Root))
+	_, _ = f.chain.Tree.ReadEncodedBlock(f.chain.Tree.GetEntry(blocks[0].Root))
 }
 
 func TestTruncatedTableIsAnError(t *testing.T) {
@@ -323,8 +323,8 @@ func TestEndOfAStallCausesNoReplay(t *testing.T) {
 	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	senders := f.newSenders()
 	f.extend(getLast(f.extend(f.Genesis, senders, 41, false, 1)), senders, 4, true, 2)
-	for index, checkpoint := range f.chain.GetServedCheckpoints() {
-		if source, err := f.chain.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.Slot != uint64(32+8*index) || readCount > 0 {
+	for index, checkpoint := range f.chain.Tree.GetServedCheckpoints() {
+		if source, err := f.chain.States.OpenSnapshot(checkpoint); source == nil || checkpoint.Header.Slot != uint64(32+8*index) || readCount > 0 {
 			t.Fatalf("checkpoint_slot=%d error=%v read_count=%d, expected a snapshot at slot %d and no replay", checkpoint.Header.Slot, err, readCount, 32+8*index)
 		}
 	}
@@ -344,7 +344,7 @@ func TestFinalityEvictsOlderStates(t *testing.T) {
 	}
 	const finalizedSlot = 5
 	for _, block := range blocks {
-		source, err := f.chain.OpenState(f.chain.GetEntry(block.Root))
+		source, err := f.chain.States.OpenState(f.chain.Tree.GetEntry(block.Root))
 		if expected := block.Header.Slot >= finalizedSlot; err != nil || (source != nil) != expected {
 			t.Errorf("slot=%d finalized_slot=%d: has_state=%t error=%v, expected %t", block.Header.Slot, f.chain.GetView().Finalized.Header.Slot, source != nil, err, expected)
 		}
@@ -536,7 +536,7 @@ func BenchmarkFindTransfers(b *testing.B) {
 	for _, batchLength := range []int{1, 2000} {
 		b.Run(fmt.Sprint("ids=", batchLength), func(b *testing.B) {
 			for start := 0; b.Loop(); start = (start + batchLength) % len(ids) {
-				if found, err := f.chain.FindTransfers(ids[start:][:batchLength]); err != nil || found[batchLength-1].Block == nil {
+				if found, err := f.chain.Tree.FindTransfers(ids[start:][:batchLength]); err != nil || found[batchLength-1].Block == nil {
 					b.Fatalf("the batch at start=%d found nothing: %v", start, err)
 				}
 			}

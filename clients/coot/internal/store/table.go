@@ -11,6 +11,8 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"go.etcd.io/bbolt"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 )

@@ -75,7 +75,9 @@ func (s *Syncer) stepFetches(ctx context.Context) (wait time.Duration) {
 	for _, peer := range peers {
 		dueAt, wasNeeded := previous[peer.Key]
 		parent, hasOrphan := missingParents[peer.Key]
-		lacksParent := func() bool { return hasOrphan && s.Chain.Tree.GetEntry(parent) == nil && s.Chain.Failures.FindFailure(parent) == nil }
+		lacksParent := func() bool {
+			return hasOrphan && s.Chain.Tree.GetEntry(parent) == nil && s.Chain.Failures.FindFailure(parent) == nil
+		}
 		if !lacksParent() && !s.needsFetch(&peer) {
 			continue
 		}

@@ -69,7 +69,9 @@ func (i *Identity) GetCredential() types.SignedCredential {
 }
 
 // GetSubnet returns the node's own subnet (NET-PEERS-1).
-func (i *Identity) GetSubnet() uint64 { return i.Chain.Network.GetSubnet(i.GetCredential().Credential.Member) }
+func (i *Identity) GetSubnet() uint64 {
+	return i.Chain.Network.GetSubnet(i.GetCredential().Credential.Member)
+}
 
 // EncodeHello returns the payload of this node's Hello.
 func (i *Identity) EncodeHello() []byte {
