@@ -205,12 +205,13 @@ func (c *Chain) HasFlag(name string) bool {
 
 // SetFlag durably records a fact.
 func (c *Chain) SetFlag(name string) {
-	if !c.HasFlag(name) {
-		c.lockAndChange(func(edit *edit) {
-			c.index.Put(makeNamedKey("flag/"+name), []byte{1})
-			edit.needsCommit = true
-		})
+	if c.HasFlag(name) {
+		return
 	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.index.Put(makeNamedKey("flag/"+name), []byte{1})
+	c.index.commit() // Queries already see all other rows.
 }
 
 // GetUsage reports the collections in memory.

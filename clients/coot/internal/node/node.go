@@ -76,7 +76,7 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	for _, start := range []func(*config.NetworkFile) error{n.readIdentity, n.openChain, n.connectParts} {
+	for _, start := range []func(*config.NetworkFile) error{n.readIdentity, n.openChain, n.connectParts, n.applyCheckpointFlags} {
 		if err := start(networkFile); err != nil {
 			return err
 		}
@@ -152,9 +152,10 @@ func (n *node) openChain(networkFile *config.NetworkFile) error {
 		},
 	})
 	runtime.KeepAlive(genesis)
-	if err != nil {
-		return n.store.ExplainDamage(err)
-	}
+	return n.store.ExplainDamage(err)
+}
+
+func (n *node) applyCheckpointFlags(*config.NetworkFile) error {
 	if err := n.applyBundle(); err != nil {
 		return fmt.Errorf("--checkpoint-bundle=%s: %w", n.Settings.CheckpointBundle, err)
 	}
