@@ -251,6 +251,77 @@ paths:
         "410": {$ref: '#/components/responses/HistoryUnavailable'}
         "503": {$ref: '#/components/responses/NotReady'}
         default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/protocol:
+    get:
+      operationId: getProtocol
+      tags: [chain]
+      summary: The current and the scheduled protocol version (STF-VERSION-1)
+      responses:
+        "200":
+          description: By the head state
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ProtocolResponse'}
+        default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/participation:
+    get:
+      operationId: getParticipation
+      tags: [chain]
+      summary: The groups that have stopped voting (GRID-ABSENT-1)
+      responses:
+        "200":
+          description: By the head state
+          content:
+            application/json:
+              schema: {$ref: '#/components/schemas/ParticipationResponse'}
+        "503": {$ref: '#/components/responses/NotReady'}
+        default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/blocks/{block_id}/manifest:
+    get:
+      operationId: getBlockManifest
+      tags: [chain]
+      summary: An SSZ BlockManifest
+      parameters:
+        - $ref: '#/components/parameters/BlockID'
+      responses:
+        "200": {$ref: '#/components/responses/SSZ'}
+        "400": {$ref: '#/components/responses/MalformedRequest'}
+        "404": {$ref: '#/components/responses/NotFound'}
+        "406": {$ref: '#/components/responses/NotAcceptable'}
+        "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
+        default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/blocks/{block_id}/parts/{index}:
+    get:
+      operationId: getBlockPart
+      tags: [chain]
+      summary: An SSZ BlockPart (PART-ROOT-1)
+      parameters:
+        - $ref: '#/components/parameters/BlockID'
+        - $ref: '#/components/parameters/Index'
+      responses:
+        "200": {$ref: '#/components/responses/SSZ'}
+        "400": {$ref: '#/components/responses/MalformedRequest'}
+        "404": {$ref: '#/components/responses/NotFound'}
+        "406": {$ref: '#/components/responses/NotAcceptable'}
+        "410": {$ref: '#/components/responses/HistoryUnavailable'}
+        "503": {$ref: '#/components/responses/NotReady'}
+        default: {$ref: '#/components/responses/GeneralError'}
+  /puddlewick/v1/accounts/{index}/queue:
+    get:
+      operationId: getAccountQueue
+      tags: [chain]
+      summary: The sender's queued SignedTransfers, concatenated
+      parameters:
+        - $ref: '#/components/parameters/Index'
+        - {name: from_nonce, in: query, description: The lowest nonce, schema: {$ref: '#/components/schemas/Uint64'}}
+      responses:
+        "200": {$ref: '#/components/responses/SSZ'}
+        "400": {$ref: '#/components/responses/MalformedRequest'}
+        "404": {$ref: '#/components/responses/NotFound'}
+        "406": {$ref: '#/components/responses/NotAcceptable'}
+        "503": {$ref: '#/components/responses/NotReady'}
+        default: {$ref: '#/components/responses/GeneralError'}
   /puddlewick/v1/headers:
     get:
       operationId: getHeaders
@@ -374,7 +445,10 @@ paths:
     post:
       operationId: submitTransfers
       tags: [bank]
-      summary: Submit transfers (SUBMIT-1 to SUBMIT-9). Resubmitting is safe
+      summary: Submit transfers (SUBMIT-1 to SUBMIT-10)
+      description: >-
+        Resubmitting identical fields is safe. A node does not deduplicate by reference: the same UETR with
+        another nonce is paid again. Pay through an outbox or a gateway to pay each UETR once.
       requestBody:
         required: true
         content:
@@ -574,7 +648,7 @@ components:
           schema:
             allOf:
               - {$ref: '#/components/schemas/Error'}
-              - properties: {code: {enum: [503]}, error: {enum: [syncing, diverged]}}
+              - properties: {code: {enum: [503]}, error: {enum: [syncing, diverged, upgrade_required]}}
     GeneralError:
       description: An error that any endpoint may give (API-ERROR-1)
       content:
@@ -631,7 +705,7 @@ components:
             is_syncing: {type: boolean}
             is_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
             el_offline: {$ref: '#/components/schemas/AlwaysFalse'}
-            state: {type: string, enum: [syncing, ready, diverged]}
+            state: {type: string, enum: [syncing, ready, diverged, upgrade_required]}
             phase: {type: string, enum: [none, connecting, handoffs, state, blocks]}
             progress_percent: {type: string, pattern: '^(100|[1-9]?[0-9])$'}
             seconds_left: {$ref: '#/components/schemas/Uint64'}
@@ -668,7 +742,7 @@ components:
     Peer:
       type: object
       additionalProperties: false
-      required: [peer_id, enr, last_seen_p2p_address, state, direction, client, member]
+      required: [peer_id, enr, last_seen_p2p_address, state, direction, client, member, highest_version]
       properties:
         peer_id: {type: string, minLength: 1}
         enr: {type: string, maxLength: 0}
@@ -676,6 +750,7 @@ components:
         state: {type: string, enum: [connected]}
         direction: {type: string, enum: [inbound, outbound]}
         client: {type: string}
+        highest_version: {$ref: '#/components/schemas/Uint64'}
         member: {$ref: '#/components/schemas/Uint64'}
     PeersResponse:
       type: object
@@ -786,6 +861,38 @@ components:
             finalized: {$ref: '#/components/schemas/EpochRoot'}
         finalized: {type: boolean}
         execution_optimistic: {$ref: '#/components/schemas/AlwaysFalse'}
+    ProtocolResponse:
+      type: object
+      required: [data]
+      properties:
+        data:
+          type: object
+          required: [version, highest_version, upgrade_version, upgrade_epoch, block_limit]
+          properties:
+            version: {$ref: '#/components/schemas/Uint64'}
+            highest_version: {$ref: '#/components/schemas/Uint64'}
+            upgrade_version: {$ref: '#/components/schemas/Uint64'}
+            upgrade_epoch: {$ref: '#/components/schemas/Uint64'}
+            block_limit: {$ref: '#/components/schemas/Uint64'}
+    ParticipationResponse:
+      type: object
+      required: [data]
+      properties:
+        data:
+          type: object
+          required: [total_stake, absent_stake, absent_groups]
+          properties:
+            total_stake: {$ref: '#/components/schemas/Uint64'}
+            absent_stake: {$ref: '#/components/schemas/Uint64'}
+            absent_groups:
+              type: array
+              items:
+                type: object
+                required: [group_id, member, stake]
+                properties:
+                  group_id: {$ref: '#/components/schemas/Uint64'}
+                  member: {$ref: '#/components/schemas/Uint64'}
+                  stake: {$ref: '#/components/schemas/Uint64'}
     ConfigResponse:
       type: object
       additionalProperties: false
@@ -859,11 +966,11 @@ components:
       properties:
         sender: {type: string, pattern: '^[0-9]+$'}
         recipient: {type: string, pattern: '^[0-9]+$'}
-        amount: {type: string, pattern: '^[0-9]+$'}
+        amount: {type: string, pattern: '^[0-9]+$', description: In minor units}
         nonce: {type: string, pattern: '^[0-9]+$'}
         previous_hash: {type: string, pattern: '^0x[0-9a-fA-F]{16}$'}
-        expiry_slot: {type: string, pattern: '^[0-9]+$'}
-        reference: {type: string, pattern: '^0x[0-9a-fA-F]{32}$'}
+        expiry_slot: {type: string, pattern: '^[0-9]+$', description: The last slot in which it can settle; 18446744073709551615 never expires}
+        reference: {type: string, pattern: '^0x[0-9a-fA-F]{32}$', description: The UETR's 16 bytes}
         signature: {type: string, pattern: '^0x[0-9a-fA-F]{128}$'}
     PendingStatus:
       type: object
@@ -947,7 +1054,7 @@ components:
       required: [id, error, message, retryable]
       properties:
         id: {$ref: '#/components/schemas/TransferID'}
-        error: {type: string, enum: [pool_full, history_unavailable, syncing, diverged]}
+        error: {type: string, enum: [pool_full, recipient_not_finalized, history_unavailable, syncing, diverged, upgrade_required]}
         message: {type: string, minLength: 1}
         retryable: {$ref: '#/components/schemas/AlwaysTrue'}
     NonceGapItemError:
