@@ -99,7 +99,7 @@ func (r *FenceResult) addCase(mutation Mutation, clockSlot, peerSlot int64) {
 	if mutation == FenceFromOwnClock {
 		peerSlot = clockSlot
 	}
-	state := protection.State{Record: protection.ComputeFence(clockSlot, peerSlot, 0)}
+	state := protection.NewState(protection.ComputeFence(clockSlot, peerSlot, 0))
 	if mutation == FenceOneSlotLower {
 		state.LastBlockSlot--
 		state.LastVoteSlot--

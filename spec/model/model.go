@@ -1,4 +1,5 @@
-// Package model checks the safety claim of spec/proofs.md exhaustively within small bounds.
+// Package model checks the safety claims and the absence of a permanent halt in
+// spec/proofs.md exhaustively within small bounds.
 //
 // It enumerates every block tree, and for each tree every vote history that the signer's real
 // voting rule (internal/signer/protection) allows. Byzantine groups vote for everything, with
@@ -9,6 +10,7 @@ package model
 import (
 	"fmt"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -33,39 +35,42 @@ type Bounds struct {
 	HasEquivocation bool
 	// HasRestarts allows a signer to restart before any vote.
 	HasRestarts bool
-	Mutation    Mutation
-	// IsConflictRequired counts only two finality proofs with conflicting checkpoints as a
-	// violation. Otherwise any certificate that contradicts a finality proof counts.
-	IsConflictRequired bool
+	// HasFinalizeVotes selects protocol version 2, with the early lock and block proofs.
+	HasFinalizeVotes bool
+	Mutation         Mutation
+	Property         Property
 }
 
-// Mutation selects a deliberately weakened rule.
-type Mutation string
+// hasSetsOfPreviousGroup reports whether group and the one before it are in the same sets.
+func (b *Bounds) hasSetsOfPreviousGroup(group int) bool {
+	return group > 0 && !slices.ContainsFunc(b.Sets, func(set Set) bool { return slices.Contains(set, group) != slices.Contains(set, group-1) })
+}
 
-// The mutations. The zero value selects the rules as specified.
+// Property selects what counts as a violation.
+type Property int
+
 const (
-	NoLock                     Mutation = "no_lock"
-	AlwaysCommit               Mutation = "always_commit"
-	BreakSlotForgotten         Mutation = "break_slot_forgotten"
-	RestartPassesTest          Mutation = "restart_passes_checkpoint_test"
-	DescendantPassesTest       Mutation = "descendant_of_last_target_passes_test"
-	CertificateInNonDescendant Mutation = "certificate_valid_in_non_descendant"
-	QuorumOfOneHalf            Mutation = "quorum_of_one_half"
-	LostLock                   Mutation = "group_0_loses_its_lock"
-	QuorumOfActiveOnly         Mutation = "quorum_of_active_only"
-	QuorumOfPendingOnly        Mutation = "quorum_of_pending_only"
-	PromotionOnJustification   Mutation = "promotion_on_justification"
-	PromotionOnAnyProof        Mutation = "promotion_on_any_proof"
+	// AllClaims is OrderedProofs, and that no certificate contradicts a proof.
+	AllClaims Property = iota
+	// OrderedProofs is that each proof agrees with every proof of a lower or equal horizon, up to that horizon.
+	OrderedProofs
+	// NoConflictingBlocks is that all finalized blocks lie on one chain.
+	NoConflictingBlocks
+	// NoPermanentHalt is that a synchronous honest run finalizes a new block from every state.
+	NoPermanentHalt
 )
 
 // Result is the outcome of Check.
 type Result struct {
 	// TreeCount counts the trees examined. It is the whole state space only if there is no violation.
 	TreeCount uint64
-	// ProofTreeCount counts the trees below the last level in which the honest groups can finalize a block after genesis.
-	ProofTreeCount uint64
+	// EpochProofTreeCount and BlockProofTreeCount count the trees below the last level in which the
+	// honest groups can finalize a block after genesis with that kind of proof.
+	EpochProofTreeCount, BlockProofTreeCount uint64
 	// PromotionTreeCount counts the trees below the last level whose newest block has a promoted set.
 	PromotionTreeCount uint64
+	// RecoveryCount counts the runs of NoPermanentHalt, and MaxRecoverySlots is their longest time to a block proof.
+	RecoveryCount, MaxRecoverySlots uint64
 	// Violation describes a counterexample, or is empty.
 	Violation string
 }
@@ -75,6 +80,9 @@ func Check(bounds Bounds) (Result, error) {
 	if bounds.BlockCount < 1 || bounds.BlockCount > MaxBlocks || bounds.SlotsPerCheckpoint == 0 || len(bounds.Sets) == 0 {
 		return Result{}, fmt.Errorf("BlockCount=%d, SlotsPerCheckpoint=%d and %d sets, expected 1 to %d, at least 1 and at least 1",
 			bounds.BlockCount, bounds.SlotsPerCheckpoint, len(bounds.Sets), MaxBlocks)
+	}
+	if bounds.Property == NoPermanentHalt && (bounds.BlockCount > MaxLivenessBlocks || !bounds.HasFinalizeVotes) {
+		return Result{}, fmt.Errorf("BlockCount=%d and HasFinalizeVotes=%t, expected at most %d and true", bounds.BlockCount, bounds.HasFinalizeVotes, MaxLivenessBlocks)
 	}
 	var (
 		shared  sharedProgress
@@ -89,7 +97,10 @@ func Check(bounds Bounds) (Result, error) {
 	var total Result
 	for _, s := range searches {
 		total.TreeCount += s.result.TreeCount
-		total.ProofTreeCount += s.result.ProofTreeCount
+		total.EpochProofTreeCount += s.result.EpochProofTreeCount
+		total.BlockProofTreeCount += s.result.BlockProofTreeCount
+		total.RecoveryCount += s.result.RecoveryCount
+		total.MaxRecoverySlots = max(total.MaxRecoverySlots, s.result.MaxRecoverySlots)
 		total.PromotionTreeCount += s.result.PromotionTreeCount
 		if s.result.Violation != "" {
 			total.Violation = s.result.Violation
@@ -113,14 +124,18 @@ type search struct {
 	shared      *sharedProgress
 	sharedIndex uint64 // the number of trees of up to splitDepth blocks that this worker has reached
 	tree        tree
-	votes       voteSearch
+	claims      *claims
+	votes       *voteSearch
+	liveness    *livenessSearch
 	result      Result
 }
 
 func newSearch(bounds Bounds, shared *sharedProgress) *search {
 	s := &search{bounds: bounds, shared: shared}
 	s.tree.initialize(&s.bounds)
-	s.votes.initialize(&s.bounds, &s.tree)
+	s.claims = newClaims(&s.tree)
+	s.votes = newVoteSearch(&s.tree, s.claims)
+	s.liveness = newLivenessSearch(&s.tree, &s.result)
 	return s
 }
 
@@ -143,12 +158,11 @@ func (s *search) examineTree() {
 		}
 	}
 	isLeaf := depth == s.bounds.BlockCount
-	var outcome voteOutcome
-	if !isLeaf || s.tree.hasContradiction() {
-		outcome = s.votes.evaluateTree()
-	}
-	if isClaimed {
-		s.countTree(outcome, isLeaf)
+	previousResult := s.result
+	outcome := s.evaluateTree(isLeaf)
+	s.countTree(outcome, isLeaf)
+	if !isClaimed {
+		s.result = previousResult // Another worker counts this tree.
 	}
 	if outcome.violation != "" {
 		s.result.Violation = outcome.violation + "\n" + s.tree.describeBlocks()
@@ -158,13 +172,27 @@ func (s *search) examineTree() {
 	}
 }
 
+func (s *search) evaluateTree(isLeaf bool) voteOutcome {
+	if s.bounds.Property == NoPermanentHalt {
+		return s.liveness.evaluateTree()
+	}
+	s.claims.addNewestBlock()
+	if isLeaf && !s.claims.canBeViolated() {
+		return voteOutcome{}
+	}
+	return s.votes.evaluateTree()
+}
+
 func (s *search) countTree(outcome voteOutcome, isLeaf bool) {
 	s.result.TreeCount++
 	if isLeaf || !outcome.isFeasible {
 		return
 	}
-	if outcome.hasProof {
-		s.result.ProofTreeCount++
+	if outcome.hasBlockProof {
+		s.result.BlockProofTreeCount++
+	}
+	if outcome.hasEpochProof {
+		s.result.EpochProofTreeCount++
 	}
 	if s.tree.blocks[s.tree.blockCount].sets.number > 0 {
 		s.result.PromotionTreeCount++

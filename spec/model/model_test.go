@@ -22,7 +22,9 @@ func getExtraBlockCount(t *testing.T) int {
 
 var (
 	// oneSet has three honest groups and a Byzantine one.
-	oneSet = Bounds{HonestCount: 3, Sets: []Set{{0, 1, 2, 3}}, HasRestarts: true}
+	oneSet           = Bounds{HonestCount: 3, Sets: []Set{{0, 1, 2, 3}}, HasRestarts: true}
+	withEquivocation = Bounds{HonestCount: 3, Sets: oneSet.Sets, HasRestarts: true, HasEquivocation: true}
+	twoSets          = Bounds{HonestCount: 2, Sets: []Set{{0}, {1}}}
 	// disjointSets share no group, so only the joint quorum connects them.
 	disjointSets = Bounds{HonestCount: 3, Sets: []Set{{0}, {1}, {2}}}
 	// overlappingSets share one honest group and the Byzantine group 5.
@@ -39,30 +41,35 @@ func checkBounds(t *testing.T, bounds Bounds) Result {
 }
 
 func TestSafetyClaimHolds(t *testing.T) {
-	withEquivocation := oneSet
-	withEquivocation.HasEquivocation = true
 	for _, test := range []struct {
-		name                  string
-		bounds                Bounds
-		blockCount            int
-		maxSlotsPerCheckpoint uint64
+		name                string
+		bounds              Bounds
+		version, blockCount int
+		checkpointIntervals []uint64
 	}{
-		{"restarts", oneSet, 7, 3},
-		{"equivocation", withEquivocation, 6, 3},
-		{"disjoint_sets", disjointSets, 6, 2},
-		{"overlapping_sets", overlappingSets, 5, 2},
+		{"restarts", oneSet, 1, 7, []uint64{1, 2, 3}},
+		{"equivocation", withEquivocation, 1, 6, []uint64{1, 2, 3}},
+		{"disjoint_sets", disjointSets, 1, 6, []uint64{1, 2}},
+		{"overlapping_sets", overlappingSets, 1, 5, []uint64{1, 2}},
+		{"restarts", oneSet, 2, 6, []uint64{1, 2, 3, 32}},
+		{"equivocation", withEquivocation, 2, 6, []uint64{1, 2, 3}},
+		{"disjoint_sets", disjointSets, 2, 5, []uint64{1, 2}},
+		{"overlapping_sets", overlappingSets, 2, 5, []uint64{1, 2}},
 	} {
-		for slotsPerCheckpoint := uint64(1); slotsPerCheckpoint <= test.maxSlotsPerCheckpoint; slotsPerCheckpoint++ {
-			t.Run(fmt.Sprintf("%s/K=%d", test.name, slotsPerCheckpoint), func(t *testing.T) {
+		for _, slotsPerCheckpoint := range test.checkpointIntervals {
+			t.Run(fmt.Sprintf("version=%d/%s/K=%d", test.version, test.name, slotsPerCheckpoint), func(t *testing.T) {
 				bounds := test.bounds
 				bounds.BlockCount, bounds.SlotsPerCheckpoint = test.blockCount+getExtraBlockCount(t), slotsPerCheckpoint
+				bounds.HasFinalizeVotes = test.version >= 2
 				result := checkBounds(t, bounds)
 				t.Logf("%d blocks: %+v", bounds.BlockCount, result)
 				if result.Violation != "" {
 					t.Fatal(result.Violation)
 				}
-				if result.ProofTreeCount == 0 || len(bounds.Sets) > 1 && result.PromotionTreeCount == 0 {
-					t.Fatalf("the check is vacuous: %+v, expected trees with a finality proof and, with several sets, a promotion", result)
+				hasCheckpoint := slotsPerCheckpoint < uint64(bounds.BlockCount)
+				if hasCheckpoint && result.EpochProofTreeCount == 0 || bounds.HasFinalizeVotes && result.BlockProofTreeCount == 0 ||
+					len(bounds.Sets) > 1 && result.PromotionTreeCount == 0 {
+					t.Fatalf("the check is vacuous: %+v, expected trees with each kind of proof and, with several sets, a promotion", result)
 				}
 			})
 		}
@@ -70,7 +77,6 @@ func TestSafetyClaimHolds(t *testing.T) {
 }
 
 func TestEachMutationFinalizesConflictingBlocks(t *testing.T) {
-	twoSets := Bounds{HonestCount: 2, Sets: []Set{{0}, {1}}}
 	for _, test := range []struct {
 		mutation           Mutation
 		bounds             Bounds
@@ -90,18 +96,54 @@ func TestEachMutationFinalizesConflictingBlocks(t *testing.T) {
 		{PromotionOnAnyProof, twoSets, 1},
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
-			const maxBlockCount = 8
 			bounds := test.bounds
-			bounds.Mutation, bounds.SlotsPerCheckpoint, bounds.IsConflictRequired = test.mutation, test.slotsPerCheckpoint, true
-			for bounds.BlockCount = 1; bounds.BlockCount <= maxBlockCount; bounds.BlockCount++ {
-				if result := checkBounds(t, bounds); result.Violation != "" {
-					t.Logf("%d blocks: %s", bounds.BlockCount, result.Violation)
-					return
-				}
-			}
-			t.Fatalf("no conflict within %d blocks, expected one", maxBlockCount)
+			bounds.Mutation, bounds.SlotsPerCheckpoint, bounds.Property = test.mutation, test.slotsPerCheckpoint, OrderedProofs
+			requireViolation(t, bounds, 8)
 		})
 	}
+}
+
+func TestEachFinalizeMutationIsUnsafe(t *testing.T) {
+	for _, test := range []struct {
+		mutation Mutation
+		bounds   Bounds
+		property Property
+	}{
+		{NoEarlyLock, oneSet, NoConflictingBlocks},
+		{EarlyLockLostInRestart, oneSet, NoConflictingBlocks},
+		{EarlyLockAfterLaterVote, oneSet, NoConflictingBlocks},
+		{OpenNotPruned, oneSet, NoConflictingBlocks},
+		{OpenRebuiltAfterRestart, oneSet, NoConflictingBlocks},
+		{OpenInferredFromCommit, oneSet, NoConflictingBlocks},
+		{FinalizeWithoutVote, oneSet, NoConflictingBlocks},
+		{BlockProofOfOneHalf, oneSet, NoConflictingBlocks},
+		{BlockProofOfActiveOnly, twoSets, NoConflictingBlocks},
+		{BlockProofOfPendingOnly, twoSets, NoConflictingBlocks},
+		{OneRound, oneSet, NoConflictingBlocks},
+		{HorizonAlwaysRounded, oneSet, OrderedProofs},
+		{HorizonNeverRounded, oneSet, OrderedProofs},
+	} {
+		t.Run(string(test.mutation), func(t *testing.T) {
+			bounds := test.bounds
+			bounds.Mutation, bounds.SlotsPerCheckpoint, bounds.HasFinalizeVotes, bounds.Property = test.mutation, 32, true, test.property
+			if len(bounds.Sets) > 1 {
+				bounds.SlotsPerCheckpoint = 1 // A promotion needs a checkpoint within the tree.
+			}
+			requireViolation(t, bounds, 5)
+		})
+	}
+}
+
+// requireViolation finds the smallest tree with a violation.
+func requireViolation(t *testing.T, bounds Bounds, maxBlockCount int) {
+	t.Helper()
+	for bounds.BlockCount = 1; bounds.BlockCount <= maxBlockCount; bounds.BlockCount++ {
+		if result := checkBounds(t, bounds); result.Violation != "" {
+			t.Logf("%d blocks: %s", bounds.BlockCount, result.Violation)
+			return
+		}
+	}
+	t.Fatalf("no violation within %d blocks, expected one", maxBlockCount)
 }
 
 // The trees of up to two blocks can be enumerated directly:

@@ -2,6 +2,7 @@ package model
 
 import (
 	"fmt"
+	"math/bits"
 	"strings"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
@@ -12,6 +13,18 @@ import (
 type blockMask uint16
 
 func (m blockMask) contains(index int) bool { return m&(1<<index) != 0 }
+
+const genesisMask blockMask = 1
+
+// listIndices is an iterator over the set, in ascending order.
+func (m blockMask) listIndices(yield func(int) bool) {
+	for m != 0 && yield(bits.TrailingZeros16(uint16(m))) {
+		m &= m - 1
+	}
+}
+
+// findLastIndex returns the genesis block's index for the empty set.
+func (m blockMask) findLastIndex() int { return bits.Len16(uint16(m|genesisMask)) - 1 }
 
 // none stands for an absent block index or set index.
 const none = -1
@@ -44,9 +57,6 @@ type tree struct {
 	bounds     *Bounds
 	blocks     [MaxBlocks + 1]block
 	blockCount int // not counting genesis
-	// contradictions[n][f] is the set of blocks, in the tree of n blocks, for which a
-	// certificate would contradict a finality proof for block f.
-	contradictions [MaxBlocks + 1][MaxBlocks + 1]blockMask
 }
 
 func (t *tree) initialize(bounds *Bounds) {
@@ -60,9 +70,10 @@ func (t *tree) initialize(bounds *Bounds) {
 
 func (t *tree) getBoundary(slot uint64) uint64 { return slot - slot%t.bounds.SlotsPerCheckpoint }
 
-// findCheckpoint follows parent links, and so does not depend on the signer's use of recent_roots.
-func (t *tree) findCheckpoint(index int, slot uint64) int {
-	for boundary := t.getBoundary(slot); t.blocks[index].getSlot() > boundary; {
+// findAncestor returns the latest ancestor at or before slot. It follows parent links,
+// and so does not depend on the signer's use of recent_roots.
+func (t *tree) findAncestor(index int, slot uint64) int {
+	for t.blocks[index].getSlot() > slot {
 		index = t.blocks[index].parent
 	}
 	return index
@@ -120,7 +131,6 @@ func (t *tree) canPromote(parent, certified int) bool {
 // visitBlock writes the newest block and calls visit without a set change and with each possible one.
 func (t *tree) visitBlock(slot uint64, parent, certified int, isPromoting bool, visit func() bool) bool {
 	b := t.writeBlock(slot, parent, certified, isPromoting)
-	t.updateContradictions()
 	if !visit() {
 		return false
 	}
@@ -141,7 +151,7 @@ func (t *tree) visitBlock(slot uint64, parent, certified int, isPromoting bool, 
 	return true
 }
 
-// writeBlock implements STF-SLOT-1, STF-CERT-7 and STF-CERT-8.
+// writeBlock derives the newest block's state from its parent's (STF-SLOT-1, STF-CERT-7, STF-CERT-8).
 func (t *tree) writeBlock(slot uint64, parent, certified int, isPromoting bool) *block {
 	b, previous, parentBlock := &t.blocks[t.blockCount], &t.blocks[t.blockCount-1], &t.blocks[parent]
 	b.parent, b.certified, b.ancestors = parent, certified, parentBlock.ancestors|1<<t.blockCount
@@ -154,7 +164,7 @@ func (t *tree) writeBlock(slot uint64, parent, certified int, isPromoting bool) 
 	}
 	if certified != none {
 		b.view.Rank.JustifiedSlot = t.blocks[certified].getSlot()
-		b.justified = t.findCheckpoint(parent, b.getSourceSlot())
+		b.justified = t.findAncestor(parent, t.getBoundary(b.getSourceSlot()))
 		b.requiredCertificates |= 1 << certified
 	}
 	if isPromoting {
@@ -166,33 +176,34 @@ func (t *tree) writeBlock(slot uint64, parent, certified int, isPromoting bool) 
 	return b
 }
 
-// isContradiction reports whether a certificate for block other contradicts a finality proof for block proved.
-func (t *tree) isContradiction(proved, other int) bool {
-	sourceSlot, source := t.blocks[proved].getSourceSlot(), t.blocks[proved].justified
-	otherSlot := t.blocks[other].getSlot()
-	if t.bounds.IsConflictRequired {
-		other, otherSlot = t.blocks[other].justified, t.blocks[other].getSourceSlot()
-	}
-	return otherSlot >= sourceSlot && t.findCheckpoint(other, sourceSlot) != source
+// isSupportedBy reports whether quorums, a result of combineHistories, has every certificate that a block carries.
+func (t *tree) isSupportedBy(quorums history) bool {
+	newest := &t.blocks[t.blockCount]
+	return quorums.includes(history{votes: newest.requiredCertificates, commits: newest.requiredProofs})
 }
 
-func (t *tree) updateContradictions() {
-	newest := t.blockCount
-	contradictions := &t.contradictions[newest]
-	*contradictions = t.contradictions[newest-1]
-	for index := 1; index <= newest; index++ {
-		if t.isContradiction(index, newest) {
-			contradictions[index] |= 1 << newest
-		}
-		if t.isContradiction(newest, index) {
-			contradictions[newest] |= 1 << index
-		}
-	}
+// getCertifiedAncestor returns the block at the source slot of a block, or no block if that slot is 0.
+func (t *tree) getCertifiedAncestor(index int) blockMask {
+	return 1 << t.findAncestor(index, t.blocks[index].getSourceSlot()) &^ genesisMask
 }
 
-// hasContradiction reports whether some votes, honest or not, would violate the claim in this tree.
-func (t *tree) hasContradiction() bool {
-	return t.contradictions[t.blockCount] != [MaxBlocks + 1]blockMask{}
+// listDescendants includes the block itself.
+func (t *tree) listDescendants(ancestor int) (descendants blockMask) {
+	for index := ancestor; index <= t.blockCount; index++ {
+		if t.blocks[index].ancestors.contains(ancestor) {
+			descendants |= 1 << index
+		}
+	}
+	return descendants
+}
+
+func (t *tree) isOutranked(index int, others blockMask) bool {
+	for other := range others.listIndices {
+		if t.blocks[other].view.Rank.Compare(t.blocks[index].view.Rank) > 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *tree) describeBlocks() string {

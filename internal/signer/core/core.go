@@ -80,7 +80,7 @@ func New(config Config, record protection.Record) *Core {
 		logger:     logger,
 		slotMs:     int64(config.Chain.SlotDurationMs),
 		lists:      newFailoverLists(config.Nodes),
-		protection: protection.State{Record: record},
+		protection: protection.NewState(record),
 	}
 }
 

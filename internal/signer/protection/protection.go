@@ -1,5 +1,6 @@
 // Package protection holds the rules that decide whether a signature is safe: the watermarks, the
-// lock, the commit bit and the start-up fence. It performs no I/O and reads no clock. The signer
+// lock, the commit bit, the finalize vote and the start-up fence.
+// It performs no I/O and reads no clock. The signer
 // and the model check in spec/model run this same code.
 package protection
 
@@ -44,6 +45,7 @@ func (r Rank) Compare(other Rank) int {
 type Block struct {
 	Rank        Rank
 	Root        types.Root
+	SetsRoot    types.Root
 	RecentRoots *[types.RecentRootCount]types.Root
 }
 
@@ -72,8 +74,18 @@ const (
 	RankNotAboveLastVote
 )
 
-// State is a signer's voting state. A restart keeps Record and zeroes the other fields.
+// State is a signer's whole state. A restart keeps only Record.
 type State struct {
+	VoteState
+	// Open is in ascending order of slot, and has at most 65 entries.
+	Open []OpenVote
+}
+
+// NewState returns the state of a process that starts from record.
+func NewState(record Record) State { return State{VoteState: VoteState{Record: record}} }
+
+// VoteState is the part of State that decides a vote and its commit bit.
+type VoteState struct {
 	Record
 	// LastRank is zero before the first vote; every block that has vote data outranks that.
 	LastRank      Rank
@@ -108,6 +120,7 @@ func (s *State) RecordVote(block *Block, slotsPerCheckpoint uint64) (commit bool
 	}
 	s.LastVoteSlot, s.LockSlot, s.LastRank = block.Rank.Slot, block.Rank.JustifiedSlot, block.Rank
 	s.LastTarget, s.HasLastTarget = block.FindCheckpoint(block.Rank.Slot, slotsPerCheckpoint)
+	s.addOpenVote(block)
 	return block.Rank.JustifiedSlot >= s.BreakSlot, Allowed
 }
 

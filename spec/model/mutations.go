@@ -1,0 +1,53 @@
+package model
+
+// Mutation selects a deliberately weakened rule. The zero value selects the rules as specified.
+type Mutation string
+
+// The mutations of the vote and the epoch proof.
+const (
+	NoLock                     Mutation = "no_lock"
+	AlwaysCommit               Mutation = "always_commit"
+	BreakSlotForgotten         Mutation = "break_slot_forgotten"
+	RestartPassesTest          Mutation = "restart_passes_checkpoint_test"
+	DescendantPassesTest       Mutation = "descendant_of_last_target_passes_test"
+	CertificateInNonDescendant Mutation = "certificate_valid_in_non_descendant"
+	QuorumOfOneHalf            Mutation = "quorum_of_one_half"
+	LostLock                   Mutation = "group_0_loses_its_lock"
+	QuorumOfActiveOnly         Mutation = "quorum_of_active_only"
+	QuorumOfPendingOnly        Mutation = "quorum_of_pending_only"
+	PromotionOnJustification   Mutation = "promotion_on_justification"
+	PromotionOnAnyProof        Mutation = "promotion_on_any_proof"
+)
+
+// The mutations of the finalize vote and the block proof.
+const (
+	NoEarlyLock             Mutation = "no_early_lock"
+	EarlyLockLostInRestart  Mutation = "early_lock_lost_in_restart"
+	EarlyLockAfterLaterVote Mutation = "early_lock_after_later_vote"
+	OpenNotPruned           Mutation = "open_not_pruned"
+	OpenRebuiltAfterRestart Mutation = "open_rebuilt_after_restart"
+	OpenInferredFromCommit  Mutation = "open_inferred_from_commit"
+	FinalizeWithoutVote     Mutation = "finalize_vote_without_vote"
+	BlockProofOfOneHalf     Mutation = "block_proof_of_one_half"
+	BlockProofOfActiveOnly  Mutation = "block_proof_of_active_only"
+	BlockProofOfPendingOnly Mutation = "block_proof_of_pending_only"
+	OneRound                Mutation = "one_round"
+	HorizonAlwaysRounded    Mutation = "horizon_always_rounded"
+	HorizonNeverRounded     Mutation = "horizon_never_rounded"
+)
+
+var blockProofQuorumMutations = map[Mutation]Mutation{
+	BlockProofOfOneHalf:     QuorumOfOneHalf,
+	BlockProofOfActiveOnly:  QuorumOfActiveOnly,
+	BlockProofOfPendingOnly: QuorumOfPendingOnly,
+}
+
+// The mutations of the rules that release an early lock.
+const (
+	NoStrandedParent             Mutation = "stranded_certificate_does_not_choose_parent"
+	NoParentExemption            Mutation = "age_limit_applies_to_parent"
+	CertificateLostInRestart     Mutation = "certificate_lost_in_restart"
+	CertifiedBlockLostInRestart  Mutation = "certified_block_lost_in_restart"
+	LockWithoutCertificate       Mutation = "lock_without_certificate"
+	CertificateDeletedAtFinality Mutation = "certificate_deleted_at_finality"
+)
