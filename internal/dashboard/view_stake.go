@@ -106,7 +106,7 @@ func countProposals(o *observation, canonical branch, rowsByGroup map[uint64][]*
 		}
 	}
 	for slot := firstSlot; slot < endSlot; slot++ {
-		known, proposer := canonical.blocksBySlot[slot], o.network.GetChain().GetProposer(o.core.Sets.Active, slot)
+		known, proposer := canonical.blocksBySlot[slot], o.network.GetChain().GetProposer(o.core, slot)
 		if known != nil {
 			proposer = known.Proposer
 		}

@@ -68,10 +68,13 @@ type SubmitRoute types.SignedRoute
 type BuildRequest types.BuildRequest
 
 // BuildResponse has an unsigned block, or none.
-type BuildResponse types.BuildResponse
+type BuildResponse struct {
+	Slot   uint64
+	Blocks []types.SignedBlock `limit:"1"`
+}
 
 // ConfirmRequest asks the node to run the transition on an unsigned block (SERVE-5).
-type ConfirmRequest types.ConfirmRequest
+type ConfirmRequest struct{ Block types.SignedBlock }
 
 // The values of ConfirmResponse.Verdict.
 const (

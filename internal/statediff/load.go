@@ -141,6 +141,9 @@ func checkRegistry(state *types.State) error {
 	if len(core.Participation) != len(core.Groups) {
 		return fmt.Errorf("participation length=%d, expected %d", len(core.Participation), len(core.Groups))
 	}
+	if core.IsExtended && (len(core.Missed) != len(core.Groups) || len(core.AccountAllowances) != len(core.Members)) {
+		return fmt.Errorf("missed and account_allowances have lengths=(%d, %d), expected (%d, %d)", len(core.Missed), len(core.AccountAllowances), len(core.Groups), len(core.Members))
+	}
 	for index, group := range core.Groups {
 		if group.FirstValidator > validatorCount || group.ValidatorCount > validatorCount-group.FirstValidator {
 			return fmt.Errorf("groups[%d] has %d validators from index=%d, expected them below %d", index, group.ValidatorCount, group.FirstValidator, validatorCount)

@@ -103,26 +103,10 @@ func (k *SecretKey) sign(message []byte, tag string) Signature {
 }
 
 // IsValidPublicKey implements KeyValidate: key is a point of G1 other than the identity.
-func IsValidPublicKey(key PublicKey) bool {
-	point := new(blst.P1Affine).Uncompress(key[:])
-	return point != nil && point.KeyValidate()
-}
+func IsValidPublicKey(key PublicKey) bool { return parseValidKey(key) != nil }
 
-// SumPublicKeys adds valid keys. The sum may be the identity, under which nothing verifies.
-func SumPublicKeys(keys []PublicKey) (PublicKey, error) {
-	if len(keys) == 0 {
-		return PublicKey{}, errors.New("public key count=0, expected at least 1")
-	}
-	var sum blst.P1Aggregate
-	for index, key := range keys {
-		point := new(blst.P1Affine).Uncompress(key[:])
-		if point == nil || !point.KeyValidate() {
-			return PublicKey{}, fmt.Errorf("public key %d=%s, expected a compressed point of G1 other than the identity", index, key)
-		}
-		sum.Add(point, false)
-	}
-	return PublicKey(sum.ToAffine().Compress()), nil
-}
+// SumPublicKeys adds valid keys. The sum may be the identity, which Verify refuses.
+func SumPublicKeys(keys []PublicKey) (PublicKey, error) { return (*KeyCache)(nil).SumPublicKeys(keys) }
 
 // AggregateSignatures adds points of G2.
 func AggregateSignatures(signatures []Signature) (Signature, error) {
@@ -151,22 +135,6 @@ func VerifyAggregate(keys []PublicKey, message []byte, signature Signature) bool
 	return err == nil && Verify(sum, message, signature)
 }
 
-// VerifySum is VerifyAggregate, except that no keys, or valid keys whose sum is the identity, verify
-// exactly the infinity signature. The sum of two accepted aggregates is therefore accepted.
-func VerifySum(keys []PublicKey, message []byte, signature Signature) bool {
-	if len(keys) == 0 {
-		return signature == GetInfinitySignature()
-	}
-	sum, err := SumPublicKeys(keys)
-	if err != nil {
-		return false
-	}
-	if sum == (PublicKey{0xc0}) {
-		return signature == GetInfinitySignature()
-	}
-	return Verify(sum, message, signature)
-}
-
 // VerifyPossession implements PopVerify of the ciphersuite.
 func VerifyPossession(key PublicKey, proof Signature) bool {
 	return verify(key, key[:], proof, possessionTag)
@@ -177,4 +145,31 @@ func verify(key PublicKey, message []byte, signature Signature, tag string) bool
 	signaturePoint := new(blst.P2Affine).Uncompress(signature[:])
 	return keyPoint != nil && signaturePoint != nil &&
 		signaturePoint.Verify(true, keyPoint, true, message, []byte(tag))
+}
+
+// Point is an uncompressed G2 point (CRYPTO-BLS-3). It may be invalid.
+type Point [192]byte
+
+// String returns the point as 0x hex.
+func (p Point) String() string { return ssz.FormatHex(p[:]) }
+
+// GetInfinityPoint returns the uncompressed encoding of the identity of G2.
+func GetInfinityPoint() Point { return Point{0x40} }
+
+// Compress returns the compressed form of p. It checks the encoding and the curve equation, but not the subgroup.
+func (p Point) Compress() (Signature, error) {
+	point := new(blst.P2Affine).Deserialize(p[:])
+	if point == nil || Point(point.Serialize()) != p {
+		return Signature{}, fmt.Errorf("point=%.20s..., expected the canonical uncompressed encoding of a curve point", p)
+	}
+	return Signature(point.Compress()), nil
+}
+
+// Decompress returns the uncompressed form of s. It checks the encoding and the curve equation, but not the subgroup.
+func (s Signature) Decompress() (Point, error) {
+	point := new(blst.P2Affine).Uncompress(s[:])
+	if point == nil {
+		return Point{}, fmt.Errorf("signature=%s, expected a compressed curve point", s)
+	}
+	return Point(point.Serialize()), nil
 }

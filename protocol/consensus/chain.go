@@ -3,6 +3,7 @@
 package consensus
 
 import (
+	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -12,6 +13,8 @@ import (
 type Chain struct {
 	Config      types.Config
 	GenesisRoot types.Root
+	// KeyCache speeds up VerifyAggregate and changes no result. It may be nil.
+	KeyCache *bls.KeyCache
 }
 
 // Snapshot is a block with its post-state. Neither is modified after it is returned.
@@ -20,14 +23,14 @@ type Snapshot struct {
 	State *types.State
 }
 
-// GetVoteData implements STF-VOTE-1.
+// GetVoteData returns what a block vote for this block signs (STF-VOTE-1).
 func (s Snapshot) GetVoteData() types.VoteData {
 	return types.VoteData{Slot: s.Block.Header.Slot, BlockRoot: s.Block.Root(), Source: s.State.Core.Justified, SetsRoot: ssz.HashTreeRoot(&s.State.Core.Sets)}
 }
 
-// SummarizeState returns header with the five fields that commit to state replaced.
-func SummarizeState(header types.BlockHeader, state *types.State) types.BlockHeader {
-	header.StateRoot = ssz.HashTreeRoot(state)
+// SummarizeState returns header with the five fields that commit to state replaced. stateRoot is the root of state.
+func SummarizeState(header types.BlockHeader, state *types.State, stateRoot types.Root) types.BlockHeader {
+	header.StateRoot = stateRoot
 	header.Height = state.Core.Height
 	header.JustifiedSlot = state.Core.Justified.Slot
 	header.SetsRoot = ssz.HashTreeRoot(&state.Core.Sets)
@@ -37,7 +40,7 @@ func SummarizeState(header types.BlockHeader, state *types.State) types.BlockHea
 
 // SetCommitments writes every header field that commits to state or to the body.
 func SetCommitments(block *types.SignedBlock, state *types.State) {
-	block.Header = SummarizeState(block.Header, state)
+	block.Header = SummarizeState(block.Header, state, ssz.HashTreeRoot(state))
 	block.Header.BodyRoot = ssz.HashTreeRoot(&block.Body)
 }
 
@@ -45,10 +48,10 @@ func SetCommitments(block *types.SignedBlock, state *types.State) {
 func DecodePayload(operation types.Operation) (types.Payload, error) {
 	payload := types.NewPayload(operation.Kind)
 	if payload == nil {
-		return nil, rule.Errorf("GOV-1", "malformed_operation", "kind=%d, expected 1 to 9", operation.Kind)
+		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "kind=%d, expected 1 to %d", operation.Kind, types.KindSetBlockLimit)
 	}
 	if err := ssz.UnmarshalAny(operation.Payload, payload); err != nil {
-		return nil, rule.Errorf("GOV-1", "malformed_operation", "%v", err)
+		return nil, rule.Errorf("GOV-1", rule.MalformedOperation, "%v", err)
 	}
 	return payload, nil
 }

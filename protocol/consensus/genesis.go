@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -36,18 +37,18 @@ func CheckConfig(config types.Config) error {
 		{"currency_decimals", uint64(config.CurrencyDecimals), 0, 18},
 	} {
 		if parameter.value < parameter.minimum || parameter.value > parameter.maximum {
-			return rule.Errorf("GEN-CONFIG-1", "invalid_config", "%s=%d, expected %d to %d", parameter.name, parameter.value, parameter.minimum, parameter.maximum)
+			return rule.Errorf("GEN-CONFIG-1", rule.InvalidConfig, "%s=%d, expected %d to %d", parameter.name, parameter.value, parameter.minimum, parameter.maximum)
 		}
 	}
 	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return rule.Errorf("GEN-CONFIG-1", "invalid_config", "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+		return rule.Errorf("GEN-CONFIG-1", rule.InvalidConfig, "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	return nil
 }
 
 func checkGenesis(genesis *types.Genesis) error {
 	if err := ssz.Validate(genesis); err != nil {
-		return rule.Errorf("SSZ-2", "malformed", "%v", err)
+		return rule.Errorf("SSZ-2", rule.Malformed, "%v", err)
 	}
 	if err := CheckConfig(genesis.Config); err != nil {
 		return err
@@ -55,55 +56,79 @@ func checkGenesis(genesis *types.Genesis) error {
 
 	memberCount := uint64(len(genesis.Members))
 	if memberCount == 0 {
-		return rule.Errorf("GEN-MEMBER-1", "invalid_members", "member count=0, expected at least 1")
+		return rule.Errorf("GEN-MEMBER-1", rule.InvalidMembers, "member count=0, expected at least 1")
 	}
 	seenKeys := map[types.EdKey]bool{}
 	for index, member := range genesis.Members {
 		if seenKeys[member.PublicKey] {
-			return rule.Errorf("GEN-MEMBER-1", "invalid_members", "members[%d].public_key=%s repeats an earlier key", index, member.PublicKey)
+			return rule.Errorf("GEN-MEMBER-1", rule.InvalidMembers, "members[%d].public_key=%s repeats an earlier key", index, member.PublicKey)
 		}
 		seenKeys[member.PublicKey] = true
 	}
 
 	if len(genesis.Groups) == 0 {
-		return rule.Errorf("GEN-GROUP-1", "invalid_groups", "group count=0, expected at least 1")
+		return rule.Errorf("GEN-GROUP-1", rule.InvalidGroups, "group count=0, expected at least 1")
 	}
 	var validatorCount uint64
 	for index, group := range genesis.Groups {
 		if group.Member >= memberCount {
-			return rule.Errorf("GEN-GROUP-1", "invalid_groups", "groups[%d].member=%d, expected below %d", index, group.Member, memberCount)
+			return rule.Errorf("GEN-GROUP-1", rule.InvalidGroups, "groups[%d].member=%d, expected below %d", index, group.Member, memberCount)
 		}
 		if group.ValidatorCount < 1 || group.ValidatorCount > types.MaxValidators {
-			return rule.Errorf("GEN-GROUP-1", "invalid_groups", "groups[%d].validator_count=%d, expected 1 to %d", index, group.ValidatorCount, types.MaxValidators)
+			return rule.Errorf("GEN-GROUP-1", rule.InvalidGroups, "groups[%d].validator_count=%d, expected 1 to %d", index, group.ValidatorCount, types.MaxValidators)
 		}
 		validatorCount += group.ValidatorCount
 	}
 	if validatorCount != uint64(len(genesis.Validators)) {
-		return rule.Errorf("GEN-GROUP-1", "invalid_groups", "sum of validator_count=%d, expected %d", validatorCount, len(genesis.Validators))
+		return rule.Errorf("GEN-GROUP-1", rule.InvalidGroups, "sum of validator_count=%d, expected %d", validatorCount, len(genesis.Validators))
 	}
 
 	for index, validator := range genesis.Validators {
 		if !IsValidStake(validator.Stake) {
-			return rule.Errorf("GEN-STAKE-1", "invalid_stake", "validators[%d].stake=%d, expected 1 to 2^40", index, validator.Stake)
+			return rule.Errorf("GEN-STAKE-1", rule.InvalidStake, "validators[%d].stake=%d, expected 1 to 2^40", index, validator.Stake)
 		}
 	}
 
 	for index, account := range genesis.Accounts {
 		if account.Member >= memberCount {
-			return rule.Errorf("GEN-ACCOUNT-1", "invalid_accounts", "accounts[%d].member=%d, expected below %d", index, account.Member, memberCount)
+			return rule.Errorf("GEN-ACCOUNT-1", rule.InvalidAccounts, "accounts[%d].member=%d, expected below %d", index, account.Member, memberCount)
 		}
 	}
 
 	var supply uint64
 	for index, account := range genesis.Accounts {
 		if account.Balance > math.MaxUint64-supply {
-			return rule.Errorf("GEN-SUPPLY-1", "supply_overflow", "accounts[%d].balance=%d, expected at most %d", index, account.Balance, math.MaxUint64-supply)
+			return rule.Errorf("GEN-SUPPLY-1", rule.SupplyOverflow, "accounts[%d].balance=%d, expected at most %d", index, account.Balance, math.MaxUint64-supply)
 		}
 		supply += account.Balance
+	}
+
+	if !genesis.IsExtended {
+		return nil
+	}
+	if genesis.ProtocolVersion != types.Version2 {
+		return rule.Errorf("GEN-VERSION-1", rule.UnsupportedVersion, "protocol_version=%d, expected %d", genesis.ProtocolVersion, types.Version2)
+	}
+	return checkGenesisEdKeys("GEN-WEAK-1", genesis, func(key types.EdKey) bool { return !ed25519.HasSmallOrder(key) })
+}
+
+// checkGenesisEdKeys refuses a weak member key, and an account key that fails isAccountKeyValid.
+func checkGenesisEdKeys(ruleID string, genesis *types.Genesis, isAccountKeyValid func(types.EdKey) bool) error {
+	const expectation = "expected a curve point that is not of small order"
+	for index, member := range genesis.Members {
+		if !ed25519.IsStrongKey(member.PublicKey) {
+			return rule.Errorf(ruleID, rule.WeakKey, "members[%d].public_key=%s, %s", index, member.PublicKey, expectation)
+		}
+	}
+	accounts := genesis.Accounts
+	index := parallel.FindInvalid(len(accounts), func(index int) bool { return isAccountKeyValid(accounts[index].PublicKey) })
+	if index >= 0 {
+		return rule.Errorf(ruleID, rule.WeakKey, "accounts[%d].public_key=%s, %s", index, accounts[index].PublicKey, expectation)
 	}
 	return nil
 }
 
+// IsValidStake reports whether one validator may have this stake.
 func IsValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxValidatorStake }
 
 // buildGenesisState implements GEN-STATE-1.
@@ -121,6 +146,10 @@ func buildGenesisState(genesis *types.Genesis) *types.State {
 		state.Accounts = append(state.Accounts, types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member})
 		core.TotalSupply += account.Balance
 	}
+	if genesis.IsExtended {
+		core.Extend(genesis.Config)
+		core.UpgradeVersion = genesis.ProtocolVersion
+	}
 	return state
 }
 
@@ -134,6 +163,9 @@ func RegisterGroup(state *types.State, member uint64, key types.BLSKey, validato
 	}
 	state.Core.Groups = append(state.Core.Groups, group)
 	state.Core.Participation = append(state.Core.Participation, 0)
+	if state.Core.IsExtended {
+		state.Core.Missed = append(state.Core.Missed, 0)
+	}
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
 }
 
@@ -144,26 +176,26 @@ func CheckGenesisKeys(genesis *types.Genesis, possessionProofs []types.BLSSignat
 		return err
 	}
 	if len(possessionProofs) != len(genesis.Validators) {
-		return rule.Errorf("GEN-KEYS-1", "bad_possession_proof", "proof count=%d, expected %d", len(possessionProofs), len(genesis.Validators))
+		return rule.Errorf("GEN-KEYS-1", rule.BadPossessionProof, "proof count=%d, expected %d", len(possessionProofs), len(genesis.Validators))
 	}
 	var keys []types.BLSKey
 	seenKeys := map[types.BLSKey]bool{}
 	for index, validator := range genesis.Validators {
 		if seenKeys[validator.PublicKey] {
-			return rule.Errorf("GEN-KEYS-1", "duplicate_key", "validators[%d].public_key=%s repeats an earlier key", index, validator.PublicKey)
+			return rule.Errorf("GEN-KEYS-1", rule.DuplicateKey, "validators[%d].public_key=%s repeats an earlier key", index, validator.PublicKey)
 		}
 		seenKeys[validator.PublicKey] = true
 		keys = append(keys, validator.PublicKey)
 	}
 	if index := parallel.FindInvalid(len(keys), func(index int) bool { return bls.VerifyPossession(keys[index], possessionProofs[index]) }); index >= 0 {
-		return rule.Errorf("GEN-KEYS-1", "bad_possession_proof", "validators[%d].public_key=%s is invalid or its proof does not verify", index, keys[index])
+		return rule.Errorf("GEN-KEYS-1", rule.BadPossessionProof, "validators[%d].public_key=%s is invalid or its proof does not verify", index, keys[index])
 	}
 	for index, group := range genesis.Groups {
 		sum, err := bls.SumPublicKeys(keys[:group.ValidatorCount])
 		if err != nil || sum != group.PublicKey || !bls.IsValidPublicKey(sum) {
-			return rule.Errorf("GEN-KEYS-1", "invalid_groups", "groups[%d].public_key=%s, expected the valid sum of its validators' keys, %s", index, group.PublicKey, sum)
+			return rule.Errorf("GEN-KEYS-1", rule.InvalidGroups, "groups[%d].public_key=%s, expected the valid sum of its validators' keys, %s", index, group.PublicKey, sum)
 		}
 		keys = keys[group.ValidatorCount:]
 	}
-	return nil
+	return checkGenesisEdKeys("GEN-KEYS-1", genesis, ed25519.IsStrongKey)
 }

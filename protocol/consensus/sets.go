@@ -2,9 +2,6 @@ package consensus
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"math/big"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/bls"
@@ -57,21 +54,6 @@ func (s Signers) AreQuorum(sets types.Sets) bool {
 	return s.HoldTwoThirds(sets.Active) && (len(sets.Pending) == 0 || s.HoldTwoThirds(sets.Pending))
 }
 
-// GetProposer returns the proposer of slot, given the parent state's active set (SET-3).
-func (c Chain) GetProposer(active []types.SetEntry, slot uint64) uint64 {
-	var totalStake uint64
-	for _, entry := range active {
-		totalStake += entry.Stake
-	}
-	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(c.GenesisRoot[:], slot))
-	draw := new(big.Int).Mod(new(big.Int).SetBytes(seed[:]), new(big.Int).SetUint64(totalStake)).Uint64()
-	for draw >= active[0].Stake {
-		draw -= active[0].Stake
-		active = active[1:]
-	}
-	return active[0].GroupID
-}
-
 // GetSigners returns the groups whose bit is set in any of the well-formed aggregates (SET-4).
 func GetSigners(committee []types.SetEntry, aggregates ...types.Aggregate) Signers {
 	signers := Signers{}
@@ -98,14 +80,12 @@ func (c Chain) VerifyAggregate(committee []types.SetEntry, vote types.Vote, aggr
 			keys = append(keys, committee[index].PublicKey)
 		}
 	}
-	if len(keys) == 0 {
-		return aggregate.Signature == bls.GetInfinitySignature()
-	}
 	signingRoot := types.ComputeSigningRoot(vote, c.GenesisRoot)
-	return bls.VerifyAggregate(keys, signingRoot[:], aggregate.Signature)
+	return c.KeyCache.VerifySum(keys, signingRoot[:], aggregate.Signature)
 }
 
-// ContainsFinalityProof reports whether a well-formed certificate's commit aggregate alone is a quorum (SET-4).
+// ContainsFinalityProof reports whether a well-formed certificate's commit aggregate alone is a quorum (SET-6).
+// One at infinity is no proof, because a standard BLS verifier refuses it.
 func ContainsFinalityProof(sets types.Sets, certificate types.Certificate) bool {
-	return GetSigners(GetCommittee(sets), certificate.Commit).AreQuorum(sets)
+	return certificate.Commit.Signature != bls.GetInfinitySignature() && GetSigners(GetCommittee(sets), certificate.Commit).AreQuorum(sets)
 }

@@ -18,19 +18,19 @@ type Holder struct {
 func Verify(signed types.SignedCredential, holder Holder, nowMs uint64, core *types.StateCore, genesisRoot types.Root) error {
 	credential := signed.Credential
 	if credential.Role != holder.Role || credential.Subject != holder.Subject {
-		return rule.Errorf("CRED-1", "wrong_subject", "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, holder.Role, holder.Subject)
+		return rule.Errorf("CRED-1", rule.WrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, holder.Role, holder.Subject)
 	}
 	if nowMs/1000 > credential.ExpiryTime {
-		return rule.Errorf("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
+		return rule.Errorf("CRED-2", rule.CredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
 	}
 	if credential.Member >= uint64(len(core.Members)) || !core.Members[credential.Member].IsActive {
-		return rule.Errorf("CRED-3", "unknown_member", "member=%d, expected an active member", credential.Member)
+		return rule.Errorf("CRED-3", rule.UnknownMember, "member=%d, expected an active member", credential.Member)
 	}
 	if !types.VerifyEd(core.Members[credential.Member].PublicKey, credential, genesisRoot, signed.Signature) {
-		return rule.Errorf("CRED-4", "bad_credential_signature", "the signature does not verify under the key of member=%d", credential.Member)
+		return rule.Errorf("CRED-4", rule.BadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
 	}
 	if slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
-		return rule.Errorf("CRED-5", "credential_revoked", "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
+		return rule.Errorf("CRED-5", rule.CredentialRevoked, "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
 	}
 	return nil
 }

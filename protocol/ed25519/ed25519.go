@@ -3,9 +3,10 @@ package ed25519
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
+	"slices"
 
 	"filippo.io/edwards25519"
-	"filippo.io/edwards25519/field"
 	"github.com/hdevalence/ed25519consensus"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -53,20 +54,30 @@ func Verify(key PublicKey, message []byte, signature Signature) bool {
 	return ed25519consensus.Verify(key[:], message, signature[:])
 }
 
-// IsStrongKey reports whether key is the canonical encoding of a curve point that is not of small
-// order. Under a small-order key, ZIP-215 accepts a signature that anyone can compute.
+// IsStrongKey reports whether key is not weak (CRYPTO-ED-2): it decodes to a curve point that is not
+// of small order. Under a small-order key, ZIP-215 accepts a signature that anyone can compute.
 func IsStrongKey(key PublicKey) bool {
-	point, err := new(edwards25519.Point).SetBytes(key[:])
-	if err != nil || !hasReducedCoordinate(key) {
-		return false
-	}
-	return point.MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 0
+	_, err := new(edwards25519.Point).SetBytes(key[:])
+	return err == nil && !HasSmallOrder(key)
 }
 
-// hasReducedCoordinate reports whether the encoded y is below 2^255 - 19. The only other
-// non-canonical encodings have x = 0 with the sign bit set, and those points are of small order.
-func hasReducedCoordinate(key PublicKey) bool {
+// smallOrderCoordinates holds each encoding of the y of a point whose order divides 8: 0, 1, p - 1, p, p + 1 and two more.
+var smallOrderCoordinates = func() (keys [7]PublicKey) {
+	for index, text := range []string{
+		"00", "01",
+		"ecffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"edffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"eeffffffffffffffffffffffffffffffffffffffffffffffffffffffffffff7f",
+		"26e8958fc2b227b045c3f489f2ef98f0d5dfac05d3c63339b13802886d53fc05",
+		"c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a",
+	} {
+		_, _ = hex.Decode(keys[index][:], []byte(text)) // The constants are valid.
+	}
+	return keys
+}()
+
+// HasSmallOrder reports whether key decodes to a point whose order divides 8. It only compares bytes.
+func HasSmallOrder(key PublicKey) bool {
 	key[31] &= 0x7f
-	y, err := new(field.Element).SetBytes(key[:])
-	return err == nil && PublicKey(y.Bytes()) == key
+	return slices.Contains(smallOrderCoordinates[:], key)
 }

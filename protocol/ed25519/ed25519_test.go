@@ -37,8 +37,8 @@ func TestIsStrongKey(t *testing.T) {
 	unreduced := PublicKey(slices.Concat([]byte{0xf0}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
 	orderEight, _ := hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
 	for key, expected := range map[PublicKey]bool{
-		GetPublicKey(NewKeyFromSeed([32]byte{1})): true, {3}: true, {3, 31: 0x80}: true,
-		{}: false, {1}: false, {1, 31: 0x80}: false, {2}: false, unreduced: false, PublicKey(orderEight): false,
+		GetPublicKey(NewKeyFromSeed([32]byte{1})): true, {3}: true, unreduced: true, {3, 31: 0x80}: true,
+		{}: false, {1}: false, {1, 31: 0x80}: false, {2}: false, PublicKey(orderEight): false,
 	} {
 		if actual := IsStrongKey(key); actual != expected {
 			t.Errorf("IsStrongKey(%s)=%t, expected %t", key, actual, expected)

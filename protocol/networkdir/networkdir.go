@@ -26,7 +26,11 @@ const (
 	PinFileName     = "network.yaml"
 )
 
-const formatVersion = 1
+// The values of format_version. A program that cannot decode an extended Genesis refuses the second by name.
+const (
+	baseFormatVersion     = 1
+	extendedFormatVersion = 2
+)
 
 // Network is an opened network directory.
 type Network struct {
@@ -62,8 +66,8 @@ func Open(path string) (*Network, error) {
 	if err := yaml.Unmarshal(content, &pin); err != nil {
 		return nil, fmt.Errorf("%s: %w", pinPath, err)
 	}
-	if pin.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("%s: format_version=%d, expected %d", pinPath, pin.FormatVersion, formatVersion)
+	if pin.FormatVersion != baseFormatVersion && pin.FormatVersion != extendedFormatVersion {
+		return nil, fmt.Errorf("%s: format_version=%d, expected %d or %d", pinPath, pin.FormatVersion, baseFormatVersion, extendedFormatVersion)
 	}
 	if pin.GenesisRoot.Root == (types.Root{}) {
 		return nil, fmt.Errorf("%s: genesis_root is missing", pinPath)
@@ -105,10 +109,13 @@ func Create(path string, genesis *types.Genesis, bootNodes []NodeAddress) (*Netw
 	if err := renameio.WriteFile(network.getGenesisPath(), ssz.MarshalUnchecked(genesis), 0o644); err != nil {
 		return nil, err
 	}
-	return network, network.writePinFile()
+	if genesis.IsExtended {
+		return network, network.writePinFile(extendedFormatVersion)
+	}
+	return network, network.writePinFile(baseFormatVersion)
 }
 
-func (n *Network) writePinFile() error {
+func (n *Network) writePinFile(formatVersion int) error {
 	content, err := yaml.Marshal(pinFile{FormatVersion: formatVersion, GenesisRoot: quotedRoot{n.GenesisRoot}, BootNodes: n.BootNodes})
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func TestBuildGenesisChecksThePin(t *testing.T) {
 
 func TestOpenNamesTheCause(t *testing.T) {
 	for content, expected := range map[string]string{
-		"format_version: 2": "format_version=2", "format_version: 1": "genesis_root is missing", "boot_nodes: [example:9000]": "0x<public key>@host:port",
+		"format_version: 3": "format_version=3", "format_version: 1": "genesis_root is missing", "boot_nodes: [example:9000]": "0x<public key>@host:port",
 	} {
 		network := createNetwork(t)
 		if err := os.WriteFile(filepath.Join(network.Path, PinFileName), []byte(content), 0o644); err != nil {

@@ -10,12 +10,8 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// Tree depths of CHECKPOINT-CHUNK-1.
-const (
-	chunkDepth         = 12
-	validatorListDepth = 20
-	accountListDepth   = 28
-)
+// chunkDepth is the depth of the tree of CHUNK_ELEMENTS elements.
+const chunkDepth = 12
 
 // chunk is a run of validators or accounts. It encodes as the concatenation of its elements.
 type chunk[Element any] []Element
@@ -64,7 +60,7 @@ func getEpochStart(config types.Config, record *types.FinalizedRecord) uint64 {
 // VerifyCheckpoint verifies a complete bundle and returns the anchor block with its state.
 func (v *Verifier) VerifyCheckpoint(bundle *types.CheckpointBundle) (consensus.Snapshot, error) {
 	if bundle.Version != FormatVersion {
-		return consensus.Snapshot{}, rule.Errorf("SSZ-2", "malformed", "version=%d, expected %d", bundle.Version, FormatVersion)
+		return consensus.Snapshot{}, rule.Errorf("SSZ-2", rule.Malformed, "version=%d, expected %d", bundle.Version, FormatVersion)
 	}
 	if err := v.VerifyFromGenesis(bundle.Handoffs, &bundle.Anchor.Record); err != nil {
 		return consensus.Snapshot{}, err
@@ -88,32 +84,32 @@ func CheckAnchor(config types.Config, anchor *types.CheckpointAnchor) (types.Blo
 	epochStart, header := getEpochStart(config, &anchor.Record), anchor.Record.SourceHeader
 	for index, parent := range anchor.Headers {
 		if header.Slot <= epochStart || parent.Root() != header.ParentRoot {
-			return header, rule.Errorf("CHECKPOINT-1", "wrong_anchor_headers", "headers[%d] has root=%s, expected the parent of a block after slot=%d", index, parent.Root(), epochStart)
+			return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "headers[%d] has root=%s, expected the parent of a block after slot=%d", index, parent.Root(), epochStart)
 		}
 		header = parent
 	}
 	if header.Slot > epochStart {
-		return header, rule.Errorf("CHECKPOINT-1", "wrong_anchor_headers", "the last header has slot=%d, expected at most %d", header.Slot, epochStart)
+		return header, rule.Errorf("CHECKPOINT-1", rule.WrongAnchorHeaders, "the last header has slot=%d, expected at most %d", header.Slot, epochStart)
 	}
 
 	manifest := &anchor.Manifest
-	validatorsRoot, err := computeListRoot("validator", manifest.ValidatorChunkRoots, manifest.ValidatorCount, validatorListDepth)
+	validatorsRoot, err := computeListRoot("validator", manifest.ValidatorChunkRoots, manifest.ValidatorCount, types.ValidatorListDepth)
 	if err != nil {
 		return header, err
 	}
-	accountsRoot, err := computeListRoot("account", manifest.AccountChunkRoots, manifest.AccountCount, accountListDepth)
+	accountsRoot, err := computeListRoot("account", manifest.AccountChunkRoots, manifest.AccountCount, types.AccountListDepth)
 	if err != nil {
 		return header, err
 	}
 	if stateRoot := ssz.HashTreeRoot([3]types.Root{ssz.HashTreeRoot(&manifest.Core), validatorsRoot, accountsRoot}); stateRoot != header.StateRoot {
-		return header, rule.Errorf("CHECKPOINT-2", "wrong_manifest", "the manifest gives state_root=%s, expected %s", stateRoot, header.StateRoot)
+		return header, rule.Errorf("CHECKPOINT-2", rule.WrongManifest, "the manifest gives state_root=%s, expected %s", stateRoot, header.StateRoot)
 	}
 	return header, nil
 }
 
 func computeListRoot(name string, chunkRoots []types.Root, count uint64, depth int) (types.Root, error) {
 	if count > 1<<depth || uint64(len(chunkRoots)) != (count+types.ChunkElements-1)/types.ChunkElements {
-		return types.Root{}, rule.Errorf("CHECKPOINT-2", "wrong_manifest", "%s_count=%d with %d chunk roots, expected at most 2^%d and one root for each chunk", name, count, len(chunkRoots), depth)
+		return types.Root{}, rule.Errorf("CHECKPOINT-2", rule.WrongManifest, "%s_count=%d with %d chunk roots, expected at most 2^%d and one root for each chunk", name, count, len(chunkRoots), depth)
 	}
 	return ssz.MixInLength(ssz.MerkleizeSubtrees(chunkRoots, chunkDepth, depth), count), nil
 }
@@ -122,7 +118,7 @@ func computeListRoot(name string, chunkRoots []types.Root, count uint64, depth i
 func assembleState(manifest *types.StateManifest, chunks [][]byte) (state *types.State, err error) {
 	validatorChunkCount := len(manifest.ValidatorChunkRoots)
 	if expected := validatorChunkCount + len(manifest.AccountChunkRoots); len(chunks) != expected {
-		return nil, rule.Errorf("CHECKPOINT-3", "wrong_chunk", "chunk count=%d, expected %d", len(chunks), expected)
+		return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk count=%d, expected %d", len(chunks), expected)
 	}
 	state = &types.State{Core: manifest.Core}
 	if state.Validators, err = joinChunks[types.Validator](chunks[:validatorChunkCount], manifest.ValidatorChunkRoots, manifest.ValidatorCount); err != nil {
@@ -139,7 +135,7 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 		var elements chunk[Element]
 		expectedCount := min(int(count)-len(list), types.ChunkElements)
 		if ssz.Unmarshal(data, &elements) != nil || len(elements) != expectedCount || elements.computeRoot() != roots[index] {
-			return nil, rule.Errorf("CHECKPOINT-3", "wrong_chunk", "chunk %d has %d bytes, expected %d elements with root=%s", index, len(data), expectedCount, roots[index])
+			return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk %d has %d bytes, expected %d elements with root=%s", index, len(data), expectedCount, roots[index])
 		}
 		list = append(list, elements...)
 	}
@@ -149,13 +145,13 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 // checkAnchorBlock implements CHECKPOINT-4.
 func (v *Verifier) checkAnchorBlock(header types.BlockHeader, groups []types.Group, block *types.SignedBlock) error {
 	if block.Header != header || ssz.HashTreeRoot(&block.Body) != header.BodyRoot {
-		return rule.Errorf("CHECKPOINT-4", "wrong_anchor_block", "block has root=%s, expected %s and a body with body_root=%s", block.Root(), header.Root(), header.BodyRoot)
+		return rule.Errorf("CHECKPOINT-4", rule.WrongAnchorBlock, "block has root=%s, expected %s and a body with body_root=%s", block.Root(), header.Root(), header.BodyRoot)
 	}
 	if header.Root() == v.chain.GenesisRoot {
 		return nil
 	}
 	if header.Proposer >= uint64(len(groups)) || !types.VerifyBLS(groups[header.Proposer].PublicKey, header, v.chain.GenesisRoot, block.Signature) {
-		return rule.Errorf("CHECKPOINT-4", "wrong_anchor_block", "the signature does not verify under the key of group=%d", header.Proposer)
+		return rule.Errorf("CHECKPOINT-4", rule.WrongAnchorBlock, "the signature does not verify under the key of group=%d", header.Proposer)
 	}
 	return nil
 }

@@ -29,7 +29,7 @@ type Outcome struct {
 // VerifyReceipt implements RECEIPT-1 to RECEIPT-4.
 func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 	if receipt.Version != FormatVersion || receipt.GenesisRoot != v.chain.GenesisRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-1", "wrong_chain", "version=%d and genesis_root=%s, expected %d and %s", receipt.Version, receipt.GenesisRoot, FormatVersion, v.chain.GenesisRoot)
+		return Outcome{}, rule.Errorf("RECEIPT-1", rule.WrongChain, "version=%d and genesis_root=%s, expected %d and %s", receipt.Version, receipt.GenesisRoot, FormatVersion, v.chain.GenesisRoot)
 	}
 	if err := v.VerifyFromGenesis(receipt.Handoffs, &receipt.Record); err != nil {
 		return Outcome{}, err
@@ -37,16 +37,16 @@ func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 	header := receipt.Record.SourceHeader
 	for position, link := range receipt.Links {
 		if link.Index >= types.RecentRootCount || ssz.ComputeBranchRoot(link.Header.Root(), link.Branch[:], link.Index) != header.RecentRootsRoot {
-			return Outcome{}, rule.Errorf("RECEIPT-2", "wrong_link", "links[%d] does not prove its header at index=%d under recent_roots_root=%s", position, link.Index, header.RecentRootsRoot)
+			return Outcome{}, rule.Errorf("RECEIPT-2", rule.WrongLink, "links[%d] does not prove its header at index=%d under recent_roots_root=%s", position, link.Index, header.RecentRootsRoot)
 		}
 		header = link.Header
 	}
 	index := receipt.TransferIndex
 	if index >= types.MaxTransfers || ssz.ComputeBranchRoot(ssz.HashTreeRoot(&receipt.Transfer), receipt.TransferBranch[:], transfersFieldIndex<<transfersDepth|index) != header.BodyRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-3", "wrong_transfer_branch", "transfer_branch does not prove the transfer at index=%d under body_root=%s", index, header.BodyRoot)
+		return Outcome{}, rule.Errorf("RECEIPT-3", rule.WrongTransferBranch, "transfer_branch does not prove the transfer at index=%d under body_root=%s", index, header.BodyRoot)
 	}
 	if ssz.ComputeBranchRoot(receipt.ResultsChunk, receipt.ResultsBranch[:], resultsFieldIndex<<resultsDepth|index/resultsPerChunk) != header.BodyRoot {
-		return Outcome{}, rule.Errorf("RECEIPT-4", "wrong_result_branch", "results_branch does not prove chunk=%d under body_root=%s", index/resultsPerChunk, header.BodyRoot)
+		return Outcome{}, rule.Errorf("RECEIPT-4", rule.WrongResultBranch, "results_branch does not prove chunk=%d under body_root=%s", index/resultsPerChunk, header.BodyRoot)
 	}
 	return Outcome{Header: header, Result: receipt.ResultsChunk[index%resultsPerChunk]}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -22,20 +23,33 @@ const maxGroupStake = types.MaxNewValidators * types.MaxValidatorStake
 type Verifier struct {
 	chain      consensus.Chain
 	activeSets [][]types.SetEntry
+	knownPoint *KnownPoint
 }
 
 // NewVerifier returns a verifier that knows only genesisSet, the genesis state's active set.
 func NewVerifier(chain consensus.Chain, genesisSet []types.SetEntry) *Verifier {
+	if chain.KeyCache == nil {
+		chain.KeyCache = new(bls.KeyCache)
+	}
 	return &Verifier{chain: chain, activeSets: [][]types.SetEntry{genesisSet}}
 }
 
 // GetHandoffCount returns the number of verified handoffs, which is the set number of the next one.
 func (v *Verifier) GetHandoffCount() uint64 { return uint64(len(v.activeSets) - 1) }
 
-// VerifyRecord implements PROOF-1 to PROOF-7. It returns the sets under which the proof was signed.
+// VerifyRecord applies PROOF-1 to PROOF-7, and PROOF-8 if v has a known point. It returns the sets under which the proof was signed.
 func (v *Verifier) VerifyRecord(record *types.FinalizedRecord) (types.Sets, error) {
+	sets, err := v.verifyProof(record)
+	if err != nil {
+		return types.Sets{}, err
+	}
+	return sets, v.checkKnownPoint(record)
+}
+
+// verifyProof applies PROOF-1 to PROOF-7.
+func (v *Verifier) verifyProof(record *types.FinalizedRecord) (types.Sets, error) {
 	if record.SetNumber > v.GetHandoffCount() {
-		return types.Sets{}, rule.Errorf("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, v.GetHandoffCount())
+		return types.Sets{}, rule.Errorf("PROOF-1", rule.UnknownSet, "set_number=%d, expected at most %d", record.SetNumber, v.GetHandoffCount())
 	}
 	active := v.activeSets[record.SetNumber]
 	pending, err := applyDelta(active, record.Delta)
@@ -44,10 +58,10 @@ func (v *Verifier) VerifyRecord(record *types.FinalizedRecord) (types.Sets, erro
 	}
 	sets, data := types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending}, record.Proof.Data
 	if setsRoot := ssz.HashTreeRoot(&sets); data.SetsRoot != setsRoot {
-		return types.Sets{}, rule.Errorf("PROOF-3", "wrong_sets_root", "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
+		return types.Sets{}, rule.Errorf("PROOF-3", rule.WrongSetsRoot, "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
 	}
 	if sourceRoot := record.SourceHeader.Root(); sourceRoot != data.Source.Root {
-		return types.Sets{}, rule.Errorf("PROOF-4", "wrong_source_header", "root of source_header=%s, expected %s", sourceRoot, data.Source.Root)
+		return types.Sets{}, rule.Errorf("PROOF-4", rule.WrongSourceHeader, "root of source_header=%s, expected %s", sourceRoot, data.Source.Root)
 	}
 	if err := VerifyFinalityProof(v.chain, sets, record.Proof); err != nil {
 		return types.Sets{}, err
@@ -59,13 +73,13 @@ func (v *Verifier) VerifyRecord(record *types.FinalizedRecord) (types.Sets, erro
 func VerifyFinalityProof(chain consensus.Chain, sets types.Sets, proof types.FinalityProof) error {
 	committee := consensus.GetCommittee(sets)
 	if len(proof.Commit.Bits) != len(committee) {
-		return rule.Errorf("PROOF-5", "wrong_certificate_bits", "bit count=%d, expected %d", len(proof.Commit.Bits), len(committee))
+		return rule.Errorf("PROOF-5", rule.WrongCertificateBits, "bit count=%d, expected %d", len(proof.Commit.Bits), len(committee))
 	}
 	if signers := consensus.GetSigners(committee, proof.Commit); !signers.AreQuorum(sets) {
-		return rule.Errorf("PROOF-6", "no_quorum", "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
+		return rule.Errorf("PROOF-6", rule.NoQuorum, "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
 	}
-	if !chain.VerifyAggregate(committee, types.Vote{Data: proof.Data, Commit: true}, proof.Commit) {
-		return rule.Errorf("PROOF-7", "bad_certificate_signature", "the commit aggregate does not verify")
+	if proof.Commit.Signature == bls.GetInfinitySignature() || !chain.VerifyAggregate(committee, types.Vote{Data: proof.Data, Commit: true}, proof.Commit) {
+		return rule.Errorf("PROOF-7", rule.BadCertificateSignature, "the commit aggregate does not verify")
 	}
 	return nil
 }
@@ -79,18 +93,18 @@ func applyDelta(active []types.SetEntry, delta types.SetDelta) ([]types.SetEntry
 	}
 	pending, ok := consensus.RemoveEntries(active, delta.Removed)
 	if !ok {
-		return nil, rule.Errorf("PROOF-2", "invalid_delta", "removed=%v, expected ascending ids of the active set", delta.Removed)
+		return nil, rule.Errorf("PROOF-2", rule.InvalidDelta, "removed=%v, expected ascending ids of the active set", delta.Removed)
 	}
 	previousID := active[len(active)-1].GroupID
 	for index, entry := range delta.Added {
 		if entry.GroupID <= previousID || entry.Stake < 1 || entry.Stake > maxGroupStake {
-			return nil, rule.Errorf("PROOF-2", "invalid_delta", "added[%d] has group_id=%d and stake=%d, expected above %d and 1 to 2^50", index, entry.GroupID, entry.Stake, previousID)
+			return nil, rule.Errorf("PROOF-2", rule.InvalidDelta, "added[%d] has group_id=%d and stake=%d, expected above %d and 1 to 2^50", index, entry.GroupID, entry.Stake, previousID)
 		}
 		previousID = entry.GroupID
 	}
 	pending = append(pending, delta.Added...)
 	if len(pending) == 0 || len(pending) > types.MaxGroups {
-		return nil, rule.Errorf("PROOF-2", "invalid_delta", "pending has %d entries, expected 1 to %d", len(pending), types.MaxGroups)
+		return nil, rule.Errorf("PROOF-2", rule.InvalidDelta, "pending has %d entries, expected 1 to %d", len(pending), types.MaxGroups)
 	}
 	return pending, nil
 }
@@ -102,13 +116,13 @@ func IsHandoff(record *types.FinalizedRecord) bool {
 
 // AddHandoffs verifies the next handoffs in order and learns their sets (PROOF-HANDOFF-1). On error it learns none.
 func (v *Verifier) AddHandoffs(records ...types.FinalizedRecord) error {
-	extended := Verifier{chain: v.chain, activeSets: slices.Clone(v.activeSets)}
+	extended := Verifier{chain: v.chain, activeSets: slices.Clone(v.activeSets), knownPoint: v.knownPoint}
 	for _, record := range records {
 		setNumber := extended.GetHandoffCount()
 		if record.SetNumber != setNumber || !IsHandoff(&record) {
-			return rule.Errorf("PROOF-HANDOFF-1", "not_a_handoff", "record has set_number=%d, expected %d, a non-empty delta and a source with the proof's sets_root", record.SetNumber, setNumber)
+			return rule.Errorf("PROOF-HANDOFF-1", rule.NotAHandoff, "record has set_number=%d, expected %d, a non-empty delta and a source with the proof's sets_root", record.SetNumber, setNumber)
 		}
-		sets, err := extended.VerifyRecord(&record)
+		sets, err := extended.verifyProof(&record)
 		if err != nil {
 			return fmt.Errorf("handoff %d: %w", setNumber, err)
 		}
@@ -121,6 +135,7 @@ func (v *Verifier) AddHandoffs(records ...types.FinalizedRecord) error {
 // VerifyFromGenesis verifies handoffs from set 0 and then record. It neither uses nor changes the handoffs that v has learned.
 func (v *Verifier) VerifyFromGenesis(handoffs types.Handoffs, record *types.FinalizedRecord) error {
 	fresh := NewVerifier(v.chain, v.activeSets[0])
+	fresh.knownPoint = v.knownPoint
 	if err := fresh.AddHandoffs(handoffs.Records...); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"reflect"
 	"regexp"
 	"strconv"
@@ -283,5 +284,19 @@ func TestEachShapeEqualsItsPlainContainer(t *testing.T) {
 	data[2] = 14 // The size of the fixed part without D.
 	if Unmarshal(data, new(twoShapes)) == nil {
 		t.Error("first offset=14 was accepted, expected only 6 or 18")
+	}
+}
+
+func TestListHasherFollowsEditsAndResizes(t *testing.T) {
+	var hasher ListHasher[fixedStruct]
+	random, value := rand.New(rand.NewPCG(1, 2)), new(nestedStruct)
+	for _, length := range []int{0, 1, 1, 2, 7, 7, 8, 9, 1500, 1500, 1501, 600, 0, 3} {
+		value.Fixed = append(value.Fixed, make([]fixedStruct, length)...)[:length]
+		for range min(length, random.IntN(6)) {
+			value.Fixed[random.IntN(length)].B = random.Uint64()
+		}
+		if actual, expected := hasher.HashList(value.Fixed, 20), GetLeaves(value)[2]; actual != expected {
+			t.Fatalf("length=%d: root=%s, expected %s", length, actual, expected)
+		}
 	}
 }

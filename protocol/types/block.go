@@ -1,6 +1,10 @@
 package types
 
-import "puddlewick.example/puddlewick/protocol/ssz"
+import (
+	"cmp"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
 
 // BlockHeader identifies a block. Its last four fields repeat values of the post-state.
 type BlockHeader struct {
@@ -61,13 +65,16 @@ func (b *SignedBlock) SignedHeader() SignedBlockHeader {
 	return SignedBlockHeader{Header: b.Header, Signature: b.Signature}
 }
 
-// Outranks reports whether h ranks strictly above other (FC-HEAD-1).
-func (h BlockHeader) Outranks(other BlockHeader) bool {
-	if h.JustifiedSlot != other.JustifiedSlot {
-		return h.JustifiedSlot > other.JustifiedSlot
-	}
-	if h.Height != other.Height {
-		return h.Height > other.Height
-	}
-	return h.Slot > other.Slot
+// Rank orders blocks for the choice of the head (FC-HEAD-1).
+type Rank struct{ JustifiedSlot, Height, Slot uint64 }
+
+// Compare returns -1, 0 or 1 if r is below, equal to or above other.
+func (r Rank) Compare(other Rank) int {
+	return cmp.Or(cmp.Compare(r.JustifiedSlot, other.JustifiedSlot), cmp.Compare(r.Height, other.Height), cmp.Compare(r.Slot, other.Slot))
 }
+
+// Rank returns the rank of the block.
+func (h BlockHeader) Rank() Rank { return Rank{h.JustifiedSlot, h.Height, h.Slot} }
+
+// Outranks reports whether h ranks strictly above other.
+func (h BlockHeader) Outranks(other BlockHeader) bool { return h.Rank().Compare(other.Rank()) > 0 }

@@ -59,3 +59,27 @@ func (m *BlockManifest) ComputeBodyRoot() Root {
 	fieldRoots[transfersFieldIndex] = ssz.MixInLength(ssz.MerkleizeSubtrees(m.PartRoots, partDepth, transfersDepth), m.TransferCount)
 	return ssz.Merkleize(fieldRoots, bodyDepth)
 }
+
+// JoinParts returns the block with the transfers of parts, in their order. It checks no root.
+func (m *BlockManifest) JoinParts(parts []BlockPart) *SignedBlock {
+	block := m.Block
+	block.Body.Transfers = nil
+	for _, part := range parts {
+		block.Body.Transfers = append(block.Body.Transfers, part.Transfers...)
+	}
+	return &block
+}
+
+// Preview announces full parts with which the block of Slot is going to begin (PART-PREVIEW-1).
+type Preview struct {
+	Slot      uint64 `json:"slot"`
+	Sequence  uint64 `json:"sequence"`
+	PartRoots []Root `json:"part_roots" limit:"512"`
+}
+
+// SignedPreview is a preview with the building node's key and signature.
+type SignedPreview struct {
+	Preview   Preview     `json:"preview"`
+	PublicKey EdKey       `json:"public_key"`
+	Signature EdSignature `json:"signature"`
+}

@@ -29,13 +29,30 @@ const (
 	MaxCertificateAge       = 32
 	ChunkElements           = 4096
 	ClockToleranceMs        = 500
+	MaxMissed               = 4
+	MaxProposerDraws        = 16
+	DefaultAccountAllowance = 1 << 14
 )
+
+// The protocol versions (spec/versions.md). A new network starts at LatestVersion.
+const (
+	Version1      = 1
+	Version2      = 2
+	LatestVersion = Version2
+)
+
+// WireVersion is part of every protocol id, topic and ALPN name (NET-VERSION-1).
+const WireVersion = 2
+
+// MaxBlockBytes bounds the encoded size of a valid block.
+const MaxBlockBytes = 129*MaxTransfers + 1_310_720
 
 // The byte-vector types under their names in the specification.
 type (
 	Root         = ssz.Root
 	BLSKey       = bls.PublicKey
 	BLSSignature = bls.Signature
+	BLSPoint     = bls.Point
 	EdKey        = ed25519.PublicKey
 	EdSignature  = ed25519.Signature
 )

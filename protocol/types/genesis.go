@@ -1,5 +1,7 @@
 package types
 
+import "puddlewick.example/puddlewick/protocol/ssz"
+
 // Config holds the parameters that differ between networks. GenesisTime is in Unix seconds.
 type Config struct {
 	GenesisTime          uint64  `json:"genesis_time"`
@@ -46,4 +48,24 @@ type Genesis struct {
 	Groups     []GenesisGroup     `json:"groups" limit:"32768"`
 	Validators []GenesisValidator `json:"validators" limit:"1048576"`
 	Accounts   []GenesisAccount   `json:"accounts" limit:"268435456"`
+
+	// IsExtended selects the shape (SSZ-4). Use GetProtocolVersion and SetProtocolVersion.
+	IsExtended      ssz.Extension `json:"-"`
+	ProtocolVersion uint64        `json:"protocol_version"`
+}
+
+// GetProtocolVersion returns the version at which the chain starts.
+func (g *Genesis) GetProtocolVersion() uint64 {
+	if !g.IsExtended {
+		return Version1
+	}
+	return g.ProtocolVersion
+}
+
+// SetProtocolVersion sets the version at which the chain starts, and the shape that goes with it.
+func (g *Genesis) SetProtocolVersion(version uint64) {
+	g.IsExtended, g.ProtocolVersion = false, 0
+	if version != Version1 {
+		g.IsExtended, g.ProtocolVersion = true, version
+	}
 }

@@ -24,22 +24,34 @@ type SignedCredential struct {
 
 // Hello is the first frame of a session and of a direct connection.
 type Hello struct {
-	GenesisRoot   Root             `json:"genesis_root"`
-	Config        Config           `json:"config"`
-	Credential    SignedCredential `json:"credential"`
-	Client        []byte           `json:"client" limit:"64"`
-	PeerAddress   []byte           `json:"peer_address" limit:"128"`
-	DirectAddress []byte           `json:"direct_address" limit:"128"`
+	GenesisRoot    Root             `json:"genesis_root"`
+	Config         Config           `json:"config"`
+	Credential     SignedCredential `json:"credential"`
+	Client         []byte           `json:"client" limit:"64"`
+	PeerAddress    []byte           `json:"peer_address" limit:"128"`
+	DirectAddress  []byte           `json:"direct_address" limit:"128"`
+	HighestVersion uint64           `json:"highest_version"`
 }
 
-// Status is a peer's clock, head and finalized boundary.
+// Status is a peer's clock, head and finalized horizon.
 type Status struct {
-	ClockMs           uint64      `json:"clock_ms"`
-	Head              BlockHeader `json:"head"`
-	FinalizedBoundary uint64      `json:"finalized_boundary"`
-	EarliestSlot      uint64      `json:"earliest_slot"`
-	IsReady           bool        `json:"is_ready"`
+	ClockMs          uint64      `json:"clock_ms"`
+	Head             BlockHeader `json:"head"`
+	FinalizedHorizon uint64      `json:"finalized_horizon"`
+	EarliestSlot     uint64      `json:"earliest_slot"`
+	IsReady          bool        `json:"is_ready"`
 }
+
+// The reasons of a Goodbye.
+const (
+	ReasonShutdown uint8 = iota + 1
+	ReasonWrongNetwork
+	ReasonBadCredential
+	ReasonTooManyPeers
+	ReasonProtocolViolation
+	ReasonNotReady
+	ReasonNoLongerNeeded
+)
 
 // Goodbye is the last frame of a session.
 type Goodbye struct {
@@ -47,16 +59,18 @@ type Goodbye struct {
 	Message []byte `json:"message" limit:"256"`
 }
 
-// PeerRecord is an entry of the address book.
-type PeerRecord struct {
-	PublicKey   EdKey  `json:"public_key"`
-	Member      uint64 `json:"member"`
-	PeerAddress []byte `json:"peer_address" limit:"128"`
+// PeerEntry is an entry of the address book.
+type PeerEntry struct {
+	PublicKey     EdKey  `json:"public_key"`
+	Member        uint64 `json:"member"`
+	Client        []byte `json:"client" limit:"64"`
+	PeerAddress   []byte `json:"peer_address" limit:"128"`
+	DirectAddress []byte `json:"direct_address" limit:"128"`
 }
 
-// PeerRecords is the response to a peers request.
-type PeerRecords struct {
-	Records []PeerRecord `json:"records" limit:"128"`
+// PeerEntries is the response to a peers request.
+type PeerEntries struct {
+	Entries []PeerEntry `json:"entries" limit:"256"`
 }
 
 // BlocksAfterRequest asks for the blocks that follow the first locator root on the server's chain.
@@ -111,7 +125,7 @@ type SignedRoute struct {
 // TransferBatch carries transfers to a node of the proposer of Slot.
 type TransferBatch struct {
 	Slot      uint64           `json:"slot"`
-	Transfers []SignedTransfer `json:"transfers" limit:"524288"`
+	Transfers []SignedTransfer `json:"transfers" limit:"4096"`
 }
 
 // Headers is the response of the API's headers endpoint.

@@ -13,6 +13,9 @@ const (
 	KindOpenAccounts
 	KindRotateAccountKey
 	KindRevokeCredential
+	KindScheduleUpgrade
+	KindSetAccountAllowance
+	KindSetBlockLimit
 )
 
 // Operation is a governance action. Payload is the SSZ encoding of the type that Kind names.
@@ -101,6 +104,23 @@ type RevokeCredential struct {
 	Serial uint64 `json:"serial"`
 }
 
+// ScheduleUpgrade moves the chain to the next protocol version at the first slot of Epoch.
+type ScheduleUpgrade struct {
+	Version uint64 `json:"version"`
+	Epoch   uint64 `json:"epoch"`
+}
+
+// SetAccountAllowance sets the number of accounts that a member may still open.
+type SetAccountAllowance struct {
+	Member    uint64 `json:"member"`
+	Allowance uint64 `json:"allowance"`
+}
+
+// SetBlockLimit sets the most transfers in each later block.
+type SetBlockLimit struct {
+	BlockLimit uint64 `json:"block_limit"`
+}
+
 // Payload is the decoded payload of an operation.
 type Payload interface{ Kind() uint8 }
 
@@ -131,17 +151,54 @@ func (RotateAccountKey) Kind() uint8 { return KindRotateAccountKey }
 // Kind implements Payload.
 func (RevokeCredential) Kind() uint8 { return KindRevokeCredential }
 
+// Kind implements Payload.
+func (ScheduleUpgrade) Kind() uint8 { return KindScheduleUpgrade }
+
+// Kind implements Payload.
+func (SetAccountAllowance) Kind() uint8 { return KindSetAccountAllowance }
+
+// Kind implements Payload.
+func (SetBlockLimit) Kind() uint8 { return KindSetBlockLimit }
+
 // NewPayload returns a pointer to a zero payload of the given kind, or nil for an unknown kind.
 func NewPayload(kind uint8) Payload {
-	payloads := []Payload{&Issue{}, &Redeem{}, &AdmitMember{}, &RemoveMember{}, &ChangeSet{}, &RotateMemberKey{}, &OpenAccounts{}, &RotateAccountKey{}, &RevokeCredential{}}
-	if kind < KindIssue || kind > KindRevokeCredential {
+	payloads := []Payload{
+		&Issue{}, &Redeem{}, &AdmitMember{}, &RemoveMember{}, &ChangeSet{}, &RotateMemberKey{},
+		&OpenAccounts{}, &RotateAccountKey{}, &RevokeCredential{}, &ScheduleUpgrade{}, &SetAccountAllowance{}, &SetBlockLimit{},
+	}
+	if kind < KindIssue || int(kind) > len(payloads) {
 		return nil
 	}
 	return payloads[kind-KindIssue]
 }
 
 // IsConsortiumKind reports whether an operation of this kind needs two thirds of the members rather than one.
-func IsConsortiumKind(kind uint8) bool { return kind <= KindRotateMemberKey }
+func IsConsortiumKind(kind uint8) bool {
+	return kind <= KindRotateMemberKey || kind >= KindScheduleUpgrade
+}
+
+// GetFirstVersion returns the lowest protocol version that has operations of this kind (GOV-7).
+func GetFirstVersion(kind uint8) uint64 {
+	if kind >= KindSetAccountAllowance {
+		return Version2
+	}
+	return Version1
+}
+
+// GetEdKeys returns the keys that a payload, as NewPayload returns it, would store (GOV-8).
+func GetEdKeys(payload Payload) []EdKey {
+	switch payload := payload.(type) {
+	case *AdmitMember:
+		return []EdKey{payload.PublicKey}
+	case *RotateMemberKey:
+		return []EdKey{payload.PublicKey}
+	case *OpenAccounts:
+		return payload.PublicKeys
+	case *RotateAccountKey:
+		return []EdKey{payload.PublicKey}
+	}
+	return nil
+}
 
 // NewOperation encodes payload into an operation. member is 0 for a consortium kind.
 func NewOperation(payload Payload, member, nonce, expirySlot uint64) (Operation, error) {

@@ -6,6 +6,37 @@ type FinalityProof struct {
 	Commit Aggregate `json:"commit"`
 }
 
+// ProofKind tells the two kinds of FinalityProof apart (PROOF-KIND-1).
+type ProofKind string
+
+const (
+	// EpochProof is a quorum of block votes with the commit bit. It finalizes a checkpoint.
+	EpochProof ProofKind = "epoch"
+	// BlockProof is a quorum of finalize votes. It finalizes the block that they name.
+	BlockProof ProofKind = "block"
+)
+
+// GetKind returns the kind of the proof.
+func (p FinalityProof) GetKind() ProofKind {
+	if p.Data.IsFinalize() {
+		return BlockProof
+	}
+	return EpochProof
+}
+
+// GetHorizon returns the slot up to which the proof fixes the chain, empty slots included. Proofs are ordered by it.
+func (p FinalityProof) GetHorizon(config Config) uint64 {
+	if p.GetKind() == BlockProof {
+		return p.Data.Source.Slot
+	}
+	return config.Boundary(p.Data.Source.Slot)
+}
+
+// GetFinalityProof returns the commit votes of c. They are a proof only if consensus.ContainsFinalityProof holds.
+func (c Certificate) GetFinalityProof() FinalityProof {
+	return FinalityProof{Data: c.Data, Commit: c.Commit}
+}
+
 // SetDelta describes a pending set by its difference from the active set.
 type SetDelta struct {
 	Removed []uint64   `json:"removed" limit:"32768"`

@@ -13,11 +13,13 @@ var containers = []any{
 	RevokeCredential{}, BlockHeader{}, SignedBlockHeader{}, BlockEvidence{}, VoteEvidence{}, BlockBody{},
 	SignedBlock{}, FinalityProof{}, SetDelta{}, FinalizedRecord{}, Handoffs{}, StateManifest{},
 	CheckpointAnchor{}, CheckpointBundle{}, AncestorLink{}, Receipt{}, Credential{}, SignedCredential{},
-	Hello{}, Status{}, Goodbye{}, PeerRecord{}, PeerRecords{}, BlocksAfterRequest{},
-	AncestorsRequest{}, HandoffsRequest{}, ChunksRequest{}, SubnetAggregate{}, RouteNode{}, Route{},
+	Hello{}, Status{}, Goodbye{}, PeerEntry{}, PeerEntries{}, BlocksAfterRequest{},
+	AncestorsRequest{}, HandoffsRequest{}, ChunksRequest{}, RouteNode{}, Route{},
 	SignedRoute{}, TransferBatch{}, Attach{}, NodeStatus{}, Offer{}, BuildRequest{},
 	BuildResponse{}, ConfirmRequest{}, ConfirmResponse{}, Headers{}, BlockManifest{}, PartSet{},
-	BlockPart{},
+	BlockPart{}, ScheduleUpgrade{}, SetAccountAllowance{}, SetBlockLimit{}, Preview{}, SignedPreview{},
+	Proposal{}, SubmittedVote{}, Certified{}, PointVote{}, PointAggregate{}, PointCertificate{},
+	MemberSum{}, LinkState{},
 }
 
 // GetContainerNames returns the name of every container of the specification.

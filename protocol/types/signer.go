@@ -27,17 +27,48 @@ type BuildRequest struct {
 
 // BuildResponse holds the unsigned block, or none.
 type BuildResponse struct {
-	Slot   uint64        `json:"slot"`
-	Blocks []SignedBlock `json:"blocks" limit:"1"`
+	Slot      uint64     `json:"slot"`
+	Proposals []Proposal `json:"proposals" limit:"1"`
 }
 
 // ConfirmRequest asks a node to check another client's unsigned block.
 type ConfirmRequest struct {
-	Block SignedBlock `json:"block"`
+	Proposal Proposal  `json:"proposal"`
+	Builder  RouteNode `json:"builder"`
 }
 
 // ConfirmResponse is the verdict on an unsigned block.
 type ConfirmResponse struct {
 	BlockRoot Root  `json:"block_root"`
 	Verdict   uint8 `json:"verdict"`
+}
+
+// MaxProposalParts is the most parts of a block that travels whole between a node and a signer.
+const MaxProposalParts = 4
+
+// Proposal is a block's manifest, with all its parts if there are at most MaxProposalParts and otherwise with none.
+type Proposal struct {
+	Manifest BlockManifest `json:"manifest"`
+	Parts    []BlockPart   `json:"parts" limit:"4"`
+}
+
+// NewProposal returns the proposal of block. It shares memory with block.
+func NewProposal(block *SignedBlock) Proposal {
+	manifest, parts := SplitBlock(block)
+	if len(parts) > MaxProposalParts {
+		parts = nil
+	}
+	return Proposal{Manifest: *manifest, Parts: parts}
+}
+
+// SubmittedVote is a signer's block vote or finalize vote. The carrier sends it on without delay (GRID-VOTE-1).
+type SubmittedVote struct {
+	Vote      PointVote `json:"vote"`
+	IsCarrier bool      `json:"is_carrier"`
+}
+
+// Certified tells a signer that the node has this block's certificate on stable storage (SERVE-9).
+type Certified struct {
+	Slot      uint64 `json:"slot"`
+	BlockRoot Root   `json:"block_root"`
 }

@@ -29,6 +29,9 @@ func (Route) SigningTag() string { return "puddlewick/1/route" }
 // SigningTag implements Signable.
 func (Credential) SigningTag() string { return "puddlewick/1/credential" }
 
+// SigningTag implements Signable.
+func (Preview) SigningTag() string { return "puddlewick/1/preview" }
+
 // ComputeDomain returns sha256(tag ++ genesisRoot) (SIGN-1).
 func ComputeDomain(tag string, genesisRoot Root) Root {
 	return sha256.Sum256(append([]byte(tag), genesisRoot[:]...))
@@ -51,7 +54,7 @@ func VerifyBLS(key BLSKey, object Signable, genesisRoot Root, signature BLSSigna
 	return bls.Verify(key, signingRoot[:], signature)
 }
 
-// SignEd signs a transfer, an operation or a credential.
+// SignEd signs a transfer, an operation, a credential or a preview.
 func SignEd(key ed25519.PrivateKey, object Signable, genesisRoot Root) EdSignature {
 	signingRoot := ComputeSigningRoot(object, genesisRoot)
 	return ed25519.Sign(key, signingRoot[:])

@@ -1,5 +1,12 @@
 package types
 
+import (
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/protocol/ssz"
+)
+
 // Member is a bank of the consortium.
 type Member struct {
 	PublicKey EdKey    `json:"public_key"`
@@ -77,6 +84,42 @@ type StateCore struct {
 	Groups          []Group               `json:"groups" limit:"32768"`
 	Participation   []uint64              `json:"participation" limit:"32768"`
 	Revocations     []Revocation          `json:"revocations" limit:"65536"`
+
+	// IsExtended selects the shape (SSZ-4). In the base shape the fields below are zero and empty.
+	IsExtended        ssz.Extension `json:"-"`
+	UpgradeVersion    uint64        `json:"upgrade_version"`
+	UpgradeSlot       uint64        `json:"upgrade_slot"`
+	BlockLimit        uint64        `json:"block_limit"`
+	Missed            []uint8       `json:"missed" limit:"32768"`
+	AccountAllowances []uint64      `json:"account_allowances" limit:"256"`
+}
+
+// GetVersion returns the protocol version of a child block at slot (STF-VERSION-1).
+// For the state's own slot, that is also the version of its own block.
+func (c *StateCore) GetVersion(slot uint64) uint64 {
+	if !c.IsExtended {
+		return Version1
+	}
+	if slot >= c.UpgradeSlot {
+		return c.UpgradeVersion
+	}
+	return c.UpgradeVersion - 1
+}
+
+// GetBlockLimit returns the most transfers that a child block may have (STF-LIMIT-1).
+func (c *StateCore) GetBlockLimit(config Config) uint64 {
+	if !c.IsExtended {
+		return config.MaxTransfersPerBlock
+	}
+	return c.BlockLimit
+}
+
+// Extend gives a state of the base shape the extended one (STF-EXTEND-1). The caller sets the upgrade fields.
+func (c *StateCore) Extend(config Config) {
+	c.IsExtended = true
+	c.BlockLimit = config.MaxTransfersPerBlock
+	c.Missed = make([]uint8, len(c.Groups))
+	c.AccountAllowances = slices.Repeat([]uint64{DefaultAccountAllowance}, len(c.Members))
 }
 
 // State is the post-state of a block.
@@ -84,4 +127,27 @@ type State struct {
 	Core       StateCore   `json:"core"`
 	Validators []Validator `json:"validators" limit:"1048576"`
 	Accounts   []Account   `json:"accounts" limit:"268435456"`
+}
+
+// The depths of the trees of a state's two long lists.
+const (
+	ValidatorListDepth = 20
+	AccountListDepth   = 28
+)
+
+// StateHasher computes the roots of successive states at the cost of their differences. The zero value is ready for use.
+type StateHasher struct {
+	validators ssz.ListHasher[Validator]
+	accounts   ssz.ListHasher[Account]
+}
+
+// HashState returns the root of state.
+func (h *StateHasher) HashState(state *State) Root {
+	var fieldRoots [3]Root
+	var workers sync.WaitGroup
+	workers.Go(func() { fieldRoots[2] = h.accounts.HashList(state.Accounts, AccountListDepth) })
+	fieldRoots[0] = ssz.HashTreeRoot(&state.Core)
+	fieldRoots[1] = h.validators.HashList(state.Validators, ValidatorListDepth)
+	workers.Wait()
+	return ssz.HashTreeRoot(&fieldRoots)
 }

@@ -31,6 +31,7 @@ func TestConstantsMatchThePreset(t *testing.T) {
 		"MAX_OPERATION_BYTES": MaxOperationBytes, "MAX_EVIDENCE": MaxEvidence, "MAX_NEW_VALIDATORS": MaxNewValidators,
 		"MAX_NEW_ACCOUNTS": MaxNewAccounts, "RECENT_ROOTS": RecentRootCount, "MAX_CERTIFICATE_AGE": MaxCertificateAge,
 		"CHUNK_ELEMENTS": ChunkElements, "CLOCK_TOLERANCE_MS": ClockToleranceMs,
+		"MAX_MISSED": MaxMissed, "MAX_PROPOSER_DRAWS": MaxProposerDraws, "DEFAULT_ACCOUNT_ALLOWANCE": DefaultAccountAllowance,
 	}
 	if expected := readConstants(t); !maps.Equal(actual, expected) {
 		t.Errorf("constants=%v, expected %v", actual, expected)
@@ -61,7 +62,7 @@ func formatType(t *ssz.Type) string {
 }
 
 func TestContainersMatchTheSpecification(t *testing.T) {
-	definitions := map[string]string{"Root": "Bytes32", "BLSKey": "Bytes48", "BLSSignature": "Bytes96", "EdKey": "Bytes32", "EdSignature": "Bytes64", "Address": "ByteList[128]"}
+	definitions := map[string]string{"Root": "Bytes32", "BLSKey": "Bytes48", "BLSSignature": "Bytes96", "BLSPoint": "Bytes192", "EdKey": "Bytes32", "EdSignature": "Bytes64", "Address": "ByteList[128]"}
 	for name, value := range readConstants(t) {
 		definitions[name] = fmt.Sprint(value)
 	}
@@ -74,7 +75,7 @@ func TestContainersMatchTheSpecification(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for _, container := range containerPattern.FindAllStringSubmatch(regexp.MustCompile(`//.*`).ReplaceAllString(string(text), ""), -1) {
+		for _, container := range containerPattern.FindAllStringSubmatch(regexp.MustCompile(`//.*|(?m)^extended:`).ReplaceAllString(string(text), ""), -1) {
 			var fields []string
 			for _, field := range fieldPattern.FindAllStringSubmatch(container[2], -1) {
 				fields = append(fields, field[1]+":"+strings.ReplaceAll(cmp.Or(field[2], "uint64"), " ", ""))

@@ -35,3 +35,31 @@ type Certificate struct {
 	Commit Aggregate `json:"commit"`
 	Plain  Aggregate `json:"plain"`
 }
+
+// IsFinalize reports whether d is the data of a finalize vote, and not of a block vote (SIGN-FINALIZE-1).
+func (d VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+
+// GetBlockSlot returns the slot of the block that is voted on. Compare it, never Slot, with the clock.
+func (d VoteData) GetBlockSlot() uint64 {
+	if d.IsFinalize() {
+		return d.Slot - MaxSlot
+	}
+	return d.Slot
+}
+
+// FinalizeVote says that a group is locked on the certificate of a block.
+type FinalizeVote struct {
+	Slot                uint64
+	BlockRoot, SetsRoot Root
+}
+
+// NewFinalizeVote returns the finalize vote for a block (STF-VOTE-1).
+func NewFinalizeVote(header BlockHeader) FinalizeVote {
+	return FinalizeVote{Slot: header.Slot, BlockRoot: header.Root(), SetsRoot: header.SetsRoot}
+}
+
+// Encode returns the Vote as which v is signed and sent (SIGN-FINALIZE-1).
+func (v FinalizeVote) Encode() Vote {
+	source := Justified{Slot: v.Slot, Root: v.BlockRoot}
+	return Vote{Data: VoteData{Slot: MaxSlot + v.Slot, BlockRoot: v.BlockRoot, Source: source, SetsRoot: v.SetsRoot}, Commit: true}
+}

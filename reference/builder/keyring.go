@@ -3,10 +3,12 @@ package builder
 import (
 	"crypto/sha256"
 	"fmt"
+	"math/big"
 
 	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/sample"
 )
 
 // Keyring derives insecure test keys from a seed, and finds the secret key for a public key.
@@ -48,12 +50,41 @@ func (k *Keyring) AddEdKey(key ed25519.PrivateKey) types.EdKey {
 // NewBLSKey derives and stores a BLS key.
 func (k *Keyring) NewBLSKey() types.BLSKey { return k.AddBLSKey(k.deriveBLSKey()) }
 
+// NewOppositeBLSKey stores and returns the key that adds to the sum of publicKeys to give infinity.
+func (k *Keyring) NewOppositeBLSKey(publicKeys ...types.BLSKey) types.BLSKey {
+	scalar := new(big.Int).SetBytes(k.GetBLSKey(publicKeys...).Bytes())
+	scalar.Sub(sample.GetGroupOrder(), scalar)
+	return k.AddBLSKey(must(bls.ParseSecretKey(scalar.FillBytes(make([]byte, 32)))))
+}
+
+// SetGroupKey gives a group of genesis the stored key, by replacing the key of its first validator.
+func (k *Keyring) SetGroupKey(genesis *types.Genesis, groupID uint64, key types.BLSKey) {
+	validators := genesis.Validators
+	for _, group := range genesis.Groups[:groupID] {
+		validators = validators[group.ValidatorCount:]
+	}
+	negatedTerms := []types.BLSKey{k.NewOppositeBLSKey(key)}
+	for _, validator := range validators[1:genesis.Groups[groupID].ValidatorCount] {
+		negatedTerms = append(negatedTerms, validator.PublicKey)
+	}
+	genesis.Groups[groupID].PublicKey, validators[0].PublicKey = key, k.NewOppositeBLSKey(negatedTerms...)
+}
+
 // NewEdKey derives and stores an Ed25519 key.
 func (k *Keyring) NewEdKey() types.EdKey { return k.AddEdKey(ed25519.NewKeyFromSeed(k.deriveSecret())) }
 
 // GetBLSKey returns the sum of the secret keys of publicKeys. A key that is not
 // stored is replaced by an unrelated one, so signatures do not verify.
 func (k *Keyring) GetBLSKey(publicKeys ...types.BLSKey) *bls.SecretKey {
+	sum, err := k.sumBLSKeys(publicKeys)
+	if err != nil {
+		return k.deriveBLSKey()
+	}
+	return sum
+}
+
+// sumBLSKeys fails if the sum is zero.
+func (k *Keyring) sumBLSKeys(publicKeys []types.BLSKey) (*bls.SecretKey, error) {
 	var keys []*bls.SecretKey
 	for _, publicKey := range publicKeys {
 		key, ok := k.blsKeys[publicKey]
@@ -62,11 +93,7 @@ func (k *Keyring) GetBLSKey(publicKeys ...types.BLSKey) *bls.SecretKey {
 		}
 		keys = append(keys, key)
 	}
-	sum, err := bls.SumSecretKeys(keys)
-	if err != nil {
-		return k.deriveBLSKey()
-	}
-	return sum
+	return bls.SumSecretKeys(keys)
 }
 
 // GetEdKey returns the secret key of publicKey, or an unrelated one if it is not stored.
@@ -101,8 +128,10 @@ func (k *Keyring) NewGroup(member uint64, stakes ...uint64) types.NewGroup {
 // Layout describes a test genesis. Accounts are assigned to the members in rotation.
 // So are groups, except that the last of several members has none and can therefore be removed.
 type Layout struct {
-	Config      types.Config
-	MemberCount int
+	Config types.Config
+	// ProtocolVersion is the version at which the chain starts. Zero means version 1.
+	ProtocolVersion uint64
+	MemberCount     int
 	// Stakes[g][v] is the stake of validator v of group g.
 	Stakes [][]uint64
 	// Balances has one element for each account.
@@ -123,6 +152,7 @@ func NewSmallLayout() Layout {
 // NewGenesis derives the keys of layout.
 func (k *Keyring) NewGenesis(layout Layout) *types.Genesis {
 	genesis := &types.Genesis{Config: layout.Config}
+	genesis.SetProtocolVersion(max(layout.ProtocolVersion, types.Version1))
 	for index := range layout.MemberCount {
 		member := types.GenesisMember{PublicKey: k.NewEdKey()}
 		copy(member.Name[:], fmt.Sprintf("Bank %d", index))

@@ -2,7 +2,9 @@ package builder
 
 import (
 	"math"
+	"slices"
 
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -59,7 +61,7 @@ func (b *Builder) ApproveAs(state *types.State, operation types.Operation, membe
 	return signed
 }
 
-// Approve signs operation as its member or, for a consortium kind, as the fewest active members that suffice.
+// Approve signs operation as its member or, for a consortium kind, as the first active members that suffice in every version that state has scheduled.
 func (b *Builder) Approve(state *types.State, operation types.Operation) types.SignedOperation {
 	if !types.IsConsortiumKind(operation.Kind) {
 		return b.ApproveAs(state, operation, operation.Member)
@@ -70,7 +72,19 @@ func (b *Builder) Approve(state *types.State, operation types.Operation) types.S
 			members = append(members, uint64(index))
 		}
 	}
-	return b.ApproveAs(state, operation, members[:(2*len(members)+2)/3]...)
+	count := (2*len(members) + 2) / 3
+	for bool(state.Core.IsExtended) && count < len(members) && !holdQuorumStake(state.Core.Sets, members[:count]) {
+		count++
+	}
+	return b.ApproveAs(state, operation, members[:count]...)
+}
+
+func holdQuorumStake(sets types.Sets, members []uint64) bool {
+	groups := consensus.Signers{}
+	for _, entry := range consensus.GetCommittee(sets) {
+		groups[entry.GroupID] = slices.Contains(members, entry.Member)
+	}
+	return groups.AreQuorum(sets)
 }
 
 // BuildOperation is NewOperation followed by Approve.

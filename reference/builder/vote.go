@@ -32,8 +32,9 @@ func (b *Builder) Aggregate(sets types.Sets, vote types.Vote, groupIDs []uint64)
 			keys = append(keys, entry.PublicKey)
 		}
 	}
-	if len(keys) > 0 {
-		aggregate.Signature = types.SignBLS(b.Keys.GetBLSKey(keys...), vote, b.GenesisRoot)
+	// Without keys, or with keys that cancel, the signature stays at infinity.
+	if sum, err := b.Keys.sumBLSKeys(keys); err == nil {
+		aggregate.Signature = types.SignBLS(sum, vote, b.GenesisRoot)
 	}
 	return aggregate
 }
@@ -62,6 +63,16 @@ func (b *Builder) BuildRecord(target consensus.Snapshot, commitIDs []uint64) typ
 	certificate := b.Certify(target, commitIDs, nil)
 	proof := types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
 	return proofs.BuildRecord(proof, must(b.GetHeader(proof.Data.Source.Root)), target.State.Core.Sets)
+}
+
+// Finalize returns the sum of the finalize votes of groupIDs for target, as the grid carries it.
+func (b *Builder) Finalize(target consensus.Snapshot, groupIDs []uint64) types.Certificate {
+	return b.CertifyData(target.State.Core.Sets, types.NewFinalizeVote(target.Block.Header).Encode().Data, groupIDs, nil)
+}
+
+// BuildBlockRecord returns the record with the block proof of groupIDs, which finalizes target itself.
+func (b *Builder) BuildBlockRecord(target consensus.Snapshot, groupIDs []uint64) types.FinalizedRecord {
+	return proofs.BuildRecord(b.Finalize(target, groupIDs).GetFinalityProof(), target.Block.Header, target.State.Core.Sets)
 }
 
 // BuildBlockEvidence returns two different headers for slot, signed by a group.

@@ -95,18 +95,18 @@ func (s *Store) GetHead() consensus.Snapshot {
 func (s *Store) ImportBlock(block *types.SignedBlock) error {
 	header := block.Header
 	if s.IsFutureSlot(header.Slot) {
-		return rule.Errorf("FC-IMPORT-1", "future_slot", "slot=%d is in the future at clock_slot=%d", header.Slot, s.GetClockSlot())
+		return rule.Errorf("FC-IMPORT-1", rule.FutureSlot, "slot=%d is in the future at clock_slot=%d", header.Slot, s.GetClockSlot())
 	}
 	if finalizedSlot := s.GetFinalized().Block.Header.Slot; header.Slot <= finalizedSlot {
-		return rule.Errorf("FC-IMPORT-2", "finalized_slot", "slot=%d, expected above the finalized block's slot=%d", header.Slot, finalizedSlot)
+		return rule.Errorf("FC-IMPORT-2", rule.FinalizedSlot, "slot=%d, expected above the finalized block's slot=%d", header.Slot, finalizedSlot)
 	}
 	if _, found := s.FindBlock(block.Root()); found {
-		return rule.Errorf("FC-IMPORT-3", "duplicate", "block=%s is in the tree", block.Root())
+		return rule.Errorf("FC-IMPORT-3", rule.Duplicate, "block=%s is in the tree", block.Root())
 	}
 	parent, found := s.FindBlock(header.ParentRoot)
 	if !found {
 		s.RecordFollower(block)
-		return rule.Errorf("FC-IMPORT-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot)
+		return rule.Errorf("FC-IMPORT-4", rule.UnknownParent, "parent_root=%s is not in the tree", header.ParentRoot)
 	}
 	if err := transition.CheckCorrectlySigned(s.Chain, parent, block); err != nil {
 		return err

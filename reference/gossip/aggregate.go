@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 )
@@ -39,7 +40,7 @@ func (n *Node) validateAggregate(message *types.SubnetAggregate) Verdict {
 			continue
 		}
 		if subnet := GetSubnet(n.Store.Config, entry); subnet != message.Subnet {
-			return reject("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "group=%d has subnet=%d, expected %d", entry.GroupID, subnet, message.Subnet)
+			return reject("GOSSIP-AGGREGATE-4", rule.WrongCertificateBits, "group=%d has subnet=%d, expected %d", entry.GroupID, subnet, message.Subnet)
 		}
 		candidate.signerWeight += entry.Stake
 		if candidate.Commit.Bits[index] {
@@ -47,7 +48,7 @@ func (n *Node) validateAggregate(message *types.SubnetAggregate) Verdict {
 		}
 	}
 	if candidate.signerWeight == 0 {
-		return reject("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "no bit is set")
+		return reject("GOSSIP-AGGREGATE-4", rule.WrongCertificateBits, "no bit is set")
 	}
 
 	key := slotAndSubnet{data.Slot, message.Subnet}
@@ -59,7 +60,7 @@ func (n *Node) validateAggregate(message *types.SubnetAggregate) Verdict {
 	}
 	if kept != nil && candidate.signerWeight <= kept.bySigners.signerWeight && candidate.commitWeight <= kept.byCommits.commitWeight ||
 		replaced != nil && candidate.signerWeight <= replaced.bySigners.signerWeight {
-		return ignore("GOSSIP-AGGREGATE-5", "no_improvement", "signer weight=%d and commit weight=%d are not above those kept", candidate.signerWeight, candidate.commitWeight)
+		return ignore("GOSSIP-AGGREGATE-5", rule.NoImprovement, "signer weight=%d and commit weight=%d are not above those kept", candidate.signerWeight, candidate.commitWeight)
 	}
 	if err := transition.CheckCertificateSignatures(n.Store.Chain, sets, candidate.Certificate); err != nil {
 		return Verdict{Cause: cite("GOSSIP-AGGREGATE-6", err), IsRejected: true}

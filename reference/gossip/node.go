@@ -33,16 +33,16 @@ func (v Verdict) String() string {
 	case v.Cause == nil:
 		return "accept"
 	case v.IsRejected:
-		return "reject:" + code
+		return "reject:" + string(code)
 	}
-	return "ignore:" + code
+	return "ignore:" + string(code)
 }
 
-func ignore(id, code, format string, arguments ...any) Verdict {
+func ignore(id string, code rule.Code, format string, arguments ...any) Verdict {
 	return Verdict{Cause: rule.Errorf(id, code, format, arguments...)}
 }
 
-func reject(id, code, format string, arguments ...any) Verdict {
+func reject(id string, code rule.Code, format string, arguments ...any) Verdict {
 	return Verdict{Cause: rule.Errorf(id, code, format, arguments...), IsRejected: true}
 }
 
@@ -115,7 +115,7 @@ func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
 func decodeAndValidate[Message any](data []byte, validate func(*Message) Verdict) Verdict {
 	var message Message
 	if err := ssz.Unmarshal(data, &message); err != nil {
-		return reject("GOSSIP-4", "malformed", "%v", err)
+		return reject("GOSSIP-4", rule.Malformed, "%v", err)
 	}
 	return validate(&message)
 }

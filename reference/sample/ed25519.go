@@ -81,6 +81,25 @@ func (r Random) NewEdSigner(shape PointShape) EdSigner {
 	return EdSigner{PublicKey: key, secret: secret}
 }
 
+// Negate returns the signer whose key is the inverse of the key of s.
+func (s EdSigner) Negate() EdSigner {
+	s.PublicKey[31] ^= 0x80
+	return EdSigner{PublicKey: s.PublicKey, secret: edwards25519.NewScalar().Negate(s.secret)}
+}
+
+// WithTorsion returns the signer with the secret of s and another small-order component.
+func (s EdSigner) WithTorsion(torsion [32]byte) EdSigner {
+	return EdSigner{PublicKey: encodePoint(s.secret, torsion), secret: s.secret}
+}
+
+// Add returns the signer whose secret is the sum of two secrets.
+func (s EdSigner) Add(other EdSigner) EdSigner {
+	return EdSigner{secret: edwards25519.NewScalar().Add(s.secret, other.secret)}.WithTorsion(GetPrimeOrderShape().Torsion)
+}
+
+// LargeBatchSize is above the size from which any known verifier changes to a multi-scalar or SIMD algorithm.
+const LargeBatchSize = 384
+
 // Sign returns a signature that is valid under ZIP-215 and whose R has the given shape.
 func (s EdSigner) Sign(r Random, message types.Root, shape PointShape) types.EdSignature {
 	nonce, commitment := r.newPoint(shape)

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -16,19 +17,23 @@ import (
 // blockTransition is one run of the state transition on a copy of the parent state.
 type blockTransition struct {
 	consensus.Chain
-	state   *types.State
-	core    *types.StateCore
-	block   *types.SignedBlock
-	signers consensus.Signers
+	state      *types.State
+	core       *types.StateCore
+	block      *types.SignedBlock
+	signers    consensus.Signers
+	parentCore *types.StateCore
+	version    uint64
 	// isProposal is true in CompleteBlock: results are written instead of compared, and signatures are not verified.
 	isProposal bool
 	// isPooledOperation is true in CheckPooledOperation, where there is no block and so no signer.
 	isPooledOperation bool
+	// isReplay is true in Replay, which applies STF-CERT-6 and STF-TRANSFER-7 on other goroutines.
+	isReplay bool
 }
 
 func newBlockTransition(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) *blockTransition {
 	state := ssz.Clone(parent.State)
-	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block}
+	return &blockTransition{Chain: chain, state: state, core: &state.Core, block: block, parentCore: &parent.State.Core, version: state.Core.GetVersion(block.Header.Slot)}
 }
 
 // ApplyBlock runs the state transition. It reads only the header of parent.Block.
@@ -45,7 +50,7 @@ func ApplyCorrectlySignedBlock(chain consensus.Chain, parent consensus.Snapshot,
 	if err := t.processBody(); err != nil {
 		return consensus.Snapshot{}, err
 	}
-	if err := t.checkCommitments(); err != nil {
+	if err := t.checkCommitments(ssz.HashTreeRoot(t.state)); err != nil {
 		return consensus.Snapshot{}, err
 	}
 	return consensus.Snapshot{Block: block, State: t.state}, nil
@@ -57,7 +62,7 @@ func ApplyCorrectlySignedBlock(chain consensus.Chain, parent consensus.Snapshot,
 // of failure, and still fills in the header, so that tests can sign invalid blocks.
 func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) (consensus.Snapshot, error) {
 	block.Header.ParentRoot = parent.Block.Root()
-	block.Header.Proposer = chain.GetProposer(parent.State.Core.Sets.Active, block.Header.Slot)
+	block.Header.Proposer = chain.GetProposer(&parent.State.Core, block.Header.Slot)
 	block.Body.Results = make([]uint8, len(block.Body.Transfers))
 	t := newBlockTransition(chain, parent, block)
 	t.isProposal = true
@@ -78,26 +83,42 @@ func CheckCorrectlySigned(chain consensus.Chain, parent consensus.Snapshot, bloc
 func CheckSignedHeader(chain consensus.Chain, parent consensus.Snapshot, signed types.SignedBlockHeader, bodyRoot types.Root) error {
 	header := signed.Header
 	if parentRoot := parent.Block.Root(); header.ParentRoot != parentRoot {
-		return rule.Errorf("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
+		return rule.Errorf("STF-HEADER-1", rule.WrongParent, "parent_root=%s, expected %s", header.ParentRoot, parentRoot)
 	}
 	if err := checkSlot(parent, header); err != nil {
 		return err
 	}
-	if proposer := chain.GetProposer(parent.State.Core.Sets.Active, header.Slot); header.Proposer != proposer {
-		return rule.Errorf("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer)
+	if err := CheckVersion(&parent.State.Core, header.Slot); err != nil {
+		return err
+	}
+	if proposer := chain.GetProposer(&parent.State.Core, header.Slot); header.Proposer != proposer {
+		return rule.Errorf("STF-HEADER-3", rule.WrongProposer, "proposer=%d, expected %d", header.Proposer, proposer)
 	}
 	if !types.VerifyBLS(parent.State.Core.Groups[header.Proposer].PublicKey, header, chain.GenesisRoot, signed.Signature) {
-		return rule.Errorf("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of group=%d", header.Proposer)
+		return rule.Errorf("STF-HEADER-4", rule.BadBlockSignature, "the signature does not verify under the key of group=%d", header.Proposer)
 	}
 	if header.BodyRoot != bodyRoot {
-		return rule.Errorf("STF-HEADER-5", "wrong_body_root", "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
+		return rule.Errorf("STF-HEADER-5", rule.WrongBodyRoot, "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
 	}
 	return nil
 }
 
+// CheckVersion fails if this program lacks the version of a block at slot on parent (STF-VERSION-2).
+func CheckVersion(parent *types.StateCore, slot uint64) error {
+	if version := parent.GetVersion(slot); version > types.LatestVersion {
+		return rule.Errorf("STF-VERSION-2", rule.UnsupportedVersion, "slot=%d has protocol version=%d, expected at most %d; install a newer program", slot, version, types.LatestVersion)
+	}
+	return nil
+}
+
+// refusesKey reports whether key is weak and weak keys are refused: in version 2, and by FC-POLICY-1.
+func (t *blockTransition) refusesKey(key types.EdKey) bool {
+	return (t.version >= types.Version2 || t.isPooledOperation) && !ed25519.IsStrongKey(key)
+}
+
 func checkSlot(parent consensus.Snapshot, header types.BlockHeader) error {
 	if parentSlot := parent.Block.Header.Slot; header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return rule.Errorf("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's slot=%d and below 2^40", header.Slot, parentSlot)
+		return rule.Errorf("STF-HEADER-2", rule.WrongSlot, "slot=%d, expected above the parent's slot=%d and below 2^40", header.Slot, parentSlot)
 	}
 	return nil
 }
@@ -155,16 +176,16 @@ func (t *blockTransition) removeConvictedGroups() {
 	}
 }
 
-func (t *blockTransition) checkCommitments() error {
+func (t *blockTransition) checkCommitments(stateRoot types.Root) error {
 	header := t.block.Header
-	expected := consensus.SummarizeState(header, t.state)
+	expected := consensus.SummarizeState(header, t.state, stateRoot)
 	if header.Height != expected.Height || header.JustifiedSlot != expected.JustifiedSlot || header.SetsRoot != expected.SetsRoot || header.RecentRootsRoot != expected.RecentRootsRoot {
-		return rule.Errorf("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
+		return rule.Errorf("STF-POST-1", rule.WrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %s, %s), expected (%d, %d, %s, %s)",
 			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
 	}
 	if header.StateRoot != expected.StateRoot {
-		return rule.Errorf("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", header.StateRoot, expected.StateRoot)
+		return rule.Errorf("STF-POST-2", rule.WrongStateRoot, "state_root=%s, expected %s", header.StateRoot, expected.StateRoot)
 	}
 	return nil
 }

@@ -11,18 +11,23 @@ import (
 func CheckCertificateContext(parent consensus.Snapshot, slot uint64, data types.VoteData) error {
 	core := parent.State.Core
 	advanceSlot(&core, parent.Block.Root(), slot)
-	return checkCertificateContext(&core, data)
+	return checkCertificateContext(&core, data, isParentCertificate(&parent.State.Core, parent.Block.Root(), slot, data))
 }
 
-func checkCertificateContext(core *types.StateCore, data types.VoteData) error {
-	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
-		return rule.Errorf("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1 to %d slots before slot=%d", data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
+// isParentCertificate reports whether a block at slot may include a certificate for data at any age.
+func isParentCertificate(parent *types.StateCore, parentRoot types.Root, slot uint64, data types.VoteData) bool {
+	return parent.GetVersion(slot) >= types.Version2 && data.Slot == parent.Slot && data.BlockRoot == parentRoot
+}
+
+func checkCertificateContext(core *types.StateCore, data types.VoteData, isForParent bool) error {
+	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || !isForParent && core.Slot-data.Slot > types.MaxCertificateAge {
+		return rule.Errorf("STF-CERT-1", rule.WrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1 to %d slots before slot=%d", data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
 	}
-	if getRecentRoot(core, data.Slot) != data.BlockRoot || getRecentRoot(core, data.Slot-1) == data.BlockRoot {
-		return rule.Errorf("STF-CERT-2", "wrong_certificate_block", "data.block_root=%s, expected this chain's block at exactly slot=%d", data.BlockRoot, data.Slot)
+	if !isForParent && (getRecentRoot(core, data.Slot) != data.BlockRoot || getRecentRoot(core, data.Slot-1) == data.BlockRoot) {
+		return rule.Errorf("STF-CERT-2", rule.WrongCertificateBlock, "data.block_root=%s, expected this chain's block at exactly slot=%d", data.BlockRoot, data.Slot)
 	}
 	if setsRoot := ssz.HashTreeRoot(&core.Sets); data.SetsRoot != setsRoot {
-		return rule.Errorf("STF-CERT-3", "wrong_certificate_sets", "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
+		return rule.Errorf("STF-CERT-3", rule.WrongCertificateSets, "data.sets_root=%s, expected %s", data.SetsRoot, setsRoot)
 	}
 	return nil
 }
@@ -43,11 +48,11 @@ func VerifyCertificate(chain consensus.Chain, sets types.Sets, certificate types
 func CheckCertificateBits(committee []types.SetEntry, certificate types.Certificate) error {
 	commit, plain := certificate.Commit, certificate.Plain
 	if len(commit.Bits) != len(committee) || len(plain.Bits) != len(committee) {
-		return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit counts=(%d, %d), expected %d", len(commit.Bits), len(plain.Bits), len(committee))
+		return rule.Errorf("STF-CERT-4", rule.WrongCertificateBits, "bit counts=(%d, %d), expected %d", len(commit.Bits), len(plain.Bits), len(committee))
 	}
 	for index := range committee {
 		if commit.Bits[index] && plain.Bits[index] {
-			return rule.Errorf("STF-CERT-4", "wrong_certificate_bits", "bit=%d is set in both aggregates", index)
+			return rule.Errorf("STF-CERT-4", rule.WrongCertificateBits, "bit=%d is set in both aggregates", index)
 		}
 	}
 	return nil
@@ -59,7 +64,7 @@ func checkCertificateSigners(sets types.Sets, certificate types.Certificate) err
 		return err
 	}
 	if signers := consensus.GetSigners(committee, certificate.Commit, certificate.Plain); !signers.AreQuorum(sets) {
-		return rule.Errorf("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
+		return rule.Errorf("STF-CERT-5", rule.NoQuorum, "%d of %d groups signed, expected two thirds of the stake of each set", len(signers), len(committee))
 	}
 	return nil
 }
@@ -68,39 +73,68 @@ func checkCertificateSigners(sets types.Sets, certificate types.Certificate) err
 func CheckCertificateSignatures(chain consensus.Chain, sets types.Sets, certificate types.Certificate) error {
 	committee := consensus.GetCommittee(sets)
 	if !chain.VerifyAggregate(committee, types.Vote{Data: certificate.Data, Commit: true}, certificate.Commit) {
-		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the commit aggregate does not verify")
+		return rule.Errorf("STF-CERT-6", rule.BadCertificateSignature, "the commit aggregate does not verify")
 	}
 	if !chain.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, certificate.Plain) {
-		return rule.Errorf("STF-CERT-6", "bad_certificate_signature", "the plain aggregate does not verify")
+		return rule.Errorf("STF-CERT-6", rule.BadCertificateSignature, "the plain aggregate does not verify")
 	}
 	return nil
 }
 
 func (t *blockTransition) processCertificate(certificate types.Certificate) error {
 	core, data := t.core, certificate.Data
-	if err := checkCertificateContext(core, data); err != nil {
+	isForParent := isParentCertificate(t.parentCore, t.block.Header.ParentRoot, core.Slot, data)
+	if err := checkCertificateContext(core, data, isForParent); err != nil {
 		return err
 	}
 	if err := checkCertificateSigners(core.Sets, certificate); err != nil {
 		return err
 	}
-	if !t.isProposal {
+	if !t.isProposal && !t.isReplay {
 		if err := CheckCertificateSignatures(t.Chain, core.Sets, certificate); err != nil {
 			return err
 		}
 	}
 
-	// STF-CERT-7
-	core.Justified = types.Justified{Slot: data.Slot, Root: getRecentRoot(core, t.Config.Boundary(data.Slot))}
-	t.signers = consensus.GetSigners(consensus.GetCommittee(core.Sets), certificate.Commit, certificate.Plain)
-	for groupID := range t.signers {
-		core.Participation[groupID]++
-	}
+	core.Justified = types.Justified{Slot: data.Slot, Root: t.getCheckpoint(data, isForParent)}
+	t.countSigners(certificate)
 
-	// STF-CERT-8
+	// The pending set takes over once the block that made it pending is finalized (STF-CERT-8).
 	if consensus.ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
 		core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
 		core.PendingSlot = 0
 	}
 	return nil
+}
+
+// getCheckpoint returns the latest block at or before the boundary of data.Slot (STF-CERT-7).
+func (t *blockTransition) getCheckpoint(data types.VoteData, isForParent bool) types.Root {
+	boundary := t.Config.Boundary(data.Slot)
+	if !isForParent {
+		return getRecentRoot(t.core, boundary)
+	}
+	if boundary == data.Slot {
+		return data.BlockRoot
+	}
+	// After a long gap, the new state's recent_roots have lost the boundary.
+	return getRecentRoot(t.parentCore, boundary)
+}
+
+// countSigners updates participation and missed, and keeps the signers for later steps (STF-CERT-7).
+func (t *blockTransition) countSigners(certificate types.Certificate) {
+	committee := consensus.GetCommittee(t.core.Sets)
+	t.signers = consensus.GetSigners(committee, certificate.Commit, certificate.Plain)
+	for groupID := range t.signers {
+		t.core.Participation[groupID]++
+	}
+	if t.version < types.Version2 {
+		return
+	}
+	for _, entry := range committee {
+		if t.signers[entry.GroupID] {
+			t.core.Missed[entry.GroupID] = 0
+		} else {
+			t.core.Missed[entry.GroupID] = min(t.core.Missed[entry.GroupID]+1, types.MaxMissed)
+		}
+	}
 }

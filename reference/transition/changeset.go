@@ -11,10 +11,10 @@ import (
 func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	sets := &t.core.Sets
 	if change.SetNumber != sets.SetNumber {
-		return rule.Errorf("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
+		return rule.Errorf("GOV-SET-1", rule.WrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return rule.Errorf("GOV-SET-2", "set_change_pending", "a set is pending since slot=%d", t.core.PendingSlot)
+		return rule.Errorf("GOV-SET-2", rule.SetChangePending, "a set is pending since slot=%d", t.core.PendingSlot)
 	}
 	newSet, newValidators, err := checkChangeSetShape(t.core, change)
 	if err != nil {
@@ -22,7 +22,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	}
 	groupCount, validatorCount := len(t.core.Groups)+len(change.Added), len(t.state.Validators)+len(newValidators)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
-		return rule.Errorf("GOV-SET-4", "registry_full", "group count=%d and validator count=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+		return rule.Errorf("GOV-SET-4", rule.RegistryFull, "group count=%d and validator count=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 
 	usedKeys := map[types.BLSKey]bool{}
@@ -31,7 +31,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	}
 	for _, validator := range newValidators {
 		if usedKeys[validator.PublicKey] {
-			return rule.Errorf("GOV-SET-5", "duplicate_key", "public_key=%s is the key of another validator", validator.PublicKey)
+			return rule.Errorf("GOV-SET-5", rule.DuplicateKey, "public_key=%s is the key of another validator", validator.PublicKey)
 		}
 		usedKeys[validator.PublicKey] = true
 	}
@@ -39,7 +39,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	if index := parallel.FindInvalid(len(newValidators), func(index int) bool {
 		return t.isProposal || bls.VerifyPossession(newValidators[index].PublicKey, newValidators[index].PossessionProof)
 	}); index >= 0 {
-		return rule.Errorf("GOV-SET-6", "bad_possession_proof", "public_key=%s is invalid or its proof does not verify", newValidators[index].PublicKey)
+		return rule.Errorf("GOV-SET-6", rule.BadPossessionProof, "public_key=%s is invalid or its proof does not verify", newValidators[index].PublicKey)
 	}
 	for index, group := range change.Added {
 		var keys []types.BLSKey
@@ -50,14 +50,14 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 		}
 		groupKey, err := bls.SumPublicKeys(keys)
 		if err != nil || !bls.IsValidPublicKey(groupKey) {
-			return rule.Errorf("GOV-SET-6", "bad_possession_proof", "the keys of added[%d] do not sum to a valid key", index)
+			return rule.Errorf("GOV-SET-6", rule.BadPossessionProof, "the keys of added[%d] do not sum to a valid key", index)
 		}
 		// GOV-SET-8. If a later check fails, the whole copy of the state is discarded.
 		newSet = append(newSet, consensus.RegisterGroup(t.state, group.Member, groupKey, validators))
 	}
 
 	if len(newSet) == 0 || !t.isPooledOperation && !t.signers.HoldTwoThirds(newSet) {
-		return rule.Errorf("GOV-SET-7", "new_set_not_live", "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)", len(t.signers), len(newSet))
+		return rule.Errorf("GOV-SET-7", rule.NewSetNotLive, "the block has %d signers, expected them to hold two thirds of a non-empty new set (%d groups)", len(t.signers), len(newSet))
 	}
 	sets.Pending = newSet
 	t.core.PendingSlot = t.core.Slot
@@ -67,7 +67,7 @@ func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 // checkChangeSetShape implements GOV-SET-3. It returns the active set without the removed groups, and all new validators.
 func checkChangeSetShape(core *types.StateCore, change *types.ChangeSet) (remaining []types.SetEntry, newValidators []types.NewValidator, err error) {
 	reject := func(format string, arguments ...any) ([]types.SetEntry, []types.NewValidator, error) {
-		return nil, nil, rule.Errorf("GOV-SET-3", "invalid_set_change", format, arguments...)
+		return nil, nil, rule.Errorf("GOV-SET-3", rule.InvalidSetChange, format, arguments...)
 	}
 	if len(change.Removed) == 0 && len(change.Added) == 0 {
 		return reject("removed and added are both empty")

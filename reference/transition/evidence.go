@@ -38,7 +38,7 @@ func (e Evidence) GetOffender() uint64 { return e[0].Offender }
 func (e Evidence) CheckConflict() error {
 	first, second := e[0], e[1]
 	if first.Offender != second.Offender || first.Slot != second.Slot || first.Object == second.Object {
-		return rule.Errorf("STF-EVIDENCE-1", "not_conflicting", "(group, slot)=(%d, %d) and (%d, %d), expected two different messages of one group for one slot", first.Offender, first.Slot, second.Offender, second.Slot)
+		return rule.Errorf("STF-EVIDENCE-1", rule.NotConflicting, "(group, slot)=(%d, %d) and (%d, %d), expected two different messages of one group for one slot", first.Offender, first.Slot, second.Offender, second.Slot)
 	}
 	return nil
 }
@@ -46,10 +46,10 @@ func (e Evidence) CheckConflict() error {
 // CheckOffender implements STF-EVIDENCE-2 and STF-EVIDENCE-3.
 func (e Evidence) CheckOffender(groups []types.Group) error {
 	if e.GetOffender() >= uint64(len(groups)) {
-		return rule.Errorf("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", e.GetOffender(), len(groups))
+		return rule.Errorf("STF-EVIDENCE-2", rule.UnknownGroup, "group=%d, expected below %d", e.GetOffender(), len(groups))
 	}
 	if groups[e.GetOffender()].IsConvicted {
-		return rule.Errorf("STF-EVIDENCE-3", "already_convicted", "group=%d is convicted", e.GetOffender())
+		return rule.Errorf("STF-EVIDENCE-3", rule.AlreadyConvicted, "group=%d is convicted", e.GetOffender())
 	}
 	return nil
 }
@@ -58,7 +58,7 @@ func (e Evidence) CheckOffender(groups []types.Group) error {
 func (e Evidence) CheckSignatures(groups []types.Group, genesisRoot types.Root) error {
 	for index, message := range e {
 		if !types.VerifyBLS(groups[message.Offender].PublicKey, message.Object, genesisRoot, message.Signature) {
-			return rule.Errorf("STF-EVIDENCE-4", "bad_evidence_signature", "signature %d does not verify under the key of group=%d", index, message.Offender)
+			return rule.Errorf("STF-EVIDENCE-4", rule.BadEvidenceSignature, "signature %d does not verify under the key of group=%d", index, message.Offender)
 		}
 	}
 	return nil

@@ -8,41 +8,51 @@ import (
 
 func (t *blockTransition) processTransfers() error {
 	transfers, results, accounts := t.block.Body.Transfers, t.block.Body.Results, t.state.Accounts
-	if uint64(len(transfers)) > t.Config.MaxTransfersPerBlock {
-		return rule.Errorf("STF-TRANSFER-1", "too_many_transfers", "transfer count=%d, expected at most %d", len(transfers), t.Config.MaxTransfersPerBlock)
+	if limit := t.parentCore.GetBlockLimit(t.Config); uint64(len(transfers)) > limit {
+		return rule.Errorf("STF-TRANSFER-1", rule.TooManyTransfers, "transfer count=%d, expected at most %d", len(transfers), limit)
 	}
 	if len(results) != len(transfers) {
-		return rule.Errorf("STF-TRANSFER-2", "wrong_result_count", "result count=%d, expected %d", len(results), len(transfers))
+		return rule.Errorf("STF-TRANSFER-2", rule.WrongResultCount, "result count=%d, expected %d", len(results), len(transfers))
 	}
 
 	for index, signed := range transfers {
 		transfer := signed.Transfer
 		if transfer.Sender >= uint64(len(accounts)) {
-			return rule.Errorf("STF-TRANSFER-3", "unknown_sender", "transfers[%d].sender=%d, expected below %d", index, transfer.Sender, len(accounts))
+			return rule.Errorf("STF-TRANSFER-3", rule.UnknownSender, "transfers[%d].sender=%d, expected below %d", index, transfer.Sender, len(accounts))
 		}
 		sender := accounts[transfer.Sender]
 		if transfer.Nonce != sender.Nonce {
-			return rule.Errorf("STF-TRANSFER-4", "wrong_nonce", "transfers[%d].nonce=%d, expected %d", index, transfer.Nonce, sender.Nonce)
+			return rule.Errorf("STF-TRANSFER-4", rule.WrongNonce, "transfers[%d].nonce=%d, expected %d", index, transfer.Nonce, sender.Nonce)
 		}
 		if transfer.PreviousHash != sender.PreviousHash {
-			return rule.Errorf("STF-TRANSFER-5", "wrong_previous_hash", "transfers[%d].previous_hash=%#x, expected %#x", index, transfer.PreviousHash, sender.PreviousHash)
+			return rule.Errorf("STF-TRANSFER-5", rule.WrongPreviousHash, "transfers[%d].previous_hash=%#x, expected %#x", index, transfer.PreviousHash, sender.PreviousHash)
 		}
 		result := applyTransfer(t.state, transfer)
 		if t.isProposal {
 			results[index] = result
 		}
 		if results[index] != result {
-			return rule.Errorf("STF-TRANSFER-6", "wrong_result", "results[%d]=%d, expected %d", index, results[index], result)
+			return rule.Errorf("STF-TRANSFER-6", rule.WrongResult, "results[%d]=%d, expected %d", index, results[index], result)
 		}
 	}
 
-	if index := parallel.FindInvalid(len(transfers), func(index int) bool {
-		signed := &transfers[index]
-		return t.isProposal || types.VerifyEd(accounts[signed.Transfer.Sender].PublicKey, &signed.Transfer, t.GenesisRoot, signed.Signature)
-	}); index >= 0 {
-		return rule.Errorf("STF-TRANSFER-7", "bad_transfer_signature", "transfers[%d].signature does not verify under the key of account=%d", index, transfers[index].Transfer.Sender)
+	if t.isProposal || t.isReplay {
+		return nil
 	}
-	return nil
+	invalidIndex := parallel.FindInvalid(len(transfers), func(index int) bool {
+		signed := &transfers[index]
+		key := accounts[signed.Transfer.Sender].PublicKey
+		return !t.refusesKey(key) && types.VerifyEd(key, &signed.Transfer, t.GenesisRoot, signed.Signature)
+	})
+	return describeInvalidSignature(transfers, invalidIndex)
+}
+
+// describeInvalidSignature returns the error of STF-TRANSFER-7 for transfers[index], or nil if index is -1.
+func describeInvalidSignature(transfers []types.SignedTransfer, index int) error {
+	if index < 0 {
+		return nil
+	}
+	return rule.Errorf("STF-TRANSFER-7", rule.BadTransferSignature, "transfers[%d].signature does not verify under the key of account=%d", index, transfers[index].Transfer.Sender)
 }
 
 // applyTransfer implements STF-LEDGER-1.

@@ -14,45 +14,48 @@ func isActiveMember(core *types.StateCore, member uint64) bool {
 }
 
 // CheckPooledOperation runs every check of an operation in a block at slot on
-// state, except the signer condition of GOV-SET-7. It does not modify state.
+// state, except the signer condition of GOV-SET-7, and those of FC-POLICY-1. It does not modify state.
 func CheckPooledOperation(chain consensus.Chain, state *types.State, slot uint64, signed types.SignedOperation) error {
-	t := newBlockTransition(chain, consensus.Snapshot{State: state}, nil)
+	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}})
 	t.core.Slot, t.isPooledOperation = slot, true
 	return t.processOperation(signed)
 }
 
-// checkOperation applies GOV-1 to GOV-6 to an operation in a block at slot, and returns its payload.
-func checkOperation(chain consensus.Chain, core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
-	payload, err := checkUnsignedOperation(core, slot, signed)
-	if err != nil {
-		return nil, err
-	}
+// checkApprovalSignatures implements GOV-6 for approvals that passed GOV-5.
+func (t *blockTransition) checkApprovalSignatures(signed types.SignedOperation) error {
 	for _, approval := range signed.Approvals {
-		if !types.VerifyEd(core.Members[approval.Member].PublicKey, signed.Operation, chain.GenesisRoot, approval.Signature) {
-			return nil, rule.Errorf("GOV-6", "bad_approval_signature", "the approval of member=%d does not verify", approval.Member)
+		key := t.core.Members[approval.Member].PublicKey
+		if t.refusesKey(key) || !types.VerifyEd(key, signed.Operation, t.GenesisRoot, approval.Signature) {
+			return rule.Errorf("GOV-6", rule.BadApprovalSignature, "the approval of member=%d does not verify", approval.Member)
 		}
 	}
-	return payload, nil
+	return nil
 }
 
-func checkUnsignedOperation(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
-	operation := signed.Operation
+// checkUnsignedOperation applies the checks before GOV-6, and returns the payload.
+func (t *blockTransition) checkUnsignedOperation(signed types.SignedOperation) (types.Payload, error) {
+	core, slot, operation := t.core, t.core.Slot, signed.Operation
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return nil, err
 	}
-	if isConsortium := types.IsConsortiumKind(operation.Kind); isConsortium && operation.Member != 0 {
-		return nil, rule.Errorf("GOV-2", "wrong_authority", "member=%d, expected 0 for kind=%d", operation.Member, operation.Kind)
-	} else if !isConsortium && !isActiveMember(core, operation.Member) {
-		return nil, rule.Errorf("GOV-2", "wrong_authority", "member=%d, expected an active member", operation.Member)
+	if firstVersion := types.GetFirstVersion(operation.Kind); t.version < firstVersion {
+		return nil, rule.Errorf("GOV-7", rule.WrongVersion, "protocol version=%d, expected at least %d for kind=%d", t.version, firstVersion, operation.Kind)
+	}
+	isConsortium := types.IsConsortiumKind(operation.Kind)
+	if isConsortium && operation.Member != 0 {
+		return nil, rule.Errorf("GOV-2", rule.WrongAuthority, "member=%d, expected 0 for kind=%d", operation.Member, operation.Kind)
+	}
+	if !isConsortium && !isActiveMember(core, operation.Member) {
+		return nil, rule.Errorf("GOV-2", rule.WrongAuthority, "member=%d, expected an active member", operation.Member)
 	}
 	if nonce := *getOperationNonce(core, operation); operation.Nonce != nonce {
-		return nil, rule.Errorf("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, nonce)
+		return nil, rule.Errorf("GOV-3", rule.WrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, nonce)
 	}
 	if slot > operation.ExpirySlot {
-		return nil, rule.Errorf("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
+		return nil, rule.Errorf("GOV-4", rule.OperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
 	}
-	return payload, checkApprovers(core, signed)
+	return payload, t.checkApprovers(signed)
 }
 
 // IsNonceUsed reports whether the nonce of an existing authority has passed operation.
@@ -69,17 +72,16 @@ func getOperationNonce(core *types.StateCore, operation types.Operation) *uint64
 	return &core.Members[operation.Member].Nonce
 }
 
-// checkApprovers implements GOV-5.
-func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
-	approvals := signed.Approvals
+func (t *blockTransition) checkApprovers(signed types.SignedOperation) error {
+	core, approvals := t.core, signed.Approvals
 	for index, approval := range approvals {
 		if index > 0 && approval.Member <= approvals[index-1].Member || !isActiveMember(core, approval.Member) {
-			return rule.Errorf("GOV-5", "wrong_approvals", "approvals[%d].member=%d, expected active members in ascending order", index, approval.Member)
+			return rule.Errorf("GOV-5", rule.WrongApprovals, "approvals[%d].member=%d, expected active members in ascending order", index, approval.Member)
 		}
 	}
 	if !types.IsConsortiumKind(signed.Operation.Kind) {
 		if len(approvals) != 1 || approvals[0].Member != signed.Operation.Member {
-			return rule.Errorf("GOV-5", "wrong_approvals", "approval count=%d, expected exactly one, by member=%d", len(approvals), signed.Operation.Member)
+			return rule.Errorf("GOV-5", rule.WrongApprovals, "approval count=%d, expected exactly one, by member=%d", len(approvals), signed.Operation.Member)
 		}
 		return nil
 	}
@@ -90,21 +92,32 @@ func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
 		}
 	}
 	if 3*len(approvals) < 2*activeCount {
-		return rule.Errorf("GOV-5", "wrong_approvals", "approval count=%d, expected two thirds of %d active members", len(approvals), activeCount)
+		return rule.Errorf("GOV-5", rule.WrongApprovals, "approval count=%d, expected two thirds of %d active members", len(approvals), activeCount)
+	}
+	approvingGroups := consensus.Signers{}
+	for _, entry := range core.Sets.Active {
+		approvingGroups[entry.GroupID] = slices.ContainsFunc(approvals, func(approval types.Approval) bool { return approval.Member == entry.Member })
+	}
+	if t.version >= types.Version2 && !approvingGroups.HoldTwoThirds(core.Sets.Active) {
+		return rule.Errorf("GOV-5", rule.WrongApprovals, "approval count=%d, expected members that hold two thirds of the active stake", len(approvals))
 	}
 	return nil
 }
 
 func (t *blockTransition) processOperation(signed types.SignedOperation) error {
-	check := func(core *types.StateCore, slot uint64, signed types.SignedOperation) (types.Payload, error) {
-		return checkOperation(t.Chain, core, slot, signed)
-	}
-	if t.isProposal {
-		check = checkUnsignedOperation
-	}
-	payload, err := check(t.core, t.core.Slot, signed)
+	payload, err := t.checkUnsignedOperation(signed)
 	if err != nil {
 		return err
+	}
+	if !t.isProposal {
+		if err := t.checkApprovalSignatures(signed); err != nil {
+			return err
+		}
+	}
+	for _, key := range types.GetEdKeys(payload) {
+		if t.refusesKey(key) {
+			return rule.Errorf("GOV-8", rule.WeakKey, "public_key=%s, expected a curve point that is not of small order", key)
+		}
 	}
 	*getOperationNonce(t.core, signed.Operation)++
 
@@ -126,6 +139,12 @@ func (t *blockTransition) processOperation(signed types.SignedOperation) error {
 		return t.applyOpenAccounts(member, payload)
 	case *types.RotateAccountKey:
 		return t.applyRotateAccountKey(member, payload)
+	case *types.ScheduleUpgrade:
+		return t.applyScheduleUpgrade(payload)
+	case *types.SetAccountAllowance:
+		return t.applySetAccountAllowance(payload)
+	case *types.SetBlockLimit:
+		return t.applySetBlockLimit(payload)
 	default:
 		return t.applyRevokeCredential(member, payload.(*types.RevokeCredential))
 	}
@@ -133,14 +152,14 @@ func (t *blockTransition) processOperation(signed types.SignedOperation) error {
 
 func (t *blockTransition) getAccount(ruleID string, index uint64) (*types.Account, error) {
 	if index >= uint64(len(t.state.Accounts)) {
-		return nil, rule.Errorf(ruleID, "unknown_account", "account=%d, expected below %d", index, len(t.state.Accounts))
+		return nil, rule.Errorf(ruleID, rule.UnknownAccount, "account=%d, expected below %d", index, len(t.state.Accounts))
 	}
 	return &t.state.Accounts[index], nil
 }
 
 func (t *blockTransition) checkUnusedMemberKey(ruleID string, key types.EdKey) error {
 	if index := slices.IndexFunc(t.core.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
-		return rule.Errorf(ruleID, "duplicate_key", "public_key=%s is the key of member=%d", key, index)
+		return rule.Errorf(ruleID, rule.DuplicateKey, "public_key=%s is the key of member=%d", key, index)
 	}
 	return nil
 }
@@ -151,7 +170,7 @@ func (t *blockTransition) applyIssue(issue *types.Issue) error {
 		return err
 	}
 	if maximum := math.MaxUint64 - t.core.TotalSupply; issue.Amount > maximum {
-		return rule.Errorf("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", issue.Amount, maximum)
+		return rule.Errorf("GOV-ISSUE-2", rule.SupplyOverflow, "amount=%d, expected at most %d", issue.Amount, maximum)
 	}
 	account.Balance += issue.Amount
 	t.core.TotalSupply += issue.Amount
@@ -164,7 +183,7 @@ func (t *blockTransition) applyRedeem(redeem *types.Redeem) error {
 		return err
 	}
 	if redeem.Amount > account.Balance {
-		return rule.Errorf("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", redeem.Amount, account.Balance)
+		return rule.Errorf("GOV-REDEEM-2", rule.InsufficientFunds, "amount=%d, expected at most balance=%d", redeem.Amount, account.Balance)
 	}
 	account.Balance -= redeem.Amount
 	t.core.TotalSupply -= redeem.Amount
@@ -173,22 +192,25 @@ func (t *blockTransition) applyRedeem(redeem *types.Redeem) error {
 
 func (t *blockTransition) applyAdmitMember(admit *types.AdmitMember) error {
 	if len(t.core.Members) >= types.MaxMembers {
-		return rule.Errorf("GOV-ADMIT-1", "registry_full", "member count=%d, expected below %d", len(t.core.Members), types.MaxMembers)
+		return rule.Errorf("GOV-ADMIT-1", rule.RegistryFull, "member count=%d, expected below %d", len(t.core.Members), types.MaxMembers)
 	}
 	if err := t.checkUnusedMemberKey("GOV-ADMIT-2", admit.PublicKey); err != nil {
 		return err
 	}
 	t.core.Members = append(t.core.Members, types.Member{PublicKey: admit.PublicKey, Name: admit.Name, IsActive: true})
+	if t.core.IsExtended {
+		t.core.AccountAllowances = append(t.core.AccountAllowances, types.DefaultAccountAllowance)
+	}
 	return nil
 }
 
 func (t *blockTransition) applyRemoveMember(remove *types.RemoveMember) error {
 	if !isActiveMember(t.core, remove.Member) {
-		return rule.Errorf("GOV-REMOVE-1", "unknown_member", "member=%d, expected an active member", remove.Member)
+		return rule.Errorf("GOV-REMOVE-1", rule.UnknownMember, "member=%d, expected an active member", remove.Member)
 	}
 	for _, entry := range consensus.GetCommittee(t.core.Sets) {
 		if entry.Member == remove.Member {
-			return rule.Errorf("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a validator set", remove.Member, entry.GroupID)
+			return rule.Errorf("GOV-REMOVE-2", rule.MemberHasStake, "member=%d has group=%d in a validator set", remove.Member, entry.GroupID)
 		}
 	}
 	t.core.Members[remove.Member].IsActive = false
@@ -197,7 +219,7 @@ func (t *blockTransition) applyRemoveMember(remove *types.RemoveMember) error {
 
 func (t *blockTransition) applyRotateMemberKey(rotate *types.RotateMemberKey) error {
 	if !isActiveMember(t.core, rotate.Member) {
-		return rule.Errorf("GOV-MEMBERKEY-1", "unknown_member", "member=%d, expected an active member", rotate.Member)
+		return rule.Errorf("GOV-MEMBERKEY-1", rule.UnknownMember, "member=%d, expected an active member", rotate.Member)
 	}
 	if err := t.checkUnusedMemberKey("GOV-MEMBERKEY-2", rotate.PublicKey); err != nil {
 		return err
@@ -208,10 +230,13 @@ func (t *blockTransition) applyRotateMemberKey(rotate *types.RotateMemberKey) er
 
 func (t *blockTransition) applyOpenAccounts(member uint64, open *types.OpenAccounts) error {
 	if len(open.PublicKeys) == 0 {
-		return rule.Errorf("GOV-OPEN-1", "empty_operation", "key count=0, expected at least 1")
+		return rule.Errorf("GOV-OPEN-1", rule.EmptyOperation, "key count=0, expected at least 1")
+	}
+	if err := t.useAllowance(member, uint64(len(open.PublicKeys))); err != nil {
+		return err
 	}
 	if count := len(t.state.Accounts) + len(open.PublicKeys); count > types.MaxAccounts {
-		return rule.Errorf("GOV-OPEN-2", "registry_full", "account count=%d, expected at most %d", count, types.MaxAccounts)
+		return rule.Errorf("GOV-OPEN-2", rule.RegistryFull, "account count=%d, expected at most %d", count, types.MaxAccounts)
 	}
 	for _, key := range open.PublicKeys {
 		t.state.Accounts = append(t.state.Accounts, types.Account{PublicKey: key, Member: member})
@@ -225,7 +250,7 @@ func (t *blockTransition) applyRotateAccountKey(member uint64, rotate *types.Rot
 		return err
 	}
 	if account.Member != member {
-		return rule.Errorf("GOV-ACCOUNTKEY-2", "not_account_owner", "account=%d has member=%d, expected %d", rotate.Account, account.Member, member)
+		return rule.Errorf("GOV-ACCOUNTKEY-2", rule.NotAccountOwner, "account=%d has member=%d, expected %d", rotate.Account, account.Member, member)
 	}
 	account.PublicKey = rotate.PublicKey
 	return nil
@@ -234,7 +259,7 @@ func (t *blockTransition) applyRotateAccountKey(member uint64, rotate *types.Rot
 func (t *blockTransition) applyRevokeCredential(member uint64, revoke *types.RevokeCredential) error {
 	revocation := types.Revocation{Member: member, Serial: revoke.Serial}
 	if slices.Contains(t.core.Revocations, revocation) {
-		return rule.Errorf("GOV-REVOKE-1", "already_revoked", "serial=%d of member=%d is revoked", revoke.Serial, member)
+		return rule.Errorf("GOV-REVOKE-1", rule.AlreadyRevoked, "serial=%d of member=%d is revoked", revoke.Serial, member)
 	}
 	count := 0
 	for _, earlier := range t.core.Revocations {
@@ -243,7 +268,7 @@ func (t *blockTransition) applyRevokeCredential(member uint64, revoke *types.Rev
 		}
 	}
 	if count >= types.MaxRevocationsPerMember {
-		return rule.Errorf("GOV-REVOKE-2", "registry_full", "member=%d has %d revocations, expected below %d", member, count, types.MaxRevocationsPerMember)
+		return rule.Errorf("GOV-REVOKE-2", rule.RegistryFull, "member=%d has %d revocations, expected below %d", member, count, types.MaxRevocationsPerMember)
 	}
 	t.core.Revocations = append(t.core.Revocations, revocation)
 	return nil

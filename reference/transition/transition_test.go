@@ -3,8 +3,10 @@ package transition_test
 import (
 	"errors"
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/rule"
@@ -24,7 +26,7 @@ func TestCheckGenesisKeys(t *testing.T) {
 		valid = append(valid, b.Keys.GetBLSKey(validator.PublicKey).ProvePossession())
 	}
 	for name, c := range map[string]struct {
-		code string
+		code rule.Code
 		edit func(*types.Genesis, *proofs)
 	}{
 		"valid":         {"", func(*types.Genesis, *proofs) {}},
@@ -33,8 +35,9 @@ func TestCheckGenesisKeys(t *testing.T) {
 		"infinity key": {"bad_possession_proof", func(g *types.Genesis, p *proofs) {
 			g.Validators[1].PublicKey, (*p)[1] = types.BLSKey{0xc0}, types.BLSSignature{0xc0}
 		}},
-		"duplicate key":   {"duplicate_key", func(g *types.Genesis, p *proofs) { g.Validators[8], (*p)[8] = g.Validators[0], (*p)[0] }},
-		"wrong group key": {"invalid_groups", func(g *types.Genesis, _ *proofs) { g.Groups[1].PublicKey = g.Validators[1].PublicKey }},
+		"weak account key": {"weak_key", func(g *types.Genesis, _ *proofs) { g.Accounts[3].PublicKey = types.EdKey{2} }},
+		"duplicate key":    {"duplicate_key", func(g *types.Genesis, p *proofs) { g.Validators[8], (*p)[8] = g.Validators[0], (*p)[0] }},
+		"wrong group key":  {"invalid_groups", func(g *types.Genesis, _ *proofs) { g.Groups[1].PublicKey = g.Validators[1].PublicKey }},
 	} {
 		genesis, possessionProofs := ssz.Clone(b.Genesis), slices.Clone(valid)
 		c.edit(genesis, &possessionProofs)
@@ -86,20 +89,37 @@ func TestReplay(t *testing.T) {
 	}
 }
 
-func BenchmarkApplyBlock(bench *testing.B) {
+// BenchmarkReplay reports the time for a block of the standard load, apart from the genesis.
+func BenchmarkReplay(bench *testing.B) {
+	const blockCount = 40
 	layout := builder.NewSmallLayout()
-	layout.Config.MaxTransfersPerBlock, layout.Balances = 2000, slices.Repeat([]uint64{1000}, 100_000)
+	layout.Config.MaxTransfersPerBlock, layout.Balances = 2000, slices.Repeat([]uint64{1 << 30}, 100_000)
 	layout.Stakes = slices.Repeat([][]uint64{slices.Repeat([]uint64{1}, 33)}, 600)
 	b := builder.New(1, layout)
-	var transfers []types.Transfer
-	for sender := range uint64(2000) {
-		transfers = append(transfers, builder.NewTransfer(50*sender, sender, 1))
+	random := rand.New(rand.NewPCG(1, 2))
+	senders := rand.NewZipf(random, 1.1, 1, 99_999)
+	tip := b.Origin
+	for slot := range uint64(blockCount) {
+		var transfers []types.Transfer
+		for range 2000 {
+			transfers = append(transfers, builder.NewTransfer(senders.Uint64(), random.Uint64N(100_000), 1))
+		}
+		tip = b.ExtendCertified(tip, slot+1, types.BlockBody{Transfers: b.ChainTransfers(tip.State, transfers...)})
 	}
-	first := b.Extend(b.Origin, 1, types.BlockBody{})
-	second := b.ExtendCertified(first, 2, types.BlockBody{Transfers: b.ChainTransfers(first.State, transfers...)})
+	genesis, blocks := b.Genesis, b.GetAncestry(tip)
+	var elapsed time.Duration
 	for bench.Loop() {
-		if _, err := transition.ApplyBlock(b.Chain, first, second.Block); err != nil {
+		var start time.Time
+		_, err := transition.Replay(genesis, yieldBlocks(blocks, nil), func(snapshot consensus.Snapshot) error {
+			if snapshot.Block.Header.Slot == 0 {
+				start = time.Now()
+			}
+			return nil
+		})
+		if err != nil {
 			bench.Fatal(err)
 		}
+		elapsed += time.Since(start)
 	}
+	bench.ReportMetric(1000*elapsed.Seconds()/float64(blockCount*bench.N), "ms/block")
 }

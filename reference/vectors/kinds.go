@@ -42,7 +42,7 @@ func (f *Failures) Add(err error) string {
 		panic(err)
 	}
 	f.addRule(id)
-	return code
+	return string(code)
 }
 
 func (f *Failures) addRule(id string) {
@@ -66,7 +66,7 @@ func (c Case) DecodeInput() (Input, error) {
 
 func decode(data Bytes, pointer any) error {
 	if err := ssz.UnmarshalAny(data, pointer); err != nil {
-		return rule.Errorf("SSZ-2", "malformed", "%v", err)
+		return rule.Errorf("SSZ-2", rule.Malformed, "%v", err)
 	}
 	return nil
 }
@@ -243,7 +243,7 @@ func (in Proposers) Run(*Failures) Object {
 	chain, origin := requireGenesis(in.Genesis)
 	proposers := make([]Uint, len(in.Slots))
 	for index, slot := range in.Slots {
-		proposers[index] = Uint(chain.GetProposer(origin.State.Core.Sets.Active, uint64(slot)))
+		proposers[index] = Uint(chain.GetProposer(&origin.State.Core, uint64(slot)))
 	}
 	return Object{"proposers": proposers}
 }

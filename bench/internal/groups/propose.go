@@ -12,7 +12,7 @@ import (
 
 // obtainBlock returns the vote data of a slot's block. It proposes the block unless a real signer does. The nodes take turns.
 func (e *Emulator) obtainBlock(ctx context.Context, slot uint64) (data types.VoteData, err error) {
-	node, groupID := e.nodes[slot%uint64(len(e.nodes))], e.GetProposer(e.committee, slot)
+	node, groupID := e.nodes[slot%uint64(len(e.nodes))], e.GetProposer(&types.StateCore{Sets: types.Sets{Active: e.committee}}, slot)
 	// A node of another subnet would subscribe to this one's votes too (GOSSIP-3), which is rare in a full network.
 	if index := e.committee[groupID].Member % e.Config.VoteSubnetCount; index < uint64(len(e.nodes)) {
 		node = e.nodes[index]

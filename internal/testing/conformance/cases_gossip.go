@@ -74,7 +74,7 @@ func (h *harness) buildAggregate(subnet uint64, target consensus.Snapshot, group
 }
 
 func (h *harness) getProposer(slot uint64) uint64 {
-	return h.GetProposer(h.getState().Core.Sets.Active, slot)
+	return h.GetProposer(&h.getState().Core, slot)
 }
 
 func (h *harness) buildRoute(slot uint64, key types.EdKey, address string) *types.SignedRoute {

@@ -69,7 +69,7 @@ func checkStatuses(h *harness) {
 		statuses := peer.Observe().Statuses
 		last := statuses[len(statuses)-1]
 		h.expect(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
-		return compare("head, finalized_boundary and is_ready", []any{last.Head, last.FinalizedBoundary, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedBoundary(), true})
+		return compare("head, finalized_boundary and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
 	})
 	count := len(peer.Observe().Statuses)
 	h.waitUntil("statuses continue without a new head", func() bool { return len(peer.Observe().Statuses) >= count+2 })
@@ -207,17 +207,17 @@ func checkPeerClock(h *harness) {
 func checkDiscovery(h *harness) {
 	h.createNetwork(networkOptions{})
 	other := h.startServer(h.newPeerOptions())
-	record := types.PeerRecord{PublicKey: other.Address.PublicKey, PeerAddress: []byte(other.Address.Address)}
+	record := types.PeerEntry{PublicKey: other.Address.PublicKey, PeerAddress: []byte(other.Address.Address)}
 	var isForgotten atomic.Bool
 	h.joinThrough(func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		if request.Kind == testpeer.RequestPeers && !isForgotten.Load() {
-			return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerRecords{Records: []types.PeerRecord{record}})}
+			return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: []types.PeerEntry{record}})}
 		}
 		return response
 	})
 	h.waitUntil("the node dials a peer that its boot node named", func() bool { return len(other.Observe().Statuses) > 0 })
-	records := must(requestValue[types.PeerRecords](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Records
-	h.expect(slices.ContainsFunc(records, func(r types.PeerRecord) bool { return compare("", r, record) == nil }), "peers response=%v, expected it to have %v", records, record)
+	records := must(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
+	h.expect(slices.ContainsFunc(records, func(r types.PeerEntry) bool { return compare("", r, record) == nil }), "peers response=%v, expected it to have %v", records, record)
 	h.node.stop()
 	isForgotten.Store(true)
 	helloCount := len(other.Observe().Hellos)

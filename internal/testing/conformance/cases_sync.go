@@ -160,7 +160,7 @@ func checkJoinInStall(h *harness) {
 		h.node.start()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.FinalizedBoundary <= h.chain.GetFinalizedBoundary(), "the node announced finalized_boundary=%d, expected at most %d", status.FinalizedBoundary, h.chain.GetFinalizedBoundary())
+		h.expect(status.FinalizedHorizon <= h.chain.GetFinalizedHorizon(), "the node announced finalized_boundary=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
 	}
 	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would jump past them.
 	h.finalizeHead()

@@ -105,7 +105,7 @@ func (h *history) publishVotes() {
 func (h *history) publishRoutes() {
 	state := sample.Choose(h.Random, h.store.GetHead(), h.chooseBlock()).State
 	slot := h.store.GetClockSlot() + sample.Choose[uint64](h.Random, 0, 1, 2, 2, 9, 10) - 1
-	route := types.Route{GroupID: h.GetProposer(state.Core.Sets.Active, slot), Slot: slot}
+	route := types.Route{GroupID: h.GetProposer(&state.Core, slot), Slot: slot}
 	for range sample.Choose(h.Random, 1, 2, 3, 12) {
 		route.Sequence += sample.Choose[uint64](h.Random, 0, 1, 1, 1, 1<<62)
 		route.Nodes = slices.Repeat([]types.RouteNode{{DirectAddress: []byte("127.0.0.1:1")}}, sample.Choose(h.Random, 0, 1, 1, 2, 2, 3, 3))

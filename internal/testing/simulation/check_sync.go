@@ -102,7 +102,7 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	w, head, image := n.world, n.getHead(), &n.owner.image
 	hasCompletedPeer := slices.ContainsFunc(n.statuses, func(status receivedStatus) bool {
 		return (status.isFuture || w.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs()) || !status.Head.Outranks(head) || !n.mayImport(status.Head)) &&
-			status.FinalizedBoundary <= n.view.FinalizedBoundary
+			status.FinalizedHorizon <= n.view.FinalizedBoundary
 	})
 	isNearClock := n.isNearClock()
 	switch {

@@ -75,7 +75,7 @@ func (m *model) broadcastStatus() {
 
 func (m *model) sendStatus(peer int) {
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
-		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedBoundary: m.store.GetFinalizedBoundary(), IsReady: m.state == Ready,
+		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedBoundary(), IsReady: m.state == Ready,
 	}))
 }
 
@@ -105,7 +105,7 @@ func (m *model) advanceSync() {
 		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Slot):
 			m.fetch(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
 			pendingCount++
-		case peer.status.FinalizedBoundary > m.store.GetFinalizedBoundary():
+		case peer.status.FinalizedHorizon > m.store.GetFinalizedBoundary():
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Slot):

@@ -274,7 +274,7 @@ func (m *model) sendMessage(connection int, message direct.Message) {
 func (m *model) sendNodeStatus(connection int) {
 	status := &direct.NodeStatus{State: uint8(m.state), PeerClockMs: uint64(m.getPeerClockMs()), Head: m.getHead()}
 	for slot := max(m.getClockSlot(), 1); slot <= max(m.getClockSlot(), 0)+4 && m.state == Ready; slot++ {
-		if m.store.GetProposer(m.store.GetHead().State.Core.Sets.Active, uint64(slot)) == m.signers[connection].groupID {
+		if m.store.GetProposer(&m.store.GetHead().State.Core, uint64(slot)) == m.signers[connection].groupID {
 			status.ProposalSlots = append(status.ProposalSlots, uint64(slot))
 		}
 	}
@@ -318,7 +318,7 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		}
 		m.sendMessage(connection, response)
 	case direct.KindConfirmRequest:
-		signer.block = mustDecode[types.ConfirmRequest](frame.Payload).Block
+		signer.block = mustDecode[direct.ConfirmRequest](frame.Payload).Block
 		response := &direct.ConfirmResponse{BlockRoot: signer.block.Root(), Verdict: direct.VerdictCannotTell}
 		if _, hasParent := m.blocks[signer.block.Header.ParentRoot]; hasParent && m.state == Ready {
 			response.Verdict = direct.VerdictConfirmed

@@ -37,7 +37,7 @@ func (c *Chain) Extend(slot uint64, body types.BlockBody) *Chain {
 	}
 	proof := types.FinalityProof{Data: body.Certificates[0].Data, Commit: body.Certificates[0].Commit}
 	record := proofs.BuildRecord(proof, c.Blocks[c.FindBlock(proof.Data.Source.Root)].Block.Header, sets)
-	if c.builder.Config.Boundary(proof.Data.Source.Slot) > c.GetFinalizedBoundary() {
+	if c.builder.Config.Boundary(proof.Data.Source.Slot) > c.GetFinalizedHorizon() {
 		next.Record = &record
 	}
 	if proofs.IsHandoff(&record) && record.SetNumber == uint64(len(c.Handoffs.Records)) {
@@ -77,8 +77,8 @@ func (c *Chain) GetFinalized() consensus.Snapshot {
 	return c.Blocks[c.FindBlock(c.Record.Proof.Data.Source.Root)]
 }
 
-// GetFinalizedBoundary returns the finalized boundary (FC-FINAL-1).
-func (c *Chain) GetFinalizedBoundary() uint64 {
+// GetFinalizedHorizon returns the finalized boundary (FC-FINAL-1).
+func (c *Chain) GetFinalizedHorizon() uint64 {
 	if c.Record == nil {
 		return 0
 	}
@@ -86,7 +86,7 @@ func (c *Chain) GetFinalizedBoundary() uint64 {
 }
 
 // GetFinalizedEpoch returns the finalized epoch (FC-FINAL-4).
-func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.GetFinalizedBoundary()) }
+func (c *Chain) GetFinalizedEpoch() uint64 { return c.builder.Config.Epoch(c.GetFinalizedHorizon()) }
 
 // GetCheckpoint returns the latest block at or before the first slot of epoch (FC-FINAL-4).
 func (c *Chain) GetCheckpoint(epoch uint64) consensus.Snapshot {

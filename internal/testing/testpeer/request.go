@@ -81,7 +81,7 @@ func (p *Peer) serveRequest(stream network.Stream) {
 func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 	switch request.Kind {
 	case RequestPeers:
-		return []Frame{NewFrame(ResponseData, &types.PeerRecords{})}, nil
+		return []Frame{NewFrame(ResponseData, &types.PeerEntries{})}, nil
 	case RequestBlocksAfter:
 		return serveDecoded(request, c.serveBlocksAfter)
 	case RequestAncestors:

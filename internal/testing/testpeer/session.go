@@ -118,7 +118,7 @@ func (p *Peer) SetChain(chain *Chain) {
 // GetStatus returns the status that the peer announces.
 func (p *Peer) GetStatus() *types.Status {
 	chain := p.chain.Load()
-	return &types.Status{ClockMs: uint64(time.Now().UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedBoundary: chain.GetFinalizedBoundary(), IsReady: true}
+	return &types.Status{ClockMs: uint64(time.Now().UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
 }
 
 // sendStatus ignores a failure: without a connection there is nobody to tell.

@@ -85,7 +85,7 @@ func addHeaderCases(s *suite) {
 	// Group 0 has an invalid key (GEN-KEYS-1), so its blocks and votes never verify.
 	n = s.newEditedNetwork(func(g *types.Genesis) { g.Groups[0].PublicKey = types.BLSKey{0xc0} })
 	findSlot := func(after uint64, isInvalid bool) uint64 {
-		for after++; (n.GetProposer(n.Origin.State.Core.Sets.Active, after) == 0) != isInvalid; {
+		for after++; (n.GetProposer(&n.Origin.State.Core, after) == 0) != isInvalid; {
 			after++
 		}
 		return after
@@ -188,7 +188,7 @@ func addEvidenceCases(s *suite) {
 	accept("votes_with_different_commit", withVotes(votes))
 	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1, types.Vote{Data: types.VoteData{Slot: 7, Source: types.Justified{Slot: 1}}})}))
 	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)}, VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
-	accept("own_proposer", n.withConvictions(first, n.GetProposer(state.Core.Sets.Active, 2)))
+	accept("own_proposer", n.withConvictions(first, n.GetProposer(&state.Core, 2)))
 
 	reject := func(name string, content body, rule string) { n.rejectBody("evidence/"+name, first, content, rule) }
 	resigned := blocks.First
@@ -256,7 +256,7 @@ func addPrecedenceCases(s *suite) {
 		{"STF-TRANSFER-6", func(b *signedBlock) { b.Body.Results[1] = 2 }},
 		{"STF-TRANSFER-7", func(b *signedBlock) { b.Body.Transfers[0].Signature[40] ^= 1 }},
 		{"GOV-6", func(b *signedBlock) { b.Body.Operations[0].Approvals[0].Signature[40] ^= 1 }},
-		{"GOV-1", func(b *signedBlock) { b.Body.Operations[1].Operation.Kind = 10 }},
+		{"GOV-1", func(b *signedBlock) { b.Body.Operations[1].Operation.Kind = 13 }},
 		{"GOV-2", func(b *signedBlock) { b.Body.Operations[1].Operation.Member = 1 }},
 		{"GOV-3", func(b *signedBlock) { b.Body.Operations[1].Operation.Nonce++ }},
 		{"GOV-4", func(b *signedBlock) { b.Body.Operations[1].Operation.ExpirySlot = 1 }},
@@ -276,4 +276,60 @@ func addPrecedenceCases(s *suite) {
 		}
 		n.rejectBlock(fmt.Sprintf("precedence/%02d_%s", index, faults[index].rule), first, block, faults[index].rule)
 	}
+}
+
+// newCancellingNetwork returns the small network in which the keys of groupIDs sum to infinity.
+func (s *suite) newCancellingNetwork(groupIDs ...uint64) network {
+	keys := builder.NewKeyring(1)
+	genesis := keys.NewGenesis(s.newLayout())
+	var otherKeys []types.BLSKey
+	for _, groupID := range groupIDs[1:] {
+		otherKeys = append(otherKeys, genesis.Groups[groupID].PublicKey)
+	}
+	keys.SetGroupKey(genesis, groupIDs[0], keys.NewOppositeBLSKey(otherKeys...))
+	return s.wrapBuilder(builder.NewForGenesis(keys, genesis))
+}
+
+func addCancellingKeyCases(s *suite) {
+	for _, c := range []struct {
+		name                    string
+		cancellingIDs, otherIDs ids
+	}{
+		{"two_members", ids{4, 5}, ids{0, 1, 2, 3}}, {"one_member", ids{2, 5}, ids{0, 1, 3, 4}},
+		{"three_keys", ids{3, 4, 5}, ids{0, 1}}, {"quorum", ids{0, 1, 2, 3}, ids{4}},
+	} {
+		n, name := s.newCancellingNetwork(c.cancellingIDs...), "cancelling_keys/"+c.name+"/"
+		first := n.Extend(n.Origin, 1, body{})
+		tip := must(n.extendSignedBy(first, c.otherIDs, c.cancellingIDs, body{}))
+		tip = must(n.extendSignedBy(tip, c.cancellingIDs, c.otherIDs, body{}))
+		n.acceptChain(name+"valid", n.extendThrough(tip, 4), "SET-4 STF-CERT-6")
+		for _, variant := range []sample.Variant[types.BLSSignature]{
+			{Name: "zero_bytes"}, {Name: "infinity_with_sign", Value: types.BLSSignature{0xe0}},
+			{Name: "infinity_with_coordinate", Value: types.BLSSignature{0xc0, 95: 1}},
+			{Name: "one_vote", Value: n.Certify(first, nil, c.cancellingIDs[:1]).Plain.Signature},
+		} {
+			certificate := n.Certify(first, c.otherIDs, c.cancellingIDs)
+			certificate.Plain.Signature = variant.Value
+			n.rejectBody(name+variant.Name, first, withCertificate(certificate), "STF-CERT-6")
+		}
+		certificate := n.Certify(first, c.otherIDs, c.cancellingIDs)
+		certificate.Plain.Bits[c.cancellingIDs[0]] = false
+		n.rejectBody(name+"infinity_without_one_key", first, withCertificate(certificate), "STF-CERT-6")
+	}
+
+	// Groups 0, 2, 3 and 4 are a quorum of both sets, but their commit aggregate is no finality proof.
+	n := s.newCancellingNetwork(0, 2, 3, 4)
+	fifth := n.extendTo(n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1), 5)
+	n.acceptSets("cancelling_keys/quorum/does_not_promote", must(n.extendSignedBy(fifth, ids{0, 2, 3, 4}, nil, body{})), 0, ids{0, 2, 3, 4, 5, 6}, "SET-4 STF-CERT-8")
+
+	// These keys sum to infinity, but neither is valid.
+	n = s.newEditedNetwork(func(g *types.Genesis) {
+		g.Groups[3].PublicKey = sample.AddCofactorKey(g.Groups[3].PublicKey)
+		g.Groups[5].PublicKey = sample.NegateKey(g.Groups[3].PublicKey)
+		g.Validators[0].Stake = 1 << 40
+	})
+	first := n.Extend(n.Origin, 1, body{})
+	certificate := n.Certify(first, ids{0}, nil)
+	certificate.Plain.Bits[3], certificate.Plain.Bits[5] = true, true
+	n.rejectBody("cancelling_keys/invalid_keys", first, withCertificate(certificate), "STF-CERT-6")
 }

@@ -81,6 +81,14 @@ func addEd25519Cases(s *suite) {
 	addValid("repeated_keys", batch...)
 	addValid("repeated_item", batch[0], batch[0], batch[0])
 
+	// padItems spreads items over a large batch. Its other items repeat, so that the file stays small.
+	padItems := func(size int, items ...vectors.Ed25519Item) vectors.Ed25519 {
+		padded := slices.Repeat(batch[5:15], size/10+1)[:size]
+		for index, item := range items {
+			padded[size-1-index*(size-1)/max(len(items)-1, 1)] = item
+		}
+		return vectors.Ed25519{Items: padded}
+	}
 	encodings := sample.ListSmallOrderEncodings()
 	for index, torsion := range encodings {
 		smallOrder, mixedOrder := sample.PointShape{Torsion: torsion, IsSmallOrder: true}, sample.PointShape{Torsion: torsion}
@@ -93,6 +101,8 @@ func addEd25519Cases(s *suite) {
 		addValid(fmt.Sprintf("torsion_%d/small_order_r", index), sign(signer, smallOrder))
 		mixedSigner := random.NewEdSigner(mixedOrder)
 		addValid(fmt.Sprintf("torsion_%d/mixed_order", index), sign(mixedSigner, honest), sign(mixedSigner, mixedOrder), sign(signer, mixedOrder))
+		items = append(items, sign(random.NewEdSigner(smallOrder), honest), sign(signer, smallOrder), sign(mixedSigner, honest), sign(mixedSigner, mixedOrder))
+		addValid(fmt.Sprintf("torsion_%d/in_large_batch", index), padItems(sample.LargeBatchSize+index, items...).Items...)
 	}
 
 	addInvalid := func(name string, edit func(*vectors.Ed25519Item)) {
@@ -100,6 +110,7 @@ func addEd25519Cases(s *suite) {
 		edit(&item)
 		s.addFailing(name+"/alone", vectors.Ed25519{Items: []vectors.Ed25519Item{item}}, "CRYPTO-ED-1")
 		s.addFailing(name+"/in_batch", vectors.Ed25519{Items: []vectors.Ed25519Item{batch[0], item, batch[2], batch[10]}}, "CRYPTO-ED-1")
+		s.addFailing(name+"/in_large_batch", padItems(sample.LargeBatchSize, batch[0], item, batch[2]), "CRYPTO-ED-1")
 	}
 	offCurve := sample.GetOffCurveEncoding()
 	addInvalid("other_message", func(item *vectors.Ed25519Item) { item.Message[31] ^= 1 })
@@ -121,6 +132,45 @@ func addEd25519Cases(s *suite) {
 		items[second].Signature = sample.AddToScalar(items[second].Signature, big.NewInt(-1))
 		s.addCase(fmt.Sprintf("cancelling_errors_in_%d_items", len(items)), vectors.Ed25519{Items: items}, "CRYPTO-ED-1", "CRYPTO-BATCH-1")
 	}
+
+	addError := func(item vectors.Ed25519Item, delta int64) vectors.Ed25519Item {
+		item.Signature = sample.AddToScalar(item.Signature, big.NewInt(delta))
+		return item
+	}
+	// The last item is in each lane of a SIMD register, and on both sides of likely batch limits.
+	for _, size := range []int{385, 386, 387, 388, 389, 390, 391, 392, 512, 513, 1024, 1025, 2049, 4097, 8193} {
+		s.addFailing(fmt.Sprintf("large/last_of_%d", size), padItems(size, addError(batch[0], 1)), "CRYPTO-ED-1")
+	}
+	s.addFailing("large/first", padItems(sample.LargeBatchSize, batch[1], addError(batch[0], 1)), "CRYPTO-ED-1")
+
+	// A verifier that merges the terms of equal keys must merge neither related keys nor coefficients.
+	for _, related := range []sample.Variant[sample.EdSigner]{
+		{Name: "same", Value: signer}, {Name: "negated", Value: signer.Negate()},
+		{Name: "doubled", Value: signer.Add(signer)}, {Name: "other_torsion", Value: signer.WithTorsion(encodings[1])},
+	} {
+		name, first, second := "large/"+related.Name+"_key/", sign(signer, honest), sign(related.Value, honest)
+		addValid(name+"valid", padItems(sample.LargeBatchSize, first, second).Items...)
+		s.addFailing(name+"cancelling_errors", padItems(sample.LargeBatchSize, addError(first, 1), addError(second, -1)), "CRYPTO-ED-1")
+		if related.Name == "negated" || related.Name == "doubled" {
+			// This signature verifies if the related key is taken for the first one.
+			mislabelled := signer
+			mislabelled.PublicKey = related.Value.PublicKey
+			s.addFailing(name+"signed_with_the_other_secret", padItems(sample.LargeBatchSize, sign(mislabelled, honest), first), "CRYPTO-ED-1")
+		}
+	}
+	s.addFailing("large/cancelling_errors_in_copies_of_one_item", padItems(sample.LargeBatchSize, addError(batch[0], 1), addError(batch[0], -1)), "CRYPTO-ED-1")
+	for _, distance := range []int{1, 8, 16, 64, 256} {
+		input := padItems(sample.LargeBatchSize)
+		input.Items[0], input.Items[distance] = addError(batch[0], 1), addError(batch[20], -1)
+		s.addFailing(fmt.Sprintf("large/cancelling_errors_%d_apart", distance), input, "CRYPTO-ED-1")
+	}
+	var distinct []vectors.Ed25519Item
+	for range sample.LargeBatchSize {
+		distinct = append(distinct, sign(random.NewEdSigner(honest), honest))
+	}
+	addValid("large/distinct_keys", distinct...)
+	distinct[200] = addError(distinct[200], 1)
+	s.addFailing("large/distinct_keys_with_one_error", vectors.Ed25519{Items: distinct}, "CRYPTO-ED-1")
 }
 
 func addBLSCases(s *suite) {

@@ -32,7 +32,7 @@ func GenerateFiles() ([]File, error) {
 		newSuite("transfer", addTransferIDCases),
 		newSuite("genesis", addGenesisCases),
 		newSuite("proposers", addProposerCases),
-		newSuite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases),
+		newSuite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addLargeBlockCases, addCancellingKeyCases),
 		newSuite("operation", addAuthorityCases, addSupplyCases, addMemberCases, addAccountCases, addSetChangeCases, addPromotionCases, addRemovalCases),
 		newSuite("credential", addCredentialCases),
 		newSuite("record", addRecordCases),
@@ -120,10 +120,12 @@ type network struct {
 	encodedGenesis vectors.Bytes
 }
 
+func (s *suite) newLayout() builder.Layout { return builder.NewSmallLayout() }
+
 // newNetwork returns a network with builder.NewSmallLayout after edits: groups 0 to 5 have stake 10 each and
 // belong to members 0, 1, 2, 0, 1, 2, so groups 1 and 4 are in subnet 1. K is 4 and an epoch has 8 slots.
 func (s *suite) newNetwork(edits ...func(*builder.Layout)) network {
-	layout := builder.NewSmallLayout()
+	layout := s.newLayout()
 	for _, edit := range edits {
 		edit(&layout)
 	}
@@ -133,7 +135,7 @@ func (s *suite) newNetwork(edits ...func(*builder.Layout)) network {
 // newEditedNetwork is newNetwork with an edit of the genesis after its keys are derived.
 func (s *suite) newEditedNetwork(edit func(*types.Genesis)) network {
 	keys := builder.NewKeyring(1)
-	genesis := keys.NewGenesis(builder.NewSmallLayout())
+	genesis := keys.NewGenesis(s.newLayout())
 	edit(genesis)
 	return s.wrapBuilder(builder.NewForGenesis(keys, genesis))
 }

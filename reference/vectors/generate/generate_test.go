@@ -2,6 +2,8 @@ package generate
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -11,6 +13,10 @@ import (
 	"sync"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -104,6 +110,56 @@ func TestEncodedInputsGiveTheExpectedOutputs(t *testing.T) {
 	}
 }
 
+// TestReplayAgreesWithTheTransition gives the audit's faster path every block of the transition vectors.
+func TestReplayAgreesWithTheTransition(t *testing.T) {
+	rejectionCount := 0
+	for _, file := range getFiles(t) {
+		for _, c := range file.Cases {
+			if c.Kind == (vectors.Transition{}).Kind() {
+				rejectionCount += compareReplay(t, c)
+			}
+		}
+	}
+	if rejectionCount == 0 {
+		t.Error("rejection count=0, expected invalid blocks among the vectors")
+	}
+}
+
+func compareReplay(t *testing.T, c vectors.Case) (rejectionCount int) {
+	input := must(c.DecodeInput()).(*vectors.Transition)
+	var genesis types.Genesis
+	var expected struct{ Results []struct{ Error string } }
+	if err := errors.Join(ssz.Unmarshal(input.Genesis, &genesis), json.Unmarshal(c.Expected, &expected)); err != nil {
+		t.Fatal(err)
+	}
+	check := func(blocks []*signedBlock, expectedCode string) {
+		_, err := transition.Replay(&genesis, func(yield func(*signedBlock, error) bool) {
+			for _, block := range blocks {
+				if !yield(block, nil) {
+					return
+				}
+			}
+		}, nil)
+		if _, code := rule.Identify(err); string(code) != expectedCode {
+			t.Errorf("%s: replay of %d blocks: error=%v, expected code=%q", c.Name, len(blocks), err, expectedCode)
+		}
+	}
+	var accepted []*signedBlock
+	for index, data := range input.Blocks {
+		block, code := new(signedBlock), expected.Results[index].Error
+		switch {
+		case ssz.Unmarshal(data, block) != nil:
+		case code == "":
+			accepted = append(accepted, block)
+		default:
+			rejectionCount++
+			check(append(accepted, block), code)
+		}
+	}
+	check(accepted, "")
+	return rejectionCount
+}
+
 func TestEveryRuleHasVectors(t *testing.T) {
 	rules, names := readRules(t), map[string]bool{}
 	var passing, failing []string
@@ -134,7 +190,7 @@ func TestEveryRuleHasVectors(t *testing.T) {
 	}
 }
 
-// TestCodeAgreesWithRuleTables checks the rule ids that reference/ cites, and the codes that it gives them.
+// TestCodeAgreesWithRuleTables checks the rule ids that protocol/ and reference/ cite, and the codes that they give them.
 func TestCodeAgreesWithRuleTables(t *testing.T) {
 	rules, codes := readRules(t), map[string]string{}
 	chapters, _ := filepath.Glob(filepath.Join(specDirectory, "*.md"))
@@ -144,8 +200,8 @@ func TestCodeAgreesWithRuleTables(t *testing.T) {
 			codes[match[1]] = match[2]
 		}
 	}
-	errorPattern := regexp.MustCompile(`(?:Errorf|ignore|reject)\("([A-Z][A-Z0-9-]+)", "(\w+)"`)
-	paths, _ := filepath.Glob("../../*/*.go")
+	errorPattern := regexp.MustCompile(`(?:Errorf|ignore|reject)\("([A-Z][A-Z0-9-]+)", rule\.(\w+)`)
+	paths := slices.Concat(must(filepath.Glob("../../*/*.go")), must(filepath.Glob("../../../protocol/*/*.go")))
 	checkedCount := 0
 	for _, path := range slices.DeleteFunc(paths, func(path string) bool { return strings.HasSuffix(path, "_test.go") }) {
 		source := string(readFile(t, path))
@@ -157,7 +213,7 @@ func TestCodeAgreesWithRuleTables(t *testing.T) {
 		for _, match := range errorPattern.FindAllStringSubmatch(source, -1) {
 			if expected, ok := codes[match[1]]; ok {
 				checkedCount++
-				if match[2] != expected {
+				if !strings.EqualFold(match[2], strings.ReplaceAll(expected, "_", "")) {
 					t.Errorf("%s: rule=%s has code=%s, expected %s", path, match[1], match[2], expected)
 				}
 			}

@@ -236,7 +236,7 @@ func addRouteTopicCases(s *suite) {
 	n := s.newNetwork()
 	nodes := []types.RouteNode{{PublicKey: types.EdKey{1}, DirectAddress: []byte("127.0.0.1:9001")}}
 	buildRoute := func(head snapshot, slot, sequence uint64) types.SignedRoute {
-		return n.SignRoute(head.State, types.Route{GroupID: n.GetProposer(head.State.Core.Sets.Active, slot), Slot: slot, Sequence: sequence, Nodes: nodes})
+		return n.SignRoute(head.State, types.Route{GroupID: n.GetProposer(&head.State.Core, slot), Slot: slot, Sequence: sequence, Nodes: nodes})
 	}
 	rules := listRules("GOSSIP-ROUTE", 1, 4) + "GOSSIP-4"
 	n.addScript("route/checks", 5, rules, func(s script) {
@@ -268,7 +268,7 @@ func addRouteTopicCases(s *suite) {
 		n.Extend(changed, 3, withCertificate(n.CertifyData(changed.State.Core.Sets, falseData, ids{0, 2, 3, 4, 5}, nil))),
 	} {
 		slot := uint64(7)
-		for n.GetProposer(head.State.Core.Sets.Active, slot) != 6 {
+		for n.GetProposer(&head.State.Core, slot) != 6 {
 			slot++
 		}
 		n.addScript([]string{"route/finalized_new_group", "route/unfinalized_new_group"}[index], slot, rules, func(s script) {

@@ -2,6 +2,7 @@ package generate
 
 import (
 	"math"
+	"math/big"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -100,4 +101,22 @@ func addLedgerCases(s *suite) {
 		transfers = append(transfers, pay(1<<shift-1, 1<<shift, 1), pay(1<<shift, 8199, 2), pay(1<<shift+1, 8200, 3))
 	}
 	accept("page_boundaries", n.Origin, slices.Repeat([]uint8{0, 0, 3}, 14), transfers...)
+}
+
+// addLargeBlockCases has enough signatures for a verifier's multi-scalar or SIMD path, and two parts.
+func addLargeBlockCases(s *suite) {
+	const transferCount = types.TransfersPerPart + 1
+	n := s.newNetwork(func(layout *builder.Layout) { layout.Config.MaxTransfersPerBlock = transferCount })
+	var transfers []types.Transfer
+	for index := range uint64(transferCount) {
+		transfers = append(transfers, builder.NewTransfer(index%3, 7, 1))
+	}
+	valid := n.Extend(n.Origin, 1, body{Transfers: n.ChainTransfers(n.Origin.State, transfers...)})
+	shorter := n.Extend(n.Origin, 1, body{Transfers: valid.Block.Body.Transfers[:sample.LargeBatchSize]})
+	forged := n.Alter(shorter.Block, func(b *signedBlock) {
+		first, second := &b.Body.Transfers[0], &b.Body.Transfers[300]
+		first.Signature, second.Signature = sample.AddToScalar(first.Signature, big.NewInt(1)), sample.AddToScalar(second.Signature, big.NewInt(-1))
+	})
+	input := vectors.Transition{Genesis: n.encodedGenesis, Blocks: []vectors.Bytes{vectors.Encode(forged), vectors.Encode(valid.Block)}}
+	n.addCase("transfer/large_block", input, "STF-TRANSFER-7", "STF-TRANSFER-7 CRYPTO-BATCH-1")
 }

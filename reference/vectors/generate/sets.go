@@ -157,7 +157,7 @@ func addPromotionCases(s *suite) {
 
 	// The proposer of the promoting block still comes from the old set.
 	for slot := uint64(6); ; slot++ {
-		if proposer := n.GetProposer(promoted.State.Core.Sets.Active, slot); proposer != n.GetProposer(fifth.State.Core.Sets.Active, slot) {
+		if proposer := n.GetProposer(&promoted.State.Core, slot); proposer != n.GetProposer(&fifth.State.Core, slot) {
 			block := n.Alter(n.extendThrough(fifth, slot).Block, func(b *signedBlock) { b.Header.Proposer = proposer })
 			n.rejectBlock("promotion/proposer_of_the_new_set", fifth, block, "STF-HEADER-3")
 			break
