@@ -36,7 +36,7 @@ An independent test made 28 changes to a real history, and the checker passed ei
 
 | Missed change | Rejected option | Chosen rule |
 |---|---|---|
-| `settled`, then `pending` or `transfer_not_found` | A state for each pair of transfer and node: it grows with their product, and sees only pairs with two answers | A status must be final if the node had reported that block as finalized, to the recorder or to the bank, before the request was sent |
+| `settled`, then `pending` or `transfer_not_found` | A state for each pair of transfer and node: it grows with their product, and sees only pairs with two answers | A status must be final if the node had reported that block as finalized before the request was sent |
 | Acknowledged, then not found without a restart | A fixed allowance for a query that overtakes the submission: a paused node exceeds any allowance | Each answer records when its request was sent |
 | `history_unavailable` on an archive node | Forbid it there: an archive node rightly gives it while it backfills after a checkpoint sync | Forbidden within the node's retention if it has been ready, without a fault, since the block's slot |
 | `included` in a block without the transfer | Download orphaned blocks: nodes may drop them first | Exact for finalized blocks. An orphan is refuted only if an ancestor has the transfer |

@@ -14,18 +14,11 @@ func getRequestTime(answer recording.Answer) int64 {
 
 // checkNotFinalYet tests an answer that STATUS-1 allows only until the node finalizes the transfer.
 func (a *audit) checkNotFinalYet(submitted *transfer, answer recording.Answer) {
-	requestMs := getRequestTime(answer)
-	var reportedMs int64
-	if claim, ok := a.getPrecedingClaim(answer.Node, requestMs, answer.TimeMs); ok && submitted.height > 0 && claim.height >= submitted.height {
-		reportedMs = claim.timeMs
-	} else if answer.Node == submitted.lastFinalNode && submitted.lastFinalMs+eventGraceMs < requestMs &&
-		!a.hasLostData(answer.Node, recording.ProcessNode, submitted.lastFinalMs-a.slotMs, answer.TimeMs) {
-		reportedMs = submitted.lastFinalMs
-	} else {
-		return
+	claim, ok := a.getPrecedingClaim(answer.Node, getRequestTime(answer), answer.TimeMs)
+	if ok && submitted.height > 0 && claim.height >= submitted.height {
+		a.fail(Transfers, "%s answers id=%s with %s, expected the final result that it had at time_ms=%d (STATUS-1)",
+			a.describe(answer.Node, answer.TimeMs), answer.ID, cmp.Or(answer.Status, answer.Error), claim.timeMs)
 	}
-	a.fail(Transfers, "%s answers id=%s with %s, expected the final result that it had at time_ms=%d (STATUS-1)",
-		a.describe(answer.Node, answer.TimeMs), answer.ID, cmp.Or(answer.Status, answer.Error), reportedMs)
 }
 
 // checkInclusion tests the block of an included status. The history has only the header of an

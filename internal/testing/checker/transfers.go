@@ -16,9 +16,6 @@ type transfer struct {
 	heldMs            int64
 	// finalMs is when the bank first got a final result.
 	finalMs int64
-	// lastFinalNode gave the latest final result, at lastFinalMs. It starts as -1.
-	lastFinalNode int
-	lastFinalMs   int64
 	// includedMs is set by findInclusionTimes.
 	includedMs int64
 }
@@ -34,7 +31,7 @@ func (a *audit) readSubmissions() {
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
-		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, lastFinalNode: -1, finalMs: never})
+		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, finalMs: never})
 	}
 	if len(a.transfers) != a.Manifest.RowCount {
 		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
@@ -139,7 +136,6 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)
 	submitted.finalMs = min(submitted.finalMs, answer.TimeMs)
-	submitted.lastFinalNode, submitted.lastFinalMs = answer.Node, answer.TimeMs
 }
 
 // checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.

@@ -212,8 +212,8 @@ func (b *bank) switchNode(ctx context.Context, previous *session, position int, 
 	}
 }
 
-func (b *bank) reportAnswer(at time.Time, node int, row uint64, source AnswerSource, status sdk.TransferStatus) {
+func (b *bank) reportAnswer(requestTime, at time.Time, node int, row uint64, source AnswerSource, status sdk.TransferStatus) {
 	if b.Hooks.OnAnswer != nil {
-		b.Hooks.OnAnswer(Answer{Time: at, Node: node, Row: row, Source: source, TransferStatus: status})
+		b.Hooks.OnAnswer(Answer{RequestTime: requestTime, Time: at, Node: node, Row: row, Source: source, TransferStatus: status})
 	}
 }

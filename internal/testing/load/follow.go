@@ -144,7 +144,7 @@ func (b *bank) setBranch(current *session, branch []*block, event timedEvent) {
 			}
 			e.includedIn, e.includedAt = added, event.at.Sub(b.Start)
 			if event.Topic == sdk.TopicHead {
-				b.reportAnswer(event.at, current.Index, e.row, SourceHeadEvent, added.getStatus(e.id, index, false))
+				b.reportAnswer(time.Time{}, event.at, current.Index, e.row, SourceHeadEvent, added.getStatus(e.id, index, false))
 			}
 		})
 	}
@@ -156,7 +156,7 @@ func (b *bank) setBranch(current *session, branch []*block, event timedEvent) {
 // once, and the dispatcher would wait for each bank's mutex in turn (journal/load-generator.md).
 func (b *bank) finalizeFirstBlock(current *session, at time.Time) {
 	for _, final := range b.removeFirstBlock(at) {
-		b.reportAnswer(at, current.Index, final.row, SourceFinalizedEvent, final.block.getStatus(final.id, final.index, true))
+		b.reportAnswer(time.Time{}, at, current.Index, final.row, SourceFinalizedEvent, final.block.getStatus(final.id, final.index, true))
 	}
 }
 

@@ -87,10 +87,12 @@ const (
 // Each transfer gets at most one Answer from SourceFinalizedEvent, and one from
 // SourceHeadEvent for each block that includes it.
 type Answer struct {
-	Time   time.Time
-	Node   int
-	Row    uint64
-	Source AnswerSource
+	// RequestTime is read before the request is sent. It is zero for an event.
+	RequestTime time.Time
+	Time        time.Time
+	Node        int
+	Row         uint64
+	Source      AnswerSource
 	sdk.TransferStatus
 }
 

@@ -40,8 +40,9 @@ func (b *bank) submitEntries(ctx context.Context) {
 		}
 		pause := batchInterval
 		if len(transfers) > 0 {
+			requestTime := time.Now()
 			statuses, err := current.API.SubmitTransfers(current.ctx, transfers)
-			outcome := b.applyAnswers(current, submissions, statuses)
+			outcome := b.applyAnswers(current, requestTime, submissions, statuses)
 			switch {
 			case errors.Is(err, sdk.ErrRateLimited) || outcome.isPoolFull:
 				// A node verifies a signature before it finds its pool full, so probe with few.
@@ -93,7 +94,7 @@ type batchOutcome struct {
 }
 
 // applyAnswers returns the queues to the schedule. statuses is nil if the request failed.
-func (b *bank) applyAnswers(current *session, submissions []submission, statuses []sdk.TransferStatus) (outcome batchOutcome) {
+func (b *bank) applyAnswers(current *session, requestTime time.Time, submissions []submission, statuses []sdk.TransferStatus) (outcome batchOutcome) {
 	at := time.Now()
 	now := at.Sub(b.Start)
 	var firstCount, resentCount uint64
@@ -107,7 +108,7 @@ func (b *bank) applyAnswers(current *session, submissions []submission, statuses
 		}
 		for index, e := range submitted.entries {
 			status := statuses[index]
-			b.reportAnswer(at, current.Index, e.row, SourceSubmission, status)
+			b.reportAnswer(requestTime, at, current.Index, e.row, SourceSubmission, status)
 			switch {
 			case status.ID != e.id || status.Reason == sdk.ReasonSuperseded:
 				b.addProblem(fmt.Errorf("node=%d answered the submission of id=%s with id=%s status=%q reason=%q error=%q", current.Index, e.id, status.ID, status.Status, status.Reason, string(status.Code)))

@@ -103,13 +103,14 @@ func (b *bank) checkOverdueEntries(current *session) error {
 	for index, e := range overdue {
 		ids[index] = e.id
 	}
+	requestTime := time.Now()
 	statuses, err := current.API.GetTransferStatuses(current.ctx, ids)
 	at := time.Now()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for index, status := range statuses {
 		e := overdue[index]
-		b.reportAnswer(at, current.Index, e.row, SourceStatusQuery, status)
+		b.reportAnswer(requestTime, at, current.Index, e.row, SourceStatusQuery, status)
 		switch status.Code {
 		case sdk.ErrTransferNotFound:
 			b.rewindQueue(b.queues[e.id.Sender()], e.id.Nonce())
@@ -154,11 +155,12 @@ func (b *bank) checkFinalStatuses(current *session) error {
 		for index, check := range checks {
 			ids[index] = check.id
 		}
+		requestTime := time.Now()
 		statuses, err := current.API.GetTransferStatuses(current.ctx, ids)
 		if err != nil {
 			return err
 		}
-		postponed := b.compareStatuses(current, checks, statuses)
+		postponed := b.compareStatuses(current, requestTime, checks, statuses)
 		b.mutex.Lock()
 		b.uncheckedRows = append(b.uncheckedRows[len(checks):], postponed...)
 		clear(checks) // The array would keep their blocks alive.
@@ -170,11 +172,11 @@ func (b *bank) checkFinalStatuses(current *session) error {
 }
 
 // compareStatuses returns the checks that the node has not finalized yet, which happens after a failover.
-func (b *bank) compareStatuses(current *session, checks []statusCheck, statuses []sdk.TransferStatus) (postponed []statusCheck) {
+func (b *bank) compareStatuses(current *session, requestTime time.Time, checks []statusCheck, statuses []sdk.TransferStatus) (postponed []statusCheck) {
 	at, checkedCount := time.Now(), uint64(0)
 	for index, check := range checks {
 		actual, expected := statuses[index], check.block.getStatus(check.id, check.index, true)
-		b.reportAnswer(at, current.Index, check.row, SourceStatusQuery, actual)
+		b.reportAnswer(requestTime, at, current.Index, check.row, SourceStatusQuery, actual)
 		switch {
 		case actual.Code == sdk.ErrHistoryUnavailable: // A node that joined later need not know.
 		case !actual.Finalized:

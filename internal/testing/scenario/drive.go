@@ -60,8 +60,12 @@ func (d *driver) startLoad(ctx context.Context, source traffic.Source, options l
 			if answer.Source == load.SourceHeadEvent {
 				return // The node's own events are recorded.
 			}
+			var startMs int64
+			if !answer.RequestTime.IsZero() {
+				startMs = answer.RequestTime.UnixMilli()
+			}
 			d.writer.Answers.Append(recording.Answer{
-				ID: answer.ID, Node: answer.Node, TimeMs: answer.Time.UnixMilli(), IsSubmission: answer.Source == load.SourceSubmission,
+				ID: answer.ID, Node: answer.Node, StartMs: startMs, TimeMs: answer.Time.UnixMilli(), IsSubmission: answer.Source == load.SourceSubmission,
 				Status: string(answer.Status), Reason: answer.Reason, Error: string(answer.Code), IsFinalized: answer.Finalized,
 				BlockSlot: answer.BlockSlot, BlockRoot: answer.BlockRoot,
 			})
