@@ -79,6 +79,7 @@ type fixture struct {
 	refusedSerial uint64
 	buildCount    byte
 	votes         map[uint64]types.SignedVote
+	finalizeVotes map[uint64]types.SignedVote
 	headers       map[uint64]types.SignedBlockHeader
 	// voteCounts is the number of votes that each node has received.
 	voteCounts        [4]int
@@ -92,7 +93,8 @@ var testGenesisRoot = types.Root{9}
 func newFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, directory: t.TempDir(), head: signertest.NewGenesis(4), conns: map[*direct.Conn]int{},
-		votes: map[uint64]types.SignedVote{}, headers: map[uint64]types.SignedBlockHeader{}, offenceCounts: map[string]int{},
+		votes: map[uint64]types.SignedVote{}, finalizeVotes: map[uint64]types.SignedVote{},
+		headers: map[uint64]types.SignedBlockHeader{}, offenceCounts: map[string]int{},
 		chain: types.Config{GenesisTime: uint64(time.Now().Unix()) - 10, SlotDurationMs: testSlotMs, SlotsPerEpoch: 8, SlotsPerCheckpoint: 4,
 			MaxTransfersPerBlock: 10_000, VoteSubnetCount: 1, IsDevelopment: true},
 		key: must(keys.DeriveGroup(make([]byte, 32), 0, 2)).SigningKey,
@@ -159,7 +161,7 @@ func (f *fixture) handleMessage(index int, conn *direct.Conn, message direct.Mes
 	switch message := message.(type) {
 	case *direct.Attach:
 		if conn.RemoteHello.Credential.Credential.Serial == f.refusedSerial {
-			_ = conn.Send(&direct.Goodbye{Reason: direct.ReasonBadCredential})
+			_ = conn.Send(&direct.Goodbye{Reason: types.ReasonBadCredential})
 			return
 		}
 		f.conns[conn] = index
@@ -168,14 +170,27 @@ func (f *fixture) handleMessage(index int, conn *direct.Conn, message direct.Mes
 		f.buildCount++ // No two answers are equal, so signing twice would be an offence.
 		_ = conn.Send(signertest.NewGenesis(4).Extend(message.Slot, 0, f.buildCount).NewBuildResponse())
 	case *direct.ConfirmRequest:
-		_ = conn.Send(&direct.ConfirmResponse{BlockRoot: message.Block.Root()})
+		_ = conn.Send(&direct.ConfirmResponse{BlockRoot: message.Proposal.Manifest.Block.Root()})
 	case *direct.SubmitVote:
 		f.voteCounts[index]++
-		recordSigned(f, f.votes, message.Vote.Data.Slot, types.SignedVote(*message), "vote")
+		f.handleVote(must(message.Vote.Compress()))
 	case *direct.PublishHeader:
 		recordSigned(f, f.headers, message.Header.Slot, types.SignedBlockHeader(*message), "block")
 	case *direct.PublishBlock:
-		recordSigned(f, f.headers, message.Header.Slot, (*types.SignedBlock)(message).SignedHeader(), "block")
+		recordSigned(f, f.headers, message.Manifest.Block.Header.Slot, message.Manifest.Block.SignedHeader(), "block")
+	}
+}
+
+// handleVote treats the group's block vote as a quorum.
+func (f *fixture) handleVote(signed types.SignedVote) {
+	data := signed.Vote.Data
+	if data.IsFinalize() {
+		recordSigned(f, f.finalizeVotes, data.GetBlockSlot(), signed, store.KindFinalizeVote)
+		return
+	}
+	recordSigned(f, f.votes, data.Slot, signed, store.KindVote)
+	for conn := range f.conns {
+		_ = conn.Send(&direct.Certified{Slot: data.Slot, BlockRoot: data.BlockRoot})
 	}
 }
 

@@ -42,6 +42,9 @@ func parseCommandLine(arguments []string) (*commandLine, error) {
 	}
 	groupID := flags.Uint64("group-id", 0, "the key group's id")
 	requiredClients := flags.Int("required-clients", 0, "different clients that must agree: 2 (default), or 1 where only one is deployed")
+	member := flags.Uint64("member", 0, "the index of the member that runs the signer and all its nodes")
+	metricsAddress := flags.String("metrics-address", "", "the address of /metrics and /health (default 127.0.0.1)")
+	metricsPort := flags.Int("metrics-port", 0, "the port of /metrics and /health; 0 opens none")
 	flags.StringVar(&line.logFormat, "log-format", "text", "text or json")
 	flags.StringVar(&line.logLevel, "debug-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&line.isVersionRequested, "version", false, "print the version")
@@ -67,6 +70,15 @@ func parseCommandLine(arguments []string) (*commandLine, error) {
 	}
 	if flags.Changed("required-clients") {
 		line.config.RequiredClients = *requiredClients
+	}
+	if flags.Changed("member") {
+		line.config.Member = member
+	}
+	if flags.Changed("metrics-address") {
+		line.config.MetricsAddress = *metricsAddress
+	}
+	if flags.Changed("metrics-port") {
+		line.config.MetricsPort = *metricsPort
 	}
 	return line, nil
 }

@@ -117,7 +117,7 @@ func TestAnotherCopyGivesExitStatus3(t *testing.T) {
 	f.waitUntil("the exit", func() bool {
 		vote := types.Vote{Data: types.VoteData{Slot: findLastSlot(f.votes)}}
 		for conn := range f.conns {
-			_ = conn.Send(&direct.ObservedVote{Vote: vote, Signature: types.SignBLS(f.key, vote, testGenesisRoot)})
+			_ = conn.Send(&direct.ObservedVote{Vote: vote, Signature: must(types.SignBLS(f.key, vote, testGenesisRoot).Decompress())})
 		}
 		return len(f.conns) == 0
 	})
@@ -131,7 +131,8 @@ func TestNextCredentialIsPresentedAfterRefusal(t *testing.T) {
 	next := must(keys.ReadCredentialFile(f.getPath("signer.credential")))[0]
 	next.Credential.Serial = 2
 	check(keys.WriteCredentialFile(f.getPath("next.credential"), next, keys.Unsynced))
-	f.writeFile("signer.credential", slices.Concat(must(os.ReadFile(f.getPath("signer.credential"))), must(os.ReadFile(f.getPath("next.credential")))))
+	// The last line is presented first, so the valid one precedes it.
+	f.writeFile("signer.credential", slices.Concat(must(os.ReadFile(f.getPath("next.credential"))), must(os.ReadFile(f.getPath("signer.credential")))))
 	f.runLocked(func() {
 		f.refusedSerial = 1
 		for conn := range f.conns {
@@ -203,6 +204,12 @@ func TestExportReplacesOnlyAnEarlierExport(t *testing.T) {
 	}
 }
 
+func writeRealGenesis(f *fixture) {
+	config := f.chain
+	config.IsDevelopment = false
+	f.writeGenesis(config)
+}
+
 func TestStartErrorsNameTheCause(t *testing.T) {
 	for expectedText, test := range map[string]struct {
 		isFaultsBuild bool
@@ -220,11 +227,10 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 			check(os.Mkdir(f.getPath("data"), 0o700))
 			f.writeFile(filepath.Join("data", store.RecordFileName), nil)
 		}},
-		"is_development=false": {isFaultsBuild: true, prepare: func(f *fixture) {
-			config := f.chain
-			config.IsDevelopment = false
-			f.writeGenesis(config)
-		}},
+		"is_development=false":                            {isFaultsBuild: true, prepare: writeRealGenesis},
+		"`puddlewick member configure` rewrites the file": {prepare: writeRealGenesis},
+		"expected the configured member 5":                {arguments: []string{"--member", "5"}},
+		"metrics-port=65536":                              {arguments: []string{"--metrics-port", "65536"}},
 	} {
 		t.Run(expectedText, func(t *testing.T) {
 			f, binary := newFixture(t), productionBinary

@@ -18,7 +18,7 @@ import (
 
 const (
 	// ALPN is the application protocol of the direct port.
-	ALPN = "puddlewick/1/direct"
+	ALPN = "puddlewick/2/direct"
 	// HandshakeTimeout covers TLS and the Hello exchange.
 	HandshakeTimeout = 5 * time.Second
 )
@@ -58,8 +58,7 @@ type Conn struct {
 	// RemoteHello has this side's chain. Its credential has not been verified.
 	RemoteHello *Hello
 
-	stream        *tls.Conn
-	maxBlockBytes uint64
+	stream *tls.Conn
 }
 
 // Dial connects to a direct port, checks that the server has serverKey, and exchanges Hello.
@@ -82,9 +81,10 @@ func (i *Identity) Accept(ctx context.Context, socket net.Conn) (*Conn, error) {
 
 // shakeHands closes socket if it fails. A nil expectedKey accepts any Ed25519 key.
 func (i *Identity) shakeHands(ctx context.Context, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, expectedKey *types.EdKey) (*Conn, error) {
-	conn := &Conn{maxBlockBytes: i.hello.Config.MaxBlockBytes()}
+	conn := &Conn{}
 	conn.stream = wrap(socket, &tls.Config{
 		MinVersion:             tls.VersionTLS13,
+		CurvePreferences:       []tls.CurveID{tls.X25519},
 		NextProtos:             []string{ALPN},
 		Certificates:           []tls.Certificate{i.certificate},
 		ClientAuth:             tls.RequireAnyClientCert,
@@ -127,6 +127,10 @@ func verifyRemoteKey(state tls.ConnectionState, expectedKey *types.EdKey) (types
 }
 
 func (c *Conn) exchangeHello(local *Hello) error {
+	if err := c.stream.Handshake(); err != nil {
+		// Another wire version shows only as a refused ALPN name (NET-VERSION-1).
+		return fmt.Errorf("TLS handshake for wire version %d: %w", types.WireVersion, err)
+	}
 	if err := c.Send(local); err != nil {
 		return err
 	}
@@ -140,7 +144,7 @@ func (c *Conn) exchangeHello(local *Hello) error {
 	}
 	if difference := describeChainDifference(remote, local); difference != "" {
 		// The connection is being refused, so a failure to say why changes nothing.
-		_ = c.Send(&Goodbye{Reason: ReasonWrongNetwork, Message: []byte(difference)})
+		_ = c.Send(&Goodbye{Reason: types.ReasonWrongNetwork, Message: []byte(difference)})
 		return errors.New("NET-SESSION-2: wrong network: " + difference)
 	}
 	c.RemoteHello = remote
@@ -170,7 +174,7 @@ func (e *GoodbyeError) Error() string {
 
 // Receive returns the next message. A Goodbye is returned as a *GoodbyeError.
 func (c *Conn) Receive() (Message, error) {
-	message, err := ReadMessage(c.stream, c.maxBlockBytes)
+	message, err := ReadMessage(c.stream)
 	if goodbye, isGoodbye := message.(*Goodbye); isGoodbye {
 		return nil, &GoodbyeError{*goodbye}
 	}

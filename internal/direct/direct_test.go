@@ -56,11 +56,11 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 	if _, clientKey := newTestIdentity(2, Hello{}); server.RemoteKey != clientKey || string(client.RemoteHello.Client) != "heron/1" {
 		t.Fatalf("RemoteKey=%s Client=%q, expected %s and heron/1", server.RemoteKey, client.RemoteHello.Client, clientKey)
 	}
-	if err := server.Send(&Goodbye{Reason: ReasonBadCredential, Message: []byte("credential_expired")}); err != nil {
+	if err := server.Send(&Goodbye{Reason: types.ReasonBadCredential, Message: []byte("credential_expired")}); err != nil {
 		t.Fatal(err)
 	}
 	_, err = client.Receive()
-	if goodbye, isGoodbye := errors.AsType[*GoodbyeError](err); !isGoodbye || goodbye.Reason != ReasonBadCredential {
+	if goodbye, isGoodbye := errors.AsType[*GoodbyeError](err); !isGoodbye || goodbye.Reason != types.ReasonBadCredential {
 		t.Fatalf("err=%v, expected a GoodbyeError with reason 3", err)
 	}
 }
@@ -101,13 +101,12 @@ func newRawFrame(length uint32, content ...byte) []byte {
 }
 
 func TestFrames(t *testing.T) {
-	const maxBlockBytes = 100_000
 	attach := newRawFrame(9, 32, 7, 0, 0, 0, 0, 0, 0, 0)
 	if frame := must(EncodeFrame(&Attach{GroupID: 7})); !bytes.Equal(frame, attach) {
 		t.Fatalf("frame=%x, expected %x", frame, attach)
 	}
 	unknown := newRawFrame(DefaultFrameLimit, append([]byte{200}, make([]byte, DefaultFrameLimit-1)...)...)
-	if message, err := ReadMessage(bytes.NewReader(append(unknown, attach...)), maxBlockBytes); err != nil || !reflect.DeepEqual(message, &Attach{GroupID: 7}) {
+	if message, err := ReadMessage(bytes.NewReader(append(unknown, attach...))); err != nil || !reflect.DeepEqual(message, &Attach{GroupID: 7}) {
 		t.Fatalf("message=%+v err=%v, expected the Attach after a skipped frame", message, err)
 	}
 	for name, test := range map[string]struct {
@@ -117,11 +116,11 @@ func TestFrames(t *testing.T) {
 		"empty":              {newRawFrame(0), true},
 		"undecodable":        {newRawFrame(2, 32, 7), true},
 		"past_limit":         {newRawFrame(DefaultFrameLimit+1, 33), true},
-		"block_at_limit":     {newRawFrame(maxBlockBytes+64, 38), false},
-		"block_past_limit":   {newRawFrame(maxBlockBytes+65, 38), true},
+		"block_at_limit":     {newRawFrame(3<<20, 38), false},
+		"block_past_limit":   {newRawFrame(3<<20+1, 38), true},
 		"unknown_past_limit": {newRawFrame(1<<32-1, 200), true},
 	} {
-		if _, err := ReadMessage(bytes.NewReader(test.frame), maxBlockBytes); err == nil || errors.Is(err, ErrMalformedFrame) != test.isMalformed {
+		if _, err := ReadMessage(bytes.NewReader(test.frame)); err == nil || errors.Is(err, ErrMalformedFrame) != test.isMalformed {
 			t.Errorf("%s: err=%v, expected ErrMalformedFrame: %v", name, err, test.isMalformed)
 		}
 	}
@@ -137,7 +136,7 @@ func FuzzReadMessage(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		if message, err := ReadMessage(bytes.NewReader(stream), 1<<20); err == nil && !bytes.Contains(stream, must(EncodeFrame(message))) {
+		if message, err := ReadMessage(bytes.NewReader(stream)); err == nil && !bytes.Contains(stream, must(EncodeFrame(message))) {
 			t.Fatalf("%T does not encode to the bytes that it was decoded from", message)
 		}
 	})

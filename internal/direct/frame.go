@@ -15,8 +15,8 @@ const (
 	lengthBytes = 4
 	// DefaultFrameLimit bounds the length of a frame that has no block or transfers.
 	DefaultFrameLimit = 64 << 10
-	// blockFrameOverhead is added to max_block_bytes for a frame that has a block or transfers.
-	blockFrameOverhead = 64
+	// proposalFrameLimit bounds a frame with a Proposal, and exceeds the largest TransferBatch.
+	proposalFrameLimit = 3 << 20
 )
 
 // ErrMalformedFrame marks a frame that is empty, too long or undecodable.
@@ -58,9 +58,9 @@ func ReadFrame(reader io.Reader, getLimit func(Kind) uint64) (Kind, []byte, erro
 }
 
 // ReadMessage reads frames until one has a known kind, and decodes that one.
-func ReadMessage(reader io.Reader, maxBlockBytes uint64) (Message, error) {
+func ReadMessage(reader io.Reader) (Message, error) {
 	for {
-		kind, payload, err := ReadFrame(reader, func(kind Kind) uint64 { return getFrameLimit(kind, maxBlockBytes) })
+		kind, payload, err := ReadFrame(reader, getFrameLimit)
 		if err != nil {
 			return nil, err
 		}
@@ -75,10 +75,10 @@ func ReadMessage(reader io.Reader, maxBlockBytes uint64) (Message, error) {
 	}
 }
 
-func getFrameLimit(kind Kind, maxBlockBytes uint64) uint64 {
+func getFrameLimit(kind Kind) uint64 {
 	switch kind {
 	case KindTransferBatch, KindBuildResponse, KindConfirmRequest, KindPublishBlock:
-		return maxBlockBytes + blockFrameOverhead
+		return proposalFrameLimit
 	default:
 		return DefaultFrameLimit
 	}

@@ -22,6 +22,7 @@ const (
 	KindPublishHeader   Kind = 41
 	KindObservedVote    Kind = 42
 	KindPublishBlock    Kind = 43
+	KindCertified       Kind = 44
 )
 
 // Hello is the first frame in each direction.
@@ -50,6 +51,7 @@ const (
 	StateSyncing uint8 = iota
 	StateReady
 	StateDiverged
+	StateUpgradeRequired
 )
 
 // NodeStatus is a node's state as it reports it to a signer (SERVE-1).
@@ -58,8 +60,8 @@ type NodeStatus types.NodeStatus
 // Offer is a block that the node has imported, for the signer to vote on (SERVE-2).
 type Offer types.Offer
 
-// SubmitVote is a vote for the node to publish (SERVE-3).
-type SubmitVote types.SignedVote
+// SubmitVote is a vote for the node to pass to the grid (SERVE-3).
+type SubmitVote types.SubmittedVote
 
 // SubmitRoute is a route for the node to publish (SERVE-3).
 type SubmitRoute types.SignedRoute
@@ -68,13 +70,10 @@ type SubmitRoute types.SignedRoute
 type BuildRequest types.BuildRequest
 
 // BuildResponse has an unsigned block, or none.
-type BuildResponse struct {
-	Slot   uint64
-	Blocks []types.SignedBlock `limit:"1"`
-}
+type BuildResponse types.BuildResponse
 
 // ConfirmRequest asks the node to run the transition on an unsigned block (SERVE-5).
-type ConfirmRequest struct{ Block types.SignedBlock }
+type ConfirmRequest types.ConfirmRequest
 
 // The values of ConfirmResponse.Verdict.
 const (
@@ -89,11 +88,14 @@ type ConfirmResponse types.ConfirmResponse
 // PublishHeader is the signed header of a block that the node built or confirmed (SERVE-6).
 type PublishHeader types.SignedBlockHeader
 
-// ObservedVote is a vote by the signer's group that the node accepted from elsewhere (SERVE-7).
-type ObservedVote types.SignedVote
+// ObservedVote is an unverified vote by the signer's group that the node has from elsewhere (SERVE-7).
+type ObservedVote types.PointVote
 
 // PublishBlock is a complete block for the node to publish (SERVE-6).
-type PublishBlock types.SignedBlock
+type PublishBlock types.Proposal
+
+// Certified reports the node's highest certificate, which it has on stable storage (SERVE-9).
+type Certified types.Certified
 
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }
@@ -140,6 +142,9 @@ func (*ObservedVote) FrameKind() Kind { return KindObservedVote }
 // FrameKind implements Message.
 func (*PublishBlock) FrameKind() Kind { return KindPublishBlock }
 
+// FrameKind implements Message.
+func (*Certified) FrameKind() Kind { return KindCertified }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -173,6 +178,8 @@ func newMessage(kind Kind) Message {
 		return new(ObservedVote)
 	case KindPublishBlock:
 		return new(PublishBlock)
+	case KindCertified:
+		return new(Certified)
 	default:
 		return nil
 	}

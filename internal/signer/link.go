@@ -24,8 +24,9 @@ var errQueueFull = fmt.Errorf("more than %d frames are queued for the node", max
 type dialer struct {
 	identity       *direct.Identity
 	credentialPath string
-	// credentialIndex selects a line of the credential file, modulo their number.
-	credentialIndex atomic.Uint64
+	member         uint64
+	// refusalCount selects a line of the credential file: the last, and after each refusal the next in rotation.
+	refusalCount atomic.Uint64
 }
 
 func newDialer(config *signerconfig.File, network *networkdir.Network, client string) (*dialer, error) {
@@ -48,8 +49,18 @@ func newDialer(config *signerconfig.File, network *networkdir.Network, client st
 				config.Credential, signed.Credential.Member, *config.Member)
 		}
 	}
-	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client)})
-	return &dialer{identity: identity, credentialPath: config.Credential}, err
+	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client), HighestVersion: types.LatestVersion})
+	return &dialer{identity: identity, credentialPath: config.Credential, member: credentials[0].Credential.Member}, err
+}
+
+// readCredential reads the file each time, so that a renewed credential needs no restart.
+func (d *dialer) readCredential() (credential types.SignedCredential, refusalCount uint64, err error) {
+	credentials, err := keys.ReadCredentialFile(d.credentialPath)
+	if err != nil {
+		return credential, 0, err
+	}
+	refusalCount, count := d.refusalCount.Load(), uint64(len(credentials))
+	return credentials[(count-1+refusalCount)%count], refusalCount, nil
 }
 
 // link is one attempt to connect to a node, and the resulting connection.
@@ -104,12 +115,11 @@ func (p *process) closeLink(node int) {
 
 // runLink connects and then reads messages until the connection fails or ctx ends.
 func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, postEvent func(linkEvent)) error {
-	credentials, err := keys.ReadCredentialFile(d.credentialPath)
+	credential, refusalCount, err := d.readCredential()
 	if err != nil {
 		return err
 	}
-	credentialIndex := d.credentialIndex.Load()
-	conn, err := d.identity.WithCredential(credentials[credentialIndex%uint64(len(credentials))]).Dial(ctx, node.Address, node.PublicKey)
+	conn, err := d.identity.WithCredential(credential).Dial(ctx, node.Address, node.PublicKey)
 	if err == nil {
 		context.AfterFunc(ctx, conn.Close)
 		go writeFrames(ctx, conn, l.frames)
@@ -121,9 +131,9 @@ func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, p
 			postEvent(linkEvent{message: message})
 		}
 	}
-	if goodbye, isGoodbye := errors.AsType[*direct.GoodbyeError](err); isGoodbye && goodbye.Reason == direct.ReasonBadCredential {
-		// Several links may be refused for one credential; only the first advances the index.
-		d.credentialIndex.CompareAndSwap(credentialIndex, credentialIndex+1)
+	if goodbye, isGoodbye := errors.AsType[*direct.GoodbyeError](err); isGoodbye && goodbye.Reason == types.ReasonBadCredential {
+		// Several links may be refused for one credential; only the first counts.
+		d.refusalCount.CompareAndSwap(refusalCount, refusalCount+1)
 	}
 	return err
 }

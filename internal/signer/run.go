@@ -12,7 +12,6 @@ import (
 	"puddlewick.example/puddlewick/internal/signer/core"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/internal/signer/store"
-	"puddlewick.example/puddlewick/protocol/ssz"
 )
 
 // ErrDuplicate reports that another process signs with this group's key.
@@ -38,9 +37,10 @@ type process struct {
 	faults       *faultInjector
 	startTime    time.Time
 
-	links      map[int]*link // by node index
-	events     chan linkEvent
-	goroutines sync.WaitGroup
+	links          map[int]*link // by node index
+	events         chan linkEvent
+	statusRequests chan chan core.Status
+	goroutines     sync.WaitGroup
 	// lastFailures is the latest logged error for each node, so that a retry does not repeat it.
 	lastFailures map[int]string
 }
@@ -49,18 +49,18 @@ type process struct {
 func Run(ctx context.Context, options Options) (err error) {
 	config := options.Config
 	p := &process{config: config, logger: options.Logger, startTime: time.Now(),
-		links: map[int]*link{}, events: make(chan linkEvent), lastFailures: map[int]string{}}
+		links: map[int]*link{}, events: make(chan linkEvent), statusRequests: make(chan chan core.Status), lastFailures: map[int]string{}}
 	group, err := loadGroup(config)
 	if err != nil {
-		return err
-	}
-	if err := config.CheckMembership(group.network.Config.IsDevelopment); err != nil {
 		return err
 	}
 	if p.faults, err = newFaultInjector(options.Faults, group.network.Config); err != nil {
 		return err
 	}
 	defer p.faults.stop()
+	if err := config.CheckMembership(group.network.Config.IsDevelopment); err != nil {
+		return err
+	}
 	if p.dialer, err = newDialer(config, group.network, options.Client); err != nil {
 		return err
 	}
@@ -73,6 +73,13 @@ func Run(ctx context.Context, options Options) (err error) {
 			return err
 		}
 		defer func() { err = errors.Join(err, p.signatureLog.Close()) }()
+	}
+	if config.MetricsPort != 0 {
+		server, err := (&monitor{config: config, dialer: p.dialer, statusRequests: p.statusRequests}).startServer()
+		if err != nil {
+			return err
+		}
+		defer server.Close()
 	}
 	record := p.store.GetRecord()
 	p.core = core.New(core.Config{
@@ -108,8 +115,12 @@ func (p *process) runEventLoop(ctx context.Context) error {
 			actions = p.core.HandleTimer(p.readTime())
 		case event := <-p.events:
 			actions = p.handleLinkEvent(event)
+		case answer := <-p.statusRequests:
+			actions = p.core.HandleTimer(p.readTime())
+			answer <- p.core.GetStatus()
 		case <-p.faults.getTicks():
-			if p.faults.reload(p) {
+			isChanged := p.faults.reload(p)
+			if isChanged {
 				actions = p.core.HandleTimer(p.readTime())
 			}
 		}
@@ -178,9 +189,9 @@ func (p *process) logSignature(action core.LogSignature) error {
 	}
 	entry := store.LogEntry{TimeMs: p.readTime().UnixMs, GroupID: *p.config.GroupID}
 	if action.Header != nil {
-		entry.Kind, entry.Slot, entry.Message = "block", action.Header.Header.Slot, ssz.FormatHex(ssz.MarshalUnchecked(action.Header))
+		entry.SetBlock(action.Header)
 	} else {
-		entry.Kind, entry.Slot, entry.Message = "vote", action.Vote.Vote.Data.Slot, ssz.FormatHex(ssz.MarshalUnchecked(action.Vote))
+		entry.SetVote(action.Vote)
 	}
 	for _, node := range action.Nodes {
 		entry.Nodes = append(entry.Nodes, p.config.Nodes[node].PublicKey)

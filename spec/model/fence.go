@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The mutations of the clock check and the fence.
@@ -105,7 +106,7 @@ func (r *FenceResult) addCase(mutation Mutation, clockSlot, peerSlot int64) {
 		state.LastVoteSlot--
 	}
 	signedBefore := findHighestSignableSlot(trueSlot)
-	if state.CheckVote(protection.Rank{Height: 1, Slot: signedBefore}) == protection.Allowed || state.RecordBlock(signedBefore) {
+	if state.CheckVote(types.Rank{Height: 1, Slot: signedBefore}) == protection.Allowed || state.RecordBlock(signedBefore) {
 		r.DoubleSignCount++
 	}
 	// Before the correction, a node may have it sign for the highest slot that its clock allows.

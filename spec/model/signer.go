@@ -45,7 +45,7 @@ func (r *signerRules) loadState(state *signerState) {
 	r.real.VoteState, r.real.Open = state.rule, r.real.Open[:0]
 	for index := range state.open.listIndices {
 		b := &r.tree.blocks[index]
-		r.real.Open = append(r.real.Open, protection.OpenVote{Slot: b.getSlot(), BlockRoot: b.view.Root})
+		r.real.Open = append(r.real.Open, types.FinalizeVote{Slot: b.getSlot(), BlockRoot: b.view.Root})
 	}
 }
 
@@ -193,7 +193,7 @@ func (m *signerModel) extendStates() {
 
 func (m *signerModel) addState(state signerState, oldCount int) {
 	// Safety must not depend on the rank condition, so the model removes it.
-	state.rule.LastRank = protection.Rank{}
+	state.rule.LastRank = types.Rank{}
 	for index := oldCount; index < len(m.states); index++ {
 		kept := &m.states[index]
 		if kept.open != state.open {

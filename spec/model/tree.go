@@ -157,7 +157,7 @@ func (t *tree) writeBlock(slot uint64, parent, certified int, isPromoting bool) 
 	b.parent, b.certified, b.ancestors = parent, certified, parentBlock.ancestors|1<<t.blockCount
 	b.justified, b.sets, b.pendingSlot = parentBlock.justified, parentBlock.sets, parentBlock.pendingSlot
 	b.requiredCertificates, b.requiredProofs, b.usedSetCount = previous.requiredCertificates, previous.requiredProofs, previous.usedSetCount
-	b.view.Rank = protection.Rank{JustifiedSlot: parentBlock.getSourceSlot(), Height: parentBlock.view.Rank.Height + 1, Slot: slot}
+	b.view.Rank = types.Rank{JustifiedSlot: parentBlock.getSourceSlot(), Height: parentBlock.view.Rank.Height + 1, Slot: slot}
 	copy(b.recentRoots[:], parentBlock.recentRoots[:parentBlock.getSlot()])
 	for earlierSlot := parentBlock.getSlot(); earlierSlot < slot; earlierSlot++ {
 		b.recentRoots[earlierSlot] = parentBlock.view.Root

@@ -52,11 +52,11 @@ func (e *Emulator) proposeBlock(ctx context.Context, conn *direct.Conn, route ty
 	if err != nil {
 		return err
 	}
-	response, err := receiveMatch(conn, func(response *direct.BuildResponse) bool { return len(response.Blocks) == 1 })
+	response, err := receiveMatch(conn, func(response *direct.BuildResponse) bool { return len(response.Proposals) == 1 })
 	if err != nil {
 		return err
 	}
-	header := response.Blocks[0].Header
+	header := response.Proposals[0].Manifest.Block.Header
 	return conn.Send(&direct.PublishHeader{Header: header, Signature: types.SignBLS(key, header, e.GenesisRoot)})
 }
 

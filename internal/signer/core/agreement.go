@@ -36,10 +36,10 @@ func checkHeader(header *types.BlockHeader) error {
 }
 
 func newProtectionBlock(offer *direct.Offer) *protection.Block {
-	return &protection.Block{Rank: protection.GetRank(&offer.Header), Root: offer.Data.BlockRoot, RecentRoots: &offer.RecentRoots}
+	return &protection.Block{Rank: offer.Header.Rank(), Root: offer.Data.BlockRoot, SetsRoot: offer.Data.SetsRoot, RecentRoots: &offer.RecentRoots}
 }
 
-// checkOffer implements the last sentence of SIGNER-AGREE-1. Two offers that pass it are
+// checkOffer compares an offer with its header (SIGNER-AGREE-1). Two offers that pass it are
 // byte-identical if their data are equal, because block_root commits to everything else.
 func (c *Core) checkOffer(offer *direct.Offer) error {
 	header := &offer.Header

@@ -26,15 +26,15 @@ type connection struct {
 	isClosed      bool
 	// startTimeMs is the monotonic time of the Dial and then of its completion.
 	startTimeMs int64
+	// routeNode has the address in the node's Hello: the one that the signer dials may be private.
+	routeNode types.RouteNode
 
 	status       *direct.NodeStatus // the latest, or nil
 	statusTimeMs int64
-	reports      []*report // oldest first, at most maxReportCount
-	foreignVotes []types.Vote
+	reports      []*report          // oldest first, at most maxReportCount
+	certified    []direct.Certified // oldest first, at most maxCertifiedCount
 	// loggedProblem is the latest reason for being unusable that was logged.
 	loggedProblem string
-	// nextLogTimeMs limits that warning to one a slot, so that a node cannot fill the disk.
-	nextLogTimeMs int64
 }
 
 func (c *Core) findConnection(node int) *connection {
@@ -52,7 +52,7 @@ func (c *Core) describeNode(conn *connection) string {
 }
 
 func (c *Core) openConnection(list *failoverList, position int) *connection {
-	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs, nextLogTimeMs: distantPastMs}
+	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs}
 	c.connections = append(c.connections, conn)
 	slices.SortFunc(c.connections, func(a, b *connection) int { return a.node - b.node })
 	c.emit(Dial{Node: conn.node})
@@ -75,11 +75,15 @@ func checkHello(entry *signerconfig.Node, hello *direct.Hello) error {
 
 func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
 	if err := checkHello(&c.config.Nodes[conn.node], hello); err != nil {
-		c.logger.Warn("SIGNER-NODES-1: the node does not match its entry in the configuration", "node", c.describeNode(conn), "error", err)
+		c.warnAboutNode(conn, "SIGNER-NODES-1: the node does not match its entry in the configuration", "error", err)
 		c.closeConnection(conn)
 		return
 	}
 	conn.isEstablished, conn.startTimeMs = true, c.now.MonotonicMs
+	conn.routeNode = types.RouteNode{PublicKey: c.config.Nodes[conn.node].PublicKey, DirectAddress: hello.DirectAddress}
+	if hello.HighestVersion != types.LatestVersion {
+		c.warnAboutNode(conn, "the node and the signer implement different protocol versions; upgrade the older program", "node_version", hello.HighestVersion, "signer_version", types.LatestVersion)
+	}
 	c.sendMessage(&direct.Attach{GroupID: c.config.GroupID}, conn)
 }
 
@@ -106,7 +110,9 @@ func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	case *direct.ConfirmResponse:
 		c.handleConfirmResponse(conn, message)
 	case *direct.ObservedVote:
-		return c.handleObservedVote(conn, (*types.SignedVote)(message))
+		return c.handleObservedVote(conn, (*types.PointVote)(message))
+	case *direct.Certified:
+		return conn.addCertified(message)
 	default:
 		return fmt.Errorf("DIRECT-2: frame kind=%d, expected one that a node sends to a signer", message.FrameKind())
 	}
@@ -124,14 +130,11 @@ func (c *Core) handleStatus(conn *connection, status *direct.NodeStatus) error {
 	if status.State == direct.StateReady {
 		c.addReport(conn, &status.Head)
 	}
-	if problem := c.findProblem(conn); problem != conn.loggedProblem && c.now.MonotonicMs >= conn.nextLogTimeMs {
-		conn.loggedProblem = problem
-		if problem != "" {
-			conn.nextLogTimeMs = c.now.MonotonicMs + c.slotMs
-			c.logger.Warn("SIGNER-NODES-1: node is not usable", "node", c.describeNode(conn), "reason", problem,
-				"clock_slot", c.clockSlot, "peer_slot", c.getPeerSlot(conn))
-		}
+	problem := c.findProblem(conn)
+	if problem != "" && problem != conn.loggedProblem {
+		c.warnAboutNode(conn, "SIGNER-NODES-1: node is not usable", "reason", problem, "clock_slot", c.clockSlot, "peer_slot", c.getPeerSlot(conn))
 	}
+	conn.loggedProblem = problem
 	return nil
 }
 
@@ -147,6 +150,8 @@ func (c *Core) findProblem(conn *connection) string {
 		return "no recent status"
 	case conn.status.State == direct.StateDiverged:
 		return "diverged"
+	case conn.status.State == direct.StateUpgradeRequired:
+		return "upgrade required"
 	case conn.status.State != direct.StateReady:
 		return "syncing"
 	case !protection.IsClockPlausible(c.clockSlot, c.getPeerSlot(conn)):
@@ -173,13 +178,22 @@ func filterConnections(connections []*connection, isKept func(*connection) bool)
 	return kept
 }
 
+func isOpen(conn *connection) bool { return !conn.isClosed }
+
+func excludeConnection(connections []*connection, removed *connection) []*connection {
+	return filterConnections(connections, func(conn *connection) bool { return conn != removed })
+}
+
 // hasRequiredClients reports whether the connections cover required_clients different clients.
 func (c *Core) hasRequiredClients(connections []*connection) bool {
-	clientCount := 0
+	return c.countClients(connections) >= c.config.RequiredClients
+}
+
+func (c *Core) countClients(connections []*connection) (clientCount int) {
 	for _, list := range c.lists {
 		if slices.ContainsFunc(connections, func(conn *connection) bool { return conn.list == list }) {
 			clientCount++
 		}
 	}
-	return clientCount >= c.config.RequiredClients
+	return clientCount
 }

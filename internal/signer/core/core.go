@@ -57,13 +57,19 @@ type Core struct {
 	isFenced   bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
 	inheritedVoteSlot uint64
-	signedVotes       []*types.SignedVote // this process's votes of the last voteMemorySlots slots
+	blockVotes        []*signedVote // this process's votes of the last voteMemorySlots slots
 	isStopped         bool
 
 	routes            []*routeState // one for each listed proposal slot
 	lastRouteSequence uint64
 	proposal          *proposal // the proposal in progress, or nil
 	lastProposalSlot  uint64    // the slot of the latest proposal that was started
+	publication       publication
+
+	activity Activity
+	// lastVoteTimeMs is the monotonic time of the latest block vote, or else of the first event.
+	lastVoteTimeMs int64
+	warningTimesMs map[warningKey]int64
 
 	faults faultState
 }
@@ -81,6 +87,9 @@ func New(config Config, record protection.Record) *Core {
 		slotMs:     int64(config.Chain.SlotDurationMs),
 		lists:      newFailoverLists(config.Nodes),
 		protection: protection.NewState(record),
+
+		lastVoteTimeMs: distantPastMs,
+		warningTimesMs: map[warningKey]int64{},
 	}
 }
 
@@ -114,8 +123,9 @@ func (c *Core) HandleMessage(now Time, node int, message direct.Message) []Actio
 		if conn == nil || !conn.isEstablished {
 			return
 		}
-		if err := c.dispatchMessage(conn, message); err != nil {
-			c.logger.Warn("closing the connection after an invalid message", "node", c.describeNode(conn), "error", err)
+		err := c.dispatchMessage(conn, message)
+		if err != nil {
+			c.warnAboutNode(conn, "closing the connection after an invalid message", "error", err)
 			c.closeConnection(conn)
 		}
 	})
@@ -129,6 +139,9 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 	c.now, c.clockSlot, c.actions = now, c.config.Chain.SlotAt(now.UnixMs), nil
 	nextSlotStartMs := c.config.Chain.SlotStartMs(0) + (c.clockSlot+1)*c.slotMs
 	c.wakeTimeMs = now.MonotonicMs + nextSlotStartMs - now.UnixMs
+	if c.lastVoteTimeMs == distantPastMs {
+		c.lastVoteTimeMs = now.MonotonicMs
+	}
 	if !c.isStopped {
 		apply()
 	}
@@ -144,6 +157,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 		c.advanceFailover(list)
 	}
 	c.publishRoutes()
+	c.warnAboutMissingVote()
 	return c.actions
 }
 
@@ -159,16 +173,18 @@ func (c *Core) hasReached(deadlineMs int64) bool {
 // setTimer makes HandleTimer due by deadlineMs. It lasts until the next event.
 func (c *Core) setTimer(deadlineMs int64) { c.wakeTimeMs = min(c.wakeTimeMs, deadlineMs) }
 
-// applyFence implements SIGNER-FENCE-1.
+// applyFence raises the record above all that an earlier process may have signed, in case the
+// stored one is old or missing (SIGNER-FENCE-1).
 func (c *Core) applyFence() {
 	if c.isFenced || c.agreedHead == nil {
 		return
 	}
-	highestPeerSlot := c.clockSlot
-	for _, conn := range c.listUsableConnections() {
+	highestPeerSlot, usable := c.clockSlot, c.listUsableConnections()
+	for _, conn := range usable {
 		highestPeerSlot = max(highestPeerSlot, c.getPeerSlot(conn))
 	}
-	c.protection.Merge(protection.ComputeFence(c.clockSlot, highestPeerSlot, c.agreedHead.JustifiedSlot))
+	certifiedSlot := max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable))
+	c.protection.Merge(protection.ComputeFence(c.clockSlot, highestPeerSlot, certifiedSlot))
 	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot
 	c.emit(Persist{Record: c.protection.Record})
 	c.logger.Info("SIGNER-FENCE-1: fence set", "clock_slot", c.clockSlot, "last_block_slot", c.protection.LastBlockSlot,

@@ -23,15 +23,22 @@ func (c *Core) SetFaults(faults Faults) { c.faults.Faults = faults }
 type faultState struct {
 	Faults
 	equivocation *equivocation
-	withheld     []*types.SignedBlock
+	withheld     []signedBlock
 }
+
+// signedBlock is a block with the nodes that have its body.
+type signedBlock struct {
+	*types.Proposal
+	holders []*connection
+}
+
+func (b signedBlock) getHeader() *types.BlockHeader { return &b.Manifest.Block.Header }
 
 // equivocation is a signed block that waits for another node to build a second one.
 type equivocation struct {
-	first        *types.SignedBlock
-	firstHolders []*connection
-	builder      *connection
-	deadlineMs   int64
+	first      signedBlock
+	builder    *connection
+	deadlineMs int64
 }
 
 func (c *Core) isEquivocating() bool { return c.faults.Equivocate }
@@ -39,83 +46,103 @@ func (c *Core) isEquivocating() bool { return c.faults.Equivocate }
 func (c *Core) signFaultyVote(vote types.Vote, witnesses []*connection) {
 	if c.faults.Equivocate {
 		vote.Commit = !vote.Commit
-		c.addSignedVote(vote, witnesses)
+		c.blockVotes = append(c.blockVotes, c.signVote(vote, witnesses))
 	}
 }
 
 // divertBlock reports whether a fault takes over the publication of block.
-func (c *Core) divertBlock(block *types.SignedBlock, holders []*connection) bool {
-	if !c.faults.Equivocate {
-		return c.withholdBlock(block)
+func (c *Core) divertBlock(block *types.Proposal, holders []*connection) bool {
+	first := signedBlock{block, holders}
+	switch {
+	case c.faults.Equivocate:
+		c.startEquivocation(first)
+	case c.faults.WithholdBlocks:
+		c.faults.withheld = append(c.faults.withheld, first)
+	default:
+		return false
 	}
-	c.finishEquivocation(nil)
-	pending := &equivocation{first: block, firstHolders: holders, builder: holders[0]}
-	c.faults.equivocation = pending
-	others := withoutConnection(c.listUsableConnections(), holders[0])
-	if len(others) == 0 {
-		c.finishEquivocation(nil)
-		return true
-	}
-	pending.builder, pending.deadlineMs = others[len(others)-1], c.now.MonotonicMs+c.getProposalTimeoutMs()
-	c.sendMessage(&direct.BuildRequest{Slot: block.Header.Slot}, pending.builder)
 	return true
 }
 
-func (c *Core) withholdBlock(block *types.SignedBlock) bool {
-	if c.faults.WithholdBlocks {
-		c.faults.withheld = append(c.faults.withheld, block)
+func (c *Core) startEquivocation(first signedBlock) {
+	c.finishEquivocation(nil)
+	pending := &equivocation{first: first, builder: first.holders[0]}
+	c.faults.equivocation = pending
+	others := excludeConnection(c.listUsableConnections(), first.holders[0])
+	if len(others) == 0 {
+		c.finishEquivocation(nil)
+		return
 	}
-	return c.faults.WithholdBlocks
+	pending.builder, pending.deadlineMs = others[len(others)-1], c.now.MonotonicMs+c.getBuildTimeoutMs()
+	c.sendMessage(&direct.BuildRequest{Slot: first.getHeader().Slot}, pending.builder)
 }
 
 func (c *Core) handleFaultyBuildResponse(conn *connection, response *direct.BuildResponse) {
 	pending := c.faults.equivocation
-	if pending == nil || conn != pending.builder || response.Slot != pending.first.Header.Slot {
+	if pending == nil || conn != pending.builder || response.Slot != pending.first.getHeader().Slot {
 		return
 	}
-	var second *types.SignedBlock
-	if len(response.Blocks) > 0 && response.Blocks[0].Header != pending.first.Header && c.checkBlock(&response.Blocks[0], response.Slot) == nil {
-		second = &response.Blocks[0]
+	var second *types.Proposal
+	for _, built := range response.Proposals {
+		if built.Manifest.Block.Header != *pending.first.getHeader() && c.checkManifest(&built.Manifest, response.Slot) == nil {
+			second = &built
+		}
 	}
 	c.finishEquivocation(second)
 }
 
-// finishEquivocation signs second, or if it is nil the first block with another state_root, and publishes both.
-func (c *Core) finishEquivocation(second *types.SignedBlock) {
+// alterStateRoot returns a copy of block with another header.
+func alterStateRoot(block types.Proposal) *types.Proposal {
+	block.Manifest.Block.Header.StateRoot[0] ^= 1
+	block.Parts = slices.Clone(block.Parts)
+	for index := range block.Parts {
+		block.Parts[index].BlockRoot = block.Manifest.Block.Root()
+	}
+	return &block
+}
+
+// finishEquivocation signs built, or if it is nil the first block with another state_root, and publishes both.
+func (c *Core) finishEquivocation(built *types.Proposal) {
 	pending := c.faults.equivocation
 	if pending == nil {
 		return
 	}
 	c.faults.equivocation = nil
-	if second == nil {
-		second = &types.SignedBlock{Header: pending.first.Header, Body: pending.first.Body}
-		second.Header.StateRoot[0] ^= 1
+	first, builders := pending.first, []*connection{pending.builder}
+	if built == nil {
+		built = alterStateRoot(*first.Proposal)
 	}
-	second = c.signBlock(second, []*connection{pending.builder})
-	if c.withholdBlock(pending.first) && c.withholdBlock(second) {
+	second := signedBlock{c.signBlock(*built, builders), builders}
+	if c.faults.WithholdBlocks {
+		c.faults.withheld = append(c.faults.withheld, first, second)
 		return
 	}
-	firstHolders := pending.firstHolders
-	if len(firstHolders) > 1 {
-		firstHolders = withoutConnection(firstHolders, pending.builder)
+	if len(first.holders) > 1 {
+		first.holders = excludeConnection(first.holders, pending.builder)
 	}
-	c.publishBlock(pending.first, firstHolders)
-	if c.isUsable(pending.builder) {
-		c.sendMessage((*direct.PublishBlock)(second), pending.builder)
+	c.publishBlock(first.Proposal, first.holders)
+	if !c.isUsable(pending.builder) {
+		builders = c.listUsableConnections()
+	}
+	c.publishWholeBlock(second, builders)
+}
+
+// publishWholeBlock does not rely on a kept body, unless the block is too large for the signer to have it.
+func (c *Core) publishWholeBlock(block signedBlock, recipients []*connection) {
+	if hasAllParts(block.Proposal) {
+		c.sendMessage((*direct.PublishBlock)(block.Proposal), recipients...)
 	} else {
-		c.publishBlock(second, nil)
+		c.publishBlock(block.Proposal, block.holders)
 	}
 }
 
 func (c *Core) advanceFaults() {
-	if pending := c.faults.equivocation; pending != nil && (pending.builder.isClosed || c.hasReached(pending.deadlineMs)) {
+	pending := c.faults.equivocation
+	if pending != nil && (pending.builder.isClosed || c.hasReached(pending.deadlineMs)) {
 		c.finishEquivocation(nil)
 	}
-	c.faults.withheld = slices.DeleteFunc(c.faults.withheld, func(block *types.SignedBlock) bool {
-		isDue := c.clockSlot >= int64(block.Header.Slot)+withholdSlots
-		if isDue {
-			c.publishBlock(block, nil)
-		}
-		return isDue
-	})
+	for len(c.faults.withheld) > 0 && c.clockSlot >= int64(c.faults.withheld[0].getHeader().Slot)+withholdSlots {
+		c.publishWholeBlock(c.faults.withheld[0], c.listUsableConnections())
+		c.faults.withheld = c.faults.withheld[1:]
+	}
 }

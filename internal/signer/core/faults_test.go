@@ -21,7 +21,7 @@ func TestEquivocatingSignerSubmitsBothCommitBits(t *testing.T) {
 	}
 	requireCounts[*direct.SubmitVote](h, 3, 3, 3)
 	for index := range h.nodes {
-		h.sendMessage(index, (*direct.ObservedVote)(votes[2]))
+		h.sendMessage(index, (*direct.ObservedVote)(&listReceived[*direct.SubmitVote](h.nodes[0])[2].Vote))
 	}
 	if h.stop != nil {
 		t.Fatal("the signer's own second vote stopped it")
@@ -44,10 +44,10 @@ func TestEquivocatingSignerSendsTwoBlocksToDifferentNodes(t *testing.T) {
 			test.prepare(h)
 			h.core.SetFaults(Faults{Equivocate: true})
 			h.scheduleProposal(14)
-			h.advanceTime(testSlotMs + testTimeoutMs)
+			h.advanceTime(testSlotMs + buildTimeoutMs)
 			h.requireBuilders(test.builders...)
 			first := listReceived[*direct.PublishHeader](h.nodes[0])[0]
-			second := listReceived[*direct.PublishBlock](h.nodes[test.nodeCount-1])[0]
+			second := listReceived[*direct.PublishBlock](h.nodes[test.nodeCount-1])[0].Manifest.Block
 			if second.Header == first.Header || second.Header.Slot != 14 || second.Header.BodyRoot != ssz.HashTreeRoot(&second.Body) ||
 				!types.VerifyBLS(h.config.Key.PublicKey(), second.Header, h.config.GenesisRoot, second.Signature) {
 				t.Fatalf("second block=%+v, expected another correctly signed block for slot 14", second)

@@ -14,9 +14,10 @@ import (
 )
 
 const (
-	testSlotMs = 6000
-	// testTimeoutMs is the timeout of SIGNER-BLOCK-1 with 10,000 transfers a block.
-	testTimeoutMs = 1200
+	testSlotMs     = 6000
+	buildTimeoutMs = 2000
+	// confirmTimeoutMs is for a block without transfers.
+	confirmTimeoutMs = 1000
 )
 
 var clientNames = []string{"heron", "coot", "teal"}
@@ -158,7 +159,7 @@ func (h *harness) executeAction(action Action) {
 		}
 		h.disk = action.Record
 	case LogSignature:
-		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.Slot || h.disk.LockSlot < action.Vote.Vote.Data.Source.Slot) ||
+		if action.Vote != nil && (h.disk.LastVoteSlot < action.Vote.Vote.Data.GetBlockSlot() || h.disk.LockSlot < action.Vote.Vote.Data.Source.Slot) ||
 			action.Header != nil && h.disk.LastBlockSlot < action.Header.Header.Slot {
 			h.t.Fatalf("SIGNER-LOG-1: %+v precedes its record; stored %+v", action, h.disk)
 		}
@@ -180,11 +181,11 @@ func (h *harness) requireLogged(message direct.Message) {
 	var signature types.BLSSignature
 	switch message := message.(type) {
 	case *direct.SubmitVote:
-		signature = message.Signature
+		signature, _ = message.Vote.Signature.Compress() // An invalid point matches no entry.
 	case *direct.PublishHeader:
 		signature = message.Signature
 	case *direct.PublishBlock:
-		signature = message.Signature
+		signature = message.Manifest.Block.Signature
 	default:
 		return
 	}
@@ -205,7 +206,7 @@ func (h *harness) dialNode(index int) {
 		h.pending = append(h.pending, func() []Action { return h.core.HandleDisconnected(h.readTime(), index) })
 	} else if !node.isPaused {
 		node.isConnected = true
-		hello := &direct.Hello{Client: []byte(node.helloClient)}
+		hello := &direct.Hello{Client: []byte(node.helloClient), DirectAddress: fmt.Appendf(nil, "public%d:9001", index), HighestVersion: types.LatestVersion}
 		hello.Credential.Credential.Member = node.helloMember
 		h.pending = append(h.pending, func() []Action { return h.core.HandleConnected(h.readTime(), index, hello) })
 	}
@@ -228,7 +229,7 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 			h.queueMessage(index, response)
 		}
 	case *direct.ConfirmRequest:
-		if response := node.confirm(message.Block.Root()); response != nil {
+		if response := node.confirm(message.Proposal.Manifest.Block.Root()); response != nil {
 			h.queueMessage(index, response)
 		}
 	}
@@ -319,7 +320,7 @@ func (h *harness) scheduleProposal(slot uint64) {
 
 func (h *harness) listVotes() (votes []*types.SignedVote) {
 	for _, entry := range h.logged {
-		if entry.Vote != nil {
+		if entry.Vote != nil && !entry.Vote.Vote.Data.IsFinalize() {
 			votes = append(votes, entry.Vote)
 		}
 	}

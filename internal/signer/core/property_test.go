@@ -2,6 +2,7 @@ package core
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -22,7 +23,9 @@ type randomRun struct {
 	voted       []*signertest.Block
 	// lockedFrom is the index in voted from which sources may not decrease: a lost disk loses the lock.
 	lockedFrom int
-	counts     map[string]int
+	// finalizeSlot is that of the latest finalize vote since a disk was lost.
+	finalizeSlot uint64
+	counts       map[string]int
 }
 
 func (r *randomRun) checkSignature(entry LogSignature) {
@@ -46,6 +49,13 @@ func (r *randomRun) checkSignature(entry LogSignature) {
 			block = known
 		}
 	}
+	if vote.Data.IsFinalize() {
+		r.checkFinalizeVote(block, vote)
+		return
+	}
+	if vote.Data.Source.Slot < r.finalizeSlot {
+		r.t.Fatalf("SIGNER-LOCK-1: source.slot=%d after a finalize vote for slot %d", vote.Data.Source.Slot, r.finalizeSlot)
+	}
 	if len(r.offerers[block.Root]) < r.config.RequiredClients || vote.Data != block.NewOffer().Data || vote.Data.Slot > clockSlot+1 {
 		r.t.Fatalf("SIGNER-AGREE-1, SIGNER-CLOCK-1: vote=%+v at clock_slot=%d, held by clients %v", vote, clockSlot, r.offerers[block.Root])
 	}
@@ -62,6 +72,31 @@ func (r *randomRun) checkSignature(entry LogSignature) {
 	}
 	r.voted = append(r.voted, block)
 	r.counts[map[bool]string{true: "commit votes", false: "plain votes"}[vote.Commit]]++
+}
+
+func (r *randomRun) checkFinalizeVote(block *signertest.Block, vote types.Vote) {
+	index := slices.IndexFunc(r.voted, func(voted *signertest.Block) bool { return voted.Root == block.Root })
+	if index < 0 || vote != types.NewFinalizeVote(block.Header).Encode() {
+		r.t.Fatalf("SIGNER-FINALIZE-1: vote=%+v, expected the finalize vote of a block with a block vote", vote)
+	}
+	for _, later := range r.voted[index:] {
+		for later.Header.Slot > block.Header.Slot {
+			later = later.Parent
+		}
+		if later.Root != block.Root {
+			r.t.Fatalf("SIGNER-FINALIZE-1: finalize vote for slot %d after a vote on another branch", block.Header.Slot)
+		}
+	}
+	r.finalizeSlot = block.Header.Slot
+	r.counts["finalize votes"]++
+}
+
+// reportCertified may report any recent block: safety does not depend on these reports.
+func (r *randomRun) reportCertified() {
+	block := r.blocks[max(0, len(r.blocks)-1-r.random.IntN(3))]
+	for _, index := range r.random.Perm(len(r.nodes))[r.random.IntN(3):] {
+		r.sendMessage(index, block.NewCertified())
+	}
 }
 
 func (r *randomRun) offerBlock(block *signertest.Block, index int) {
@@ -94,6 +129,9 @@ func (r *randomRun) takeStep() {
 	switch draw := r.random.IntN(100); {
 	case draw < 40:
 		r.addRandomBlock()
+		if draw < 10 {
+			r.reportCertified()
+		}
 	case draw < 68:
 		r.advanceTime(r.random.Int64N(testSlotMs))
 	case draw < 74:
@@ -114,7 +152,7 @@ func (r *randomRun) takeStep() {
 		r.actionsUntilCrash = 1 + r.random.IntN(6)
 	case draw < 98 && r.canLoseDisk:
 		r.disk = protection.Record{LastVoteSlot: r.random.Uint64N(r.disk.LastVoteSlot + 1)}
-		r.lockedFrom = len(r.voted)
+		r.lockedFrom, r.finalizeSlot = len(r.voted), 0
 		r.restartSigner()
 	case !r.canLoseDisk:
 		// Every clock steps together in half of the cases, which only the record protects against.
@@ -187,7 +225,7 @@ func TestRandomHistoriesCommitNoOffenceAndRecover(t *testing.T) {
 		runRandomHistory(t, seed, counts)
 	}
 	t.Log(counts)
-	for _, kind := range []string{"blocks", "commit votes", "plain votes"} {
+	for _, kind := range []string{"blocks", "commit votes", "plain votes", "finalize votes"} {
 		if counts[kind] < 100 {
 			t.Errorf("the histories have %d %s, expected at least 100", counts[kind], kind)
 		}

@@ -6,7 +6,6 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -17,10 +16,12 @@ type proposal struct {
 	deadlineMs int64
 	// asked are the connections that were asked to build; unanswered are those that still may answer.
 	asked, unanswered []*connection
+	// headAtFirstRequest is the agreed head when asked[0] was asked.
+	headAtFirstRequest types.BlockHeader
 	// rejectedLists are the clients whose block was invalid or had a mismatch.
 	rejectedLists []*failoverList
 
-	block *types.SignedBlock
+	block *types.Proposal
 	root  types.Root
 	// holders have the block's body: the builder, then the nodes that confirmed it.
 	holders           []*connection
@@ -28,35 +29,33 @@ type proposal struct {
 	hasMismatch       bool
 }
 
-// getProposalTimeoutMs is a sixth of a slot plus 20 µs for each of max_transfers_per_block.
-func (c *Core) getProposalTimeoutMs() int64 {
-	return c.slotMs/6 + int64(c.config.Chain.MaxTransfersPerBlock)/50
-}
+func (c *Core) getBuildTimeoutMs() int64 { return c.slotMs / 3 }
 
 func (c *Core) advanceProposal() {
-	// A proposal that is late may finish during the next slot, unless the group proposes that one too.
-	if p := c.proposal; p != nil && (c.clockSlot > int64(p.slot)+1 || !protection.IsSlotSignable(p.slot, c.clockSlot)) {
-		c.abandonProposal()
+	if c.proposal != nil && (c.isExpired(c.proposal) || c.isProposalDue()) {
+		c.logger.Warn("SIGNER-BLOCK-1: no block proposed", "slot", c.proposal.slot, "asked_nodes", len(c.proposal.asked),
+			"rejected_clients", len(c.proposal.rejectedLists))
+		c.proposal = nil
 	}
 	if c.isProposalDue() {
-		if c.proposal != nil {
-			c.abandonProposal()
-		}
 		c.lastProposalSlot = uint64(c.clockSlot)
 		c.proposal = &proposal{slot: c.lastProposalSlot}
 	}
-	if p := c.proposal; p != nil && p.block != nil {
-		c.advanceConfirmation(p)
+	if c.proposal != nil && c.proposal.block != nil {
+		c.advanceConfirmation(c.proposal)
 	}
-	if p := c.proposal; p != nil && p.block == nil {
-		c.advanceBuild(p)
+	if c.proposal != nil && c.proposal.block == nil {
+		c.advanceBuild(c.proposal)
 	}
 }
 
-func (c *Core) abandonProposal() {
-	c.logger.Warn("SIGNER-BLOCK-1: no block proposed", "slot", c.proposal.slot, "asked_nodes", len(c.proposal.asked),
-		"rejected_clients", len(c.proposal.rejectedLists))
-	c.proposal = nil
+// isExpired gives a builder, which may wait for its parent until the slot's end (FC-BUILD-4), a sixth
+// of a slot more. A confirmation may finish during the next slot.
+func (c *Core) isExpired(p *proposal) bool {
+	if p.block == nil && c.now.UnixMs > c.config.Chain.SlotStartMs(p.slot+1)+c.slotMs/6 {
+		return true
+	}
+	return c.clockSlot > int64(p.slot)+1 || !protection.IsSlotSignable(p.slot, c.clockSlot)
 }
 
 func (c *Core) isProposalDue() bool {
@@ -71,132 +70,82 @@ func (c *Core) isProposalDue() bool {
 // advanceBuild asks the next node once the last one has answered, disconnected or timed out.
 func (c *Core) advanceBuild(p *proposal) {
 	if len(p.asked) > 0 {
-		if last := p.asked[len(p.asked)-1]; slices.Contains(p.unanswered, last) && !last.isClosed && !c.hasReached(p.deadlineMs) {
+		last := p.asked[len(p.asked)-1]
+		if slices.Contains(p.unanswered, last) && !last.isClosed && !c.hasReached(p.deadlineMs) {
 			return
 		}
 	}
-	if c.clockSlot != int64(p.slot) {
+	if c.clockSlot != int64(p.slot) || c.agreedHead == nil {
 		return
 	}
+	builder := c.chooseBuilder(p)
+	if builder == nil && *c.agreedHead != p.headAtFirstRequest {
+		// The group may be the proposer on the new head, so the nodes that gave no block are asked again.
+		p.asked, p.headAtFirstRequest = slices.Clone(p.unanswered), *c.agreedHead
+		builder = c.chooseBuilder(p)
+	}
+	if builder == nil {
+		return // A later event may make a node eligible.
+	}
+	if len(p.asked) == 0 {
+		p.headAtFirstRequest = *c.agreedHead
+	}
+	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
+	p.deadlineMs = c.now.MonotonicMs + c.getBuildTimeoutMs()
+	c.setTimer(p.deadlineMs)
+	c.sendMessage(&direct.BuildRequest{Slot: p.slot}, builder)
+}
+
+// chooseBuilder returns nil if no node is left. Another node of a client that was already asked comes last.
+func (c *Core) chooseBuilder(p *proposal) *connection {
 	eligible := filterConnections(c.connections, func(conn *connection) bool {
 		return c.isUsable(conn) && c.hasReportedAgreedHead(conn) && !slices.Contains(p.asked, conn) && !slices.Contains(p.rejectedLists, conn.list)
 	})
-	if len(eligible) == 0 {
-		return // A later event may make a node eligible.
+	for _, conn := range eligible {
+		if !slices.ContainsFunc(p.asked, func(asked *connection) bool { return asked.list == conn.list }) {
+			return conn
+		}
 	}
-	// Another node of a client that was already asked is the last resort.
-	builder := eligible[max(0, slices.IndexFunc(eligible, func(conn *connection) bool {
-		return !slices.ContainsFunc(p.asked, func(asked *connection) bool { return asked.list == conn.list })
-	}))]
-	p.asked, p.unanswered = append(p.asked, builder), append(p.unanswered, builder)
-	p.deadlineMs = c.now.MonotonicMs + c.getProposalTimeoutMs()
-	c.setTimer(p.deadlineMs)
-	c.sendMessage(&direct.BuildRequest{Slot: p.slot}, builder)
+	if len(eligible) == 0 {
+		return nil
+	}
+	return eligible[0]
 }
 
 // handleBuildResponse takes the first block that arrives, even from a node that has timed out.
 func (c *Core) handleBuildResponse(conn *connection, response *direct.BuildResponse) {
 	c.handleFaultyBuildResponse(conn, response)
 	p := c.proposal
-	if p == nil || response.Slot != p.slot || !slices.Contains(p.unanswered, conn) {
+	if p == nil || response.Slot != p.slot || !slices.Contains(p.unanswered, conn) || c.isExpired(p) {
 		return
 	}
-	p.unanswered = withoutConnection(p.unanswered, conn)
-	if len(response.Blocks) == 0 || !c.isUsable(conn) || slices.Contains(p.rejectedLists, conn.list) {
+	p.unanswered = excludeConnection(p.unanswered, conn)
+	if len(response.Proposals) == 0 || !c.isUsable(conn) || slices.Contains(p.rejectedLists, conn.list) {
 		return
 	}
 	if p.block != nil {
-		p.asked = withoutConnection(p.asked, conn) // It can be asked again if the block in hand has a mismatch.
+		p.asked = excludeConnection(p.asked, conn) // It can be asked again if the current block has a mismatch.
 		return
 	}
-	block := &response.Blocks[0]
-	if err := c.checkBlock(block, p.slot); err != nil {
+	block := &response.Proposals[0]
+	if err := c.checkManifest(&block.Manifest, p.slot); err != nil {
 		c.logger.Warn("SIGNER-BLOCK-1: invalid block", "node", c.describeNode(conn), "error", err)
 		p.rejectedLists = append(p.rejectedLists, conn.list)
 		return
 	}
-	p.block, p.root, p.holders, p.hasMismatch, p.pendingConfirmers = block, block.Root(), []*connection{conn}, false, nil
-	if c.config.RequiredClients > 1 {
-		p.pendingConfirmers = filterConnections(c.connections, func(other *connection) bool { return other.list != conn.list && c.isUsable(other) })
-		p.deadlineMs = c.now.MonotonicMs + c.getProposalTimeoutMs()
-		c.sendMessage(&direct.ConfirmRequest{Block: types.SignedBlock{Header: block.Header, Body: block.Body}}, p.pendingConfirmers...)
-	}
+	c.startConfirmation(p, block, conn)
 }
 
-func (c *Core) checkBlock(block *types.SignedBlock, slot uint64) error {
-	header := &block.Header
+func (c *Core) checkManifest(manifest *types.BlockManifest, slot uint64) error {
+	header := &manifest.Block.Header
 	if header.Slot != slot || header.Proposer != c.config.GroupID {
 		return fmt.Errorf("slot=%d proposer=%d, expected %d and %d", header.Slot, header.Proposer, slot, c.config.GroupID)
 	}
-	if root := ssz.HashTreeRoot(&block.Body); root != header.BodyRoot {
-		return fmt.Errorf("body_root=%s, expected root(body)=%s", header.BodyRoot, root)
+	if manifest.TransferCount > types.MaxTransfers {
+		return fmt.Errorf("transfer_count=%d, expected at most %d", manifest.TransferCount, types.MaxTransfers)
+	}
+	if root := manifest.ComputeBodyRoot(); root != header.BodyRoot {
+		return fmt.Errorf("body_root=%s, expected the manifest's %s", header.BodyRoot, root)
 	}
 	return nil
-}
-
-func (c *Core) handleConfirmResponse(conn *connection, response *direct.ConfirmResponse) {
-	p := c.proposal
-	if p == nil || p.block == nil || response.BlockRoot != p.root || !slices.Contains(p.pendingConfirmers, conn) {
-		return
-	}
-	p.pendingConfirmers = withoutConnection(p.pendingConfirmers, conn)
-	switch {
-	case !c.isUsable(conn):
-	case response.Verdict == direct.VerdictConfirmed:
-		p.holders = append(p.holders, conn)
-	case response.Verdict == direct.VerdictMismatch:
-		p.hasMismatch = true
-		c.logger.Warn("SIGNER-BLOCK-2: clients disagree on a block", "slot", p.slot, "builder", c.describeNode(p.holders[0]), "node", c.describeNode(conn))
-	}
-}
-
-// advanceConfirmation implements SIGNER-BLOCK-2.
-func (c *Core) advanceConfirmation(p *proposal) {
-	isConfirmed := len(p.holders) > 1
-	if !isConfirmed && slices.ContainsFunc(p.pendingConfirmers, isOpen) && !c.hasReached(p.deadlineMs) {
-		return
-	}
-	if !isConfirmed && p.hasMismatch {
-		p.block, p.rejectedLists = nil, append(p.rejectedLists, p.holders[0].list)
-		return
-	}
-	if len(c.listUsableConnections()) == 0 {
-		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
-	}
-	c.proposal = nil
-	if !c.protection.RecordBlock(p.slot) {
-		return
-	}
-	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
-	signed := c.signBlock(p.block, p.holders)
-	c.logger.Info("signed block", "slot", p.slot, "root", p.root, "transfers", len(signed.Body.Transfers),
-		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
-	if !c.divertBlock(signed, p.holders) {
-		c.publishBlock(signed, p.holders)
-	}
-}
-
-func (c *Core) signBlock(block *types.SignedBlock, witnesses []*connection) *types.SignedBlock {
-	signed := &types.SignedBlock{Header: block.Header, Body: block.Body, Signature: types.SignBLS(c.config.Key, block.Header, c.config.GenesisRoot)}
-	header := signed.SignedHeader()
-	c.emit(LogSignature{Header: &header, Nodes: listNodeIndices(witnesses)})
-	return signed
-}
-
-// publishBlock implements the second sentence of SIGNER-BLOCK-3.
-func (c *Core) publishBlock(block *types.SignedBlock, holders []*connection) {
-	if holders = filterConnections(holders, isOpen); len(holders) > 0 {
-		header := direct.PublishHeader(block.SignedHeader())
-		c.sendMessage(&header, holders...)
-	}
-	// A holder that is no longer ready drops the header (SERVE-1).
-	if !slices.ContainsFunc(holders, c.isUsable) {
-		c.sendMessage((*direct.PublishBlock)(block), c.listUsableConnections()...)
-	}
-}
-
-func isOpen(conn *connection) bool { return !conn.isClosed }
-
-func withoutConnection(connections []*connection, removed *connection) []*connection {
-	return filterConnections(connections, func(conn *connection) bool { return conn != removed })
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 
@@ -25,41 +26,43 @@ func TestProposal(t *testing.T) {
 		delayMs int64
 		headers []int // the number of signed headers that each node gets
 	}{
-		"confirmed":           {func(*harness) {}, 0, 0, []int{1, 1, 0}},
+		"confirmed":           {func(*harness) {}, 0, 0, []int{1, 1, 1}},
 		"own_node_down":       {func(h *harness) { h.killNode(0) }, 1, 0, []int{0, 1, 1}},
-		"builder_silent":      {func(h *harness) { h.nodes[0].build = neverBuild }, 1, testTimeoutMs, []int{1, 1, 0}},
-		"two_builders_silent": {func(h *harness) { h.nodes[0].build, h.nodes[1].build = neverBuild, neverBuild }, 2, 2 * testTimeoutMs, []int{1, 0, 1}},
-		"empty_response":      {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks = nil }) }, 1, 0, []int{1, 1, 0}},
-		"wrong_slot":          {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Header.Slot++ }) }, 1, 0, []int{1, 1, 0}},
+		"builder_silent":      {func(h *harness) { h.nodes[0].build = neverBuild }, 1, buildTimeoutMs, []int{1, 1, 1}},
+		"two_builders_silent": {func(h *harness) { h.nodes[0].build, h.nodes[1].build = neverBuild, neverBuild }, 2, 2 * buildTimeoutMs, []int{1, 1, 1}},
+		"empty_response":      {func(h *harness) { editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals = nil }) }, 1, 0, []int{1, 1, 1}},
+		"wrong_slot": {func(h *harness) {
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals[0].Manifest.Block.Header.Slot++ })
+		}, 1, 0, []int{1, 1, 1}},
 		"wrong_proposer": {func(h *harness) {
-			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Header.Proposer++ })
-		}, 1, 0, []int{1, 1, 0}},
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals[0].Manifest.Block.Header.Proposer++ })
+		}, 1, 0, []int{1, 1, 1}},
 		"wrong_body_root": {func(h *harness) {
-			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Blocks[0].Body.Results = []uint8{0} })
-		}, 1, 0, []int{1, 1, 0}},
+			editBuild(h.nodes[0], func(r *direct.BuildResponse) { r.Proposals[0].Manifest.Block.Body.Results = []uint8{0} })
+		}, 1, 0, []int{1, 1, 1}},
 		"own_node_lacks_agreed_head": {func(h *harness) {
 			h.killNode(0)
 			h.nodes[0].isDown, h.nodes[0].head = false, h.head.Parent
 			h.advanceTime(testSlotMs / 2)
-		}, 1, 0, []int{1, 1, 0}},
+		}, 1, 0, []int{1, 1, 1}},
 		"one_mismatch_one_confirmation": {func(h *harness) { h.nodes[1].confirm = answerWith(direct.VerdictMismatch) }, 0, 0, []int{1, 0, 1}},
 		"builder_diverges":              {func(h *harness) { setDivergentClient(h, 0) }, 1, 0, []int{0, 1, 1}},
 		"mismatch_and_silence": {func(h *harness) {
 			h.nodes[1].confirm, h.nodes[2].confirm = answerWith(direct.VerdictMismatch), neverConfirm
-		}, 1, testTimeoutMs, []int{1, 1, 0}},
+		}, 1, confirmTimeoutMs, []int{1, 1, 0}},
 		"every_block_mismatches": {func(h *harness) {
 			for _, node := range h.nodes {
 				node.confirm = answerWith(direct.VerdictMismatch)
 			}
 		}, none, 0, []int{0, 0, 0}},
-		"no_answer": {func(h *harness) { h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm }, 0, testTimeoutMs, []int{1, 0, 0}},
+		"no_answer": {func(h *harness) { h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm }, 0, confirmTimeoutMs, []int{1, 0, 0}},
 		"cannot_tell": {func(h *harness) {
 			h.nodes[1].confirm, h.nodes[2].confirm = answerWith(direct.VerdictCannotTell), answerWith(direct.VerdictCannotTell)
 		}, 0, 0, []int{1, 0, 0}},
 		"confirmation_of_another_block": {func(h *harness) {
 			h.nodes[1].confirm = func(types.Root) *direct.ConfirmResponse { return &direct.ConfirmResponse{} }
 			h.nodes[2].confirm = neverConfirm
-		}, 0, testTimeoutMs, []int{1, 0, 0}},
+		}, 0, confirmTimeoutMs, []int{1, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVotingHarness(t, 3, 3)
@@ -80,7 +83,7 @@ func TestProposal(t *testing.T) {
 
 // setDivergentClient makes one node and the others report a mismatch for each other's blocks of slot 14.
 func setDivergentClient(h *harness, divergentIndex int) {
-	divergentRoot := h.nodes[divergentIndex].build(14).Blocks[0].Root()
+	divergentRoot := h.nodes[divergentIndex].build(14).Proposals[0].Manifest.Block.Root()
 	for index, node := range h.nodes {
 		node.confirm = func(root types.Root) *direct.ConfirmResponse {
 			if index == divergentIndex || root == divergentRoot {
@@ -111,14 +114,57 @@ func TestBuilderThatDiesIsReplacedWithinSlot(t *testing.T) {
 	h.requireBuilders(1)
 }
 
-func TestLateBlockIsUsedIfNoOtherArrives(t *testing.T) {
-	h := newVotingHarness(t, 1, 1)
-	response := h.nodes[0].build(14)
-	h.nodes[0].build = neverBuild
-	h.scheduleProposal(14)
-	h.advanceTime(testSlotMs + 3*testTimeoutMs)
-	h.sendMessage(0, response)
+func TestLateBlockIsUsedUntilASixthAfterItsSlot(t *testing.T) {
+	for delayMs, expected := range map[int64][]int{7000: {0}, 7001: nil} {
+		h := newVotingHarness(t, 1, 1)
+		response := h.nodes[0].build(14)
+		h.nodes[0].build = neverBuild
+		h.scheduleProposal(14)
+		h.advanceTime(testSlotMs + delayMs)
+		h.sendMessage(0, response)
+		h.requireBuilders(expected...)
+	}
+}
+
+func TestEmptyAnswersAreRetriedWhenTheHeadChanges(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	parent := h.head.ExtendCertified(14, 0)
+	for _, node := range h.nodes {
+		build := node.build
+		node.build = func(slot uint64) *direct.BuildResponse {
+			if node.head != parent {
+				return &direct.BuildResponse{Slot: slot}
+			}
+			return build(slot)
+		}
+	}
+	h.scheduleProposal(15)
+	h.advanceTime(2*testSlotMs + 3000)
+	requireCounts[*direct.BuildRequest](h, 1, 1, 1)
+	h.importBlock(parent, 0, 1, 2)
 	h.requireBuilders(0)
+}
+
+func TestLargeBlockIsSignedFromItsManifest(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	response := h.nodes[0].build(14)
+	manifest := &response.Proposals[0].Manifest
+	manifest.TransferCount, manifest.PartRoots = 50_000, make([]types.Root, 49)
+	manifest.Block.Header.BodyRoot = manifest.ComputeBodyRoot()
+	h.nodes[0].build = func(uint64) *direct.BuildResponse { return response }
+	h.nodes[1].confirm, h.nodes[2].confirm = neverConfirm, neverConfirm
+	h.scheduleProposal(14)
+	h.advanceTime(testSlotMs + confirmTimeoutMs + 499)
+	if builder := listReceived[*direct.ConfirmRequest](h.nodes[1])[0].Builder; string(builder.DirectAddress) != "public0:9001" {
+		t.Fatalf("builder address=%q, expected the one in its Hello", builder.DirectAddress)
+	}
+	h.killNode(0)
+	h.requireBuilders()
+	h.advanceTime(1)
+	h.requireBuilders(0)
+	h.sendMessage(2, &direct.ConfirmResponse{BlockRoot: manifest.Block.Root()})
+	requireCounts[*direct.PublishHeader](h, 0, 0, 1)
+	requireCounts[*direct.PublishBlock](h, 0, 0, 0)
 }
 
 func TestWholeBlockIsSentIfNoHolderIsConnected(t *testing.T) {
@@ -127,7 +173,7 @@ func TestWholeBlockIsSentIfNoHolderIsConnected(t *testing.T) {
 	h.scheduleProposal(14)
 	h.advanceTime(testSlotMs)
 	h.killNode(0)
-	h.advanceTime(testTimeoutMs)
+	h.advanceTime(confirmTimeoutMs)
 	h.requireBuilders(0)
 	requireCounts[*direct.PublishBlock](h, 0, 1, 1)
 }
@@ -186,7 +232,7 @@ func TestClockSteppedBackAbandonsProposal(t *testing.T) {
 	h.scheduleProposal(14)
 	h.advanceTime(testSlotMs)
 	h.skewMs = -2 * testSlotMs
-	h.advanceTime(testTimeoutMs)
+	h.advanceTime(confirmTimeoutMs)
 	h.requireBuilders()
 }
 
@@ -194,7 +240,7 @@ func TestReturnToEarlierNodeWaitsForProposal(t *testing.T) {
 	h := newVotingHarness(t, 2, 1)
 	response := h.nodes[1].build(14)
 	h.nodes[1].build = neverBuild
-	h.advanceTime(testTimeoutMs / 2)
+	h.advanceTime(confirmTimeoutMs / 2)
 	h.killNode(0)
 	h.nodes[0].isDown = false // The probe comes one slot later, while node 1 is building.
 	h.scheduleProposal(14)
@@ -230,6 +276,9 @@ func TestRoutes(t *testing.T) {
 		var nodes []int
 		for _, node := range last.Route.Nodes {
 			nodes = append(nodes, int(node.PublicKey[0]))
+			if !bytes.HasPrefix(node.DirectAddress, []byte("public")) {
+				t.Fatalf("address=%q, expected the one in the node's Hello", node.DirectAddress)
+			}
 		}
 		if len(routes) != count || !slices.Equal(nodes, expectedNodes) || last.Route.Slot != 17 ||
 			!types.VerifyBLS(h.config.Key.PublicKey(), last.Route, h.config.GenesisRoot, last.Signature) {
@@ -242,17 +291,14 @@ func TestRoutes(t *testing.T) {
 		}
 	}
 	h.scheduleProposal(17)
+	h.produceBlocks(1)
+	requireCounts[*direct.SubmitRoute](h, 0, 0, 0, 0, 0, 0)
+	h.produceBlocks(1)
 	requireLastRoute(1, 0, 1, 2)
+	h.produceBlocks(1)
 	requireCounts[*direct.SubmitRoute](h, 1, 1, 1, 0, 0, 0)
 	h.killNode(0)
 	requireLastRoute(3, 1, 2, 3) // One without heron, then one with its second node.
-	for range 10 {
-		h.nodes[2].state ^= direct.StateReady
-		h.sendStatuses()
-	}
-	requireLastRoute(6, 1, 3)
-	h.produceBlocks(3)
-	requireLastRoute(7, 1, 2, 3) // The changes have left a route for the slot before the proposal.
 	for range 10 {
 		h.nodes[2].state ^= direct.StateReady
 		h.sendStatuses()

@@ -9,11 +9,10 @@ import (
 
 const (
 	maxRouteNodes = 3
-	// maxRoutesPerSlot and maxRouteLeadSlots are the limits of GOSSIP-ROUTE-3 and GOSSIP-ROUTE-1.
-	maxRoutesPerSlot  = 8
-	maxRouteLeadSlots = 8
-	// reservedRouteCount routes are saved for the slot before the proposal, when forwarding nodes use them.
-	reservedRouteCount = 2
+	// maxRoutesPerSlot is the most that gossip accepts (GOSSIP-ROUTE-3).
+	maxRoutesPerSlot = 8
+	// maxRouteLeadSlots is how far ahead forwarding nodes open their connections (FORWARD-2).
+	maxRouteLeadSlots = 2
 )
 
 // routeState is what has been published for one proposal slot.
@@ -21,11 +20,9 @@ type routeState struct {
 	slot        uint64
 	signedCount int
 	connections []*connection // those of the latest route
-	// isRepeated is true once a route has been signed in the slot before the proposal or later.
-	isRepeated bool
 }
 
-// publishRoutes implements SIGNER-ROUTE-1.
+// publishRoutes tells the network which nodes need the transfers for the group's next blocks (SIGNER-ROUTE-1).
 func (c *Core) publishRoutes() {
 	c.routes = slices.DeleteFunc(c.routes, func(route *routeState) bool { return !c.isRouteSlot(route.slot) })
 	usable := c.listUsableConnections()
@@ -39,7 +36,7 @@ func (c *Core) publishRoutes() {
 }
 
 func (c *Core) isRouteSlot(slot uint64) bool {
-	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= c.clockSlot+maxRouteLeadSlots
+	return slot < types.MaxSlot && c.clockSlot <= int64(slot) && int64(slot) <= max(c.clockSlot, 0)+maxRouteLeadSlots
 }
 
 func (c *Core) getRouteState(slot uint64) *routeState {
@@ -60,21 +57,15 @@ func (c *Core) publishRoute(state *routeState, usable []*connection) {
 		return conn == current || current == nil || !c.isUsable(current)
 	})
 	connections = connections[:min(len(connections), maxRouteNodes)]
-	isImminent := c.clockSlot+1 >= int64(state.slot)
-	limit := maxRoutesPerSlot - reservedRouteCount
-	if isImminent {
-		limit = maxRoutesPerSlot
-	}
-	if state.signedCount >= limit || slices.Equal(connections, state.connections) && (state.isRepeated || !isImminent) {
+	if state.signedCount >= maxRoutesPerSlot || slices.Equal(connections, state.connections) {
 		return
 	}
 	state.signedCount++
-	state.connections, state.isRepeated = connections, isImminent
+	state.connections = connections
 	c.lastRouteSequence = max(c.lastRouteSequence+1, uint64(max(0, c.now.UnixMs)))
 	route := types.Route{GroupID: c.config.GroupID, Slot: state.slot, Sequence: c.lastRouteSequence}
 	for _, conn := range connections {
-		node := c.config.Nodes[conn.node]
-		route.Nodes = append(route.Nodes, types.RouteNode{PublicKey: node.PublicKey, DirectAddress: []byte(node.Address)})
+		route.Nodes = append(route.Nodes, conn.routeNode)
 	}
-	c.sendMessage(&direct.SubmitRoute{Route: route, Signature: types.SignBLS(c.config.Key, route, c.config.GenesisRoot)}, connections...)
+	c.sendMessage(&direct.SubmitRoute{Route: route, Signature: types.SignBLS(c.config.Key, route, c.config.GenesisRoot)}, usable...)
 }

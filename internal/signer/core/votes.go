@@ -9,32 +9,31 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-const (
-	voteMemorySlots     = 64
-	maxForeignVoteCount = 8
-)
+// signedVote is a block vote or a finalize vote of this process.
+type signedVote struct {
+	types.PointVote
+	hasCarrier bool
+}
 
-// castVotes signs every vote that is due, and submits each through every usable node that has
-// offered its block, including one that does so after the vote was signed (SIGNER-VOTE-3).
+// castVotes signs and submits every vote that is due. A finalize vote is possible only while the
+// lock is at its slot, so it is tested before and after each change of the lock.
 func (c *Core) castVotes() {
 	if !c.isFenced {
 		return
 	}
 	usable := c.listUsableConnections()
+	c.castFinalizeVote(usable, filterConnections(usable, hasSentCertified))
 	for {
 		offer, witnesses := c.findNextOffer(usable)
 		if offer == nil {
 			break
 		}
-		c.signVote(offer, witnesses)
+		c.signBlockVote(offer, witnesses)
+		c.submitBlockVotes(usable)
+		c.castFinalizeVote(usable, witnesses)
 	}
-	for _, conn := range usable {
-		for _, reported := range conn.reports {
-			if reported.offer != nil && !reported.isVoteSubmitted {
-				c.submitVotes(conn, reported)
-			}
-		}
-	}
+	c.submitBlockVotes(usable)
+	c.lockEarly(usable)
 }
 
 // findNextOffer returns the agreed offer with the lowest slot that the rules allow a vote for, so
@@ -43,8 +42,7 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 	for _, conn := range usable {
 		for _, reported := range conn.reports {
 			offer, header := reported.offer, &reported.header
-			if offer == nil || !protection.IsSlotSignable(header.Slot, c.clockSlot) ||
-				c.protection.CheckVote(protection.GetRank(header)) != protection.Allowed {
+			if offer == nil || !protection.IsSlotSignable(header.Slot, c.clockSlot) || c.protection.CheckVote(header.Rank()) != protection.Allowed {
 				continue
 			}
 			if next != nil && (header.Slot > next.Header.Slot || header.Slot == next.Header.Slot && !header.Outranks(next.Header)) {
@@ -59,59 +57,51 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 	return next, nextWitnesses
 }
 
-// signVote implements SIGNER-VOTE-1 and SIGNER-VOTE-2.
-func (c *Core) signVote(offer *direct.Offer, witnesses []*connection) {
+func (c *Core) signBlockVote(offer *direct.Offer, witnesses []*connection) {
 	commit, refusal := c.protection.RecordVote(newProtectionBlock(offer), c.config.Chain.SlotsPerCheckpoint)
 	if refusal != protection.Allowed {
 		panic(fmt.Sprintf("SIGNER-VOTE-1: refusal=%d for slot=%d, which findNextOffer allowed", refusal, offer.Header.Slot))
 	}
 	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
-	c.signedVotes = slices.DeleteFunc(c.signedVotes, func(signed *types.SignedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Slot) })
+	c.blockVotes = slices.DeleteFunc(c.blockVotes, func(signed *signedVote) bool { return c.isVoteForgotten(signed.Vote.Data.Slot) })
 	vote := types.Vote{Data: offer.Data, Commit: commit}
-	c.addSignedVote(vote, witnesses)
+	c.blockVotes = append(c.blockVotes, c.signVote(vote, witnesses))
 	c.signFaultyVote(vote, witnesses)
+	c.activity.Votes.recordSlot(offer.Header.Slot)
+	c.lastVoteTimeMs = c.now.MonotonicMs
 }
 
-func (c *Core) addSignedVote(vote types.Vote, witnesses []*connection) {
+func (c *Core) signVote(vote types.Vote, witnesses []*connection) *signedVote {
 	signed := &types.SignedVote{Vote: vote, GroupID: c.config.GroupID, Signature: types.SignBLS(c.config.Key, vote, c.config.GenesisRoot)}
-	c.signedVotes = append(c.signedVotes, signed)
+	uncompressed, err := signed.Decompress()
+	if err != nil {
+		panic(fmt.Sprintf("decompress a new signature: %v", err))
+	}
 	c.emit(LogSignature{Vote: signed, Nodes: listNodeIndices(witnesses)})
-	c.logger.Debug("signed vote", "slot", vote.Data.Slot, "source_slot", vote.Data.Source.Slot, "commit", vote.Commit)
+	c.logger.Debug("signed vote", "slot", vote.Data.GetBlockSlot(), "is_finalize", vote.Data.IsFinalize(), "source_slot", vote.Data.Source.Slot, "commit", vote.Commit)
+	return &signedVote{PointVote: uncompressed}
 }
 
-func (c *Core) submitVotes(conn *connection, reported *report) {
-	for _, signed := range c.signedVotes {
-		if signed.Vote.Data == reported.offer.Data {
-			reported.isVoteSubmitted = true
-			c.sendMessage((*direct.SubmitVote)(signed), conn)
+// submitBlockVotes sends each vote through every node that has offered its block, including one
+// that does so after the vote was signed (SIGNER-VOTE-3).
+func (c *Core) submitBlockVotes(usable []*connection) {
+	for _, conn := range usable {
+		for _, reported := range conn.reports {
+			if reported.offer == nil || reported.isVoteSubmitted {
+				continue
+			}
+			for _, signed := range c.blockVotes {
+				if signed.Vote.Data == reported.offer.Data {
+					reported.isVoteSubmitted = true
+					c.submitVote(signed, conn)
+				}
+			}
 		}
 	}
 }
 
-// isVoteForgotten measures age from last_vote_slot, which unlike the clock never decreases.
-func (c *Core) isVoteForgotten(slot uint64) bool {
-	return slot < c.protection.LastVoteSlot && c.protection.LastVoteSlot-slot > voteMemorySlots
-}
-
-// handleObservedVote implements SIGNER-DUPLICATE-1.
-func (c *Core) handleObservedVote(conn *connection, observed *types.SignedVote) error {
-	vote := observed.Vote
-	if observed.GroupID != c.config.GroupID {
-		return fmt.Errorf("SERVE-7: vote has group_id=%d, expected %d", observed.GroupID, c.config.GroupID)
-	}
-	if !c.isFenced || vote.Data.Slot <= c.inheritedVoteSlot || c.isVoteForgotten(vote.Data.Slot) || c.isEquivocating() ||
-		slices.Contains(conn.foreignVotes, vote) ||
-		slices.ContainsFunc(c.signedVotes, func(signed *types.SignedVote) bool { return signed.Vote == vote }) {
-		return nil
-	}
-	if !types.VerifyBLS(c.publicKey, vote, c.config.GenesisRoot, observed.Signature) {
-		return fmt.Errorf("SERVE-7: the signature of the vote for slot=%d does not verify under the group's key", vote.Data.Slot)
-	}
-	c.logger.Warn("SIGNER-DUPLICATE-1: a node reports a vote that this process did not sign", "node", c.describeNode(conn), "slot", vote.Data.Slot)
-	conn.foreignVotes = append(conn.foreignVotes[max(0, len(conn.foreignVotes)+1-maxForeignVoteCount):], vote)
-	if c.hasRequiredClients(filterConnections(c.connections, func(other *connection) bool { return slices.Contains(other.foreignVotes, vote) })) {
-		c.isStopped = true
-		c.emit(Stop{Vote: *observed})
-	}
-	return nil
+// submitVote makes the first recipient the carrier, so callers take the nodes in order of preference.
+func (c *Core) submitVote(signed *signedVote, conn *connection) {
+	c.sendMessage(&direct.SubmitVote{Vote: signed.PointVote, IsCarrier: !signed.hasCarrier}, conn)
+	signed.hasCarrier = true
 }

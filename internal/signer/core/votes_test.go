@@ -142,11 +142,10 @@ func TestInvalidMessageClosesConnection(t *testing.T) {
 		"justified_slot": func(*harness) direct.Message {
 			return &direct.NodeStatus{State: direct.StateReady, Head: types.BlockHeader{Slot: 5, JustifiedSlot: 1<<64 - 1}}
 		},
-		"peer_clock_ms": func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
-		"wrong_role":    func(*harness) direct.Message { return &direct.BuildRequest{} },
-		"forged_vote": func(*harness) direct.Message {
-			return &direct.ObservedVote{Vote: types.Vote{Data: types.VoteData{Slot: 14}}}
-		},
+		"peer_clock_ms":  func(*harness) direct.Message { return &direct.NodeStatus{PeerClockMs: 1<<64 - 1} },
+		"wrong_role":     func(*harness) direct.Message { return &direct.BuildRequest{} },
+		"another_group":  func(*harness) direct.Message { return &direct.ObservedVote{GroupID: 1} },
+		"certified_slot": func(*harness) direct.Message { return &direct.Certified{Slot: types.MaxSlot} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newVotingHarness(t, 1, 1)
@@ -251,26 +250,37 @@ func TestRestartNeverVotesTwiceInOneSlot(t *testing.T) {
 
 // SIGNER-DUPLICATE-1.
 func TestDuplicateDetection(t *testing.T) {
+	newReport := func(signed *types.SignedVote) *direct.ObservedVote {
+		uncompressed, err := signed.Decompress()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return (*direct.ObservedVote)(&uncompressed)
+	}
 	signVote := func(h *harness, slot uint64) *direct.ObservedVote {
 		vote := types.Vote{Data: types.VoteData{Slot: slot}}
-		return &direct.ObservedVote{Vote: vote, Signature: types.SignBLS(h.config.Key, vote, h.config.GenesisRoot)}
+		return newReport(&types.SignedVote{Vote: vote, Signature: types.SignBLS(h.config.Key, vote, h.config.GenesisRoot)})
 	}
 	for name, test := range map[string]struct {
 		newVote    func(*harness) *direct.ObservedVote
 		reporters  []int
 		isExpected bool
 	}{
-		"two_clients":      {func(h *harness) *direct.ObservedVote { return signVote(h, 13) }, []int{0, 2}, true},
-		"one_client_twice": {func(h *harness) *direct.ObservedVote { return signVote(h, 13) }, []int{0, 0}, false},
-		"at_the_fence":     {func(h *harness) *direct.ObservedVote { return signVote(h, 12) }, []int{0, 1, 2}, false},
-		"own_vote":         {func(h *harness) *direct.ObservedVote { return (*direct.ObservedVote)(h.listVotes()[0]) }, []int{0, 1, 2}, false},
+		"one_valid_report": {func(h *harness) *direct.ObservedVote { return signVote(h, 13) }, []int{2}, true},
+		"invalid_point":    {func(h *harness) *direct.ObservedVote { return &direct.ObservedVote{Vote: signVote(h, 13).Vote} }, []int{0, 1, 2}, false},
+		"wrong_signature": {func(h *harness) *direct.ObservedVote {
+			return &direct.ObservedVote{Vote: signVote(h, 13).Vote, Signature: signVote(h, 14).Signature}
+		}, []int{0, 1, 2}, false},
+		"finalize_vote": {func(h *harness) *direct.ObservedVote { return signVote(h, types.MaxSlot+12) }, []int{0, 1, 2}, false},
+		"at_the_fence":  {func(h *harness) *direct.ObservedVote { return signVote(h, 12) }, []int{0, 1, 2}, false},
+		"own_vote":      {func(h *harness) *direct.ObservedVote { return newReport(h.listVotes()[0]) }, []int{0, 1, 2}, false},
 		"own_vote_64_slots_old": {func(h *harness) *direct.ObservedVote {
 			h.produceBlocks(64)
-			return (*direct.ObservedVote)(h.listVotes()[0])
+			return newReport(h.listVotes()[0])
 		}, []int{0, 1, 2}, false},
 		"own_vote_forgotten": {func(h *harness) *direct.ObservedVote {
 			h.produceBlocks(65)
-			return (*direct.ObservedVote)(h.listVotes()[0])
+			return newReport(h.listVotes()[0])
 		}, []int{0, 1, 2}, false},
 		"below_the_stored_record": {func(h *harness) *direct.ObservedVote {
 			h.disk.LastVoteSlot = 30

@@ -17,11 +17,11 @@ func IsSlotSignable(slot uint64, clockSlot int64) bool {
 }
 
 // ComputeFence returns the record that a starting signer merges into its own (SIGNER-FENCE-1).
-// peerSlot is the highest of the usable nodes, and justifiedSlot is the best-ranked agreed header's.
-func ComputeFence(clockSlot, peerSlot int64, justifiedSlot uint64) Record {
+// peerSlot is the highest of the usable nodes, and certifiedSlot is that of the highest agreed certificate.
+func ComputeFence(clockSlot, peerSlot int64, certifiedSlot uint64) Record {
 	fenceSlot := uint64(max(0, max(clockSlot, peerSlot)+fenceMarginSlots))
-	if justifiedSlot > 0 {
-		fenceSlot = max(fenceSlot, justifiedSlot+fenceMarginSlots)
+	if certifiedSlot > 0 {
+		fenceSlot = max(fenceSlot, certifiedSlot+fenceMarginSlots)
 	}
-	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockSlot: justifiedSlot}
+	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockSlot: certifiedSlot}
 }

@@ -6,22 +6,14 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// OpenVote is a block that this process voted for, and that every later vote of its descends from.
-// Only such a block may get a finalize vote.
-type OpenVote struct {
-	Slot      uint64
-	BlockRoot types.Root
-	SetsRoot  types.Root
-}
-
 // hasAncestor is false for a vote that is older than RecentRoots, since nothing then shows the relation.
-func (b *Block) hasAncestor(vote OpenVote) bool {
+func (b *Block) hasAncestor(vote types.FinalizeVote) bool {
 	return b.Rank.Slot-vote.Slot <= types.RecentRootCount && b.RecentRoots[vote.Slot%types.RecentRootCount] == vote.BlockRoot
 }
 
 func (s *State) addOpenVote(block *Block) {
-	s.Open = slices.DeleteFunc(s.Open, func(vote OpenVote) bool { return !block.hasAncestor(vote) })
-	s.Open = append(s.Open, OpenVote{Slot: block.Rank.Slot, BlockRoot: block.Root, SetsRoot: block.SetsRoot})
+	s.Open = slices.DeleteFunc(s.Open, func(vote types.FinalizeVote) bool { return !block.hasAncestor(vote) })
+	s.Open = append(s.Open, types.FinalizeVote{Slot: block.Rank.Slot, BlockRoot: block.Root, SetsRoot: block.SetsRoot})
 }
 
 // RecordEarlyLock raises the lock to a certified block if that has the latest vote, and reports
@@ -40,10 +32,10 @@ func (s *State) RecordEarlyLock(slot uint64, blockRoot types.Root) bool {
 
 // TakeLockedVote removes and returns the open vote at the lock's slot, whose finalize vote is safe:
 // no earlier vote contradicts it, because it is open, and no later one can, because of the lock.
-func (s *State) TakeLockedVote() (OpenVote, bool) {
-	index := slices.IndexFunc(s.Open, func(vote OpenVote) bool { return vote.Slot == s.LockSlot })
+func (s *State) TakeLockedVote() (types.FinalizeVote, bool) {
+	index := slices.IndexFunc(s.Open, func(vote types.FinalizeVote) bool { return vote.Slot == s.LockSlot })
 	if index < 0 {
-		return OpenVote{}, false
+		return types.FinalizeVote{}, false
 	}
 	vote := s.Open[index]
 	s.Open = slices.Delete(s.Open, index, index+1)

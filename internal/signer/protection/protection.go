@@ -1,12 +1,10 @@
 // Package protection holds the rules that decide whether a signature is safe: the watermarks, the
 // lock, the commit bit, the finalize vote and the start-up fence.
-// It performs no I/O and reads no clock. The signer
-// and the model check in spec/model run this same code.
+// It performs no I/O and reads no clock. The signer and the model check in spec/model run
+// this same code.
 package protection
 
 import (
-	"cmp"
-
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -24,26 +22,9 @@ func (r *Record) Merge(other Record) {
 	r.LockSlot = max(r.LockSlot, other.LockSlot)
 }
 
-// Rank orders blocks (FC-HEAD-1).
-type Rank struct {
-	JustifiedSlot uint64
-	Height        uint64
-	Slot          uint64
-}
-
-// GetRank returns the rank of the block that has this header.
-func GetRank(header *types.BlockHeader) Rank {
-	return Rank{JustifiedSlot: header.JustifiedSlot, Height: header.Height, Slot: header.Slot}
-}
-
-// Compare returns -1, 0 or 1 if r ranks below, equal to or above other.
-func (r Rank) Compare(other Rank) int {
-	return cmp.Or(cmp.Compare(r.JustifiedSlot, other.JustifiedSlot), cmp.Compare(r.Height, other.Height), cmp.Compare(r.Slot, other.Slot))
-}
-
 // Block is what the voting rule reads of a block. Rank.JustifiedSlot is its vote's source.slot.
 type Block struct {
-	Rank        Rank
+	Rank        types.Rank
 	Root        types.Root
 	SetsRoot    types.Root
 	RecentRoots *[types.RecentRootCount]types.Root
@@ -77,8 +58,9 @@ const (
 // State is a signer's whole state. A restart keeps only Record.
 type State struct {
 	VoteState
-	// Open is in ascending order of slot, and has at most 65 entries.
-	Open []OpenVote
+	// Open has the unsigned finalize vote of each block that this process voted for and that all its
+	// later votes descend from. It is in ascending order of slot, and has at most 65 entries.
+	Open []types.FinalizeVote
 }
 
 // NewState returns the state of a process that starts from record.
@@ -88,14 +70,14 @@ func NewState(record Record) State { return State{VoteState: VoteState{Record: r
 type VoteState struct {
 	Record
 	// LastRank is zero before the first vote; every block that has vote data outranks that.
-	LastRank      Rank
+	LastRank      types.Rank
 	LastTarget    types.Root
 	HasLastTarget bool
 	BreakSlot     uint64
 }
 
 // CheckVote reports whether a vote for a block of this rank is allowed (SIGNER-VOTE-1).
-func (s *State) CheckVote(rank Rank) Refusal {
+func (s *State) CheckVote(rank types.Rank) Refusal {
 	switch {
 	case rank.Slot <= s.LastVoteSlot:
 		return SlotNotAboveLastVote

@@ -58,5 +58,10 @@ func (b *Block) NewOffer() *direct.Offer {
 
 // NewBuildResponse returns the response of a node that has built b.
 func (b *Block) NewBuildResponse() *direct.BuildResponse {
-	return &direct.BuildResponse{Slot: b.Header.Slot, Blocks: []types.SignedBlock{{Header: b.Header}}}
+	return &direct.BuildResponse{Slot: b.Header.Slot, Proposals: []types.Proposal{types.NewProposal(&types.SignedBlock{Header: b.Header})}}
+}
+
+// NewCertified returns the report of a node that has b's certificate.
+func (b *Block) NewCertified() *direct.Certified {
+	return &direct.Certified{Slot: b.Header.Slot, BlockRoot: b.Root}
 }

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -21,13 +22,33 @@ const logLinePrefix = `{"time_ms":"`
 // LogEntry is one line of the signature log (SIGNER-LOG-1).
 type LogEntry struct {
 	TimeMs int64 `json:"time_ms,string"`
-	// Kind is "block" or "vote".
+	// Kind is KindBlock, KindVote or KindFinalizeVote.
 	Kind    string `json:"kind"`
 	GroupID uint64 `json:"group_id,string"`
 	Slot    uint64 `json:"slot,string"`
 	// Message is the SSZ of a SignedBlockHeader or a SignedVote in 0x hex.
 	Message string        `json:"message"`
 	Nodes   []types.EdKey `json:"nodes"`
+}
+
+// The values of LogEntry.Kind.
+const (
+	KindBlock        = "block"
+	KindVote         = "vote"
+	KindFinalizeVote = "finalize_vote"
+)
+
+// SetBlock sets Kind, Slot and Message.
+func (e *LogEntry) SetBlock(signed *types.SignedBlockHeader) {
+	e.Kind, e.Slot, e.Message = KindBlock, signed.Header.Slot, ssz.FormatHex(ssz.MarshalUnchecked(signed))
+}
+
+// SetVote sets Kind, Slot and Message. The slot of a finalize vote is its block's.
+func (e *LogEntry) SetVote(signed *types.SignedVote) {
+	e.Kind, e.Slot, e.Message = KindVote, signed.Vote.Data.GetBlockSlot(), ssz.FormatHex(ssz.MarshalUnchecked(signed))
+	if signed.Vote.Data.IsFinalize() {
+		e.Kind = KindFinalizeVote
+	}
 }
 
 // SignatureLog is an append-only file of LogEntry lines.

@@ -53,7 +53,7 @@ func checkAggregationTimer(h *harness) {
 	h.publish(sender, "vote_0", second)
 	h.waitForMessage("the node forwards a vote", observer, "vote_0", first)
 	h.waitForMessage("the node forwards a vote", observer, "vote_0", second)
-	h.sendFrame(signer, (*direct.SubmitVote)(own))
+	h.sendFrame(signer, newSubmitVote(own))
 	expectDelay(2, start, head, voters...)
 }
 
@@ -66,7 +66,7 @@ func checkOwnVoteAggregation(h *harness) {
 	var signers []*directClient
 	var votes []*direct.SubmitVote
 	for _, groupID := range voters {
-		signers, votes = append(signers, h.attachSigner(groupID)), append(votes, (*direct.SubmitVote)(h.signVote(groupID, head.GetVoteData())))
+		signers, votes = append(signers, h.attachSigner(groupID)), append(votes, newSubmitVote(h.signVote(groupID, head.GetVoteData())))
 	}
 	complete := h.buildAggregate(0, head, voters...)
 	start := time.Now()

@@ -66,7 +66,7 @@ func checkPublish(h *harness) {
 	h.startBroadcastNode(longSlotDuration)
 	publishHead := func(chain *testpeer.Chain) {
 		block := chain.GetHead().Block
-		h.sendFrame(h.attachSigner(block.Header.Proposer), (*direct.PublishBlock)(block))
+		h.sendFrame(h.attachSigner(block.Header.Proposer), new(direct.PublishBlock(types.NewProposal(block))))
 	}
 	h.chain = h.chain.ExtendCertified(h.getHeadSlot()+1, types.BlockBody{Transfers: h.buildTransfers(2, types.TransfersPerPart)})
 	block := h.buildSplitBlock(3)

@@ -56,7 +56,7 @@ func (h *harness) expectSignerRefused(state uint8) {
 	slot := max(h.getClockSlot(), h.getHeadSlot()+1)
 	block := h.chain.ExtendCertified(slot, types.BlockBody{}).GetHead().Block // Before a wait extends a playing chain.
 	signer := h.attachSigner(h.getProposer(slot))
-	expectEqual(h, "SERVE-1: count of blocks built", len(exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: slot}).Blocks), 0)
+	expectEqual(h, "SERVE-1: count of blocks built", len(exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: slot}).Proposals), 0)
 	expectEqual(h, "SERVE-1: verdict", h.requestVerdict(signer, block), direct.VerdictCannotTell)
 	expectEqual(h, "SERVE-1: count of offers", len(getMessages[*direct.Offer](signer)), 0)
 	status := getMessages[*direct.NodeStatus](signer)[0]
@@ -67,7 +67,7 @@ func (h *harness) expectSignerRefused(state uint8) {
 func (h *harness) requestVerdict(signer *directClient, block *types.SignedBlock) uint8 {
 	unsigned := *block
 	unsigned.Signature = types.BLSSignature{}
-	response := exchangeFrames[*direct.ConfirmResponse](h, signer, &direct.ConfirmRequest{Block: unsigned})
+	response := exchangeFrames[*direct.ConfirmResponse](h, signer, &direct.ConfirmRequest{Proposal: types.NewProposal(&unsigned)})
 	expectEqual(h, "SERVE-5: block_root", response.BlockRoot, block.Root())
 	return response.Verdict
 }
@@ -85,10 +85,10 @@ func checkSignerVotes(h *harness) {
 	vote := h.signVote(0, offer.Data)
 	forged := *vote
 	forged.Vote.Commit = false
-	h.sendFrame(signer, (*direct.SubmitVote)(&forged))
-	h.sendFrame(signer, (*direct.SubmitVote)(vote))
+	h.sendFrame(signer, newSubmitVote(&forged))
+	h.sendFrame(signer, newSubmitVote(vote))
 	h.waitForMessage("SERVE-3: the node publishes a signer's vote", observer, "vote_0", vote)
-	waitForFrame(h, "SERVE-7: a report to the group's other connection", other, func(v *direct.ObservedVote) bool { return types.SignedVote(*v) == *vote })
+	waitForFrame(h, "SERVE-7: a report to the group's other connection", other, func(v *direct.ObservedVote) bool { return types.PointVote(*v) == newSubmitVote(vote).Vote })
 	expectEqual(h, "SERVE-3: count of published forged votes", countMessages(observer, "vote_0", &forged), 0)
 	expectEqual(h, "SERVE-7: count of reports to the submitting connection", len(getMessages[*direct.ObservedVote](signer)), 0)
 
@@ -117,7 +117,7 @@ func checkProposal(h *harness) {
 	forged.Signature[0] ^= 1
 	batch := append([]types.SignedTransfer{forged, {Transfer: types.Transfer{Sender: 1000}}, h.buildTransfers(4, 2)[1]}, forwarded...)
 	for groupID, signer := range signers {
-		h.sendFrame(signer, (*direct.SubmitVote)(h.signVote(uint64(groupID), h.chain.GetHead().GetVoteData())))
+		h.sendFrame(signer, newSubmitVote(h.signVote(uint64(groupID), h.chain.GetHead().GetVoteData())))
 	}
 
 	// A slot can pass before the node has verified its input, so each slot is another attempt.
@@ -126,11 +126,11 @@ func checkProposal(h *harness) {
 		slot := h.getClockSlot() + 1
 		h.sendFrame(h.connectDirect(types.RoleNode), &direct.TransferBatch{Slot: slot, Transfers: batch})
 		h.waitForSlot(slot)
-		blocks := exchangeFrames[*direct.BuildResponse](h, signers[h.getProposer(slot)], &direct.BuildRequest{Slot: slot}).Blocks
+		blocks := exchangeFrames[*direct.BuildResponse](h, signers[h.getProposer(slot)], &direct.BuildRequest{Slot: slot}).Proposals
 		if len(blocks) == 0 {
 			return errors.New("BuildResponse has no block")
 		}
-		block = blocks[0]
+		block = *blocks[0].Manifest.JoinParts(blocks[0].Parts)
 		bySender := map[uint64]int{}
 		for _, transfer := range block.Body.Transfers {
 			bySender[transfer.Transfer.Sender]++
@@ -142,7 +142,7 @@ func checkProposal(h *harness) {
 	signed.Signature = h.SignHeader(h.getState(), block.Header).Signature
 	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), &signed)
 	h.requireNoError(err, "the executable spec applies the built block")
-	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Slot}).Blocks), 0)
+	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Slot}).Proposals), 0)
 	wrongRoot, orphan := block, block
 	wrongRoot.Header.StateRoot[0] ^= 1
 	orphan.Header.ParentRoot[0] ^= 1
@@ -157,7 +157,7 @@ func checkProposal(h *harness) {
 	// A whole block for the next slot is delayed until it is no longer in the future.
 	h.chain = h.chain.ExtendCertified(h.getClockSlot()+1, types.BlockBody{})
 	next := h.chain.GetHead().Block
-	h.sendFrame(signers[next.Header.Proposer], (*direct.PublishBlock)(next))
+	h.sendFrame(signers[next.Header.Proposer], new(direct.PublishBlock(types.NewProposal(next))))
 	h.waitForMessage("SERVE-6: the node publishes a whole block", observer, "block", next)
 	h.waitUntilSynced()
 }
@@ -207,4 +207,9 @@ func checkForwarding(h *harness) {
 	waitForForwarding("the node sends one block's worth, again in each slot", transfers[:maxTransfersPerBlock])
 	h.extendWith(types.BlockBody{Transfers: transfers[:maxTransfersPerBlock]})
 	waitForForwarding("the node sends only what its head lacks", transfers[maxTransfersPerBlock:])
+}
+
+func newSubmitVote(vote *types.SignedVote) *direct.SubmitVote {
+	uncompressed, _ := vote.Decompress() // An invalid signature becomes an invalid point.
+	return &direct.SubmitVote{Vote: uncompressed, IsCarrier: true}
 }

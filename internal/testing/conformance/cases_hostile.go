@@ -108,7 +108,7 @@ func checkReplayedGossip(h *harness) {
 		binary.LittleEndian.PutUint64(oldVote.Vote.Data.BlockRoot[:], uint64(index))
 		err := errors.Join(sender.Publish(replay.Topic, replay.Data), sender.Publish("vote_0", ssz.MarshalUnchecked(oldVote)))
 		if index == count/2 {
-			err = errors.Join(err, signer.Send((*direct.SubmitVote)(ownVote)))
+			err = errors.Join(err, signer.Send(newSubmitVote(ownVote)))
 		}
 		h.expect(err == nil, "send during the flood: %v", err)
 	})
@@ -239,10 +239,10 @@ func checkHostileDirectFrames(h *harness) {
 	}
 	// Values at the end of their range must neither wrap nor crash.
 	for _, message := range []direct.Message{
-		&direct.BuildRequest{Slot: math.MaxUint64}, &direct.SubmitVote{GroupID: math.MaxUint64}, &direct.PublishHeader{},
+		&direct.BuildRequest{Slot: math.MaxUint64}, &direct.SubmitVote{Vote: types.PointVote{GroupID: math.MaxUint64}}, &direct.PublishHeader{},
 		&direct.SubmitRoute{Route: types.Route{GroupID: math.MaxUint64, Slot: math.MaxUint64}},
-		&direct.PublishBlock{Header: types.BlockHeader{Slot: math.MaxUint64, Proposer: math.MaxUint64}},
-		&direct.ConfirmRequest{Block: types.SignedBlock{Header: types.BlockHeader{Slot: math.MaxUint64, ParentRoot: h.chain.GetHead().Block.Root()}}},
+		new(direct.PublishBlock(types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Slot: math.MaxUint64, Proposer: math.MaxUint64}}))),
+		&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: types.BlockHeader{Slot: math.MaxUint64, ParentRoot: h.chain.GetHead().Block.Root()}})},
 	} {
 		h.sendFrame(h.attachSigner(0), message)
 	}

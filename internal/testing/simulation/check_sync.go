@@ -159,9 +159,9 @@ func (n *nodeProcess) checkSignerMessage(message direct.Message) {
 			n.checkService("told a signer that it is ready")
 		}
 	case *direct.BuildResponse:
-		for _, built := range message.Blocks {
+		for _, built := range message.Proposals {
 			n.checkService("built a block")
-			h.bodies[built.Root()] = built.Body
+			h.bodies[built.Manifest.Block.Root()] = built.Manifest.JoinParts(built.Parts).Body
 		}
 	case *direct.ConfirmResponse:
 		if message.Verdict == direct.VerdictMismatch {

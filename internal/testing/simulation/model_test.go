@@ -314,11 +314,12 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		response := &direct.BuildResponse{Slot: mustDecode[types.BuildRequest](frame.Payload).Slot}
 		if proposal, exists := m.store.ChooseProposal(response.Slot); exists && m.state == Ready {
 			signer.block = m.buildBlock(proposal, response.Slot)
-			response.Blocks = []types.SignedBlock{signer.block}
+			response.Proposals = []types.Proposal{types.NewProposal(&signer.block)}
 		}
 		m.sendMessage(connection, response)
 	case direct.KindConfirmRequest:
-		signer.block = mustDecode[direct.ConfirmRequest](frame.Payload).Block
+		proposal := mustDecode[types.ConfirmRequest](frame.Payload).Proposal
+		signer.block = *proposal.Manifest.JoinParts(proposal.Parts)
 		response := &direct.ConfirmResponse{BlockRoot: signer.block.Root(), Verdict: direct.VerdictCannotTell}
 		if _, hasParent := m.blocks[signer.block.Header.ParentRoot]; hasParent && m.state == Ready {
 			response.Verdict = direct.VerdictConfirmed

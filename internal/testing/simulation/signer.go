@@ -170,7 +170,7 @@ func (l *signerLink) deliverToNode(frame Frame) {
 
 func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
 	encoded := append(binary.LittleEndian.AppendUint32(nil, uint32(1+len(frame.Payload))), frame.Kind)
-	message, err := direct.ReadMessage(bytes.NewReader(append(encoded, frame.Payload...)), n.world.chain.Config.MaxBlockBytes())
+	message, err := direct.ReadMessage(bytes.NewReader(append(encoded, frame.Payload...)))
 	if err != nil {
 		n.world.fail("DIRECT-2", "%s sent a signer an invalid frame of kind=%d: %v", n.name, frame.Kind, err)
 		return

@@ -1,0 +1,101 @@
+package core
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// confirmedTransfersPerMs extends the wait for a confirmation by 10 µs for each transfer.
+const confirmedTransfersPerMs = 100
+
+// publication is the latest signed header, kept for the nodes that confirm its block late.
+type publication struct {
+	header            direct.PublishHeader
+	root              types.Root
+	pendingConfirmers []*connection
+}
+
+func (c *Core) startConfirmation(p *proposal, block *types.Proposal, builder *connection) {
+	p.block, p.root = block, block.Manifest.Block.Root()
+	p.holders, p.pendingConfirmers, p.hasMismatch = []*connection{builder}, nil, false
+	if c.config.RequiredClients == 1 {
+		return
+	}
+	p.pendingConfirmers = filterConnections(c.connections, func(other *connection) bool { return other.list != builder.list && c.isUsable(other) })
+	p.deadlineMs = c.now.MonotonicMs + c.slotMs/6 + int64(block.Manifest.TransferCount/confirmedTransfersPerMs)
+	c.sendMessage(&direct.ConfirmRequest{Proposal: *block, Builder: builder.routeNode}, p.pendingConfirmers...)
+}
+
+func (c *Core) handleConfirmResponse(conn *connection, response *direct.ConfirmResponse) {
+	published := &c.publication
+	if response.BlockRoot == published.root && response.Verdict == direct.VerdictConfirmed && slices.Contains(published.pendingConfirmers, conn) {
+		published.pendingConfirmers = excludeConnection(published.pendingConfirmers, conn)
+		c.sendMessage(new(published.header), conn)
+	}
+	p := c.proposal
+	if p == nil || p.block == nil || response.BlockRoot != p.root || !slices.Contains(p.pendingConfirmers, conn) {
+		return
+	}
+	p.pendingConfirmers = excludeConnection(p.pendingConfirmers, conn)
+	switch {
+	case !c.isUsable(conn):
+	case response.Verdict == direct.VerdictConfirmed:
+		p.holders = append(p.holders, conn)
+	case response.Verdict == direct.VerdictMismatch:
+		p.hasMismatch = true
+		c.logger.Warn("SIGNER-BLOCK-2: clients disagree on a block", "slot", p.slot, "builder", c.describeNode(p.holders[0]), "node", c.describeNode(conn))
+	}
+}
+
+// advanceConfirmation signs unless another client has found a mismatch (SIGNER-BLOCK-2). An
+// unconfirmed wrong block costs only its slot, as proposing nothing would.
+func (c *Core) advanceConfirmation(p *proposal) {
+	isConfirmed := len(p.holders) > 1
+	if !isConfirmed && slices.ContainsFunc(p.pendingConfirmers, isOpen) && !c.hasReached(p.deadlineMs) {
+		return
+	}
+	if !isConfirmed && p.hasMismatch {
+		p.block, p.rejectedLists = nil, append(p.rejectedLists, p.holders[0].list)
+		return
+	}
+	if len(c.listUsableConnections()) == 0 {
+		return // SIGNER-CLOCK-1: no node confirms the clock at the moment.
+	}
+	c.proposal = nil
+	isAllowed := c.protection.RecordBlock(p.slot)
+	if !isAllowed {
+		return
+	}
+	c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
+	signed := c.signBlock(*p.block, p.holders)
+	c.activity.Blocks.recordSlot(p.slot)
+	c.logger.Info("signed block", "slot", p.slot, "root", p.root, "transfers", signed.Manifest.TransferCount,
+		"builder", c.describeNode(p.holders[0]), "is_confirmed", isConfirmed)
+	isDiverted := c.divertBlock(signed, p.holders)
+	if !isDiverted {
+		c.publishBlock(signed, p.holders)
+		c.publication = publication{header: direct.PublishHeader(signed.Manifest.Block.SignedHeader()), root: p.root, pendingConfirmers: p.pendingConfirmers}
+	}
+}
+
+func (c *Core) signBlock(proposed types.Proposal, witnesses []*connection) *types.Proposal {
+	block := &proposed.Manifest.Block
+	block.Signature = types.SignBLS(c.config.Key, block.Header, c.config.GenesisRoot)
+	c.emit(LogSignature{Header: new(block.SignedHeader()), Nodes: listNodeIndices(witnesses)})
+	return &proposed
+}
+
+// publishBlock sends the header to the holders. One that is no longer ready drops it (SERVE-1), so
+// without a usable holder the other nodes get the whole block, if the signer has it.
+func (c *Core) publishBlock(signed *types.Proposal, holders []*connection) {
+	c.sendMessage(new(direct.PublishHeader(signed.Manifest.Block.SignedHeader())), filterConnections(holders, isOpen)...)
+	if !slices.ContainsFunc(holders, c.isUsable) && hasAllParts(signed) {
+		c.sendMessage((*direct.PublishBlock)(signed), c.listUsableConnections()...)
+	}
+}
+
+func hasAllParts(block *types.Proposal) bool {
+	return len(block.Parts) == len(block.Manifest.PartRoots)
+}
