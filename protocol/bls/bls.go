@@ -173,3 +173,15 @@ func (s Signature) Decompress() (Point, error) {
 	}
 	return Point(point.Serialize()), nil
 }
+
+// AddPoints adds curve points without checking their subgroups. It fails for an encoding that Compress refuses.
+func AddPoints(points []Point) (Point, error) {
+	var sum blst.P2
+	for _, point := range points {
+		if _, err := point.Compress(); err != nil {
+			return Point{}, err
+		}
+		sum.AddAssign(new(blst.P2Affine).Deserialize(point[:]))
+	}
+	return Point(sum.Serialize()), nil
+}

@@ -4,6 +4,7 @@ package credential
 import (
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -26,8 +27,9 @@ func Verify(signed types.SignedCredential, holder Holder, nowMs uint64, core *ty
 	if credential.Member >= uint64(len(core.Members)) || !core.Members[credential.Member].IsActive {
 		return rule.Errorf("CRED-3", rule.UnknownMember, "member=%d, expected an active member", credential.Member)
 	}
-	if !types.VerifyEd(core.Members[credential.Member].PublicKey, credential, genesisRoot, signed.Signature) {
-		return rule.Errorf("CRED-4", rule.BadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
+	key := core.Members[credential.Member].PublicKey
+	if !ed25519.IsStrongKey(key) || !types.VerifyEd(key, credential, genesisRoot, signed.Signature) {
+		return rule.Errorf("CRED-4", rule.BadCredentialSignature, "the key of member=%d is weak, or the signature does not verify under it", credential.Member)
 	}
 	if slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
 		return rule.Errorf("CRED-5", rule.CredentialRevoked, "serial=%d of member=%d is revoked", credential.Serial, credential.Member)

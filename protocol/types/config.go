@@ -60,6 +60,3 @@ func (c Config) Epoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 func (c Config) Boundary(slot uint64) uint64 {
 	return slot / c.SlotsPerCheckpoint * c.SlotsPerCheckpoint
 }
-
-// MaxBlockBytes bounds the encoded size of a valid block.
-func (c Config) MaxBlockBytes() uint64 { return 129*c.MaxTransfersPerBlock + 1_310_720 }

@@ -96,12 +96,6 @@ type ChunksRequest struct {
 	Indices   []uint64 `json:"indices" limit:"16"`
 }
 
-// SubnetAggregate is a message of the aggregate topic.
-type SubnetAggregate struct {
-	Subnet      uint64      `json:"subnet"`
-	Certificate Certificate `json:"certificate"`
-}
-
 // RouteNode is a node through which a group proposes.
 type RouteNode struct {
 	PublicKey     EdKey  `json:"public_key"`

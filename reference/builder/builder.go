@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
@@ -122,11 +123,19 @@ func (b *Builder) SignAsGroup(state *types.State, groupID uint64, object types.S
 	return types.SignBLS(b.Keys.GetBLSKey(key), object, b.GenesisRoot)
 }
 
-// SignAsMember signs object with the key that state has for a member, or with an unrelated key if it has no such member.
+// SignAsMember signs object with the key that state has for a member, or returns a zero signature if it has no such member.
 func (b *Builder) SignAsMember(state *types.State, member uint64, object types.Signable) types.EdSignature {
 	var key types.EdKey
 	if member < uint64(len(state.Core.Members)) {
 		key = state.Core.Members[member].PublicKey
+	}
+	return b.signEd(key, object)
+}
+
+// signEd signs object under key. For a small-order key it returns the signature that anyone can compute.
+func (b *Builder) signEd(key types.EdKey, object types.Signable) types.EdSignature {
+	if ed25519.HasSmallOrder(key) {
+		return types.EdSignature{}
 	}
 	return types.SignEd(b.Keys.GetEdKey(key), object, b.GenesisRoot)
 }
@@ -144,4 +153,9 @@ func (b *Builder) SignRoute(state *types.State, route types.Route) types.SignedR
 // SignCredential signs credential as its member.
 func (b *Builder) SignCredential(state *types.State, credential types.Credential) types.SignedCredential {
 	return types.SignedCredential{Credential: credential, Signature: b.SignAsMember(state, credential.Member, credential)}
+}
+
+// SignPreview signs preview as the node with nodeKey.
+func (b *Builder) SignPreview(nodeKey types.EdKey, preview types.Preview) types.SignedPreview {
+	return types.SignedPreview{Preview: preview, PublicKey: nodeKey, Signature: types.SignEd(b.Keys.GetEdKey(nodeKey), preview, b.GenesisRoot)}
 }

@@ -22,8 +22,7 @@ func getAccount(state *types.State, index uint64) types.Account {
 
 // SignTransfer signs transfer, unchanged, with the key that state has for its sender.
 func (b *Builder) SignTransfer(state *types.State, transfer types.Transfer) types.SignedTransfer {
-	key := b.Keys.GetEdKey(getAccount(state, transfer.Sender).PublicKey)
-	return types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(key, transfer, b.GenesisRoot)}
+	return types.SignedTransfer{Transfer: transfer, Signature: b.signEd(getAccount(state, transfer.Sender).PublicKey, transfer)}
 }
 
 // ChainTransfers sets the nonce and previous hash of each transfer so that, in order, they continue state, and signs them.

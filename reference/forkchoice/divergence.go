@@ -9,21 +9,21 @@ import (
 
 // The limits of FC-DIVERGE-1.
 const (
-	maxFailedRoots   = 64
-	maxFollowerRoots = 1024
+	maxFailedRoots       = 64
+	maxFailedDescendants = 1024
 )
 
-// suspect is a failed block or a follower.
-type suspect struct {
+// failedBlock is a failed block or a failed descendant.
+type failedBlock struct {
 	root types.Root
-	// failedHeader is the header of the block itself, or of a follower's failed ancestor.
+	// failedHeader is the header of the block itself, or of a failed descendant's failed ancestor.
 	failedHeader types.BlockHeader
 }
 
 type divergence struct {
-	failed, followers []suspect
-	// cause is the suspect that a certificate named, or nil if the node is not diverged.
-	cause         *suspect
+	failed, descendants []failedBlock
+	// cause is the failedBlock that a certificate named, or nil if the node is not diverged.
+	cause         *failedBlock
 	recoveryCount int
 }
 
@@ -33,8 +33,8 @@ func (s *Store) IsDiverged() bool { return s.cause != nil }
 // GetRecoveryCount returns how often FC-DIVERGE-3 has ended a divergence. A real node then returns to syncing.
 func (s *Store) GetRecoveryCount() int { return s.recoveryCount }
 
-func (s *Store) findSuspect(root types.Root) *suspect {
-	for _, candidate := range slices.Concat(s.failed, s.followers) {
+func (s *Store) findFailedBlock(root types.Root) *failedBlock {
+	for _, candidate := range slices.Concat(s.failed, s.descendants) {
 		if candidate.root == root {
 			return &candidate
 		}
@@ -42,13 +42,13 @@ func (s *Store) findSuspect(root types.Root) *suspect {
 	return nil
 }
 
-// addSuspect appends to list, which keeps its latest limit elements, and applies FC-DIVERGE-2.
-func (s *Store) addSuspect(list *[]suspect, limit int, added suspect) {
-	if s.findSuspect(added.root) == nil {
+// addFailedBlock appends to list, which keeps its latest limit elements, and applies FC-DIVERGE-2.
+func (s *Store) addFailedBlock(list *[]failedBlock, limit int, added failedBlock) {
+	if s.findFailedBlock(added.root) == nil {
 		*list = append((*list)[max(0, len(*list)+1-limit):], added)
 	}
-	for _, held := range s.held {
-		s.checkDivergence(held.Data)
+	for _, cached := range s.cached {
+		s.checkDivergence(cached.Data)
 	}
 	if s.waiting != nil {
 		s.checkDivergence(s.waiting.Data)
@@ -56,16 +56,16 @@ func (s *Store) addSuspect(list *[]suspect, limit int, added suspect) {
 }
 
 func (s *Store) recordFailure(block *types.SignedBlock) {
-	s.addSuspect(&s.failed, maxFailedRoots, suspect{block.Root(), block.Header})
+	s.addFailedBlock(&s.failed, maxFailedRoots, failedBlock{block.Root(), block.Header})
 }
 
-// RecordFollower applies FC-DIVERGE-1 to a block whose parent is not in the tree.
-func (s *Store) RecordFollower(block *types.SignedBlock) {
-	header, groups, parent := block.Header, s.GetHead().State.Core.Groups, s.findSuspect(block.Header.ParentRoot)
+// NoteUnknownParent applies FC-DIVERGE-1 to a block whose parent is not in the tree.
+func (s *Store) NoteUnknownParent(block *types.SignedBlock) {
+	header, groups, parent := block.Header, s.GetHead().State.Core.Groups, s.findFailedBlock(block.Header.ParentRoot)
 	if parent == nil || header.Proposer >= uint64(len(groups)) || !types.VerifyBLS(groups[header.Proposer].PublicKey, header, s.GenesisRoot, block.Signature) {
 		return
 	}
-	s.addSuspect(&s.followers, maxFollowerRoots, suspect{block.Root(), parent.failedHeader})
+	s.addFailedBlock(&s.descendants, maxFailedDescendants, failedBlock{block.Root(), parent.failedHeader})
 	for _, certificate := range block.Body.Certificates {
 		if sets, found := s.FindSets(certificate.Data.SetsRoot); found && transition.VerifyCertificate(s.Chain, sets, certificate) == nil {
 			s.handleCertificate(sets, certificate)
@@ -77,7 +77,7 @@ func (s *Store) RecordFollower(block *types.SignedBlock) {
 func (s *Store) checkDivergence(data types.VoteData) {
 	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
 		if s.cause == nil {
-			s.cause = s.findSuspect(root)
+			s.cause = s.findFailedBlock(root)
 		}
 	}
 	s.checkRecovery()

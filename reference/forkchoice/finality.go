@@ -5,14 +5,9 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 )
-
-type heldCertificate struct {
-	types.Certificate
-	hasFinalityProof bool
-	signerCount      int
-}
 
 // verifiedProof is a finality proof with the sets under which it was verified.
 type verifiedProof struct {
@@ -23,10 +18,8 @@ type verifiedProof struct {
 // GetFinalized returns the finalized block.
 func (s *Store) GetFinalized() consensus.Snapshot { return s.tree[0] }
 
-// GetFinalizedBoundary implements FC-FINAL-1.
-func (s *Store) GetFinalizedBoundary() uint64 {
-	return s.Config.Boundary(s.finalizedProof.Data.Source.Slot)
-}
+// GetFinalizedHorizon returns the slot up to which the chain is fixed (FC-FINAL-1).
+func (s *Store) GetFinalizedHorizon() uint64 { return s.finalizedProof.GetHorizon(s.Config) }
 
 // GetCheckpoint returns the checkpoint of the finalized epoch (FC-FINAL-4).
 func (s *Store) GetCheckpoint() types.BlockHeader {
@@ -38,47 +31,23 @@ func (s *Store) GetCheckpoint() types.BlockHeader {
 	return s.history[index]
 }
 
-// HoldCertificate takes a certificate that was verified under sets (FC-CERT-1), and handles its finality proof if it has one.
-func (s *Store) HoldCertificate(sets types.Sets, certificate types.Certificate) {
-	s.handleCertificate(sets, certificate)
-	candidate := heldCertificate{
-		Certificate:      certificate,
-		hasFinalityProof: consensus.ContainsFinalityProof(sets, certificate),
-		signerCount:      len(consensus.GetSigners(consensus.GetCommittee(sets), certificate.Commit, certificate.Plain)),
-	}
-	index := slices.IndexFunc(s.held, func(held heldCertificate) bool { return held.Data == certificate.Data })
-	if index < 0 {
-		s.held = append(s.held, candidate)
-	} else if candidate.isBetterThan(s.held[index]) {
-		s.held[index] = candidate
-	}
-	s.dropOldCertificates()
-}
-
 // handleCertificate applies FC-DIVERGE-2 and FC-FINAL-2 to a certificate that was verified under sets.
 func (s *Store) handleCertificate(sets types.Sets, certificate types.Certificate) {
 	s.checkDivergence(certificate.Data)
 	if consensus.ContainsFinalityProof(sets, certificate) {
-		s.handleProof(verifiedProof{types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}, sets})
+		s.handleProof(verifiedProof{certificate.GetFinalityProof(), sets})
 	}
-}
-
-func (c heldCertificate) isBetterThan(other heldCertificate) bool {
-	if c.hasFinalityProof != other.hasFinalityProof {
-		return c.hasFinalityProof
-	}
-	return c.signerCount > other.signerCount
-}
-
-func (s *Store) dropOldCertificates() {
-	s.held = slices.DeleteFunc(s.held, func(held heldCertificate) bool { return s.IsOldSlot(held.Data.Slot) })
 }
 
 // AddRecord verifies a peer's record with the stored handoffs, and handles its proof.
 func (s *Store) AddRecord(record *types.FinalizedRecord) error {
-	sets, err := s.verifier.VerifyRecord(record)
+	finalized := &s.GetFinalized().State.Core
+	sets, err := s.verifier.WithKnownPoint(proofs.KnownPoint{Slot: finalized.Slot, Sets: finalized.Sets}).VerifyRecord(record)
 	if err != nil {
 		return err
+	}
+	if slot := record.Proof.Data.Source.Slot; s.IsFutureSlot(slot) {
+		return rule.Errorf("FC-FINAL-5", rule.FutureSlot, "source.slot=%d is in the future at clock_slot=%d", slot, s.GetClockSlot())
 	}
 	s.storeHandoff(*record)
 	s.checkDivergence(record.Proof.Data)
@@ -86,30 +55,30 @@ func (s *Store) AddRecord(record *types.FinalizedRecord) error {
 	return nil
 }
 
-// storeHandoff implements PROOF-HANDOFF-2.
+// storeHandoff keeps the first record that finalizes each set change (PROOF-HANDOFF-2).
 func (s *Store) storeHandoff(record types.FinalizedRecord) {
 	// A record that is not the next handoff is refused, which is no error here.
 	_ = s.verifier.AddHandoffs(record)
 }
 
-// handleProof implements FC-FINAL-2.
+// handleProof adopts a proof, or lets it wait for its source (FC-FINAL-2).
 func (s *Store) handleProof(proof verifiedProof) {
 	source := proof.Data.Source
 	sourceBlock, found := s.FindBlock(source.Root)
 	if found {
 		s.storeHandoff(proofs.BuildRecord(proof.FinalityProof, sourceBlock.Block.Header, proof.sets))
 	}
-	boundary := s.Config.Boundary(source.Slot)
-	if boundary <= s.GetFinalizedBoundary() {
+	horizon := proof.GetHorizon(s.Config)
+	if horizon <= s.GetFinalizedHorizon() {
 		return
 	}
 	if found {
 		s.finalizedProof = proof.FinalityProof
 		s.pruneTree(source.Root)
-		if s.waiting != nil && s.Config.Boundary(s.waiting.Data.Source.Slot) <= boundary {
+		if s.waiting != nil && s.waiting.GetHorizon(s.Config) <= horizon {
 			s.waiting = nil
 		}
-	} else if s.waiting == nil || boundary > s.Config.Boundary(s.waiting.Data.Source.Slot) {
+	} else if s.waiting == nil || horizon > s.waiting.GetHorizon(s.Config) {
 		s.waiting = &proof
 	}
 }
@@ -130,5 +99,8 @@ func (s *Store) pruneTree(finalizedRoot types.Root) {
 		}
 	}
 	s.tree = tree
+	if s.highest != nil && !isKept[s.highest.Data.BlockRoot] {
+		s.highest = nil
+	}
 	s.checkRecovery()
 }

@@ -7,7 +7,6 @@ import (
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/rule"
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 )
@@ -23,8 +22,9 @@ type Store struct {
 	// finalizedProof is the zero value at first, whose source slot is 0 (FC-FINAL-1).
 	finalizedProof types.FinalityProof
 	waiting        *verifiedProof
-	// held is in the order in which each vote data was first held.
-	held     []heldCertificate
+	// cached is in the order in which each vote data was first cached.
+	cached   []cachedCertificate
+	highest  *highestCertificate
 	verifier *proofs.Verifier
 	divergence
 }
@@ -105,7 +105,7 @@ func (s *Store) ImportBlock(block *types.SignedBlock) error {
 	}
 	parent, found := s.FindBlock(header.ParentRoot)
 	if !found {
-		s.RecordFollower(block)
+		s.NoteUnknownParent(block)
 		return rule.Errorf("FC-IMPORT-4", rule.UnknownParent, "parent_root=%s is not in the tree", header.ParentRoot)
 	}
 	if err := transition.CheckCorrectlySigned(s.Chain, parent, block); err != nil {
@@ -127,36 +127,17 @@ func (s *Store) ImportCorrectlySignedBlock(parent consensus.Snapshot, block *typ
 		s.handleProof(*waiting)
 	}
 	for _, certificate := range block.Body.Certificates {
-		s.HoldCertificate(parent.State.Core.Sets, certificate)
+		s.CacheCertificate(parent.State.Core.Sets, certificate)
+	}
+	for _, cached := range s.cached {
+		if cached.Data.BlockRoot == block.Root() {
+			s.updateHighest(cached.Certificate)
+		}
 	}
 	return nil
 }
 
-// Proposal is the parent of a new block, with the certificate that the block includes.
-type Proposal struct {
-	Parent consensus.Snapshot
-	// Certificates has at most one element.
-	Certificates []types.Certificate
-}
-
-// ChooseProposal implements FC-BUILD-1 and FC-BUILD-2. ok is false if there is no proposal.
-func (s *Store) ChooseProposal(slot uint64) (proposal Proposal, ok bool) {
-	proposal.Parent = s.GetHead()
-	for _, held := range s.held {
-		if block, found := s.FindBlock(held.Data.BlockRoot); found && held.Data.Slot+1 == slot {
-			proposal.Parent = block
-			break
-		}
-	}
-	if proposal.Parent.Block.Header.Slot >= slot {
-		return Proposal{}, false
-	}
-	var highestSlot uint64
-	for _, held := range s.held {
-		// A held certificate passed STF-CERT-4 to STF-CERT-6 under the sets that STF-CERT-3 compares.
-		if held.Data.Slot > highestSlot && transition.CheckCertificateContext(proposal.Parent, slot, held.Data) == nil {
-			highestSlot, proposal.Certificates = held.Data.Slot, []types.Certificate{*ssz.Clone(&held.Certificate)}
-		}
-	}
-	return proposal, true
+// IsUpgradeRequired reports whether the chain has reached a version that this program lacks (FC-UPGRADE-1).
+func (s *Store) IsUpgradeRequired() bool {
+	return transition.CheckVersion(&s.GetHead().State.Core, s.GetClockSlot()) != nil
 }

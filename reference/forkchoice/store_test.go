@@ -18,7 +18,7 @@ func TestDivergenceEndsWhenFinalityExcludesTheFailedBlock(t *testing.T) {
 	if store.ImportBlock(failed.Block) == nil {
 		t.Fatal("expected the block to fail")
 	}
-	store.HoldCertificate(meant.State.Core.Sets, b.CertifyAll(failed))
+	store.CacheCertificate(meant.State.Core.Sets, b.CertifyAll(failed))
 	tip := b.Origin
 	for _, slot := range []uint64{4, 5, 6} {
 		if !store.IsDiverged() {

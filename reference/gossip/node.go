@@ -1,12 +1,10 @@
 // Package gossip is the executable form of the validation rules of
-// spec/gossip.md and spec/broadcast.md, and of AGG-4, for a node that has no subnet of its own.
+// spec/gossip.md and spec/broadcast.md.
 package gossip
 
 import (
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -54,16 +52,34 @@ func cite(id string, err error) error {
 
 type slotAndGroup struct{ slot, groupID uint64 }
 
+// authority is the consortium or one member.
+type authority struct {
+	isConsortium bool
+	member       uint64
+}
+
+func getAuthority(operation types.Operation) authority {
+	if types.IsConsortiumKind(operation.Kind) {
+		return authority{isConsortium: true}
+	}
+	return authority{member: operation.Member}
+}
+
+type slotAndAuthority struct {
+	slot uint64
+	authority
+}
+
 // Node validates gossip against a store and applies the effects of accepted messages.
 type Node struct {
-	Store      *forkchoice.Store
-	blocks     map[slotAndGroup][]types.Root
-	manifests  map[slotAndGroup][]types.Root
-	votes      map[slotAndGroup][]types.Vote
-	aggregates map[slotAndSubnet][]*keptAggregates
-	// routes holds the sequence numbers of the accepted routes, which ascend.
-	routes     map[slotAndGroup][]uint64
-	operations []types.Operation
+	Store     *forkchoice.Store
+	blocks    map[slotAndGroup][]types.Root
+	manifests map[slotAndGroup][]types.Root
+	// routes holds the accepted routes, whose sequence numbers ascend.
+	routes          map[slotAndGroup][]types.Route
+	previews        map[uint64][]types.Preview
+	operations      []types.Operation
+	operationCounts map[slotAndAuthority]int
 	// accused is never pruned: once the finalized state has the conviction, GOSSIP-EVIDENCE-2 applies first.
 	accused map[uint64]bool
 }
@@ -71,13 +87,13 @@ type Node struct {
 // NewNode returns a node that has accepted nothing.
 func NewNode(store *forkchoice.Store) *Node {
 	return &Node{
-		Store:      store,
-		blocks:     map[slotAndGroup][]types.Root{},
-		manifests:  map[slotAndGroup][]types.Root{},
-		votes:      map[slotAndGroup][]types.Vote{},
-		aggregates: map[slotAndSubnet][]*keptAggregates{},
-		routes:     map[slotAndGroup][]uint64{},
-		accused:    map[uint64]bool{},
+		Store:           store,
+		blocks:          map[slotAndGroup][]types.Root{},
+		manifests:       map[slotAndGroup][]types.Root{},
+		routes:          map[slotAndGroup][]types.Route{},
+		previews:        map[uint64][]types.Preview{},
+		operationCounts: map[slotAndAuthority]int{},
+		accused:         map[uint64]bool{},
 	}
 }
 
@@ -89,8 +105,8 @@ func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
 		return decodeAndValidate(data, n.validateBlock), nil
 	case "manifest":
 		return decodeAndValidate(data, n.validateManifest), nil
-	case "aggregate":
-		return decodeAndValidate(data, n.validateAggregate), nil
+	case "preview":
+		return decodeAndValidate(data, n.validatePreview), nil
 	case "route":
 		return decodeAndValidate(data, n.validateRoute), nil
 	case "operation":
@@ -104,12 +120,7 @@ func (n *Node) HandleMessage(topic string, data []byte) (Verdict, error) {
 			return n.validateEvidence(transition.DescribeVoteEvidence(*evidence))
 		}), nil
 	}
-	number, isVoteTopic := strings.CutPrefix(topic, "vote_")
-	subnet, err := strconv.ParseUint(number, 10, 64)
-	if !isVoteTopic || err != nil || subnet >= n.Store.Config.VoteSubnetCount {
-		return Verdict{}, fmt.Errorf("%w: %q", ErrUnknownTopic, topic)
-	}
-	return decodeAndValidate(data, func(vote *types.SignedVote) Verdict { return n.validateVote(subnet, vote) }), nil
+	return Verdict{}, fmt.Errorf("%w: %q", ErrUnknownTopic, topic)
 }
 
 func decodeAndValidate[Message any](data []byte, validate func(*Message) Verdict) Verdict {

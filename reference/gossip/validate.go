@@ -11,16 +11,25 @@ import (
 )
 
 const (
-	// maxMessagesPerSlot is how many blocks or votes of one group are forwarded for a slot: enough for evidence.
-	maxMessagesPerSlot        = 2
+	// maxBlocksPerSlot is how many blocks of one group are forwarded for a slot: enough for evidence.
+	maxBlocksPerSlot          = 2
 	maxRouteLeadSlots         = 8
 	maxRoutesPerSlot          = 8
 	maxOperationsPerAuthority = 4
+	maxOperationsPerSlot      = 2
+	maxPreviewsPerSlot        = 16
 )
 
 func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
+	if count := len(block.Body.Transfers); count > types.TransfersPerPart {
+		return reject("GOSSIP-BLOCK-6", rule.TooManyTransfers, "transfer count=%d, expected at most %d", count, types.TransfersPerPart)
+	}
 	verdict := n.validateHeader(n.blocks, block, ssz.HashTreeRoot(&block.Body))
-	if _, isInTree := n.Store.FindBlock(block.Root()); verdict.Cause == nil && !isInTree {
+	if verdict.Cause != nil {
+		return verdict
+	}
+	countAccepted(n.blocks, block.Header)
+	if _, isInTree := n.Store.FindBlock(block.Root()); !isInTree {
 		parent, _ := n.Store.FindBlock(block.Header.ParentRoot)
 		// The block is accepted even if it fails the rest of the transition (FC-DIVERGE-1).
 		_ = n.Store.ImportCorrectlySignedBlock(parent, block)
@@ -29,7 +38,7 @@ func (n *Node) validateBlock(block *types.SignedBlock) Verdict {
 }
 
 func (n *Node) validateManifest(manifest *types.BlockManifest) Verdict {
-	body, count, limit := &manifest.Block.Body, manifest.TransferCount, n.Store.Config.MaxTransfersPerBlock
+	body, count, limit := &manifest.Block.Body, manifest.TransferCount, uint64(types.MaxTransfers)
 	if count < 1 || count > limit {
 		return reject("GOSSIP-MANIFEST-1", rule.MalformedManifest, "transfer_count=%d, expected 1 to %d", count, limit)
 	}
@@ -38,10 +47,24 @@ func (n *Node) validateManifest(manifest *types.BlockManifest) Verdict {
 		return reject("GOSSIP-MANIFEST-1", rule.MalformedManifest, "%d transfers, %d results and %d part roots, expected 0, %d and %d",
 			len(body.Transfers), len(body.Results), len(manifest.PartRoots), count, partCount)
 	}
-	return n.validateHeader(n.manifests, &manifest.Block, manifest.ComputeBodyRoot()) // GOSSIP-MANIFEST-2
+	verdict := n.validateHeader(n.manifests, &manifest.Block, manifest.ComputeBodyRoot())
+	if verdict.Cause != nil {
+		return verdict
+	}
+	parent, _ := n.Store.FindBlock(manifest.Block.Header.ParentRoot)
+	if blockLimit := parent.State.Core.GetBlockLimit(n.Store.Config); count > blockLimit {
+		return reject("GOSSIP-MANIFEST-3", rule.TooManyTransfers, "transfer_count=%d, expected at most %d", count, blockLimit)
+	}
+	countAccepted(n.manifests, manifest.Block.Header)
+	return verdict
 }
 
-// validateHeader implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5, and adds an accepted root to the topic's acceptedRoots.
+func countAccepted(acceptedRoots map[slotAndGroup][]types.Root, header types.BlockHeader) {
+	key := slotAndGroup{header.Slot, header.Proposer}
+	acceptedRoots[key] = append(acceptedRoots[key], header.Root())
+}
+
+// validateHeader applies GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5, given the roots that were accepted on the topic.
 func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block *types.SignedBlock, bodyRoot types.Root) Verdict {
 	store, header, root := n.Store, block.Header, block.Root()
 	if store.IsFutureSlot(header.Slot) {
@@ -51,59 +74,18 @@ func (n *Node) validateHeader(acceptedRoots map[slotAndGroup][]types.Root, block
 		return ignore("GOSSIP-BLOCK-2", rule.OldSlot, "slot=%d, finalized slot=%d, clock_slot=%d", header.Slot, finalizedSlot, store.GetClockSlot())
 	}
 	key := slotAndGroup{header.Slot, header.Proposer}
-	if accepted := acceptedRoots[key]; slices.Contains(accepted, root) || len(accepted) >= maxMessagesPerSlot {
+	if accepted := acceptedRoots[key]; slices.Contains(accepted, root) || len(accepted) >= maxBlocksPerSlot {
 		return ignore("GOSSIP-BLOCK-3", rule.Duplicate, "block=%s or two others were accepted for slot=%d and proposer=%d", root, header.Slot, header.Proposer)
 	}
 	parent, found := store.FindBlock(header.ParentRoot)
 	if !found {
-		store.RecordFollower(block)
+		store.NoteUnknownParent(block)
 		return ignore("GOSSIP-BLOCK-4", rule.UnknownParent, "parent_root=%s is not in the tree", header.ParentRoot)
 	}
 	if err := transition.CheckSignedHeader(store.Chain, parent, block.SignedHeader(), bodyRoot); err != nil {
-		return Verdict{Cause: cite("GOSSIP-BLOCK-5", err), IsRejected: true}
+		_, code := rule.Identify(err)
+		return Verdict{Cause: cite("GOSSIP-BLOCK-5", err), IsRejected: code != rule.UnsupportedVersion}
 	}
-	acceptedRoots[key] = append(acceptedRoots[key], root)
-	return Verdict{}
-}
-
-// checkVoteData implements the first three rules of the vote and aggregate topics, whose ids start with rulePrefix.
-func (n *Node) checkVoteData(rulePrefix string, data types.VoteData) (types.Sets, Verdict) {
-	if n.Store.IsFutureSlot(data.Slot) {
-		return types.Sets{}, ignore(rulePrefix+"-1", rule.FutureSlot, "data.slot=%d, clock_slot=%d", data.Slot, n.Store.GetClockSlot())
-	}
-	if n.Store.IsOldSlot(data.Slot) {
-		return types.Sets{}, ignore(rulePrefix+"-2", rule.OldSlot, "data.slot=%d, clock_slot=%d", data.Slot, n.Store.GetClockSlot())
-	}
-	sets, found := n.Store.FindSets(data.SetsRoot)
-	if !found {
-		return types.Sets{}, ignore(rulePrefix+"-3", rule.UnknownSets, "sets_root=%s is unknown", data.SetsRoot)
-	}
-	return sets, Verdict{}
-}
-
-// GetSubnet returns the subnet of a group (GOSSIP-3).
-func GetSubnet(config types.Config, entry types.SetEntry) uint64 {
-	return entry.Member % config.VoteSubnetCount
-}
-
-func (n *Node) validateVote(subnet uint64, signed *types.SignedVote) Verdict {
-	sets, verdict := n.checkVoteData("GOSSIP-VOTE", signed.Vote.Data)
-	if verdict.Cause != nil {
-		return verdict
-	}
-	committee := consensus.GetCommittee(sets)
-	index, found := consensus.FindEntry(committee, signed.GroupID)
-	if !found || GetSubnet(n.Store.Config, committee[index]) != subnet {
-		return reject("GOSSIP-VOTE-4", rule.WrongSubnet, "group=%d, expected a committee entry of subnet=%d", signed.GroupID, subnet)
-	}
-	key := slotAndGroup{signed.Vote.Data.Slot, signed.GroupID}
-	if accepted := n.votes[key]; slices.Contains(accepted, signed.Vote) || len(accepted) >= maxMessagesPerSlot {
-		return ignore("GOSSIP-VOTE-5", rule.Duplicate, "this vote or two others were accepted for slot=%d and group=%d", key.slot, key.groupID)
-	}
-	if !types.VerifyBLS(committee[index].PublicKey, signed.Vote, n.Store.GenesisRoot, signed.Signature) {
-		return reject("GOSSIP-VOTE-6", rule.BadVoteSignature, "the signature does not verify under the key of group=%d", signed.GroupID)
-	}
-	n.votes[key] = append(n.votes[key], signed.Vote)
 	return Verdict{}
 }
 
@@ -112,19 +94,47 @@ func (n *Node) validateRoute(signed *types.SignedRoute) Verdict {
 	if route.Slot < clockSlot || route.Slot > clockSlot+maxRouteLeadSlots {
 		return ignore("GOSSIP-ROUTE-1", rule.WrongRouteSlot, "slot=%d, expected %d to %d", route.Slot, clockSlot, clockSlot+maxRouteLeadSlots)
 	}
-	if proposer := n.Store.GetProposer(core, route.Slot); route.GroupID != proposer {
-		return ignore("GOSSIP-ROUTE-2", rule.WrongProposer, "group_id=%d, expected %d", route.GroupID, proposer)
+	if proposers := n.Store.GetPossibleProposers(core, route.Slot); !slices.Contains(proposers, route.GroupID) {
+		return ignore("GOSSIP-ROUTE-2", rule.WrongProposer, "group_id=%d, expected one of %v", route.GroupID, proposers)
 	}
 	key := slotAndGroup{route.Slot, route.GroupID}
-	if accepted := n.routes[key]; len(accepted) >= maxRoutesPerSlot || len(accepted) > 0 && route.Sequence <= slices.Max(accepted) {
-		return ignore("GOSSIP-ROUTE-3", rule.Duplicate, "sequence=%d, accepted sequences=%v", route.Sequence, accepted)
+	if accepted := n.routes[key]; len(accepted) >= maxRoutesPerSlot || len(accepted) > 0 && route.Sequence <= accepted[len(accepted)-1].Sequence {
+		return ignore("GOSSIP-ROUTE-3", rule.Duplicate, "sequence=%d after %d routes up to sequence=%d", route.Sequence, len(accepted), accepted[len(accepted)-1].Sequence)
 	}
 	if len(route.Nodes) == 0 || !types.VerifyBLS(core.Groups[route.GroupID].PublicKey, route, n.Store.GenesisRoot, signed.Signature) {
 		verdict := reject("GOSSIP-ROUTE-4", rule.BadRoute, "node count=%d, expected at least 1 and a signature by group=%d", len(route.Nodes), route.GroupID)
 		verdict.IsRejected = route.GroupID < uint64(len(n.Store.GetFinalized().State.Core.Groups))
 		return verdict
 	}
-	n.routes[key] = append(n.routes[key], route.Sequence)
+	n.routes[key] = append(n.routes[key], route)
+	return Verdict{}
+}
+
+func (n *Node) validatePreview(signed *types.SignedPreview) Verdict {
+	preview, clockSlot, core := signed.Preview, n.Store.GetClockSlot(), &n.Store.GetHead().State.Core
+	if preview.Sequence >= maxPreviewsPerSlot || len(preview.PartRoots) == 0 {
+		return reject("GOSSIP-PREVIEW-1", rule.Malformed, "sequence=%d with %d part roots, expected below %d and at least 1", preview.Sequence, len(preview.PartRoots), maxPreviewsPerSlot)
+	}
+	if preview.Slot < clockSlot || preview.Slot > clockSlot+1 || preview.Slot <= core.Slot {
+		return ignore("GOSSIP-PREVIEW-2", rule.WrongRouteSlot, "slot=%d, expected %d or the next, above the head's slot=%d", preview.Slot, clockSlot, core.Slot)
+	}
+	routes := n.routes[slotAndGroup{preview.Slot, n.Store.GetProposer(core, preview.Slot)}]
+	isSigner := func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }
+	if len(routes) == 0 || !slices.ContainsFunc(routes[len(routes)-1].Nodes, isSigner) {
+		return ignore("GOSSIP-PREVIEW-3", rule.WrongProposer, "public_key=%s, expected a node of the proposer's route", signed.PublicKey)
+	}
+	partCount, isRepeated := len(preview.PartRoots), false
+	for _, accepted := range n.previews[preview.Slot] {
+		partCount += len(accepted.PartRoots)
+		isRepeated = isRepeated || accepted.Sequence == preview.Sequence
+	}
+	if isRepeated || uint64(partCount)*types.TransfersPerPart > core.GetBlockLimit(n.Store.Config) {
+		return ignore("GOSSIP-PREVIEW-4", rule.Duplicate, "sequence=%d and %d parts in all, expected a new sequence within the block limit", preview.Sequence, partCount)
+	}
+	if !types.VerifyEd(signed.PublicKey, preview, n.Store.GenesisRoot, signed.Signature) {
+		return reject("GOSSIP-PREVIEW-5", rule.BadPreview, "the signature does not verify under public_key=%s", signed.PublicKey)
+	}
+	n.previews[preview.Slot] = append(n.previews[preview.Slot], preview)
 	return Verdict{}
 }
 
@@ -134,13 +144,17 @@ func (n *Node) validateOperation(signed *types.SignedOperation) Verdict {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-1", err), IsRejected: true}
 	}
 	var sameAuthority []int
-	for index, held := range n.operations {
-		if ssz.HashTreeRoot(&held) == root {
-			return ignore("GOSSIP-OPERATION-2", rule.Duplicate, "operation=%s is held", root)
+	for index, pooled := range n.operations {
+		if ssz.HashTreeRoot(&pooled) == root {
+			return ignore("GOSSIP-OPERATION-2", rule.Duplicate, "operation=%s is pooled", root)
 		}
-		if types.IsConsortiumKind(held.Kind) == types.IsConsortiumKind(operation.Kind) && held.Member == operation.Member {
+		if getAuthority(pooled) == getAuthority(operation) {
 			sameAuthority = append(sameAuthority, index)
 		}
+	}
+	key := slotAndAuthority{n.Store.GetClockSlot(), getAuthority(operation)}
+	if n.operationCounts[key] >= maxOperationsPerSlot {
+		return ignore("GOSSIP-OPERATION-4", rule.RateLimited, "%d operations of this authority were accepted in slot=%d", maxOperationsPerSlot, key.slot)
 	}
 	if err := transition.CheckPooledOperation(n.Store.Chain, n.Store.GetHead().State, n.Store.GetClockSlot()+1, *signed); err != nil {
 		return Verdict{Cause: cite("GOSSIP-OPERATION-3", err)}
@@ -148,15 +162,16 @@ func (n *Node) validateOperation(signed *types.SignedOperation) Verdict {
 	if len(sameAuthority) == maxOperationsPerAuthority {
 		n.operations = slices.Delete(n.operations, sameAuthority[0], sameAuthority[0]+1)
 	}
+	n.operationCounts[key]++
 	n.operations = append(n.operations, operation)
 	return Verdict{}
 }
 
-// PruneOperations drops the held operations that have expired or whose nonce the head has passed.
+// PruneOperations drops the pooled operations that have expired or whose nonce the head has passed.
 // Call it after changing the clock or the head through n.Store.
 func (n *Node) PruneOperations() {
-	n.operations = slices.DeleteFunc(n.operations, func(held types.Operation) bool {
-		return n.Store.GetClockSlot()+1 > held.ExpirySlot || transition.IsNonceUsed(&n.Store.GetHead().State.Core, held)
+	n.operations = slices.DeleteFunc(n.operations, func(pooled types.Operation) bool {
+		return n.Store.GetClockSlot()+1 > pooled.ExpirySlot || transition.IsNonceUsed(&n.Store.GetHead().State.Core, pooled)
 	})
 }
 
@@ -169,7 +184,7 @@ func (n *Node) validateEvidence(evidence transition.Evidence) Verdict {
 		return Verdict{Cause: cite("GOSSIP-EVIDENCE-2", err)}
 	}
 	if n.accused[evidence.GetOffender()] {
-		return ignore("GOSSIP-EVIDENCE-3", rule.Duplicate, "evidence against group=%d is held", evidence.GetOffender())
+		return ignore("GOSSIP-EVIDENCE-3", rule.Duplicate, "evidence against group=%d is pooled", evidence.GetOffender())
 	}
 	if err := evidence.CheckSignatures(groups, n.Store.GenesisRoot); err != nil {
 		return Verdict{Cause: cite("GOSSIP-EVIDENCE-4", err)}

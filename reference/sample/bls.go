@@ -68,7 +68,7 @@ func AddCofactorKey(key types.BLSKey) types.BLSKey {
 
 // addModulus adds the field modulus to a 48-byte coordinate, if the sum fits below the flags. Otherwise it sets every bit below them.
 func addModulus(coordinate []byte) {
-	modulus, _ := new(big.Int).SetString("1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab", 16)
+	modulus := getFieldModulus()
 	flags := coordinate[0] & flagMask
 	coordinate[0] &^= flagMask
 	sum := modulus.Add(modulus, new(big.Int).SetBytes(coordinate))
@@ -116,4 +116,41 @@ func ListInvalidSignatures(signature types.BLSSignature) (variants []Variant[typ
 	point.FromAffine(new(blst.P2Affine).Uncompress(findEncoding(96, isOnCurve)))
 	sum := point.Mult(getOrderBytes(), 256).Add(new(blst.P2Affine).Uncompress(signature[:]))
 	return append(variants, Variant[types.BLSSignature]{"cofactor_component", types.BLSSignature(sum.Compress())})
+}
+
+// NegateSignature returns the inverse of a point other than infinity.
+func NegateSignature(signature types.BLSSignature) types.BLSSignature {
+	signature[0] ^= signFlag
+	return signature
+}
+
+// ListInvalidPoints returns uncompressed forms of a valid signature that do not verify (CRYPTO-BLS-3).
+func ListInvalidPoints(signature types.BLSSignature) (variants []Variant[types.BLSPoint]) {
+	for _, variant := range ListInvalidSignatures(signature) {
+		if point, err := variant.Value.Decompress(); err == nil {
+			variants = append(variants, Variant[types.BLSPoint]{variant.Name, point})
+		}
+	}
+	add := func(name string, edit func(data []byte)) {
+		point := must(signature.Decompress())
+		edit(point[:])
+		variants = append(variants, Variant[types.BLSPoint]{name, point})
+	}
+	add("zero_bytes", func(data []byte) { clear(data) })
+	add("compressed_form", func(data []byte) { copy(data, signature[:]) })
+	add("infinity_flag", func(data []byte) { data[0] |= infinityFlag })
+	add("sign_flag", func(data []byte) { data[0] |= signFlag })
+	add("off_curve", func(data []byte) { data[191] ^= 1 })
+	for index, name := range []string{"x_c0", "y_c1", "y_c0"} {
+		add(name+"_not_reduced", func(data []byte) {
+			coordinate := data[48*(index+1):][:48]
+			new(big.Int).Add(getFieldModulus(), new(big.Int).SetBytes(coordinate)).FillBytes(coordinate)
+		})
+	}
+	return variants
+}
+
+func getFieldModulus() *big.Int {
+	modulus, _ := new(big.Int).SetString("1a0111ea397fe69a4b1ba7b6434bacd764774b84f38512bf6730d2a0f6b0f6241eabfffeb153ffffb9feffffffffaaab", 16)
+	return modulus
 }

@@ -104,3 +104,12 @@ func (u *Uint) UnmarshalText(text []byte) error {
 	*u = Uint(value)
 	return err
 }
+
+// ConvertUints returns values as a list that JSON holds as an array, even if it is empty.
+func ConvertUints[T int | uint64](values []T) []Uint {
+	converted := make([]Uint, len(values))
+	for index, value := range values {
+		converted[index] = Uint(value)
+	}
+	return converted
+}

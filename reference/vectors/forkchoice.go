@@ -3,19 +3,22 @@ package vectors
 import (
 	"fmt"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/forkchoice"
 	"puddlewick.example/puddlewick/reference/gossip"
+	"puddlewick.example/puddlewick/reference/transition"
 )
 
 // Step is one step of a fork-choice case. Exactly one of its forms is set.
 type Step struct {
-	ClockMs *Uint  `json:"clock_ms,omitempty"`
-	Block   *Bytes `json:"block,omitempty"`
-	Record  *Bytes `json:"record,omitempty"`
-	Topic   string `json:"topic,omitempty"`
-	Data    *Bytes `json:"data,omitempty"`
-	Propose *Uint  `json:"propose,omitempty"`
+	ClockMs     *Uint  `json:"clock_ms,omitempty"`
+	Block       *Bytes `json:"block,omitempty"`
+	Record      *Bytes `json:"record,omitempty"`
+	Certificate *Bytes `json:"certificate,omitempty"`
+	Topic       string `json:"topic,omitempty"`
+	Data        *Bytes `json:"data,omitempty"`
+	Propose     *Uint  `json:"propose,omitempty"`
 }
 
 // ForkChoice is the input of the kind fork_choice.
@@ -65,6 +68,11 @@ func (r *ForkChoiceRun) ImportBlock(block Bytes) string { return r.ApplyStep(Ste
 // AddRecord applies a record step.
 func (r *ForkChoiceRun) AddRecord(record Bytes) string { return r.ApplyStep(Step{Record: &record}) }
 
+// AddCertificate applies a certificate step.
+func (r *ForkChoiceRun) AddCertificate(certificate Bytes) string {
+	return r.ApplyStep(Step{Certificate: &certificate})
+}
+
 // Publish applies a gossip step.
 func (r *ForkChoiceRun) Publish(topic string, data Bytes) string {
 	return r.ApplyStep(Step{Topic: topic, Data: &data})
@@ -80,13 +88,16 @@ func (r *ForkChoiceRun) ApplyStep(step Step) string {
 	result := r.getResult(step)
 	r.node.PruneOperations()
 	r.Input.Steps = append(r.Input.Steps, step)
+	highest, _ := r.Store.GetHighestCertificate()
 	r.outputs = append(r.outputs, Object{
-		"result":             result,
-		"head":               r.Store.GetHead().Block.Root(),
-		"finalized_root":     r.Store.GetFinalized().Block.Root(),
-		"finalized_boundary": Uint(r.Store.GetFinalizedBoundary()),
-		"checkpoint_root":    r.Store.GetCheckpoint().Root(),
-		"is_diverged":        r.Store.IsDiverged(),
+		"result":                   result,
+		"head":                     r.Store.GetHead().Block.Root(),
+		"finalized_root":           r.Store.GetFinalized().Block.Root(),
+		"finalized_horizon":        Uint(r.Store.GetFinalizedHorizon()),
+		"checkpoint_root":          r.Store.GetCheckpoint().Root(),
+		"highest_certificate_slot": Uint(highest.Data.Slot),
+		"is_upgrade_required":      r.Store.IsUpgradeRequired(),
+		"is_diverged":              r.Store.IsDiverged(),
 	})
 	return result
 }
@@ -108,6 +119,8 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 			return r.Failures.Add(err)
 		}
 		return r.Failures.Add(r.Store.AddRecord(&record))
+	case step.Certificate != nil:
+		return r.Failures.Add(r.handleCertificate(*step.Certificate))
 	case step.Propose != nil:
 		proposal, ok := r.Store.ChooseProposal(uint64(*step.Propose))
 		if !ok {
@@ -123,6 +136,22 @@ func (r *ForkChoiceRun) getResult(step Step) string {
 	require(err)
 	r.Failures.Add(verdict.Cause)
 	return verdict.String()
+}
+
+func (r *ForkChoiceRun) handleCertificate(data Bytes) error {
+	var certificate types.Certificate
+	if err := decode(data, &certificate); err != nil {
+		return err
+	}
+	sets, found := r.Store.FindSets(certificate.Data.SetsRoot)
+	if !found {
+		return rule.Errorf("FC-SETS-1", rule.UnknownSets, "sets_root=%s is unknown", certificate.Data.SetsRoot)
+	}
+	if err := transition.VerifyCertificate(r.Store.Chain, sets, certificate); err != nil {
+		return err
+	}
+	r.Store.CacheCertificate(sets, certificate)
+	return nil
 }
 
 // DropLastStep removes the last step from the input and the output, but not its effects, so no step may follow.

@@ -55,7 +55,7 @@ func (f *Failures) addRule(id string) {
 func (c Case) DecodeInput() (Input, error) {
 	for _, input := range []Input{
 		&SSZ{}, &Clock{}, &Ed25519{}, &BLS{}, &Transfer{}, &Genesis{}, &Proposers{},
-		&Transition{}, &Credential{}, &Record{}, &Bundle{}, &ForkChoice{}, &Receipt{},
+		&Transition{}, &Credential{}, &Record{}, &Bundle{}, &ForkChoice{}, &Collector{}, &Grid{}, &Receipt{},
 	} {
 		if input.Kind() == c.Kind {
 			return input, json.Unmarshal(c.Input, input)
@@ -91,6 +91,16 @@ func requireGenesis(data Bytes) (consensus.Chain, consensus.Snapshot) {
 	chain, origin, err := decodeGenesis(data)
 	require(err)
 	return chain, origin
+}
+
+func requireChain(genesis Bytes, blocks []Bytes) (consensus.Chain, consensus.Snapshot) {
+	chain, head := requireGenesis(genesis)
+	for _, block := range blocks {
+		var err error
+		head, err = applyEncodedBlock(chain, head, block)
+		require(err)
+	}
+	return chain, head
 }
 
 func requireVerifier(genesis Bytes) *proofs.Verifier {
@@ -231,8 +241,9 @@ func (in Genesis) Run(failures *Failures) Object {
 
 // Proposers is the input of the kind proposers.
 type Proposers struct {
-	Genesis Bytes  `json:"genesis"`
-	Slots   []Uint `json:"slots"`
+	Genesis Bytes   `json:"genesis"`
+	Blocks  []Bytes `json:"blocks"`
+	Slots   []Uint  `json:"slots"`
 }
 
 // Kind implements Input.
@@ -240,12 +251,14 @@ func (Proposers) Kind() string { return "proposers" }
 
 // Run implements Input.
 func (in Proposers) Run(*Failures) Object {
-	chain, origin := requireGenesis(in.Genesis)
-	proposers := make([]Uint, len(in.Slots))
+	chain, head := requireChain(in.Genesis, in.Blocks)
+	proposers, possible := make([]Uint, len(in.Slots)), make([][]Uint, len(in.Slots))
 	for index, slot := range in.Slots {
-		proposers[index] = Uint(chain.GetProposer(&origin.State.Core, uint64(slot)))
+		proposers[index] = Uint(chain.GetProposer(&head.State.Core, uint64(slot)))
+		possible[index] = ConvertUints(chain.GetPossibleProposers(&head.State.Core, uint64(slot)))
+		slices.Sort(possible[index])
 	}
-	return Object{"proposers": proposers}
+	return Object{"proposers": proposers, "possible_proposers": possible}
 }
 
 // Credential is the input of the kind credential.
@@ -263,14 +276,10 @@ func (Credential) Kind() string { return "credential" }
 
 // Run implements Input.
 func (in Credential) Run(failures *Failures) Object {
-	chain, head := requireGenesis(in.Genesis)
-	var err error
-	for _, block := range in.Blocks {
-		head, err = applyEncodedBlock(chain, head, block)
-		require(err)
-	}
+	chain, head := requireChain(in.Genesis, in.Blocks)
 	var signed types.SignedCredential
-	if err = decode(in.Credential, &signed); err == nil {
+	err := decode(in.Credential, &signed)
+	if err == nil {
 		err = credential.Verify(signed, credential.Holder{Role: uint8(in.Role), Subject: in.Subject}, uint64(in.NowMs), &head.State.Core, chain.GenesisRoot)
 	}
 	return Object{"result": failures.Add(err)}

@@ -53,7 +53,12 @@ func (e *Emulator) publishVotes(ctx context.Context, vote types.Vote) error {
 			commit.Bits[groupID] = true
 		}
 		certificate := types.Certificate{Data: vote.Data, Commit: commit, Plain: consensus.NewEmptyAggregate(len(e.committee))}
-		err = e.peers[index%len(e.peers)].Publish("aggregate", ssz.MarshalUnchecked(&types.SubnetAggregate{Subnet: uint64(index), Certificate: certificate}))
+		err = e.peers[index%len(e.peers)].Publish("aggregate", ssz.MarshalUnchecked(&subnetAggregate{Subnet: uint64(index), Certificate: certificate}))
 	}
 	return err
+}
+
+type subnetAggregate struct {
+	Subnet      uint64
+	Certificate types.Certificate
 }

@@ -69,8 +69,8 @@ func (h *harness) signVote(groupID uint64, data types.VoteData) *types.SignedVot
 	return new(h.SignVote(h.getState(), groupID, types.Vote{Data: data, Commit: true}))
 }
 
-func (h *harness) buildAggregate(subnet uint64, target consensus.Snapshot, groupIDs ...uint64) *types.SubnetAggregate {
-	return &types.SubnetAggregate{Subnet: subnet, Certificate: h.Certify(target, groupIDs, nil)}
+func (h *harness) buildAggregate(subnet uint64, target consensus.Snapshot, groupIDs ...uint64) *subnetAggregate {
+	return &subnetAggregate{Subnet: subnet, Certificate: h.Certify(target, groupIDs, nil)}
 }
 
 func (h *harness) getProposer(slot uint64) uint64 {
@@ -222,7 +222,7 @@ func checkDivergence(h *harness) {
 	h.waitUntilSynced()
 
 	// Plain votes certify the block and finalize nothing.
-	h.publish(sender, "aggregate", &types.SubnetAggregate{Certificate: h.Certify(failed, nil, []uint64{0, 2, 3, 5})})
+	h.publish(sender, "aggregate", &subnetAggregate{Certificate: h.Certify(failed, nil, []uint64{0, 2, 3, 5})})
 	h.waitForState("a certificate for a failed block", sdk.NodeDiverged)
 	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusServiceUnavailable)
 	h.expectHeadRefused(sdk.ErrDiverged)
@@ -238,4 +238,9 @@ func checkDivergence(h *harness) {
 	}
 	h.extendBy(1)
 	h.finalizeHead() // The failed block can no longer descend from the finalized block.
+}
+
+type subnetAggregate struct {
+	Subnet      uint64
+	Certificate types.Certificate
 }

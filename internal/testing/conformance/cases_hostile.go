@@ -133,7 +133,7 @@ func checkMalformedGossip(h *harness) {
 		h.waitForGoodbye("GOSSIP-4: random bytes on "+topic, sender, direct.ReasonProtocolViolation)
 	}
 	// The node may end these streams at any byte.
-	_ = h.connectPeer().Publish("block", make([]byte, 2*h.Config.MaxBlockBytes()))
+	_ = h.connectPeer().Publish("block", make([]byte, 2*types.MaxBlockBytes))
 	_ = h.connectPeer().WriteGossip(binary.AppendUvarint(nil, 1<<40))
 	_ = h.connectPeer().WriteGossip(append(binary.AppendUvarint(nil, 1000), generateNoise(0, 1000)...))
 	_ = h.connectPeer().Publish("no_such_topic", generateNoise(0, 1000))
@@ -227,7 +227,7 @@ func checkHostileDirectFrames(h *harness) {
 	expectClosed(h, "random bytes on the direct port", 0, h.openSockets(h.node.directAddress, 20, generateNoise(0, 100_000))...)
 	for description, data := range map[string][]byte{
 		"a frame that declares 4 GiB":     testpeer.EncodePrefix(uint8(direct.KindPublishBlock), math.MaxUint32),
-		"a block one byte past its limit": testpeer.EncodePrefix(uint8(direct.KindPublishBlock), uint32(h.Config.MaxBlockBytes())+65),
+		"a block one byte past its limit": testpeer.EncodePrefix(uint8(direct.KindPublishBlock), uint32(types.MaxBlockBytes)+65),
 		"an unknown kind past 64 KiB":     testpeer.EncodePrefix(200, direct.DefaultFrameLimit+1),
 		"a frame of length 0":             testpeer.EncodePrefix(uint8(direct.KindSubmitVote), 0),
 		"a truncated vote":                testpeer.Frame{Kind: uint8(direct.KindSubmitVote), Payload: []byte{1}}.Encode(),

@@ -153,13 +153,16 @@ func TestCasesDependOnlyOnSeedAndIndex(t *testing.T) {
 
 func TestGeneratorReachesRareSituations(t *testing.T) {
 	t.Parallel()
-	missing := []string{"conviction_during_set_change_during_stall", "promotion_and_next_change_in_one_block", "reorgs", "finalizations", "nodes_diverged"}
-	kinds := must(selectKinds([]string{"transition", "fork_choice"}))
-	for index := uint64(0); index < 300 && len(missing) > 0; index++ {
+	missing := []string{
+		"conviction_during_set_change_during_stall", "promotion_and_next_change_in_one_block", "reorgs", "finalizations", "nodes_diverged",
+		"upgrades", "skipped_proposers", "block_proofs", "cancelling_aggregates", "large_blocks", "large_batches", "grid_certificates", "banned_links",
+	}
+	kinds := must(selectKinds([]string{"transition", "fork_choice", "grid", "ed25519"}))
+	for index := uint64(0); index < 800 && len(missing) > 0; index++ {
 		_, events := generateCase(kinds, 1, index)
 		missing = slices.DeleteFunc(missing, func(event string) bool { return events[event] > 0 })
 	}
 	if len(missing) > 0 {
-		t.Errorf("300 cases never reached %v", missing)
+		t.Errorf("800 cases never reached %v", missing)
 	}
 }

@@ -15,7 +15,7 @@ const maxHistoryBlocks = 25
 
 // history generates fork-choice steps. It stays inside what the specification
 // determines: no two finality proofs conflict, no message names sets that only
-// some nodes remember (FC-SETS-1), and no node returns to syncing (FC-DIVERGE-3).
+// some nodes remember (FC-SETS-1), and a history ends before a step that leavesSpecification.
 type history struct {
 	*network
 	run   *vectors.ForkChoiceRun
@@ -25,10 +25,11 @@ type history struct {
 	built, withheld []snapshot
 	// seenSets holds the sets roots that a node may have computed or verified.
 	seenSets map[types.Root]bool
-	// finalizable is the highest source for which commit votes were signed.
+	// finalizable is the horizon and the source of the highest proof that was signed.
 	finalizable types.Justified
 	// published holds the gossip steps so far.
-	published                       []message
+	published                       []vectors.Step
+	isOver                          bool
 	forkRate, failureRate, holdRate int
 }
 
@@ -41,28 +42,37 @@ func (g *generator) generateForkChoice() vectors.Case {
 	}
 	n.mayFinalize, n.gapRate, n.transferRate = h.mayFinalize, 2*n.gapRate, 2*n.transferRate
 	actions := []func(){h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.addBlock, h.deliverEarlierBlock, h.advanceClock, h.propose}
-	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.publishAggregates, h.publishAggregates, h.publishUnattachedAggregates, h.publishVotes, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
+	for _, action := range []func(){h.addRecord, h.announceBranch, h.announceBranch, h.overfillOperationPool, h.addCertificate, h.addCertificate, h.addCertificate, h.addBlockProof, h.publishPreviews, h.publishRoutes, h.publishOperations, h.publishEvidence, h.publishAgain} {
 		if g.OneIn(2) {
 			actions = append(actions, action)
 		}
 	}
 	h.addBlock()
-	for stepCount := 15 + g.IntN(50); len(run.Input.Steps) < stepCount && !h.isOver() && len(h.built) < maxHistoryBlocks; {
+	for stepCount := 15 + g.IntN(50); len(run.Input.Steps) < stepCount && !h.isOver && len(h.built) < maxHistoryBlocks; {
 		sample.Choose(g.Random, actions...)()
 	}
 	g.events["steps"] += uint64(len(run.Input.Steps))
 	return vectors.AssembleCase(g.name, run.Input, run.GetOutput(), run.Failures)
 }
 
-func (h *history) isOver() bool { return h.store.GetRecoveryCount() > 0 }
+// leavesSpecification reports whether correct nodes may differ after the last step: the node returns to syncing,
+// lacks the next slot's version, or has finalized against its highest certificate, which takes a faulty third.
+func (h *history) leavesSpecification(previousHighestSlot uint64) bool {
+	highest, _ := h.store.GetHighestCertificate()
+	hasLostHighest := highest.Data.Slot < previousHighestSlot && h.store.GetFinalized().Block.Header.Slot <= previousHighestSlot
+	lacksVersion := h.store.GetHead().State.Core.GetVersion(h.store.GetClockSlot()+1) > types.LatestVersion
+	return h.store.GetRecoveryCount() > 0 || hasLostHighest || lacksVersion
+}
 
 func (h *history) applyStep(step vectors.Step) {
-	if h.isOver() {
+	if h.isOver {
 		return
 	}
-	head, boundary, wasDiverged := h.store.GetHead(), h.store.GetFinalizedBoundary(), h.store.IsDiverged()
+	head, horizon, wasDiverged := h.store.GetHead(), h.store.GetFinalizedHorizon(), h.store.IsDiverged()
+	highest, _ := h.store.GetHighestCertificate()
 	h.run.ApplyStep(step)
-	if h.isOver() {
+	h.isOver = h.leavesSpecification(highest.Data.Slot)
+	if h.isOver {
 		h.run.DropLastStep()
 		return
 	}
@@ -71,7 +81,7 @@ func (h *history) applyStep(step vectors.Step) {
 		h.seenSets[block.Block.Header.SetsRoot] = true
 	}
 	h.countIf(h.getCheckpoint(h.store.GetHead().Block.Root(), head.Block.Header.Slot) != head.Block.Root(), "reorgs")
-	h.countIf(h.store.GetFinalizedBoundary() > boundary, "finalizations")
+	h.countIf(h.store.GetFinalizedHorizon() > horizon, "finalizations")
 	h.countIf(h.store.IsDiverged() && !wasDiverged, "nodes_diverged")
 }
 
@@ -83,13 +93,13 @@ func (h *history) getCheckpoint(root types.Root, slot uint64) types.Root {
 	return root
 }
 
-// mayFinalize allows commit votes for target only if its source agrees with every earlier such source.
-func (h *history) mayFinalize(target snapshot) bool {
-	lower, higher := h.finalizable, target.State.Core.Justified
+// mayFinalize allows commit votes for data only if its source agrees with every earlier such source.
+func (h *history) mayFinalize(data types.VoteData) bool {
+	lower, higher := h.finalizable, types.Justified{Slot: types.FinalityProof{Data: data}.GetHorizon(h.Config), Root: data.Source.Root}
 	if higher.Slot < lower.Slot {
 		lower, higher = higher, lower
 	}
-	if h.getCheckpoint(higher.Root, h.Config.Boundary(lower.Slot)) != lower.Root {
+	if h.getCheckpoint(higher.Root, lower.Slot) != lower.Root {
 		return false
 	}
 	h.finalizable = higher
@@ -156,7 +166,7 @@ func (h *history) addBlock() {
 	} else if len(h.built) > 0 && h.OneIn(3) {
 		parent = h.built[len(h.built)-1]
 	}
-	slot := parent.Block.Header.Slot + h.chooseGap()
+	slot := h.chooseSlot(parent)
 	if !h.OneIn(4) {
 		slot = max(slot, h.store.GetClockSlot())
 	}
@@ -212,10 +222,39 @@ func (h *history) deliverBlock(block snapshot) {
 func (h *history) addRecord() { h.addRecordFor(h.chooseBlock()) }
 
 func (h *history) addRecordFor(target snapshot) {
-	if h.mayFinalize(target) {
-		record := h.BuildRecord(target, h.chooseSigners(target.State.Core.Sets))
+	build := sample.Choose(h.Random, h.BuildRecord, h.BuildRecord, h.BuildBlockRecord)
+	record := build(target, h.chooseSigners(target.State.Core.Sets))
+	if h.mayFinalize(record.Proof.Data) {
 		h.seenSets[record.Proof.Data.SetsRoot] = true
 		h.applyStep(vectors.Step{Record: new(h.encodeMostlyValid(&record))})
+	}
+}
+
+// deliverCertificate applies a certificate step, if the grid would deliver that certificate now.
+func (h *history) deliverCertificate(certificate types.Certificate) {
+	if slot := certificate.Data.GetBlockSlot(); h.store.IsFutureSlot(slot) || h.store.IsOldSlot(slot) || h.isUnspecified(certificate.Data.SetsRoot) {
+		return
+	}
+	if h.OneIn(10) {
+		h.MutateValue(&certificate.Commit)
+	}
+	h.countIf(certificate.Data.IsFinalize(), "block_proofs")
+	h.applyStep(vectors.Step{Certificate: new(vectors.Encode(certificate))})
+}
+
+func (h *history) addCertificate() {
+	target := h.chooseBlock()
+	h.deliverCertificate(h.newCertificate(target))
+	if h.OneIn(2) {
+		h.applyStep(vectors.Step{Propose: new(vectors.Uint(target.Block.Header.Slot + sample.Choose[uint64](h.Random, 1, 2, 4, 5, 10, 33, 64)))})
+	}
+}
+
+func (h *history) addBlockProof() {
+	target := h.chooseBlock()
+	proof := h.Finalize(target, h.chooseSigners(target.State.Core.Sets))
+	if h.mayFinalize(proof.Data) {
+		h.deliverCertificate(proof)
 	}
 }
 

@@ -27,7 +27,7 @@ type kind struct {
 }
 
 var allKinds = []kind{
-	{"ssz", 800, (*generator).generateEncoding},
+	{"ssz", 780, (*generator).generateEncoding},
 	{"genesis", 60, (*generator).generateGenesis},
 	{"clock", 40, (*generator).generateClock},
 	{"transfer", 20, (*generator).generateTransferID},
@@ -38,6 +38,8 @@ var allKinds = []kind{
 	{"record", 5, (*generator).generateRecord},
 	{"bundle", 4, (*generator).generateBundle},
 	{"transition", 14, (*generator).generateTransition},
+	{"collector", 10, (*generator).generateCollector},
+	{"grid", 10, (*generator).generateGrid},
 	{"fork_choice", 8, (*generator).generateForkChoice},
 }
 

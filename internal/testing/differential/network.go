@@ -21,8 +21,11 @@ type network struct {
 	*generator
 	*builder.Builder
 	gapRate, missingCertificateRate, plainVoteRate, evidenceRate, setChangeRate, operationRate, transferRate int
-	// mayFinalize reports whether a certificate for target may contain a finality proof.
-	mayFinalize func(target snapshot) bool
+	// mayFinalize reports whether a certificate for data may contain a finality proof.
+	mayFinalize func(data types.VoteData) bool
+	// cancellingIDs are groups whose keys sum to infinity. absentIDs vote only if a quorum needs them.
+	cancellingIDs, absentIDs         []uint64
+	schedulesUpgrade, hasLargeBlocks bool
 }
 
 func (g *generator) newNetwork() *network {
@@ -35,13 +38,58 @@ func (g *generator) newNetwork() *network {
 		count := sample.Choose(g.Random, 16, 32, 64, 128, 256, 512, 1024) - g.IntN(3) - len(genesis.Accounts)
 		genesis.Accounts = append(genesis.Accounts, slices.Repeat([]types.GenesisAccount{unfunded}, count)...)
 	}
+	if !bool(genesis.IsExtended) && len(genesis.Accounts) > 0 && g.OneIn(3) {
+		genesis.Accounts[0].PublicKey = g.newWeakKey()
+	}
+	cancellingIDs := g.relateGroupKeys(keys, genesis)
 	choose := func(rates ...int) int { return sample.Choose(g.Random, rates...) }
 	return &network{
 		generator: g, Builder: builder.NewForGenesis(keys, genesis),
 		gapRate: choose(3, 6, 30), missingCertificateRate: choose(2, 5, 20, 20), plainVoteRate: choose(2, 6, 30), evidenceRate: choose(3, 8, 100),
 		setChangeRate: choose(2, 4, 100), operationRate: choose(1, 3, 10), transferRate: choose(1, 2, 5),
-		mayFinalize: func(snapshot) bool { return true },
+		mayFinalize:   func(types.VoteData) bool { return true },
+		cancellingIDs: cancellingIDs, absentIDs: g.chooseGroups(genesis, sample.Choose(g.Random, 0, 1, 3)),
+		schedulesUpgrade: g.OneIn(2), hasLargeBlocks: g.OneIn(20),
 	}
+}
+
+// chooseGroups returns up to count different groups.
+func (g *generator) chooseGroups(genesis *types.Genesis, count int) (groupIDs []uint64) {
+	for _, index := range g.Perm(len(genesis.Groups))[:min(count, len(genesis.Groups))] {
+		groupIDs = append(groupIDs, uint64(index))
+	}
+	return groupIDs
+}
+
+// relateGroupKeys sometimes gives two groups one key, or makes the keys of the returned groups sum to infinity.
+func (g *generator) relateGroupKeys(keys *builder.Keyring, genesis *types.Genesis) (cancellingIDs []uint64) {
+	groupIDs := g.chooseGroups(genesis, sample.Choose(g.Random, 0, 0, 0, 0, 2, 2, 3))
+	if len(groupIDs) < 2 {
+		return nil
+	}
+	var otherKeys []types.BLSKey
+	for _, groupID := range groupIDs[1:] {
+		otherKeys = append(otherKeys, genesis.Groups[groupID].PublicKey)
+	}
+	if g.OneIn(4) {
+		keys.SetGroupKey(genesis, groupIDs[0], otherKeys[0])
+		return nil
+	}
+	keys.SetGroupKey(genesis, groupIDs[0], keys.NewOppositeBLSKey(otherKeys...))
+	return groupIDs
+}
+
+func (g *generator) newWeakKey() types.EdKey {
+	return sample.Choose(g.Random, append(sample.ListSmallOrderEncodings(), sample.GetOffCurveEncoding())...)
+}
+
+// chooseSlot returns the slot of a child of parent. It often skips to the last slots before an upgrade.
+func (n *network) chooseSlot(parent snapshot) uint64 {
+	core := &parent.State.Core
+	if core.UpgradeSlot > core.Slot+3 && core.UpgradeSlot < core.Slot+200 && n.OneIn(2) {
+		return core.UpgradeSlot - n.Uint64N(4)
+	}
+	return parent.Block.Header.Slot + n.chooseGap()
 }
 
 func (n *network) encodeGenesis() vectors.Bytes { return vectors.Encode(n.Genesis) }
@@ -61,6 +109,13 @@ func (n *network) getParent(child snapshot) snapshot {
 // chooseSigners returns all groups of sets, a quorum that needs its last group, or that quorum without it.
 func (n *network) chooseSigners(sets types.Sets) (groupIDs []uint64) {
 	groupIDs = builder.GetGroupIDs(sets)
+	present := consensus.Signers{}
+	for _, groupID := range groupIDs {
+		present[groupID] = !slices.Contains(n.absentIDs, groupID)
+	}
+	if len(n.absentIDs) > 0 && present.AreQuorum(sets) && !n.OneIn(12) {
+		return slices.DeleteFunc(groupIDs, func(groupID uint64) bool { return !present[groupID] })
+	}
 	if n.OneIn(2) {
 		return groupIDs
 	}
@@ -75,16 +130,24 @@ func (n *network) chooseSigners(sets types.Sets) (groupIDs []uint64) {
 	return groupIDs[:len(signers)]
 }
 
-// splitVotes divides groupIDs into commit votes and plain votes.
-func (n *network) splitVotes(target snapshot, groupIDs []uint64) (commitIDs, plainIDs []uint64) {
-	if !n.mayFinalize(target) {
-		return nil, groupIDs
+// newCertificate returns a certificate for target. Often the groups whose keys cancel are alone in one aggregate.
+func (n *network) newCertificate(target snapshot) types.Certificate {
+	groupIDs, plainCount := n.chooseSigners(target.State.Core.Sets), 0
+	if !n.mayFinalize(target.GetVoteData()) {
+		return n.Certify(target, nil, groupIDs)
 	}
-	plainCount := 0
+	if len(n.cancellingIDs) > 0 && n.OneIn(2) {
+		n.events["cancelling_aggregates"]++
+		otherIDs := slices.DeleteFunc(groupIDs, func(groupID uint64) bool { return slices.Contains(n.cancellingIDs, groupID) })
+		if n.OneIn(3) {
+			return n.Certify(target, n.cancellingIDs, otherIDs)
+		}
+		return n.Certify(target, otherIDs, n.cancellingIDs)
+	}
 	if n.OneIn(n.plainVoteRate) {
 		plainCount = n.IntN(len(groupIDs) + 1)
 	}
-	return groupIDs[plainCount:], groupIDs[:plainCount]
+	return n.Certify(target, groupIDs[plainCount:], groupIDs[:plainCount])
 }
 
 // newCertificates returns a certificate for parent or an earlier block, or none. Few of them are too old.
@@ -94,12 +157,11 @@ func (n *network) newCertificates(parent snapshot, slot uint64) []types.Certific
 		target = n.getParent(target)
 	}
 	targetSlot := target.Block.Header.Slot
-	isUsable := targetSlot > parent.Block.Header.JustifiedSlot && slot-targetSlot <= types.MaxCertificateAge
+	isUsable := transition.CheckCertificateContext(parent, slot, target.GetVoteData()) == nil
 	if targetSlot == 0 || n.OneIn(n.missingCertificateRate) || !isUsable && !n.OneIn(4) {
 		return nil
 	}
-	commitIDs, plainIDs := n.splitVotes(target, n.chooseSigners(target.State.Core.Sets))
-	return []types.Certificate{n.Certify(target, commitIDs, plainIDs)}
+	return []types.Certificate{n.newCertificate(target)}
 }
 
 func (n *network) addEvidence(body *types.BlockBody, state *types.State) {
@@ -144,11 +206,17 @@ func (n *network) newTransfers(state *types.State, slot uint64) []types.SignedTr
 	if len(state.Accounts) == 0 && !n.OneIn(10) {
 		return nil
 	}
-	count := min(sample.Choose(n.Random, 1, 2, 4, 1+n.Uint64N(40)), n.Config.MaxTransfersPerBlock+uint64(n.IntN(8)/7))
+	count := sample.Choose(n.Random, 1, 2, 4, 1+n.Uint64N(40))
+	if n.hasLargeBlocks && n.OneIn(4) {
+		count += sample.LargeBatchSize
+	}
+	count = min(count, state.Core.GetBlockLimit(n.Config)+uint64(n.IntN(8)/7))
+	isLarge := count >= sample.LargeBatchSize
+	n.countIf(isLarge, "large_blocks")
 	transfers := make([]types.Transfer, count)
 	for index := range transfers {
 		sender := n.chooseAccount(state)
-		if len(state.Accounts) > 0 && !n.OneIn(8) {
+		if len(state.Accounts) > 0 && (isLarge || !n.OneIn(8)) {
 			sender %= uint64(len(state.Accounts))
 		}
 		transfers[index] = types.Transfer{Sender: sender, Recipient: n.chooseAccount(state), Amount: n.chooseAmount(state, sender), ExpirySlot: n.chooseExpiry(slot)}
@@ -187,7 +255,10 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 	if n.OneIn(10) {
 		key = sample.Choose(n.Random, core.Members...).PublicKey
 	}
-	switch n.IntN(8) {
+	if n.OneIn(8) {
+		key = n.newWeakKey()
+	}
+	switch n.IntN(11) {
 	case 0:
 		return 0, &types.Issue{Account: account, Amount: sample.Choose(n.Random, n.Uint64N(500), n.Uint64N(500), math.MaxUint64-core.TotalSupply+n.Uint64N(2))}
 	case 1:
@@ -205,6 +276,13 @@ func (n *network) newPayload(state *types.State) (member uint64, payload types.P
 			member = state.Accounts[account].Member
 		}
 		return member, &types.RotateAccountKey{Account: account, PublicKey: key}
+	case 7:
+		version := core.GetVersion(core.Slot) + sample.Choose[uint64](n.Random, 0, 1, 1, 1, 2)
+		return 0, &types.ScheduleUpgrade{Version: version, Epoch: n.Config.Epoch(core.Slot) + sample.Choose[uint64](n.Random, 1, 2, 3, 500, 500)}
+	case 8:
+		return 0, &types.SetAccountAllowance{Member: member, Allowance: sample.Choose(n.Random, n.Uint64N(4), n.Uint64N(4), types.MaxAccounts+n.Uint64N(2))}
+	case 9:
+		return 0, &types.SetBlockLimit{BlockLimit: sample.Choose(n.Random, n.Uint64N(5), 20, types.MaxTransfers+n.Uint64N(2))}
 	}
 	return member, &types.RevokeCredential{Serial: n.Uint64N(3)}
 }
@@ -250,6 +328,10 @@ func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
 	if n.OneIn(n.transferRate) {
 		body.Transfers = n.newTransfers(parent.State, slot)
 	}
+	if n.schedulesUpgrade && !bool(parent.State.Core.IsExtended) {
+		upgrade := types.ScheduleUpgrade{Version: types.Version2, Epoch: n.Config.Epoch(slot) + 2}
+		body.Operations = append(body.Operations, n.BuildOperation(parent.State, 0, upgrade))
+	}
 	if n.OneIn(n.setChangeRate) {
 		state := n.predictState(parent, slot, body)
 		if len(body.Certificates) > 0 && len(state.Core.Sets.Pending) == 0 || n.OneIn(10) {
@@ -265,10 +347,12 @@ func (n *network) newBody(parent snapshot, slot uint64) types.BlockBody {
 // extendValidly returns a valid child of parent. Signatures are checked too, because a mutated operation can store a key that nobody holds.
 func (n *network) extendValidly(parent snapshot, slot uint64) snapshot {
 	for {
-		if child, err := n.TryExtend(parent, slot, n.newBody(parent, slot)); err == nil {
-			if _, err := transition.ApplyCorrectlySignedBlock(n.Chain, parent, child.Block); err == nil {
-				return child
-			}
+		child, err := n.TryExtend(parent, slot, n.newBody(parent, slot))
+		if err == nil {
+			_, err = transition.ApplyCorrectlySignedBlock(n.Chain, parent, child.Block)
+		}
+		if err == nil {
+			return child
 		}
 		if n.OneIn(4) {
 			return n.Extend(parent, slot, types.BlockBody{})

@@ -23,8 +23,7 @@ func (n *network) buildHistory() (tip snapshot, handoffs types.Handoffs) {
 			continue
 		}
 		if sets := tip.State.Core.Sets; child.State.Core.Sets.SetNumber > sets.SetNumber {
-			certificate := child.Block.Body.Certificates[0]
-			proof := types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
+			proof := child.Block.Body.Certificates[0].GetFinalityProof()
 			handoffs.Records = append(handoffs.Records, proofs.BuildRecord(proof, must(n.GetHeader(proof.Data.Source.Root)), sets))
 		}
 		tip = child
@@ -40,7 +39,7 @@ func (g *generator) generateRecord() vectors.Case {
 		target = n.getParent(target)
 	}
 	sets := target.State.Core.Sets
-	record := n.BuildRecord(target, n.chooseSigners(sets))
+	record := sample.Choose(g.Random, n.BuildRecord, n.BuildBlockRecord)(target, n.chooseSigners(sets))
 	if g.OneIn(8) {
 		handoffs.Records = append(handoffs.Records, *ssz.Clone(&record))
 	}
@@ -58,7 +57,7 @@ func (g *generator) generateRecord() vectors.Case {
 func (g *generator) generateBundle() vectors.Case {
 	n := g.newNetwork()
 	tip, handoffs := n.buildHistory()
-	record := n.BuildRecord(tip, builder.GetGroupIDs(tip.State.Core.Sets))
+	record := sample.Choose(g.Random, n.BuildRecord, n.BuildBlockRecord)(tip, builder.GetGroupIDs(tip.State.Core.Sets))
 	bundle := ssz.Clone(must(proofs.BuildCheckpoint(n.Config, handoffs, record, n.GetSnapshot)))
 	if g.OneIn(3) {
 		g.MutateValue(sample.Choose[any](g.Random, &bundle.Anchor, &bundle.Anchor.Manifest, &bundle.Anchor.Manifest.AccountCount, &bundle.Block.Signature))
@@ -72,6 +71,9 @@ func (g *generator) generateCredential() vectors.Case {
 	n.operationRate, n.missingCertificateRate, n.setChangeRate, n.transferRate = 1, 1, 100, 100
 	input, tip := vectors.Credential{Genesis: n.encodeGenesis(), Blocks: []vectors.Bytes{}}, n.Origin
 	for slot := range uint64(g.IntN(4)) {
+		if tip.State.Core.GetVersion(slot+1) > types.LatestVersion {
+			break
+		}
 		tip = n.extendValidly(tip, slot+1)
 		input.Blocks = append(input.Blocks, vectors.Encode(tip.Block))
 	}

@@ -55,7 +55,7 @@ func (g *generator) newStake(scale uint64) uint64 {
 
 // newLayout returns a valid layout whose quorums are often met exactly, and whose supply is often near its limit.
 func (g *generator) newLayout() builder.Layout {
-	layout := builder.Layout{Config: g.newConfig(), MemberCount: 1 + g.IntN(6)}
+	layout := builder.Layout{Config: g.newConfig(), ProtocolVersion: 1 + g.Uint64N(types.LatestVersion), MemberCount: 1 + g.IntN(6)}
 	scale := sample.Choose[uint64](g.Random, 1, 3, 10, types.MaxValidatorStake)
 	for range sample.Choose(g.Random, 1+g.IntN(4), 3, 6, 4+g.IntN(7)) {
 		stakes := []uint64{g.newStake(scale)}
@@ -71,12 +71,13 @@ func (g *generator) newLayout() builder.Layout {
 	return layout
 }
 
-// newKeylessGenesis returns a valid genesis with random bytes as keys, which no node checks (GEN-KEYS-1).
+// newKeylessGenesis returns a valid genesis with random bytes as those keys that no node checks (GEN-KEYS-1).
 func (g *generator) newKeylessGenesis() *types.Genesis {
 	layout := g.newLayout()
 	genesis := &types.Genesis{Config: layout.Config}
+	genesis.SetProtocolVersion(layout.ProtocolVersion)
 	for range layout.MemberCount {
-		genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: types.EdKey(g.NewRoot()), Name: g.NewRoot()})
+		genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: g.NewEdSigner(sample.GetPrimeOrderShape()).PublicKey, Name: g.NewRoot()})
 	}
 	for _, stakes := range layout.Stakes {
 		genesis.Groups = append(genesis.Groups, types.GenesisGroup{Member: uint64(g.IntN(layout.MemberCount)), PublicKey: types.BLSKey{47: byte(g.Uint32())}, ValidatorCount: uint64(len(stakes))})
@@ -88,17 +89,21 @@ func (g *generator) newKeylessGenesis() *types.Genesis {
 		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: types.EdKey(g.NewRoot()), Balance: balance, Member: uint64(g.IntN(layout.MemberCount))})
 	}
 	if g.OneIn(20) {
-		genesis.Accounts = append(genesis.Accounts, make([]types.GenesisAccount, g.IntN(600))...)
+		genesis.Accounts = append(genesis.Accounts, slices.Repeat([]types.GenesisAccount{{PublicKey: types.EdKey{3}}}, g.IntN(600))...)
 	}
 	return genesis
 }
 
 func (g *generator) generateGenesis() vectors.Case {
-	return g.newCase(vectors.Genesis{Genesis: g.encodeNearly(g.newKeylessGenesis(), 5)})
+	genesis := g.newKeylessGenesis()
+	if g.OneIn(10) {
+		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: g.newWeakKey()})
+	}
+	return g.newCase(vectors.Genesis{Genesis: g.encodeNearly(genesis, 5)})
 }
 
 func (g *generator) generateProposers() vectors.Case {
-	input := vectors.Proposers{Genesis: vectors.Encode(g.newKeylessGenesis())}
+	input := vectors.Proposers{Genesis: vectors.Encode(g.newKeylessGenesis()), Blocks: []vectors.Bytes{}}
 	for range 16 {
 		input.Slots = append(input.Slots, vectors.Uint(g.NewEdgeUint()))
 	}
@@ -129,10 +134,16 @@ func (g *generator) newPointShape() sample.PointShape {
 
 func (g *generator) generateEd25519() vectors.Case {
 	var signers []sample.EdSigner
-	for range 1 + g.IntN(3) {
+	itemCount := sample.Choose(g.Random, 1, 2, 3, 1+g.IntN(24), 1+g.IntN(24), sample.LargeBatchSize+g.IntN(300))
+	g.countIf(itemCount >= sample.LargeBatchSize, "large_batches")
+	for range 1 + g.IntN(sample.Choose(g.Random, 3, itemCount)) {
 		signers = append(signers, g.NewEdSigner(g.newPointShape()))
 	}
-	items := make([]vectors.Ed25519Item, sample.Choose(g.Random, 1, 2, 3, 1+g.IntN(24)))
+	for g.OneIn(2) {
+		first, second := sample.Choose(g.Random, signers...), sample.Choose(g.Random, signers...)
+		signers = append(signers, sample.Choose(g.Random, first.Negate(), first.Add(second), first.WithTorsion(g.newPointShape().Torsion)))
+	}
+	items := make([]vectors.Ed25519Item, itemCount)
 	for index := range items {
 		signer, message := sample.Choose(g.Random, signers...), g.NewRoot()
 		items[index] = vectors.Ed25519Item{PublicKey: signer.PublicKey, Message: message, Signature: signer.Sign(g.Random, message, g.newPointShape())}

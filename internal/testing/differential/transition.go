@@ -17,7 +17,7 @@ func (g *generator) generateTransition() vectors.Case {
 	run := vectors.StartTransition(n.encodeGenesis())
 	for range 3 + g.IntN(14) {
 		parent := run.Head
-		slot := parent.Block.Header.Slot + n.chooseGap()
+		slot := n.chooseSlot(parent)
 		isStalled := len(parent.State.Core.Sets.Pending) > 0 && g.OneIn(8)
 		if isStalled {
 			slot += types.MaxCertificateAge + g.Uint64N(100)
@@ -31,6 +31,7 @@ func (g *generator) generateTransition() vectors.Case {
 			run.ApplyBlock(vectors.Encode(child.Block))
 		}
 		if run.Head != parent {
+			g.countIf(run.Head.Block.Header.Proposer != n.GetPossibleProposers(&parent.State.Core, slot)[0], "skipped_proposers")
 			g.countTransitionEvents(parent, n.Remember(run.Head.Block, run.Head.State))
 		}
 	}
@@ -44,6 +45,7 @@ func (g *generator) countTransitionEvents(parent, child snapshot) {
 	isStalled := after.Slot-after.Justified.Slot > types.MaxCertificateAge
 	isPromoted := after.Sets.SetNumber > before.Sets.SetNumber
 	g.events["blocks_accepted"]++
+	g.countIf(after.GetVersion(after.Slot) > before.GetVersion(before.Slot), "upgrades")
 	g.countIf(hasConviction, "convictions")
 	g.countIf(isPromoted, "promotions")
 	g.countIf(isPromoted && len(after.Sets.Pending) > 0, "promotion_and_next_change_in_one_block")

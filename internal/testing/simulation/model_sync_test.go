@@ -75,7 +75,7 @@ func (m *model) broadcastStatus() {
 
 func (m *model) sendStatus(peer int) {
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
-		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedBoundary(), IsReady: m.state == Ready,
+		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedHorizon(), IsReady: m.state == Ready,
 	}))
 }
 
@@ -105,7 +105,7 @@ func (m *model) advanceSync() {
 		case head.Outranks(m.getHead()) && !m.store.IsFutureSlot(head.Slot):
 			m.fetch(index, Frame{Kind: kindBlocksAfter, Payload: ssz.MarshalUnchecked(&types.BlocksAfterRequest{Count: 8, Locator: m.buildLocator(peer)})})
 			pendingCount++
-		case peer.status.FinalizedHorizon > m.store.GetFinalizedBoundary():
+		case peer.status.FinalizedHorizon > m.store.GetFinalizedHorizon():
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Slot):
@@ -150,8 +150,8 @@ func (m *model) fetch(index int, request Frame) {
 // applyResponse reports whether all frames were usable.
 func (m *model) applyResponse(peer *modelPeer, kind uint8, frames []Frame) bool {
 	if kind == kindRecord {
-		before := m.store.GetFinalizedBoundary()
-		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedBoundary() > before
+		before := m.store.GetFinalizedHorizon()
+		return m.addRecord(frames[0].Payload) == nil && m.store.GetFinalizedHorizon() > before
 	}
 	for _, frame := range frames {
 		var signed types.SignedBlock

@@ -114,7 +114,7 @@ func (m *model) announceChanges() {
 	m.advanceSync()
 	previous, finalized := m.view, m.store.GetFinalized().Block.Header
 	m.view = Observation{State: m.state, HeadRoot: m.getHead().Root(), FinalizedRoot: finalized.Root(),
-		FinalizedStateRoot: finalized.StateRoot, FinalizedBoundary: m.store.GetFinalizedBoundary()}
+		FinalizedStateRoot: finalized.StateRoot, FinalizedBoundary: m.store.GetFinalizedHorizon()}
 	if m.state == Ready || m.defect == "subscribes while syncing" {
 		m.view.Topics = []string{"block", "operation", "vote_0", "vote_1"}
 	}
@@ -159,7 +159,7 @@ func (m *model) Tick() {
 		m.lastTickSlot = slot
 		maps.DeleteFunc(m.votes, func(data types.VoteData, _ map[uint64]types.SignedVote) bool {
 			if m.defect == "prunes votes only at finality" {
-				return data.Slot < m.store.GetFinalizedBoundary()
+				return data.Slot < m.store.GetFinalizedHorizon()
 			}
 			return m.store.IsOldSlot(data.Slot)
 		})
@@ -211,7 +211,7 @@ func (m *model) addRecord(data []byte) error {
 }
 
 func (m *model) encodeRecord() []byte {
-	proof := m.proofs[m.store.GetFinalizedBoundary()]
+	proof := m.proofs[m.store.GetFinalizedHorizon()]
 	return ssz.MarshalUnchecked(proofs.BuildRecord(proof, m.store.GetFinalized().Block.Header, m.sets[proof.Data.SetsRoot]))
 }
 
@@ -251,7 +251,7 @@ func (m *model) countVote(vote *types.SignedVote) {
 		aggregate.Signature, _ = bls.AggregateSignatures([]bls.Signature{aggregate.Signature, counted.Signature})
 	}
 	m.noteProof(sets, certificate)
-	m.store.HoldCertificate(sets, certificate)
+	m.store.CacheCertificate(sets, certificate)
 }
 
 func (m *model) SubmitTransfer(data []byte, acknowledge func()) {

@@ -129,9 +129,12 @@ func addCertificateCases(s *suite) {
 	second := n.extendThrough(first, 2)
 	n.rejectBody("certificate/for_genesis", n.Origin, certifyEdited(n.Origin, func(*types.VoteData) {}), "STF-CERT-1")
 	n.rejectBody("certificate/already_justified", second, withCertificate(n.CertifyAll(first)), "STF-CERT-1")
+	n.rejectBody("certificate/block_proof", first, withCertificate(n.Finalize(first, all)), "STF-CERT-1")
 	n.rejectBody("certificate/own_slot", first, certifyEdited(first, func(d *types.VoteData) { d.Slot = 2 }), "STF-CERT-1")
 	n.rejectBody("certificate/slot_maximum", first, certifyEdited(first, func(d *types.VoteData) { d.Slot = math.MaxUint64 }), "STF-CERT-1")
-	n.rejectBlock("certificate/too_old", first, n.buildBlock(first, 34, withCertificate(n.CertifyAll(first))), "STF-CERT-1")
+	if s.version == types.Version1 {
+		n.rejectBlock("certificate/too_old", first, n.buildBlock(first, 34, withCertificate(n.CertifyAll(first))), "STF-CERT-1")
+	}
 	n.rejectBody("certificate/other_branch", first, withCertificate(n.CertifyAll(n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1)))), "STF-CERT-2")
 	n.rejectBlock("certificate/empty_slot", first, n.buildBlock(first, 4, certifyEdited(first, func(d *types.VoteData) { d.Slot = 2 })), "STF-CERT-2")
 	n.rejectBlock("certificate/genesis_in_an_empty_slot", n.Origin, n.buildBlock(n.Origin, 2, certifyEdited(n.Origin, func(d *types.VoteData) { d.Slot = 1 })), "STF-CERT-2")
@@ -188,6 +191,10 @@ func addEvidenceCases(s *suite) {
 	accept("votes_with_different_commit", withVotes(votes))
 	accept("votes_with_different_source", withVotes(types.VoteEvidence{First: votes.First, Second: n.SignVote(state, 1, types.Vote{Data: types.VoteData{Slot: 7, Source: types.Justified{Slot: 1}}})}))
 	accept("any_slot", body{BlockEvidence: []types.BlockEvidence{n.BuildBlockEvidence(state, 0, 0)}, VoteEvidence: []types.VoteEvidence{n.BuildVoteEvidence(state, 5, math.MaxUint64)}})
+	signFinalizeVote := func(root types.Root) types.SignedVote {
+		return n.SignVote(state, 1, types.FinalizeVote{Slot: 7, BlockRoot: root}.Encode())
+	}
+	accept("two_finalize_votes", withVotes(types.VoteEvidence{First: signFinalizeVote(types.Root{1}), Second: signFinalizeVote(types.Root{2})}))
 	accept("own_proposer", n.withConvictions(first, n.GetProposer(&state.Core, 2)))
 
 	reject := func(name string, content body, rule string) { n.rejectBody("evidence/"+name, first, content, rule) }
@@ -200,6 +207,7 @@ func addEvidenceCases(s *suite) {
 	reject("same_vote", withVotes(types.VoteEvidence{First: votes.First, Second: votes.First}), "STF-EVIDENCE-1")
 	reject("votes_of_two_slots", withVotes(types.VoteEvidence{First: votes.First, Second: n.BuildVoteEvidence(state, 1, 8).Second}), "STF-EVIDENCE-1")
 	reject("votes_of_two_groups", withVotes(types.VoteEvidence{First: votes.First, Second: n.BuildVoteEvidence(state, 2, 7).Second}), "STF-EVIDENCE-1")
+	reject("block_vote_and_finalize_vote", withVotes(types.VoteEvidence{First: votes.First, Second: signFinalizeVote(types.Root{1})}), "STF-EVIDENCE-1")
 	reject("unknown_proposer", withBlocks(n.BuildBlockEvidence(state, 6, 7)), "STF-EVIDENCE-2")
 	reject("unknown_voter", n.withConvictions(first, 1<<32+1), "STF-EVIDENCE-2")
 	reject("twice_in_one_block", withVotes(votes, votes), "STF-EVIDENCE-3")
@@ -224,7 +232,7 @@ func addPrecedenceCases(s *suite) {
 		VoteEvidence:  n.withConvictions(first, 1).VoteEvidence,
 		Transfers:     n.ChainTransfers(first.State, builder.NewTransfer(0, 1, 5), builder.NewTransfer(2, 3, 5)),
 		Operations: []types.SignedOperation{
-			n.BuildOperation(first.State, 1, types.OpenAccounts{PublicKeys: []types.EdKey{{1}}}),
+			n.BuildOperation(first.State, 1, types.OpenAccounts{PublicKeys: []types.EdKey{{3}}}),
 			n.BuildOperation(first.State, 0, types.ChangeSet{Added: []types.NewGroup{n.Keys.NewGroup(1, 5)}}),
 		},
 	})
@@ -320,7 +328,7 @@ func addCancellingKeyCases(s *suite) {
 	// Groups 0, 2, 3 and 4 are a quorum of both sets, but their commit aggregate is no finality proof.
 	n := s.newCancellingNetwork(0, 2, 3, 4)
 	fifth := n.extendTo(n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1), 5)
-	n.acceptSets("cancelling_keys/quorum/does_not_promote", must(n.extendSignedBy(fifth, ids{0, 2, 3, 4}, nil, body{})), 0, ids{0, 2, 3, 4, 5, 6}, "SET-4 STF-CERT-8")
+	n.acceptSets("cancelling_keys/quorum/does_not_promote", must(n.extendSignedBy(fifth, ids{0, 2, 3, 4}, nil, body{})), 0, ids{0, 2, 3, 4, 5, 6}, "SET-6 STF-CERT-8")
 
 	// These keys sum to infinity, but neither is valid.
 	n = s.newEditedNetwork(func(g *types.Genesis) {

@@ -57,6 +57,7 @@ func addEncodingCases(s *suite) {
 		}
 	}
 
+	addShapeCases(s)
 	for _, bitCount := range []int{0, 1, 7, 8, 9, 255, 256, 257, 600} {
 		aggregate := types.Aggregate{Bits: make([]ssz.Bit, bitCount)}
 		s.addPassing(fmt.Sprintf("Aggregate/%d_clear_bits", bitCount), vectors.SSZ{Type: "Aggregate", Bytes: vectors.Encode(aggregate)}, "SSZ-2")
@@ -71,12 +72,12 @@ func addEncodingCases(s *suite) {
 
 // addListLimitCases adds, for each list field of a container, a value at its limit and one past it.
 func addListLimitCases(s *suite, name string) {
-	for _, node := range sample.ListNodes(types.NewContainer(name)) {
+	for _, node := range sample.ListNodes(newExtended(name)) {
 		if node.Value.Kind() != reflect.Slice || strings.Count(node.Path, ".") > 1 {
 			continue
 		}
 		addResized := func(label string, length int, failingRules, passingRules string) {
-			value := types.NewContainer(name)
+			value := newExtended(name)
 			nodes := sample.ListNodes(value)
 			nodes[slices.IndexFunc(nodes, func(other sample.Node) bool { return other.Path == node.Path })].Resize(length)
 			s.addCase(name+"/"+label+node.Path, vectors.SSZ{Type: name, Bytes: vectors.Encode(value)}, failingRules, passingRules)
@@ -94,5 +95,30 @@ func addListLimitCases(s *suite, name string) {
 		if limit*elementSize <= maxPastLimitSize {
 			addResized("past_limit", limit+1, "SSZ-2", "")
 		}
+	}
+}
+
+// newExtended returns a zero container, in the extended shape if it has two.
+func newExtended(name string) any {
+	container := types.NewContainer(name)
+	if t, value := ssz.Inspect(container); t.HasExtension() {
+		t.ResetToShape(value, true)
+	}
+	return container
+}
+
+func addShapeCases(s *suite) {
+	for _, c := range []struct {
+		name                string
+		firstOffsetPosition int
+	}{{"Genesis", 53}, {"StateCore", 2136}} {
+		base, extended := vectors.Encode(types.NewContainer(c.name)), vectors.Encode(newExtended(c.name))
+		s.addPassing(c.name+"/extended_zero", vectors.SSZ{Type: c.name, Bytes: extended}, "SSZ-4")
+		replaceOffset := func(data, source vectors.Bytes) vectors.SSZ {
+			corruption := sample.Corruption{Position: c.firstOffsetPosition, Replacement: source[c.firstOffsetPosition:][:4]}
+			return vectors.SSZ{Type: c.name, Bytes: corruption.Apply(data)}
+		}
+		s.addFailing(c.name+"/base_with_the_extended_offset", replaceOffset(base, extended), "SSZ-2")
+		s.addFailing(c.name+"/extended_with_the_base_offset", replaceOffset(extended, base), "SSZ-2")
 	}
 }

@@ -3,6 +3,7 @@ package generate
 import (
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -33,7 +34,7 @@ func addImportCases(s *suite) {
 		s.importChain(first)
 		s.importBlock(&signedBlock{Header: second.Block.Header, Body: second.Block.Body}, "bad_block_signature")
 		s.importBlock(&signedBlock{Header: second.Block.Header, Signature: second.Block.Signature}, "wrong_body_root")
-		s.publishQuorum(second, false)
+		s.addQuorum(second, false)
 		s.expectDiverged(false)
 		s.importChain(second)
 	})
@@ -54,10 +55,10 @@ func addImportCases(s *suite) {
 		s.expectHead(overtaking)
 	})
 	n.addScript("head/votes_have_no_weight", 3, "FC-HEAD-1", func(s script) {
-		rival := n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1))
+		competing := n.Extend(n.Origin, 1, n.withPayment(n.Origin, 1))
 		s.importChain(first)
-		s.importChain(rival)
-		s.publishQuorum(rival, true)
+		s.importChain(competing)
+		s.addQuorum(competing, true)
 		s.expectHead(first)
 	})
 	n.addScript("head/reorg_between_ledgers_and_sets", 30, "FC-HEAD-1 FC-IMPORT-5", func(s script) {
@@ -89,7 +90,7 @@ func addFinalityCases(s *suite) {
 		s.importBlock(at(12).Block, "finalized_slot")
 		s.importBlock(n.Extend(at(11), 13, body{}).Block, "unknown_parent")
 	})
-	n.addScript("finality/certificates_too_old_to_hold", 1000, rules, func(s script) {
+	n.addScript("finality/certificates_too_old_to_cache", 1000, rules, func(s script) {
 		s.importChain(at(10))
 		s.expectFinalized(at(8), 8, at(8))
 	})
@@ -108,19 +109,19 @@ func addFinalityCases(s *suite) {
 		s.expectHead(later)
 	})
 	n.addScript("finality/prunes_the_head", 14, rules+"FC-HEAD-1", func(s script) {
-		rival := n.extendPlain(at(3), 6, 7, 8)
+		competing := n.extendPlain(at(3), 6, 7, 8)
 		s.importChain(at(5))
-		s.importChain(rival)
-		s.expectHead(rival)
+		s.importChain(competing)
+		s.expectHead(competing)
 		s.addRecord(n.buildFullRecord(at(5)), "ok")
 		s.expectFinalized(at(4), 4, n.Origin)
 		s.expectHead(at(5))
-		s.importBlock(n.extendPlain(rival, 9).Block, "unknown_parent")
-		s.importBlock(rival.Block, "unknown_parent")
+		s.importBlock(n.extendPlain(competing, 9).Block, "unknown_parent")
+		s.importBlock(competing.Block, "unknown_parent")
 	})
-	n.addScript("finality/from_votes_for_an_unknown_block", 6, rules+"AGG-4", func(s script) {
+	n.addScript("finality/from_votes_for_an_unknown_block", 6, rules, func(s script) {
 		s.importChain(at(4))
-		s.publishQuorum(at(5), true)
+		s.addQuorum(at(5), true)
 		s.expectFinalized(at(4), 4, n.Origin)
 	})
 	n.addScript("finality/only_the_highest_proof_waits", 14, rules, func(s script) {
@@ -137,10 +138,10 @@ func addFinalityCases(s *suite) {
 		s.expectFinalized(at(12), 12, at(8))
 	})
 	n.addScript("finality/first_proof_of_a_boundary_waits", 14, rules, func(s script) {
-		rival := n.extendThrough(n.Origin, 4, 5)
+		competing := n.extendThrough(n.Origin, 4, 5)
 		s.addRecord(n.buildFullRecord(at(5)), "ok")
-		s.addRecord(n.buildFullRecord(rival), "ok")
-		s.importChain(rival)
+		s.addRecord(n.buildFullRecord(competing), "ok")
+		s.importChain(competing)
 		s.expectFinalized(n.Origin, 0, n.Origin)
 		s.importChain(at(4))
 		s.expectFinalized(at(4), 4, n.Origin)
@@ -157,6 +158,29 @@ func addFinalityCases(s *suite) {
 		s.addRecord(n.buildFullRecord(n.extendThrough(at(1), 9, 10)), "ok")
 		s.expectHead(at(3))
 		s.expectFinalized(at(1), 8, at(1))
+	})
+	cancelling := s.newCancellingNetwork(4, 5)
+	cancelling.addScript("finality/cancelling_plain_votes", 6, rules+"SET-4", func(s script) {
+		fifth := s.extendThrough(s.Origin, 4, 5)
+		certificate := s.Certify(fifth, ids{0, 1, 2, 3}, ids{4, 5})
+		s.importChain(fifth)
+		s.addCertificate(certificate, "ok")
+		s.expectFinalized(s.getAncestor(fifth, 4), 4, s.Origin)
+		s.expectProposal(6, fifth, 5)
+		// The cached certificate must not vouch for another one with the same vote data.
+		forged := ssz.Clone(&certificate)
+		forged.Plain.Bits[5] = false
+		s.importBlock(s.buildBlock(fifth, 6, withCertificate(*forged)), "bad_certificate_signature")
+		s.importChain(s.Extend(fifth, 6, withCertificate(certificate)))
+	})
+	s.newCancellingNetwork(0, 1, 2, 3).addScript("finality/cancelling_quorum_is_no_proof", 6, rules+"SET-6", func(s script) {
+		fifth, quorum := s.extendThrough(s.Origin, 4, 5), ids{0, 1, 2, 3}
+		s.importChain(fifth)
+		s.addCertificate(s.Certify(fifth, quorum, nil), "ok")
+		s.addCertificate(s.Finalize(fifth, quorum), "ok")
+		s.addRecord(s.BuildRecord(fifth, quorum), "bad_certificate_signature")
+		s.importChain(must(s.extendSignedBy(fifth, quorum, nil, body{})))
+		s.expectFinalized(s.Origin, 0, s.Origin)
 	})
 	n.addScript("finality/invalid_records", 14, "", func(s script) {
 		s.importChain(at(5))
@@ -184,10 +208,10 @@ func addFinalityCases(s *suite) {
 		s.importChain(n.getAncestor(changed, 10))
 		s.addRecord(latest, "ok")
 	})
-	n.addScript("handoff/from_votes", 18, "PROOF-HANDOFF-2 AGG-4", func(s script) {
+	n.addScript("handoff/from_votes", 18, "PROOF-HANDOFF-2", func(s script) {
 		fifth := n.getAncestor(changed, 5)
 		s.importChain(fifth)
-		s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(fifth, ids{0, 2, 3, 5}, nil)}, "accept")
+		s.addCertificate(n.Certify(fifth, ids{0, 2, 3, 5}, nil), "ok")
 		s.addRecord(handoffs[1], "ok")
 	})
 
@@ -202,7 +226,7 @@ func addFinalityCases(s *suite) {
 func addProposalCases(s *suite) {
 	n := s.newNetwork()
 	first := n.extendThrough(n.Origin, 1)
-	second, rival := n.Extend(first, 2, body{}), n.Extend(n.Origin, 2, body{})
+	second, competing := n.Extend(first, 2, body{}), n.Extend(n.Origin, 2, body{})
 	const rules = "FC-BUILD-1 FC-BUILD-2 FC-CERT-1"
 	n.addScript("propose/on_the_head", 2, rules, func(s script) {
 		s.expect("proposal", s.run.Propose(0), "none")
@@ -210,23 +234,23 @@ func addProposalCases(s *suite) {
 		s.importChain(second)
 		s.expect("proposal", s.run.Propose(2), "none")
 		s.expectProposal(3, second, 0)
-		s.publishQuorum(first, false)
+		s.addQuorum(first, false)
 		s.expectProposal(3, second, 1)
 		s.expectProposal(2, first, 1)
-		s.publishQuorum(second, false)
+		s.addQuorum(second, false)
 		s.expectProposal(4, second, 2)
 	})
 	n.addScript("propose/on_the_certified_block_of_the_previous_slot", 2, rules, func(s script) {
 		s.importChain(second)
-		s.publishQuorum(rival, false)
+		s.addQuorum(competing, false)
 		s.expectProposal(3, second, 0)
-		s.importChain(rival)
-		s.expectProposal(3, rival, 2)
+		s.importChain(competing)
+		s.expectProposal(3, competing, 2)
 		s.expectProposal(4, second, 0)
-		s.publishQuorum(second, true)
-		s.expectProposal(3, rival, 2)
-		s.publishQuorum(rival, true)
-		s.expectProposal(3, rival, 2)
+		s.addQuorum(second, true)
+		s.expectProposal(3, competing, 2)
+		s.addQuorum(competing, true)
+		s.expectProposal(3, competing, 2)
 		s.expectProposal(4, second, 2)
 	})
 	n.addScript("propose/certificate_from_an_orphan", 5, rules, func(s script) {
@@ -236,7 +260,7 @@ func addProposalCases(s *suite) {
 	})
 	n.addScript("propose/certificate_age", 1, rules, func(s script) {
 		s.importChain(first)
-		s.publishQuorum(first, false)
+		s.addQuorum(first, false)
 		s.expectProposal(33, first, 1)
 		s.expectProposal(34, first, 0)
 		s.setSlot(33)
@@ -252,7 +276,7 @@ func addProposalCases(s *suite) {
 		unchanged := n.Extend(first, 2, body{})
 		changed := n.Extend(unchanged, 3, body{Certificates: []types.Certificate{n.CertifyAll(first)}, VoteEvidence: n.withConvictions(first, 1).VoteEvidence})
 		s.importChain(changed)
-		s.publishQuorum(unchanged, false)
+		s.addQuorum(unchanged, false)
 		s.expectProposal(4, changed, 0)
 	})
 }
@@ -261,8 +285,8 @@ func addDivergenceCases(s *suite) {
 	n := s.newNetwork()
 	first := n.extendThrough(n.Origin, 1)
 	failed := n.buildFailed(first, 2)
-	follower := n.Extend(failed, 3, body{})
-	grandchild := n.Extend(follower, 4, body{})
+	descendant := n.Extend(failed, 3, body{})
+	grandchild := n.Extend(descendant, 4, body{})
 	add := func(name string, isDiverged bool, write func(s script)) {
 		n.addScript("diverge/"+name, 9, "FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
 			s.importChain(first)
@@ -277,54 +301,53 @@ func addDivergenceCases(s *suite) {
 	add("not_without_a_certificate", false, func(s script) {
 		fail(s)
 		fail(s)
-		s.importBlock(follower.Block, "unknown_parent")
-		s.publish("vote_0", n.SignVote(first.State, 0, types.Vote{Data: failed.GetVoteData()}), "accept")
-		s.publishAggregate(0, failed.GetVoteData(), ids{0, 2}, ids{3}, "accept")
+		s.importBlock(descendant.Block, "unknown_parent")
+		s.addCertificate(n.Certify(failed, ids{0, 2}, ids{3}), "no_quorum")
 		s.expectProposal(2, first, 0)
 	})
 	add("certificate_after_the_block", true, func(s script) {
 		s.publish("block", failed.Block, "accept")
-		s.publishQuorum(failed, false)
+		s.addQuorum(failed, false)
 		s.expectDiverged(true)
 		s.importChain(n.Extend(first, 5, body{}))
 	})
 	add("certificate_before_the_block", true, func(s script) {
-		s.publishQuorum(failed, false)
+		s.addQuorum(failed, false)
 		fail(s)
 	})
-	add("not_by_a_certificate_that_is_no_longer_held", false, func(s script) {
-		s.publishQuorum(failed, false)
+	add("not_by_a_certificate_that_is_no_longer_cached", false, func(s script) {
+		s.addQuorum(failed, false)
 		s.setSlot(35)
 		fail(s)
 	})
-	add("certificate_in_a_follower", true, func(s script) {
+	add("certificate_in_a_descendant", true, func(s script) {
 		fail(s)
 		s.publish("block", n.extendPlain(failed, 3).Block, "ignore:unknown_parent")
 	})
-	add("body_of_a_follower_is_not_checked", true, func(s script) {
+	add("body_of_a_descendant_is_not_checked", true, func(s script) {
 		fail(s)
-		s.importBlock(&signedBlock{Header: follower.Block.Header, Signature: follower.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, "unknown_parent")
+		s.importBlock(&signedBlock{Header: descendant.Block.Header, Signature: descendant.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, "unknown_parent")
 	})
-	add("not_by_an_invalid_certificate_in_a_follower", false, func(s script) {
+	add("not_by_an_invalid_certificate_in_a_descendant", false, func(s script) {
 		fail(s)
 		s.importBlock(n.buildBlock(failed, 3, withCertificate(n.Certify(failed, ids{0, 1, 2}, nil))), "unknown_parent")
 		forged := n.CertifyAll(failed)
 		forged.Commit.Signature = n.CertifyAll(first).Commit.Signature
 		s.importBlock(n.buildBlock(failed, 3, withCertificate(forged)), "unknown_parent")
 	})
-	add("certificate_for_a_second_follower", true, func(s script) {
+	add("certificate_for_a_second_descendant", true, func(s script) {
 		fail(s)
-		s.publishQuorum(grandchild, false)
+		s.addQuorum(grandchild, false)
 		s.importBlock(grandchild.Block, "unknown_parent")
-		s.importBlock(follower.Block, "unknown_parent")
+		s.importBlock(descendant.Block, "unknown_parent")
 		s.expectDiverged(false)
 		s.importBlock(grandchild.Block, "unknown_parent")
 	})
-	add("not_by_an_unsigned_follower", false, func(s script) {
+	add("not_by_an_unsigned_descendant", false, func(s script) {
 		fail(s)
-		s.importBlock(&signedBlock{Header: follower.Block.Header, Body: follower.Block.Body}, "unknown_parent")
-		s.importBlock(n.Alter(follower.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), "unknown_parent")
-		s.publishQuorum(follower, false)
+		s.importBlock(&signedBlock{Header: descendant.Block.Header, Body: descendant.Block.Body}, "unknown_parent")
+		s.importBlock(n.Alter(descendant.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), "unknown_parent")
+		s.addQuorum(descendant, false)
 	})
 	fifth := n.extendThrough(first, 4, 5)
 	add("not_by_an_adopted_proof", false, func(s script) {
@@ -349,7 +372,7 @@ func addDivergenceCases(s *suite) {
 		s.addRecord(finalizing, "ok")
 		fail(s)
 	})
-	n.addScript("diverge/certificate_of_a_follower_finalizes_but_is_not_held", 9, "FC-DIVERGE-1 FC-FINAL-2", func(s script) {
+	n.addScript("diverge/certificate_of_a_descendant_finalizes_but_is_not_cached", 9, "FC-DIVERGE-1 FC-FINAL-2", func(s script) {
 		fifth := n.extendThrough(n.Origin, 4, 5)
 		s.importChain(fifth)
 		meant := n.extendThrough(fifth, 6)

@@ -35,11 +35,16 @@ func GenerateFiles() ([]File, error) {
 		newSuite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addLargeBlockCases, addCancellingKeyCases),
 		newSuite("operation", addAuthorityCases, addSupplyCases, addMemberCases, addAccountCases, addSetChangeCases, addPromotionCases, addRemovalCases),
 		newSuite("credential", addCredentialCases),
-		newSuite("record", addRecordCases),
-		newSuite("bundle", addBundleCases),
-		newSuite("receipt", addReceiptCases),
+		newSuite("record", addRecordCases, addBlockRecordCases),
+		newSuite("bundle", addBundleCases, addBlockBundleCases),
+		newSuite("receipt", addReceiptCases, addBlockReceiptCases),
 		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases, addRollbackCases),
-		newSuite("gossip", addBlockTopicCases, addManifestTopicCases, addVoteTopicCases, addAggregateTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
+		newSuite("gossip", addBlockTopicCases, addManifestTopicCases, addPreviewTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
+		newSuite("grid", addCollectorCases, addFrameCases, addCollectionCases, addFlushCases, addBlameCases, addDevelopmentCases),
+		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
+		newVersion2Suite("operation", addAuthorityCases, addSupplyCases, addPromotionCases, addRemovalCases, addWeakKeyCases, addParameterCases),
+		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addRetiredSetCases, addVersion2GossipCases),
+		newSuite("upgrade", addUpgradeCases, addBoundaryCases, addUpgradeScriptCases),
 	}
 	var workers sync.WaitGroup
 	for _, s := range suites {
@@ -53,21 +58,27 @@ func GenerateFiles() ([]File, error) {
 	var files []File
 	var errs []error
 	for _, s := range suites {
-		files, errs = append(files, File{s.name + ".jsonl.gz", s.cases}), append(errs, s.errs...)
+		files, errs = append(files, File{strings.ReplaceAll(s.name, "/", "_") + ".jsonl.gz", s.cases}), append(errs, s.errs...)
 	}
 	return files, errors.Join(errs...)
 }
 
 // suite collects the cases of one file.
 type suite struct {
-	name     string
+	name string
+	// version is the protocol version of each genesis.
+	version  uint64
 	sections []func(*suite)
 	cases    []vectors.Case
 	errs     []error
 }
 
 func newSuite(name string, sections ...func(*suite)) *suite {
-	return &suite{name: name, sections: sections}
+	return &suite{name: name, version: types.Version1, sections: sections}
+}
+
+func newVersion2Suite(name string, sections ...func(*suite)) *suite {
+	return &suite{name: "v2/" + name, version: types.Version2, sections: sections}
 }
 
 // require records an error unless actual, a property of the case with the given name, is as expected.
@@ -120,10 +131,14 @@ type network struct {
 	encodedGenesis vectors.Bytes
 }
 
-func (s *suite) newLayout() builder.Layout { return builder.NewSmallLayout() }
+func (s *suite) newLayout() builder.Layout {
+	layout := builder.NewSmallLayout()
+	layout.ProtocolVersion = s.version
+	return layout
+}
 
 // newNetwork returns a network with builder.NewSmallLayout after edits: groups 0 to 5 have stake 10 each and
-// belong to members 0, 1, 2, 0, 1, 2, so groups 1 and 4 are in subnet 1. K is 4 and an epoch has 8 slots.
+// belong to members 0, 1, 2, 0, 1, 2. K is 4 and an epoch has 8 slots.
 func (s *suite) newNetwork(edits ...func(*builder.Layout)) network {
 	layout := s.newLayout()
 	for _, edit := range edits {

@@ -26,7 +26,7 @@ var (
 	generateOnce = sync.OnceValues(GenerateFiles)
 	// A rule is defined in bold. One at the start of a table row is a check, which can fail.
 	definitionPattern = regexp.MustCompile(`(?m)(^\| )?\*\*([A-Z]+(?:-[A-Z]+)*-\d+)\*\*`)
-	citationPattern   = regexp.MustCompile(`\b(?:SSZ|CRYPTO|SIGN|CLOCK|SET|GEN|STF|GOV|FC|PROOF|CHECKPOINT|RECEIPT|CRED|GOSSIP|AGG)(?:-[A-Z]+)*-\d+\b`)
+	citationPattern   = regexp.MustCompile(`\b(?:SSZ|CRYPTO|SIGN|CLOCK|SET|GEN|STF|GOV|FC|PROOF|CHECKPOINT|RECEIPT|CRED|GOSSIP|GRID)(?:-[A-Z]+)*-\d+\b`)
 )
 
 // rulesWithoutVectors gives the reason for each rule of the covered chapters that no vector can express.
@@ -36,8 +36,10 @@ var rulesWithoutVectors = map[string]string{
 	"FC-BUILD-3":   "a proposal step reports only the parent and the certificate",
 	"FC-DIVERGE-3": "the runner neither retries nor returns to syncing",
 	"GOSSIP-1":     "it is about the transport", "GOSSIP-2": "it is about the transport", "GOSSIP-3": "it is about subscriptions",
-	"AGG-1": "the runner never aggregates", "AGG-2": "the runner never aggregates",
-	"AGG-3": "the runner never aggregates", "AGG-5": "the runner never aggregates",
+	"GOSSIP-5": "it is about the transport", "FC-BUILD-4": "the runner never waits",
+	"GRID-LINK-1": "the runner has no connections", "GRID-LINK-2": "the runner has no connections", "GRID-LINK-4": "the runner has no connections",
+	"GRID-VOTE-1": "the runner has no signer", "GRID-PROPOSER-1": "the runner has no signer",
+	"GRID-CERT-2": "it only sends", "GRID-REPAIR-1": "it only sends", "GRID-ABSENT-1": "it serves only the log, the API and the metrics",
 }
 
 // checksWithoutFailingVectors gives the reason for each check that a vector can show only passing.

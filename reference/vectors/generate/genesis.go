@@ -1,12 +1,14 @@
 package generate
 
 import (
+	"fmt"
 	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
+	"puddlewick.example/puddlewick/reference/sample"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -17,7 +19,7 @@ func addGenesisCases(s *suite) {
 		edited, passingRules := ssz.Clone(base), ""
 		edit(edited)
 		if failingRule == "" {
-			passingRules = "GEN-CONFIG-1 GEN-MEMBER-1 GEN-GROUP-1 GEN-STAKE-1 GEN-ACCOUNT-1 GEN-SUPPLY-1 GEN-STATE-1 GEN-BLOCK-1"
+			passingRules = "GEN-CONFIG-1 GEN-MEMBER-1 GEN-GROUP-1 GEN-STAKE-1 GEN-ACCOUNT-1 GEN-SUPPLY-1 GEN-VERSION-1 GEN-WEAK-1 GEN-STATE-1 GEN-BLOCK-1"
 		}
 		s.addCase(name, vectors.Genesis{Genesis: vectors.Encode(edited)}, failingRule, passingRules)
 	}
@@ -81,6 +83,25 @@ func addGenesisCases(s *suite) {
 	add("precedence/groups_before_stake", "GEN-GROUP-1", func(g *genesis) { g.Validators[0].Stake, g.Groups[5].Member = 0, 9 })
 	add("precedence/stake_before_accounts", "GEN-STAKE-1", func(g *genesis) { g.Validators[8].Stake, g.Accounts[0].Member = 0, 9 })
 	add("precedence/accounts_before_supply", "GEN-ACCOUNT-1", func(g *genesis) { g.Accounts[0].Balance, g.Accounts[7].Member = math.MaxUint64, 9 })
+
+	addVersion2 := func(name, failingRule string, edit func(g *genesis)) {
+		add("v2/"+name, failingRule, func(g *genesis) {
+			g.SetProtocolVersion(types.Version2)
+			edit(g)
+		})
+	}
+	addVersion2("small", "", func(*genesis) {})
+	for _, version := range (ids{0, 1, 3, 1<<32 + 2}) {
+		addVersion2(fmt.Sprintf("version_%d", version), "GEN-VERSION-1", func(g *genesis) { g.ProtocolVersion = version })
+	}
+	for index, key := range sample.ListSmallOrderEncodings() {
+		addVersion2(fmt.Sprintf("small_order_member_%d", index), "GEN-WEAK-1", func(g *genesis) { g.Members[3].PublicKey = key })
+		addVersion2(fmt.Sprintf("small_order_account_%d", index), "GEN-WEAK-1", func(g *genesis) { g.Accounts[7].PublicKey = key })
+	}
+	addVersion2("member_off_curve", "GEN-WEAK-1", func(g *genesis) { g.Members[0].PublicKey = sample.GetOffCurveEncoding() })
+	addVersion2("account_off_curve", "", func(g *genesis) { g.Accounts[0].PublicKey = sample.GetOffCurveEncoding() })
+	addVersion2("supply_before_version", "GEN-SUPPLY-1", func(g *genesis) { g.Accounts[0].Balance, g.ProtocolVersion = math.MaxUint64, 3 })
+	addVersion2("version_before_keys", "GEN-VERSION-1", func(g *genesis) { g.Members[0].PublicKey, g.ProtocolVersion = types.EdKey{}, 3 })
 	s.addFailing("malformed", vectors.Genesis{Genesis: encodeTruncated(base, 1)}, "SSZ-2")
 }
 
@@ -91,7 +112,7 @@ func addProposerCases(s *suite) {
 	}
 	add := func(name string, stakes ...[]uint64) {
 		n := s.newNetwork(func(layout *builder.Layout) { layout.Stakes = stakes })
-		s.addPassing(name, vectors.Proposers{Genesis: n.encodedGenesis, Slots: slots}, "SET-3")
+		s.addPassing(name, vectors.Proposers{Genesis: n.encodedGenesis, Blocks: []vectors.Bytes{}, Slots: slots}, "SET-3")
 	}
 	add("one_group", ids{1})
 	add("unit_stakes", ids{1}, ids{1}, ids{1})

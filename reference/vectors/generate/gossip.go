@@ -17,7 +17,7 @@ func addBlockTopicCases(s *suite) {
 	n := s.newNetwork()
 	first := n.extendThrough(n.Origin, 1)
 	second := n.extendThrough(first, 2)
-	rules := listRules("GOSSIP-BLOCK", 1, 5) + "GOSSIP-4"
+	rules := listRules("GOSSIP-BLOCK", 1, 6) + "GOSSIP-4"
 	n.addScript("block/checks", 1, rules, func(s script) {
 		s.publishMalformed("block", first.Block)
 		s.publish("block", second.Block, "ignore:future_slot")
@@ -49,6 +49,14 @@ func addBlockTopicCases(s *suite) {
 		s.publish("block", n.buildFailed(n.Origin, 1).Block, "accept")
 		s.expectHead(n.Origin)
 	})
+	large := s.newNetwork(func(layout *builder.Layout) { layout.Config.MaxTransfersPerBlock = 2000 })
+	large.addScript("block/at_most_one_part", 1, rules, func(s script) {
+		build := func(slot uint64, transferCount int) *signedBlock {
+			return large.buildBlock(large.Origin, slot, body{Transfers: make([]types.SignedTransfer, transferCount)})
+		}
+		s.publish("block", build(9, types.TransfersPerPart+1), "reject:too_many_transfers")
+		s.publish("block", build(1, types.TransfersPerPart), "accept")
+	})
 	n.addScript("block/old", 34, rules, func(s script) {
 		s.publish("block", first.Block, "ignore:old_slot")
 		s.importChain(first)
@@ -57,178 +65,6 @@ func addBlockTopicCases(s *suite) {
 		s.importChain(tip)
 		s.publish("block", n.getAncestor(tip, 4).Block, "ignore:old_slot")
 		s.publish("block", n.getAncestor(tip, 5).Block, "accept")
-	})
-}
-
-func addVoteTopicCases(s *suite) {
-	n := s.newNetwork()
-	first := n.extendThrough(n.Origin, 1)
-	vote := func(groupID uint64, edit func(v *types.Vote)) types.SignedVote {
-		unsigned := types.Vote{Data: first.GetVoteData()}
-		edit(&unsigned)
-		return n.SignVote(first.State, groupID, unsigned)
-	}
-	atSlot := func(slot uint64) func(*types.Vote) { return func(v *types.Vote) { v.Data.Slot = slot } }
-	rules := listRules("GOSSIP-VOTE", 1, 6) + "GOSSIP-4 FC-SETS-1"
-	n.addScript("vote/checks", 40, rules, func(s script) {
-		s.publishMalformed("vote_1", vote(1, atSlot(40)))
-		s.publish("vote_0", vote(0, atSlot(41)), "ignore:future_slot")
-		s.publish("vote_0", vote(0, atSlot(math.MaxUint64)), "ignore:future_slot")
-		s.publish("vote_0", vote(9, func(v *types.Vote) { v.Data.Slot, v.Data.SetsRoot = 7, types.Root{} }), "ignore:old_slot")
-		s.publish("vote_0", vote(0, atSlot(8)), "accept")
-		s.publish("vote_0", vote(9, func(v *types.Vote) { v.Data.Slot, v.Data.SetsRoot = 40, types.Root{} }), "ignore:unknown_sets")
-		s.publish("vote_0", vote(6, atSlot(40)), "reject:wrong_subnet")
-		s.publish("vote_0", vote(1, atSlot(40)), "reject:wrong_subnet")
-		s.publish("vote_1", vote(3, atSlot(40)), "reject:wrong_subnet")
-		forged := vote(1, atSlot(40))
-		forged.Signature = vote(4, atSlot(40)).Signature
-		s.publish("vote_1", forged, "reject:bad_vote_signature")
-		s.publish("vote_1", vote(1, atSlot(40)), "accept")
-		s.publish("vote_1", forged, "ignore:duplicate")
-		s.publish("vote_0", vote(1, atSlot(40)), "reject:wrong_subnet")
-		s.publish("vote_1", vote(1, func(v *types.Vote) { v.Data.Slot, v.Commit = 40, true }), "accept")
-		s.publish("vote_1", vote(1, func(v *types.Vote) { v.Data.Slot, v.Data.BlockRoot = 40, types.Root{1} }), "ignore:duplicate")
-		s.run.SetClock(n.Config.SlotStartMs(41) - 500)
-		s.publish("vote_1", vote(1, atSlot(41)), "accept")
-	})
-	n.addScript("vote/single_votes_make_no_certificate", 1, rules, func(s script) {
-		s.importChain(first)
-		for _, groupID := range (ids{0, 2, 3, 5}) {
-			s.publish("vote_0", vote(groupID, atSlot(1)), "accept")
-		}
-		s.expectProposal(2, first, 0)
-	})
-	n.addScript("vote/pending_set", 2, rules, func(s script) {
-		changed := n.replaceGroup(first, 0)
-		signVote := func(groupID uint64) types.SignedVote {
-			return n.SignVote(changed.State, groupID, types.Vote{Data: changed.GetVoteData()})
-		}
-		s.publish("vote_1", signVote(6), "ignore:unknown_sets")
-		s.importChain(changed)
-		s.publish("vote_1", signVote(6), "accept")
-		s.publish("vote_0", signVote(0), "accept")
-		s.publish("vote_1", n.SignVote(changed.State, 6, types.Vote{Data: first.GetVoteData()}), "reject:wrong_subnet")
-	})
-}
-
-func addAggregateTopicCases(s *suite) {
-	n := s.newNetwork()
-	fifth := n.extendThrough(n.Origin, 4, 5)
-	fourth, data := n.getAncestor(fifth, 4), fifth.GetVoteData()
-	editData := func(edit func(d *types.VoteData)) types.VoteData {
-		edited := data
-		edit(&edited)
-		return edited
-	}
-	rules := listRules("GOSSIP-AGGREGATE", 1, 6) + "GOSSIP-4 AGG-4"
-	n.addScript("aggregate/checks", 37, rules, func(s script) {
-		publishEdited := func(edit func(c *types.Certificate), result string) {
-			certificate := n.Certify(fifth, ids{0}, ids{2})
-			edit(&certificate)
-			s.publish("aggregate", types.SubnetAggregate{Certificate: certificate}, result)
-		}
-		s.publishMalformed("aggregate", types.SubnetAggregate{})
-		s.publishAggregate(0, editData(func(d *types.VoteData) { d.Slot = 38 }), nil, nil, "ignore:future_slot")
-		s.publishAggregate(0, editData(func(d *types.VoteData) { d.Slot, d.SetsRoot = 4, types.Root{} }), nil, nil, "ignore:old_slot")
-		s.publishAggregate(0, editData(func(d *types.VoteData) { d.SetsRoot = types.Root{} }), nil, nil, "ignore:unknown_sets")
-		s.publishAggregate(0, data, nil, nil, "reject:wrong_certificate_bits")
-		s.publishAggregate(0, data, ids{0}, ids{0}, "reject:wrong_certificate_bits")
-		s.publishAggregate(0, data, ids{0}, ids{1}, "reject:wrong_certificate_bits")
-		s.publishAggregate(2, data, ids{2}, nil, "reject:wrong_certificate_bits")
-		s.publishAggregate(1<<32, data, ids{0}, nil, "reject:wrong_certificate_bits")
-		publishEdited(func(c *types.Certificate) { c.Plain.Bits = c.Plain.Bits[:5] }, "reject:wrong_certificate_bits")
-		publishEdited(func(c *types.Certificate) { c.Plain.Bits[3] = true }, "reject:bad_certificate_signature")
-		publishEdited(func(c *types.Certificate) { c.Commit.Bits[0] = false }, "reject:bad_certificate_signature")
-		publishEdited(func(c *types.Certificate) {
-			c.Commit.Signature, c.Plain.Signature = c.Plain.Signature, c.Commit.Signature
-		}, "reject:bad_certificate_signature")
-		publishEdited(func(*types.Certificate) {}, "accept")
-		publishEdited(func(c *types.Certificate) { c.Commit.Signature = types.BLSSignature{} }, "ignore:no_improvement")
-	})
-	n.addScript("aggregate/two_measures", 5, rules, func(s script) {
-		s.importChain(fifth)
-		s.publishAggregate(0, data, nil, ids{0, 2, 3}, "accept")
-		s.publishAggregate(0, data, nil, ids{2, 3, 5}, "ignore:no_improvement")
-		s.publishAggregate(0, data, ids{0, 2}, nil, "accept")
-		s.publishAggregate(0, data, ids{3, 5}, ids{0}, "ignore:no_improvement")
-		s.expectProposal(6, fifth, 0)
-		s.publishAggregate(1, data, ids{1}, nil, "accept")
-		s.expectProposal(6, fifth, 5)
-		s.expectFinalized(n.Origin, 0, n.Origin)
-		s.publishAggregate(1, data, ids{1, 4}, nil, "accept")
-		s.expectFinalized(fourth, 4, n.Origin)
-	})
-	n.addScript("aggregate/one_from_each_subnet", 5, rules, func(s script) {
-		s.importChain(fifth)
-		s.publishAggregate(0, data, ids{0}, nil, "accept")
-		s.publishAggregate(0, data, ids{2, 3, 5}, nil, "accept")
-		s.expectProposal(6, fifth, 0)
-		s.publishAggregate(0, data, nil, ids{0, 2, 3, 5}, "accept")
-		s.expectProposal(6, fifth, 5)
-	})
-
-	// Subnet 1 has groups 1 (active only), 4 (in both sets) and 6 (pending only). With groups 0, 2 and 3, only 4 makes a quorum.
-	changing := n.extendTo(n.replaceGroup(n.Extend(n.Origin, 1, body{}), 1), 5)
-	addDuringChange := func(name string, subnetVotes [][2]ids, finalized snapshot) {
-		n.addScript("aggregate/set_change/"+name, 5, rules, func(s script) {
-			s.importChain(changing)
-			for _, votes := range subnetVotes {
-				s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, votes[0], votes[1])}, "accept")
-			}
-			s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(changing, ids{0, 2, 3}, nil)}, "accept")
-			s.expectProposal(6, changing, 5)
-			s.expectFinalized(finalized, finalized.Block.Header.Slot, n.Origin)
-		})
-	}
-	n.addScript("aggregate/set_change/equal_signer_weight_does_not_replace", 5, rules, func(s script) {
-		s.importChain(changing)
-		s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, nil, ids{1})}, "accept")
-		s.publish("aggregate", types.SubnetAggregate{Subnet: 1, Certificate: n.Certify(changing, ids{4}, nil)}, "accept")
-		s.publish("aggregate", types.SubnetAggregate{Certificate: n.Certify(changing, nil, ids{0, 2, 3})}, "accept")
-		s.expectProposal(6, changing, 0)
-	})
-	addDuringChange("equal_commit_weight_does_not_replace", [][2]ids{{{1}, nil}, {{4}, {6}}, {nil, {1, 4, 6}}}, n.Origin)
-	addDuringChange("proof_in_the_second_combination", [][2]ids{{{1}, nil}, {{4}, {6}}}, n.getAncestor(changing, 4))
-	n.addScript("aggregate/genesis_block_has_no_vote_data", 5, rules, func(s script) {
-		for label := range byte(4) {
-			s.publishAggregate(0, types.VoteData{BlockRoot: types.Root{label}, SetsRoot: data.SetsRoot}, ids{0}, nil, "accept")
-		}
-		s.publishAggregate(0, n.Origin.GetVoteData(), ids{0}, nil, "ignore:no_improvement")
-	})
-	n.addScript("aggregate/limit_of_unattached_data", 5, rules, func(s script) {
-		unattached := func(label byte) types.VoteData {
-			return editData(func(d *types.VoteData) { d.BlockRoot = types.Root{label} })
-		}
-		s.publishAggregate(0, unattached(1), nil, ids{0, 2}, "accept")
-		s.publishAggregate(0, unattached(2), nil, ids{0}, "accept")
-		s.publishAggregate(0, unattached(3), nil, ids{0}, "accept")
-		s.publishAggregate(0, unattached(4), nil, ids{0, 2}, "accept")
-		s.publishAggregate(0, data, ids{0}, nil, "ignore:no_improvement")
-		s.publishAggregate(1, unattached(5), nil, ids{1}, "accept")
-		s.importChain(fifth)
-		s.publishAggregate(0, data, ids{0}, nil, "accept")
-		s.publishAggregate(0, editData(func(d *types.VoteData) { d.Source.Slot++ }), ids{0}, nil, "ignore:no_improvement")
-		s.publishAggregate(0, unattached(5), nil, ids{0, 2}, "accept")
-		s.publishAggregate(0, unattached(2), ids{0}, nil, "ignore:no_improvement")
-		s.publishAggregate(0, unattached(3), ids{0}, nil, "accept")
-		s.publishAggregate(0, data, ids{0}, nil, "ignore:no_improvement")
-	})
-	n.addScript("aggregate/data_becomes_attached", 5, rules, func(s script) {
-		s.publishAggregate(0, data, ids{0}, nil, "accept")
-		for label := range byte(3) {
-			s.publishAggregate(0, editData(func(d *types.VoteData) { d.BlockRoot = types.Root{label} }), ids{0}, nil, "accept")
-		}
-		fifthData := editData(func(d *types.VoteData) { d.BlockRoot = types.Root{9} })
-		s.publishAggregate(0, fifthData, ids{0}, nil, "ignore:no_improvement")
-		s.importChain(fifth)
-		s.publishAggregate(0, fifthData, ids{0}, nil, "accept")
-	})
-
-	n = s.newNetwork(func(layout *builder.Layout) { layout.Stakes = [][]uint64{{1}, {5}, {1}, {3}} })
-	n.addScript("aggregate/weight_is_stake", 1, rules, func(s script) {
-		data := n.extendThrough(n.Origin, 1).GetVoteData()
-		s.publishAggregate(0, data, ids{3}, nil, "accept")
-		s.publishAggregate(0, data, ids{0, 2}, nil, "ignore:no_improvement")
 	})
 }
 
@@ -294,7 +130,7 @@ func addOperationTopicCases(s *suite) {
 	revoke := func(member uint64) types.SignedOperation {
 		return n.BuildOperation(state, member, types.RevokeCredential{})
 	}
-	rules := listRules("GOSSIP-OPERATION", 1, 3) + "GOSSIP-4"
+	rules := listRules("GOSSIP-OPERATION", 1, 5) + "GOSSIP-4"
 	n.addScript("operation/checks", 5, rules, func(s script) {
 		s.publishMalformed("operation", issue(1))
 		s.publish("operation", build(0, types.Issue{}, func(o *types.Operation) { o.Kind = types.KindRemoveMember }), "reject:malformed_operation")
@@ -306,6 +142,7 @@ func addOperationTopicCases(s *suite) {
 		s.publish("operation", issue(math.MaxUint64), "ignore:supply_overflow")
 		s.publish("operation", issue(1), "accept")
 		s.publish("operation", types.SignedOperation{Operation: issue(1).Operation}, "ignore:duplicate")
+		s.setSlot(6)
 		s.publish("operation", n.BuildOperation(state, 0, types.ChangeSet{Added: []types.NewGroup{n.Keys.NewGroup(0, 1000)}}), "accept")
 		s.publish("operation", n.BuildOperation(state, 0, types.ChangeSet{Removed: ids{0, 1, 2, 3, 4, 5}}), "ignore:new_set_not_live")
 		s.importChain(n.Extend(n.Origin, 5, withOperations(issue(1))))
@@ -314,11 +151,26 @@ func addOperationTopicCases(s *suite) {
 		s.publish("operation", revoke(0), "accept")
 		for amount := range uint64(5) {
 			s.publish("operation", issue(amount), "accept")
+			s.setSlot(amount + 1)
 		}
 		s.publish("operation", revoke(0), "ignore:duplicate")
 		s.publish("operation", issue(1), "ignore:duplicate")
 		s.publish("operation", issue(0), "accept")
 		s.publish("operation", issue(1), "accept")
+	})
+	n.addScript("operation/two_in_a_slot", 1, rules, func(s script) {
+		for serial, result := range []string{"accept", "accept", "ignore:rate_limited"} {
+			s.publish("operation", issue(uint64(serial)), result)
+			s.publish("operation", n.BuildOperation(state, 0, types.RevokeCredential{Serial: uint64(serial)}), result)
+		}
+		s.publish("operation", issue(1), "ignore:duplicate")
+		s.publish("operation", issue(math.MaxUint64), "ignore:rate_limited")
+		s.publish("operation", revoke(1), "accept")
+		s.importChain(n.Extend(n.Origin, 1, withOperations(issue(0))))
+		next := n.BuildOperation(s.run.Store.GetHead().State, 0, types.Issue{})
+		s.publish("operation", next, "ignore:rate_limited")
+		s.setSlot(2)
+		s.publish("operation", next, "accept")
 	})
 	n.addScript("operation/expiry", 4, rules, func(s script) {
 		expiring := build(0, types.Issue{}, func(o *types.Operation) { o.ExpirySlot = 6 })
@@ -360,7 +212,7 @@ func addEvidenceTopicCases(s *suite) {
 		s.publish("block_evidence", n.BuildBlockEvidence(state, 3, 1), "ignore:duplicate")
 		s.publish("block_evidence", blocks, "accept")
 	})
-	n.addScript("evidence/held_across_a_reorg", 2, rules, func(s script) {
+	n.addScript("evidence/pooled_across_a_reorg", 2, rules, func(s script) {
 		s.publish("vote_evidence", votes, "accept")
 		s.importChain(n.Extend(n.Origin, 1, n.withConvictions(n.Origin, 2, 3)))
 		s.publish("vote_evidence", votes, "ignore:already_convicted")

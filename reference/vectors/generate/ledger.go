@@ -81,12 +81,17 @@ func addLedgerCases(s *suite) {
 	n.addFailing("transfer/signature_verified_under_an_earlier_key", vectors.Transition{Genesis: n.encodedGenesis, Blocks: blocks}, "STF-POST-2 STF-TRANSFER-7")
 
 	n = s.newEditedNetwork(func(g *types.Genesis) {
-		g.Accounts[1].PublicKey, g.Accounts[2].PublicKey = sample.ListSmallOrderEncodings()[13], sample.GetOffCurveEncoding()
+		g.Accounts[2].PublicKey = sample.GetOffCurveEncoding()
+		if s.version == types.Version1 {
+			g.Accounts[1].PublicKey = sample.ListSmallOrderEncodings()[13]
+		}
 	})
 	signTrivially := func(sender uint64) body {
 		return body{Transfers: []types.SignedTransfer{{Transfer: pay(sender, 0, 1), Signature: types.EdSignature{1}}}}
 	}
-	n.acceptChain("transfer/small_order_key", n.Extend(n.Origin, 1, signTrivially(1)), "CRYPTO-ED-1 STF-TRANSFER-7")
+	if s.version == types.Version1 {
+		n.acceptChain("transfer/small_order_key", n.Extend(n.Origin, 1, signTrivially(1)), "CRYPTO-ED-1 STF-TRANSFER-7")
+	}
 	n.rejectBody("transfer/key_off_curve", n.Origin, signTrivially(2), "STF-TRANSFER-7")
 
 	n = s.newNetwork(func(layout *builder.Layout) { layout.Balances = ids{math.MaxUint64 - 1, 1} })

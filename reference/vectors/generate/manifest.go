@@ -31,7 +31,7 @@ func (s script) publishEditedManifest(original *manifest, edit func(*manifest), 
 
 func addManifestTopicCases(s *suite) {
 	const transferLimit = 5 * types.TransfersPerPart
-	const rules = "GOSSIP-MANIFEST-1 GOSSIP-MANIFEST-2 GOSSIP-4 PART-ROOT-1"
+	const rules = "GOSSIP-MANIFEST-1 GOSSIP-MANIFEST-2 GOSSIP-MANIFEST-3 GOSSIP-4 PART-ROOT-1"
 	n := s.newNetwork(func(layout *builder.Layout) { layout.Config.MaxTransfersPerBlock = transferLimit })
 	first := n.extendThrough(n.Origin, 1)
 	second := n.extendThrough(first, 2)
@@ -47,7 +47,6 @@ func addManifestTopicCases(s *suite) {
 	n.addScript("manifest/malformed", 1, rules, func(s script) {
 		s.publishMalformed("manifest", valid)
 		s.publish("manifest", n.buildManifest(second.Block, 0), "reject:malformed_manifest")
-		s.publish("manifest", n.buildManifest(second.Block, transferLimit+1), "reject:malformed_manifest")
 		for _, edit := range []func(*manifest){
 			func(m *manifest) { m.Block.Body.Transfers = make([]types.SignedTransfer, 1) },
 			func(m *manifest) { m.Block.Body.Results = m.Block.Body.Results[1:] },
@@ -87,6 +86,13 @@ func addManifestTopicCases(s *suite) {
 		s.setSlot(35)
 		s.publish("manifest", valid, "ignore:old_slot")
 	})
+	n.addScript("manifest/past_the_block_limit", 1, rules, func(s script) {
+		s.publish("manifest", n.buildManifest(second.Block, transferLimit+1), "ignore:future_slot")
+		for excess := range 3 {
+			s.publish("manifest", n.buildManifest(first.Block, transferLimit+1+excess), "reject:too_many_transfers")
+		}
+		s.publish("manifest", n.buildManifest(first.Block, transferLimit), "accept")
+	})
 	n.addScript("manifest/topics_count_separately", 1, rules+" GOSSIP-BLOCK-3", func(s script) {
 		for amount, topics := range [][]string{{"manifest", "block"}, {"block", "manifest"}} {
 			block := n.Extend(n.Origin, 1, n.withPayment(n.Origin, uint64(1+amount))).Block
@@ -101,10 +107,48 @@ func addManifestTopicCases(s *suite) {
 			s.publish("manifest", n.buildManifest(n.extendThrough(n.Origin, slot).Block, 1), "accept")
 		}
 	})
-	n.addScript("manifest/certificate_in_a_follower", 2, rules+" FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
+	n.addScript("manifest/certificate_in_a_descendant", 2, rules+" FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
 		failed := n.buildFailed(n.Origin, 1)
 		s.importBlock(failed.Block, "wrong_state_root")
 		s.publish("manifest", n.buildManifest(n.extendPlain(failed, 2).Block, 1025), "ignore:unknown_parent")
 		s.expectDiverged(true)
+	})
+}
+
+func addPreviewTopicCases(s *suite) {
+	n := s.newNetwork(func(layout *builder.Layout) { layout.Config.MaxTransfersPerBlock = 6*types.TransfersPerPart - 1 })
+	first, second := n.Keys.NewEdKey(), n.Keys.NewEdKey()
+	buildRoute := func(slot, sequence uint64, keys ...types.EdKey) types.SignedRoute {
+		route := types.Route{GroupID: n.GetProposer(&n.Origin.State.Core, slot), Slot: slot, Sequence: sequence}
+		for _, key := range keys {
+			route.Nodes = append(route.Nodes, types.RouteNode{PublicKey: key, DirectAddress: []byte("127.0.0.1:9001")})
+		}
+		return n.SignRoute(n.Origin.State, route)
+	}
+	build := func(key types.EdKey, slot, sequence uint64, partCount int) types.SignedPreview {
+		return n.SignPreview(key, types.Preview{Slot: slot, Sequence: sequence, PartRoots: make([]types.Root, partCount)})
+	}
+	n.addScript("preview/checks", 5, listRules("GOSSIP-PREVIEW", 1, 5), func(s script) {
+		s.publishMalformed("preview", build(first, 6, 0, 1))
+		s.publish("preview", build(first, 9, 16, 1), "reject:malformed")
+		s.publish("preview", build(first, 9, 0, 0), "reject:malformed")
+		s.publish("preview", build(first, 4, 0, 1), "ignore:wrong_route_slot")
+		s.publish("preview", build(first, 7, 0, 1), "ignore:wrong_route_slot")
+		s.publish("preview", build(first, 6, 0, 1), "ignore:wrong_proposer")
+		s.publish("route", buildRoute(6, 1, first, second), "accept")
+		forged := build(first, 6, 15, 2)
+		forged.PublicKey = second
+		s.publish("preview", forged, "reject:bad_preview")
+		s.publish("preview", build(second, 6, 15, 2), "accept")
+		s.publish("preview", forged, "ignore:duplicate")
+		s.publish("preview", build(first, 6, 0, 4), "ignore:duplicate")
+		s.publish("preview", build(first, 6, 0, 1), "accept")
+		s.publish("route", buildRoute(6, 2, second), "accept")
+		s.publish("preview", build(first, 6, 1, 1), "ignore:wrong_proposer")
+		s.setSlot(6)
+		s.publish("preview", build(second, 6, 1, 2), "accept")
+		s.publish("preview", build(second, 6, 2, 1), "ignore:duplicate")
+		s.importChain(n.Extend(n.Origin, 6, body{}))
+		s.publish("preview", build(second, 6, 2, 1), "ignore:wrong_route_slot")
 	})
 }

@@ -59,7 +59,8 @@ func addAuthorityCases(s *suite) {
 
 	reject("kind_0", build(issue, func(o *types.Operation) { o.Kind = 0 }, 0, 1), "GOV-1")
 	reject("kind_10", build(revoke, func(o *types.Operation) { o.Kind = 10 }, 1), "GOV-1")
-	for kind := types.KindIssue; kind <= types.KindRevokeCredential; kind++ {
+	reject("kind_13", build(revoke, func(o *types.Operation) { o.Kind = 13 }, 1), "GOV-1")
+	for kind := types.KindIssue; kind <= types.KindSetBlockLimit; kind++ {
 		reject(fmt.Sprintf("kind_%d_with_trailing_byte", kind), build(types.NewPayload(kind), func(o *types.Operation) { o.Payload = append(o.Payload, 0) }, 1), "GOV-1")
 	}
 	reject("empty_payload", build(types.OpenAccounts{}, func(o *types.Operation) { o.Payload = nil }, 1), "GOV-1")

@@ -52,6 +52,12 @@ func addCredentialCases(s *suite) {
 	add("signature_before_revocation", "CRED-4", &types.State{}, func(c *types.Credential) { c.Serial = 7 })
 	add("revoked", "CRED-5", current, func(c *types.Credential) { c.Serial = 7 })
 	add("malformed", "SSZ-2", current, func(*types.Credential) {})
+
+	weakened := n.applyOperation(n.Origin, 0, types.RotateMemberKey{Member: 1})
+	forged := types.SignedCredential{Credential: types.Credential{Member: 1, Role: types.RoleNode, ExpiryTime: expiryTime}}
+	s.addFailing("weak_member_key", vectors.Credential{
+		Genesis: n.encodedGenesis, Blocks: n.encodeAncestry(weakened), Credential: vectors.Encode(forged), Role: vectors.Uint(types.RoleNode),
+	}, "CRED-4")
 }
 
 // buildFullRecord returns the record in which every group commits to target.

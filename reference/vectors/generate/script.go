@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/vectors"
 )
 
@@ -51,18 +52,29 @@ func (s script) publish(topic string, message any, result string) {
 	s.expect("result", s.run.Publish(topic, vectors.Encode(message)), result)
 }
 
-// publishAggregate publishes an aggregate for data under the genesis sets.
-func (s script) publishAggregate(subnet uint64, data types.VoteData, commitIDs, plainIDs ids, result string) {
-	s.publish("aggregate", types.SubnetAggregate{Subnet: subnet, Certificate: s.CertifyData(s.Origin.State.Core.Sets, data, commitIDs, plainIDs)}, result)
+func (s script) addCertificate(certificate types.Certificate, result string) {
+	data := certificate.Data
+	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockSlot()) && !s.run.Store.IsOldSlot(data.GetBlockSlot()), true)
+	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), result)
 }
 
-// publishQuorum publishes the votes of subnet 0 for target, which are exactly a quorum of the genesis set.
-func (s script) publishQuorum(target snapshot, commit bool) {
+// addBlockProof adds the finalize votes of all groups for target.
+func (s script) addBlockProof(target snapshot) {
+	s.addCertificate(s.Finalize(target, builder.GetGroupIDs(target.State.Core.Sets)), "ok")
+}
+
+func (s script) expectHighest(slot uint64) {
+	highest, _ := s.run.Store.GetHighestCertificate()
+	s.expect("highest certificate", highest.Data.Slot, slot)
+}
+
+// addQuorum adds a certificate for target by exactly a quorum of the genesis set.
+func (s script) addQuorum(target snapshot, commit bool) {
 	commitIDs, plainIDs := ids{0, 2, 3, 5}, ids(nil)
 	if !commit {
 		commitIDs, plainIDs = plainIDs, commitIDs
 	}
-	s.publishAggregate(0, target.GetVoteData(), commitIDs, plainIDs, "accept")
+	s.addCertificate(s.Certify(target, commitIDs, plainIDs), "ok")
 }
 
 func (s script) expectProposal(slot uint64, parent snapshot, certificateSlot uint64) {
@@ -73,9 +85,9 @@ func (s script) expectHead(head snapshot) {
 	s.expect("head", s.run.Store.GetHead().Block.Root(), head.Block.Root())
 }
 
-func (s script) expectFinalized(finalized snapshot, boundary uint64, checkpoint snapshot) {
+func (s script) expectFinalized(finalized snapshot, horizon uint64, checkpoint snapshot) {
 	s.expect("finalized block", s.run.Store.GetFinalized().Block.Root(), finalized.Block.Root())
-	s.expect("finalized boundary", s.run.Store.GetFinalizedBoundary(), boundary)
+	s.expect("finalized horizon", s.run.Store.GetFinalizedHorizon(), horizon)
 	s.expect("checkpoint", s.run.Store.GetCheckpoint().Root(), checkpoint.Block.Root())
 }
 

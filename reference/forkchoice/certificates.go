@@ -1,0 +1,80 @@
+package forkchoice
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+type cachedCertificate struct {
+	types.Certificate
+	hasFinalityProof bool
+	signerCount      int
+}
+
+type highestCertificate struct {
+	types.Certificate
+	// dueSlot is the first slot whose proposer abandons the head for this certificate (FC-CERT-3).
+	dueSlot uint64
+}
+
+// The factor and the limit of FC-CERT-3. On a slow network they leave time for the next certificate.
+const (
+	dueSlotsPerDelaySlot = 5
+	maxDueSlots          = 64
+)
+
+// CacheCertificate takes a certificate that was verified under sets (FC-CERT-1), and handles its finality proof if it has one.
+// Of a finalize round, it only handles the block proof.
+func (s *Store) CacheCertificate(sets types.Sets, certificate types.Certificate) {
+	s.handleCertificate(sets, certificate)
+	if certificate.Data.IsFinalize() {
+		return
+	}
+	s.updateHighest(certificate)
+	candidate := cachedCertificate{
+		Certificate:      certificate,
+		hasFinalityProof: consensus.ContainsFinalityProof(sets, certificate),
+		signerCount:      len(consensus.GetSigners(consensus.GetCommittee(sets), certificate.Commit, certificate.Plain)),
+	}
+	index := slices.IndexFunc(s.cached, func(cached cachedCertificate) bool { return cached.Data == certificate.Data })
+	if index < 0 {
+		s.cached = append(s.cached, candidate)
+	} else if candidate.isBetterThan(s.cached[index]) {
+		s.cached[index] = candidate
+	}
+	s.dropOldCertificates()
+}
+
+func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
+	if c.hasFinalityProof != other.hasFinalityProof {
+		return c.hasFinalityProof
+	}
+	return c.signerCount > other.signerCount
+}
+
+func (s *Store) dropOldCertificates() {
+	s.cached = slices.DeleteFunc(s.cached, func(cached cachedCertificate) bool { return s.IsOldSlot(cached.Data.Slot) })
+}
+
+// GetHighestCertificate returns the certificate on which signers may be locked (FC-CERT-2).
+func (s *Store) GetHighestCertificate() (certificate types.Certificate, ok bool) {
+	if s.highest == nil {
+		return types.Certificate{}, false
+	}
+	return s.highest.Certificate, true
+}
+
+func (s *Store) updateHighest(certificate types.Certificate) {
+	data := certificate.Data
+	block, found := s.FindBlock(data.BlockRoot)
+	if !found || block.Block.Header.Slot != data.Slot || block.Block.Header.SetsRoot != data.SetsRoot {
+		return
+	}
+	if block.State.Core.GetVersion(data.Slot) < types.Version2 || s.highest != nil && s.highest.Data.Slot >= data.Slot {
+		return
+	}
+	delaySlots := max(s.GetClockSlot(), data.Slot) - data.Slot
+	s.highest = &highestCertificate{certificate, data.Slot + min(dueSlotsPerDelaySlot*delaySlots, maxDueSlots)}
+}

@@ -1,0 +1,189 @@
+package grid
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
+)
+
+// FrameKind is the kind of a frame on a link.
+type FrameKind uint8
+
+// The frames of spec/grid.md.
+const (
+	KindLinkState FrameKind = iota + 17
+	KindVote
+	KindSum
+	KindCertificate
+	KindCertificateRequest
+	KindSumRequest
+)
+
+const (
+	maxLeadSlots = 4
+	// The vote data that one origin may name for a slot. Two cover an equivocating proposer.
+	maxForeignRounds = 2
+	maxOwnRounds     = 8
+)
+
+// Verdict is the outcome of the checks of a frame. The zero value accepts it.
+type Verdict struct {
+	// Cause is the *rule.Error for which the frame is not accepted.
+	Cause error
+	// IsViolation is true if the link is banned for it.
+	IsViolation bool
+}
+
+// String returns "ok", "drop:<code>" or "violation:<code>".
+func (v Verdict) String() string {
+	_, code := rule.Identify(v.Cause)
+	switch {
+	case v.Cause == nil:
+		return "ok"
+	case v.IsViolation:
+		return "violation:" + string(code)
+	}
+	return "drop:" + string(code)
+}
+
+type frame struct {
+	link int
+	kind FrameKind
+	data types.VoteData
+	vote types.PointVote
+	// sum has no member in a frame of KindCertificate.
+	sum types.MemberSum
+}
+
+// HandleFrame takes a frame of a round from a link that is not banned.
+func (n *Node) HandleFrame(link int, kind FrameKind, payload []byte) Verdict {
+	defer n.flushDueRounds()
+	f := frame{link: link, kind: kind}
+	if err := f.decodePayload(payload); err != nil {
+		n.banLink(link)
+		return Verdict{rule.Errorf("GRID-FRAME-1", rule.Malformed, "%v", err), true}
+	}
+	if slot := f.data.GetBlockSlot(); n.isExpired(f.data) || slot > n.getClockSlot()+maxLeadSlots {
+		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block slot=%d at clock_slot=%d", slot, n.getClockSlot())}
+	}
+	if err := n.countNamedData(f); err != nil {
+		return Verdict{Cause: err}
+	}
+	return n.processFrame(f)
+}
+
+func (f *frame) decodePayload(payload []byte) (err error) {
+	switch f.kind {
+	case KindVote:
+		err = ssz.Unmarshal(payload, &f.vote)
+		f.data = f.vote.Vote.Data
+	case KindSum:
+		err = ssz.Unmarshal(payload, &f.sum)
+		f.data = f.sum.Votes.Data
+	case KindCertificate:
+		err = ssz.Unmarshal(payload, &f.sum.Votes)
+		f.data = f.sum.Votes.Data
+	default:
+		err = ssz.Unmarshal(payload, &f.data)
+	}
+	if err != nil || !f.data.IsFinalize() {
+		return err
+	}
+	hasPlainVote := f.kind == KindVote && !f.vote.Vote.Commit || slices.Contains(f.sum.Votes.Plain.Bits, true)
+	if hasPlainVote || f.data.Source != (types.Justified{Slot: f.data.GetBlockSlot(), Root: f.data.BlockRoot}) {
+		return fmt.Errorf("finalize data=%v, expected its own block as the source and only commit votes", f.data)
+	}
+	return nil
+}
+
+func (n *Node) countNamedData(f frame) error {
+	key, limit := linkAndSlot{f.link, f.data.Slot}, maxForeignRounds
+	if n.linkMembers[f.link] == n.member || n.Config.IsDevelopment {
+		limit = maxOwnRounds
+	}
+	if slices.Contains(n.namedData[key], f.data) {
+		return nil
+	}
+	if len(n.namedData[key]) >= limit {
+		return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "link=%d has named %d other vote data with data.slot=%d", f.link, limit, f.data.Slot)
+	}
+	n.namedData[key] = append(n.namedData[key], f.data)
+	return nil
+}
+
+// processFrame checks a frame against its sets and applies it, or defers it.
+func (n *Node) processFrame(f frame) Verdict {
+	sets, isKnown := n.knownSets[f.data.SetsRoot]
+	if isKnown {
+		if err := n.checkSigners(f, sets); err != nil {
+			n.banLink(f.link)
+			return Verdict{err, true}
+		}
+	}
+	if !isKnown || n.Config.IsFutureSlot(f.data.GetBlockSlot(), n.nowMs) {
+		n.deferred = append(n.deferred, f)
+		return Verdict{}
+	}
+	r := n.openRound(f.data, sets)
+	switch f.kind {
+	case KindVote:
+		n.addVote(r, f.link, f.vote)
+	case KindSum:
+		n.addClaim(r, &term{MemberSum: f.sum, link: f.link, isClaim: true})
+	case KindCertificate:
+		n.addCertificate(r, f.link, f.sum.Votes)
+	case KindSumRequest:
+		n.answerSumRequest(r, f.link)
+	}
+	return Verdict{}
+}
+
+func (n *Node) checkSigners(f frame, sets types.Sets) error {
+	committee, linkMember := consensus.GetCommittee(sets), n.linkMembers[f.link]
+	switch f.kind {
+	case KindVote:
+		index, found := consensus.FindEntry(committee, f.vote.GroupID)
+		if !found {
+			return rule.Errorf("GRID-FRAME-4", rule.WrongCertificateBits, "group=%d, expected a committee entry", f.vote.GroupID)
+		}
+		if !n.Config.IsDevelopment && (committee[index].Member != n.member || linkMember != n.member) {
+			return rule.Errorf("GRID-FRAME-5", rule.WrongMember, "a vote of member=%d from member=%d, expected %d for both", committee[index].Member, linkMember, n.member)
+		}
+	case KindSum, KindCertificate:
+		if err := checkBits(f, sets); err != nil {
+			return rule.Errorf("GRID-FRAME-4", rule.WrongCertificateBits, "%v", err)
+		}
+		if f.kind == KindSum && linkMember != n.member && f.sum.Member != linkMember {
+			return rule.Errorf("GRID-FRAME-5", rule.WrongMember, "member=%d, expected the link's member=%d", f.sum.Member, linkMember)
+		}
+	}
+	return nil
+}
+
+func checkBits(f frame, sets types.Sets) error {
+	committee, certificate := consensus.GetCommittee(sets), compressVotes(f.sum.Votes)
+	if err := transition.CheckCertificateBits(committee, certificate); err != nil {
+		return err
+	}
+	signers := consensus.GetSigners(committee, certificate.Commit, certificate.Plain)
+	if len(signers) == 0 || f.kind == KindCertificate && !signers.AreQuorum(sets) {
+		return fmt.Errorf("signer count=%d, expected a signer in a sum and a quorum in a certificate", len(signers))
+	}
+	for _, entry := range committee {
+		if f.kind == KindSum && signers[entry.GroupID] && entry.Member != f.sum.Member {
+			return fmt.Errorf("group=%d has member=%d, expected %d", entry.GroupID, entry.Member, f.sum.Member)
+		}
+	}
+	return nil
+}
+
+// compressVotes turns an invalid point into a signature that never verifies.
+func compressVotes(votes types.PointCertificate) types.Certificate {
+	certificate, _ := votes.Compress()
+	return certificate
+}
