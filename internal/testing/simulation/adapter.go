@@ -1,5 +1,5 @@
-// Package simulation is a deterministic, seeded discrete-event simulator. It runs five instances of
-// one client's core and four real signers under faults, and checks the promises P1 to P5.
+// Package simulation is a deterministic, seeded discrete-event simulator. It runs five or eight
+// instances of one client's core and four real signers under faults, and checks the promises P1 to P5.
 // A client's test implements [Node] and calls [Test]; see docs/implementer/simulation.md.
 //
 // Every byte slice is an SSZ encoding from the specification. The receiver may retain it and must
@@ -21,16 +21,26 @@ type Node interface {
 	HandlePeerDisconnected(peer int)
 	// HandleStatus delivers a peer's Status (NET-STATUS-1).
 	HandleStatus(peer int, status []byte)
-	// HandleGossip delivers a message that is not in the seen cache. topic is a name such as "block" or "vote_1".
+	// HandleCertificate delivers a peer's Certificate of session frame 6, in order with its statuses (NET-STATUS-3).
+	HandleCertificate(peer int, certificate []byte)
+	// HandleLinkOpened reports a link of the grid, with collector period 1. The simulator links every two
+	// ready nodes, independently of their session, and does the LinkState exchange.
+	HandleLinkOpened(peer int)
+	// HandleLinkClosed reports the end of that link. It also follows when either node stops being ready.
+	HandleLinkClosed(peer int)
+	// HandleLinkFrame delivers a frame of spec/grid.md. A link keeps its frames in order.
+	HandleLinkFrame(peer int, frame Frame)
+	// HandleGossip delivers a message that is not in the seen cache. topic is a name such as "block" or "route".
 	HandleGossip(peer int, topic string, data []byte, report func(Verdict))
 	// HandleRequest serves a request of spec/network.md with all its response frames at once.
 	HandleRequest(peer int, request Frame, respond func([]Frame))
 	// HandleTransferBatch delivers a forwarded TransferBatch (FORWARD-4).
 	HandleTransferBatch(peer int, batch []byte)
+	// HandleSignerConnected reports an authenticated signer. A connection number is positive and never reused.
+	HandleSignerConnected(connection int, signer Signer)
 	// HandleSignerFrame delivers a signer's frame. The first of each connection is Attach (kind 32).
-	// A connection number is positive and never reused.
 	HandleSignerFrame(connection int, frame Frame)
-	// HandleSignerDisconnected reports the end of a connection that has delivered a frame.
+	// HandleSignerDisconnected reports the end of that connection.
 	HandleSignerDisconnected(connection int)
 	// SubmitTransfer submits one SignedTransfer, as the API does. The node calls acknowledge if it
 	// answers with a status (HOLD-1), and not if it refuses.
@@ -65,10 +75,18 @@ type Environment struct {
 type Peer struct {
 	// Seed is the Ed25519 seed of PublicKey, the node key.
 	Seed, PublicKey [32]byte
-	// Member is the member in the node's credential, which gives its subnet (NET-PEERS-1).
+	// Member is the member in the node's credential.
 	Member uint64
+	// Client is the name under which signers know the node's program.
+	Client string
 	// DirectAddress is the address in routes that name the node. Nothing listens there.
 	DirectAddress string
+}
+
+// Signer is the subject and the member of a signer's credential.
+type Signer struct {
+	PublicKey [32]byte
+	Member    uint64
 }
 
 // Frame is a frame of spec/network.md without its length.
@@ -105,8 +123,8 @@ type Observation struct {
 	FinalizedRoot [32]byte
 	// FinalizedStateRoot is the root that the node has for that block's post-state.
 	FinalizedStateRoot [32]byte
-	// FinalizedBoundary is as in the node's Status.
-	FinalizedBoundary uint64
+	// FinalizedHorizon is as in the node's Status.
+	FinalizedHorizon uint64
 	// Topics has the names of the subscribed topics (GOSSIP-3). The node receives no others.
 	Topics []string
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -35,9 +37,9 @@ func (w *world) checkRecovery() {
 			problems = append(problems, fmt.Sprintf("%s has state=%d head=%s finalized=%s", node.name, view.State, w.history.describe(view.HeadRoot), w.history.describe(view.FinalizedRoot)))
 		}
 	}
-	for groupID, vote := range w.history.lastVotes {
-		if vote.Slot <= endSlot {
-			problems = append(problems, fmt.Sprintf("signer%d last voted in slot=%d", groupID, vote.Slot))
+	for groupID, group := range w.history.groups {
+		if group.lastVoteSlot <= endSlot || w.history.finalized.hasFinalizeRound() && group.lastFinalizeSlot <= endSlot {
+			problems = append(problems, fmt.Sprintf("signer%d has its last block vote in slot=%d and its last finalize vote in slot=%d", groupID, group.lastVoteSlot, group.lastFinalizeSlot))
 		}
 	}
 	check := "LIVENESS"
@@ -52,22 +54,42 @@ func (w *world) checkRecovery() {
 				bank.node.index, nonce, len(bank.transfers), bank.node.name, bank.acknowledgedCount))
 		}
 	}
-	if w.isFinished = len(problems) == 0; !w.isFinished && (elapsedSlots >= recoveryTimeoutSlots || !hasResumed && elapsedSlots >= finalityTimeoutSlots) {
+	w.isFinished = len(problems) == 0
+	if !w.isFinished && (elapsedSlots >= recoveryTimeoutSlots || !hasResumed && elapsedSlots >= finalityTimeoutSlots) {
 		w.fail(check, "%d slots after the last fault: %s", elapsedSlots, strings.Join(problems, "; "))
 	}
 }
 
-// expectFailover checks that every slot has a block and every group's vote while only one client's nodes are faulty.
-func (w *world) expectFailover(period interval) {
-	w.scheduleAt(period.endMs, func() {
-		for slot := w.chain.Config.SlotAt(period.startMs) + failoverSlots + 1; slot < w.getSlot(); slot++ {
-			for groupID := range uint64(groupCount) {
-				if _, hasVoted := w.history.signedVotes[groupSlot{groupID, uint64(slot)}]; !hasVoted {
-					w.fail("SIGNER-NODES-1", "signer%d has no vote for slot=%d, although the nodes of two clients were healthy", groupID, slot)
-				}
+// checkAtSlotEnds calls check at the end of each slot that lies wholly within period.
+func (w *world) checkAtSlotEnds(period interval, check func(slot uint64)) {
+	for slot := w.chain.Config.SlotAt(period.startMs-1) + 1; w.getSlotStartMs(slot+1) <= period.endMs; slot++ {
+		w.scheduleAt(w.getSlotStartMs(slot+1)-1, func() { check(uint64(slot)) })
+	}
+}
+
+// expectFinalityInEachSlot checks that each of nodes, once started, finalizes a block within each version 2 slot.
+func (w *world) expectFinalityInEachSlot(period interval, nodes []*nodeMachine) {
+	w.checkAtSlotEnds(period, func(slot uint64) {
+		for _, node := range nodes {
+			finalized := node.image.finalized
+			if finalized != nil && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Slot < slot {
+				w.fail("LATENCY", "%s has finalized=%s at the end of slot=%d, expected that slot's block", node.name, w.history.describe(finalized.root), slot)
 			}
 		}
 	})
+}
+
+// expectFailover checks that every slot has a block, every group's vote and finality while only one client's nodes are faulty.
+func (w *world) expectFailover(period interval, healthyNodes []*nodeMachine) {
+	period.startMs += failoverSlots*slotMs + 1
+	w.checkAtSlotEnds(period, func(slot uint64) {
+		for groupID := range uint64(groupCount) {
+			if _, hasVoted := w.history.signedVotes[groupSlot{groupID, slot}]; !hasVoted {
+				w.fail("SIGNER-NODES-1", "signer%d has no vote for slot=%d, although the nodes of two clients were healthy", groupID, slot)
+			}
+		}
+	})
+	w.expectFinalityInEachSlot(period, healthyNodes)
 }
 
 // expectBoundedMemory compares each node's memory at the end of a stall with the stall's first half.

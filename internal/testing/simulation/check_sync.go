@@ -31,14 +31,15 @@ type syncMonitor struct {
 
 type receivedStatus struct {
 	types.Status
+	member uint64
 	timeMs int64
 	// isFuture is true if the head was in the future on arrival.
 	isFuture bool
 }
 
-func (n *nodeProcess) recordStatus(status types.Status) {
+func (n *nodeProcess) recordStatus(member uint64, status types.Status) {
 	n.lastStatusMs = n.world.nowMs
-	n.statuses = append(n.statuses, receivedStatus{status, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())})
+	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())})
 }
 
 // recordClockStep records a step of stepMs, in either direction, that has just happened.
@@ -89,7 +90,8 @@ func (n *nodeProcess) checkSyncState() {
 		}
 		return
 	}
-	if n.isResyncDue = false; n.wasReady {
+	n.isResyncDue = false
+	if n.wasReady {
 		n.beginSyncPeriod()
 	}
 	if len(n.view.Topics) > 0 {
@@ -100,24 +102,51 @@ func (n *nodeProcess) checkSyncState() {
 // checkSyncExit checks the necessary conditions of SYNC-ROUND-2 that are visible from outside.
 func (n *nodeProcess) checkSyncExit(action string) {
 	w, head, image := n.world, n.getHead(), &n.owner.image
-	hasCompletedPeer := slices.ContainsFunc(n.statuses, func(status receivedStatus) bool {
-		return (status.isFuture || w.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs()) || !status.Head.Outranks(head) || !n.mayImport(status.Head)) &&
-			status.FinalizedHorizon <= n.view.FinalizedBoundary
-	})
+	completedMembers := n.listCompletedMembers()
 	isNearClock := n.isNearClock()
+	isCertified := isNearClock && int64(head.JustifiedSlot) >= n.getClockSlot()-4
 	switch {
-	case !hasCompletedPeer:
-		w.fail("P4", "%s %s with head_slot=%d boundary=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Slot, n.view.FinalizedBoundary)
+	case len(completedMembers) == 0:
+		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Slot, n.view.FinalizedHorizon)
 	case !isNearClock && !image.mayHaveSynced:
 		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-ROUND-2)", n.name, action, head.Slot, n.getClockSlot())
-	case !isNearClock && w.nowMs < n.syncStartMs+slotMs:
-		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-ROUND-2 (b))",
+	case !isCertified && !n.hasQuarterOfStake(completedMembers):
+		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d after catching up with members %v, expected a quarter of the stake (SYNC-ROUND-2)",
+			n.name, action, head.JustifiedSlot, n.getClockSlot(), completedMembers)
+	case !isCertified && w.nowMs < n.syncStartMs+slotMs:
+		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-ROUND-2)",
 			n.name, action, head.Slot, n.getClockSlot(), w.nowMs-n.syncStartMs)
 	}
 	image.mayHaveSynced, n.isResyncDue = true, false
 }
 
-// isNearClock is the condition of SYNC-ROUND-2 (a).
+// listCompletedMembers returns the members that have sent a status that calls for no fetch.
+func (n *nodeProcess) listCompletedMembers() (members []uint64) {
+	for _, status := range n.statuses {
+		isFuture := status.isFuture || n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())
+		hasBetterHead := !isFuture && status.Head.Outranks(n.getHead()) && n.mayImport(status.Head)
+		if !hasBetterHead && status.FinalizedHorizon <= n.view.FinalizedHorizon && !slices.Contains(members, status.member) {
+			members = append(members, status.member)
+		}
+	}
+	return members
+}
+
+// hasQuarterOfStake also counts the node's own member if the disk may have the synced marker.
+func (n *nodeProcess) hasQuarterOfStake(members []uint64) bool {
+	state := &n.world.history.blocks[n.view.HeadRoot].State.Core
+	var stake, totalStake uint64
+	for _, entry := range state.Sets.Active {
+		member := state.Groups[entry.GroupID].Member
+		totalStake += entry.Stake
+		if slices.Contains(members, member) || n.owner.image.mayHaveSynced && member == n.world.peers[n.index].Member {
+			stake += entry.Stake
+		}
+	}
+	return 4*stake >= totalStake
+}
+
+// isNearClock is the condition is_recent of SYNC-ROUND-2.
 func (n *nodeProcess) isNearClock() bool { return int64(n.getHead().Slot) >= n.getClockSlot()-2 }
 
 // mayImport reports whether a peer's head descends from the node's finalized block.
@@ -167,6 +196,8 @@ func (n *nodeProcess) checkSignerMessage(message direct.Message) {
 		if message.Verdict == direct.VerdictMismatch {
 			n.world.fail("P2", "%s reports a mismatch for block %s, which another instance built (SERVE-5)", n.name, message.BlockRoot)
 		}
+	case *direct.Certified:
+		n.checkCertified(message)
 	case *direct.Offer:
 		n.checkService("sent an offer")
 		offered, image := h.blocks[message.Header.Root()], &n.owner.image

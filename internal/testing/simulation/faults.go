@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/builder"
 )
 
 // interval is a period of true time.
@@ -14,8 +16,9 @@ type interval struct{ startMs, endMs int64 }
 // plan is the fault schedule, which is drawn before the first event and so depends only on the seed.
 type plan struct {
 	descriptions []string
-	// endMs is when the last fault ends.
-	endMs int64
+	// startMs is when the first fault starts or the joiner joins, and endMs when the last fault ends.
+	startMs, endMs int64
+	operationCount uint64
 	// diskVictim is the only index whose node and signer lose a disk, and clockVictim another whose clocks
 	// step. That keeps the run within the assumptions of the promises.
 	diskVictim, clockVictim int
@@ -47,7 +50,7 @@ func (w *world) addFault(period interval, description string, apply, revert func
 	for _, endMs := range busyUntilMs {
 		*endMs = period.endMs
 	}
-	w.plan.endMs = max(w.plan.endMs, period.endMs)
+	w.plan.startMs, w.plan.endMs = min(w.plan.startMs, period.startMs), max(w.plan.endMs, period.endMs)
 	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("%s to %s: %s", w.formatTime(period.startMs), w.formatTime(period.endMs), description))
 	w.scheduleAt(period.startMs, func() { w.trace("fault starts: %s", description); apply() })
 	w.scheduleAt(period.endMs, func() { w.trace("fault ends: %s", description); revert() })
@@ -81,9 +84,9 @@ func (w *world) addClockStep(period interval, target program, stepMs int64) {
 	w.addProgramFault(period, target, fmt.Sprintf("has a clock offset of %d ms", stepMs), func() { stepClock(stepMs) }, func() { stepClock(-stepMs) })
 }
 
-// addCrashAfterRecord kills a signer between its write and its reply, or at the end of the period.
-func (w *world) addCrashAfterRecord(period interval, signer *signerMachine) {
-	w.addProgramFault(period, signer, "crashes after its next record", func() { signer.crashesAfterRecord = true }, func() {
+// addCrashAt kills a signer at point, or else at the end of the period.
+func (w *world) addCrashAt(period interval, signer *signerMachine, point crashPoint) {
+	w.addProgramFault(period, signer, "crashes after "+string(point), func() { signer.crashPoint = point }, func() {
 		signer.crash()
 		signer.start()
 	})
@@ -105,7 +108,7 @@ func (w *world) addDiskLoss(period interval, backupMs int64) {
 	})
 	if w.drawPercent(60) {
 		w.addProgramFault(period, signer, description, signer.crash, func() {
-			signer.record, w.history.hasLostRecord[signer.index] = record, true
+			signer.record, w.history.groups[signer.index].hasLostRecord = record, true
 			signer.start()
 		})
 	}
@@ -114,17 +117,43 @@ func (w *world) addDiskLoss(period interval, backupMs int64) {
 // addJoiner delays the first start of the node that has no signer of its own. It precedes that node's other faults.
 func (w *world) addJoiner(joinMs int64) {
 	w.plan.hasJoiner = true
-	joiner := w.nodes[nodeCount-1]
+	joiner, startMs := w.nodes[len(w.nodes)-1], min(w.plan.startMs, joinMs)
 	w.addProgramFault(interval{w.nowMs, joinMs}, joiner, "has not joined", func() {}, joiner.start)
+	w.plan.startMs = startMs
 }
 
 // addSetChange gossips an operation that adds a group without a signer, so that a later joiner needs a
 // handoff. Its stake is too small to change which groups form a quorum.
 func (w *world) addSetChange(slot int64) {
-	change := types.ChangeSet{Added: []types.NewGroup{w.chain.Keys.NewGroup(0, 1)}}
-	operation := ssz.MarshalUnchecked(w.chain.BuildOperation(w.chain.Origin.State, 0, change))
-	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("slot %d: node0 receives a set change", slot))
-	w.scheduleAt(w.getSlotStartMs(slot)+slotMs/2, func() { w.nodes[0].current.receiveGossip(1, "operation", operation) })
+	w.addOperation(slot, "a set change", types.ChangeSet{Added: []types.NewGroup{w.chain.Keys.NewGroup(0, 1)}})
+}
+
+// addOperation gossips the consortium's next operation, which every member approves.
+func (w *world) addOperation(slot int64, description string, payload types.Payload) {
+	state := w.chain.Origin.State
+	operation := builder.NewOperation(state, 0, payload)
+	operation.Nonce = w.plan.operationCount
+	w.plan.operationCount++
+	members := slices.Compact(slices.Sorted(slices.Values(w.profile.topology.listNodeMembers())))
+	encoded := ssz.MarshalUnchecked(w.chain.ApproveAs(state, operation, members...))
+	w.plan.descriptions = append(w.plan.descriptions, fmt.Sprintf("slot %d: node0 receives %s", slot, description))
+	w.scheduleAt(w.getSlotStartMs(slot)+slotMs/2, func() { w.nodes[0].current.receiveGossip(1, "operation", encoded) })
+}
+
+// addHiddenCertificate lets only one member's nodes get the certificate of a slot. Its signers lock
+// on it, and those nodes crash before anything that they sent on foreign links has arrived.
+func (w *world) addHiddenCertificate(slot, outageSlots int64, member uint64) {
+	hiding := interval{w.getSlotStartMs(slot), w.getSlotStartMs(slot) + 3*slotMs/4}
+	for _, node := range w.nodes {
+		if w.peers[node.index].Member == member {
+			w.addCrash(interval{hiding.endMs, hiding.endMs + outageSlots*slotMs + w.drawMs(0, slotMs)}, node)
+			w.addFault(hiding, node.name+"'s frames on foreign links are lost", func() { node.losesForeignFrames = true }, func() { node.losesForeignFrames = false })
+		}
+	}
+}
+
+func (w *world) addForgery(period interval, node *nodeMachine) {
+	w.addFault(period, node.name+"'s sums and certificates are forged", func() { node.forgesSums = true }, func() { node.forgesSums = false })
 }
 
 // addPartition cuts the given machines off from the others.

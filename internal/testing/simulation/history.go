@@ -24,6 +24,10 @@ func (b *block) descendsFrom(ancestor *block) bool {
 	return b == ancestor
 }
 
+func (b *block) getVersion() uint64 { return b.State.Core.GetVersion(b.header.Slot) }
+
+func (b *block) hasFinalizeRound() bool { return b.getVersion() >= types.Version2 }
+
 type groupSlot struct{ groupID, slot uint64 }
 
 // history has every signature that a signer has released, and what follows from them.
@@ -33,14 +37,15 @@ type history struct {
 	// bodies has the bodies of the blocks that nodes have built, by block root.
 	bodies       map[types.Root]types.BlockBody
 	signedBlocks map[groupSlot]types.Root
-	signedVotes  map[groupSlot]types.Vote
-	lastVotes    [groupCount]types.VoteData
-	// hasLostRecord marks the groups whose lock may have been lowered by an old or empty disk.
-	hasLostRecord [groupCount]bool
-	committers    map[types.VoteData]consensus.Signers
-	// proven is the latest block for which a quorum has signed commit votes, and provenBoundary its boundary.
-	proven         *block
-	provenBoundary uint64
+	signedVotes  map[groupSlot]types.SignedVote
+	groups       [groupCount]groupHistory
+	// voters has all votes, and committers those with commit.
+	voters, committers signersByData
+	// isValidFrame caches checkLinkFrame, by kind and payload.
+	isValidFrame map[string]bool
+	// proven is the latest block for which a quorum has signed commit votes, and provenHorizon the highest horizon.
+	proven        *block
+	provenHorizon uint64
 	// finalized is the latest block that a node has reported as finalized.
 	finalized *block
 }
@@ -49,8 +54,8 @@ func newHistory(origin consensus.Snapshot) history {
 	genesis := &block{Snapshot: origin, header: origin.Block.Header, root: origin.Block.Root()}
 	return history{
 		genesis: genesis, proven: genesis, finalized: genesis, blocks: map[types.Root]*block{genesis.root: genesis},
-		bodies: map[types.Root]types.BlockBody{}, signedBlocks: map[groupSlot]types.Root{}, signedVotes: map[groupSlot]types.Vote{},
-		committers: map[types.VoteData]consensus.Signers{},
+		bodies: map[types.Root]types.BlockBody{}, signedBlocks: map[groupSlot]types.Root{}, signedVotes: map[groupSlot]types.SignedVote{},
+		voters: signersByData{}, committers: signersByData{}, isValidFrame: map[string]bool{},
 	}
 }
 
@@ -84,40 +89,6 @@ func (w *world) recordBlock(signed *types.SignedBlockHeader) {
 	}
 }
 
-// recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
-func (w *world) recordVote(signed *types.SignedVote) {
-	h, data := &w.history, signed.Vote.Data
-	w.trace("signer%d votes for %s: source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.Source.Slot, signed.Vote.Commit)
-	key := groupSlot{signed.GroupID, data.Slot}
-	if earlier, exists := h.signedVotes[key]; exists && earlier != signed.Vote {
-		w.fail("P3", "group=%d signed two votes for slot=%d: %+v and %+v", key.groupID, key.slot, earlier, signed.Vote)
-	}
-	if last := h.lastVotes[key.groupID]; data.Source.Slot < last.Source.Slot && !h.hasLostRecord[key.groupID] {
-		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Slot, last.Source.Slot)
-	}
-	h.signedVotes[key], h.lastVotes[key.groupID] = signed.Vote, data
-	target := h.blocks[data.BlockRoot]
-	if target == nil || target.GetVoteData() != data {
-		w.fail("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
-		return
-	}
-	if !signed.Vote.Commit {
-		return
-	}
-	if h.committers[data] == nil {
-		h.committers[data] = consensus.Signers{}
-	}
-	if h.committers[data][key.groupID] = true; !h.committers[data].AreQuorum(target.State.Core.Sets) {
-		return
-	}
-	h.provenBoundary = max(h.provenBoundary, w.chain.Config.Boundary(data.Source.Slot))
-	if source := h.blocks[data.Source.Root]; source.descendsFrom(h.proven) {
-		h.proven = source
-	} else if !h.proven.descendsFrom(source) {
-		w.fail("P1", "quorums committed to the conflicting blocks %s and %s", h.describe(source.root), h.describe(h.proven.root))
-	}
-}
-
 // checkView checks P1, P2 and P5 on the node's view, and reports whether they hold.
 func (n *nodeProcess) checkView() bool {
 	w, h, view, image := n.world, &n.world.history, n.view, &n.owner.image
@@ -129,16 +100,16 @@ func (n *nodeProcess) checkView() bool {
 		w.fail("P2", "%s is diverged, but the reference accepts every signed block", n.name)
 	case finalized.header.StateRoot != view.FinalizedStateRoot:
 		w.fail("P2", "%s has state root %#x for block %s, expected %s", n.name, view.FinalizedStateRoot, h.describe(finalized.root), finalized.header.StateRoot)
-	case !h.proven.descendsFrom(finalized) || view.FinalizedBoundary > h.provenBoundary:
-		w.fail("P5", "%s reports finalized=%s boundary=%d, but quorums have committed only to %s boundary=%d",
-			n.name, h.describe(finalized.root), view.FinalizedBoundary, h.describe(h.proven.root), h.provenBoundary)
-	case !finalized.descendsFrom(image.finalized) || view.FinalizedBoundary < image.finalizedBoundary:
-		w.fail("P1", "%s reports finalized=%s boundary=%d, after %s boundary=%d on the same disk (FC-FINAL-3)",
-			n.name, h.describe(finalized.root), view.FinalizedBoundary, h.describe(image.finalized.root), image.finalizedBoundary)
+	case !h.proven.descendsFrom(finalized) || view.FinalizedHorizon > h.provenHorizon:
+		w.fail("P5", "%s reports finalized=%s horizon=%d, but quorums have committed only to %s horizon=%d",
+			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(h.proven.root), h.provenHorizon)
+	case !finalized.descendsFrom(image.finalized) || view.FinalizedHorizon < image.finalizedHorizon:
+		w.fail("P1", "%s reports finalized=%s horizon=%d, after %s horizon=%d on the same disk (FC-FINAL-3)",
+			n.name, h.describe(finalized.root), view.FinalizedHorizon, h.describe(image.finalized.root), image.finalizedHorizon)
 	case !head.descendsFrom(finalized):
 		w.fail("P1", "%s has head=%s, expected a descendant of its finalized block %s", n.name, h.describe(head.root), h.describe(finalized.root))
 	default:
-		image.finalized, image.finalizedBoundary = finalized, view.FinalizedBoundary
+		image.finalized, image.finalizedHorizon = finalized, view.FinalizedHorizon
 		if finalized.header.Slot > h.finalized.header.Slot {
 			h.finalized = finalized
 		}
@@ -151,7 +122,7 @@ func (n *nodeProcess) checkView() bool {
 func (n *nodeProcess) checkRecoveredHead() {
 	w, image := n.world, n.owner.image
 	offer := image.bestOffer
-	if w.violation != nil || offer == nil || !offer.descendsFrom(image.finalized) || w.chain.Config.IsFutureSlot(offer.header.Slot, n.getUnixMs()) {
+	if w.violation != nil || !n.mustKeep(offer) {
 		return
 	}
 	if offer.header.Outranks(n.getHead()) {

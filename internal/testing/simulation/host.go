@@ -41,6 +41,22 @@ func (h *Host) SendStatus(peer int, status []byte) {
 	h.queueOutput(func() { h.node.sendStatus(peer, status) })
 }
 
+// SendCertificate sends a Certificate to a peer as session frame 6 (NET-STATUS-3).
+func (h *Host) SendCertificate(peer int, certificate []byte) {
+	h.queueOutput(func() { h.node.sendCertificate(peer, certificate) })
+}
+
+// SendLinkFrame sends a frame of spec/grid.md on the link to a peer. A LinkState is not needed, but is delivered too.
+func (h *Host) SendLinkFrame(peer int, frame Frame) {
+	h.queueOutput(func() { h.node.sendLinkFrame(peer, frame) })
+}
+
+// BanLink closes the link to a peer for 256 slots (GRID-BAN-1). It is a violation unless the simulator
+// has forged a frame from that peer to this process. Signers are correct, so report a ban of one with Fail.
+func (h *Host) BanLink(peer int, cause error) {
+	h.queueOutput(func() { h.node.banLink(peer, cause) })
+}
+
 // Publish gossips a message that the node has already validated and applied. It is not delivered back.
 func (h *Host) Publish(topic string, data []byte) {
 	h.queueOutput(func() { h.node.publish(topic, data) })

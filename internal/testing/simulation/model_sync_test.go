@@ -18,7 +18,7 @@ const (
 // modelSync is a simplified form of spec/sync.md that fetches continuously instead of in rounds.
 type modelSync struct {
 	state SyncState
-	peers [nodeCount]*modelPeer
+	peers [maxNodeCount]*modelPeer
 	// firstStatusMs is the monotonic time of the first status of this period of syncing, or 0.
 	firstStatusMs int64
 }
@@ -77,6 +77,7 @@ func (m *model) sendStatus(peer int) {
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
 		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedHorizon(), IsReady: m.state == Ready,
 	}))
+	m.sendLooseCertificate(peer)
 }
 
 func (m *model) HandlePeerConnected(peer int) {
@@ -96,7 +97,8 @@ func (m *model) HandleStatus(peer int, status []byte) {
 }
 
 func (m *model) advanceSync() {
-	completedCount, pendingCount := 0, 0
+	var completedMembers []uint64
+	pendingCount := 0
 	for index, peer := range m.peers {
 		if !m.isLive(peer) {
 			continue
@@ -109,7 +111,7 @@ func (m *model) advanceSync() {
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Slot):
-			completedCount++
+			completedMembers = append(completedMembers, m.environment.Peers[index].Member)
 		}
 	}
 	if m.state == Ready || m.firstStatusMs == 0 {
@@ -118,10 +120,28 @@ func (m *model) advanceSync() {
 	_, hasSynced := m.disk.Read("synced")
 	isNearClock := int64(m.getHead().Slot) >= m.getClockSlot()-2
 	hasWaited := m.getMonotonicMs() >= m.firstStatusMs+slotMs || m.defect == "does not wait a slot"
-	if m.defect == "is ready after any status" || completedCount > 0 && (isNearClock || hasSynced && hasWaited && pendingCount == 0 && m.defect != "needs a recent block") {
+	isCertified := isNearClock && int64(m.getHead().JustifiedSlot) >= m.getClockSlot()-4
+	hasCompletedPeer := len(completedMembers) > 0
+	if hasSynced {
+		completedMembers = append(completedMembers, m.environment.Peers[m.environment.Index].Member)
+	}
+	isVouchedFor := hasWaited && (m.hasQuarterOfStake(completedMembers) || m.defect == "does not count stake")
+	isCaughtUp := isNearClock || hasSynced && pendingCount == 0 && m.defect != "needs a recent block"
+	if m.defect == "is ready after any status" || hasCompletedPeer && (isCertified || isVouchedFor && isCaughtUp) {
 		m.state = Ready
 		m.markSynced()
 	}
+}
+
+func (m *model) hasQuarterOfStake(members []uint64) bool {
+	state, excessStake := &m.store.GetHead().State.Core, 0
+	for _, entry := range state.Sets.Active {
+		excessStake -= int(entry.Stake)
+		if slices.Contains(members, state.Groups[entry.GroupID].Member) {
+			excessStake += 4 * int(entry.Stake)
+		}
+	}
+	return excessStake >= 0
 }
 
 func (m *model) buildLocator(peer *modelPeer) []types.Root {

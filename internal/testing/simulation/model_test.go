@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
-	"puddlewick.example/puddlewick/protocol/bls"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -19,22 +18,23 @@ import (
 type defect string
 
 // model is a node over the reference's fork choice, for testing the simulator. It replays instead
-// of jumping, forwards no transfers, and counts the votes of both subnets without verifying them.
+// of jumping, forwards no transfers, and sends each vote on every link instead of adding sums.
 type model struct {
-	host   *Host
-	disk   *MemoryDisk
-	defect defect
-	store  *forkchoice.Store
+	environment Environment
+	host        *Host
+	disk        *MemoryDisk
+	defect      defect
+	store       *forkchoice.Store
 	// operations has the accepted set change, which is not stored.
 	operations []types.SignedOperation
 
 	// blocks has every imported block. It and transfers stand for data on disk.
 	blocks    map[types.Root]consensus.Snapshot
 	transfers []types.SignedTransfer
-	// sets is by root, and proofs by boundary.
+	// sets is by root, and proofs by horizon.
 	sets    map[types.Root]types.Sets
 	proofs  map[uint64]types.FinalityProof
-	votes   map[types.VoteData]map[uint64]types.SignedVote
+	rounds  map[types.VoteData]*modelRound
 	signers map[int]*modelSigner
 
 	// view and lastTickSlot are as last announced.
@@ -44,16 +44,9 @@ type model struct {
 }
 
 type modelSigner struct {
-	groupID uint64
-	block   types.SignedBlock
-}
-
-func mustDecode[T any](data []byte) *T {
-	var value T
-	if err := ssz.Unmarshal(data, &value); err != nil {
-		panic(err)
-	}
-	return &value
+	groupID       uint64
+	certifiedSlot uint64
+	block         types.SignedBlock
 }
 
 func getModelOptions(planted defect) Options {
@@ -63,10 +56,10 @@ func getModelOptions(planted defect) Options {
 			return nil, err
 		}
 		m := &model{
-			host: environment.Host, disk: environment.Disk.(*MemoryDisk), defect: planted, store: forkchoice.NewStore(chain, origin),
+			environment: environment, host: environment.Host, disk: environment.Disk.(*MemoryDisk), defect: planted, store: forkchoice.NewStore(chain, origin),
 			blocks: map[types.Root]consensus.Snapshot{chain.GenesisRoot: origin},
 			sets:   map[types.Root]types.Sets{origin.Block.Header.SetsRoot: origin.State.Core.Sets},
-			proofs: map[uint64]types.FinalityProof{}, votes: map[types.VoteData]map[uint64]types.SignedVote{}, signers: map[int]*modelSigner{},
+			proofs: map[uint64]types.FinalityProof{}, rounds: map[types.VoteData]*modelRound{}, signers: map[int]*modelSigner{},
 		}
 		return m, m.recoverDisk()
 	}}
@@ -83,6 +76,9 @@ func (m *model) recoverDisk() error {
 		if err := m.addRecord(content); err != nil {
 			return err
 		}
+	}
+	if content, exists := m.disk.Read("highest"); exists {
+		m.cacheEncodedCertificate(content)
 	}
 	for _, name := range m.disk.List("transfer/") {
 		content, _ := m.disk.Read(name)
@@ -114,15 +110,16 @@ func (m *model) announceChanges() {
 	m.advanceSync()
 	previous, finalized := m.view, m.store.GetFinalized().Block.Header
 	m.view = Observation{State: m.state, HeadRoot: m.getHead().Root(), FinalizedRoot: finalized.Root(),
-		FinalizedStateRoot: finalized.StateRoot, FinalizedBoundary: m.store.GetFinalizedHorizon()}
+		FinalizedStateRoot: finalized.StateRoot, FinalizedHorizon: m.store.GetFinalizedHorizon()}
 	if m.state == Ready || m.defect == "subscribes while syncing" {
-		m.view.Topics = []string{"block", "operation", "vote_0", "vote_1"}
+		m.view.Topics = []string{"block", "operation"}
 	}
-	if m.view.FinalizedBoundary != previous.FinalizedBoundary && m.defect != "does not store finality" {
+	if m.view.FinalizedHorizon != previous.FinalizedHorizon && m.defect != "does not store finality" {
 		m.disk.Write("record", m.encodeRecord())
 		m.disk.Sync("record")
 		m.disk.Sync("block/")
 	}
+	m.reportHighestCertificate()
 	if m.view.HeadRoot != previous.HeadRoot {
 		m.broadcastStatus()
 	}
@@ -142,12 +139,12 @@ func (m *model) Observe() Observation {
 	case "reports the head as finalized":
 		view.FinalizedRoot, view.FinalizedStateRoot = view.HeadRoot, m.getHead().StateRoot
 	case "reports another state root":
-		view.FinalizedStateRoot[0] ^= byte(view.FinalizedBoundary)
+		view.FinalizedStateRoot[0] ^= byte(view.FinalizedHorizon)
 	}
 	return view
 }
 
-func (m *model) GetMemoryBytes() uint64 { return uint64(len(m.votes)) * 1024 }
+func (m *model) GetMemoryBytes() uint64 { return uint64(len(m.rounds)) * 1024 }
 
 func (m *model) Close() {}
 
@@ -157,7 +154,7 @@ func (m *model) Tick() {
 	m.setClock()
 	if slot := m.getClockSlot(); slot != m.lastTickSlot {
 		m.lastTickSlot = slot
-		maps.DeleteFunc(m.votes, func(data types.VoteData, _ map[uint64]types.SignedVote) bool {
+		maps.DeleteFunc(m.rounds, func(data types.VoteData, _ *modelRound) bool {
 			if m.defect == "prunes votes only at finality" {
 				return data.Slot < m.store.GetFinalizedHorizon()
 			}
@@ -194,7 +191,7 @@ func (m *model) importBlock(signed *types.SignedBlock) error {
 
 func (m *model) noteProof(sets types.Sets, certificate types.Certificate) {
 	if consensus.ContainsFinalityProof(sets, certificate) {
-		m.proofs[m.store.Config.Boundary(certificate.Data.Source.Slot)] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
+		m.proofs[certificate.GetFinalityProof().GetHorizon(m.store.Config)] = types.FinalityProof{Data: certificate.Data, Commit: certificate.Commit}
 	}
 }
 
@@ -206,7 +203,7 @@ func (m *model) addRecord(data []byte) error {
 	if err := m.store.AddRecord(&record); err != nil {
 		return err
 	}
-	m.proofs[m.store.Config.Boundary(record.Proof.Data.Source.Slot)] = record.Proof
+	m.proofs[record.Proof.GetHorizon(m.store.Config)] = record.Proof
 	return nil
 }
 
@@ -218,10 +215,7 @@ func (m *model) encodeRecord() []byte {
 func (m *model) HandleGossip(_ int, topic string, data []byte, report func(Verdict)) {
 	m.setClock()
 	if topic == "operation" {
-		m.operations = []types.SignedOperation{*mustDecode[types.SignedOperation](data)}
-		report(Accept)
-	} else if topic != "block" {
-		m.countVote(mustDecode[types.SignedVote](data))
+		m.operations = append(m.operations, *mustDecode[types.SignedOperation](data))
 		report(Accept)
 	} else if m.importBlock(mustDecode[types.SignedBlock](data)) == nil {
 		report(Accept)
@@ -229,29 +223,6 @@ func (m *model) HandleGossip(_ int, topic string, data []byte, report func(Verdi
 		report(Reject)
 	}
 	m.announceChanges()
-}
-
-func (m *model) countVote(vote *types.SignedVote) {
-	data := vote.Vote.Data
-	if m.votes[data] == nil {
-		m.votes[data] = map[uint64]types.SignedVote{}
-	}
-	sets, isKnown := m.sets[data.SetsRoot]
-	if m.votes[data][vote.GroupID] = *vote; !isKnown || len(m.votes[data]) < groupCount-1 || m.store.IsFutureSlot(data.Slot) {
-		return
-	}
-	size := len(consensus.GetCommittee(sets))
-	certificate := types.Certificate{Data: data, Commit: consensus.NewEmptyAggregate(size), Plain: consensus.NewEmptyAggregate(size)}
-	for groupID, counted := range m.votes[data] {
-		aggregate := &certificate.Plain
-		if counted.Vote.Commit {
-			aggregate = &certificate.Commit
-		}
-		aggregate.Bits[groupID] = true
-		aggregate.Signature, _ = bls.AggregateSignatures([]bls.Signature{aggregate.Signature, counted.Signature})
-	}
-	m.noteProof(sets, certificate)
-	m.store.CacheCertificate(sets, certificate)
 }
 
 func (m *model) SubmitTransfer(data []byte, acknowledge func()) {
@@ -274,7 +245,7 @@ func (m *model) sendMessage(connection int, message direct.Message) {
 func (m *model) sendNodeStatus(connection int) {
 	status := &direct.NodeStatus{State: uint8(m.state), PeerClockMs: uint64(m.getPeerClockMs()), Head: m.getHead()}
 	for slot := max(m.getClockSlot(), 1); slot <= max(m.getClockSlot(), 0)+4 && m.state == Ready; slot++ {
-		if m.store.GetProposer(&m.store.GetHead().State.Core, uint64(slot)) == m.signers[connection].groupID {
+		if m.store.GetProposer(&m.store.GetBuildParent(uint64(slot)).State.Core, uint64(slot)) == m.signers[connection].groupID {
 			status.ProposalSlots = append(status.ProposalSlots, uint64(slot))
 		}
 	}
@@ -292,6 +263,8 @@ func (m *model) sendOffer(connection int, snapshot consensus.Snapshot) {
 	m.sendMessage(connection, &direct.Offer{Header: header, Data: snapshot.GetVoteData(), RecentRoots: snapshot.State.Core.RecentRoots})
 }
 
+func (m *model) HandleSignerConnected(int, Signer) {}
+
 func (m *model) HandleSignerDisconnected(connection int) { delete(m.signers, connection) }
 
 func (m *model) HandleSignerFrame(connection int, frame Frame) {
@@ -303,13 +276,11 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 			return
 		}
 		m.signers[connection] = &modelSigner{groupID: mustDecode[types.Attach](frame.Payload).GroupID}
+		m.reportHighestCertificate()
 		m.sendNodeStatus(connection)
 		m.sendOffer(connection, m.store.GetHead())
 	case direct.KindSubmitVote:
-		if vote := mustDecode[types.SignedVote](frame.Payload); m.state == Ready {
-			m.countVote(vote)
-			m.host.Publish([]string{"vote_0", "vote_1"}[vote.GroupID%2], frame.Payload)
-		}
+		m.submitVote(mustDecode[types.SubmittedVote](frame.Payload).Vote)
 	case direct.KindBuildRequest:
 		response := &direct.BuildResponse{Slot: mustDecode[types.BuildRequest](frame.Payload).Slot}
 		if proposal, exists := m.store.ChooseProposal(response.Slot); exists && m.state == Ready {
@@ -329,7 +300,8 @@ func (m *model) HandleSignerFrame(connection int, frame Frame) {
 		signer.block.Signature = mustDecode[types.SignedBlockHeader](frame.Payload).Signature
 		m.publishBlock(ssz.Clone(&signer.block))
 	case direct.KindPublishBlock:
-		m.publishBlock(mustDecode[types.SignedBlock](frame.Payload))
+		proposal := mustDecode[types.Proposal](frame.Payload)
+		m.publishBlock(proposal.Manifest.JoinParts(proposal.Parts))
 	}
 }
 
@@ -341,8 +313,15 @@ func (m *model) publishBlock(signed *types.SignedBlock) {
 
 func (m *model) buildBlock(proposal forkchoice.Proposal, slot uint64) types.SignedBlock {
 	built := types.SignedBlock{Header: types.BlockHeader{Slot: slot}, Body: types.BlockBody{Certificates: proposal.Certificates}}
-	if proposal.Parent.State.Core.GovernanceNonce == 0 && len(proposal.Certificates) > 0 {
-		built.Body.Operations = m.operations
+	for _, signed := range m.operations {
+		// A set change needs the block's signers, and an upgrade two epochs of notice.
+		isValid := len(proposal.Certificates) > 0
+		if signed.Operation.Kind == types.KindScheduleUpgrade {
+			isValid = m.store.Config.Epoch(slot)+2 <= upgradeEpoch
+		}
+		if isValid && signed.Operation.Nonce == proposal.Parent.State.Core.GovernanceNonce {
+			built.Body.Operations = []types.SignedOperation{signed}
+		}
 	}
 	nonces := map[uint64]uint64{}
 	for _, held := range m.transfers {

@@ -12,7 +12,7 @@ type network struct {
 	links []*link
 	// extraDelayMs raises the upper bound of each message's delay.
 	extraDelayMs int64
-	// lossPercent applies to gossip, requests, responses and transfer batches.
+	// lossPercent applies to gossip, requests, responses and transfer batches, and a third of it to link frames.
 	lossPercent     int
 	connectionCount int
 	// hasForwardedTransfers is true once any node has sent a transfer batch.
@@ -58,7 +58,8 @@ func (l *link) sendUnordered(recipient *process, deliver func()) {
 
 // transmit still delivers what was in flight when the link broke, but nothing after it is closed.
 func (l *link) transmit(recipient *process, delayMs int64, deliver func()) {
-	if l.isBroken = l.isBroken || l.isPartitioned(); l.isBroken {
+	l.isBroken = l.isBroken || l.isPartitioned()
+	if l.isBroken {
 		return
 	}
 	recipient.schedule(delayMs, func() {
@@ -90,6 +91,7 @@ func (w *world) maintainLinks() {
 	for index, first := range w.nodes {
 		for _, second := range w.nodes[:index] {
 			w.schedule(w.drawMs(1, slotMs/4), func() { connectNodes(first.current, second.current) })
+			w.schedule(w.drawMs(1, slotMs/4), func() { openGridLink(first.current, second.current) })
 		}
 	}
 }

@@ -13,17 +13,21 @@ type nodeMachine struct {
 	image   diskImage
 	// corruptsResponses flips a bit in each response with data that the node sends.
 	corruptsResponses bool
+	// forgesSums and losesForeignFrames apply to what the node sends on links to other members.
+	forgesSums, losesForeignFrames bool
 }
 
 // diskImage is a disk with what the node has promised to keep on it (NODE-STORE-2).
 type diskImage struct {
 	disk Disk // nil stands for an empty one
 	// mayHaveSynced is false only if the store cannot have the record of SYNC-ROUND-2.
-	mayHaveSynced     bool
-	finalized         *block
-	finalizedBoundary uint64
+	mayHaveSynced    bool
+	finalized        *block
+	finalizedHorizon uint64
 	// bestOffer is the best-ranked block that the node has offered to a signer, or nil.
 	bestOffer *block
+	// certified is the latest block that the node has reported to a signer as certified, or nil.
+	certified *block
 }
 
 // nodeProcess connects one instance of the adapter to the network and to the checks.
@@ -33,15 +37,18 @@ type nodeProcess struct {
 	adapter Node
 	host    *Host
 
-	sessions    [nodeCount]*session
+	sessions    [maxNodeCount]*session
+	grid        [maxNodeCount]gridPeer
 	signerLinks map[int]*signerLink
 	// seenUntilMs is gossipsub's seen cache, by topic and data.
 	seenUntilMs map[string]int64
 	// bannedUntilMs and hasCorruptResponse are by peer.
-	bannedUntilMs      [nodeCount]int64
-	hasCorruptResponse [nodeCount]bool
+	bannedUntilMs      [maxNodeCount]int64
+	hasCorruptResponse [maxNodeCount]bool
 
-	view Observation
+	view                 Observation
+	certifiedAtStart     *block
+	hasReportedCertified bool
 	syncMonitor
 }
 
@@ -56,7 +63,7 @@ func (m *nodeMachine) start() {
 		m.image = diskImage{disk: disk, finalized: w.history.genesis}
 	}
 	n := &nodeProcess{process: m.newProcess(), owner: m, signerLinks: map[int]*signerLink{}, seenUntilMs: map[string]int64{}}
-	n.host, n.syncStartMs = &Host{node: n}, w.nowMs
+	n.host, n.syncStartMs, n.certifiedAtStart = &Host{node: n}, w.nowMs, m.image.certified
 	m.image.mayHaveSynced = m.image.mayHaveSynced || n.getClockSlot() < 0
 	adapter, err := w.options.NewNode(Environment{
 		Genesis: w.genesisBytes, GenesisRoot: w.chain.GenesisRoot, Index: m.index, Peers: w.peers,
@@ -121,8 +128,8 @@ func (n *nodeProcess) call(function func()) {
 	previous := n.view
 	n.view, n.wasReady = n.adapter.Observe(), previous.State == Ready
 	if n.view.State != previous.State || n.view.HeadRoot != previous.HeadRoot || n.view.FinalizedRoot != previous.FinalizedRoot {
-		n.world.trace("%s state=%d head=%s finalized=%s boundary=%d", n.name, n.view.State,
-			n.world.history.describe(n.view.HeadRoot), n.world.history.describe(n.view.FinalizedRoot), n.view.FinalizedBoundary)
+		n.world.trace("%s state=%d head=%s finalized=%s horizon=%d", n.name, n.view.State,
+			n.world.history.describe(n.view.HeadRoot), n.world.history.describe(n.view.FinalizedRoot), n.view.FinalizedHorizon)
 	}
 	if n.checkView() {
 		n.checkSyncState()
@@ -131,6 +138,11 @@ func (n *nodeProcess) call(function func()) {
 		if n.world.violation == nil {
 			output()
 		}
+	}
+	if n.view.State != Ready {
+		n.closeLinks()
+	} else if !n.wasReady {
+		n.dialLinks()
 	}
 }
 

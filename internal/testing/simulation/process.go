@@ -76,7 +76,8 @@ func (p *process) markCrashed() {
 	resetsConnections := p.world.drawPercent(50)
 	for _, l := range p.world.network.links {
 		if slices.Contains(l.ends[:], p) {
-			if l.isBroken = true; resetsConnections {
+			l.isBroken = true
+			if resetsConnections {
 				l.close()
 			}
 		}

@@ -1,29 +1,46 @@
 package simulation
 
-// profiles are the families of fault schedules. A seed selects one by its remainder.
-var profiles = []struct {
+import (
+	"math"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// profile is a family of fault schedules. The seed chooses a topology or versions that it leaves empty.
+type profile struct {
 	name      string
 	addFaults func(*world)
-}{
-	{"sync", (*world).planSync},
-	{"failover", (*world).planFailover},
-	{"stall", (*world).planStall},
-	{"crashes", (*world).planCrashes},
-	{"network", (*world).planNetwork},
-	{"clocks", (*world).planClocks},
-	{"outage", (*world).planOutage},
-	{"mixed", (*world).planMixed},
+	topology  topology
+	versions  versions
+}
+
+// profiles is indexed by the seed's remainder.
+var profiles = []profile{
+	{name: "sync", addFaults: (*world).planSync},
+	{name: "failover", addFaults: (*world).planFailover},
+	{name: "stall", addFaults: (*world).planStall},
+	{name: "crashes", addFaults: (*world).planCrashes},
+	{name: "network", addFaults: (*world).planNetwork},
+	{name: "clocks", addFaults: (*world).planClocks},
+	{name: "outage", addFaults: (*world).planOutage},
+	{name: "mixed", addFaults: (*world).planMixed},
+	{name: "locks", addFaults: (*world).planLocks, topology: realTopology, versions: version2},
+	{name: "upgrade", addFaults: (*world).planUpgrade, versions: upgrade},
+	{name: "stale", addFaults: (*world).planStale, topology: realTopology},
 }
 
 // planFaults draws the schedule and starts the processes.
 func (w *world) planFaults() {
 	order := w.random.Perm(groupCount)
 	w.plan.diskVictim, w.plan.clockVictim = order[0], order[1]
-	profile := profiles[w.seed%uint64(len(profiles))]
-	w.result.Profile = profile.name
-	profile.addFaults(w)
+	w.plan.startMs = math.MaxInt64
+	if w.profile.versions == upgrade {
+		w.addOperation(0, "a scheduled upgrade", types.ScheduleUpgrade{Version: types.Version2, Epoch: upgradeEpoch})
+	}
+	w.profile.addFaults(w)
+	w.expectFinalityInEachSlot(interval{w.getSlotStartMs(1), w.plan.startMs}, w.nodes)
 	for _, node := range w.nodes {
-		if node.index < groupCount || !w.plan.hasJoiner {
+		if node.index < len(w.nodes)-1 || !w.plan.hasJoiner {
 			w.schedule(0, node.start)
 		}
 	}
@@ -63,14 +80,15 @@ func (w *world) drawSide(count int) (machines []*machine) {
 
 func (w *world) drawCrash(slot int64) {
 	if w.drawPercent(20) {
-		w.addCrashAfterRecord(w.drawInterval(slot, 1, 2), pick(w, w.signers...))
+		w.addCrashAt(w.drawInterval(slot, 1, 2), pick(w, w.signers...), pick(w, afterRecord, afterRecord, afterEarlyLock, afterBlockVote))
 	} else {
 		w.addCrash(w.drawInterval(slot, 0, pick[int64](w, 1, 8)), w.drawProgram())
 	}
 }
 
-func (w *world) drawPowerLoss(slot int64) {
-	period := w.drawInterval(slot, 0, 6)
+func (w *world) drawPowerLoss(slot int64) { w.addPowerLoss(w.drawInterval(slot, 0, 6)) }
+
+func (w *world) addPowerLoss(period interval) {
 	for _, node := range w.nodes {
 		w.addCrash(interval{period.startMs, period.endMs + w.drawMs(0, 2*slotMs)}, node)
 	}
@@ -112,7 +130,7 @@ func (w *world) planSync() {
 	if w.drawPercent(50) {
 		w.addCorruption(w.drawInterval(joinSlot-1, 4, 10), w.nodes[w.random.IntN(groupCount)])
 	}
-	crashJoiner := func(slot int64) { w.addCrash(w.drawInterval(slot, 0, 1), w.nodes[nodeCount-1]) }
+	crashJoiner := func(slot int64) { w.addCrash(w.drawInterval(slot, 0, 1), w.nodes[len(w.nodes)-1]) }
 	w.repeatFaults(joinSlot, 36, w.drawDiskLoss, w.drawDiskLoss, w.drawCrash, w.drawDegradation, crashJoiner)
 }
 
@@ -122,13 +140,18 @@ func (w *world) planFailover() {
 		period, client := w.drawInterval(slot, 8, 9), w.random.IntN(clientCount)
 		var machines []*machine
 		addFault := pick(w, w.addCrash, w.addPause, func(_ interval, target program) { machines = append(machines, target.getMachine()) })
-		for index := client; index < nodeCount; index += clientCount {
-			addFault(period, w.nodes[index])
+		var healthyNodes []*nodeMachine
+		for index, node := range w.nodes {
+			if index%clientCount == client {
+				addFault(period, node)
+			} else {
+				healthyNodes = append(healthyNodes, node)
+			}
 		}
 		if len(machines) > 0 {
 			w.addPartition(period, machines)
 		}
-		w.expectFailover(period)
+		w.expectFailover(period, healthyNodes)
 	}
 }
 
@@ -153,7 +176,13 @@ func (w *world) planCrashes() {
 	w.repeatFaults(26, 40, w.drawCrash, w.drawCrash, w.drawPowerLoss)
 }
 
-func (w *world) planNetwork() { w.repeatFaults(2, 36, w.drawPartition, w.drawDegradation) }
+func (w *world) planNetwork() {
+	w.repeatFaults(2, 36, w.drawPartition, w.drawDegradation)
+	// A ban would cut off the whole member if it had only one node.
+	if w.profile.topology == realTopology {
+		w.addForgery(w.drawInterval(2, 10, 30), w.nodes[w.random.IntN(groupCount)])
+	}
+}
 
 func (w *world) planClocks() { w.repeatFaults(2, 36, w.drawClockStep, w.drawPause) }
 
@@ -174,4 +203,32 @@ func (w *world) planMixed() {
 	for range 2 {
 		w.repeatFaults(1, 36, w.drawCrash, w.drawPause, w.drawClockStep, w.drawPartition, w.drawDegradation, w.drawDiskLoss)
 	}
+}
+
+// planLocks interrupts the finalize round: signers crash between their two votes, a certificate is
+// hidden until it is too old for any block but its child, and everything stops just after a block proof.
+func (w *world) planLocks() {
+	order := w.random.Perm(groupCount)
+	w.addCrashAt(w.drawInterval(4, 2, 3), w.signers[order[0]], afterBlockVote)
+	w.addCrashAt(w.drawInterval(4, 2, 3), w.signers[order[1]], afterEarlyLock)
+	w.addHiddenCertificate(18, types.MaxCertificateAge+2, w.random.Uint64N(2))
+	stopMs := w.getSlotStartMs(66) + pick(w, 3*slotMs/4, w.drawMs(slotMs/8, slotMs/3))
+	w.addPowerLoss(interval{stopMs, stopMs + 100*slotMs})
+}
+
+// planUpgrade kills a node at the first slot of version 2, among other faults.
+func (w *world) planUpgrade() {
+	slot := int64(upgradeEpoch * w.chain.Config.SlotsPerEpoch)
+	w.addCrash(w.drawInterval(slot-w.random.Int64N(2), 1, 3), w.nodes[w.random.IntN(groupCount)])
+	w.addJoiner(w.drawInterval(slot+10, 0, 1).startMs)
+	w.repeatFaults(slot-1, slot+4, w.drawCrash, w.drawPowerLoss, w.drawPartition, w.drawDegradation)
+}
+
+// planStale restarts the two nodes without stake where they reach only each other, so they must stay syncing.
+func (w *world) planStale() {
+	outage, pair := w.drawInterval(6, 8, 10), w.nodes[len(w.nodes)-2:]
+	for _, node := range pair {
+		w.addCrash(outage, node)
+	}
+	w.addPartition(interval{outage.startMs, outage.endMs + 8*slotMs}, []*machine{pair[0].machine, pair[1].machine})
 }

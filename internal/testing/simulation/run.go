@@ -35,13 +35,13 @@ type Options struct {
 
 // Result describes a run that had no violation.
 type Result struct {
-	// Profile names the family of fault schedules, which is chosen by the seed modulo 8.
+	// Profile names the family of fault schedules, which is chosen by the seed modulo 11.
 	Profile string
 	// SlotCount is the length of the run, and RecoverySlots the time from the last fault to new finality.
 	SlotCount, RecoverySlots  int
 	BlockCount, TransferCount int
-	// SetNumber is that of the last finalized state.
-	SetNumber uint64
+	// SetNumber and Version are those of the last finalized block.
+	SetNumber, Version uint64
 	// Digest covers the whole trace without the nodes' logs. A deterministic node gives the same one for a seed.
 	Digest uint64
 }
@@ -116,6 +116,7 @@ func Run(seed uint64, options Options) (Result, error) {
 	}
 	w.result.SlotCount, w.result.BlockCount, w.result.Digest = int(w.getSlot()), len(w.history.blocks)-1, w.digest.Sum64()
 	w.result.SetNumber = w.history.finalized.State.Core.Sets.SetNumber
+	w.result.Profile, w.result.Version = w.profile.name, w.history.finalized.getVersion()
 	return w.result, nil
 }
 

@@ -19,6 +19,8 @@ type session struct {
 	remote *nodeProcess
 	// failRequests has a function for each request that was sent. It does nothing once that has ended.
 	failRequests []func(error)
+	// bareStatusCount counts the consecutive statuses that a certificate should have followed.
+	bareStatusCount int
 }
 
 func connectNodes(first, second *nodeProcess) {
@@ -71,10 +73,21 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 		n.world.fail("NET-STATUS-1", "%s sent a malformed Status: %v", n.name, err)
 	}
 	if s := n.sessions[peer]; s != nil {
+		n.checkLooseCertificate(s, &status)
 		s.sendOrdered(s.remote.process, func() {
-			s.remote.recordStatus(status)
+			s.remote.recordStatus(n.world.peers[n.index].Member, status)
 			s.remote.call(func() { s.remote.adapter.HandleStatus(n.index, data) })
 		})
+	}
+}
+
+func (n *nodeProcess) sendCertificate(peer int, data []byte) {
+	if err := checkPayload(data, n.world.history.checkCertificate); err != nil {
+		n.world.fail("NET-STATUS-3", "%s sent an invalid certificate: %v", n.name, err)
+	}
+	if s := n.sessions[peer]; s != nil {
+		s.bareStatusCount = 0
+		s.sendOrdered(s.remote.process, func() { s.remote.call(func() { s.remote.adapter.HandleCertificate(n.index, data) }) })
 	}
 }
 

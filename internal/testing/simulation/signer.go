@@ -3,13 +3,13 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
-	"fmt"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/core"
 	"puddlewick.example/puddlewick/internal/signer/protection"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const requiredClients = 2
@@ -17,10 +17,32 @@ const requiredClients = 2
 // signerMachine is one group's record and its current signer process.
 type signerMachine struct {
 	*machine
-	current *signerProcess // nil while the signer is down
-	record  protection.Record
-	// crashesAfterRecord makes the process crash between its next write and the release of that signature.
-	crashesAfterRecord bool
+	current  *signerProcess // nil while the signer is down
+	record   protection.Record
+	identity Signer
+	// nodes maps an entry of the signer's configuration to a node index.
+	nodes      []int
+	crashPoint crashPoint
+}
+
+// crashPoint is the next action after which a signer crashes. The empty string is none.
+type crashPoint string
+
+const (
+	afterRecord    crashPoint = "its next record, before it releases that signature"
+	afterEarlyLock crashPoint = "its next early lock, before it releases the finalize vote"
+	afterBlockVote crashPoint = "it has sent its next block vote to the carrier"
+)
+
+func (p crashPoint) matchesAction(action core.Action) bool {
+	switch action := action.(type) {
+	case core.Persist:
+		return action.IsForSignature && (p == afterRecord || p == afterEarlyLock && action.Record.LockSlot == action.Record.LastVoteSlot)
+	case core.Send:
+		submitted, isVote := action.Message.(*direct.SubmitVote)
+		return p == afterBlockVote && isVote && !submitted.Vote.Vote.Data.IsFinalize()
+	}
+	return false
 }
 
 // signerProcess executes the actions of the real signer logic.
@@ -29,7 +51,7 @@ type signerProcess struct {
 	owner *signerMachine
 	core  *core.Core
 	// links is by the core's node index. An entry without a link is a dial in progress.
-	links [nodeCount]*signerLink
+	links [maxNodeCount]*signerLink
 	// timerSequence invalidates the timers of earlier events.
 	timerSequence int
 }
@@ -41,13 +63,9 @@ type signerLink struct {
 	node   *nodeProcess
 	// entry is the node's index in the signer's configuration, and connection the number that the node sees.
 	entry, connection int
-	isAttached        bool
+	// certifiedSlot is the highest that the node has reported on this connection.
+	certifiedSlot uint64
 }
-
-func getClientLabel(node int) string { return fmt.Sprint("client", node%clientCount) }
-
-// getNodeIndex maps an entry of the failover list, which starts with the signer's own node, to a node.
-func (m *signerMachine) getNodeIndex(entry int) int { return (m.index + entry) % nodeCount }
 
 func (m *signerMachine) start() {
 	w := m.world
@@ -55,16 +73,17 @@ func (m *signerMachine) start() {
 		Chain: w.chain.Config, GenesisRoot: w.chain.GenesisRoot, GroupID: uint64(m.index), RequiredClients: requiredClients,
 		Key: w.chain.Keys.GetBLSKey(w.chain.Genesis.Groups[m.index].PublicKey), Logger: w.newLogger(m.name),
 	}
-	for entry := range nodeCount {
-		node := m.getNodeIndex(entry)
-		config.Nodes = append(config.Nodes, signerconfig.Node{Client: getClientLabel(node), Address: w.peers[node].DirectAddress, PublicKey: w.peers[node].PublicKey})
+	for _, node := range m.nodes {
+		peer := w.peers[node]
+		config.Nodes = append(config.Nodes, signerconfig.Node{Client: peer.Client, Address: peer.DirectAddress, PublicKey: peer.PublicKey, Member: &peer.Member})
 	}
 	m.current = &signerProcess{process: m.newProcess(), owner: m, core: core.New(config, m.record)}
 	m.current.handleTimer()
 }
 
 func (m *signerMachine) crash() {
-	if m.crashesAfterRecord = false; m.current != nil {
+	m.crashPoint = ""
+	if m.current != nil {
 		m.current.markCrashed()
 		m.current = nil
 	}
@@ -82,8 +101,10 @@ func (s *signerProcess) handleTimer() { s.executeActions(s.core.HandleTimer(s.re
 
 func (s *signerProcess) executeActions(actions []core.Action) {
 	for _, action := range actions {
-		if !s.isCrashed {
-			s.executeAction(action)
+		s.executeAction(action)
+		if s.owner.crashPoint.matchesAction(action) {
+			s.owner.crash()
+			return
 		}
 	}
 	s.timerSequence++
@@ -114,9 +135,7 @@ func (s *signerProcess) executeAction(action core.Action) {
 			l.sendOrdered(l.node.process, func() { l.deliverToNode(frame) })
 		}
 	case core.Persist:
-		if s.owner.record = action.Record; action.IsForSignature && s.owner.crashesAfterRecord {
-			s.owner.crash()
-		}
+		s.owner.record = action.Record
 	case core.LogSignature:
 		if action.Header != nil {
 			s.world.recordBlock(action.Header)
@@ -133,7 +152,7 @@ func (l *signerLink) isCurrent() bool { return l.signer.links[l.entry] == l }
 // completeDial leaves a dial to an unreachable or paused node to the signer's own timeout.
 func (l *signerLink) completeDial() {
 	s, w := l.signer, l.signer.world
-	target := w.nodes[s.owner.getNodeIndex(l.entry)]
+	target := w.nodes[s.owner.nodes[l.entry]]
 	switch {
 	case !l.isCurrent() || target.side != s.side:
 	case target.current == nil:
@@ -144,7 +163,11 @@ func (l *signerLink) completeDial() {
 		l.link = w.openLink([2]*process{s.process, l.node.process}, [2]func(){l.notifySigner, l.notifyNode})
 		l.node.signerLinks[l.connection] = l
 		w.trace("%s connects to %s: connection=%d", s.name, target.name, l.connection)
-		s.executeActions(s.core.HandleConnected(s.readTime(), l.entry, &direct.Hello{Client: []byte(getClientLabel(target.index) + "/simulation")}))
+		l.node.call(func() { l.node.adapter.HandleSignerConnected(l.connection, s.owner.identity) })
+		peer := w.peers[target.index]
+		hello := &direct.Hello{Client: []byte(peer.Client + "/simulation"), DirectAddress: []byte(peer.DirectAddress), HighestVersion: types.LatestVersion}
+		hello.Credential.Credential.Member = peer.Member
+		s.executeActions(s.core.HandleConnected(s.readTime(), l.entry, hello))
 	}
 }
 
@@ -157,13 +180,11 @@ func (l *signerLink) notifySigner() {
 
 func (l *signerLink) notifyNode() {
 	delete(l.node.signerLinks, l.connection)
-	if l.isAttached {
-		l.node.call(func() { l.node.adapter.HandleSignerDisconnected(l.connection) })
-	}
+	n := l.node
+	n.call(func() { n.adapter.HandleSignerDisconnected(l.connection) })
 }
 
 func (l *signerLink) deliverToNode(frame Frame) {
-	l.isAttached = true
 	l.node.world.trace("%s receives frame kind=%d from %s", l.node.name, frame.Kind, l.signer.name)
 	l.node.call(func() { l.node.adapter.HandleSignerFrame(l.connection, frame) })
 }
@@ -177,6 +198,7 @@ func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
 	}
 	n.checkSignerMessage(message)
 	if l := n.signerLinks[connection]; l != nil {
+		l.checkRecoveredCertificate(message)
 		s := l.signer
 		l.sendOrdered(s.process, func() {
 			if l.isCurrent() {

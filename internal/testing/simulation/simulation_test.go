@@ -32,6 +32,34 @@ func TestSeedDeterminesRun(t *testing.T) {
 	}
 }
 
+func TestUpgradeProfileReachesVersion2(t *testing.T) {
+	t.Parallel()
+	if result, err := Run(9, getModelOptions("")); err != nil || result.Profile != "upgrade" || result.Version != types.Version2 {
+		t.Errorf("result=%+v error=%v, expected the profile upgrade and version 2", result, err)
+	}
+}
+
+// TestUnsafeFinalizeVotesAreCaught signs directly, on two conflicting blocks of slots 1 and 2.
+func TestUnsafeFinalizeVotesAreCaught(t *testing.T) {
+	for steps, expected := range map[string]string{
+		"finalize1":             "SIGNER-FINALIZE-1",
+		"vote1 vote2 finalize1": "SIGNER-FINALIZE-1",
+		"vote1 finalize1 vote2": "P3",
+	} {
+		w, votes := newWorld(1, Options{}, ""), map[string]types.Vote{}
+		for _, slot := range []uint64{1, 2} {
+			built := w.chain.Extend(w.chain.Origin, slot, types.BlockBody{})
+			w.recordBlock(new(built.Block.SignedHeader()))
+			votes[fmt.Sprint("vote", slot)] = types.Vote{Data: built.GetVoteData()}
+			votes[fmt.Sprint("finalize", slot)] = types.NewFinalizeVote(built.Block.Header).Encode()
+		}
+		for step := range strings.FieldsSeq(steps) {
+			w.recordVote(new(w.chain.SignVote(w.chain.Origin.State, 0, votes[step])))
+		}
+		expectViolation(t, w.violation, expected, 1)
+	}
+}
+
 // TestPlantedDefectsAreCaught gives each defect the first seeds of the profile that aims at it.
 func TestPlantedDefectsAreCaught(t *testing.T) {
 	t.Parallel()
@@ -56,6 +84,13 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 		{"bans after a timeout", "network", "NET-SCORE-1"},
 		{"serves signers only from the start", "failover", "SIGNER-NODES-1"},
 		{"prunes votes only at finality", "stall", "NODE-MEMORY-1"},
+		{"does not count stake", "stale", "P4"},
+		{"drops finalize votes", "locks", "LATENCY"},
+		{"reports the head as certified", "locks", "SERVE-9"},
+		{"does not sync the highest certificate", "locks", "NODE-STORE-2"},
+		{"does not send a loose certificate", "locks", "NET-STATUS-3"},
+		{"forwards unverified certificates", "network", "GRID-VERIFY-1"},
+		{"bans a link for a valid certificate", "network", "GRID-BAN-1"},
 		{"needs a recent block", "crashes", "LIVENESS"},
 	} {
 		t.Run(string(testCase.defect), func(t *testing.T) {

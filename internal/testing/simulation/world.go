@@ -15,13 +15,8 @@ import (
 )
 
 const (
-	nodeCount = 5
-	// groupCount groups have equal stake, so one may be faulty and two stall finality. Signer i prefers node i.
-	groupCount = 4
-	// clientCount labels are assigned to the nodes in rotation, so that the signers' agreement rule applies.
-	clientCount = 3
-	slotMs      = 6000
-	tickMs      = slotMs / 60
+	slotMs = 6000
+	tickMs = slotMs / 60
 	// startSlot is early enough for the signers' fences to pass before slot 1.
 	startSlot = -4
 )
@@ -32,6 +27,7 @@ type world struct {
 	options          Options
 	scratchDirectory string
 	random           *rand.Rand
+	profile          profile
 	chain            *builder.Builder
 	genesisBytes     []byte
 	peers            []Peer
@@ -55,24 +51,19 @@ type world struct {
 
 func newWorld(seed uint64, options Options, scratchDirectory string) *world {
 	w := &world{seed: seed, options: options, scratchDirectory: scratchDirectory, random: rand.New(rand.NewPCG(seed, 0)), digest: fnv.New64a()}
-	layout := builder.NewSmallLayout()
-	layout.Config.SlotDurationMs, layout.Config.SlotsPerCheckpoint = slotMs, pick[uint64](w, 1, 1, 2, 4)
-	layout.MemberCount, layout.Stakes = nodeCount, layout.Stakes[:groupCount]
-	w.chain = builder.New(seed, layout)
+	w.profile = selectProfile(seed)
+	w.chain = w.buildChain()
 	w.genesisBytes = ssz.MarshalUnchecked(w.chain.Genesis)
 	w.nowMs = w.getSlotStartMs(startSlot)
 	w.history = newHistory(w.chain.Origin)
-	for index := range nodeCount {
-		publicKey := w.chain.Keys.NewEdKey()
-		w.peers = append(w.peers, Peer{
-			Seed: [32]byte(w.chain.Keys.GetEdKey(publicKey).Seed()), PublicKey: publicKey,
-			Member: uint64(index), DirectAddress: fmt.Sprintf("node%d.invalid:9001", index),
-		})
+	for index, member := range w.profile.topology.listNodeMembers() {
+		w.peers = append(w.peers, w.newPeer(index, member))
 		w.nodes = append(w.nodes, &nodeMachine{machine: w.newMachine("node", index)})
 		w.banks = append(w.banks, &bank{node: w.nodes[index]})
 	}
 	for index := range groupCount {
-		w.signers = append(w.signers, &signerMachine{machine: w.newMachine("signer", index)})
+		identity := Signer{PublicKey: w.chain.Keys.NewEdKey(), Member: w.peers[index].Member}
+		w.signers = append(w.signers, &signerMachine{machine: w.newMachine("signer", index), identity: identity, nodes: w.listSignerNodes(index)})
 	}
 	return w
 }
@@ -143,8 +134,9 @@ func (w *world) newLogger(name string) *slog.Logger {
 // fail records the first violation, which ends the run after the current event.
 func (w *world) fail(check, format string, arguments ...any) {
 	if w.violation == nil {
-		w.violation = &Violation{Seed: w.seed, Check: check, Detail: fmt.Sprintf("%s: %s\nprofile=%s slots_per_checkpoint=%d faults:\n  %s",
-			w.formatTime(w.nowMs), fmt.Sprintf(format, arguments...), w.result.Profile, w.chain.Config.SlotsPerCheckpoint, strings.Join(w.plan.descriptions, "\n  "))}
+		w.violation = &Violation{Seed: w.seed, Check: check, Detail: fmt.Sprintf("%s: %s\nprofile=%s topology=%s versions=%s slots_per_checkpoint=%d faults:\n  %s",
+			w.formatTime(w.nowMs), fmt.Sprintf(format, arguments...), w.profile.name, w.profile.topology, w.profile.versions,
+			w.chain.Config.SlotsPerCheckpoint, strings.Join(w.plan.descriptions, "\n  "))}
 	}
 }
 

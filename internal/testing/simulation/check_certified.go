@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// maxBareStatusCount statuses may lack the loose certificate, so that a node need not send both in one call.
+const maxBareStatusCount = 2
+
+// checkCertified checks a report on which a signer may lock, and records that the disk must keep it.
+func (n *nodeProcess) checkCertified(report *direct.Certified) {
+	h, image := &n.world.history, &n.owner.image
+	n.checkService("reported a certificate")
+	certified := h.blocks[report.BlockRoot]
+	if certified == nil || certified.header.Slot != report.Slot || !certified.hasFinalizeRound() ||
+		!h.voters[certified.GetVoteData()].AreQuorum(certified.State.Core.Sets) {
+		n.world.fail("SERVE-9", "%s reported block %s as certified in slot=%d, expected a version 2 block with the votes of a quorum", n.name, h.describe(report.BlockRoot), report.Slot)
+		return
+	}
+	n.hasReportedCertified = true
+	if image.certified == nil || report.Slot > image.certified.header.Slot {
+		image.certified = certified
+	}
+}
+
+// mustKeep reports whether b, which may be nil, can be in the node's tree.
+func (n *nodeProcess) mustKeep(b *block) bool {
+	return b != nil && b.descendsFrom(n.owner.image.finalized) && !n.world.chain.Config.IsFutureSlot(b.header.Slot, n.getUnixMs())
+}
+
+// checkRecoveredCertificate checks that a restarted node tells each signer, before its first ready
+// status, of a certificate at least as high as the one that it reported before the crash.
+func (l *signerLink) checkRecoveredCertificate(message direct.Message) {
+	n := l.node
+	switch message := message.(type) {
+	case *direct.Certified:
+		l.certifiedSlot = max(l.certifiedSlot, message.Slot)
+	case *direct.NodeStatus:
+		if message.State == direct.StateReady && n.mustKeep(n.certifiedAtStart) && l.certifiedSlot < n.certifiedAtStart.header.Slot {
+			n.world.fail("NODE-STORE-2", "%s told %s that it is ready after Certified for slot=%d, expected at least %s, which it reported before its crash (SERVE-9)",
+				n.name, l.signer.name, l.certifiedSlot, n.world.history.describe(n.certifiedAtStart.root))
+		}
+	}
+}
+
+// checkLooseCertificate runs for each status that the node sends on s.
+func (n *nodeProcess) checkLooseCertificate(s *session, status *types.Status) {
+	certified := n.owner.image.certified
+	if !n.hasReportedCertified || !n.mustKeep(certified) ||
+		certified.header.Slot <= max(status.Head.JustifiedSlot, n.getHead().JustifiedSlot) || int64(certified.header.Slot) > n.getClockSlot()-2 {
+		s.bareStatusCount = 0
+		return
+	}
+	s.bareStatusCount++
+	if s.bareStatusCount > maxBareStatusCount {
+		n.world.fail("NET-STATUS-3", "%s sent %d statuses without its loose certificate for %s", n.name, s.bareStatusCount, n.world.history.describe(certified.root))
+	}
+}

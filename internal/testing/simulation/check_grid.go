@@ -1,0 +1,102 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// checkLinkFrame checks that a frame decodes, and has only signatures that signers have released.
+func (n *nodeProcess) checkLinkFrame(frame Frame) {
+	h, key := &n.world.history, string(rune(frame.Kind))+string(frame.Payload)
+	if h.isValidFrame[key] {
+		return
+	}
+	err := h.checkLinkFrame(frame)
+	if err != nil {
+		n.world.fail("GRID-VERIFY-1", "%s sent an invalid link frame of kind=%d: %v", n.name, frame.Kind, err)
+	}
+	h.isValidFrame[key] = err == nil
+}
+
+func (h *history) checkLinkFrame(frame Frame) error {
+	switch frame.Kind {
+	case kindLinkState:
+		return ssz.Unmarshal(frame.Payload, new(types.LinkState))
+	case kindCertificateRequest, kindSumRequest:
+		return ssz.Unmarshal(frame.Payload, new(types.VoteData))
+	case kindVote:
+		return checkPayload(frame.Payload, h.checkPointVote)
+	case kindSum:
+		return checkPayload(frame.Payload, func(sum types.MemberSum) error {
+			votes, err := sum.Votes.Compress()
+			return errors.Join(err, h.checkSum(votes))
+		})
+	case kindCertificate:
+		return checkPayload(frame.Payload, func(uncompressed types.PointCertificate) error {
+			certificate, err := uncompressed.Compress()
+			return errors.Join(err, h.checkCertificate(certificate))
+		})
+	default:
+		return fmt.Errorf("expected a kind in %d..%d", kindLinkState, kindSumRequest)
+	}
+}
+
+func checkPayload[T any](payload []byte, checkValue func(T) error) error {
+	var value T
+	if err := ssz.Unmarshal(payload, &value); err != nil {
+		return err
+	}
+	return checkValue(value)
+}
+
+func (h *history) checkPointVote(uncompressed types.PointVote) error {
+	vote, err := uncompressed.Compress()
+	if err != nil || h.signedVotes[groupSlot{vote.GroupID, vote.Vote.Data.Slot}] != vote {
+		return fmt.Errorf("group=%d released no such vote: %+v", vote.GroupID, vote.Vote)
+	}
+	return nil
+}
+
+// checkSum compares each aggregate with the sum of the released votes, which needs no pairing.
+func (h *history) checkSum(sum types.Certificate) error {
+	target := h.blocks[sum.Data.BlockRoot]
+	if target == nil {
+		return fmt.Errorf("block_root=%s, expected a signed block", sum.Data.BlockRoot)
+	}
+	committee := consensus.GetCommittee(target.State.Core.Sets)
+	return errors.Join(h.checkAggregate(committee, types.Vote{Data: sum.Data, Commit: true}, sum.Commit), h.checkAggregate(committee, types.Vote{Data: sum.Data}, sum.Plain))
+}
+
+func (h *history) checkAggregate(committee []types.SetEntry, vote types.Vote, aggregate types.Aggregate) error {
+	if len(aggregate.Bits) != len(committee) {
+		return fmt.Errorf("bit count=%d, expected %d", len(aggregate.Bits), len(committee))
+	}
+	signatures := []bls.Signature{bls.GetInfinitySignature()}
+	for groupID := range consensus.GetSigners(committee, aggregate) {
+		released := h.signedVotes[groupSlot{groupID, vote.Data.Slot}]
+		if released.Vote != vote {
+			return fmt.Errorf("group=%d released no such vote: %+v", groupID, vote)
+		}
+		signatures = append(signatures, released.Signature)
+	}
+	if must(bls.AggregateSignatures(signatures)) != aggregate.Signature {
+		return fmt.Errorf("the signature for block slot=%d and commit=%t is not the sum of its bits' votes", vote.Data.GetBlockSlot(), vote.Commit)
+	}
+	return nil
+}
+
+func (h *history) checkCertificate(certificate types.Certificate) error {
+	if err := h.checkSum(certificate); err != nil {
+		return err
+	}
+	sets := h.blocks[certificate.Data.BlockRoot].State.Core.Sets
+	if signers := consensus.GetSigners(consensus.GetCommittee(sets), certificate.Commit, certificate.Plain); !signers.AreQuorum(sets) {
+		return fmt.Errorf("signers=%v, expected a quorum", signers)
+	}
+	return nil
+}

@@ -1,0 +1,81 @@
+package simulation
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// groupHistory is what one group has signed.
+type groupHistory struct {
+	// voted has the blocks of its block votes, oldest first.
+	voted                          []*block
+	lastVoteSlot, lastFinalizeSlot uint64
+	// lockSlot is the lowest source.slot that its votes so far allow.
+	lockSlot uint64
+	// hasLostRecord is true if an old or empty disk may have lowered its lock.
+	hasLostRecord bool
+}
+
+// signersByData has the groups that signed each vote data.
+type signersByData map[types.VoteData]consensus.Signers
+
+func (s signersByData) addVote(signed *types.SignedVote) {
+	if s[signed.Vote.Data] == nil {
+		s[signed.Vote.Data] = consensus.Signers{}
+	}
+	s[signed.Vote.Data][signed.GroupID] = true
+}
+
+// recordVote checks P3, and P1 for every finality proof that could be assembled from the released votes.
+func (w *world) recordVote(signed *types.SignedVote) {
+	h, data, group := &w.history, signed.Vote.Data, &w.history.groups[signed.GroupID]
+	w.trace("signer%d votes for %s: is_finalize=%t source_slot=%d commit=%t", signed.GroupID, h.describe(data.BlockRoot), data.IsFinalize(), data.Source.Slot, signed.Vote.Commit)
+	key := groupSlot{signed.GroupID, data.Slot}
+	if earlier, exists := h.signedVotes[key]; exists && earlier.Vote != signed.Vote {
+		w.fail("P3", "group=%d signed two votes for slot=%d: %+v and %+v", key.groupID, key.slot, earlier.Vote, signed.Vote)
+	}
+	// The source of a finalize vote is its own block, so this also checks the early lock.
+	if data.Source.Slot < group.lockSlot && !group.hasLostRecord {
+		w.fail("P3", "group=%d voted with source.slot=%d, expected at least its lock_slot=%d", key.groupID, data.Source.Slot, group.lockSlot)
+	}
+	h.signedVotes[key], group.lockSlot = *signed, data.Source.Slot
+	target := h.blocks[data.BlockRoot]
+	if target == nil || data != target.GetVoteData() && signed.Vote != types.NewFinalizeVote(target.header).Encode() {
+		w.fail("P2", "group=%d voted for %+v, expected the reference's vote data of a signed block", key.groupID, data)
+		return
+	}
+	if data.IsFinalize() {
+		w.checkFinalizeVote(signed.GroupID, target)
+		group.lastFinalizeSlot = target.header.Slot
+	} else {
+		group.voted, group.lastVoteSlot = append(group.voted, target), target.header.Slot
+	}
+	h.voters.addVote(signed)
+	if signed.Vote.Commit {
+		h.committers.addVote(signed)
+	}
+	if h.committers[data].AreQuorum(target.State.Core.Sets) {
+		w.recordProof(types.FinalityProof{Data: data})
+	}
+}
+
+func (w *world) checkFinalizeVote(groupID uint64, target *block) {
+	voted := w.history.groups[groupID].voted
+	index := slices.Index(voted, target)
+	if index < 0 || slices.ContainsFunc(voted[index:], func(later *block) bool { return !later.descendsFrom(target) }) {
+		w.fail("SIGNER-FINALIZE-1", "group=%d signed a finalize vote for %s, expected a block that it voted for and that its later votes descend from",
+			groupID, w.history.describe(target.root))
+	}
+}
+
+func (w *world) recordProof(proof types.FinalityProof) {
+	h := &w.history
+	h.provenHorizon = max(h.provenHorizon, proof.GetHorizon(w.chain.Config))
+	if source := h.blocks[proof.Data.Source.Root]; source.descendsFrom(h.proven) {
+		h.proven = source
+	} else if !h.proven.descendsFrom(source) {
+		w.fail("P1", "quorums committed to the conflicting blocks %s and %s", h.describe(source.root), h.describe(h.proven.root))
+	}
+}

@@ -1,0 +1,151 @@
+package simulation
+
+import (
+	"puddlewick.example/puddlewick/protocol/bls"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// The frame kinds of spec/grid.md.
+const (
+	kindLinkState = 17 + iota
+	kindVote
+	kindSum
+	kindCertificate
+	kindCertificateRequest
+	kindSumRequest
+)
+
+const linkBanSlots = 256
+
+// gridLink is one node's end of a link of the grid.
+type gridLink struct {
+	*link
+	remote *nodeProcess
+}
+
+// gridPeer is what a process has for one other node.
+type gridPeer struct {
+	link          *gridLink // nil without one
+	bannedUntilMs int64
+	hasForged     bool
+}
+
+// dialLinks runs when a node becomes ready.
+func (n *nodeProcess) dialLinks() {
+	for _, other := range n.world.nodes {
+		if other != n.owner {
+			n.schedule(n.world.drawDelayMs(), func() { openGridLink(n, other.current) })
+		}
+	}
+}
+
+// closeLinks runs when a node stops being ready.
+func (n *nodeProcess) closeLinks() {
+	for _, peer := range n.grid {
+		if peer.link != nil {
+			peer.link.close()
+		}
+	}
+}
+
+func openGridLink(first, second *nodeProcess) {
+	if first == nil || second == nil {
+		return
+	}
+	first.closeStaleLink(second)
+	second.closeStaleLink(first)
+	if !first.mayLink(second) || !second.mayLink(first) {
+		return
+	}
+	first.world.trace("%s links to %s", first.name, second.name)
+	l := first.world.openLink([2]*process{first.process, second.process},
+		[2]func(){func() { first.endLink(second.index) }, func() { second.endLink(first.index) }})
+	first.grid[second.index].link, second.grid[first.index].link = &gridLink{l, second}, &gridLink{l, first}
+	first.call(func() { first.adapter.HandleLinkOpened(second.index) })
+	second.call(func() { second.adapter.HandleLinkOpened(first.index) })
+}
+
+// closeStaleLink closes a half-open link with an earlier process of the other node.
+func (n *nodeProcess) closeStaleLink(other *nodeProcess) {
+	existing := n.grid[other.index].link
+	if existing != nil && existing.remote != other && n.side == other.side {
+		existing.close()
+	}
+}
+
+func (n *nodeProcess) mayLink(other *nodeProcess) bool {
+	peer := n.grid[other.index]
+	return !n.isPaused && n.side == other.side && n.view.State == Ready && peer.link == nil && n.world.nowMs >= peer.bannedUntilMs
+}
+
+func (n *nodeProcess) endLink(peer int) {
+	n.world.trace("%s loses its link to node%d", n.name, peer)
+	n.grid[peer].link = nil
+	n.call(func() { n.adapter.HandleLinkClosed(peer) })
+}
+
+func (n *nodeProcess) banLink(peer int, cause error) {
+	banned := &n.grid[peer]
+	if !banned.hasForged {
+		n.world.fail("GRID-BAN-1", "%s banned its link to node%d, whose frames were intact: %v", n.name, peer, cause)
+	}
+	banned.bannedUntilMs = n.world.nowMs + linkBanSlots*slotMs
+	if banned.link != nil {
+		banned.link.close()
+	}
+}
+
+func (n *nodeProcess) sendLinkFrame(peer int, frame Frame) {
+	w, l := n.world, n.grid[peer].link
+	n.checkLinkFrame(frame)
+	if l == nil || w.violation != nil {
+		return
+	}
+	isForeign := w.peers[peer].Member != w.peers[n.index].Member
+	// A stream loses no single frame, so loss breaks the link with all its later frames.
+	if w.drawPercent(w.network.lossPercent / 3) {
+		l.isBroken = true
+	}
+	if isForeign && n.owner.losesForeignFrames {
+		return
+	}
+	if isForeign && n.owner.forgesSums && (frame.Kind == kindSum || frame.Kind == kindCertificate) {
+		frame, l.remote.grid[n.index].hasForged = forgeFrame(frame), true
+	}
+	l.sendOrdered(l.remote.process, func() {
+		w.trace("%s receives link frame kind=%d from %s", l.remote.name, frame.Kind, n.name)
+		l.remote.call(func() { l.remote.adapter.HandleLinkFrame(n.index, frame) })
+	})
+}
+
+// forgeFrame doubles the signatures of a valid sum or certificate, so that they are in the subgroup but do not verify.
+func forgeFrame(frame Frame) Frame {
+	doubleSignatures := func(votes *types.PointCertificate) {
+		for _, point := range []*bls.Point{&votes.Commit.Signature, &votes.Plain.Signature} {
+			signature := must(point.Compress())
+			*point = must(must(bls.AggregateSignatures([]bls.Signature{signature, signature})).Decompress())
+		}
+	}
+	if frame.Kind == kindSum {
+		sum := mustDecode[types.MemberSum](frame.Payload)
+		doubleSignatures(&sum.Votes)
+		return Frame{kindSum, ssz.MarshalUnchecked(sum)}
+	}
+	certificate := mustDecode[types.PointCertificate](frame.Payload)
+	doubleSignatures(certificate)
+	return Frame{kindCertificate, ssz.MarshalUnchecked(certificate)}
+}
+
+// must panics on an error, which Run reports as a violation.
+func must[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
+}
+
+func mustDecode[T any](data []byte) *T {
+	value := new(T)
+	return must(value, ssz.Unmarshal(data, value))
+}
