@@ -35,7 +35,7 @@ type benchmark struct {
 	repeatCount                    int
 	peerBatchSize                  int
 	accountCounts, validatorCounts []uint
-	groupCounts, historyCounts     []uint
+	historyCounts                  []uint
 	maxFillDuration                time.Duration
 	search                         searchOptions
 	maxDiskMiB                     int64
@@ -62,7 +62,6 @@ func getSuites() map[string]suite {
 		"import":     {(*benchmark).runImport, false},
 		"endpoints":  {(*benchmark).runEndpoints, false},
 		"growth":     {(*benchmark).runGrowth, false},
-		"groups":     {(*benchmark).runGroups, false},
 		"history":    {(*benchmark).runHistory, false},
 	}
 }
@@ -70,7 +69,8 @@ func getSuites() map[string]suite {
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	err := newCommand().ExecuteContext(ctx)
-	if stop(); err != nil {
+	stop()
+	if err != nil {
 		os.Exit(1)
 	}
 }
@@ -82,22 +82,21 @@ func newCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error { return b.run(command.Context()) },
 	}
 	flags := command.Flags()
-	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth", "groups", "history"}, "the suites to run, in order")
-	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure; the first four suites accept "+peerName)
+	flags.StringSliceVar(&b.suiteNames, "suites", []string{"cost", "capacity", "saturation", "overload", "import", "endpoints", "growth", "history"}, "the suites to run, in order")
+	flags.StringSliceVar(&b.clients, "clients", []string{"heron", "coot", "teal", peerName}, "the clients to measure, or "+mixedClients+"; the first four suites accept "+peerName)
 	flags.IntSliceVar(&b.coreList, "cores", []int{0, 1, 2, 3, 4, 5, 6, 7}, "one core for each of four nodes, then the cores of the signers and the load generator")
 	flags.StringVar(&b.binDirectory, "bin-dir", "", "the directory of the programs (default: beside this one, or PATH)")
 	flags.StringVar(&b.outputDirectory, "output", "output/bench", "the directory of results.jsonl, profiles and the networks' stores")
 	flags.Uint64Var(&b.seed, "seed", 1, "the seed of the traffic; each repetition adds 1")
 	flags.Float64Var(&b.rate, "rate", 16667, "offered transfers a second, and the first rate of the saturation search")
 	flags.Uint64Var(&b.slotCount, "slots", 10, "the length of each load; five epochs are 160")
-	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 4, "32 is the production value, and makes each load wait for the end of its epoch")
+	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 32, "the interval of epoch proofs")
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")
 	flags.IntVar(&b.peerBatchSize, "cometbft-batch", 10, "transfers in one JSON-RPC request; 10 is CometBFT's default limit")
 	flags.UintSliceVar(&b.accountCounts, "accounts", []uint{100_000, 1_000_000}, "growth: the account counts, or 0 for none; 10000000 needs about 30 GiB of memory and a max-disk-mib of 10000")
 	flags.UintSliceVar(&b.validatorCounts, "validators", []uint{200_000}, "growth: the validator counts, or 0 for none, each with 100,000 accounts")
-	flags.UintSliceVar(&b.groupCounts, "groups", []uint{600, 2000, 20_000}, "groups: the numbers of key groups, from 600 to 20000")
 	flags.UintSliceVar(&b.historyCounts, "history", []uint{100_000, 10_000_000}, "history: ascending numbers of transfers; 100000000 needs a max-disk-mib of about 25000")
 	flags.DurationVar(&b.maxFillDuration, "max-fill-duration", time.Hour, "history: the chain stops growing after this time, or near max-disk-mib, and is measured as it is")
 	flags.Float64Var(&b.search.factor, "search-factor", 1.5, "saturation: the ratio of two probes' rates until the verdict changes")
@@ -121,9 +120,6 @@ func (b *benchmark) validate() (err error) {
 	}
 	if !(b.search.factor > 1) {
 		return fmt.Errorf("search-factor=%g, expected more than 1", b.search.factor)
-	}
-	if slices.ContainsFunc(b.groupCounts, func(count uint) bool { return count < minGroupCount }) {
-		return fmt.Errorf("groups=%v, expected at least %d each", b.groupCounts, minGroupCount)
 	}
 	b.layout, err = cores.NewLayout(b.coreList)
 	return err

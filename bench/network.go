@@ -11,14 +11,16 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/bench/internal/cores"
-	"puddlewick.example/puddlewick/bench/internal/groups"
 	"puddlewick.example/puddlewick/bench/internal/workload"
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// network is a running devnet of one client, with each node on its own cores.
+// mixedClients names a network of all clients, in which a second client confirms each block.
+const mixedClients = "mixed"
+
+// network is a running devnet, with each node on its own cores.
 type network struct {
 	*devnet.Network
 	slotDuration time.Duration
@@ -36,6 +38,9 @@ type network struct {
 func (b *benchmark) newNetworkOptions(client string, maxTransfersPerBlock uint64) devnet.Options {
 	options := devnet.NewOptions()
 	options.NodeCount, options.Clients, options.MaxTransfersPerBlock = cores.NodeCount, []string{client}, maxTransfersPerBlock
+	if client == mixedClients {
+		options.Clients = devnet.NewOptions().Clients
+	}
 	options.SlotDuration, options.SlotsPerCheckpoint = b.slotDuration, b.slotsPerCheckpoint
 	return options
 }
@@ -67,13 +72,6 @@ func (b *benchmark) withNetwork(ctx context.Context, options devnet.Options, nod
 	return n.limitDisk(ctx, b.maxDiskMiB, func(ctx context.Context) error {
 		if err := b.startNetwork(ctx, n, nodeFlags); err != nil {
 			return err
-		}
-		if options.GroupCount > options.NodeCount {
-			emulator, err := groups.Connect(ctx, n.GetDirectory())
-			if err != nil {
-				return err
-			}
-			go emulator.Run(ctx)
 		}
 		if err := n.waitForFirstBlock(ctx); err != nil {
 			return err

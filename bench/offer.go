@@ -82,7 +82,7 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 	}
 	result = summarizeSamples(samples, rate, n.slotDuration)
 	result.Report, result.RefusedRequestCount, result.headResult = report, report.BackpressureCount, heads
-	if float64(report.Finality.P99) > float64(slotsPerCheckpoint+slackSlots)*n.slotDuration.Seconds() {
+	if float64(report.Finality.P99) > slackSlots*n.slotDuration.Seconds() {
 		result.IsSustained = false
 	}
 	if err := report.Err(); err != nil {

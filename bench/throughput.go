@@ -17,7 +17,7 @@ import (
 const (
 	// warmUpSlots are left out of the rates and the costs: the first has no transfers to include.
 	warmUpSlots = 2
-	// slackSlots bounds a sustained load's backlog, and its p99 finality latency beyond one checkpoint.
+	// slackSlots bounds a sustained load's backlog, and its p99 finality latency.
 	slackSlots = 4
 )
 
