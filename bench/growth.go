@@ -30,7 +30,8 @@ func (r growthResult) String() string {
 
 func (b *benchmark) runGrowth(ctx context.Context, client string) (err error) {
 	standard := b.newNetworkOptions(client, b.getBlockLimit(standardRate))
-	standard.SlotsPerEpoch = max(growthEpochSlots, b.slotsPerCheckpoint)
+	standard.SlotsPerEpoch = growthEpochSlots
+	standard.SlotsPerCheckpoint = min(growthEpochSlots, b.slotsPerCheckpoint)
 	for _, count := range b.accountCounts {
 		options := standard
 		options.AccountCount = uint64(count)
