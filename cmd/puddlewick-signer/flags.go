@@ -57,7 +57,8 @@ func parseCommandLine(arguments []string) (*commandLine, error) {
 		return nil, fmt.Errorf("--config-file is required; see %s --help", programName)
 	}
 	var err error
-	if line.config, err = signerconfig.ReadFile(*configPath); err != nil {
+	line.config, err = signerconfig.ReadFile(*configPath)
+	if err != nil {
 		return nil, err
 	}
 	for _, key := range line.config.ListPathKeys() {

@@ -23,9 +23,9 @@ const (
 	exitFailure   = 1
 	exitDuplicate = 3
 
-	// maxProcessors lets sockets be served while the event loop computes. More only add threads
-	// and per-processor caches (journal/signer-cost.md).
-	maxProcessors = 2
+	// maxProcessors is 1 because the signer's work is sequential. A second one only adds thread
+	// wake-ups and per-processor caches (journal/signer-cost.md).
+	maxProcessors = 1
 )
 
 // version is set by the build.

@@ -69,18 +69,18 @@ func (i *Identity) Dial(ctx context.Context, address string, serverKey types.EdK
 	if err != nil {
 		return nil, err
 	}
-	return i.shakeHands(ctx, socket, tls.Client, &serverKey)
+	return i.runHandshake(ctx, socket, tls.Client, &serverKey)
 }
 
 // Accept is the server's side of Dial. The caller verifies RemoteHello.Credential against RemoteKey.
 func (i *Identity) Accept(ctx context.Context, socket net.Conn) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, HandshakeTimeout)
 	defer cancel()
-	return i.shakeHands(ctx, socket, tls.Server, nil)
+	return i.runHandshake(ctx, socket, tls.Server, nil)
 }
 
-// shakeHands closes socket if it fails. A nil expectedKey accepts any Ed25519 key.
-func (i *Identity) shakeHands(ctx context.Context, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, expectedKey *types.EdKey) (*Conn, error) {
+// runHandshake closes socket if it fails. A nil expectedKey accepts any Ed25519 key.
+func (i *Identity) runHandshake(ctx context.Context, socket net.Conn, wrap func(net.Conn, *tls.Config) *tls.Conn, expectedKey *types.EdKey) (*Conn, error) {
 	conn := &Conn{}
 	conn.stream = wrap(socket, &tls.Config{
 		MinVersion:             tls.VersionTLS13,

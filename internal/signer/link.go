@@ -127,7 +127,8 @@ func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, p
 	}
 	for err == nil {
 		var message direct.Message
-		if message, err = conn.Receive(); err == nil {
+		message, err = conn.Receive()
+		if err == nil {
 			postEvent(linkEvent{message: message})
 		}
 	}

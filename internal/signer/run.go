@@ -54,22 +54,26 @@ func Run(ctx context.Context, options Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.faults, err = newFaultInjector(options.Faults, group.network.Config); err != nil {
+	p.faults, err = newFaultInjector(options.Faults, group.network.Config)
+	if err != nil {
 		return err
 	}
 	defer p.faults.stop()
 	if err := config.CheckMembership(group.network.Config.IsDevelopment); err != nil {
 		return err
 	}
-	if p.dialer, err = newDialer(config, group.network, options.Client); err != nil {
+	p.dialer, err = newDialer(config, group.network, options.Client)
+	if err != nil {
 		return err
 	}
-	if p.store, err = store.Open(config.DataDirectory, group.owner); err != nil {
+	p.store, err = store.Open(config.DataDirectory, group.owner)
+	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, p.store.Close()) }()
 	if config.SignatureLog != "" {
-		if p.signatureLog, err = store.OpenSignatureLog(config.SignatureLog); err != nil {
+		p.signatureLog, err = store.OpenSignatureLog(config.SignatureLog)
+		if err != nil {
 			return err
 		}
 		defer func() { err = errors.Join(err, p.signatureLog.Close()) }()

@@ -1,6 +1,10 @@
 package model
 
-import "fmt"
+import (
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
 
 type proofKind int
 
@@ -37,11 +41,12 @@ func (t *tree) getProofSourceSlot(p proof) uint64 {
 
 // getHorizon returns the slot up to which p fixes the chain.
 func (t *tree) getHorizon(p proof) uint64 {
-	mutation := t.bounds.Mutation
-	if mutation == HorizonNeverRounded || p.kind == blockProof && mutation != HorizonAlwaysRounded {
-		return t.getProofSourceSlot(p)
+	sourceSlot := t.getProofSourceSlot(p)
+	data := types.VoteData{Source: types.Justified{Slot: sourceSlot}}
+	if t.bounds.Mutation == HorizonNeverRounded || p.kind == blockProof && t.bounds.Mutation != HorizonAlwaysRounded {
+		data = types.FinalizeVote{Slot: sourceSlot}.Encode().Data
 	}
-	return t.getBoundary(t.getProofSourceSlot(p))
+	return types.FinalityProof{Data: data}.GetHorizon(types.Config{SlotsPerCheckpoint: t.bounds.SlotsPerCheckpoint})
 }
 
 // claims holds what the safety claims forbid in a tree.

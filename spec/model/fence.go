@@ -72,7 +72,8 @@ func forEachMultiset(prefix, values []int64, count int, visit func([]int64)) {
 	}
 }
 
-// computePeerSlot implements NET-STATUS-2.
+// computePeerSlot is NET-STATUS-2 for peers of different members with equal stakes. Clamping the
+// node's clock between the two middle samples equals adding it as a further sample.
 func computePeerSlot(peers []int64, nodeSlot int64) int64 {
 	clocks := slices.Clone(peers)
 	if len(clocks)%2 == 0 {

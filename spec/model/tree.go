@@ -105,7 +105,7 @@ func (t *tree) forEachExtension(visit func() bool) {
 	}
 }
 
-// isCertificateValid implements STF-CERT-1 to STF-CERT-3. The age limit never binds within MaxBlocks slots.
+// isCertificateValid is STF-CERT-1 to STF-CERT-3 without the age limit, which only removes trees.
 func (t *tree) isCertificateValid(slot uint64, parent, certified int) bool {
 	parentBlock, certifiedBlock := &t.blocks[parent], &t.blocks[certified]
 	return parentBlock.getSourceSlot() < certifiedBlock.getSlot() && certifiedBlock.getSlot() < slot &&

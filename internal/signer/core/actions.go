@@ -60,8 +60,8 @@ func (c *Core) sendMessage(message direct.Message, recipients ...*connection) {
 
 func listNodeIndices(connections []*connection) []int {
 	indices := make([]int, len(connections))
-	for position, conn := range connections {
-		indices[position] = conn.node
+	for index, conn := range connections {
+		indices[index] = conn.node
 	}
 	return indices
 }

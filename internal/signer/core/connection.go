@@ -21,7 +21,7 @@ const (
 type connection struct {
 	node          int
 	list          *failoverList
-	position      int // the index in list.nodes
+	entryIndex    int // the index in list.nodes
 	isEstablished bool
 	isClosed      bool
 	// startTimeMs is the monotonic time of the Dial and then of its completion.
@@ -51,8 +51,8 @@ func (c *Core) describeNode(conn *connection) string {
 	return node.Client + "@" + node.Address
 }
 
-func (c *Core) openConnection(list *failoverList, position int) *connection {
-	conn := &connection{node: list.nodes[position], list: list, position: position, startTimeMs: c.now.MonotonicMs}
+func (c *Core) openConnection(list *failoverList, entryIndex int) *connection {
+	conn := &connection{node: list.nodes[entryIndex], list: list, entryIndex: entryIndex, startTimeMs: c.now.MonotonicMs}
 	c.connections = append(c.connections, conn)
 	slices.SortFunc(c.connections, func(a, b *connection) int { return a.node - b.node })
 	c.emit(Dial{Node: conn.node})

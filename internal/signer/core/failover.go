@@ -40,9 +40,9 @@ type failoverList struct {
 	isUnhealthy      bool
 	unhealthySinceMs int64
 
-	// nextPosition is where the sweep through the entries continues.
-	nextPosition    int
-	lastPosition    int
+	// nextEntryIndex is where the sweep through the entries continues.
+	nextEntryIndex  int
+	lastEntryIndex  int
 	firstDialTimeMs int64 // when entry 0 was last dialled
 	lastDialTimeMs  int64
 	// paceTimeMs is when the dial budget will be full again.
@@ -55,7 +55,7 @@ func newFailoverLists(nodes []signerconfig.Node) []*failoverList {
 		listIndex := slices.IndexFunc(lists, func(list *failoverList) bool { return nodes[list.nodes[0]].Client == node.Client })
 		if listIndex < 0 {
 			listIndex = len(lists)
-			lists = append(lists, &failoverList{lastPosition: -1, firstDialTimeMs: distantPastMs, lastDialTimeMs: distantPastMs, paceTimeMs: distantPastMs})
+			lists = append(lists, &failoverList{lastEntryIndex: -1, firstDialTimeMs: distantPastMs, lastDialTimeMs: distantPastMs, paceTimeMs: distantPastMs})
 		}
 		lists[listIndex].nodes = append(lists[listIndex].nodes, index)
 	}
@@ -65,7 +65,7 @@ func newFailoverLists(nodes []signerconfig.Node) []*failoverList {
 func (l *failoverList) removeConnection(conn *connection) {
 	if l.current == conn {
 		l.current, l.isUnhealthy = nil, false
-		l.nextPosition = conn.position + 1
+		l.nextEntryIndex = conn.entryIndex + 1
 	}
 	if l.candidate == conn {
 		l.candidate = nil
@@ -97,8 +97,8 @@ func (c *Core) advanceFailover(l *failoverList) {
 	if isSearching := c.isSearching(l); l.candidate == nil {
 		if isSearching {
 			c.dialSearchCandidate(l)
-		} else if l.current.position > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
-			c.dialCandidate(l, l.current.position) // A probe of the earlier entries.
+		} else if l.current.entryIndex > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
+			c.dialCandidate(l, l.current.entryIndex) // A probe of the earlier entries.
 		}
 	}
 }
@@ -135,7 +135,7 @@ func (c *Core) evaluateCandidate(l *failoverList) {
 		if l.current != nil {
 			c.closeConnection(l.current)
 		}
-		l.current, l.candidate, l.nextPosition = candidate, nil, candidate.position+1
+		l.current, l.candidate, l.nextEntryIndex = candidate, nil, candidate.entryIndex+1
 		c.logger.Info("using node", "node", c.describeNode(candidate))
 		return
 	}
@@ -157,7 +157,7 @@ func (c *Core) isCandidateBetter(l *failoverList) bool {
 		return true
 	}
 	candidateHealth, currentHealth := c.getHealth(l.candidate), c.getHealth(l.current)
-	if l.candidate.position < l.current.position {
+	if l.candidate.entryIndex < l.current.entryIndex {
 		// Equal health suffices only with the agreed head: current lacks it for a moment in most slots.
 		return candidateHealth > currentHealth || candidateHealth == currentHealth && candidateHealth > lacksAgreedHead
 	}
@@ -189,28 +189,28 @@ func (c *Core) dialSearchCandidate(l *failoverList) {
 // dialCandidate dials the next of the first entryCount entries, other than the current one. A
 // long sweep is interrupted once a slot for entry 0, which is the preferred node.
 func (c *Core) dialCandidate(l *failoverList, entryCount int) {
-	isCurrent := func(position int) bool { return l.current != nil && l.current.position == position }
-	position := 0
-	if isCurrent(0) || l.lastPosition == 0 || c.now.MonotonicMs < l.firstDialTimeMs+c.slotMs {
-		position = l.advanceSweep(entryCount)
-		if isCurrent(position) {
-			position = l.advanceSweep(entryCount)
+	isCurrent := func(entryIndex int) bool { return l.current != nil && l.current.entryIndex == entryIndex }
+	entryIndex := 0
+	if isCurrent(0) || l.lastEntryIndex == 0 || c.now.MonotonicMs < l.firstDialTimeMs+c.slotMs {
+		entryIndex = l.advanceSweep(entryCount)
+		if isCurrent(entryIndex) {
+			entryIndex = l.advanceSweep(entryCount)
 		}
 	} else {
-		l.nextPosition = max(l.nextPosition, 1)
+		l.nextEntryIndex = max(l.nextEntryIndex, 1)
 	}
-	l.lastPosition, l.lastDialTimeMs = position, c.now.MonotonicMs
-	if position == 0 {
+	l.lastEntryIndex, l.lastDialTimeMs = entryIndex, c.now.MonotonicMs
+	if entryIndex == 0 {
 		l.firstDialTimeMs = c.now.MonotonicMs
 	}
-	l.candidate = c.openConnection(l, position)
+	l.candidate = c.openConnection(l, entryIndex)
 	c.setTimer(c.getCandidateDeadlineMs(l.candidate))
 }
 
 func (l *failoverList) advanceSweep(entryCount int) int {
-	if l.nextPosition >= entryCount {
-		l.nextPosition = 0
+	if l.nextEntryIndex >= entryCount {
+		l.nextEntryIndex = 0
 	}
-	l.nextPosition++
-	return l.nextPosition - 1
+	l.nextEntryIndex++
+	return l.nextEntryIndex - 1
 }

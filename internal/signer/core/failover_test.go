@@ -105,7 +105,8 @@ func TestDeadClientCostsFewDials(t *testing.T) {
 	h.produceBlocks(slotCount)
 	dialCount := 0
 	for index := 0; index < 255; index += 3 {
-		if dialCount += h.nodes[index].dialCount; h.nodes[index].dialCount == 0 {
+		dialCount += h.nodes[index].dialCount
+		if h.nodes[index].dialCount == 0 {
 			t.Fatalf("node %d was never dialled", index)
 		}
 	}

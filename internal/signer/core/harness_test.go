@@ -134,7 +134,8 @@ func (h *harness) post(event func() []Action) {
 		}
 		event, h.pending = h.pending[0], h.pending[1:]
 		for _, action := range event() {
-			if h.actionsUntilCrash--; h.actionsUntilCrash == 0 {
+			h.actionsUntilCrash--
+			if h.actionsUntilCrash == 0 {
 				h.restartSigner()
 				break
 			}
@@ -268,7 +269,8 @@ func (h *harness) advanceTime(durationMs int64) {
 		if wakeTimeMs <= h.timeMs {
 			h.t.Fatalf("wake time=%d, expected after now=%d", wakeTimeMs, h.timeMs)
 		}
-		if h.timeMs = min(endMs, wakeTimeMs, slotStartMs); h.timeMs == wakeTimeMs {
+		h.timeMs = min(endMs, wakeTimeMs, slotStartMs)
+		if h.timeMs == wakeTimeMs {
 			h.post(func() []Action { return h.core.HandleTimer(h.readTime()) })
 		}
 		if h.timeMs == slotStartMs {
@@ -357,7 +359,8 @@ func (h *harness) requireCurrentNodes(expected ...int) {
 	h.t.Helper()
 	var current []int
 	for _, list := range h.core.lists {
-		if current = append(current, -1); list.current != nil {
+		current = append(current, -1)
+		if list.current != nil {
 			current[len(current)-1] = list.current.node
 		}
 	}

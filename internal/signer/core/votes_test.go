@@ -207,7 +207,8 @@ func TestWrongClockStopsSigningAndMovesNoWatermark(t *testing.T) {
 		for _, hasRestart := range []bool{false, true} {
 			h := newVotingHarness(t, 6, 3)
 			record := h.disk
-			if h.skewMs = skewMs; hasRestart {
+			h.skewMs = skewMs
+			if hasRestart {
 				h.restartSigner()
 			}
 			h.scheduleProposal(16)

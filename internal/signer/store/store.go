@@ -41,9 +41,11 @@ func Open(directory string, owner Owner) (*Store, error) {
 		return nil, fmt.Errorf("create datadir: %w", err)
 	}
 	store := &Store{owner: owner, lock: flock.New(filepath.Join(directory, lockFileName))}
-	if isLocked, err := store.lock.TryLock(); err != nil {
+	isLocked, err := store.lock.TryLock()
+	if err != nil {
 		return nil, fmt.Errorf("SIGNER-RECORD-1: lock datadir %s: %w", directory, err)
-	} else if !isLocked {
+	}
+	if !isLocked {
 		return nil, fmt.Errorf("SIGNER-RECORD-1: lock datadir %s: %w", directory, ErrLocked)
 	}
 	path := filepath.Join(directory, RecordFileName)
@@ -80,7 +82,8 @@ func (s *Store) openRecord(path string) (err error) {
 	if err != nil {
 		return err
 	}
-	if s.record, err = decodeRecord(content, s.owner); err != nil {
+	s.record, err = decodeRecord(content, s.owner)
+	if err != nil {
 		return err
 	}
 	// This also covers a file that was restored, or whose creator crashed before this step.
@@ -94,7 +97,8 @@ func createRecordFile(path string, content []byte) (*os.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = overwriteFile(file, content); err == nil {
+	err = overwriteFile(file, content)
+	if err == nil {
 		err = os.Rename(temporaryPath, path)
 	}
 	if err != nil {

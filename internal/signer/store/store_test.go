@@ -54,7 +54,8 @@ func TestOnlyOneOfManyConcurrentOpensSucceeds(t *testing.T) {
 	for index := range results {
 		openers.Go(func() {
 			var store *Store
-			if store, results[index] = Open(directory, testOwner); store != nil {
+			store, results[index] = Open(directory, testOwner)
+			if store != nil {
 				t.Cleanup(func() { store.Close() })
 			}
 		})

@@ -22,7 +22,8 @@ func TestResyncIsDueUnlessTicksCanMissIt(t *testing.T) {
 	} {
 		n := &nodeProcess{process: &process{machine: &machine{world: &world{}}}, view: Observation{State: Ready}}
 		n.recordClockStep(testCase.firstStepMs)
-		if n.world.nowMs = testCase.gapMs; testCase.isPause {
+		n.world.nowMs = testCase.gapMs
+		if testCase.isPause {
 			n.world.nowMs += testCase.changeMs
 			n.expectResync(testCase.gapMs, testCase.changeMs)
 		} else {

@@ -84,7 +84,8 @@ func (m *model) recoverDisk() error {
 		content, _ := m.disk.Read(name)
 		m.transfers = append(m.transfers, *mustDecode[types.SignedTransfer](content))
 	}
-	if m.lastTickSlot = m.getClockSlot(); m.lastTickSlot < 0 {
+	m.lastTickSlot = m.getClockSlot()
+	if m.lastTickSlot < 0 {
 		m.markSynced()
 	}
 	m.setClock()

@@ -85,7 +85,8 @@ func (m *nodeMachine) takeSnapshot() diskImage {
 	if image.disk != nil {
 		var err error
 		// A separate generator keeps the schedule independent of how many values the disk draws.
-		if image.disk, err = image.disk.Snapshot(rand.New(rand.NewPCG(m.world.random.Uint64(), 0))); err != nil {
+		image.disk, err = image.disk.Snapshot(rand.New(rand.NewPCG(m.world.random.Uint64(), 0)))
+		if err != nil {
 			m.world.fail("FATAL", "snapshot the disk of %s: %v", m.name, err)
 		}
 	}

@@ -23,7 +23,8 @@ func TestSeedDeterminesRun(t *testing.T) {
 	var results [2]Result
 	for index := range results {
 		var err error
-		if results[index], err = Run(6, getModelOptions("")); err != nil {
+		results[index], err = Run(6, getModelOptions(""))
+		if err != nil {
 			t.Fatal(err)
 		}
 	}
