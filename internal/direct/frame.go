@@ -15,7 +15,7 @@ const (
 	lengthBytes = 4
 	// DefaultFrameLimit bounds the length of a frame that has no block or transfers.
 	DefaultFrameLimit = 64 << 10
-	// proposalFrameLimit bounds a frame with a Proposal, and exceeds the largest TransferBatch.
+	// proposalFrameLimit bounds a frame with a Proposal, and exceeds the largest TransferBatch, Part and LinkState.
 	proposalFrameLimit = 3 << 20
 )
 
@@ -77,7 +77,7 @@ func ReadMessage(reader io.Reader) (Message, error) {
 
 func getFrameLimit(kind Kind) uint64 {
 	switch kind {
-	case KindTransferBatch, KindBuildResponse, KindConfirmRequest, KindPublishBlock:
+	case KindTransferBatch, KindBuildResponse, KindConfirmRequest, KindPublishBlock, KindPart, KindLinkState:
 		return proposalFrameLimit
 	default:
 		return DefaultFrameLimit

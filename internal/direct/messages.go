@@ -28,15 +28,6 @@ const (
 // Hello is the first frame in each direction.
 type Hello types.Hello
 
-// The values of Goodbye.Reason.
-const (
-	ReasonShutdown uint8 = iota + 1
-	ReasonWrongNetwork
-	ReasonBadCredential
-	ReasonTooManyPeers
-	ReasonProtocolViolation
-)
-
 // Goodbye announces that the sender closes the connection.
 type Goodbye types.Goodbye
 
@@ -181,6 +172,6 @@ func newMessage(kind Kind) Message {
 	case KindCertified:
 		return new(Certified)
 	default:
-		return nil
+		return newNodeMessage(kind)
 	}
 }

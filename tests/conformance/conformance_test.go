@@ -2,8 +2,6 @@
 package conformance_test
 
 import (
-	"cmp"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strings"
@@ -11,30 +9,30 @@ import (
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/testing/conformance"
+	"puddlewick.example/puddlewick/tests/shell"
 )
 
-// TestClientsConform uses the programs in PUDDLEWICK_BIN_DIR or else in bin/, and the clients in
-// PUDDLEWICK_CLIENTS or else all three.
+// TestClientsConform builds the programs, unless PUDDLEWICK_BIN_DIR names others.
 func TestClientsConform(t *testing.T) {
+	binDirectory := shell.PrepareBinDirectory(t)
 	var clients sync.WaitGroup
 	defer clients.Wait()
-	for client := range strings.SplitSeq(cmp.Or(os.Getenv("PUDDLEWICK_CLIENTS"), "heron,coot,teal"), ",") {
+	for _, client := range shell.GetClients() {
 		// The cases mostly wait for slots, so the clients run at once whatever -parallel says.
-		clients.Go(func() { t.Run(client, func(t *testing.T) { runSuite(t, client) }) })
+		clients.Go(func() { t.Run(client, func(t *testing.T) { runSuite(t, filepath.Join(binDirectory, client)) }) })
 	}
 }
 
-func runSuite(t *testing.T, client string) {
-	program := filepath.Join(cmp.Or(os.Getenv("PUDDLEWICK_BIN_DIR"), "../../bin"), client)
-	if _, err := os.Stat(program); err != nil {
-		t.Skipf("run `make build` first: %v", err)
-	}
+func runSuite(t *testing.T, program string) {
 	report, err := conformance.Run(t.Context(), conformance.Options{
 		Program: program, Timeout: conformance.DefaultTimeout, OutputDirectory: "../../output/conformance",
 		WorkerCount: min(2+runtime.GOMAXPROCS(0), conformance.DefaultWorkerCount),
 	})
 	if err != nil {
 		t.Fatal(err)
+	}
+	if actual, expected := len(report.Results), len(conformance.GetCaseNames()); actual != expected || actual == 0 {
+		t.Fatalf("result count=%d, expected %d and at least 1", actual, expected)
 	}
 	for _, result := range report.Results {
 		t.Run(result.Name, func(t *testing.T) {

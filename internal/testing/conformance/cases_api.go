@@ -28,6 +28,8 @@ func getAPICases() []testCase {
 		{"api/node", "API-JSON-1", checkNodeEndpoints},
 		{"api/chain", "API-JSON-1 API-ID-1 FC-FINAL-4 NODE-STORE-5", checkChainEndpoints},
 		{"api/errors", "API-ERROR-1 API-LIMIT-1 API-AUTH-1", checkErrors},
+		{"api/edge_cases", "API-EDGE-1 API-JSON-1 API-ID-1", checkEdgeCases},
+		{"api/block_parts", "PART-ROOT-1", checkBlockParts},
 		{"api/events", "API-JSON-1 FC-HEAD-1", checkEvents},
 		{"api/syncing", "API-READY-1 SYNC-STATE-1 SYNC-RETURN-1", checkSyncingAnswers},
 		{"api/tokens", "API-AUTH-1 CRED-1 CRED-2 CRED-3 CRED-4 CRED-5", checkTokens},
@@ -180,7 +182,7 @@ func checkErrors(h *harness) {
 	unknownRoot := types.Root{1}.String()
 	for _, path := range []string{
 		"/no/such/path", standard + "beacon/headers/" + unknownRoot, standard + "beacon/headers/1000000", standard + "beacon/states/" + unknownRoot + "/root",
-		standard + "beacon/states/genesis/finality_checkpoints", own + "blocks/" + unknownRoot, own + "states/" + unknownRoot, own + "accounts/16",
+		standard + "beacon/states/genesis/finality_checkpoints", own + "blocks/" + unknownRoot, own + "states/" + unknownRoot, own + "accounts/16", own + "accounts/16/queue",
 		own + "accounts/18446744073709551615", own + "checkpoints/18446744073709551615", own + "finality_proofs/1000", own + "states/head/chunks/2",
 	} {
 		h.expectError(h.node.get(path), http.StatusNotFound, sdk.ErrNotFound)
@@ -273,6 +275,7 @@ func (h *harness) expectHeadRefused(code sdk.Code) {
 		"/eth/v1/beacon/headers/head", fmt.Sprintf("/eth/v1/beacon/headers/%d", head.Header.Slot), "/eth/v1/beacon/headers/" + head.Root().String(),
 		"/eth/v1/beacon/states/head/root", "/eth/v1/beacon/states/justified/root", "/eth/v1/beacon/states/head/finality_checkpoints",
 		"/puddlewick/v1/blocks/head", "/puddlewick/v1/states/head", "/puddlewick/v1/states/head/manifest", "/puddlewick/v1/accounts/1?state=head",
+		"/puddlewick/v1/accounts/1/queue", "/puddlewick/v1/participation", "/puddlewick/v1/blocks/head/manifest", "/puddlewick/v1/blocks/head/parts/0",
 		transfersPath + "/" + types.Transfer{Nonce: 1000}.ID().String(),
 	} {
 		h.expectError(h.node.get(path), http.StatusServiceUnavailable, code)
@@ -293,6 +296,8 @@ func checkSyncingAnswers(h *harness) {
 	expectEqual(h, "is_syncing", must(h.node.GetSyncStatus(h.ctx))(h).IsSyncing, true)
 	h.expectHeadRefused(sdk.ErrSyncing)
 	finalized := h.chain.GetFinalized()
+	h.expectGenesisStateRoot()
+	h.expectProtocol(types.Version2, 0)
 	h.expectBlock(sdk.Finalized, finalized, true)
 	h.expectState(sdk.Finalized, finalized, true)
 	h.expectAccount(must(h.node.GetAccount(h.ctx, 1))(h), finalized, true)
@@ -307,9 +312,9 @@ func (h *harness) newIssuer(member uint64) credential.Issuer {
 	return credential.Issuer{Member: member, Key: h.Keys.GetEdKey(h.Genesis.Members[member].PublicKey), GenesisRoot: h.GenesisRoot, ExpiryTime: math.MaxUint32}
 }
 
-// startTLSNode starts a ready node with TLS, and gives its client a token of member 0.
+// startTLSNode starts a ready node with TLS that also serves members 1 and 2, and gives its client a token of member 0.
 func (h *harness) startTLSNode(flags ...string) {
-	h.createNetwork(networkOptions{clockSlot: 10})
+	h.createNetwork(networkOptions{clockSlot: 10, isProduction: true})
 	h.peer = h.startServer(h.newPeerOptions())
 	h.node = h.newNode(h.peer)
 	certificatePath, keyPath := h.node.getPath(nodeconfig.CertificateFileName), h.node.getPath(nodeconfig.CertificateKeyFileName)
@@ -318,7 +323,7 @@ func (h *harness) startTLSNode(flags ...string) {
 	roots.AppendCertsFromPEM(must(os.ReadFile(certificatePath))(h))
 	h.node.transport.base.TLSClientConfig = &tls.Config{RootCAs: roots}
 	h.node.setClient("https", h.newIssuer(0).IssueToken(1))
-	h.node.start(append(flags, "--assume-synced", "--http-tls-cert", certificatePath, "--http-tls-key", keyPath)...)
+	h.node.start(append(flags, "--assume-synced", "--http-members", "1,2", "--http-tls-cert", certificatePath, "--http-tls-key", keyPath)...)
 	h.waitUntilSynced()
 }
 
@@ -345,8 +350,9 @@ func checkTokens(h *harness) {
 	wrongRole := h.newIssuer(1).Issue(types.RoleNode, signed.Credential.Subject, 8)
 	for name, invalid := range map[string]string{
 		"truncated": token[2:], "wrong secret": token[:credentialDigits] + strings.Repeat("0", 64),
-		"wrong role": fmt.Sprintf("%x%s", ssz.MarshalUnchecked(&wrongRole), token[credentialDigits:]),
-		"expired":    expired.IssueToken(9), "forged": forged.IssueToken(10), "unknown member": unknown.IssueToken(11),
+		"wrong role":       fmt.Sprintf("%x%s", ssz.MarshalUnchecked(&wrongRole), token[credentialDigits:]),
+		"another member's": h.newIssuer(unstakedMember).IssueToken(12),
+		"expired":          expired.IssueToken(9), "forged": forged.IssueToken(10), "unknown member": unknown.IssueToken(11),
 	} {
 		refusal := getWithToken(invalid)
 		refusal.request = "token: " + name
@@ -360,11 +366,7 @@ func checkTokens(h *harness) {
 func checkRateLimit(h *harness) {
 	h.startTLSNode("--http-rate-limit", "1")
 	submit := func(member uint64, transfers ...types.SignedTransfer) answer {
-		var body []byte
-		for _, transfer := range transfers {
-			body = append(body, ssz.MarshalUnchecked(&transfer)...)
-		}
-		return h.node.post(transfersPath, sszType, body, "Authorization", "Bearer "+h.newIssuer(member).IssueToken(2))
+		return h.node.post(transfersPath, sszType, encodeTransfers(transfers), "Authorization", "Bearer "+h.newIssuer(member).IssueToken(2))
 	}
 	// The burst is one full batch, and at 1 transfer a second it takes hours to refill.
 	fullBatch := slices.Repeat([]types.SignedTransfer{{Transfer: types.Transfer{Sender: 1000}}}, sdk.MaxBatchSize)

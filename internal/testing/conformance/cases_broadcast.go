@@ -28,6 +28,7 @@ func getBroadcastCases() []testCase {
 		{"broadcast/publish", "PART-ROOT-1 PART-PUBLISH-1 PART-STREAM-1 PART-HAVE-1 PART-SERVE-1 NET-SESSION-3", checkPublish},
 		{"broadcast/wrong_parts", "PART-VERIFY-1 PART-STREAM-1 NET-SCORE-1", checkWrongParts},
 		{"broadcast/part_set_limit", "PART-VERIFY-1 NET-SCORE-1", checkPartSetLimit},
+		{"broadcast/preview", "GOSSIP-PREVIEW-3 PART-PREVIEW-3 PART-PREVIEW-4", checkPreview},
 		{"broadcast/evidence", "GOSSIP-MANIFEST-2", checkManifestEvidence},
 	}
 }
@@ -75,14 +76,14 @@ func checkPublish(h *harness) {
 	h.waitForMessage("PART-PUBLISH-1: the node publishes a block of 1,024 transfers", peer.Peer, "block", h.chain.GetHead().Block)
 	h.waitUntilSynced()
 
-	withoutHello := h.startPeer(h.chain, testpeer.Options{Key: h.newKey(), Topics: globalTopics})
+	withoutHello := h.startPeer(h.chain, testpeer.Options{Key: h.newKey(), Topics: allTopics})
 	h.requireNoError(withoutHello.Connect(h.node.peerAddress), "dial the peer port")
 	publishHead(block.chain)
 	h.waitForMessage("PART-PUBLISH-1: the node publishes a larger block", peer.Peer, "manifest", block.manifest)
 	peer.waitForHave(block.indices...)
 	h.waitForImport(block)
 
-	options := h.newPeerOptions(globalTopics...)
+	options := h.newPeerOptions(allTopics...)
 	options.Hello.Credential.Signature[0] ^= 1
 	forged := h.startPeer(h.chain, options)
 	h.requireNoError(forged.Connect(h.node.peerAddress), "dial the peer port")
@@ -110,7 +111,7 @@ func checkPublish(h *harness) {
 func checkWithheldParts(h *harness) {
 	h.startBroadcastNode(mediumSlotDuration)
 	block := h.buildSplitBlock(3)
-	withholder, source := h.connectPartPeer(block), h.connectPartPeer(block)
+	withholder, source := h.wrapPartPeer(block, h.connectMember(unstakedMember)), h.connectPartPeer(block)
 	start := time.Now()
 	h.publish(withholder.Peer, "manifest", block.manifest)
 	withholder.announceParts(block.indices...)
@@ -223,4 +224,32 @@ func checkManifestEvidence(h *harness) {
 	h.expectRelayed(sender, observer, "manifest", first)
 	h.expectRelayed(sender, observer, "block", second)
 	h.waitForMessage("the node publishes evidence", observer, "block_evidence", &types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.SignedHeader()})
+}
+
+// checkPreview sends four of a block's five parts ahead of its manifest.
+func checkPreview(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: maxPartsPerBlock * types.TransfersPerPart})
+	block, builderKey := h.buildSplitBlock(5), h.Keys.NewEdKey()
+	source, observer := h.connectPartPeer(block), h.connectPeer("route", "preview")
+	preview := types.Preview{Slot: block.manifest.Block.Header.Slot, PartRoots: block.manifest.PartRoots[:4]}
+	h.expectRelayed(source.Peer, observer, "route", h.buildRoute(preview.Slot, builderKey, h.openRefusingPort()))
+	h.expectRelayed(source.Peer, observer, "preview", new(h.SignPreview(builderKey, preview)))
+
+	source.block = splitBlock{root: ssz.HashTreeRoot(&preview), parts: slices.Clone(block.parts[:4])}
+	for index := range source.block.parts {
+		source.block.parts[index].BlockRoot = source.block.root
+	}
+	source.announceParts(0, 1, 2, 3)
+	source.serveRequests(0, 4)
+	neighbour := h.wrapPartPeer(source.block, observer)
+	neighbour.waitForHave(0, 1, 2, 3)
+	neighbour.requestParts(2)
+	neighbour.waitForParts(2)
+
+	source.block = block
+	h.publish(source.Peer, "manifest", block.manifest)
+	source.announceParts(block.indices...)
+	source.serveRequests(0, 1)
+	h.waitForImport(block)
+	expectEqual(h, "PART-PREVIEW-4: parts requested for the manifest", source.getRequestedIndices(), []int{4})
 }

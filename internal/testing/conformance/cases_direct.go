@@ -1,14 +1,13 @@
 package conformance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"net"
 	"slices"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
-	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
@@ -17,8 +16,11 @@ import (
 func getDirectCases() []testCase {
 	return []testCase{
 		{"direct/refusals", "DIRECT-1 DIRECT-2 " + credentialRules, checkDirectRefusals},
-		{"direct/votes", "SERVE-1 SERVE-2 SERVE-3 SERVE-7", checkSignerVotes},
-		{"direct/proposal", "SERVE-4 SERVE-5 SERVE-6 FC-BUILD-1 FC-BUILD-2 FC-BUILD-3 FORWARD-4 FORWARD-5", checkProposal},
+		{"direct/offers", "SERVE-1 SERVE-2 SERVE-3", checkOffers},
+		{"direct/confirmation", "SERVE-5", checkConfirmation},
+		{"direct/confirmation_from_parts", "SERVE-5 SERVE-6 PART-CONFIRM-1", checkConfirmationFromParts},
+		{"direct/builder_serves_parts", "SERVE-4 PART-CONFIRM-1", checkBuilderServesParts},
+		{"direct/proposal", "SERVE-4 SERVE-6 FC-BUILD-1 FC-BUILD-2 FC-BUILD-3 FORWARD-4 FORWARD-5", checkProposal},
 		{"direct/forwarding", "FORWARD-1 FORWARD-2 FORWARD-3", checkForwarding},
 	}
 }
@@ -27,21 +29,18 @@ func checkDirectRefusals(h *harness) {
 	h.startReadyNode(5)
 	for _, refusal := range h.buildRefusedHellos(types.RoleSigner) {
 		client, err := h.dialDirect(refusal.key, refusal.hello)
-		if refusal.reason == direct.ReasonWrongNetwork { // The dialler finds the difference in the node's Hello itself.
+		if refusal.reason == types.ReasonWrongNetwork { // The dialler finds the difference in the node's Hello itself.
 			h.expect(err != nil, "a direct connection between two networks was established")
 			continue
 		}
 		h.requireNoError(err, "DIRECT-1: dial with "+refusal.texts[0])
 		go client.receiveAll()
-		var goodbye *direct.GoodbyeError
-		cause := h.waitForClose(refusal.texts[0], client)
-		h.require(errors.As(cause, &goodbye), "%s: the connection ended with %v, expected Goodbye", refusal.texts[0], cause)
-		h.expectGoodbye("direct port", types.Goodbye(goodbye.Goodbye), refusal.reason, refusal.texts...)
+		h.waitForDirectGoodbye(refusal.texts[0], client, refusal.reason, refusal.texts...)
 		messages, _ := client.observe()
 		expectEqual(h, refusal.texts[0]+": count of frames before Goodbye", len(messages), 0)
 	}
 	for role, message := range map[uint8]direct.Message{types.RoleNode: &direct.Attach{}, types.RoleSigner: &direct.TransferBatch{}} {
-		client := h.connectDirect(role)
+		client := h.connectDirect(0, role)
 		h.sendFrame(client, message)
 		h.waitForClose(fmt.Sprintf("kind %d from role %d", message.FrameKind(), role), client)
 		expectEqual(h, "count of NodeStatus after a frame from the wrong role", len(getMessages[*direct.NodeStatus](client)), 0)
@@ -72,25 +71,15 @@ func (h *harness) requestVerdict(signer *directClient, block *types.SignedBlock)
 	return response.Verdict
 }
 
-func checkSignerVotes(h *harness) {
+func checkOffers(h *harness) {
 	h.startReadyNode(0)
-	sender, observer := h.connectPeer(), h.connectPeer("vote_0", "route")
-	signer, other := h.attachSigner(0), h.attachSigner(0)
-	h.waitForMetric("puddlewick_signers", 2)
+	sender, observer := h.connectPeer(), h.connectPeer("route")
+	signer := h.attachSigner(0)
+	h.waitForMetric("puddlewick_signers", 1)
 	head := h.gossipBlock(sender)
 	offer := waitForFrame(h, "SERVE-2: an offer of a new block", signer, func(o *direct.Offer) bool { return o.Header == head.Block.Header })
 	expectEqual(h, "offer", *offer, direct.Offer{Header: head.Block.Header, Data: head.GetVoteData(), RecentRoots: head.State.Core.RecentRoots})
 	waitForFrame(h, "SERVE-1: a status with the new head", signer, func(s *direct.NodeStatus) bool { return s.Head == head.Block.Header && s.State == direct.StateReady })
-
-	vote := h.signVote(0, offer.Data)
-	forged := *vote
-	forged.Vote.Commit = false
-	h.sendFrame(signer, newSubmitVote(&forged))
-	h.sendFrame(signer, newSubmitVote(vote))
-	h.waitForMessage("SERVE-3: the node publishes a signer's vote", observer, "vote_0", vote)
-	waitForFrame(h, "SERVE-7: a report to the group's other connection", other, func(v *direct.ObservedVote) bool { return types.PointVote(*v) == newSubmitVote(vote).Vote })
-	expectEqual(h, "SERVE-3: count of published forged votes", countMessages(observer, "vote_0", &forged), 0)
-	expectEqual(h, "SERVE-7: count of reports to the submitting connection", len(getMessages[*direct.ObservedVote](signer)), 0)
 
 	slot := h.getClockSlot() + 4
 	proposer := h.attachSigner(h.getProposer(slot))
@@ -106,25 +95,20 @@ func checkSignerVotes(h *harness) {
 func checkProposal(h *harness) {
 	h.startReadyNode(0)
 	observer := h.connectPeer("block")
-	var signers []*directClient
-	for groupID := range uint64(len(h.Genesis.Groups)) {
-		signers = append(signers, h.attachSigner(groupID))
-	}
+	signers := h.attachAllSigners()
 	// Member 1's backlog is more than a block. Member 2's two transfers arrive among invalid ones.
 	backlog, forwarded := h.buildTransfers(1, 2*maxTransfersPerBlock), h.buildTransfers(2, 2)
 	must(h.node.SubmitTransfers(h.ctx, backlog))(h)
 	forged := h.buildTransfers(3, 1)[0]
 	forged.Signature[0] ^= 1
 	batch := append([]types.SignedTransfer{forged, {Transfer: types.Transfer{Sender: 1000}}, h.buildTransfers(4, 2)[1]}, forwarded...)
-	for groupID, signer := range signers {
-		h.sendFrame(signer, newSubmitVote(h.signVote(uint64(groupID), h.chain.GetHead().GetVoteData())))
-	}
+	h.sendCertificate(h.dialLink(1), h.CertifyAll(h.chain.GetHead()))
 
 	// A slot can pass before the node has verified its input, so each slot is another attempt.
 	var block types.SignedBlock
 	h.waitUntilNoError("the node builds a block with a certificate and both members' transfers", func() error {
 		slot := h.getClockSlot() + 1
-		h.sendFrame(h.connectDirect(types.RoleNode), &direct.TransferBatch{Slot: slot, Transfers: batch})
+		h.sendFrame(h.connectDirect(0, types.RoleNode), &direct.TransferBatch{Slot: slot, Transfers: batch})
 		h.waitForSlot(slot)
 		blocks := exchangeFrames[*direct.BuildResponse](h, signers[h.getProposer(slot)], &direct.BuildRequest{Slot: slot}).Proposals
 		if len(blocks) == 0 {
@@ -143,12 +127,6 @@ func checkProposal(h *harness) {
 	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), &signed)
 	h.requireNoError(err, "the executable spec applies the built block")
 	expectEqual(h, "count of blocks built for another group", len(exchangeFrames[*direct.BuildResponse](h, other, &direct.BuildRequest{Slot: block.Header.Slot}).Proposals), 0)
-	wrongRoot, orphan := block, block
-	wrongRoot.Header.StateRoot[0] ^= 1
-	orphan.Header.ParentRoot[0] ^= 1
-	expectEqual(h, "verdicts on a valid block, a wrong state root and an unknown parent",
-		[]uint8{h.requestVerdict(other, &block), h.requestVerdict(other, &wrongRoot), h.requestVerdict(other, &orphan)},
-		[]uint8{direct.VerdictConfirmed, direct.VerdictMismatch, direct.VerdictCannotTell})
 
 	h.chain = h.chain.Extend(block.Header.Slot, *ssz.Clone(&block.Body))
 	h.sendFrame(signer, new(direct.PublishHeader(signed.SignedHeader())))
@@ -165,31 +143,14 @@ func checkProposal(h *harness) {
 // checkForwarding plays the node of every proposer.
 func checkForwarding(h *harness) {
 	h.startReadyNode(5)
-	listener := must(net.Listen("tcp4", "127.0.0.1:0"))(h)
-	defer listener.Close()
-	key := h.newKey()
-	identity := h.newIdentity(key, h.newHello(newCredential(types.RoleNode, key)))
-	accepted := make(chan *directClient, 1024)
-	go func() {
-		for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
-			if conn, err := identity.Accept(h.ctx, socket); err == nil {
-				h.expect(conn.RemoteKey == h.node.peerAddress.PublicKey, "the forwarding connection has key=%s, expected the node key", conn.RemoteKey)
-				client := &directClient{Conn: conn}
-				accepted <- client
-				go client.receiveAll() // It ends when the node is stopped.
-			}
-		}
-	}()
-	var clients []*directClient
+	server := h.startDirectServer(h.newMemberOptions(unstakedMember))
 	// waitForForwarding announces routes until the node has sent exactly expected for two different slots.
 	waitForForwarding := func(description string, expected []types.SignedTransfer) {
 		h.waitUntilNoError(description, func() error {
-			h.publish(h.peer, "route", h.buildRoute(h.getClockSlot()+2, ed25519.GetPublicKey(key), listener.Addr().String()))
-			for len(accepted) > 0 {
-				clients = append(clients, <-accepted)
-			}
+			h.publish(h.peer, "route", h.buildRoute(h.getClockSlot()+2, server.key, server.address))
 			bySlot, matchCount := map[uint64][]types.SignedTransfer{}, 0
-			for _, client := range clients {
+			for _, client := range server.getClients() {
+				expectEqual(h, "key of a forwarding connection", client.RemoteKey, h.node.peerAddress.PublicKey)
 				for _, batch := range getMessages[*direct.TransferBatch](client) {
 					bySlot[batch.Slot] = append(bySlot[batch.Slot], batch.Transfers...)
 				}
@@ -209,7 +170,76 @@ func checkForwarding(h *harness) {
 	waitForForwarding("the node sends only what its head lacks", transfers[maxTransfersPerBlock:])
 }
 
-func newSubmitVote(vote *types.SignedVote) *direct.SubmitVote {
-	uncompressed, _ := vote.Decompress() // An invalid signature becomes an invalid point.
-	return &direct.SubmitVote{Vote: uncompressed, IsCarrier: true}
+// startProposingNode starts a node in slot 4, which lasts for the whole case, and attaches that slot's proposer.
+func (h *harness) startProposingNode() (signer *directClient) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: longSlotDuration, maxTransfersPerBlock: maxPartsPerBlock * types.TransfersPerPart})
+	return h.attachSigner(h.getProposer(4))
+}
+
+func checkConfirmation(h *harness) {
+	signer := h.startProposingNode()
+	block := h.buildSplitBlock(2).chain.GetHead().Block
+	wrongRoot, orphan := *block, *block
+	wrongRoot.Header.StateRoot[0] ^= 1
+	orphan.Header.ParentRoot[0] ^= 1
+	expectEqual(h, "verdict on another group's block", h.requestVerdict(h.attachSigner(block.Header.Proposer^1), block), direct.VerdictCannotTell)
+	expectEqual(h, "verdict on a wrong state root", h.requestVerdict(signer, &wrongRoot), direct.VerdictMismatch)
+	expectEqual(h, "verdict on an unknown parent", h.requestVerdict(signer, &orphan), direct.VerdictCannotTell)
+	request := ssz.Clone(&direct.ConfirmRequest{Proposal: types.NewProposal(&types.SignedBlock{Header: block.Header, Body: block.Body})})
+	request.Proposal.Parts[1].Transfers[0].Transfer.Amount++
+	expectEqual(h, "verdict on a part with a wrong root", exchangeFrames[*direct.ConfirmResponse](h, signer, request).Verdict, direct.VerdictMismatch)
+	expectEqual(h, "verdict on a valid block", h.requestVerdict(signer, block), direct.VerdictConfirmed)
+	verdict := h.requestVerdict(h.attachSigner(block.Header.Proposer), block)
+	h.expect(verdict == direct.VerdictCannotTell || h.getClockSlot() > 4, "a group's fifth request in a slot, on a new connection: verdict=%d, expected %d", verdict, direct.VerdictCannotTell)
+}
+
+func checkConfirmationFromParts(h *harness) {
+	signer := h.startProposingNode()
+	block, server, observer := h.buildSplitBlock(types.MaxProposalParts+1), h.startDirectServer(h.newPeerOptions()), h.connectPeer("manifest")
+	request := &direct.ConfirmRequest{Proposal: types.Proposal{Manifest: *block.manifest}, Builder: types.RouteNode{PublicKey: server.key, DirectAddress: []byte(server.address)}}
+	request.Proposal.Manifest.Block.Signature = types.BLSSignature{}
+	h.sendFrame(signer, request)
+	isServed := map[int]bool{}
+	h.waitUntil("the node requests each part from the builder", func() bool {
+		for _, client := range server.getClients() {
+			for _, partRequest := range getMessages[*direct.PartRequest](client) {
+				for _, index := range block.listIndices(types.PartSet(*partRequest)) {
+					if !isServed[index] {
+						isServed[index] = true
+						h.sendFrame(client, (*direct.Part)(&block.parts[index]))
+					}
+				}
+			}
+		}
+		return len(isServed) == len(block.parts)
+	})
+	waitForEqualFrame(h, "the node confirms the block", signer, &direct.ConfirmResponse{BlockRoot: block.root})
+	h.sendFrame(signer, new(direct.PublishHeader(block.manifest.Block.SignedHeader())))
+	h.waitForMessage("SERVE-6: the node publishes a block that it confirmed", observer, "manifest", block.manifest)
+	h.waitForImport(block)
+}
+
+func checkBuilderServesParts(h *harness) {
+	const partCount = types.MaxProposalParts + 1
+	signer := h.startProposingNode()
+	must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, partCount*types.TransfersPerPart)))(h)
+	proposals := exchangeFrames[*direct.BuildResponse](h, signer, &direct.BuildRequest{Slot: 4}).Proposals
+	h.require(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
+	manifest := &proposals[0].Manifest
+	expectEqual(h, "counts of part roots and of parts in a large proposal", []int{len(manifest.PartRoots), len(proposals[0].Parts)}, []int{partCount, 0})
+	confirmer := h.connectDirect(0, types.RoleNode)
+	for range 2 {
+		h.sendFrame(confirmer, &direct.PartRequest{BlockRoot: manifest.Block.Root(), Parts: slices.Repeat([]ssz.Bit{true}, partCount)})
+	}
+	h.waitUntil("the builder serves the parts", func() bool { return len(getMessages[*direct.Part](confirmer)) >= partCount })
+	h.waitSlots(1)
+	var parts []types.BlockPart
+	for _, part := range getMessages[*direct.Part](confirmer) {
+		parts = append(parts, types.BlockPart(*part))
+	}
+	slices.SortFunc(parts, func(a, b types.BlockPart) int { return cmp.Compare(a.Index, b.Index) })
+	block := manifest.JoinParts(parts)
+	block.Signature = h.SignHeader(h.getState(), block.Header).Signature
+	_, err := transition.ApplyBlock(h.Chain, h.chain.GetHead(), block)
+	h.requireNoError(err, "the executable spec applies the block of the served parts, each served once")
 }

@@ -18,18 +18,14 @@ import (
 
 const gossipMetric = "puddlewick_gossip_messages_total"
 
-var globalTopics = []string{"block", "manifest", "aggregate", "route", "operation", "block_evidence", "vote_evidence"}
+var allTopics = []string{"block", "manifest", "preview", "route", "operation", "block_evidence", "vote_evidence"}
 
 func getGossipCases() []testCase {
 	return []testCase{
 		{"gossip/subscriptions", "GOSSIP-1 GOSSIP-3", checkSubscriptions},
 		{"gossip/relay", "GOSSIP-1 GOSSIP-2 REQ-ROUTES-1 FORWARD-1", checkRelay},
 		{"gossip/message_id", "GOSSIP-1", checkMessageID},
-		{"gossip/aggregation", "AGG-2 AGG-4 FC-FINAL-2", checkAggregation},
-		{"gossip/aggregation_timer", "AGG-1 AGG-2", checkAggregationTimer},
-		{"gossip/aggregation_own_votes", "AGG-1 AGG-2 AGG-3", checkOwnVoteAggregation},
-		{"gossip/aggregation_no_improvement", "AGG-2", checkAggregationWithoutImprovement},
-		{"gossip/evidence", "GOSSIP-BLOCK-3 GOSSIP-VOTE-5", checkEvidence},
+		{"gossip/evidence", "GOSSIP-BLOCK-3", checkEvidence},
 		{"gossip/scoring", "NET-SCORE-1 GOSSIP-4", checkScoring},
 		{"gossip/divergence", "FC-DIVERGE-1 FC-DIVERGE-2 FC-DIVERGE-3 API-READY-1", checkDivergence},
 	}
@@ -69,10 +65,6 @@ func (h *harness) signVote(groupID uint64, data types.VoteData) *types.SignedVot
 	return new(h.SignVote(h.getState(), groupID, types.Vote{Data: data, Commit: true}))
 }
 
-func (h *harness) buildAggregate(subnet uint64, target consensus.Snapshot, groupIDs ...uint64) *subnetAggregate {
-	return &subnetAggregate{Subnet: subnet, Certificate: h.Certify(target, groupIDs, nil)}
-}
-
 func (h *harness) getProposer(slot uint64) uint64 {
 	return h.GetProposer(&h.getState().Core, slot)
 }
@@ -82,31 +74,25 @@ func (h *harness) buildRoute(slot uint64, key types.EdKey, address string) *type
 	return new(h.SignRoute(h.getState(), route))
 }
 
-func (h *harness) waitForSubscriptions(peer *testpeer.Peer, subnetTopics ...string) {
+func (h *harness) waitForSubscriptions(peer *testpeer.Peer) {
 	h.waitUntilNoError("GOSSIP-3", func() error {
 		subscriptions := peer.Observe().Subscriptions
 		maps.DeleteFunc(subscriptions, func(_ string, isSubscribed bool) bool { return !isSubscribed })
-		return compare("subscriptions", slices.Sorted(maps.Keys(subscriptions)), slices.Sorted(slices.Values(append(subnetTopics, globalTopics...))))
+		return compare("subscriptions", slices.Sorted(maps.Keys(subscriptions)), slices.Sorted(slices.Values(allTopics)))
 	})
 }
 
 func checkSubscriptions(h *harness) {
 	h.startReadyNode(0)
-	h.waitForSubscriptions(h.peer, "vote_0")
-	signer := h.attachSigner(1)
-	h.waitForSubscriptions(h.peer, "vote_0", "vote_1")
-	signer.Close()
-	h.waitForSubscriptions(h.peer, "vote_0")
+	h.waitForSubscriptions(h.peer)
 }
 
 func checkRelay(h *harness) {
 	h.startReadyNode(0)
-	sender, observer := h.connectPeer(), h.connectPeer(append([]string{"vote_0"}, globalTopics...)...)
+	sender, observer := h.connectPeer(), h.connectPeer(allTopics...)
 	head := h.gossipBlock(sender)
 	h.waitForMessage("the node forwards a valid block", observer, "block", head.Block)
 	h.waitUntilSynced()
-	h.expectRelayed(sender, observer, "vote_0", h.signVote(0, head.GetVoteData()))
-	h.expectRelayed(sender, observer, "aggregate", h.buildAggregate(1, head, 1))
 	h.expectRelayed(sender, observer, "operation", new(h.BuildOperation(head.State, 0, types.Issue{Account: 1, Amount: 1})))
 	h.expectRelayed(sender, observer, "block_evidence", new(h.BuildBlockEvidence(head.State, 2, 1)))
 	h.expectRelayed(sender, observer, "vote_evidence", new(h.BuildVoteEvidence(head.State, 3, 1)))
@@ -136,42 +122,19 @@ func checkMessageID(h *harness) {
 	})
 }
 
-// checkAggregation finalizes from votes alone, with no aggregator in the node's subnet but the node.
-func checkAggregation(h *harness) {
-	h.startReadyNode(0)
-	observer := h.connectPeer("aggregate")
-	sender, head, finalized := h.connectPeer(), h.chain.GetHead(), h.chain.GetFinalized()
-	for _, groupID := range []uint64{0, 2, 3} {
-		h.publish(sender, "vote_0", h.signVote(groupID, head.GetVoteData()))
-	}
-	h.waitForMessage("the node publishes the aggregate of its subnet's votes", observer, "aggregate", h.buildAggregate(0, head, 0, 2, 3))
-	expectEqual(h, "finalized block with half of the stake's votes", must(h.node.GetHeader(h.ctx, sdk.Finalized))(h).Root, finalized.Block.Root())
-	h.publish(sender, "aggregate", h.buildAggregate(1, head, 4))
-	h.waitUntilNoError("two thirds of the stake finalize", func() error { return h.checkHasReached(sdk.Finalized, h.chain.Blocks[2]) })
-	expectSameRoot(h, "finalized record", must(h.node.GetLatestFinalityProof(h.ctx))(h), new(h.BuildRecord(head, []uint64{0, 2, 3, 4})))
-}
-
 func checkEvidence(h *harness) {
 	h.startReadyNode(0)
-	sender, observer := h.connectPeer(), h.connectPeer("block", "vote_0", "block_evidence", "vote_evidence")
+	sender, observer := h.connectPeer(), h.connectPeer("block", "block_evidence")
 	slot := h.waitForNewSlot()
 	first, second := h.chain.Extend(slot, types.BlockBody{}).GetHead(), h.chain.ExtendCertified(slot, types.BlockBody{}).GetHead()
 	h.expectRelayed(sender, observer, "block", first.Block)
 	h.expectRelayed(sender, observer, "block", second.Block)
 	h.waitForMessage("the node publishes evidence", observer, "block_evidence", &types.BlockEvidence{First: first.Block.SignedHeader(), Second: second.Block.SignedHeader()})
-	voter := uint64(0)
-	if first.Block.Header.Proposer == voter { // Only one item is held against each group.
-		voter = 2
-	}
-	evidence := types.VoteEvidence{First: *h.signVote(voter, first.GetVoteData()), Second: *h.signVote(voter, second.GetVoteData())}
-	h.expectRelayed(sender, observer, "vote_0", &evidence.First)
-	h.expectRelayed(sender, observer, "vote_0", &evidence.Second)
-	h.waitForMessage("the node publishes evidence", observer, "vote_evidence", &evidence)
 }
 
 // expectBanned waits for Goodbye with reason 5, and checks that the node then refuses the key.
 func (h *harness) expectBanned(description string, peer *testpeer.Peer) {
-	h.waitForGoodbye("NET-SCORE-1: "+description, peer, direct.ReasonProtocolViolation)
+	h.waitForGoodbye("NET-SCORE-1: "+description, peer, types.ReasonProtocolViolation)
 	h.waitUntil(description+": the node disconnects", func() bool { return !peer.IsConnected() })
 	_ = peer.Connect(h.node.peerAddress) // The node may refuse the handshake, or the session after it.
 	response, _ := peer.Request(h.newTimeoutContext(), testpeer.Frame{Kind: testpeer.RequestPeers})
@@ -179,32 +142,33 @@ func (h *harness) expectBanned(description string, peer *testpeer.Peer) {
 }
 
 func checkScoring(h *harness) {
-	h.startReadyNode(0)
-	observer, data := h.connectPeer("vote_0"), h.chain.GetHead().GetVoteData()
-	sendVotes := func(peer *testpeer.Peer, count int, edit func(*types.SignedVote)) {
+	h.startReadyNode(1)
+	observer, valid := h.connectPeer("block"), h.chain.Extend(4, types.BlockBody{}).GetHead().Block
+	sendBlocks := func(peer *testpeer.Peer, count int, edit func(*types.BlockHeader)) {
 		for range count {
-			vote := h.signVote(0, data)
-			vote.Vote.Data.BlockRoot = types.Root(h.Keys.NewEdKey())
-			edit(vote)
-			_ = peer.Publish("vote_0", ssz.MarshalUnchecked(vote)) // A ban closes the stream.
+			forged := *valid
+			forged.Header.StateRoot = types.Root(h.Keys.NewEdKey())
+			edit(&forged.Header)
+			_ = peer.Publish("block", ssz.MarshalUnchecked(&forged)) // A ban closes the stream.
+			h.waitOneInterval()
 		}
 	}
 	tolerated := h.connectPeer()
-	sendVotes(tolerated, 20, func(v *types.SignedVote) { v.Vote.Data.Slot = 1 << 30 })
-	sendVotes(tolerated, 20, func(v *types.SignedVote) { v.Vote.Data.SetsRoot = types.Root{1} })
-	sendVotes(tolerated, 9, func(*types.SignedVote) {})
-	h.waitForMetric(gossipMetric, 40, "vote", "ignore")
-	h.waitForMetric(gossipMetric, 9, "vote", "reject")
+	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Slot = 1 << 30 })
+	sendBlocks(tolerated, 20, func(header *types.BlockHeader) { header.Slot = 0 })
+	sendBlocks(tolerated, 9, func(*types.BlockHeader) {})
+	h.waitForMetric(gossipMetric, 40, "block", "ignore")
+	h.waitForMetric(gossipMetric, 9, "block", "reject")
 	h.expectNotPenalized("40 ignored and 9 rejected messages", tolerated)
 
 	banned := h.connectPeer()
-	sendVotes(banned, 40, func(*types.SignedVote) {})
-	h.expectBanned("40 votes with bad signatures", banned)
-	h.node.waitForLogLine("NET-SCORE-1", banned, "bad_vote_signature|GOSSIP-VOTE-6|reject")
+	sendBlocks(banned, 40, func(*types.BlockHeader) {})
+	h.expectBanned("40 blocks with bad signatures", banned)
+	h.node.waitForLogLine("NET-SCORE-1", banned, "bad_block_signature|GOSSIP-BLOCK-5|STF-HEADER-4|reject")
 	h.waitForMetric("puddlewick_banned_peers_total", 1)
-	expectEqual(h, "count of forwarded invalid votes", len(observer.Observe().Messages), 0)
-	// The forged votes must not have used up the group's slot.
-	h.expectRelayed(tolerated, observer, "vote_0", h.signVote(0, data))
+	expectEqual(h, "count of forwarded invalid blocks", len(observer.Observe().Messages), 0)
+	// The forged blocks must not have used up the proposer's slot.
+	h.expectRelayed(tolerated, observer, "block", valid)
 }
 
 func checkDivergence(h *harness) {
@@ -222,8 +186,10 @@ func checkDivergence(h *harness) {
 	h.waitUntilSynced()
 
 	// Plain votes certify the block and finalize nothing.
-	h.publish(sender, "aggregate", &subnetAggregate{Certificate: h.Certify(failed, nil, []uint64{0, 2, 3, 5})})
+	link := h.dialLink(1)
+	h.sendCertificate(link, h.Certify(failed, nil, []uint64{0, 2, 3, 5}))
 	h.waitForState("a certificate for a failed block", sdk.NodeDiverged)
+	h.waitForDirectGoodbye("a diverged node leaves the grid", link, types.ReasonNotReady)
 	h.expectStatus(h.node.get("/eth/v1/node/health"), http.StatusServiceUnavailable)
 	h.expectHeadRefused(sdk.ErrDiverged)
 	h.waitForMetric("puddlewick_diverged", 1)
@@ -238,9 +204,4 @@ func checkDivergence(h *harness) {
 	}
 	h.extendBy(1)
 	h.finalizeHead() // The failed block can no longer descend from the finalized block.
-}
-
-type subnetAggregate struct {
-	Subnet      uint64
-	Certificate types.Certificate
 }

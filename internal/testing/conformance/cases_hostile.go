@@ -1,7 +1,6 @@
 package conformance
 
 import (
-	"bufio"
 	"bytes"
 	"compress/gzip"
 	"context"
@@ -23,10 +22,11 @@ import (
 )
 
 const (
-	maxBodyBytes = 8 << 20 // API-LIMIT-1
-	// largeTransferCount makes a block or a batch 1.2 MB, just below max_block_bytes.
-	largeTransferCount = 9500
-	// largeMessageCount of those are about twice maxMemoryGrowthBytes.
+	maxBodyBytes          = 8 << 20 // API-LIMIT-1
+	maxBatchTransfers     = 4096
+	maxGossipBytes        = 2 << 20 // GOSSIP-2
+	maxProposalFrameBytes = 3 << 20
+	// largeMessageCount blocks of 1.2 MB are about twice maxMemoryGrowthBytes.
 	largeMessageCount = 400
 )
 
@@ -38,11 +38,15 @@ func getHostileCases() []testCase {
 		{"hostile/api_slow_headers", "API-LIMIT-1" + memoryRule, checkSlowHeaders},
 		{"hostile/api_slow_bodies", "API-LIMIT-1" + memoryRule, checkSlowBodies},
 		{"hostile/api_slow_readers", "SYNC-JUMP-2" + memoryRule, checkSlowStateReaders},
+		{"hostile/api_feed_readers", "API-LIMIT-2" + memoryRule, checkFeedReaders},
+		{"hostile/api_idle_connections", "API-LIMIT-2" + memoryRule, checkIdleConnections},
+		{"hostile/api_event_streams", "API-LIMIT-2" + memoryRule, checkEventStreamLimit},
+		{"hostile/idle_sockets", "NET-TRANSPORT-1" + memoryRule, checkIdleSockets},
 		{"hostile/api_bodies", "API-LIMIT-1 API-ERROR-1" + memoryRule, checkHostileBodies},
 		{"hostile/api_flood", "SUBMIT-4 SUBMIT-5" + memoryRule, checkAPIFlood},
 		{"hostile/gossip_future_blocks", "GOSSIP-BLOCK-1 NET-SCORE-1" + memoryRule, checkFutureBlocks},
 		{"hostile/gossip_orphan_blocks", "GOSSIP-BLOCK-4 SYNC-HOLD-1 REQ-LIMIT-2" + memoryRule, checkOrphanBlocks},
-		{"hostile/gossip_replay", "GOSSIP-VOTE-2 GOSSIP-VOTE-5 SERVE-3" + memoryRule, checkReplayedGossip},
+		{"hostile/gossip_replay", "GOSSIP-BLOCK-2 GOSSIP-BLOCK-3 SERVE-3" + memoryRule, checkReplayedGossip},
 		{"hostile/gossip_malformed", "GOSSIP-2 GOSSIP-4 NET-SCORE-1" + memoryRule, checkMalformedGossip},
 		{"hostile/session_frames", "NET-SCORE-1 REQ-LIMIT-1" + memoryRule, checkMalformedFrames},
 		{"hostile/request_flood", "REQ-LIMIT-2 NET-SCORE-1" + memoryRule, checkRequestFlood},
@@ -60,7 +64,9 @@ func generateNoise(seed byte, length int) []byte {
 
 // floodLargeBlocks publishes different blocks of 1.2 MB with unknown parents, which a node must ignore.
 func (h *harness) floodLargeBlocks(sender *testpeer.Peer, getSlot func() uint64) {
-	template := ssz.MarshalUnchecked(&types.SignedBlock{Body: types.BlockBody{Transfers: make([]types.SignedTransfer, largeTransferCount)}})
+	operation := types.SignedOperation{Operation: types.Operation{Payload: make([]byte, types.MaxOperationBytes)}}
+	body := types.BlockBody{Operations: slices.Repeat([]types.SignedOperation{operation}, types.MaxOperations), Transfers: make([]types.SignedTransfer, types.TransfersPerPart)}
+	template := ssz.MarshalUnchecked(&types.SignedBlock{Body: body})
 	h.watchMemory().runFlood(1, largeMessageCount, func(index int) {
 		const slotOffset, parentOffset = 0, 16
 		binary.LittleEndian.PutUint64(template[slotOffset:], getSlot())
@@ -92,48 +98,43 @@ func checkOrphanBlocks(h *harness) {
 	h.floodLargeBlocks(h.connect(h.startPeer(h.newEmptyChain(), options)), h.getClockSlot)
 }
 
-// checkReplayedGossip floods with copies and with lagging votes, while a signer's vote must get through.
+// checkReplayedGossip floods with copies and with old blocks, while a signer's vote must get through.
 func checkReplayedGossip(h *harness) {
 	h.startReadyNode(40)
-	oldVote := h.signVote(2, h.chain.GetHead().GetVoteData())
-	sender, observer, signer := h.connectPeer(), h.connectPeer("block", "vote_0"), h.attachSigner(0)
-	head := h.extendAt(h.waitForNewSlot())
+	oldBlock := *h.chain.GetHead().Block
+	sender, observer, signer, link := h.connectPeer(), h.connectPeer("block"), h.attachSigner(0), h.dialLink(0)
+	head := h.gossipBlock(sender)
 	h.waitUntilSynced()
-	vote, ownVote := h.signVote(2, head.GetVoteData()), h.signVote(0, head.GetVoteData())
-	h.expectRelayed(sender, observer, "vote_0", vote)
-	replays := []testpeer.Message{{Topic: "vote_0", Data: ssz.MarshalUnchecked(vote)}, {Topic: "block", Data: ssz.MarshalUnchecked(h.chain.Blocks[1].Block)}}
+	vote := h.buildVote(0, head.GetVoteData())
 	const count = 10_000
 	h.watchMemory().runFlood(1, count, func(index int) {
-		replay := replays[index%len(replays)]
-		binary.LittleEndian.PutUint64(oldVote.Vote.Data.BlockRoot[:], uint64(index))
-		err := errors.Join(sender.Publish(replay.Topic, replay.Data), sender.Publish("vote_0", ssz.MarshalUnchecked(oldVote)))
+		binary.LittleEndian.PutUint64(oldBlock.Header.StateRoot[:], uint64(index))
+		err := errors.Join(sender.Publish("block", ssz.MarshalUnchecked(head.Block)), sender.Publish("block", ssz.MarshalUnchecked(&oldBlock)))
 		if index == count/2 {
-			err = errors.Join(err, signer.Send(newSubmitVote(ownVote)))
+			err = errors.Join(err, signer.Send(&direct.SubmitVote{Vote: types.PointVote(*vote), IsCarrier: true}))
 		}
 		h.expect(err == nil, "send during the flood: %v", err)
 	})
-	h.waitForMessage("the node publishes its signer's vote during a flood", observer, "vote_0", ownVote)
+	waitForEqualFrame(h, "the node sends its signer's vote during a flood", link, vote)
 	for _, message := range observer.Observe().Messages {
-		isVote := bytes.Equal(message.Data, replays[0].Data) || bytes.Equal(message.Data, ssz.MarshalUnchecked(ownVote))
-		h.expect(isVote || (message.Topic == "block" && !bytes.Equal(message.Data, replays[1].Data)), "the node forwarded an old message on %s", message.Topic)
+		h.expect(binary.LittleEndian.Uint64(message.Data) > oldBlock.Header.Slot, "the node forwarded an old block")
 	}
-	expectEqual(h, "copies of a replayed vote that the node forwarded", countMessages(observer, "vote_0", vote), 1)
+	expectEqual(h, "copies of a replayed block that the node forwarded", countMessages(observer, "block", head.Block), 1)
 	h.expectNotPenalized("replayed and old messages", sender)
 }
 
 func checkMalformedGossip(h *harness) {
 	h.startReadyNode(0)
-	topics := append([]string{"vote_0"}, globalTopics...)
-	watch, observer := h.watchMemory(), h.connectPeer(topics...)
-	for _, topic := range topics {
+	watch, observer := h.watchMemory(), h.connectPeer(allTopics...)
+	for _, topic := range allTopics {
 		sender := h.connectPeer()
 		for index := range 40 {
 			_ = sender.Publish(topic, generateNoise(byte(index), 1+index*index*37)) // A ban closes the stream.
 		}
-		h.waitForGoodbye("GOSSIP-4: random bytes on "+topic, sender, direct.ReasonProtocolViolation)
+		h.waitForGoodbye("GOSSIP-4: random bytes on "+topic, sender, types.ReasonProtocolViolation)
 	}
 	// The node may end these streams at any byte.
-	_ = h.connectPeer().Publish("block", make([]byte, 2*types.MaxBlockBytes))
+	_ = h.connectPeer().Publish("block", make([]byte, 2*maxGossipBytes))
 	_ = h.connectPeer().WriteGossip(binary.AppendUvarint(nil, 1<<40))
 	_ = h.connectPeer().WriteGossip(append(binary.AppendUvarint(nil, 1000), generateNoise(0, 1000)...))
 	_ = h.connectPeer().Publish("no_such_topic", generateNoise(0, 1000))
@@ -179,7 +180,7 @@ func checkStatusFlood(h *harness) {
 	}
 	h.waitUntil("the node bans a peer that floods it with statuses", isBanned)
 	h.expect(time.Since(start) >= 8*slotDuration, "the node ended the session after %s, expected at most 10 penalty points in each slot", time.Since(start))
-	h.waitForGoodbye("a flood of statuses", peer, direct.ReasonProtocolViolation)
+	h.waitForGoodbye("a flood of statuses", peer, types.ReasonProtocolViolation)
 	watch.expectKeepsFinalizing()
 }
 
@@ -188,20 +189,18 @@ func (h *harness) newLargeRequest() testpeer.Frame {
 	return h.newChunksRequest(h.chain.GetFinalizedEpoch(), slices.Repeat([]uint64{1}, 16)...)
 }
 
-// checkSlowRequestReaders occupies all 16 of the node's workers, so another peer is served only if the node gives up on them.
+// checkSlowRequestReaders occupies all of one member's workers. Another member is served beside
+// them, and another peer of the same member only if the node gives up on them.
 func checkSlowRequestReaders(h *harness) {
 	h.startCheckpointServer()
-	watch, request := h.watchMemory(), h.newLargeRequest().Encode()
+	watch, slow := h.watchMemory(), h.connectMember(unstakedMember)
 	for range 4 {
-		peer := h.connectPeer()
-		for range 4 {
-			h.requireNoError(must(peer.OpenRequest(request))(h).CloseWrite(), "end a request")
-		}
+		h.requireNoError(must(slow.OpenRequest(h.newLargeRequest().Encode()))(h).CloseWrite(), "end a request")
 	}
-	peer := h.connectPeer()
 	watch.expectKeepsFinalizing()
-	h.waitSlots(5)
-	h.expectCorrectResponses(peer, newAncestorsRequest(1, h.chain.Blocks[slotsPerEpoch].Block.Root()))
+	for _, member := range []uint64{1, unstakedMember} {
+		h.expectCorrectResponses(h.connectMember(member), newAncestorsRequest(1, h.chain.Blocks[slotsPerEpoch].Block.Root()))
+	}
 }
 
 func checkRequestFlood(h *harness) {
@@ -227,7 +226,7 @@ func checkHostileDirectFrames(h *harness) {
 	expectClosed(h, "random bytes on the direct port", 0, h.openSockets(h.node.directAddress, 20, generateNoise(0, 100_000))...)
 	for description, data := range map[string][]byte{
 		"a frame that declares 4 GiB":     testpeer.EncodePrefix(uint8(direct.KindPublishBlock), math.MaxUint32),
-		"a block one byte past its limit": testpeer.EncodePrefix(uint8(direct.KindPublishBlock), uint32(types.MaxBlockBytes)+65),
+		"a block one byte past its limit": testpeer.EncodePrefix(uint8(direct.KindPublishBlock), maxProposalFrameBytes+1),
 		"an unknown kind past 64 KiB":     testpeer.EncodePrefix(200, direct.DefaultFrameLimit+1),
 		"a frame of length 0":             testpeer.EncodePrefix(uint8(direct.KindSubmitVote), 0),
 		"a truncated vote":                testpeer.Frame{Kind: uint8(direct.KindSubmitVote), Payload: []byte{1}}.Encode(),
@@ -246,8 +245,8 @@ func checkHostileDirectFrames(h *harness) {
 	} {
 		h.sendFrame(h.attachSigner(0), message)
 	}
-	h.sendFrame(h.connectDirect(types.RoleSigner), &direct.Attach{GroupID: math.MaxUint64})
-	h.sendFrame(h.connectDirect(types.RoleSigner), &direct.BuildRequest{Slot: h.getClockSlot()})
+	h.sendFrame(h.connectDirect(0, types.RoleSigner), &direct.Attach{GroupID: math.MaxUint64})
+	h.sendFrame(h.connectDirect(0, types.RoleSigner), &direct.BuildRequest{Slot: h.getClockSlot()})
 	watch.expectKeepsFinalizing()
 	expectClosed(h, "DIRECT-1: a socket without a handshake", direct.HandshakeTimeout, idle...)
 }
@@ -255,12 +254,12 @@ func checkHostileDirectFrames(h *harness) {
 // checkDirectFlood sends large batches for the next slot and the far future, and requests whose answers nobody reads.
 func checkDirectFlood(h *harness) {
 	h.startReadyNode(0)
-	forwarder, key := h.connectDirect(types.RoleNode), h.newKey()
+	forwarder, key := h.connectDirect(0, types.RoleNode), h.newKey()
 	slowSigner := must(h.dialDirect(key, h.newHello(newCredential(types.RoleSigner, key))))(h)
 	h.sendFrame(slowSigner, &direct.Attach{})
 	requests := bytes.Repeat(must(direct.EncodeFrame(&direct.BuildRequest{}))(h), 5000)
-	batch := must(direct.EncodeFrame(&direct.TransferBatch{Transfers: slices.Repeat(h.buildTransfers(1, 50), largeTransferCount/50)}))(h)
-	h.watchMemory().runFlood(1, largeMessageCount, func(index int) {
+	batch := must(direct.EncodeFrame(&direct.TransferBatch{Transfers: slices.Repeat(h.buildTransfers(1, 50), maxBatchTransfers/50)}))(h)
+	h.watchMemory().runFlood(1, 2*largeMessageCount, func(index int) {
 		const slotOffset = 5
 		binary.LittleEndian.PutUint64(batch[slotOffset:], []uint64{h.getClockSlot() + 1, math.MaxUint64}[index%2])
 		err := forwarder.SendFrame(batch)
@@ -274,16 +273,6 @@ func checkDirectFlood(h *harness) {
 // formatPost returns the start of a submission. lengthHeader says how its body ends.
 func (h *harness) formatPost(lengthHeader string) []byte {
 	return fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: %s\r\nContent-Type: %s\r\n%s\r\n\r\n", transfersPath, h.node.httpAddress, jsonType, lengthHeader)
-}
-
-// expectEarlyStatus sends a request that never ends, and expects the node to answer it with status.
-func (h *harness) expectEarlyStatus(description string, request []byte, status int) {
-	socket := h.openSockets(h.node.httpAddress, 1, request)[0]
-	h.requireNoError(socket.SetReadDeadline(time.Now().Add(h.options.Timeout)), "set a deadline")
-	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
-	h.requireNoError(err, description)
-	defer response.Body.Close()
-	expectEqual(h, description+": status", response.StatusCode, status)
 }
 
 func checkHostileBodies(h *harness) {

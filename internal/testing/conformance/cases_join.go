@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -28,7 +29,7 @@ func getJoinCases() []testCase {
 	const retryRules = "SYNC-JUMP-2 SYNC-ROUND-3 NET-SCORE-1 "
 	return []testCase{
 		{"join/stalling_server", "SYNC-JUMP-2 SYNC-ROUND-3 REQ-LIMIT-3", checkStallingServer},
-		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkJump},
+		{"join/checkpoint", "SYNC-STATE-1 SYNC-JUMP-1 SYNC-JUMP-2 SYNC-JUMP-3 GOSSIP-3 SERVE-1 API-READY-1", checkCheckpointSync},
 		{"join/backfill", "SYNC-BACKFILL-1 STATUS-1 SUBMIT-3 API-ID-1 API-FEED-1", checkBackfill},
 		{"join/forged_backfill", "SYNC-BACKFILL-1 NET-SCORE-1", checkForgedBackfill},
 		{"join/forged_proof", retryRules + "PROOF-7", checkForgedProof},
@@ -39,7 +40,7 @@ func getJoinCases() []testCase {
 		{"join/wrong_anchor_block", retryRules + "CHECKPOINT-4", checkWrongAnchorBlock},
 		{"join/interrupted", "SYNC-JUMP-3", checkInterruptedJoin},
 		{"join/serves_chunks", "REQ-CHUNKS-2", checkJoinerServesChunks},
-		{"join/held_transfers", "SYNC-JUMP-1 SYNC-JUMP-3 HOLD-2", checkJumpKeepsHeldTransfers},
+		{"join/held_transfers", "SYNC-JUMP-1 SYNC-JUMP-3 HOLD-2", checkCheckpointSyncKeepsHeldTransfers},
 		{"join/right_pin", "SYNC-PIN-1", checkRightPin},
 		{"join/wrong_pin", "SYNC-PIN-1", checkWrongPin},
 		{"join/bundle", "SYNC-BUNDLE-1", checkBundle},
@@ -149,7 +150,7 @@ func countRequests(peer *testpeer.Peer, kind uint8) (count int) {
 	return count
 }
 
-func checkJump(h *harness) {
+func checkCheckpointSync(h *harness) {
 	h.createHistory()
 	released, release := context.WithCancel(h.ctx)
 	defer release()
@@ -168,7 +169,7 @@ func checkJump(h *harness) {
 	h.expect(!slices.ContainsFunc(observed.Statuses, func(s types.Status) bool { return s.IsReady }), "a syncing node announced is_ready")
 	release()
 	h.expectJoined()
-	h.waitForSubscriptions(h.peer, "vote_0")
+	h.waitForSubscriptions(h.peer)
 	h.expectNotPenalized("a correct server", h.peer)
 	h.waitForAnchor()
 	h.expectCorrectResponses(h.peer, h.newChunksRequest(h.chain.GetFinalizedEpoch(), 0, 1, 2), testpeer.NewFrame(testpeer.RequestHandoffs, &types.HandoffsRequest{}))
@@ -179,6 +180,9 @@ func (h *harness) expectHistoryUnavailable(transfers []types.SignedTransfer) {
 	for _, path := range []string{"/eth/v1/beacon/headers/1", "/puddlewick/v1/blocks/1", "/puddlewick/v1/members/1/transfers", transfersPath + "/" + transfers[0].Transfer.ID().String()} {
 		h.expectError(h.node.get(path), http.StatusGone, sdk.ErrHistoryUnavailable)
 	}
+	h.expectError(h.node.get("/puddlewick/v1/headers?from_slot=0"), http.StatusGone, sdk.ErrHistoryUnavailable)
+	h.expectStatus(h.node.get("/puddlewick/v1/headers?from_slot=0&count=1"), http.StatusOK)
+	h.expectGenesisStateRoot()
 	h.expectStatuses("without the history", transfers, "history_unavailable")
 	h.expectSubmission("without the history", transfers, "history_unavailable")
 	for _, request := range []testpeer.Frame{newBlocksAfterRequest(1, h.GenesisRoot), newAncestorsRequest(1, h.chain.Blocks[1].Block.Root())} {
@@ -223,7 +227,7 @@ func checkForgedBackfill(h *harness) {
 		}
 		return response
 	})
-	h.waitForGoodbye("a backfilled block with another body", h.peer, direct.ReasonProtocolViolation)
+	h.waitForGoodbye("a backfilled block with another body", h.peer, types.ReasonProtocolViolation)
 	h.expectStatuses("after a forged block", transfers, "history_unavailable")
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.expectJoined()
@@ -233,7 +237,7 @@ func checkForgedBackfill(h *harness) {
 // expectRetryElsewhere joins through a server that sends invalid data, and then through a correct one.
 func (h *harness) expectRetryElsewhere(intercept testpeer.Interceptor, causePattern string) {
 	h.joinThrough(intercept)
-	h.waitForGoodbye("NET-SCORE-1: invalid data", h.peer, direct.ReasonProtocolViolation)
+	h.waitForGoodbye("NET-SCORE-1: invalid data", h.peer, types.ReasonProtocolViolation)
 	h.finishJoinElsewhere(causePattern)
 }
 
@@ -397,8 +401,9 @@ func checkBundle(h *harness) {
 
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, fileFlags[1]) }))
 	defer server.Close()
+	const secret = "presigned-secret"
 	withhold := withholdBlocks(newSlotLimit(3*slotsPerEpoch + 1))
-	for _, flags := range [][]string{fileFlags, {"--checkpoint-bundle", server.URL + "/bundle.ssz"}} {
+	for _, flags := range [][]string{fileFlags, {"--checkpoint-bundle", server.URL + "/bundle.ssz?signature=" + secret}} {
 		h.isPlaying = true
 		h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 			if request.Kind == testpeer.RequestAnchor || request.Kind == testpeer.RequestChunks {
@@ -412,6 +417,12 @@ func checkBundle(h *harness) {
 		h.expectJoined()
 		h.node.stop()
 	}
+	unreadable := []string{"--checkpoint-bundle", "http://user:" + secret + "@" + h.openRefusingPort() + "/bundle.ssz?signature=" + secret}
+	h.node.start(unreadable...)
+	h.expectJoined()
+	empty := h.newNode()
+	empty.expectFatalError("an unreadable bundle with an empty store", unreadable, "bundle")
+	h.expect(!bytes.Contains(slices.Concat(h.node.readLog(), empty.readLog()), []byte(secret)), "the log has the secret of a bundle URL")
 }
 
 // checkEmptyEpoch joins a chain with epoch checkpoints on which epoch 2 and the first slot of epoch 3 are empty.
@@ -428,7 +439,7 @@ func checkEmptyEpoch(h *harness) {
 	h.waitUntilSynced()
 }
 
-// checkJoinerServesChunks gives the node one chunk and withholds the others, so that it cannot finish its jump.
+// checkJoinerServesChunks gives the node one chunk and withholds the others, so that it cannot finish its checkpoint sync.
 func checkJoinerServesChunks(h *harness) {
 	h.createHistory()
 	h.isPlaying = false
@@ -455,22 +466,22 @@ func checkJoinerServesChunks(h *harness) {
 	h.expectOnlyGenesisFinalized("with chunks missing")
 }
 
-// checkJumpKeepsHeldTransfers restarts a node 90 slots behind a server that lacks the blocks in between.
-func checkJumpKeepsHeldTransfers(h *harness) {
+// checkCheckpointSyncKeepsHeldTransfers restarts a node 90 slots behind a server that lacks the blocks in between.
+func checkCheckpointSyncKeepsHeldTransfers(h *harness) {
 	h.createNetwork(networkOptions{clockSlot: 93})
 	h.extendBy(3)
 	firstSlot := newSlotLimit(0)
 	h.joinThrough(withholdBlocks(firstSlot), "--assume-synced")
 	h.waitUntilSynced()
 	transfers := h.buildTransfers(1, 3)
-	h.expectSubmission("before the jump", transfers, "pending", "pending", "pending")
+	h.expectSubmission("before the checkpoint sync", transfers, "pending", "pending", "pending")
 	h.node.kill()
 	h.extendWith(types.BlockBody{Transfers: transfers[:1]})
 	h.extendBy(89)
 	firstSlot.Store(2 * slotsPerEpoch)
 	h.node.start()
 	h.expectJoined()
-	h.expectStatuses("after the jump", transfers[1:], "pending", "pending")
+	h.expectStatuses("after the checkpoint sync", transfers[1:], "pending", "pending")
 	firstSlot.Store(0)
 	h.waitUntilNoError("the skipped block is backfilled", func() error {
 		return compare("statuses", describeStatuses(h.getStatuses(transfers)), []string{"settled", "pending", "pending"})

@@ -3,6 +3,8 @@ package conformance
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
+	"math"
 	"net"
 	"os"
 	"os/exec"
@@ -19,6 +21,7 @@ func getProgramCases() []testCase {
 	return []testCase{
 		{"program/genesis", "NODE-GENESIS-1", checkGenesisCommand},
 		{"program/configuration", "NODE-FLAGS-1 API-AUTH-1", checkConfiguration},
+		{"program/configuration_spellings", "NODE-FLAGS-1", checkConfigurationSpellings},
 		{"program/store", "NODE-STORE-1 NODE-STORE-2 NODE-GENESIS-1 FC-FINAL-3", checkStore},
 		{"program/metrics", "NODE-METRICS-1 NODE-MEMORY-1", checkMetrics},
 	}
@@ -51,7 +54,7 @@ func checkGenesisCommand(h *harness) {
 	expectEqual(h, "exit status of genesis with another pinned root", exitStatus, 1)
 	h.node.expectFatalError("another pinned root", nil, h.GenesisRoot.String(), foreignRoot)
 	restore()
-	h.replaceInFile(pinPath, "format_version: 1", "format_version: 99")
+	h.replaceInFile(pinPath, "format_version: 2", "format_version: 99")
 	h.node.expectFatalError("an unknown format_version", nil, "version")
 }
 
@@ -120,16 +123,18 @@ func checkMetrics(h *harness) {
 		"beacon_current_justified_epoch":   h.Config.Epoch(h.getState().Core.Justified.Slot),
 		"beacon_current_active_validators": uint64(len(h.Genesis.Validators)), "beacon_reorgs_total": 0,
 		"puddlewick_finalized_slot": h.chain.GetFinalized().Block.Header.Slot, "puddlewick_syncing": 0, "puddlewick_diverged": 0,
-		"puddlewick_signers": 0, "puddlewick_gossip_subscriptions": uint64(len(globalTopics) + 1), "puddlewick_pending_transfers": 0,
+		"puddlewick_signers": 0, "puddlewick_gossip_subscriptions": uint64(len(allTopics)), "puddlewick_pending_transfers": 0,
 		"puddlewick_imported_blocks_total": 4, "puddlewick_imported_transfers_total": 0, "puddlewick_failed_blocks_total": 0,
-		"puddlewick_banned_peers_total": 0,
+		"puddlewick_banned_peers_total": 0, "puddlewick_banned_links_total": 0, "puddlewick_grid_links": 0, "puddlewick_voting_stake_ratio": 1,
+		"puddlewick_upgrade_required": 0, "puddlewick_credential_expiry_timestamp_seconds": math.MaxUint32,
 	} {
 		h.waitForMetric(name, float64(expected))
 	}
 	reading := h.node.readMetrics()
 	for _, name := range strings.Fields(`process_resident_memory_bytes process_cpu_seconds_total puddlewick_clock_slot
 		puddlewick_peer_clock_offset_seconds puddlewick_block_import_seconds puddlewick_gossip_messages_total
-		puddlewick_received_block_bytes_total puddlewick_imported_block_bytes_total puddlewick_memory_bytes puddlewick_memory_limit_bytes`) {
+		puddlewick_received_block_bytes_total puddlewick_imported_block_bytes_total puddlewick_memory_bytes puddlewick_memory_limit_bytes
+		puddlewick_grid_verifications_total puddlewick_live_heap_bytes`) {
 		h.expect(reading[name] != nil, "metric %s is missing", name)
 	}
 	h.expectWithinDeclaredLimits(reading)
@@ -150,5 +155,36 @@ func (h *harness) expectWithinDeclaredLimits(reading metrics) {
 			size, limit := metric.GetGauge().GetValue(), reading.sum("puddlewick_memory_limit_bytes", label.GetValue())
 			h.expect(label.GetName() != "name" || size <= limit, "NODE-MEMORY-1: %s has %.0f bytes, expected at most its limit of %.0f", label.GetValue(), size, limit)
 		}
+	}
+}
+
+func checkConfigurationSpellings(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 20})
+	appendLines := func(lines string) {
+		h.node = h.newNode()
+		path := h.node.getPath(nodeconfig.NodeFileName)
+		h.requireNoError(os.WriteFile(path, append(must(os.ReadFile(path))(h), lines+"\n"...), 0o600), "edit the configuration")
+	}
+	for lines, pattern := range map[string]string{
+		"max-peers: 010": "max-peers", "max-peers: 0x10": "max-peers", "max-peers: 1_0": "max-peers", "max-peers: 1e1": "max-peers",
+		"assume-synced: maybe": "assume-synced", "assume-synced: 1": "assume-synced",
+		"max-peers: 10\nmax-peers: 10": "max-peers", "---\nmax-peers: 10": "document",
+	} {
+		appendLines(lines)
+		h.node.expectFatalError(fmt.Sprintf("a file with %q", lines), nil, pattern)
+	}
+	// Without a recent block, only assume-synced makes a new store ready.
+	for _, value := range []string{"yes", "ON", "tRuE"} {
+		appendLines("debug-level: INFO\nlog-format: Json\ndeny-members: [2, 3]\nassume-synced: " + value + "\n---")
+		h.node.start()
+		h.waitUntilSynced()
+		h.node.stop()
+	}
+	for _, value := range []string{"no", "Off"} {
+		appendLines("assume-synced: " + value)
+		h.node.start()
+		h.waitSlots(2)
+		expectEqual(h, "state with assume-synced: "+value, must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
+		h.node.stop()
 	}
 }

@@ -3,12 +3,14 @@ package conformance
 import (
 	"context"
 	"fmt"
+	"math"
+	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -24,9 +26,11 @@ func getSessionCases() []testCase {
 		{"session/refusals", "NET-SESSION-2 " + credentialRules, checkSessionRefusals},
 		{"session/no_credential", "NET-SESSION-1 NET-SESSION-3", checkUnauthenticatedPeers},
 		{"session/revocation", "CRED-2 CRED-5", checkRevocation},
-		{"session/source", "NET-SESSION-4", checkSource},
+		{"session/unverified_peer", "NET-SESSION-4", checkUnverifiedPeer},
 		{"session/peer_clock", "NET-STATUS-2 CLOCK-1", checkPeerClock},
 		{"session/discovery", "NET-PEERS-1 NET-PEERS-2 REQ-PEERS-1", checkDiscovery},
+		{"session/wire_version", "NET-VERSION-1", checkWireVersion},
+		{"session/rotated_member_key", "CRED-4", checkCredentialRotation},
 		{"session/max_peers", "NET-PEERS-3", checkInboundLimit},
 	}
 }
@@ -63,13 +67,14 @@ func checkStatuses(h *harness) {
 	hello := peer.Observe().Hellos[0]
 	expectEqual(h, "Hello", []any{hello.GenesisRoot, hello.Config, string(hello.PeerAddress), string(hello.DirectAddress), types.EdKey(hello.Credential.Credential.Subject)},
 		[]any{h.GenesisRoot, h.Config, h.node.peerAddress.Address, h.node.directAddress, h.node.peerAddress.PublicKey})
+	expectEqual(h, "highest_version in Hello", hello.HighestVersion, types.LatestVersion)
 	h.requireNoError(peer.WriteSession(testpeer.Frame{Kind: 200, Payload: make([]byte, 1000)}.Encode()), "send an unknown frame")
 	h.finalizeHead()
 	h.waitUntilNoError("a status announces the new head", func() error {
 		statuses := peer.Observe().Statuses
 		last := statuses[len(statuses)-1]
 		h.expect(startMs <= last.ClockMs && last.ClockMs <= uint64(time.Now().UnixMilli()), "status has clock_ms=%d, expected the system clock", last.ClockMs)
-		return compare("head, finalized_boundary and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
+		return compare("head, finalized_horizon and is_ready", []any{last.Head, last.FinalizedHorizon, last.IsReady}, []any{h.chain.GetHead().Block.Header, h.chain.GetFinalizedHorizon(), true})
 	})
 	count := len(peer.Observe().Statuses)
 	h.waitUntil("statuses continue without a new head", func() bool { return len(peer.Observe().Statuses) >= count+2 })
@@ -94,15 +99,15 @@ func (h *harness) buildRefusedHellos(role uint8) (refusals []refusedHello) {
 		return refusals[len(refusals)-1].hello
 	}
 	keep, foreignRoot := func(*types.Credential) {}, h.buildForeignChain().GenesisRoot
-	add(keep, direct.ReasonWrongNetwork, "genesis_root", h.GenesisRoot.String(), foreignRoot.String()).GenesisRoot = foreignRoot
-	hello := add(keep, direct.ReasonWrongNetwork, "slot_duration_ms", "1234", "1000")
+	add(keep, types.ReasonWrongNetwork, "genesis_root", h.GenesisRoot.String(), foreignRoot.String()).GenesisRoot = foreignRoot
+	hello := add(keep, types.ReasonWrongNetwork, "slot_duration_ms", "1234", "1000")
 	hello.Config.SlotDurationMs, hello.Config.VoteSubnetCount, hello.GenesisRoot = 1234, 3, foreignRoot
-	add(func(c *types.Credential) { c.Role = types.RoleAPIToken }, direct.ReasonBadCredential, "wrong_subject")
-	add(func(c *types.Credential) { c.Subject = h.peer.Address.PublicKey }, direct.ReasonBadCredential, "wrong_subject")
-	add(func(c *types.Credential) { c.ExpiryTime = h.Config.GenesisTime - 1 }, direct.ReasonBadCredential, "credential_expired")
-	add(func(c *types.Credential) { c.Member = 4 }, direct.ReasonBadCredential, "unknown_member")
-	add(keep, direct.ReasonBadCredential, "bad_credential_signature").Credential.Signature[0] ^= 1
-	h.extendWithOperation(0, types.RevokeCredential{Serial: add(keep, direct.ReasonBadCredential, "credential_revoked").Credential.Credential.Serial})
+	add(func(c *types.Credential) { c.Role = types.RoleAPIToken }, types.ReasonBadCredential, "wrong_subject")
+	add(func(c *types.Credential) { c.Subject = h.peer.Address.PublicKey }, types.ReasonBadCredential, "wrong_subject")
+	add(func(c *types.Credential) { c.ExpiryTime = h.Config.GenesisTime - 1 }, types.ReasonBadCredential, "credential_expired")
+	add(func(c *types.Credential) { c.Member = 4 }, types.ReasonBadCredential, "unknown_member")
+	add(keep, types.ReasonBadCredential, "bad_credential_signature").Credential.Signature[0] ^= 1
+	h.extendWithOperation(0, types.RevokeCredential{Serial: add(keep, types.ReasonBadCredential, "credential_revoked").Credential.Credential.Serial})
 	h.waitUntilSynced()
 	return refusals
 }
@@ -110,7 +115,7 @@ func (h *harness) buildRefusedHellos(role uint8) (refusals []refusedHello) {
 func checkSessionRefusals(h *harness) {
 	h.startReadyNode(5)
 	for _, refusal := range h.buildRefusedHellos(types.RoleNode) {
-		peer := h.startPeer(h.chain, testpeer.Options{Key: refusal.key, Hello: refusal.hello, Topics: globalTopics})
+		peer := h.startPeer(h.chain, testpeer.Options{Key: refusal.key, Hello: refusal.hello, Topics: allTopics})
 		h.requireNoError(peer.Connect(h.node.peerAddress), "dial the peer port")
 		h.waitForGoodbye(refusal.texts[0], peer, refusal.reason, refusal.texts...)
 		h.cleanups = append(h.cleanups, func() { h.expectNothingReceived(refusal.texts[0], peer) })
@@ -122,21 +127,21 @@ func checkUnauthenticatedPeers(h *harness) {
 	h.startReadyNode(0)
 	sender, observer := h.connectPeer(), h.connectPeer("block")
 	next := h.chain.ExtendCertified(h.waitForNewSlot(), types.BlockBody{})
-	forged := h.newPeerOptions(globalTopics...)
+	forged := h.newPeerOptions(allTopics...)
 	forged.Hello.Credential.Signature[0] ^= 1
-	strangers := map[string]*testpeer.Peer{
-		"no Hello": h.startPeer(next, testpeer.Options{Key: h.newKey(), Topics: globalTopics}), "a forged credential": h.startPeer(next, forged),
+	unauthenticatedPeers := map[string]*testpeer.Peer{
+		"no Hello": h.startPeer(next, testpeer.Options{Key: h.newKey(), Topics: allTopics}), "a forged credential": h.startPeer(next, forged),
 		// Gossipsub keeps no score for a peer to which it has no stream, so a low score alone does not stop this one.
 		"no Hello and no inbound gossip stream": h.startPeer(next, testpeer.Options{Key: h.newKey(), IsGossipSendOnly: true}),
 	}
-	responses := make(chan []testpeer.Frame, len(strangers))
-	for _, stranger := range strangers {
-		h.requireNoError(stranger.Connect(h.node.peerAddress), "dial the peer port")
+	responses := make(chan []testpeer.Frame, len(unauthenticatedPeers))
+	for _, unauthenticated := range unauthenticatedPeers {
+		h.requireNoError(unauthenticated.Connect(h.node.peerAddress), "dial the peer port")
 		h.waitUntil("send a block or be disconnected", func() bool {
-			return stranger.Publish("block", ssz.MarshalUnchecked(next.GetHead().Block)) == nil || !stranger.IsConnected()
+			return unauthenticated.Publish("block", ssz.MarshalUnchecked(next.GetHead().Block)) == nil || !unauthenticated.IsConnected()
 		})
 		go func(ctx context.Context) {
-			response, _ := stranger.Request(ctx, newBlocksAfterRequest(64, h.GenesisRoot)) // A reset is a correct refusal.
+			response, _ := unauthenticated.Request(ctx, newBlocksAfterRequest(64, h.GenesisRoot)) // A reset is a correct refusal.
 			responses <- response
 		}(h.newTimeoutContext())
 	}
@@ -144,11 +149,11 @@ func checkUnauthenticatedPeers(h *harness) {
 	expectEqual(h, "head after a block from peers without a credential", must(h.node.GetHeader(h.ctx, sdk.Head))(h).Root, h.chain.GetHead().Block.Root())
 	// The same bytes from an authenticated peer must not be taken for a duplicate.
 	h.expectRelayed(sender, observer, "block", next.GetHead().Block)
-	for name, stranger := range strangers {
-		h.waitUntil("the node disconnects a peer with "+name, func() bool { return !stranger.IsConnected() })
-		h.expectNothingReceived(name, stranger)
+	for name, unauthenticated := range unauthenticatedPeers {
+		h.waitUntil("the node disconnects a peer with "+name, func() bool { return !unauthenticated.IsConnected() })
+		h.expectNothingReceived(name, unauthenticated)
 	}
-	for range strangers {
+	for range unauthenticatedPeers {
 		expectEqual(h, "response frame count for a peer without a credential", len(<-responses), 0)
 	}
 }
@@ -160,7 +165,7 @@ func checkRevocation(h *harness) {
 	for _, hello := range []*types.Hello{options.Hello, signer.hello} {
 		h.extendWithOperation(0, types.RevokeCredential{Serial: hello.Credential.Credential.Serial})
 	}
-	h.waitForGoodbye("a connected peer's revoked credential", revoked, direct.ReasonBadCredential, "credential_revoked")
+	h.waitForGoodbye("a connected peer's revoked credential", revoked, types.ReasonBadCredential, "credential_revoked")
 	h.waitForClose("a connected signer's revoked credential", signer)
 
 	key := h.newKey()
@@ -168,11 +173,11 @@ func checkRevocation(h *harness) {
 	credential.ExpiryTime = uint64(time.Now().Unix()) + 2
 	expiring := h.startPeer(h.chain, testpeer.Options{Key: key, Hello: h.newHello(credential)})
 	h.requireNoError(expiring.Connect(h.node.peerAddress), "dial the peer port")
-	h.waitForGoodbye("a connected peer's expired credential", expiring, direct.ReasonBadCredential, "credential_expired")
+	h.waitForGoodbye("a connected peer's expired credential", expiring, types.ReasonBadCredential, "credential_expired")
 }
 
-// checkSource joins through a boot node whose member the genesis state lacks.
-func checkSource(h *harness) {
+// checkUnverifiedPeer joins through a boot node whose member the genesis state lacks.
+func checkUnverifiedPeer(h *harness) {
 	h.createNetwork(networkOptions{clockSlot: 4})
 	h.extendWithOperation(0, types.AdmitMember{PublicKey: h.Keys.NewEdKey()})
 	h.isPlaying = true
@@ -185,7 +190,7 @@ func checkSource(h *harness) {
 	h.node.start()
 	h.waitUntilSynced()
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.Head.Slot > 0, "a source got a status before its credential was valid")
+		h.expect(status.Head.Slot > 0, "an unverified peer got a status before its credential was valid")
 	}
 }
 
@@ -207,17 +212,18 @@ func checkPeerClock(h *harness) {
 func checkDiscovery(h *harness) {
 	h.createNetwork(networkOptions{})
 	other := h.startServer(h.newPeerOptions())
-	record := types.PeerEntry{PublicKey: other.Address.PublicKey, PeerAddress: []byte(other.Address.Address)}
+	address := []byte(other.Address.Address)
+	entry := types.PeerEntry{PublicKey: other.Address.PublicKey, Client: []byte("testpeer"), PeerAddress: address, DirectAddress: address}
 	var isForgotten atomic.Bool
 	h.joinThrough(func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		if request.Kind == testpeer.RequestPeers && !isForgotten.Load() {
-			return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: []types.PeerEntry{record}})}
+			return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: []types.PeerEntry{entry}})}
 		}
 		return response
 	})
 	h.waitUntil("the node dials a peer that its boot node named", func() bool { return len(other.Observe().Statuses) > 0 })
-	records := must(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
-	h.expect(slices.ContainsFunc(records, func(r types.PeerEntry) bool { return compare("", r, record) == nil }), "peers response=%v, expected it to have %v", records, record)
+	entries := must(requestValue[types.PeerEntries](h, h.connectPeer(), testpeer.Frame{Kind: testpeer.RequestPeers}))(h).Entries
+	h.expect(slices.ContainsFunc(entries, func(r types.PeerEntry) bool { return compare("", r, entry) == nil }), "peers response=%v, expected it to have %v", entries, entry)
 	h.node.stop()
 	isForgotten.Store(true)
 	helloCount := len(other.Observe().Hellos)
@@ -226,10 +232,48 @@ func checkDiscovery(h *harness) {
 }
 
 func checkInboundLimit(h *harness) {
-	const limit = 2
-	h.startReadyNode(0, "--max-peers", fmt.Sprint(limit), "--target-peers", "1")
-	first := h.connectPeer()
-	h.connectPeer()
-	h.waitForGoodbye("an inbound peer past --max-peers", h.connectPeer(), direct.ReasonTooManyPeers)
+	h.startReadyNode(0, "--max-peers", "2", "--target-peers", "1")
+	first, second := h.connectMember(unstakedMember), h.connectMember(unstakedMember)
+	h.waitForGoodbye("an inbound peer past --max-peers", h.connectMember(unstakedMember), types.ReasonTooManyPeers)
+	newcomer := h.connectMember(1)
+	h.waitForGoodbye("the newest peer of the member that has the most", second, types.ReasonTooManyPeers)
 	h.expectNotPenalized("an inbound peer within --max-peers", first)
+	h.expectNotPenalized("another member's peer", newcomer)
+}
+
+// checkWireVersion gives the node a boot node that has none of its protocol ids.
+func checkWireVersion(h *harness) {
+	h.createNetwork(networkOptions{})
+	old := h.startPeer(h.chain, testpeer.Options{Key: h.newKey(), HasOtherWireVersion: true})
+	h.node = h.newNode(old)
+	h.node.start()
+	h.node.waitForLogText("NET-VERSION-1", "wire version 2")
+}
+
+// checkCredentialRotation starts an empty store with two credentials. Its genesis state passes only the one that the peer refuses.
+func checkCredentialRotation(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 1})
+	h.extendWithOperation(0, types.RotateMemberKey{PublicKey: h.Keys.NewEdKey()})
+	h.peer = h.startServer(h.newMemberOptions(1))
+	h.peer.Mute()
+	h.node = h.newNode(h.peer)
+	path := h.node.getPath(nodeconfig.NodeCredentialFileName)
+	current := h.SignCredential(h.getState(), types.Credential{Role: types.RoleNode, Subject: h.node.peerAddress.PublicKey, ExpiryTime: math.MaxUint32})
+	h.requireNoError(os.WriteFile(path, fmt.Appendf(must(os.ReadFile(path))(h), "%x\n", ssz.MarshalUnchecked(&current)), 0o600), "add a credential")
+	h.node.start()
+	refusedCount := 0
+	h.waitUntil("after a refusal the node presents its next credential", func() bool {
+		hellos := h.peer.Observe().Hellos
+		if len(hellos) > refusedCount && hellos[len(hellos)-1].Credential != current {
+			goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte("bad_credential_signature")})
+			if h.peer.WriteSession(goodbye.Encode()) == nil {
+				refusedCount = len(hellos)
+			}
+			return false
+		}
+		return len(hellos) > refusedCount
+	})
+	h.peer.Unmute()
+	h.isPlaying = true
+	h.expectJoined()
 }

@@ -62,7 +62,7 @@ func checkPauseWhileSyncing(h *harness) {
 	statusCount := len(h.peer.Observe().Statuses)
 	h.node.start()
 	h.waitUntil("NET-STATUS-1: the restarted node sends a status", func() bool { return len(h.peer.Observe().Statuses) > statusCount })
-	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/4), "wait for the node's first round")
+	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/4), "wait for the node's first pass")
 	h.node.sendSignal(syscall.SIGSTOP)
 	h.waitSlots(1)
 	h.peer.Mute()
@@ -130,7 +130,7 @@ func (h *harness) joinInStall() {
 }
 
 // checkStallEndsDuringRestart finalizes the stall's blocks while the node is down. SIGKILL may lose
-// some of them (NODE-STORE-2), so the node may replay, or jump and backfill.
+// some of them (NODE-STORE-2), so the node may replay, or sync a checkpoint and backfill.
 func checkStallEndsDuringRestart(h *harness) {
 	h.joinInStall()
 	h.expectJoined()
@@ -160,9 +160,9 @@ func checkJoinInStall(h *harness) {
 		h.node.start()
 	}
 	for _, status := range h.peer.Observe().Statuses {
-		h.expect(status.FinalizedHorizon <= h.chain.GetFinalizedHorizon(), "the node announced finalized_boundary=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
+		h.expect(status.FinalizedHorizon <= h.chain.GetFinalizedHorizon(), "the node announced finalized_horizon=%d, expected at most %d", status.FinalizedHorizon, h.chain.GetFinalizedHorizon())
 	}
-	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would jump past them.
+	h.expectJoined() // SIGKILL may lose unfinalized blocks, and a node that still lacks them would sync a checkpoint past them.
 	h.finalizeHead()
 	h.expectCheckpoints(2)
 }

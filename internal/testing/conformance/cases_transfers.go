@@ -22,6 +22,9 @@ func getTransferCases() []testCase {
 		{"transfers/resubmission", "SUBMIT-3 SUBMIT-5 STATUS-1 API-FEED-1", checkResubmission},
 		{"transfers/durability", "HOLD-1 HOLD-2 NODE-STORE-2", checkDurability},
 		{"transfers/superseded", "HOLD-3 STATUS-1", checkSuperseded},
+		{"transfers/stale_limit", "SUBMIT-9 HOLD-4", checkStaleLimit},
+		{"transfers/bulk_sender", "SUBMIT-9", checkBulkSender},
+		{"transfers/unfinalized_recipient", "SUBMIT-10", checkUnfinalizedRecipient},
 		{"transfers/stale_key", "HOLD-4 SUBMIT-4", checkStaleKey},
 	}
 }
@@ -100,7 +103,7 @@ func checkMalformedTransfers(h *harness) {
 	for _, amount := range []any{5, "", "-5", "+5", "5.0", "5e0", " 5", "0x5", []any{"5"}} {
 		submit(replaceField("amount", amount), "malformed_transfer")
 	}
-	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
+	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0X" + strings.Repeat("0", 32), "0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
 		submit(replaceField("reference", reference), "malformed_transfer")
 	}
 	submit(replaceField("nonce", "18446744073709551616"), "malformed_transfer")
@@ -108,7 +111,7 @@ func checkMalformedTransfers(h *harness) {
 	submit(replaceField("amount", strings.Repeat("9", 100)), "amount_overflow")
 	h.expectStatuses("after malformed items", transfers, "transfer_not_found")
 	valid["signature"] = "0x" + strings.ToUpper(valid["signature"].(string)[2:])
-	submit(replaceField("unknown_field", true), "pending")
+	submit(replaceField("unknown_field", json.RawMessage(`[true, {"size": 1e999}]`)), "pending")
 }
 
 func checkRefusals(h *harness) {
@@ -177,6 +180,9 @@ func checkResubmission(h *harness) {
 	}
 	expectTwice("before inclusion", slices.Repeat([]string{"pending"}, 4)...)
 	h.waitForMetric("puddlewick_pending_transfers", 4)
+	h.expectBytes("/puddlewick/v1/accounts/1/queue", encodeTransfers(transfers), false)
+	h.expectBytes("/puddlewick/v1/accounts/1/queue?from_nonce=3", encodeTransfers(transfers[3:]), false)
+	h.expectBytes("/puddlewick/v1/accounts/2/queue", nil, false)
 	block := h.extendWith(types.BlockBody{Transfers: transfers}).Block
 	h.waitUntilSynced()
 	included := expectTwice("after inclusion", slices.Repeat([]string{"included"}, 4)...)
@@ -225,20 +231,20 @@ func checkSuperseded(h *harness) {
 	h.startReadyNode(10)
 	held := h.buildTransfers(1, 3)
 	h.expectSubmission("of a chain", held, "pending", "pending", "pending")
-	rival := []types.SignedTransfer{h.alterTransfer(held[0], raiseAmount)}
-	h.extendWith(types.BlockBody{Transfers: rival})
+	competing := []types.SignedTransfer{h.alterTransfer(held[0], raiseAmount)}
+	h.extendWith(types.BlockBody{Transfers: competing})
 	h.waitUntilSynced()
-	h.expectStatuses("while the rival is not finalized", append(rival, held...), "included", "pending", "pending", "pending")
+	h.expectStatuses("while the competing transfer is not finalized", append(competing, held...), "included", "pending", "pending", "pending")
 	h.finalizeHead()
 	const superseded = "rejected/superseded"
 	h.waitUntilNoError("HOLD-3", func() error {
-		return compare("statuses", describeStatuses(h.getStatuses(append(rival, held...))), []string{"settled", superseded, superseded, superseded})
+		return compare("statuses", describeStatuses(h.getStatuses(append(competing, held...))), []string{"settled", superseded, superseded, superseded})
 	})
 	h.node.stop()
 	h.node.start()
 	h.waitUntilSynced()
 	h.expectStatuses("after a restart", held, superseded, superseded, superseded)
-	h.expectSubmission("that continues the rival", h.buildTransfers(1, 1), "pending")
+	h.expectSubmission("that continues the competing transfer", h.buildTransfers(1, 1), "pending")
 }
 
 func checkStaleKey(h *harness) {
@@ -255,6 +261,43 @@ func checkStaleKey(h *harness) {
 	h.expectSubmission("under the replaced key", old, "bad_signature")
 	h.expectSubmission("under the new key", h.buildTransfers(1, 1), "pending")
 	h.expectStatuses("after signing again", old, "pending")
-	foreign := h.BuildOperation(h.getState(), 2, types.RotateAccountKey{Account: 1})
+	foreign := h.BuildOperation(h.getState(), 2, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
 	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, "not_account_owner")
+}
+
+func encodeTransfers(transfers []types.SignedTransfer) (body []byte) {
+	for _, transfer := range transfers {
+		body = transfer.AppendSSZ(body)
+	}
+	return body
+}
+
+// checkStaleLimit fills a member's half of the pool, and then makes those transfers stale.
+func checkStaleLimit(h *harness) {
+	h.startReadyNode(5, "--pool-transfers", "4")
+	stale := h.buildTransfers(1, 2)
+	h.expectSubmission("under the old key", stale, "pending", "pending")
+	h.extendWithOperation(1, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
+	h.waitUntilSynced()
+	h.expectStatuses("after the rotation", stale, "pending/stale_key", "pending/stale_key")
+	h.expectSubmission("of the same member and of another", append(h.buildTransfers(5, 1), h.buildTransfers(2, 1)...), "pool_full", "pending")
+	h.expectSubmission("of the stale transfers with new signatures", h.buildTransfers(1, 2), "pending", "pending")
+}
+
+func checkBulkSender(h *harness) {
+	const memberLimit, bulkLimit = 2048, 2048 * 7 / 8
+	h.startReadyNode(0, "--pool-transfers", fmt.Sprint(2*memberLimit))
+	statuses := describeStatuses(must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, bulkLimit+1)))(h))
+	expectEqual(h, "last statuses of a bulk file", statuses[bulkLimit-1:], []string{"pending", "pool_full"})
+	h.expectSubmission("of the same member's other account", h.buildTransfers(5, 1), "pending")
+}
+
+func checkUnfinalizedRecipient(h *harness) {
+	h.startReadyNode(5)
+	h.extendWithOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{h.Keys.NewEdKey()}})
+	h.waitUntilSynced()
+	transfers := h.ChainTransfers(h.getState(), builder.NewTransfer(1, signingAccountCount, 5))
+	h.expectSubmission("to an account that only the head has", transfers, "recipient_not_finalized")
+	h.finalizeHead()
+	h.expectSubmission("once that account is finalized", transfers, "pending")
 }

@@ -25,6 +25,7 @@ func runVectorFile(h *harness, filePath string) {
 	file := must(spec.Vectors.Open(filePath))(h)
 	defer file.Close()
 	cases := must(vectors.DecodeFile(file))(h)
+	h.require(len(cases) > 0, "%s has no case", filePath)
 	runner := vectors.NewRunner(h.options.Program, h.options.Timeout)
 	defer runner.Close()
 	for index, answer := range must(runner.Run(h.ctx, cases))(h) {

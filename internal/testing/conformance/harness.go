@@ -40,6 +40,8 @@ type harness struct {
 	// node and peer are the node under test and its boot node.
 	node *node
 	peer *testpeer.Peer
+	// nodeMember is the member of each new node.
+	nodeMember uint64
 
 	mutex  sync.Mutex // guards result
 	result Result

@@ -138,3 +138,10 @@ func (h *harness) expectError(a answer, status int, code sdk.Code) {
 		h.expect(a.header.Get("Retry-After") != "", "API-ERROR-1: %s: status=%d without Retry-After", a.request, a.status)
 	}
 }
+
+// getData decodes the data of a successful JSON response into target.
+func (h *harness) getData(path string, target any) {
+	a := h.node.get(path)
+	h.require(a.status == http.StatusOK, "%s: status=%d body=%.200q, expected 200", a.request, a.status, a.body)
+	h.requireNoError(json.Unmarshal(a.body, &struct{ Data any }{target}), "decode "+path)
+}

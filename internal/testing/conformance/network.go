@@ -20,18 +20,20 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// Every test network has 4 members, 6 groups of equal stake and 2 subnets. Group g is member g mod 3's
-// and account a is member a mod 4's. The node is member 0's, so groups 0, 2, 3 and 5 are in its subnet.
+// A test network has 4 members and 6 groups of equal stake, of which 4 are a quorum. Group g is member
+// g mod 3's and account a is member a mod 4's. The node is member 0's, so groups 0 and 3 are its own.
 const (
 	slotDuration         = time.Second
 	slotsPerEpoch        = 8
 	initialBalance       = 1_000_000
 	maxTransfersPerBlock = 64
-	// signingAccountCount is the number of accounts that have a key.
+	// signingAccountCount is the number of accounts that have a key of their own.
 	signingAccountCount = 16
+	unstakedMember      = 3
 )
 
-// networkOptions describes a test network. Its zero value has 16 accounts and finalizes every block.
+// networkOptions describes a test network. Its zero value is a development network of the latest
+// version with 16 accounts and a checkpoint in every slot.
 type networkOptions struct {
 	// clockSlot is the current slot. The slots before it can be filled with blocks without waiting.
 	clockSlot          int64
@@ -40,22 +42,31 @@ type networkOptions struct {
 	// slotDuration (whole seconds) and maxTransfersPerBlock default to the constants of these names.
 	slotDuration         time.Duration
 	maxTransfersPerBlock uint64
+	protocolVersion      uint64
+	isProduction         bool
+	// extraGroupCount adds groups of the same stake, and extraMemberCount members without stake.
+	extraGroupCount, extraMemberCount int
 }
 
 // createNetwork writes the network directory of a chain that has no block yet.
 func (h *harness) createNetwork(options networkOptions) {
 	layout := builder.NewSmallLayout()
 	layout.Balances = slices.Repeat([]uint64{initialBalance}, signingAccountCount)
+	layout.ProtocolVersion = cmp.Or(options.protocolVersion, types.LatestVersion)
+	layout.Stakes = append(layout.Stakes, slices.Repeat(layout.Stakes[:1], options.extraGroupCount)...)
 	duration := cmp.Or(options.slotDuration, slotDuration)
 	layout.Config = types.Config{
 		GenesisTime: uint64(time.Now().Unix() - options.clockSlot*int64(duration.Seconds())), SlotDurationMs: uint64(duration.Milliseconds()),
 		SlotsPerEpoch: slotsPerEpoch, SlotsPerCheckpoint: max(options.slotsPerCheckpoint, 1), MaxTransfersPerBlock: cmp.Or(options.maxTransfersPerBlock, maxTransfersPerBlock),
-		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
+		VoteSubnetCount: 2, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: !options.isProduction,
 	}
 	keys := builder.NewKeyring(crc64.Checksum([]byte(h.name), crc64.MakeTable(crc64.ISO)))
 	genesis := keys.NewGenesis(layout)
 	for index := signingAccountCount; index < options.accountCount; index++ {
-		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{Balance: uint64(index)})
+		genesis.Accounts = append(genesis.Accounts, types.GenesisAccount{PublicKey: genesis.Accounts[0].PublicKey, Balance: uint64(index)})
+	}
+	for range options.extraMemberCount {
+		genesis.Members = append(genesis.Members, types.GenesisMember{PublicKey: keys.NewEdKey()})
 	}
 	h.Builder = builder.NewForGenesis(keys, genesis)
 	h.chain = testpeer.NewChain(h.Builder)
@@ -74,7 +85,12 @@ func (h *harness) getNetworkDirectory() string { return filepath.Join(h.director
 // startReadyNode starts a node on a chain with three blocks, and waits until it is ready.
 // The head is spareSlots behind the clock, so the case can add that many blocks without waiting.
 func (h *harness) startReadyNode(spareSlots int64, flags ...string) {
-	h.createNetwork(networkOptions{clockSlot: 3 + spareSlots})
+	h.startReadyNodeOn(networkOptions{clockSlot: 3 + spareSlots}, flags...)
+}
+
+// startReadyNodeOn is startReadyNode on any network whose clockSlot is at least 3.
+func (h *harness) startReadyNodeOn(options networkOptions, flags ...string) {
+	h.createNetwork(options)
 	h.extendBy(3)
 	h.joinNetwork(append(flags, "--assume-synced")...)
 	h.waitUntilSynced()
@@ -182,13 +198,24 @@ func newCredential(role uint8, key ed25519.PrivateKey) types.Credential {
 }
 
 func (h *harness) newHello(credential types.Credential) *types.Hello {
-	return &types.Hello{GenesisRoot: h.GenesisRoot, Config: h.Config, Credential: h.SignCredential(h.Origin.State, credential), Client: []byte("testpeer/1")}
+	return &types.Hello{GenesisRoot: h.GenesisRoot, Config: h.Config, Credential: h.SignCredential(h.Origin.State, credential), Client: []byte("testpeer/1"), HighestVersion: types.LatestVersion}
 }
 
 // newPeerOptions returns the options of a correct peer with a new key.
 func (h *harness) newPeerOptions(topics ...string) testpeer.Options {
+	return h.newMemberOptions(0, topics...)
+}
+
+// newMemberOptions is newPeerOptions for any member.
+func (h *harness) newMemberOptions(member uint64, topics ...string) testpeer.Options {
 	key := h.newKey()
-	return testpeer.Options{Key: key, Hello: h.newHello(newCredential(types.RoleNode, key)), Topics: topics}
+	return testpeer.Options{Key: key, Hello: h.newMemberHello(member, types.RoleNode, key), Topics: topics}
+}
+
+func (h *harness) newMemberHello(member uint64, role uint8, key ed25519.PrivateKey) *types.Hello {
+	credential := newCredential(role, key)
+	credential.Member = member
+	return h.newHello(credential)
 }
 
 // startPeer starts a peer that keeps announcing chain.
@@ -223,7 +250,12 @@ func (h *harness) connect(peer *testpeer.Peer, topics ...string) *testpeer.Peer 
 
 // connectPeer connects a new correct peer that announces only the genesis block.
 func (h *harness) connectPeer(topics ...string) *testpeer.Peer {
-	return h.connect(h.startPeer(h.newEmptyChain(), h.newPeerOptions(topics...)), topics...)
+	return h.connectMember(0, topics...)
+}
+
+// connectMember is connectPeer for any member.
+func (h *harness) connectMember(member uint64, topics ...string) *testpeer.Peer {
+	return h.connect(h.startPeer(h.newEmptyChain(), h.newMemberOptions(member, topics...)), topics...)
 }
 
 func (h *harness) newEmptyChain() *testpeer.Chain { return testpeer.NewChain(h.Builder) }

@@ -66,7 +66,7 @@ func (h *harness) newNode(bootNodes ...*testpeer.Peer) *node {
 	h.requireNoError(os.Mkdir(n.directory, 0o700), "create the node directory")
 	h.requireNoError(nodeconfig.WriteNode(n.directory, config), "write the configuration")
 	h.requireNoError(keys.WriteEd25519File(n.getPath(nodeconfig.NodeKeyFileName), key, keys.Unsynced), "write the key")
-	credential := h.SignCredential(h.Origin.State, newCredential(types.RoleNode, key))
+	credential := h.newMemberHello(h.nodeMember, types.RoleNode, key).Credential
 	h.requireNoError(keys.WriteCredentialFile(n.getPath(nodeconfig.NodeCredentialFileName), credential, keys.Unsynced), "write the credential")
 	n.setClient("http", "")
 	h.cleanups = append(h.cleanups, func() {
@@ -189,6 +189,10 @@ func (n *node) waitForLogLine(description string, peer *testpeer.Peer, causePatt
 		}
 		return false
 	})
+}
+
+func (n *node) waitForLogText(description, text string) {
+	n.h.waitUntil(fmt.Sprintf("%s: the log has %q", description, text), func() bool { return bytes.Contains(n.readLog(), []byte(text)) })
 }
 
 // metrics is one reading of /metrics.

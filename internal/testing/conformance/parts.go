@@ -21,14 +21,12 @@ const (
 
 // startBroadcastNode starts a ready node whose head is two slots behind the clock, on a network with large blocks.
 func (h *harness) startBroadcastNode(duration time.Duration) {
-	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: duration, maxTransfersPerBlock: maxPartsPerBlock * types.TransfersPerPart})
-	h.extendBy(3)
-	h.joinNetwork("--assume-synced")
-	h.waitUntilSynced()
+	h.startReadyNodeOn(networkOptions{clockSlot: 5, slotDuration: duration, maxTransfersPerBlock: maxPartsPerBlock * types.TransfersPerPart})
 }
 
 // splitBlock is a valid child of the head, which no server announces.
 type splitBlock struct {
+	root     types.Root
 	chain    *testpeer.Chain
 	manifest *types.BlockManifest
 	parts    []types.BlockPart
@@ -39,6 +37,7 @@ type splitBlock struct {
 func (h *harness) buildSplitBlock(partCount int) (b splitBlock) {
 	b.chain = h.chain.ExtendCertified(h.getHeadSlot()+1, types.BlockBody{Transfers: h.buildTransfers(1, (partCount-1)*types.TransfersPerPart+2)})
 	b.manifest, b.parts = types.SplitBlock(b.chain.GetHead().Block)
+	b.root = b.manifest.Block.Root()
 	for index := range partCount {
 		b.indices = append(b.indices, index)
 	}
@@ -46,7 +45,7 @@ func (h *harness) buildSplitBlock(partCount int) (b splitBlock) {
 }
 
 func (b splitBlock) buildPartSet(indices ...int) *types.PartSet {
-	set := &types.PartSet{BlockRoot: b.manifest.Block.Root(), Parts: make([]ssz.Bit, len(b.parts))}
+	set := &types.PartSet{BlockRoot: b.root, Parts: make([]ssz.Bit, len(b.parts))}
 	for _, index := range indices {
 		set.Parts[index] = true
 	}
@@ -57,7 +56,7 @@ func (b splitBlock) buildPartSet(indices ...int) *types.PartSet {
 func (b splitBlock) listIndices(sets ...types.PartSet) (indices []int) {
 	for _, set := range sets {
 		for index, isSet := range set.Parts {
-			if bool(isSet) && set.BlockRoot == b.manifest.Block.Root() && len(set.Parts) == len(b.parts) {
+			if bool(isSet) && set.BlockRoot == b.root && len(set.Parts) == len(b.parts) {
 				indices = append(indices, index)
 			}
 		}
@@ -79,7 +78,10 @@ type partPeer struct {
 }
 
 func (h *harness) connectPartPeer(b splitBlock, topics ...string) partPeer {
-	peer := h.connectPeer(topics...)
+	return h.wrapPartPeer(b, h.connectPeer(topics...))
+}
+
+func (h *harness) wrapPartPeer(b splitBlock, peer *testpeer.Peer) partPeer {
 	return partPeer{peer, h, b, must(peer.OpenParts())(h)}
 }
 

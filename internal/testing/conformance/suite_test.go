@@ -74,7 +74,7 @@ func TestCasesHaveUniqueNamesAndCiteExistingRules(t *testing.T) {
 	if names := GetCaseNames(); len(slices.Compact(slices.Clone(names))) != len(names) {
 		t.Errorf("names=%q, expected no duplicate", names)
 	}
-	chapters := readFiles(t, "../../spec/*.md")
+	chapters := readFiles(t, "../../../spec/*.md")
 	for _, c := range getCases() {
 		for rule := range strings.FieldsSeq(c.rules) {
 			if !strings.Contains(chapters, "**"+rule+"**") {
@@ -85,8 +85,8 @@ func TestCasesHaveUniqueNamesAndCiteExistingRules(t *testing.T) {
 }
 
 func TestDocumentsNameExistingCases(t *testing.T) {
-	documents := readFiles(t, "../../docs/implementer/conformance.md") + readFiles(t, "../../docs/implementer/incidents.md")
-	matches := regexp.MustCompile("`((?:api|broadcast|direct|gossip|hostile|join|program|request|session|sync|transfers|vectors)/[a-z_0-9]+)`").FindAllStringSubmatch(documents, -1)
+	documents := readFiles(t, "../../../docs/implementer/conformance.md") + readFiles(t, "../../../docs/implementer/incidents.md")
+	matches := regexp.MustCompile("`((?:api|broadcast|direct|gossip|grid|hostile|join|member|version|program|request|session|sync|transfers|vectors)/[a-z_0-9]+)`").FindAllStringSubmatch(documents, -1)
 	if len(matches) == 0 {
 		t.Fatal("the documents name no case")
 	}

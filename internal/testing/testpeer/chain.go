@@ -18,9 +18,17 @@ type Chain struct {
 	// Record is nil while only the genesis block is finalized.
 	Record   *types.FinalizedRecord
 	Handoffs types.Handoffs
+	// Loose is the highest certificate if no block includes it, and otherwise nil.
+	Loose *CertifiedChain
 
 	roots   []types.Root // of Blocks
 	builder *builder.Builder
+}
+
+// CertifiedChain is a certificate with the chain whose head it certifies.
+type CertifiedChain struct {
+	Certificate types.Certificate
+	Chain       *Chain
 }
 
 // NewChain returns the chain that has only the genesis block of b.
@@ -35,9 +43,18 @@ func (c *Chain) Extend(slot uint64, body types.BlockBody) *Chain {
 	if len(body.Certificates) == 0 || !consensus.ContainsFinalityProof(sets, body.Certificates[0]) {
 		return next
 	}
-	proof := types.FinalityProof{Data: body.Certificates[0].Data, Commit: body.Certificates[0].Commit}
-	record := proofs.BuildRecord(proof, c.Blocks[c.FindBlock(proof.Data.Source.Root)].Block.Header, sets)
-	if c.builder.Config.Boundary(proof.Data.Source.Slot) > c.GetFinalizedHorizon() {
+	proof := body.Certificates[0].GetFinalityProof()
+	return next.adoptRecord(proofs.BuildRecord(proof, c.Blocks[c.FindBlock(proof.Data.Source.Root)].Block.Header, sets))
+}
+
+// FinalizeHead returns c with a block proof of all groups for its head. It uses the builder.
+func (c *Chain) FinalizeHead() *Chain {
+	return c.adoptRecord(c.builder.BuildBlockRecord(c.GetHead(), builder.GetGroupIDs(c.GetHead().State.Core.Sets)))
+}
+
+func (c *Chain) adoptRecord(record types.FinalizedRecord) *Chain {
+	next := new(*c)
+	if record.Proof.GetHorizon(c.builder.Config) > c.GetFinalizedHorizon() {
 		next.Record = &record
 	}
 	if proofs.IsHandoff(&record) && record.SetNumber == uint64(len(c.Handoffs.Records)) {

@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // The frame kinds of a session (NET-SESSION-1) and of block parts (PART-STREAM-1).
@@ -16,6 +17,7 @@ const (
 	KindHave
 	KindPartRequest
 	KindPart
+	KindCertificate
 )
 
 // The frame kinds of a request.
@@ -28,6 +30,7 @@ const (
 	RequestAnchor
 	RequestChunks
 	RequestRoutes
+	RequestCertifiedBlocksAfter
 )
 
 // The frame kinds of a response.
@@ -37,8 +40,8 @@ const (
 	ResponseUnavailable
 )
 
-// largestFrameBytes is the highest limit of any frame kind.
-const largestFrameBytes = 16 << 20
+// largestFrameBytes bounds what the peer reads.
+const largestFrameBytes = types.MaxBlockBytes + 64
 
 // Frame is a kind and a payload, which need not be valid.
 type Frame struct {

@@ -8,6 +8,7 @@ import (
 	pb "github.com/libp2p/go-libp2p-pubsub/pb"
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-msgio"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -40,6 +41,14 @@ func (p *Peer) openGossip(connection network.Conn) {
 // Publish sends data on the topic with that name.
 func (p *Peer) Publish(name string, data []byte) error {
 	return p.sendRPC(&pb.RPC{Publish: []*pb.Message{{Data: data, Topic: new(p.topicPrefix + name)}}})
+}
+
+// PublishPadded is Publish with an unknown protobuf field of paddingBytes, which the message id does not cover.
+func (p *Peer) PublishPadded(name string, data []byte, paddingBytes int) error {
+	const unknownField = 100
+	message := &pb.Message{Data: data, Topic: new(p.topicPrefix + name)}
+	message.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, unknownField, protowire.BytesType), make([]byte, paddingBytes)))
+	return p.sendRPC(&pb.RPC{Publish: []*pb.Message{message}})
 }
 
 // RequestMessage sends an IWANT for the message with data on the topic with that name.
@@ -93,6 +102,9 @@ func (p *Peer) readGossip(stream network.Stream) {
 		for _, message := range rpc.Publish {
 			if message.From != nil || message.Seqno != nil || message.Signature != nil {
 				p.recordViolation("GOSSIP-1: a message on topic=%s has an author or a signature, expected StrictNoSign", message.GetTopic())
+			}
+			if size := len(message.ProtoReflect().GetUnknown()); size > 0 {
+				p.recordViolation("GOSSIP-5: a message on topic=%s has %d bytes of unknown fields, expected none", message.GetTopic(), size)
 			}
 		}
 		for _, announcement := range rpc.GetControl().GetIhave() {

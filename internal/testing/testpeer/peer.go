@@ -31,21 +31,25 @@ import (
 )
 
 const (
-	sessionProtocol protocol.ID = "/puddlewick/1/session"
-	requestProtocol protocol.ID = "/puddlewick/1/request"
-	partsProtocol   protocol.ID = "/puddlewick/1/parts"
+	sessionProtocol protocol.ID = "/puddlewick/2/session"
+	requestProtocol protocol.ID = "/puddlewick/2/request"
+	partsProtocol   protocol.ID = "/puddlewick/2/parts"
 	gossipProtocol  protocol.ID = "/meshsub/1.2.0"
 )
 
 // Options describes a peer.
 type Options struct {
 	Key ed25519.PrivateKey
-	// Hello is sent with the peer's own address filled in. If it is nil, the peer opens no session.
+	// Hello is sent with the peer's own address filled in where it has none. If it is nil, the peer opens no session.
 	Hello *types.Hello
 	// Topics are the names of the gossip topics to subscribe to, such as "block".
 	Topics []string
 	// IsGossipSendOnly makes the peer refuse the node's gossipsub stream. It still opens its own.
 	IsGossipSendOnly bool
+	// HasOtherWireVersion makes the peer refuse the protocol ids of this wire version.
+	HasOtherWireVersion bool
+	// ClockOffset is added to the clock in each status.
+	ClockOffset time.Duration
 	// Intercept may be nil.
 	Intercept Interceptor
 }
@@ -58,8 +62,10 @@ type Observations struct {
 	Hellos   []types.Hello
 	Statuses []types.Status
 	Goodbyes []types.Goodbye
-	Requests []Frame
-	Messages []Message
+	// Certificates are the frames of NET-STATUS-3.
+	Certificates []types.Certificate
+	Requests     []Frame
+	Messages     []Message
 	// Haves, PartRequests and Parts are the frames of PART-STREAM-1.
 	Haves, PartRequests []types.PartSet
 	Parts               []types.BlockPart
@@ -113,7 +119,7 @@ func Start(ctx context.Context, chain *Chain, options Options) (*Peer, error) {
 	}
 	p := &Peer{
 		options:     options,
-		topicPrefix: fmt.Sprintf("/puddlewick/1/%x/", chain.builder.GenesisRoot[:8]),
+		topicPrefix: fmt.Sprintf("/puddlewick/2/%x/", chain.builder.GenesisRoot[:8]),
 		sessions:    map[network.Conn]*sharedStream{},
 		observed:    Observations{Subscriptions: map[string]bool{}, Mesh: map[string]bool{}},
 	}
@@ -133,9 +139,11 @@ func Start(ctx context.Context, chain *Chain, options Options) (*Peer, error) {
 		return nil, err
 	}
 	p.Address = networkdir.NodeAddress{PublicKey: ed25519.GetPublicKey(options.Key), Address: address.String()}
-	p.host.SetStreamHandler(sessionProtocol, p.readSession)
-	p.host.SetStreamHandler(requestProtocol, p.serveRequest)
-	p.host.SetStreamHandler(partsProtocol, p.readParts)
+	if !options.HasOtherWireVersion {
+		p.host.SetStreamHandler(sessionProtocol, p.readSession)
+		p.host.SetStreamHandler(requestProtocol, p.serveRequest)
+		p.host.SetStreamHandler(partsProtocol, p.readParts)
+	}
 	if !options.IsGossipSendOnly {
 		p.host.SetStreamHandler(gossipProtocol, p.readGossip)
 	}

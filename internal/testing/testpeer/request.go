@@ -102,8 +102,13 @@ func (c *Chain) BuildResponse(request Frame) ([]Frame, error) {
 		return serveDecoded(request, c.serveChunks)
 	case RequestRoutes:
 		return nil, nil
+	case RequestCertifiedBlocksAfter:
+		if c.Loose == nil {
+			return Unavailable(), nil
+		}
+		return serveDecoded(request, c.Loose.Chain.serveBlocksAfter)
 	}
-	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestRoutes)
+	return nil, fmt.Errorf("kind=%d, expected 1 to %d", request.Kind, RequestCertifiedBlocksAfter)
 }
 
 func serveDecoded[T any](frame Frame, serve func(T) ([]Frame, error)) ([]Frame, error) {

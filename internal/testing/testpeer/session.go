@@ -47,7 +47,10 @@ func (p *Peer) openSession(connection network.Conn) {
 		return
 	}
 	hello := *p.options.Hello
-	hello.PeerAddress, hello.DirectAddress = []byte(p.Address.Address), []byte(p.Address.Address)
+	hello.PeerAddress = []byte(p.Address.Address)
+	if hello.DirectAddress == nil {
+		hello.DirectAddress = hello.PeerAddress
+	}
 	if _, err := stream.Write(NewFrame(KindHello, &hello).Encode()); err != nil {
 		return
 	}
@@ -75,6 +78,8 @@ func (p *Peer) readSession(stream network.Stream) {
 				err = appendDecoded(&o.Statuses, frame)
 			case KindGoodbye:
 				err = appendDecoded(&o.Goodbyes, frame)
+			case KindCertificate:
+				err = appendDecoded(&o.Certificates, frame)
 			case KindHave:
 				err = appendDecoded(&o.Haves, frame)
 			case KindPartRequest:
@@ -118,13 +123,17 @@ func (p *Peer) SetChain(chain *Chain) {
 // GetStatus returns the status that the peer announces.
 func (p *Peer) GetStatus() *types.Status {
 	chain := p.chain.Load()
-	return &types.Status{ClockMs: uint64(time.Now().UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
+	return &types.Status{ClockMs: uint64(time.Now().Add(p.options.ClockOffset).UnixMilli()), Head: chain.GetHead().Block.Header, FinalizedHorizon: chain.GetFinalizedHorizon(), IsReady: true}
 }
 
 // sendStatus ignores a failure: without a connection there is nobody to tell.
 func (p *Peer) sendStatus() {
-	if !p.isMuted.Load() {
-		_ = p.WriteSession(NewFrame(KindStatus, p.GetStatus()).Encode())
+	if p.isMuted.Load() {
+		return
+	}
+	_ = p.WriteSession(NewFrame(KindStatus, p.GetStatus()).Encode())
+	if loose := p.chain.Load().Loose; loose != nil {
+		_ = p.WriteSession(NewFrame(KindCertificate, &loose.Certificate).Encode())
 	}
 }
 

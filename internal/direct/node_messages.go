@@ -1,0 +1,86 @@
+package direct
+
+import "puddlewick.example/puddlewick/protocol/types"
+
+// The frames between two nodes, besides TransferBatch (spec/grid.md, spec/broadcast.md).
+const (
+	KindLinkState          Kind = 17
+	KindLinkVote           Kind = 18
+	KindMemberSum          Kind = 19
+	KindLinkCertificate    Kind = 20
+	KindCertificateRequest Kind = 21
+	KindSumRequest         Kind = 22
+	KindPartRequest        Kind = 24
+	KindPart               Kind = 25
+)
+
+// LinkState opens a link.
+type LinkState types.LinkState
+
+// LinkVote is one group's vote.
+type LinkVote types.PointVote
+
+// MemberSum is a sum of one member's votes.
+type MemberSum types.MemberSum
+
+// LinkCertificate is a quorum of either round.
+type LinkCertificate types.PointCertificate
+
+// CertificateRequest asks for a LinkCertificate, now or later.
+type CertificateRequest types.VoteData
+
+// SumRequest asks for a MemberSum now.
+type SumRequest types.VoteData
+
+// PartRequest asks a builder for parts of its proposal (PART-CONFIRM-1).
+type PartRequest types.PartSet
+
+// Part answers a PartRequest.
+type Part types.BlockPart
+
+// FrameKind implements Message.
+func (*LinkState) FrameKind() Kind { return KindLinkState }
+
+// FrameKind implements Message.
+func (*LinkVote) FrameKind() Kind { return KindLinkVote }
+
+// FrameKind implements Message.
+func (*MemberSum) FrameKind() Kind { return KindMemberSum }
+
+// FrameKind implements Message.
+func (*LinkCertificate) FrameKind() Kind { return KindLinkCertificate }
+
+// FrameKind implements Message.
+func (*CertificateRequest) FrameKind() Kind { return KindCertificateRequest }
+
+// FrameKind implements Message.
+func (*SumRequest) FrameKind() Kind { return KindSumRequest }
+
+// FrameKind implements Message.
+func (*PartRequest) FrameKind() Kind { return KindPartRequest }
+
+// FrameKind implements Message.
+func (*Part) FrameKind() Kind { return KindPart }
+
+func newNodeMessage(kind Kind) Message {
+	switch kind {
+	case KindLinkState:
+		return new(LinkState)
+	case KindLinkVote:
+		return new(LinkVote)
+	case KindMemberSum:
+		return new(MemberSum)
+	case KindLinkCertificate:
+		return new(LinkCertificate)
+	case KindCertificateRequest:
+		return new(CertificateRequest)
+	case KindSumRequest:
+		return new(SumRequest)
+	case KindPartRequest:
+		return new(PartRequest)
+	case KindPart:
+		return new(Part)
+	default:
+		return nil
+	}
+}
