@@ -24,6 +24,7 @@ func newGovernanceCreateCommand() *cobra.Command {
 		newSupplyCommand("redeem", "Destroy money in an account", func(account, amount uint64) types.Payload { return types.Redeem{Account: account, Amount: amount} }),
 		newAdmitMemberCommand(), newRemoveMemberCommand(), newChangeSetCommand(), newRotateMemberKeyCommand(),
 		newOpenAccountsCommand(), newRotateAccountKeyCommand(), newRevokeCredentialCommand("revoke-credential"),
+		newScheduleUpgradeCommand(), newSetAccountAllowanceCommand(), newSetBlockLimitCommand(),
 	)
 }
 

@@ -85,6 +85,12 @@ func describePayload(payload types.Payload, member uint64, config types.Config) 
 		addEffect("Replace the key of account %d by %s.", payload.Account, payload.PublicKey)
 	case *types.RevokeCredential:
 		addEffect("Revoke the credential of member %d with serial %d.", member, payload.Serial)
+	case *types.ScheduleUpgrade:
+		addEffect("Move to protocol version %d at epoch %d. Nodes and signers that lack that version stop there.", payload.Version, payload.Epoch)
+	case *types.SetAccountAllowance:
+		addEffect("Allow member %d to open %d more accounts.", payload.Member, payload.Allowance)
+	case *types.SetBlockLimit:
+		addEffect("Limit each later block to %d transfers.", payload.BlockLimit)
 	}
 	return effects, nil
 }

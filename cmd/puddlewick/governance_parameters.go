@@ -1,0 +1,42 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func newScheduleUpgradeCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "schedule-upgrade",
+		Short: "Move the chain to the next protocol version at an epoch",
+		Long: `Move the chain to the next protocol version at the first slot of an epoch. The epoch must be at
+least two after the one in which a block includes the operation; "governance status" shows the
+current one. A later operation can move the date until that slot.`,
+		Args: cobra.NoArgs,
+	}
+	var payload types.ScheduleUpgrade
+	addDecimalFlag(command, &payload.Version, "protocol-version", "the new `version`, one above the current one")
+	addDecimalFlag(command, &payload.Epoch, "epoch", "the first `epoch` of the new version")
+	requireFlags(command, "protocol-version", "epoch")
+	return newDraftCommand(command, func([]string, *types.StateCore) (types.Payload, error) { return payload, nil })
+}
+
+func newSetAccountAllowanceCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set-account-allowance INDEX", Short: "Set how many more accounts a member may open", Args: cobra.ExactArgs(1)}
+	var allowance uint64
+	addDecimalFlag(command, &allowance, "allowance", "the `count` of accounts; it replaces the member's remaining allowance")
+	requireFlags(command, "allowance")
+	return newDraftCommand(command, func(arguments []string, _ *types.StateCore) (types.Payload, error) {
+		member, err := parseDecimalArgument("member", arguments[0])
+		return types.SetAccountAllowance{Member: member, Allowance: allowance}, err
+	})
+}
+
+func newSetBlockLimitCommand() *cobra.Command {
+	command := &cobra.Command{Use: "set-block-limit", Short: "Set the maximum number of transfers in a block", Args: cobra.NoArgs}
+	var payload types.SetBlockLimit
+	addDecimalFlag(command, &payload.BlockLimit, "max-transfers-per-block", "the new `limit`")
+	requireFlags(command, "max-transfers-per-block")
+	return newDraftCommand(command, func([]string, *types.StateCore) (types.Payload, error) { return payload, nil })
+}
