@@ -69,6 +69,7 @@ func newScenarioRunCommand() *cobra.Command {
 	command.Flags().IntVar(&overrides.NodeCount, "nodes", 0, "override network.nodes; join counts scale with it")
 	command.Flags().Uint64Var(&overrides.MemberCount, "members", 0, "override network.members; a fault's member is taken modulo it")
 	command.Flags().Uint64Var(&overrides.SlotsPerCheckpoint, "slots-per-checkpoint", 0, "override network.slots_per_checkpoint")
+	command.Flags().Uint64Var(&overrides.ProtocolVersion, "protocol-version", 0, "override network.protocol_version")
 	command.Flags().DurationVar(&overrides.SlotDuration, "slot-duration", 0, "override network.slot_duration")
 	command.Flags().StringSliceVar(&overrides.Clients, "clients", nil, "override network.clients")
 	return command

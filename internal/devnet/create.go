@@ -133,11 +133,12 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 
 // deriveGenesis returns the genesis without its time, and each group's signing key.
 func deriveGenesis(ctx context.Context, options Options) (*types.Genesis, []*bls.SecretKey, error) {
-	groupCount := options.getGroupCount()
+	groupCount := options.NodeCount
 	genesis := &types.Genesis{
 		Config: options.GetConfig(), Members: make([]types.GenesisMember, options.MemberCount),
 		Groups: make([]types.GenesisGroup, groupCount), Accounts: make([]types.GenesisAccount, options.AccountCount),
 	}
+	genesis.SetProtocolVersion(options.ProtocolVersion)
 	for index := range genesis.Members {
 		genesis.Members[index].PublicKey = ed25519.GetPublicKey(options.Seed.DeriveMemberKey(uint64(index)))
 		copy(genesis.Members[index].Name[:], fmt.Sprintf("Bank %d", index))

@@ -26,14 +26,14 @@ const (
 // Options describes a new network. Start from NewOptions.
 type Options struct {
 	NodeCount int
-	// GroupCount, if above NodeCount, adds key groups without a node or a signer. The caller must sign for them.
-	GroupCount     int
-	ValidatorCount uint64
-	MemberCount    uint64
-	AccountCount   uint64
-	InitialBalance uint64
-	SlotDuration   time.Duration
-	SlotsPerEpoch  uint64
+	// ProtocolVersion is the version at which the chain starts.
+	ProtocolVersion uint64
+	ValidatorCount  uint64
+	MemberCount     uint64
+	AccountCount    uint64
+	InitialBalance  uint64
+	SlotDuration    time.Duration
+	SlotsPerEpoch   uint64
 	// SlotsPerCheckpoint is SlotsPerEpoch if 0.
 	SlotsPerCheckpoint   uint64
 	MaxTransfersPerBlock uint64
@@ -65,7 +65,8 @@ func NewOptions() Options {
 		panic(err) // The preset is embedded.
 	}
 	return Options{
-		NodeCount: 6, ValidatorCount: 20_000, MemberCount: 40, AccountCount: 100_000, InitialBalance: 100_000_000_000,
+		ProtocolVersion: types.LatestVersion,
+		NodeCount:       6, ValidatorCount: 20_000, MemberCount: 40, AccountCount: 100_000, InitialBalance: 100_000_000_000,
 		SlotDuration:  time.Duration(preset.SlotDurationMs) * time.Millisecond,
 		SlotsPerEpoch: preset.SlotsPerEpoch, MaxTransfersPerBlock: defaultMaxTransfersPerBlock,
 		Clients: []string{"heron", "coot", "teal"}, Seed: devnetdir.DefaultSeed,
@@ -77,7 +78,7 @@ func (o Options) GetConfig() types.Config {
 	return types.Config{
 		SlotDurationMs: uint64(o.SlotDuration.Milliseconds()), SlotsPerEpoch: o.SlotsPerEpoch,
 		SlotsPerCheckpoint: cmp.Or(o.SlotsPerCheckpoint, o.SlotsPerEpoch), MaxTransfersPerBlock: o.MaxTransfersPerBlock,
-		VoteSubnetCount: uint64(min(max(o.getGroupCount()/30, 1), 20)),
+		VoteSubnetCount: 1, // No rule reads this field, but it must be valid.
 		Currency:        [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2, IsDevelopment: true,
 	}
 }
@@ -87,8 +88,10 @@ func (o Options) Validate() error {
 	switch {
 	case o.NodeCount < 1 || o.NodeCount > maxNodeCount:
 		return fmt.Errorf("nodes=%d, expected 1 to %d", o.NodeCount, maxNodeCount)
-	case o.ValidatorCount < uint64(o.getGroupCount()) || o.ValidatorCount > types.MaxValidators:
-		return fmt.Errorf("validators=%d, expected %d (one for each group) to %d", o.ValidatorCount, o.getGroupCount(), types.MaxValidators)
+	case o.ValidatorCount < uint64(o.NodeCount) || o.ValidatorCount > types.MaxValidators:
+		return fmt.Errorf("validators=%d, expected %d (one for each group) to %d", o.ValidatorCount, o.NodeCount, types.MaxValidators)
+	case o.ProtocolVersion < types.Version1 || o.ProtocolVersion > types.LatestVersion:
+		return fmt.Errorf("protocol-version=%d, expected %d to %d", o.ProtocolVersion, types.Version1, types.LatestVersion)
 	case o.MemberCount < 1 || o.MemberCount > types.MaxMembers:
 		return fmt.Errorf("members=%d, expected 1 to %d", o.MemberCount, types.MaxMembers)
 	case o.AccountCount > types.MaxAccounts:
@@ -113,8 +116,6 @@ func (o Options) Validate() error {
 	}
 	return consensus.CheckConfig(o.GetConfig())
 }
-
-func (o Options) getGroupCount() int { return max(o.GroupCount, o.NodeCount) }
 
 func (o Options) getRetainEpochs() uint64 {
 	switch {

@@ -18,6 +18,8 @@ func getClientMeasures() map[string]clientMeasure {
 		"cpu_growth_ratio":   (*audit).measureCPUGrowth,
 		"peak_anonymous_mib": (*audit).measurePeakMemory,
 		"memory_ratio":       (*audit).measureMemoryRatio,
+		"live_heap_mib":      (*audit).measureLiveHeap,
+		"live_heap_ratio":    func(a *audit, w window, client string) float64 { return float64(a.compareLiveHeap(w, client).Ratio) },
 		"block_copies":       (*audit).measureBlockCopies,
 	}
 }
@@ -133,6 +135,7 @@ func (a *audit) measureStallCosts(stall interval) map[string]StallCost {
 		costs[client] = StallCost{
 			EarlyCPUMsPerSlot: Number(earlyMs), LateCPUMsPerSlot: Number(lateMs), MemoryRatio: Number(a.measureMemoryRatio(since, client)),
 			HealthyPeakMiB: Number(a.measurePeakMemoryBefore(since, client)), PeakMiB: Number(a.measurePeakMemory(since, client)),
+			LiveHeap: a.compareLiveHeap(since, client),
 		}
 	}
 	return costs

@@ -26,18 +26,23 @@ func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.
 // if the run has nothing for it to measure. docs/operator/scenarios.md defines each.
 func getMeasures() map[string]func(*audit, window) float64 {
 	measures := map[string]func(*audit, window) float64{
-		"block_share":             (*audit).measureBlockShare,
-		"finality_delay_slots":    (*audit).measureFinalityDelay,
-		"finalized_blocks":        (*audit).countFinalizedBlocks,
-		"unfinalized_blocks":      (*audit).countUnfinalizedBlocks,
-		"orphaned_blocks":         (*audit).countOrphanedBlocks,
-		"convicted_share":         (*audit).measureConvictedShare,
-		"set_changes":             (*audit).countSetChanges,
-		"exits":                   (*audit).countExits,
-		"banned_peers":            (*audit).countBannedPeers,
-		"joiner_resyncs":          (*audit).countJoinerResyncs,
-		"compared_state_share":    (*audit).measureComparedStateShare,
-		"divergence_report_slots": (*audit).measureDivergenceReport,
+		"block_share":                 (*audit).measureBlockShare,
+		"finality_delay_slots":        (*audit).measureFinalityDelay,
+		"finalized_blocks":            (*audit).countFinalizedBlocks,
+		"unfinalized_blocks":          (*audit).countUnfinalizedBlocks,
+		"orphaned_blocks":             (*audit).countOrphanedBlocks,
+		"convicted_share":             (*audit).measureConvictedShare,
+		"set_changes":                 (*audit).countSetChanges,
+		"exits":                       (*audit).countExits,
+		"banned_peers":                (*audit).countBannedPeers,
+		"banned_links":                (*audit).countBannedLinks,
+		"grid_frames_per_slot":        (*audit).measureGridFrames,
+		"grid_verifications_per_slot": (*audit).measureGridVerifications,
+		"fast_certificate_share":      (*audit).measureFastCertificateShare,
+		"same_slot_finality_share":    (*audit).measureSameSlotFinality,
+		"joiner_resyncs":              (*audit).countJoinerResyncs,
+		"compared_state_share":        (*audit).measureComparedStateShare,
+		"divergence_report_slots":     (*audit).measureDivergenceReport,
 		"catch_up_slots": func(a *audit, w window) float64 {
 			return a.getWorstStall(w, func(s Stall) Number { return s.CatchUpSlots })
 		},
@@ -46,6 +51,9 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		},
 		"backlog_seconds": func(a *audit, w window) float64 {
 			return a.getWorstStall(w, func(s Stall) Number { return s.BacklogSeconds })
+		},
+		"protocol_version": func(a *audit, w window) float64 {
+			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Slot))
 		},
 		"join_seconds": func(a *audit, w window) float64 { return getQuantile(a.getJoinSeconds(w), 1) },
 		"finality_p99_seconds": func(a *audit, w window) float64 {
@@ -97,6 +105,12 @@ func (a *audit) checkExpectations() {
 		if measure, ok := getClientMeasures()[expectation.Measure]; ok {
 			outcome.Clients = measure.measureEach(a, w)
 		}
+		if expectation.Measure == "memory_ratio" {
+			outcome.LiveHeaps = map[string]LiveHeap{}
+			for _, client := range a.getClientNames() {
+				outcome.LiveHeaps[client] = a.compareLiveHeap(w, client)
+			}
+		}
 		a.result.Expectations = append(a.result.Expectations, outcome)
 		if !isMet {
 			a.fail(Expectations, "%s=%s, expected that %s", expectation.Measure, Number(value), description)
@@ -133,14 +147,35 @@ func (a *audit) measureBlockShare(w window) float64 {
 	return float64(blockCount) / float64(w.toSlot-w.fromSlot+1)
 }
 
-// measureFinalityDelay returns the longest time without a newly finalized block, less slots_per_checkpoint.
-func (a *audit) measureFinalityDelay(w window) float64 {
-	previousMs, longestMs := w.fromMs, int64(0)
+// measureFinalityDelay returns the longest time without a newly finalized block, less the normal
+// interval between them: slots_per_checkpoint in version 1, and one slot in version 2.
+func (a *audit) measureFinalityDelay(w window) (longestSlots float64) {
+	previousMs := w.fromMs
 	for _, timeMs := range append(slices.Clone(a.finalityTimes[1:]), never) {
 		timeMs = min(max(timeMs, w.fromMs), w.toMs)
-		previousMs, longestMs = timeMs, max(longestMs, timeMs-previousMs)
+		normalSlots := 1.0
+		if a.getVersion(uint64(a.config.SlotAt(previousMs))) == types.Version1 {
+			normalSlots = float64(a.config.SlotsPerCheckpoint)
+		}
+		longestSlots = max(longestSlots, a.toSlots(timeMs-previousMs)-normalSlots)
+		previousMs = timeMs
 	}
-	return max(a.toSlots(longestMs)-float64(a.config.SlotsPerCheckpoint), 0)
+	return longestSlots
+}
+
+// measureSameSlotFinality returns the share of the finalized blocks that a node reported as finalized within their own slot.
+func (a *audit) measureSameSlotFinality(w window) float64 {
+	var timelyCount, blockCount float64
+	for height, block := range a.finalized {
+		if !w.containsSlot(block.header.Slot) {
+			continue
+		}
+		blockCount++
+		if a.finalityTimes[height] < a.config.SlotStartMs(block.header.Slot+1) {
+			timelyCount++
+		}
+	}
+	return timelyCount / blockCount
 }
 
 func (a *audit) countFinalizedBlocks(w window) (count float64) {
@@ -200,20 +235,6 @@ func (a *audit) countExits(w window) (count float64) {
 		if event.Kind == recording.KindExit && w.containsTime(event.TimeMs) {
 			count++
 		}
-	}
-	return count
-}
-
-// countBannedPeers counts each reading of the counters that overlaps the window in full.
-func (a *audit) countBannedPeers(w window) float64 {
-	count, isMeasured := 0.0, false
-	for _, event := range a.Events {
-		if event.Kind == recording.KindCounters && w.overlaps(event.StartMs, event.TimeMs) {
-			count, isMeasured = count+event.BannedPeerCount, true
-		}
-	}
-	if !isMeasured {
-		return math.NaN()
 	}
 	return count
 }

@@ -62,12 +62,13 @@ func (a *audit) checkSignatures() {
 			a.fail(Recording, "group=%d has signatures but is not in the manifest", groupID)
 			continue
 		}
-		signatures := slices.DeleteFunc(byGroup[groupID], func(signature *recording.Signature) bool {
+		signatures := slices.DeleteFunc(slices.Clone(byGroup[groupID]), func(signature *recording.Signature) bool {
 			signed := a.getSigningTime(node, signature)
 			return a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate)
 		})
 		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return cmp.Compare(x.Slot, y.Slot) })
 		a.checkGroup(node, signatures)
+		a.checkFinalizeVotes(node, byGroup[groupID], signatures)
 	}
 	for groupID, group := range a.lastState.Core.Groups {
 		if node, ok := nodes[uint64(groupID)]; ok && group.IsConvicted && !a.hasFault(node, recording.ProcessSigner, 0, never, recording.Equivocate) {
@@ -94,6 +95,9 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 				a.fail(P3, "group=%d signed two blocks for slot=%d: root=%s and root=%s", signature.GroupID, signature.Slot, lastBlock.Header.Root(), signature.Header.Root())
 			}
 			lastBlock = signature
+			continue
+		}
+		if signature.IsFinalizeVote() {
 			continue
 		}
 		if len(votes) > 0 {

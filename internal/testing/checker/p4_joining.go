@@ -44,7 +44,7 @@ func (a *audit) checkJoins() {
 }
 
 func isNotReady(probe recording.Event) bool {
-	return probe.State == recording.StateSyncing || probe.State == recording.StateDiverged
+	return probe.State == recording.StateSyncing || probe.State == recording.StateDiverged || probe.State == recording.StateUpgradeRequired
 }
 
 func (a *audit) checkRefusals(node int, probes []recording.Event) {

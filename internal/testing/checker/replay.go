@@ -32,6 +32,9 @@ func (a *audit) getHeightAt(slot uint64) int {
 	return sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Slot > slot }) - 1
 }
 
+// getVersion returns the protocol version of a slot by the last finalized state.
+func (a *audit) getVersion(slot uint64) uint64 { return a.lastState.Core.GetVersion(slot) }
+
 // findChain returns the roots from the first block to the latest stored block that a node reported as finalized.
 func (a *audit) findChain() (roots []types.Root) {
 	root, slot := a.chain.GenesisRoot, uint64(0)
@@ -171,6 +174,9 @@ func (a *audit) verifyRecord(record *types.FinalizedRecord, activeSets map[uint6
 	}
 	if root := record.SourceHeader.Root(); root != data.Source.Root {
 		return fmt.Errorf("PROOF-4: source.root=%s, expected %s", data.Source.Root, root)
+	}
+	if record.Proof.GetKind() == types.BlockProof && data != types.NewFinalizeVote(record.SourceHeader).Encode().Data {
+		return fmt.Errorf("PROOF-KIND-1: data=%+v, expected the finalize vote of the source header", data)
 	}
 	if err := proofs.VerifyFinalityProof(a.chain, sets, record.Proof); err != nil {
 		return err

@@ -70,6 +70,16 @@ type ExpectationOutcome struct {
 	IsMet       bool   `json:"met"`
 	// Clients has each client's value of a measure whose Value is the highest of them.
 	Clients map[string]Number `json:"clients,omitempty"`
+	// LiveHeaps is set for memory_ratio, by client.
+	LiveHeaps map[string]LiveHeap `json:"live_heaps,omitempty"`
+}
+
+// LiveHeap compares the highest live heap of a client's nodes in a period with that before it. It
+// shows growth that the garbage collector's minimum heap hides from the anonymous memory.
+type LiveHeap struct {
+	EarlierPeakMiB Number `json:"earlier_peak_mib"`
+	PeakMiB        Number `json:"peak_mib"`
+	Ratio          Number `json:"ratio"`
 }
 
 // Latencies has both latencies of a set of transfers.
@@ -125,9 +135,10 @@ type StallCost struct {
 	EarlyCPUMsPerSlot Number `json:"early_cpu_ms_per_slot"`
 	LateCPUMsPerSlot  Number `json:"late_cpu_ms_per_slot"`
 	// The peaks are those before the stall, and from its start to the end of the recording.
-	HealthyPeakMiB Number `json:"healthy_peak_anonymous_mib"`
-	PeakMiB        Number `json:"peak_anonymous_mib"`
-	MemoryRatio    Number `json:"memory_ratio"`
+	HealthyPeakMiB Number   `json:"healthy_peak_anonymous_mib"`
+	PeakMiB        Number   `json:"peak_anonymous_mib"`
+	MemoryRatio    Number   `json:"memory_ratio"`
+	LiveHeap       LiveHeap `json:"live_heap"`
 }
 
 // Number is a figure that may be infinite (it never happened) or NaN (it was not measured). Both are null in JSON.

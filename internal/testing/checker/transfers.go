@@ -14,8 +14,9 @@ type transfer struct {
 	// firstNode is the first node that acknowledged it, and holder the latest, at heldMs. Both start as -1.
 	firstNode, holder int
 	heldMs            int64
-	// finalMs is when the bank first got a final result.
-	finalMs int64
+	// finalMs is when the bank had proved the result, or else when a node first gave it.
+	finalMs  int64
+	isProved bool
 	// includedMs is set by findInclusionTimes.
 	includedMs int64
 }
@@ -135,7 +136,13 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 		return
 	}
 	a.checkFinalityLabel(answer.Node, answer.TimeMs, answer.BlockSlot, submitted.height)
-	submitted.finalMs = min(submitted.finalMs, answer.TimeMs)
+	switch {
+	case submitted.isProved:
+	case answer.IsProved:
+		submitted.finalMs, submitted.isProved = answer.TimeMs, true
+	default:
+		submitted.finalMs = min(submitted.finalMs, answer.TimeMs)
+	}
 }
 
 // checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.
@@ -146,7 +153,7 @@ func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
 	case "transfer_not_found":
 		a.checkNotFinalYet(submitted, answer)
 		a.checkNotHeld(submitted, answer)
-	case "syncing", "diverged":
+	case "syncing", "diverged", "upgrade_required":
 		if !answer.IsSubmission {
 			a.checkNotFinalYet(submitted, answer)
 		}

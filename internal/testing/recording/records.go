@@ -31,7 +31,7 @@ const (
 	KindExit Kind = "exit"
 	// KindUsage is the node and its signer in one slot: Slot, CPUMs, and the peaks RSSBytes and AnonymousBytes.
 	KindUsage Kind = "usage"
-	// KindCounters is the increase of the node's counters since StartMs: ReceivedBlockBytes, ImportedBlockBytes and BannedPeerCount.
+	// KindCounters is the increase of the node's counters since StartMs, and its live heap: the last group of fields.
 	KindCounters Kind = "counters"
 	// KindDisk is the space that the node's store occupies at the end: DiskBytes.
 	KindDisk Kind = "disk"
@@ -39,10 +39,11 @@ const (
 
 // The values of Event.State.
 const (
-	StateReady       = "ready"
-	StateSyncing     = "syncing"
-	StateDiverged    = "diverged"
-	StateUnreachable = "unreachable"
+	StateReady           = "ready"
+	StateSyncing         = "syncing"
+	StateDiverged        = "diverged"
+	StateUpgradeRequired = "upgrade_required"
+	StateUnreachable     = "unreachable"
 )
 
 // Event is one observation of a node.
@@ -75,6 +76,14 @@ type Event struct {
 	ReceivedBlockBytes float64 `json:"received_block_bytes,omitzero"`
 	ImportedBlockBytes float64 `json:"imported_block_bytes,omitzero"`
 	BannedPeerCount    float64 `json:"banned_peer_count,omitzero"`
+	BannedLinkCount    float64 `json:"banned_link_count,omitzero"`
+	// GridFrameCount covers both directions.
+	GridFrameCount        float64 `json:"grid_frame_count,omitzero"`
+	GridVerificationCount float64 `json:"grid_verification_count,omitzero"`
+	// CertificateCount covers block rounds, and FastCertificateCount those of at most 350 ms.
+	CertificateCount     float64 `json:"certificate_count,omitzero"`
+	FastCertificateCount float64 `json:"fast_certificate_count,omitzero"`
+	LiveHeapBytes        float64 `json:"live_heap_bytes,omitzero"`
 }
 
 // Submission is one transfer that a bank signed.
@@ -94,11 +103,13 @@ type Answer struct {
 	TimeMs  int64 `json:"time_ms"`
 	StartMs int64 `json:"start_ms,omitzero"`
 	// IsSubmission is true for the answer to a submission, and false for that to a query.
-	IsSubmission bool       `json:"is_submission,omitzero"`
-	Status       string     `json:"status,omitzero"`
-	Reason       string     `json:"reason,omitzero"`
-	Error        string     `json:"error,omitzero"`
-	IsFinalized  bool       `json:"is_finalized,omitzero"`
-	BlockSlot    uint64     `json:"block_slot,omitzero"`
-	BlockRoot    types.Root `json:"block_root,omitzero"`
+	IsSubmission bool `json:"is_submission,omitzero"`
+	// IsProved is true for a final result that the bank's own code verified, while it used that node.
+	IsProved    bool       `json:"is_proved,omitzero"`
+	Status      string     `json:"status,omitzero"`
+	Reason      string     `json:"reason,omitzero"`
+	Error       string     `json:"error,omitzero"`
+	IsFinalized bool       `json:"is_finalized,omitzero"`
+	BlockSlot   uint64     `json:"block_slot,omitzero"`
+	BlockRoot   types.Root `json:"block_root,omitzero"`
 }

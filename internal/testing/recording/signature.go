@@ -12,7 +12,8 @@ import (
 // Signature is one line of a signature log (SIGNER-LOG-1). Exactly one of Header and Vote is set.
 type Signature struct {
 	// TimeMs is on the signer's clock.
-	TimeMs        int64
+	TimeMs int64
+	// Slot is the block's, also for a finalize vote.
 	GroupID, Slot uint64
 	Header        *types.BlockHeader
 	Vote          *types.Vote
@@ -20,6 +21,12 @@ type Signature struct {
 	// NodeKeys are the keys, in hex, of the nodes whose reports the signer acted on.
 	NodeKeys []string
 }
+
+// IsBlockVote reports whether s is a vote of a block's first round.
+func (s *Signature) IsBlockVote() bool { return s.Vote != nil && !s.Vote.Data.IsFinalize() }
+
+// IsFinalizeVote reports whether s is a vote of a block's second round.
+func (s *Signature) IsFinalizeVote() bool { return s.Vote != nil && s.Vote.Data.IsFinalize() }
 
 // ParseSignatureLog returns the signatures of a log. A line that is not JSON was torn by a crash
 // before its signature was released, and is skipped; a restarted signer may have appended to it.
@@ -60,12 +67,15 @@ func parseSignature(line []byte) (Signature, error) {
 		var signed types.SignedBlockHeader
 		err = ssz.Unmarshal(message, &signed)
 		result.Header, result.GroupID, result.Slot, result.Signature = &signed.Header, signed.Header.Proposer, signed.Header.Slot, signed.Signature
-	case "vote":
+	case "vote", "finalize_vote":
 		var signed types.SignedVote
 		err = ssz.Unmarshal(message, &signed)
-		result.Vote, result.GroupID, result.Slot, result.Signature = &signed.Vote, signed.GroupID, signed.Vote.Data.Slot, signed.Signature
+		result.Vote, result.GroupID, result.Slot, result.Signature = &signed.Vote, signed.GroupID, signed.Vote.Data.GetBlockSlot(), signed.Signature
+		if err == nil && result.IsBlockVote() != (entry.Kind == "vote") {
+			err = fmt.Errorf("kind=%q, expected the kind of a vote with data.slot=%d", entry.Kind, signed.Vote.Data.Slot)
+		}
 	default:
-		err = fmt.Errorf("kind=%q, expected block or vote", entry.Kind)
+		err = fmt.Errorf("kind=%q, expected block, vote or finalize_vote", entry.Kind)
 	}
 	return result, err
 }

@@ -78,6 +78,9 @@ func WriteSummary(output io.Writer, result *checker.Result) error {
 		fmt.Fprintf(table, "expected that %s: %s", expectation.Description, expectation.Value)
 		for _, name := range slices.Sorted(maps.Keys(expectation.Clients)) {
 			fmt.Fprintf(table, ", %s %s", name, expectation.Clients[name])
+			if heap, exists := expectation.LiveHeaps[name]; exists {
+				fmt.Fprintf(table, " (live heap %s MiB, earlier %s)", heap.PeakMiB, heap.EarlierPeakMiB)
+			}
 		}
 		fmt.Fprintln(table)
 	}

@@ -1,10 +1,15 @@
 package scenario
 
 import (
+	"bytes"
 	"context"
+	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/testing/load/usage"
+	dto "github.com/prometheus/client_model/go"
+	"github.com/prometheus/common/expfmt"
+	"github.com/prometheus/common/model"
+
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -12,9 +17,56 @@ import (
 // counterIntervalSlots keeps the cost of serving /metrics out of a node's CPU time.
 const counterIntervalSlots = 8
 
-// counterTotals is one reading of a node's counters. They restart from 0 when processStartSeconds changes.
-type counterTotals struct {
-	processStartSeconds, receivedBlockBytes, importedBlockBytes, bannedPeerCount float64
+// fastCertificateSeconds is the bucket of puddlewick_certificate_seconds that counts as fast.
+const fastCertificateSeconds = 0.35
+
+// metricFamilies is one reading of a node's metrics, by name.
+type metricFamilies map[string]*dto.MetricFamily
+
+// sumValues adds a counter's or gauge's values over all labels.
+func (f metricFamilies) sumValues(name string) (sum float64) {
+	for _, metric := range f[name].GetMetric() {
+		sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+	}
+	return sum
+}
+
+// countCertificates returns the number of block rounds with a certificate, and of the fast ones.
+func (f metricFamilies) countCertificates() (count, fastCount float64) {
+	for _, metric := range f["puddlewick_certificate_seconds"].GetMetric() {
+		if !slices.ContainsFunc(metric.GetLabel(), func(label *dto.LabelPair) bool { return label.GetValue() == "block" }) {
+			continue
+		}
+		count = float64(metric.GetHistogram().GetSampleCount())
+		for _, bucket := range metric.GetHistogram().GetBucket() {
+			if bucket.GetUpperBound() <= fastCertificateSeconds {
+				fastCount = float64(bucket.GetCumulativeCount())
+			}
+		}
+	}
+	return count, fastCount
+}
+
+// describeIncrease returns the event for the reading after previous. Counters restart with the process.
+func (f metricFamilies) describeIncrease(previous metricFamilies) recording.Event {
+	getIncrease := func(name string) float64 { return f.sumValues(name) - previous.sumValues(name) }
+	if getIncrease("process_start_time_seconds") != 0 {
+		previous = nil
+	}
+	count, fastCount := f.countCertificates()
+	previousCount, previousFastCount := previous.countCertificates()
+	return recording.Event{
+		Kind:                  recording.KindCounters,
+		ReceivedBlockBytes:    getIncrease("puddlewick_received_block_bytes_total"),
+		ImportedBlockBytes:    getIncrease("puddlewick_imported_block_bytes_total"),
+		BannedPeerCount:       getIncrease("puddlewick_banned_peers_total"),
+		BannedLinkCount:       getIncrease("puddlewick_banned_links_total"),
+		GridFrameCount:        getIncrease("puddlewick_grid_frames_total"),
+		GridVerificationCount: getIncrease("puddlewick_grid_verifications_total"),
+		CertificateCount:      count - previousCount,
+		FastCertificateCount:  fastCount - previousFastCount,
+		LiveHeapBytes:         f.sumValues("puddlewick_live_heap_bytes"),
+	}
 }
 
 // runCounterQueries reads the counters at once, and then at an interval. Each node has its own phase.
@@ -35,16 +87,16 @@ func (o *observer) queryCounters(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	previous, totals := o.counters, counterTotals{
-		usage.FindMetric(metrics, "process_start_time_seconds"), usage.FindMetric(metrics, "puddlewick_received_block_bytes_total"),
-		usage.FindMetric(metrics, "puddlewick_imported_block_bytes_total"), usage.FindMetric(metrics, "puddlewick_banned_peers_total"),
+	parser := expfmt.NewTextParser(model.UTF8Validation)
+	families, err := parser.TextToMetricFamilies(bytes.NewReader(metrics))
+	if err != nil {
+		return
 	}
-	if totals.processStartSeconds != previous.processStartSeconds {
-		previous = counterTotals{}
+	if o.counters == nil && o.recorder.isExternal {
+		o.counters = families // The counters include the time before the recording.
 	}
-	o.record(recording.Event{
-		Kind: recording.KindCounters, StartMs: o.countersMs, BannedPeerCount: totals.bannedPeerCount - previous.bannedPeerCount,
-		ReceivedBlockBytes: totals.receivedBlockBytes - previous.receivedBlockBytes, ImportedBlockBytes: totals.importedBlockBytes - previous.importedBlockBytes,
-	})
-	o.counters, o.countersMs = totals, sentMs
+	event := metricFamilies(families).describeIncrease(o.counters)
+	event.StartMs = o.countersMs
+	o.record(event)
+	o.counters, o.countersMs = families, sentMs
 }

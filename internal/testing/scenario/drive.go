@@ -67,7 +67,7 @@ func (d *driver) startLoad(ctx context.Context, source traffic.Source, options l
 			d.writer.Answers.Append(recording.Answer{
 				ID: answer.ID, Node: answer.Node, StartMs: startMs, TimeMs: answer.Time.UnixMilli(), IsSubmission: answer.Source == load.SourceSubmission,
 				Status: string(answer.Status), Reason: answer.Reason, Error: string(answer.Code), IsFinalized: answer.Finalized,
-				BlockSlot: answer.BlockSlot, BlockRoot: answer.BlockRoot,
+				BlockSlot: answer.BlockSlot, BlockRoot: answer.BlockRoot, IsProved: answer.Source == load.SourceFinalizedEvent,
 			})
 		},
 		OnProgress: func(progress load.Progress) { d.transfers.Store(&progress) },

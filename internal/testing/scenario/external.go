@@ -40,6 +40,7 @@ func Record(ctx context.Context, s *Scenario, directory *devnetdir.Directory, op
 	if err != nil {
 		return err
 	}
+	r.isExternal = true
 	r.manifest.IsExternal, r.manifest.RowCount, r.manifest.ClockToleranceMs = true, rowCount, types.ClockToleranceMs
 	r.manifest.BaseSlot = uint64(max(r.config.SlotAt(time.Now().Add(externalLeadTime).UnixMilli()), 0))
 	declared := declaredFaults{r, s}

@@ -40,7 +40,7 @@ type observer struct {
 	nextMetricsTime time.Time
 	lastStatus      sdk.SyncStatus
 	// counters is the latest reading, from countersMs. Both belong to the counter loop.
-	counters   counterTotals
+	counters   metricFamilies
 	countersMs int64
 }
 

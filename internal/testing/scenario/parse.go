@@ -88,7 +88,7 @@ func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 		"nodes": &n.NodeCount, "validators": &n.ValidatorCount, "members": &n.MemberCount, "accounts": &n.AccountCount,
 		"initial_balance": &n.InitialBalance, "slot_duration": &n.SlotDuration, "slots_per_epoch": &n.SlotsPerEpoch,
 		"slots_per_checkpoint": &n.SlotsPerCheckpoint, "max_transfers_per_block": &n.MaxTransfersPerBlock,
-		"clients": &n.Clients, "retain_epochs": &n.RetainEpochs,
+		"clients": &n.Clients, "retain_epochs": &n.RetainEpochs, "protocol_version": &n.ProtocolVersion,
 	})
 	if err != nil {
 		return err
@@ -97,6 +97,7 @@ func (p *parser) parseNetwork(node *yaml.Node, overrides Overrides) error {
 	n.NodeCount, n.SlotDuration = cmp.Or(overrides.NodeCount, n.NodeCount), cmp.Or(overrides.SlotDuration, n.SlotDuration)
 	n.AccountCount, n.MemberCount = cmp.Or(overrides.AccountCount, n.AccountCount), cmp.Or(overrides.MemberCount, n.MemberCount)
 	n.SlotsPerCheckpoint = cmp.Or(overrides.SlotsPerCheckpoint, n.SlotsPerCheckpoint)
+	n.ProtocolVersion = cmp.Or(overrides.ProtocolVersion, n.ProtocolVersion)
 	if len(overrides.Clients) > 0 {
 		n.Clients = overrides.Clients
 	}

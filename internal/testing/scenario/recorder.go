@@ -31,6 +31,7 @@ type recorder struct {
 	config         types.Config
 	slotDuration   time.Duration
 	comparesStates bool
+	isExternal     bool
 	chain          *chainCollector
 	downloads      chan struct{}
 	// manifest belongs to the goroutine that runs the scenario.

@@ -49,6 +49,7 @@ type Overrides struct {
 	NodeCount          int
 	SlotDuration       time.Duration
 	SlotsPerCheckpoint uint64
+	ProtocolVersion    uint64
 	Clients            []string
 	// MemberCount also reduces the member of each fault modulo the count.
 	MemberCount uint64
