@@ -46,7 +46,8 @@ func getSpreadMs(votes []*term) int64 {
 
 func (n *Node) flushDueRounds() {
 	for _, r := range n.rounds {
-		if r.isComplete || !n.isFlushDue(r) {
+		isFinished := r.isComplete && (r.flushCount > 0 || r.data.IsFinalize())
+		if isFinished || !n.isFlushDue(r) {
 			continue
 		}
 		sum, ok := n.sumOwnVotes(r)

@@ -64,14 +64,16 @@ type frame struct {
 func (n *Node) HandleFrame(link int, kind FrameKind, payload []byte) Verdict {
 	defer n.flushDueRounds()
 	f := frame{link: link, kind: kind}
-	if err := f.decodePayload(payload); err != nil {
+	err := f.decodePayload(payload)
+	if err != nil {
 		n.banLink(link)
 		return Verdict{rule.Errorf("GRID-FRAME-1", rule.Malformed, "%v", err), true}
 	}
 	if slot := f.data.GetBlockSlot(); n.isExpired(f.data) || slot > n.getClockSlot()+maxLeadSlots {
 		return Verdict{Cause: rule.Errorf("GRID-FRAME-2", rule.WrongSlot, "block slot=%d at clock_slot=%d", slot, n.getClockSlot())}
 	}
-	if err := n.countNamedData(f); err != nil {
+	err = n.countNamedData(f)
+	if err != nil {
 		return Verdict{Cause: err}
 	}
 	return n.processFrame(f)
@@ -101,7 +103,19 @@ func (f *frame) decodePayload(payload []byte) (err error) {
 	return nil
 }
 
+func (n *Node) hasRound(data types.VoteData) bool {
+	return slices.ContainsFunc(n.rounds, func(r *round) bool { return r.data == data }) ||
+		slices.ContainsFunc(n.deferred, func(f frame) bool { return f.data == data })
+}
+
 func (n *Node) countNamedData(f frame) error {
+	// A foreign member chooses the data of a relayed sum, and must not use up the relay's limit.
+	if f.kind == KindSum && n.linkMembers[f.link] == n.member && f.sum.Member != n.member {
+		if !n.hasRound(f.data) {
+			return rule.Errorf("GRID-FRAME-3", rule.TooManyRounds, "a relayed sum of member=%d has no round", f.sum.Member)
+		}
+		return nil
+	}
 	key, limit := linkAndSlot{f.link, f.data.Slot}, maxForeignRounds
 	if n.linkMembers[f.link] == n.member || n.Config.IsDevelopment {
 		limit = maxOwnRounds

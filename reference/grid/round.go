@@ -107,13 +107,18 @@ func (n *Node) isValid(r *round, votes types.PointCertificate) bool {
 	return transition.CheckCertificateSignatures(n.Chain, r.sets, compressVotes(votes)) == nil
 }
 
-// verifySingly bans the origin of each invalid term (GRID-VERIFY-1).
+// verifySingly drops each invalid term and bans its origin (GRID-VERIFY-1), except
+// for a vote from an own link, whose node forwarded it unverified.
 func (n *Node) verifySingly(r *round, terms []*term) {
 	for _, t := range terms {
 		t.isVerified = n.isValid(r, t.Votes)
 	}
 	for _, t := range terms {
-		if !t.isVerified {
+		if t.isVerified {
+			continue
+		}
+		r.terms = slices.DeleteFunc(r.terms, func(other *term) bool { return other == t })
+		if t.vote == nil || n.linkMembers[t.link] != n.member {
 			n.banLink(t.link)
 		}
 	}

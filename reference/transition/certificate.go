@@ -101,10 +101,14 @@ func (t *blockTransition) processCertificate(certificate types.Certificate) erro
 
 	// The pending set takes over once the block that made it pending is finalized (STF-CERT-8).
 	if consensus.ContainsFinalityProof(core.Sets, certificate) && len(core.Sets.Pending) > 0 && t.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
-		core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
-		core.PendingSlot = 0
+		promotePendingSet(core)
 	}
 	return nil
+}
+
+func promotePendingSet(core *types.StateCore) {
+	core.Sets = types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}
+	core.PendingSlot = 0
 }
 
 // getCheckpoint returns the latest block at or before the boundary of data.Slot (STF-CERT-7).

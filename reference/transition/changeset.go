@@ -10,6 +10,10 @@ import (
 
 func (t *blockTransition) applyChangeSet(change *types.ChangeSet) error {
 	sets := &t.core.Sets
+	// GOSSIP-OPERATION-3: a change may wait in the pool for the block that promotes the pending set.
+	if t.isPooledOperation && len(sets.Pending) > 0 && change.SetNumber == sets.SetNumber+1 {
+		promotePendingSet(t.core)
+	}
 	if change.SetNumber != sets.SetNumber {
 		return rule.Errorf("GOV-SET-1", rule.WrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}

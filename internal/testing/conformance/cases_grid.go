@@ -24,7 +24,7 @@ func getGridCases() []testCase {
 		{"grid/early_frames", "GRID-ROUND-1 FC-SETS-1 PROOF-HANDOFF-2", checkEarlyFrames},
 		{"grid/late_link", "GRID-LINK-4 GRID-REPAIR-1", checkLateLinkAndRepair},
 		{"grid/forged_sums", "GRID-VERIFY-1 GRID-BAN-1", checkForgedSums},
-		{"grid/forged_signer_vote", "GRID-VERIFY-1 GRID-BAN-1 SERVE-3", checkForgedSignerVote},
+		{"grid/forged_signer_vote", "GRID-VOTE-1 GRID-VERIFY-1 GRID-BAN-1 SERVE-3", checkForgedSignerVote},
 		{"grid/double_votes", "GRID-VOTE-2 SERVE-7", checkDoubleVotes},
 		{"grid/development", "GRID-DEVELOPMENT-1", checkForeignSignerVotes},
 	}
@@ -91,6 +91,17 @@ func checkLinkLimits(h *harness) {
 	h.openLink(options, 1)
 	h.waitForClose("a new connection replaces an older one", older)
 	h.waitForDirectGoodbye("collector_period=3", h.offerLink(h.newMemberOptions(2), 3), types.ReasonProtocolViolation)
+
+	const maxNewLinks = 32
+	admittedCount := 0
+	for range 3 * maxNewLinks {
+		link := h.offerLink(h.newMemberOptions(unstakedMember), 1)
+		if h.waitForLinkAnswer(link) {
+			admittedCount++
+		}
+		link.Close()
+	}
+	h.expect(admittedCount <= maxNewLinks, "the node admitted %d new links of one member within 8 slots, expected at most %d", admittedCount, maxNewLinks)
 
 	flooder := h.dialLink(2)
 	// The node may close the link before it has read everything, and its Goodbye can then be lost.
@@ -217,10 +228,11 @@ func checkForgedSums(h *harness) {
 
 func checkForgedSignerVote(h *harness) {
 	data := h.startGridNode().GetVoteData()
-	forger, collector := h.attachSigner(0), h.dialLink(1)
+	forger, collector, relay, sibling := h.attachSigner(0), h.dialLink(1), h.dialLink(0), h.dialLink(0)
 	forged := h.buildVote(0, data)
 	forged.Signature = h.buildVote(3, data).Signature
 	h.submitVote(forger, forged, true)
+	h.sendFrame(relay, forged)
 	h.submitVote(h.attachSigner(3), h.buildVote(3, data), true)
 	h.waitForDirectGoodbye("a signer's invalid vote", forger, types.ReasonProtocolViolation)
 	waitForEqualFrame(h, "the node flushes the other vote", collector, h.buildSum(data, 3))
@@ -230,6 +242,10 @@ func checkForgedSignerVote(h *harness) {
 		err := transition.CheckCertificateSignatures(h.Chain, h.getState().Core.Sets, must(sum.Votes.Compress())(h))
 		h.expect(err == nil, "the node sent an invalid sum: %v", err)
 	}
+	waitForEqualFrame(h, "the node forwards the valid vote", sibling, h.buildVote(0, data))
+	expectEqual(h, "GRID-VOTE-1: forwarded copies of a signer's invalid first vote", countFrames(sibling, forged), 0)
+	h.sendFrame(relay, (*direct.SumRequest)(&data))
+	waitForEqualFrame(h, "GRID-BAN-1: an own link stays after an invalid vote", relay, h.buildSum(data, 0, 3))
 }
 
 func checkDoubleVotes(h *harness) {

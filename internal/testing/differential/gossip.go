@@ -61,6 +61,11 @@ func (h *history) publishOperations() {
 	state := sample.Choose(h.Random, h.store.GetHead(), h.store.GetHead(), h.chooseBlock()).State
 	for range sample.Choose(h.Random, 1, 2, 10) {
 		h.publish("operation", new(h.newOperation(state, h.store.GetClockSlot()+1, h.OneIn(6))))
+		if len(state.Core.Sets.Pending) > 0 && h.OneIn(2) {
+			change := h.newSetChange(state)
+			change.SetNumber++
+			h.publish("operation", new(h.BuildOperation(state, 0, change)))
+		}
 		if h.OneIn(3) {
 			h.applyStep(h.published[max(0, len(h.published)-1-h.IntN(8))])
 		}

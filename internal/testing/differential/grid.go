@@ -25,6 +25,8 @@ type gridRound struct {
 	sets        types.Sets
 	data        types.VoteData
 	plainIDs    []uint64
+	// hasSentForgedVote is by link, for the current round.
+	hasSentForgedVote map[int]bool
 }
 
 func (g *generator) generateCollector() vectors.Case {
@@ -64,6 +66,12 @@ func (g *generator) generateGrid() vectors.Case {
 
 func (r *gridRound) sendFrames() {
 	r.passTimers()
+	if r.OneIn(4) {
+		r.sendSum()
+	}
+	// An own link's request keeps the round in existence, whichever links are banned.
+	r.applyStep(vectors.NewFrameStep(0, grid.KindCertificateRequest, vectors.Encode(r.data)))
+	r.hasSentForgedVote = map[int]bool{}
 	for range 4 + r.IntN(20) {
 		sample.Choose(r.Random, r.sendSum, r.sendSum, r.sendSum, r.sendVote, r.sendVote, r.sendVote, r.requestSum)()
 		if r.OneIn(15) {
@@ -91,6 +99,12 @@ func (r *gridRound) sendFrame(member uint64, kind grid.FrameKind, message any, s
 		*signature = must(r.Keys.GetBLSKey(r.Keys.NewBLSKey()).Sign(nil).Decompress())
 		if r.OneIn(6) {
 			link = (link + 2*linksOfEachKind) % (2 * linksOfEachKind * r.memberCount)
+		}
+		if kind == grid.KindVote {
+			if r.hasSentForgedVote[link] {
+				return
+			}
+			r.hasSentForgedVote[link] = true
 		}
 	}
 	if !slices.Contains(r.run.Node.GetBannedLinks(), link) {

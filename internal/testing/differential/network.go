@@ -225,7 +225,7 @@ func (n *network) newTransfers(state *types.State, slot uint64) []types.SignedTr
 	return n.ChainTransfers(state, transfers...)
 }
 
-func (n *network) newSetChange(state *types.State) types.Payload {
+func (n *network) newSetChange(state *types.State) *types.ChangeSet {
 	sets := state.Core.Sets
 	change := &types.ChangeSet{SetNumber: sets.SetNumber}
 	for _, entry := range sets.Active {

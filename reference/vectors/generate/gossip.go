@@ -172,6 +172,20 @@ func addOperationTopicCases(s *suite) {
 		s.setSlot(2)
 		s.publish("operation", next, "accept")
 	})
+	n.addScript("operation/change_after_the_pending_one", 1, rules, func(s script) {
+		change := func(setNumber, removedID uint64) types.SignedOperation {
+			return n.BuildOperation(s.run.Store.GetHead().State, 0, types.ChangeSet{SetNumber: setNumber, Removed: ids{removedID}})
+		}
+		s.publish("operation", change(1, 4), "ignore:wrong_set_number")
+		s.setSlot(2)
+		first := n.Extend(n.Origin, 1, body{})
+		s.importChain(first)
+		s.importChain(n.ExtendCertified(first, 2, withOperations(change(0, 5))))
+		s.publish("operation", change(0, 4), "ignore:set_change_pending")
+		s.publish("operation", change(2, 4), "ignore:wrong_set_number")
+		s.publish("operation", change(1, 5), "ignore:invalid_set_change")
+		s.publish("operation", change(1, 4), "accept")
+	})
 	n.addScript("operation/expiry", 4, rules, func(s script) {
 		expiring := build(0, types.Issue{}, func(o *types.Operation) { o.ExpirySlot = 6 })
 		s.publish("operation", expiring, "accept")

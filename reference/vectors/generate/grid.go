@@ -87,6 +87,7 @@ func addFrameCases(s *suite) {
 	n.addGridScript("frame/bits", rules, func(g *gridScript) {
 		short, long := g.buildSum(1, ids{1}, nil), g.buildCertificate(getForeignGroups(), nil)
 		short.Votes.Plain.Bits, long.Commit.Bits = short.Votes.Plain.Bits[:11], append(long.Commit.Bits, false)
+		g.sendFrame(0, g.buildCertificate(getForeignGroups(), nil), foreignCertificate)
 		for link, message := range []any{
 			g.buildVote(12, true), short, long,
 			g.buildSum(1<<32, ids{0}, nil), g.buildSum(1, nil, nil), g.buildSum(2, ids{2}, ids{2}),
@@ -101,8 +102,17 @@ func addFrameCases(s *suite) {
 		g.sendFrame(3, g.buildVote(1, true), "violation:wrong_member ban:3")
 		g.sendFrame(4, g.buildVote(1, true), "violation:wrong_member ban:4")
 		g.sendFrame(5, g.buildVote(0, true), "violation:wrong_member ban:5")
-		g.sendFrame(0, g.buildSum(1, getMemberGroups(1), nil), "")
-		g.sendFrame(0, g.buildSum(2, getMemberGroups(2), nil), foreignCertificate)
+	})
+	n.addGridScript("frame/relayed_sums", rules, func(g *gridScript) {
+		for label := range byte(9) {
+			g.data.BlockRoot = types.Root{label}
+			g.sendFrame(0, g.buildSum(1, getMemberGroups(1), nil), "drop:too_many_rounds")
+			g.sendSum([]int{1, 4, 7, 2, 5}[label/2], ids{1 + uint64(label/6)}, nil, "")
+			g.sendFrame(0, g.buildSum(2, getMemberGroups(2), nil), "")
+			g.sendFrame(0, g.buildSum(1, getMemberGroups(1), nil), foreignCertificate)
+		}
+		g.data.BlockRoot = types.Root{9}
+		g.sendVotes(ids{0}, "")
 	})
 	n.addGridScript("round/before_its_slot", "GRID-ROUND-1", func(g *gridScript) {
 		g.data.Slot++
@@ -379,7 +389,7 @@ func addBlameCases(s *suite) {
 			g.sendFrame(1, sum, "ban:1")
 			g.sendFrame(5, certificate, "ban:5")
 			g.sendVotes(ids{0, 3, 6}, "")
-			g.sendFrame(3, vote, "ban:3")
+			g.sendFrame(3, vote, "")
 			g.sendFrame(2, g.data, "sum[0 3 6][]")
 		})
 	}
@@ -388,17 +398,19 @@ func addBlameCases(s *suite) {
 	n.addGridScript("vote/forged_copy_first", voteRules, func(g *gridScript) {
 		g.sendFrame(3, forgeVote(g, 0, errorTerm), "")
 		g.sendFrame(6, forgeVote(g, 0, errorTerm), "")
-		g.sendVotes(ids{0}, "ban:3 ban:6")
+		g.sendVotes(ids{0}, "")
 		g.sendFrame(1, g.data, "sum[0][]")
 	})
 	n.addGridScript("vote/forged_copy_is_no_evidence", voteRules, func(g *gridScript) {
 		g.sendFrame(0, g.buildVote(0, false), "")
-		g.sendFrame(3, forgeVote(g, 0, errorTerm), "ban:3")
+		g.sendFrame(3, forgeVote(g, 0, errorTerm), "")
 		g.sendFrame(1, g.data, "sum[][0]")
 	})
 	n.addGridScript("vote/only_forged_votes", voteRules, func(g *gridScript) {
 		g.sendFrame(3, forgeVote(g, 0, errorTerm), "")
-		g.sendFrame(1, g.data, "ban:3")
+		g.sendFrame(1, g.data, "")
+		g.sendFrame(3, g.buildVote(3, true), "")
+		g.sendFrame(2, g.data, "sum[3][]")
 	})
 	n.addGridScript("vote/evidence", voteRules, func(g *gridScript) {
 		g.sendFrame(0, g.buildVote(0, false), "")
