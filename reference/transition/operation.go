@@ -16,12 +16,26 @@ func isActiveMember(core *types.StateCore, member uint64) bool {
 // CheckPooledOperation runs every check of an operation in a block at slot on
 // state, except the signer condition of GOV-SET-7, and those of FC-POLICY-1. It does not modify state.
 func CheckPooledOperation(chain consensus.Chain, state *types.State, slot uint64, signed types.SignedOperation) error {
-	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}})
-	t.core.Slot, t.isPooledOperation = slot, true
-	return t.processOperation(signed)
+	return newPoolTransition(chain, state, slot).processOperation(signed)
 }
 
-// checkApprovalSignatures implements GOV-6 for approvals that passed GOV-5.
+// CheckDraftedOperation is CheckPooledOperation for an operation that has no approvals yet.
+func CheckDraftedOperation(chain consensus.Chain, state *types.State, slot uint64, operation types.Operation) error {
+	t := newPoolTransition(chain, state, slot)
+	payload, err := t.checkUnsignedOperation(operation)
+	if err != nil {
+		return err
+	}
+	return t.applyOperation(operation, payload)
+}
+
+func newPoolTransition(chain consensus.Chain, state *types.State, slot uint64) *blockTransition {
+	t := newBlockTransition(chain, consensus.Snapshot{State: state}, &types.SignedBlock{Header: types.BlockHeader{Slot: slot}})
+	t.core.Slot, t.isPooledOperation = slot, true
+	return t
+}
+
+// checkApprovalSignatures requires approvals that passed GOV-5.
 func (t *blockTransition) checkApprovalSignatures(signed types.SignedOperation) error {
 	for _, approval := range signed.Approvals {
 		key := t.core.Members[approval.Member].PublicKey
@@ -32,9 +46,9 @@ func (t *blockTransition) checkApprovalSignatures(signed types.SignedOperation) 
 	return nil
 }
 
-// checkUnsignedOperation applies the checks before GOV-6, and returns the payload.
-func (t *blockTransition) checkUnsignedOperation(signed types.SignedOperation) (types.Payload, error) {
-	core, slot, operation := t.core, t.core.Slot, signed.Operation
+// checkUnsignedOperation applies the checks before GOV-5, and returns the payload.
+func (t *blockTransition) checkUnsignedOperation(operation types.Operation) (types.Payload, error) {
+	core, slot := t.core, t.core.Slot
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return nil, err
@@ -55,7 +69,7 @@ func (t *blockTransition) checkUnsignedOperation(signed types.SignedOperation) (
 	if slot > operation.ExpirySlot {
 		return nil, rule.Errorf("GOV-4", rule.OperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
 	}
-	return payload, t.checkApprovers(signed)
+	return payload, nil
 }
 
 // IsNonceUsed reports whether the nonce of an existing authority has passed operation.
@@ -105,8 +119,11 @@ func (t *blockTransition) checkApprovers(signed types.SignedOperation) error {
 }
 
 func (t *blockTransition) processOperation(signed types.SignedOperation) error {
-	payload, err := t.checkUnsignedOperation(signed)
+	payload, err := t.checkUnsignedOperation(signed.Operation)
 	if err != nil {
+		return err
+	}
+	if err := t.checkApprovers(signed); err != nil {
 		return err
 	}
 	if !t.isProposal {
@@ -114,14 +131,18 @@ func (t *blockTransition) processOperation(signed types.SignedOperation) error {
 			return err
 		}
 	}
+	return t.applyOperation(signed.Operation, payload)
+}
+
+func (t *blockTransition) applyOperation(operation types.Operation, payload types.Payload) error {
 	for _, key := range types.GetEdKeys(payload) {
 		if t.refusesKey(key) {
 			return rule.Errorf("GOV-8", rule.WeakKey, "public_key=%s, expected a curve point that is not of small order", key)
 		}
 	}
-	*getOperationNonce(t.core, signed.Operation)++
+	*getOperationNonce(t.core, operation)++
 
-	member := signed.Operation.Member
+	member := operation.Member
 	switch payload := payload.(type) {
 	case *types.Issue:
 		return t.applyIssue(payload)
