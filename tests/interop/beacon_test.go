@@ -96,7 +96,9 @@ func (c beaconClient) checkHeaders(t *testing.T) {
 	finalized, _ := c.checkHeader(t, "finalized")
 	genesis, _ := c.checkHeader(t, "genesis")
 	expectEqual(t, "genesis slot", genesis.Header.Message.Slot, 0)
-	if head, _ := c.checkHeader(t, "head"); head.Header.Message.Slot <= finalized.Header.Message.Slot {
+	head, _ := c.checkHeader(t, "head")
+	isHeadFinalized := c.protocolVersion >= types.Version2 && head.Root == finalized.Root
+	if !isHeadFinalized && head.Header.Message.Slot <= finalized.Header.Message.Slot {
 		t.Errorf("head slot=%d, expected above the finalized slot=%d", head.Header.Message.Slot, finalized.Header.Message.Slot)
 	}
 	slotID := strconv.FormatUint(uint64(finalized.Header.Message.Slot), 10)

@@ -5,17 +5,18 @@
 package interop_test
 
 import (
-	"cmp"
 	"context"
-	"os"
+	"fmt"
+	"io"
 	"os/exec"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/tests/shell"
 )
 
 const (
@@ -27,9 +28,10 @@ const (
 
 // target is the node under test.
 type target struct {
-	ctx    context.Context
-	name   string
-	client *sdk.Client
+	ctx             context.Context
+	name            string
+	client          *sdk.Client
+	protocolVersion uint64
 }
 
 func checkError(t *testing.T, err error) {
@@ -55,18 +57,21 @@ func waitUntil(ctx context.Context, t *testing.T, description string, isReached 
 	}
 }
 
-// TestInteroperability uses the programs in PUDDLEWICK_BIN_DIR or else in bin/, and the clients in
-// PUDDLEWICK_CLIENTS or else all three. The chain has a transfer and a set change, so that neither
-// the state nor the proof is that of the genesis.
 func TestInteroperability(t *testing.T) {
+	binDirectory := shell.PrepareBinDirectory(t)
+	for _, version := range []uint64{types.Version1, types.Version2} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) { checkNetwork(t, binDirectory, version) })
+	}
+}
+
+// checkNetwork adds a transfer and a set change, so that neither the state nor the proof is that of the genesis.
+func checkNetwork(t *testing.T, binDirectory string, version uint64) {
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()
-	binDirectory, err := filepath.Abs(cmp.Or(os.Getenv("PUDDLEWICK_BIN_DIR"), "../../bin"))
-	checkError(t, err)
 	options := devnet.NewOptions()
 	options.NodeCount, options.MemberCount, options.ValidatorCount, options.AccountCount = nodeCount, nodeCount, 60, 5000
 	options.SlotDuration, options.SlotsPerEpoch, options.SlotsPerCheckpoint = time.Second, slotsPerEpoch, 2
-	options.Clients = strings.Split(cmp.Or(os.Getenv("PUDDLEWICK_CLIENTS"), "heron,coot,teal"), ",")
+	options.Clients, options.ProtocolVersion = shell.GetClients(), version
 	network, err := devnet.Create(ctx, t.TempDir(), options, devnet.RunOptions{BinDirectory: binDirectory})
 	checkError(t, err)
 	t.Cleanup(func() { checkError(t, network.StopAll()) })
@@ -78,13 +83,13 @@ func TestInteroperability(t *testing.T) {
 		client, err := directory.NewClient(node)
 		checkError(t, err)
 		defer client.Close()
-		targets = append(targets, target{ctx, node.Client, client})
+		targets = append(targets, target{ctx, node.Client, client, version})
 		waitUntil(ctx, t, node.Client+" has finalized an epoch", func() bool {
 			checkpoint, err := client.GetFinalizedCheckpoint(ctx)
 			return err == nil && checkpoint.Epoch > 0
 		})
 	}
-	runProgram(ctx, t, filepath.Join(binDirectory, "puddlewick"), "transfer", "send", "--from", "0", "--to", "4999", "--amount", "5", "--wait", "finalized", "--devnet", directory.Path)
+	runProgram(ctx, t, nil, filepath.Join(binDirectory, "puddlewick"), "transfer", "send", "--from", "0", "--to", "4999", "--amount", "5", "--wait", "finalized", "--devnet", directory.Path)
 	checkError(t, network.RemoveGroups(ctx, []uint64{nodeCount - 1}))
 
 	for _, node := range targets {
@@ -96,10 +101,10 @@ func TestInteroperability(t *testing.T) {
 }
 
 // runProgram returns the standard output of a program that must succeed.
-func runProgram(ctx context.Context, t *testing.T, path string, arguments ...string) []byte {
+func runProgram(ctx context.Context, t *testing.T, input io.Reader, path string, arguments ...string) []byte {
 	t.Helper()
 	command := exec.CommandContext(ctx, path, arguments...)
-	command.Stderr = t.Output()
+	command.Stdin, command.Stderr = input, t.Output()
 	output, err := command.Output()
 	checkError(t, err)
 	return output

@@ -18,19 +18,23 @@ func checkWithVerifier(t *testing.T, node target, directory *devnetdir.Directory
 		record, err := node.client.GetLatestFinalityProof(node.ctx)
 		return err == nil && record.SetNumber == 1
 	})
-	output := runProgram(node.ctx, t, "node", "verifier/build/main.js",
+	output := runProgram(node.ctx, t, nil, "node", "verifier/build/main.js",
 		filepath.Join(directory.GetNetworkPath(), "genesis.ssz"), directory.GenesisRoot.String(), node.client.URL())
 	t.Logf("%s", output)
 	var result struct {
-		BlockRoot     types.Root `json:"block_root"`
-		StateRoot     types.Root `json:"state_root"`
-		HandoffCount  int        `json:"handoff_count"`
-		TransferCount int        `json:"transfer_count"`
+		BlockRoot       types.Root `json:"block_root"`
+		StateRoot       types.Root `json:"state_root"`
+		ProofKind       string     `json:"proof_kind"`
+		IsExtendedState bool       `json:"is_extended_state"`
+		HandoffCount    int        `json:"handoff_count"`
+		TransferCount   int        `json:"transfer_count"`
 	}
 	checkError(t, json.Unmarshal(output, &result))
 	block, err := node.client.GetBlockByRoot(node.ctx, result.BlockRoot)
 	checkError(t, err)
 	expectEqual(t, "state_root", result.StateRoot, block.Header.StateRoot)
+	expectEqual(t, "proof_kind", result.ProofKind, map[uint64]string{types.Version1: "epoch", types.Version2: "block"}[node.protocolVersion])
+	expectEqual(t, "is_extended_state", result.IsExtendedState, node.protocolVersion == types.Version2)
 	expectEqual(t, "handoff_count", result.HandoffCount, 1)
 	expectEqual(t, "transfer_count", result.TransferCount, 1)
 }

@@ -5,7 +5,7 @@ import assert from "node:assert/strict";
 import { readFile } from "node:fs/promises";
 import { BitArray, fromHexString, toHexString } from "@chainsafe/ssz";
 import { BlockHeader, FinalizedRecord, Genesis, Handoffs, State } from "./types.js";
-import { type RecordValue, type StateValue, Verifier, verifyState } from "./verifier.js";
+import { getProofKind, type RecordValue, type StateValue, Verifier, verifyState } from "./verifier.js";
 
 const MAX_ATTEMPTS = 20;
 
@@ -65,6 +65,8 @@ const recordEdits: [code: string, edit: (copy: RecordValue) => unknown][] = [
   ["wrong_certificate_bits", ({ proof: { commit } }) => (commit.bits = BitArray.fromBitLen(commit.bits.bitLen + 1))],
   ["no_quorum", ({ proof: { commit } }) => (commit.bits = BitArray.fromSingleBit(commit.bits.bitLen, 0))],
   ["bad_certificate_signature", (copy) => (copy.proof.data.slot += 1n)],
+  // The other kind of proof, for the same block slot.
+  ["bad_certificate_signature", (copy) => (copy.proof.data.slot ^= 2n ** 40n)],
   // The sign bit gives another valid point.
   ["bad_certificate_signature", (copy) => { invertBit(copy.proof.commit.signature, 0, 0x20); }],
   [
@@ -89,7 +91,7 @@ const stateEdits: ((copy: StateValue) => unknown)[] = [
   (copy) => copy.accounts.pop(),
 ];
 for (const edit of stateEdits) {
-  const copy = State.clone(state);
+  const copy = State.deserialize(stateBytes.slice());
   edit(copy);
   assert.throws(() => { verifyState(copy, record); }, { code: "wrong_state_root" });
 }
@@ -99,6 +101,8 @@ console.log(
   JSON.stringify({
     block_root: toHexString(record.proof.data.source.root),
     state_root: toHexString(State.hashTreeRoot(state)),
+    proof_kind: getProofKind(record),
+    is_extended_state: State.isExtended(state),
     handoff_count: handoffs.length,
     transfer_count: Number(state.accounts.reduce((sum, account) => sum + account.nonce, 0n)),
     rejected_count: recordEdits.length + stateEdits.length + 1,

@@ -9,6 +9,7 @@ import {
   UintBigintType,
   VectorCompositeType,
 } from "@chainsafe/ssz";
+import { TwoShapeType } from "./shapes.js";
 
 const MAX_MEMBERS = 256;
 const MAX_GROUPS = 2 ** 15;
@@ -50,25 +51,44 @@ export const Sets = new ContainerType({
   pending: new ListCompositeType(SetEntry, MAX_GROUPS),
 });
 
-export const State = new ContainerType({
-  core: new ContainerType({
-    configRoot: Bytes32,
-    slot: uint64,
-    height: uint64,
-    justified: Justified,
-    recentRoots: new VectorCompositeType(Bytes32, RECENT_ROOTS),
-    sets: Sets,
-    pendingSlot: uint64,
-    totalSupply: uint64,
-    governanceNonce: uint64,
-    members: new ListCompositeType(Member, MAX_MEMBERS),
-    groups: new ListCompositeType(Group, MAX_GROUPS),
-    participation: new ListBasicType(uint64, MAX_GROUPS),
-    revocations: new ListCompositeType(new ContainerType({ member: uint64, serial: uint64 }), MAX_REVOCATIONS),
-  }),
+const baseCoreFields = {
+  configRoot: Bytes32,
+  slot: uint64,
+  height: uint64,
+  justified: Justified,
+  recentRoots: new VectorCompositeType(Bytes32, RECENT_ROOTS),
+  sets: Sets,
+  pendingSlot: uint64,
+  totalSupply: uint64,
+  governanceNonce: uint64,
+  members: new ListCompositeType(Member, MAX_MEMBERS),
+  groups: new ListCompositeType(Group, MAX_GROUPS),
+  participation: new ListBasicType(uint64, MAX_GROUPS),
+  revocations: new ListCompositeType(new ContainerType({ member: uint64, serial: uint64 }), MAX_REVOCATIONS),
+};
+
+const stateListFields = {
   validators: new ListCompositeType(Validator, MAX_VALIDATORS),
   accounts: new ListCompositeType(Account, MAX_ACCOUNTS),
-});
+};
+
+export const State = new TwoShapeType(
+  new ContainerType({ core: new ContainerType(baseCoreFields), ...stateListFields }),
+  new ContainerType({
+    core: new ContainerType({
+      ...baseCoreFields,
+      upgradeVersion: uint64,
+      upgradeSlot: uint64,
+      blockLimit: uint64,
+      missed: new ListBasicType(new UintBigintType(1), MAX_GROUPS),
+      accountAllowances: new ListBasicType(uint64, MAX_MEMBERS),
+    }),
+    ...stateListFields,
+  }),
+  // The core follows the three offsets of State.
+  { byteIndex: 12 + 2136, base: 2180, extended: 2212 },
+  (state) => "upgradeVersion" in state.core,
+);
 
 export const BlockHeader = new ContainerType({
   slot: uint64,
@@ -101,11 +121,20 @@ export const FinalizedRecord = new ContainerType({
 
 export const Handoffs = new ContainerType({ records: new ListCompositeType(FinalizedRecord, 65536) });
 
-/** The fields of Genesis. Only its groups and validators are read. */
-export const Genesis = new ContainerType({
-  config: new ByteVectorType(6 * 8 + 3 + 1 + 1),
+const CONFIG_BYTES = 6 * 8 + 3 + 1 + 1;
+
+/** The configuration is opaque here, so these fields give the encoding of Genesis but not its root. */
+const baseGenesisFields = {
+  config: new ByteVectorType(CONFIG_BYTES),
   members: new ListCompositeType(new ContainerType({ publicKey: Bytes32, name: Bytes32 }), MAX_MEMBERS),
   groups: new ListCompositeType(new ContainerType({ member: uint64, publicKey: BLSKey, validatorCount: uint64 }), MAX_GROUPS),
   validators: new ListCompositeType(new ContainerType({ publicKey: BLSKey, stake: uint64 }), MAX_VALIDATORS),
   accounts: new ListCompositeType(new ContainerType({ publicKey: Bytes32, balance: uint64, member: uint64 }), MAX_ACCOUNTS),
-});
+};
+
+export const Genesis = new TwoShapeType(
+  new ContainerType(baseGenesisFields),
+  new ContainerType({ ...baseGenesisFields, protocolVersion: uint64 }),
+  { byteIndex: CONFIG_BYTES, base: 69, extended: 77 },
+  (genesis) => "protocolVersion" in genesis,
+);

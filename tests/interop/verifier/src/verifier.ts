@@ -5,11 +5,12 @@ import { bls12_381 } from "@noble/curves/bls12-381.js";
 import { BlockHeader, type FinalizedRecord, type Genesis, type SetEntry, Sets, State, Vote } from "./types.js";
 
 export type RecordValue = ValueOf<typeof FinalizedRecord>;
-export type StateValue = ValueOf<typeof State>;
+export type StateValue = ReturnType<typeof State.deserialize>;
 type ValidatorSet = ValueOf<typeof SetEntry>[];
 
 const CIPHERSUITE = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_";
 const MAX_GROUP_STAKE = 2n ** 50n;
+const MAX_SLOT = 2n ** 40n;
 
 /** A failed check, with the specification's rejection code. */
 export class Rejection extends Error {
@@ -41,7 +42,7 @@ function isAscending(ids: bigint[]): boolean {
   return ids.every((id, index) => id > (ids[index - 1] ?? -1n));
 }
 
-/** Implements PROOF-2 and returns the pending set. */
+/** Returns the pending set that a delta describes (PROOF-2). */
 function applyDelta(active: ValidatorSet, { removed, added }: RecordValue["delta"]): ValidatorSet {
   if (removed.length + added.length === 0) return [];
   const pending = [...active.filter((entry) => !removed.includes(entry.groupId)), ...added];
@@ -59,7 +60,9 @@ function applyDelta(active: ValidatorSet, { removed, added }: RecordValue["delta
 function isValidAggregate(keys: Uint8Array[], message: Uint8Array, signature: Uint8Array): boolean {
   const scheme = bls12_381.longSignatures;
   try {
-    return scheme.verify(signature, scheme.hash(message, CIPHERSUITE), scheme.aggregatePublicKeys(keys));
+    const sum = scheme.aggregatePublicKeys(keys);
+    // Under keys that cancel, the signature at infinity would verify for every message.
+    return !sum.is0() && scheme.verify(signature, scheme.hash(message, CIPHERSUITE), sum);
   } catch {
     return false; // A key or the signature is not a point of the subgroup.
   }
@@ -70,7 +73,7 @@ export class Verifier {
   private readonly activeSets: ValidatorSet[];
 
   constructor(
-    genesis: ValueOf<typeof Genesis>,
+    genesis: ReturnType<typeof Genesis.deserialize>,
     private readonly genesisRoot: Uint8Array,
   ) {
     const validators = [...genesis.validators];
@@ -83,7 +86,7 @@ export class Verifier {
     this.activeSets = [genesisSet];
   }
 
-  /** Implements PROOF-HANDOFF-1. */
+  /** Learns the next set from a record that finalizes the change to it (PROOF-HANDOFF-1). */
   addHandoff(record: RecordValue): void {
     const expectedNumber = this.activeSets.length - 1;
     check(record.setNumber === BigInt(expectedNumber), "not_a_handoff", `set_number=${record.setNumber}, expected ${expectedNumber}`);
@@ -92,7 +95,7 @@ export class Verifier {
     this.activeSets.push(this.verifyRecord(record));
   }
 
-  /** Implements PROOF-1 to PROOF-7, and returns the pending set. */
+  /** Checks PROOF-1 to PROOF-7, which are the same for both kinds of proof, and returns the pending set. */
   verifyRecord({ proof: { data, commit }, sourceHeader, setNumber, delta }: RecordValue): ValidatorSet {
     const active = this.activeSets[Number(setNumber)];
     check(active !== undefined, "unknown_set", `set_number=${setNumber}, expected below ${this.activeSets.length}`);
@@ -117,4 +120,9 @@ export class Verifier {
 /** Checks that state is the post-state of a verified record's source block. */
 export function verifyState(state: StateValue, record: RecordValue): void {
   checkRoot(State.hashTreeRoot(state), record.sourceHeader.stateRoot, "wrong_state_root");
+}
+
+/** Returns the kind of a record's proof (PROOF-KIND-1). */
+export function getProofKind(record: RecordValue): "block" | "epoch" {
+  return record.proof.data.slot >= MAX_SLOT ? "block" : "epoch";
 }
