@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -60,8 +61,10 @@ func buildVerifierInput(t *testing.T, c vectors.Case) any {
 	}
 	var genesis types.Genesis
 	checkError(t, ssz.Unmarshal(record.Genesis, &genesis))
+	chain, _, err := consensus.BuildGenesis(&genesis)
+	checkError(t, err)
 	return struct {
 		*vectors.Record
 		GenesisRoot types.Root `json:"genesis_root"`
-	}{record, ssz.HashTreeRoot(&genesis)}
+	}{record, chain.GenesisRoot}
 }
