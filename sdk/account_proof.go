@@ -2,12 +2,10 @@ package sdk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
-	"puddlewick.example/puddlewick/protocol/proofs"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -41,36 +39,56 @@ func (v *Verifier) GetAccountHistory(ctx context.Context, client *Client, index,
 	if err != nil {
 		return AccountHistory{}, err
 	}
-	finalized, err := v.getLatestFinalizedHeader(ctx, client)
+	finalized, err := v.GetFinalizedHeader(ctx, client)
 	if err != nil {
 		return AccountHistory{}, err
 	}
 	if finalized.Slot < replay.account.Slot {
 		return AccountHistory{}, fmt.Errorf("%s: the latest finality proof is for slot=%d, expected at least the checkpoint's slot=%d", client.URL(), finalized.Slot, replay.account.Slot)
 	}
-	roots, err := readAncestorRoots(ctx, client, finalized, min(max(fromSlot, 1), replay.account.Slot+1))
+	var history AccountHistory
+	err = v.visitFinalizedBlocks(ctx, client, finalized, min(fromSlot, replay.account.Slot+1), finalized.Slot, func(block Block) error {
+		changes, err := listBalanceChanges(block, index)
+		if err == nil && block.Slot > replay.account.Slot {
+			err = replay.applyBlock(block, changes)
+		}
+		if block.Slot >= fromSlot {
+			history.Changes = append(history.Changes, changes...)
+		}
+		return err
+	})
 	if err != nil {
 		return AccountHistory{}, err
 	}
-	var history AccountHistory
-	for _, root := range roots {
-		block, err := getVerifiedBlock(ctx, client, root)
-		if err != nil {
-			return AccountHistory{}, err
-		}
-		changes, err := listBalanceChanges(block, index)
-		if err == nil && block.Header.Slot > replay.account.Slot {
-			err = replay.applyBlock(block, changes)
-		}
-		if err != nil {
-			return AccountHistory{}, err
-		}
-		if block.Header.Slot >= fromSlot {
-			history.Changes = append(history.Changes, changes...)
-		}
-	}
 	history.Account, err = replay.getAccount()
 	return history, err
+}
+
+// ListBalanceChanges returns every change of an account's balance in fromSlot..toSlot, in the order of
+// execution. It downloads only the blocks of that range, and fails unless all of it is finalized.
+func (v *Verifier) ListBalanceChanges(ctx context.Context, client *Client, index, fromSlot, toSlot uint64) (changes []BalanceChange, err error) {
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	if toSlot > finalized.Slot {
+		return nil, fmt.Errorf("%w: slot=%d, expected at most the finalized slot=%d", ErrNotFound, toSlot, finalized.Slot)
+	}
+	err = v.visitFinalizedBlocks(ctx, client, finalized, fromSlot, toSlot, func(block Block) error {
+		blockChanges, err := listBalanceChanges(block, index)
+		changes = append(changes, blockChanges...)
+		return err
+	})
+	return changes, err
+}
+
+// GetGenesisBalance returns zero for an account that was opened later.
+func (v *Verifier) GetGenesisBalance(ctx context.Context, index uint64) (uint64, error) {
+	genesis, err := v.getGenesis(ctx)
+	if err != nil || index >= uint64(len(genesis.Accounts)) {
+		return 0, err
+	}
+	return genesis.Accounts[index].Balance, nil
 }
 
 // GetCheckpointAccount returns an account as of the node's latest finalized epoch
@@ -83,35 +101,14 @@ func (v *Verifier) GetCheckpointAccount(ctx context.Context, client *Client, ind
 	return replay.getAccount()
 }
 
-// readCheckpoint starts from the genesis if the node has no checkpoint.
 func (v *Verifier) readCheckpoint(ctx context.Context, client *Client, index uint64) (*accountReplay, error) {
-	replay := &accountReplay{account: Account{Index: index, Finalized: true}, accountCount: uint64(len(v.genesis.Accounts))}
-	anchor, err := client.GetAnchor(ctx)
-	if errors.Is(err, ErrNotFound) {
-		if index < replay.accountCount {
-			replay.setAccount(v.genesis.Accounts[index])
-		}
-		return replay, nil
-	}
+	state, err := v.GetCheckpointState(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := v.VerifyRecord(ctx, client, &anchor.Record); err != nil {
-		return nil, err
-	}
-	header, err := proofs.CheckAnchor(v.chain.Config, anchor)
-	if err != nil {
-		return nil, err
-	}
-	replay.account.Slot, replay.accountCount = header.Slot, anchor.Manifest.AccountCount
-	if index < replay.accountCount {
-		accounts, err := client.GetAccountChunk(ctx, AtRoot(header.StateRoot), &anchor.Manifest, index/types.ChunkElements)
-		if err != nil {
-			return nil, err
-		}
-		replay.setAccount(accounts[index%types.ChunkElements])
-	}
-	return replay, nil
+	replay := &accountReplay{account: Account{Index: index, Slot: state.Slot, Finalized: true}, accountCount: state.AccountCount}
+	err = state.VisitAccounts(ctx, client, index, min(index, types.MaxAccounts)+1, func(_ uint64, accounts []types.Account) { replay.setAccount(accounts[0]) })
+	return replay, err
 }
 
 // accountReplay follows one account, which need not exist yet, through finalized blocks.
@@ -133,9 +130,9 @@ func (r *accountReplay) getAccount() (Account, error) {
 }
 
 // applyBlock applies STF-LEDGER-1 and the operations on accounts. changes are those of listBalanceChanges.
-func (r *accountReplay) applyBlock(block *types.SignedBlock, changes []BalanceChange) error {
+func (r *accountReplay) applyBlock(block Block, changes []BalanceChange) error {
 	account := &r.account
-	account.Slot = block.Header.Slot
+	account.Slot = block.Slot
 	for _, change := range changes {
 		account.Balance += change.Credit - change.Debit
 	}
@@ -167,8 +164,8 @@ func (r *accountReplay) applyBlock(block *types.SignedBlock, changes []BalanceCh
 }
 
 // listBalanceChanges returns those of a finalized block, which applies its transfers before its operations.
-func listBalanceChanges(block *types.SignedBlock, account uint64) (changes []BalanceChange, err error) {
-	slot := block.Header.Slot
+func listBalanceChanges(block Block, account uint64) (changes []BalanceChange, err error) {
+	slot := block.Slot
 	for index := range block.Body.Transfers {
 		if transfer := &block.Body.Transfers[index].Transfer; block.Body.Results[index] == types.ResultSettled && (transfer.Sender == account || transfer.Recipient == account) {
 			change := BalanceChange{BlockSlot: slot, Transfer: new(*transfer)} // The copy does not retain the block.

@@ -1,43 +1,95 @@
 package sdk
 
 import (
+	"context"
 	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// A block may span many pages of a feed, and the feeds of several members name the same blocks.
+// A block is read as the head and again when it is final, may span many pages of a feed, and has
+// the transfers of every member. The limit on transfers is about 12 MiB.
 const (
+	minCachedBlocks    = 2
 	maxCachedBlocks    = 64
-	maxCachedTransfers = 400_000 // About 50 MiB. A single larger block is cached alone.
+	maxCachedTransfers = 100_000
 )
 
 // blockCache has the latest blocks whose bodies were verified. It is safe for concurrent use.
 type blockCache struct {
 	mutex         sync.Mutex
-	blocks        []*types.SignedBlock // In order of insertion.
+	blocks        []Block // In order of insertion.
 	transferCount int
+	downloads     map[types.Root]chan struct{} // Closed when the download has ended.
 }
 
-// findBlock returns nil if no cached block has header.
-func (c *blockCache) findBlock(header types.BlockHeader) *types.SignedBlock {
+// findBlock does not wait for a download.
+func (c *blockCache) findBlock(root types.Root) (block Block, exists bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, block := range slices.Backward(c.blocks) {
-		if block.Header == header {
-			return block
-		}
+	return c.findBlockLocked(root)
+}
+
+func (c *blockCache) findBlockLocked(root types.Root) (block Block, exists bool) {
+	index := slices.IndexFunc(c.blocks, func(block Block) bool { return block.Root == root })
+	if index < 0 {
+		return Block{}, false
 	}
-	return nil
+	return c.blocks[index], true
 }
 
-func (c *blockCache) addBlock(block *types.SignedBlock) {
+// getBlock waits for another caller's download of root. If there is none, or it fails, it calls download.
+func (c *blockCache) getBlock(ctx context.Context, root types.Root, download func() (Block, error)) (Block, error) {
+	c.mutex.Lock()
+	for c.downloads[root] != nil {
+		done := c.downloads[root]
+		c.mutex.Unlock()
+		select {
+		case <-done:
+		case <-ctx.Done():
+			return Block{}, context.Cause(ctx)
+		}
+		c.mutex.Lock()
+	}
+	if block, exists := c.findBlockLocked(root); exists {
+		c.mutex.Unlock()
+		return block, nil
+	}
+	if c.downloads == nil {
+		c.downloads = map[types.Root]chan struct{}{}
+	}
+	done := make(chan struct{})
+	c.downloads[root] = done
+	c.mutex.Unlock()
+
+	block, err := download()
+
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.blocks, c.transferCount = append(c.blocks, block), c.transferCount+len(block.Body.Transfers)
-	for len(c.blocks) > maxCachedBlocks || len(c.blocks) > 1 && c.transferCount > maxCachedTransfers {
+	delete(c.downloads, root)
+	close(done)
+	if err == nil {
+		c.addBlockLocked(block)
+	}
+	return block, err
+}
+
+func (c *blockCache) addBlockLocked(block Block) {
+	c.blocks = append(c.blocks, block)
+	c.transferCount += len(block.Body.Transfers)
+	for len(c.blocks) > maxCachedBlocks || len(c.blocks) > minCachedBlocks && c.transferCount > maxCachedTransfers {
 		c.transferCount -= len(c.blocks[0].Body.Transfers)
 		c.blocks = slices.Delete(c.blocks, 0, 1)
 	}
+}
+
+// getLargestTransferCount covers the latest minCachedBlocks blocks.
+func (c *blockCache) getLargestTransferCount() (count int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, block := range c.blocks[max(len(c.blocks)-minCachedBlocks, 0):] {
+		count = max(count, len(block.Body.Transfers))
+	}
+	return count
 }

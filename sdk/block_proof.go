@@ -4,13 +4,98 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 
+	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// getLatestFinalizedHeader returns the source of the node's latest record, or a header with slot 0 if it has none.
-func (v *Verifier) getLatestFinalizedHeader(ctx context.Context, client *Client) (types.BlockHeader, error) {
+const (
+	// maxListedBlocks is the largest number of blocks that ListFinalizedBlocks returns.
+	maxListedBlocks = 256
+	// downloadConcurrency is the number of blocks or state chunks in flight.
+	downloadConcurrency = 4
+)
+
+// BlockID names a block.
+type BlockID struct {
+	Slot uint64
+	Root types.Root
+}
+
+// Block is a block whose header and body are verified against its root. It is shared, and must not be modified.
+type Block struct {
+	BlockID
+	ParentRoot types.Root
+	Body       *types.BlockBody
+}
+
+// GetBlock returns the block with root, which need not be finalized.
+func (v *Verifier) GetBlock(ctx context.Context, client *Client, root types.Root) (Block, error) {
+	return v.blocks.getBlock(ctx, root, func() (Block, error) {
+		signed, err := client.GetBlockByRoot(ctx, root)
+		if err != nil {
+			return Block{}, err
+		}
+		header, body := &signed.Header, &signed.Body
+		if bodyRoot := ssz.HashTreeRoot(body); bodyRoot != header.BodyRoot {
+			return Block{}, fmt.Errorf("%s: the block at slot=%d has root(body)=%s, expected %s", client.URL(), header.Slot, bodyRoot, header.BodyRoot)
+		}
+		if len(body.Results) != len(body.Transfers) {
+			return Block{}, fmt.Errorf("STF-TRANSFER-2: %s: the block at slot=%d has %d results, expected %d", client.URL(), header.Slot, len(body.Results), len(body.Transfers))
+		}
+		return Block{BlockID{header.Slot, root}, header.ParentRoot, body}, nil
+	})
+}
+
+// ReadBlocks yields GetBlock of each id in order, and downloads a few ahead. It ends after an error.
+func (v *Verifier) ReadBlocks(ctx context.Context, client *Client, ids []BlockID) iter.Seq2[Block, error] {
+	type download struct {
+		block Block
+		err   error
+	}
+	return func(yield func(Block, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		downloadBlock := func(id BlockID) download {
+			block, err := v.GetBlock(ctx, client, id.Root)
+			return download{block, err}
+		}
+		for result := range parallel.Map(slices.Values(ids), downloadConcurrency, downloadBlock) {
+			if !yield(result.block, result.err) || result.err != nil {
+				cancel()
+				return
+			}
+		}
+	}
+}
+
+// visitFinalizedBlocks passes every block in fromSlot..toSlot to visit. finalized comes from GetFinalizedHeader.
+func (v *Verifier) visitFinalizedBlocks(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot, toSlot uint64, visit func(Block) error) error {
+	for fromSlot = max(fromSlot, 1); fromSlot <= min(toSlot, finalized.Slot); {
+		ids, err := v.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
+		if err != nil {
+			return err
+		}
+		fromSlot = ids[len(ids)-1].Slot + 1
+		ids = slices.DeleteFunc(ids, func(id BlockID) bool { return id.Slot > toSlot })
+		for block, err := range v.ReadBlocks(ctx, client, ids) {
+			if err == nil {
+				err = visit(block)
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// GetFinalizedHeader returns the proved header of the node's finalized block, or a zero header if that is the genesis block.
+func (v *Verifier) GetFinalizedHeader(ctx context.Context, client *Client) (types.BlockHeader, error) {
+	v.startGenesisCheck()
 	record, err := client.GetLatestFinalityProof(ctx)
 	if errors.Is(err, ErrNotFound) {
 		return types.BlockHeader{}, nil
@@ -18,55 +103,111 @@ func (v *Verifier) getLatestFinalizedHeader(ctx context.Context, client *Client)
 	if err != nil {
 		return types.BlockHeader{}, err
 	}
-	_, err = v.VerifyRecord(ctx, client, record)
-	return record.SourceHeader, err
-}
-
-// visitAncestors passes the node's headers from fromSlot to finalized to visit, oldest
-// first. They are proved to be finalized only if it returns nil.
-func visitAncestors(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot uint64, visit func(types.BlockHeader)) error {
-	for header, err := range client.ReadHeaders(ctx, fromSlot, finalized.Slot) {
-		if err != nil {
-			return err
-		}
-		if visit(header); header == finalized {
-			return nil
-		}
+	isLatestSet, err := v.verifySource(ctx, client, record)
+	if err == nil && !isLatestSet {
+		err = fmt.Errorf("%s: %w: its latest finality proof has set_number=%d, expected at least %d", client.URL(), ErrRetiredSet, record.SetNumber, v.GetPin().SetNumber)
 	}
-	return fmt.Errorf("the headers of %s from slot=%d do not lead to the finalized block with root=%s", client.URL(), fromSlot, finalized.Root())
+	if err != nil {
+		return types.BlockHeader{}, err
+	}
+	return record.SourceHeader, nil
 }
 
-// readAncestorRoots returns the root of every block from fromSlot to finalized, oldest first.
-func readAncestorRoots(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot uint64) (roots []types.Root, err error) {
+// ListFinalizedBlocks returns up to 256 consecutive ancestors of finalized, itself included, starting with the
+// first at or after fromSlot. It proves that none is omitted. finalized comes from GetFinalizedHeader.
+func (v *Verifier) ListFinalizedBlocks(ctx context.Context, client *Client, finalized types.BlockHeader, fromSlot uint64) ([]BlockID, error) {
+	fromSlot = max(fromSlot, 1) // The genesis block is empty.
 	if fromSlot > finalized.Slot {
 		return nil, nil
 	}
+	end := BlockID{finalized.Slot, finalized.Root()}
+	if finalized.Slot == fromSlot || v.isKnownBefore(finalized.ParentRoot, fromSlot) {
+		return []BlockID{end}, nil
+	}
+	if finalized.Slot-fromSlot >= maxListedBlocks {
+		nearer, err := v.findProvedBlock(ctx, client, fromSlot+maxListedBlocks-1)
+		if err != nil {
+			return nil, err
+		}
+		if nearer.Slot < end.Slot {
+			end = nearer
+		}
+	}
+	return v.listAncestors(ctx, client, fromSlot, end)
+}
+
+func (v *Verifier) isKnownBefore(root types.Root, slot uint64) bool {
+	block, isCached := v.blocks.findBlock(root)
+	return root == v.chain.GenesisRoot || isCached && block.Slot < slot
+}
+
+// findProvedBlock returns a finalized block at or soon after slot. A retired set could sign any
+// past, so a block from before the latest set counts only as an ancestor of a later one.
+func (v *Verifier) findProvedBlock(ctx context.Context, client *Client, slot uint64) (BlockID, error) {
+	v.mutex.Lock()
+	waypoints, pin := v.waypoints, v.pin
+	v.mutex.Unlock()
+	index := slices.IndexFunc(waypoints, func(id BlockID) bool { return id.Slot >= slot })
+	if index > 0 {
+		return waypoints[index], nil
+	}
+	slot = max(slot, pin.Slot)
+	record, err := client.GetFinalityProof(ctx, slot)
+	if err != nil {
+		return BlockID{}, err
+	}
+	isLatestSet, err := v.verifySource(ctx, client, record)
+	if err == nil && (!isLatestSet || record.SourceHeader.Slot < slot) {
+		err = fmt.Errorf("%s: the finality proof has slot=%d and set_number=%d, expected at least %d and %d", client.URL(), record.SourceHeader.Slot, record.SetNumber, slot, pin.SetNumber)
+	}
+	return BlockID{record.SourceHeader.Slot, record.SourceHeader.Root()}, err
+}
+
+// listAncestors reads every header from fromSlot to end, which is finalized. Of a long range it keeps
+// waypoints, so that listing the next blocks does not read the range again.
+func (v *Verifier) listAncestors(ctx context.Context, client *Client, fromSlot uint64, end BlockID) ([]BlockID, error) {
+	var ids, waypoints []BlockID
 	var first types.BlockHeader
-	err = visitAncestors(ctx, client, finalized, fromSlot, func(header types.BlockHeader) {
-		if roots = append(roots, header.Root()); len(roots) == 1 {
+	var last BlockID
+	count := 0
+	for header, err := range client.ReadHeaders(ctx, fromSlot, end.Slot) {
+		if err != nil {
+			return nil, err
+		}
+		last = BlockID{header.Slot, header.Root()}
+		if count == 0 {
 			first = header
 		}
-	})
-	if err != nil || first.Slot == fromSlot {
-		return roots, err
+		if count < maxListedBlocks {
+			ids = append(ids, last)
+		}
+		if count%maxListedBlocks == 0 {
+			waypoints = append(waypoints, last)
+		}
+		count++
+	}
+	if last != end {
+		return nil, fmt.Errorf("the headers of %s from slot=%d do not lead to the finalized block with root=%s", client.URL(), fromSlot, end.Root)
+	}
+	if len(waypoints) > 2 {
+		v.mutex.Lock()
+		v.waypoints = waypoints
+		v.mutex.Unlock()
+	}
+	if first.Slot == fromSlot || v.isKnownBefore(first.ParentRoot, fromSlot) {
+		return ids, nil
 	}
 	// Only the parent's slot distinguishes empty slots from omitted blocks.
 	parent, err := client.GetHeader(ctx, AtRoot(first.ParentRoot))
-	if err == nil && (parent.Header.Root() != first.ParentRoot || parent.Header.Slot >= fromSlot) {
-		err = fmt.Errorf("%s: the first header from slot=%d has a parent with slot=%d and root=%s, expected an earlier slot and %s",
-			client.URL(), fromSlot, parent.Header.Slot, parent.Header.Root(), first.ParentRoot)
+	if errors.Is(err, ErrNotFound) {
+		return nil, fmt.Errorf("%s: %w: it lacks the parent of the block at slot=%d", client.URL(), ErrHistoryUnavailable, first.Slot)
 	}
-	return roots, err
-}
-
-// getVerifiedBlock is Client.GetBlockByRoot, and checks the body against the header.
-func getVerifiedBlock(ctx context.Context, client *Client, root types.Root) (*types.SignedBlock, error) {
-	block, err := client.GetBlockByRoot(ctx, root)
 	if err != nil {
 		return nil, err
 	}
-	if bodyRoot := ssz.HashTreeRoot(&block.Body); bodyRoot != block.Header.BodyRoot {
-		return nil, fmt.Errorf("%s: the block at slot=%d has root(body)=%s, expected %s", client.URL(), block.Header.Slot, bodyRoot, block.Header.BodyRoot)
+	if parent.Header.Root() != first.ParentRoot || parent.Header.Slot >= fromSlot {
+		return nil, fmt.Errorf("%s: the first header from slot=%d has a parent with slot=%d and root=%s, expected an earlier slot and %s",
+			client.URL(), fromSlot, parent.Header.Slot, parent.Header.Root(), first.ParentRoot)
 	}
-	return block, nil
+	return ids, nil
 }

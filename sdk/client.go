@@ -7,16 +7,18 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"net/netip"
 	"net/url"
 	"os"
 	"strings"
+	"sync"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -47,18 +49,22 @@ type Options struct {
 	GenesisRoot types.Root
 	// Verifier proves what a Pool reads from a feed. The outbox, ReadFeed and FollowFeed need it.
 	Verifier *Verifier
+	// OnFailover, unless nil, is called when a Pool changes its node.
+	OnFailover func(previous, next *Client, cause error)
 	// Transport replaces the default transport, which uses RootCAs and no proxy.
 	Transport http.RoundTripper
 }
 
-// ReadOptions reads a token file and a PEM file of certificates. Either path may be empty.
+// ReadOptions reads a token file, which only its owner may read, and a PEM file of certificates.
+// Either path may be empty.
 func ReadOptions(tokenPath, certificatePath string) (options Options, err error) {
 	if tokenPath != "" {
-		content, err := os.ReadFile(tokenPath)
+		content, err := keys.ReadSecretFile(tokenPath)
 		if err != nil {
 			return options, fmt.Errorf("read token: %w", err)
 		}
-		if options.Token = strings.TrimSpace(string(content)); options.Token == "" {
+		options.Token = strings.TrimSpace(string(content))
+		if options.Token == "" {
 			return options, fmt.Errorf("token file %s is empty, expected 306 hex digits", tokenPath)
 		}
 	}
@@ -67,7 +73,9 @@ func ReadOptions(tokenPath, certificatePath string) (options Options, err error)
 		if err != nil {
 			return options, fmt.Errorf("read certificate: %w", err)
 		}
-		if options.RootCAs = x509.NewCertPool(); !options.RootCAs.AppendCertsFromPEM(content) {
+		options.RootCAs = x509.NewCertPool()
+		hasCertificate := options.RootCAs.AppendCertsFromPEM(content)
+		if !hasCertificate {
 			return options, fmt.Errorf("%s has no certificate, expected PEM", certificatePath)
 		}
 	}
@@ -80,10 +88,19 @@ type Client struct {
 	token   string
 	timeout time.Duration
 	http    *http.Client
+
+	mutex sync.Mutex
+	// session ends the requests in flight when endSession is called. It is nil until the next request.
+	session    context.Context
+	endSession context.CancelCauseFunc
 }
 
 // NewClient returns a client for a URL such as http://127.0.0.1:5052. It does not connect.
 func NewClient(nodeURL string, options Options) (*Client, error) {
+	// The URL appears in errors and logs, so it must not be able to carry a secret.
+	if strings.ContainsAny(nodeURL, "@?#") {
+		return nil, errors.New("a node URL has a user name, a query or a fragment, expected http://HOST:PORT or https://HOST:PORT; pass a token in a file")
+	}
 	parsed, err := url.Parse(nodeURL)
 	if err != nil || parsed.Hostname() == "" || parsed.Scheme != "http" && parsed.Scheme != "https" {
 		return nil, fmt.Errorf("node URL=%q, expected http://HOST:PORT or https://HOST:PORT", nodeURL)
@@ -124,6 +141,26 @@ func (c *Client) URL() string { return c.baseURL }
 
 // Close closes the idle connections. The client remains usable.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+func (c *Client) getSession() context.Context {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session == nil {
+		c.session, c.endSession = context.WithCancelCause(context.Background())
+	}
+	return c.session
+}
+
+// abortRequests fails the requests in flight with cause. The client remains usable.
+func (c *Client) abortRequests(cause error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.session != nil {
+		c.endSession(cause)
+		c.session = nil
+	}
+	c.Close()
+}
 
 // request describes one call. It is a POST if it has a contentType.
 type request struct {
@@ -173,16 +210,22 @@ type reply struct {
 func (c *Client) fetch(ctx context.Context, r request, maxBytes int64) (reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.timeout)
 	defer cancel()
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	session := c.getSession()
+	unregister := context.AfterFunc(session, func() { abort(context.Cause(session)) })
+	defer unregister()
 	response, err := c.open(ctx, r)
 	if err != nil {
 		return reply{}, err
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBytes))
-	if err != nil {
+	var body bytes.Buffer
+	body.Grow(int(min(max(response.ContentLength, 0), maxBytes, maxBlockBytes)) + bytes.MinRead)
+	if _, err := body.ReadFrom(http.MaxBytesReader(nil, response.Body, maxBytes)); err != nil {
 		return reply{}, c.wrapResponseError(r.path, err)
 	}
-	return reply{response.StatusCode, response.Header, body}, nil
+	return reply{response.StatusCode, response.Header, body.Bytes()}, nil
 }
 
 func (c *Client) wrapResponseError(path string, cause error) error {

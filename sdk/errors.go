@@ -53,9 +53,18 @@ const (
 	ErrPoolFull          Code = "pool_full"
 	ErrStaleKey          Code = "stale_key"
 
-	// ErrWrongChain comes from a Pool, not from a node.
-	ErrWrongChain Code = "wrong_chain"
+	// These come from a Pool or a Verifier, not from a node.
+	ErrWrongChain    Code = "wrong_chain"
+	ErrRetiredSet    Code = "retired_set"
+	ErrUnknownMember Code = "unknown_member"
 )
+
+var errSilent = errors.New("the node does not answer")
+
+// isMissingData reports an answer that a healthy node gives for what it does not have.
+func isMissingData(err error) bool {
+	return errors.Is(err, ErrNotFound) || errors.Is(err, ErrTransferNotFound) || errors.Is(err, ErrHistoryUnavailable) || errors.Is(err, ErrNoReceipt)
+}
 
 // Error is a response whose HTTP status is not 2xx.
 type Error struct {
@@ -74,7 +83,7 @@ func (e *Error) Error() string {
 func (e *Error) Unwrap() error { return e.Code }
 
 func readError(response *http.Response) *Error {
-	result := &Error{URL: response.Request.URL.Redacted()}
+	result := &Error{URL: response.Request.URL.String()}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // A partial body is still reported.
 	if json.Unmarshal(body, result) != nil {
 		result.Message = fmt.Sprintf("%.200q", body)
@@ -92,13 +101,23 @@ type nodeFailures []error
 func (f nodeFailures) Error() string   { return errors.Join(f...).Error() }
 func (f nodeFailures) Unwrap() []error { return f }
 
+// getError returns nil if there are no failures.
+func (f nodeFailures) getError() error {
+	if len(f) == 0 {
+		return nil
+	}
+	return f
+}
+
+const transportErrorKind = "transport"
+
 // classifyError gives the same text for the same failure of different nodes.
 func classifyError(err error) string {
 	if code, ok := errors.AsType[Code](err); ok {
 		return string(code)
 	}
-	if _, ok := errors.AsType[*url.Error](err); ok {
-		return "transport"
+	if _, ok := errors.AsType[*url.Error](err); ok || errors.Is(err, errSilent) {
+		return transportErrorKind
 	}
 	return err.Error()
 }

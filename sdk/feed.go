@@ -57,6 +57,9 @@ type FeedItem struct {
 	ExpirySlot   uint64    `json:"expiry_slot,string"`
 	Reference    Reference `json:"reference"`
 	TransferStatus
+	// IsOutgoing and IsIncoming tell whether the feed's member owns the sender and the recipient. Only a proved feed sets them.
+	IsOutgoing bool `json:"outgoing,omitempty"`
+	IsIncoming bool `json:"incoming,omitempty"`
 }
 
 // GetTransfer returns the item's transfer.

@@ -2,9 +2,7 @@ package sdk
 
 import (
 	"context"
-	"crypto"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/json"
 	"fmt"
 
@@ -64,19 +62,6 @@ func SignTransfer(key ed25519.PrivateKey, transfer types.Transfer, genesisRoot t
 	return types.SignedTransfer{Transfer: transfer, Signature: types.SignEd(key, transfer, genesisRoot)}
 }
 
-// SignTransferWith is SignTransfer for any Ed25519 signer, such as a hardware module.
-func SignTransferWith(signer crypto.Signer, transfer types.Transfer, genesisRoot types.Root) (types.SignedTransfer, error) {
-	signingRoot := types.ComputeSigningRoot(transfer, genesisRoot)
-	signature, err := signer.Sign(rand.Reader, signingRoot[:], crypto.Hash(0))
-	if err == nil && len(signature) != ed25519.SignatureSize {
-		err = fmt.Errorf("the signature has %d bytes, expected %d", len(signature), ed25519.SignatureSize)
-	}
-	if err != nil {
-		return types.SignedTransfer{}, fmt.Errorf("sign for account=%d: %w", transfer.Sender, err)
-	}
-	return types.SignedTransfer{Transfer: transfer, Signature: types.EdSignature(signature)}, nil
-}
-
 // SubmitTransfers submits 1 to MaxBatchSize transfers and returns one answer for
 // each, in order. Submitting a transfer again is safe. After an error, the node
 // may or may not hold the transfers.
@@ -89,6 +74,18 @@ func (c *Client) SubmitTransfers(ctx context.Context, transfers []types.SignedTr
 type transferList []types.SignedTransfer
 
 func (transferList) Limit() uint64 { return MaxBatchSize }
+
+// GetQueue returns up to MaxBatchSize of the transfers that the node holds for sender and that
+// continue its head state, from fromNonce on. It does not verify them.
+func (c *Client) GetQueue(ctx context.Context, sender, fromNonce uint64) ([]types.SignedTransfer, error) {
+	const signedTransferBytes = 128
+	path := fmt.Sprintf("/puddlewick/v1/accounts/%d/queue?from_nonce=%d", sender, fromNonce)
+	queue, _, err := getSSZ[transferList](ctx, c, path, MaxBatchSize*signedTransferBytes)
+	if err != nil {
+		return nil, err
+	}
+	return *queue, nil
+}
 
 // GetTransferStatus returns the status of one transfer, or ErrTransferNotFound.
 func (c *Client) GetTransferStatus(ctx context.Context, id types.TransferID) (TransferStatus, error) {

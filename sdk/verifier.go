@@ -2,151 +2,170 @@ package sdk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/proofs"
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// ErrNoReceipt reports a transfer that no finalized block includes.
-var ErrNoReceipt = errors.New("no receipt")
+// maxProvedSources covers the latest records of nodes that are a few slots apart.
+const maxProvedSources = 8
 
-// ErrSuperseded reports a node's answer that another transfer took an id's nonce.
-// It has no proof, and does not show that the payment was not made.
-var ErrSuperseded = errors.New("unproved status " + ReasonSuperseded)
-
-// Verifier checks a node's responses against finality proofs (spec/finality-proofs.md).
-// It trusts only the genesis, and is safe for concurrent use.
+// Verifier checks a node's responses against finality proofs (spec/finality-proofs.md). It trusts only
+// the genesis and its Pin, remembers the latest validator set that it has seen, and is safe for concurrent use.
 type Verifier struct {
-	chain   consensus.Chain
-	genesis *types.State
-	blocks  blockCache
+	chain  consensus.Chain
+	blocks blockCache
+	owners atomic.Pointer[ownerTable]
+
+	// startGenesisCheck sets the next two fields and proofs, and then closes genesisChecked.
+	startGenesisCheck func()
+	genesis           *types.State
+	genesisError      error
+	genesisChecked    chan struct{}
 
 	mutex    sync.Mutex // Guards the next fields, and is never held during a request.
 	proofs   *proofs.Verifier
 	handoffs []types.FinalizedRecord // Those that proofs has verified.
+	pin      Pin
+	// provedSources are the latest headers that the pin's set, or a later one, has finalized.
+	provedSources []types.BlockHeader
+	waypoints     []BlockID // Finalized blocks, oldest first.
 }
 
-// NewVerifier computes the genesis of network and checks it against the pinned root.
+// NewVerifier reads the genesis of network. It computes the genesis state only when it verifies its
+// first proof, which fails with ErrWrongChain unless the state has the network's pinned root.
 func NewVerifier(network *Network) (*Verifier, error) {
-	_, origin, err := network.BuildGenesis()
+	genesis, err := network.ReadGenesis()
 	if err != nil {
 		return nil, err
 	}
-	return NewVerifierFromGenesis(network.GetChain(), origin.State), nil
+	owners := make([]Owner, len(genesis.Accounts))
+	for index, account := range genesis.Accounts {
+		owners[index] = Owner{account.Member, account.PublicKey}
+	}
+	return newVerifier(network.GetChain(), &ownerTable{owners: owners, memberCount: len(genesis.Members)}, func() (*types.State, error) {
+		_, origin, err := network.BuildGenesis()
+		return origin.State, err
+	}), nil
 }
 
 // NewVerifierFromGenesis trusts genesis as the genesis state of chain.
 func NewVerifierFromGenesis(chain consensus.Chain, genesis *types.State) *Verifier {
-	return &Verifier{chain: chain, genesis: genesis, proofs: proofs.NewVerifier(chain, genesis.Core.Sets.Active)}
+	table := &ownerTable{owners: appendOwners(nil, genesis.Accounts), memberCount: len(genesis.Core.Members)}
+	return newVerifier(chain, table, func() (*types.State, error) { return genesis, nil })
 }
 
-// VerifyRecord verifies record, and returns the handoffs before its set. It verifies each response
-// with new handoffs before it asks for more, so a false set_number cannot exhaust memory.
+func newVerifier(chain consensus.Chain, owners *ownerTable, buildGenesis func() (*types.State, error)) *Verifier {
+	v := &Verifier{chain: chain, genesisChecked: make(chan struct{})}
+	v.owners.Store(owners)
+	checkGenesis := func() {
+		defer close(v.genesisChecked)
+		genesis, err := buildGenesis()
+		if err != nil {
+			v.genesisError = fmt.Errorf("%w: %w", ErrWrongChain, err)
+			return
+		}
+		v.genesis, v.proofs = genesis, proofs.NewVerifier(chain, genesis.Core.Sets.Active)
+	}
+	v.startGenesisCheck = sync.OnceFunc(func() { go checkGenesis() })
+	return v
+}
+
+func (v *Verifier) getGenesis(ctx context.Context) (*types.State, error) {
+	v.startGenesisCheck()
+	select {
+	case <-v.genesisChecked:
+		return v.genesis, v.genesisError
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// VerifyRecord verifies record, and returns the handoffs before its set.
 func (v *Verifier) VerifyRecord(ctx context.Context, client *Client, record *types.FinalizedRecord) (types.Handoffs, error) {
+	if err := v.readHandoffs(ctx, client, record.SetNumber); err != nil {
+		return types.Handoffs{}, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if err := v.acceptRecord(record); err != nil {
+		return types.Handoffs{}, err
+	}
+	return types.Handoffs{Records: slices.Clip(v.handoffs[:record.SetNumber])}, nil
+}
+
+// verifySource proves that the source of record is finalized. Each node has its own aggregate for
+// a block, so a source that is already proved costs no further signature verification.
+func (v *Verifier) verifySource(ctx context.Context, client *Client, record *types.FinalizedRecord) (isLatestSet bool, err error) {
+	if err := v.readHandoffs(ctx, client, record.SetNumber); err != nil {
+		return false, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if slices.Contains(v.provedSources, record.SourceHeader) {
+		return true, nil
+	}
+	if err := v.acceptRecord(record); err != nil {
+		return false, err
+	}
+	if record.SetNumber < v.pin.SetNumber {
+		return false, nil
+	}
+	v.provedSources = append(v.provedSources[max(len(v.provedSources)-maxProvedSources+1, 0):], record.SourceHeader)
+	return true, nil
+}
+
+// acceptRecord verifies record and moves the pin to its set. It needs the mutex.
+func (v *Verifier) acceptRecord(record *types.FinalizedRecord) error {
+	if _, err := v.proofs.VerifyRecord(record); err != nil {
+		return err
+	}
+	if err := v.checkRetirement(record); err != nil {
+		return err
+	}
+	source := &record.SourceHeader
+	isStricter := record.SetNumber > v.pin.SetNumber || record.SetNumber == v.pin.SetNumber && source.Slot < v.pin.Slot
+	if isStricter && source.SetsRoot == record.Proof.Data.SetsRoot {
+		v.pin = Pin{record.SetNumber, source.Slot, computePinRoot(v.handoffs[:record.SetNumber])}
+		v.provedSources = nil
+	}
+	return nil
+}
+
+// readHandoffs learns the sets up to setNumber. It verifies each response before it
+// asks for more, so a false set_number cannot exhaust memory.
+func (v *Verifier) readHandoffs(ctx context.Context, client *Client, setNumber uint64) error {
+	if _, err := v.getGenesis(ctx); err != nil {
+		return err
+	}
 	v.mutex.Lock()
 	verifier, handoffs := *v.proofs, slices.Clip(v.handoffs)
 	v.mutex.Unlock()
-	for count := uint64(len(handoffs)); count < record.SetNumber; count = uint64(len(handoffs)) {
-		records, err := client.getNextHandoffs(ctx, count, record.SetNumber)
+	for uint64(len(handoffs)) < setNumber {
+		records, err := client.getNextHandoffs(ctx, uint64(len(handoffs)), setNumber)
 		if err == nil {
 			err = verifier.AddHandoffs(records...)
 		}
 		if err != nil {
-			return types.Handoffs{}, err
+			return err
 		}
 		handoffs = append(handoffs, records...)
 	}
 	v.mutex.Lock()
-	if len(handoffs) > len(v.handoffs) {
-		v.proofs, v.handoffs = &verifier, handoffs
+	defer v.mutex.Unlock()
+	if len(handoffs) <= len(v.handoffs) {
+		return nil
 	}
-	v.mutex.Unlock()
-	_, err := verifier.VerifyRecord(record)
-	return types.Handoffs{Records: handoffs[:record.SetNumber]}, err
-}
-
-// VerifyReceipt checks an encoded receipt offline, and returns the transfer and the result that it proves.
-func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
-	var receipt types.Receipt
-	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
-		return FeedItem{}, fmt.Errorf("%d bytes are not a receipt: %w", len(encoded), err)
+	if err := v.pin.checkHandoffs(handoffs); err != nil {
+		return err
 	}
-	outcome, err := proofs.NewVerifier(v.chain, v.genesis.Core.Sets.Active).VerifyReceipt(&receipt)
-	if err != nil {
-		return FeedItem{}, err
-	}
-	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), nil
-}
-
-// GetTransferStatus is Client.GetTransferStatus, and proves a final result with a receipt.
-// StatusPending and StatusIncluded are not proved.
-func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id types.TransferID) (TransferStatus, error) {
-	status, err := client.GetTransferStatus(ctx, id)
-	switch {
-	case err != nil:
-		return TransferStatus{}, err
-	case status.Reason == ReasonSuperseded:
-		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
-	case status.Finalized:
-		_, proven, err := v.GetReceipt(ctx, client, id)
-		return proven.TransferStatus, err
-	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
-		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included", client.URL(), status.Status, status.Reason)
-	}
-	return status, nil
-}
-
-// GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
-// verifies it. It returns the encoded receipt and what it proves.
-func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.TransferID) ([]byte, FeedItem, error) {
-	receipt, err := v.buildReceipt(ctx, client, id)
-	if err != nil {
-		return nil, FeedItem{}, err
-	}
-	encoded := ssz.MarshalUnchecked(receipt)
-	proven, err := v.VerifyReceipt(encoded)
-	if err == nil && proven.ID != id {
-		err = fmt.Errorf("it proves id=%s, expected %s", proven.ID, id)
-	}
-	if err != nil {
-		return nil, FeedItem{}, fmt.Errorf("the data of %s gives an invalid receipt: %w", client.URL(), err)
-	}
-	return encoded, proven, nil
-}
-
-func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.TransferID) (*types.Receipt, error) {
-	status, err := client.GetTransferStatus(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	if !status.Finalized || status.Index == nil {
-		return nil, fmt.Errorf("%w: transfer has status=%s reason=%q, expected a finalized block to include it", ErrNoReceipt, status.Status, status.Reason)
-	}
-	block, err := client.GetBlockByRoot(ctx, status.BlockRoot)
-	if err != nil {
-		return nil, err
-	}
-	if *status.Index >= uint64(len(block.Body.Transfers)) || len(block.Body.Results) != len(block.Body.Transfers) {
-		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers and %d results", client.URL(), *status.Index, len(block.Body.Transfers), len(block.Body.Results))
-	}
-	record, err := client.GetFinalityProof(ctx, block.Header.Slot)
-	if err != nil {
-		return nil, err
-	}
-	handoffs, err := v.VerifyRecord(ctx, client, record)
-	if err != nil {
-		return nil, err
-	}
-	return proofs.BuildReceipt(v.chain, handoffs, *record, block, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
-		header, err := client.GetHeader(ctx, AtRoot(root))
-		return header.Header, err
-	})
+	v.proofs, v.handoffs = &verifier, handoffs
+	return nil
 }
 
 // getNextHandoffs returns at least one handoff from count on, and none from setNumber on.

@@ -1,0 +1,109 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// Owner is the member of a finalized account, which never changes, and a key that the account has had.
+type Owner struct {
+	Member    uint64
+	PublicKey types.EdKey
+}
+
+// ownerTable has the accounts and the number of members at a finalized slot. It is immutable.
+type ownerTable struct {
+	slot        uint64
+	owners      []Owner
+	memberCount int
+}
+
+func appendOwners(owners []Owner, accounts []types.Account) []Owner {
+	for index := range accounts {
+		owners = append(owners, Owner{accounts[index].Member, accounts[index].PublicKey})
+	}
+	return owners
+}
+
+// GetOwners returns, by account index, the owners that the verifier knows without a request. The caller must not modify them.
+func (v *Verifier) GetOwners() []Owner { return v.owners.Load().owners }
+
+// RefreshOwners is GetOwners after learning, with proofs, every account of the node's finalized state.
+func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, error) {
+	table := *v.owners.Load()
+	table.owners = slices.Clip(table.owners)
+	state, err := v.GetCheckpointState(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	if state.Slot > table.slot {
+		table.slot, table.memberCount = state.Slot, len(state.Core.Members)
+		err := state.VisitAccounts(ctx, client, uint64(len(table.owners)), state.AccountCount, func(_ uint64, accounts []types.Account) {
+			table.owners = appendOwners(table.owners, accounts)
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return nil, err
+	}
+	if err := v.visitFinalizedBlocks(ctx, client, finalized, table.slot+1, finalized.Slot, table.applyBlock); err != nil {
+		return nil, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if table.slot > v.owners.Load().slot {
+		v.owners.Store(&table)
+	}
+	return v.GetOwners(), nil
+}
+
+func (t *ownerTable) applyBlock(block Block) error {
+	t.slot = block.Slot
+	for _, signed := range block.Body.Operations {
+		payload, err := consensus.DecodePayload(signed.Operation)
+		if err != nil {
+			return err
+		}
+		switch payload := payload.(type) {
+		case *types.OpenAccounts:
+			for _, publicKey := range payload.PublicKeys {
+				t.owners = append(t.owners, Owner{signed.Operation.Member, publicKey})
+			}
+		case *types.AdmitMember:
+			t.memberCount++
+		}
+	}
+	return nil
+}
+
+// IsListedForRecipient reports whether a transfer with result is in the feed of its recipient, which then exists (API-FEED-1).
+func IsListedForRecipient(result uint8) bool {
+	return result != types.ResultExpired && result != types.ResultUnknownRecipient
+}
+
+// GetBlockOwners is GetOwners, and covers each sender of a finalized block and each recipient for which IsListedForRecipient holds.
+func (v *Verifier) GetBlockOwners(ctx context.Context, client *Client, block Block) ([]Owner, error) {
+	var accountCount uint64
+	for index := range block.Body.Transfers {
+		transfer := &block.Body.Transfers[index].Transfer
+		accountCount = max(accountCount, min(transfer.Sender, types.MaxAccounts)+1)
+		if IsListedForRecipient(block.Body.Results[index]) {
+			accountCount = max(accountCount, min(transfer.Recipient, types.MaxAccounts)+1)
+		}
+	}
+	if owners := v.GetOwners(); accountCount <= uint64(len(owners)) {
+		return owners, nil
+	}
+	owners, err := v.RefreshOwners(ctx, client)
+	if err == nil && accountCount > uint64(len(owners)) {
+		err = fmt.Errorf("%s proves %d accounts, expected at least the %d of the block at slot=%d", client.URL(), len(owners), accountCount, block.Slot)
+	}
+	return owners, err
+}

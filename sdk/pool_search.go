@@ -1,0 +1,303 @@
+package sdk
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// A silent node costs at most statusInterval + watchdogDelay + baseProbeTimeout, and finding
+// another at most hedgeDelay + preferenceDelay and its round trips: 1.9 s (journal/node-failover.md).
+const (
+	// watchdogDelay into a call, its node is probed.
+	watchdogDelay    = 250 * time.Millisecond
+	baseProbeTimeout = 1100 * time.Millisecond
+	// lastProbeTimeout applies while no node at all has answered.
+	lastProbeTimeout = 10 * time.Second
+	// hedgeDelay without an answer from the first candidate, others are probed too.
+	hedgeDelay = 200 * time.Millisecond
+	// preferenceDelay is how long a healthy candidate waits for those listed before it.
+	preferenceDelay = 100 * time.Millisecond
+	// failurePenalty is how long a node that has failed is tried after the others.
+	failurePenalty = 30 * time.Second
+	// importTimePerTransfer is about what a block costs a node with one core, which may answer nothing meanwhile.
+	importTimePerTransfer = 10 * time.Microsecond
+)
+
+// probe is a node's answer about its state.
+type probe struct {
+	node   *poolNode
+	status SyncStatus
+	err    error
+}
+
+// isHealthy allows the distance of one slot that every node has until the slot's block arrives.
+func (r probe) isHealthy() bool { return r.isReady() && r.status.SyncDistance <= 1 }
+func (r probe) isReady() bool   { return r.err == nil && r.status.State == NodeReady }
+
+func (p *Pool) checkChain(ctx context.Context, node *poolNode) error {
+	if p.options.GenesisRoot == (types.Root{}) || node.isChainChecked.Load() {
+		return nil
+	}
+	genesis, err := node.client.GetGenesis(ctx)
+	if err != nil {
+		return err
+	}
+	if genesis.Root != p.options.GenesisRoot {
+		return fmt.Errorf("%s: %w: genesis_root=%s, expected %s", node.client.URL(), ErrWrongChain, genesis.Root, p.options.GenesisRoot)
+	}
+	node.isChainChecked.Store(true)
+	return nil
+}
+
+func (p *Pool) probeNode(ctx context.Context, node *poolNode) probe {
+	result := probe{node: node, err: p.checkChain(ctx, node)}
+	if result.err == nil {
+		result.status, result.err = node.client.GetSyncStatus(ctx)
+	}
+	return result
+}
+
+// visitProbes probes nodes concurrently, and passes each result to visit until it returns false.
+func (p *Pool) visitProbes(ctx context.Context, nodes []*poolNode, visit func(probe) bool) {
+	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancel()
+	results := make(chan probe, len(nodes))
+	for _, node := range nodes {
+		go func() { results <- p.probeNode(ctx, node) }()
+	}
+	for range nodes {
+		if !visit(<-results) {
+			return
+		}
+	}
+}
+
+// getProbeTimeout grows when one node after another seems silent: they are overloaded, and failing over adds load.
+func (p *Pool) getProbeTimeout() time.Duration {
+	timeout := baseProbeTimeout + p.getImportTime()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Since(p.silentAt) > failurePenalty {
+		p.silenceCount = 0
+	}
+	return timeout << min(max(p.silenceCount-1, 0), 3)
+}
+
+func (p *Pool) getImportTime() time.Duration {
+	if p.options.Verifier == nil {
+		return 0
+	}
+	return time.Duration(p.options.Verifier.blocks.getLargestTransferCount()) * importTimePerTransfer
+}
+
+// listCandidates returns the nodes in order of preference, with those that have failed lately at the end.
+func (p *Pool) listCandidates(isExcluded map[*poolNode]bool) (candidates []*poolNode, unfailedCount int) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	var failed []*poolNode
+	for _, node := range p.nodes {
+		switch {
+		case isExcluded[node]:
+		case time.Since(node.failedAt) < failurePenalty:
+			failed = append(failed, node)
+		default:
+			candidates = append(candidates, node)
+		}
+	}
+	slices.SortStableFunc(failed, func(a, b *poolNode) int { return a.failedAt.Compare(b.failedAt) })
+	return append(candidates, failed...), len(candidates)
+}
+
+// splitSample takes the first four candidates and those at powers of two. Neighbours in a
+// long list tend to share a host or a site, and so to fail together.
+func splitSample(candidates []*poolNode) (sample, rest []*poolNode) {
+	for index, node := range candidates {
+		if index < 4 || bits.OnesCount(uint(index)) == 1 {
+			sample = append(sample, node)
+		} else {
+			rest = append(rest, node)
+		}
+	}
+	return sample, rest
+}
+
+// nodeSearch has the nodes that one call has given up on.
+type nodeSearch struct {
+	pool       *Pool
+	isExcluded map[*poolNode]bool
+	failures   nodeFailures
+	hasAnswer  bool // Some node has answered, if only with an error.
+}
+
+func (s *nodeSearch) excludeNode(node *poolNode, cause error) {
+	if s.isExcluded == nil {
+		s.isExcluded = map[*poolNode]bool{}
+	}
+	s.isExcluded[node] = true
+	kind := classifyError(cause)
+	s.hasAnswer = s.hasAnswer || kind != transportErrorKind
+	if !slices.ContainsFunc(s.failures, func(failure error) bool { return classifyError(failure) == kind }) {
+		s.failures = append(s.failures, cause)
+	}
+}
+
+// findNode returns the best node that answers and is not excluded, or nil.
+func (s *nodeSearch) findNode(ctx context.Context) *poolNode {
+	candidates, _ := s.pool.listCandidates(s.isExcluded)
+	if len(candidates) == 0 {
+		return nil
+	}
+	if len(s.pool.nodes) > 1 {
+		return s.raceProbes(ctx, candidates)
+	}
+	if err := s.pool.checkChain(ctx, candidates[0]); err != nil {
+		s.excludeNode(candidates[0], err)
+		return nil
+	}
+	return candidates[0]
+}
+
+// raceProbes probes the first candidate, then a sample, then the rest, for as long as no answer is good enough.
+func (s *nodeSearch) raceProbes(ctx context.Context, candidates []*poolNode) *poolNode {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	race := probeRace{nodeSearch: s, ctx: ctx, candidates: candidates, results: make(chan probe, len(candidates))}
+	sample, rest := splitSample(candidates)
+	hasHealthyNode := func() bool { return race.best.isHealthy() }
+
+	race.startProbes(sample[:1])
+	race.waitUntil(hedgeDelay, hasHealthyNode)
+	if !hasHealthyNode() {
+		race.startProbes(sample[1:])
+		race.waitUntil(s.pool.getProbeTimeout(), hasHealthyNode)
+	}
+	if !race.best.isReady() && len(rest) > 0 {
+		race.startProbes(rest)
+		race.waitUntil(s.pool.getProbeTimeout(), hasHealthyNode)
+	}
+	if hasHealthyNode() {
+		race.waitUntil(preferenceDelay, func() bool { return !slices.ContainsFunc(race.pending, race.precedesBest) })
+	}
+	if !s.hasAnswer {
+		race.waitUntil(lastProbeTimeout, func() bool { return race.best.node != nil })
+	}
+	if race.best.node == nil && ctx.Err() == nil {
+		for _, node := range race.pending {
+			s.excludeNode(node, fmt.Errorf("%s: %w", node.client.URL(), errSilent))
+		}
+	}
+	return race.best.node
+}
+
+// probeRace is the state of raceProbes.
+type probeRace struct {
+	*nodeSearch
+	ctx                 context.Context
+	candidates, pending []*poolNode
+	results             chan probe
+	best                probe
+}
+
+func (r *probeRace) startProbes(nodes []*poolNode) {
+	r.pending = append(r.pending, nodes...)
+	for _, node := range nodes {
+		go func() { r.results <- r.pool.probeNode(r.ctx, node) }()
+	}
+}
+
+// waitUntil also returns when every probe has ended.
+func (r *probeRace) waitUntil(timeout time.Duration, isDone func() bool) {
+	deadline := time.After(timeout)
+	for len(r.pending) > 0 && !isDone() {
+		select {
+		case result := <-r.results:
+			r.addResult(result)
+		case <-deadline:
+			return
+		case <-r.ctx.Done():
+			return
+		}
+	}
+}
+
+func (r *probeRace) addResult(result probe) {
+	r.pending = slices.DeleteFunc(r.pending, func(node *poolNode) bool { return node == result.node })
+	switch {
+	case r.ctx.Err() != nil: // The caller has ended the probe.
+	case result.err != nil:
+		r.pool.markFailed(result.node, result.err)
+		r.excludeNode(result.node, result.err)
+	case r.isBetter(result):
+		r.best = result
+	}
+}
+
+func (r *probeRace) isBetter(result probe) bool {
+	switch {
+	case r.best.node == nil:
+		return true
+	case result.isHealthy() != r.best.isHealthy():
+		return result.isHealthy()
+	case result.isReady() != r.best.isReady():
+		return result.isReady()
+	case !result.isHealthy() && result.status.HeadSlot != r.best.status.HeadSlot:
+		return result.status.HeadSlot > r.best.status.HeadSlot
+	}
+	return r.precedesBest(result.node)
+}
+
+func (r *probeRace) precedesBest(node *poolNode) bool {
+	return slices.Index(r.candidates, node) < slices.Index(r.candidates, r.best.node)
+}
+
+// startWatchdog tells a slow call from a silent node, which a timeout on the call could not.
+func (p *Pool) startWatchdog(ctx context.Context, node *poolNode) (stop func()) {
+	if len(p.nodes) == 1 {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	timer := time.AfterFunc(watchdogDelay, func() {
+		for ctx.Err() == nil {
+			p.leaveIfSilent(ctx, node)
+			_ = Sleep(ctx, watchdogDelay) // The loop tests ctx.
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// leaveIfSilent aborts the requests to node if it does not answer a probe and another node does.
+func (p *Pool) leaveIfSilent(ctx context.Context, node *poolNode) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		_, err := node.client.GetSyncStatus(ctx)
+		if err == nil {
+			cancel()
+		}
+	}()
+	if Sleep(ctx, p.getProbeTimeout()) != nil {
+		return
+	}
+	search := nodeSearch{pool: p, isExcluded: map[*poolNode]bool{node: true}, hasAnswer: true}
+	next := search.findNode(ctx)
+	if next == nil || ctx.Err() != nil {
+		return
+	}
+	p.mutex.Lock()
+	if p.current == node && p.isSelected {
+		p.silenceCount++
+		p.silentAt = time.Now()
+	}
+	p.mutex.Unlock()
+	p.markFailed(node, errSilent)
+	p.switchNode(node, next, errSilent)
+	node.client.abortRequests(errSilent)
+}

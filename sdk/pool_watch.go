@@ -1,0 +1,260 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// TopicNodeChange is the event with which Pool.Watch reports that it has subscribed to a node. Events may have been missed.
+const TopicNodeChange Topic = "node_change"
+
+const (
+	// statusInterval is the pause between two status queries of a watched pool.
+	statusInterval = 250 * time.Millisecond
+	// maxLag is how long a node may lack a finalized block that another node has proved.
+	maxLag = 1250 * time.Millisecond
+	// returnSlots is the first interval at which a pool that has failed over probes its preferred node.
+	returnSlots = 4
+	// maxPreferCandidates bounds the requests of PreferNode.
+	maxPreferCandidates = 16
+)
+
+// watcher shares one event stream and one status poll among the callers of Watch.
+type watcher struct {
+	mutex       sync.Mutex
+	subscribers map[*func(Event)]bool
+	stop        func() // Nil without subscribers.
+	// The slots of the latest events.
+	headSlot, finalizedSlot atomic.Uint64
+}
+
+func (w *watcher) publishEvent(event Event) {
+	switch event.Topic {
+	case TopicHead:
+		w.headSlot.Store(event.Slot)
+	case TopicFinalizedBlock:
+		w.finalizedSlot.Store(event.Slot)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for notify := range w.subscribers {
+		(*notify)(event)
+	}
+}
+
+// Watch passes the current node's TopicHead and TopicFinalizedBlock events, and TopicNodeChange, to
+// notify until stop is called. notify must not block. An event is an unproved hint, and may lack its Block.
+// Meanwhile the pool leaves a node that is silent, not ready or behind the others, and returns
+// to its first node when that has recovered. The pool must have a Verifier.
+func (p *Pool) Watch(notify func(Event)) (stop func()) {
+	w := &p.watcher
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.stop == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		var goroutines sync.WaitGroup
+		var status atomic.Pointer[probe]
+		goroutines.Go(func() { p.streamEvents(ctx) })
+		goroutines.Go(func() { p.pollStatus(ctx, &status) })
+		goroutines.Go(func() { p.compareNodes(ctx, &status) })
+		w.subscribers = map[*func(Event)]bool{}
+		w.stop = func() {
+			cancel()
+			goroutines.Wait()
+		}
+	}
+	w.subscribers[&notify] = true
+	return sync.OnceFunc(func() {
+		stopGoroutines := func() {}
+		w.mutex.Lock()
+		delete(w.subscribers, &notify)
+		if len(w.subscribers) == 0 {
+			stopGoroutines, w.stop = w.stop, nil
+		}
+		w.mutex.Unlock()
+		stopGoroutines()
+	})
+}
+
+func (p *Pool) streamEvents(ctx context.Context) {
+	for ctx.Err() == nil {
+		node, _, changed := p.getSelection()
+		nodeContext, cancel := context.WithCancel(ctx)
+		go func() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+			}
+			cancel()
+		}()
+		for nodeContext.Err() == nil {
+			p.streamNodeEvents(nodeContext, node.client)
+			_ = Sleep(nodeContext, statusInterval) // The loop tests nodeContext.
+		}
+	}
+}
+
+// streamNodeEvents reports no error: pollStatus detects a failed node, and replaces the events of a failed stream.
+func (p *Pool) streamNodeEvents(ctx context.Context, client *Client) {
+	stream, err := client.SubscribeEvents(ctx, TopicHead, TopicFinalizedBlock)
+	if err != nil {
+		return
+	}
+	defer stream.Close()
+	event := Event{Topic: TopicNodeChange}
+	for err == nil {
+		p.watcher.publishEvent(event)
+		event, err = stream.Next()
+	}
+}
+
+func (p *Pool) pollStatus(ctx context.Context, latest *atomic.Pointer[probe]) {
+	for Sleep(ctx, statusInterval) == nil {
+		var client *Client
+		status, err := Call(ctx, p, func(c *Client) (SyncStatus, error) {
+			client = c
+			return c.GetSyncStatus(ctx)
+		})
+		node, _, _ := p.getSelection()
+		if err != nil || node.client != client {
+			_ = Sleep(ctx, p.getRetryDelay(err)) // The loop tests ctx.
+			continue
+		}
+		previous := latest.Swap(&probe{node: node, status: status})
+		if previous != nil && (previous.node != node || previous.status.State != status.State) {
+			p.watcher.publishEvent(Event{Topic: TopicNodeChange})
+		}
+		if status.State == NodeReady && status.HeadSlot != p.watcher.headSlot.Load() {
+			p.watcher.publishEvent(Event{Topic: TopicHead, Slot: status.HeadSlot})
+		}
+		if status.FinalizedSlot != p.watcher.finalizedSlot.Load() {
+			p.watcher.publishEvent(Event{Topic: TopicFinalizedBlock, Slot: status.FinalizedSlot})
+		}
+	}
+}
+
+// compareNodes asks other nodes when the current one has finalized nothing for a slot, because a node
+// that is cut off from its peers gives no error. It asks less often the longer no node makes progress.
+func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) {
+	slotDuration := time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond
+	var previous SyncStatus
+	progressAt, comparedAt, returnProbedAt := time.Now(), time.Now(), time.Now()
+	returnInterval := returnSlots * slotDuration
+	for len(p.nodes) > 1 && Sleep(ctx, statusInterval) == nil {
+		own := latest.Load()
+		if own == nil {
+			continue
+		}
+		if own.status.FinalizedSlot != previous.FinalizedSlot || own.status.State != previous.State {
+			previous, progressAt = own.status, time.Now()
+		}
+		overdue := time.Since(progressAt)
+		if own.isReady() {
+			overdue -= slotDuration
+		}
+		if overdue > statusInterval && time.Since(comparedAt) >= min(overdue/3, slotDuration) {
+			p.leaveIfBehind(ctx, *own, latest)
+			comparedAt = time.Now()
+		}
+		if time.Since(returnProbedAt) >= returnInterval {
+			if p.returnToPreferred(ctx, *own) {
+				returnInterval *= 2 // A node may answer the probe and still be useless.
+			}
+			returnProbedAt = time.Now()
+		}
+	}
+}
+
+func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Pointer[probe]) {
+	candidates, unfailedCount := p.listCandidates(map[*poolNode]bool{own.node: true})
+	if own.isReady() && unfailedCount > 0 {
+		candidates = candidates[:unfailedCount]
+	}
+	sample, _ := splitSample(candidates)
+	var ahead probe
+	p.visitProbes(ctx, sample, func(other probe) bool {
+		if other.isReady() && isBehind(own, other) && p.provesFinalizedSlot(ctx, other) {
+			ahead = other
+		}
+		return ahead.node == nil
+	})
+	if ahead.node == nil {
+		return
+	}
+	if own.isReady() && Sleep(ctx, maxLag+2*p.getImportTime()) != nil {
+		return
+	}
+	if now := *latest.Load(); now.node == own.node && isBehind(now, ahead) {
+		cause := fmt.Errorf("state=%s, head_slot=%d and finalized_slot=%d, while %s is ready with %d and %d",
+			now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
+		p.markFailed(own.node, cause)
+		p.switchNode(own.node, ahead.node, cause)
+	}
+}
+
+// isBehind believes the other node's head, which has no proof, only if the own node admits to an old one.
+func isBehind(own, other probe) bool {
+	return !own.isReady() || other.status.FinalizedSlot > own.status.FinalizedSlot || !own.isHealthy() && other.status.HeadSlot > own.status.HeadSlot+1
+}
+
+// provesFinalizedSlot keeps a faulty node from attracting banks with a false status.
+func (p *Pool) provesFinalizedSlot(ctx context.Context, other probe) bool {
+	proofContext, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancel()
+	header, err := p.options.Verifier.GetFinalizedHeader(proofContext, other.node.client)
+	if err == nil && header.Slot < other.status.FinalizedSlot {
+		err = fmt.Errorf("it reports finalized_slot=%d, but proves slot=%d", other.status.FinalizedSlot, header.Slot)
+	}
+	if err != nil && ctx.Err() == nil {
+		p.markFailed(other.node, err)
+	}
+	return err == nil
+}
+
+// returnToPreferred keeps the load from collecting on the nodes that never fail.
+func (p *Pool) returnToPreferred(ctx context.Context, own probe) (hasReturned bool) {
+	p.mutex.Lock()
+	preferred := p.preferred
+	p.mutex.Unlock()
+	if preferred == own.node {
+		return false
+	}
+	p.visitProbes(ctx, []*poolNode{preferred}, func(other probe) bool {
+		hasReturned = other.isReady() && other.status.HeadSlot >= own.status.HeadSlot && other.status.FinalizedSlot >= own.status.FinalizedSlot
+		return false
+	})
+	if hasReturned {
+		p.switchNode(own.node, preferred, errors.New("the preferred node has caught up"))
+	}
+	return hasReturned
+}
+
+// PreferNode tests up to 16 other nodes concurrently, and moves for good to the first for which
+// isSuitable returns true. reason is passed to Options.OnFailover.
+func (p *Pool) PreferNode(ctx context.Context, reason error, isSuitable func(context.Context, *Client) bool) {
+	current, _, _ := p.getSelection()
+	candidates, unfailedCount := p.listCandidates(map[*poolNode]bool{current: true})
+	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+	defer cancel()
+	var tests sync.WaitGroup
+	var first sync.Once
+	for _, node := range candidates[:min(unfailedCount, maxPreferCandidates)] {
+		tests.Go(func() {
+			if p.checkChain(ctx, node) != nil || !isSuitable(ctx, node.client) {
+				return
+			}
+			first.Do(func() {
+				p.mutex.Lock()
+				p.preferred = node
+				p.mutex.Unlock()
+				p.switchNode(current, node, reason)
+				cancel()
+			})
+		})
+	}
+	tests.Wait()
+}

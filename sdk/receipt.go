@@ -1,0 +1,128 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// ErrNoReceipt reports a transfer that no finalized block includes.
+var ErrNoReceipt = errors.New("no receipt")
+
+// ErrSuperseded reports a node's answer that another transfer took an id's nonce.
+// It has no proof, and does not show that the payment was not made.
+var ErrSuperseded = errors.New("unproved status " + ReasonSuperseded)
+
+// VerifyReceipt checks an encoded receipt offline, and returns the transfer and the result that it
+// proves. It returns ErrRetiredSet if the receipt contradicts the verifier's pin.
+func (v *Verifier) VerifyReceipt(encoded []byte) (FeedItem, error) {
+	var receipt types.Receipt
+	if err := ssz.Unmarshal(encoded, &receipt); err != nil {
+		return FeedItem{}, fmt.Errorf("%d bytes are not a receipt: %w", len(encoded), err)
+	}
+	genesis, err := v.getGenesis(context.Background())
+	if err != nil {
+		return FeedItem{}, err
+	}
+	outcome, err := proofs.NewVerifier(v.chain, genesis.Core.Sets.Active).VerifyReceipt(&receipt)
+	if err != nil {
+		return FeedItem{}, err
+	}
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	if err := errors.Join(v.pin.checkHandoffs(receipt.Handoffs.Records), v.checkRetirement(&receipt.Record)); err != nil {
+		return FeedItem{}, err
+	}
+	// Otherwise a retired set could date its record before the pin, and link it to a later block.
+	if sourceSlot := receipt.Record.SourceHeader.Slot; outcome.Header.Slot > sourceSlot {
+		return FeedItem{}, fmt.Errorf("RECEIPT-2: the transfer's block has slot=%d, expected at most the finalized slot=%d", outcome.Header.Slot, sourceSlot)
+	}
+	return NewFeedItem(receipt.Transfer.Transfer, outcome.Header, receipt.TransferIndex, outcome.Result), nil
+}
+
+// GetTransferStatus is Client.GetTransferStatus, and proves a final result with a receipt.
+// StatusPending and StatusIncluded are not proved.
+func (v *Verifier) GetTransferStatus(ctx context.Context, client *Client, id types.TransferID) (TransferStatus, error) {
+	status, err := client.GetTransferStatus(ctx, id)
+	switch {
+	case err != nil:
+		return TransferStatus{}, err
+	case status.Reason == ReasonSuperseded:
+		return TransferStatus{}, fmt.Errorf("%s: %w: it reports that another transfer took nonce=%d of account=%d", client.URL(), ErrSuperseded, id.Nonce(), id.Sender())
+	case status.Finalized:
+		_, proven, err := v.GetReceipt(ctx, client, id)
+		return proven.TransferStatus, err
+	case status.Status != StatusPending && status.Status != StatusIncluded || status.Reason != "":
+		return TransferStatus{}, fmt.Errorf("STATUS-1: %s reports status=%q reason=%q without finality, expected pending or included", client.URL(), status.Status, status.Reason)
+	}
+	return status, nil
+}
+
+// GetReceipt builds the receipt of a finalized transfer from the node's blocks, and
+// verifies it. It returns the encoded receipt and what it proves.
+func (v *Verifier) GetReceipt(ctx context.Context, client *Client, id types.TransferID) ([]byte, FeedItem, error) {
+	receipt, err := v.buildReceipt(ctx, client, id)
+	if err != nil {
+		return nil, FeedItem{}, err
+	}
+	encoded := ssz.MarshalUnchecked(receipt)
+	proven, err := v.VerifyReceipt(encoded)
+	if err == nil && proven.ID != id {
+		err = fmt.Errorf("it proves id=%s, expected %s", proven.ID, id)
+	}
+	if err != nil {
+		return nil, FeedItem{}, fmt.Errorf("the data of %s gives an invalid receipt: %w", client.URL(), err)
+	}
+	return encoded, proven, nil
+}
+
+func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.TransferID) (*types.Receipt, error) {
+	status, err := client.GetTransferStatus(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	if !status.Finalized || status.Index == nil {
+		return nil, fmt.Errorf("%w: transfer has status=%s reason=%q, expected a finalized block to include it", ErrNoReceipt, status.Status, status.Reason)
+	}
+	block, err := client.GetBlockByRoot(ctx, status.BlockRoot)
+	if err != nil {
+		return nil, err
+	}
+	if *status.Index >= uint64(len(block.Body.Transfers)) || len(block.Body.Results) != len(block.Body.Transfers) {
+		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers and %d results", client.URL(), *status.Index, len(block.Body.Transfers), len(block.Body.Results))
+	}
+	record, err := client.GetFinalityProof(ctx, block.Header.Slot)
+	if err != nil {
+		return nil, err
+	}
+	handoffs, err := v.VerifyRecord(ctx, client, record)
+	if err != nil {
+		return nil, err
+	}
+	if record.SetNumber < v.GetPin().SetNumber {
+		if err := v.checkAncestry(ctx, client, record.SourceHeader); err != nil {
+			return nil, err
+		}
+	}
+	return proofs.BuildReceipt(v.chain, handoffs, *record, block, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
+		header, err := client.GetHeader(ctx, AtRoot(root))
+		return header.Header, err
+	})
+}
+
+// checkAncestry proves that the latest validator set has finalized a descendant of header.
+func (v *Verifier) checkAncestry(ctx context.Context, client *Client, header types.BlockHeader) error {
+	finalized, err := v.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return err
+	}
+	ids, err := v.ListFinalizedBlocks(ctx, client, finalized, header.Slot)
+	if err == nil && (len(ids) == 0 || ids[0].Root != header.Root()) {
+		err = fmt.Errorf("%s: %w: the block at slot=%d is not an ancestor of the finalized block", client.URL(), ErrRetiredSet, header.Slot)
+	}
+	return err
+}
