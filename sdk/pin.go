@@ -78,7 +78,7 @@ func (v *Verifier) AddPin(pin Pin) error {
 // checkRetirement applies PROOF-8, with the pin and the verified handoffs as the known points. It needs the mutex.
 func (v *Verifier) checkRetirement(record *types.FinalizedRecord) error {
 	// The source's header may be older than the proof, but a forged one may claim any slot.
-	slot := max(getHorizon(v.chain.Config, record), record.SourceHeader.Slot)
+	slot := max(record.Proof.GetHorizon(v.chain.Config), record.SourceHeader.Slot)
 	isRetired := record.SetNumber < v.pin.SetNumber && slot > v.pin.Slot
 	for index := record.SetNumber; index < uint64(len(v.handoffs)) && !isRetired; index++ {
 		handoff := &v.handoffs[index]
@@ -88,11 +88,4 @@ func (v *Verifier) checkRetirement(record *types.FinalizedRecord) error {
 		return fmt.Errorf("PROOF-8: %w: set_number=%d signs for slot=%d, after it was replaced", ErrRetiredSet, record.SetNumber, slot)
 	}
 	return nil
-}
-
-func getHorizon(config types.Config, record *types.FinalizedRecord) uint64 {
-	if data := record.Proof.Data; data.Slot < types.MaxSlot {
-		return config.Boundary(data.Source.Slot)
-	}
-	return record.Proof.Data.Source.Slot
 }

@@ -5,41 +5,26 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// stallSlots without an inclusion, or beyond two checkpoints without a result, make a delivery try another node.
-const stallSlots = 8
+// progressInterval is the time between two calls of the onProgress of Deliver.
+const progressInterval = 100 * time.Millisecond
 
 // Stage is how far a payment has come.
-type Stage int
+type Stage uint8
 
-// The stages. Only a finalized payment is certain. One that is acknowledged or
-// included stays in the queue, and may need another call of Deliver if its node is lost.
+// The stages. Only a finalized payment is certain. One that is acknowledged or included stays
+// in the queue, and is sent again if its node is lost, for as long as the outbox is open.
 const (
 	stageQueued Stage = iota
 	StageAcknowledged
 	StageIncluded
 	StageFinalized
 )
-
-func getStage(status sdk.TransferStatus) Stage {
-	switch {
-	case status.Finalized:
-		return StageFinalized
-	case status.Status == sdk.StatusIncluded:
-		return StageIncluded
-	case status.Status == sdk.StatusPending:
-		return StageAcknowledged
-	}
-	return stageQueued
-}
 
 // Progress counts the payments of a call that have reached at least each stage.
 type Progress struct{ Total, Acknowledged, Included, Finalized int }
@@ -49,264 +34,236 @@ func (p Progress) GetCount(stage Stage) int {
 	return [...]int{p.Total, p.Acknowledged, p.Included, p.Finalized}[stage]
 }
 
-// link is a queued payment as a transfer.
-type link struct {
-	transfer types.Transfer
-	id       types.TransferID
-	// status is zero until a node has acknowledged the transfer. It is never final: results come from the feed.
-	status sdk.TransferStatus
+// entry is a payment that is, or has been, in the queue.
+type entry struct {
+	Payment
+	sequence uint64
+	// link is its transfer, or nil if it has none yet.
+	link       *link
+	deliveries []*delivery
+	stage      Stage
+	result     uint8 // At StageFinalized.
+	// isConflict is set if link is another payment with its UETR.
+	isConflict bool
+	isWaiting  bool // It is in chain.waiting.
 }
 
-// chain is one sender's queue, up to its last payment in the batch.
-type chain struct {
-	sender    uint64
-	account   accountState
-	links     []*link
-	isBlocked bool  // A node refused a transfer. The next head may change that.
-	isBehind  bool  // A node reports that the finalized account is ahead of the tip.
-	failure   error // Why this call has given up on the sender.
+func (e *entry) getStatus() sdk.TransferStatus {
+	switch {
+	case e.stage == StageFinalized && e.isConflict:
+		return conflictStatus
+	case e.stage == StageFinalized:
+		return newFinalStatus(e.link.id, *e.link.block, uint64(e.link.index), e.result)
+	case e.stage == StageIncluded:
+		return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusIncluded, BlockSlot: e.link.block.Slot, BlockRoot: e.link.block.Root, Index: new(uint64(e.link.index))}
+	case e.link == nil || e.isConflict:
+		return sdk.TransferStatus{Status: sdk.StatusPending}
+	}
+	return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusPending}
 }
 
-// delivery is the state of one call of Deliver.
+// updateStage follows a change of link. e may be nil, as for a foreign link.
+func (e *entry) updateStage() {
+	switch {
+	case e == nil:
+	case e.link == nil || e.isConflict:
+		e.setStage(stageQueued)
+	case e.link.block != nil:
+		e.setStage(StageIncluded)
+	case e.link.isAcknowledged:
+		e.setStage(StageAcknowledged)
+	default:
+		e.setStage(stageQueued)
+	}
+}
+
+func (e *entry) setResult(r *record) {
+	if e.link == nil || e.link.id != r.id || e.link.block == nil || *e.link.block != r.block {
+		e.link = &link{id: r.id, block: new(r.block), index: uint32(r.index)}
+	}
+	e.result, e.isConflict = r.result, !e.hasSameTerms(r.Payment)
+	e.setStage(StageFinalized)
+}
+
+func (e *entry) setStage(stage Stage) {
+	previous := e.stage
+	e.stage = stage
+	for _, d := range e.deliveries {
+		d.counts[previous]--
+		d.counts[stage]++
+		if d.getProgress().GetCount(d.stage) == len(d.batch) {
+			d.finish(nil)
+		}
+	}
+}
+
+// delivery is one call of Deliver or WaitFor. The loop owns it until done is closed.
 type delivery struct {
-	*Outbox
-	batch      []Payment
-	results    []Result
-	links      []*link // For each payment that is not finalized.
-	chains     []*chain
-	onProgress func(Progress)
+	outbox *Outbox
+	batch  []Payment
+	stage  Stage
+	// entries has one element for each payment, and is nil once the delivery has finished.
+	entries []*entry
+	counts  [StageFinalized + 1]int
 
-	node           *sdk.Client
-	syncStatus     sdk.SyncStatus // As of the last complete round.
-	isKeyUnchecked map[uint64]bool
-	lastWarning    string
+	done     chan struct{}
+	results  []Result
+	progress Progress
+	err      error
 }
 
-// Deliver sends enqueued payments, after those queued before them by the same senders, and returns
-// when all have reached stage. It retries after failures of the nodes until ctx ends. With an error it
-// still returns the results so far, and the payments stay queued. onProgress may be nil.
-func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
-	d := &delivery{Outbox: o, batch: batch, onProgress: onProgress, isKeyUnchecked: map[uint64]bool{}}
-	if err := d.loadChains(); err != nil {
-		return nil, err
-	}
-	err := d.runRounds(ctx, stage)
-	for index, l := range d.links {
-		if l != nil {
-			d.results[index].TransferStatus = l.status
-			d.results[index].ID, d.results[index].Status = l.id, cmp.Or(l.status.Status, sdk.StatusPending)
-		}
-	}
-	return d.results, err
-}
-
-func (d *delivery) runRounds(ctx context.Context, stage Stage) error {
-	slotDuration := time.Duration(d.options.Config.SlotDurationMs) * time.Millisecond
-	lastProgress, lastProgressAt := d.reportProgress(), time.Now()
-	for lastProgress.GetCount(stage) < len(d.batch) {
-		err := d.runRound(ctx)
-		if _, isStoreError := errors.AsType[storeError](err); isStoreError || sdk.IsPermanent(err) {
-			return err
-		}
-		progress := d.reportProgress()
-		if isOver, failure := d.checkFailures(stage); isOver {
-			return failure
-		}
-		timeoutSlots := time.Duration(stallSlots)
-		if progress.Included == progress.Total {
-			timeoutSlots += 2 * time.Duration(d.options.Config.SlotsPerCheckpoint)
-		}
-		if progress != lastProgress {
-			lastProgress, lastProgressAt = progress, time.Now()
-		} else if time.Since(lastProgressAt) > timeoutSlots*slotDuration {
-			d.options.Nodes.Rotate()
-			lastProgressAt = time.Now()
-		}
-		if err != nil && ctx.Err() == nil {
-			d.warnOnce("retrying after an error", "error", err)
-		}
-		if cause := sdk.Sleep(ctx, min(max(sdk.PollInterval, sdk.GetRetryAfter(err)), slotDuration/4)); cause != nil {
-			if err == nil || errors.Is(err, ctx.Err()) {
-				return cause
-			}
-			return fmt.Errorf("%w; last error: %w", cause, err)
-		}
-	}
-	return nil
-}
-
-func (d *delivery) warnOnce(message string, attributes ...any) {
-	if message != d.lastWarning {
-		d.lastWarning = message
-		d.options.Logger.Warn(message, attributes...)
-	}
-}
-
-// checkFailures reports whether every payment has reached stage or belongs to a failed sender.
-func (d *delivery) checkFailures(stage Stage) (isOver bool, failure error) {
-	for _, c := range d.chains {
-		if slices.ContainsFunc(c.links, func(l *link) bool { return getStage(l.status) < stage }) {
-			if c.failure == nil {
-				return false, nil
-			}
-			failure = cmp.Or(failure, c.failure)
-		}
-	}
-	return true, failure
-}
-
-func (d *delivery) reportProgress() Progress {
-	var counts [StageFinalized + 1]int
-	for _, l := range d.links {
-		if l == nil {
-			counts[StageFinalized]++
-		} else {
-			counts[getStage(l.status)]++
-		}
-	}
-	progress := Progress{Total: len(d.batch), Finalized: counts[StageFinalized]}
-	progress.Included = progress.Finalized + counts[StageIncluded]
-	progress.Acknowledged = progress.Included + counts[StageAcknowledged]
-	if d.onProgress != nil {
-		d.onProgress(progress)
-	}
+func (d *delivery) getProgress() Progress {
+	progress := Progress{Total: len(d.batch), Finalized: d.counts[StageFinalized]}
+	progress.Included = progress.Finalized + d.counts[StageIncluded]
+	progress.Acknowledged = progress.Included + d.counts[StageAcknowledged]
 	return progress
 }
 
-// runRound costs one request unless the node's head or finalized block has changed.
-func (d *delivery) runRound(ctx context.Context) error {
-	status, err := d.getSyncStatus(ctx)
-	if err != nil {
-		return err
+func (d *delivery) isFinished() bool { return d.entries == nil }
+
+func (d *delivery) finish(err error) {
+	if d.isFinished() {
+		return
 	}
-	node := d.options.Nodes.GetCurrent()
-	isNewNode := node != d.node
-	isNewHead := isNewNode || status.HeadSlot != d.syncStatus.HeadSlot || status.State != d.syncStatus.State
-	if isNewNode || status.FinalizedSlot != d.syncStatus.FinalizedSlot || isNewHead && slices.ContainsFunc(d.chains, func(c *chain) bool { return c.isBehind }) {
-		if err := d.readResults(ctx); err != nil {
-			return err
-		}
+	d.results = make([]Result, len(d.batch))
+	for index, e := range d.entries {
+		d.results[index] = Result{Payment: d.batch[index], TransferStatus: e.getStatus()}
+		d.entries[index] = nil // A large batch does not have both in memory.
 	}
-	if isNewHead {
-		for _, c := range d.chains {
-			c.isBlocked = false
-		}
-		if err := d.refreshStatuses(ctx); err != nil {
-			return err
-		}
-	}
-	d.node, d.syncStatus = node, status
-	return d.submitLinks(ctx)
+	d.entries, d.progress, d.err = nil, d.getProgress(), err
+	delete(d.outbox.deliveries, d)
+	close(d.done)
 }
 
-// readResults reads the feeds of the senders' members, and rebuilds the chains on the new tips.
-func (d *delivery) readResults(ctx context.Context) error {
-	members := map[uint64]bool{}
-	for _, c := range d.chains {
-		members[c.account.Member] = true
-	}
-	for _, member := range slices.Sorted(maps.Keys(members)) {
-		if err := d.readHistory(ctx, member); err != nil {
-			return err
-		}
-	}
-	if err := d.loadChains(); err != nil {
-		return err
-	}
-	isAnyRepaired := false
-	for _, c := range d.chains {
-		if !c.isBehind || c.failure != nil {
+// checkFailures finishes d if every payment has reached its stage or belongs to a sender that has failed.
+func (d *delivery) checkFailures() {
+	var failure error
+	for _, e := range d.entries {
+		if e.stage >= d.stage {
 			continue
 		}
-		err := d.repairTip(ctx, c.sender)
-		if sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
-			c.failure = err
-		} else if err != nil {
+		chainFailure := d.outbox.chains[e.Sender].failure
+		if chainFailure == nil {
+			return
+		}
+		failure = cmp.Or(failure, chainFailure)
+	}
+	d.finish(failure)
+}
+
+// Deliver sends enqueued payments, after those queued before them by the same senders, and returns when all
+// have reached stage. It retries after failures of the nodes until ctx ends. With an error it still returns
+// the results so far. In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
+func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
+	return o.waitForStage(ctx, batch, stage, true, onProgress)
+}
+
+// WaitFor is Deliver, but sends nothing that would not be sent without it.
+func (o *Outbox) WaitFor(ctx context.Context, batch []Payment, stage Stage) ([]Result, error) {
+	return o.waitForStage(ctx, batch, stage, false, nil)
+}
+
+func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) ([]Result, error) {
+	d := &delivery{outbox: o, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
+	if err := o.execute(o.ctx, func() error { return o.startDelivery(d, isReleased) }); err != nil {
+		return nil, err
+	}
+	var ticks <-chan time.Time
+	if onProgress != nil {
+		ticks = time.Tick(progressInterval)
+	}
+	for {
+		var err error
+		select {
+		case <-d.done:
+			if onProgress != nil {
+				onProgress(d.progress)
+			}
+			return d.results, d.err
+		case <-ticks:
+			var progress Progress
+			err = o.update(o.ctx, func() { progress = d.getProgress() })
+			onProgress(progress)
+		case <-ctx.Done():
+			cause := o.describeTimeout(ctx)
+			err = o.update(o.ctx, func() { d.finish(cause) })
+		case <-o.ctx.Done():
+			err = context.Cause(o.ctx)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (o *Outbox) describeTimeout(ctx context.Context) error {
+	cause, recent := context.Cause(ctx), o.warnings.getRecentCause()
+	if recent == nil || errors.Is(recent, cause) {
+		return cause
+	}
+	return fmt.Errorf("%w; last error: %w", cause, recent)
+}
+
+func (o *Outbox) startDelivery(d *delivery, isReleased bool) (err error) {
+	for index, payment := range d.batch {
+		d.entries[index], err = o.findEntry(payment)
+		if err != nil {
 			return err
 		}
-		c.isBehind, isAnyRepaired = false, true
+		if d.entries[index] == nil {
+			d.entries, d.err = nil, &PaymentError{index, payment.UETR, ErrNotEnqueued}
+			close(d.done)
+			return nil
+		}
 	}
-	if isAnyRepaired {
-		return d.loadChains()
+	onlyThis := []*delivery{d} // Shared by the entries that have no other.
+	for _, e := range d.entries {
+		d.counts[e.stage]++
+		if e.stage == StageFinalized {
+			continue
+		}
+		others := slices.DeleteFunc(slices.Clone(e.deliveries), (*delivery).isFinished)
+		e.deliveries = onlyThis
+		if len(others) > 0 {
+			e.deliveries = append(others, d)
+		}
+		c := o.chains[e.Sender]
+		o.followMember(c.account.Member)
+		if isReleased && c.failure != nil {
+			c.failure, c.isBlocked = nil, false
+		}
+		if isReleased {
+			o.releasePayment(e)
+		}
+	}
+	o.deliveries[d] = true
+	if d.getProgress().GetCount(d.stage) == len(d.batch) {
+		d.finish(nil)
 	}
 	return nil
 }
 
-// loadChains reads the results, tips and queues in one transaction, which the safety argument needs.
-func (d *delivery) loadChains() error {
-	previousChains := map[uint64]*chain{}
-	for _, c := range d.chains {
-		previousChains[c.sender] = c
+// findEntry returns nil if payment is neither queued nor finalized.
+func (o *Outbox) findEntry(payment Payment) (*entry, error) {
+	if e := o.store.queue[payment.UETR]; e != nil && e.hasSameTerms(payment) {
+		return e, nil
 	}
-	if d.results == nil {
-		d.results, d.links = make([]Result, len(d.batch)), make([]*link, len(d.batch))
+	records, err := o.store.findRecords(payment.UETR)
+	index := slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })
+	if index < 0 {
+		return nil, err
 	}
-	return d.store.view(func(t *transaction) error {
-		indicesBySender, err := d.loadResults(t)
-		if err != nil {
-			return err
+	e := &entry{Payment: payment}
+	e.setResult(&records[index])
+	return e, nil
+}
+
+// failDeliveries ends every waiting call with an error that retrying cannot cure.
+func (o *Outbox) failDeliveries(cause error) {
+	o.warnings.addWarning("the nodes refuse this outbox", cause)
+	_ = o.update(o.ctx, func() { // If the outbox has stopped, so have the calls.
+		for d := range o.deliveries {
+			d.finish(cause)
 		}
-		d.chains = nil
-		for _, sender := range slices.Sorted(maps.Keys(indicesBySender)) {
-			c := buildChain(t, sender, previousChains[sender])
-			linkIndexByUETR := make(map[UETR]int, len(c.links))
-			for linkIndex, l := range c.links {
-				linkIndexByUETR[l.transfer.Reference] = linkIndex
-			}
-			neededCount := 0
-			for _, index := range indicesBySender[sender] {
-				linkIndex, isQueued := linkIndexByUETR[d.batch[index].UETR]
-				if !isQueued {
-					panic("the queue lacks a payment that is not finalized") // runTransaction reports damage.
-				}
-				d.links[index], neededCount = c.links[linkIndex], max(neededCount, linkIndex+1)
-			}
-			c.links, d.chains = c.links[:neededCount], append(d.chains, c)
-		}
-		return nil
 	})
-}
-
-// loadResults returns the indices of the payments that are still queued.
-func (d *delivery) loadResults(t *transaction) (map[uint64][]int, error) {
-	indicesBySender := map[uint64][]int{}
-	for index, payment := range d.batch {
-		if d.results[index].Finalized {
-			continue
-		}
-		r, exists := t.getRecord(payment.UETR, payment.Sender)
-		if !exists || !r.isFinalized() && !payment.hasSameTerms(r.Payment.getPayment()) {
-			return nil, storeError{&PaymentError{index, payment.UETR, ErrNotEnqueued}}
-		}
-		d.results[index], d.links[index] = r.getResult(payment), nil
-		if !r.isFinalized() {
-			indicesBySender[payment.Sender] = append(indicesBySender[payment.Sender], index)
-		}
-	}
-	return indicesBySender, nil
-}
-
-// buildChain derives a sender's transfers. Those that previous has too keep their status.
-func buildChain(t *transaction, sender uint64, previous *chain) *chain {
-	c := &chain{sender: sender, account: t.getAccount(sender)}
-	var previousLinks []*link
-	if previous != nil {
-		c.failure, c.account.PublicKey = previous.failure, previous.account.PublicKey
-		c.isBehind = previous.isBehind && c.account.Nonce == previous.account.Nonce
-		previousLinks = previous.links[min(c.account.Nonce-previous.account.Nonce, uint64(len(previous.links))):]
-	}
-	previousHash := c.account.PreviousHash
-	for index, payment := range t.listQueued(buildKey(nil, sender)) {
-		transfer := types.Transfer{
-			Sender: sender, Recipient: payment.Recipient, Amount: payment.Amount, Nonce: c.account.Nonce + uint64(index),
-			PreviousHash: previousHash, ExpirySlot: cmp.Or(payment.ExpirySlot, math.MaxUint64), Reference: payment.UETR,
-		}
-		if index < len(previousLinks) && previousLinks[index].transfer == transfer {
-			c.links = append(c.links, previousLinks[index])
-		} else {
-			c.links = append(c.links, &link{transfer: transfer, id: transfer.ID()})
-		}
-		previousHash = c.links[index].id.NextPreviousHash()
-	}
-	return c
 }

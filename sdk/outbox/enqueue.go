@@ -1,287 +1,265 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sort"
-	"sync"
-
-	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-const (
-	// lookupConcurrency is the number of account queries in flight.
-	lookupConcurrency = 8
-	// minSendersPerChunk new senders cost about as many milliseconds in queries as their state chunk does.
-	minSendersPerChunk = 16
-)
+// maxQueuedPayments keeps the queue, which a snapshot writes as one frame, within a frame's 32-bit length.
+const maxQueuedPayments = 50_000_000
 
-// Check does everything that Enqueue does, except storing the payments.
+// Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
-	return o.admitPayments(ctx, batch, false)
+	a := &admission{Outbox: o, batch: batch}
+	return a.admitPayments(ctx)
 }
 
-// Enqueue checks the payments and stores them durably, all or none. It sends nothing.
-// A payment that the outbox or the finalized chain has already gets its current result;
-// the same UETR with another sender, recipient or amount gives ErrConflict. Both accounts
-// must exist in the finalized state. Refusals are returned as PaymentErrors.
+// Enqueue checks the payments and stores them durably, all or none. Without Options.DeliverAll it sends nothing.
+// A payment that the outbox or the finalized chain has already gets its current result; the same UETR with
+// another sender, recipient, amount or digest gives ErrConflict. Both accounts must exist in the finalized
+// state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
+// or for an account that it has not seen, and then retries until ctx ends.
 func (o *Outbox) Enqueue(ctx context.Context, batch []Payment) ([]Result, error) {
-	return o.admitPayments(ctx, batch, true)
+	a := &admission{Outbox: o, batch: batch, isStored: true}
+	return a.admitPayments(ctx)
 }
 
-// admission is what the nodes report about a batch's accounts.
+// admission is the state of one call of Check, Enqueue or BindDigests.
 type admission struct {
-	accountCount uint64 // Those below it exist. It is exact if the batch has an account that does not.
-	senders      map[uint64]*sender
-	// otherMembers has the member of each other account that has used one of the UETRs.
-	otherMembers map[uint64]uint64
+	*Outbox
+	batch                 []Payment
+	isStored, isKnownOnly bool
+
+	// What the loop lacks before it can decide.
+	needsOwners  bool
+	staleMembers map[uint64]bool
+	missingKeys  map[uint64]types.EdKey
+	// What was fetched for it.
+	hasOwners      bool
+	checkedMembers map[uint64]bool
+	keys           map[uint64]*accountQuery
+
+	results  []Result
+	refusals PaymentErrors
+	// digests has the indices of known payments that bring their first digest.
+	digests []int
+	// synced, unless nil, is closed when the payments are durable.
+	synced <-chan struct{}
 }
 
-type sender struct {
-	accountState
-	keyError error
+func (a *admission) hasNeeds() bool {
+	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0
 }
 
-func (o *Outbox) admitPayments(ctx context.Context, batch []Payment, isStored bool) (results []Result, err error) {
-	if len(batch) == 0 {
+func (a *admission) admitPayments(ctx context.Context) ([]Result, error) {
+	if len(a.batch) == 0 {
 		return nil, nil
 	}
-	a := &admission{senders: map[uint64]*sender{}, otherMembers: map[uint64]uint64{}}
-	if a.accountCount, err = o.countAccounts(ctx, batch); err != nil {
+	if count := len(a.batch) + a.GetStatistics().QueuedCount; count > maxQueuedPayments {
+		return nil, fmt.Errorf("%d payments would be queued, expected at most %d", count, maxQueuedPayments)
+	}
+	err := a.execute(ctx, a.decideBatch)
+	for err == nil && a.hasNeeds() {
+		err = a.fetchNeeds(ctx)
+		if err == nil {
+			err = a.execute(ctx, a.decideBatch)
+		}
+	}
+	if err != nil {
 		return nil, err
 	}
-	if err := o.resolveSenders(ctx, batch, a); err != nil {
-		return nil, err
+	if len(a.refusals) > 0 {
+		return nil, a.refusals
 	}
-	members := map[uint64]bool{}
-	for _, s := range a.senders {
-		members[s.Member] = true
-	}
-	for _, member := range slices.Sorted(maps.Keys(members)) {
-		if err := o.readHistory(ctx, member); err != nil {
-			return nil, fmt.Errorf("read the feed of member=%d: %w", member, err)
+	if a.synced != nil {
+		select { // ctx does not end this wait, so that an error means that nothing was stored or that the outbox has stopped.
+		case <-a.synced:
+		case <-a.ctx.Done():
+			return nil, context.Cause(a.ctx)
 		}
 	}
-	if err := o.resolveOtherSenders(ctx, batch, a); err != nil {
-		return nil, err
-	}
-	err = o.store.runTransaction(isStored, func(t *transaction) error {
-		if results, err = a.validatePayments(t, batch); err != nil || !isStored {
-			return err
-		}
-		return a.storePayments(t, results)
-	})
-	return results, err
+	return a.results, nil
 }
 
-// countAccounts needs one query if every account exists, because indices are consecutive.
-func (o *Outbox) countAccounts(ctx context.Context, batch []Payment) (count uint64, err error) {
-	var highest uint64
-	for _, payment := range batch {
-		highest = max(highest, payment.Sender, payment.Recipient)
+// decideBatch runs on the loop. It either finds needs, or refuses the batch, or accepts it.
+func (a *admission) decideBatch() error {
+	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
+	if a.results == nil {
+		a.results = make([]Result, len(a.batch))
 	}
-	highest = min(highest, types.MaxAccounts)
-	isMissing := func(account int) bool {
-		_, lookupError := o.options.Nodes.GetAccount(ctx, uint64(account))
-		if lookupError != nil && !errors.Is(lookupError, sdk.ErrNotFound) {
-			err = lookupError
-		}
-		return lookupError != nil
-	}
-	if !isMissing(int(highest)) || err != nil {
-		return highest + 1, err
-	}
-	count = uint64(sort.Search(int(highest), isMissing))
-	return count, err
-}
-
-// resolveSenders finds each sender's member and key. It asks a node only about a new sender or a missing key.
-func (o *Outbox) resolveSenders(ctx context.Context, batch []Payment, a *admission) error {
-	err := o.store.view(func(t *transaction) error {
-		for _, payment := range batch {
-			if payment.Sender < a.accountCount && a.senders[payment.Sender] == nil {
-				a.senders[payment.Sender] = &sender{accountState: t.getAccount(payment.Sender)}
+	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
+	for index, payment := range a.batch {
+		firstIndex, isRepeated := firstIndexByUETR[payment.UETR]
+		if !isRepeated {
+			firstIndexByUETR[payment.UETR] = int32(index)
+			if err := a.decidePayment(index); err != nil {
+				return err
 			}
+			continue
 		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	if err := o.resolveFromChunks(ctx, a.senders); err != nil {
-		o.options.Logger.Debug("querying the senders one by one", "error", err)
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupConcurrency)
-	for account, s := range a.senders {
-		group.Go(func() error { return o.resolveSender(ctx, account, s) })
-	}
-	return group.Wait()
-}
-
-// resolveFromChunks reads many new senders from the finalized checkpoint's state. An account's
-// member never changes, and a key that has been rotated since is noticed when it is used.
-func (o *Outbox) resolveFromChunks(ctx context.Context, senders map[uint64]*sender) error {
-	accountsByChunk := map[uint64][]uint64{}
-	for account, s := range senders {
-		if !s.IsSender {
-			accountsByChunk[account/types.ChunkElements] = append(accountsByChunk[account/types.ChunkElements], account)
+		if first := a.batch[firstIndex]; !first.hasSameTerms(payment) || first.Digest != payment.Digest {
+			a.refusals.addError(index, payment, describeConflict(payment, first))
 		}
+		a.results[index] = Result{Payment: payment, TransferStatus: a.results[firstIndex].TransferStatus}
 	}
-	maps.DeleteFunc(accountsByChunk, func(_ uint64, accounts []uint64) bool { return len(accounts) < minSendersPerChunk })
-	if len(accountsByChunk) == 0 {
+	if a.hasNeeds() || len(a.refusals) > 0 || !a.isStored {
 		return nil
 	}
-	client := o.options.Nodes.GetCurrent()
-	checkpoint, err := client.GetFinalizedCheckpoint(ctx)
-	if err != nil {
-		return err
-	}
-	state := sdk.AtRoot(checkpoint.StateRoot)
-	manifest, err := client.GetManifest(ctx, state)
-	if err != nil {
-		return err
-	}
-	var group errgroup.Group
-	group.SetLimit(lookupConcurrency)
-	for chunkIndex, accounts := range accountsByChunk {
-		group.Go(func() error {
-			chunk, err := client.GetAccountChunk(ctx, state, manifest, chunkIndex)
-			for _, account := range accounts {
-				if s, offset := senders[account], account%types.ChunkElements; offset < uint64(len(chunk)) {
-					s.IsSender, s.Member, s.PublicKey = true, chunk[offset].Member, chunk[offset].PublicKey
-				}
-			}
-			return err
-		})
-	}
-	return group.Wait()
+	return a.storeBatch()
 }
 
-func (o *Outbox) resolveSender(ctx context.Context, account uint64, s *sender) error {
-	if !s.IsSender {
-		finalized, err := o.options.Nodes.GetAccount(ctx, account)
-		if err != nil {
-			return err
-		}
-		s.IsSender, s.Member, s.PublicKey = true, finalized.Member, finalized.PublicKey
+func describeConflict(payment, first Payment) error {
+	if payment.hasSameTerms(first) {
+		return fmt.Errorf("%w, with the same accounts and amount but other business details", ErrConflict)
 	}
-	if _, s.keyError = o.options.Keys.GetKey(account, s.PublicKey); s.keyError == nil {
-		return nil
-	}
-	// The key may have been rotated. If no node can tell, the first error stands.
-	if head, err := o.options.Nodes.GetHeadAccount(ctx, account); err == nil {
-		s.PublicKey = head.PublicKey
-		_, s.keyError = o.options.Keys.GetKey(account, s.PublicKey)
-	}
-	return nil
-}
-
-// resolveOtherSenders is needed because a UETR is end-to-end: a bank may pass on, under
-// the same UETR, a payment that it received. Only its own accounts' use is a conflict.
-func (o *Outbox) resolveOtherSenders(ctx context.Context, batch []Payment, a *admission) error {
-	others := map[uint64]bool{}
-	err := o.store.view(func(t *transaction) error {
-		for _, payment := range batch {
-			for _, r := range t.listRecords(payment.UETR) {
-				if other := r.Payment.Sender; other != payment.Sender && !t.getAccount(other).IsSender {
-					others[other] = true
-				}
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	var mutex sync.Mutex
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(lookupConcurrency)
-	for other := range others {
-		group.Go(func() error {
-			account, err := o.options.Nodes.GetAccount(ctx, other)
-			mutex.Lock()
-			defer mutex.Unlock()
-			a.otherMembers[other] = account.Member
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-func (a *admission) validatePayments(t *transaction, batch []Payment) ([]Result, error) {
-	results := make([]Result, len(batch))
-	firstIndexByUETR := make(map[UETR]int, len(batch))
-	var refusals PaymentErrors
-	for index, payment := range batch {
-		var err error
-		if firstIndex, isRepeated := firstIndexByUETR[payment.UETR]; !isRepeated {
-			firstIndexByUETR[payment.UETR] = index
-			results[index], err = a.validatePayment(t, payment)
-		} else if first := batch[firstIndex]; payment.hasSameTerms(first) {
-			results[index] = results[firstIndex]
-			results[index].IsNew = false
-		} else {
-			err = describeConflict(first)
-		}
-		if err != nil {
-			refusals.addError(index, payment, err)
-		}
-	}
-	if len(refusals) > 0 {
-		return nil, refusals
-	}
-	return results, nil
-}
-
-func describeConflict(first Payment) error {
 	return fmt.Errorf("%w, with sender=%d recipient=%d amount=%d minor units", ErrConflict, first.Sender, first.Recipient, first.Amount)
 }
 
-func (a *admission) validatePayment(t *transaction, payment Payment) (Result, error) {
+func (a *admission) decidePayment(index int) error {
+	payment := a.batch[index]
+	if payment.UETR == (UETR{}) {
+		a.refusals.addError(index, payment, ErrMissingUETR)
+		return nil
+	}
+	known, err := a.findKnown(payment.UETR)
+	if err != nil {
+		return err
+	}
+	var refusal error
+	position := slices.IndexFunc(known, func(other Result) bool { return other.Sender == payment.Sender })
 	switch {
-	case payment.UETR == UETR{}:
-		return Result{}, ErrMissingUETR
-	case payment.Sender >= a.accountCount:
-		return Result{}, fmt.Errorf("%w: sender=%d, expected an index below %d", ErrUnknownAccount, payment.Sender, a.accountCount)
-	case payment.Recipient >= a.accountCount:
-		return Result{}, fmt.Errorf("%w: recipient=%d, expected an index below %d", ErrUnknownAccount, payment.Recipient, a.accountCount)
-	}
-	s, records := a.senders[payment.Sender], t.listRecords(payment.UETR)
-	for _, r := range records {
-		if payment.hasSameTerms(r.Payment.getPayment()) {
-			return r.getResult(payment), nil
+	case position >= 0 && payment.conflictsWith(known[position].Payment):
+		refusal = describeConflict(payment, known[position].Payment)
+	case position >= 0:
+		a.results[index] = Result{Payment: payment, TransferStatus: known[position].TransferStatus}
+		if payment.Digest != (Digest{}) && known[position].Digest == (Digest{}) {
+			a.digests = append(a.digests, index)
 		}
+	case a.isKnownOnly:
+		refusal = ErrUnknownUETR
+	default:
+		a.results[index] = Result{Payment: payment, TransferStatus: sdk.TransferStatus{Status: sdk.StatusPending}, IsNew: true}
+		refusal = a.checkNewPayment(payment, known)
 	}
-	for _, r := range records {
-		other := r.Payment.Sender
-		if member, isResolved := a.otherMembers[other]; !isResolved || member == s.Member || a.senders[other] != nil {
-			return Result{}, describeConflict(r.Payment.getPayment())
-		}
-	}
-	return Result{Payment: payment, TransferStatus: sdk.TransferStatus{Status: sdk.StatusPending}, IsNew: true}, s.keyError
-}
-
-func (a *admission) storePayments(t *transaction, results []Result) error {
-	for account, s := range a.senders {
-		stored := t.getAccount(account) // Its tip has moved since resolveSenders.
-		if !stored.IsSender || stored.PublicKey != s.PublicKey {
-			stored.IsSender, stored.Member, stored.PublicKey = true, s.Member, s.PublicKey
-			t.putAccount(account, stored)
-		}
-	}
-	for _, result := range results {
-		if result.IsNew {
-			if err := t.enqueuePayment(result.Payment); err != nil {
-				return err
-			}
-		}
+	if refusal != nil {
+		a.refusals.addError(index, payment, refusal)
 	}
 	return nil
+}
+
+// findOwner prefers the proved member, and the stored key, which follows rotations.
+func (o *Outbox) findOwner(index uint64) (owner sdk.Owner, isKnown bool) {
+	owners, account := o.verifier.GetOwners(), o.store.findAccount(index)
+	if index >= uint64(len(owners)) {
+		return sdk.Owner{Member: account.Member % types.MaxMembers, PublicKey: account.PublicKey}, account.IsSender
+	}
+	return sdk.Owner{Member: owners[index].Member, PublicKey: cmp.Or(account.PublicKey, owners[index].PublicKey)}, true
+}
+
+// checkNewPayment returns the cause of a refusal, and notes what it needs to know first. others have its UETR.
+func (a *admission) checkNewPayment(payment Payment, others []Result) error {
+	if payment.Amount == 0 && !a.options.Testing.AllowZeroAmounts {
+		return ErrZeroAmount
+	}
+	accountCount := max(a.store.accountCount, uint64(len(a.verifier.GetOwners())))
+	owner, isKnown := a.findOwner(payment.Sender)
+	if !isKnown || payment.Recipient >= accountCount {
+		a.needsOwners = !a.hasOwners
+		role, account := "recipient", payment.Recipient
+		if !isKnown {
+			role, account = "sender", payment.Sender
+		}
+		return fmt.Errorf("%w: %s=%d, expected an index below %d; a new account can be used once its opening is finalized", ErrUnknownAccount, role, account, accountCount)
+	}
+	// A UETR is end-to-end: a bank may pass on, under the same UETR, a payment that it received.
+	for _, other := range others {
+		otherOwner, isKnown := a.findOwner(other.Sender)
+		a.needsOwners = a.needsOwners || !isKnown && !a.hasOwners
+		if !isKnown || otherOwner.Member == owner.Member || a.store.findAccount(other.Sender).IsSender || !other.Finalized {
+			return describeConflict(payment, other.Payment)
+		}
+	}
+	if !a.current[owner.Member] && !a.checkedMembers[owner.Member] {
+		a.staleMembers = setElement(a.staleMembers, owner.Member, true)
+	}
+	if query := a.keys[payment.Sender]; query != nil {
+		return query.keyError
+	}
+	if a.signers[payment.Sender] == nil {
+		a.missingKeys = setElement(a.missingKeys, payment.Sender, owner.PublicKey)
+	}
+	return nil
+}
+
+// setElement allocates the map if it is nil. Most calls need none.
+func setElement[Value any](elements map[uint64]Value, key uint64, value Value) map[uint64]Value {
+	if elements == nil {
+		elements = map[uint64]Value{}
+	}
+	elements[key] = value
+	return elements
+}
+
+func (a *admission) storeBatch() error {
+	a.storeSenders()
+	var entries []*entry
+	isFinal := true
+	for index := range a.results {
+		result := &a.results[index]
+		isFinal = isFinal && result.Finalized
+		if result.IsNew {
+			entries = append(entries, a.store.applyPayment(result.Payment))
+		}
+	}
+	writer := recordWriter{store: a.store}
+	for _, index := range a.digests {
+		payment := a.batch[index]
+		if !a.results[index].Finalized {
+			entries = append(entries, a.store.applyPayment(payment))
+			continue
+		}
+		records, err := a.store.findRecords(payment.UETR)
+		if err != nil {
+			return err
+		}
+		r := records[slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })]
+		r.Digest, r.movesTip = payment.Digest, false
+		writer.putRecord(r)
+	}
+	writer.flush()
+	if len(entries) > 0 {
+		a.store.appendPayments(entries)
+	}
+	if !isFinal || len(a.digests) > 0 { // A concurrent call may have written a payment without an fsync so far.
+		a.synced = a.requestSync()
+	}
+	return nil
+}
+
+func (a *admission) storeSenders() {
+	var change metadata
+	for _, sender := range slices.Sorted(maps.Keys(a.keys)) {
+		query := a.keys[sender]
+		if query.keyError != nil {
+			continue
+		}
+		a.signers[sender] = query.signer
+		owner, _ := a.findOwner(sender)
+		account := a.store.findAccount(sender)
+		stored := account
+		account.IsSender, account.Member, account.PublicKey = true, owner.Member, query.publicKey
+		if account != stored {
+			change.Accounts = append(change.Accounts, account)
+		}
+	}
+	change.AccountCount = uint64(len(a.verifier.GetOwners()))
+	if len(change.Accounts) > 0 || change.AccountCount > a.store.accountCount {
+		a.store.putMetadata(change)
+	}
 }

@@ -1,128 +1,273 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"math"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// readHistory brings the tips of a member's accounts up to the end of the finalized chain.
-//
-// History that no node keeps is skipped. That is safe, because a tip never moves over a
-// gap, and it lets an account that sent nothing in that time carry on. A node that is down
-// may have that history, which alone shows a UETR that another account has paid, so it is awaited.
-func (o *Outbox) readHistory(ctx context.Context, member uint64) error {
-	var cursor sdk.Cursor
-	if err := o.store.view(func(t *transaction) error { cursor = t.getCursor(member); return nil }); err != nil {
-		return err
-	}
-	cursor, err := o.readFeed(ctx, member, cursor)
-	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
-		return err
-	}
-	earliestSlot, statusError := o.options.Nodes.GetEarliestSlot(ctx)
-	if statusError != nil || earliestSlot <= cursor.Slot {
-		return err
-	}
-	_, err = o.readFeed(ctx, member, sdk.Cursor{Slot: earliestSlot})
-	return err
+const (
+	// hintPageSize is the number of feed items in which the next missing transfer is sought.
+	hintPageSize = 1000
+	// maxUselessBlocks in a row without a missing transfer make the outbox consult the feed again.
+	maxUselessBlocks = 8
+)
+
+// nonceRange is the part of an account's finalized transfers that the outbox has not read.
+type nonceRange struct{ next, end uint64 }
+
+// missingHistory has the finalized transfers of one member, in fromSlot..toSlot, that the outbox lacks.
+type missingHistory struct {
+	member           uint64
+	fromSlot, toSlot uint64
+	ranges           map[uint64]nonceRange // By sender.
 }
 
-func (o *Outbox) getSyncStatus(ctx context.Context) (sdk.SyncStatus, error) {
-	return sdk.Call(ctx, o.options.Nodes, func(c *sdk.Client) (sdk.SyncStatus, error) { return c.GetSyncStatus(ctx) })
-}
-
-func (o *Outbox) readFeed(ctx context.Context, member uint64, cursor sdk.Cursor) (sdk.Cursor, error) {
-	return o.options.Nodes.ReadFeed(ctx, member, cursor, func(page sdk.FeedPage) error {
-		if len(page.Items) == 0 && !page.IsComplete {
-			return nil // The next page stores a later cursor.
-		}
-		return o.store.update(func(t *transaction) error {
-			for index := range page.Items {
-				if err := t.applyFeedItem(&page.Items[index]); err != nil {
-					return err
-				}
-			}
-			if page.NextCursor.Compare(t.getCursor(member)) > 0 {
-				t.putCursor(member, page.NextCursor)
-			}
-			return nil
-		})
-	})
-}
-
-// applyFeedItem moves the sender's tip over item if item is its next transfer. The pool has
-// proved the item, and a node that omits a transfer can only keep the tip from moving.
-func (t *transaction) applyFeedItem(item *sdk.FeedItem) error {
-	account := t.getAccount(item.Sender)
-	if item.Nonce != account.Nonce || item.PreviousHash != account.PreviousHash {
-		return nil // It is known already, or follows a gap, as most incoming transfers do.
-	}
-	result, isKnown := findResult(item.Status, item.Reason)
-	id := item.GetTransfer().ID()
-	if !isKnown || id != item.ID {
-		return fmt.Errorf("feed item has id=%s status=%q reason=%q, expected id=%s and a final result", item.ID, item.Status, item.Reason, id)
-	}
-	account.Nonce, account.PreviousHash, account.Cursor = account.Nonce+1, id.NextPreviousHash(), position(item.GetNextCursor())
-	t.putAccount(item.Sender, account)
-
-	previous, exists := t.getRecord(UETR(item.Reference), item.Sender)
+// updateRange compares a sender's range with its tip. The loop calls it.
+func (m *missingHistory) updateRange(s *store, sender uint64) (hasShrunk bool) {
+	missing, exists := m.ranges[sender]
+	next := s.findAccount(sender).Nonce
 	switch {
-	case exists && !previous.isFinalized():
-		t.dequeueRecord(previous)
-	case exists && (previous.Result == types.ResultSettled || result != types.ResultSettled):
-		// Other software has used the UETR twice. The first settled transfer is its result.
-		return nil
+	case !exists:
+		return false
+	case next >= missing.end:
+		delete(m.ranges, sender)
+	default:
+		m.ranges[sender] = nonceRange{next, missing.end}
 	}
-	t.putRecord(record{
-		Payment: storedPayment{UETR(item.Reference), item.Sender, item.Recipient, item.Amount, item.ExpirySlot},
-		ID:      id, Result: result, Position: position{item.BlockSlot, *item.Index}, BlockRoot: item.BlockRoot,
+	return next > missing.next
+}
+
+// skipToCheckpoint compares the tips with the proved nonces of a checkpoint, and reads only the blocks
+// with transfers that it lacks. So an idle outbox needs no history at all, however old the chain is.
+func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
+	var members memberSet
+	if err := o.update(ctx, func() { members = o.followed }); err != nil {
+		return err
+	}
+	histories, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
+		return o.readCheckpointNonces(ctx, client, &members)
 	})
+	if err != nil {
+		return err
+	}
+	for _, member := range members.listMembers() {
+		if err := o.skipMemberToCheckpoint(ctx, histories[member], &members); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
-func findResult(status sdk.Status, reason string) (result uint8, isKnown bool) {
-	for ; result <= types.ResultInactiveMember; result++ {
-		if knownStatus, knownReason := types.DescribeResult(result); sdk.Status(knownStatus) == status && knownReason == reason {
-			return result, true
-		}
+func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, members *memberSet) (map[uint64]*missingHistory, error) {
+	state, err := o.verifier.GetCheckpointState(ctx, client)
+	if err != nil {
+		return nil, err
 	}
-	return 0, false
+	histories := map[uint64]*missingHistory{}
+	for _, member := range members.listMembers() {
+		histories[member] = &missingHistory{member: member, toSlot: state.Slot, ranges: map[uint64]nonceRange{}}
+	}
+	err = state.VisitAccounts(ctx, client, 0, state.AccountCount, func(firstIndex uint64, accounts []types.Account) {
+		for offset := range accounts {
+			if account := &accounts[offset]; account.Nonce > 0 && members[account.Member] {
+				histories[account.Member].ranges[firstIndex+uint64(offset)] = nonceRange{end: account.Nonce}
+			}
+		}
+	})
+	return histories, err
 }
 
-// repairTip reads the feed again from a sender's tip if the finalized account is ahead
-// of it. It returns sdk.ErrHistoryUnavailable if no node has the transfers between them.
+// skipMemberToCheckpoint skips history that no node keeps. That is safe, because a tip never moves over a
+// gap, and it lets the accounts that sent nothing in that time carry on. A node that is down may have that
+// history, which alone shows a UETR that another account has paid, so it is awaited.
+func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
+	var state memberState
+	if err := o.update(ctx, func() { state = o.store.getMember(missing.member) }); err != nil {
+		return err
+	}
+	if state.OutgoingSlot > missing.toSlot && !state.HasOutgoingGap {
+		return nil
+	}
+	if !state.HasOutgoingGap {
+		missing.fromSlot = state.OutgoingSlot
+	}
+	err := o.readMissingHistory(ctx, missing, members)
+	if errors.Is(err, sdk.ErrHistoryUnavailable) {
+		err = o.readRemainingHistory(ctx, missing, members, state.HasOutgoingGap, err)
+	}
+	if err != nil {
+		return err
+	}
+	return o.update(ctx, func() {
+		state := o.store.getMember(missing.member)
+		state.OutgoingSlot, state.HasOutgoingGap = max(state.OutgoingSlot, missing.toSlot+1), len(missing.ranges) > 0
+		o.store.putMetadata(metadata{Members: []memberState{state}})
+	})
+}
+
+// readRemainingHistory reads what the nodes still keep, after cause has shown that they lack the start.
+func (o *Outbox) readRemainingHistory(ctx context.Context, missing *missingHistory, members *memberSet, hasKnownGap bool, cause error) error {
+	history := o.nodes.GetHistory(ctx)
+	if history.EarliestSlot <= max(missing.fromSlot, 1) || history.EarliestSlot == math.MaxUint64 {
+		return cause
+	}
+	missing.fromSlot = history.EarliestSlot
+	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+		return struct{}{}, o.readHintedBlocks(ctx, client, missing, members)
+	})
+	if err == nil && len(missing.ranges) > 0 && history.Failure != nil && !hasKnownGap {
+		return fmt.Errorf("member=%d sent transfers before slot=%d that this outbox has not read, and only a node that does not answer may have them; start that node or remove its URL: %w",
+			missing.member, history.EarliestSlot, history.Failure)
+	}
+	return err
+}
+
+// readMissingHistory fails unless it finds every missing transfer.
+func (o *Outbox) readMissingHistory(ctx context.Context, missing *missingHistory, members *memberSet) error {
+	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+		err := o.readHintedBlocks(ctx, client, missing, members)
+		if err == nil && len(missing.ranges) > 0 && missing.fromSlot > 0 {
+			missing.fromSlot = 0 // A file of format version 1 may have passed transfers that a node omitted.
+			err = o.readHintedBlocks(ctx, client, missing, members)
+		}
+		if err == nil && len(missing.ranges) > 0 {
+			err = fmt.Errorf("API-FEED-1: the feed of member=%d at %s omits finalized transfers of %d accounts", missing.member, client.URL(), len(missing.ranges))
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// readHintedBlocks uses the node's feed only to find blocks. It takes the transfers from the proved blocks.
+func (o *Outbox) readHintedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet) error {
+	slot := uint64(math.MaxUint64)
+	err := o.update(ctx, func() {
+		for sender := range maps.Keys(missing.ranges) {
+			missing.updateRange(o.store, sender)
+		}
+		for sender := range missing.ranges {
+			slot = min(slot, max(o.store.findAccount(sender).Slot, missing.fromSlot))
+		}
+	})
+	for err == nil && len(missing.ranges) > 0 && slot <= missing.toSlot {
+		slot, err = findHintedSlot(ctx, client, missing, slot)
+		if err == nil && slot <= missing.toSlot {
+			slot, err = o.readUsefulBlocks(ctx, client, missing, members, slot)
+		}
+	}
+	return err
+}
+
+// findHintedSlot returns the first slot from fromSlot on for which the feed lists a missing transfer, or one after toSlot.
+func findHintedSlot(ctx context.Context, client *sdk.Client, missing *missingHistory, fromSlot uint64) (uint64, error) {
+	for page := (sdk.FeedPage{NextCursor: sdk.Cursor{Slot: fromSlot}}); !page.IsComplete && page.NextCursor.Slot <= missing.toSlot; {
+		var err error
+		page, err = client.GetFeedPage(ctx, missing.member, page.NextCursor, hintPageSize)
+		if err != nil {
+			return 0, err
+		}
+		for index := range page.Items {
+			item := &page.Items[index]
+			if nonces, exists := missing.ranges[item.Sender]; exists && item.Nonce == nonces.next {
+				return item.BlockSlot, nil
+			}
+		}
+	}
+	return missing.toSlot + 1, nil
+}
+
+// readUsefulBlocks applies blocks from slot on while they have missing transfers, and returns the first unread slot.
+func (o *Outbox) readUsefulBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, slot uint64) (uint64, error) {
+	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return 0, err
+	}
+	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, slot)
+	if err != nil {
+		return 0, err
+	}
+	if len(ids) == 0 {
+		return 0, fmt.Errorf("API-FEED-1: %s lists a transfer at slot=%d, expected at most its finalized slot=%d", client.URL(), slot, finalized.Slot)
+	}
+	uselessCount := 0
+	err = o.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
+		slot = view.id.Slot + 1
+		uselessCount++
+		err := o.update(ctx, func() {
+			o.applyFinalizedView(view)
+			for sender := range view.positionsBySender {
+				if missing.updateRange(o.store, sender) {
+					uselessCount = 0
+				}
+			}
+		})
+		return uselessCount < maxUselessBlocks && len(missing.ranges) > 0, err
+	})
+	return slot, err
+}
+
+// repairTips handles the senders whose finalized account a node reports to be ahead of the tip. Nearly always
+// the outbox has just not read the latest block. Otherwise their transfers are in history that was skipped.
+func (o *Outbox) repairTips(ctx context.Context) error {
+	if err := o.outgoingTask.run(ctx); err != nil {
+		return err
+	}
+	var behind []uint64
+	err := o.update(ctx, func() {
+		for sender, c := range o.chains {
+			if c.isBehind {
+				behind = append(behind, sender)
+			}
+		}
+	})
+	if err != nil {
+		return err
+	}
+	failures := map[uint64]error{}
+	err = o.nodes.Retry(ctx, o.warnings.addRetry, func() (lastFailure error) {
+		for _, sender := range behind {
+			failures[sender] = o.repairTip(ctx, sender)
+			lastFailure = cmp.Or(failures[sender], lastFailure)
+		}
+		return lastFailure
+	})
+	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
+		return err
+	}
+	return o.update(ctx, func() {
+		for sender, failure := range failures {
+			if c := o.chains[sender]; c != nil && c.isBehind {
+				c.failure = failure
+			}
+		}
+	})
+}
+
 func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
-	finalized, err := o.options.Nodes.GetAccount(ctx, sender)
+	finalized, err := o.nodes.GetAccount(ctx, sender)
 	if err != nil {
 		return err
 	}
 	var tip accountState
-	if err := o.store.view(func(t *transaction) error { tip = t.getAccount(sender); return nil }); err != nil {
+	var members memberSet
+	err = o.update(ctx, func() {
+		o.followMember(finalized.Member) // A file of format version 1 has only one node's word for the member.
+		tip, members = o.store.findAccount(sender), o.followed
+	})
+	if err != nil || finalized.Nonce <= tip.Nonce {
 		return err
 	}
-	if finalized.Nonce <= tip.Nonce {
-		return nil
-	}
-	if finalized.Member != tip.Member { // One of the two answers is wrong. Only the right feed moves the tip.
-		err := o.store.update(func(t *transaction) error {
-			tip = t.getAccount(sender)
-			tip.Member = finalized.Member
-			t.putAccount(sender, tip)
-			return nil
-		})
-		if err == nil {
-			err = o.readHistory(ctx, tip.Member) // Its cursor must not jump to the tip's.
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if _, err := o.readFeed(ctx, tip.Member, sdk.Cursor(tip.Cursor)); err != nil {
+	missing := &missingHistory{member: finalized.Member, toSlot: finalized.Slot, ranges: map[uint64]nonceRange{sender: {tip.Nonce, finalized.Nonce}}}
+	if err := o.readMissingHistory(ctx, missing, &members); err != nil {
 		return fmt.Errorf("account=%d has finalized nonce=%d, but the outbox knows only %d of its transfers and needs a node that has the history from slot=%d: %w",
-			sender, finalized.Nonce, tip.Nonce, tip.Cursor.Slot, err)
+			sender, finalized.Nonce, tip.Nonce, tip.Slot, err)
 	}
 	return nil
 }

@@ -2,106 +2,34 @@
 //
 // The outbox stores, for each sending account, the end of its finalized chain of
 // transfers (the tip) and a queue of payments. It moves the tip only over
-// consecutive proved transfers from the member's feed, and in the same
-// transaction records their UETRs and removes them from the queue. Transfers are a
-// pure function of the tip and the queue. Each names its predecessor in
-// previous_hash, so it is valid only after exactly the transfers that the outbox
-// knew, and none of those has its UETR.
+// consecutive transfers of proved blocks, and with the same write records their
+// UETRs and removes them from the queue. Each transfer that it signs names its
+// predecessor in previous_hash, so it is valid only after exactly the transfers
+// that the outbox knew, and none of those has its UETR.
 //
 // That argument needs neither an up-to-date file nor a single copy of it. After a
 // crash, a restore from a backup or a start of two copies, payments may be delayed,
 // but no account pays one UETR twice (journal/outbox.md).
+//
+// One goroutine, the loop, owns the file and all state. Callers, and the goroutines
+// that talk to nodes, pass it functions through Outbox.execute.
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
-
-// UETR is a payment's unique end-to-end transaction reference, a UUID.
-type UETR = sdk.UETR
-
-// NewUETR returns a random UETR. Store it before paying, so that a retry can use it again.
-func NewUETR() UETR { return sdk.NewUETR() }
-
-// ParseUETR parses a UUID.
-func ParseUETR(text string) (UETR, error) { return sdk.ParseUETR(text) }
-
-// Payment is an order to pay. Amount is in minor units.
-type Payment struct {
-	UETR                      UETR
-	Sender, Recipient, Amount uint64
-	// ExpirySlot is the last slot in which the payment may settle. Zero means that it
-	// never expires. A payment that the outbox knows keeps its first ExpirySlot.
-	ExpirySlot uint64
-	// Digest identifies the payment's business details, which stay off the chain. Zero means none.
-	// The same UETR with two different non-zero digests gives ErrConflict.
-	Digest Digest
-}
-
-// Digest is the first 16 bytes of a cryptographic hash.
-type Digest [16]byte
-
-func (p Payment) hasSameTerms(other Payment) bool {
-	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
-}
-
-// ReasonConflict is the reason of a queued payment whose UETR another copy of the
-// outbox has finalized with another recipient or amount. Its status is rejected.
-const ReasonConflict = "uetr_conflict"
-
-// Result is the state of a payment. Its ID may change until it is finalized.
-type Result struct {
-	Payment
-	sdk.TransferStatus
-	// IsNew is set by Check and Enqueue if neither the outbox nor the finalized chain had the UETR.
-	IsNew bool
-}
-
-// The causes of a PaymentError, besides sdk.ErrKeyNotFound.
-var (
-	ErrConflict       = errors.New("the UETR belongs to another payment")
-	ErrUnknownAccount = errors.New("unknown account")
-	ErrMissingUETR    = errors.New("the UETR is nil")
-	ErrUnknownUETR    = errors.New("the outbox has no payment with this UETR")
-	ErrNotEnqueued    = errors.New("the payment was not enqueued")
-)
-
-// PaymentError is the refusal of the payment at Index.
-type PaymentError struct {
-	Index int
-	UETR  UETR
-	Cause error
-}
-
-func (e *PaymentError) Error() string { return fmt.Sprintf("uetr=%s: %v", e.UETR, e.Cause) }
-
-// Unwrap returns the cause.
-func (e *PaymentError) Unwrap() error { return e.Cause }
-
-// PaymentErrors lists the first 20 refusals of a call. Nothing was stored.
-type PaymentErrors []*PaymentError
-
-func (e PaymentErrors) Error() string { return errors.Join(e.Unwrap()...).Error() }
-
-// Unwrap returns the refusals.
-func (e PaymentErrors) Unwrap() (errs []error) {
-	for _, err := range e {
-		errs = append(errs, err)
-	}
-	return errs
-}
-
-func (e *PaymentErrors) addError(index int, payment Payment, cause error) {
-	if len(*e) < 20 {
-		*e = append(*e, &PaymentError{index, payment.UETR, cause})
-	}
-}
 
 // Options configures an Outbox.
 type Options struct {
@@ -111,28 +39,121 @@ type Options struct {
 	Keys  sdk.Keys
 	// Logger is told why a delivery is delayed. It may be nil.
 	Logger *slog.Logger
+	// DeliverAll sends every queued payment, from Open on, without a call of Deliver.
+	DeliverAll bool
+	// Members are followed from Open on, and their incoming payments are recorded too.
+	// The member of a sending account is followed without being listed.
+	Members []uint64
+	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
+	// finalized. It must return quickly, and must not call the outbox.
+	OnStatus func(Result)
+	// Testing is for tools that test a network.
+	Testing Testing
 }
 
 // Outbox is safe for concurrent use, and several processes may share its file.
-// It holds the file open only during a transaction, so it needs no Close.
 type Outbox struct {
-	options Options
-	store   *store
+	options      Options
+	nodes        *sdk.Pool
+	verifier     *sdk.Verifier
+	path         string
+	slotDuration time.Duration
+
+	// ctx ends with ErrClosed, or with a failure of the file.
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	close      func() error
+	commands   chan *command
+
+	// Each signal wakes one goroutine.
+	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal signal
+
+	headTask, outgoingTask, incomingTask *sharedTask
+	// announcedHead is the root of the latest head event, or zero.
+	announcedHead       atomic.Pointer[types.Root]
+	publishedStatistics atomic.Pointer[Statistics]
+	views               viewCache
+	warnings            warningLog
+
+	loopState
 }
 
-// Open opens or creates the outbox file at path.
+// Open opens or creates the outbox file at path, and converts a file of an earlier format. The caller closes the outbox.
 func Open(path string, options Options) (*Outbox, error) {
-	if options.Nodes == nil || options.Nodes.GetGenesisRoot() == (types.Root{}) || options.Keys == nil || options.Config.SlotDurationMs == 0 {
-		return nil, errors.New("incomplete outbox options, expected Config, Keys, and Nodes with a GenesisRoot")
+	if options.Nodes == nil || options.Nodes.GetGenesisRoot() == (types.Root{}) || options.Nodes.GetVerifier() == nil || options.Keys == nil || options.Config.SlotDurationMs == 0 {
+		return nil, errors.New("incomplete outbox options, expected Config, Keys, and Nodes with a GenesisRoot and a Verifier")
 	}
-	if options.Logger == nil {
-		options.Logger = slog.New(slog.DiscardHandler)
+	if len(options.Members) > 0 && slices.Max(options.Members) >= types.MaxMembers {
+		return nil, fmt.Errorf("member=%d, expected an index below %d", slices.Max(options.Members), types.MaxMembers)
 	}
-	store, err := openStore(path, options.Nodes.GetGenesisRoot())
+	path, err := filepath.Abs(path)
 	if err != nil {
 		return nil, err
 	}
-	return &Outbox{options, store}, nil
+	o := newOutbox(path, options)
+	o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
+	if errors.Is(err, errUnknownFormat) {
+		err = migrateFile(path, o.nodes.GetGenesisRoot())
+		if err == nil {
+			o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
+		}
+	}
+	if err != nil {
+		return nil, o.wrapFileError(err)
+	}
+	o.syncedReplayOffset = o.store.replayOffset
+	o.goroutines.Go(o.runLoop)
+	o.goroutines.Go(o.syncFile)
+	if err := o.execute(o.ctx, o.initializeState); err != nil {
+		return nil, errors.Join(err, o.Close())
+	}
+	return o, nil
+}
+
+func newOutbox(path string, options Options) *Outbox {
+	o := &Outbox{
+		options: options, nodes: options.Nodes, verifier: options.Nodes.GetVerifier(), path: path,
+		slotDuration: time.Duration(options.Config.SlotDurationMs) * time.Millisecond,
+		commands:     make(chan *command), loopState: newLoopState(),
+	}
+	o.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	o.ctx, o.cancel = context.WithCancelCause(context.Background())
+	o.close = sync.OnceValue(o.closeFile)
+	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal} {
+		*s = make(signal, 1)
+	}
+	o.headTask, o.outgoingTask, o.incomingTask = newSharedTask(o.readHead), newSharedTask(o.readOutgoing), newSharedTask(o.readIncoming)
+	return o
+}
+
+// initializeState is the loop's first command, before which it has read the file.
+func (o *Outbox) initializeState() error {
+	o.applyInitialState()
+	for _, member := range o.options.Members {
+		o.followMember(member)
+	}
+	return o.verifier.AddPin(o.store.pin)
+}
+
+func (o *Outbox) wrapFileError(err error) error { return fmt.Errorf("outbox %s: %w", o.path, err) }
+
+// Close stops the outbox, and fails the calls that wait with ErrClosed. Queued payments stay in the file.
+func (o *Outbox) Close() error { return o.close() }
+
+func (o *Outbox) closeFile() error {
+	o.cancel(ErrClosed)
+	o.goroutines.Wait()
+	log := o.store.log
+	var err error
+	// Without this, the next process would replay everything since the previous snapshot.
+	if errors.Is(context.Cause(o.ctx), ErrClosed) && o.store.replayOffset > o.syncedReplayOffset {
+		err = errors.Join(log.file.Sync(), log.lock())
+		if err == nil {
+			err = log.publishSync(log.length, o.store.replayOffset)
+		}
+	}
+	return errors.Join(err, log.file.Close())
 }
 
 // Pay enqueues one payment and delivers it until it is finalized. After any error, call it again with the same UETR.
@@ -148,29 +169,34 @@ func (o *Outbox) Pay(ctx context.Context, payment Payment) (Result, error) {
 	return results[0], nil
 }
 
-// Lookup returns the payments with uetr, or ErrUnknownUETR. It never pays.
-func (o *Outbox) Lookup(_ context.Context, uetr UETR) (results []Result, err error) {
-	err = o.store.view(func(t *transaction) error {
-		for _, r := range t.listRecords(uetr) {
-			results = append(results, r.getResult(r.Payment.getPayment()))
-		}
-		return nil
-	})
-	if err == nil && len(results) == 0 {
-		err = ErrUnknownUETR
-	}
-	return results, err
-}
-
-// Close releases the outbox.
-func (o *Outbox) Close() error { return nil }
-
 // ListQueued returns the payments without a final result, by sender and in order.
 // Pass them to Deliver after a restart.
 func (o *Outbox) ListQueued() (queued []Payment, err error) {
-	err = o.store.view(func(t *transaction) error {
-		queued = t.listQueued(nil)
-		return nil
+	err = o.update(o.ctx, func() {
+		for _, e := range o.store.listQueue() {
+			queued = append(queued, e.Payment)
+		}
 	})
 	return queued, err
+}
+
+// Statistics describes an outbox. The counters start at Open.
+type Statistics struct {
+	// QueuedCount payments have no final result.
+	QueuedCount int
+	// FinalizedSlot is that of the latest finalized block that the outbox has read.
+	FinalizedSlot uint64
+	// ResentCount counts the transfers that a node acknowledged after an earlier acknowledgement.
+	ResentCount uint64
+	// BackpressureCount counts the submissions that met pool_full or rate_limited.
+	BackpressureCount uint64
+	// Failure is why the outbox has stopped, or nil.
+	Failure error
+}
+
+// GetStatistics does not wait for the file or a node.
+func (o *Outbox) GetStatistics() Statistics {
+	statistics := *o.publishedStatistics.Load()
+	statistics.Failure = context.Cause(o.ctx)
+	return statistics
 }

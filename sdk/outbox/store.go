@@ -1,18 +1,14 @@
 package outbox
 
 import (
-	"bytes"
-	"encoding/binary"
+	"cmp"
+	"errors"
 	"fmt"
-	"hash/crc32"
+	"io/fs"
 	"maps"
+	"os"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
-	"sync"
-	"time"
-
-	"go.etcd.io/bbolt"
 
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -20,298 +16,317 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
+// A snapshot is written when opening the file would replay more than minReplayBytes,
+// and more than replayFactor times the size of a snapshot.
 const (
-	formatVersion = 1
-	// lockTimeout bounds the wait for another process's transaction.
-	lockTimeout = time.Minute
+	minReplayBytes    = 512 << 10
+	replayFactor      = 5
+	accountStateBytes = 73
 )
 
-// The buckets. Integers in keys are big-endian, and values are SSZ.
-const (
-	metadataBucket = "metadata" // "identity": identity
-	accountsBucket = "accounts" // account: accountState
-	cursorsBucket  = "cursors"  // member: position
-	recordsBucket  = "records"  // UETR, sender: record
-	queueBucket    = "queue"    // sender, sequence: storedPayment
-)
-
-type identity struct {
-	FormatVersion uint64     `json:"format_version"`
-	GenesisRoot   types.Root `json:"genesis_root"`
+// storeObserver is told of changes, whether this process or another has made them.
+type storeObserver interface {
+	handleQueued(*entry)
+	// handleFinalized follows a move of the sender's tip. queued is the payment that has left the queue, or nil.
+	handleFinalized(r *record, queued *entry)
 }
 
-// position is an sdk.Cursor.
-type position struct {
-	Slot  uint64 `json:"slot"`
-	Index uint64 `json:"index"`
-}
-
-// accountState is what the outbox knows of an account. The zero value is true of any account at its opening.
-type accountState struct {
-	// The tip: the outbox has a record for every finalized transfer below Nonce.
-	Nonce        uint64   `json:"nonce"`
-	PreviousHash [8]byte  `json:"previous_hash"`
-	Cursor       position `json:"cursor"` // The position after the last of them.
-
-	IsSender  bool        `json:"is_sender"` // The next two fields are set.
-	Member    uint64      `json:"member"`
-	PublicKey types.EdKey `json:"public_key"`
-}
-
-// storedPayment is a Payment.
-type storedPayment struct {
-	UETR       UETR   `json:"uetr"`
-	Sender     uint64 `json:"sender"`
-	Recipient  uint64 `json:"recipient"`
-	Amount     uint64 `json:"amount"`
-	ExpirySlot uint64 `json:"expiry_slot"`
-}
-
-// record is a queued payment or a finalized transfer.
-type record struct {
-	Payment storedPayment `json:"payment"`
-	// Sequence is its key in the queue, or 0 once it is finalized. The other fields are then set.
-	Sequence  uint64           `json:"sequence"`
-	ID        types.TransferID `json:"id"`
-	Result    uint8            `json:"result"`
-	Position  position         `json:"position"`
-	BlockRoot types.Root       `json:"block_root"`
-}
-
-func (r *record) isFinalized() bool { return r.Sequence == 0 }
-
-// getResult returns the result of payment, which has the record's UETR and sender.
-func (r *record) getResult(payment Payment) Result {
-	result := Result{Payment: payment}
-	switch {
-	case !r.isFinalized():
-		result.Status = sdk.StatusPending
-	case !payment.hasSameTerms(r.Payment.getPayment()):
-		result.Status, result.Reason, result.Finalized = sdk.StatusRejected, ReasonConflict, true
-	default:
-		status, reason := types.DescribeResult(r.Result)
-		result.TransferStatus = sdk.TransferStatus{
-			ID: r.ID, Status: sdk.Status(status), Finalized: true, Reason: reason,
-			BlockSlot: r.Position.Slot, BlockRoot: r.BlockRoot, Index: new(r.Position.Index),
-		}
-	}
-	return result
-}
-
-// store is the outbox file. bbolt locks a file while it is open, so each transaction opens it anew.
+// store is the content of an outbox file. It has everything in memory except the records.
+// Every use lies between begin and commit. It is not safe for concurrent use.
 type store struct {
-	path     string
-	identity identity
-	mutex    sync.Mutex // Spares goroutines the polling for the file lock.
+	log      *logFile
+	fileInfo fs.FileInfo
+	index    *recordIndex
+	observer storeObserver
+	// replayOffset is that of the latest snapshot that this process wrote or started from.
+	replayOffset int64
+	// snapshotOffset also counts the snapshots of other processes, which may have been interrupted.
+	snapshotOffset int64
+
+	accountCount uint64
+	pin          sdk.Pin
+	members      map[uint64]memberState
+	accounts     map[uint64]*accountState
+	queue        map[UETR]*entry
+	lastSequence uint64
 }
 
-func openStore(path string, genesisRoot types.Root) (*store, error) {
-	s := &store{path: path, identity: identity{formatVersion, genesisRoot}}
-	if err := s.update(func(*transaction) error { return nil }); err != nil {
+// openStore creates the file if it is missing or empty. The first call of begin reads its frames.
+func openStore(path string, genesisRoot types.Root, observer storeObserver) (*store, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
-	return s, keys.SyncDirectory(filepath.Dir(path))
+	s := &store{log: &logFile{file: file}, observer: observer, members: map[uint64]memberState{}, accounts: map[uint64]*accountState{}, queue: map[UETR]*entry{}}
+	s.index = newRecordIndex(s.log)
+	if err := s.loadHeader(genesisRoot); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return s, nil
 }
 
-func (s *store) view(read func(*transaction) error) error { return s.runTransaction(false, read) }
-
-// update commits and fsyncs what write has put, unless it returns an error.
-func (s *store) update(write func(*transaction) error) error { return s.runTransaction(true, write) }
-
-// storeError is a failure of the file. Retrying does not help.
-type storeError struct{ error }
-
-func (e storeError) Unwrap() error { return e.error }
-
-func (s *store) runTransaction(isWritable bool, body func(*transaction) error) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var bodyError error
-	err := func() (err error) {
-		// bbolt panics on a damaged page and faults on a truncated file, and decodeValue panics too.
-		defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-		defer func() {
-			if cause := recover(); cause != nil {
-				err = fmt.Errorf("the file is damaged (%v); restore a backup or delete it", cause)
-			}
-		}()
-		database, err := bbolt.Open(s.path, 0o600, &bbolt.Options{Timeout: lockTimeout, ReadOnly: !isWritable, FreelistType: bbolt.FreelistMapType})
-		if err != nil {
-			return err
-		}
-		defer database.Close()
-		tx, err := database.Begin(isWritable)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = tx.Rollback() }() // It fails only after a commit.
-		t := &transaction{tx: tx, changes: map[string]map[string][]byte{}}
-		if err := t.checkIdentity(s.identity); err != nil {
-			return err
-		}
-		if bodyError = body(t); bodyError != nil || len(t.changes) == 0 {
-			return nil
-		}
-		return t.commit()
-	}()
+func (s *store) loadHeader(genesisRoot types.Root) (err error) {
+	file := s.log.file
+	if err := s.log.lock(); err != nil {
+		return err
+	}
+	s.fileInfo, err = file.Stat()
 	if err != nil {
-		return storeError{fmt.Errorf("outbox %s: %w", s.path, err)}
+		return err
 	}
-	return bodyError
+	if s.fileInfo.Size() == 0 {
+		if _, err := file.WriteAt(newFileHeader(genesisRoot).encode(), 0); err != nil {
+			return err
+		}
+		if err := errors.Join(file.Sync(), keys.SyncDirectory(filepath.Dir(file.Name()))); err != nil {
+			return err
+		}
+	}
+	header, err := readFileHeader(file)
+	if err != nil {
+		return err
+	}
+	if header.GenesisRoot != genesisRoot {
+		return fmt.Errorf("genesis_root=%s, expected %s", header.GenesisRoot, genesisRoot)
+	}
+	s.log.salt, s.log.length = header.Salt, header.ReplayOffset
+	s.replayOffset, s.snapshotOffset = header.ReplayOffset, header.ReplayOffset
+	if s.fileInfo.Size() < header.SyncedLength {
+		return describeDamage("it has %d bytes, expected at least %d", s.fileInfo.Size(), header.SyncedLength)
+	}
+	return s.log.unlock()
 }
 
-// transaction buffers its changes and writes them in key order: bbolt splits a page
-// only at the commit, so 100,000 inserts in random order would take quadratic time.
-type transaction struct {
-	tx      *bbolt.Tx
-	changes map[string]map[string][]byte // By bucket and key. Nil deletes.
+// begin takes the file's lock, and applies what other processes have appended. The caller unlocks after an error.
+func (s *store) begin() error {
+	if err := s.log.lock(); err != nil {
+		return err
+	}
+	info, err := os.Stat(s.log.file.Name())
+	if err != nil {
+		return err
+	}
+	offset := s.log.length
+	if !os.SameFile(info, s.fileInfo) || info.Size() < offset {
+		return errors.New("the file was replaced while it was open")
+	}
+	if info.Size() == offset {
+		return nil
+	}
+	header, err := readFileHeader(s.log.file)
+	if err != nil {
+		return err
+	}
+	s.log.length = info.Size()
+	end, err := s.log.visitFrames(offset, header.SyncedLength, s.applyFrame)
+	if err != nil || end == info.Size() {
+		return err
+	}
+	return s.log.truncate(end)
 }
 
-func (t *transaction) checkIdentity(expected identity) error {
-	key := []byte("identity")
-	if name, _ := t.tx.Cursor().First(); name == nil && t.tx.Writable() {
-		for _, bucket := range []string{metadataBucket, accountsBucket, cursorsBucket, recordsBucket, queueBucket} {
-			if _, err := t.tx.CreateBucket([]byte(bucket)); err != nil {
-				return err
+// commit writes the changes, without an fsync, and releases the lock.
+func (s *store) commit() error {
+	snapshotBytes := int64(len(s.accounts)*accountStateBytes + len(s.queue)*paymentBytes)
+	if s.log.getEnd()-s.snapshotOffset > max(minReplayBytes, replayFactor*snapshotBytes) {
+		if err := s.writeSnapshot(); err != nil {
+			return err
+		}
+	}
+	if err := s.log.flush(); err != nil {
+		return err
+	}
+	return s.log.unlock()
+}
+
+func (s *store) writeSnapshot() error {
+	if err := s.index.writeRecent(); err != nil {
+		return err
+	}
+	snapshot := metadata{IndexRoot: uint64(s.index.root), AccountCount: s.accountCount, Pin: s.pin, Members: slices.Collect(maps.Values(s.members))}
+	for _, account := range s.accounts {
+		snapshot.Accounts = append(snapshot.Accounts, *account)
+	}
+	s.replayOffset = s.appendMetadata(snapshotFrame, &snapshot)
+	s.snapshotOffset = s.replayOffset
+	s.appendPayments(s.listQueue())
+	return nil
+}
+
+func (s *store) appendMetadata(kind frameKind, value *metadata) int64 {
+	encoded := ssz.MarshalUnchecked(value)
+	return s.log.appendFrame(kind, len(encoded), func(output []byte) []byte { return append(output, encoded...) })
+}
+
+// appendPayments writes one frame, so that a crash keeps all or none.
+func (s *store) appendPayments(entries []*entry) {
+	s.log.appendFrame(paymentsFrame, len(entries)*paymentBytes, func(output []byte) []byte {
+		for _, e := range entries {
+			output = appendPayment(output, &e.Payment)
+		}
+		return output
+	})
+}
+
+func (s *store) applyFrame(offset int64, f frame) error {
+	switch f.getKind() {
+	case paymentsFrame:
+		for input := decoder(f.getPayload()); len(input) > 0; {
+			s.applyPayment(input.readPayment())
+		}
+	case recordsFrame:
+		for r := range decodeRecords(f.getPayload(), nil) {
+			s.index.addRecord(r.UETR, offset)
+			if r.movesTip {
+				s.moveTip(&r)
 			}
 		}
-		t.putValue(metadataBucket, key, &expected)
-	}
-	if t.tx.Bucket([]byte(metadataBucket)) == nil {
-		return fmt.Errorf("no bucket %q, expected an outbox file", metadataBucket)
-	}
-	if actual, _ := getValue[identity](t, metadataBucket, key); actual != expected {
-		return fmt.Errorf("format_version=%d and genesis_root=%s, expected %d and %s", actual.FormatVersion, actual.GenesisRoot, expected.FormatVersion, expected.GenesisRoot)
+	case metadataFrame, snapshotFrame:
+		var value metadata
+		if err := ssz.Unmarshal(f.getPayload(), &value); err != nil {
+			return describeDamage("the frame at offset=%d does not decode: %v", offset, err)
+		}
+		s.applyMetadata(&value)
+		if f.getKind() == snapshotFrame {
+			s.index.setRoot(int64(value.IndexRoot))
+			s.snapshotOffset = offset
+		}
 	}
 	return nil
 }
 
-func (t *transaction) commit() error {
-	for name, changes := range t.changes {
-		bucket := t.tx.Bucket([]byte(name))
-		for _, key := range slices.Sorted(maps.Keys(changes)) {
-			var err error
-			if value := changes[key]; value == nil {
-				err = bucket.Delete([]byte(key))
-			} else {
-				err = bucket.Put([]byte(key), value)
-			}
-			if err != nil {
-				return err
-			}
+// applyPayment queues payment, or sets the digest of the queued payment with its UETR.
+func (s *store) applyPayment(payment Payment) *entry {
+	if e := s.queue[payment.UETR]; e != nil {
+		e.Digest = payment.Digest
+		return e
+	}
+	s.lastSequence++
+	e := &entry{Payment: payment, sequence: s.lastSequence}
+	s.queue[payment.UETR] = e
+	s.observer.handleQueued(e)
+	return e
+}
+
+// moveTip removes the payment of r, the sender's next transfer, from the queue. r takes its digest.
+func (s *store) moveTip(r *record) {
+	account := s.getAccount(r.Sender)
+	account.Nonce, account.PreviousHash, account.Slot = r.id.Nonce()+1, r.id.NextPreviousHash(), r.block.Slot
+	queued := s.findQueued(r.UETR, r.Sender)
+	if queued != nil {
+		delete(s.queue, r.UETR)
+		if queued.hasSameTerms(r.Payment) {
+			r.Digest = queued.Digest
 		}
 	}
-	return t.tx.Commit()
+	s.observer.handleFinalized(r, queued)
 }
 
-func (t *transaction) setBytes(bucket string, key, value []byte) {
-	if t.changes[bucket] == nil {
-		t.changes[bucket] = map[string][]byte{}
+func (s *store) applyMetadata(value *metadata) {
+	s.accountCount = max(s.accountCount, value.AccountCount)
+	if value.Pin.SetNumber > s.pin.SetNumber {
+		s.pin = value.Pin
 	}
-	t.changes[bucket][string(key)] = value
-}
-
-func (t *transaction) putValue(bucket string, key []byte, value any) {
-	t.setBytes(bucket, key, encodeValue(value))
-}
-
-// getValue sees the transaction's own changes.
-func getValue[T any](t *transaction, bucket string, key []byte) (value T, exists bool) {
-	encoded, isChanged := t.changes[bucket][string(key)]
-	if !isChanged {
-		encoded = t.tx.Bucket([]byte(bucket)).Get(key)
+	for _, member := range value.Members {
+		s.members[member.Index] = member
 	}
-	if encoded == nil {
-		return value, false
+	for _, account := range value.Accounts {
+		*s.getAccount(account.Index) = account
 	}
-	return decodeValue[T](encoded), true
 }
 
-// listValues does not see the transaction's own changes.
-func listValues[T any](t *transaction, bucket string, prefix []byte) (values []T) {
-	cursor := t.tx.Bucket([]byte(bucket)).Cursor()
-	for key, encoded := cursor.Seek(prefix); key != nil && bytes.HasPrefix(key, prefix); key, encoded = cursor.Next() {
-		values = append(values, decodeValue[T](encoded))
+// getAccount returns the store's own value. Change it only through putMetadata.
+func (s *store) getAccount(index uint64) *accountState {
+	account := s.accounts[index]
+	if account == nil {
+		account = &accountState{Index: index}
+		s.accounts[index] = account
 	}
-	return values
+	return account
 }
 
-// encodeValue appends a checksum: bbolt has none for values, and a flipped bit must not change an amount.
-func encodeValue(value any) []byte {
-	encoded := ssz.MarshalUnchecked(value)
-	return binary.BigEndian.AppendUint32(encoded, crc32.ChecksumIEEE(encoded))
-}
-
-func decodeValue[T any](encoded []byte) (value T) {
-	content, checksum := encoded[:len(encoded)-crc32.Size], encoded[len(encoded)-crc32.Size:]
-	if binary.BigEndian.Uint32(checksum) != crc32.ChecksumIEEE(content) || ssz.Unmarshal(content, &value) != nil {
-		panic("a value has a wrong checksum")
+// findAccount is getAccount for a caller that only reads. It does not add the account to the snapshots.
+func (s *store) findAccount(index uint64) accountState {
+	if account := s.accounts[index]; account != nil {
+		return *account
 	}
-	return value
+	return accountState{Index: index}
 }
 
-func buildKey(prefix []byte, integers ...uint64) []byte {
-	key := append(make([]byte, 0, len(prefix)+8*len(integers)), prefix...)
-	for _, integer := range integers {
-		key = binary.BigEndian.AppendUint64(key, integer)
+func (s *store) getMember(index uint64) memberState {
+	member := s.members[index]
+	member.Index = index
+	return member
+}
+
+func (s *store) findQueued(uetr UETR, sender uint64) *entry {
+	if e := s.queue[uetr]; e != nil && e.Sender == sender {
+		return e
 	}
-	return key
+	return nil
 }
 
-func (t *transaction) getAccount(account uint64) accountState {
-	state, _ := getValue[accountState](t, accountsBucket, buildKey(nil, account))
-	return state
+// listQueue returns the queued payments by sender and in order.
+func (s *store) listQueue() []*entry {
+	return slices.SortedFunc(maps.Values(s.queue), func(a, b *entry) int {
+		return cmp.Or(cmp.Compare(a.Sender, b.Sender), cmp.Compare(a.sequence, b.sequence))
+	})
 }
 
-func (t *transaction) putAccount(account uint64, state accountState) {
-	t.putValue(accountsBucket, buildKey(nil, account), &state)
-}
-
-func (t *transaction) getCursor(member uint64) sdk.Cursor {
-	cursor, _ := getValue[position](t, cursorsBucket, buildKey(nil, member))
-	return sdk.Cursor(cursor)
-}
-
-func (t *transaction) putCursor(member uint64, cursor sdk.Cursor) {
-	t.putValue(cursorsBucket, buildKey(nil, member), new(position(cursor)))
-}
-
-func (t *transaction) getRecord(uetr UETR, sender uint64) (record, bool) {
-	return getValue[record](t, recordsBucket, buildKey(uetr[:], sender))
-}
-
-func (t *transaction) putRecord(r record) {
-	t.putValue(recordsBucket, buildKey(r.Payment.UETR[:], r.Payment.Sender), &r)
-}
-
-// listRecords returns the records of every sender that has used uetr.
-func (t *transaction) listRecords(uetr UETR) []record {
-	return listValues[record](t, recordsBucket, uetr[:])
-}
-
-// listQueued returns the queued payments whose key starts with prefix.
-func (t *transaction) listQueued(prefix []byte) (queued []Payment) {
-	for _, stored := range listValues[storedPayment](t, queueBucket, prefix) {
-		queued = append(queued, stored.getPayment())
+// findRecords returns one record for each sender that has used uetr. If other software has
+// used it twice, that is the first settled transfer, or else the first.
+func (s *store) findRecords(uetr UETR) (records []record, err error) {
+	offsets, err := s.index.findOffsets(uetr)
+	if err != nil {
+		return nil, err
 	}
-	return queued
+	for _, offset := range offsets {
+		payload, err := s.log.readPayload(offset, recordsFrame)
+		if err != nil {
+			return nil, err
+		}
+		records = slices.AppendSeq(records, decodeRecords(payload, &uetr))
+	}
+	slices.SortFunc(records, func(a, b record) int {
+		return cmp.Or(
+			cmp.Compare(a.Sender, b.Sender),
+			cmp.Compare(min(a.result, 1), min(b.result, 1)), // ResultSettled is 0.
+			cmp.Compare(a.id.Nonce(), b.id.Nonce()),
+			slices.Compare(b.Digest[:], a.Digest[:]), // The copy with a digest comes first.
+		)
+	})
+	return slices.CompactFunc(records, func(a, b record) bool { return a.Sender == b.Sender }), nil
 }
 
-func (t *transaction) enqueuePayment(payment Payment) error {
-	sequence, err := t.tx.Bucket([]byte(queueBucket)).NextSequence()
-	t.putRecord(record{Payment: newStoredPayment(payment), Sequence: sequence})
-	t.putValue(queueBucket, buildKey(nil, payment.Sender, sequence), new(newStoredPayment(payment)))
-	return err
+func (s *store) putMetadata(change metadata) {
+	s.appendMetadata(metadataFrame, &change)
+	s.applyMetadata(&change)
 }
 
-func (t *transaction) dequeueRecord(r record) {
-	t.setBytes(queueBucket, buildKey(nil, r.Payment.Sender, r.Sequence), nil)
+// recordWriter collects records into frames. The caller ends with flush.
+type recordWriter struct {
+	store   *store
+	records []record
 }
 
-func newStoredPayment(p Payment) storedPayment {
-	return storedPayment{p.UETR, p.Sender, p.Recipient, p.Amount, p.ExpirySlot}
+func (w *recordWriter) putRecord(r record) {
+	if len(w.records) == maxFrameRecords || len(w.records) > 0 && w.records[0].block != r.block {
+		w.flush()
+	}
+	w.records = append(w.records, r)
+	if r.movesTip {
+		w.store.moveTip(&w.records[len(w.records)-1])
+	}
 }
 
-func (p storedPayment) getPayment() Payment {
-	return Payment{UETR: p.UETR, Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, ExpirySlot: p.ExpirySlot}
+func (w *recordWriter) flush() {
+	if len(w.records) == 0 {
+		return
+	}
+	offset := w.store.log.appendFrame(recordsFrame, blockIDBytes+len(w.records)*recordBytes, func(output []byte) []byte { return appendRecords(output, w.records) })
+	for index := range w.records {
+		w.store.index.addRecord(w.records[index].UETR, offset)
+	}
+	w.records = w.records[:0]
 }

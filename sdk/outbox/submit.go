@@ -5,209 +5,291 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
-	"slices"
+	"math"
+	"time"
 
-	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// submitBatchSize bounds the signatures that a node verifies in vain when its pool is full.
-const submitBatchSize = 4096
+const (
+	// maxSubmitBatch takes a node with one core about 50 ms to verify.
+	maxSubmitBatch = 4096
+	// minSubmitBatch is the size with which a full pool is tested: a node verifies a transfer before it refuses it.
+	minSubmitBatch = 64
+	// minProbedLinks unsent transfers of one sender are worth a round trip to learn how many the node has.
+	minProbedLinks = 256
+	// submitPause follows a batch that was not full. It groups the next payments, and
+	// leaves another outbox with the same accounts the time to append its own.
+	submitPause = 5 * time.Millisecond
+	// A node that answers probes but no submission is left after submitTimeoutSlots, and at least minSubmitTimeout.
+	submitTimeoutSlots = 2
+	minSubmitTimeout   = 5 * time.Second
+)
 
-// chainLink is a link with its chain.
-type chainLink struct {
-	chain *chain
-	*link
+// batchItem is a transfer in a request. Outside the loop, only the immutable fields of link may be read.
+type batchItem struct {
+	chain    *chain
+	link     *link
+	signer   crypto.Signer
+	isResent bool // It has been signed before.
 }
 
-// postBatch fails over if an item shows that the node cannot answer for any transfer.
-func (d *delivery) postBatch(ctx context.Context, post func(*sdk.Client) ([]sdk.TransferStatus, error)) ([]sdk.TransferStatus, error) {
-	return sdk.Call(ctx, d.options.Nodes, func(c *sdk.Client) ([]sdk.TransferStatus, error) {
-		statuses, err := post(c)
-		for _, status := range statuses {
-			if status.Code == sdk.ErrSyncing || status.Code == sdk.ErrDiverged {
-				return nil, status.Err()
-			}
-		}
-		return statuses, err
-	})
+// batch is the work for one round with a node.
+type batch struct {
+	items     []batchItem
+	transfers []types.SignedTransfer // One for each item.
+	queries   []accountQuery
+	isFull    bool
 }
 
-// refreshStatuses queries the pending transfers, and each sender's last included one,
-// whose block stands for those before it.
-func (d *delivery) refreshStatuses(ctx context.Context) error {
-	var queried []chainLink
-	for _, c := range d.chains {
-		for index, l := range c.links {
-			isCovered := index+1 < len(c.links) && getStage(l.status) == StageIncluded && getStage(c.links[index+1].status) == StageIncluded
-			if getStage(l.status) != stageQueued && !isCovered {
-				queried = append(queried, chainLink{c, l})
-			}
-		}
+// scheduleChain has c visited by the next batch if it has something to send.
+func (o *Outbox) scheduleChain(c *chain) {
+	hasWork := c.hasReleasedWaiting() || c.releasedSequence > 0 && c.heldCount < len(c.links)
+	if hasWork && !c.isScheduled && !c.isBlocked {
+		c.isScheduled, o.scheduled = true, append(o.scheduled, c)
+		o.submitSignal.notify()
 	}
-	for batch := range slices.Chunk(queried, sdk.MaxBatchSize) {
-		ids := make([]types.TransferID, len(batch))
-		for index, item := range batch {
-			ids[index] = item.id
-		}
-		statuses, err := d.postBatch(ctx, func(c *sdk.Client) ([]sdk.TransferStatus, error) { return c.GetTransferStatuses(ctx, ids) })
-		if err != nil {
+}
+
+// blockChain postpones c until the next head, or for half a slot at most.
+func (o *Outbox) blockChain(c *chain) {
+	if !c.isBlocked {
+		c.isBlocked, o.blocked = true, append(o.blocked, c)
+	}
+}
+
+func (o *Outbox) unblockChains() {
+	for _, c := range o.blocked {
+		c.isBlocked = false
+		o.scheduleChain(c)
+	}
+	o.blocked = nil
+}
+
+// rewindChain has the links from position on submitted again.
+func (o *Outbox) rewindChain(c *chain, position int) {
+	if !o.options.Testing.DisableResubmission {
+		c.heldCount, c.resumeNonce = min(c.heldCount, position), 0
+		o.scheduleChain(c)
+	}
+}
+
+// useNode forgets what the previous node has acknowledged if client is another one.
+func (o *Outbox) useNode(client *sdk.Client) {
+	if o.node == client {
+		return
+	}
+	o.node, o.idleBlockCount, o.batchLimit = client, 0, maxSubmitBatch
+	for _, c := range o.chains {
+		c.needsProbe = true
+		o.rewindChain(c, c.includedCount)
+	}
+	o.unblockChains()
+}
+
+// submitBatches keeps one request in flight, so that a sender's transfers arrive in order.
+func (o *Outbox) submitBatches(ctx context.Context) error {
+	for {
+		b, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (batch, error) { return o.submitBatch(ctx, client) })
+		if err != nil || len(b.items)+len(b.queries) == 0 {
 			return err
 		}
-		for index, item := range batch {
-			if getStage(item.status) == StageIncluded && statuses[index].BlockRoot != item.status.BlockRoot {
-				item.chain.resetLinks(0) // A reorg. Submitting again gives each transfer's new status.
+		if !b.isFull && len(b.queries) == 0 {
+			_ = sdk.Sleep(ctx, submitPause) // The next call tests ctx.
+		}
+	}
+}
+
+func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client) (b batch, err error) {
+	err = o.update(ctx, func() {
+		o.useNode(client)
+		b = o.takeBatch()
+	})
+	if err != nil || len(b.items)+len(b.queries) == 0 {
+		return b, err
+	}
+	signErrors := o.signBatch(ctx, &b)
+	requestContext, cancel := context.WithTimeout(ctx, max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout))
+	defer cancel()
+	var answers []sdk.TransferStatus
+	if len(b.items) > 0 && len(signErrors) == 0 {
+		answers, err = o.postBatch(requestContext, client, &b)
+	}
+	if err == nil {
+		err = o.runQueries(requestContext, client, b.queries)
+	}
+	updateError := o.update(ctx, func() {
+		if errors.Is(err, sdk.ErrRateLimited) {
+			o.statistics.BackpressureCount++
+		}
+		for c, cause := range signErrors {
+			o.handleSignError(c, cause)
+		}
+		o.applySubmissionAnswers(b.items, answers)
+		for _, item := range b.items {
+			item.link.isSigned = item.link.isSigned || len(signErrors) == 0
+			o.scheduleChain(item.chain)
+		}
+		for index := range b.queries {
+			o.applyQuery(&b.queries[index])
+		}
+	})
+	return b, errors.Join(err, updateError)
+}
+
+func (o *Outbox) postBatch(ctx context.Context, client *sdk.Client, b *batch) ([]sdk.TransferStatus, error) {
+	for index, item := range b.items {
+		if o.options.Testing.OnSigned != nil && !item.isResent {
+			o.options.Testing.OnSigned(b.transfers[index], item.link.id)
+		}
+	}
+	requestTime := time.Now()
+	answers, err := client.SubmitTransfers(ctx, b.transfers)
+	if err == nil {
+		o.reportExchange(Exchange{Client: client, IsSubmission: true, RequestTime: requestTime, Answers: answers}, b.items)
+	}
+	return answers, err
+}
+
+// takeBatch visits the scheduled chains in turn. Those that it takes from are scheduled again after the request.
+func (o *Outbox) takeBatch() (b batch) {
+	for len(o.scheduled) > 0 && !b.isFull {
+		c := o.scheduled[0]
+		o.scheduled[0] = nil
+		o.scheduled = o.scheduled[1:]
+		o.applyBranch(c)
+		c.isScheduled = false
+		signer := o.signers[c.account.Index]
+		switch {
+		case c.isBlocked || c.queuedCount == 0:
+		case c.needsQueue || c.needsKey || signer == nil:
+			b.queries = append(b.queries, newAccountQuery(c))
+		default:
+			o.takeTransfers(&b, c, signer)
+		}
+		b.isFull = len(b.items) >= o.batchLimit || len(b.queries) >= maxAccountQueries
+	}
+	return b
+}
+
+func (o *Outbox) takeTransfers(b *batch, c *chain, signer crypto.Signer) {
+	start := max(c.heldCount, min(c.getPosition(c.resumeNonce), len(c.links)))
+	c.resumeNonce = 0
+	// After a restart or a failover the node may have most of a long queue. Its answer to the last transfer tells.
+	if c.needsProbe && len(c.links)-start+len(c.waiting) >= minProbedLinks {
+		c.deriveLinks(math.MaxInt)
+		start = max(start, len(c.links)-1)
+	}
+	c.needsProbe = false
+	for position := start; len(b.items) < o.batchLimit; position++ {
+		if position < len(c.links) && c.links[position].isForeign {
+			if position < c.includedCount {
+				o.blockChain(c) // The node lacks a block that another node had.
+				return
 			}
-			d.applyAnswer(item, statuses[index])
+			c.truncate(position) // Only its own outbox can send it to this node.
 		}
-	}
-	return nil
-}
-
-// resetLinks makes the links from nonce on be submitted again.
-func (c *chain) resetLinks(nonce uint64) {
-	for _, l := range c.links {
-		if l.transfer.Nonce >= nonce {
-			l.status = sdk.TransferStatus{}
+		c.deriveLinks(position + 1)
+		if position == len(c.links) {
+			return
 		}
+		l := c.links[position]
+		b.items = append(b.items, batchItem{c, l, signer, l.isSigned})
+		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildTransfer(l.entry, position)})
 	}
 }
 
-func (d *delivery) applyAnswer(item chainLink, status sdk.TransferStatus) {
-	c := item.chain
-	item.status = sdk.TransferStatus{}
+func (o *Outbox) applySubmissionAnswers(items []batchItem, answers []sdk.TransferStatus) {
+	var refused *chain
+	acceptedCount, isPoolFull := 0, false
+	for index := range answers {
+		item, answer := items[index], &answers[index]
+		position := item.chain.findPosition(item.link)
+		switch {
+		case position < 0 || item.chain == refused: // A sender's later transfers only meet the gap that a refusal leaves.
+		case isAcknowledgement(answer, item.link):
+			if item.link.isAcknowledged {
+				o.statistics.ResentCount++
+			}
+			acceptedCount++
+			o.applyAcknowledgement(item.chain, position, answer)
+		default:
+			refused, isPoolFull = item.chain, isPoolFull || answer.Code == sdk.ErrPoolFull
+			o.applyRefusal(item.chain, position, answer)
+		}
+	}
+	if !isPoolFull {
+		o.batchLimit = min(4*o.batchLimit, maxSubmitBatch)
+		return
+	}
+	o.statistics.BackpressureCount++
+	o.batchLimit = max(acceptedCount, minSubmitBatch)
+	if !o.hasPendingTransfers() {
+		o.nodes.ReportFailure(o.node, fmt.Errorf("%w, although the node holds no transfer of this outbox", sdk.ErrPoolFull))
+	}
+}
+
+// hasPendingTransfers reports whether the node holds a transfer that the head does not include.
+func (o *Outbox) hasPendingTransfers() bool {
+	for _, c := range o.chains {
+		if c.heldCount > c.includedCount {
+			return true
+		}
+	}
+	return false
+}
+
+func isAcknowledgement(answer *sdk.TransferStatus, l *link) bool {
+	isKnown := answer.Status == sdk.StatusPending || answer.Status == sdk.StatusIncluded || answer.Finalized && answer.Reason != sdk.ReasonSuperseded
+	return isKnown && answer.Code == "" && answer.ID == l.id
+}
+
+// applyAcknowledgement takes no block and no result from the answer: those come from verified blocks.
+func (o *Outbox) applyAcknowledgement(c *chain, position int, answer *sdk.TransferStatus) {
+	c.markHeld(position + 1)
+	if answer.Finalized {
+		o.markBehind(c)
+	}
+}
+
+func (o *Outbox) markBehind(c *chain) {
+	c.isBehind = true
+	o.repairSignal.notify()
+}
+
+func (o *Outbox) applyRefusal(c *chain, position int, answer *sdk.TransferStatus) {
+	expectedPosition := c.getPosition(answer.ExpectedNonce)
 	switch {
-	case status.Reason == sdk.ReasonSuperseded || status.Code == sdk.ErrNonceReused || status.Code == sdk.ErrHistoryUnavailable:
-		c.isBlocked, c.isBehind = true, true
-	case status.Code == "" && status.Finalized:
-		item.status = sdk.TransferStatus{Status: sdk.StatusIncluded, BlockSlot: status.BlockSlot, BlockRoot: status.BlockRoot, Index: status.Index}
-		c.isBehind = true
-	case status.Code == "" && getStage(status) != stageQueued:
-		item.status = status
-	case status.Code == sdk.ErrTransferNotFound || c.isBlocked:
-		// The next submission sends it. After a refusal, later transfers only meet its gap.
-	case status.Code == sdk.ErrStaleKey || status.Code == sdk.ErrBadSignature:
-		d.isKeyUnchecked[c.sender] = true
-		c.isBlocked = status.Code == sdk.ErrBadSignature
-	case status.Code == sdk.ErrNonceGap:
-		c.resetLinks(status.ExpectedNonce)
-		c.isBlocked = true
-	case status.Code == sdk.ErrNonceConflict || status.Code == sdk.ErrWrongPreviousHash:
-		c.isBlocked = true
-		d.warnOnce("waiting until transfers that this outbox did not send are finalized", "account", c.sender, "nonce", item.transfer.Nonce)
+	case answer.Code == sdk.ErrPoolFull:
+		o.warnings.addWarning("waiting for room in the node's pool", answer.Err())
+		o.blockChain(c)
+	case answer.Code == sdk.ErrNonceReused || answer.Code == sdk.ErrHistoryUnavailable || answer.Reason == sdk.ReasonSuperseded:
+		o.markBehind(c)
+		o.blockChain(c)
+	case answer.Code == sdk.ErrNonceConflict || answer.Code == sdk.ErrWrongPreviousHash:
+		c.needsQueue = true
+	case answer.Code == sdk.ErrStaleKey || answer.Code == sdk.ErrBadSignature:
+		c.needsKey = true
+		o.rewindChain(c, c.includedCount)
+	case answer.Code == sdk.ErrNonceGap && o.options.Testing.DisableResubmission && expectedPosition < c.heldCount:
+		o.blockChain(c)
+	case answer.Code == sdk.ErrNonceGap && 0 <= expectedPosition && expectedPosition < position:
+		o.rewindChain(c, expectedPosition)
+		c.resumeNonce = answer.ExpectedNonce
 	default:
-		c.isBlocked = true
-		d.warnOnce("a node refused a transfer with "+status.Code.Error(), "account", c.sender, "message", status.Message)
+		o.leaveRefusingNode(c, fmt.Errorf("the answer for account=%d has status=%q and error=%w", c.account.Index, answer.Status, answer.Code))
 	}
 }
 
-// refreshKeys follows key rotations (HOLD-4). The ids do not change: a hash leaves out the signature.
-func (d *delivery) refreshKeys(ctx context.Context) error {
-	for _, c := range d.chains {
-		if !d.isKeyUnchecked[c.sender] {
-			continue
-		}
-		head, err := d.options.Nodes.GetHeadAccount(ctx, c.sender)
-		if err != nil {
-			return err
-		}
-		delete(d.isKeyUnchecked, c.sender)
-		if head.PublicKey == c.account.PublicKey {
-			continue
-		}
-		c.account.PublicKey, c.isBlocked = head.PublicKey, false
-		err = d.store.update(func(t *transaction) error {
-			stored := t.getAccount(c.sender)
-			stored.PublicKey = head.PublicKey
-			t.putAccount(c.sender, stored)
-			return nil
-		})
-		if err != nil {
-			return err
-		}
+// leaveRefusingNode follows an answer that a correct and current node would not give.
+func (o *Outbox) leaveRefusingNode(c *chain, cause error) {
+	o.warnings.addWarning("a node refused a transfer", fmt.Errorf("%s: %w", o.node.URL(), cause))
+	o.blockChain(c)
+	// A change of node unblocks the chain. If every node refuses, the limit keeps that from spinning.
+	if time.Since(o.refusedAt) > sdk.PollInterval {
+		o.refusedAt = time.Now()
+		o.nodes.ReportFailure(o.node, cause)
+		o.submitSignal.notify()
 	}
-	return nil
-}
-
-// submitLinks sends every transfer that no node has acknowledged, in order for each sender.
-func (d *delivery) submitLinks(ctx context.Context) error {
-	if err := d.refreshKeys(ctx); err != nil {
-		return err
-	}
-	var batch []chainLink
-	for _, c := range d.chains {
-		for _, l := range c.links {
-			if c.isBlocked || c.failure != nil {
-				break
-			}
-			if getStage(l.status) == stageQueued {
-				batch = append(batch, chainLink{c, l})
-			}
-			if len(batch) == submitBatchSize {
-				if isPoolFull, err := d.submitBatch(ctx, batch); err != nil || isPoolFull {
-					return err
-				}
-				batch = nil
-			}
-		}
-	}
-	_, err := d.submitBatch(ctx, batch)
-	return err
-}
-
-func (d *delivery) submitBatch(ctx context.Context, batch []chainLink) (isPoolFull bool, err error) {
-	keys, err := d.findKeys(ctx, batch)
-	batch = slices.DeleteFunc(batch, func(item chainLink) bool { return item.chain.failure != nil })
-	if err != nil || len(batch) == 0 {
-		return false, err
-	}
-	signed := make([]types.SignedTransfer, len(batch))
-	err = parallel.Run(ctx, len(batch), func(index int) (err error) {
-		signed[index], err = sdk.SignTransferWith(keys[batch[index].chain], batch[index].transfer, d.options.Nodes.GetGenesisRoot())
-		return err
-	})
-	if err != nil {
-		return false, err
-	}
-	statuses, err := d.postBatch(ctx, func(c *sdk.Client) ([]sdk.TransferStatus, error) { return c.SubmitTransfers(ctx, signed) })
-	for index, status := range statuses {
-		d.applyAnswer(batch[index], status)
-		isPoolFull = isPoolFull || status.Code == sdk.ErrPoolFull
-	}
-	d.reportProgress()
-	return isPoolFull, err
-}
-
-// findKeys sets the failure of a chain whose current key is missing.
-func (d *delivery) findKeys(ctx context.Context, batch []chainLink) (map[*chain]crypto.Signer, error) {
-	var chains []*chain
-	for _, item := range batch {
-		if len(chains) == 0 || chains[len(chains)-1] != item.chain {
-			chains = append(chains, item.chain)
-		}
-	}
-	keys, errs := make([]crypto.Signer, len(chains)), make([]error, len(chains))
-	err := parallel.Run(ctx, len(chains), func(index int) error {
-		keys[index], errs[index] = d.options.Keys.GetKey(chains[index].sender, chains[index].account.PublicKey)
-		return nil // A missing key fails only its chain.
-	})
-	if err != nil {
-		return nil, err
-	}
-	keyByChain := map[*chain]crypto.Signer{}
-	for index, c := range chains {
-		key, keyError := keys[index], errs[index]
-		if errors.Is(keyError, sdk.ErrKeyNotFound) { // The old key may have been deleted after a rotation.
-			d.isKeyUnchecked[c.sender] = true
-			if err := d.refreshKeys(ctx); err != nil {
-				return nil, err
-			}
-			key, keyError = d.options.Keys.GetKey(c.sender, c.account.PublicKey)
-		}
-		if keyByChain[c] = key; keyError != nil {
-			c.failure = fmt.Errorf("sign the queued payments: %w", keyError)
-		}
-	}
-	return keyByChain, nil
 }

@@ -1,0 +1,272 @@
+package outbox
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// link is an unfinalized transfer of a chain. Its id and uetr are immutable.
+type link struct {
+	id   types.TransferID
+	uetr UETR
+	// entry is the queued payment with that UETR. Only a foreign link may lack one.
+	entry *entry
+	// block, unless nil, includes the transfer at index.
+	block *sdk.BlockID
+	index uint32
+	// isForeign marks a transfer that this outbox did not derive from its queue, and must never sign.
+	isForeign                bool
+	isSigned, isAcknowledged bool
+}
+
+// foreignTransfer is a foreign link with its terms.
+type foreignTransfer struct {
+	link    *link
+	payment Payment
+}
+
+// chain has one sender's transfers after its tip. No UETR is in two links, unless
+// both are foreign, and a queued UETR has no record: that prevents a second payment.
+type chain struct {
+	account *accountState
+	// links have consecutive nonces, and continue the tip.
+	links   []*link
+	foreign map[UETR]foreignTransfer
+	// waiting has the queued payments without a link, in order. It may also have some that have since got one or are final.
+	waiting     []*entry
+	queuedCount int
+	// releasedSequence is that of the last payment that is to be sent.
+	releasedSequence uint64
+
+	// The head includes the first includedCount links, and the current node has the first heldCount.
+	includedCount, heldCount int
+	// resumeNonce, if it is after those, is the nonce that the node last said it expects.
+	resumeNonce uint64
+	// checkedAt is the time of the last sign that the node still has what it acknowledged.
+	checkedAt time.Time
+
+	isScheduled, isBlocked bool
+	// What must precede its next submission: applying the head's blocks, reading the node's
+	// queue or the account's key, and finding out how many of many transfers the node has.
+	needsBranch, needsQueue, needsKey, needsProbe bool
+	// isBehind is set if a node reports that the finalized account is ahead of the tip.
+	isBehind bool
+	// failure is why its payments cannot be delivered for now.
+	failure error
+}
+
+// getPosition returns the index in links that nonce has or would have, which is negative before the tip.
+func (c *chain) getPosition(nonce uint64) int {
+	if nonce < c.account.Nonce {
+		return -1
+	}
+	return int(min(nonce-c.account.Nonce, uint64(len(c.links))+1))
+}
+
+func (c *chain) getNonce(position int) uint64 { return c.account.Nonce + uint64(position) }
+
+// getPreviousHash returns the previous_hash of the transfer at position.
+func (c *chain) getPreviousHash(position int) [8]byte {
+	if position == 0 {
+		return c.account.PreviousHash
+	}
+	return c.links[position-1].id.NextPreviousHash()
+}
+
+func (c *chain) buildTransfer(e *entry, position int) types.Transfer {
+	return e.buildTransfer(c.getNonce(position), c.getPreviousHash(position))
+}
+
+// findPosition returns -1 if l has been finalized or replaced.
+func (c *chain) findPosition(l *link) int {
+	position := c.getPosition(l.id.Nonce())
+	if position < 0 || position >= len(c.links) || c.links[position] != l {
+		return -1
+	}
+	return position
+}
+
+// hasReleasedWaiting reports whether the first payment without a link is to be sent.
+func (c *chain) hasReleasedWaiting() bool {
+	c.trimWaiting()
+	return len(c.waiting) > 0 && c.waiting[0].sequence <= c.releasedSequence
+}
+
+func (c *chain) trimWaiting() {
+	for len(c.waiting) > 0 && c.waiting[0].link != nil {
+		c.waiting[0].isWaiting = false
+		c.waiting[0] = nil
+		c.waiting = c.waiting[1:]
+	}
+}
+
+// deriveLinks turns released payments into transfers until there are linkCount links.
+func (c *chain) deriveLinks(linkCount int) {
+	for len(c.links) < linkCount && c.hasReleasedWaiting() {
+		e := c.waiting[0]
+		if c.attachToForeign(e) {
+			continue
+		}
+		e.link = &link{id: c.buildTransfer(e, len(c.links)).ID(), uetr: e.UETR, entry: e}
+		c.links = append(c.links, e.link)
+	}
+}
+
+// attachToForeign lets a foreign transfer with the UETR of e stand for it.
+func (c *chain) attachToForeign(e *entry) (isAttached bool) {
+	foreign, exists := c.foreign[e.UETR]
+	if exists {
+		e.link, foreign.link.entry, e.isConflict = foreign.link, e, !e.hasSameTerms(foreign.payment)
+		e.updateStage()
+	}
+	return exists
+}
+
+// truncate removes the links from position on. Their payments wait for new ones.
+func (c *chain) truncate(position int) {
+	if position == len(c.links) {
+		return
+	}
+	for _, l := range c.links[position:] {
+		if c.foreign[l.uetr].link == l {
+			delete(c.foreign, l.uetr)
+		}
+		e := l.entry
+		if e == nil || e.stage == StageFinalized {
+			continue
+		}
+		e.link, e.isConflict = nil, false
+		e.updateStage()
+		if !e.isWaiting {
+			e.isWaiting, c.waiting = true, append(c.waiting, e)
+		}
+	}
+	slices.SortFunc(c.waiting, func(a, b *entry) int { return cmp.Compare(a.sequence, b.sequence) })
+	c.links = slices.Delete(c.links, position, len(c.links))
+	c.includedCount, c.heldCount, c.resumeNonce = min(c.includedCount, position), min(c.heldCount, position), 0
+}
+
+// markHeld records that the current node has the first count links. Its word on one covers
+// those before it, which that one names through previous_hash.
+func (c *chain) markHeld(count int) {
+	if c.heldCount <= c.includedCount {
+		c.checkedAt = time.Now()
+	}
+	for ; c.heldCount < count; c.heldCount++ {
+		l := c.links[c.heldCount]
+		l.isAcknowledged = true
+		l.entry.updateStage()
+	}
+}
+
+// handleQueued implements storeObserver.
+func (o *Outbox) handleQueued(e *entry) {
+	c := o.chains[e.Sender]
+	if c == nil {
+		c = &chain{account: o.store.getAccount(e.Sender), needsBranch: true, needsProbe: true}
+		o.chains[e.Sender] = c
+	}
+	c.queuedCount++
+	e.isWaiting, c.waiting = true, append(c.waiting, e)
+	c.attachToForeign(e)
+	if o.options.DeliverAll {
+		o.releasePayment(e)
+	}
+}
+
+// releasePayment has e sent, after its sender's earlier payments.
+func (o *Outbox) releasePayment(e *entry) {
+	c := o.chains[e.Sender]
+	c.releasedSequence = max(c.releasedSequence, e.sequence)
+	o.followMember(c.account.Member)
+	o.scheduleChain(c)
+}
+
+// handleFinalized implements storeObserver.
+func (o *Outbox) handleFinalized(r *record, queued *entry) {
+	c := o.chains[r.Sender]
+	if c == nil {
+		return
+	}
+	if queued != nil {
+		c.queuedCount--
+		queued.setResult(r)
+		o.reportStatus(queued)
+	}
+	if len(c.links) > 0 && c.links[0].id == r.id {
+		if c.foreign[r.UETR].link == c.links[0] {
+			delete(c.foreign, r.UETR)
+		}
+		c.links[0] = nil
+		c.links, c.includedCount, c.heldCount = c.links[1:], max(c.includedCount-1, 0), max(c.heldCount-1, 0)
+	} else {
+		o.replaceLinks(c, 0)
+		c.needsBranch, c.isBlocked = true, false
+	}
+	if c.isBehind {
+		c.isBehind, c.isBlocked, c.failure = false, false, nil
+	}
+	if c.queuedCount == 0 {
+		c.truncate(0) // Only foreign links can remain.
+		delete(o.chains, r.Sender)
+	}
+	o.scheduleChain(c)
+}
+
+func (o *Outbox) reportStatus(e *entry) {
+	if o.options.OnStatus != nil {
+		o.options.OnStatus(Result{Payment: e.Payment, TransferStatus: e.getStatus()})
+	}
+}
+
+// replaceLinks is truncate for links that have lost their nonces to another outbox's transfers.
+func (o *Outbox) replaceLinks(c *chain, position int) {
+	if position < c.heldCount && !c.links[position].isForeign {
+		o.contestedSender = new(c.account.Index)
+		o.contentionSignal.notify()
+	}
+	c.truncate(position)
+}
+
+// adoptTransfer puts a transfer of a block or of the node's queue into the chain, in place of any other with
+// its nonce. It returns its position, or -1 if it does not continue the chain.
+func (o *Outbox) adoptTransfer(c *chain, signed *types.SignedTransfer, hash types.Root) int {
+	transfer := &signed.Transfer
+	position := c.getPosition(transfer.Nonce)
+	if transfer.Sender != c.account.Index || position < 0 || position > len(c.links) || transfer.PreviousHash != c.getPreviousHash(position) {
+		return -1
+	}
+	if position < len(c.links) && c.links[position].id.Hash() == hash {
+		return position
+	}
+	e := o.store.findQueued(transfer.Reference, transfer.Sender)
+	if e != nil && e.link != nil && e.link.id.Nonce() < transfer.Nonce {
+		e = nil // Other software has used its UETR twice.
+	}
+	l := &link{id: types.NewTransferID(transfer.Sender, transfer.Nonce, hash), uetr: transfer.Reference}
+	l.isForeign = e == nil || c.buildTransfer(e, position) != *transfer
+	// previous_hash has only 8 bytes. Without a signature, a node could invent a transfer that hides a real one.
+	if l.isForeign && !types.VerifyEd(c.account.PublicKey, *transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
+		return -1
+	}
+	o.replaceLinks(c, position)
+	c.links = append(c.links, l)
+	if !l.isForeign {
+		e.link, l.entry = l, e
+		return position
+	}
+	if c.foreign == nil {
+		c.foreign = map[UETR]foreignTransfer{}
+	}
+	if _, exists := c.foreign[l.uetr]; !exists {
+		c.foreign[l.uetr] = foreignTransfer{l, newPayment(transfer)}
+	}
+	if e != nil {
+		c.attachToForeign(e)
+	}
+	return position
+}

@@ -1,0 +1,161 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"math"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// maxReadEpochs of unread blocks cost about as much as the checkpoint's accounts, which tell whether any need reading.
+const maxReadEpochs = 2
+
+// followMember starts the goroutines that talk to nodes when it is first called.
+func (o *Outbox) followMember(member uint64) {
+	if member >= types.MaxMembers || o.followed[member] {
+		return
+	}
+	if o.followed == (memberSet{}) {
+		o.goroutines.Go(o.followNodes)
+	}
+	o.followed[member] = true
+	o.outgoingSignal.notify()
+}
+
+func (o *Outbox) followNodes() {
+	stop := o.nodes.Watch(o.handleEvent)
+	defer stop()
+	o.incomingSignal.notify()
+	for trigger, task := range map[signal]func(context.Context) error{
+		o.submitSignal: o.submitBatches, o.headSignal: o.headTask.run, o.outgoingSignal: o.outgoingTask.run,
+		o.incomingSignal: o.followIncoming, o.repairSignal: o.repairTips, o.contentionSignal: o.joinCompetitor,
+	} {
+		o.goroutines.Go(func() { o.repeatTask(trigger, task) })
+	}
+	o.superviseChains()
+}
+
+func (o *Outbox) handleEvent(event sdk.Event) {
+	if event.Topic != sdk.TopicFinalizedBlock {
+		o.announcedHead.Store(&event.Block)
+		o.headSignal.notify()
+		o.submitSignal.notify()
+	}
+	if event.Topic != sdk.TopicHead {
+		o.outgoingSignal.notify()
+		o.incomingSignal.notify()
+	}
+}
+
+// repeatTask runs task after each notification of trigger, until it succeeds.
+func (o *Outbox) repeatTask(trigger signal, task func(context.Context) error) {
+	for trigger.wait(o.ctx) {
+		err := o.nodes.Retry(o.ctx, o.warnings.addRetry, func() error { return task(o.ctx) })
+		if err != nil && o.ctx.Err() == nil {
+			o.failDeliveries(err)
+			_ = sdk.Sleep(o.ctx, o.slotDuration) // The loop tests the context.
+			trigger.notify()
+		}
+	}
+}
+
+// readOutgoing brings the tips of the followed members' accounts up to the end of a node's finalized chain.
+func (o *Outbox) readOutgoing(ctx context.Context) error {
+	isFarBehind, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (bool, error) {
+		isFarBehind, err := o.readOutgoingBlocks(ctx, client, true)
+		if errors.Is(err, sdk.ErrHistoryUnavailable) {
+			return true, nil // The member may have sent nothing in the blocks that the node lacks.
+		}
+		return isFarBehind, err
+	})
+	if err != nil || !isFarBehind {
+		return err
+	}
+	if err := o.skipToCheckpoint(ctx); err != nil {
+		return err
+	}
+	_, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (bool, error) { return o.readOutgoingBlocks(ctx, client, false) })
+	return err
+}
+
+// readOutgoingBlocks reads every block that is unread for a followed member, unless there are many and canSkip is set.
+func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, canSkip bool) (isFarBehind bool, err error) {
+	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return false, err
+	}
+	var members memberSet
+	fromSlot, hasUntriedGap := uint64(math.MaxUint64), false
+	err = o.update(ctx, func() {
+		members = o.followed
+		for _, member := range members.listMembers() {
+			state := o.store.getMember(member)
+			fromSlot = min(fromSlot, max(state.OutgoingSlot, 1))
+			hasUntriedGap = hasUntriedGap || state.HasOutgoingGap && !o.current[member]
+		}
+	})
+	if err != nil {
+		return false, err
+	}
+	if canSkip && (hasUntriedGap || finalized.Slot > fromSlot && finalized.Slot-fromSlot > maxReadEpochs*o.options.Config.SlotsPerEpoch) {
+		return true, nil
+	}
+	for fromSlot <= finalized.Slot {
+		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
+		if err != nil {
+			return false, err
+		}
+		err = o.visitFinalizedViews(ctx, client, ids, &members, func(view *blockView) (bool, error) {
+			return true, o.update(ctx, func() { o.applyFinalizedView(view) })
+		})
+		if err != nil {
+			return false, err
+		}
+		fromSlot = ids[len(ids)-1].Slot + 1
+	}
+	return false, o.update(ctx, func() { o.markCurrent(&members, finalized) })
+}
+
+// applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap.
+func (o *Outbox) applyFinalizedView(view *blockView) {
+	writer := recordWriter{store: o.store}
+	for position := range view.transfers {
+		transfer := &view.transfers[position].Transfer
+		tip := o.store.findAccount(transfer.Sender)
+		if transfer.Nonce == tip.Nonce && transfer.PreviousHash == tip.PreviousHash {
+			r := view.getRecord(position)
+			r.movesTip = true
+			if o.chains[r.Sender] != nil {
+				o.idleBlockCount = 0
+			}
+			writer.putRecord(r)
+		}
+	}
+	writer.flush()
+}
+
+// markCurrent records that the outgoing transfers of members are read up to finalized.
+func (o *Outbox) markCurrent(members *memberSet, finalized types.BlockHeader) {
+	change := metadata{Pin: o.verifier.GetPin(), AccountCount: uint64(len(o.verifier.GetOwners()))}
+	for _, member := range members.listMembers() {
+		if !o.current[member] {
+			o.current[member] = true
+			o.headSignal.notify()
+		}
+		if state := o.store.getMember(member); state.OutgoingSlot <= finalized.Slot {
+			state.OutgoingSlot = finalized.Slot + 1
+			change.Members = append(change.Members, state)
+		}
+	}
+	if len(change.Members) > 0 {
+		o.store.putMetadata(change)
+	}
+	switch {
+	case finalized.Slot > o.finalized.Slot:
+		o.finalized = sdk.BlockID{Slot: finalized.Slot, Root: finalized.Root()}
+	case o.finalized.Slot == 0:
+		o.finalized.Root = o.nodes.GetGenesisRoot()
+	}
+}

@@ -1,0 +1,182 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+const (
+	// maxBranchLength is about seven hours without finality. Beyond it, payments stay pending until they are final.
+	maxBranchLength = 4096
+	// maxIdleBlocks may include none of the waiting transfers before the outbox tries another node.
+	// The first of them may have been built before the submission.
+	maxIdleBlocks = 4
+)
+
+// readHead downloads the unfinalized blocks of the node's head. They show what is included, and
+// what another outbox has sent, and spare the download when they are finalized.
+func (o *Outbox) readHead(ctx context.Context) error {
+	var members memberSet
+	var finalized sdk.BlockID
+	err := o.update(ctx, func() { members, finalized = o.followed, o.finalized })
+	if err != nil || finalized.Root == (types.Root{}) {
+		return err // markCurrent calls for the head again.
+	}
+	_, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+		branch, isFound, err := o.readBranch(ctx, client, finalized, &members)
+		if apiError, ok := errors.AsType[*sdk.Error](err); ok && apiError.Code != sdk.ErrRateLimited {
+			return struct{}{}, nil // The node is not ready, or has left that head. Another event will come.
+		}
+		if err != nil || !isFound {
+			return struct{}{}, err
+		}
+		o.views.setViews(branch)
+		return struct{}{}, o.update(ctx, func() { o.setBranch(branch) })
+	})
+	return err
+}
+
+// readBranch returns the blocks after finalized, oldest first, if the head descends from it.
+func (o *Outbox) readBranch(ctx context.Context, client *sdk.Client, finalized sdk.BlockID, members *memberSet) (branch []*blockView, isFound bool, err error) {
+	var root types.Root
+	if announced := o.announcedHead.Swap(nil); announced != nil {
+		root = *announced
+	}
+	if root == (types.Root{}) {
+		head, err := client.GetHeader(ctx, sdk.Head)
+		if err != nil {
+			return nil, false, err
+		}
+		root = head.Root
+	}
+	hasRefreshedOwners := false
+	for root != finalized.Root {
+		view := o.views.findView(root, members)
+		if view == nil {
+			block, err := o.verifier.GetBlock(ctx, client, root)
+			if err != nil {
+				return nil, false, err
+			}
+			view = newOutgoingView(block, o.verifier.GetOwners(), members)
+			if !view.isComplete && !hasRefreshedOwners {
+				owners, err := o.verifier.RefreshOwners(ctx, client)
+				if err != nil {
+					return nil, false, err
+				}
+				view, hasRefreshedOwners = newOutgoingView(block, owners, members), true
+			}
+		}
+		if view.id.Slot <= finalized.Slot || len(branch) == maxBranchLength {
+			return nil, false, nil
+		}
+		branch, root = append(branch, view), view.parentRoot
+	}
+	slices.Reverse(branch)
+	return branch, true, nil
+}
+
+func (o *Outbox) setBranch(branch []*blockView) {
+	previousViews, isOnBranch := map[types.Root]*blockView{}, map[types.Root]bool{}
+	for _, view := range branch {
+		isOnBranch[view.id.Root] = true
+	}
+	for _, view := range o.branch {
+		previousViews[view.id.Root] = view
+		if !isOnBranch[view.id.Root] {
+			o.revertView(view)
+		}
+	}
+	o.branch = branch
+	isNewHead, hasInclusion := false, false
+	for _, view := range branch {
+		if previousViews[view.id.Root] == view {
+			continue
+		}
+		isNewHead = true
+		for sender := range view.positionsBySender {
+			if c := o.chains[sender]; c != nil {
+				hasInclusion = true
+				o.applyBranch(c)
+				o.applyHeadView(c, view)
+			}
+		}
+	}
+	if isNewHead {
+		o.countIdleBlock(hasInclusion)
+		o.unblockChains()
+	}
+}
+
+// countIdleBlock leaves a node that acknowledges transfers and does not forward them, or keeps refusing them.
+func (o *Outbox) countIdleBlock(hasInclusion bool) {
+	isRefused := slices.ContainsFunc(o.blocked, func(c *chain) bool { return c.isBlocked && c.failure == nil })
+	if hasInclusion || o.options.Testing.DisableResubmission || !isRefused && !o.hasPendingTransfers() {
+		o.idleBlockCount = 0
+		return
+	}
+	o.idleBlockCount++
+	if o.idleBlockCount >= maxIdleBlocks {
+		o.idleBlockCount = 0
+		o.nodes.ReportFailure(o.node, fmt.Errorf("%d blocks included none of the transfers that were submitted to it", maxIdleBlocks))
+		o.submitSignal.notify()
+	}
+}
+
+// revertView follows a reorg. For a block that was finalized, no link is left to change.
+func (o *Outbox) revertView(view *blockView) {
+	for sender, positions := range view.positionsBySender {
+		c := o.chains[sender]
+		if c == nil {
+			continue
+		}
+		firstNonce, lastNonce := view.transfers[positions[0]].Transfer.Nonce, view.transfers[positions[len(positions)-1]].Transfer.Nonce
+		position := max(c.getPosition(firstNonce), 0)
+		if c.getPosition(lastNonce) < 0 || position >= c.includedCount {
+			continue
+		}
+		for _, l := range c.links[position:c.includedCount] {
+			l.block = nil
+			l.entry.updateStage()
+		}
+		c.includedCount = position
+		o.rewindChain(c, position)
+	}
+}
+
+// applyBranch brings a new or rebuilt chain up to the head.
+func (o *Outbox) applyBranch(c *chain) {
+	if c.needsBranch && c.queuedCount > 0 {
+		c.needsBranch = false
+		for _, view := range o.branch {
+			o.applyHeadView(c, view)
+		}
+	}
+}
+
+func (o *Outbox) applyHeadView(c *chain, view *blockView) {
+	includedCount := c.includedCount
+	for _, viewPosition := range view.positionsBySender[c.account.Index] {
+		position := o.adoptTransfer(c, &view.transfers[viewPosition], view.hashes[viewPosition])
+		if position < 0 {
+			continue
+		}
+		l := c.links[position]
+		isNew := l.block == nil || *l.block != *view.id
+		l.block, l.index, l.isAcknowledged = view.id, view.indices[viewPosition], true
+		c.includedCount, c.heldCount = max(c.includedCount, position+1), max(c.heldCount, position+1)
+		l.entry.updateStage()
+		if isNew && l.entry != nil && !l.entry.isConflict {
+			o.reportStatus(l.entry)
+		}
+	}
+	if c.includedCount != includedCount {
+		c.checkedAt = time.Now()
+	}
+	o.scheduleChain(c)
+}

@@ -1,0 +1,257 @@
+package outbox
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// An outbox file is a header followed by frames, which are only ever appended. Every
+// prefix of it is therefore an earlier outbox, and safe to use (journal/outbox-store.md).
+const (
+	fileMagic     = "puddlewickoutbox"
+	formatVersion = 2
+	// headerBytes is one sector, which a disk writes atomically.
+	headerBytes = 512
+	// A frame starts with a checksum (4 bytes), the length of its payload (4) and its kind (1).
+	framePrefixBytes = 9
+	// readAheadBytes is enough for most frames, and maxBufferBytes bounds the write buffer that is kept.
+	readAheadBytes = 4096
+	maxBufferBytes = 1 << 20
+
+	// lockTimeout bounds the wait for another process's transaction.
+	lockTimeout      = time.Minute
+	lockPollInterval = time.Millisecond
+)
+
+var checksumTable = crc32.MakeTable(crc32.Castagnoli)
+
+type frameKind uint8
+
+const (
+	paymentsFrame frameKind = iota + 1 // Payments that are queued.
+	recordsFrame                       // Finalized transfers of one block.
+	metadataFrame                      // Changes of the metadata.
+	snapshotFrame                      // All the metadata. A paymentsFrame with the whole queue follows.
+	indexFrame                         // A node of the index.
+)
+
+// fileHeader is the only part of the file that is overwritten. A checksum follows it.
+type fileHeader struct {
+	Magic         [len(fileMagic)]byte
+	FormatVersion uint64
+	GenesisRoot   types.Root
+	// Salt is random. It binds the frames to this file, and keys the hash function of the index.
+	Salt [16]byte
+	// SyncedLength bytes were fsynced. An invalid frame after them is an interrupted write, and among them it is damage.
+	SyncedLength int64
+	// ReplayOffset is that of the latest fsynced snapshot, or of the first frame.
+	ReplayOffset int64
+}
+
+func newFileHeader(genesisRoot types.Root) fileHeader {
+	header := fileHeader{FormatVersion: formatVersion, GenesisRoot: genesisRoot, SyncedLength: headerBytes, ReplayOffset: headerBytes}
+	copy(header.Magic[:], fileMagic)
+	rand.Read(header.Salt[:])
+	return header
+}
+
+func (h fileHeader) encode() []byte {
+	encoded := make([]byte, headerBytes-crc32.Size, headerBytes)
+	_, _ = binary.Encode(encoded, binary.LittleEndian, h) // It has a fixed size, which fits.
+	return binary.LittleEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
+}
+
+// errUnknownFormat reports a file that does not start with fileMagic.
+var errUnknownFormat = errors.New("it is not an outbox file, or its first bytes are damaged")
+
+func readFileHeader(file *os.File) (header fileHeader, err error) {
+	var encoded [headerBytes]byte
+	if _, err := file.ReadAt(encoded[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return header, err
+	}
+	if !bytes.HasPrefix(encoded[:], []byte(fileMagic)) {
+		return header, errUnknownFormat
+	}
+	content, checksum := encoded[:headerBytes-crc32.Size], encoded[headerBytes-crc32.Size:]
+	if crc32.Checksum(content, checksumTable) != binary.LittleEndian.Uint32(checksum) {
+		return header, describeDamage("the header has a wrong checksum")
+	}
+	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil {
+		return header, err
+	}
+	if header.FormatVersion != formatVersion {
+		return header, fmt.Errorf("format_version=%d, expected %d", header.FormatVersion, formatVersion)
+	}
+	return header, nil
+}
+
+func describeDamage(format string, values ...any) error {
+	return fmt.Errorf("%w: %s; restore a backup, or move the file away and send its unfinalized payments again", ErrDamaged, fmt.Sprintf(format, values...))
+}
+
+// logFile reads and appends frames. It is not safe for concurrent use.
+type logFile struct {
+	file *os.File
+	salt [16]byte
+	// length is the end of the readable frames. buffer has appended frames that are not written yet.
+	length int64
+	buffer []byte
+	// readBuffer has the bytes at readOffset that the last read returned.
+	readBuffer []byte
+	readOffset int64
+}
+
+// lock excludes other processes.
+func (l *logFile) lock() error {
+	for deadline := time.Now().Add(lockTimeout); time.Now().Before(deadline); time.Sleep(lockPollInterval) {
+		err := unix.Flock(int(l.file.Fd()), unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) {
+			return err
+		}
+	}
+	return fmt.Errorf("another process has held its lock for %s", lockTimeout)
+}
+
+func (l *logFile) unlock() error { return unix.Flock(int(l.file.Fd()), unix.LOCK_UN) }
+
+// getEnd returns the offset of the next frame.
+func (l *logFile) getEnd() int64 { return l.length + int64(len(l.buffer)) }
+
+// computeChecksum covers the salt and the offset, so that a frame is valid only where it was written.
+func (l *logFile) computeChecksum(offset int64, frame []byte) uint32 {
+	position := binary.LittleEndian.AppendUint64(l.salt[:], uint64(offset))
+	return crc32.Update(crc32.Checksum(position, checksumTable), checksumTable, frame[crc32.Size:])
+}
+
+// appendFrame buffers a frame with the payloadBytes bytes that appendPayload appends, and returns its offset.
+func (l *logFile) appendFrame(kind frameKind, payloadBytes int, appendPayload func([]byte) []byte) int64 {
+	offset, start := l.getEnd(), len(l.buffer)
+	l.buffer = slices.Grow(l.buffer, framePrefixBytes+payloadBytes)
+	l.buffer = appendPayload(l.buffer[:start+framePrefixBytes])
+	frame := l.buffer[start:]
+	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-framePrefixBytes))
+	frame[8] = byte(kind)
+	binary.LittleEndian.PutUint32(frame, l.computeChecksum(offset, frame))
+	return offset
+}
+
+// flush writes the buffered frames, without an fsync.
+func (l *logFile) flush() error {
+	if len(l.buffer) == 0 {
+		return nil
+	}
+	if _, err := l.file.WriteAt(l.buffer, l.length); err != nil {
+		return err
+	}
+	l.length, l.buffer = l.getEnd(), l.buffer[:0]
+	if cap(l.buffer) > maxBufferBytes {
+		l.buffer = nil
+	}
+	return nil
+}
+
+// truncate removes an interrupted write.
+func (l *logFile) truncate(length int64) error {
+	l.length, l.readBuffer = length, nil
+	return l.file.Truncate(length)
+}
+
+// readBytes returns bytes that are valid until its next call.
+func (l *logFile) readBytes(offset, count int64) ([]byte, error) {
+	if offset+count > l.length {
+		if err := l.flush(); err != nil {
+			return nil, err
+		}
+	}
+	if offset < headerBytes || offset+count > l.length {
+		return nil, describeDamage("the frame at offset=%d has %d bytes, but the file has %d", offset, count, l.length)
+	}
+	if offset < l.readOffset || offset+count > l.readOffset+int64(len(l.readBuffer)) {
+		readCount := int(min(max(count, readAheadBytes), l.length-offset))
+		buffer := l.readBuffer
+		if cap(buffer) < readCount || cap(buffer) > maxBufferBytes {
+			buffer = make([]byte, readCount)
+		}
+		l.readBuffer = nil
+		if _, err := l.file.ReadAt(buffer[:readCount], offset); err != nil {
+			return nil, err
+		}
+		l.readBuffer, l.readOffset = buffer[:readCount], offset
+	}
+	return l.readBuffer[offset-l.readOffset:][:count], nil
+}
+
+// frame is a verified frame with its prefix.
+type frame []byte
+
+func (f frame) getKind() frameKind { return frameKind(f[8]) }
+func (f frame) getPayload() []byte { return f[framePrefixBytes:] }
+
+// readFrame returns a frame that is valid until its next call.
+func (l *logFile) readFrame(offset int64) (frame, error) {
+	prefix, err := l.readBytes(offset, framePrefixBytes)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := l.readBytes(offset, framePrefixBytes+int64(binary.LittleEndian.Uint32(prefix[4:])))
+	if err != nil {
+		return nil, err
+	}
+	if binary.LittleEndian.Uint32(encoded) != l.computeChecksum(offset, encoded) {
+		return nil, describeDamage("the frame at offset=%d has a wrong checksum", offset)
+	}
+	return encoded, nil
+}
+
+func (l *logFile) readPayload(offset int64, expected frameKind) ([]byte, error) {
+	f, err := l.readFrame(offset)
+	if err != nil {
+		return nil, err
+	}
+	if f.getKind() != expected {
+		return nil, describeDamage("the frame at offset=%d has kind=%d, expected %d", offset, f.getKind(), expected)
+	}
+	return f.getPayload(), nil
+}
+
+// visitFrames passes the frames from offset on to visit. It returns the end of the last one,
+// which is before the end of the file if a write was interrupted.
+func (l *logFile) visitFrames(offset, syncedLength int64, visit func(offset int64, f frame) error) (int64, error) {
+	for offset < max(l.length, syncedLength) {
+		f, err := l.readFrame(offset)
+		if errors.Is(err, ErrDamaged) && offset >= syncedLength {
+			break
+		}
+		if err == nil {
+			err = visit(offset, f)
+		}
+		if err != nil {
+			return 0, err
+		}
+		offset += int64(len(f))
+	}
+	return offset, nil
+}
+
+// publishSync records in the header that an fsync has covered length bytes, with a snapshot at replayOffset.
+func (l *logFile) publishSync(length, replayOffset int64) error {
+	header, err := readFileHeader(l.file)
+	if err != nil {
+		return err
+	}
+	header.SyncedLength, header.ReplayOffset = max(header.SyncedLength, length), max(header.ReplayOffset, replayOffset)
+	_, err = l.file.WriteAt(header.encode(), 0)
+	return err
+}

@@ -1,0 +1,163 @@
+package outbox
+
+import (
+	"context"
+	"crypto"
+	"errors"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// maxGroupedCommands bounds how long the loop holds the file's lock.
+const maxGroupedCommands = 1024
+
+// loopState is what only the loop may use.
+type loopState struct {
+	store *store
+	// nextSync is closed when the fsync that has not started yet has ended. It is nil if none is needed.
+	nextSync           chan struct{}
+	syncedReplayOffset int64
+
+	// followed members have their transfers read from each block. For those that are
+	// current, that has reached the end of a node's finalized chain at least once.
+	followed, current memberSet
+	// finalized is the latest block that was read, and branch the head's chain after it.
+	finalized sdk.BlockID
+	branch    []*blockView
+
+	chains     map[uint64]*chain // By sender, for those with queued payments.
+	signers    map[uint64]crypto.Signer
+	deliveries map[*delivery]bool
+	// scheduled chains may have transfers to submit, and take turns. blocked ones wait for the next head.
+	scheduled, blocked []*chain
+	// node is the one to which chain.heldCount refers.
+	node       *sdk.Client
+	batchLimit int
+	// refusedAt is when a node was last left for a refusal.
+	refusedAt time.Time
+	// idleBlockCount consecutive heads have included nothing of what waits.
+	idleBlockCount int
+	// contestedSender, unless nil, has lost a nonce to a transfer that node did not hold.
+	contestedSender *uint64
+	statistics      Statistics
+}
+
+func newLoopState() loopState {
+	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, deliveries: map[*delivery]bool{}, batchLimit: maxSubmitBatch}
+}
+
+type command struct {
+	run  func() error
+	done chan error
+}
+
+// execute runs a function on the loop, and returns when its changes are written. The function
+// returns only failures of the file, which stop the outbox. Once it has started, ctx has no effect.
+func (o *Outbox) execute(ctx context.Context, run func() error) error {
+	c := &command{run, make(chan error, 1)}
+	select {
+	case o.commands <- c:
+		return <-c.done
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	case <-o.ctx.Done():
+		return context.Cause(o.ctx)
+	}
+}
+
+// update is execute for a function that cannot fail.
+func (o *Outbox) update(ctx context.Context, run func()) error {
+	return o.execute(ctx, func() error {
+		run()
+		return nil
+	})
+}
+
+func (o *Outbox) runLoop() {
+	for o.ctx.Err() == nil {
+		select {
+		case first := <-o.commands:
+			o.runTransaction(first)
+		case <-o.ctx.Done():
+		}
+	}
+}
+
+// runTransaction runs first and the commands that are waiting, with one lock and one write.
+func (o *Outbox) runTransaction(first *command) {
+	group := []*command{first}
+	err := o.store.begin()
+	for index := 0; err == nil && index < len(group); index++ {
+		err = group[index].run()
+		if len(group) < maxGroupedCommands {
+			select {
+			case next := <-o.commands:
+				group = append(group, next)
+			default:
+			}
+		}
+	}
+	replayOffset := o.store.replayOffset
+	if err == nil {
+		err = o.store.commit()
+	}
+	if err != nil {
+		err = o.wrapFileError(errors.Join(err, o.store.log.unlock()))
+		o.cancel(err)
+	}
+	if o.store.replayOffset != replayOffset {
+		o.requestSync()
+	}
+	o.statistics.QueuedCount, o.statistics.FinalizedSlot = len(o.store.queue), o.finalized.Slot
+	o.publishedStatistics.Store(new(o.statistics))
+	for _, c := range group {
+		c.done <- err
+	}
+}
+
+// requestSync returns a channel that is closed when everything in the file so far is durable.
+func (o *Outbox) requestSync() <-chan struct{} {
+	if o.nextSync == nil {
+		o.nextSync = make(chan struct{})
+		o.syncSignal.notify()
+	}
+	return o.nextSync
+}
+
+// syncFile serves all the callers that arrive during one fsync with the next. The loop does not wait for it.
+func (o *Outbox) syncFile() {
+	for o.syncSignal.wait(o.ctx) {
+		var done chan struct{}
+		var length, replayOffset int64
+		err := o.update(o.ctx, func() {
+			done, o.nextSync = o.nextSync, nil
+			length, replayOffset = o.store.log.getEnd(), o.store.replayOffset
+		})
+		if err != nil {
+			return
+		}
+		if err := o.store.log.file.Sync(); err != nil {
+			o.cancel(o.wrapFileError(err)) // The kernel reports a failed write only once.
+			return
+		}
+		err = o.execute(o.ctx, func() error {
+			o.syncedReplayOffset = replayOffset
+			return o.store.log.publishSync(length, replayOffset)
+		})
+		if err != nil {
+			return
+		}
+		close(done)
+	}
+}
+
+// bindContext returns a context that also ends when the outbox stops.
+func (o *Outbox) bindContext(ctx context.Context) (_ context.Context, release func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	unregister := context.AfterFunc(o.ctx, func() { cancel(context.Cause(o.ctx)) })
+	return ctx, func() {
+		unregister()
+		cancel(nil)
+	}
+}

@@ -1,0 +1,135 @@
+package outbox
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// UETR is a payment's unique end-to-end transaction reference, a UUID.
+type UETR = sdk.UETR
+
+// NewUETR returns a random UETR. Store it before paying, so that a retry can use it again.
+func NewUETR() UETR { return sdk.NewUETR() }
+
+// ParseUETR parses a UUID.
+func ParseUETR(text string) (UETR, error) { return sdk.ParseUETR(text) }
+
+// Payment is an order to pay. Amount is in minor units.
+type Payment struct {
+	UETR                      UETR
+	Sender, Recipient, Amount uint64
+	// ExpirySlot is the last slot in which the payment may settle. Zero means that it
+	// never expires. A payment that the outbox knows keeps its first ExpirySlot.
+	ExpirySlot uint64
+	// Digest identifies the payment's business details, which stay off the chain. Zero means none.
+	// The same UETR with two different non-zero digests gives ErrConflict.
+	Digest Digest
+}
+
+// Digest is the first 16 bytes of a cryptographic hash.
+type Digest [16]byte
+
+func (p Payment) hasSameTerms(other Payment) bool {
+	return p.Sender == other.Sender && p.Recipient == other.Recipient && p.Amount == other.Amount
+}
+
+// conflictsWith reports whether two payments with one UETR are different payments.
+func (p Payment) conflictsWith(other Payment) bool {
+	return !p.hasSameTerms(other) || p.Digest != other.Digest && p.Digest != (Digest{}) && other.Digest != (Digest{})
+}
+
+func (p Payment) buildTransfer(nonce uint64, previousHash [8]byte) types.Transfer {
+	return types.Transfer{
+		Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Nonce: nonce,
+		PreviousHash: previousHash, ExpirySlot: cmp.Or(p.ExpirySlot, math.MaxUint64), Reference: p.UETR,
+	}
+}
+
+// decodeExpiry converts a transfer's expiry_slot to a Payment.ExpirySlot.
+func decodeExpiry(slot uint64) uint64 {
+	if slot == math.MaxUint64 {
+		return 0
+	}
+	return slot
+}
+
+func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result uint8) sdk.TransferStatus {
+	status, reason := types.DescribeResult(result)
+	return sdk.TransferStatus{ID: id, Status: sdk.Status(status), Finalized: true, Reason: reason, BlockSlot: block.Slot, BlockRoot: block.Root, Index: &index}
+}
+
+func (r *record) getStatus() sdk.TransferStatus {
+	return newFinalStatus(r.id, r.block, r.index, r.result)
+}
+
+var conflictStatus = sdk.TransferStatus{Status: sdk.StatusRejected, Reason: ReasonConflict, Finalized: true}
+
+// ReasonConflict is the reason of a queued payment whose UETR another copy of the
+// outbox has finalized with another recipient or amount. Its status is rejected.
+const ReasonConflict = "uetr_conflict"
+
+// Result is the state of a payment. Its ID may change until it is finalized.
+type Result struct {
+	Payment
+	sdk.TransferStatus
+	// IsNew is set by Check and Enqueue if neither the outbox nor the finalized chain had the UETR.
+	IsNew bool
+	// IsOutgoing and IsIncoming are set by Lookup if the outbox follows the sender's and the recipient's member.
+	IsOutgoing, IsIncoming bool
+}
+
+// The causes of a PaymentError, besides sdk.ErrKeyNotFound.
+var (
+	ErrConflict       = errors.New("the UETR belongs to another payment")
+	ErrUnknownAccount = errors.New("unknown account")
+	ErrMissingUETR    = errors.New("the UETR is nil")
+	ErrUnknownUETR    = errors.New("the outbox has no payment with this UETR")
+	ErrNotEnqueued    = errors.New("the payment was not enqueued")
+	ErrZeroAmount     = errors.New("amount=0, expected at least 1 minor unit")
+)
+
+// The failures of an outbox as a whole.
+var (
+	ErrClosed = errors.New("the outbox is closed")
+	// ErrDamaged reports a wrong checksum or a truncated file. Nothing is paid on the strength of such a file.
+	ErrDamaged = errors.New("the file is damaged")
+)
+
+// maxReportedErrors is the length of PaymentErrors.
+const maxReportedErrors = 20
+
+// PaymentError is the refusal of the payment at Index.
+type PaymentError struct {
+	Index int
+	UETR  UETR
+	Cause error
+}
+
+func (e *PaymentError) Error() string { return fmt.Sprintf("uetr=%s: %v", e.UETR, e.Cause) }
+
+// Unwrap returns the cause.
+func (e *PaymentError) Unwrap() error { return e.Cause }
+
+// PaymentErrors lists the first 20 refusals of a call. Nothing was stored.
+type PaymentErrors []*PaymentError
+
+func (e PaymentErrors) Error() string { return errors.Join(e.Unwrap()...).Error() }
+
+// Unwrap returns the refusals.
+func (e PaymentErrors) Unwrap() (errs []error) {
+	for _, err := range e {
+		errs = append(errs, err)
+	}
+	return errs
+}
+
+func (e *PaymentErrors) addError(index int, payment Payment, cause error) {
+	if len(*e) < maxReportedErrors {
+		*e = append(*e, &PaymentError{index, payment.UETR, cause})
+	}
+}

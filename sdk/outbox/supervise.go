@@ -1,0 +1,88 @@
+package outbox
+
+import (
+	"context"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// overdueSlots without an inclusion, the outbox asks whether the node still holds a sender's transfers.
+const overdueSlots = 2
+
+// superviseChains handles, twice a slot, what no event announces: a node that has lost its disk,
+// a rotated key, and blocked chains when no block comes.
+func (o *Outbox) superviseChains() {
+	for sdk.Sleep(o.ctx, o.slotDuration/2) == nil {
+		var overdue []batchItem
+		var node *sdk.Client
+		err := o.update(o.ctx, func() {
+			o.checkFailures()
+			o.unblockChains()
+			overdue, node = o.listOverdue(), o.node
+		})
+		if err == nil && len(overdue) > 0 {
+			err = o.queryStatuses(o.ctx, node, overdue)
+		}
+		if err != nil && o.ctx.Err() == nil {
+			o.warnings.addRetry(err)
+		}
+	}
+}
+
+func (o *Outbox) checkFailures() {
+	for _, c := range o.chains {
+		if c.failure != nil {
+			for d := range o.deliveries {
+				d.checkFailures()
+			}
+			return
+		}
+	}
+}
+
+// listOverdue returns the last acknowledged transfer of each sender that has waited too long.
+func (o *Outbox) listOverdue() (overdue []batchItem) {
+	deadline := time.Now().Add(-overdueSlots * o.slotDuration)
+	for _, c := range o.chains {
+		if c.heldCount > c.includedCount && c.checkedAt.Before(deadline) && len(overdue) < sdk.MaxBatchSize {
+			c.checkedAt = time.Now()
+			overdue = append(overdue, batchItem{chain: c, link: c.links[c.heldCount-1]})
+		}
+	}
+	return overdue
+}
+
+func (o *Outbox) queryStatuses(ctx context.Context, node *sdk.Client, items []batchItem) error {
+	ids := make([]types.TransferID, len(items))
+	for index, item := range items {
+		ids[index] = item.link.id
+	}
+	requestTime := time.Now()
+	answers, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.TransferStatus, error) {
+		if client != node {
+			return nil, nil // The new node gets every transfer anyway.
+		}
+		return client.GetTransferStatuses(ctx, ids)
+	})
+	if len(answers) == 0 {
+		return err
+	}
+	o.reportExchange(Exchange{Client: node, RequestTime: requestTime, Answers: answers}, items)
+	return o.update(ctx, func() {
+		for index, item := range items {
+			c, answer := item.chain, &answers[index]
+			position := c.findPosition(item.link)
+			switch {
+			case position < 0 || o.node != node:
+			case isAcknowledgement(answer, item.link):
+				o.applyAcknowledgement(c, position, answer)
+			case answer.Code == sdk.ErrTransferNotFound:
+				o.rewindChain(c, c.includedCount)
+			default:
+				o.applyRefusal(c, position, answer)
+			}
+		}
+	})
+}

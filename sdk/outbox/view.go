@@ -1,0 +1,135 @@
+package outbox
+
+import (
+	"context"
+	"sync"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// memberSet has one element for each member index.
+type memberSet [types.MaxMembers]bool
+
+func (s *memberSet) listMembers() (members []uint64) {
+	for member, isPresent := range s {
+		if isPresent {
+			members = append(members, uint64(member))
+		}
+	}
+	return members
+}
+
+// blockView has the transfers of a block that concern the outbox, in order. It is immutable.
+type blockView struct {
+	id         *sdk.BlockID // Links share it, and so do not retain the view.
+	parentRoot types.Root
+	transfers  []types.SignedTransfer
+	// For each transfer, its hash, its index in the block and its result.
+	hashes  []types.Root
+	indices []uint32
+	results []uint8
+
+	// The next fields are set in a view of outgoing transfers.
+	members memberSet
+	// isComplete is false if the owner of a sender was not known.
+	isComplete        bool
+	positionsBySender map[uint64][]int32
+}
+
+func newBlockView(block sdk.Block, isSelected func(transfer *types.Transfer, result uint8) bool) *blockView {
+	view := &blockView{id: new(block.BlockID), parentRoot: block.ParentRoot}
+	for index := range block.Body.Transfers {
+		if isSelected(&block.Body.Transfers[index].Transfer, block.Body.Results[index]) {
+			view.indices = append(view.indices, uint32(index))
+		}
+	}
+	view.transfers, view.results = make([]types.SignedTransfer, len(view.indices)), make([]uint8, len(view.indices))
+	for position, index := range view.indices {
+		view.transfers[position], view.results[position] = block.Body.Transfers[index], block.Body.Results[index]
+	}
+	view.hashes = types.HashTransfers(view.transfers)
+	return view
+}
+
+func newOutgoingView(block sdk.Block, owners []sdk.Owner, members *memberSet) *blockView {
+	isComplete := true
+	view := newBlockView(block, func(transfer *types.Transfer, _ uint8) bool {
+		isKnown := transfer.Sender < uint64(len(owners))
+		isComplete = isComplete && isKnown
+		return isKnown && members[owners[transfer.Sender].Member]
+	})
+	view.members, view.isComplete, view.positionsBySender = *members, isComplete, map[uint64][]int32{}
+	for position := range view.transfers {
+		sender := view.transfers[position].Transfer.Sender
+		view.positionsBySender[sender] = append(view.positionsBySender[sender], int32(position))
+	}
+	return view
+}
+
+func (v *blockView) getRecord(position int) record {
+	transfer := &v.transfers[position].Transfer
+	return record{
+		Payment: newPayment(transfer), id: types.NewTransferID(transfer.Sender, transfer.Nonce, v.hashes[position]),
+		block: *v.id, index: uint64(v.indices[position]), result: v.results[position],
+	}
+}
+
+// viewCache keeps the views of unfinalized blocks, so that their finality costs no download. It is safe for concurrent use.
+type viewCache struct {
+	mutex sync.Mutex
+	views map[types.Root]*blockView
+}
+
+// findView returns nil unless it has a view for exactly members.
+func (c *viewCache) findView(root types.Root, members *memberSet) *blockView {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if view := c.views[root]; view != nil && view.members == *members {
+		return view
+	}
+	return nil
+}
+
+// setViews replaces the content.
+func (c *viewCache) setViews(branch []*blockView) {
+	views := make(map[types.Root]*blockView, len(branch))
+	for _, view := range branch {
+		views[view.id.Root] = view
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.views = views
+}
+
+// visitFinalizedViews passes the complete view of each finalized block to visit, until it returns false.
+func (o *Outbox) visitFinalizedViews(ctx context.Context, client *sdk.Client, ids []sdk.BlockID, members *memberSet, visit func(*blockView) (bool, error)) error {
+	for ; len(ids) > 0; ids = ids[1:] {
+		view := o.views.findView(ids[0].Root, members)
+		if view == nil || !view.isComplete {
+			break
+		}
+		isContinued, err := visit(view)
+		if !isContinued || err != nil {
+			return err
+		}
+	}
+	for block, err := range o.verifier.ReadBlocks(ctx, client, ids) {
+		if err != nil {
+			return err
+		}
+		view := newOutgoingView(block, o.verifier.GetOwners(), members)
+		if !view.isComplete {
+			owners, err := o.verifier.GetBlockOwners(ctx, client, block)
+			if err != nil {
+				return err
+			}
+			view = newOutgoingView(block, owners, members)
+		}
+		isContinued, err := visit(view)
+		if !isContinued || err != nil {
+			return err
+		}
+	}
+	return nil
+}
