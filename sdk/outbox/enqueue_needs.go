@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -89,4 +91,23 @@ func (a *admission) screenFeed(ctx context.Context, member memberState) bool {
 		isListed[UETR(page.Items[index].Reference)] = true
 	}
 	return !slices.ContainsFunc(a.batch, func(payment Payment) bool { return isListed[payment.UETR] })
+}
+
+// fetchKeys asks a node only about a key that it does not find, which may have been rotated.
+func (a *admission) fetchKeys(ctx context.Context) {
+	var group errgroup.Group
+	group.SetLimit(queryConcurrency)
+	for sender, publicKey := range a.missingKeys {
+		query := &accountQuery{sender: sender, publicKey: publicKey, needsKey: true}
+		a.keys = setElement(a.keys, sender, query)
+		group.Go(func() error {
+			query.signer, query.keyError = a.findSigner(sender, publicKey)
+			if query.keyError == nil {
+				return nil
+			}
+			_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) (struct{}, error) { return struct{}{}, a.runQuery(ctx, client, query) })
+			return err
+		})
+	}
+	_ = group.Wait() // If no node can tell, the first keyError stands.
 }

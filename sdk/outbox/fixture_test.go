@@ -42,6 +42,7 @@ func (f *fixture) openThrough(path string, node int, transport http.RoundTripper
 	f.t.Helper()
 	box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.NewPool(node, transport), Keys: f.keys})
 	f.requireNoError(err)
+	f.t.Cleanup(func() { f.requireNoError(box.Close()) })
 	return box
 }
 

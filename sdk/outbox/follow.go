@@ -25,6 +25,10 @@ func (o *Outbox) followMember(member uint64) {
 }
 
 func (o *Outbox) followNodes() {
+	// The replay of the file may have started this goroutine. No proof may be verified before initializeState has set the pin.
+	if o.update(o.ctx, func() {}) != nil {
+		return
+	}
 	stop := o.nodes.Watch(o.handleEvent)
 	defer stop()
 	o.incomingSignal.notify()

@@ -93,12 +93,11 @@ func (o *Outbox) setBranch(branch []*blockView) {
 		}
 	}
 	o.branch = branch
-	isNewHead, hasInclusion := false, false
+	hasInclusion := false
 	for _, view := range branch {
 		if previousViews[view.id.Root] == view {
 			continue
 		}
-		isNewHead = true
 		for sender := range view.positionsBySender {
 			if c := o.chains[sender]; c != nil {
 				hasInclusion = true
@@ -107,7 +106,12 @@ func (o *Outbox) setBranch(branch []*blockView) {
 			}
 		}
 	}
-	if isNewHead {
+	headRoot := o.finalized.Root
+	if len(branch) > 0 {
+		headRoot = branch[len(branch)-1].id.Root
+	}
+	if headRoot != o.headRoot {
+		o.headRoot = headRoot
 		o.countIdleBlock(hasInclusion)
 		o.unblockChains()
 	}

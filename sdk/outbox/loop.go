@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -25,6 +26,7 @@ type loopState struct {
 	// finalized is the latest block that was read, and branch the head's chain after it.
 	finalized sdk.BlockID
 	branch    []*blockView
+	headRoot  types.Root
 
 	chains     map[uint64]*chain // By sender, for those with queued payments.
 	signers    map[uint64]crypto.Signer

@@ -25,7 +25,7 @@ type object = map[string]any
 
 var statusByCode = map[sdk.Code]int{
 	sdk.ErrMalformedRequest: http.StatusBadRequest, sdk.ErrNotFound: http.StatusNotFound, sdk.ErrTransferNotFound: http.StatusNotFound,
-	sdk.ErrHistoryUnavailable: http.StatusGone, sdk.ErrSyncing: http.StatusServiceUnavailable,
+	sdk.ErrHistoryUnavailable: http.StatusGone, sdk.ErrSyncing: http.StatusServiceUnavailable, sdk.ErrRateLimited: http.StatusTooManyRequests,
 }
 
 // ServeHTTP implements http.Handler.
@@ -44,6 +44,9 @@ func (n *Node) newRouter() *http.ServeMux {
 		"GET /eth/v1/beacon/genesis":                    n.serveGenesis,
 		"GET /eth/v1/beacon/headers/{id}":               n.withSnapshot(serveHeader),
 		"GET /puddlewick/v1/blocks/{id}":                n.withSnapshot(serveBlock),
+		"GET /puddlewick/v1/blocks/{id}/manifest":       n.withSnapshot(serveBlockManifest),
+		"GET /puddlewick/v1/blocks/{id}/parts/{index}":  n.withSnapshot(servePart),
+		"GET /puddlewick/v1/accounts/{index}/queue":     n.serveQueue,
 		"GET /puddlewick/v1/states/{id}":                n.withSnapshot(serveState),
 		"GET /puddlewick/v1/states/{id}/manifest":       n.withSnapshot(serveManifest),
 		"GET /puddlewick/v1/states/{id}/chunks/{index}": n.withSnapshot(serveChunk),
@@ -174,6 +177,36 @@ func serveBlock(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	return ssz.MarshalUnchecked(snapshot.Block)
 }
 
+func serveBlockManifest(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
+	manifest, _ := types.SplitBlock(snapshot.Block)
+	return ssz.MarshalUnchecked(manifest)
+}
+
+func servePart(request *http.Request, snapshot consensus.Snapshot, _ bool) any {
+	_, parts := types.SplitBlock(snapshot.Block)
+	if index := parseUint(request.PathValue("index")); index < uint64(len(parts)) {
+		return ssz.MarshalUnchecked(&parts[index])
+	}
+	return sdk.ErrNotFound
+}
+
+func (n *Node) serveQueue(request *http.Request) any {
+	sender, fromNonce := parseUint(request.PathValue("index")), parseUint(request.URL.Query().Get("from_nonce"))
+	if n.behavior.IsSyncing {
+		return sdk.ErrSyncing
+	}
+	if sender >= uint64(len(n.network.getHead().State.Accounts)) {
+		return sdk.ErrNotFound
+	}
+	encoded := []byte{}
+	for _, signed := range n.getQueue(sender) {
+		if signed.Transfer.Nonce >= fromNonce {
+			encoded = append(encoded, ssz.MarshalUnchecked(&signed)...)
+		}
+	}
+	return encoded
+}
+
 func serveState(_ *http.Request, snapshot consensus.Snapshot, _ bool) any {
 	return ssz.MarshalUnchecked(snapshot.State)
 }
@@ -213,7 +246,7 @@ func (n *Node) serveCheckpoint(*http.Request) any {
 
 func (n *Node) serveHeaders(request *http.Request) any {
 	fromSlot, count := parseUint(request.URL.Query().Get("from_slot")), parseUint(request.URL.Query().Get("count"))
-	if fromSlot < n.behavior.EarliestSlot {
+	if max(fromSlot, 1) < n.behavior.EarliestSlot {
 		return sdk.ErrHistoryUnavailable
 	}
 	var headers types.Headers
@@ -269,6 +302,9 @@ func formatAnswer(status sdk.TransferStatus) object {
 func (n *Node) serveSubmission(request *http.Request) any {
 	if n.behavior.IsSyncing {
 		return sdk.ErrSyncing
+	}
+	if n.behavior.IsRateLimited {
+		return sdk.ErrRateLimited
 	}
 	body, err := io.ReadAll(request.Body)
 	var answers []object

@@ -133,10 +133,21 @@ func (n *Network) Reorganize() {
 // Finalize finalizes the head's parent.
 func (n *Network) Finalize() {
 	defer n.lock()()
-	if len(n.chain)-2 <= n.finalizedIndex {
-		return
+	if len(n.chain)-2 > n.finalizedIndex {
+		n.adoptRecord(len(n.chain)-2, n.buildRecord())
 	}
-	n.finalizedIndex, n.records = len(n.chain)-2, append(n.records, n.buildRecord())
+}
+
+// FinalizeHead finalizes the head with a block proof.
+func (n *Network) FinalizeHead() {
+	defer n.lock()()
+	if head := n.getHead(); len(n.chain)-1 > n.finalizedIndex {
+		n.adoptRecord(len(n.chain)-1, n.builder.BuildBlockRecord(head, builder.GetGroupIDs(head.State.Core.Sets)))
+	}
+}
+
+func (n *Network) adoptRecord(finalizedIndex int, record types.FinalizedRecord) {
+	n.finalizedIndex, n.records = finalizedIndex, append(n.records, record)
 	header := n.chain[n.finalizedIndex].Block.Header
 	for _, node := range n.Nodes {
 		node.dropFinalizedTransfers()

@@ -17,6 +17,8 @@ type Behavior struct {
 	IsPaused bool
 	// IsSyncing answers only for finalized data.
 	IsSyncing bool
+	// IsRateLimited answers every submission with 429.
+	IsRateLimited bool
 	// LosesResponses processes a submission and then fails the request.
 	LosesResponses bool
 	// WithholdsTransfers acknowledges transfers but never forwards them.
@@ -54,7 +56,8 @@ func newNode(network *Network, index int) *Node {
 // SetBehavior replaces the node's failures.
 func (n *Node) SetBehavior(behavior Behavior) {
 	defer n.network.lock()()
-	if n.behavior = behavior; behavior.IsDown {
+	n.behavior = behavior
+	if behavior.IsDown {
 		for subscriber := range n.subscribers {
 			close(subscriber)
 		}

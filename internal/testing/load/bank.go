@@ -2,6 +2,9 @@ package load
 
 import (
 	"context"
+	"crypto"
+	"fmt"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -9,211 +12,110 @@ import (
 	"puddlewick.example/puddlewick/internal/testing/traffic"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-// maxSigningBatch keeps a bulk file's first rows from waiting for its last signature.
-const maxSigningBatch = 2048
-
-// entry is a signed transfer without a final result. Its first five fields are immutable.
-type entry struct {
-	signed types.SignedTransfer
-	id     types.TransferID
-	row    uint64
-	offset time.Duration // The intended submit time. Times are relative to the run's start.
-	phase  traffic.Phase
-
-	isAcknowledged bool
-	acknowledgedAt time.Duration // The latest acknowledgement.
-	includedIn     *block        // The latest head block that included it, or nil.
-	includedAt     time.Duration
-}
-
-// senderQueue has one account's entries. firstNonce <= includedNonce, and sendNonce may be anywhere.
-type senderQueue struct {
-	entries       []*entry // Consecutive nonces from firstNonce on.
-	firstNonce    uint64
-	includedNonce uint64 // The first that the bank's head does not include.
-	sendNonce     uint64 // The next to submit.
-	retryAt       time.Duration
-	isScheduled   bool // It is in bank.scheduled or in a request.
-}
-
-func (q *senderQueue) getEntry(nonce uint64) *entry {
-	if index := nonce - q.firstNonce; index < uint64(len(q.entries)) {
-		return q.entries[index]
-	}
-	return nil
-}
+const (
+	// After n rows, a bank collects the next for n * batchIntervalPerRow, and at most for maxBatchInterval.
+	// Forty banks that each submitted as often as an outbox may would spend a small network's CPU on requests.
+	batchIntervalPerRow = 5 * time.Millisecond
+	maxBatchInterval    = 50 * time.Millisecond
+	// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
+	maxEnqueueBatch = 16_384
+)
 
 type numberedRow struct {
 	traffic.Row
 	number uint64
 }
 
-// session is a bank's use of one node. Its context ends when the bank fails over.
-type session struct {
-	Node
-	position int // In bank.nodes.
-	ctx      context.Context
-	cancel   context.CancelCauseFunc
+// entry is a row without a final result. Times are relative to the run's start.
+type entry struct {
+	offset       time.Duration // The intended submit time.
+	includedAt   time.Duration
+	includedSlot uint64
+	phase        traffic.Phase
+
+	isSubmitted, isAcknowledged, isIncluded bool
 }
 
-// bank is one member. It has five goroutines: signRows, submitEntries, followChain, superviseNode and returnToOwnNode.
+// bank is one member. It pays through its own outbox, pool and event stream, as a real bank does.
 type bank struct {
 	*run
-	member      uint64
-	nodes       []Node
-	rowSignal   chan struct{}
-	entrySignal chan struct{}
-	signer      Signer // Only signRows uses it.
+	member       uint64
+	nodes        *sdk.Pool
+	indexByNode  map[*sdk.Client]int
+	outbox       *outbox.Outbox
+	rows         *queue[numberedRow]
+	statusEvents *queue[statusEvent]
 
-	mutex          sync.Mutex // Guards the fields below, and the entries and queues.
-	rows           []numberedRow
-	queues         map[uint64]*senderQueue
-	scheduled      []*senderQueue // Those that may have entries to submit, in round-robin order.
-	session        *session
-	finalizedRoot  types.Root
-	finalizedSlot  uint64
-	branch         []*block // The head's chain after the finalized block.
-	idleBlockCount int      // Consecutive head blocks that included none of the bank's waiting transfers.
-	uncheckedRows  []statusCheck
+	mutex         sync.Mutex       // Guards the fields below.
+	entries       map[uint64]entry // By row.
+	uncheckedRows []statusEvent
 }
 
-func newBank(ctx context.Context, r *run, member uint64) *bank {
-	b := &bank{
-		run: r, member: member, nodes: r.BankNodes[member], rowSignal: make(chan struct{}, 1), entrySignal: make(chan struct{}, 1),
-		signer:        Signer{GenesisRoot: r.Chain.GenesisRoot, GetAccountKey: r.GetAccountKey, Accounts: r.headAccounts, ExpirySlot: r.ExpirySlot},
-		queues:        map[uint64]*senderQueue{},
-		finalizedRoot: r.Initial.Block.Root(), finalizedSlot: r.Initial.Block.Header.Slot,
+// accountKeys implements sdk.Keys.
+type accountKeys struct{ *run }
+
+func (k accountKeys) GetKey(account uint64, _ types.EdKey) (crypto.Signer, error) {
+	return k.GetAccountKey(account), nil
+}
+
+func (r *run) newPool(nodes []Node, onFailover func(previous, next *sdk.Client, cause error)) (*sdk.Pool, error) {
+	clients := make([]*sdk.Client, len(nodes))
+	for position, node := range nodes {
+		clients[position] = node.API
 	}
-	b.openSession(ctx, 0)
-	return b
+	return sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: r.Chain.GenesisRoot, Verifier: r.Verifier, OnFailover: onFailover})
 }
 
-func notify(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
+func (r *run) openBank(member uint64, directory string) (b *bank, err error) {
+	b = &bank{run: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](), statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
+	for _, node := range r.BankNodes[member] {
+		b.indexByNode[node.API] = node.Index
 	}
+	b.nodes, err = r.newPool(r.BankNodes[member], b.handleFailover)
+	if err != nil {
+		return nil, err
+	}
+	b.outbox, err = outbox.Open(filepath.Join(directory, fmt.Sprintf("member-%d.outbox", member)), outbox.Options{
+		Config: r.Chain.Config, Nodes: b.nodes, Keys: accountKeys{r}, DeliverAll: true, OnStatus: b.handleStatus,
+		Testing: outbox.Testing{
+			OnSigned: b.handleSigned, OnExchange: b.handleExchange, InitialState: r.Initial.State, InitialMember: member,
+			DisableResubmission: r.DisableResubmission, AllowZeroAmounts: true,
+		},
+	})
+	return b, err
 }
 
-// addRow never blocks: the load is open-loop.
-func (b *bank) addRow(row numberedRow) {
-	b.mutex.Lock()
-	b.rows = append(b.rows, row)
-	b.mutex.Unlock()
-	notify(b.rowSignal)
-}
-
-func (b *bank) signRows(ctx context.Context) {
-	for {
-		select {
-		case <-b.rowSignal:
-		case <-ctx.Done():
-			return
-		}
-		b.mutex.Lock()
-		rows := b.rows
-		b.rows = nil
-		b.mutex.Unlock()
-		for batch := range slices.Chunk(rows, maxSigningBatch) {
-			if ctx.Err() == nil {
-				b.enqueueEntries(b.signBatch(batch))
+// enqueueRows is apart from the dispatcher, which must never block: the load is open-loop.
+func (b *bank) enqueueRows(ctx context.Context) {
+	for rows := range b.rows.takeBatches(ctx) {
+		nextAt := time.Now().Add(min(time.Duration(len(rows))*batchIntervalPerRow, maxBatchInterval))
+		for batch := range slices.Chunk(rows, maxEnqueueBatch) {
+			_, err := b.outbox.Enqueue(ctx, b.addEntries(batch))
+			if err != nil && ctx.Err() == nil {
+				b.addProblem(fmt.Errorf("the outbox of member=%d refused rows from row=%d: %w", b.member, batch[0].number, err))
 			}
 		}
+		_ = sdk.Sleep(ctx, time.Until(nextAt)) // takeBatches tests ctx.
 	}
 }
 
-func (b *bank) signBatch(numberedRows []numberedRow) []*entry {
-	rows, entries := make([]traffic.Row, len(numberedRows)), make([]*entry, len(numberedRows))
-	for index, row := range numberedRows {
-		rows[index] = row.Row
-	}
-	transfers, ids := b.signer.SignRows(rows)
-	for index, row := range numberedRows {
-		entries[index] = &entry{signed: transfers[index], id: ids[index], row: row.number, offset: row.Offset, phase: row.Phase}
-	}
-	return entries
-}
-
-func (b *bank) enqueueEntries(entries []*entry) {
-	if b.Hooks.OnSigned != nil {
-		for _, e := range entries {
-			b.Hooks.OnSigned(Signed{Row: e.row, Transfer: e.signed, ID: e.id, IntendedTime: b.Start.Add(e.offset), Phase: e.phase})
-		}
-	}
-	delay := Seconds((time.Since(b.Start) - entries[0].offset).Seconds())
-	b.statistics.update(func(s *statistics) { s.report.MaxSigningDelay = max(s.report.MaxSigningDelay, delay) })
+func (b *bank) addEntries(rows []numberedRow) []outbox.Payment {
+	payments := make([]outbox.Payment, len(rows))
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	for _, e := range entries {
-		queue := b.queues[e.id.Sender()]
-		if queue == nil {
-			queue = &senderQueue{firstNonce: e.id.Nonce(), includedNonce: e.id.Nonce(), sendNonce: e.id.Nonce()}
-			b.queues[e.id.Sender()] = queue
-		}
-		queue.entries = append(queue.entries, e)
-		b.scheduleQueue(queue)
+	for index, row := range rows {
+		payments[index] = outbox.Payment{UETR: newUETR(row.number), Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, ExpirySlot: b.ExpirySlot}
+		b.entries[row.number] = entry{offset: row.Offset, phase: row.Phase}
 	}
+	return payments
 }
 
-// scheduleQueue needs the mutex.
-func (b *bank) scheduleQueue(queue *senderQueue) {
-	if !queue.isScheduled {
-		queue.isScheduled, b.scheduled = true, append(b.scheduled, queue)
-		notify(b.entrySignal)
-	}
-}
-
-// rewindQueue makes the bank submit again from nonce on. It needs the mutex.
-func (b *bank) rewindQueue(queue *senderQueue, nonce uint64) {
-	if !b.DisableResubmission && nonce < queue.sendNonce {
-		queue.sendNonce = nonce
-		b.scheduleQueue(queue)
-	}
-}
-
-// openSession needs the mutex.
-func (b *bank) openSession(ctx context.Context, position int) {
-	b.session, b.idleBlockCount = &session{Node: b.nodes[position], position: position}, 0
-	b.session.ctx, b.session.cancel = context.WithCancelCause(ctx)
-}
-
-func (b *bank) getSession() *session {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.session
-}
-
-// failOver leaves the node of failed, unless the bank has left it already. It then
-// pauses briefly, which bounds the rate of attempts when every node is down.
-func (b *bank) failOver(ctx context.Context, failed *session, cause error) {
-	b.switchNode(ctx, failed, (failed.position+1)%len(b.nodes), cause)
-	_ = sdk.Sleep(ctx, batchInterval) // The caller's loop tests ctx.
-}
-
-func (b *bank) switchNode(ctx context.Context, previous *session, position int, cause error) {
-	b.mutex.Lock()
-	isCurrent := b.session == previous && ctx.Err() == nil
-	if isCurrent {
-		previous.cancel(cause)
-		b.openSession(ctx, position)
-		for _, queue := range b.queues {
-			b.rewindQueue(queue, queue.includedNonce)
-		}
-	}
-	next := b.session
-	b.mutex.Unlock()
-	if isCurrent {
-		b.statistics.update(func(s *statistics) { s.report.FailoverCount++ })
-		if b.Hooks.OnFailover != nil {
-			b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: previous.Index, ToNode: next.Index, Cause: cause})
-		}
-	}
-}
-
-func (b *bank) reportAnswer(requestTime, at time.Time, node int, row uint64, source AnswerSource, status sdk.TransferStatus) {
-	if b.Hooks.OnAnswer != nil {
-		b.Hooks.OnAnswer(Answer{RequestTime: requestTime, Time: at, Node: node, Row: row, Source: source, TransferStatus: status})
+func (b *bank) handleFailover(previous, next *sdk.Client, cause error) {
+	b.statistics.update(func(s *statistics) { s.report.FailoverCount++ })
+	if b.Hooks.OnFailover != nil {
+		b.Hooks.OnFailover(Failover{Time: time.Now(), Member: b.member, FromNode: b.indexByNode[previous], ToNode: b.indexByNode[next], Cause: cause})
 	}
 }

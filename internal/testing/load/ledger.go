@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // ledger replays the balances and nonces of the finalized chain. It shares no
@@ -32,24 +33,22 @@ func newLedger(initial *consensus.Snapshot) *ledger {
 	return l
 }
 
-// applyBlock replays a finalized block, unless it has done so before.
-func (l *ledger) applyBlock(b *block) error {
-	if l.rootBySlot[b.slot] == b.root {
-		return nil
+// applyBlock replays the next finalized block, and returns the first difference from it.
+func (l *ledger) applyBlock(block sdk.Block) (firstError error) {
+	if block.ParentRoot != l.root {
+		firstError = fmt.Errorf("P1: finalized block=%s at slot=%d conflicts with finalized block=%s at slot=%d", block.Root, block.Slot, l.root, l.slot)
 	}
-	if b.parentRoot != l.root {
-		return fmt.Errorf("P1: finalized block=%s at slot=%d conflicts with finalized block=%s at slot=%d", b.root, b.slot, l.root, l.slot)
-	}
-	l.slot, l.root, l.rootBySlot[b.slot] = b.slot, b.root, b.root
-	var firstError error
-	for index := range b.transfers {
-		if err := l.applyTransfer(&b.transfers[index], b.results[index]); err != nil && firstError == nil {
-			firstError = fmt.Errorf("transfer at slot=%d index=%d: %w", b.slot, index, err)
+	l.slot, l.root, l.rootBySlot[block.Slot] = block.Slot, block.Root, block.Root
+	for index := range block.Body.Transfers {
+		err := l.applyTransfer(&block.Body.Transfers[index].Transfer, block.Body.Results[index])
+		if err != nil && firstError == nil {
+			firstError = fmt.Errorf("transfer at slot=%d index=%d: %w", block.Slot, index, err)
 		}
 	}
-	for _, signed := range b.operations {
-		if err := l.applyOperation(signed.Operation); err != nil && firstError == nil {
-			firstError = fmt.Errorf("operation at slot=%d: %w", b.slot, err)
+	for _, signed := range block.Body.Operations {
+		err := l.applyOperation(signed.Operation)
+		if err != nil && firstError == nil {
+			firstError = fmt.Errorf("operation at slot=%d: %w", block.Slot, err)
 		}
 	}
 	return firstError

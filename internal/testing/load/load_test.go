@@ -23,7 +23,7 @@ import (
 func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int), configure func(*sdktest.Network, *Options)) (report *Report, network *sdktest.Network) {
 	synctest.Test(t, func(t *testing.T) {
 		network = sdktest.NewNetwork(1, 3)
-		options := Options{Chain: network.Chain, GetAccountKey: network.GetAccountKey, DrainSlots: 60}
+		options := Options{Chain: network.Chain, Verifier: network.NewPool(0, network).GetVerifier(), Directory: t.TempDir(), GetAccountKey: network.GetAccountKey, DrainSlots: 60}
 		for member := range sdktest.MemberCount {
 			var nodes []Node
 			for offset := range network.Nodes {
@@ -189,14 +189,6 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 		"STATUS-1": func(path string, body []byte) []byte {
 			return bytes.Replace(body, []byte(`"status":"settled"`), []byte(`"status":"expired"`), 1)
 		},
-		"STF-TRANSFER-6": func(path string, body []byte) []byte {
-			if strings.Contains(path, "/blocks/") && body[len(body)-1] == types.ResultInsufficientFunds {
-				body[len(body)-1] = types.ResultSettled
-			} else if strings.Contains(path, "/blocks/") && len(body) > 2000 {
-				body[len(body)-1] = types.ResultInsufficientFunds
-			}
-			return body
-		},
 		"account=15 has balance": func(path string, body []byte) []byte {
 			if strings.HasSuffix(path, "/states/finalized") {
 				balance := body[len(body)-32:]
@@ -220,16 +212,23 @@ func TestWrongAnswersAreCaught(t *testing.T) {
 	}
 }
 
-func TestLedgerDetectsTwoFinalizedChains(t *testing.T) {
+func TestLedgerDetectsWrongBlocks(t *testing.T) {
 	origin := sdktest.NewNetwork(1, 0).GetFinalizedChain()[0]
-	l, first := newLedger(&origin), &block{root: types.Root{1}, parentRoot: origin.Block.Root(), slot: 1}
-	for range 2 {
-		if err := l.applyBlock(first); err != nil {
-			t.Fatal(err)
-		}
+	newBlock := func(slot uint64, result uint8) sdk.Block {
+		body := &types.BlockBody{Transfers: []types.SignedTransfer{{Transfer: types.Transfer{Recipient: 1, Amount: 5, ExpirySlot: 9}}}, Results: []uint8{result}}
+		return sdk.Block{BlockID: sdk.BlockID{Slot: slot, Root: types.Root{byte(slot)}}, ParentRoot: origin.Block.Root(), Body: body}
 	}
-	if l.applyBlock(&block{root: types.Root{2}, parentRoot: first.parentRoot, slot: 2}) == nil {
-		t.Fatal("P1: a sibling of the finalized block was accepted")
+	l := newLedger(&origin)
+	if err := l.applyBlock(newBlock(1, types.ResultSettled)); err != nil {
+		t.Fatal(err)
+	}
+	for expected, err := range map[string]error{
+		"P1":             l.applyBlock(newBlock(2, types.ResultSettled)),
+		"STF-TRANSFER-6": newLedger(&origin).applyBlock(newBlock(1, types.ResultInsufficientFunds)),
+	} {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error=%v, expected %s", err, expected)
+		}
 	}
 }
 

@@ -1,10 +1,9 @@
 // Package load replays a trace open-loop, as the member banks would, and checks
 // every result against its own replay of the ledger (docs/bank/load.md).
 //
-// Each member is one bank with its own node, event stream and queue. A bank takes
-// the times of inclusion and finality from its own node's events. The blocks that
-// those events name are downloaded once and shared, so the cost of observing does
-// not grow with the number of banks (journal/load-generator.md).
+// Each member is one bank, which pays through package outbox with its own file, pool and event
+// stream. The banks share one verifier, so that a block is downloaded and verified once, and the
+// cost of observing does not grow with their number (journal/load-generator.md).
 package load
 
 import (
@@ -25,9 +24,10 @@ type Node struct {
 	API        *sdk.Client
 }
 
-// Options configures Run. NewOptions fills in the first three fields.
+// Options configures Run. NewOptions fills in the first four fields.
 type Options struct {
-	Chain consensus.Chain
+	Chain    consensus.Chain
+	Verifier *sdk.Verifier
 	// BankNodes[m] lists the nodes that member m uses, in failover order.
 	BankNodes [][]Node
 	// GetAccountKey is called once for each sender, concurrently.
@@ -48,7 +48,11 @@ type Options struct {
 	// StatusCheckInterval n makes a bank ask its node for the final status of every
 	// nth row, and compare it with the finalized block. Zero means every row.
 	StatusCheckInterval uint64
-	Hooks               Hooks
+	// Directory is where the outboxes get a temporary directory. Empty means that of the system.
+	Directory string
+	// IsNodeFaulty, unless nil, exempts a node's wrong answers from Report.Problems.
+	IsNodeFaulty func(node int) bool
+	Hooks        Hooks
 }
 
 // Hooks receive what the banks send and get back. Any may be nil. They are called
@@ -75,7 +79,7 @@ type Signed struct {
 // AnswerSource tells how a bank learned an Answer.
 type AnswerSource string
 
-// The sources. For the last two, the status is read from the block that the event names.
+// The sources. The last two are the outbox's word, from a verified block, while it used that node.
 const (
 	SourceSubmission     AnswerSource = "submission"
 	SourceStatusQuery    AnswerSource = "status"
@@ -111,14 +115,16 @@ type Progress struct {
 
 // NewOptions returns the options for a development network or a test deployment.
 func NewOptions(directory *devnetdir.Directory) (Options, error) {
-	options := Options{Chain: directory.Network.GetChain(), GetAccountKey: directory.Seed.DeriveAccountKey}
+	verifier, err := sdk.NewVerifier(directory.Network)
+	if err != nil {
+		return Options{}, err
+	}
+	options := Options{Chain: directory.Network.GetChain(), Verifier: verifier, GetAccountKey: directory.Seed.DeriveAccountKey}
 	for member := range directory.MemberCount {
 		clientOptions, err := sdk.ReadOptions(directory.GetTokenPath(member), directory.GetAuthorityPath())
 		if err != nil {
 			return Options{}, err
 		}
-		// A paused node costs a bank one timeout.
-		clientOptions.Timeout = max(2*getSlotDuration(options.Chain.Config), minRequestTimeout)
 		var nodes []Node
 		for _, node := range directory.GetMemberNodes(member) {
 			client, err := sdk.NewClient(node.APIURL, clientOptions)
@@ -131,8 +137,6 @@ func NewOptions(directory *devnetdir.Directory) (Options, error) {
 	}
 	return options, nil
 }
-
-const minRequestTimeout = 5 * time.Second
 
 func getSlotDuration(config types.Config) time.Duration {
 	return time.Duration(config.SlotDurationMs) * time.Millisecond

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/traffic"
-	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // maxProblemCount is the number of wrong answers after which a run stops.
@@ -62,7 +62,7 @@ type Report struct {
 	// finalized transfers over the time from the start to the last inclusion.
 	OfferedPerSecond  float64 `json:"offered_per_second"`
 	IncludedPerSecond float64 `json:"included_per_second"`
-	// MaxSigningDelay is the longest time from a row's intended time to its signature.
+	// MaxSigningDelay is the longest time from a row's intended time to its first submission.
 	// It is the generator's own share of the latencies.
 	MaxSigningDelay Seconds `json:"max_signing_delay_seconds"`
 	ResentCount     uint64  `json:"resent_count"`
@@ -144,6 +144,8 @@ type statistics struct {
 	phases        [traffic.PhaseCount]latencySamples
 	lastOffset    time.Duration
 	lastInclusion time.Duration
+	// resultBlocks has every block in which a bank has a result.
+	resultBlocks map[sdk.BlockID]bool
 }
 
 func (s *statistics) update(change func(*statistics)) {
@@ -164,17 +166,18 @@ func (s *statistics) addRow(row traffic.Row) {
 	s.lastOffset = row.Offset
 }
 
-func (s *statistics) addInclusion(e *entry) {
+func (s *statistics) addInclusion(e entry) {
 	s.overall.inclusion.addLatency(e.includedAt - e.offset)
 	s.phases[e.phase].inclusion.addLatency(e.includedAt - e.offset)
 }
 
-func (s *statistics) addResult(e *entry, result uint8, finalizedAt time.Duration) {
+func (s *statistics) addResult(e entry, result *sdk.TransferStatus, finalizedAt time.Duration) {
 	s.progress.Finalized++
-	switch result {
-	case types.ResultSettled:
+	s.resultBlocks[sdk.BlockID{Slot: result.BlockSlot, Root: result.BlockRoot}] = true
+	switch result.Status {
+	case sdk.StatusSettled:
 		s.report.Transfers.Settled++
-	case types.ResultExpired:
+	case sdk.StatusExpired:
 		s.report.Transfers.Expired++
 	default:
 		s.report.Transfers.Rejected++

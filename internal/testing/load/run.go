@@ -7,12 +7,12 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/traffic"
-	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -22,20 +22,18 @@ const (
 	dispatchInterval = 2 * time.Millisecond
 	// statusGraceSlots bounds the wait for status checks once every transfer is final.
 	statusGraceSlots = 8
+	pollInterval     = 50 * time.Millisecond
 )
 
 // run is the state that the banks share.
 type run struct {
 	Options
-	slotDuration time.Duration
-	headAccounts []types.Account // Where each sender's chain starts.
-	banks        []*bank
-	blocks       *blockCache
-	statistics   statistics
-	stop         context.CancelFunc
-
-	ledgerMutex sync.Mutex
-	ledger      *ledger
+	slotDuration    time.Duration
+	banks           []*bank
+	outboxDirectory string
+	statistics      statistics
+	stop            context.CancelFunc
+	ledger          *ledger // followLedger owns it while the banks run.
 }
 
 // Run submits the rows of source at their offsets. It returns when every transfer is
@@ -50,31 +48,31 @@ func Run(ctx context.Context, source traffic.Source, options Options) (*Report, 
 	return prepared.Run(ctx, source)
 }
 
-// Prepared is a run that has its initial state. Its Start may still be set.
+// Prepared is a run that has its initial state and its outboxes, which Run removes. Its Start may still be set.
 type Prepared struct{ *run }
 
 // GetProgress may be called at any time.
 func (p Prepared) GetProgress() Progress { return p.statistics.getProgress() }
 
 // Run is the second half of the function Run. Call it once.
-func (p Prepared) Run(ctx context.Context, source traffic.Source) (_ *Report, err error) {
+func (p Prepared) Run(ctx context.Context, source traffic.Source) (*Report, error) {
 	r := p.run
+	defer r.closeBanks()
 	if r.Start.IsZero() {
 		r.Start = time.Now()
 	}
 	bankContext, stop := context.WithCancel(ctx)
 	r.stop = stop
-	for member := range r.BankNodes {
-		r.banks = append(r.banks, newBank(bankContext, r, uint64(member)))
-	}
 	var goroutines sync.WaitGroup
+	loops := []func(context.Context){r.reportProgress, r.followLedger}
 	for _, b := range r.banks {
-		for _, loop := range []func(context.Context){b.signRows, b.submitEntries, b.followChain, b.superviseNode, b.returnToOwnNode} {
-			goroutines.Go(func() { loop(bankContext) })
-		}
+		loops = append(loops, b.enqueueRows, b.recordStatuses, b.checkFinalStatuses)
 	}
-	goroutines.Go(func() { r.reportProgress(bankContext) })
-	if err = r.dispatchRows(bankContext, source); err == nil {
+	for _, loop := range loops {
+		goroutines.Go(func() { loop(bankContext) })
+	}
+	err := r.dispatchRows(bankContext, source)
+	if err == nil {
 		r.waitForResults(bankContext)
 	}
 	stop()
@@ -82,13 +80,11 @@ func (p Prepared) Run(ctx context.Context, source traffic.Source) (_ *Report, er
 	if err != nil {
 		return nil, err
 	}
-	r.checkBalances(ctx)
 	for _, b := range r.banks {
-		b.addUnresolvedInclusions()
-		for _, node := range b.nodes {
-			node.API.Close()
-		}
+		b.finishRun()
 	}
+	r.checkBalances(ctx)
+	r.checkResultBlocks()
 	return r.statistics.buildReport(), nil
 }
 
@@ -98,16 +94,48 @@ func Prepare(ctx context.Context, options Options) (Prepared, error) {
 		return Prepared{}, errors.New("BankNodes is empty or has an empty list, expected a node for each member")
 	}
 	r := &run{Options: options, slotDuration: getSlotDuration(options.Chain.Config)}
-	if r.Initial != nil {
-		r.headAccounts = r.Initial.State.Accounts
-	} else if err := r.fetchInitialState(ctx); err != nil {
-		return Prepared{}, err
+	if r.Initial == nil {
+		if err := r.fetchInitialState(ctx); err != nil {
+			return Prepared{}, err
+		}
 	}
-	r.ledger, r.blocks = newLedger(r.Initial), newBlockCache(r.headAccounts)
-	r.ExpirySlot = cmp.Or(r.ExpirySlot, math.MaxUint64)
+	r.ledger, r.statistics.resultBlocks = newLedger(r.Initial), map[sdk.BlockID]bool{}
 	r.DrainSlots = cmp.Or(r.DrainSlots, defaultDrainSlots)
 	r.StatusCheckInterval = cmp.Or(r.StatusCheckInterval, 1)
+	err := r.openBanks()
+	// The head may have transfers of an earlier run. An outbox that met them as conflicts would count as a wrong answer.
+	for index := 0; err == nil && options.Initial == nil && index < len(r.banks); index++ {
+		err = r.banks[index].outbox.CatchUp(ctx)
+	}
+	if err != nil {
+		r.closeBanks()
+		return Prepared{}, err
+	}
 	return Prepared{r}, nil
+}
+
+func (r *run) openBanks() (err error) {
+	r.outboxDirectory, err = os.MkdirTemp(r.Directory, "puddlewick-load-")
+	if err != nil {
+		return err
+	}
+	for member := range r.BankNodes {
+		b, err := r.openBank(uint64(member), r.outboxDirectory)
+		if err != nil {
+			return err
+		}
+		r.banks = append(r.banks, b)
+	}
+	return nil
+}
+
+// closeBanks ignores failures: the outboxes are of no use after the run.
+func (r *run) closeBanks() {
+	for _, b := range r.banks {
+		_ = b.outbox.Close()
+		b.nodes.Close()
+	}
+	_ = os.RemoveAll(r.outboxDirectory)
 }
 
 func (r *run) dispatchRows(ctx context.Context, source traffic.Source) error {
@@ -115,18 +143,19 @@ func (r *run) dispatchRows(ctx context.Context, source traffic.Source) error {
 	var now time.Duration = math.MinInt64
 	for row := range source {
 		if row.Offset > now {
-			if now = time.Since(r.Start); row.Offset > now {
+			now = time.Since(r.Start)
+			if row.Offset > now {
 				_ = sdk.Sleep(ctx, max(row.Offset-now, dispatchInterval)) // ctx is tested below.
 			}
 		}
 		if ctx.Err() != nil {
 			return nil
 		}
-		if accountCount := uint64(len(r.headAccounts)); max(row.Sender, row.Recipient) >= accountCount || r.headAccounts[row.Sender].Member >= uint64(len(r.banks)) {
+		if accountCount := uint64(len(r.Initial.State.Accounts)); max(row.Sender, row.Recipient) >= accountCount || r.Initial.State.Accounts[row.Sender].Member >= uint64(len(r.banks)) {
 			return fmt.Errorf("row %d has sender=%d and recipient=%d, expected accounts below %d of the first %d members", number, row.Sender, row.Recipient, accountCount, len(r.banks))
 		}
 		r.statistics.update(func(s *statistics) { s.addRow(row) })
-		r.banks[r.headAccounts[row.Sender].Member].addRow(numberedRow{row, number})
+		r.banks[r.Initial.State.Accounts[row.Sender].Member].rows.addValue(numberedRow{row, number})
 		number++
 	}
 	return nil
@@ -142,32 +171,21 @@ func (r *run) waitForResults(ctx context.Context) {
 
 func (r *run) waitUntil(ctx context.Context, timeoutSlots uint64, isDone func() bool) {
 	startedAt := time.Now()
-	for !isDone() && uint64(time.Since(startedAt)/r.slotDuration) < timeoutSlots && sdk.Sleep(ctx, batchInterval) == nil {
+	for !isDone() && uint64(time.Since(startedAt)/r.slotDuration) < timeoutSlots && sdk.Sleep(ctx, pollInterval) == nil {
 	}
 }
 
-// reportProgress also evicts the blocks that every bank has finalized.
 func (r *run) reportProgress(ctx context.Context) {
-	for sdk.Sleep(ctx, r.slotDuration) == nil {
-		lowestSlot := uint64(math.MaxUint64)
-		for _, b := range r.banks {
-			_, finalizedSlot := b.getSlots()
-			lowestSlot = min(lowestSlot, finalizedSlot)
-		}
-		r.blocks.evictThrough(lowestSlot)
-		if r.Hooks.OnProgress != nil {
-			r.Hooks.OnProgress(r.statistics.getProgress())
-		}
+	for r.Hooks.OnProgress != nil && sdk.Sleep(ctx, r.slotDuration) == nil {
+		r.Hooks.OnProgress(r.statistics.getProgress())
 	}
 }
 
-func (r *run) replayBlocks(finalized []*block) {
-	r.ledgerMutex.Lock()
-	defer r.ledgerMutex.Unlock()
-	for _, b := range finalized {
-		if err := r.ledger.applyBlock(b); err != nil {
-			r.addProblem(err)
-		}
+func (r *run) isFaulty(node int) bool { return r.IsNodeFaulty != nil && r.IsNodeFaulty(node) }
+
+func (r *run) addNodeProblem(node int, problem error) {
+	if !r.isFaulty(node) {
+		r.addProblem(problem)
 	}
 }
 
@@ -181,15 +199,21 @@ func (r *run) addProblem(problem error) {
 	})
 }
 
-// addUnresolvedInclusions counts the transfers that the head includes at the end of the run.
-func (b *bank) addUnresolvedInclusions() {
-	for _, queue := range b.queues {
-		for _, e := range queue.entries[:queue.includedNonce-queue.firstNonce] {
-			if e.includedIn != nil {
-				b.statistics.addInclusion(e)
+// finishRun stops the outbox, and counts the transfers that are included but not final.
+func (b *bank) finishRun() {
+	counters := b.outbox.GetStatistics()
+	if err := errors.Join(counters.Failure, b.outbox.Close()); err != nil {
+		b.addProblem(err)
+	}
+	b.statistics.update(func(s *statistics) {
+		s.report.ResentCount += counters.ResentCount
+		s.report.BackpressureCount += counters.BackpressureCount
+		for _, e := range b.entries {
+			if e.isIncluded {
+				s.addInclusion(e)
 			}
 		}
-	}
+	})
 }
 
 func formatJSON(value any) []byte {

@@ -2,8 +2,6 @@ package load
 
 import (
 	"crypto/ed25519"
-	"encoding/binary"
-	"math/rand/v2"
 	"runtime"
 	"sync"
 
@@ -13,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// Signer turns rows into chained, signed transfers. It is not safe for concurrent use.
+// Signer turns rows into chained, signed transfers, for benchmarks that time single requests. It is not safe for concurrent use.
 type Signer struct {
 	GenesisRoot   types.Root
 	GetAccountKey func(account uint64) ed25519.PrivateKey
@@ -37,8 +35,7 @@ func (s *Signer) SignRows(rows []traffic.Row) ([]types.SignedTransfer, []types.T
 	for index, row := range rows {
 		chain, transfer := s.getChain(row.Sender), &transfers[index].Transfer
 		*transfer = types.Transfer{Sender: row.Sender, Recipient: row.Recipient, Amount: row.Amount, Nonce: chain.nonce, PreviousHash: chain.previousHash, ExpirySlot: s.ExpirySlot}
-		binary.BigEndian.PutUint64(transfer.Reference[:], rand.Uint64()&^0xf000|0x4000)
-		binary.BigEndian.PutUint64(transfer.Reference[8:], rand.Uint64()>>2|1<<63)
+		transfer.Reference = newUETR(0)
 		ids[index], keys[index] = transfer.ID(), chain.key
 		chain.nonce, chain.previousHash = chain.nonce+1, ids[index].NextPreviousHash()
 	}

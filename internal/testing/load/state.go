@@ -1,11 +1,11 @@
 package load
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -25,27 +25,24 @@ func fetchFinalizedSnapshot(ctx context.Context, client *sdk.Client) (*consensus
 	return &consensus.Snapshot{Block: &types.SignedBlock{Header: header.Header}, State: state}, err
 }
 
-// fetchInitialState starts the replay at the finalized state, and the senders' chains at the head state.
+// fetchInitialState starts the replay and the outboxes at the finalized state.
 // It first gives the banks' own nodes time to finish syncing, as on a network that has just started.
 func (r *run) fetchInitialState(ctx context.Context) error {
 	r.waitUntil(ctx, stateTimeoutSlots, func() bool {
 		return !slices.ContainsFunc(r.BankNodes, func(nodes []Node) bool {
-			status, err := nodes[0].API.GetSyncStatus(ctx)
+			status, err := r.getSyncStatus(ctx, nodes[0])
 			return err == nil && status.State == sdk.NodeSyncing
 		})
 	})
-	var firstError error
-	for _, node := range r.BankNodes[0] {
-		head, _, err := node.API.GetState(ctx, sdk.Head)
-		if err == nil {
-			r.headAccounts = head.Accounts
-			if r.Initial, err = fetchFinalizedSnapshot(ctx, node.API); err == nil {
-				return nil
-			}
-		}
-		firstError = cmp.Or(firstError, err)
+	nodes, err := r.newPool(r.BankNodes[0], nil)
+	if err != nil {
+		return err
 	}
-	return fmt.Errorf("no node served its state: %w", firstError)
+	r.Initial, err = sdk.Call(ctx, nodes, func(client *sdk.Client) (*consensus.Snapshot, error) { return fetchFinalizedSnapshot(ctx, client) })
+	if err != nil {
+		return fmt.Errorf("no node served its state: %w", err)
+	}
+	return nil
 }
 
 // checkBalances compares every account of one node of each client with the replay.
@@ -54,12 +51,13 @@ func (r *run) checkBalances(ctx context.Context) {
 	r.waitUntil(ctx, stateTimeoutSlots, func() bool {
 		isAnyBehind := false
 		for _, node := range r.BankNodes[0] {
-			if isClientChecked[node.ClientName] {
+			if isClientChecked[node.ClientName] || r.isFaulty(node.Index) {
 				continue
 			}
 			err := r.checkNodeBalances(ctx, node)
 			isAnyBehind = isAnyBehind || errors.Is(err, errNodeBehind)
-			if isClientChecked[node.ClientName] = err == nil; err == nil {
+			isClientChecked[node.ClientName] = err == nil
+			if err == nil {
 				report := &r.statistics.report
 				report.BalanceChecks = append(report.BalanceChecks, BalanceCheck{node.Index, node.ClientName, r.ledger.slot})
 			}
@@ -72,6 +70,9 @@ var errNodeBehind = errors.New("the node's finalized block is older than the rep
 
 // checkNodeBalances returns an error if the comparison could not be made.
 func (r *run) checkNodeBalances(ctx context.Context, node Node) error {
+	if _, err := r.getSyncStatus(ctx, node); err != nil {
+		return err
+	}
 	snapshot, err := fetchFinalizedSnapshot(ctx, node.API)
 	if err != nil {
 		return err
@@ -79,15 +80,27 @@ func (r *run) checkNodeBalances(ctx context.Context, node Node) error {
 	if snapshot.Block.Header.Slot < r.ledger.slot {
 		return errNodeBehind
 	}
-	branch, err := r.blocks.getBranch(ctx, node.API, snapshot.Block.Root(), r.ledger.root, r.ledger.slot)
-	if err == nil {
-		r.replayBlocks(branch)
-		err = r.ledger.compareAccounts(snapshot.State.Accounts)
-	} else if !errors.Is(err, errNotDescendant) {
+	finalized, err := r.Verifier.GetFinalizedHeader(ctx, node.API)
+	if err != nil {
 		return err
+	}
+	if err := r.replayThrough(ctx, node.API, finalized, snapshot.Block.Header.Slot); err != nil {
+		return err
+	}
+	err = r.ledger.compareAccounts(snapshot.State.Accounts)
+	if root := snapshot.Block.Root(); root != r.ledger.root {
+		err = fmt.Errorf("P1: block=%s, expected the proved block=%s", root, r.ledger.root)
 	}
 	if err != nil {
 		r.addProblem(fmt.Errorf("finalized state of node=%d (%s) at slot=%d: %w", node.Index, node.ClientName, snapshot.Block.Header.Slot, err))
 	}
 	return nil
+}
+
+// getSyncStatus has a short timeout, so that a paused node does not cost that of a whole state's download.
+func (r *run) getSyncStatus(ctx context.Context, node Node) (sdk.SyncStatus, error) {
+	const timeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return node.API.GetSyncStatus(ctx)
 }

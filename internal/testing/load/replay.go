@@ -1,0 +1,63 @@
+package load
+
+import (
+	"context"
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// followLedger replays each finalized block, while the verifier still has it from the banks' download.
+func (r *run) followLedger(ctx context.Context) {
+	// Any bank's pool would do. A failure needs no retry, because the next event reads the same blocks.
+	nodes, events := r.banks[0].nodes, newQueue[sdk.Event]()
+	stop := nodes.Watch(func(event sdk.Event) {
+		if event.Topic != sdk.TopicHead {
+			events.addValue(event)
+		}
+	})
+	defer stop()
+	for range events.takeBatches(ctx) {
+		_ = r.replayFinalizedChain(ctx)
+	}
+}
+
+func (r *run) replayFinalizedChain(ctx context.Context) error {
+	_, err := sdk.Call(ctx, r.banks[0].nodes, func(client *sdk.Client) (struct{}, error) {
+		finalized, err := r.Verifier.GetFinalizedHeader(ctx, client)
+		if err == nil {
+			err = r.replayThrough(ctx, client, finalized, finalized.Slot)
+		}
+		return struct{}{}, err
+	})
+	return err
+}
+
+// replayThrough applies the ancestors of finalized up to toSlot. Its error is for blocks that could not be read.
+func (r *run) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
+	for r.ledger.slot < min(finalized.Slot, toSlot) {
+		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, r.ledger.slot+1)
+		if err != nil {
+			return err
+		}
+		for block, err := range r.Verifier.ReadBlocks(ctx, client, ids) {
+			if err != nil || block.Slot > toSlot {
+				return err
+			}
+			if err := r.ledger.applyBlock(block); err != nil {
+				r.addProblem(err)
+			}
+		}
+	}
+	return nil
+}
+
+// checkResultBlocks requires that all banks have seen the finalized chain that was replayed.
+func (r *run) checkResultBlocks() {
+	for block := range r.statistics.resultBlocks {
+		if root := r.ledger.rootBySlot[block.Slot]; block.Slot <= r.ledger.slot && root != block.Root {
+			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at slot=%d, expected block=%s", block.Root, block.Slot, root))
+		}
+	}
+}
