@@ -135,6 +135,18 @@ func (c *Client) GetBlock(ctx context.Context, block ID) (signed *types.SignedBl
 	return getSSZ[types.SignedBlock](ctx, c, "/puddlewick/v1/blocks/"+block.escape(), maxBlockBytes)
 }
 
+// GetBlockManifest returns a block without its transfers.
+func (c *Client) GetBlockManifest(ctx context.Context, block ID) (*types.BlockManifest, error) {
+	manifest, _, err := getSSZ[types.BlockManifest](ctx, c, "/puddlewick/v1/blocks/"+block.escape()+"/manifest", maxProofBytes)
+	return manifest, err
+}
+
+// GetBlockPart returns the transfers of a block from index * types.TransfersPerPart on.
+func (c *Client) GetBlockPart(ctx context.Context, block ID, index uint64) (*types.BlockPart, error) {
+	part, _, err := getSSZ[types.BlockPart](ctx, c, fmt.Sprintf("/puddlewick/v1/blocks/%s/parts/%d", block.escape(), index), maxProofBytes)
+	return part, err
+}
+
 // GetStateRoot returns the root of a state.
 func (c *Client) GetStateRoot(ctx context.Context, state ID) (root types.Root, isFinalized bool, err error) {
 	result, err := fetchEnvelope[struct {

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"reflect"
 	"regexp"
 	"runtime"
@@ -50,6 +52,7 @@ func TestFeedIsProvedAndFailsOver(t *testing.T) {
 	for name, alter := range map[string]func(string, []byte) []byte{
 		"amount":        replaceInFeed(`"amount":"7"`, `"amount":"7000"`),
 		"result":        settleInFeed,
+		"omission":      replaceInFeed(`"data":\[.*\]`, `"data":[]`),
 		"index":         replaceInFeed(`"index":"1"`, `"index":"2"`),
 		"block_slot":    replaceInFeed(`"block_slot":"1"`, `"block_slot":"2"`),
 		"future_cursor": replaceInFeed(`"next_cursor":"\d+-0"`, `"next_cursor":"1000000-0"`),
@@ -78,6 +81,84 @@ func TestFeedIsProvedAndFailsOver(t *testing.T) {
 		if err != nil || cursor != expectedCursor || !reflect.DeepEqual(items, expectedItems) {
 			t.Errorf("%s: cursor=%s error=%v items=%+v, expected the other node's feed", name, cursor, err, items)
 		}
+	}
+}
+
+func TestFeedEqualsThatOfACorrectNode(t *testing.T) {
+	network := sdktest.NewNetwork(1, 1)
+	client := network.Nodes[0].NewClient()
+	network.ApplyOperation(3, types.OpenAccounts{PublicKeys: []types.EdKey{network.Genesis.Accounts[3].PublicKey}})
+	advanceSlots(network, 2)
+	for sender, transfer := range map[uint64]types.Transfer{2: {Recipient: sdktest.AccountCount, Amount: 4, ExpirySlot: 99}, 6: {Recipient: 3, Amount: 5, ExpirySlot: 1}} {
+		transfer.Sender = sender
+		_, err := client.SubmitTransfers(t.Context(), []types.SignedTransfer{sdk.SignTransfer(network.GetAccountKey(sender), transfer, network.GenesisRoot)})
+		requireNoError(t, err)
+	}
+	// The blocks before the set change are proved as ancestors of later ones, over several lists of headers.
+	for range 3 {
+		submitTransfers(t, network, client, 7, 8, 2*sdktest.InitialBalance)
+		advanceSlots(network, 180)
+	}
+	network.ReplaceGroup()
+	advanceSlots(network, 8)
+	// This node answers every member with the feed of member 1.
+	pool := network.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+		request.URL.Path = regexp.MustCompile(`/members/\d+`).ReplaceAllString(request.URL.Path, "/members/1")
+		return network.RoundTrip(request)
+	}))
+	for member, expectedCount := range []int{9, 9, 2, 1} {
+		expected, err := client.GetFeedPage(t.Context(), uint64(member), sdk.Cursor{}, 50)
+		requireNoError(t, err)
+		var actual sdk.FeedPage
+		for !actual.IsComplete {
+			page, err := pool.GetFeedPage(t.Context(), uint64(member), actual.NextCursor, 4)
+			requireNoError(t, err)
+			for _, item := range page.Items {
+				if item.IsOutgoing != (member%2 == 0) || item.IsIncoming == item.IsOutgoing {
+					t.Errorf("member=%d: item=%+v has the wrong direction", member, item)
+				}
+				item.IsOutgoing, item.IsIncoming = false, false
+				actual.Items = append(actual.Items, item)
+			}
+			actual.NextCursor, actual.IsComplete = page.NextCursor, page.IsComplete
+		}
+		if len(actual.Items) != expectedCount || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("member=%d has feed=%+v, expected %d items: %+v", member, actual, expectedCount, expected)
+		}
+	}
+	if err := pool.FollowFeed(t.Context(), sdktest.MemberCount, sdk.Cursor{}, nil); !errors.Is(err, sdk.ErrUnknownMember) {
+		t.Errorf("error=%v, expected ErrUnknownMember", err)
+	}
+}
+
+func TestFollowFeedWaitsOnlyWhileANodeBackfills(t *testing.T) {
+	errFound := errors.New("found")
+	for slotsPerSecond, expected := range []error{sdk.ErrHistoryUnavailable, errFound} {
+		synctest.Test(t, func(t *testing.T) {
+			network := sdktest.NewNetwork(1, 1)
+			advanceSlots(network, 45)
+			backfill := func(count int) {
+				network.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: uint64(max(40-slotsPerSecond*count, 0))})
+			}
+			backfill(0)
+			defer network.RunSlots(backfill)()
+			if err := network.NewPool(0, network).FollowFeed(t.Context(), 1, sdk.Cursor{}, func(sdk.FeedPage) error { return errFound }); !errors.Is(err, expected) {
+				t.Errorf("error=%v, expected %v", err, expected)
+			}
+		})
+	}
+}
+
+func TestSecretsAreRefusedWhereTheyWouldLeak(t *testing.T) {
+	for _, nodeURL := range []string{"https://bank:secret@node.invalid", "https://node.invalid/?token=secret", "bank:secret@node.invalid"} {
+		if _, err := sdk.NewClient(nodeURL, sdk.Options{}); err == nil || strings.Contains(err.Error(), "secret") {
+			t.Errorf("URL=%s gave error=%v, expected one without the secret", nodeURL, err)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "token")
+	requireNoError(t, errors.Join(os.WriteFile(path, []byte("secret"), 0o600), os.Chmod(path, 0o644)))
+	if _, err := sdk.ReadOptions(path, ""); err == nil {
+		t.Error("a world-readable token file was accepted")
 	}
 }
 
@@ -178,7 +259,7 @@ func TestWaitForTransferLeavesAStalledNode(t *testing.T) {
 			}
 			return network.RoundTrip(request)
 		}))
-		ctx, cancel := context.WithTimeoutCause(t.Context(), 10*time.Minute, errors.New("no result"))
+		ctx, cancel := context.WithTimeoutCause(t.Context(), 3500*time.Millisecond, errors.New("no result"))
 		defer cancel()
 		if status, err := pool.WaitForTransfer(ctx, id, true); err != nil || status.Status != sdk.StatusSettled {
 			t.Fatalf("status=%s error=%v, expected settled", status.Status, err)

@@ -16,6 +16,8 @@ const (
 	NodeSyncing  NodeState = "syncing"
 	NodeReady    NodeState = "ready"
 	NodeDiverged NodeState = "diverged"
+	// NodeUpgradeRequired lacks the protocol version that the chain has reached.
+	NodeUpgradeRequired NodeState = "upgrade_required"
 )
 
 // SyncStatus is the response of node/syncing.

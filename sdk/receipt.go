@@ -88,14 +88,18 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 	if !status.Finalized || status.Index == nil {
 		return nil, fmt.Errorf("%w: transfer has status=%s reason=%q, expected a finalized block to include it", ErrNoReceipt, status.Status, status.Reason)
 	}
-	block, err := client.GetBlockByRoot(ctx, status.BlockRoot)
+	manifest, err := client.GetBlockManifest(ctx, AtRoot(status.BlockRoot))
 	if err != nil {
 		return nil, err
 	}
-	if *status.Index >= uint64(len(block.Body.Transfers)) || len(block.Body.Results) != len(block.Body.Transfers) {
-		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers and %d results", client.URL(), *status.Index, len(block.Body.Transfers), len(block.Body.Results))
+	if *status.Index >= min(manifest.TransferCount, types.MaxTransfers) {
+		return nil, fmt.Errorf("%s: index=%d, but the block has %d transfers", client.URL(), *status.Index, manifest.TransferCount)
 	}
-	record, err := client.GetFinalityProof(ctx, block.Header.Slot)
+	part, err := client.GetBlockPart(ctx, AtRoot(status.BlockRoot), *status.Index/types.TransfersPerPart)
+	if err != nil {
+		return nil, err
+	}
+	record, err := client.GetFinalityProof(ctx, manifest.Block.Header.Slot)
 	if err != nil {
 		return nil, err
 	}
@@ -108,7 +112,7 @@ func (v *Verifier) buildReceipt(ctx context.Context, client *Client, id types.Tr
 			return nil, err
 		}
 	}
-	return proofs.BuildReceipt(v.chain, handoffs, *record, block, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
+	return proofs.BuildReceiptFromPart(v.chain, handoffs, *record, manifest, part, int(*status.Index), func(root types.Root) (types.BlockHeader, error) {
 		header, err := client.GetHeader(ctx, AtRoot(root))
 		return header.Header, err
 	})

@@ -108,6 +108,23 @@ func TestReceiptsVerifyAfterSetChangesAndAStall(t *testing.T) {
 	}
 }
 
+func TestReceiptNeedsOnePartOfALargeBlock(t *testing.T) {
+	network := sdktest.NewNetwork(1, 1)
+	client := network.Nodes[0].NewClient()
+	ids := submitTransfers(t, network, client, make([]uint64, types.TransfersPerPart+40)...)
+	network.AddBlock()
+	network.FinalizeHead()
+	receivedBytes := 0
+	network.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(_ string, body []byte) []byte {
+		receivedBytes += len(body)
+		return body
+	}})
+	_, proven, err := newVerifier(t, network).GetReceipt(t.Context(), client, ids[len(ids)-1])
+	if err != nil || proven.Status != sdk.StatusSettled || receivedBytes > 10_000 {
+		t.Fatalf("result=%+v and error=%v after %d bytes, expected settled from the last part", proven, err, receivedBytes)
+	}
+}
+
 func TestVerifierDoesNotTrustTheNode(t *testing.T) {
 	network := sdktest.NewNetwork(1, 1)
 	client, verifier := network.NewPool(0, newValidatingTransport(t, network)).GetCurrent(), newVerifier(t, network)
@@ -155,13 +172,17 @@ func TestFeedResumesOnAnotherNodeWithoutGapOrRepeat(t *testing.T) {
 		network.Advance()
 	}
 	network.Advance()
-	_, err := pool.ReadFeed(t.Context(), 1, sdk.Cursor{}, func(page sdk.FeedPage) error {
+	first, err := pool.GetFeedPage(t.Context(), 1, sdk.Cursor{}, 50)
+	requireNoError(t, err)
+	handlePage := func(page sdk.FeedPage) error {
 		network.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
 		for _, item := range page.Items {
 			actual = append(actual, item.GetTransfer().ID())
 		}
 		return nil
-	})
+	}
+	requireNoError(t, handlePage(first))
+	_, err = pool.ReadFeed(t.Context(), 1, first.NextCursor, handlePage)
 	if err != nil || !reflect.DeepEqual(actual, expected) {
 		t.Fatalf("API-FEED-1: %d items and error=%v, expected the %d transfers in order", len(actual), err, len(expected))
 	}

@@ -1,9 +1,12 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -86,7 +89,8 @@ func (f *bankFixture) writeFile(content string) string {
 func TestSendStatusAndReceipt(t *testing.T) {
 	f := newBankFixture(t)
 	const send = "transfer send --from 0 --to 1 --uetr 11111111-1111-4111-8111-111111111111 --json --amount "
-	f.runCommand(send+"0100", `"status": "pending"`, `"finalized": false`, `"block_slot": null`, `"amount": "100"`)
+	f.runCommand(send+"0100 --wait acknowledged", `"status": "pending"`, `"finalized": false`, `"block_slot": null`, `"amount": "100"`)
+	f.runCommand("transfer status 11111111-1111-4111-8111-111111111111", "1.00 EUR from account 0", "settled (finalized in slot 1)")
 	var result struct{ ID string }
 	if err := json.Unmarshal([]byte(f.runCommand(send+"100 --wait finalized", `"status": "settled"`, `"block_slot": "1"`)), &result); err != nil {
 		t.Fatal(err)
@@ -102,11 +106,49 @@ func TestSendStatusAndReceipt(t *testing.T) {
 
 	path := f.writeFile("")
 	f.runCommand("receipt get " + result.ID + " --output " + path)
+	f.runCommand("receipt get 11111111-1111-4111-8111-111111111111 --output "+path, result.ID)
+	f.requireFailure("transfer status 22222222-2222-4222-8222-222222222222", "repeat it only with the same UETR")
+	f.runCommand("receipt verify " + path + " --pin " + f.runCommand("receipt pin"))
+	f.requireFailure("receipt verify "+path+" --pin 1:0:0x"+strings.Repeat("1", 64), "retired_set")
+	f.requireFailure("receipt verify "+path+" --pin 1:0", "expected SET_NUMBER:SLOT:ROOT")
 	f.network.Nodes[1].SetBehavior(sdktest.Behavior{IsDown: true})
 	f.runCommand("receipt verify "+path, "1.00 EUR from account 0 to account 1  settled")
 	receipt, _ := os.ReadFile(path)
 	receipt[len(receipt)/2] ^= 1
 	f.requireFailure("receipt verify "+f.writeFile(string(receipt)), "invalid receipt")
+}
+
+func TestSendPrintsItsUETRFirstAndBackupIsPrivate(t *testing.T) {
+	f := newBankFixture(t)
+	f.requireFailure("transfer send --from 0 --to 1 --amount 0", "amount=0")
+	// The command is stopped while it waits for a node, and has printed no JSON.
+	ctx, cancel := context.WithCancel(t.Context())
+	root, firstLine := newRootCommand(), make(chan string)
+	reader, writer := io.Pipe()
+	go func() {
+		line, _ := bufio.NewReader(reader).ReadString('\n')
+		reader.Close()
+		cancel()
+		firstLine <- line
+	}()
+	root.SetArgs([]string{"transfer", "send", "--from=0", "--to=1", "--amount=1", "--json", "--network-dir", f.NetworkPath, "--node", f.NodeURLs[0], "--key", f.KeyPath, "--outbox", f.OutboxPath})
+	root.SetErr(writer)
+	err := root.ExecuteContext(ctx)
+	writer.Close()
+	uetr := strings.TrimSpace(strings.TrimPrefix(<-firstLine, "uetr"))
+	if err == nil || !strings.Contains(err.Error(), "an earlier one with uetr="+uetr+" may have paid") {
+		t.Fatalf("uetr=%q and error=%v, expected an error that names the printed UETR", uetr, err)
+	}
+	f.runCommand("transfer send --from 0 --to 1 --amount 1 --uetr "+uetr, "settled")
+
+	path := filepath.Join(t.TempDir(), "backup")
+	f.requireFailure("outbox backup --output "+f.OutboxPath, "would replace")
+	f.runCommand("outbox backup --output " + path)
+	if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
+		t.Fatalf("the backup has info=%v and error=%v, expected mode 0600", info, err)
+	}
+	f.OutboxPath = path
+	f.runCommand("transfer status "+uetr, "settled")
 }
 
 func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
@@ -118,7 +160,7 @@ func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
 	f.runCommand("transfer import --dry-run "+path, "3 new", "100011.57 EUR")
 	f.runCommand("transfer resume", "payments  0")
 
-	f.runCommand("transfer import "+path, "3 new", "pending   3")
+	f.runCommand("transfer import --wait acknowledged "+path, "3 new", "pending   3")
 	f.runRejected("transfer resume --wait finalized", "settled   2", "rejected  1")
 	results := f.runRejected("transfer import --output - "+path, "settled,,1,", "rejected,insufficient_funds,1,")
 	if err := os.Remove(f.OutboxPath); err != nil {
@@ -145,9 +187,17 @@ func TestStatementFeedAndAudit(t *testing.T) {
 		t.Errorf("feed=%q, expected only the new transfer", lines)
 	}
 	f.requireFailure("feed --member 1 --cursor-file "+cursorPath, "member=0")
+	stored, _ := os.ReadFile(cursorPath)
+	for _, replacement := range []string{`"cursor": null, "x": "`, `"x": "`, `"cursor": "x`} {
+		f.requireFailure("feed --member 0 --cursor-file "+f.writeFile(strings.Replace(string(stored), `"cursor": "`, replacement, 1)), "expected SLOT-INDEX")
+	}
 
 	f.runCommand("statement --account 0", "opening_balance,0,,,,,,10000.00", "issuance,", "redemption,", "closing_balance,0,,,,,,9987.46")
 	f.runCommand("statement --account 0 --from-slot 2 --to-slot 3", "opening_balance,0,,,,,,9987.43", "closing_balance,0,,,,,,9992.43")
+	f.runCommand("statement --account 0 --from-slot 4 --to-slot 5", "opening_balance,0,,,,,,9992.43", "closing_balance,0,,,,,,9987.43")
+	f.runCommand("statement --account 0 --from-slot 4 --to-slot 5 --opening-balance 999243", "closing_balance,0,,,,,,9987.43")
+	f.requireFailure("statement --account 0 --from-slot 4 --opening-balance 499", "impossible")
+	f.runCommand("statement --account 0 --from-slot 4 --format camt.053", "<FrDtTm>"+statement.GetSlotTime(f.network.Config, 4).Format("2006-01-02T15:04:05"))
 	f.runCommand("statement --account 0 --format camt.053", "CLBD", "9987.46")
 	f.runCommand("statement --account 0 --json", `"balance": "998746"`)
 	f.requireFailure("statement --account 0 --to-slot 99", "finalized slot=6")
@@ -169,7 +219,7 @@ func TestStatementFeedAndAudit(t *testing.T) {
 func TestQueriesDoNotTrustTheNode(t *testing.T) {
 	f := newBankFixture(t)
 	var rejected struct{ ID string }
-	if err := json.Unmarshal([]byte(f.runCommand("transfer send --from 0 --to 1 --amount 9000000 --wait finalized --json")), &rejected); err != nil {
+	if err := json.Unmarshal([]byte(f.runRejected("transfer send --from 0 --to 1 --amount 9000000 --wait finalized --json")), &rejected); err != nil {
 		t.Fatal(err)
 	}
 	f.runCommand("transfer send --from 0 --to 1 --amount 7 --wait finalized")
@@ -180,8 +230,8 @@ func TestQueriesDoNotTrustTheNode(t *testing.T) {
 	}
 	// The false amount and the false balance reconcile.
 	replaceText(`"status":"rejected"`, `"status":"settled"`, `"insufficient_funds"`, `""`, `"amount":"7"`, `"amount":"8"`, `"1000007"`, `"1000008"`, `"finalized":false`, `"finalized":true`)
-	f.runCommand("transfer status "+rejected.ID, "rejected insufficient_funds (finalized")
-	f.runCommand("transfer status --wait finalized "+rejected.ID, "rejected insufficient_funds (finalized")
+	f.runRejected("transfer status "+rejected.ID, "rejected insufficient_funds (finalized")
+	f.runRejected("transfer status --wait finalized "+rejected.ID, "rejected insufficient_funds (finalized")
 	f.runCommand("account show 1", "10000.07 EUR")
 	f.runCommand("account show 1 --state head --json", `"finalized": false`)
 	f.runCommand("statement --account 1 --from-slot 2", "opening_balance,1,,,,,,10000.00", "closing_balance,1,,,,,,10000.07")
@@ -224,11 +274,14 @@ func TestInvalidHandoffEndsAuditAndCheckpointExport(t *testing.T) {
 func TestDayPeriodsTileTheSlots(t *testing.T) {
 	config := types.Config{GenesisTime: uint64(time.Date(2030, 1, 1, 23, 59, 50, 0, time.UTC).Unix()), SlotDurationMs: 5000}
 	for date, expected := range map[string]statement.Period{"2030-01-01": {ToSlot: 1}, "2030-01-02": {FromSlot: 2, ToSlot: 17281}} {
-		if period, err := getDayPeriod(config, date); err != nil || period != expected {
+		if period, err := getDayPeriod(config, date, "UTC"); err != nil || period != expected {
 			t.Errorf("date=%s has period=%+v and error=%v, expected %+v", date, period, err, expected)
 		}
 	}
-	if _, err := getDayPeriod(config, "2029-12-31"); err == nil {
+	if period, err := getDayPeriod(config, "2030-01-02", "Europe/Berlin"); err != nil || period != (statement.Period{ToSlot: 17281 - 720}) {
+		t.Errorf("period=%+v and error=%v, expected a day that ends an hour before that in UTC", period, err)
+	}
+	if _, err := getDayPeriod(config, "2029-12-31", "UTC"); err == nil {
 		t.Error("a day before the genesis was accepted")
 	}
 }

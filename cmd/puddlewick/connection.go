@@ -132,24 +132,38 @@ func (c *connection) getPreferredMember(account uint64) uint64 {
 	return c.devnet.GetAccountMember(account)
 }
 
-// openOutbox uses the nodes of the member that owns account, and writes warnings to log.
-func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, error) {
-	path := c.outboxPath
-	var keys sdk.Keys
-	keys, err := sdk.OpenKeyFiles(c.keyPaths...)
+// getOutboxPath returns the empty string if there is no outbox.
+func (c *connection) getOutboxPath() string {
+	if c.outboxPath == "" && c.devnet != nil {
+		return filepath.Join(c.devnet.Path, "outbox.db")
+	}
+	return c.outboxPath
+}
+
+// newOutboxOptions uses the nodes of the member that owns account, and writes warnings to log.
+func (c *connection) newOutboxOptions(account uint64, log io.Writer) (options outbox.Options, err error) {
+	options = outbox.Options{Config: c.network.Config, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	options.Keys, err = sdk.OpenKeyFiles(c.keyPaths...)
 	if err != nil {
-		return nil, err
+		return options, err
 	}
 	if c.devnet != nil {
-		path, keys = cmp.Or(path, filepath.Join(c.devnet.Path, "outbox.db")), devnetKeys{c.devnet.Seed, keys}
-	} else if path == "" || len(c.keyPaths) == 0 {
+		options.Keys = devnetKeys{c.devnet.Seed, options.Keys}
+	}
+	options.Nodes, _, err = c.openAccountPool(account)
+	return options, err
+}
+
+// openOutbox opens the outbox for sending, with newOutboxOptions. The caller closes it.
+func (c *connection) openOutbox(account uint64, log io.Writer) (*outbox.Outbox, error) {
+	if c.devnet == nil && (c.outboxPath == "" || len(c.keyPaths) == 0) {
 		return nil, errors.New("--key and --outbox are required without --devnet")
 	}
-	nodes, _, err := c.openAccountPool(account)
+	options, err := c.newOutboxOptions(account, log)
 	if err != nil {
 		return nil, err
 	}
-	return outbox.Open(path, outbox.Options{Config: c.network.Config, Nodes: nodes, Keys: keys, Logger: slog.New(slog.NewTextHandler(log, nil))})
+	return outbox.Open(c.getOutboxPath(), options)
 }
 
 func (c *connection) getCurrency() paymentfile.Currency {

@@ -3,12 +3,12 @@ package main
 import (
 	"bufio"
 	"bytes"
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 
 	"github.com/google/renameio/v2"
@@ -26,6 +26,8 @@ type cursorFile struct {
 	GenesisRoot   types.Root `json:"genesis_root"`
 	Member        uint64     `json:"member"`
 	Cursor        sdk.Cursor `json:"cursor"`
+	// Pin is the latest validator set that the feed has seen.
+	Pin sdk.Pin `json:"pin,omitzero"`
 }
 
 // loadCursor leaves the cursor unchanged if the file does not exist.
@@ -34,11 +36,17 @@ func (f *cursorFile) loadCursor(path string) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	var stored cursorFile
+	// A file without a cursor must not restart the feed, which would book every payment again.
+	missing := sdk.Cursor{Slot: math.MaxUint64}
+	stored := cursorFile{Cursor: missing}
 	if err == nil {
 		err = json.Unmarshal(content, &stored)
 	}
-	if f.Cursor = stored.Cursor; err == nil && stored != *f {
+	if err == nil && stored.Cursor == missing {
+		err = errors.New("it has no cursor, expected SLOT-INDEX")
+	}
+	f.Cursor, f.Pin = stored.Cursor, stored.Pin
+	if err == nil && stored != *f {
 		err = fmt.Errorf("format_version=%d genesis_root=%s member=%d, expected %d, %s and %d", stored.FormatVersion, stored.GenesisRoot, stored.Member, f.FormatVersion, f.GenesisRoot, f.Member)
 	}
 	if err != nil {
@@ -77,11 +85,12 @@ func newFeedCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		nodes, _, err := c.openVerifyingPool(position.Member)
+		nodes, verifier, err := c.openVerifyingPool(position.Member)
 		if err != nil {
 			return err
 		}
-		if position.GenesisRoot = c.network.GenesisRoot; *cursorPath != "" {
+		position.GenesisRoot = c.network.GenesisRoot
+		if command.Flags().Changed("cursor-file") {
 			if err := position.loadCursor(*cursorPath); err != nil {
 				return err
 			}
@@ -90,16 +99,23 @@ func newFeedCommand() *cobra.Command {
 				return err
 			}
 		}
+		if err := verifier.AddPin(position.Pin); err != nil {
+			return err
+		}
 		handlePage := func(page sdk.FeedPage) error {
-			if err := c.printFeedPage(command.OutOrStdout(), page, *isJSON); err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
+			err := c.printFeedPage(command.OutOrStdout(), page, *isJSON)
+			if err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
 				return err
 			}
-			position.Cursor = page.NextCursor
+			position.Cursor, position.Pin = page.NextCursor, verifier.GetPin()
 			return position.storeCursor(*cursorPath)
 		}
 		if !*isFollowing {
 			_, err = nodes.ReadFeed(command.Context(), position.Member, position.Cursor, handlePage)
-		} else if err = nodes.FollowFeed(command.Context(), position.Member, position.Cursor, handlePage); errors.Is(err, context.Canceled) {
+			return err
+		}
+		err = nodes.FollowFeed(command.Context(), position.Member, position.Cursor, handlePage)
+		if command.Context().Err() != nil { // An interrupt is how it ends.
 			return nil
 		}
 		return err
@@ -111,8 +127,9 @@ func (c *connection) printFeedPage(output io.Writer, page sdk.FeedPage, isJSON b
 	writer := bufio.NewWriter(output)
 	encoder := json.NewEncoder(writer)
 	for _, item := range page.Items {
-		line := newFeedItemOutput(item)
-		if line.Cursor = new(item.GetNextCursor()); !isJSON {
+		line := c.newFeedItemOutput(item)
+		line.Cursor = new(item.GetNextCursor())
+		if !isJSON {
 			fmt.Fprintf(writer, "%-12s %s\n", line.Cursor, c.describeFeedItem(item))
 		} else if err := encoder.Encode(line); err != nil {
 			return err

@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(),
 		newDashboardCommand(),
 		newTransferCommand(),
+		newOutboxCommand(),
 		newAccountCommand(),
 		newStatementCommand(),
 		newFeedCommand(),

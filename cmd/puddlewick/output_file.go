@@ -11,7 +11,8 @@ import (
 	"github.com/spf13/cobra"
 )
 
-// outputFile replaces a file atomically, so that a reader never sees a part of it. The path "-" is standard output.
+// outputFile replaces a file atomically, so that a reader never sees a part of it. Only its owner
+// can read a new file. The path "-" is standard output.
 type outputFile struct {
 	*bufio.Writer
 	pending *renameio.PendingFile
@@ -25,7 +26,7 @@ func createOutput(command *cobra.Command, path string) (*outputFile, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return nil, fmt.Errorf("--output=%q is not a regular file; use - for standard output", path)
 	}
-	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o666), renameio.WithExistingPermissions())
+	pending, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithPermissions(0o600), renameio.WithExistingPermissions())
 	if err != nil {
 		return nil, fmt.Errorf("create %s: %w", path, err)
 	}
@@ -56,4 +57,18 @@ func writeOutput(command *cobra.Command, path string, write func(io.Writer) erro
 		return err
 	}
 	return output.commit()
+}
+
+// checkDistinctOutput refuses to replace an input or the outbox.
+func checkDistinctOutput(outputPath string, inputPaths ...string) error {
+	output, err := os.Stat(outputPath)
+	if err != nil {
+		return nil // It does not exist, or createOutput reports why it is unusable.
+	}
+	for _, path := range inputPaths {
+		if input, err := os.Stat(path); err == nil && os.SameFile(input, output) {
+			return fmt.Errorf("--output=%q would replace %s, expected another file", outputPath, path)
+		}
+	}
+	return nil
 }

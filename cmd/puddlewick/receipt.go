@@ -4,9 +4,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -14,29 +17,32 @@ import (
 const maxReceiptBytes = 64 << 20
 
 func newReceiptCommand() *cobra.Command {
-	return newCommandGroup("receipt", "Prove the final result of a transfer", newReceiptGetCommand(), newReceiptVerifyCommand())
+	return newCommandGroup("receipt", "Prove the final result of a transfer", newReceiptGetCommand(), newReceiptVerifyCommand(), newReceiptPinCommand())
 }
 
 func (c *connection) printProvenTransfer(output io.Writer, item sdk.FeedItem, isJSON bool) error {
 	if isJSON {
-		return printJSON(output, newFeedItemOutput(item))
+		return printJSON(output, c.newFeedItemOutput(item))
 	}
-	_, err := fmt.Fprintf(output, "valid receipt for %s\n%s\n", item.ID, c.describeFeedItem(item))
+	_, err := fmt.Fprintf(output, "valid receipt for %s\n%s\nthe slot started at %s\n", item.ID, c.describeFeedItem(item), statement.GetSlotTime(c.network.Config, item.BlockSlot).Format(time.RFC3339))
 	return err
 }
 
 func newReceiptGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get ID --output FILE", Short: "Build and verify the receipt of a finalized transfer", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "get ID|UETR --output FILE", Short: "Build and verify the receipt of a finalized transfer", Args: cobra.ExactArgs(1)}
 	outputPath := command.Flags().String("output", "", "receipt `file` to write")
 	requireFlags(command, "output")
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addLookupFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		id, err := parseTransferID(arguments[0])
+		c, err := flags.openConnection()
 		if err != nil {
 			return err
 		}
-		c, err := flags.openConnection()
+		if err := checkDistinctOutput(*outputPath, c.getOutboxPath()); err != nil {
+			return err
+		}
+		id, uetr, err := flags.resolveFinalizedID(command, c, arguments[0])
 		if err != nil {
 			return err
 		}
@@ -50,6 +56,9 @@ func newReceiptGetCommand() *cobra.Command {
 			return receipt, err
 		})
 		if err != nil {
+			return err
+		}
+		if err := checkProvenUETR(proven, uetr); err != nil {
 			return err
 		}
 		err = writeOutput(command, *outputPath, func(output io.Writer) error {
@@ -71,6 +80,8 @@ func newReceiptVerifyCommand() *cobra.Command {
 		Long:  "Verify a receipt offline, from the genesis alone. The exit status is 0 only for a valid receipt.\nA valid receipt may prove a rejection or an expiry: read the status.",
 		Args:  cobra.ExactArgs(1),
 	}
+	var pin sdk.Pin
+	command.Flags().Func("pin", "refuse a block after this `SET_NUMBER:SLOT:ROOT` that an earlier validator set signed; see receipt pin", func(text string) error { return pin.UnmarshalText([]byte(text)) })
 	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -94,11 +105,47 @@ func newReceiptVerifyCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := verifier.AddPin(pin); err != nil {
+			return err
+		}
 		item, err := verifier.VerifyReceipt(encoded)
 		if err != nil {
 			return fmt.Errorf("invalid receipt %s: %w", arguments[0], err)
 		}
 		return c.printProvenTransfer(command.OutOrStdout(), item, *isJSON)
+	}
+	return command
+}
+
+func newReceiptPinCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "pin",
+		Short: "Print the current validator set as a pin for receipt verify",
+		Long:  "Print the current validator set as a pin for receipt verify. Ask a node that you trust, or compare the pins of several.",
+		Args:  cobra.NoArgs,
+	}
+	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		nodes, verifier, err := c.openVerifyingPool(0)
+		if err != nil {
+			return err
+		}
+		_, err = sdk.Call(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, error) {
+			return verifier.GetFinalizedHeader(command.Context(), client)
+		})
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), map[string]sdk.Pin{"pin": verifier.GetPin()})
+		}
+		_, err = fmt.Fprintln(command.OutOrStdout(), verifier.GetPin())
+		return err
 	}
 	return command
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"time"
+	_ "time/tzdata" // For hosts without a time zone database.
 
 	"github.com/spf13/cobra"
 
@@ -17,16 +18,18 @@ func newStatementCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "statement --account INDEX",
 		Short: "Write an account's statement as CSV or camt.053",
-		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the finalized block.\nEvery block since the start of the period is downloaded and proved.",
+		Long:  "Write an account's settled transfers, issuances and redemptions, with the opening and the closing balance.\nBy default the period runs from the genesis to the finalized block.\nThe blocks of the period are downloaded and proved. Without --opening-balance, so are those\nbefore it or those after it, whichever are fewer.",
 		Args:  cobra.NoArgs,
 	}
-	var account uint64
-	var period statement.Period
-	addDecimalFlag(command, &account, "account", "the account's `index`")
+	var request statement.Request
+	var openingBalance uint64
+	addDecimalFlag(command, &request.Account, "account", "the account's `index`")
 	requireFlags(command, "account")
-	addDecimalFlag(command, &period.FromSlot, "from-slot", "first `slot` of the period")
-	addDecimalFlag(command, &period.ToSlot, "to-slot", "last `slot` of the period (default: the finalized block's)")
-	date := command.Flags().String("date", "", "one finalized day in UTC, as `YYYY-MM-DD`")
+	addDecimalFlag(command, &request.FromSlot, "from-slot", "first `slot` of the period")
+	addDecimalFlag(command, &request.ToSlot, "to-slot", "last `slot` of the period (default: the finalized block's)")
+	date := command.Flags().String("date", "", "one day that has ended, as `YYYY-MM-DD`")
+	timeZone := command.Flags().String("time-zone", "UTC", "IANA `name` of the time zone of --date, such as Europe/Berlin")
+	addDecimalFlag(command, &openingBalance, "opening-balance", "trust these `minor_units`, the previous statement's closing balance")
 	format := addChoiceFlag(command, "format", "csv", "format of the statement", "csv", "camt.053")
 	outputPath := command.Flags().String("output", "-", "`file` to write, or - for standard output")
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
@@ -39,17 +42,22 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if period.IsOpenEnded = !command.Flags().Changed("to-slot"); *date != "" {
-			if period, err = getDayPeriod(c.network.Config, *date); err != nil {
+		request.IsOpenEnded = !command.Flags().Changed("to-slot")
+		if command.Flags().Changed("opening-balance") {
+			request.OpeningBalance = &openingBalance
+		}
+		if command.Flags().Changed("date") {
+			request.Period, err = getDayPeriod(c.network.Config, *date, *timeZone)
+			if err != nil {
 				return err
 			}
 		}
-		nodes, verifier, err := c.openAccountPool(account)
+		nodes, verifier, err := c.openAccountPool(request.Account)
 		if err != nil {
 			return err
 		}
 		result, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (paymentfile.Statement, error) {
-			return statement.Build(command.Context(), c.network.Config, verifier, client, account, period)
+			return statement.Build(command.Context(), c.network.Config, verifier, client, request)
 		})
 		if err != nil {
 			return err
@@ -68,8 +76,12 @@ func newStatementCommand() *cobra.Command {
 }
 
 // getDayPeriod returns the slots that start on a day.
-func getDayPeriod(config types.Config, date string) (statement.Period, error) {
-	start, err := time.Parse(time.DateOnly, date)
+func getDayPeriod(config types.Config, date, timeZone string) (statement.Period, error) {
+	location, err := time.LoadLocation(timeZone)
+	if err != nil {
+		return statement.Period{}, fmt.Errorf("--time-zone=%q, expected an IANA name such as Europe/Berlin", timeZone)
+	}
+	start, err := time.ParseInLocation(time.DateOnly, date, location)
 	if err != nil {
 		return statement.Period{}, fmt.Errorf("--date=%q, expected YYYY-MM-DD", date)
 	}

@@ -1,11 +1,14 @@
 package main
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
@@ -15,10 +18,10 @@ func newTransferCommand() *cobra.Command {
 		newTransferSendCommand(), newTransferImportCommand(), newTransferResumeCommand(), newTransferStatusCommand())
 }
 
-var stageByName = map[string]outbox.Stage{"": outbox.StageAcknowledged, "included": outbox.StageIncluded, "finalized": outbox.StageFinalized}
+var stageByName = map[string]outbox.Stage{"acknowledged": outbox.StageAcknowledged, "included": outbox.StageIncluded, "finalized": outbox.StageFinalized}
 
 func addWaitFlag(command *cobra.Command) *string {
-	return addChoiceFlag(command, "wait", "", "wait for a block or for finality, not only for a node's acknowledgement", "included", "finalized")
+	return addChoiceFlag(command, "wait", "finalized", "return at this stage; only a finalized result is certain", "acknowledged", "included", "finalized")
 }
 
 // paymentOutput is an outbox result in JSON.
@@ -30,13 +33,18 @@ type paymentOutput struct {
 	Amount    uint64 `json:"amount,string"`
 }
 
+func newPaymentOutput(result outbox.Result) paymentOutput {
+	return paymentOutput{newStatusOutput(result.TransferStatus), result.UETR.String(), result.Sender, result.Recipient, result.Amount}
+}
+
 func newTransferSendCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "send --from INDEX --to INDEX --amount MINOR_UNITS",
 		Short: "Send one payment through the outbox",
 		Long: "Send one payment through the outbox. Repeating the command with the same --uetr never pays twice.\n" +
-			"The exit status is 0 once the payment has come as far as --wait asks, whatever its result.",
-		Example: "  puddlewick transfer send --devnet DIR --from 1 --to 2 --amount 1250 --wait finalized",
+			"The exit status is 0 if it has settled or come as far as --wait asks, and 3 if it is rejected or expired.\n" +
+			"After any other, the payment may still settle: repeat the command with the same --uetr.",
+		Example: "  puddlewick transfer send --devnet DIR --from 1 --to 2 --amount 1250",
 		Args:    cobra.NoArgs,
 	}
 	var payment outbox.Payment
@@ -49,8 +57,10 @@ func newTransferSendCommand() *cobra.Command {
 	flags, wait, applyTimeout, isJSON := addOutboxFlags(command), addWaitFlag(command), addTimeoutFlag(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if payment.UETR = outbox.NewUETR(); command.Flags().Changed("uetr") {
-			if payment.UETR, err = outbox.ParseUETR(*uetrText); err != nil {
+		payment.UETR = sdk.NewUETR()
+		if command.Flags().Changed("uetr") {
+			payment.UETR, err = sdk.ParseUETR(*uetrText)
+			if err != nil {
 				return err
 			}
 		}
@@ -62,69 +72,62 @@ func newTransferSendCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer box.Close()
+		// A caller that kills the command needs the UETR, so it is out before the payment is stored.
+		if *isJSON {
+			_, err = fmt.Fprintf(command.ErrOrStderr(), "uetr     %s\n", payment.UETR)
+		} else {
+			err = c.printPayment(command, payment)
+		}
+		if err != nil {
+			return err
+		}
 		ctx, cancel := applyTimeout()
 		defer cancel()
-		batch := []outbox.Payment{payment}
-		if _, err := box.Enqueue(ctx, batch); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
-		if !*isJSON {
-			fmt.Fprintf(command.OutOrStdout(), "payment  %s from account %d to account %d\nuetr     %s\n", c.formatMoney(payment.Amount), payment.Sender, payment.Recipient, payment.UETR)
-		}
-		results, err := box.Deliver(ctx, batch, stageByName[*wait], nil)
+		result, err := sendPayment(ctx, box, payment, stageByName[*wait])
 		if err != nil {
-			return fmt.Errorf("%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+			return err
 		}
-		status := results[0].TransferStatus
 		if *isJSON {
-			return printJSON(command.OutOrStdout(), paymentOutput{newStatusOutput(status), payment.UETR.String(), payment.Sender, payment.Recipient, payment.Amount})
+			err = printJSON(command.OutOrStdout(), newPaymentOutput(result))
+		} else {
+			err = printStatus(command, result.TransferStatus)
 		}
-		return printStatus(command, status)
+		return cmp.Or(err, checkNotRejected(result.TransferStatus))
 	}
 	return command
 }
 
-func printStatus(command *cobra.Command, status sdk.TransferStatus) error {
-	_, err := fmt.Fprintf(command.OutOrStdout(), "id       %s\nstatus   %s\n", status.ID, describeStatus(status))
+func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment, stage outbox.Stage) (outbox.Result, error) {
+	batch := []outbox.Payment{payment}
+	if _, err := box.Enqueue(ctx, batch); err != nil {
+		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr", err, payment.UETR)
+	}
+	results, err := box.Deliver(ctx, batch, stage, nil)
+	if err != nil {
+		return outbox.Result{}, fmt.Errorf("%w\nthe payment is in the outbox and may still settle; to follow it without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+	}
+	return results[0], nil
+}
+
+// checkNotRejected gives the exit status for a final result that moved no money.
+func checkNotRejected(status sdk.TransferStatus) error {
+	if status.Finalized && status.Status != sdk.StatusSettled {
+		return exitError{exitRejected, fmt.Errorf("the payment is %s", describeStatus(status))}
+	}
+	return nil
+}
+
+func (c *connection) printPayment(command *cobra.Command, payment outbox.Payment) error {
+	_, err := fmt.Fprintf(command.OutOrStdout(), "payment  %s from account %d to account %d\nuetr     %s\n", c.formatMoney(payment.Amount), payment.Sender, payment.Recipient, payment.UETR)
 	return err
 }
 
-func newTransferStatusCommand() *cobra.Command {
-	command := &cobra.Command{Use: "status ID", Short: "Show the status of a transfer; a final result is proved from the genesis", Args: cobra.ExactArgs(1)}
-	flags, applyTimeout, isJSON := addConnectionFlags(command), addTimeoutFlag(command), addJSONFlag(command)
-	wait := addChoiceFlag(command, "wait", "", "wait for a block or for finality", "included", "finalized")
-
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		id, err := parseTransferID(arguments[0])
-		if err != nil {
-			return err
-		}
-		c, err := flags.openConnection()
-		if err != nil {
-			return err
-		}
-		nodes, _, err := c.openAccountPool(id.Sender())
-		if err != nil {
-			return err
-		}
-		ctx, cancel := applyTimeout()
-		defer cancel()
-		var status sdk.TransferStatus
-		if *wait == "" {
-			status, err = nodes.GetTransferStatus(ctx, id)
-		} else {
-			status, err = nodes.WaitForTransfer(ctx, id, *wait == "finalized")
-		}
-		if errors.Is(err, sdk.ErrTransferNotFound) || errors.Is(err, sdk.ErrHistoryUnavailable) || errors.Is(err, sdk.ErrSuperseded) {
-			return fmt.Errorf("%w\nthis does not show that the payment was not made; repeat it only with the same UETR", err)
-		}
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			return printJSON(command.OutOrStdout(), newStatusOutput(status))
-		}
-		return printStatus(command, status)
+func printStatus(command *cobra.Command, status sdk.TransferStatus) error {
+	text := fmt.Sprintf("status   %s\n", describeStatus(status))
+	if status.ID != (types.TransferID{}) {
+		text = fmt.Sprintf("id       %s\n%s", status.ID, text)
 	}
-	return command
+	_, err := io.WriteString(command.OutOrStdout(), text)
+	return err
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/internal/statement"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -40,16 +41,18 @@ func newStatusOutput(status sdk.TransferStatus) statusOutput {
 type feedItemOutput struct {
 	UETR string `json:"uetr"`
 	sdk.FeedItem
+	// Time is the start of the block's slot.
+	Time time.Time `json:"time"`
 	// Cursor resumes the feed after this item.
 	Cursor *sdk.Cursor `json:"cursor,omitempty"`
 }
 
-func newFeedItemOutput(item sdk.FeedItem) feedItemOutput {
-	return feedItemOutput{UETR: paymentfile.UETR(item.Reference).String(), FeedItem: item}
+func (c *connection) newFeedItemOutput(item sdk.FeedItem) feedItemOutput {
+	return feedItemOutput{UETR: sdk.UETR(item.Reference).String(), FeedItem: item, Time: statement.GetSlotTime(c.network.Config, item.BlockSlot)}
 }
 
 func (c *connection) describeFeedItem(item sdk.FeedItem) string {
-	return fmt.Sprintf("%s  %s from account %d to account %d  %s", paymentfile.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
+	return fmt.Sprintf("%s  %s from account %d to account %d  %s", sdk.UETR(item.Reference), c.formatMoney(item.Amount), item.Sender, item.Recipient, describeStatus(item.TransferStatus))
 }
 
 func newMessageHeader() paymentfile.MessageHeader {

@@ -84,7 +84,8 @@ func newTransferImportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if err := flags.checkOutputPath(arguments[0], *mappingPath); err != nil {
+		defer box.Close()
+		if err := checkDistinctOutput(*flags.outputPath, c.getOutboxPath(), arguments[0], *mappingPath); err != nil {
 			return err
 		}
 		return flags.runBatch(command, c, box, paymentbatch.New(file, c.network.Config, time.Now()), *isDryRun)
@@ -120,20 +121,6 @@ func readInputFile[T any](path string, read func(io.Reader) (T, error)) (value T
 	return value, nil
 }
 
-// checkOutputPath refuses to replace an input or the outbox with the results.
-func (f *batchFlags) checkOutputPath(inputPaths ...string) error {
-	output, err := os.Stat(*f.outputPath)
-	if err != nil {
-		return nil // It does not exist, or createOutput reports why it is unusable.
-	}
-	for _, path := range append(inputPaths, f.outboxPath) {
-		if input, err := os.Stat(path); err == nil && os.SameFile(input, output) {
-			return fmt.Errorf("--output=%q would replace %s, expected another file", *f.outputPath, path)
-		}
-	}
-	return nil
-}
-
 func newTransferResumeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "resume", Short: "Send every payment of the outbox that has no final result", Args: cobra.NoArgs}
 	flags := addBatchFlags(command)
@@ -146,8 +133,9 @@ func newTransferResumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer box.Close()
 		queued, err := box.ListQueued()
-		if err := errors.Join(err, flags.checkOutputPath()); err != nil {
+		if err := errors.Join(err, checkDistinctOutput(*flags.outputPath, c.getOutboxPath())); err != nil {
 			return err
 		}
 		return flags.runBatch(command, c, box, paymentbatch.FromQueue(queued, c.network.Config), false)

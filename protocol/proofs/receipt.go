@@ -2,6 +2,7 @@ package proofs
 
 import (
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/rule"
@@ -15,6 +16,8 @@ const (
 	resultsFieldIndex   = 5
 	transfersDepth      = 19 + 1
 	resultsDepth        = 14 + 1
+	partDepth           = 10
+	bodyDepth           = 3
 	resultsPerChunk     = 32
 	recentRootsDepth    = 6
 )
@@ -59,17 +62,30 @@ type HeaderLookup func(root types.Root) (types.BlockHeader, error)
 // record's set. getHeader is called for the headers from the source back to
 // block, and for up to 64 slots before it; a header may be requested twice.
 func BuildReceipt(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord, block *types.SignedBlock, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
+	manifest, parts := types.SplitBlock(block)
+	if transferIndex < 0 || transferIndex >= len(block.Body.Transfers) {
+		return nil, fmt.Errorf("transfer index=%d, expected below %d", transferIndex, len(block.Body.Transfers))
+	}
+	return BuildReceiptFromPart(chain, handoffs, record, manifest, &parts[transferIndex/types.TransfersPerPart], transferIndex, getHeader)
+}
+
+// BuildReceiptFromPart is BuildReceipt given the block's manifest and the one part that has the transfer.
+// It does not verify them: a wrong one gives an invalid receipt.
+func BuildReceiptFromPart(chain consensus.Chain, handoffs types.Handoffs, record types.FinalizedRecord, manifest *types.BlockManifest, part *types.BlockPart, transferIndex int, getHeader HeaderLookup) (*types.Receipt, error) {
 	if record.SetNumber > uint64(len(handoffs.Records)) {
 		return nil, fmt.Errorf("handoff count=%d, expected at least set_number=%d", len(handoffs.Records), record.SetNumber)
 	}
-	transferProof, err := ssz.Prove(&block.Body, "transfers", transferIndex)
-	if err != nil {
-		return nil, err
+	block, partIndex, indexInPart := &manifest.Block, transferIndex/types.TransfersPerPart, transferIndex%types.TransfersPerPart
+	if transferIndex < 0 || indexInPart >= len(part.Transfers) || partIndex >= len(manifest.PartRoots) {
+		return nil, fmt.Errorf("transfer index=%d, but the block has %d parts and the part has %d transfers", transferIndex, len(manifest.PartRoots), len(part.Transfers))
 	}
 	resultProof, err := ssz.Prove(&block.Body, "results", transferIndex)
 	if err != nil {
 		return nil, err
 	}
+	// The manifest's body has no transfers, so their root, the sibling of the results, comes from the transfer's branch.
+	transferBranch := buildTransferBranch(manifest, part, partIndex, indexInPart)
+	resultProof.Branch[resultsDepth] = ssz.ComputeBranchRoot(ssz.HashTreeRoot(&part.Transfers[indexInPart]), transferBranch[:transfersDepth], uint64(transferIndex))
 	links, err := BuildLinks(record.SourceHeader, block.Header, getHeader)
 	if err != nil {
 		return nil, err
@@ -80,12 +96,24 @@ func BuildReceipt(chain consensus.Chain, handoffs types.Handoffs, record types.F
 		Handoffs:       types.Handoffs{Records: handoffs.Records[:record.SetNumber]},
 		Record:         record,
 		Links:          links,
-		Transfer:       block.Body.Transfers[transferIndex],
+		Transfer:       part.Transfers[indexInPart],
 		TransferIndex:  uint64(transferIndex),
-		TransferBranch: [23]types.Root(transferProof.Branch),
+		TransferBranch: [23]types.Root(transferBranch),
 		ResultsChunk:   resultProof.Leaf,
 		ResultsBranch:  [18]types.Root(resultProof.Branch),
 	}, nil
+}
+
+// buildTransferBranch goes up through the part, the other parts, the list's length and the body's other fields.
+func buildTransferBranch(manifest *types.BlockManifest, part *types.BlockPart, partIndex, indexInPart int) []types.Root {
+	partRoots := slices.Repeat([]types.Root{types.ComputePartRoot(nil)}, types.MaxTransfers/types.TransfersPerPart)
+	copy(partRoots, manifest.PartRoots)
+	return slices.Concat(
+		ssz.BuildBranch(new(types.SignedTransfer).AppendRootsSSZ(nil, part.Transfers), uint64(indexInPart), partDepth),
+		ssz.BuildBranch(partRoots, uint64(partIndex), transfersDepth-1-partDepth),
+		[]types.Root{ssz.HashTreeRoot(manifest.TransferCount)},
+		ssz.BuildBranch(ssz.GetLeaves(&manifest.Block.Body), transfersFieldIndex, bodyDepth),
+	)
 }
 
 // BuildLinks returns the fewest links that lead from the header current to its ancestor target.

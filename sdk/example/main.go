@@ -56,7 +56,8 @@ func settlePayment(ctx context.Context, s settings, payment outbox.Payment, outp
 		return err
 	}
 	options.GenesisRoot = network.GenesisRoot
-	if options.Verifier, err = sdk.NewVerifier(network); err != nil {
+	options.Verifier, err = sdk.NewVerifier(network)
+	if err != nil {
 		return err
 	}
 	nodes, err := sdk.NewPool(strings.Split(s.nodeURLs, ","), options)
@@ -71,6 +72,7 @@ func settlePayment(ctx context.Context, s settings, payment outbox.Payment, outp
 	if err != nil {
 		return err
 	}
+	defer box.Close()
 	result, err := box.Pay(ctx, payment)
 	if err != nil {
 		return err

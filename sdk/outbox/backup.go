@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -25,6 +26,9 @@ func copyFrames(log *logFile, output io.Writer) error {
 		return err
 	}
 	header, err := readFileHeader(log.file)
+	if errors.Is(err, errUnknownFormat) {
+		return fmt.Errorf("%w; if it has format version 1, open it once, as `puddlewick transfer resume` does", err)
+	}
 	if err != nil {
 		return err
 	}

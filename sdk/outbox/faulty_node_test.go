@@ -90,7 +90,9 @@ func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
 				f.Nodes[2].SetBehavior(behavior)
 				box := f.open(f.newPath(), 0)
 				batch[0].Sender = sdktest.MemberCount
-				if _, err := box.Enqueue(f.t.Context(), batch); err == nil {
+				ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
+				defer cancel()
+				if _, err := box.Enqueue(ctx, batch); err == nil {
 					f.t.Fatal("a paid UETR was accepted for another account")
 				}
 				f.Nodes[2].SetBehavior(sdktest.Behavior{})

@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"net/http"
@@ -40,7 +41,13 @@ func (f *fixture) newPath() string { return filepath.Join(f.t.TempDir(), "outbox
 
 func (f *fixture) openThrough(path string, node int, transport http.RoundTripper) *outbox.Outbox {
 	f.t.Helper()
-	box, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.NewPool(node, transport), Keys: f.keys})
+	return f.openWith(path, outbox.Options{Nodes: f.NewPool(node, transport)})
+}
+
+func (f *fixture) openWith(path string, options outbox.Options) *outbox.Outbox {
+	f.t.Helper()
+	options.Config, options.Nodes, options.Keys = f.Config, cmp.Or(options.Nodes, f.NewPool(0, f.Network)), f.keys
+	box, err := outbox.Open(path, options)
 	f.requireNoError(err)
 	f.t.Cleanup(func() { f.requireNoError(box.Close()) })
 	return box

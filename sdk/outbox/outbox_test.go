@@ -57,6 +57,7 @@ func TestRefusedBatchStoresNothing(t *testing.T) {
 			{known[0], func(p *outbox.Payment) { p.Sender = 4 }, outbox.ErrConflict},
 			{valid, func(p *outbox.Payment) { p.Amount++ }, outbox.ErrConflict},
 			{valid, func(p *outbox.Payment) { p.UETR = outbox.UETR{} }, outbox.ErrMissingUETR},
+			{newPayments(0, 11, 1)[0], func(p *outbox.Payment) { p.Amount = 0 }, outbox.ErrZeroAmount},
 			{newPayments(0, 11, 1)[0], func(p *outbox.Payment) { p.Recipient = sdktest.AccountCount }, outbox.ErrUnknownAccount},
 			{newPayments(0, 11, 1)[0], func(p *outbox.Payment) { p.Sender = math.MaxUint64 }, outbox.ErrUnknownAccount},
 		} {
@@ -203,9 +204,9 @@ func TestKeyRotation(t *testing.T) {
 	})
 }
 
-func TestManyNewSendersAreReadFromAChunk(t *testing.T) {
+func TestNewSendersNeedNoQueries(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		f.RotateAccountKey(5) // After the checkpoint that the chunk is from.
+		f.RotateAccountKey(5)
 		f.advanceSlots(2)
 		var batch []outbox.Payment
 		for sender := range sdktest.AccountCount {
@@ -218,8 +219,8 @@ func TestManyNewSendersAreReadFromAChunk(t *testing.T) {
 			}
 			return f.RoundTrip(request)
 		})), batch)
-		if count := queryCount.Load(); count != 2 {
-			f.t.Errorf("%d account queries, expected one for the account count and one for the rotated key", count)
+		if count := queryCount.Load(); count != 1 {
+			f.t.Errorf("%d account queries, expected only one for the rotated key", count)
 		}
 	})
 }
@@ -332,10 +333,10 @@ func TestOpenRefusesAnotherChainAndDamage(t *testing.T) {
 		f.requireNoError(err)
 		amount := binary.LittleEndian.AppendUint64(nil, payment.Amount)
 		f.requireNoError(os.WriteFile(path, bytes.ReplaceAll(content, amount, binary.LittleEndian.AppendUint64(nil, payment.Amount+1)), 0o600))
-		if queued, err := f.open(path, 0).ListQueued(); err == nil || !strings.Contains(err.Error(), "damaged") {
-			f.t.Errorf("queued=%v, error=%v, expected damage", queued, err)
+		if err := f.checkKnown(path, nil); !errors.Is(err, outbox.ErrDamaged) {
+			f.t.Errorf("error=%v, expected ErrDamaged", err)
 		}
-		for _, size := range []int{100, 2 * os.Getpagesize()} {
+		for _, size := range []int{100, len(content) - 1} {
 			f.requireNoError(os.WriteFile(path, content[:size], 0o600))
 			if _, err := outbox.Open(path, outbox.Options{Config: f.Config, Nodes: f.NewPool(0, f.Network), Keys: f.Network}); err == nil {
 				f.t.Errorf("a file truncated to %d bytes was opened", size)

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,7 +29,7 @@ func TestRandomSchedulesNeverPayTwice(t *testing.T) {
 				s := &schedule{fixture: f, random: rand.New(rand.NewPCG(seed, 0)), paths: []string{f.newPath(), f.newPath(), f.newPath()}}
 				s.payments = slices.Concat(newPayments(0, 0, 40), newPayments(4, 40, 10), newPayments(1, 50, 10))
 				for _, path := range s.paths {
-					f.open(path, 0)
+					f.requireNoError(f.open(path, 0).Close())
 				}
 				for range 60 {
 					s.runStep()
@@ -85,22 +86,30 @@ func (s *schedule) runStep() {
 func (s *schedule) sendUntilCrash(path string) {
 	ctx, crash := context.WithTimeout(s.t.Context(), 3*time.Second)
 	defer crash()
-	postsLeft, isEnqueueing := s.random.IntN(6), true
+	// The outbox's goroutines call concurrently, so they draw from a generator of their own.
+	var mutex sync.Mutex
+	postsLeft, random := s.random.IntN(6), rand.New(rand.NewPCG(s.random.Uint64(), 0))
 	box := s.openThrough(path, s.random.IntN(len(s.Nodes)), sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
-		// Enqueue queries accounts concurrently, so only its feed requests draw.
-		if (strings.Contains(request.URL.Path, "/transfers") || !isEnqueueing) && s.random.IntN(12) == 0 {
+		mutex.Lock()
+		defer mutex.Unlock()
+		if ctx.Err() != nil {
+			return nil, ctx.Err()
+		}
+		if strings.HasPrefix(request.URL.Path, "/puddlewick/") && random.IntN(12) == 0 {
 			s.Advance()
 		}
 		response, err := s.RoundTrip(request)
 		if request.Method == http.MethodPost && err == nil {
-			if postsLeft--; postsLeft < 0 {
-				response.Body.Close()
-				crash()
-				return nil, ctx.Err()
-			}
+			postsLeft--
+		}
+		if postsLeft < 0 && err == nil {
+			response.Body.Close()
+			crash()
+			return nil, ctx.Err()
 		}
 		return response, err
 	}))
+	defer box.Close()
 	var batch []outbox.Payment
 	for range 1 + s.random.IntN(6) {
 		batch = append(batch, pickElement(s.random, s.payments))
@@ -111,7 +120,6 @@ func (s *schedule) sendUntilCrash(path string) {
 		}
 		return
 	}
-	isEnqueueing = false
 	results, _ := box.Deliver(ctx, batch, pickElement(s.random, []outbox.Stage{outbox.StageAcknowledged, outbox.StageFinalized}), nil)
 	s.reported = append(s.reported, slices.DeleteFunc(results, func(result outbox.Result) bool { return !result.Finalized })...)
 }

@@ -92,7 +92,7 @@ func (s *store) loadHeader(genesisRoot types.Root) (err error) {
 	}
 	s.log.salt, s.log.length = header.Salt, header.ReplayOffset
 	s.replayOffset, s.snapshotOffset = header.ReplayOffset, header.ReplayOffset
-	if s.fileInfo.Size() < header.SyncedLength {
+	if max(s.fileInfo.Size(), headerBytes) < header.SyncedLength {
 		return describeDamage("it has %d bytes, expected at least %d", s.fileInfo.Size(), header.SyncedLength)
 	}
 	return s.log.unlock()

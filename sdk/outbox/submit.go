@@ -247,10 +247,13 @@ func isAcknowledgement(answer *sdk.TransferStatus, l *link) bool {
 
 // applyAcknowledgement takes no block and no result from the answer: those come from verified blocks.
 func (o *Outbox) applyAcknowledgement(c *chain, position int, answer *sdk.TransferStatus) {
-	c.markHeld(position + 1)
-	if answer.Finalized {
-		o.markBehind(c)
+	if !answer.Finalized {
+		c.markHeld(position + 1)
+		return
 	}
+	// It is not marked as acknowledged: its caller would be told "pending" just before the result is read.
+	c.heldCount = max(c.heldCount, position+1)
+	o.markBehind(c)
 }
 
 func (o *Outbox) markBehind(c *chain) {

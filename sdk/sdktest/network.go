@@ -190,9 +190,9 @@ func (n *Network) extendChain(transfers []types.SignedTransfer, operations ...ty
 // collectTransfers takes each sender's queue from one node. Which node rotates with the slot.
 func (n *Network) collectTransfers() (transfers []types.SignedTransfer) {
 	isSenderTaken := map[uint64]bool{}
-	for offset := range n.Nodes {
-		node := n.Nodes[(offset+int(n.lastSlot))%len(n.Nodes)]
-		if node.behavior.IsDown || node.behavior.WithholdsTransfers {
+	for offset := range 2 * len(n.Nodes) {
+		node, isSecondPass := n.Nodes[(offset+int(n.lastSlot))%len(n.Nodes)], offset >= len(n.Nodes)
+		if node.behavior.LosesRaces != isSecondPass || node.behavior.IsDown || node.behavior.WithholdsTransfers {
 			continue
 		}
 		for _, sender := range slices.Sorted(maps.Keys(node.held)) {

@@ -23,6 +23,8 @@ type Behavior struct {
 	LosesResponses bool
 	// WithholdsTransfers acknowledges transfers but never forwards them.
 	WithholdsTransfers bool
+	// LosesRaces has a sender's transfers included only if no other node holds any of that sender.
+	LosesRaces bool
 	// PoolSize, unless zero, limits each sender's queue (SUBMIT-9).
 	PoolSize int
 	// EarliestSlot is where its history starts.

@@ -1,0 +1,75 @@
+package main
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+func newTransferStatusCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "status ID|UETR",
+		Short: "Show the status of a transfer or a payment, without paying",
+		Long: "Show the status of a transfer, or of the payment that an outbox or a gateway has under a UETR. It never pays.\n" +
+			"A final result is proved from the genesis, with --gateway by the gateway. The exit status is 3 if it is rejected or expired.",
+		Args: cobra.ExactArgs(1),
+	}
+	flags, applyTimeout, isJSON := addLookupFlags(command), addTimeoutFlag(command), addJSONFlag(command)
+	wait := addChoiceFlag(command, "wait", "", "wait for a block or for finality", "included", "finalized")
+
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		id, uetr, err := parseIDOrUETR(arguments[0])
+		if err != nil {
+			return err
+		}
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		ctx, cancel := applyTimeout()
+		defer cancel()
+		var result outbox.Result
+		if uetr == (sdk.UETR{}) {
+			result.TransferStatus, err = c.getTransferStatus(ctx, id, *wait)
+		} else {
+			result, err = flags.findPayment(ctx, command, c, uetr, *wait)
+		}
+		if err != nil {
+			return explainAbsence(err)
+		}
+		return cmp.Or(c.printResult(command, result, *isJSON), checkNotRejected(result.TransferStatus))
+	}
+	return command
+}
+
+func (c *connection) getTransferStatus(ctx context.Context, id types.TransferID, wait string) (sdk.TransferStatus, error) {
+	nodes, _, err := c.openAccountPool(id.Sender())
+	if err != nil {
+		return sdk.TransferStatus{}, err
+	}
+	if wait == "" {
+		return nodes.GetTransferStatus(ctx, id)
+	}
+	return nodes.WaitForTransfer(ctx, id, wait == "finalized")
+}
+
+// printResult prints only the status if result has no payment.
+func (c *connection) printResult(command *cobra.Command, result outbox.Result, isJSON bool) error {
+	hasPayment := result.UETR != sdk.UETR{}
+	switch {
+	case isJSON && hasPayment:
+		return printJSON(command.OutOrStdout(), newPaymentOutput(result))
+	case isJSON:
+		return printJSON(command.OutOrStdout(), newStatusOutput(result.TransferStatus))
+	case hasPayment:
+		if err := c.printPayment(command, result.Payment); err != nil {
+			return err
+		}
+	}
+	return printStatus(command, result.TransferStatus)
+}
