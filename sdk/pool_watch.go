@@ -185,10 +185,14 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 	if ahead.node == nil {
 		return
 	}
-	if own.isReady() && Sleep(ctx, maxLag+2*p.getImportTime()) != nil {
-		return
+	if own.isReady() {
+		_ = Sleep(ctx, maxLag+2*p.getImportTime()) // The probe tests ctx.
+		p.visitProbes(ctx, []*poolNode{ahead.node}, func(again probe) bool {
+			ahead.err = again.err // It may have failed meanwhile.
+			return false
+		})
 	}
-	if now := *latest.Load(); now.node == own.node && isBehind(now, ahead) {
+	if now := *latest.Load(); now.node == own.node && ahead.isReady() && isBehind(now, ahead) {
 		cause := fmt.Errorf("state=%s, head_slot=%d and finalized_slot=%d, while %s is ready with %d and %d",
 			now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
 		p.markFailed(own.node, cause)

@@ -119,8 +119,7 @@ func (o *Outbox) setBranch(branch []*blockView) {
 
 // countIdleBlock leaves a node that acknowledges transfers and does not forward them, or keeps refusing them.
 func (o *Outbox) countIdleBlock(hasInclusion bool) {
-	isRefused := slices.ContainsFunc(o.blocked, func(c *chain) bool { return c.isBlocked && c.failure == nil })
-	if hasInclusion || o.options.Testing.DisableResubmission || !isRefused && !o.hasPendingTransfers() {
+	if hasInclusion || o.options.Testing.DisableResubmission || !o.isAwaitingInclusion() {
 		o.idleBlockCount = 0
 		return
 	}
@@ -130,6 +129,15 @@ func (o *Outbox) countIdleBlock(hasInclusion bool) {
 		o.nodes.ReportFailure(o.node, fmt.Errorf("%d blocks included none of the transfers that were submitted to it", maxIdleBlocks))
 		o.submitSignal.notify()
 	}
+}
+
+func (o *Outbox) isAwaitingInclusion() bool {
+	for _, c := range o.chains {
+		if c.releasedSequence > 0 && c.failure == nil && len(c.links) > c.includedCount {
+			return true
+		}
+	}
+	return false
 }
 
 // revertView follows a reorg. For a block that was finalized, no link is left to change.
