@@ -64,7 +64,7 @@ func getRetainEpochs(directory *devnetdir.Directory) (epochs uint64) {
 func chooseBootAddresses(directory *devnetdir.Directory, runningNodes []devnetdir.Node) []networkdir.NodeAddress {
 	addresses := slices.Clone(directory.Network.BootNodes)
 	for _, index := range rand.Perm(len(runningNodes))[:min(len(runningNodes), extraBootNodeCount)] {
-		addresses = append(addresses, getPeerAddress(runningNodes[index]))
+		addresses = append(addresses, getPeerAddress(directory, runningNodes[index]))
 	}
 	return addresses
 }

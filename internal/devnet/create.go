@@ -31,6 +31,7 @@ func Create(ctx context.Context, path string, options Options, runOptions RunOpt
 		FormatVersion: devnetdir.FormatVersion, Seed: options.Seed, MemberCount: options.MemberCount,
 		ValidatorCount: options.ValidatorCount, AccountCount: options.AccountCount, InitialBalance: options.InitialBalance,
 		Clients: options.Clients, UsesFaultBuilds: options.UsesFaultBuilds, IsDeployment: len(options.Placements) > 0,
+		AdvertisedHost: options.AdvertisedHost,
 	}}
 	if err := planNodes(directory, options); err != nil {
 		return nil, err
@@ -112,7 +113,7 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 	var bootNodes []networkdir.NodeAddress
 	for _, node := range directory.Nodes {
 		if node.IsBootNode {
-			bootNodes = append(bootNodes, getPeerAddress(node))
+			bootNodes = append(bootNodes, getPeerAddress(directory, node))
 		}
 	}
 	if directory.Network, err = networkdir.Create(directory.GetNetworkPath(), genesis, bootNodes); err != nil {

@@ -19,10 +19,13 @@ type Faults struct {
 	Diverge      bool    `json:"diverge,omitempty"`
 	Aggregator   string  `json:"aggregator,omitempty"`
 	CensorMember *uint64 `json:"censor_member,omitempty"`
+	LieToPeers   bool    `json:"lie_to_peers,omitempty"`
+	LieToSigners bool    `json:"lie_to_signers,omitempty"`
 	// For signers.
 	Equivocate       bool `json:"equivocate,omitempty"`
 	WithholdBlocks   bool `json:"withhold_blocks,omitempty"`
 	CrashAfterRecord bool `json:"crash_after_record,omitempty"`
+	CrashAfterLock   bool `json:"crash_after_lock,omitempty"`
 }
 
 // SetFaults replaces a process's faults, whether or not it is running. They persist across restarts.

@@ -1,6 +1,7 @@
 package devnet
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"math"
@@ -36,7 +37,8 @@ func NewIssuer(directory *devnetdir.Directory, member uint64) credential.Issuer 
 	return credential.Issuer{Member: member, Key: directory.Seed.DeriveMemberKey(member), GenesisRoot: directory.GenesisRoot, ExpiryTime: math.MaxUint32}
 }
 
-func getPeerAddress(node devnetdir.Node) networkdir.NodeAddress {
+func getPeerAddress(directory *devnetdir.Directory, node devnetdir.Node) networkdir.NodeAddress {
+	node.Host = cmp.Or(directory.AdvertisedHost, node.Host)
 	return networkdir.NodeAddress{PublicKey: node.PublicKey, Address: node.GetAddress(node.PeerPort)}
 }
 
@@ -60,6 +62,7 @@ func writeNodeFiles(directory *devnetdir.Directory, index int, bootNodes []netwo
 	config := nodeconfig.NewNode(getConfigPath(directory, directory.GetNetworkPath()), getConfigPath(directory, directory.GetDataPath(index, devnetdir.NodeProcess)))
 	config.PeerPort, config.DirectPort, config.HTTPPort = node.PeerPort, node.DirectPort, node.HTTPPort
 	config.BootNodes, config.RetainEpochs = bootNodes, node.RetainEpochs
+	config.AdvertiseAddress = directory.AdvertisedHost
 	if directory.IsDeployment {
 		config.ListenAddress, config.AdvertiseAddress = nodeconfig.ChooseListenAddress(node.Host), node.Host
 		config.HTTPAddress, config.TLSCertificate, config.TLSKey = config.ListenAddress, nodeconfig.CertificateFileName, nodeconfig.CertificateKeyFileName

@@ -48,6 +48,8 @@ type Options struct {
 	// GenesisDelay is the time from the end of key generation to genesis. If 0, it is an estimate
 	// of the start-up time plus two slots, so that the signers miss no slot (SIGNER-FENCE-1).
 	GenesisDelay time.Duration
+	// AdvertisedHost, if not empty, is where the nodes dial each other. The caller relays their ports from there.
+	AdvertisedHost string
 	// Placements, if not empty, makes the network a deployment, with one element for each node.
 	Placements []Placement
 }

@@ -30,3 +30,12 @@ func listCandidates(directory *devnetdir.Directory) []nodeconfig.Candidate {
 	}
 	return candidates
 }
+
+// HasOwnNodesOnly reports whether the signers of a network with these options use only their own member's nodes.
+func (o Options) HasOwnNodesOnly() bool {
+	candidates := make([]nodeconfig.Candidate, o.NodeCount)
+	for index := range candidates {
+		candidates[index].Member, candidates[index].Client = uint64(index)%o.MemberCount, o.Clients[index%len(o.Clients)]
+	}
+	return nodeconfig.ChooseDevelopmentScope(candidates) == nodeconfig.OwnNodes
+}

@@ -37,6 +37,7 @@ type faultFile struct {
 	ClockOffsetMs    float64       `json:"clock_offset_ms"`
 	BlockedKeys      []types.EdKey `json:"blocked_keys"`
 	CrashAfterRecord bool          `json:"crash_after_record"`
+	CrashAfterLock   bool          `json:"crash_after_lock"`
 }
 
 type faultInjector struct {
@@ -107,8 +108,8 @@ func (f *faultInjector) failIfBlocked(l *link, key types.EdKey) {
 	}
 }
 
-func (f *faultInjector) crashAfterRecord() {
-	if f.faults.CrashAfterRecord {
+func (f *faultInjector) crashAfterRecord(persisted core.Persist) {
+	if f.faults.CrashAfterRecord && persisted.IsForSignature || f.faults.CrashAfterLock && persisted.IsEarlyLock {
 		_ = syscall.Kill(os.Getpid(), syscall.SIGKILL) // A process may always signal itself.
 		select {}                                      // Delivery is asynchronous, and no action may follow.
 	}

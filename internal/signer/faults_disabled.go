@@ -7,6 +7,7 @@ import (
 
 	"github.com/spf13/pflag"
 
+	"puddlewick.example/puddlewick/internal/signer/core"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -28,4 +29,4 @@ func (*faultInjector) getTicks() <-chan time.Time       { return nil }
 func (*faultInjector) apply(*process)                   {}
 func (*faultInjector) reload(*process) bool             { return false }
 func (*faultInjector) failIfBlocked(*link, types.EdKey) {}
-func (*faultInjector) crashAfterRecord()                {}
+func (*faultInjector) crashAfterRecord(core.Persist)    {}

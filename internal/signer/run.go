@@ -175,9 +175,7 @@ func (p *process) executeAction(ctx context.Context, action core.Action) error {
 		if err := p.store.Save(action.Record); err != nil {
 			return err
 		}
-		if action.IsForSignature {
-			p.faults.crashAfterRecord()
-		}
+		p.faults.crashAfterRecord(action)
 	case core.LogSignature:
 		return p.logSignature(action)
 	case core.Stop:

@@ -43,6 +43,8 @@ type Manifest struct {
 	IsDeployment bool `json:"is_deployment"`
 	// Host is set in the directory of one host of a deployment. Only that host's nodes run there.
 	Host string `json:"host,omitempty"`
+	// AdvertisedHost, if not empty, is the host of a relay through which the nodes dial each other.
+	AdvertisedHost string `json:"advertised_host,omitempty"`
 	// DataDirectory and LogDirectory replace the subdirectories data and logs.
 	DataDirectory string `json:"data_directory,omitempty"`
 	LogDirectory  string `json:"log_directory,omitempty"`

@@ -27,6 +27,8 @@ type Persist struct {
 	Record protection.Record
 	// IsForSignature is true for a block or a vote, and false for the fence.
 	IsForSignature bool
+	// IsEarlyLock is true for the lock that precedes a finalize vote (SIGNER-LOCK-1).
+	IsEarlyLock bool
 }
 
 // LogSignature records a signature that a later Send releases (SIGNER-LOG-1). Either Header or Vote is set.

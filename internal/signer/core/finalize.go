@@ -61,7 +61,7 @@ func (c *Core) lockEarly(usable []*connection) {
 	}
 	isLocked := c.protection.RecordEarlyLock(certified.Slot, certified.BlockRoot)
 	if isLocked {
-		c.emit(Persist{Record: c.protection.Record, IsForSignature: true})
+		c.emit(Persist{Record: c.protection.Record, IsForSignature: true, IsEarlyLock: true})
 		c.castFinalizeVote(usable, witnesses)
 	}
 }

@@ -42,6 +42,7 @@ type audit struct {
 
 	transfers     []transfer
 	transferIndex map[types.TransferID]int
+	expectedFeeds []recording.Feed
 	stalls        []interval
 }
 
@@ -52,6 +53,7 @@ func Check(recorded *recording.History) (*Result, error) {
 		return nil, fmt.Errorf("genesis of the history: %w", err)
 	}
 	a := &audit{History: recorded, config: chain.Config, chain: chain, slotMs: int64(chain.Config.SlotDurationMs), result: newResult(recorded)}
+	a.expectedFeeds = newExpectedFeeds(recorded.Manifest.Feeds)
 	a.indexEvents()
 	a.indexSignatures(origin.Block.Header)
 	a.checkRecording()
@@ -63,6 +65,7 @@ func Check(recorded *recording.History) (*Result, error) {
 	a.checkJoins()
 	a.checkFinalityLabels()
 	a.checkAnswers()
+	a.checkFeeds()
 	a.checkProcesses()
 	a.measureRun()
 	a.checkExpectations()

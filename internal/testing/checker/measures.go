@@ -40,6 +40,9 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"grid_verifications_per_slot": (*audit).measureGridVerifications,
 		"fast_certificate_share":      (*audit).measureFastCertificateShare,
 		"same_slot_finality_share":    (*audit).measureSameSlotFinality,
+		"cpu_use_share":               (*audit).measureCPUUse,
+		"forged_votes":                (*audit).countForgedVotes,
+		"forged_responses":            func(a *audit, _ window) float64 { return float64(a.Manifest.ForgedResponseCount) },
 		"joiner_resyncs":              (*audit).countJoinerResyncs,
 		"compared_state_share":        (*audit).measureComparedStateShare,
 		"divergence_report_slots":     (*audit).measureDivergenceReport,
@@ -219,6 +222,30 @@ func (a *audit) measureConvictedShare(w window) float64 {
 		}
 	}
 	return convictedCount / offenderCount
+}
+
+func (a *audit) countForgedVotes(w window) (count float64) {
+	nodes := a.getGroupNodes()
+	for index := range a.Signatures {
+		if signature := &a.Signatures[index]; w.containsSlot(signature.Slot) && a.isForForgedBlock(nodes[signature.GroupID], signature) {
+			count++
+		}
+	}
+	return count
+}
+
+// measureCPUUse returns the share of the cores' time that the nodes and signers used.
+func (a *audit) measureCPUUse(w window) float64 {
+	if a.Manifest.CoreCount == 0 {
+		return math.NaN()
+	}
+	var cpuMs float64
+	for _, event := range a.Events {
+		if event.Kind == recording.KindUsage && w.containsSlot(event.Slot) {
+			cpuMs += event.CPUMs
+		}
+	}
+	return cpuMs / float64(w.toMs-w.fromMs) / float64(a.Manifest.CoreCount)
 }
 
 // countSetChanges returns the promotions that were finalized from the window's start to the end of the run.

@@ -64,7 +64,7 @@ func (a *audit) checkSignatures() {
 		}
 		signatures := slices.DeleteFunc(slices.Clone(byGroup[groupID]), func(signature *recording.Signature) bool {
 			signed := a.getSigningTime(node, signature)
-			return a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate)
+			return a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate) || a.isForForgedBlock(node, signature)
 		})
 		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return cmp.Compare(x.Slot, y.Slot) })
 		a.checkGroup(node, signatures)
@@ -75,6 +75,18 @@ func (a *audit) checkSignatures() {
 			a.fail(P3, "group=%d is convicted, but no fault made it equivocate", groupID)
 		}
 	}
+}
+
+// isForForgedBlock reports whether a vote names a block that nobody signed, and the signer's own
+// member's nodes were lying to it. That member is faulty, so the vote breaks no promise.
+func (a *audit) isForForgedBlock(node int, signature *recording.Signature) bool {
+	if signature.Vote == nil {
+		return false
+	}
+	_, isSigned := a.signedHeaders[signature.Vote.Data.BlockRoot]
+	return !isSigned && slices.ContainsFunc(a.Manifest.Nodes[node].SignerNodes, func(ownNode int) bool {
+		return a.hasFault(ownNode, recording.ProcessNode, a.config.SlotStartMs(signature.Slot)-a.slotMs, a.getSigningTime(node, signature).toMs, recording.LieToSigners)
+	})
 }
 
 // checkpointVote is a vote with its block's checkpoint at the boundary of its slot.

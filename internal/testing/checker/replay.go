@@ -100,6 +100,7 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 		a.count(Replay)
 		a.checkLogged(parent.State.Core.Sets, block)
 		a.recordInclusions(block, stored.ids)
+		a.extendFeeds(block, head.State.Accounts)
 		ledger.applyBlock(block)
 		a.appendFinalized(head, ledger, downloaded)
 	}

@@ -101,6 +101,10 @@ func (a *audit) checkAnswers() {
 }
 
 func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
+	// A lying node may answer anything. What its bank then accepts as proved must still be right.
+	if !answer.IsProved && a.hasFault(answer.Node, recording.ProcessNode, getRequestTime(answer), answer.TimeMs, recording.LieToBanks) {
+		return
+	}
 	switch answer.Status {
 	case "":
 		a.checkRefusal(submitted, answer)

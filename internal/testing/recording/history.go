@@ -65,6 +65,11 @@ type Manifest struct {
 	Expectations []Expectation `json:"expectations"`
 	// BankProblems lists the wrong answers that the load generator found by itself.
 	BankProblems []string `json:"bank_problems"`
+	// Feeds has the feeds that banks read, and ForgedResponseCount counts the answers to banks that a fault changed.
+	Feeds               []Feed `json:"feeds,omitempty"`
+	ForgedResponseCount int64  `json:"forged_response_count,omitzero"`
+	// CoreCount is the number of cores that the nodes share, or 0 for an external network.
+	CoreCount int `json:"core_count,omitzero"`
 	// RowCount is the number of transfers in the trace. The other counts are of the records written.
 	RowCount    int `json:"row_count"`
 	EventCount  int `json:"event_count"`
@@ -153,6 +158,14 @@ const (
 	CorruptStore        Action = "corrupt_store"
 	TruncateStore       Action = "truncate_store"
 	ChangeSet           Action = "change_set"
+	ForgingAggregator   Action = "forging_aggregator"
+	LieToSigners        Action = "lie_to_signers"
+	LieToPeers          Action = "lie_to_peers"
+	LieToBanks          Action = "lie_to_banks"
+	CrashAfterLock      Action = "crash_after_lock"
+	CPUSpike            Action = "cpu_spike"
+	Delay               Action = "delay"
+	ScheduleUpgrade     Action = "schedule_upgrade"
 )
 
 // GetDataLossActions returns the actions after which a process may lack data that it had synced to disk.

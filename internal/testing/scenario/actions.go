@@ -15,7 +15,7 @@ func getActionRules() map[recording.Action]actionRule {
 	nodes, timed, process := []string{"nodes"}, []string{"nodes", "duration_slots"}, []string{"process"}
 	both, node, signer := recording.ProcessBoth, recording.ProcessNode, recording.ProcessSigner
 	return map[recording.Action]actionRule{
-		recording.Kill:                {timed, process, both, false},
+		recording.Kill:                {timed, []string{"process", "after_ms"}, both, false},
 		recording.Pause:               {timed, process, both, false},
 		recording.Wipe:                {nodes, process, both, false},
 		recording.Rollback:            {[]string{"nodes", "snapshot_slot"}, process, both, false},
@@ -30,6 +30,14 @@ func getActionRules() map[recording.Action]actionRule {
 		recording.WithholdBlocks:      {timed, nil, signer, true},
 		recording.Censor:              {[]string{"nodes", "duration_slots", "member"}, nil, node, true},
 		recording.CrashAfterRecord:    {timed, nil, signer, true},
+		recording.CrashAfterLock:      {timed, nil, signer, true},
+		recording.ForgingAggregator:   {timed, nil, node, true},
+		recording.LieToSigners:        {timed, nil, node, true},
+		recording.LieToPeers:          {timed, nil, node, true},
+		recording.LieToBanks:          {timed, nil, node, false},
+		recording.CPUSpike:            {[]string{"duration_slots"}, []string{"count"}, both, false},
+		recording.Delay:               {[]string{"duration_slots", "delay_ms"}, []string{"port"}, node, false},
+		recording.ScheduleUpgrade:     {[]string{"epoch"}, nil, node, false},
 		recording.FullDisk:            {timed, process, node, false},
 		recording.CorruptStore:        {nodes, process, node, false},
 		recording.TruncateStore:       {nodes, process, node, false},

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -81,6 +82,15 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 		action, keys := g.drawFault(slot)
 		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s}\n", slot, action, keys)
 	}
+	// This draw is last, so that a seed keeps the faults above.
+	actions := []recording.Action{recording.ForgingAggregator, recording.LieToPeers, recording.LieToBanks, recording.CrashAfterLock}
+	if options.MemberCount != 0 && (devnet.Options{NodeCount: g.nodeCount, MemberCount: uint64(g.memberCount), Clients: options.Clients}).HasOwnNodesOnly() {
+		actions = append(actions, recording.LieToSigners)
+	}
+	if memberNodes := g.listWholeMemberNodes(); len(memberNodes) > 0 {
+		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", firstFaultSlot+g.IntN(lastFaultSlot-firstFaultSlot+1),
+			pickOne(g, actions...), g.drawNodes(memberNodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
+	}
 	_, err := Parse([]byte(text.String()), Overrides{})
 	return []byte(text.String()), err
 }
@@ -96,6 +106,23 @@ func (g generator) listFaultyMemberNodes() (faulty []int) {
 		}
 	}
 	return faulty
+}
+
+// listWholeMemberNodes returns the faulty nodes of as many members as hold less than a third of the
+// stake together, because a node that lies speaks for its whole member.
+func (g generator) listWholeMemberNodes() (nodes []int) {
+	isFaultyMember, groupCount := map[int]bool{}, 0
+	for _, node := range g.faulty {
+		member := node % g.memberCount
+		memberGroupCount := (g.nodeCount - member + g.memberCount - 1) / g.memberCount
+		if !isFaultyMember[member] && 3*(groupCount+memberGroupCount) < g.nodeCount {
+			isFaultyMember[member], groupCount = true, groupCount+memberGroupCount
+		}
+		if isFaultyMember[member] {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 func pickOne[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }

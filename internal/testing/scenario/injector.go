@@ -16,13 +16,17 @@ import (
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
 // undoes one directly: it keeps the list of active faults, and reconcile makes the processes match it.
-// One goroutine owns it; only noteExit and the set changes run on others.
+// One goroutine owns it; only noteExit and the operations run on others.
 type injector struct {
 	*recorder
+	interference
+	// networkContext outlasts the recorder, and ends after the nodes have stopped.
+	networkContext    context.Context
 	scenario          *Scenario
 	network           *devnet.Network
 	progress          io.Writer
@@ -32,9 +36,9 @@ type injector struct {
 	processes map[devnet.Target]*processState
 	exits     chan exit
 
-	// setChanges has the outcome of the latest set change, which waits for the one before.
-	setChanges     chan error
-	setChangeGroup sync.WaitGroup
+	// operations has the outcome of the consortium's latest operation, which waits for the one before.
+	operations     chan error
+	operationGroup sync.WaitGroup
 }
 
 // activeFault is a fault that has started and not ended. index is its position in the manifest.
@@ -57,7 +61,7 @@ func (j *injector) startNetwork(ctx context.Context) error {
 			j.activate(fault)
 		}
 	}
-	if err := j.writeFaultFiles(); err != nil {
+	if err := errors.Join(j.writeFaultFiles(), j.reconcileInterference()); err != nil {
 		return err
 	}
 	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
@@ -77,8 +81,8 @@ func (j *injector) startNetwork(ctx context.Context) error {
 // stopNetwork stops every process and copies the signature logs.
 func (j *injector) stopNetwork() error {
 	j.stop()
-	j.setChangeGroup.Wait()
-	errs := []error{j.network.StopAll()}
+	j.operationGroup.Wait()
+	errs := []error{j.stopInterference(), j.network.StopAll()}
 	directory := j.network.GetDirectory()
 	for index := range j.manifest.Nodes {
 		j.record(recording.Event{Kind: recording.KindDisk, Node: index, DiskBytes: measureDisk(directory.GetDataPath(index, devnetdir.NodeProcess))})
@@ -100,8 +104,16 @@ func (j *injector) removeData() error {
 }
 
 func (j *injector) runSlot(ctx context.Context, slot uint64) error {
-	if err := j.applySlot(slot); err != nil {
-		return fmt.Errorf("apply the faults of slot=%d: %w", slot, err)
+	if err := j.takeSnapshots(slot); err != nil {
+		return fmt.Errorf("take the snapshots of slot=%d: %w", slot, err)
+	}
+	for _, afterMs := range j.scenario.listFaultTimes(slot) {
+		if err := sdk.Sleep(ctx, time.Until(j.getSlotStart(slot))+time.Duration(afterMs)*time.Millisecond); err != nil {
+			return err
+		}
+		if err := j.applyFaults(slot, afterMs); err != nil {
+			return fmt.Errorf("apply the faults of slot=%d: %w", slot, err)
+		}
 	}
 	end := time.After(time.Until(j.getSlotStart(slot + 1)))
 	for {
@@ -124,13 +136,11 @@ func isOutage(action recording.Action) bool {
 	return action == recording.Kill || action == recording.Pause || action == recording.Partition
 }
 
-func (j *injector) applySlot(slot uint64) error {
+// applyFaults starts the faults of one time within a slot, and ends those that are over.
+func (j *injector) applyFaults(slot uint64, afterMs int64) error {
 	firstNew, wasActive := len(j.manifest.Faults), slices.Clone(j.active)
-	if err := j.takeSnapshots(slot); err != nil {
-		return err
-	}
 	for _, fault := range j.scenario.Faults {
-		if fault.Slot == slot && slot > 0 {
+		if fault.Slot == slot && fault.AfterMs == afterMs && slot > 0 {
 			if err := j.begin(fault); err != nil {
 				return err
 			}
@@ -181,6 +191,8 @@ func (j *injector) begin(fault Fault) (err error) {
 		fault.Nodes, err = j.addJoiners(fault)
 	case recording.ChangeSet:
 		err = j.startSetChange(fault)
+	case recording.ScheduleUpgrade:
+		j.startUpgrade(fault)
 	}
 	j.activate(fault)
 	if slices.Contains(recording.GetDataLossActions(), fault.Action) {
@@ -212,53 +224,8 @@ func (j *injector) addJoiners(fault Fault) (nodes []int, err error) {
 	return nodes, err
 }
 
-// startSetChange removes the groups of the fault's nodes and then adds its count of groups, each with a new node.
-func (j *injector) startSetChange(fault Fault) (err error) {
-	var removed []uint64
-	for _, node := range fault.Nodes {
-		if groupID := j.manifest.Nodes[node].GroupID; groupID != nil {
-			removed = append(removed, *groupID)
-		}
-	}
-	var added []int
-	if fault.Count > 0 {
-		if added, err = j.addJoiners(fault); err != nil {
-			return err
-		}
-	}
-	previous, outcome := j.setChanges, make(chan error, 1)
-	j.setChanges = outcome
-	j.setChangeGroup.Go(func() {
-		var err error
-		if previous != nil {
-			err = <-previous
-		}
-		if err == nil && len(removed) > 0 {
-			err = j.network.RemoveGroups(j.ctx, removed)
-		}
-		for _, node := range added {
-			if err == nil {
-				_, err = j.network.AddGroup(j.ctx, node)
-			}
-		}
-		outcome <- err
-	})
-	return nil
-}
-
-// getSetChangeError returns the outcome of the set changes once the run has ended.
-func (j *injector) getSetChangeError() error {
-	if j.setChanges == nil {
-		return nil
-	}
-	if err := <-j.setChanges; err != nil {
-		return fmt.Errorf("action=change_set did not complete: %w", err)
-	}
-	return nil
-}
-
 func (j *injector) isBusy(slot uint64) bool {
-	isChangingSet := j.setChanges != nil && len(j.setChanges) == 0 && slot <= j.scenario.SlotCount+drainSlots
+	isChangingSet := j.operations != nil && len(j.operations) == 0 && slot <= j.scenario.SlotCount+drainSlots
 	return isChangingSet || j.scenario.hasFaultToEnd(slot)
 }
 

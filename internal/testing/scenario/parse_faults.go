@@ -8,6 +8,14 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	// defaultBusyProcessesPerNode leaves the nodes about a fifth of a machine that they would saturate.
+	defaultBusyProcessesPerNode = 4
+	maxBusyProcessesPerNode     = 16
+	maxDelayMs                  = 600_000
 )
 
 // parsedFault is a fault whose node selectors are still text.
@@ -27,7 +35,9 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 			return err
 		}
 	}
-	slices.SortStableFunc(faults, func(x, y parsedFault) int { return cmp.Compare(x.Slot, y.Slot) })
+	slices.SortStableFunc(faults, func(x, y parsedFault) int {
+		return cmp.Or(cmp.Compare(x.Slot, y.Slot), cmp.Compare(x.AfterMs, y.AfterMs))
+	})
 	nodeCount := p.Network.NodeCount
 	for _, fault := range faults {
 		selections := map[string][]int{}
@@ -60,6 +70,7 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	f.values, err = decodeMapping(item, "a fault", map[string]any{
 		"slot": &f.Slot, "action": &f.Action, "nodes": new(string), "first": new(string), "duration_slots": &f.DurationSlots, "process": &f.Process,
 		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member, "boot_nodes": &f.BootNodeCount,
+		"epoch": &f.Epoch, "after_ms": &f.AfterMs, "delay_ms": &f.DelayMs, "port": &f.Port,
 	})
 	if err != nil {
 		return f, err
@@ -87,8 +98,13 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 		return f, err
 	}
 	f.Member %= p.Network.MemberCount
-	if f.Action == recording.Join {
+	switch f.Action {
+	case recording.Join:
 		f.Count = (f.Count*p.Network.NodeCount + p.fileNodeCount - 1) / p.fileNodeCount
+	case recording.CPUSpike:
+		f.Count = cmp.Or(f.Count, defaultBusyProcessesPerNode)
+	case recording.Delay:
+		f.Port, p.Network.AdvertisedHost = cmp.Or(f.Port, PortBoth), relayHost
 	}
 	return f, nil
 }
@@ -113,8 +129,28 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 		return newLineError(values["offset_ms"], "offset_ms=%d, expected at most %d either way", f.OffsetMs, maxClockOffsetMs)
 	case f.Member >= max(p.fileMemberCount, p.Network.MemberCount):
 		return newLineError(values["member"], "member=%d, expected 0 to %d", f.Member, max(p.fileMemberCount, p.Network.MemberCount)-1)
+	case f.Action == recording.CPUSpike && f.Count > maxBusyProcessesPerNode:
+		return newLineError(values["count"], "count=%d, expected 1 to %d", f.Count, maxBusyProcessesPerNode)
+	case f.AfterMs < 0 || f.AfterMs >= p.Network.SlotDuration.Milliseconds():
+		return newLineError(values["after_ms"], "after_ms=%d, expected a time within a slot of %s", f.AfterMs, p.Network.SlotDuration)
+	case f.DelayMs < 0 || f.DelayMs > maxDelayMs:
+		return newLineError(values["delay_ms"], "delay_ms=%d, expected 0 to %d", f.DelayMs, maxDelayMs)
+	case values["port"] != nil && !slices.Contains([]Port{PortPeer, PortDirect, PortBoth}, f.Port):
+		return newLineError(values["port"], "port=%q, expected peer, direct or both", f.Port)
+	case f.Action == recording.ScheduleUpgrade && p.Network.ProtocolVersion == types.LatestVersion:
+		return newLineError(item, "action=schedule_upgrade with protocol_version=%d, expected an earlier version under network", p.Network.ProtocolVersion)
+	case f.Action == recording.ScheduleUpgrade && (f.Epoch < p.getEarliestUpgradeEpoch(f.Slot) || f.Epoch > maxSlotCount):
+		return newLineError(values["epoch"], "epoch=%d, expected %d to %d (GOV-UPGRADE-1)", f.Epoch, p.getEarliestUpgradeEpoch(f.Slot), maxSlotCount)
+	case f.Action == recording.LieToSigners && !p.Network.HasOwnNodesOnly():
+		return newLineError(item, "action=lie_to_signers with nodes=%d members=%d, expected every staked member to run every client, as with 12 nodes and 4 members: otherwise correct members' signers use these nodes",
+			p.Network.NodeCount, p.Network.MemberCount)
 	case f.Action == recording.ChangeSet && values["nodes"] == nil && values["count"] == nil:
 		return newLineError(item, "action=change_set changes nothing, expected nodes to remove or a count of groups to add")
 	}
 	return p.checkSlot(values["slot"], "slot", f.Slot, minSlot)
+}
+
+// getEarliestUpgradeEpoch assumes that the block after slot includes the operation.
+func (p *parser) getEarliestUpgradeEpoch(slot uint64) uint64 {
+	return (slot+1)/p.Network.SlotsPerEpoch + 2
 }

@@ -87,7 +87,7 @@ func (j *injector) filterTargets(targets []devnet.Target, isSelected func(devnet
 func (j *injector) reconcile() error {
 	targets := j.listTargets(nil, recording.ProcessBoth)
 	killed := j.filterTargets(targets, func(target devnet.Target, _ *processState) bool { return j.isUnder(target, recording.Kill) })
-	if err := errors.Join(j.kill(killed), j.writeFaultFiles(), j.addNodes(j.network.GetDirectory())); err != nil {
+	if err := errors.Join(j.kill(killed), j.writeFaultFiles(), j.reconcileInterference(), j.addNodes(j.network.GetDirectory())); err != nil {
 		return err
 	}
 	started := j.filterTargets(targets, func(target devnet.Target, state *processState) bool {
@@ -166,6 +166,14 @@ func (j *injector) getFaults(target devnet.Target) (faults devnet.Faults) {
 			faults.Aggregator = "silent"
 		case recording.DishonestAggregator:
 			faults.Aggregator = "dishonest"
+		case recording.ForgingAggregator:
+			faults.Aggregator = "forging"
+		case recording.LieToPeers:
+			faults.LieToPeers = true
+		case recording.LieToSigners:
+			faults.LieToSigners = true
+		case recording.CrashAfterLock:
+			faults.CrashAfterLock = true
 		case recording.Censor:
 			faults.CensorMember = &fault.Member
 		case recording.Equivocate:
@@ -201,7 +209,7 @@ func (j *injector) handleExit(exited exit) error {
 	var awaitedAction recording.Action
 	isRepaired := false
 	switch {
-	case code == -1 && wasUnder(recording.CrashAfterRecord):
+	case code == -1 && (wasUnder(recording.CrashAfterRecord) || wasUnder(recording.CrashAfterLock)):
 	case code == 1 && wasUnder(recording.FullDisk):
 		awaitedAction = recording.FullDisk
 	case code == 1 && target.Process == devnetdir.NodeProcess && !state.hasStore && wasUnder(recording.Diverge):

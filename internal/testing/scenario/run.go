@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
@@ -53,6 +54,9 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	}
 	fmt.Fprintf(options.Progress, "creating a network of %d nodes and %d validators for %d transfers\n", s.Network.NodeCount, s.Network.ValidatorCount, rowCount)
 	injector := newInjector(s, options)
+	networkContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	injector.networkContext = networkContext
 	injector.network, err = devnet.Create(ctx, filepath.Join(options.OutputDirectory, "devnet"), s.Network,
 		devnet.RunOptions{BinDirectory: options.BinDirectory, NiceIncrement: networkNiceIncrement, OnExit: injector.noteExit})
 	if err != nil {
@@ -62,6 +66,7 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 		return nil, err
 	}
 	injector.manifest.RowCount, injector.manifest.ClockToleranceMs = rowCount, localClockToleranceMs
+	injector.manifest.CoreCount = runtime.NumCPU()
 	err = runNetwork(ctx, injector, source)
 	err = injector.close(errors.Join(err, injector.stopNetwork()))
 	if ctx.Err() != nil {
@@ -79,8 +84,11 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 }
 
 func runNetwork(ctx context.Context, injector *injector, source traffic.Source) error {
-	directory := injector.network.GetDirectory()
 	if err := injector.startNetwork(ctx); err != nil {
+		return err
+	}
+	directory, err := injector.startProxies()
+	if err != nil {
 		return err
 	}
 	loadOptions, err := load.NewOptions(directory)
@@ -92,12 +100,14 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 		return err
 	}
 	loadOptions.Initial = &origin
+	// The checker still judges what these nodes answer outside their faults.
+	loadOptions.IsNodeFaulty = func(node int) bool { return injector.proxies[node] != nil }
 	fmt.Fprintf(injector.progress, "every process has started; slot 1 starts in %s\n", time.Until(injector.getSlotStart(1)).Round(time.Second))
 	d := &driver{recorder: injector.recorder, scenario: injector.scenario, faults: injector, progress: injector.progress}
 	if err := d.run(ctx, source, loadOptions); err != nil {
 		return err
 	}
-	return injector.getSetChangeError()
+	return injector.getOperationError()
 }
 
 // prepareOutput validates the transfers, and only then creates the output directory with a copy of the scenario file.

@@ -40,7 +40,11 @@ type Fault struct {
 	Process                           recording.Process
 	OffsetMs                          int64
 	Count, BootNodeCount              int
-	Member                            uint64
+	Member, Epoch                     uint64
+	// AfterMs is the time within Slot at which the fault starts.
+	AfterMs int64
+	DelayMs int64
+	Port    Port
 }
 
 // Overrides replace values of a scenario file. A zero field replaces nothing.
@@ -82,6 +86,17 @@ func (s *Scenario) openSource() (source traffic.Source, rowCount int, err error)
 // describe returns the history's record of the fault.
 func (f Fault) describe(startMs int64) recording.Fault {
 	return recording.Fault{Action: f.Action, Nodes: f.Nodes, Process: f.Process, OffsetMs: f.OffsetMs, StartMs: startMs}
+}
+
+// listFaultTimes returns 0 and each later AfterMs of a slot's faults, ascending.
+func (s *Scenario) listFaultTimes(slot uint64) []int64 {
+	timesMs := []int64{0}
+	for _, fault := range s.Faults {
+		if fault.Slot == slot {
+			timesMs = append(timesMs, fault.AfterMs)
+		}
+	}
+	return slices.Compact(timesMs)
 }
 
 // isPermanent reports whether a fault lasts so long that the run does not wait for its end.

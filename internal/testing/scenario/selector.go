@@ -15,6 +15,14 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 	var nodes []int
 	for term := range strings.SplitSeq(text, ",") {
 		term = strings.ToLower(strings.ReplaceAll(term, " ", ""))
+		if memberRange, isMemberTerm := strings.CutPrefix(term, "members:"); isMemberTerm {
+			memberNodes, err := listMemberNodes(memberRange, network)
+			if err != nil {
+				return nil, err
+			}
+			nodes = append(nodes, memberNodes...)
+			continue
+		}
 		first, end, step := 0, network.NodeCount, 1
 		if position := slices.Index(network.Clients, term); position >= 0 {
 			first, step = position, len(network.Clients)
@@ -22,7 +30,7 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 			var ok bool
 			first, end, ok = parseRange(term, network.NodeCount)
 			if !ok || end > nodeCount {
-				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, or a share such as 30%% or 30%%-60%%",
+				return nil, fmt.Errorf("term=%q, expected all, a client (%s), an index or range in 0-%d, a share such as 30%% or 30%%-60%%, or members: and an index, range or share",
 					term, strings.Join(network.Clients, ", "), nodeCount-1)
 			}
 		}
@@ -32,6 +40,21 @@ func parseSelector(text string, network devnet.Options, nodeCount int) ([]int, e
 	}
 	slices.Sort(nodes)
 	return slices.Compact(nodes), nil
+}
+
+// listMemberNodes returns the initial nodes of a range of members. A share is of the members that have a node.
+func listMemberNodes(memberRange string, network devnet.Options) (nodes []int, err error) {
+	memberCount := min(int(network.MemberCount), network.NodeCount)
+	first, end, ok := parseRange(memberRange, memberCount)
+	if !ok || end > memberCount {
+		return nil, fmt.Errorf("members=%q, expected an index or range in 0-%d, or a share such as 33%%", memberRange, memberCount-1)
+	}
+	for index := range network.NodeCount {
+		if member := index % memberCount; first <= member && member < end {
+			nodes = append(nodes, index)
+		}
+	}
+	return nodes, nil
 }
 
 // parseRange returns the indices first..end-1. A share is rounded down, but has at least one node.

@@ -37,7 +37,7 @@ const (
 func (p crashPoint) matchesAction(action core.Action) bool {
 	switch action := action.(type) {
 	case core.Persist:
-		return action.IsForSignature && (p == afterRecord || p == afterEarlyLock && action.Record.LockSlot == action.Record.LastVoteSlot)
+		return p == afterRecord && action.IsForSignature || p == afterEarlyLock && action.IsEarlyLock
 	case core.Send:
 		submitted, isVote := action.Message.(*direct.SubmitVote)
 		return p == afterBlockVote && isVote && !submitted.Vote.Vote.Data.IsFinalize()

@@ -1,0 +1,108 @@
+package scenario
+
+import (
+	"os/exec"
+	"slices"
+	"strconv"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
+	"puddlewick.example/puddlewick/internal/testing/recording"
+)
+
+// interference holds the means of the faults that act on a process from outside.
+type interference struct {
+	relay            relay
+	relayedNodeCount int
+	proxies          map[int]*lyingProxy // by node
+	// feedReader is nil unless a node lies to banks. feedErr may be read once the recorder has stopped.
+	feedReader    *feedReader
+	feedErr       error
+	busyProcesses []*exec.Cmd
+}
+
+// reconcileInterference makes the relay, the proxies and the busy processes match the active faults.
+func (j *injector) reconcileInterference() error {
+	delaysMs, busyCount := map[Port]int64{}, 0
+	for _, fault := range j.active {
+		delaysMs[fault.Port] += fault.DelayMs
+		if fault.Action == recording.CPUSpike {
+			busyCount += fault.Count * j.scenario.Network.NodeCount
+		}
+	}
+	j.relay.peerDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortPeer])
+	j.relay.directDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortDirect])
+	for node, proxy := range j.proxies {
+		proxy.isLying.Store(j.isUnder(devnet.Target{Index: node, Process: devnetdir.NodeProcess}, recording.LieToBanks))
+	}
+	directory := j.network.GetDirectory()
+	for ; directory.AdvertisedHost != "" && j.relayedNodeCount < len(directory.Nodes); j.relayedNodeCount++ {
+		if err := j.relay.addNode(j.networkContext, directory.Nodes[j.relayedNodeCount]); err != nil {
+			return err
+		}
+	}
+	return j.setBusyProcessCount(busyCount)
+}
+
+// setBusyProcessCount runs processes that only use CPU time, at the priority of the nodes. Each ends if the runner dies.
+func (i *interference) setBusyProcessCount(count int) error {
+	for len(i.busyProcesses) < count {
+		command := exec.Command("nice", "-n", strconv.Itoa(networkNiceIncrement), "sh", "-c", "while kill -0 $PPID; do :; done")
+		if err := command.Start(); err != nil {
+			return err
+		}
+		i.busyProcesses = append(i.busyProcesses, command)
+	}
+	for _, command := range i.busyProcesses[count:] {
+		_ = command.Process.Kill() // It fails only if the process has ended.
+	}
+	for _, command := range i.busyProcesses[count:] {
+		_ = command.Wait() // The status is that of the signal.
+	}
+	i.busyProcesses = i.busyProcesses[:count]
+	return nil
+}
+
+// startProxies returns the directory that the banks use, in which each node that lies to them at some
+// time has the address of a proxy. It also starts to read the feed of the first such node's member.
+func (j *injector) startProxies() (*devnetdir.Directory, error) {
+	directory := j.network.GetDirectory().Clone()
+	j.proxies = map[int]*lyingProxy{}
+	var members []uint64
+	for index, node := range directory.Nodes {
+		if !slices.ContainsFunc(j.scenario.Faults, func(fault Fault) bool {
+			return fault.Action == recording.LieToBanks && slices.Contains(fault.Nodes, index)
+		}) {
+			continue
+		}
+		proxy, err := startLyingProxy(j.networkContext, node.APIURL)
+		if err != nil {
+			return nil, err
+		}
+		j.proxies[index], directory.Nodes[index].APIURL, members = proxy, proxy.url, append(members, node.Member)
+	}
+	if len(members) == 0 {
+		return directory, nil
+	}
+	reader, err := newFeedReader(directory, members[0])
+	if err != nil {
+		return nil, err
+	}
+	j.feedReader = reader
+	j.goroutines.Go(func() { j.feedErr = reader.followFeed(j.ctx) })
+	return directory, nil
+}
+
+// stopInterference adds its observations to the manifest. The recorder must have stopped.
+func (j *injector) stopInterference() error {
+	for _, proxy := range j.proxies {
+		j.manifest.ForgedResponseCount += proxy.forgedCount.Load()
+	}
+	if j.feedReader != nil {
+		j.manifest.Feeds = []recording.Feed{j.feedReader.feed}
+	}
+	if j.feedErr != nil {
+		j.manifest.BankProblems = append(j.manifest.BankProblems, j.feedErr.Error())
+	}
+	return j.setBusyProcessCount(0)
+}
