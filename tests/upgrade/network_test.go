@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,8 +21,9 @@ import (
 )
 
 const (
-	nodeCount    = 6
-	accountCount = 5000
+	nodeCount     = 9
+	slotsPerEpoch = 8
+	accountCount  = 5000
 )
 
 // network is a devnet that the old programs created. Shell and upgraded run this checkout's programs.
@@ -56,15 +58,18 @@ func startOldNetwork(t *testing.T) *network {
 	var err error
 	n.upgraded, err = devnet.Open(filepath.Join(n.Directory, "net"), devnet.RunOptions{BinDirectory: binDirectory})
 	n.Must(err)
-	directory := n.upgraded.GetDirectory()
-	for _, node := range directory.Nodes {
+	n.connectToNewNodes(n.upgraded.GetDirectory())
+	n.waitForNewFinality(n.clients)
+	return n
+}
+
+func (n *network) connectToNewNodes(directory *devnetdir.Directory) {
+	for _, node := range directory.Nodes[len(n.clients):] {
 		client, err := directory.NewClient(node)
 		n.Must(err)
-		t.Cleanup(client.Close)
+		n.Cleanup(client.Close)
 		n.clients = append(n.clients, client)
 	}
-	n.waitForNewFinality()
-	return n
 }
 
 func listSigners() (targets []devnet.Target) {
@@ -90,20 +95,27 @@ func (n *network) getSyncStatus(index int) sdk.SyncStatus {
 	return status
 }
 
-// waitForNewFinality waits until every node has finalized a block that does not exist yet.
-func (n *network) waitForNewFinality() {
+func (n *network) waitForSlot(slot uint64) {
+	n.Must(sdk.Sleep(n.Ctx, time.Until(time.UnixMilli(n.upgraded.GetDirectory().Network.Config.SlotStartMs(slot)))))
+}
+
+// waitForNewFinality waits until each node has finalized a block that does not exist yet.
+func (n *network) waitForNewFinality(clients []*sdk.Client) {
 	slot := n.getClockSlot()
-	for index := range n.clients {
-		n.WaitUntil(fmt.Sprintf("node=%d has finalized_slot above %d", index, slot), func() bool { return n.getSyncStatus(index).FinalizedSlot > slot })
+	for _, client := range clients {
+		n.WaitUntil(fmt.Sprintf("node=%d has finalized_slot above %d", slices.Index(n.clients, client), slot), func() bool {
+			status, err := client.GetSyncStatus(n.Ctx)
+			return err == nil && status.State == sdk.NodeReady && status.FinalizedSlot > slot
+		})
 	}
 }
 
-func (n *network) waitForNewVote(index int) {
-	countVotes := func() int {
-		return strings.Count(n.ReadFile(fmt.Sprintf("net/logs/signatures-%d.jsonl", index)), `"vote"`)
+func (n *network) waitForNewSignature(index int, kind string) {
+	countSignatures := func() int {
+		return strings.Count(n.ReadFile(fmt.Sprintf("net/logs/signatures-%d.jsonl", index)), `"`+kind+`"`)
 	}
-	voteCount := countVotes()
-	n.WaitUntil(fmt.Sprintf("signer=%d votes", index), func() bool { return countVotes() > voteCount })
+	count := countSignatures()
+	n.WaitUntil(fmt.Sprintf("signer=%d signs a %s", index, kind), func() bool { return countSignatures() > count })
 }
 
 // submitTransfer sends the first transfer of the account with a node's index to that node, once.

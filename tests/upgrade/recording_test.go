@@ -9,19 +9,25 @@ import (
 	"strings"
 )
 
-// loadSlotCount is about twice the length of the upgrade.
-const loadSlotCount = 130
+// loadSlotCount leaves about 80 slots more than the upgrade takes.
+const loadSlotCount = 2*thirdIntervalSlots + 200
 
-// buildTrace leaves the first nodeCount accounts to submitTransfer. Every third slot has enough rows
+// declaredFaults tells the checker that the two wire versions act as a partition.
+const declaredFaults = `faults:
+  - {slot: 10, action: partition, nodes: "0-2", duration_slots: 160}
+  - {slot: 110, action: partition, nodes: "6-8", duration_slots: 180}
+`
+
+// buildTrace leaves the accounts up to outboxAccount to the test. Every third slot has enough rows
 // for a block that is broadcast in parts.
 func buildTrace() string {
 	random := rand.New(rand.NewPCG(83, 1))
-	senders := rand.NewZipf(random, 1.1, 1, accountCount-nodeCount-1)
+	senders := rand.NewZipf(random, 1.1, 1, accountCount-outboxAccount-2)
 	var trace strings.Builder
 	trace.WriteString("offset_ms,sender,recipient,amount\n")
 	for slot := range loadSlotCount {
 		for range []int{1500, 100, 100}[slot%3] {
-			fmt.Fprintf(&trace, "%d,%d,%d,%d\n", 1000*slot+random.IntN(200), nodeCount+senders.Uint64(), random.IntN(accountCount), 1+random.IntN(1000))
+			fmt.Fprintf(&trace, "%d,%d,%d,%d\n", 1000*slot+random.IntN(200), outboxAccount+1+senders.Uint64(), random.IntN(accountCount), 1+random.IntN(1000))
 		}
 	}
 	return trace.String()
@@ -31,7 +37,7 @@ func buildTrace() string {
 // finish waits for the end of the load, and runs the history checker.
 func (n *network) startRecording() (finish func()) {
 	n.WriteFile("trace.csv", buildTrace())
-	n.WriteFile("load.yaml", fmt.Sprintf("slots: %d\ntrace: trace.csv\nresubmit: false\n", loadSlotCount))
+	n.WriteFile("load.yaml", fmt.Sprintf("slots: %d\ntrace: trace.csv\nresubmit: false\n", loadSlotCount)+declaredFaults)
 	var output bytes.Buffer
 	command := n.NewCommand("puddlewick scenario record load.yaml --devnet net --output run")
 	command.Stdout, command.Stderr = &output, &output

@@ -1,11 +1,12 @@
 //go:build upgrade
 
-// Package upgrade replaces the programs of a loaded network, one process at a time, with those of
-// this checkout: make test-upgrade FROM=COMMIT
+// Package upgrade replaces the programs of a loaded network, a third at a time, with those of
+// this checkout, and then upgrades its protocol: make test-upgrade FROM=COMMIT
 package upgrade
 
 import (
 	"fmt"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -15,68 +16,98 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-func TestRollingUpgradeKeepsDataAndFinality(t *testing.T) {
+const (
+	// thirdNodeCount nodes, with their signers, are upgraded together. A third of the stake is over the quarter that a node needs to become ready.
+	thirdNodeCount = nodeCount / 3
+	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node jumps to a checkpoint.
+	thirdIntervalSlots = 100
+)
+
+func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 	n := startOldNetwork(t)
 	finishRecording := n.startRecording()
 	saved := n.saveHistory()
+	payment := n.payThroughOldOutbox()
 
-	// Each half has one node of each client. The first half is upgraded while the chain finalizes.
-	for index := range nodeCount / 2 {
-		n.replaceNode(index, n.upgraded.Stop, saved)
-		n.replaceSigner(index, n.upgraded.Stop)
-		n.waitForNewVote(index)
-		n.waitForNewFinality()
-	}
+	// Programs of different wire versions refuse each other, so the first third cannot finalize alone.
+	heldIDs := n.replaceThird(0, n.upgraded.Stop, saved)
+	n.waitForSlot(n.getClockSlot() + thirdIntervalSlots)
+	n.waitForNewFinality(n.clients[thirdNodeCount:])
 
-	// Without signers there is no block, so a transfer is pending only if the new program has read it from the old store.
-	n.Must(n.upgraded.Signal(listSigners(), syscall.SIGSTOP))
-	var heldIDs []types.TransferID
-	for index := nodeCount / 2; index < nodeCount; index++ {
-		id := n.submitTransfer(index)
-		n.replaceNode(index, n.upgraded.Kill, saved)
-		if status, err := n.clients[index].GetTransferStatus(n.Ctx, id); err != nil || status.Status != sdk.StatusPending {
-			t.Fatalf("node=%d: held transfer has status=%+v error=%v, expected pending (HOLD-2)", index, status, err)
-		}
-		heldIDs = append(heldIDs, id)
-	}
-	n.Must(n.upgraded.Signal(listSigners(), syscall.SIGCONT))
-	for index := nodeCount / 2; index < nodeCount; index++ {
-		n.waitForNewFinality()
-		n.replaceSigner(index, n.upgraded.Kill)
-		n.waitForNewVote(index)
-	}
+	heldIDs = append(heldIDs, n.replaceThird(1, n.upgraded.Kill, saved)...)
+	n.waitForSlot(n.getClockSlot() + thirdIntervalSlots)
+	n.waitForNewFinality(n.clients[:2*thirdNodeCount])
 
-	n.waitForNewFinality()
-	for _, id := range heldIDs {
+	heldIDs = append(heldIDs, n.replaceThird(2, n.upgraded.Kill, saved)...)
+	n.waitForNewFinality(n.clients)
+	for index, id := range heldIDs {
 		n.waitUntilSettled(id)
+		n.waitForNewSignature(index, "vote")
 	}
+
+	n.upgradeProtocol()
+	n.addNodeOfEachClient()
+	n.checkOldOutbox(payment)
 	finishRecording()
 	for index, client := range n.clients {
+		n.WaitUntil(fmt.Sprintf("node=%d has all history", index), func() bool { return n.getSyncStatus(index).EarliestSlot <= 1 })
 		n.checkHistory(index, saved)
 		n.Run("audit --network-dir net/network --node " + client.URL())
 	}
 }
 
-// replaceNode checks the new program's first answers, before it can have fetched lost data from peers.
-func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved savedHistory) {
-	targets := []devnet.Target{{Index: index, Process: devnetdir.NodeProcess}}
-	before := n.getSyncStatus(index)
-	n.Must(stop(targets))
-	n.startUpgraded(targets)
-	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
-		n.Fatalf("node=%d has the finalized slots %d..%d, expected at least %d..%d", index, after.EarliestSlot, after.FinalizedSlot, before.EarliestSlot, before.FinalizedSlot)
+// replaceThird returns the id of a transfer that each node held when it was replaced.
+func (n *network) replaceThird(third int, stop func([]devnet.Target) error, saved savedHistory) (heldIDs []types.TransferID) {
+	firstIndex, endIndex := third*thirdNodeCount, (third+1)*thirdNodeCount
+	signers, otherSigners := listSigners()[firstIndex:endIndex], slices.Delete(listSigners(), firstIndex, endIndex)
+	n.Must(stop(signers))
+	// Without signers there is no block, so a transfer is pending only if the new program has read it from the old store.
+	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGSTOP))
+	for index := firstIndex; index < endIndex; index++ {
+		heldIDs = append(heldIDs, n.replaceNode(index, stop, saved))
+		if expected, actual := exportRecord(n.oldShell, index, "old"), exportRecord(n.Shell, index, "new"); actual != expected {
+			n.Fatalf("signer=%d has record=%s, expected %s", index, actual, expected)
+		}
 	}
-	n.checkHistory(index, saved)
-	n.WaitUntil(fmt.Sprintf("node=%d is ready", index), func() bool { return n.getSyncStatus(index).State == sdk.NodeReady })
+	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGCONT))
+	n.startUpgraded(signers)
+	return heldIDs
 }
 
-// replaceSigner checks that both programs read the same record from the old program's data directory.
-func (n *network) replaceSigner(index int, stop func([]devnet.Target) error) {
-	targets := []devnet.Target{{Index: index, Process: devnetdir.SignerProcess}}
+// replaceNode checks the new program's first answers, before it can have fetched lost data from peers.
+func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved savedHistory) types.TransferID {
+	targets := []devnet.Target{{Index: index, Process: devnetdir.NodeProcess}}
+	id, before := n.submitTransfer(index), n.getSyncStatus(index)
 	n.Must(stop(targets))
-	expected, actual := exportRecord(n.oldShell, index, "old"), exportRecord(n.Shell, index, "new")
-	if actual != expected {
-		n.Fatalf("signer=%d has record=%s, expected %s", index, actual, expected)
-	}
 	n.startUpgraded(targets)
+	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot {
+		n.Fatalf("node=%d has finalized_slot=%d, expected at least %d", index, after.FinalizedSlot, before.FinalizedSlot)
+	}
+	if status, err := n.clients[index].GetTransferStatus(n.Ctx, id); err != nil || status.Status != sdk.StatusPending {
+		n.Fatalf("node=%d: held transfer has status=%+v error=%v, expected pending (HOLD-2)", index, status, err)
+	}
+	n.checkHistory(index, saved)
+	return id
+}
+
+// upgradeProtocol schedules version 2, and kills a node in its first slot.
+func (n *network) upgradeProtocol() {
+	epoch := n.getClockSlot()/slotsPerEpoch + 4
+	n.Run(fmt.Sprintf("governance create schedule-upgrade --protocol-version 2 --epoch %d --devnet net --submit", epoch))
+	n.waitForSlot(epoch * slotsPerEpoch)
+	killed := []devnet.Target{{Index: 4, Process: devnetdir.NodeProcess}}
+	n.Must(n.upgraded.Kill(killed))
+	n.startUpgraded(killed)
+	for index := range nodeCount {
+		n.waitForNewSignature(index, "finalize_vote")
+	}
+	n.waitForNewFinality(n.clients)
+}
+
+func (n *network) addNodeOfEachClient() {
+	n.Run("devnet add --dir net --count 3 --skip-resource-check")
+	directory, err := devnetdir.Open(n.upgraded.GetDirectory().Path)
+	n.Must(err)
+	n.connectToNewNodes(directory)
+	n.waitForNewFinality(n.clients)
 }

@@ -43,6 +43,8 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"cpu_use_share":               (*audit).measureCPUUse,
 		"forged_votes":                (*audit).countForgedVotes,
 		"forged_responses":            func(a *audit, _ window) float64 { return float64(a.Manifest.ForgedResponseCount) },
+		"skipped_correct_groups":      (*audit).countSkippedCorrectGroups,
+		"ready_share":                 (*audit).measureReadyShare,
 		"joiner_resyncs":              (*audit).countJoinerResyncs,
 		"compared_state_share":        (*audit).measureComparedStateShare,
 		"divergence_report_slots":     (*audit).measureDivergenceReport,
@@ -246,6 +248,37 @@ func (a *audit) measureCPUUse(w window) float64 {
 		}
 	}
 	return cpuMs / float64(w.toMs-w.fromMs) / float64(a.Manifest.CoreCount)
+}
+
+// countSkippedCorrectGroups counts the groups that the schedule skipped (SET-3), although no fault
+// of the run applied to their signer or to one of its member's nodes.
+func (a *audit) countSkippedCorrectGroups(w window) (count float64) {
+	for groupID, node := range a.getGroupNodes() {
+		nodes := append([]int{node}, a.Manifest.Nodes[node].SignerNodes...)
+		isFaulty := slices.ContainsFunc(a.Manifest.Faults, func(fault recording.Fault) bool {
+			return slices.ContainsFunc(nodes, func(node int) bool { return slices.Contains(fault.Nodes, node) })
+		})
+		isSkipped := slices.ContainsFunc(a.finalized, func(block finalizedBlock) bool {
+			return w.containsSlot(block.header.Slot) && groupID < uint64(len(block.missed)) && block.missed[groupID] >= types.MaxMissed
+		})
+		if isSkipped && !isFaulty && !a.Manifest.Nodes[node].IsJoiner {
+			count++
+		}
+	}
+	return count
+}
+
+// measureReadyShare returns the share of the nodes that were ready at some time in the window.
+func (a *audit) measureReadyShare(w window) float64 {
+	var readyCount float64
+	for _, probes := range a.probes {
+		if slices.ContainsFunc(probes, func(probe recording.Event) bool {
+			return probe.State == recording.StateReady && w.containsTime(probe.TimeMs)
+		}) {
+			readyCount++
+		}
+	}
+	return readyCount / float64(len(a.probes))
 }
 
 // countSetChanges returns the promotions that were finalized from the window's start to the end of the run.

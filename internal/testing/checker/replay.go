@@ -25,6 +25,8 @@ type finalizedBlock struct {
 	// stateDigest is the SHA-256 of the encoded post-state, if a node's download is compared with it.
 	stateDigest   types.Root
 	transferCount int
+	// missed is the post-state's, by group.
+	missed []uint8
 }
 
 // getHeightAt returns the height of the latest finalized block at or before slot.
@@ -113,7 +115,7 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 
 func (a *audit) appendFinalized(snapshot consensus.Snapshot, ledger *ledger, downloaded map[types.Root]bool) {
 	header := snapshot.Block.Header
-	block := finalizedBlock{header: header, root: header.Root(), transferCount: len(snapshot.Block.Body.Transfers)}
+	block := finalizedBlock{header: header, root: header.Root(), transferCount: len(snapshot.Block.Body.Transfers), missed: slices.Clone(snapshot.State.Core.Missed)}
 	if downloaded[header.StateRoot] {
 		block.stateDigest = sha256.Sum256(ssz.MarshalUnchecked(snapshot.State))
 	}

@@ -100,7 +100,10 @@ func TestRepositoryScenariosParseAtFullAndSmallSize(t *testing.T) {
 		t.Fatal("found no scenario files")
 	}
 	for _, path := range slices.Concat(paths, nested) {
-		for _, overrides := range []Overrides{{}, {NodeCount: 10, SlotsPerCheckpoint: 1}} {
+		for _, overrides := range []Overrides{{}, {NodeCount: 10, SlotsPerCheckpoint: 1}, {NodeCount: 12, MemberCount: 4}} {
+			if filepath.Base(path) == "faulty-members.yaml" && overrides.NodeCount == 10 {
+				continue // Its members need all three clients.
+			}
 			if _, err := ReadFile(path, overrides); err != nil {
 				t.Error(err)
 			}

@@ -1,0 +1,6 @@
+# For `scenario record` on 600 nodes in three sites with default settings:
+# the steady standard load for five epochs.
+slots: 160
+load: {rate: 333}
+expect:
+  - {min_block_share: 0.99, max_finality_p99_seconds: 7.5, min_fast_certificate_share: 0.99, max_skipped_correct_groups: 0, max_banned_links: 0}
