@@ -27,3 +27,23 @@ A mutation must produce two finality proofs that conflict, not merely break the 
 We expected the set-change mutations to need six or seven blocks. They fail within four or five. The counterexample for "a quorum of `active` only" is the least obvious: one branch promotes the new set, the other leaves it pending, and each set finalizes its own.
 
 An earlier estimate had signing resume within 5 slots of a clock correction. Our fence model lets honest peers be a slot ahead, and counts from the correction to the first slot that can be signed; the worst case is then 8: 1 for the peers, 4 for the tolerance, 2 for the fence and 1 for the next slot. The documents state 8.
+
+## Finalize votes
+
+A history gained a third mask, and a signer two more calls of the shipped code, `RecordEarlyLock` and `TakeLockedVote`. The adversary may report any block as certified, so safety does not rest on that report. Proofs are ordered by the shipped `GetHorizon`. Giving interchangeable signers their histories in ascending order paid for the extra states: the version 1 bounds still visit the same 308,699 trees, and both versions together take 6 s on 32 busy cores, against 4 s for one before.
+
+The 11 mutations of the finalize vote each finalize conflicting blocks within 2 to 5 blocks, and the two of the horizon misorder proofs within 2.
+
+## No permanent halt
+
+An early lock can outlive every block that satisfies it, so safety alone proves too little. The reductions above do not carry over: a signer with fewer votes can be the one that refuses, and the rank condition matters. This check keeps every state. For each assignment it tries each finalized block, head and highest certificate on which the honest nodes can converge, and then runs honest slots with the Byzantine group silent: at once or past the age limit (scaled to 2), with and without a restart of everything. It requires a block proof and an epoch proof for new blocks.
+
+| Bounds | Recoveries for each K in 1..3 | Slots to a block proof |
+|---|---|---|
+| Restarts and equivocation, 3 blocks | 1.0 million | at most 4, three of them the fence |
+| Two sets, 4 blocks | 11 million | 4 |
+| Restarts, 4 blocks | 144 to 171 million, over a minute each | 4 |
+
+We expected four blocks to fit `go test`; the count was 15 times our estimate, so the default is three. Each of six mutations halts within 2 blocks. One is ours: deleting a certificate when its block is finalized halts with a single block.
+
+The nodes' rules are a model here, not shipped code, and a stranded certificate is due at once. The simulator's `locks` profile runs the real ones.

@@ -29,3 +29,15 @@ The signer decodes the block, checks its body root and encodes it once for all c
 | 100,000 | 32 ms | 134 ms | 69 ms |
 
 At the standard load that is 4 ms in one slot of 600. At 100,000 transfers it delays the block by 235 ms and allocates about 100 MB. Hashing the body while the other clients confirm would hide 134 ms of that; it is not built.
+
+## Two rounds
+
+Version 2 doubles the signatures and the fsyncs, and the budget is about 6 ms a slot. We drove the production binary from three mock nodes for 30 slots of 1 s, with messages 1 to 15 ms apart as real nodes send them. Three runs of each, all at once, on a busy machine; CPU time is from the scheduler's statistics.
+
+| Setting | CPU a slot | Anonymous memory |
+|---|---|---|
+| GOMAXPROCS 2, with the signature log | 8.0 to 8.3 ms | 5.2 to 5.6 MiB |
+| **GOMAXPROCS 1**, with the log | 6.8 to 6.9 ms | 3.9 MiB |
+| GOMAXPROCS 1, without it (the default) | 6.0 to 6.1 ms | 3.7 MiB |
+
+The earlier table understated the second processor's cost, because its messages came in bursts. That processor served the sockets while a large block was hashed. A proposal is now a manifest with at most 4,096 transfers, which the signer does not hash, so the reason is gone, and so are the costs under "Proposals".

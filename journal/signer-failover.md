@@ -32,3 +32,15 @@ A route may be signed 8 times. A node that flaps would use them all before the s
 ## Duplicate detection is slow
 
 On a four-node network we started a second copy of a signer on another node. It exited with status 3 about 20 slots after its fence. Both copies sign the same bytes within milliseconds, so one notices the other only when that one's vote wins the race through gossip. Meanwhile both signed the group's blocks, which were identical only because they were empty. Detection limits the damage and does not replace the rule of one signer for each group.
+
+## Only the member's own nodes
+
+We had assumed that two different clients cannot agree on a lie. One member runs all three. With one client down, its nodes claimed a better head, the search above reached two of them, and the signer voted for a forged block two slots later. `TestForeignNodesCannotObtainAVote` reproduced that before the fix. "A lying node can cause only a handshake a slot" was wrong.
+
+| Option | Verdict |
+|---|---|
+| One own node in each agreement, with foreign second opinions | A foreign node can withhold offers, veto proposals, and confirm one own client's bug |
+| Take the member from the node's credential | The signer has no state, so it cannot verify one after a key rotation |
+| **The file lists only own nodes, and says so** | Chosen. The pinned keys are the trust; the credential's member only finds a wrong entry |
+
+An old file cannot show whose nodes it lists, so a real network refuses it instead of guessing. Routes are now signed two slots ahead and not repeated, so none is reserved.

@@ -42,3 +42,13 @@ These seeds found no bug in a client or in the signer.
 ## Checks by other software
 
 go-eth2-client and the TypeScript verifier accepted all three clients unchanged. The one failure was the test's own: `clone` in @chainsafe/ssz shares byte vectors, so one tampering leaked into the next. Asserting the rejection code, not just a rejection, exposed it.
+
+## The grid and version 2
+
+Signers that use only their member's nodes need three nodes for each staked member. Four such members would be 13 nodes, 2.6 times the old cost. Two members with two groups each, and two nodes without stake, are 8 and still have own links, carriers, sums of several votes, and a pair that holds under a quarter of the stake. A third of the seeds keep the old five nodes, because only they reach GRID-DEVELOPMENT-1.
+
+The simulator opens the links itself. Link selection and `LinkState` are therefore not simulated; with under 32 nodes every node collects anyway. A stream loses no single frame, so loss breaks a link instead. Every sum and certificate that a node sends is compared with the sum of the released votes, which needs no pairing.
+
+A hidden certificate needs no special trigger: for one slot a member's foreign frames are lost, and its nodes then crash.
+
+Seven more planted defects are each caught by the expected check. One of them showed that the check for a lost highest certificate was written but never called. Seed 55 showed that the new check of finality within the slot was wrong about the group that a set change adds: it has no signer, and can be drawn as proposer.

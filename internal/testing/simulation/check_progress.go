@@ -67,12 +67,17 @@ func (w *world) checkAtSlotEnds(period interval, check func(slot uint64)) {
 	}
 }
 
-// expectFinalityInEachSlot checks that each of nodes, once started, finalizes a block within each version 2 slot.
+// expectFinalityInEachSlot checks that each of nodes, once started, finalizes a block within each version 2
+// slot, except one of the group that a set change added, which has no signer.
 func (w *world) expectFinalityInEachSlot(period interval, nodes []*nodeMachine) {
 	w.checkAtSlotEnds(period, func(slot uint64) {
 		for _, node := range nodes {
 			finalized := node.image.finalized
-			if finalized != nil && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Slot < slot {
+			if finalized == nil {
+				continue
+			}
+			hasSigner := w.chain.GetProposer(&finalized.State.Core, slot) < groupCount
+			if hasSigner && finalized.State.Core.GetVersion(slot) >= types.Version2 && finalized.header.Slot < slot {
 				w.fail("LATENCY", "%s has finalized=%s at the end of slot=%d, expected that slot's block", node.name, w.history.describe(finalized.root), slot)
 			}
 		}
