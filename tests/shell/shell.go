@@ -27,11 +27,11 @@ type Shell struct {
 }
 
 // New uses the programs of PrepareBinDirectory and the clients of GetClients.
-func New(t *testing.T) *Shell { return NewWithPrograms(t, PrepareBinDirectory(t)) }
+func New(t *testing.T) *Shell { return NewWithPrograms(t, PrepareBinDirectory(t), testTimeout) }
 
 // NewWithPrograms uses the programs in binDirectory, an absolute path. A missing program fails the test.
-func NewWithPrograms(t *testing.T, binDirectory string) *Shell {
-	ctx, cancel := context.WithTimeout(context.Background(), testTimeout)
+func NewWithPrograms(t *testing.T, binDirectory string, timeout time.Duration) *Shell {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	t.Cleanup(cancel)
 	s := &Shell{t, ctx, binDirectory, t.TempDir(), GetClients()}
 	for _, name := range append([]string{"puddlewick", "puddlewick-signer"}, s.Clients...) {

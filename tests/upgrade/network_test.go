@@ -21,6 +21,7 @@ import (
 )
 
 const (
+	testTimeout   = 15 * time.Minute
 	nodeCount     = 9
 	slotsPerEpoch = 8
 	accountCount  = 5000
@@ -48,9 +49,9 @@ func buildOldPrograms(t *testing.T) string {
 }
 
 func startOldNetwork(t *testing.T) *network {
-	oldShell := shell.NewWithPrograms(t, buildOldPrograms(t))
+	oldShell := shell.NewWithPrograms(t, buildOldPrograms(t), testTimeout)
 	binDirectory := shell.PrepareBinDirectory(t)
-	n := &network{Shell: shell.NewWithPrograms(t, binDirectory), oldShell: oldShell}
+	n := &network{Shell: shell.NewWithPrograms(t, binDirectory, testTimeout), oldShell: oldShell}
 	oldShell.Directory = n.Directory
 	n.RunAtCleanup("devnet down --dir net")
 	oldShell.Run(fmt.Sprintf("devnet up --dir net --nodes %d --members %[1]d --validators 600 --accounts %d "+

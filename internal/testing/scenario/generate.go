@@ -68,28 +68,31 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 		}
 	}
 	clients := strings.Join(options.Clients, ",")
+	version := types.LatestVersion
+	if options.Seed%5 == 0 {
+		version--
+	}
 	var text strings.Builder
 	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
-	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d}\n",
-		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock)
+	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d}\n",
+		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version)
 	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))
 	for index := range slots {
-		slots[index] = firstFaultSlot + g.IntN(lastFaultSlot-firstFaultSlot+1)
+		slots[index] = g.drawSlot()
 	}
 	slices.Sort(slots)
 	for _, slot := range slots {
 		action, keys := g.drawFault(slot)
 		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s}\n", slot, action, keys)
 	}
-	// This draw is last, so that a seed keeps the faults above.
-	actions := []recording.Action{recording.ForgingAggregator, recording.LieToPeers, recording.LieToBanks, recording.CrashAfterLock}
-	if options.MemberCount != 0 && (devnet.Options{NodeCount: g.nodeCount, MemberCount: uint64(g.memberCount), Clients: options.Clients}).HasOwnNodesOnly() {
-		actions = append(actions, recording.LieToSigners)
+	// These draws are last, so that a seed keeps the faults above.
+	g.writeMemberFault(&text, options)
+	if g.IntN(4) == 0 {
+		fmt.Fprintf(&text, "  - {slot: %d, action: delay, delay_ms: %d, duration_slots: %d}\n", g.drawSlot(), options.SlotDuration.Milliseconds()*pickOne[int64](g, 1, 4, 12)/10, 1+g.IntN(maxFaultDurationSlots))
 	}
-	if memberNodes := g.listWholeMemberNodes(); len(memberNodes) > 0 {
-		fmt.Fprintf(&text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", firstFaultSlot+g.IntN(lastFaultSlot-firstFaultSlot+1),
-			pickOne(g, actions...), g.drawNodes(memberNodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
+	if version < types.LatestVersion {
+		fmt.Fprintf(&text, "  - {slot: 1, action: schedule_upgrade, epoch: %d}\n", 2+g.IntN(5))
 	}
 	_, err := Parse([]byte(text.String()), Overrides{})
 	return []byte(text.String()), err
@@ -106,6 +109,20 @@ func (g generator) listFaultyMemberNodes() (faulty []int) {
 		}
 	}
 	return faulty
+}
+
+func (g generator) drawSlot() int { return firstFaultSlot + g.IntN(lastFaultSlot-firstFaultSlot+1) }
+
+// writeMemberFault writes nothing if every member has a third of the stake.
+func (g generator) writeMemberFault(text *strings.Builder, options GeneratorOptions) {
+	actions := []recording.Action{recording.ForgingAggregator, recording.LieToPeers, recording.LieToBanks, recording.CrashAfterLock}
+	network := devnet.Options{NodeCount: g.nodeCount, MemberCount: uint64(g.memberCount), Clients: options.Clients}
+	if options.MemberCount != 0 && network.HasOwnNodesOnly() {
+		actions = append(actions, recording.LieToSigners)
+	}
+	if nodes := g.listWholeMemberNodes(); len(nodes) > 0 {
+		fmt.Fprintf(text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", g.drawSlot(), pickOne(g, actions...), g.drawNodes(nodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
+	}
 }
 
 // listWholeMemberNodes returns the faulty nodes of as many members as hold less than a third of the

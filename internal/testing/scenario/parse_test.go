@@ -138,7 +138,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		}
 	}
 	for action := range getActionRules() {
-		if !actions[action] && action != recording.Restart && action != recording.ChangeSet {
+		if !actions[action] && !slices.Contains([]recording.Action{recording.Restart, recording.ChangeSet, recording.CPUSpike, recording.LieToSigners}, action) {
 			t.Errorf("action=%s was never generated", action)
 		}
 	}

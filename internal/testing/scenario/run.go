@@ -100,8 +100,6 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 		return err
 	}
 	loadOptions.Initial = &origin
-	// The checker still judges what these nodes answer outside their faults.
-	loadOptions.IsNodeFaulty = func(node int) bool { return injector.proxies[node] != nil }
 	fmt.Fprintf(injector.progress, "every process has started; slot 1 starts in %s\n", time.Until(injector.getSlotStart(1)).Round(time.Second))
 	d := &driver{recorder: injector.recorder, scenario: injector.scenario, faults: injector, progress: injector.progress}
 	if err := d.run(ctx, source, loadOptions); err != nil {
