@@ -39,6 +39,7 @@ func newRootCommand() *cobra.Command {
 		newDoctorCommand(),
 		newDashboardCommand(),
 		newTransferCommand(),
+		newGatewayCommand(),
 		newOutboxCommand(),
 		newAccountCommand(),
 		newStatementCommand(),

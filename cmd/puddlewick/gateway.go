@@ -1,0 +1,101 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/gateway"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+type gatewayServerFlags struct {
+	*connectionFlags
+	address, callerTokenPath    string
+	certificatePath, tlsKeyPath string
+	mappingPath                 *string
+	member                      uint64
+	maxRequests, maxQueued      uint64
+}
+
+func newGatewayCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "gateway --caller-token-file FILE",
+		Short: "Serve the outbox and the member's incoming payments over HTTP",
+		Long: "Serve the outbox and the member's incoming payments over HTTP, for a bank's systems in any language.\n" +
+			"A UETR is paid once, also if it is sent to several gateways for the same accounts.",
+		Example: "  puddlewick gateway --devnet DIR --listen 127.0.0.1:5080 --caller-token-file caller.token",
+		Args:    cobra.NoArgs,
+	}
+	flags := &gatewayServerFlags{
+		connectionFlags: addOutboxFlags(command), mappingPath: addMappingFlag(command),
+		maxRequests: uint64(gateway.DefaultLimits.RequestCount), maxQueued: uint64(gateway.DefaultLimits.QueuedCount),
+	}
+	command.Flags().StringVar(&flags.address, "listen", "127.0.0.1:5080", "`HOST:PORT` to listen on; any but a loopback address needs TLS")
+	command.Flags().StringVar(&flags.callerTokenPath, "caller-token-file", "", "`file` with the tokens that callers present, one on each line")
+	command.Flags().StringVar(&flags.certificatePath, "tls-cert", "", "PEM `file` with the gateway's certificate")
+	command.Flags().StringVar(&flags.tlsKeyPath, "tls-key", "", "PEM `file` with that certificate's key")
+	addDecimalFlag(command, &flags.member, "member", "`index` of the member to serve (default with --devnet: all)")
+	addDecimalFlag(command, &flags.maxRequests, "max-requests", "`count` of requests in progress above which callers get 429")
+	addDecimalFlag(command, &flags.maxQueued, "max-queued-payments", "`count` of payments without a final result at which new ones get 429")
+	requireFlags(command, "caller-token-file")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	command.RunE = func(command *cobra.Command, _ []string) error { return flags.runGateway(command) }
+	return command
+}
+
+func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
+	c, err := f.openConnection()
+	if err != nil {
+		return err
+	}
+	options, err := f.readOptions(command, c)
+	if err != nil {
+		return err
+	}
+	listener, err := gateway.Listen(f.address, f.certificatePath, f.tlsKeyPath, options.Limits)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	outboxOptions, err := c.newOutboxOptions(options.Members[0], command.ErrOrStderr()) // In a devnet, account i belongs to member i.
+	if err != nil {
+		return err
+	}
+	outboxOptions.Members, outboxOptions.DeliverAll = options.Members, true
+	options.Nodes = outboxOptions.Nodes
+	options.Outbox, err = outbox.Open(c.getOutboxPath(), outboxOptions)
+	if err != nil {
+		return err
+	}
+	defer options.Outbox.Close()
+	options.Logger.Info("listening", "address", listener.Addr(), "tls", f.certificatePath != "")
+	return gateway.New(options).Serve(command.Context(), listener)
+}
+
+func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) (gateway.Options, error) {
+	options := gateway.Options{
+		Config: c.network.Config, Currency: c.getCurrency(), Logger: slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil)),
+		Limits: gateway.Limits{RequestCount: int64(f.maxRequests), QueuedCount: int64(f.maxQueued)},
+	}
+	if min(f.maxRequests, f.maxQueued) == 0 || max(f.maxRequests, f.maxQueued) > math.MaxInt32 {
+		return options, fmt.Errorf("--max-requests=%d and --max-queued-payments=%d, expected both in 1..%d", f.maxRequests, f.maxQueued, math.MaxInt32)
+	}
+	switch {
+	case c.devnet == nil && (!command.Flags().Changed("member") || f.outboxPath == "" || len(f.keyPaths) == 0):
+		return options, errors.New("--member, --key and --outbox are required without --devnet")
+	case command.Flags().Changed("member"):
+		options.Members = []uint64{f.member}
+	default:
+		for member := range c.devnet.MemberCount {
+			options.Members = append(options.Members, member)
+		}
+	}
+	var tokenError, mappingError error
+	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
+	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
+	return options, errors.Join(tokenError, mappingError)
+}

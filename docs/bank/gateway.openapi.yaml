@@ -1,0 +1,275 @@
+openapi: 3.0.3
+info:
+  title: Puddlewick gateway
+  version: "1"
+  description: |
+    Pays once by UETR, and reports a member's proved incoming payments. gateway.md explains its use.
+    Integers in JSON are decimal strings, amounts are in minor units, and bytes are 0x hex.
+    Unknown query parameters and request fields are refused.
+    After any error or timeout, repeat the request unchanged, at this gateway or another.
+servers:
+  - url: http://127.0.0.1:5080
+security:
+  - callerToken: []
+paths:
+  /v1/payments/{uetr}:
+    parameters:
+      - $ref: "#/components/parameters/UETR"
+    put:
+      operationId: putPayment
+      summary: Pay once. A repetition returns the first payment.
+      parameters:
+        - {name: wait, in: query, description: The default is acknowledged., schema: {$ref: "#/components/schemas/Wait"}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: {$ref: "#/components/schemas/Order"}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getPayment
+      summary: Look up an outgoing payment. It never pays.
+      parameters:
+        - {name: wait, in: query, description: By default it does not wait., schema: {$ref: "#/components/schemas/Wait"}}
+        - {name: sender, in: query, description: Needed only if several accounts have used the UETR., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200": {$ref: "#/components/responses/Payment"}
+        "404": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/payment-files:
+    post:
+      operationId: postPaymentFile
+      summary: Pay every UETR of a file once. One invalid payment refuses the whole file.
+      parameters:
+        - {name: wait, in: query, description: The default is finalized., schema: {$ref: "#/components/schemas/Wait"}}
+        - {name: dry_run, in: query, description: Check the file and pay nothing., schema: {type: boolean}}
+        - $ref: "#/components/parameters/Parties"
+        - {name: decimal_separator, in: query, schema: {type: string, enum: [point, comma]}}
+        - {name: allow_future_dates, in: query, schema: {type: boolean}}
+        - {name: allow_past_dates, in: query, schema: {type: boolean}}
+        - {name: ignore_column, in: query, description: CSV columns that do not affect the payments., schema: {type: array, items: {type: string}}}
+      requestBody: {$ref: "#/components/requestBodies/PaymentFile"}
+      responses:
+        "200":
+          description: A pacs.002.001.10 status report, or JSON for a dry run.
+          content:
+            application/xml:
+              schema: {type: string}
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {$ref: "#/components/schemas/FileSummary"}
+        "409": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incoming:
+    get:
+      operationId: listCredits
+      summary: Read the member's settled incoming payments in chain order. None can be omitted.
+      parameters:
+        - {name: cursor, in: query, description: The default is the start of the chain., schema: {$ref: "#/components/schemas/Cursor"}}
+        - {name: limit, in: query, description: A page may be shorter or empty before the end., schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: wait, in: query, description: At the end of the chain wait up to 25 s for a payment., schema: {type: string, enum: [finalized]}}
+        - {name: format, in: query, schema: {type: string, enum: [json, camt.054], default: json}}
+        - {name: member, in: query, description: Needed only if the gateway serves a whole development network., schema: {$ref: "#/components/schemas/Integer"}}
+      responses:
+        "200":
+          description: A page as JSON, or as camt.054.001.08 with the two headers.
+          headers:
+            Puddlewick-Next-Cursor: {$ref: "#/components/headers/NextCursor"}
+            Puddlewick-Is-Complete: {$ref: "#/components/headers/IsComplete"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/CreditPage"}
+            application/xml:
+              schema: {type: string}
+        "204":
+          description: An empty page, which camt.054 cannot represent.
+          headers:
+            Puddlewick-Next-Cursor: {$ref: "#/components/headers/NextCursor"}
+            Puddlewick-Is-Complete: {$ref: "#/components/headers/IsComplete"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/incoming/{uetr}:
+    get:
+      operationId: getIncomingPayments
+      summary: List the finalized transfers to the member that have a UETR, one for each sending account.
+      parameters:
+        - $ref: "#/components/parameters/UETR"
+      responses:
+        "200":
+          description: At least one transfer. Check its status, sender and amount.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Payment"}}
+        "404": {$ref: "#/components/responses/Error"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/matches:
+    post:
+      operationId: matchMessage
+      summary: Tell whether each transaction of a message from another bank has settled. It never pays.
+      parameters:
+        - $ref: "#/components/parameters/Parties"
+      requestBody: {$ref: "#/components/requestBodies/PaymentFile"}
+      responses:
+        "200":
+          description: One answer for each transaction, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {type: array, items: {$ref: "#/components/schemas/Match"}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/health:
+    get:
+      operationId: getHealth
+      summary: Succeed if a node is ready and the outbox has caught up with it.
+      responses:
+        "200":
+          description: The gateway can take payments.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [data]
+                properties:
+                  data: {$ref: "#/components/schemas/Health"}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Prometheus metrics.
+      responses:
+        "200":
+          description: The text exposition format.
+          content:
+            text/plain:
+              schema: {type: string}
+        default: {$ref: "#/components/responses/Error"}
+components:
+  securitySchemes:
+    callerToken: {type: http, scheme: bearer, description: A line of the gateway's --caller-token-file.}
+  parameters:
+    UETR: {name: uetr, in: path, required: true, schema: {$ref: "#/components/schemas/UETR"}}
+    Parties: {name: parties, in: query, description: The elements that identify the accounts., schema: {type: string, enum: [agents, accounts]}}
+  headers:
+    NextCursor: {schema: {$ref: "#/components/schemas/Cursor"}}
+    IsComplete: {schema: {type: boolean}}
+  requestBodies:
+    PaymentFile:
+      description: pacs.008, pacs.009 or CSV, as in payment-files.md. The content decides the format.
+      required: true
+      content:
+        application/xml:
+          schema: {type: string}
+        text/csv:
+          schema: {type: string}
+  responses:
+    Payment:
+      description: The payment. A rejected or expired one also has the HTTP status 200.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [data]
+            properties:
+              data: {$ref: "#/components/schemas/Payment"}
+    Error:
+      description: An error. 429 and 503 have Retry-After.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Integer: {type: string, pattern: "^(0|[1-9][0-9]{0,19})$", example: "1250"}
+    Root: {type: string, pattern: "^0x[0-9a-f]{64}$"}
+    UETR: {type: string, format: uuid}
+    Cursor: {type: string, pattern: "^[0-9]+-[0-9]+$", description: A position on the chain. It is valid at every gateway.}
+    Wait: {type: string, enum: [acknowledged, included, finalized]}
+    Order:
+      type: object
+      additionalProperties: false
+      required: [sender, recipient, amount]
+      description: Two account indices and a positive amount. After expiry_slot the payment expires; a known UETR keeps its first one.
+      properties:
+        sender: {$ref: "#/components/schemas/Integer"}
+        recipient: {$ref: "#/components/schemas/Integer"}
+        amount: {$ref: "#/components/schemas/Integer"}
+        expiry_slot: {$ref: "#/components/schemas/Integer"}
+    Payment:
+      type: object
+      required: [uetr, sender, recipient, amount, status, finalized, block_slot]
+      properties:
+        uetr: {$ref: "#/components/schemas/UETR"}
+        sender: {$ref: "#/components/schemas/Integer"}
+        recipient: {$ref: "#/components/schemas/Integer"}
+        amount: {$ref: "#/components/schemas/Integer"}
+        id: {type: string, pattern: "^0x[0-9a-f]{96}$", description: The transfer's id. It may change until it is finalized.}
+        status: {type: string, enum: [pending, included, settled, rejected, expired], description: The last three are final and proved.}
+        finalized: {type: boolean}
+        reason: {type: string, description: "Why it was rejected, such as insufficient_funds."}
+        block_slot: {type: string, nullable: true, pattern: "^[0-9]+$"}
+        block_root: {$ref: "#/components/schemas/Root"}
+        index: {$ref: "#/components/schemas/Integer"}
+        time: {type: string, format: date-time, description: The start of the block's slot.}
+    Credit:
+      allOf:
+        - $ref: "#/components/schemas/Payment"
+        - type: object
+          required: [cursor]
+          properties:
+            cursor: {$ref: "#/components/schemas/Cursor"}
+    CreditPage:
+      type: object
+      required: [data, next_cursor, is_complete]
+      properties:
+        data: {type: array, items: {$ref: "#/components/schemas/Credit"}}
+        next_cursor: {$ref: "#/components/schemas/Cursor"}
+        is_complete: {type: boolean, description: The page reaches the end of the finalized chain.}
+    Match:
+      type: object
+      required: [match, uetr]
+      properties:
+        match:
+          type: string
+          enum: [settled, not_found, mismatch, rejected, duplicate]
+          description: Only settled permits crediting the customer, once for each payment id.
+        uetr: {$ref: "#/components/schemas/UETR"}
+        instruction_id: {type: string}
+        end_to_end_id: {type: string}
+        transaction_id: {type: string}
+        payment: {$ref: "#/components/schemas/Payment"}
+    FileSummary:
+      type: object
+      required: [payments, new, late, total]
+      description: late counts the new payments that are past their time limit.
+      properties:
+        payments: {$ref: "#/components/schemas/Integer"}
+        new: {$ref: "#/components/schemas/Integer"}
+        late: {$ref: "#/components/schemas/Integer"}
+        total: {$ref: "#/components/schemas/Integer"}
+    Health:
+      type: object
+      required: [genesis_root, finalized_slot, queued_payments]
+      properties:
+        genesis_root: {$ref: "#/components/schemas/Root"}
+        finalized_slot: {$ref: "#/components/schemas/Integer"}
+        queued_payments: {$ref: "#/components/schemas/Integer"}
+    Error:
+      type: object
+      required: [code, error, message]
+      properties:
+        code: {type: integer, description: The HTTP status.}
+        error:
+          type: string
+          enum: [malformed_request, invalid_payment, unauthorized, not_found, payment_not_found, method_not_allowed,
+                 uetr_conflict, history_unavailable, request_too_large, rate_limited, internal_error, unavailable]
+        message: {type: string}

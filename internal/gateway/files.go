@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/paymentbatch"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Request) error {
+	p := newParameters(request)
+	options, stage, isDryRun := g.parseFileOptions(p), p.parseStage(outbox.StageFinalized), p.parseBoolean("dry_run")
+	if p.err != nil {
+		return p.err
+	}
+	file, err := g.acquireFile(writer, request, options)
+	if err != nil {
+		return err
+	}
+	defer g.releaseFile(file)
+	batch := paymentbatch.New(file, g.Config, time.Now())
+	if err := batch.CheckISOAmounts(g.Currency); err != nil {
+		return err
+	}
+	ctx, cancel := g.monitor.cancelOnOutage(request.Context())
+	defer cancel()
+	if isDryRun {
+		return g.checkBatch(ctx, writer, batch)
+	}
+	err = g.checkQueueLimit(ctx, batch.Payments)
+	if err != nil {
+		return err
+	}
+	_, err = batch.Enqueue(ctx, g.Outbox)
+	if err != nil {
+		return err
+	}
+	results, err := g.waitForStage(ctx, batch.Payments, stage)
+	if err != nil {
+		return err
+	}
+	return writeXML(writer, func(output io.Writer) error {
+		return paymentfile.WriteResultsPacs002(output, g.Currency, paymentfile.NewMessageHeader(), file, batch.ConvertResults(results))
+	})
+}
+
+func (g *Gateway) checkBatch(ctx context.Context, writer http.ResponseWriter, batch *paymentbatch.Batch) error {
+	counts, err := batch.Check(ctx, g.Outbox)
+	if err != nil {
+		return err
+	}
+	writeData(writer, gatewayapi.FileSummary{PaymentCount: len(batch.Payments), NewCount: counts.NewCount, LateCount: counts.LateCount, Total: batch.File.Total})
+	return nil
+}
+
+func (g *Gateway) parseFileOptions(p *parameters) paymentfile.Options {
+	return paymentfile.Options{
+		Currency:         g.Currency,
+		Mapping:          g.Mapping,
+		Parties:          parseChoice(p, "parties", paymentfile.PartiesAgents, paymentfile.PartiesAccounts),
+		DecimalSeparator: parseChoice(p, "decimal_separator", paymentfile.DecimalPoint, paymentfile.DecimalComma),
+		AllowFutureDates: p.parseBoolean("allow_future_dates"),
+		AllowPastDates:   p.parseBoolean("allow_past_dates"),
+		IgnoredColumns:   p.query["ignore_column"],
+	}
+}
+
+// acquireFile parses the body. Its payments count against a limit until releaseFile is called.
+func (g *Gateway) acquireFile(writer http.ResponseWriter, request *http.Request, options paymentfile.Options) (*paymentfile.File, error) {
+	setReadTimeout(writer, fileTimeout)
+	file, err := g.parseFile(request, options)
+	switch {
+	case request.Context().Err() != nil:
+		return nil, context.Cause(request.Context())
+	case errors.Is(err, paymentfile.ErrFileTooLarge):
+		return nil, gatewayapi.NewError(gatewayapi.ErrTooLarge, "%v", err)
+	case err != nil:
+		return nil, gatewayapi.NewError(gatewayapi.ErrInvalidPayment, "%v", err)
+	}
+	isAdmitted := g.filePaymentPermits.TryAcquire(int64(len(file.Payments)))
+	if !isAdmitted {
+		return nil, gatewayapi.NewError(gatewayapi.ErrRateLimited, "the files in progress would have more than %d payments", paymentfile.MaxRowCount)
+	}
+	return file, nil
+}
+
+func (g *Gateway) releaseFile(file *paymentfile.File) {
+	g.filePaymentPermits.Release(int64(len(file.Payments)))
+}
+
+// parseFile makes only large files wait for each other, so that they never delay a single message.
+func (g *Gateway) parseFile(request *http.Request, options paymentfile.Options) (*paymentfile.File, error) {
+	if request.ContentLength > paymentfile.MaxFileBytes {
+		return nil, paymentfile.ErrFileTooLarge
+	}
+	prefix, err := io.ReadAll(io.LimitReader(request.Body, largeFileBytes))
+	if err != nil {
+		return nil, err
+	}
+	if len(prefix) == largeFileBytes {
+		err = g.largeFilePermits.Acquire(request.Context(), 1)
+		if err != nil {
+			return nil, err
+		}
+		defer g.largeFilePermits.Release(1)
+	}
+	return paymentfile.Read(io.MultiReader(bytes.NewReader(prefix), request.Body), options)
+}

@@ -1,0 +1,147 @@
+// Package gateway serves an outbox and a member's incoming payments over HTTP (docs/bank/gateway.md).
+// It has no state of its own, so the outbox's guarantees hold for any number of gateways.
+package gateway
+
+import (
+	"log/slog"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+// Options configures a Gateway. Only Mapping is optional.
+type Options struct {
+	Config   types.Config
+	Currency paymentfile.Currency
+	// Outbox must deliver its whole queue and follow Members.
+	Outbox  *outbox.Outbox
+	Nodes   *sdk.Pool
+	Members []uint64
+	Mapping *paymentfile.Mapping
+	Tokens  CallerTokens
+	Limits  Limits
+	Logger  *slog.Logger
+}
+
+// Gateway is an http.Handler.
+type Gateway struct {
+	Options
+	router           *http.ServeMux
+	metrics          *metrics
+	monitor          outageMonitor
+	errorLogThrottle rate.Sometimes
+
+	requestPermits, largeFilePermits, filePaymentPermits, feedPermits *semaphore.Weighted
+}
+
+// route is one operation of the OpenAPI file. handle returns an error only before it has written anything.
+type route struct {
+	method, path string
+	// parameters are the valid query parameters. Ignoring a misspelt dry_run would pay a file.
+	parameters []string
+	handle     func(http.ResponseWriter, *http.Request) error
+}
+
+func (g *Gateway) listRoutes() []route {
+	return []route{
+		{http.MethodPut, "/v1/payments/{uetr}", []string{"wait"}, g.putPayment},
+		{http.MethodGet, "/v1/payments/{uetr}", []string{"wait", "sender"}, g.getPayment},
+		{http.MethodPost, "/v1/payment-files", []string{"wait", "dry_run", "parties", "decimal_separator", "allow_future_dates", "allow_past_dates", "ignore_column"}, g.postPaymentFile},
+		{http.MethodGet, "/v1/incoming", []string{"cursor", "limit", "wait", "format", "member"}, g.listCredits},
+		{http.MethodGet, "/v1/incoming/{uetr}", nil, g.getIncomingPayments},
+		{http.MethodPost, "/v1/matches", []string{"parties"}, g.matchMessage},
+		{http.MethodGet, "/v1/health", nil, g.getHealth},
+		{http.MethodGet, metricsPath, nil, g.metrics.serveMetrics},
+	}
+}
+
+// New returns a gateway. It starts nothing.
+func New(options Options) *Gateway {
+	g := &Gateway{
+		Options: options, router: http.NewServeMux(), metrics: newMetrics(options),
+		errorLogThrottle:   rate.Sometimes{Interval: time.Second},
+		requestPermits:     semaphore.NewWeighted(options.Limits.RequestCount),
+		largeFilePermits:   semaphore.NewWeighted(maxLargeFileCount),
+		filePaymentPermits: semaphore.NewWeighted(paymentfile.MaxRowCount),
+		feedPermits:        semaphore.NewWeighted(maxFeedReaderCount),
+	}
+	g.monitor.setOutage(nil)
+	methodsByPath := map[string][]string{}
+	for _, r := range g.listRoutes() {
+		methodsByPath[r.path] = append(methodsByPath[r.path], r.method)
+		g.router.HandleFunc(r.method+" "+r.path, func(writer http.ResponseWriter, request *http.Request) { g.serveRoute(r, writer, request) })
+	}
+	for path, methods := range methodsByPath {
+		allowed := strings.Join(methods, ", ")
+		g.router.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
+			writer.Header().Set("Allow", allowed)
+			g.writeError(writer, gatewayapi.NewError(gatewayapi.ErrMethodNotAllowed, "method=%.20q, expected %s", request.Method, allowed))
+		})
+	}
+	g.router.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		g.writeError(writer, gatewayapi.NewError(gatewayapi.ErrNotFound, "path=%.100q is not an endpoint", request.URL.Path))
+	})
+	return g
+}
+
+// ServeHTTP implements http.Handler.
+func (g *Gateway) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	if request.ContentLength != 0 {
+		setReadTimeout(writer, transferTimeout) // net/http reads a body that the handler has refused.
+	}
+	if !g.Tokens.isAuthorized(request) {
+		writer.Header().Set("WWW-Authenticate", "Bearer")
+		writer.Header().Set("Connection", "close") // Only callers may keep a connection.
+		g.writeError(writer, gatewayapi.NewError(gatewayapi.ErrUnauthorized, "expected Authorization: Bearer with the caller token"))
+		return
+	}
+	writer.Header().Set("Cache-Control", "no-store")
+	g.router.ServeHTTP(writer, request)
+}
+
+func (g *Gateway) serveRoute(r route, writer http.ResponseWriter, request *http.Request) {
+	if r.path != metricsPath { // An overloaded gateway must still be observable.
+		isAdmitted := g.requestPermits.TryAcquire(1)
+		if !isAdmitted {
+			g.writeError(writer, gatewayapi.NewError(gatewayapi.ErrRateLimited, "%d requests are in progress, which is the limit", g.Limits.RequestCount))
+			return
+		}
+		defer g.requestPermits.Release(1)
+	}
+	g.metrics.activeRequests.Inc()
+	defer g.metrics.finishRequest(request, time.Now())
+	err := r.checkParameters(request)
+	if err == nil {
+		err = r.handle(writer, request)
+	}
+	if err != nil {
+		g.writeError(writer, classifyError(err))
+	}
+}
+
+func (r route) checkParameters(request *http.Request) error {
+	query, err := url.ParseQuery(request.URL.RawQuery)
+	if err != nil {
+		return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "query: %v", err)
+	}
+	for name, values := range query {
+		if !slices.Contains(r.parameters, name) {
+			return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "query parameter=%.40q, expected one of %q", name, r.parameters)
+		}
+		if len(values) > 1 && name != "ignore_column" {
+			return gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "query parameter %s is repeated, expected it once", name)
+		}
+	}
+	return nil
+}

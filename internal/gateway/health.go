@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+const probeInterval = 500 * time.Millisecond
+
+// outageMonitor ends all waits while the gateway has no ready node. Otherwise its callers
+// would wait without end, although another gateway could settle their payments.
+type outageMonitor struct {
+	mutex sync.Mutex
+	// period is cancelled when an outage starts, and replaced when it ends.
+	period    context.Context
+	endPeriod context.CancelCauseFunc
+}
+
+// setOutage starts an outage, or with nil ends it.
+func (m *outageMonitor) setOutage(cause error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if cause != nil {
+		m.endPeriod(cause)
+	} else if m.period == nil || m.period.Err() != nil {
+		m.period, m.endPeriod = context.WithCancelCause(context.Background())
+	}
+}
+
+func (m *outageMonitor) getPeriod() context.Context {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.period
+}
+
+func (m *outageMonitor) cancelOnOutage(parent context.Context) (context.Context, context.CancelFunc) {
+	period := m.getPeriod()
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(period, func() { cancel(context.Cause(period)) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+	}
+}
+
+// monitorNodes declares an outage after nodeTimeout without a ready node. It returns when ctx
+// ends, or with the error that has stopped the outbox, which only a restart opens again.
+func (g *Gateway) monitorNodes(ctx context.Context) error {
+	lastReadyAt := time.Now()
+	for sdk.Sleep(ctx, probeInterval) == nil {
+		if failure := g.Outbox.GetStatistics().Failure; failure != nil {
+			return failure
+		}
+		err := g.probeNodes(ctx)
+		if err == nil {
+			lastReadyAt = time.Now()
+			g.monitor.setOutage(nil)
+		} else if time.Since(lastReadyAt) >= nodeTimeout {
+			g.monitor.setOutage(fmt.Errorf("no node has been ready for %s: %w", nodeTimeout, err))
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) probeNodes(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	_, err := sdk.Call(ctx, g.Nodes, func(client *sdk.Client) (sdk.SyncStatus, error) {
+		status, err := client.GetSyncStatus(ctx)
+		if err == nil && status.IsSyncing {
+			err = sdk.ErrSyncing
+		}
+		return status, err
+	})
+	return err
+}
+
+// waitForStage has no timeout while a node is ready: in a stall, no other gateway would do better.
+func (g *Gateway) waitForStage(ctx context.Context, batch []outbox.Payment, stage outbox.Stage) ([]outbox.Result, error) {
+	ctx, cancel := g.monitor.cancelOnOutage(ctx)
+	defer cancel()
+	return g.Outbox.WaitFor(ctx, batch, stage)
+}
+
+func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
+	err := g.probeNodes(request.Context())
+	if err == nil {
+		// A lookup also needs a readable outbox that has caught up with the feed.
+		_, err = g.findPayments(request.Context(), sdk.NewUETR(), isIncoming)
+	}
+	if !errors.Is(err, gatewayapi.ErrPaymentNotFound) {
+		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
+	}
+	statistics := g.Outbox.GetStatistics()
+	writeData(writer, gatewayapi.Health{GenesisRoot: g.Nodes.GetGenesisRoot(), FinalizedSlot: statistics.FinalizedSlot, QueuedCount: uint64(statistics.QueuedCount)})
+	return nil
+}

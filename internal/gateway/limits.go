@@ -1,0 +1,39 @@
+package gateway
+
+import "time"
+
+// Limits bounds the work that callers can start.
+type Limits struct {
+	// RequestCount bounds the requests in progress. Each takes about 40 KiB while it waits.
+	RequestCount int64
+	// QueuedCount is the number of payments without a final result at which new ones are refused.
+	QueuedCount int64
+}
+
+// DefaultLimits let 3,333 payments a second each wait 15 s for finality, and queue five minutes of them in a stall.
+var DefaultLimits = Limits{RequestCount: 50_000, QueuedCount: 1_000_000}
+
+const (
+	maxOrderBytes  = 4 << 10
+	maxHeaderBytes = 16 << 10
+
+	// At most maxLargeFileCount files above largeFileBytes are parsed at a time. Each can take 300 MiB.
+	largeFileBytes    = 64 << 10
+	maxLargeFileCount = 4
+
+	// maxFeedReaderCount bounds the readers of /v1/incoming, each of which holds a page of blocks.
+	maxFeedReaderCount = 64
+	defaultPageSize    = 1000
+
+	headerTimeout = 10 * time.Second
+	idleTimeout   = 2 * time.Minute
+	// transferTimeout bounds the transfer of a JSON body, and fileTimeout that of a file or a report.
+	transferTimeout = 30 * time.Second
+	fileTimeout     = 10 * time.Minute
+	// nodeTimeout bounds an answer that needs a node but no block, so that a caller can switch gateways.
+	nodeTimeout = 5 * time.Second
+	// pollTimeout ends a wait for credits before the usual 30 s timeout of proxies.
+	pollTimeout = 25 * time.Second
+	// shutdownTimeout is the time for requests in progress to write their errors.
+	shutdownTimeout = 2 * time.Second
+)

@@ -1,0 +1,87 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"github.com/google/uuid"
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+// matchConcurrency lets the outbox group the node requests and the commits of one message.
+const matchConcurrency = 256
+
+func (g *Gateway) matchMessage(writer http.ResponseWriter, request *http.Request) error {
+	p := newParameters(request)
+	options := g.parseFileOptions(p)
+	if p.err != nil {
+		return p.err
+	}
+	file, err := g.acquireFile(writer, request, options)
+	if err != nil {
+		return err
+	}
+	defer g.releaseFile(file)
+	matches := make([]gatewayapi.Match, len(file.Payments))
+	group, ctx := errgroup.WithContext(request.Context())
+	group.SetLimit(matchConcurrency)
+	for index, payment := range file.Payments {
+		group.Go(func() (err error) {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			matches[index], err = g.matchPayment(ctx, payment)
+			return err
+		})
+	}
+	err = group.Wait()
+	if err != nil {
+		return err
+	}
+	writeData(writer, matches)
+	return nil
+}
+
+// matchPayment ignores Restriction, which concerns only when to send.
+func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment) (gatewayapi.Match, error) {
+	details := claimed.GetDetails()
+	match := gatewayapi.Match{
+		Outcome: gatewayapi.MatchNotFound, UETR: uuid.UUID(claimed.UETR),
+		InstructionID: details.InstructionID, EndToEndID: details.EndToEndID, TransactionID: details.TransactionID,
+	}
+	// Any member can put any UETR on a transfer, so only the named sender's counts.
+	results, err := g.findPayments(ctx, claimed.UETR, func(result outbox.Result) bool { return result.IsIncoming && result.Sender == claimed.Sender })
+	if errors.Is(err, gatewayapi.ErrPaymentNotFound) {
+		return match, nil
+	}
+	if err != nil {
+		return match, err
+	}
+	actual := results[0]
+	match.Payment = new(g.describePayment(actual))
+	switch {
+	case actual.Recipient != claimed.Recipient || actual.Amount != claimed.Amount:
+		match.Outcome = gatewayapi.MatchMismatch
+	case actual.Status != sdk.StatusSettled || actual.Sender == actual.Recipient:
+		match.Outcome = gatewayapi.MatchRejected
+	default:
+		match.Outcome, err = g.bindDetails(ctx, actual.Payment, details)
+	}
+	return match, err
+}
+
+// bindDetails stores the first matching transaction's digest, so that one transfer cannot cover two customers.
+func (g *Gateway) bindDetails(ctx context.Context, payment outbox.Payment, details paymentfile.Details) (gatewayapi.MatchOutcome, error) {
+	payment.Digest = details.Digest
+	err := g.Outbox.BindDigests(ctx, []outbox.Payment{payment})
+	if errors.Is(err, outbox.ErrConflict) {
+		return gatewayapi.MatchDuplicate, nil
+	}
+	return gatewayapi.MatchSettled, err
+}

@@ -1,0 +1,62 @@
+package gateway
+
+import (
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+)
+
+const metricsPath = "/metrics"
+
+type metrics struct {
+	handler         http.Handler
+	activeRequests  prometheus.Gauge
+	requestDuration *prometheus.HistogramVec
+	errors          *prometheus.CounterVec
+}
+
+func newMetrics(options Options) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("puddlewick_gateway_", registry))
+	getStatistics := options.Outbox.GetStatistics
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "queued_payments", Help: "Payments without a final result."},
+		func() float64 { return float64(getStatistics().QueuedCount) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "finality_lag_slots", Help: "Slots from the last proved block to the clock."},
+		func() float64 {
+			return max(0, float64(options.Config.SlotAt(time.Now().UnixMilli()))-float64(getStatistics().FinalizedSlot))
+		})
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "resent_transfers_total", Help: "Transfers that were submitted again."},
+		func() float64 { return float64(getStatistics().ResentCount) })
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "node_backpressure_total", Help: "Submissions that a node deferred."},
+		func() float64 { return float64(getStatistics().BackpressureCount) })
+	return &metrics{
+		handler:        promhttp.HandlerFor(registry, promhttp.HandlerOpts{}),
+		activeRequests: factory.NewGauge(prometheus.GaugeOpts{Name: "active_requests", Help: "Requests in progress."}),
+		errors:         factory.NewCounterVec(prometheus.CounterOpts{Name: "errors_total", Help: "Error responses."}, []string{"error"}),
+		requestDuration: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "request_seconds", Help: "Duration of requests, with the wait that they asked for.",
+			Buckets: []float64{0.005, 0.02, 0.05, 0.2, 1, 3, 6, 7.5, 10, 15, 30, 120},
+		}, []string{"route", "wait"}),
+	}
+}
+
+func (m *metrics) finishRequest(request *http.Request, startedAt time.Time) {
+	wait := request.URL.Query().Get("wait")
+	if _, isValid := stageByWait[gatewayapi.Wait(wait)]; !isValid {
+		wait = "" // A caller's text would create series without bound.
+	}
+	m.activeRequests.Dec()
+	m.requestDuration.WithLabelValues(request.Pattern, wait).Observe(time.Since(startedAt).Seconds())
+}
+
+func (m *metrics) serveMetrics(writer http.ResponseWriter, request *http.Request) error {
+	m.handler.ServeHTTP(writer, request)
+	return nil
+}

@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/google/uuid"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/statement"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) error {
+	p := newParameters(request)
+	uetr, stage := p.parseUETR(), p.parseStage(outbox.StageAcknowledged)
+	if p.err != nil {
+		return p.err
+	}
+	order, err := readOrder(writer, request)
+	if err != nil {
+		return err
+	}
+	batch := []outbox.Payment{{UETR: uetr, Sender: order.Sender, Recipient: order.Recipient, Amount: order.Amount, ExpirySlot: order.ExpirySlot}}
+	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
+	defer cancel()
+	err = g.checkQueueLimit(ctx, batch)
+	if err != nil {
+		return err
+	}
+	_, err = g.Outbox.Enqueue(ctx, batch)
+	if err != nil {
+		return err
+	}
+	results, err := g.waitForStage(request.Context(), batch, stage)
+	if err != nil {
+		return err
+	}
+	if results[0].Reason == outbox.ReasonConflict {
+		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was finalized with other terms, through another gateway or outbox", uetr)
+	}
+	writeData(writer, g.describePayment(results[0]))
+	return nil
+}
+
+// checkQueueLimit lets known payments through, so that a full queue hides no result.
+func (g *Gateway) checkQueueLimit(ctx context.Context, batch []outbox.Payment) error {
+	queuedCount := int64(g.Outbox.GetStatistics().QueuedCount)
+	if queuedCount < g.Limits.QueuedCount {
+		return nil
+	}
+	results, err := g.Outbox.Check(ctx, batch)
+	if err == nil && slices.ContainsFunc(results, func(result outbox.Result) bool { return result.IsNew }) {
+		return gatewayapi.NewError(gatewayapi.ErrRateLimited, "%d payments have no final result, expected fewer than %d", queuedCount, g.Limits.QueuedCount)
+	}
+	return err
+}
+
+// getPayment leaves out incoming payments: a bank that passes one on keeps its UETR, and must
+// not read the incoming transfer's result as that of its own.
+func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) error {
+	p := newParameters(request)
+	uetr, stage, sender := p.parseUETR(), p.parseStage(0), p.parseInteger("sender", 0, 0, math.MaxUint64)
+	if p.err != nil {
+		return p.err
+	}
+	isSelected := func(result outbox.Result) bool {
+		return result.IsOutgoing && (!p.query.Has("sender") || result.Sender == sender)
+	}
+	results, err := g.findPayments(request.Context(), uetr, isSelected)
+	if err != nil {
+		return err
+	}
+	if len(results) > 1 {
+		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", uetr, results[0].Sender, results[1].Sender)
+	}
+	if p.query.Has("wait") && !results[0].Finalized {
+		results, err = g.waitForStage(request.Context(), []outbox.Payment{results[0].Payment}, stage)
+	}
+	if err != nil {
+		return err
+	}
+	writeData(writer, g.describePayment(results[0]))
+	return nil
+}
+
+// findPayments returns at least one result, or gatewayapi.ErrPaymentNotFound.
+func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, isSelected func(outbox.Result) bool) ([]outbox.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+	defer cancel()
+	results, err := g.Outbox.Lookup(ctx, uetr)
+	if err != nil && !errors.Is(err, outbox.ErrUnknownUETR) {
+		return nil, err
+	}
+	results = slices.DeleteFunc(results, func(result outbox.Result) bool { return !isSelected(result) })
+	if len(results) == 0 {
+		return nil, gatewayapi.NewError(gatewayapi.ErrPaymentNotFound,
+			"neither this gateway nor the finalized chain has such a payment with uetr=%s; it may still be on its way, so pay it only under the same UETR", uetr)
+	}
+	return results, nil
+}
+
+func (g *Gateway) describePayment(result outbox.Result) gatewayapi.Payment {
+	payment := gatewayapi.Payment{TransferStatus: result.TransferStatus, UETR: uuid.UUID(result.UETR), Sender: result.Sender, Recipient: result.Recipient, Amount: result.Amount}
+	if result.BlockSlot != 0 {
+		payment.BlockSlot, payment.Time = new(result.BlockSlot), statement.GetSlotTime(g.Config, result.BlockSlot)
+	}
+	return payment
+}

@@ -1,0 +1,135 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+var stageByWait = map[gatewayapi.Wait]outbox.Stage{
+	gatewayapi.WaitAcknowledged: outbox.StageAcknowledged,
+	gatewayapi.WaitIncluded:     outbox.StageIncluded,
+	gatewayapi.WaitFinalized:    outbox.StageFinalized,
+}
+
+// parameters parses a request's path and query, and keeps the first error.
+type parameters struct {
+	request *http.Request
+	query   url.Values
+	err     error
+}
+
+func newParameters(request *http.Request) *parameters {
+	return &parameters{request: request, query: request.URL.Query()}
+}
+
+func (p *parameters) recordError(cause error) {
+	if p.err == nil && cause != nil {
+		p.err = gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "%v", cause)
+	}
+}
+
+func (p *parameters) parseUETR() sdk.UETR {
+	uetr, err := sdk.ParseUETR(p.request.PathValue("uetr"))
+	p.recordError(err)
+	return uetr
+}
+
+// parseChoice returns "" for a parameter that is absent.
+func parseChoice[T ~string](p *parameters, name string, choices ...T) T {
+	value := T(p.query.Get(name))
+	if p.query.Has(name) && !slices.Contains(choices, value) {
+		p.recordError(fmt.Errorf("%s=%.40q, expected one of %q", name, value, choices))
+	}
+	return value
+}
+
+func (p *parameters) parseBoolean(name string) bool {
+	return parseChoice(p, name, "true", "false") == "true"
+}
+
+func (p *parameters) parseStage(defaultStage outbox.Stage) outbox.Stage {
+	wait := parseChoice(p, "wait", gatewayapi.WaitAcknowledged, gatewayapi.WaitIncluded, gatewayapi.WaitFinalized)
+	if wait == "" {
+		return defaultStage
+	}
+	return stageByWait[wait]
+}
+
+func (p *parameters) parseInteger(name string, defaultValue, minimum, maximum uint64) uint64 {
+	if !p.query.Has(name) {
+		return defaultValue
+	}
+	value, err := strconv.ParseUint(p.query.Get(name), 10, 64)
+	if err != nil || value < minimum || value > maximum {
+		p.recordError(fmt.Errorf("%s=%.40q, expected an integer in %d..%d", name, p.query.Get(name), minimum, maximum))
+	}
+	return value
+}
+
+// parseCursor refuses an empty cursor, which would silently repeat every credit.
+func (p *parameters) parseCursor() (cursor sdk.Cursor) {
+	if p.query.Has("cursor") {
+		p.recordError(cursor.UnmarshalText([]byte(p.query.Get("cursor"))))
+	}
+	return cursor
+}
+
+func readOrder(writer http.ResponseWriter, request *http.Request) (gatewayapi.Order, error) {
+	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxOrderBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return gatewayapi.Order{}, gatewayapi.NewError(gatewayapi.ErrTooLarge, "the body exceeds the limit of %d bytes", maxOrderBytes)
+	}
+	var order gatewayapi.Order
+	if err == nil {
+		order, err = parseOrder(body)
+	}
+	if err != nil {
+		return order, gatewayapi.NewError(gatewayapi.ErrMalformedRequest, "%v", err)
+	}
+	return order, nil
+}
+
+// parseOrder is stricter than json.Unmarshal, which would take a missing sender for account 0,
+// the last of two amounts, and an unknown field such as a currency or a date for no condition at all.
+func parseOrder(body []byte) (order gatewayapi.Order, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(body))
+	opening, _ := decoder.Token()
+	if !json.Valid(body) || opening != json.Delim('{') {
+		return order, errors.New("the body is not a JSON object")
+	}
+	unsetFields := map[json.Token]*uint64{"sender": &order.Sender, "recipient": &order.Recipient, "amount": &order.Amount, "expiry_slot": &order.ExpirySlot}
+	for decoder.More() {
+		name, _ := decoder.Token() // A failure gives nil, which is refused below.
+		value, _ := decoder.Token()
+		field := unsetFields[name]
+		if field == nil {
+			return order, fmt.Errorf("field=%.40q is unknown or repeated, expected sender, recipient, amount and optionally expiry_slot", name)
+		}
+		text, _ := value.(string)
+		*field, err = strconv.ParseUint(text, 10, 64)
+		if err != nil || strconv.FormatUint(*field, 10) != text {
+			return order, fmt.Errorf(`%s=%.40v, expected a string of decimal digits below 2^64 without leading zeros, such as "1250"`, name, value)
+		}
+		delete(unsetFields, name)
+	}
+	for _, name := range []string{"sender", "recipient", "amount"} {
+		if unsetFields[name] != nil {
+			return order, fmt.Errorf("field %s is missing", name)
+		}
+	}
+	if unsetFields["expiry_slot"] == nil && order.ExpirySlot == 0 {
+		return order, errors.New("expiry_slot=0, expected a positive slot, or no field for no expiry")
+	}
+	return order, nil
+}

@@ -1,0 +1,89 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/internal/paymentfile"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+const retryAdvice = "a payment may still settle; repeat the request with the same UETR, here or at another gateway"
+
+// classifyError treats an unknown error as temporary, which never suggests that a payment has failed.
+func classifyError(err error) *gatewayapi.Error {
+	apiError, isClassified := errors.AsType[*gatewayapi.Error](err)
+	_, isRefusedPayment := errors.AsType[outbox.PaymentErrors](err)
+	_, isRefusedFile := errors.AsType[paymentfile.ValidationErrors](err)
+	switch {
+	case isClassified:
+		return apiError
+	case errors.Is(err, outbox.ErrConflict):
+		return gatewayapi.NewError(gatewayapi.ErrConflict, "%v", err)
+	case isRefusedPayment || isRefusedFile:
+		return gatewayapi.NewError(gatewayapi.ErrInvalidPayment, "%v", err)
+	case sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable):
+		return gatewayapi.NewError(gatewayapi.ErrNoHistory, "%v; this does not show that a payment was not made", err)
+	case errors.Is(err, outbox.ErrDamaged) || errors.Is(err, sdk.ErrKeyNotFound) || sdk.IsPermanent(err):
+		return gatewayapi.NewError(gatewayapi.ErrInternal, "%v; %s", err, retryAdvice)
+	}
+	return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v; %s", err, retryAdvice)
+}
+
+func (g *Gateway) writeError(writer http.ResponseWriter, failure *gatewayapi.Error) {
+	g.metrics.errors.WithLabelValues(string(failure.Code)).Inc()
+	if failure.HTTPStatus >= http.StatusInternalServerError {
+		g.errorLogThrottle.Do(func() { g.Logger.Warn("a request failed", "error", failure) })
+	}
+	if failure.Code == gatewayapi.ErrRateLimited || failure.Code == gatewayapi.ErrUnavailable {
+		writer.Header().Set("Retry-After", "1")
+	}
+	writeJSON(writer, failure.HTTPStatus, failure)
+}
+
+func writeData[T any](writer http.ResponseWriter, data T) {
+	writeJSON(writer, http.StatusOK, gatewayapi.Response[T]{Data: data})
+}
+
+func writeJSON(writer http.ResponseWriter, status int, body any) {
+	setWriteTimeout(writer, transferTimeout)
+	writer.Header().Set("Content-Type", "application/json")
+	writer.WriteHeader(status)
+	_ = json.NewEncoder(writer).Encode(body) // It fails only if the caller has disconnected.
+}
+
+// writeXML relies on package paymentfile checking all values before it writes the first byte.
+func writeXML(writer http.ResponseWriter, writeDocument func(io.Writer) error) error {
+	setWriteTimeout(writer, fileTimeout)
+	writer.Header().Set("Content-Type", "application/xml")
+	err := writeDocument(abortingWriter{writer})
+	if err != nil {
+		return gatewayapi.NewError(gatewayapi.ErrInternal, "%v", err)
+	}
+	return nil
+}
+
+// abortingWriter ends the handler when the caller has disconnected, since no error can follow part of a body.
+type abortingWriter struct{ output io.Writer }
+
+func (w abortingWriter) Write(data []byte) (int, error) {
+	count, err := w.output.Write(data)
+	if err != nil {
+		panic(http.ErrAbortHandler)
+	}
+	return count, nil
+}
+
+// setReadTimeout bounds the reading of the body. net/http lifts the deadline at the body's end.
+func setReadTimeout(writer http.ResponseWriter, timeout time.Duration) {
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(timeout)) // It fails on a closed connection.
+}
+
+func setWriteTimeout(writer http.ResponseWriter, timeout time.Duration) {
+	_ = http.NewResponseController(writer).SetWriteDeadline(time.Now().Add(timeout)) // It fails on a closed connection.
+}

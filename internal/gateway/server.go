@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"syscall"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// Listen binds address, with TLS if a certificate is given. It refuses plain HTTP off loopback.
+func Listen(address, certificatePath, keyPath string, limits Limits) (net.Listener, error) {
+	host, _, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("--listen=%q, expected HOST:PORT", address)
+	}
+	var tlsConfig *tls.Config
+	if certificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		if err != nil {
+			return nil, fmt.Errorf("read --tls-cert and --tls-key: %w", err)
+		}
+		tlsConfig = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}}
+	} else if !sdk.IsLoopback(host) {
+		return nil, fmt.Errorf("--listen=%q is not a loopback address, expected TLS: pass --tls-cert and --tls-key", address)
+	}
+	var descriptors syscall.Rlimit
+	err = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors)
+	if err != nil {
+		return nil, err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	// More connections than requests let the excess get a 429. The outbox needs descriptors too.
+	listener = netutil.LimitListener(listener, int(min(uint64(limits.RequestCount)+1024, descriptors.Cur/4*3)))
+	if tlsConfig != nil {
+		listener = tls.NewListener(listener, tlsConfig)
+	}
+	return listener, nil
+}
+
+// Serve answers requests until ctx ends or the outbox fails. Those that are waiting then get 503.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	group, ctx := errgroup.WithContext(ctx)
+	server := &http.Server{
+		Handler: g, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ErrorLog:    slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
+		Protocols:   new(http.Protocols),
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 4096},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+	group.Go(func() error { return g.monitorNodes(ctx) })
+	group.Go(func() error { return server.Serve(listener) })
+	<-ctx.Done()
+	stopError := stopServer(server)
+	err := group.Wait()
+	if errors.Is(err, http.ErrServerClosed) {
+		return stopError
+	}
+	return err
+}
+
+func stopServer(server *http.Server) error {
+	shutdownContext, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	err := server.Shutdown(shutdownContext)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return server.Close()
+	}
+	return err
+}
