@@ -28,7 +28,8 @@ func GetHostPath(directory *devnetdir.Directory, host string) string {
 // the placements of options come from hosts.
 func Create(ctx context.Context, path string, hosts []Host, basePort int, options devnet.Options) (*devnetdir.Directory, error) {
 	var err error
-	if options.Placements, err = placeNodes(hosts, basePort); err != nil {
+	options.Placements, err = placeNodes(hosts, basePort)
+	if err != nil {
 		return nil, err
 	}
 	options.NodeCount = len(options.Placements)
@@ -44,7 +45,8 @@ func Create(ctx context.Context, path string, hosts []Host, basePort int, option
 		access.tokens = append(access.tokens, devnet.NewIssuer(directory, member).IssueToken(math.MaxUint32))
 	}
 	for index, host := range hosts {
-		if certificates[index], err = credential.NewCertificate(host.Name, time.Now().Add(certificateLifetime)); err != nil {
+		certificates[index], err = credential.NewCertificate(host.Name, time.Now().Add(certificateLifetime))
+		if err != nil {
 			return nil, err
 		}
 		access.certificatesPEM = append(access.certificatesPEM, certificates[index].CertificatePEM...)

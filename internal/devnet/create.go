@@ -68,7 +68,8 @@ func claimDirectory(directory *devnetdir.Directory) error {
 func planNodes(directory *devnetdir.Directory, options Options) (err error) {
 	placements := options.Placements
 	if len(placements) == 0 {
-		if placements, err = PlaceOnLoopback(options.NodeCount); err != nil {
+		placements, err = PlaceOnLoopback(options.NodeCount)
+		if err != nil {
 			return err
 		}
 	}
@@ -116,7 +117,8 @@ func writeNetwork(ctx context.Context, directory *devnetdir.Directory, options O
 			bootNodes = append(bootNodes, getPeerAddress(directory, node))
 		}
 	}
-	if directory.Network, err = networkdir.Create(directory.GetNetworkPath(), genesis, bootNodes); err != nil {
+	directory.Network, err = networkdir.Create(directory.GetNetworkPath(), genesis, bootNodes)
+	if err != nil {
 		return err
 	}
 	directory.GenesisTime, directory.GenesisRoot = genesis.Config.GenesisTime, directory.Network.GenesisRoot

@@ -105,13 +105,15 @@ func TestInterruptionStopsEveryProcess(t *testing.T) {
 	output := t.TempDir()
 	command := newScenarioCommand(t, "run", "testdata/stall.yaml", "--output", output)
 	progress, err := command.StderrPipe()
-	if err = errors.Join(err, command.Start()); err != nil {
+	err = errors.Join(err, command.Start())
+	if err != nil {
 		t.Fatal(err)
 	}
 	for lines := bufio.NewScanner(progress); lines.Scan() && !strings.HasPrefix(lines.Text(), "slot "); {
 	}
 	directory, err := devnetdir.Open(filepath.Join(output, "devnet"))
-	if err = errors.Join(err, command.Process.Signal(os.Interrupt)); err != nil {
+	err = errors.Join(err, command.Process.Signal(os.Interrupt))
+	if err != nil {
 		t.Fatal(err)
 	}
 	rest, _ := io.ReadAll(progress)

@@ -64,7 +64,8 @@ func (s *Shell) Try(line string) (output string, err error) {
 	var standardOutput, errorOutput bytes.Buffer
 	command := s.NewCommand("puddlewick " + line)
 	command.Stdout, command.Stderr = &standardOutput, &errorOutput
-	if err = command.Run(); err != nil {
+	err = command.Run()
+	if err != nil {
 		standardOutput.Write(errorOutput.Bytes())
 	}
 	return standardOutput.String(), err

@@ -96,10 +96,12 @@ func Open(path string) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("no devnet in %s (create one with `puddlewick devnet up --dir DIR`): %w", path, err)
 	}
-	if directory.Manifest, err = parseManifest(content); err != nil {
+	directory.Manifest, err = parseManifest(content)
+	if err != nil {
 		return nil, fmt.Errorf("%s: %w", directory.GetManifestPath(), err)
 	}
-	if directory.Network, err = networkdir.Open(directory.GetNetworkPath()); err != nil {
+	directory.Network, err = networkdir.Open(directory.GetNetworkPath())
+	if err != nil {
 		return nil, err
 	}
 	return directory, nil

@@ -35,7 +35,7 @@ func (a *audit) checkStateRoots() {
 	a.markExercised(P2, len(clients) > 1)
 }
 
-// getCheckpoint implements FC-FINAL-4.
+// getCheckpoint returns the latest finalized block at or before the first slot of epoch (FC-FINAL-4).
 func (a *audit) getCheckpoint(epoch uint64) finalizedBlock {
 	return a.finalized[a.getHeightAt(epoch*a.config.SlotsPerEpoch)]
 }

@@ -94,7 +94,8 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 			break
 		}
 		parent := head
-		if head, err = transition.ApplyBlock(a.chain, parent, block); err != nil {
+		head, err = transition.ApplyBlock(a.chain, parent, block)
+		if err != nil {
 			a.fail(Replay, "finalized block slot=%d root=%s: %v", block.Header.Slot, block.Root(), err)
 			a.fail(P2, "the reference rejects finalized block slot=%d, so no root from there on is confirmed", block.Header.Slot)
 			break

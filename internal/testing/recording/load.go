@@ -44,7 +44,8 @@ func Load(directory string) (*History, error) {
 			return nil, fmt.Errorf("read %s: nodes[%d].signer_nodes=%v, expected indices below %d", manifestPath, index, node.SignerNodes, len(h.Manifest.Nodes))
 		}
 	}
-	if h.Genesis, err = readSSZ[types.Genesis](filepath.Join(directory, genesisFile)); err != nil {
+	h.Genesis, err = readSSZ[types.Genesis](filepath.Join(directory, genesisFile))
+	if err != nil {
 		return nil, err
 	}
 	h.FinalState, err = readSSZ[types.State](filepath.Join(directory, finalStateFile))

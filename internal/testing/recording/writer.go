@@ -32,13 +32,16 @@ func Create(directory string, genesis []byte) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.Events, err = createStream[Event](filepath.Join(directory, eventsFile)); err != nil {
+	w.Events, err = createStream[Event](filepath.Join(directory, eventsFile))
+	if err != nil {
 		return nil, err
 	}
-	if w.Submissions, err = createStream[Submission](filepath.Join(directory, submissionsFile)); err != nil {
+	w.Submissions, err = createStream[Submission](filepath.Join(directory, submissionsFile))
+	if err != nil {
 		return nil, err
 	}
-	if w.Answers, err = createStream[Answer](filepath.Join(directory, answersFile)); err != nil {
+	w.Answers, err = createStream[Answer](filepath.Join(directory, answersFile))
+	if err != nil {
 		return nil, err
 	}
 	return w, nil

@@ -66,7 +66,8 @@ func (c *chainCollector) collect(ctx context.Context) error {
 	for root := latest.Root(); !c.isComplete[root]; root = c.parents[root] {
 		if _, isStored := c.parents[root]; !isStored {
 			var err error
-			if source, err = c.storeBlock(ctx, source, root); err != nil {
+			source, err = c.storeBlock(ctx, source, root)
+			if err != nil {
 				return err
 			}
 		}

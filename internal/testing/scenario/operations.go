@@ -16,7 +16,8 @@ func (j *injector) startSetChange(fault Fault) (err error) {
 	}
 	var added []int
 	if fault.Count > 0 {
-		if added, err = j.addJoiners(fault); err != nil {
+		added, err = j.addJoiners(fault)
+		if err != nil {
 			return err
 		}
 	}

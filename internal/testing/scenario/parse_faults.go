@@ -31,7 +31,8 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 	}
 	faults := make([]parsedFault, len(items))
 	for index, item := range items {
-		if faults[index], err = p.parseFault(item); err != nil {
+		faults[index], err = p.parseFault(item)
+		if err != nil {
 			return err
 		}
 	}
@@ -43,7 +44,8 @@ func (p *parser) parseFaults(node *yaml.Node) error {
 		selections := map[string][]int{}
 		for _, key := range []string{"nodes", "first"} {
 			if value := fault.values[key]; value != nil {
-				if selections[key], err = parseSelector(value.Value, p.Network, nodeCount); err != nil {
+				selections[key], err = parseSelector(value.Value, p.Network, nodeCount)
+				if err != nil {
 					return newLineError(value, "%s has %w", key, err)
 				}
 			}

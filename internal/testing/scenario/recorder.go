@@ -56,7 +56,8 @@ func newRecorder(ctx context.Context, s *Scenario, directory *devnetdir.Director
 		downloads: make(chan struct{}, maxConcurrentDownloads),
 		manifest:  recording.Manifest{Name: s.Name, SlotCount: s.SlotCount, Expectations: s.Expectations},
 	}
-	if r.writer, err = recording.Create(getHistoryDirectory(outputDirectory), genesis); err != nil {
+	r.writer, err = recording.Create(getHistoryDirectory(outputDirectory), genesis)
+	if err != nil {
 		return nil, err
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)

@@ -62,7 +62,8 @@ func Run(ctx context.Context, s *Scenario, options Options) (*checker.Result, er
 	if err != nil {
 		return nil, err
 	}
-	if injector.recorder, err = newRecorder(ctx, s, injector.network.GetDirectory(), options.OutputDirectory); err != nil {
+	injector.recorder, err = newRecorder(ctx, s, injector.network.GetDirectory(), options.OutputDirectory)
+	if err != nil {
 		return nil, err
 	}
 	injector.manifest.RowCount, injector.manifest.ClockToleranceMs = rowCount, localClockToleranceMs
@@ -100,6 +101,8 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 		return err
 	}
 	loadOptions.Initial = &origin
+	// The checker still judges what these nodes answer outside their faults.
+	loadOptions.IsNodeFaulty = func(node int) bool { return injector.proxies[node] != nil }
 	fmt.Fprintf(injector.progress, "every process has started; slot 1 starts in %s\n", time.Until(injector.getSlotStart(1)).Round(time.Second))
 	d := &driver{recorder: injector.recorder, scenario: injector.scenario, faults: injector, progress: injector.progress}
 	if err := d.run(ctx, source, loadOptions); err != nil {
@@ -111,7 +114,8 @@ func runNetwork(ctx context.Context, injector *injector, source traffic.Source) 
 // prepareOutput validates the transfers, and only then creates the output directory with a copy of the scenario file.
 func prepareOutput(s *Scenario, options Options) (source traffic.Source, rowCount int, err error) {
 	slotCount := s.SlotCount
-	if source, rowCount, err = s.openSource(); err != nil {
+	source, rowCount, err = s.openSource()
+	if err != nil {
 		return nil, 0, err
 	}
 	if s.SlotCount > slotCount {
