@@ -37,7 +37,8 @@ func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
 		return nil, err
 	}
 	block := &resolvedBlock{root: root}
-	if block.SignedBlockHeader, err = c.snapshot.Store.GetHeader(root); err == nil {
+	block.SignedBlockHeader, err = c.snapshot.Store.GetHeader(root)
+	if err == nil {
 		block.isCanonical, err = c.snapshot.IsCanonical(&block.Header)
 		block.isFinalized = block.isCanonical && c.snapshot.IsFinalized(block.Header.Slot)
 	}
@@ -146,7 +147,8 @@ func (c *call) getCheckpoint() (err error) {
 	_, boundary := c.snapshot.GetReportedFinality()
 	epoch := c.node.Network.GetEpoch(boundary)
 	if c.request.PathValue("epoch") != "finalized" {
-		if epoch, err = c.parsePathUint("epoch"); err != nil {
+		epoch, err = c.parsePathUint("epoch")
+		if err != nil {
 			return err
 		}
 	}
@@ -224,7 +226,8 @@ func (c *call) getHeaders() error {
 	}
 	last := uint64(math.MaxUint64)
 	if err := c.requireReady(); err != nil {
-		if last = c.snapshot.GetFinalized().Header.Slot; first > last {
+		last = c.snapshot.GetFinalized().Header.Slot
+		if first > last {
 			return err
 		}
 	}
@@ -330,7 +333,8 @@ func (c *call) getFinalityProof() error {
 		if err != nil {
 			return err
 		}
-		if record, err = c.snapshot.Store.GetRecord(slot); err != nil && !errors.Is(err, chain.ErrNotFound) {
+		record, err = c.snapshot.Store.GetRecord(slot)
+		if err != nil && !errors.Is(err, chain.ErrNotFound) {
 			return err
 		}
 	}

@@ -14,7 +14,8 @@ func TestStateEncodedFromChunksMatchesTheCodec(t *testing.T) {
 	overlay, manifest := current.NewOverlay(), types.NewStateManifest(&current.Core, new(current.ComputeChunkRoots()))
 	var buffer []byte
 	actual, err := encodeState(manifest, func(index int) ([]byte, error) { return overlay.ReadChunk(index, &buffer), nil })
-	if testchain.Check(t, err); !bytes.Equal(actual, ssz.Encode(current.GetView())) {
+	testchain.Check(t, err)
+	if !bytes.Equal(actual, ssz.Encode(current.GetView())) {
 		t.Error("the encoding differs from that of ssz.Encode")
 	}
 }

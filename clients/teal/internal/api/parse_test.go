@@ -12,7 +12,11 @@ var validTransfer = fmt.Sprintf(`{"sender":"1","recipient":"2","amount":"3","non
 	strings.Repeat("Ab", 8), strings.Repeat("00", 16), strings.Repeat("11", 64))
 
 func TestTransferFormsHaveTheirCodes(t *testing.T) {
-	for _, test := range []struct{ old, replacement, code string }{
+	for _, test := range []struct {
+		old, replacement string
+		code             types.Code
+	}{
+		{`[]`, `1e999`, ""},
 		{"", "", ""},
 		{`"3"`, `"18446744073709551616"`, "amount_overflow"},
 		{`"4"`, `"18446744073709551616"`, "malformed_transfer"},

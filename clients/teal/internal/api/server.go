@@ -44,28 +44,28 @@ type object = map[string]any
 
 // apiError is an error of API-ERROR-1.
 type apiError struct {
-	Code       int    `json:"code"`
-	Identifier string `json:"error"`
-	Message    string `json:"message"`
+	Code       int        `json:"code"`
+	Identifier types.Code `json:"error"`
+	Message    string     `json:"message"`
 }
 
 func (e *apiError) Error() string { return e.Message }
 
-func fail(status int, identifier, format string, arguments ...any) error {
+func fail(status int, identifier types.Code, format string, arguments ...any) error {
 	return &apiError{status, identifier, fmt.Sprintf(format, arguments...)}
 }
 
 func failMalformed(format string, arguments ...any) error {
-	return fail(http.StatusBadRequest, "malformed_request", format, arguments...)
+	return fail(http.StatusBadRequest, types.CodeMalformedRequest, format, arguments...)
 }
 
 func failNotFound(format string, arguments ...any) error {
-	return fail(http.StatusNotFound, "not_found", format, arguments...)
+	return fail(http.StatusNotFound, types.CodeNotFound, format, arguments...)
 }
 
-var statusByCode = map[string]int{
-	"syncing": http.StatusServiceUnavailable, "diverged": http.StatusServiceUnavailable,
-	"history_unavailable": http.StatusGone, "transfer_not_found": http.StatusNotFound,
+var statusByCode = map[types.Code]int{
+	types.CodeSyncing: http.StatusServiceUnavailable, types.CodeDiverged: http.StatusServiceUnavailable,
+	types.CodeHistoryUnavailable: http.StatusGone, types.CodeTransferNotFound: http.StatusNotFound,
 }
 
 // call is one request with the node's snapshot of that moment.
@@ -117,7 +117,8 @@ func Listen(served *node.Node) (*Server, error) {
 	}
 	s.addRoutes()
 	var err error
-	if s.listener, err = net.Listen("tcp", net.JoinHostPort(settings.HTTPAddress, strconv.Itoa(int(settings.HTTPPort)))); err != nil {
+	s.listener, err = net.Listen("tcp", net.JoinHostPort(settings.HTTPAddress, strconv.Itoa(int(settings.HTTPPort))))
+	if err != nil {
 		return nil, fmt.Errorf("listen on the HTTP port: %w", err)
 	}
 	return s, nil
@@ -178,7 +179,7 @@ func (s *Server) addRoutes() {
 		s.addRoute(path, func(c *call) error {
 			if c.request.Method != method && (method != http.MethodGet || c.request.Method != http.MethodHead) {
 				c.writer.Header().Set("Allow", method)
-				return fail(http.StatusMethodNotAllowed, "method_not_allowed", "method=%s, expected %s", c.request.Method, method)
+				return fail(http.StatusMethodNotAllowed, types.CodeMethodNotAllowed, "method=%s, expected %s", c.request.Method, method)
 			}
 			return handle(c)
 		})
@@ -214,7 +215,7 @@ func (c *call) authenticate() error {
 			host = c.request.Host
 		}
 		if !options.IsLoopback(host) {
-			return fail(http.StatusUnauthorized, "unauthorized", "Host=%q, expected localhost or a loopback address (API-AUTH-1)", c.request.Host)
+			return fail(http.StatusUnauthorized, types.CodeUnauthorized, "Host=%q, expected localhost or a loopback address (API-AUTH-1)", c.request.Host)
 		}
 		return nil
 	}
@@ -224,14 +225,14 @@ func (c *call) authenticate() error {
 	scheme, text, _ := strings.Cut(c.request.Header.Get("Authorization"), " ")
 	token, err := options.DecodeHex(text)
 	if !strings.EqualFold(scheme, "Bearer") || err != nil || len(token) != credentialBytes+secretBytes {
-		return fail(http.StatusUnauthorized, "unauthorized", "expected the header Authorization: Bearer with 306 hex digits (API-AUTH-1)")
+		return fail(http.StatusUnauthorized, types.CodeUnauthorized, "expected the header Authorization: Bearer with 306 hex digits (API-AUTH-1)")
 	}
 	credential, err := types.Decode[wire.SignedCredential](token[:credentialBytes])
 	if err == nil {
 		c.member, err = credential.Credential.Member, c.node.CheckCredential(credential, wire.RoleToken, sha256.Sum256(token[credentialBytes:]))
 	}
 	if err != nil {
-		return fail(http.StatusUnauthorized, "unauthorized", "the token is refused: %s", types.GetCode(err))
+		return fail(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", types.GetCode(err))
 	}
 	return nil
 }
@@ -241,14 +242,14 @@ func (c *call) writeError(err error) {
 	switch code := types.GetCode(err); {
 	case isAPIError:
 	case errors.Is(err, chain.ErrNotFound):
-		response = &apiError{http.StatusNotFound, "not_found", fmt.Sprintf("this node has nothing at path=%q", c.request.URL.Path)}
+		response = &apiError{http.StatusNotFound, types.CodeNotFound, fmt.Sprintf("this node has nothing at path=%q", c.request.URL.Path)}
 	case errors.Is(err, history.ErrUnavailable):
-		response = &apiError{http.StatusGone, "history_unavailable", err.Error()}
+		response = &apiError{http.StatusGone, types.CodeHistoryUnavailable, err.Error()}
 	case code != "":
 		response = &apiError{max(statusByCode[code], http.StatusBadRequest), code, err.Error()}
 	default:
 		c.node.Logger.Error("an API request failed", "path", c.request.URL.Path, "error", err)
-		response = &apiError{http.StatusInternalServerError, "internal_error", "the node could not read its store; its log has the cause"}
+		response = &apiError{http.StatusInternalServerError, types.CodeInternalError, "the node could not read its store; its log has the cause"}
 	}
 	if response.Code == http.StatusServiceUnavailable || response.Code == http.StatusTooManyRequests {
 		c.writer.Header().Set("Retry-After", "1")
@@ -295,7 +296,7 @@ func acceptsSSZ(accept string) bool {
 func requireSSZ(handle func(*call) error) func(*call) error {
 	return func(c *call) error {
 		if accept := strings.Join(c.request.Header.Values("Accept"), ","); !acceptsSSZ(accept) {
-			return fail(http.StatusNotAcceptable, "not_acceptable", "Accept=%q, expected it to allow %s", accept, mediaSSZ)
+			return fail(http.StatusNotAcceptable, types.CodeNotAcceptable, "Accept=%q, expected it to allow %s", accept, mediaSSZ)
 		}
 		return handle(c)
 	}
@@ -309,7 +310,7 @@ func (c *call) acquire(slots chan struct{}) (release func(), err error) {
 	case <-c.request.Context().Done():
 	case <-time.After(bodyTimeout / 2):
 	}
-	return nil, fail(http.StatusTooManyRequests, "rate_limited", "%d such requests are in progress", cap(slots))
+	return nil, fail(http.StatusTooManyRequests, types.CodeRateLimited, "%d such requests are in progress", cap(slots))
 }
 
 func parseUint(name, text string) (uint64, error) {

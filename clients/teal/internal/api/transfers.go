@@ -42,14 +42,14 @@ type answer struct {
 	BlockSlot     *jsontext.Uint `json:"block_slot,omitempty"`
 	BlockRoot     jsontext.Bytes `json:"block_root,omitempty"`
 	Index         *jsontext.Uint `json:"index,omitempty"`
-	Error         string         `json:"error,omitempty"`
+	Error         types.Code     `json:"error,omitempty"`
 	Message       string         `json:"message,omitempty"`
 	Retryable     *bool          `json:"retryable,omitempty"`
 	ExpectedNonce *jsontext.Uint `json:"expected_nonce,omitempty"`
 }
 
 var (
-	retryableCodes = []string{"pool_full", "nonce_gap", "history_unavailable", "syncing", "diverged"}
+	retryableCodes = []types.Code{types.CodePoolFull, types.CodeNonceGap, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged}
 	resultNames    = [...]struct{ status, reason string }{
 		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", "insufficient_funds"},
 		types.ResultUnknownRecipient: {"rejected", "unknown_recipient"}, types.ResultInactiveMember: {"rejected", "inactive_member"},
@@ -64,7 +64,8 @@ func formatItemError(err error) answer {
 func formatAnswer(source *pool.Answer) (formatted answer) {
 	switch {
 	case source.Err != nil:
-		if formatted = formatItemError(source.Err); formatted.Error == "nonce_gap" {
+		formatted = formatItemError(source.Err)
+		if formatted.Error == types.CodeNonceGap {
 			formatted.ExpectedNonce = (*jsontext.Uint)(&source.ExpectedNonce)
 		}
 	case source.Status == pool.StatusFinal:
@@ -75,7 +76,7 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 	case source.Status == pool.StatusIncluded:
 		formatted = answer{Status: "included", Finalized: new(false)}
 	case source.Status == pool.StatusStale:
-		formatted = answer{Status: "pending", Error: "stale_key", Finalized: new(false)}
+		formatted = answer{Status: "pending", Error: types.CodeStaleKey, Finalized: new(false)}
 	default:
 		formatted = answer{Status: "pending", Finalized: new(false)}
 	}
@@ -114,9 +115,9 @@ func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
 func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaTypes ...string) error {
 	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
 	if !slices.Contains(mediaTypes, mediaType) {
-		return fail(http.StatusUnsupportedMediaType, "unsupported_media_type", "Content-Type=%q, expected %s", c.request.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
+		return fail(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%q, expected %s", c.request.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
 	}
-	size, tooLarge := c.request.ContentLength, fail(http.StatusRequestEntityTooLarge, "batch_too_large", "the body exceeds %d bytes", maxBodyBytes)
+	size, tooLarge := c.request.ContentLength, fail(http.StatusRequestEntityTooLarge, types.CodeBatchTooLarge, "the body exceeds %d bytes", maxBodyBytes)
 	if size > maxBodyBytes {
 		return tooLarge
 	}
@@ -139,7 +140,7 @@ func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaT
 
 func checkItemCount(count int) error {
 	if count > maxBatchItems {
-		return fail(http.StatusRequestEntityTooLarge, "batch_too_large", "the batch has more than %d items", maxBatchItems)
+		return fail(http.StatusRequestEntityTooLarge, types.CodeBatchTooLarge, "the batch has more than %d items", maxBatchItems)
 	} else if count == 0 {
 		return failMalformed("the batch is empty, expected 1..%d items", maxBatchItems)
 	}
@@ -177,20 +178,20 @@ var transferFields = []struct {
 func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error) {
 	var values map[string]any
 	if json.Unmarshal(item, &values) != nil {
-		return record, types.Reject("SUBMIT-1", "malformed_transfer", "the item is not a JSON object")
+		return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	for _, field := range transferFields {
 		text, _ := values[field.name].(string)
 		if target := record[field.start:field.end]; !field.isInteger {
 			if jsontext.ParseFixed(text, target) != nil {
-				return record, types.Reject("SUBMIT-1", "malformed_transfer", "%s is missing or is not a 0x hex string of %d bytes", field.name, len(target))
+				return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a 0x hex string of %d bytes", field.name, len(target))
 			}
 		} else if value, err := strconv.ParseUint(text, 10, 64); err == nil {
 			binary.LittleEndian.PutUint64(target, value)
 		} else if field.name == "amount" && text != "" && strings.Trim(text, "0123456789") == "" {
-			return record, types.Reject("SUBMIT-1", "amount_overflow", "amount has %d digits, expected a value below 2^64", len(text))
+			return record, types.Reject("SUBMIT-1", types.CodeAmountOverflow, "amount has %d digits, expected a value below 2^64", len(text))
 		} else {
-			return record, types.Reject("SUBMIT-1", "malformed_transfer", "%s is missing or is not a decimal string below 2^64", field.name)
+			return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a decimal string below 2^64", field.name)
 		}
 	}
 	return record, nil
@@ -225,7 +226,7 @@ func (c *call) takeRate(count int) error {
 		c.limiters[c.member] = rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))
 	}
 	if !c.limiters[c.member].AllowN(time.Now(), count) {
-		return fail(http.StatusTooManyRequests, "rate_limited", "member=%d exceeds http-rate-limit=%d transfers a second", c.member, limit)
+		return fail(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second", c.member, limit)
 	}
 	return nil
 }
@@ -270,7 +271,7 @@ func (c *call) postStatuses() error {
 			var text string
 			var id types.TransferID
 			if json.Unmarshal(item, &text) != nil || jsontext.ParseFixed(text, id[:]) != nil {
-				return types.Reject("SIGN-ID-1", "malformed_request", "the id is not a 0x hex string of %d bytes", len(id))
+				return types.Reject("SIGN-ID-1", types.CodeMalformedRequest, "the id is not a 0x hex string of %d bytes", len(id))
 			}
 			ids = append(ids, id)
 			return nil

@@ -45,7 +45,8 @@ func Open(directory string) (*Files, error) {
 }
 
 func (f *Files) openActive() (err error) {
-	if f.active, err = os.OpenFile(durable.GetSegmentPath(f.directory, f.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+	f.active, err = os.OpenFile(durable.GetSegmentPath(f.directory, f.number), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
 		return err
 	}
 	information, err := f.active.Stat()
@@ -58,7 +59,7 @@ func (f *Files) openActive() (err error) {
 
 // Append writes data, and after it a trailer that the location does not cover. Both are durable
 // after Sync.
-func (f *Files) Append(data, trailer []byte) (Location, error) {
+func (f *Files) Append(data [][]byte, trailer []byte) (Location, error) {
 	if f.size >= segmentBytes {
 		if err := f.Close(); err != nil {
 			return Location{}, err
@@ -68,8 +69,8 @@ func (f *Files) Append(data, trailer []byte) (Location, error) {
 			return Location{}, err
 		}
 	}
-	location := Location{f.number, durable.NewExtent(f.size, data)}
-	for _, part := range [][]byte{data, trailer} {
+	location := Location{f.number, durable.NewExtent(f.size, data...)}
+	for _, part := range append(data, trailer) {
 		if len(part) > 0 && f.failure == nil {
 			_, f.failure = f.active.Write(part)
 			f.size, f.isDirty = f.size+int64(len(part)), true
@@ -109,3 +110,6 @@ func (f *Files) DeleteUnused(used map[uint32]bool) error {
 
 // Close syncs and closes the active segment.
 func (f *Files) Close() error { return errors.Join(f.Sync(), f.active.Close()) }
+
+// GetActiveSegment returns the number of the segment that Append extends.
+func (f *Files) GetActiveSegment() uint32 { return f.number }

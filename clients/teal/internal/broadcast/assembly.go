@@ -157,7 +157,8 @@ func (e *Exchange) AddPart(peer types.EdKey, part *wire.BlockPart, hashes []type
 	copy(current.transfers.GetPart(index), part.Transfers)
 	copy(current.hashes[index*types.PartTransfers:], hashes)
 	current.links[peer].waitingSince = now
-	if e.markVerified(current, index, now); !current.isComplete() || !current.isNeeded {
+	e.markVerified(current, index, now)
+	if !current.isComplete() || !current.isNeeded {
 		return nil
 	}
 	block := manifest.BuildBlock(current.transfers, current.hashes)

@@ -65,7 +65,8 @@ func (f *fixture) expectParts(kind uint8, countA, countB int) (indicesA, indices
 			indices[message.Peer] = slices.AppendSeq(indices[message.Peer], message.Set.Parts.Indices())
 		}
 	}
-	if f.nextPoll = actions.NextPoll; len(indices[peerA]) != countA || len(indices[peerB]) != countB {
+	f.nextPoll = actions.NextPoll
+	if len(indices[peerA]) != countA || len(indices[peerB]) != countB {
 		f.t.Fatalf("frames of kind=%d name parts %v and %v, expected %d and %d parts", kind, indices[peerA], indices[peerB], countA, countB)
 	}
 	return indices[peerA], indices[peerB]
@@ -173,7 +174,7 @@ func TestWrongPartIsRejectedAndRequestedElsewhere(t *testing.T) {
 	block := f.startBlock(1, 3, peerA)
 	f.expectRequests(3, 0)
 	for _, wrongIndex := range []int{1, 2} {
-		if _, err := block.manifest.VerifyPart(0, block.getPart(wrongIndex).Transfers); types.GetCode(err) != "wrong_part" {
+		if _, err := block.manifest.VerifyPart(0, block.getPart(wrongIndex).Transfers); types.GetCode(err) != types.CodeWrongPart {
 			t.Errorf("part %d at index 0: error=%v, expected wrong_part", wrongIndex, err)
 		}
 	}
@@ -249,12 +250,14 @@ func TestPartIsServedOnceUntilTheAssemblyIsIdle(t *testing.T) {
 	if part := f.TakePart(peerA, f.now); !bytes.Equal(ssz.Encode(part), ssz.Encode(block.getPart(0))) {
 		t.Error("the served part differs from part 0")
 	}
-	if f.RemovePeer(peerA); f.HandleRequest(peerA, block.getFullSet()) {
+	f.RemovePeer(peerA)
+	if f.HandleRequest(peerA, block.getFullSet()) {
 		t.Error("parts were queued again after a reconnection (PART-SERVE-1)")
 	}
 	f.expectRequests(0, 0)
 	f.advanceToNextPoll(slotDuration / 2)
-	if f.expectRequests(0, 0); f.TakePart(peerB, f.now) != nil {
+	f.expectRequests(0, 0)
+	if f.TakePart(peerB, f.now) != nil {
 		t.Error("a part of a dropped assembly was served")
 	}
 }

@@ -158,13 +158,13 @@ func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, err
 	parent := c.entries[header.ParentRoot]
 	switch finalizedSlot := c.GetFinalized().Header.Slot; {
 	case c.Verifier.IsFuture(header.Slot, nowMs):
-		return nil, types.Reject("FC-IMPORT-1", "future_slot", "slot=%d, expected at most clock_slot=%d", header.Slot, c.Verifier.GetSlotAt(nowMs))
+		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", header.Slot, c.Verifier.GetSlotAt(nowMs))
 	case header.Slot <= finalizedSlot:
-		return nil, types.Reject("FC-IMPORT-2", "finalized_slot", "slot=%d, expected above %d", header.Slot, finalizedSlot)
+		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "slot=%d, expected above %d", header.Slot, finalizedSlot)
 	case c.entries[header.ComputeRoot()] != nil:
-		return nil, types.Reject("FC-IMPORT-3", "duplicate", "the block at slot=%d is in the tree", header.Slot)
+		return nil, types.Reject("FC-IMPORT-3", types.CodeDuplicate, "the block at slot=%d is in the tree", header.Slot)
 	case parent == nil:
-		return nil, types.Reject("FC-IMPORT-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
+		return nil, types.Reject("FC-IMPORT-4", types.CodeUnknownParent, "parent_root=%#x is not in the tree", header.ParentRoot)
 	}
 	return parent, nil
 }
@@ -174,7 +174,7 @@ func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, err
 func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 	c.ExpireCertificates(nowMs)
 	parent, err := c.checkImport(&block.Header, nowMs)
-	if types.GetCode(err) == "unknown_parent" {
+	if types.GetCode(err) == types.CodeUnknownParent {
 		if fatal := c.NoteFollower(block); fatal != nil {
 			return fatal
 		}
@@ -198,7 +198,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	var err error
 	voters := c.GetCommittee(parent.Header.SetsRoot)
 	if voters == nil {
-		if position, err = c.openCursor(parent); err != nil {
+		position, err = c.openCursor(parent)
+		if err != nil {
 			return err
 		}
 		voters = position.state.GetCommittee()
@@ -206,7 +207,8 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 	if err := state.CheckSigned(c.Verifier, &parent.Header, voters, block); err != nil {
 		return err
 	}
-	if position, err = c.openCursor(parent); err != nil {
+	position, err = c.openCursor(parent)
+	if err != nil {
 		return err
 	}
 	root := block.Header.ComputeRoot()
@@ -243,7 +245,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 
 func (c *Chain) getOptions(root types.Root) state.Options {
 	return state.Options{
-		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified, IsCertificateVerified: c.isHeld,
+		SkipSignatures: c.verifiedBlocks.Contains(root), ComputeRoot: c.ComputeRoot, IsTransferVerified: c.IsTransferVerified,
 		SignatureCache: c.signatureCache,
 	}
 }

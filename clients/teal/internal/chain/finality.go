@@ -1,12 +1,10 @@
 package chain
 
 import (
-	"bytes"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
-	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -62,14 +60,6 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, voters *committee
 		c.certificates[index] = held
 	}
 	return nil
-}
-
-// isHeld reports whether exactly this certificate is held. In a healthy slot the proposer has
-// combined the same votes as this node.
-func (c *Chain) isHeld(certificate *types.Certificate) bool {
-	return slices.ContainsFunc(c.certificates, func(held heldCertificate) bool {
-		return held.certificate.Data == certificate.Data && bytes.Equal(ssz.Encode(held.certificate), ssz.Encode(certificate))
-	})
 }
 
 // ExpireCertificates drops the held certificates that are too old for a block (FC-CERT-1).

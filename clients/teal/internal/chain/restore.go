@@ -48,7 +48,8 @@ func Restore(parameters Parameters, archive Archive) (*Chain, error) {
 	}
 	failures := []error{errors.New("no stored state leads to the finalized block")}
 	for _, header := range archive.ListCheckpointStates() {
-		if err = c.restoreFinalized(archive, &header); err == nil {
+		err = c.restoreFinalized(archive, &header)
+		if err == nil {
 			return c, c.restoreTree(archive)
 		}
 		failures = append(failures, err)
@@ -157,7 +158,8 @@ func (c *Chain) loadHeadState(archive Archive) {
 			if err != nil {
 				continue
 			}
-			if c.main.state.Assign(loaded); c.main.state.ComputeRoot() == header.StateRoot {
+			c.main.state.Assign(loaded)
+			if c.main.state.ComputeRoot() == header.StateRoot {
 				c.main.entry, c.snapshotEntry = entry, entry
 				return
 			}

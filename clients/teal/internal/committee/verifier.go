@@ -109,11 +109,6 @@ func (v *Verifier) Preverify(claims []Claim) {
 	}
 }
 
-// MarkVerified records a signature that the caller has verified or summed from verified ones.
-func (v *Verifier) MarkVerified(key *bls.PublicKey, signingRoot types.Root, signature *types.BLSSignature) {
-	v.verified.Put(signatureKey{*key, signingRoot, *signature}, true)
-}
-
 // VerifyClaim checks one signature.
 func (v *Verifier) VerifyClaim(claim Claim) bool {
 	if claim.Key == nil {
@@ -165,7 +160,11 @@ func (v *Verifier) VerifyAggregate(committee *Committee, vote types.Vote, aggreg
 	if aggregate.Bits.Count() == 0 {
 		return aggregate.Signature == types.InfinitySignature
 	}
-	return v.VerifyClaim(Claim{v.SumKeys(committee, aggregate.Bits), v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature})
+	key := v.SumKeys(committee, aggregate.Bits)
+	if key != nil && bls.IsInfinity(key) {
+		return aggregate.Signature == types.InfinitySignature
+	}
+	return v.VerifyClaim(Claim{key, v.VoteDomain.ComputeSigningRoot(&vote), &aggregate.Signature})
 }
 
 // VerifyBothAggregates reports whether both well-formed aggregates of certificate verify.
@@ -177,15 +176,15 @@ func (v *Verifier) VerifyBothAggregates(committee *Committee, certificate *types
 // VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
 func (v *Verifier) VerifyCertificate(committee *Committee, certificate *types.Certificate) error {
 	if !committee.HasWellFormedBits(certificate) {
-		return types.Reject("STF-CERT-4", "wrong_certificate_bits", "bit lengths=%d and %d, expected %d each and no common bit",
+		return types.Reject("STF-CERT-4", types.CodeWrongCertificateBits, "bit lengths=%d and %d, expected %d each and no common bit",
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
 	}
 	if !committee.IsQuorum(certificate.Commit.Bits, certificate.Plain.Bits) {
-		return types.Reject("STF-CERT-5", "no_quorum", "signers=%d of %d groups, expected two thirds of the stake",
+		return types.Reject("STF-CERT-5", types.CodeNoQuorum, "signers=%d of %d groups, expected two thirds of the stake",
 			certificate.Commit.Bits.Count()+certificate.Plain.Bits.Count(), len(committee.Entries))
 	}
 	if !v.VerifyBothAggregates(committee, certificate) {
-		return types.Reject("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+		return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "an aggregate for slot=%d does not verify", certificate.Data.Slot)
 	}
 	return nil
 }

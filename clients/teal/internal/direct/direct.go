@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -26,6 +27,7 @@ const (
 	handshakeTimeout        = 5 * time.Second
 	goodbyeTimeout          = time.Second
 	acceptRetryDelay        = 100 * time.Millisecond
+	maxHandshakes           = 512
 	maxConnections          = 1024
 	maxConnectionsPerMember = 256
 )
@@ -56,7 +58,7 @@ type Port struct {
 	logger     *slog.Logger
 	tlsConfig  *tls.Config
 	listener   net.Listener
-	handshakes chan struct{}
+	handshakes *connlimit.Set[*Connection]
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -75,12 +77,12 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 	}
 	return &Port{
 		network: network, handler: handler, logger: logger, listener: listener,
-		handshakes: make(chan struct{}, maxConnections), connections: map[*Connection]struct{}{},
+		handshakes: connlimit.New[*Connection](maxHandshakes), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 			MinVersion:   tls.VersionTLS13, NextProtos: []string{applicationProtocol}, ClientAuth: tls.RequireAnyClientCert,
 			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-			// There is no certificate authority: only the key matters, and shakeHands checks it.
+			// There is no certificate authority: only the key matters, and performHandshake checks it.
 			InsecureSkipVerify: true,
 		},
 	}, nil
@@ -89,29 +91,29 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 // Serve accepts connections until Close.
 func (p *Port) Serve() {
 	for {
-		p.handshakes <- struct{}{}
 		raw, err := p.listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			<-p.handshakes
 			p.logger.Warn("accepting a direct connection failed", "error", err)
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		go p.serveConnection(&Connection{Conn: tls.Server(raw, p.tlsConfig), port: p, isInbound: true})
+		connection := &Connection{Conn: tls.Server(raw, p.tlsConfig), port: p, isInbound: true}
+		p.handshakes.Put(connection, raw, false)
+		go p.serveConnection(connection)
 	}
 }
 
 func (p *Port) serveConnection(connection *Connection) {
 	defer connection.Close()
-	err := p.shakeHands(connection, nil)
-	<-p.handshakes
+	err := p.performHandshake(connection, nil)
+	p.handshakes.Remove(connection)
 	if err == nil {
 		err = p.handler.ServeDirect(connection)
 	}
-	if types.GetCode(err) != "" {
-		connection.sayGoodbye(wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
+	if types.IsRejection(err) {
+		connection.closeWithGoodbye(wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
 	}
 	p.logger.Debug("direct connection ended", "key", fmt.Sprintf("%#x", connection.Key), "error", err)
 }
@@ -126,7 +128,7 @@ func (p *Port) Dial(ctx context.Context, node wire.RouteNode) (*Connection, erro
 		return nil, err
 	}
 	connection := &Connection{Conn: tls.Client(raw, p.tlsConfig), port: p}
-	if err := p.shakeHands(connection, &node.PublicKey); err != nil {
+	if err := p.performHandshake(connection, &node.PublicKey); err != nil {
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil
@@ -134,7 +136,7 @@ func (p *Port) Dial(ctx context.Context, node wire.RouteNode) (*Connection, erro
 
 var errBlocked = errors.New("the key is blocked")
 
-func (p *Port) shakeHands(connection *Connection, expectedKey *types.EdKey) error {
+func (p *Port) performHandshake(connection *Connection, expectedKey *types.EdKey) error {
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := connection.Handshake(); err != nil {
 		return err
@@ -144,7 +146,8 @@ func (p *Port) shakeHands(connection *Connection, expectedKey *types.EdKey) erro
 	if !isEd25519 || tlsState.NegotiatedProtocol != applicationProtocol {
 		return fmt.Errorf("ALPN=%q with a key of type %T, expected %q and Ed25519 (DIRECT-1)", tlsState.NegotiatedProtocol, tlsState.PeerCertificates[0].PublicKey, applicationProtocol)
 	}
-	if connection.Key = types.EdKey(key); expectedKey != nil && connection.Key != *expectedKey {
+	connection.Key = types.EdKey(key)
+	if expectedKey != nil && connection.Key != *expectedKey {
 		return fmt.Errorf("server key=%#x, expected %#x (DIRECT-1)", connection.Key, *expectedKey)
 	}
 	if p.handler.IsBlocked(connection.Key) {
@@ -159,7 +162,7 @@ func (p *Port) shakeHands(connection *Connection, expectedKey *types.EdKey) erro
 	}
 	hello, err := types.Decode[wire.Hello](payload)
 	if err != nil || kind != wire.KindHello {
-		return types.Reject("DIRECT-1", "malformed", "the first frame has kind=%d and size=%d, expected a Hello", kind, len(payload))
+		return types.Reject("DIRECT-1", types.CodeMalformed, "the first frame has kind=%d and size=%d, expected a Hello", kind, len(payload))
 	}
 	connection.Credential = hello.Credential
 	goodbye := wire.CheckNetwork(p.network, hello)
@@ -171,7 +174,7 @@ func (p *Port) shakeHands(connection *Connection, expectedKey *types.EdKey) erro
 	}
 	if goodbye != nil {
 		p.logger.Warn("direct connection is refused", "key", fmt.Sprintf("%#x", connection.Key), "cause", string(goodbye.Message))
-		connection.sayGoodbye(goodbye)
+		connection.closeWithGoodbye(goodbye)
 		return errors.New(string(goodbye.Message))
 	}
 	return connection.SetDeadline(time.Time{})
@@ -189,7 +192,7 @@ func (p *Port) checkCredential(connection *Connection) *wire.Goodbye {
 		role = wire.RoleSigner
 	}
 	if err := p.handler.CheckCredential(&connection.Credential, role, connection.Key); err != nil {
-		return wire.NewGoodbye(wire.ReasonBadCredential, types.GetCode(err))
+		return wire.NewGoodbye(wire.ReasonBadCredential, string(types.GetCode(err)))
 	}
 	return nil
 }
@@ -200,7 +203,8 @@ func (p *Port) register(connection *Connection) *wire.Goodbye {
 	count, memberCount := 0, 0
 	for other := range p.connections {
 		if other.isInbound && connection.isInbound {
-			if count++; other.Credential.Credential.Member == connection.Credential.Credential.Member {
+			count++
+			if other.Credential.Credential.Member == connection.Credential.Credential.Member {
 				memberCount++
 			}
 		}
@@ -268,8 +272,8 @@ func (c *Connection) writeGoodbye(goodbye *wire.Goodbye) {
 	_, _ = c.Write(wire.EncodeFrame(wire.KindGoodbye, goodbye))
 }
 
-// sayGoodbye reads on after the goodbye, because closing with unread data would discard it.
-func (c *Connection) sayGoodbye(goodbye *wire.Goodbye) {
+// closeWithGoodbye reads on after the goodbye, because closing with unread data would discard it.
+func (c *Connection) closeWithGoodbye(goodbye *wire.Goodbye) {
 	c.writeGoodbye(goodbye)
 	_ = c.CloseWrite()
 	_ = c.SetReadDeadline(time.Now().Add(goodbyeTimeout))

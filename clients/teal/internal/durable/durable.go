@@ -103,9 +103,14 @@ type Extent struct {
 	Checksum uint32
 }
 
-// NewExtent describes data written at offset.
-func NewExtent(offset int64, data []byte) Extent {
-	return Extent{uint64(offset), uint32(len(data)), ComputeChecksum(data)}
+// NewExtent describes the concatenation of data, written at offset.
+func NewExtent(offset int64, data ...[]byte) Extent {
+	extent := Extent{Offset: uint64(offset)}
+	for _, part := range data {
+		extent.Size += uint32(len(part))
+		extent.Checksum = crc32.Update(extent.Checksum, castagnoli, part)
+	}
+	return extent
 }
 
 // Read returns the extent's bytes after checking them.

@@ -3,7 +3,6 @@
 package edverify
 
 import (
-	"simd/archsimd"
 	"unsafe"
 )
 
@@ -38,17 +37,17 @@ var (
 // last 32 rotates each element's 6-bit index left by one bit, so three identical shuffles exchange
 // the 3 bits of the vector index with the 3 bits of the lane index.
 func transposeBuckets(targets, sources *bucketSelection) {
-	lowerIndices := archsimd.LoadUint64x8(&interleaveLowerIndices)
-	upperIndices := archsimd.LoadUint64x8(&interleaveUpperIndices)
+	lowerIndices := loadIndices(&interleaveLowerIndices)
+	upperIndices := loadIndices(&interleaveUpperIndices)
 	for row := range bucketRowCount {
-		v0 := archsimd.LoadFloat64x8(&sources[0][row])
-		v1 := archsimd.LoadFloat64x8(&sources[1][row])
-		v2 := archsimd.LoadFloat64x8(&sources[2][row])
-		v3 := archsimd.LoadFloat64x8(&sources[3][row])
-		v4 := archsimd.LoadFloat64x8(&sources[4][row])
-		v5 := archsimd.LoadFloat64x8(&sources[5][row])
-		v6 := archsimd.LoadFloat64x8(&sources[6][row])
-		v7 := archsimd.LoadFloat64x8(&sources[7][row])
+		v0 := loadVector(&sources[0][row])
+		v1 := loadVector(&sources[1][row])
+		v2 := loadVector(&sources[2][row])
+		v3 := loadVector(&sources[3][row])
+		v4 := loadVector(&sources[4][row])
+		v5 := loadVector(&sources[5][row])
+		v6 := loadVector(&sources[6][row])
+		v7 := loadVector(&sources[7][row])
 		for range 3 {
 			v0, v1, v2, v3, v4, v5, v6, v7 =
 				v0.ConcatPermute(v4, lowerIndices), v0.ConcatPermute(v4, upperIndices),
@@ -56,13 +55,13 @@ func transposeBuckets(targets, sources *bucketSelection) {
 				v2.ConcatPermute(v6, lowerIndices), v2.ConcatPermute(v6, upperIndices),
 				v3.ConcatPermute(v7, lowerIndices), v3.ConcatPermute(v7, upperIndices)
 		}
-		v0.Store(&targets[0][row])
-		v1.Store(&targets[1][row])
-		v2.Store(&targets[2][row])
-		v3.Store(&targets[3][row])
-		v4.Store(&targets[4][row])
-		v5.Store(&targets[5][row])
-		v6.Store(&targets[6][row])
-		v7.Store(&targets[7][row])
+		storeVector(&targets[0][row], v0)
+		storeVector(&targets[1][row], v1)
+		storeVector(&targets[2][row], v2)
+		storeVector(&targets[3][row], v3)
+		storeVector(&targets[4][row], v4)
+		storeVector(&targets[5][row], v5)
+		storeVector(&targets[6][row], v6)
+		storeVector(&targets[7][row], v7)
 	}
 }

@@ -20,6 +20,19 @@ const (
 
 type vector = archsimd.Float64x8
 
+// The next three functions convert pointers, because archsimd's loads and stores have different
+// signatures in Go 1.26 and 1.27.
+
+func loadVector(source *[laneCount]float64) vector { return *(*vector)(unsafe.Pointer(source)) }
+
+func storeVector(target *[laneCount]float64, value vector) {
+	*(*vector)(unsafe.Pointer(target)) = value
+}
+
+func loadIndices(source *[laneCount]uint64) archsimd.Uint64x8 {
+	return *(*archsimd.Uint64x8)(unsafe.Pointer(source))
+}
+
 // element holds one integer modulo p = 2^255-19 in each AVX-512 lane. The integer is the sum of its
 // limbs, and limb i is a signed multiple of 2^limbOffsets[i].
 //
@@ -101,27 +114,27 @@ func (e *element) getParity(lane int) byte {
 	return parity
 }
 
-func (e *element) getLimb(index int) vector { return archsimd.LoadFloat64x8(&e[index]) }
+func (e *element) getLimb(index int) vector { return loadVector(&e[index]) }
 
 func (e *element) getLimbs() *[limbCount]vector { return (*[limbCount]vector)(unsafe.Pointer(e)) }
 
 func (e *element) setSum(a, b *element) {
 	for index := range e {
-		a.getLimb(index).Add(b.getLimb(index)).Store(&e[index])
+		storeVector(&e[index], a.getLimb(index).Add(b.getLimb(index)))
 	}
 }
 
 func (e *element) setDifference(a, b *element) {
 	for index := range e {
-		a.getLimb(index).Sub(b.getLimb(index)).Store(&e[index])
+		storeVector(&e[index], a.getLimb(index).Sub(b.getLimb(index)))
 	}
 }
 
 func setSumAndDifference(sum, difference, a, b *element) {
 	for index := range a {
 		left, right := a.getLimb(index), b.getLimb(index)
-		left.Add(right).Store(&sum[index])
-		left.Sub(right).Store(&difference[index])
+		storeVector(&sum[index], left.Add(right))
+		storeVector(&difference[index], left.Sub(right))
 	}
 }
 
@@ -129,14 +142,14 @@ func setSumAndDifference(sum, difference, a, b *element) {
 func (e *element) copyLanes(source *element, laneMask uint8) {
 	mask := archsimd.Mask64x8FromBits(laneMask)
 	for index := range e {
-		source.getLimb(index).Merge(e.getLimb(index), mask).Store(&e[index])
+		storeVector(&e[index], source.getLimb(index).Merge(e.getLimb(index), mask))
 	}
 }
 
 // broadcastLane sets every lane to one lane of source.
 func (e *element) broadcastLane(source *element, lane int) {
 	for index := range e {
-		archsimd.BroadcastFloat64x8(source[index][lane]).Store(&e[index])
+		storeVector(&e[index], archsimd.BroadcastFloat64x8(source[index][lane]))
 	}
 }
 
@@ -145,13 +158,13 @@ type laneMatrix [4][laneCount]float64
 
 // combineLanes sets each lane to a linear combination of the first four lanes of source.
 func (e *element) combineLanes(source *element, matrix *laneMatrix) {
-	row0, row1 := archsimd.LoadFloat64x8(&matrix[0]), archsimd.LoadFloat64x8(&matrix[1])
-	row2, row3 := archsimd.LoadFloat64x8(&matrix[2]), archsimd.LoadFloat64x8(&matrix[3])
+	row0, row1 := loadVector(&matrix[0]), loadVector(&matrix[1])
+	row2, row3 := loadVector(&matrix[2]), loadVector(&matrix[3])
 	for index := range e {
 		sum := archsimd.BroadcastFloat64x8(source[index][0]).Mul(row0)
 		sum = archsimd.BroadcastFloat64x8(source[index][1]).MulAdd(row1, sum)
 		sum = archsimd.BroadcastFloat64x8(source[index][2]).MulAdd(row2, sum)
-		archsimd.BroadcastFloat64x8(source[index][3]).MulAdd(row3, sum).Store(&e[index])
+		storeVector(&e[index], archsimd.BroadcastFloat64x8(source[index][3]).MulAdd(row3, sum))
 	}
 }
 
@@ -240,7 +253,7 @@ func (e *element) setSquare(base *element) {
 func (e *element) storeRemainder(index int, column vector) (carry vector) {
 	bias := roundingBiases.getLimb(index)
 	carry = column.Add(bias).Sub(bias)
-	column.Sub(carry).Store(&e[index])
+	storeVector(&e[index], column.Sub(carry))
 	return carry
 }
 
@@ -259,7 +272,7 @@ func (e *element) propagateCarries() {
 	low = e.storeRemainder(3, low).Add(e.getLimb(4))
 	middle = e.storeRemainder(7, middle).Add(e.getLimb(8))
 	high = e.storeRemainder(11, high).MulAdd(archsimd.BroadcastFloat64x8(wrapFactor), e.getLimb(0))
-	e.storeRemainder(4, low).Add(e.getLimb(5)).Store(&e[5])
-	e.storeRemainder(8, middle).Add(e.getLimb(9)).Store(&e[9])
-	e.storeRemainder(0, high).Add(e.getLimb(1)).Store(&e[1])
+	storeVector(&e[5], e.storeRemainder(4, low).Add(e.getLimb(5)))
+	storeVector(&e[9], e.storeRemainder(8, middle).Add(e.getLimb(9)))
+	storeVector(&e[1], e.storeRemainder(0, high).Add(e.getLimb(1)))
 }

@@ -37,9 +37,9 @@ func (p *affinePoint) broadcastLane(source *affinePoint, lane int, negationMask 
 		sum := archsimd.BroadcastFloat64x8(source.sum[index][lane])
 		difference := archsimd.BroadcastFloat64x8(source.difference[index][lane])
 		product := archsimd.BroadcastFloat64x8(source.product[index][lane])
-		difference.Merge(sum, mask).Store(&p.sum[index])
-		sum.Merge(difference, mask).Store(&p.difference[index])
-		product.Mul(minusOne).Merge(product, mask).Store(&p.product[index])
+		storeVector(&p.sum[index], difference.Merge(sum, mask))
+		storeVector(&p.difference[index], sum.Merge(difference, mask))
+		storeVector(&p.product[index], product.Mul(minusOne).Merge(product, mask))
 	}
 }
 

@@ -71,7 +71,8 @@ func (f *Forwarder) SetNodes(required, kept []wire.RouteNode) {
 	}
 	for _, node := range required {
 		key := getLinkKey(node)
-		if isNamed[key] = true; f.links[key] == nil {
+		isNamed[key] = true
+		if f.links[key] == nil {
 			ctx, cancel := context.WithCancel(context.Background())
 			f.links[key] = &link{cancel: cancel, wake: make(chan struct{}, 1)}
 			go f.runLink(ctx, node, f.links[key])

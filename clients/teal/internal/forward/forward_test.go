@@ -13,10 +13,12 @@ func TestSendReleasesOnlyPlansOfEarlierSlots(t *testing.T) {
 	first := new(link)
 	forwarder := &Forwarder{links: map[linkKey]*link{getLinkKey(nodes[0]): first, getLinkKey(nodes[1]): new(link)}}
 	forwarder.Send(nodes[:1], &pool.Plan{Slot: 5})
-	if forwarder.Send(nodes[1:], &pool.Plan{Slot: 5}); first.latest.Load() == nil {
+	forwarder.Send(nodes[1:], &pool.Plan{Slot: 5})
+	if first.latest.Load() == nil {
 		t.Fatal("the delivery for slot=5 is nil after another plan for slot=5, expected it to be kept")
 	}
-	if forwarder.Send(nodes[1:], &pool.Plan{Slot: 6}); first.latest.Load() != nil {
+	forwarder.Send(nodes[1:], &pool.Plan{Slot: 6})
+	if first.latest.Load() != nil {
 		t.Fatal("the delivery for slot=5 is kept after a plan for slot=6, expected nil")
 	}
 }

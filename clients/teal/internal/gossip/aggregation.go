@@ -112,9 +112,7 @@ func (v *Validator) TakeDueAggregates(nowMs int64) (due []Publication, nextMs in
 			} else {
 				current.timerStartMs = 0
 				aggregate := &wire.SubnetAggregate{Subnet: current.subnet, Certificate: *current.buildCertificate(current.candidate)}
-				for _, claim := range v.getCertificateClaims(current.voters, &aggregate.Certificate) {
-					v.verifier.MarkVerified(claim.Key, claim.SigningRoot, claim.Signature)
-				}
+
 				due = append(due, Publication{TopicAggregate, aggregate})
 			}
 		}

@@ -43,21 +43,21 @@ func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs 
 	accepted, parent := v.listAccepted(topic, header), v.chain.GetEntry(header.ParentRoot)
 	switch {
 	case v.verifier.IsFuture(header.Slot, nowMs):
-		return Ignore("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", header.Slot)
+		return Ignore("GOSSIP-BLOCK-1", types.CodeFutureSlot, "slot=%d is in the future", header.Slot)
 	case header.Slot <= v.chain.GetFinalized().Header.Slot || v.verifier.IsOlderThan(header.Slot, maxAgeSlots, nowMs):
-		return Ignore("GOSSIP-BLOCK-2", "old_slot", "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
+		return Ignore("GOSSIP-BLOCK-2", types.CodeOldSlot, "slot=%d is finalized or more than %d slots old", header.Slot, maxAgeSlots)
 	case len(accepted) == 2 || slices.Contains(accepted, *header):
-		return Ignore("GOSSIP-BLOCK-3", "duplicate", "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
+		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
 	case parent == nil:
 		v.chain.ExpireCertificates(nowMs)
 		if err := v.chain.NoteFollower(block); err != nil {
 			return err
 		}
-		return Ignore("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%#x is not in the tree", header.ParentRoot)
+		return Ignore("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%#x is not in the tree", header.ParentRoot)
 	}
 	voters := v.chain.GetCommittee(parent.Header.SetsRoot)
 	if voters == nil {
-		return Ignore("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%#x is unknown", parent.Header.SetsRoot)
+		return Ignore("GOSSIP-BLOCK-5", types.CodeUnknownSets, "sets_root=%#x is unknown", parent.Header.SetsRoot)
 	}
 	if err := state.CheckSigned(v.verifier, &parent.Header, voters, block); err != nil {
 		return err
@@ -77,10 +77,11 @@ func (v *Validator) checkEvidence(evidence any) (conflict state.Conflict, err er
 	case *types.VoteEvidence:
 		conflict = state.NewVoteConflict(v.verifier, typed)
 	}
-	if err = conflict.CheckOffender(v.chain.GetHeadState().Core.Groups); err != nil && types.GetCode(err) != "not_conflicting" {
+	err = conflict.CheckOffender(v.chain.GetHeadState().Core.Groups)
+	if err != nil && types.GetCode(err) != types.CodeNotConflicting {
 		err = ignored{err}
 	} else if err == nil && v.evidence[conflict.Offender] != nil {
-		err = Ignore("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.Offender)
+		err = Ignore("GOSSIP-EVIDENCE-3", types.CodeDuplicate, "evidence against group=%d is held", conflict.Offender)
 	}
 	return conflict, err
 }

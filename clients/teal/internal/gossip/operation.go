@@ -39,7 +39,7 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 	v.ExpireOperations(nowMs)
 	root := ssz.ComputeRoot(operation)
 	if held := v.findOperation(root); held != nil && !held.isPassed {
-		return Ignore("GOSSIP-OPERATION-2", "duplicate", "operation root=%#x is held", root)
+		return Ignore("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%#x is held", root)
 	}
 	if err := v.chain.GetHeadState().TryOperation(v.verifier, v.getNextSlot(nowMs), signed); err != nil {
 		return ignored{err}
@@ -47,7 +47,8 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 	sameAuthorityCount := 0
 	for index := len(v.operations) - 1; index >= 0; index-- {
 		if other := &v.operations[index].signed.Operation; other.IsConsortium() == operation.IsConsortium() && other.Member == operation.Member {
-			if sameAuthorityCount++; sameAuthorityCount >= maxOperationsPerAuthority {
+			sameAuthorityCount++
+			if sameAuthorityCount >= maxOperationsPerAuthority {
 				v.operations = slices.Delete(v.operations, index, index+1)
 			}
 		}

@@ -52,7 +52,7 @@ type ignored struct{ error }
 func (i ignored) Unwrap() error { return i.error }
 
 // Ignore returns a RuleError that means "ignore".
-func Ignore(rule, code, format string, arguments ...any) error {
+func Ignore(rule string, code types.Code, format string, arguments ...any) error {
 	return ignored{types.Reject(rule, code, format, arguments...)}
 }
 
@@ -88,7 +88,7 @@ func Decode(topic string, data []byte) (any, error) {
 	}
 	subnet, isVoteTopic := ParseVoteTopic(topic)
 	if !isVoteTopic {
-		return nil, types.Reject("GOSSIP-4", "malformed", "topic=%q does not exist", topic)
+		return nil, types.Reject("GOSSIP-4", types.CodeMalformed, "topic=%q does not exist", topic)
 	}
 	vote, err := types.Decode[types.SignedVote](data)
 	return SubnetVote{subnet, vote}, err
@@ -210,11 +210,11 @@ func (v *Validator) checkVoteData(rulePrefix string, data *types.VoteData, nowMs
 	voters := v.chain.GetCommittee(data.SetsRoot)
 	switch {
 	case v.verifier.IsFuture(data.Slot, nowMs):
-		return nil, Ignore(rulePrefix+"-1", "future_slot", "slot=%d is in the future", data.Slot)
+		return nil, Ignore(rulePrefix+"-1", types.CodeFutureSlot, "slot=%d is in the future", data.Slot)
 	case v.verifier.IsOlderThan(data.Slot, maxAgeSlots, nowMs):
-		return nil, Ignore(rulePrefix+"-2", "old_slot", "slot=%d is more than %d slots old", data.Slot, maxAgeSlots)
+		return nil, Ignore(rulePrefix+"-2", types.CodeOldSlot, "slot=%d is more than %d slots old", data.Slot, maxAgeSlots)
 	case voters == nil:
-		return nil, Ignore(rulePrefix+"-3", "unknown_sets", "sets_root=%#x is unknown", data.SetsRoot)
+		return nil, Ignore(rulePrefix+"-3", types.CodeUnknownSets, "sets_root=%#x is unknown", data.SetsRoot)
 	}
 	return voters, nil
 }

@@ -93,10 +93,10 @@ func (v *Validator) checkVote(vote SubnetVote, nowMs int64) (*committee.Committe
 	}
 	index, found := voters.FindIndex(vote.GroupID)
 	if !found || GetSubnet(&v.verifier.Config, voters.Entries[index].Member) != vote.Subnet {
-		return nil, 0, types.Reject("GOSSIP-VOTE-4", "wrong_subnet", "group_id=%d is not a committee entry of subnet=%d", vote.GroupID, vote.Subnet)
+		return nil, 0, types.Reject("GOSSIP-VOTE-4", types.CodeWrongSubnet, "group_id=%d is not a committee entry of subnet=%d", vote.GroupID, vote.Subnet)
 	}
 	if accepted := v.votes[groupSlot{vote.GroupID, vote.Vote.Data.Slot}]; len(accepted) == 2 || len(accepted) == 1 && accepted[0].Vote == vote.Vote {
-		return nil, 0, Ignore("GOSSIP-VOTE-5", "duplicate", "this vote or two others of group_id=%d were accepted for slot=%d", vote.GroupID, vote.Vote.Data.Slot)
+		return nil, 0, Ignore("GOSSIP-VOTE-5", types.CodeDuplicate, "this vote or two others of group_id=%d were accepted for slot=%d", vote.GroupID, vote.Vote.Data.Slot)
 	}
 	return voters, index, nil
 }
@@ -108,7 +108,7 @@ func (v *Validator) validateVote(vote SubnetVote, nowMs int64) error {
 	}
 	entry := &voters.Entries[index]
 	if !v.verifier.VerifyVote(&entry.PublicKey, vote.SignedVote) {
-		return types.Reject("GOSSIP-VOTE-6", "bad_vote_signature", "the signature does not verify under the key of group_id=%d", vote.GroupID)
+		return types.Reject("GOSSIP-VOTE-6", types.CodeBadVoteSignature, "the signature does not verify under the key of group_id=%d", vote.GroupID)
 	}
 	key := groupSlot{vote.GroupID, vote.Vote.Data.Slot}
 	v.votes[key] = append(v.votes[key], *vote.SignedVote)
@@ -162,10 +162,10 @@ func (v *Validator) checkAggregate(aggregate *wire.SubnetAggregate, nowMs int64)
 		result.weights[signerWeight] = result.weights[commitWeight] + weigh(result.plain.bits)
 	}
 	if !isValid || result.weights[signerWeight] == 0 {
-		return nil, nil, types.Reject("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "expected two disjoint lists of %d bits with signers, all of subnet=%d", len(voters.Entries), aggregate.Subnet)
+		return nil, nil, types.Reject("GOSSIP-AGGREGATE-4", types.CodeWrongCertificateBits, "expected two disjoint lists of %d bits with signers, all of subnet=%d", len(voters.Entries), aggregate.Subnet)
 	}
 	if improves, _ := v.checkImprovement(aggregate.Subnet, &certificate.Data, result); !improves {
-		return nil, nil, Ignore("GOSSIP-AGGREGATE-5", "no_improvement", "signer weight=%d does not improve subnet=%d", result.weights[signerWeight], aggregate.Subnet)
+		return nil, nil, Ignore("GOSSIP-AGGREGATE-5", types.CodeNoImprovement, "signer weight=%d does not improve subnet=%d", result.weights[signerWeight], aggregate.Subnet)
 	}
 	return voters, result, nil
 }
@@ -223,7 +223,7 @@ func (v *Validator) validateAggregate(aggregate *wire.SubnetAggregate, nowMs int
 		return err
 	}
 	if !v.verifier.VerifyBothAggregates(voters, certificate) {
-		return types.Reject("GOSSIP-AGGREGATE-6", "bad_certificate_signature", "an aggregate of subnet=%d does not verify", aggregate.Subnet)
+		return types.Reject("GOSSIP-AGGREGATE-6", types.CodeBadCertificateSignature, "an aggregate of subnet=%d does not verify", aggregate.Subnet)
 	}
 	accepted.commit.signature = *v.verifier.GetSignature(&certificate.Commit.Signature)
 	accepted.plain.signature = *v.verifier.GetSignature(&certificate.Plain.Signature)
@@ -242,7 +242,8 @@ func (v *Validator) validateAggregate(aggregate *wire.SubnetAggregate, nowMs int
 			current.kept[by] = accepted
 		}
 	}
-	if current.timerStartMs = 0; v.isImproving(current) {
+	current.timerStartMs = 0
+	if v.isImproving(current) {
 		current.timerStartMs = nowMs
 	}
 	return v.combineSubnets(current, nowMs)

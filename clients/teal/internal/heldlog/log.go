@@ -126,7 +126,8 @@ func (l *Log) addSegment(number uint32) *segment {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	added := &segment{number: number, filter: new(filter)}
-	if l.segments = append(l.segments, added); len(l.segments) > maxFilters {
+	l.segments = append(l.segments, added)
+	if len(l.segments) > maxFilters {
 		l.segments[len(l.segments)-1-maxFilters].filter = nil
 	}
 	return added
@@ -194,7 +195,8 @@ func (l *Log) writeFrame(records []byte) error {
 		return err
 	}
 	l.addToFilter(records)
-	if l.size += len(frame) + len(l.marker); l.size < segmentBytes {
+	l.size += len(frame) + len(l.marker)
+	if l.size < segmentBytes {
 		return nil
 	}
 	if err := errors.Join(l.active.Sync(), l.active.Close()); err != nil {
@@ -309,7 +311,8 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 	var needed []types.Position
 	count, path := 0, durable.GetSegmentPath(l.directory, current.number)
 	if err := l.readSegment(current.number, false, func(record *Record) {
-		if count++; isNeeded(record.GetTransfer().GetPosition()) {
+		count++
+		if isNeeded(record.GetTransfer().GetPosition()) {
 			needed = append(needed, record.GetTransfer().GetPosition())
 		}
 	}); err != nil {

@@ -18,7 +18,8 @@ func writeLog(t *testing.T, batchCount, batchSize int) *Log {
 	for nonce := range batchCount * batchSize {
 		var transfer types.TransferRecord
 		binary.LittleEndian.PutUint64(transfer[24:], uint64(nonce))
-		if log.Append(&transfer, &types.EdKey{1}); (nonce+1)%batchSize == 0 {
+		log.Append(&transfer, &types.EdKey{1})
+		if (nonce+1)%batchSize == 0 {
 			testchain.Check(t, log.Sync())
 		}
 	}
@@ -103,7 +104,8 @@ func FuzzParseSegment(f *testing.F) {
 	f.Add(data)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		size := 0
-		if _ = parseSegment(data, true, func(*Record) { size += RecordSize }); size > len(data) {
+		_ = parseSegment(data, true, func(*Record) { size += RecordSize })
+		if size > len(data) {
 			t.Fatalf("visited %d bytes of records in %d bytes", size, len(data))
 		}
 	})

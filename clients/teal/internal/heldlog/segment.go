@@ -52,7 +52,8 @@ func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
 	}
 	rest, marker := data[headerSize:], header.Marker[:]
 	for {
-		if rest = bytes.TrimPrefix(rest, marker); len(rest) < frameHeaderSize {
+		rest = bytes.TrimPrefix(rest, marker)
+		if len(rest) < frameHeaderSize {
 			break
 		}
 		size := int(binary.LittleEndian.Uint32(rest))

@@ -1,4 +1,4 @@
-// Package merkle implements the SHA-256 binary Merkle trees of SSZ: one-shot roots, branches, and
+// Package merkle implements the SHA-256 binary Merkle trees of SSZ: one-shot roots, and
 // an incremental tree whose update cost follows the number of changed leaves.
 package merkle
 
@@ -19,9 +19,6 @@ var zeroRoots = func() (roots [65]Node) {
 	}
 	return roots
 }()
-
-// GetZeroRoot returns the root of a tree of 2^depth zero chunks.
-func GetZeroRoot(depth int) Node { return zeroRoots[depth] }
 
 // GetDepth returns the depth of the smallest tree with at least leafCount leaves.
 func GetDepth(leafCount uint64) int { return bits.Len64(max(leafCount, 1) - 1) }
@@ -66,31 +63,6 @@ func ComputeUpperRoot(nodes []Node, height, depth int) Node {
 		nodes = hashPaddedLevel(nodes, height)
 	}
 	return nodes[0]
-}
-
-// ComputeBranch returns the siblings of leaf index, bottom-up. It overwrites leaves.
-func ComputeBranch(leaves []Node, depth, index int) []Node {
-	branch := make([]Node, depth)
-	for height := range depth {
-		branch[height] = zeroRoots[height]
-		if sibling := index>>height ^ 1; sibling < len(leaves) {
-			branch[height] = leaves[sibling]
-		}
-		leaves = hashPaddedLevel(leaves, height)
-	}
-	return branch
-}
-
-// FoldBranch returns the root that leaf has at index with the bottom-up siblings in branch.
-func FoldBranch(leaf Node, branch []Node, index uint64) Node {
-	for height, sibling := range branch {
-		if index>>height&1 == 1 {
-			leaf = HashPair(sibling, leaf)
-		} else {
-			leaf = HashPair(leaf, sibling)
-		}
-	}
-	return leaf
 }
 
 // PackUint returns the chunk of an unsigned integer.

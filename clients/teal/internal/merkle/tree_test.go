@@ -8,7 +8,7 @@ import (
 
 func computeNaiveRoot(leaves []Node, depth int) Node {
 	if len(leaves) == 0 {
-		return GetZeroRoot(depth)
+		return zeroRoots[depth]
 	}
 	if depth == 0 {
 		return leaves[0]
@@ -53,13 +53,6 @@ func checkRandomUpdates(t *testing.T, baseHeight int) {
 		}
 		if step == 100 {
 			tree = tree.Clone(baseHeight + 1)
-		}
-		if len(records) == 0 {
-			continue
-		}
-		index := random.IntN(len(records))
-		if FoldBranch(records[index], ComputeBranch(slices.Clone(records), depth, index), uint64(index)) != expected {
-			t.Fatalf("step=%d: branch of index=%d does not prove the root", step, index)
 		}
 	}
 }

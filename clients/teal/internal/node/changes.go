@@ -77,7 +77,8 @@ func (n *Node) publishSnapshot() {
 	if isSamePeriod {
 		snapshot.StateSince = old.StateSince
 	}
-	if n.snapshot.Store(snapshot); old != nil {
+	n.snapshot.Store(snapshot)
+	if old != nil {
 		close(old.replaced)
 	}
 	if !isSamePeriod && snapshot.State == syncer.StateSyncing {
@@ -169,7 +170,8 @@ func (n *Node) updateDivergence() {
 	if failure == n.divergence {
 		return
 	}
-	if n.divergence = failure; failure == nil {
+	n.divergence = failure
+	if failure == nil {
 		n.machine.State = syncer.StateSyncing
 		return
 	}
@@ -192,7 +194,8 @@ func (n *Node) checkPin() {
 	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, history.ErrUnavailable) {
 		return
 	}
-	if n.CheckFatal(err); header.ComputeRoot() != n.pin.Root {
+	n.CheckFatal(err)
+	if header.ComputeRoot() != n.pin.Root {
 		n.Exit(fmt.Errorf("the finalized checkpoint of epoch=%d is block_root=%#x, expected %#x from --wss-checkpoint (SYNC-PIN-1)", n.pin.Epoch, header.ComputeRoot(), n.pin.Root))
 	}
 	n.isPinned = true

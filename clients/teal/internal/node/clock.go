@@ -65,7 +65,8 @@ func (n *Node) startSlot() {
 	if n.divergence != nil {
 		_ = n.importBlock(n.divergence.Block) // FC-DIVERGE-3
 	}
-	if n.applyChanges(); n.divergence != nil {
+	n.applyChanges()
+	if n.divergence != nil {
 		n.CheckFatal(n.pool.LoadQueues(n.chain.GetHeadState()))
 	}
 	n.sendNodeStatuses()

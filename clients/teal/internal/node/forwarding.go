@@ -49,7 +49,8 @@ func (n *Node) startForwardingSlot(clockSlot int64) {
 
 // scheduleForwarding sends newly accepted transfers after a short delay.
 func (n *Node) scheduleForwarding() {
-	if n.forwarding.lastAcceptedSlot = n.GetClockSlot(); n.forwarding.isScheduled {
+	n.forwarding.lastAcceptedSlot = n.GetClockSlot()
+	if n.forwarding.isScheduled {
 		return
 	}
 	n.forwarding.isScheduled = true
@@ -79,7 +80,8 @@ func (n *Node) forwardTransfers() {
 			if node.PublicKey == n.Key { // A proposer reads its own queues.
 				continue
 			}
-			if kept = append(kept, node); isActive && signed.Route.Slot > slot && signed.Route.Slot <= slot+2 {
+			kept = append(kept, node)
+			if isActive && signed.Route.Slot > slot && signed.Route.Slot <= slot+2 {
 				required = append(required, node)
 			}
 			if signed.Route.Slot == slot+1 {
@@ -115,12 +117,13 @@ func (n *Node) requestRoutes() {
 			return err
 		}
 		n.runLocked(func() { n.acceptRouteForOwnUse(route) })
-		if count++; count == maxRoutesPerResponse {
+		count++
+		if count == maxRoutesPerResponse {
 			return wire.ErrEnough
 		}
 		return nil
 	})
-	if types.GetCode(err) != "" {
+	if types.IsRejection(err) {
 		n.Host.Penalize(statuses[0].Key, wire.PenaltyInvalid, err)
 	}
 }
@@ -148,7 +151,8 @@ func (n *Node) ReceiveBatch(sender types.EdKey, payload []byte) error {
 		}
 		key := senderSlot{sender, received.Slot}
 		fresh := n.pool.FilterForwarded(received.Transfers, received.Slot, int(n.Network.MaxTransfersPerBlock)-current.receivedCounts[key])
-		if current.receivedCounts[key] += fresh.Len(); fresh.Len() == 0 {
+		current.receivedCounts[key] += fresh.Len()
+		if fresh.Len() == 0 {
 			return
 		}
 		if len(current.unverified) == 0 {

@@ -38,7 +38,7 @@ func (n *Node) validateReceived(message any) error {
 	}
 	if n.isStopped {
 		n.unlock()
-		return gossip.Ignore("GOSSIP-3", "stopped", "the node is shutting down")
+		return gossip.Ignore("GOSSIP-3", types.CodeStopped, "the node is shutting down")
 	}
 	err := n.validateMessage(message, nil)
 	block, isBlock := message.(*types.SignedBlock)
@@ -55,10 +55,10 @@ func (n *Node) validateReceived(message any) error {
 		return nil
 	}
 	defer n.unlock()
-	if isBlock && types.GetCode(err) == "unknown_parent" && n.chain.GetFailure(block.Header.ParentRoot) == nil {
+	if isBlock && types.GetCode(err) == types.CodeUnknownParent && n.chain.GetFailure(block.Header.ParentRoot) == nil {
 		n.holdBlock(block)
 	}
-	if route, isRoute := message.(*wire.SignedRoute); isRoute && types.GetCode(err) == "wrong_proposer" && n.machine.State == syncer.StateDiverged {
+	if route, isRoute := message.(*wire.SignedRoute); isRoute && types.GetCode(err) == types.CodeWrongProposer && n.machine.State == syncer.StateDiverged {
 		n.acceptRouteForOwnUse(route)
 	}
 	return err
@@ -148,7 +148,7 @@ func (n *Node) SubmitOperation(signed *types.SignedOperation) error {
 	if err := GetNotReadyError(n.machine.State); err != nil {
 		return err
 	}
-	if err := n.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed}, nil); err != nil && types.GetCode(err) != "duplicate" {
+	if err := n.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed}, nil); err != nil && types.GetCode(err) != types.CodeDuplicate {
 		return err
 	}
 	n.gossip.MarkOwnOperation(ssz.ComputeRoot(&signed.Operation))
@@ -160,5 +160,9 @@ func GetNotReadyError(state syncer.State) error {
 	if state == syncer.StateReady {
 		return nil
 	}
-	return types.Reject("API-READY-1", state.String(), "the node's state is %s, expected ready", state)
+	code := types.CodeSyncing
+	if state == syncer.StateDiverged {
+		code = types.CodeDiverged
+	}
+	return types.Reject("API-READY-1", code, "the node's state is %s, expected ready", state)
 }

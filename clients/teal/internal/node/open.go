@@ -68,7 +68,8 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 		return nil, err
 	}
 	n.Key = types.EdKey(key[ed25519.SeedSize:])
-	if n.store, err = store.Open(n.Options.DataDirectory); err != nil {
+	n.store, err = store.Open(n.Options.DataDirectory)
+	if err != nil {
 		return nil, err
 	}
 	for _, step := range []func() error{
@@ -111,7 +112,8 @@ func (n *Node) openChain(directory *options.NetworkDirectory) error {
 		if err != nil {
 			return err
 		}
-		if n.chain, err = chain.Restore(parameters, n.store); err != nil {
+		n.chain, err = chain.Restore(parameters, n.store)
+		if err != nil {
 			return fmt.Errorf("restore the chain in datadir=%s (NODE-STORE-3; to resync, delete everything there except the directory held): %w", n.Options.DataDirectory, err)
 		}
 		return nil
@@ -187,7 +189,8 @@ func (n *Node) adoptBundle(data []byte) error {
 }
 
 func (n *Node) openPool() (err error) {
-	if n.heldLog, err = heldlog.Open(filepath.Join(n.Options.DataDirectory, "held")); err != nil {
+	n.heldLog, err = heldlog.Open(filepath.Join(n.Options.DataDirectory, "held"))
+	if err != nil {
 		return err
 	}
 	n.pool = pool.New(n.Network, n.heldLog, cmp.Or(n.Options.PoolTransfers, max(minPoolTransfers, 4*int(n.Network.MaxTransfersPerBlock))))
@@ -207,14 +210,17 @@ func loadSetting[T any](n *Node, name string) (value T, err error) {
 
 func (n *Node) loadSyncSettings() (err error) {
 	n.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), LastTickSlot: n.GetClockSlot()}
-	if n.machine.HasSynced, err = loadSetting[bool](n, settingSynced); err != nil {
+	n.machine.HasSynced, err = loadSetting[bool](n, settingSynced)
+	if err != nil {
 		return err
 	}
-	if n.pin, err = n.Options.GetPin(); err != nil {
+	n.pin, err = n.Options.GetPin()
+	if err != nil {
 		return err
 	}
 	established, err := loadSetting[options.Pin](n, settingPin)
-	if n.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{}); err != nil {
+	n.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
+	if err != nil {
 		return err
 	}
 	if n.Options.AssumeSynced || n.GetClockSlot() < 0 {
@@ -241,7 +247,8 @@ func (n *Node) openPorts(key ed25519.PrivateKey, bootNodes []wire.PeerRecord) er
 		return err
 	}
 	n.Metrics = newMetrics(n)
-	if n.Ports, err = n.OpenPorts(n, key, bootNodes, known.Records); err != nil {
+	n.Ports, err = n.OpenPorts(n, key, bootNodes, known.Records)
+	if err != nil {
 		return err
 	}
 	n.Syncer = syncer.New(n, n.Host, n.store, n.verifier, n.Logger)

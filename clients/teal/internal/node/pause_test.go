@@ -64,7 +64,8 @@ func TestRoundFromBeforeAPauseDoesNotEndSyncing(t *testing.T) {
 		n, start := newGenesisNode(t, syncer.StateSyncing), time.Now()
 		n.Host, n.Clock = unconfiguredPeerPort{}, func() int64 { return n.Network.GetSlotStartMs(100) + time.Since(start).Milliseconds() }
 		n.isPinned, n.machine.HasSynced, n.machine.SlotDuration = true, true, time.Second
-		if n.publishSnapshot(); n.hasPausedWhileSyncing() {
+		n.publishSnapshot()
+		if n.hasPausedWhileSyncing() {
 			t.Fatal("has_paused=true at the start, expected false")
 		}
 		time.Sleep(n.Network.GetDuration(7))

@@ -20,7 +20,8 @@ func (n *Node) selectCredential(credentials []wire.SignedCredential) {
 	var credential wire.SignedCredential
 	var err error
 	for _, credential = range credentials {
-		if err = n.CheckCredential(&credential, wire.RoleNode, n.Key); err == nil {
+		err = n.CheckCredential(&credential, wire.RoleNode, n.Key)
+		if err == nil {
 			break
 		}
 	}
@@ -91,7 +92,7 @@ func (n *Node) ServeRequest(kind uint8, payload []byte, send func([]byte) error)
 	case kind == wire.RequestRoutes && len(payload) == 0:
 		err = r.serveRoutes()
 	default:
-		err = types.Reject("REQ-LIMIT-1", "invalid_request", "kind=%d with a payload of %d bytes is no request", kind, len(payload))
+		err = types.Reject("REQ-LIMIT-1", types.CodeInvalidRequest, "kind=%d with a payload of %d bytes is no request", kind, len(payload))
 	}
 	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, history.ErrUnavailable) {
 		return wire.ErrUnavailable
@@ -101,7 +102,7 @@ func (n *Node) ServeRequest(kind uint8, payload []byte, send func([]byte) error)
 
 func checkBlockCount(count uint64) error {
 	if count < 1 || count > wire.MaxRequestBlocks {
-		return types.Reject("REQ-LIMIT-1", "invalid_request", "count=%d, expected 1..%d", count, wire.MaxRequestBlocks)
+		return types.Reject("REQ-LIMIT-1", types.CodeInvalidRequest, "count=%d, expected 1..%d", count, wire.MaxRequestBlocks)
 	}
 	return nil
 }
@@ -196,7 +197,8 @@ func (r responder) serveAnchor() error {
 func (r responder) serveHandoffs(request *wire.HandoffsRequest) error {
 	records, size := r.Handoffs[min(request.FirstSetNumber, uint64(len(r.Handoffs))):], 16
 	for index := range records {
-		if size += 4 + ssz.Measure(&records[index]); size > wire.ProofFrameLimit {
+		size += 4 + ssz.Measure(&records[index])
+		if size > wire.ProofFrameLimit {
 			records = records[:index]
 			break
 		}
@@ -221,7 +223,7 @@ func (r responder) serveChunks(request *wire.ChunksRequest) error {
 		return chain.ErrNotFound
 	}
 	if count := uint64(manifest.GetChunkCount()); len(request.Indices) > 0 && slices.Max(request.Indices) >= count {
-		return types.Reject("REQ-LIMIT-1", "invalid_request", "chunk index=%d, expected below %d", slices.Max(request.Indices), count)
+		return types.Reject("REQ-LIMIT-1", types.CodeInvalidRequest, "chunk index=%d, expected below %d", slices.Max(request.Indices), count)
 	}
 	for _, index := range request.Indices {
 		chunk, err := getChunk(int(index))

@@ -24,7 +24,8 @@ func TestSyncLogNamesAPinUntilItsEpochIsFinalized(t *testing.T) {
 		n.Logger = slog.New(slog.NewTextHandler(&output, nil))
 		snapshot := new(Snapshot)
 		snapshot.View = &chain.View{Entries: []*chain.Entry{{}}, FinalizedEpoch: finalizedEpoch}
-		if n.logSyncing(snapshot, syncer.Progress{}); strings.Contains(output.String(), pinText) != expected {
+		n.logSyncing(snapshot, syncer.Progress{})
+		if strings.Contains(output.String(), pinText) != expected {
 			t.Errorf("finalized_epoch=%d: line=%q, expected has_pin=%t", finalizedEpoch, output.String(), expected)
 		}
 	}

@@ -52,7 +52,8 @@ func (n *Node) buildBlock(groupID, slot uint64) *types.SignedBlock {
 		return n.pool.SelectTransfers(parentState, slot, n.Faults.IsCensored)
 	}
 	block, err := n.chain.BuildBlock(parent, slot, candidates)
-	if n.CheckFatal(err); block.Header.Proposer != groupID {
+	n.CheckFatal(err)
+	if block.Header.Proposer != groupID {
 		return nil
 	}
 	return block
@@ -122,14 +123,14 @@ func (n *Node) submitBlock(session *signerSession, block *types.SignedBlock) {
 	}
 }
 
-// keptBlockLifeSlots covers a signer that submits a block late.
-const keptBlockLifeSlots = 8
+// unsignedBlockLifeSlots covers a signer that submits a block late.
+const unsignedBlockLifeSlots = 8
 
 // expireKeptBlocks releases the blocks that a signer can no longer usefully publish.
 func (n *Node) expireKeptBlocks(nowMs int64) {
 	for session := range n.signers {
 		session.kept = slices.DeleteFunc(session.kept, func(block *types.SignedBlock) bool {
-			return n.Network.IsOlderThan(block.Header.Slot, keptBlockLifeSlots, nowMs) || n.chain.GetEntry(block.Header.ComputeRoot()) != nil
+			return n.Network.IsOlderThan(block.Header.Slot, unsignedBlockLifeSlots, nowMs) || n.chain.GetEntry(block.Header.ComputeRoot()) != nil
 		})
 	}
 }

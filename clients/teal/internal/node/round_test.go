@@ -67,11 +67,13 @@ func TestInterruptedRoundNeitherEndsSyncingNorWritesSyncedRecord(t *testing.T) {
 					f.runLocked(f.tickMachine)
 				}
 				f.clockSlot = test.endSlot
-				if f.FinishRound(f.round); f.isReady() != test.isReadyExpected {
+				f.FinishRound(f.round)
+				if f.isReady() != test.isReadyExpected {
 					t.Errorf("is_ready=%t, expected %t", f.isReady(), test.isReadyExpected)
 				}
 				hasSynced, err := loadSetting[bool](f.Node, settingSynced)
-				if testchain.Check(t, err); hasSynced != test.isReadyExpected {
+				testchain.Check(t, err)
+				if hasSynced != test.isReadyExpected {
 					t.Errorf("stored has_synced=%t, expected %t", hasSynced, test.isReadyExpected)
 				}
 			})

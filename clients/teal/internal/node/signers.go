@@ -96,7 +96,7 @@ func (n *Node) getDirectLimit(largeKinds ...uint8) func(uint8) int {
 // checkUnknownKind implements DIRECT-2 for a frame that the connection's role does not send.
 func checkUnknownKind(kind uint8) error {
 	if kind == wire.KindHello || kind == wire.KindTransferBatch || kind >= wire.KindAttach && kind <= wire.KindPublishBlock {
-		return types.Reject("DIRECT-2", "malformed", "frame kind=%d is not allowed here", kind)
+		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed here", kind)
 	}
 	return nil
 }

@@ -38,7 +38,8 @@ func (s *simulatedPorts) findPeer(key types.EdKey) int {
 func (s *simulatedPorts) setPeer(peer int, status *wire.PeerStatus) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.peers[peer] = status; status == nil {
+	s.peers[peer] = status
+	if status == nil {
 		delete(s.peers, peer)
 	}
 }
@@ -108,7 +109,8 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 		return wire.ErrTimeout
 	}
 	for ; err == nil && len(frames) > 0; frames = frames[1:] {
-		if err = wire.CheckResponseKind(frames[0].Kind, frames[0].Payload); err == nil {
+		err = wire.CheckResponseKind(frames[0].Kind, frames[0].Payload)
+		if err == nil {
 			err = receive(frames[0].Payload)
 		}
 	}

@@ -139,7 +139,8 @@ func (p *process) runBubble(settings *options.Options) (err error) {
 	if err != nil {
 		return err
 	}
-	if p.imports, err = installImportRecorder(p.node); err != nil {
+	p.imports, err = installImportRecorder(p.node)
+	if err != nil {
 		return errors.Join(err, p.node.Close())
 	}
 	var group sync.WaitGroup

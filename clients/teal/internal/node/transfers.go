@@ -46,7 +46,8 @@ func (n *Node) lockWithInclusions(ids []types.TransferID, schedule, prepare func
 			isUnavailable[position] = inclusions[position] == nil
 		}
 		positions = slices.DeleteFunc(pool.ListUsedPositions(current.Head, ids), func(position types.Position) bool { return isUnavailable[position] })
-		if current.Inclusions, err = latest.UpdateTransfers(inclusions, positions); err != nil {
+		current.Inclusions, err = latest.UpdateTransfers(inclusions, positions)
+		if err != nil {
 			n.unlock()
 			return nil, err
 		}
@@ -103,7 +104,8 @@ func (n *Node) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
 			n.unlock()
 		}
 		answers, err := query.Finish()
-		if n.CheckFatal(err); isLast {
+		n.CheckFatal(err)
+		if isLast {
 			n.unlock()
 		}
 		for index := 0; !snapshot.IsPinned && index < len(ids); index++ { // SYNC-PIN-1

@@ -20,11 +20,13 @@ func TestOnlyLargeSubmissionWaitsForPermit(t *testing.T) {
 				results <- err
 			}()
 		}
-		if synctest.Wait(); len(results) != 1 {
+		synctest.Wait()
+		if len(results) != 1 {
 			t.Errorf("completed submissions=%d without a free permit, expected 1", len(results))
 		}
 		<-n.submissionSemaphore
-		if synctest.Wait(); len(results) != 2 || len(n.submissionSemaphore) != 0 {
+		synctest.Wait()
+		if len(results) != 2 || len(n.submissionSemaphore) != 0 {
 			t.Errorf("completed submissions=%d and held permits=%d, expected 2 and 0", len(results), len(n.submissionSemaphore))
 		}
 	})

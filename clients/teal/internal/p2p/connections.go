@@ -31,7 +31,7 @@ func (h *Host) attach(connection network.Conn) *peer {
 		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
 		h.peers[id] = current
 	}
-	if current.writers[connection] == nil && current.standing == standingClosing {
+	if current.writers[connection] == nil && current.state == peerClosing {
 		go func() { _ = connection.Close() }()
 		return nil
 	}
@@ -53,8 +53,9 @@ func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
 		return
 	}
 	close(current.writers[connection].wake)
-	if delete(current.writers, connection); len(current.writers) == 0 {
-		h.setStanding(current, standingClosing)
+	delete(current.writers, connection)
+	if len(current.writers) == 0 {
+		h.setPeerState(current, peerClosing)
 		current.helloTimer.Stop()
 		close(current.closed)
 		delete(h.peers, current.id)
@@ -76,7 +77,7 @@ func (h *Host) expireSession(current *peer) {
 
 // disconnect closes a peer's connections without a goodbye.
 func (h *Host) disconnect(current *peer) {
-	h.setStanding(current, standingClosing)
+	h.setPeerState(current, peerClosing)
 	for _, connection := range slices.Collect(maps.Keys(current.writers)) {
 		go func() { _ = connection.Close() }()
 	}

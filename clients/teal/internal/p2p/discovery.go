@@ -15,19 +15,20 @@ import (
 )
 
 const (
-	maxBookEntries    = 2048
-	bookEntryBytes    = 400
-	maxBootDials      = 8
-	signerSubnetPeers = 2
-	dialTimeout       = 10 * time.Second
+	maxBookEntries      = 2048
+	bookEntryBytes      = 400
+	maxBootDials        = 8
+	signerSubnetPeers   = 2
+	dialTimeout         = 10 * time.Second
+	bootWarningInterval = time.Minute
 )
 
 type bookEntry struct {
 	wire.PeerRecord
 	// bootAddress is not empty for a boot node, whose member is unknown until isLearned.
-	bootAddress          string
-	isLearned, isDialing bool
-	retryAt, avoidUntil  time.Time
+	bootAddress                   string
+	isLearned, isDialing          bool
+	retryAt, avoidUntil, warnedAt time.Time
 }
 
 // addressBook implements NET-PEERS-1.
@@ -156,13 +157,14 @@ func (h *Host) maintainPeers() {
 	}
 	isConnected := map[types.EdKey]bool{}
 	for _, current := range h.peers {
-		if isConnected[current.key] = true; current.isAccepted() {
+		isConnected[current.key] = true
+		if current.isAccepted() {
 			countPeer(current.getMember(), true, current.isOutbound)
 		}
 	}
 	h.trimOutbound(-shortfall, shortfalls)
 	for _, current := range h.peers {
-		if entry := h.book.entries[current.key]; entry != nil && current.standing == standingPending {
+		if entry := h.book.entries[current.key]; entry != nil && current.state == peerPending {
 			countPeer(entry.Member, entry.isLearned, current.isOutbound)
 		}
 	}
@@ -219,7 +221,7 @@ func (h *Host) trimOutbound(surplus int, shortfalls map[uint64]int) {
 			if isNeeded {
 				shortfalls[subnet]++
 			}
-			h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, "outbound peers exceed target-peers"))
+			h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, "outbound peers exceed target-peers"))
 		}
 	}
 }
@@ -240,12 +242,22 @@ func (h *Host) startDial(entry *bookEntry) {
 		_, err := h.host.Network().DialPeer(ctx, id)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		if entry.isDialing = false; err != nil {
-			h.Logger.Debug("dial failed", "address", addresses[0], "error", err)
+		entry.isDialing = false
+		if err != nil {
+			h.logDialFailure(entry, err)
 			entry.retryAt = time.Now().Add(h.slotDuration)
 			signal(h.wakeDialer)
 		}
 	}()
+}
+
+func (h *Host) logDialFailure(entry *bookEntry, cause error) {
+	if entry.bootAddress == "" || time.Since(entry.warnedAt) < bootWarningInterval || h.ctx.Err() != nil {
+		h.Logger.Debug("dial failed", "address", string(entry.PeerAddress), "error", cause)
+		return
+	}
+	entry.warnedAt = time.Now()
+	h.Logger.Warn("boot node is unreachable or has another key", "address", entry.bootAddress, "expected_key", formatKey(entry.PublicKey), "error", cause)
 }
 
 func (h *Host) requestPeers(key types.EdKey) {
@@ -262,7 +274,7 @@ func (h *Host) requestPeers(key types.EdKey) {
 		signal(h.wakeDialer)
 		return wire.ErrEnough
 	})
-	if types.GetCode(err) != "" {
+	if types.IsRejection(err) {
 		h.Penalize(key, wire.PenaltyInvalid, err)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"log/slog"
 	"math"
 	"math/bits"
@@ -29,6 +30,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/broadcast"
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -44,6 +46,8 @@ const (
 	minStreamWindowBytes     = 2 << 20
 	maxStreamWindowBytes     = 8 << 20
 	maxStreamsPerPeer        = 64
+
+	maxUnauthenticatedConnections = 256
 )
 
 // Handler is the node behind a Host. Only ServeRequest, ImportAssembled and ValidateGossip may block.
@@ -91,6 +95,8 @@ type Host struct {
 	serveSlots   chan struct{}
 	serveLimiter *rate.Limiter
 	wakeDialer   chan struct{}
+	// unauthenticated has the inbound connections without an accepted Hello, by remote address.
+	unauthenticated *connlimit.Set[string]
 
 	// mutex guards the fields below. It is never held during a blocking call into libp2p.
 	mutex            sync.Mutex
@@ -112,7 +118,8 @@ func New(parameters Parameters) (*Host, error) {
 	h := &Host{
 		Parameters: parameters, ownKey: types.EdKey(parameters.Key[ed25519.SeedSize:]), slotDuration: parameters.Network.GetDuration(1),
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(parameters.ServeRate), getWriteSize(parameters.ServeRate)),
-		wakeDialer: make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
+		unauthenticated: connlimit.New[string](maxUnauthenticatedConnections),
+		wakeDialer:      make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
 	}
 	h.book = newAddressBook(h.ownKey, parameters.BootNodes, parameters.KnownPeers)
 	h.exchange = broadcast.NewExchange(&h.Network.Config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
@@ -155,13 +162,13 @@ func (h *Host) Start() error {
 	return nil
 }
 
-// Close says goodbye to every peer and stops the host.
+// Close sends Goodbye to every peer and stops the host.
 func (h *Host) Close() error {
 	h.cancel()
 	var closed []chan struct{}
 	h.mutex.Lock()
 	for _, current := range h.peers {
-		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonShutdown, "shutdown"))
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonShutdown, "shutdown"))
 		closed = append(closed, current.closed)
 	}
 	h.mutex.Unlock()
@@ -223,12 +230,21 @@ func (g gater) InterceptPeerDial(id libp2ppeer.ID) bool {
 	return isEd25519 && !g.host.isRefused(key)
 }
 
+// InterceptAccept receives the TCP connection itself, before its handshake.
+func (g gater) InterceptAccept(addresses network.ConnMultiaddrs) bool {
+	connection, isConnection := addresses.(io.Closer)
+	if isConnection {
+		g.host.unauthenticated.Put(addresses.RemoteMultiaddr().String(), connection, false)
+	}
+	return isConnection
+}
+
 func (g gater) InterceptSecured(_ network.Direction, id libp2ppeer.ID, _ network.ConnMultiaddrs) bool {
 	return g.InterceptPeerDial(id)
 }
 
-func (gater) InterceptAddrDial(libp2ppeer.ID, multiaddr.Multiaddr) bool       { return true }
-func (gater) InterceptAccept(network.ConnMultiaddrs) bool                     { return true }
+func (gater) InterceptAddrDial(libp2ppeer.ID, multiaddr.Multiaddr) bool { return true }
+
 func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
 
 func signal(channel chan struct{}) {

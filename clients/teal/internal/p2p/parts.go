@@ -25,7 +25,7 @@ func (h *Host) sendParts(current *peer) {
 	for {
 		var part *wire.BlockPart
 		h.mutex.Lock()
-		if current.standing == standingAuthenticated {
+		if current.state == peerAuthenticated {
 			part = h.exchange.TakePart(current.key, time.Now())
 		}
 		connection := current.primary
@@ -74,7 +74,7 @@ func (h *Host) readParts(stream network.Stream) {
 	for err == nil {
 		err = h.readPart(current, stream)
 	}
-	if types.GetCode(err) != "" {
+	if types.IsRejection(err) {
 		h.Penalize(current.key, wire.PenaltyInvalid, err)
 	}
 }
@@ -100,7 +100,7 @@ func (h *Host) readPart(current *peer, stream network.Stream) error {
 // receivePart implements PART-VERIFY-1. It hashes the part without the mutex.
 func (h *Host) receivePart(current *peer, part *wire.BlockPart) error {
 	h.mutex.Lock()
-	manifest, isAuthenticated := h.exchange.FindManifest(current.key, part), current.standing == standingAuthenticated
+	manifest, isAuthenticated := h.exchange.FindManifest(current.key, part), current.state == peerAuthenticated
 	h.mutex.Unlock()
 	if manifest == nil || !isAuthenticated {
 		return nil
@@ -110,7 +110,8 @@ func (h *Host) receivePart(current *peer, part *wire.BlockPart) error {
 		return err
 	}
 	var block *types.SignedBlock
-	if h.updateExchange(func() { block = h.exchange.AddPart(current.key, part, hashes, time.Now()) }); block != nil {
+	h.updateExchange(func() { block = h.exchange.AddPart(current.key, part, hashes, time.Now()) })
+	if block != nil {
 		go func() {
 			runtime.Gosched() // On one core, the session writers send the final have first (PART-HAVE-1).
 			h.Handler.ImportAssembled(block)

@@ -52,13 +52,13 @@ func (h *Host) hasRecentStatus(current *peer) bool {
 }
 
 func (h *Host) isLive(current *peer) bool {
-	return current.standing == standingAuthenticated && h.hasRecentStatus(current)
+	return current.state == peerAuthenticated && h.hasRecentStatus(current)
 }
 
 func (h *Host) isAuthenticated(id libp2ppeer.ID) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.peers[id] != nil && h.peers[id].standing == standingAuthenticated
+	return h.peers[id] != nil && h.peers[id].state == peerAuthenticated
 }
 
 // ListStatuses returns the statuses of the live peers and the sources, in random order.
@@ -99,7 +99,7 @@ func (h *Host) ListPeers() (summaries []PeerSummary) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
-		if current := h.peers[id]; current.standing == standingAuthenticated {
+		if current := h.peers[id]; current.state == peerAuthenticated {
 			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client), current.getMember(), current.isOutbound})
 		}
 	}
@@ -126,7 +126,8 @@ func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
 		score.zeroAt = now
 	}
 	// The penalty falls in whole steps, so a partly elapsed slot has not lowered it yet.
-	if score.zeroAt = score.zeroAt.Add(time.Duration(amount) * h.slotDuration); score.zeroAt.Sub(now) <= (banPenalty-1)*h.slotDuration {
+	score.zeroAt = score.zeroAt.Add(time.Duration(amount) * h.slotDuration)
+	if score.zeroAt.Sub(now) <= (banPenalty-1)*h.slotDuration {
 		h.Logger.Debug("peer is penalized", "peer", formatKey(key), "cause", cause)
 		return
 	}
@@ -134,7 +135,7 @@ func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
 	h.bannedCount++
 	h.Logger.Warn("peer is banned (NET-SCORE-1)", "peer", formatKey(key), "cause", cause)
 	if current := h.findPeer(key); current != nil {
-		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error()))
 	}
 }
 

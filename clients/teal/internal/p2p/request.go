@@ -72,7 +72,8 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	stream, err := h.host.NewStream(openCtx, current.id, requestProtocol)
 	if err == nil {
 		defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
-		if err = h.exchangeFrames(stream, kind, request, timeout, receive); errors.Is(err, io.EOF) {
+		err = h.exchangeFrames(stream, kind, request, timeout, receive)
+		if errors.Is(err, io.EOF) {
 			return stream.Close()
 		}
 		_ = stream.Reset()
@@ -126,7 +127,7 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 	_ = stream.SetReadDeadline(time.Now().Add(slowReaderTimeout))
 	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
 	if err != nil {
-		if types.GetCode(err) != "" {
+		if types.IsRejection(err) {
 			h.Penalize(current.key, wire.PenaltyInvalid, err)
 		}
 		return err
@@ -151,7 +152,7 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 		return writeErr
 	case errors.Is(err, wire.ErrUnavailable):
 		return h.writeThrottled(stream, wire.ResponseUnavailable, []byte(err.Error()))
-	case types.GetCode(err) != "":
+	case types.IsRejection(err):
 		return h.writeThrottled(stream, wire.ResponseInvalidRequest, wire.TruncateText(err.Error()))
 	default:
 		h.Logger.Error("a request failed", "kind", kind, "error", err)

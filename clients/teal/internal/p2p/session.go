@@ -22,13 +22,13 @@ const (
 	avoidanceSlots   = 32
 )
 
-type standing int
+type peerState int
 
 const (
-	standingPending standing = iota
-	standingSource
-	standingAuthenticated
-	standingClosing
+	peerPending peerState = iota
+	peerSource
+	peerAuthenticated
+	peerClosing
 )
 
 // peer is a node key with at least one connection. Host.mutex guards its mutable fields.
@@ -37,7 +37,7 @@ type peer struct {
 	key         types.EdKey
 	address     string
 	connectedAt time.Time
-	// decided is closed when the peer leaves standingPending, and closed when it is disconnected.
+	// decided is closed when the peer leaves peerPending, and closed when it is disconnected.
 	decided, closed                    chan struct{}
 	requestSlots, serveSlots           chan struct{}
 	servedStreamCount, partStreamCount atomic.Int32
@@ -45,7 +45,7 @@ type peer struct {
 	partStream network.Stream
 
 	isOutbound, isSurplus bool
-	standing              standing
+	state                 peerState
 	hello                 *wire.Hello
 	goodbye               *wire.Goodbye
 	writers               map[network.Conn]*sessionWriter
@@ -67,13 +67,13 @@ type sessionWriter struct {
 	isStatusDue bool
 }
 
-func (h *Host) setStanding(current *peer, next standing) {
-	previous := current.standing
-	current.standing = next
-	if previous == standingPending {
+func (h *Host) setPeerState(current *peer, next peerState) {
+	previous := current.state
+	current.state = next
+	if previous == peerPending {
 		close(current.decided)
 	}
-	if previous == standingAuthenticated {
+	if previous == peerAuthenticated {
 		h.exchange.RemovePeer(current.key)
 		h.pollExchange()
 	}
@@ -90,14 +90,14 @@ func (p *peer) wakeWriters() {
 func (p *peer) getMember() uint64 { return p.hello.Credential.Credential.Member }
 
 func (p *peer) isAccepted() bool {
-	return p.standing == standingAuthenticated || p.standing == standingSource
+	return p.state == peerAuthenticated || p.state == peerSource
 }
 
-func (h *Host) sayGoodbye(current *peer, goodbye *wire.Goodbye) {
+func (h *Host) closeWithGoodbye(current *peer, goodbye *wire.Goodbye) {
 	if current.goodbye != nil {
 		return
 	}
-	h.setStanding(current, standingClosing)
+	h.setPeerState(current, peerClosing)
 	current.goodbye = goodbye
 	current.wakeWriters()
 	time.AfterFunc(goodbyeTimeout, func() {
@@ -119,9 +119,10 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 	}
 	for range writer.wake {
 		h.mutex.Lock()
-		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.standing == standingAuthenticated
+		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.state == peerAuthenticated
 		var frames []byte
-		if writer.isStatusDue = false; connection == current.primary {
+		writer.isStatusDue = false
+		if connection == current.primary {
 			frames, current.queuedPartSets = current.queuedPartSets, nil
 		}
 		h.mutex.Unlock()
@@ -155,22 +156,27 @@ func (h *Host) readSession(stream network.Stream) {
 	for err == nil {
 		var kind uint8
 		var payload []byte
-		if kind, payload, err = wire.ReadFrame(reader, wire.GetDefaultLimit); err == nil {
+		kind, payload, err = wire.ReadFrame(reader, wire.GetDefaultLimit)
+		if err == nil {
 			h.mutex.Lock()
 			err = h.handleFrame(current, kind, payload, &hasHello)
+			if kind == wire.KindHello && current.isAccepted() {
+				h.unauthenticated.Remove(stream.Conn().RemoteMultiaddr().String())
+			}
 			h.mutex.Unlock()
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if types.GetCode(err) != "" {
+	if types.IsRejection(err) {
 		if current.isAccepted() {
 			h.addPenalty(current.key, wire.PenaltyInvalid, err)
 		}
-		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
 	}
 	if hasHello {
-		if current.sessionCount--; current.sessionCount == 0 {
+		current.sessionCount--
+		if current.sessionCount == 0 {
 			current.helloTimer.Reset(helloTimeout)
 		}
 	}
@@ -187,7 +193,7 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 		}
 		return err
 	case kind == wire.KindStatus && !*hasHello:
-		return types.Reject("NET-SESSION-1", "malformed", "the first frame is Status, expected Hello")
+		return types.Reject("NET-SESSION-1", types.CodeMalformed, "the first frame is Status, expected Hello")
 	case kind == wire.KindStatus:
 		status, err := types.Decode[wire.Status](payload)
 		if err == nil && current.isAccepted() {
@@ -196,7 +202,7 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 		return err
 	case kind == wire.KindHave || kind == wire.KindPartRequest:
 		set, err := types.Decode[wire.PartSet](payload)
-		if err == nil && current.standing == standingAuthenticated {
+		if err == nil && current.state == peerAuthenticated {
 			h.handlePartSet(current, kind, set)
 		}
 		return err
@@ -211,17 +217,18 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 }
 
 func (h *Host) handleHello(current *peer, hello *wire.Hello) {
-	if current.standing == standingClosing {
+	if current.state == peerClosing {
 		return
 	}
 	if goodbye := wire.CheckNetwork(h.Network, hello); goodbye != nil {
 		h.Logger.Warn("peer is on another network (NET-SESSION-2)", "peer", formatKey(current.key), "difference", string(goodbye.Message))
-		h.sayGoodbye(current, goodbye)
+		h.closeWithGoodbye(current, goodbye)
 		return
 	}
-	isFirst := current.standing == standingPending
+	isFirst := current.state == peerPending
 	current.hello = hello
-	if h.checkCredential(current); !current.isAccepted() || !isFirst {
+	h.checkCredential(current)
+	if !current.isAccepted() || !isFirst {
 		return
 	}
 	if current.isOutbound {
@@ -231,7 +238,7 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 		time.AfterFunc(surplusPeerTime, func() {
 			h.mutex.Lock()
 			defer h.mutex.Unlock()
-			h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
+			h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
 		})
 	}
 }
@@ -241,16 +248,16 @@ func (h *Host) checkCredential(current *peer) {
 	err := h.Handler.CheckCredential(&current.hello.Credential, wire.RoleNode, current.key)
 	switch code := types.GetCode(err); {
 	case err == nil:
-		if current.standing != standingAuthenticated {
-			h.setStanding(current, standingAuthenticated)
+		if current.state != peerAuthenticated {
+			h.setPeerState(current, peerAuthenticated)
 			current.wakeWriters()
 		}
 		h.book.add(wire.PeerRecord{PublicKey: current.key, Member: current.getMember(), PeerAddress: current.hello.PeerAddress}, true)
-	case (code == "unknown_member" || code == "bad_credential_signature") && current.isOutbound && h.Handler.IsSyncing():
-		h.setStanding(current, standingSource)
+	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && current.isOutbound && h.Handler.IsSyncing():
+		h.setPeerState(current, peerSource)
 	default:
 		h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", err)
-		h.sayGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, code))
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, string(code)))
 	}
 }
 
@@ -262,7 +269,7 @@ func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
 	for _, current := range h.peers {
 		if h.Handler.IsBlocked(current.key) {
 			h.disconnect(current)
-		} else if current.isAccepted() && (hasRegistryChanged || current.standing == standingSource || current.hello.Credential.Credential.IsExpired(nowMs)) {
+		} else if current.isAccepted() && (hasRegistryChanged || current.state == peerSource || current.hello.Credential.Credential.IsExpired(nowMs)) {
 			h.checkCredential(current)
 		}
 	}
@@ -273,7 +280,7 @@ func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
 		log = h.Logger.Debug
 	}
-	log("peer said goodbye", "peer", formatKey(current.key), "reason", goodbye.Reason, "message", string(goodbye.Message))
+	log("peer sent Goodbye", "peer", formatKey(current.key), "reason", goodbye.Reason, "message", string(goodbye.Message))
 	if entry := h.book.entries[current.key]; entry != nil && goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
 		entry.avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
 	}

@@ -38,7 +38,8 @@ func (b *Batch) GetIDs() []types.TransferID {
 
 func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
 	if check := &b.checks[index]; !check.isChecked || check.key != *key {
-		if *check = (signatureCheck{*key, true, isKnownValid}); !isKnownValid {
+		*check = (signatureCheck{*key, true, isKnownValid})
+		if !isKnownValid {
 			b.scheduled = append(b.scheduled, index)
 		}
 	}

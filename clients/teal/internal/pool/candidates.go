@@ -177,7 +177,8 @@ func (p *Pool) ExpireCandidates(nowMs int64) {
 func (p *Pool) filterCandidates(filter func(sender uint64, list *candidateList)) {
 	p.candidateCount = 0
 	for sender, list := range p.candidates {
-		if filter(sender, list); len(list.entries) == 0 {
+		filter(sender, list)
+		if len(list.entries) == 0 {
 			delete(p.candidates, sender)
 		} else if cap(list.entries) > 2*len(list.entries) {
 			list.entries = slices.Clone(list.entries)

@@ -87,7 +87,8 @@ func (p *Pool) IsVerified(transfer *types.TransferRecord, key *types.EdKey) bool
 // heads' chains have, or 0 if it is unknown.
 func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
 	isDescendant, updateQueues := ancestorHeight >= p.headHeight, p.advanceQueues
-	if p.headHeight = head.Core.Height; !isDescendant {
+	p.headHeight = head.Core.Height
+	if !isDescendant {
 		if err := p.log.RevertHead(ancestorHeight); err != nil {
 			return err
 		}

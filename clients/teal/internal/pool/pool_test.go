@@ -59,7 +59,8 @@ func (f *fixture) checkAnswers(answers []Answer, err error, expected string) {
 	testchain.Check(f.t, err)
 	names := make([]string, len(answers))
 	for index, answer := range answers {
-		if names[index] = types.GetCode(answer.Err); answer.Err == nil {
+		names[index] = string(types.GetCode(answer.Err))
+		if answer.Err == nil {
 			names[index] = [...]string{"pending", "stale", "included", "final", "superseded"}[answer.Status]
 		}
 	}
@@ -187,7 +188,8 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 	backlog, other := f.genesis.SignSequence(f.random, slices.Repeat([]uint64{0}, count)...), f.genesis.SignSequence(f.random, 4)
 	f.checkSubmit(slices.Concat(backlog, other), strings.TrimSpace(strings.Repeat("pending ", count+1)))
 	f.checkStatuses(pick(backlog, count-1), "pending")
-	if testchain.Check(t, f.LoadQueues(f.current.Head)); f.loadedCount != count+1 {
+	testchain.Check(t, f.LoadQueues(f.current.Head))
+	if f.loadedCount != count+1 {
 		t.Fatalf("loaded=%d for a diverged node, expected %d", f.loadedCount, count+1)
 	}
 	testchain.Check(t, f.Reload(f.current.Head))
@@ -201,7 +203,8 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 			t.Fatalf("round=%d: selected=%d with %d loaded, expected %d within the window", round, selected.Len(), f.loadedCount, expected)
 		}
 		branch.Extend(1, state.Candidates{}, selected)
-		if f.setHead(branch, true, nil); branch.State.GetAccount(4).GetNonce() != 1 {
+		f.setHead(branch, true, nil)
+		if branch.State.GetAccount(4).GetNonce() != 1 {
 			t.Fatal("the first block lacks the transfer of sender=4")
 		}
 	}
@@ -256,7 +259,8 @@ func TestIncrementalUpdatesMatchAReload(t *testing.T) {
 	checkQueues := func() {
 		expected := New(f.network, f.log, f.limit)
 		testchain.Check(t, expected.Reload(f.current.Head))
-		if f.checkQueued(expected.count); !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
+		f.checkQueued(expected.count)
+		if !reflect.DeepEqual(f.queues, expected.queues) || f.memberLoadedCounts != expected.memberLoadedCounts {
 			t.Fatalf("included=%d: the queues differ from those of a reload", previousCount)
 		}
 	}
@@ -279,7 +283,8 @@ func TestOneSendersGapOrReorgLeavesOtherQueuesInPlace(t *testing.T) {
 	f.checkSubmit(pick(transfers, 1), "pending")
 	f.setHead(f.genesis, false, nil)
 	f.checkSubmit(pick(transfers, 0), "pending")
-	if f.checkQueued(3); f.queues[1] != expected {
+	f.checkQueued(3)
+	if f.queues[1] != expected {
 		t.Error("the queue of sender=1 was rebuilt, expected the same queue")
 	}
 }

@@ -34,7 +34,8 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 			case !p.isWithinOneBatch(head, position):
 				unqueued.addPosition(head, position)
 			default:
-				if batch = append(batch, *record); len(batch) == reloadBatchRecords {
+				batch = append(batch, *record)
+				if len(batch) == reloadBatchRecords {
 					p.extendQueues(head, batch, unqueued)
 					batch, batchCount = batch[:0], batchCount+1
 				}
@@ -44,7 +45,8 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 			return err
 		}
 		p.extendQueues(head, batch, unqueued)
-		if batch = batch[:0]; batchCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
+		batch = batch[:0]
+		if batchCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
 			for sender, detached := range unqueued {
 				p.detached.merge(sender, detached)
 			}
@@ -107,7 +109,8 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 		if transfer.GetNonce() != nonce || transfer.GetPreviousHash() != previousHash || longest[getLink(transfer)].index != index {
 			continue
 		}
-		if p.hasOverflow = p.count >= p.limit; p.hasOverflow {
+		p.hasOverflow = p.count >= p.limit
+		if p.hasOverflow {
 			return
 		}
 		p.enqueue(account, transfer, batch.hashes[index], false)

@@ -53,7 +53,7 @@ func (c *Chain) answerFinalized(id types.TransferID) Answer {
 	position := id.GetPosition()
 	inclusion := c.Inclusions[position]
 	if inclusion == nil {
-		return Answer{ID: id, Err: types.Reject("STATUS-1", "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", position.Nonce, position.Sender)}
+		return Answer{ID: id, Err: types.Reject("STATUS-1", types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", position.Nonce, position.Sender)}
 	}
 	if inclusion.Hash != id.GetHash() {
 		return Answer{ID: id, Status: StatusSuperseded}
@@ -87,7 +87,7 @@ func (p *Pool) StartStatusQuery(current *Chain, ids []types.TransferID, notReady
 		case inclusion != nil && inclusion.Hash == id.GetHash():
 			answer.Status, answer.Inclusion = StatusIncluded, inclusion
 		case !p.isQueued(position, id.GetHash()):
-			answer.Err = types.Reject("STATUS-1", "transfer_not_found", "this node neither holds the transfer nor has it in the head's chain")
+			answer.Err = types.Reject("STATUS-1", types.CodeTransferNotFound, "this node neither holds the transfer nor has it in the head's chain")
 			q.unresolved = append(q.unresolved, answer)
 			if account := current.Head.GetAccount(position.Sender); account != nil {
 				q.head[position.Sender] = getSequence(account)
@@ -149,7 +149,8 @@ func (q *StatusQuery) answerFromLog() error {
 	}
 	for _, answer := range answers {
 		account, exists := q.head[answer.ID.GetPosition().Sender]
-		if answer.Err = nil; superseded[answer.ID] {
+		answer.Err = nil
+		if superseded[answer.ID] {
 			answer.Status = StatusSuperseded
 		} else if exists && !slices.ContainsFunc(held[answer.ID], func(record heldlog.Record) bool {
 			return q.pool.verifyRecord(&record, answer.ID.GetHash(), &account.key)

@@ -52,7 +52,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	return answers, p.fillWindow(current.Head, p.getWindow())
 }
 
-func refuse(rule, code, format string, arguments ...any) Answer {
+func refuse(rule string, code types.Code, format string, arguments ...any) Answer {
 	return Answer{Err: types.Reject(rule, code, format, arguments...)}
 }
 
@@ -60,17 +60,17 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	transfer, position := s.batch.transfers.Get(index), id.GetPosition()
 	account := s.Head.GetAccount(position.Sender)
 	if account == nil {
-		return refuse("SUBMIT-2", "unknown_sender", "sender=%d, expected below %d", position.Sender, s.Head.GetAccountCount())
+		return refuse("SUBMIT-2", types.CodeUnknownSender, "sender=%d, expected below %d", position.Sender, s.Head.GetAccountCount())
 	}
 	if IsUsed(s.Finalized, position) {
 		if answer := s.answerFinalized(id); answer.Status != StatusSuperseded {
 			return answer
 		}
-		return refuse("SUBMIT-3", "nonce_reused", "a different finalized transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+		return refuse("SUBMIT-3", types.CodeNonceReused, "a different finalized transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
 	}
 	inclusion, isVerified := s.Inclusions[position], s.batch.checks[index].isValid
 	if !isVerified && (inclusion == nil || inclusion.Transfer != *transfer) {
-		return refuse("SUBMIT-4", "bad_signature", "the signature does not verify under the key of sender=%d on this chain", position.Sender)
+		return refuse("SUBMIT-4", types.CodeBadSignature, "the signature does not verify under the key of sender=%d on this chain", position.Sender)
 	}
 	if inclusion != nil && inclusion.Hash == id.GetHash() {
 		s.holdIncluded(id, transfer, account.GetKey(), isVerified)
@@ -81,19 +81,19 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	case s.isQueued(position, id.GetHash()):
 		return Answer{Status: StatusPending}
 	case position.Nonce < expectedNonce:
-		return refuse("SUBMIT-5", "nonce_conflict", "a different transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
+		return refuse("SUBMIT-5", types.CodeNonceConflict, "a different transfer of sender=%d has nonce=%d", position.Sender, position.Nonce)
 	case s.hasOverflow && isHeldUnder(s.held[id], account.GetKey()):
 		return Answer{Status: StatusPending}
 	case s.Head.GetAccount(transfer.GetRecipient()) == nil:
-		return refuse("SUBMIT-6", "unknown_recipient", "recipient=%d, expected below %d", transfer.GetRecipient(), s.Head.GetAccountCount())
+		return refuse("SUBMIT-6", types.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.GetRecipient(), s.Head.GetAccountCount())
 	case s.hasOverflow:
-		return refuse("SUBMIT-9", "pool_full", "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
+		return refuse("SUBMIT-9", types.CodePoolFull, "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
 	case position.Nonce > expectedNonce:
-		return Answer{Err: types.Reject("SUBMIT-7", "nonce_gap", "nonce=%d, expected %d", position.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
+		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", position.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
 	case transfer.GetPreviousHash() != expectedHash:
-		return refuse("SUBMIT-8", "wrong_previous_hash", "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
+		return refuse("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
 	case s.count >= s.limit || s.memberCounts[account.GetMember()] >= s.limit/2:
-		return refuse("SUBMIT-9", "pool_full", "queued=%d, %d of them of member=%d, expected fewer than pool-transfers=%d and half of it",
+		return refuse("SUBMIT-9", types.CodePoolFull, "queued=%d, %d of them of member=%d, expected fewer than pool-transfers=%d and half of it",
 			s.count, s.memberCounts[account.GetMember()], account.GetMember(), s.limit)
 	}
 	s.log.Append(transfer, account.GetKey())

@@ -20,12 +20,12 @@ func (h *SetHistory) VerifyAnchor(anchor *types.CheckpointAnchor) error {
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
 		if current.Slot <= epochStart || anchor.Headers[index].ComputeRoot() != current.ParentRoot {
-			return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "headers[%d] is not the parent of a header above slot=%d", index, epochStart)
+			return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "headers[%d] is not the parent of a header above slot=%d", index, epochStart)
 		}
 		current = &anchor.Headers[index]
 	}
 	if current.Slot > epochStart {
-		return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
+		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
 	}
 	return VerifyManifest(&anchor.Manifest, current.StateRoot)
 }
@@ -41,13 +41,13 @@ func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 		{manifest.AccountCount, types.MaxAccounts, manifest.AccountChunkRoots},
 	} {
 		if list.count > list.limit || uint64(len(list.roots)) != (list.count+types.ChunkElements-1)/types.ChunkElements {
-			return types.Reject("CHECKPOINT-2", "wrong_manifest", "count=%d with %d chunk roots, expected at most %d and one root for each chunk", list.count, len(list.roots), list.limit)
+			return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "count=%d with %d chunk roots, expected at most %d and one root for each chunk", list.count, len(list.roots), list.limit)
 		}
 		root := merkle.ComputeUpperRoot(slices.Clone(list.roots), chunkDepth, merkle.GetDepth(list.limit))
 		fieldRoots = append(fieldRoots, merkle.MixLength(root, int(list.count)))
 	}
 	if root := ssz.CombineFieldRoots(fieldRoots); root != stateRoot {
-		return types.Reject("CHECKPOINT-2", "wrong_manifest", "the manifest gives state_root=%#x, expected %#x", root, stateRoot)
+		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "the manifest gives state_root=%#x, expected %#x", root, stateRoot)
 	}
 	return nil
 }
@@ -55,14 +55,14 @@ func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 // VerifyChunk implements CHECKPOINT-3 for an index below the verified manifest's chunk count.
 func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	if start, end := manifest.GetChunkRange(index); len(chunk) != end-start {
-		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
 	}
 	var records ssz.Records = types.Accounts(chunk)
 	if index < len(manifest.ValidatorChunkRoots) {
 		records = types.Validators(chunk)
 	}
 	if root, expected := merkle.ComputeRoot(records.ComputeRecordRoots(), chunkDepth), manifest.GetChunkRoot(index); root != expected {
-		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk=%d has root=%#x, expected %#x", index, root, expected)
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has root=%#x, expected %#x", index, root, expected)
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 func VerifyAnchorBlock(verifier *committee.Verifier, anchor *types.CheckpointAnchor, block *types.SignedBlock) error {
 	if block.Header != *anchor.GetAnchorHeader() || block.Body.GetRoot() != block.Header.BodyRoot ||
 		!HasValidSignature(verifier, anchor.Manifest.Core.Groups, block) {
-		return types.Reject("CHECKPOINT-4", "wrong_anchor_block", "the block at slot=%d lacks the header, body or signature of the anchor at slot=%d",
+		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock, "the block at slot=%d lacks the header, body or signature of the anchor at slot=%d",
 			block.Header.Slot, anchor.GetAnchorHeader().Slot)
 	}
 	return nil
@@ -89,7 +89,7 @@ func HasValidSignature(verifier *committee.Verifier, groups []types.Group, block
 // returns its concatenated chunks.
 func (h *SetHistory) VerifyBundle(bundle *types.CheckpointBundle) ([]byte, error) {
 	if bundle.Version != 1 {
-		return nil, types.Reject("SSZ-2", "malformed", "bundle version=%d, expected 1", bundle.Version)
+		return nil, types.Reject("SSZ-2", types.CodeMalformed, "bundle version=%d, expected 1", bundle.Version)
 	}
 	if err := h.AddHandoffs(bundle.Handoffs.Records...); err != nil {
 		return nil, err
@@ -98,7 +98,7 @@ func (h *SetHistory) VerifyBundle(bundle *types.CheckpointBundle) ([]byte, error
 		return nil, err
 	}
 	if expected := bundle.Anchor.Manifest.GetChunkCount(); len(bundle.Chunks) != expected {
-		return nil, types.Reject("CHECKPOINT-3", "wrong_chunk", "chunks=%d, expected %d", len(bundle.Chunks), expected)
+		return nil, types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunks=%d, expected %d", len(bundle.Chunks), expected)
 	}
 	for index, chunk := range bundle.Chunks {
 		if err := VerifyChunk(&bundle.Anchor.Manifest, index, chunk); err != nil {

@@ -58,27 +58,27 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 // VerifyRecord implements PROOF-1 to PROOF-7 and returns the committee that signed the proof.
 func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) (*committee.Committee, error) {
 	if record.SetNumber > h.GetLatestNumber() {
-		return nil, types.Reject("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, h.GetLatestNumber())
+		return nil, types.Reject("PROOF-1", types.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetLatestNumber())
 	}
 	active := h.getActive(record.SetNumber)
 	pending, isValid := applyDelta(active, &record.Delta)
 	if !isValid {
-		return nil, types.Reject("PROOF-2", "invalid_delta", "removed=%d and added=%d entries do not describe a set that follows set_number=%d",
+		return nil, types.Reject("PROOF-2", types.CodeInvalidDelta, "removed=%d and added=%d entries do not describe a set that follows set_number=%d",
 			len(record.Delta.Removed), len(record.Delta.Added), record.SetNumber)
 	}
 	voters := committee.New(types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending})
 	data, commit := record.Proof.Data, &record.Proof.Commit
 	switch sourceRoot := record.SourceHeader.ComputeRoot(); {
 	case data.SetsRoot != voters.Root:
-		return nil, types.Reject("PROOF-3", "wrong_sets_root", "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
+		return nil, types.Reject("PROOF-3", types.CodeWrongSetsRoot, "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
 	case sourceRoot != data.Source.Root:
-		return nil, types.Reject("PROOF-4", "wrong_source_header", "root(source_header)=%#x, expected %#x", sourceRoot, data.Source.Root)
+		return nil, types.Reject("PROOF-4", types.CodeWrongSourceHeader, "root(source_header)=%#x, expected %#x", sourceRoot, data.Source.Root)
 	case commit.Bits.Len() != len(voters.Entries):
-		return nil, types.Reject("PROOF-5", "wrong_certificate_bits", "bit length=%d, expected %d", commit.Bits.Len(), len(voters.Entries))
+		return nil, types.Reject("PROOF-5", types.CodeWrongCertificateBits, "bit length=%d, expected %d", commit.Bits.Len(), len(voters.Entries))
 	case !voters.IsQuorum(commit.Bits):
-		return nil, types.Reject("PROOF-6", "no_quorum", "signers=%d of %d groups, expected two thirds of the stake", commit.Bits.Count(), len(voters.Entries))
+		return nil, types.Reject("PROOF-6", types.CodeNoQuorum, "signers=%d of %d groups, expected two thirds of the stake", commit.Bits.Count(), len(voters.Entries))
 	case !h.verifier.VerifyAggregate(voters, types.Vote{Data: data, Commit: true}, commit):
-		return nil, types.Reject("PROOF-7", "bad_certificate_signature", "the commit aggregate for slot=%d does not verify", data.Slot)
+		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the commit aggregate for slot=%d does not verify", data.Slot)
 	}
 	return voters, nil
 }
@@ -92,7 +92,7 @@ func (h *SetHistory) IsNextHandoff(record *types.FinalizedRecord) bool {
 func (h *SetHistory) AddHandoffs(records ...types.FinalizedRecord) error {
 	for _, record := range records {
 		if !h.IsNextHandoff(&record) {
-			return types.Reject("PROOF-HANDOFF-1", "not_a_handoff", "set_number=%d, expected %d, a non-empty delta and the proof's sets_root in source_header",
+			return types.Reject("PROOF-HANDOFF-1", types.CodeNotAHandoff, "set_number=%d, expected %d, a non-empty delta and the proof's sets_root in source_header",
 				record.SetNumber, h.GetLatestNumber())
 		}
 		voters, err := h.VerifyRecord(&record)

@@ -58,6 +58,7 @@ func (s *schema) decodeValue(data []byte, value reflect.Value) error {
 		}
 		copy(value.Bytes(), data)
 	case kindContainer:
+		s.decodeExtensions(data, value)
 		return s.decodeChildren(data, value)
 	}
 	return nil
@@ -83,7 +84,8 @@ func (s *schema) decodeList(data []byte, value reflect.Value) error {
 		if len(data) < offsetSize {
 			return fmt.Errorf("list size=%d, expected at least %d", len(data), offsetSize)
 		}
-		if headSize = int(binary.LittleEndian.Uint32(data)); headSize == 0 || headSize > len(data) {
+		headSize = int(binary.LittleEndian.Uint32(data))
+		if headSize == 0 || headSize > len(data) {
 			return fmt.Errorf("first offset=%d, expected %d to %d", headSize, offsetSize, len(data))
 		}
 	}
@@ -142,4 +144,16 @@ func (s *schema) decodeChild(data []byte, value reflect.Value, index int) error 
 		return fmt.Errorf("%s: %w", s.fields[index].name, err)
 	}
 	return fmt.Errorf("element %d: %w", index, err)
+}
+
+// decodeExtensions selects a container's shape. decodeChildren rejects an offset that fits no shape.
+func (s *schema) decodeExtensions(data []byte, value reflect.Value) {
+	if len(s.extensions) == 0 || len(data) < s.firstOffsetPosition+offsetSize {
+		return
+	}
+	value.SetZero()
+	firstOffset := int(binary.LittleEndian.Uint32(data[s.firstOffsetPosition:]))
+	for _, current := range s.extensions {
+		value.Field(current.index).SetBool(firstOffset > current.fixedSize)
+	}
 }

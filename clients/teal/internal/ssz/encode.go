@@ -35,7 +35,8 @@ func (s *schema) measureValue(value reflect.Value) int {
 	size := 0
 	for index := range s.countChildren(value) {
 		child, childValue := s.getChild(value, index)
-		if size += child.getHeadSize(); child.size == 0 {
+		size += child.getHeadSize()
+		if child.size == 0 {
 			size += child.measureValue(childValue)
 		}
 	}

@@ -16,8 +16,8 @@ func ComputeRoot(pointer any) merkle.Node {
 // of known, which is keyed by Go field name, instead of hashing those fields.
 func ComputeFieldRoots(pointer any, known map[string]merkle.Node) []merkle.Node {
 	schema, value := resolvePointer(pointer)
-	roots := make([]merkle.Node, len(schema.fields))
-	for index, member := range schema.fields {
+	roots := make([]merkle.Node, schema.countChildren(value))
+	for index, member := range schema.fields[:len(roots)] {
 		root, found := known[member.name]
 		if !found {
 			root = member.schema.hashValue(value.Field(member.index))

@@ -40,6 +40,17 @@ type Records interface {
 	ComputeRecordRoots() []merkle.Node
 }
 
+// Extension is a field that is not encoded. The fields after it belong to the container only if it is
+// true. A variable-size field must precede it, because the first offset tells a decoder the shape.
+type Extension bool
+
+// extension locates an Extension in its container.
+type extension struct {
+	index int // In the Go struct.
+	// fieldCount and fixedSize describe the shape without the fields that follow.
+	fieldCount, fixedSize int
+}
+
 type field struct {
 	name   string
 	index  int
@@ -53,6 +64,9 @@ type schema struct {
 	recordSize int
 	element    *schema
 	fields     []field
+	extensions []extension
+	// firstOffsetPosition is the position of a variable-size container's first offset.
+	firstOffsetPosition int
 }
 
 // getHeadSize returns the bytes that the type takes in the fixed part of its parent.
@@ -118,27 +132,37 @@ func buildSchema(goType reflect.Type, tag reflect.StructTag) *schema {
 
 func buildContainerSchema(goType reflect.Type) *schema {
 	container := &schema{kind: kindContainer}
-	isFixed := true
+	fixedSize, isFixed := 0, true
 	for index := range goType.NumField() {
-		if member := goType.Field(index); member.IsExported() {
+		member := goType.Field(index)
+		if member.Type == reflect.TypeFor[Extension]() {
+			container.extensions = append(container.extensions, extension{index, len(container.fields), fixedSize})
+		} else if member.IsExported() {
 			child := buildSchema(member.Type, member.Tag)
 			container.fields = append(container.fields, field{member.Name, index, child})
-			container.size += child.size
-			isFixed = isFixed && child.size > 0
+			if isFixed && child.size == 0 {
+				container.firstOffsetPosition, isFixed = fixedSize, false
+			}
+			fixedSize += child.getHeadSize()
 		}
 	}
-	if !isFixed {
-		container.size = 0
+	if isFixed {
+		container.size = fixedSize
 	}
 	return container
 }
 
 // countChildren returns the number of fields or elements of a composite value.
 func (s *schema) countChildren(value reflect.Value) int {
-	if s.kind == kindContainer {
-		return len(s.fields)
+	if s.kind != kindContainer {
+		return value.Len()
 	}
-	return value.Len()
+	for _, current := range s.extensions {
+		if !value.Field(current.index).Bool() {
+			return current.fieldCount
+		}
+	}
+	return len(s.fields)
 }
 
 // getChild returns a field or an element of a composite value.

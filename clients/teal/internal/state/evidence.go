@@ -42,11 +42,11 @@ func (c Conflict) GetClaims(groups []types.Group) []committee.Claim {
 func (c Conflict) CheckOffender(groups []types.Group) error {
 	switch {
 	case !c.isConflicting:
-		return types.Reject("STF-EVIDENCE-1", "not_conflicting", "expected two different messages of group=%d for one slot", c.Offender)
+		return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting, "expected two different messages of group=%d for one slot", c.Offender)
 	case c.Offender >= uint64(len(groups)):
-		return types.Reject("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", c.Offender, len(groups))
+		return types.Reject("STF-EVIDENCE-2", types.CodeUnknownGroup, "group=%d, expected below %d", c.Offender, len(groups))
 	case groups[c.Offender].IsConvicted:
-		return types.Reject("STF-EVIDENCE-3", "already_convicted", "group=%d is already convicted", c.Offender)
+		return types.Reject("STF-EVIDENCE-3", types.CodeAlreadyConvicted, "group=%d is already convicted", c.Offender)
 	}
 	return nil
 }
@@ -54,7 +54,7 @@ func (c Conflict) CheckOffender(groups []types.Group) error {
 // CheckSignatures implements STF-EVIDENCE-4 after CheckOffender.
 func (c Conflict) CheckSignatures(groups []types.Group) error {
 	if claims := c.GetClaims(groups); !c.verifier.VerifyClaim(claims[0]) || !c.verifier.VerifyClaim(claims[1]) {
-		return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "a signature does not verify under the key of group=%d", c.Offender)
+		return types.Reject("STF-EVIDENCE-4", types.CodeBadEvidenceSignature, "a signature does not verify under the key of group=%d", c.Offender)
 	}
 	return nil
 }

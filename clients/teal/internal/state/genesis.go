@@ -30,8 +30,9 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 	for index := range genesis.Accounts.Len() {
 		account := genesis.Accounts.Get(index)
 		var carry uint64
-		if s.Core.TotalSupply, carry = bits.Add64(s.Core.TotalSupply, account.Balance, 0); carry != 0 {
-			return nil, nil, types.Reject("GEN-SUPPLY-1", "supply_overflow", "balances up to account=%d sum to 2^64 or more", index)
+		s.Core.TotalSupply, carry = bits.Add64(s.Core.TotalSupply, account.Balance, 0)
+		if carry != 0 {
+			return nil, nil, types.Reject("GEN-SUPPLY-1", types.CodeSupplyOverflow, "balances up to account=%d sum to 2^64 or more", index)
 		}
 		s.editAccount(uint64(index)).Initialize(&account.PublicKey, account.Balance, account.Member)
 	}
@@ -56,11 +57,11 @@ func checkConfig(genesis *types.Genesis) error {
 		{"currency_decimals", uint64(config.CurrencyDecimals), 0, 18},
 	} {
 		if parameter.value < parameter.low || parameter.value > parameter.high {
-			return types.Reject("GEN-CONFIG-1", "invalid_config", "%s=%d, expected %d..%d", parameter.name, parameter.value, parameter.low, parameter.high)
+			return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "%s=%d, expected %d..%d", parameter.name, parameter.value, parameter.low, parameter.high)
 		}
 	}
 	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return types.Reject("GEN-CONFIG-1", "invalid_config", "slots_per_checkpoint=%d, expected a divisor of %d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
+		return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "slots_per_checkpoint=%d, expected a divisor of %d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	return nil
 }
@@ -71,7 +72,7 @@ func checkMembers(genesis *types.Genesis) error {
 		keys[member.PublicKey] = true
 	}
 	if len(keys) == 0 || len(keys) != len(genesis.Members) {
-		return types.Reject("GEN-MEMBER-1", "invalid_members", "members=%d with %d distinct keys, expected at least one member and no shared key", len(genesis.Members), len(keys))
+		return types.Reject("GEN-MEMBER-1", types.CodeInvalidMembers, "members=%d with %d distinct keys, expected at least one member and no shared key", len(genesis.Members), len(keys))
 	}
 	return nil
 }
@@ -80,17 +81,17 @@ func checkGroups(genesis *types.Genesis) error {
 	var validatorCount uint64
 	for index, group := range genesis.Groups {
 		if group.Member >= uint64(len(genesis.Members)) || group.ValidatorCount == 0 || group.ValidatorCount > types.MaxValidators {
-			return types.Reject("GEN-GROUP-1", "invalid_groups", "group=%d has member=%d and validator_count=%d, expected an existing member and 1..%d",
+			return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "group=%d has member=%d and validator_count=%d, expected an existing member and 1..%d",
 				index, group.Member, group.ValidatorCount, types.MaxValidators)
 		}
 		validatorCount += group.ValidatorCount
 	}
 	if validatorCount == 0 || validatorCount != uint64(len(genesis.Validators)) {
-		return types.Reject("GEN-GROUP-1", "invalid_groups", "validator counts sum to %d, expected %d and at least one group", validatorCount, len(genesis.Validators))
+		return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "validator counts sum to %d, expected %d and at least one group", validatorCount, len(genesis.Validators))
 	}
 	for index, validator := range genesis.Validators {
 		if !isValidStake(validator.Stake) {
-			return types.Reject("GEN-STAKE-1", "invalid_stake", "validator=%d has stake=%d, expected 1..%d", index, validator.Stake, types.MaxValidatorStake)
+			return types.Reject("GEN-STAKE-1", types.CodeInvalidStake, "validator=%d has stake=%d, expected 1..%d", index, validator.Stake, types.MaxValidatorStake)
 		}
 	}
 	return nil
@@ -101,7 +102,7 @@ func isValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxVa
 func checkAccounts(genesis *types.Genesis) error {
 	for index := range genesis.Accounts.Len() {
 		if member := genesis.Accounts.Get(index).Member; member >= uint64(len(genesis.Members)) {
-			return types.Reject("GEN-ACCOUNT-1", "invalid_accounts", "account=%d has member=%d, expected below %d", index, member, len(genesis.Members))
+			return types.Reject("GEN-ACCOUNT-1", types.CodeInvalidAccounts, "account=%d has member=%d, expected below %d", index, member, len(genesis.Members))
 		}
 	}
 	return nil

@@ -12,10 +12,10 @@ import (
 func (t *transition) applyTransfers(body *types.BlockBody) error {
 	count := body.Transfers.Len()
 	if uint64(count) > t.verifier.MaxTransfersPerBlock {
-		return types.Reject("STF-TRANSFER-1", "too_many_transfers", "transfers=%d, expected at most %d", count, t.verifier.MaxTransfersPerBlock)
+		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfers=%d, expected at most %d", count, t.verifier.MaxTransfersPerBlock)
 	}
 	if len(body.Results) != count {
-		return types.Reject("STF-TRANSFER-2", "wrong_result_count", "results=%d, expected %d", len(body.Results), count)
+		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "results=%d, expected %d", len(body.Results), count)
 	}
 	for index, hash := range body.GetTransferHashes() {
 		transfer := body.Transfers.Get(index)
@@ -23,12 +23,12 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 			return err
 		}
 		if result := t.computeResult(transfer); body.Results[index] != result {
-			return types.Reject("STF-TRANSFER-6", "wrong_result", "results[%d]=%d, expected %d", index, body.Results[index], result)
+			return types.Reject("STF-TRANSFER-6", types.CodeWrongResult, "results[%d]=%d, expected %d", index, body.Results[index], result)
 		}
 		t.applyTransfer(transfer, [8]byte(hash[:]), body.Results[index])
 	}
 	if !t.options.SkipSignatures && !t.verifyTransfers(body) {
-		return types.Reject("STF-TRANSFER-7", "bad_transfer_signature", "a signature among transfers=%d does not verify under its sender's key", count)
+		return types.Reject("STF-TRANSFER-7", types.CodeBadTransferSignature, "a signature among transfers=%d does not verify under its sender's key", count)
 	}
 	return nil
 }
@@ -36,11 +36,11 @@ func (t *transition) applyTransfers(body *types.BlockBody) error {
 func (s *State) checkSequence(transfer *types.TransferRecord) error {
 	switch sender := s.readAccount(transfer.GetSender(), make([]byte, types.AccountSize)); {
 	case sender == nil:
-		return types.Reject("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.GetSender(), s.GetAccountCount())
+		return types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", transfer.GetSender(), s.GetAccountCount())
 	case transfer.GetNonce() != sender.GetNonce():
-		return types.Reject("STF-TRANSFER-4", "wrong_nonce", "sender=%d: nonce=%d, expected %d", transfer.GetSender(), transfer.GetNonce(), sender.GetNonce())
+		return types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d: nonce=%d, expected %d", transfer.GetSender(), transfer.GetNonce(), sender.GetNonce())
 	case transfer.GetPreviousHash() != sender.GetPreviousHash():
-		return types.Reject("STF-TRANSFER-5", "wrong_previous_hash", "sender=%d: previous_hash=%#x, expected %#x",
+		return types.Reject("STF-TRANSFER-5", types.CodeWrongPreviousHash, "sender=%d: previous_hash=%#x, expected %#x",
 			transfer.GetSender(), transfer.GetPreviousHash(), sender.GetPreviousHash())
 	}
 	return nil

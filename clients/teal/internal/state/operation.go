@@ -36,11 +36,11 @@ var payloadDecoders = map[uint8]func([]byte) (effect, error){
 func decodePayload(operation *types.Operation) (effect, error) {
 	decode, found := payloadDecoders[operation.Kind]
 	if !found {
-		return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d, expected 1..9", operation.Kind)
+		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..9", operation.Kind)
 	}
 	apply, err := decode(operation.Payload)
 	if err != nil {
-		return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d: %v", operation.Kind, err)
+		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d: %v", operation.Kind, err)
 	}
 	return apply, nil
 }
@@ -53,7 +53,7 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint6
 	case !operation.IsConsortium() && core.IsActiveMember(operation.Member):
 		return core.Members[operation.Member].Nonce, nil
 	}
-	return 0, types.Reject("GOV-2", "wrong_authority", "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
+	return 0, types.Reject("GOV-2", types.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
 }
 
 // CheckPayload implements GOV-1.
@@ -70,31 +70,33 @@ func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *
 	return t.applyOperation(signed)
 }
 
-// checkOperation implements GOV-1 to GOV-6 for a block at slot.
-func checkOperation(network *types.Network, core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
+// checkOperation implements GOV-2 to GOV-5 for a block at slot.
+func checkOperation(core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
 	operation := &signed.Operation
-	if err := CheckPayload(operation); err != nil {
-		return err
-	}
 	nonce, err := GetOperationNonce(core, operation)
 	if err != nil {
 		return err
 	}
 	if operation.Nonce != nonce {
-		return types.Reject("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, nonce)
+		return types.Reject("GOV-3", types.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, nonce)
 	}
 	if slot > operation.ExpirySlot {
-		return types.Reject("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
+		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
 	}
 	if !hasRequiredApprovers(core, signed) {
-		return types.Reject("GOV-5", "wrong_approvals", "approvals=%d, expected ascending active members: two thirds of them for a consortium kind, otherwise only member=%d",
+		return types.Reject("GOV-5", types.CodeWrongApprovals, "approvals=%d, expected ascending active members: two thirds of them for a consortium kind, otherwise only member=%d",
 			len(signed.Approvals), operation.Member)
 	}
-	message := network.OperationDomain.ComputeSigningRoot(operation)
+	return nil
+}
+
+// verifyApprovals implements GOV-6 after checkOperation.
+func verifyApprovals(network *types.Network, core *types.StateCore, signed *types.SignedOperation) error {
+	message := network.OperationDomain.ComputeSigningRoot(&signed.Operation)
 	if !edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
 		return &core.Members[signed.Approvals[index].Member].PublicKey, message[:], &signed.Approvals[index].Signature
 	}) {
-		return types.Reject("GOV-6", "bad_approval_signature", "one of approvals=%d does not verify under its member's key", len(signed.Approvals))
+		return types.Reject("GOV-6", types.CodeBadApprovalSignature, "one of approvals=%d does not verify under its member's key", len(signed.Approvals))
 	}
 	return nil
 }
@@ -124,14 +126,17 @@ func countMatches[T any](items []T, matches func(T) bool) (count int) {
 // applyOperation implements step 5 for one operation. On error the state is unchanged.
 func (t *transition) applyOperation(signed *types.SignedOperation) error {
 	operation := &signed.Operation
-	if !t.options.SkipSignatures {
-		if err := checkOperation(t.verifier.Network, &t.Core, t.Core.Slot, signed); err != nil {
-			return err
-		}
-	}
 	apply, err := decodePayload(operation)
 	if err != nil {
 		return err
+	}
+	if err := checkOperation(&t.Core, t.Core.Slot, signed); err != nil {
+		return err
+	}
+	if !t.options.SkipSignatures {
+		if err := verifyApprovals(t.verifier.Network, &t.Core, signed); err != nil {
+			return err
+		}
 	}
 	if err := apply(t, operation.Member); err != nil {
 		return err
@@ -148,7 +153,7 @@ func (t *transition) requireAccount(rule string, index uint64) (*types.AccountRe
 	if account := t.GetAccount(index); account != nil {
 		return account, nil
 	}
-	return nil, types.Reject(rule, "unknown_account", "account=%d, expected below %d", index, t.GetAccountCount())
+	return nil, types.Reject(rule, types.CodeUnknownAccount, "account=%d, expected below %d", index, t.GetAccountCount())
 }
 
 func (t *transition) editLoggedAccount(index uint64) *types.AccountRecord {
@@ -163,7 +168,7 @@ func (t *transition) issueMoney(_ uint64, payload *types.SupplyChange) error {
 		return err
 	}
 	if limit := math.MaxUint64 - t.Core.TotalSupply; payload.Amount > limit {
-		return types.Reject("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", payload.Amount, limit)
+		return types.Reject("GOV-ISSUE-2", types.CodeSupplyOverflow, "amount=%d, expected at most %d", payload.Amount, limit)
 	}
 	t.editLoggedAccount(payload.Account).SetBalance(account.GetBalance() + payload.Amount)
 	t.Core.TotalSupply += payload.Amount
@@ -176,7 +181,7 @@ func (t *transition) redeemMoney(_ uint64, payload *types.SupplyChange) error {
 		return err
 	}
 	if payload.Amount > account.GetBalance() {
-		return types.Reject("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", payload.Amount, account.GetBalance())
+		return types.Reject("GOV-REDEEM-2", types.CodeInsufficientFunds, "amount=%d, expected at most balance=%d", payload.Amount, account.GetBalance())
 	}
 	t.editLoggedAccount(payload.Account).SetBalance(account.GetBalance() - payload.Amount)
 	t.Core.TotalSupply -= payload.Amount
@@ -185,21 +190,21 @@ func (t *transition) redeemMoney(_ uint64, payload *types.SupplyChange) error {
 
 func (t *transition) requireUnusedMemberKey(rule string, key types.EdKey) error {
 	if index := slices.IndexFunc(t.Core.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
-		return types.Reject(rule, "duplicate_key", "public_key=%#x is the key of member=%d", key, index)
+		return types.Reject(rule, types.CodeDuplicateKey, "public_key=%#x is the key of member=%d", key, index)
 	}
 	return nil
 }
 
 func (t *transition) requireActiveMember(rule string, member uint64) error {
 	if !t.Core.IsActiveMember(member) {
-		return types.Reject(rule, "unknown_member", "member=%d does not exist or is not active", member)
+		return types.Reject(rule, types.CodeUnknownMember, "member=%d does not exist or is not active", member)
 	}
 	return nil
 }
 
 func (t *transition) admitMember(_ uint64, payload *types.AdmitMember) error {
 	if len(t.Core.Members) >= types.MaxMembers {
-		return types.Reject("GOV-ADMIT-1", "registry_full", "members=%d, expected fewer than %d", len(t.Core.Members), types.MaxMembers)
+		return types.Reject("GOV-ADMIT-1", types.CodeRegistryFull, "members=%d, expected fewer than %d", len(t.Core.Members), types.MaxMembers)
 	}
 	if err := t.requireUnusedMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
 		return err
@@ -215,7 +220,7 @@ func (t *transition) removeMember(_ uint64, payload *types.RemoveMember) error {
 	}
 	for _, entry := range t.GetCommittee().Entries {
 		if entry.Member == payload.Member {
-			return types.Reject("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a set", payload.Member, entry.GroupID)
+			return types.Reject("GOV-REMOVE-2", types.CodeMemberHasStake, "member=%d has group=%d in a set", payload.Member, entry.GroupID)
 		}
 	}
 	t.editRegistry().Members[payload.Member].IsActive = false
@@ -236,10 +241,10 @@ func (t *transition) rotateMemberKey(_ uint64, payload *types.RotateMemberKey) e
 func (t *transition) openAccounts(member uint64, payload *types.OpenAccounts) error {
 	first, count := t.GetAccountCount(), uint64(len(payload.PublicKeys))
 	if count == 0 {
-		return types.Reject("GOV-OPEN-1", "empty_operation", "public_keys is empty, expected at least one key")
+		return types.Reject("GOV-OPEN-1", types.CodeEmptyOperation, "public_keys is empty, expected at least one key")
 	}
 	if first+count > types.MaxAccounts {
-		return types.Reject("GOV-OPEN-2", "registry_full", "accounts=%d, expected at most %d", first+count, types.MaxAccounts)
+		return types.Reject("GOV-OPEN-2", types.CodeRegistryFull, "accounts=%d, expected at most %d", first+count, types.MaxAccounts)
 	}
 	t.accounts.resize(first + count)
 	for index := range count {
@@ -254,7 +259,7 @@ func (t *transition) rotateAccountKey(member uint64, payload *types.RotateAccoun
 		return err
 	}
 	if account.GetMember() != member {
-		return types.Reject("GOV-ACCOUNTKEY-2", "not_account_owner", "member=%d, expected the owner %d of account=%d", member, account.GetMember(), payload.Account)
+		return types.Reject("GOV-ACCOUNTKEY-2", types.CodeNotAccountOwner, "member=%d, expected the owner %d of account=%d", member, account.GetMember(), payload.Account)
 	}
 	*t.editLoggedAccount(payload.Account).GetKey() = payload.PublicKey
 	return nil
@@ -263,10 +268,10 @@ func (t *transition) rotateAccountKey(member uint64, payload *types.RotateAccoun
 func (t *transition) revokeCredential(member uint64, payload *types.RevokeCredential) error {
 	revocation := types.Revocation{Member: member, Serial: payload.Serial}
 	if slices.Contains(t.Core.Revocations, revocation) {
-		return types.Reject("GOV-REVOKE-1", "already_revoked", "serial=%d of member=%d is already revoked", payload.Serial, member)
+		return types.Reject("GOV-REVOKE-1", types.CodeAlreadyRevoked, "serial=%d of member=%d is already revoked", payload.Serial, member)
 	}
 	if count := countMatches(t.Core.Revocations, func(other types.Revocation) bool { return other.Member == member }); count >= types.MaxRevocationsPerMember {
-		return types.Reject("GOV-REVOKE-2", "registry_full", "member=%d has revocations=%d, expected fewer than %d", member, count, types.MaxRevocationsPerMember)
+		return types.Reject("GOV-REVOKE-2", types.CodeRegistryFull, "member=%d has revocations=%d, expected fewer than %d", member, count, types.MaxRevocationsPerMember)
 	}
 	core := t.editRegistry()
 	core.Revocations = append(core.Revocations, revocation)

@@ -62,7 +62,8 @@ func TestCompactFreesRecordsThatEqualTheBase(t *testing.T) {
 		base.editLedgerFields(index).SetBalance(1)
 		overlay.editLedgerFields(index).SetBalance(min(index, 1))
 	}
-	if overlay.Compact(); len(overlay.accounts.ledgerOverrides.indices) != 1 {
+	overlay.Compact()
+	if len(overlay.accounts.ledgerOverrides.indices) != 1 {
 		t.Errorf("overrides=%d, expected 1", len(overlay.accounts.ledgerOverrides.indices))
 	}
 }

@@ -13,14 +13,14 @@ import (
 func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 	sets := &t.Core.Sets
 	if change.SetNumber != sets.SetNumber {
-		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
+		return types.Reject("GOV-SET-1", types.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return types.Reject("GOV-SET-2", "set_change_pending", "a set is pending since slot=%d", t.Core.PendingSlot)
+		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "a set is pending since slot=%d", t.Core.PendingSlot)
 	}
 	newSet, isSubset := committee.RemoveEntries(sets.Active, change.Removed)
 	if !isSubset || len(change.Removed)+len(change.Added) == 0 {
-		return types.Reject("GOV-SET-3", "invalid_set_change", "removed=%v with added=%d groups, expected a non-empty change and ascending ids of active groups", change.Removed, len(change.Added))
+		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "removed=%v with added=%d groups, expected a non-empty change and ascending ids of active groups", change.Removed, len(change.Added))
 	}
 	if err := t.checkAddedGroups(change.Added); err != nil {
 		return err
@@ -29,8 +29,9 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 	for index, group := range change.Added {
 		entry := types.SetEntry{GroupID: uint64(len(t.Core.Groups) + index), Member: group.Member}
 		var isValid bool
-		if entry.PublicKey, isValid = t.sumValidatorKeys(group.Validators); !isValid {
-			return types.Reject("GOV-SET-6", "bad_possession_proof", "added[%d] has an invalid key or proof of possession, or its keys sum to infinity", index)
+		entry.PublicKey, isValid = t.sumValidatorKeys(group.Validators)
+		if !isValid {
+			return types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "added[%d] has an invalid key or proof of possession, or its keys sum to infinity", index)
 		}
 		for _, validator := range group.Validators {
 			entry.Stake += validator.Stake
@@ -38,7 +39,7 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 		newSet = append(newSet, entry)
 	}
 	if len(newSet) == 0 || !t.isTrial && !committee.HoldsTwoThirds(t.signers, newSet) {
-		return types.Reject("GOV-SET-7", "new_set_not_live", "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups", len(t.signers), len(newSet))
+		return types.Reject("GOV-SET-7", types.CodeNewSetNotLive, "signers=%d groups, expected two thirds of the stake of a non-empty new set of %d groups", len(t.signers), len(newSet))
 	}
 	t.setPending(newSet)
 	for index, group := range change.Added {
@@ -62,19 +63,19 @@ func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 			newKeys[validator.PublicKey] = true
 		}
 		if !isValid {
-			return types.Reject("GOV-SET-3", "invalid_set_change", "added[%d] has member=%d and validators=%d, expected an active member, 1..%d validators in all and stakes in 1..2^40",
+			return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "added[%d] has member=%d and validators=%d, expected an active member, 1..%d validators in all and stakes in 1..2^40",
 				index, group.Member, len(group.Validators), types.MaxNewValidators)
 		}
 	}
 	groupCount, validatorCount := len(t.Core.Groups)+len(added), t.validators.count+uint64(newCount)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
-		return types.Reject("GOV-SET-4", "registry_full", "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
+		return types.Reject("GOV-SET-4", types.CodeRegistryFull, "groups=%d and validators=%d, expected at most %d and %d", groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 	for index := range t.validators.count {
 		delete(newKeys, types.BLSKey(t.validators.getRecord(index, nil)))
 	}
 	if len(newKeys) != newCount {
-		return types.Reject("GOV-SET-5", "duplicate_key", "distinct unregistered keys=%d, expected %d", len(newKeys), newCount)
+		return types.Reject("GOV-SET-5", types.CodeDuplicateKey, "distinct unregistered keys=%d, expected %d", len(newKeys), newCount)
 	}
 	return nil
 }

@@ -16,7 +16,7 @@ func TestSignatureCacheAcceptsNoOtherSignatureOrKey(t *testing.T) {
 	rotation := rotated.SignOperation(types.KindRotateAccountKey, 1, &types.RotateAccountKey{Account: 1, PublicKey: rotated.NewKey("next")})
 	rotated.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)
 	block := builder.Extend(2, state.Candidates{}, builder.SignTransfer(types.Transfer{Sender: 1})[:])
-	checkCode := func(current *state.State, expected string) {
+	checkCode := func(current *state.State, expected types.Code) {
 		t.Helper()
 		for range 2 {
 			if _, err := current.Clone().ApplyBlock(builder.Verifier, block, options); types.GetCode(err) != expected {

@@ -81,7 +81,8 @@ func getLedgerFields(account []byte) []byte {
 
 // editRecord returns a record for modification.
 func (t *table) editRecord(index uint64) []byte {
-	if t.markChanged(index); t.base != nil {
+	t.markChanged(index)
+	if t.base != nil {
 		return t.overrideRecord(index)
 	}
 	for _, overlay := range t.overlays {
@@ -92,7 +93,8 @@ func (t *table) editRecord(index uint64) []byte {
 
 // editLedgerFields is editRecord for only the ledger fields of an account.
 func (t *table) editLedgerFields(index uint64) []byte {
-	if t.markChanged(index); t.base != nil {
+	t.markChanged(index)
+	if t.base != nil {
 		return t.overrideLedgerFields(index)
 	}
 	for _, overlay := range t.overlays {

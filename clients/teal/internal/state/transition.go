@@ -17,8 +17,6 @@ type Options struct {
 	IsTransferVerified func(transfer *types.TransferRecord, key *types.EdKey) bool
 	// SignatureCache, if not nil, is consulted and then given the block's valid transfers.
 	SignatureCache *SignatureCache
-	// IsCertificateVerified reports that a certificate is known to pass STF-CERT-4 to STF-CERT-6.
-	IsCertificateVerified func(*types.Certificate) bool
 	// InspectFailure receives the state at the point of failure, before it is reverted.
 	InspectFailure func(*State)
 }
@@ -37,14 +35,14 @@ type transition struct {
 // CheckHeader implements STF-HEADER-1 to STF-HEADER-3 and returns the proposer's entry.
 func CheckHeader(network *types.Network, parent *types.BlockHeader, parentCommittee *committee.Committee, header *types.BlockHeader) (*types.SetEntry, error) {
 	if parentRoot := parent.ComputeRoot(); header.ParentRoot != parentRoot {
-		return nil, types.Reject("STF-HEADER-1", "wrong_parent", "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)
+		return nil, types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)
 	}
 	if header.Slot <= parent.Slot || header.Slot >= types.MaxSlot {
-		return nil, types.Reject("STF-HEADER-2", "wrong_slot", "slot=%d, expected above %d and below 2^40", header.Slot, parent.Slot)
+		return nil, types.Reject("STF-HEADER-2", types.CodeWrongSlot, "slot=%d, expected above %d and below 2^40", header.Slot, parent.Slot)
 	}
 	proposer := parentCommittee.GetProposer(network.GenesisRoot, header.Slot)
 	if header.Proposer != proposer.GroupID {
-		return nil, types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d", header.Proposer, proposer.GroupID)
+		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d, expected %d", header.Proposer, proposer.GroupID)
 	}
 	return proposer, nil
 }
@@ -52,7 +50,7 @@ func CheckHeader(network *types.Network, parent *types.BlockHeader, parentCommit
 // CheckBodyRoot implements STF-HEADER-5.
 func CheckBodyRoot(block *types.SignedBlock) error {
 	if root := block.Body.GetRoot(); block.Header.BodyRoot != root {
-		return types.Reject("STF-HEADER-5", "wrong_body_root", "body_root=%#x, expected %#x", block.Header.BodyRoot, root)
+		return types.Reject("STF-HEADER-5", types.CodeWrongBodyRoot, "body_root=%#x, expected %#x", block.Header.BodyRoot, root)
 	}
 	return nil
 }
@@ -64,7 +62,7 @@ func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, parent
 		return err
 	}
 	if !verifier.VerifyHeader(&proposer.PublicKey, new(block.GetSignedHeader())) {
-		return types.Reject("STF-HEADER-4", "bad_block_signature", "the signature does not verify under the key of proposer=%d", proposer.GroupID)
+		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature does not verify under the key of proposer=%d", proposer.GroupID)
 	}
 	return CheckBodyRoot(block)
 }
@@ -158,16 +156,16 @@ func (t *transition) applyBody(body *types.BlockBody) error {
 func (t *transition) applyCertificate(certificate *types.Certificate) error {
 	core, data, voters := &t.Core, &certificate.Data, t.GetCommittee()
 	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
-		return types.Reject("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
+		return types.Reject("STF-CERT-1", types.CodeWrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
 			data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
 	}
 	if core.RecentRoots[data.Slot%types.RecentRootCount] != data.BlockRoot || core.RecentRoots[(data.Slot-1)%types.RecentRootCount] == data.BlockRoot {
-		return types.Reject("STF-CERT-2", "wrong_certificate_block", "block_root=%#x is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
+		return types.Reject("STF-CERT-2", types.CodeWrongCertificateBlock, "block_root=%#x is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
 	}
 	if data.SetsRoot != voters.Root {
-		return types.Reject("STF-CERT-3", "wrong_certificate_sets", "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
+		return types.Reject("STF-CERT-3", types.CodeWrongCertificateSets, "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
 	}
-	if isVerified := t.options.IsCertificateVerified; !t.options.SkipSignatures && (isVerified == nil || !isVerified(certificate)) {
+	if !t.options.SkipSignatures {
 		if err := t.verifier.VerifyCertificate(voters, certificate); err != nil {
 			return err
 		}
@@ -200,13 +198,14 @@ func (t *transition) removeConvicted() {
 // checkCommitments implements step 7.
 func (s *State) checkCommitments(header *types.BlockHeader, computeRoot RootFunc) error {
 	expected := *header
-	if s.fillSummary(&expected); expected != *header {
-		return types.Reject("STF-POST-1", "wrong_header_summary", "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
+	s.fillSummary(&expected)
+	if expected != *header {
+		return types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "(height, justified_slot, sets_root, recent_roots_root)=(%d, %d, %#x, %#x), expected (%d, %d, %#x, %#x)",
 			header.Height, header.JustifiedSlot, header.SetsRoot, header.RecentRootsRoot,
 			expected.Height, expected.JustifiedSlot, expected.SetsRoot, expected.RecentRootsRoot)
 	}
 	if root := computeRoot(s); header.StateRoot != root {
-		return types.Reject("STF-POST-2", "wrong_state_root", "state_root=%#x, expected %#x", header.StateRoot, root)
+		return types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%#x, expected %#x", header.StateRoot, root)
 	}
 	return nil
 }

@@ -22,7 +22,7 @@ type blockEntry struct {
 
 func (s *Store) insertBlock(root types.Root, block *types.SignedBlock, hasParent bool, effects []byte) error {
 	keys := sortBySender(block.Body.Transfers)
-	location, err := s.files.Append(ssz.Encode(block), encodeLookupTable(&block.Body, keys))
+	location, err := s.files.Append(block.EncodeInPlace(), encodeLookupTable(&block.Body, keys))
 	if err != nil {
 		return err
 	}
@@ -64,6 +64,15 @@ func (s *Store) GetHeader(root types.Root) (*types.SignedBlockHeader, error) {
 	return &entry.Signed, nil
 }
 
+// GetBlockSize returns the encoded size of any stored block, or chain.ErrNotFound.
+func (s *Store) GetBlockSize(root types.Root) (int, error) {
+	entry, err := s.lockAndGetEntry(root)
+	if err != nil {
+		return 0, err
+	}
+	return int(entry.Location.Extent.Size), nil
+}
+
 // GetEncodedBlock returns the header and the bytes of any stored block, or chain.ErrNotFound.
 func (s *Store) GetEncodedBlock(root types.Root) (*types.BlockHeader, []byte, error) {
 	entry, err := s.lockAndGetEntry(root)
@@ -72,10 +81,12 @@ func (s *Store) GetEncodedBlock(root types.Root) (*types.BlockHeader, []byte, er
 	}
 	data, err := s.files.Read(entry.Location)
 	if errors.Is(err, fs.ErrNotExist) {
-		// Retention may have deleted the block since its row was read.
-		if _, rowErr := s.lockAndGetEntry(root); rowErr != nil {
-			return nil, nil, rowErr
+		// Retention may have deleted the block, or compaction moved it, since its row was read.
+		entry, err = s.lockAndGetEntry(root)
+		if err != nil {
+			return nil, nil, err
 		}
+		data, err = s.files.Read(entry.Location)
 	}
 	return &entry.Signed.Header, data, err
 }
@@ -101,6 +112,11 @@ func (s *Store) GetEffects(root types.Root) (*chain.Effects, error) {
 func (s *Store) DeleteBlocks(roots []types.Root) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for _, root := range roots {
+		if err := s.markSparseSegments("root = ?", root[:]); err != nil {
+			return err
+		}
+	}
 	return s.executeForRoots("DELETE FROM blocks WHERE root = ?", roots)
 }
 
@@ -186,6 +202,9 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if err := s.markSparseSegments("effects IS NOT NULL"); err != nil {
+		return err
+	}
 	if err := s.database.execute("DELETE FROM blocks WHERE effects IS NOT NULL"); err != nil {
 		return err
 	}

@@ -42,7 +42,8 @@ func TestAlternatingBranchesReplayNoBlocks(t *testing.T) {
 		if index == warmUpCount {
 			f.Store = counting
 		}
-		if testchain.Check(t, f.Import(block, nowMs)); index%2 == 0 {
+		testchain.Check(t, f.Import(block, nowMs))
+		if index%2 == 0 {
 			f.checkHead(block)
 		}
 	}
@@ -82,7 +83,8 @@ func TestRandomBranchesKeepBothStatesAndCheckpointsExact(t *testing.T) {
 				f.checkHead(head.Block)
 				expected := f.GetView().Checkpoint.StateRoot
 				stored, err := f.store.LoadState(expected)
-				if testchain.Check(t, err); stored.ComputeRoot() != expected {
+				testchain.Check(t, err)
+				if stored.ComputeRoot() != expected {
 					t.Fatalf("stored checkpoint state_root=%x, expected %x", stored.ComputeRoot(), expected)
 				}
 				if !reflect.DeepEqual(f.GetFinalizedChunkRoots(), f.GetFinalizedState().Clone().ComputeChunkRoots()) {
@@ -109,7 +111,8 @@ func (f *fixture) importRandomBranches(start *testchain.Builder, blockCount int)
 		if len(block.Body.Operations) != 1 {
 			f.t.Fatalf("operations=%d, expected 1", len(block.Body.Operations))
 		}
-		if testchain.Check(f.t, f.Import(block, nowMs)); block.Header.Outranks(&head.Block.Header) {
+		testchain.Check(f.t, f.Import(block, nowMs))
+		if block.Header.Outranks(&head.Block.Header) {
 			head = branch.Fork()
 		}
 		f.checkHead(head.Block)

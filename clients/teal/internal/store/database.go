@@ -38,12 +38,19 @@ func openDatabase(path string) (*database, error) {
 	if err != nil {
 		return nil, errors.Join(err, pool.Close())
 	}
+	// On macOS, fsync alone leaves the data in the drive's cache.
+	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON")
+	if err != nil {
+		return nil, errors.Join(err, connection.Close(), pool.Close())
+	}
 	return &database{pool: pool, connection: connection, statements: map[string]*sql.Stmt{}}, nil
 }
 
 func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
-	if statement = d.statements[query]; statement == nil {
-		if statement, err = d.connection.PrepareContext(context.Background(), query); err != nil {
+	statement = d.statements[query]
+	if statement == nil {
+		statement, err = d.connection.PrepareContext(context.Background(), query)
+		if err != nil {
 			return nil, err
 		}
 		d.statements[query] = statement

@@ -74,7 +74,8 @@ func (s *Store) GetRecord(slot uint64) (*types.FinalizedRecord, error) {
 // genesis block and what a restart replays.
 func (s *Store) Prune(cutoffSlot uint64) error {
 	checkpoints := s.ListCheckpointStates()
-	if cutoffSlot = min(cutoffSlot, checkpoints[len(checkpoints)-1].Slot); cutoffSlot == 0 {
+	cutoffSlot = min(cutoffSlot, checkpoints[len(checkpoints)-1].Slot)
+	if cutoffSlot == 0 {
 		return nil
 	}
 	s.mutex.Lock()

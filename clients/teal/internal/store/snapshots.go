@@ -78,7 +78,8 @@ func readTrailer(path string) (*snapshotFile, error) {
 		return nil, err
 	}
 	readBackward := func(size int64) ([]byte, error) {
-		if end -= size; end < 0 || size > maxTrailerBytes {
+		end -= size
+		if end < 0 || size > maxTrailerBytes {
 			return nil, fmt.Errorf("%w: %s has no trailer", durable.ErrDamaged, path)
 		}
 		data := make([]byte, size)

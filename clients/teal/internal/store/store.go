@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,6 +42,12 @@ var schema = []string{
 	`CREATE TABLE senders (bucket INTEGER, sender INTEGER, last_nonce INTEGER, slot INTEGER, first_nonce INTEGER,
 		PRIMARY KEY (bucket, sender, last_nonce, slot, first_nonce)) WITHOUT ROWID`,
 	fmt.Sprintf("PRAGMA user_version = %d", formatVersion),
+}
+
+// derivedSchema only speeds up compaction, so a store of the same format may lack it.
+var derivedSchema = []string{
+	`CREATE INDEX IF NOT EXISTS segment_blocks ON blocks (segment)`,
+	`CREATE TABLE IF NOT EXISTS sparse_segments (segment INTEGER PRIMARY KEY)`,
 }
 
 // Identity is what a node keeps of its genesis, so that a restart does not compute it again.
@@ -100,19 +107,23 @@ func claimDirectory(directory string) error {
 }
 
 func (s *Store) load() (err error) {
-	if s.database, err = openDatabase(filepath.Join(s.directory, "chain.sqlite")); err != nil {
+	s.database, err = openDatabase(filepath.Join(s.directory, "chain.sqlite"))
+	if err != nil {
 		return err
 	}
 	if err := s.createSchema(); err != nil {
 		return err
 	}
-	if s.files, err = blockfile.Open(filepath.Join(s.directory, "blocks")); err != nil {
+	s.files, err = blockfile.Open(filepath.Join(s.directory, "blocks"))
+	if err != nil {
 		return err
 	}
-	if s.snapshots, err = openSnapshots(filepath.Join(s.directory, "states")); err != nil {
+	s.snapshots, err = openSnapshots(filepath.Join(s.directory, "states"))
+	if err != nil {
 		return err
 	}
-	if s.identity, err = getSetting[Identity](s, "identity"); errors.Is(err, chain.ErrNotFound) {
+	s.identity, err = getSetting[Identity](s, "identity")
+	if errors.Is(err, chain.ErrNotFound) {
 		// States without a database are left from an interrupted start or a lost file.
 		return s.deleteCheckpoints(func(int, *snapshotFile) bool { return true })
 	} else if err != nil {
@@ -130,13 +141,16 @@ func (s *Store) load() (err error) {
 
 func (s *Store) createSchema() error {
 	versions, err := queryColumn[int](s.database, "PRAGMA user_version")
-	if err != nil || versions[0] == formatVersion {
+	if err != nil {
 		return err
 	}
-	if versions[0] != 0 {
+	statements := derivedSchema
+	if versions[0] == 0 {
+		statements = slices.Concat(schema, derivedSchema)
+	} else if versions[0] != formatVersion {
 		return fmt.Errorf("format_version=%d, expected %d (NODE-STORE-1)", versions[0], formatVersion)
 	}
-	for _, statement := range schema {
+	for _, statement := range statements {
 		if err := s.database.execute(statement); err != nil {
 			return err
 		}

@@ -221,7 +221,8 @@ func TestStatesOfALostDatabaseAreDeleted(t *testing.T) {
 	testchain.Check(t, errors.Join(f.store.Close(), os.Remove(filepath.Join(f.directory, "chain.sqlite"))))
 	var err error
 	f.store, err = store.Open(f.directory)
-	if testchain.Check(t, err); f.store.GetIdentity() != nil || len(f.store.ListCheckpointStates()) > 0 {
+	testchain.Check(t, err)
+	if f.store.GetIdentity() != nil || len(f.store.ListCheckpointStates()) > 0 {
 		t.Fatalf("states=%d, expected an empty store", len(f.store.ListCheckpointStates()))
 	}
 }
@@ -260,7 +261,8 @@ func TestCrashDuringAJumpStillAdoptsItsRecord(t *testing.T) {
 	if _, err := joiner.Jump(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone()); !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
-	if testchain.Check(t, joiner.crash(func() {})); joiner.GetView().Record == nil || joiner.GetView().IsProofWaiting {
+	testchain.Check(t, joiner.crash(func() {}))
+	if joiner.GetView().Record == nil || joiner.GetView().IsProofWaiting {
 		t.Fatal("the record still waits, expected it to be adopted (SYNC-JUMP-3)")
 	}
 }

@@ -28,7 +28,8 @@ func (s *Syncer) backfillOnce(ctx context.Context) bool {
 		return false
 	}
 	headers, err := s.store.GetFinalizedHeaders(earliestSlot, earliestSlot, 1)
-	if s.node.CheckFatal(err); len(headers) == 0 {
+	s.node.CheckFatal(err)
+	if len(headers) == 0 {
 		return false
 	}
 	for _, status := range slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.EarliestSlot >= earliestSlot }) {
@@ -50,12 +51,13 @@ func (s *Syncer) fetchAncestors(ctx context.Context, key types.EdKey, child *typ
 			return err
 		}
 		if block.Header.ComputeRoot() != child.ParentRoot || block.Body.GetRoot() != block.Header.BodyRoot || !proof.HasValidSignature(s.verifier, groups, block) {
-			return types.Reject("SYNC-BACKFILL-1", "wrong_ancestor", "the block at slot=%d lacks the root %#x, its body or its signature", block.Header.Slot, child.ParentRoot)
+			return types.Reject("SYNC-BACKFILL-1", types.CodeWrongAncestor, "the block at slot=%d lacks the root %#x, its body or its signature", block.Header.Slot, child.ParentRoot)
 		}
 		if err := s.store.PutAncestor(child.ComputeRoot(), block); !errors.Is(err, chain.ErrNotFound) {
 			s.node.CheckFatal(err)
 		}
-		if child = &block.Header; child.Slot <= floor || s.store.GetEarliestSlot() != child.Slot {
+		child = &block.Header
+		if child.Slot <= floor || s.store.GetEarliestSlot() != child.Slot {
 			return wire.ErrEnough
 		}
 		return nil

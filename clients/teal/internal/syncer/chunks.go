@@ -72,7 +72,8 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 		case result := <-results:
 			openCount--
 			selector.openCounts[result.key]--
-			if missing = append(missing, result.missing...); result.err != nil {
+			missing = append(missing, result.missing...)
+			if result.err != nil {
 				selector.hasFailed[result.key] = true
 				s.handleFailure(result.key, result.err)
 			}
@@ -116,7 +117,7 @@ type chunkResult struct {
 func (s *Syncer) fetchChunkBatch(ctx context.Context, key types.EdKey, current *download, indices []uint64) chunkResult {
 	err := s.peers.Request(ctx, key, wire.RequestChunks, &wire.ChunksRequest{StateRoot: current.stateRoot, Indices: indices}, func(chunk []byte) error {
 		if len(indices) == 0 {
-			return types.Reject("REQ-CHUNKS-1", "wrong_chunk", "the response has more chunks than the request")
+			return types.Reject("REQ-CHUNKS-1", types.CodeWrongChunk, "the response has more chunks than the request")
 		}
 		index := int(indices[0])
 		if err := proof.VerifyChunk(current.manifest, index, chunk); err != nil {

@@ -79,7 +79,8 @@ func TestDownloadUsesPeersThatConnectLater(t *testing.T) {
 		if boot, late := servers.requested[bootKey], servers.requested[lateKey]; boot != bootShare || late != chunkCount-bootShare {
 			t.Errorf("requested chunks=%d and %d, expected %d from the boot node and %d from the late peer", boot, late, bootShare, chunkCount-bootShare)
 		}
-		if close(servers.bootFailure); !bytes.Equal(<-result, data) {
+		close(servers.bootFailure)
+		if !bytes.Equal(<-result, data) {
 			t.Error("the downloaded data differs from the state after the boot node failed")
 		}
 	})

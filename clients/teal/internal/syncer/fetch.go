@@ -19,7 +19,8 @@ const (
 // requestOne returns the one value of a response.
 func requestOne[T any](ctx context.Context, peers Peers, key types.EdKey, kind uint8, request any) (value *T, err error) {
 	err = peers.Request(ctx, key, kind, request, func(payload []byte) (err error) {
-		if value, err = types.Decode[T](payload); err != nil {
+		value, err = types.Decode[T](payload)
+		if err != nil {
 			return err
 		}
 		return wire.ErrEnough
@@ -46,7 +47,7 @@ func (s *Syncer) fetchHandoffs(ctx context.Context, key types.EdKey, setNumber u
 			return wire.ErrUnavailable
 		}
 		if actual := handoffs.Records[0].SetNumber; actual != first {
-			return types.Reject("REQ-HANDOFFS-1", "not_a_handoff", "the first set_number=%d, expected %d", actual, first)
+			return types.Reject("REQ-HANDOFFS-1", types.CodeNotAHandoff, "the first set_number=%d, expected %d", actual, first)
 		}
 		if err := s.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddHandoffs(handoffs.Records...) }); err != nil {
 			return err
@@ -91,7 +92,8 @@ func (s *Syncer) fetchChain(ctx context.Context, status *wire.PeerStatus) error 
 				return max(min(status.Head.Slot, uint64(max(tree.Verifier.GetSlotAt(s.node.GetTimeMs()), 0))+1), source.Slot)
 			})
 		}
-		if fetch.locator, fetch.responseSize = s.node.GetView().BuildLocator(), 0; fetch.last != nil {
+		fetch.locator, fetch.responseSize = s.node.GetView().BuildLocator(), 0
+		if fetch.last != nil {
 			fetch.locator = slices.Insert(fetch.locator, 0, fetch.last.ComputeRoot())
 		}
 		request := &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: fetch.locator}
@@ -109,7 +111,7 @@ func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
 	f.responseSize++
 	isChild := f.last != nil && header.ParentRoot == f.last.ComputeRoot()
 	if f.responseSize > wire.MaxRequestBlocks || !isChild && (f.responseSize > 1 || !slices.Contains(f.locator, header.ParentRoot)) {
-		return types.Reject("REQ-BLOCKS-1", "wrong_parent", "block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
+		return types.Reject("REQ-BLOCKS-1", types.CodeWrongParent, "block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
 			f.responseSize, header.ParentRoot, wire.MaxRequestBlocks)
 	}
 	if !isChild {
@@ -144,13 +146,14 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 		f.importCount++
 		target := min(f.status.Head.Slot, types.MaxSlot)
 		f.setProgress("blocks", block.Header.Slot-min(f.startSlot, block.Header.Slot), target-min(f.startSlot, target))
-	case code == "future_slot" || code == "unknown_parent" || code == "finalized_slot":
+	case code == types.CodeFutureSlot || code == types.CodeUnknownParent || code == types.CodeFinalizedSlot:
 		f.isOver = true
-	case code != "duplicate":
+	case code != types.CodeDuplicate:
 		return err
 	}
 	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
-	if f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts; f.isOver {
+	f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts
+	if f.isOver {
 		return wire.ErrEnough
 	}
 	return nil

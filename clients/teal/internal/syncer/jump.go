@@ -20,7 +20,8 @@ func (s *Syncer) jump(ctx context.Context, statuses []wire.PeerStatus) {
 			continue
 		}
 		anchor, err := s.fetchAnchor(ctx, key)
-		if s.handleFailure(key, err); err != nil || anchor.GetAnchorHeader().Slot <= headSlot {
+		s.handleFailure(key, err)
+		if err != nil || anchor.GetAnchorHeader().Slot <= headSlot {
 			continue
 		}
 		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "chunks", anchor.Manifest.GetChunkCount())
@@ -75,7 +76,8 @@ func (s *Syncer) fetchAnchorBlock(ctx context.Context, anchor *types.CheckpointA
 		if err == nil {
 			err = proof.VerifyAnchorBlock(s.verifier, anchor, block)
 		}
-		if s.handleFailure(status.Key, err); err == nil {
+		s.handleFailure(status.Key, err)
+		if err == nil {
 			return block
 		}
 	}

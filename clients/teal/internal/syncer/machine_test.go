@@ -53,7 +53,8 @@ func TestTickReturnsToSyncingOnlyUnderSyncReturn1(t *testing.T) {
 		for tick := int64(1); tick <= 10 && actual == 0; tick++ {
 			observation := test.observe(tick)
 			observation.Head = &types.BlockHeader{JustifiedSlot: 10}
-			if machine.HandleTick(observation); machine.State == StateSyncing {
+			machine.HandleTick(observation)
+			if machine.State == StateSyncing {
 				actual = tick
 			}
 		}

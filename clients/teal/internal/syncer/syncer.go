@@ -167,7 +167,7 @@ func (s *Syncer) listUsable() []wire.PeerStatus {
 // handleFailure implements SYNC-ROUND-3 and NET-SCORE-1 for the error of a request.
 func (s *Syncer) handleFailure(key types.EdKey, err error) {
 	code, isTimeout := types.GetCode(err), errors.Is(err, wire.ErrTimeout)
-	if (code == "" || code == "unknown_set") && !isTimeout {
+	if (code == "" || code == types.CodeUnknownSet) && !isTimeout {
 		if err != nil {
 			s.logger.Debug("a request failed", "peer", fmt.Sprintf("%#x", key), "error", err)
 		}
@@ -243,7 +243,8 @@ func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus, synci
 		}
 		s.handleFailure(status.Key, err)
 	}
-	if isReplayImpossible = sawUnavailable && s.importCount == startCount; isReplayImpossible {
+	isReplayImpossible = sawUnavailable && s.importCount == startCount
+	if isReplayImpossible {
 		tryJump()
 	}
 	round := Round{IsConfigured: s.peers.IsConfigured(), HasImported: s.importCount > startCount}
@@ -254,7 +255,8 @@ func (s *Syncer) runRound(ctx context.Context, statuses []wire.PeerStatus, synci
 		}
 		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
 		need, isUsable := s.getNeed(&status), slices.ContainsFunc(usable, hasKey)
-		if round.LiveCount++; need.IsHeadUnusable {
+		round.LiveCount++
+		if need.IsHeadUnusable {
 			round.UnusableCount++
 		}
 		if isUsable && need.CallsForFetch() {

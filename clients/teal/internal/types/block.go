@@ -139,3 +139,13 @@ type SignedBlock struct {
 func (b *SignedBlock) GetSignedHeader() SignedBlockHeader {
 	return SignedBlockHeader{b.Header, b.Signature}
 }
+
+// EncodeInPlace returns slices whose concatenation is the block's encoding, without copying its transfers.
+func (b *SignedBlock) EncodeInPlace() [][]byte {
+	const resultsOffsetPosition = 5 * 4 // In the body, whose six fields all have offsets.
+	stripped := *b
+	stripped.Body.Transfers, stripped.Body.Results = nil, nil
+	prefix, bodySize := ssz.Encode(&stripped), ssz.Measure(&stripped.Body)
+	littleEndian.PutUint32(prefix[len(prefix)-bodySize+resultsOffsetPosition:], uint32(bodySize+len(b.Body.Transfers)))
+	return [][]byte{prefix, b.Body.Transfers, b.Body.Results}
+}

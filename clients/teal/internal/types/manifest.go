@@ -33,7 +33,7 @@ func (m *BlockManifest) CheckForm(config *Config) error {
 	body, count := &m.Block.Body, m.TransferCount
 	if len(body.Transfers) > 0 || count < 1 || count > config.MaxTransfersPerBlock ||
 		uint64(len(body.Results)) != count || uint64(len(m.PartRoots)) != (count+PartTransfers-1)/PartTransfers {
-		return Reject("GOSSIP-MANIFEST-1", "malformed_manifest",
+		return Reject("GOSSIP-MANIFEST-1", CodeMalformedManifest,
 			"transfer_count=%d with %d transfers, %d results and %d part roots, expected 1..%d with no transfers, one result each and one root for each %d",
 			count, body.Transfers.Len(), len(body.Results), len(m.PartRoots), config.MaxTransfersPerBlock, PartTransfers)
 	}
@@ -54,11 +54,11 @@ func (m *BlockManifest) BuildBlock(transfers Transfers, hashes []Root) *SignedBl
 // transfer.
 func (m *BlockManifest) VerifyPart(index int, transfers Transfers) ([]Root, error) {
 	if expected := min(PartTransfers, int(m.TransferCount)-index*PartTransfers); transfers.Len() != expected {
-		return nil, Reject("PART-VERIFY-1", "wrong_part", "part index=%d has %d transfers, expected %d", index, transfers.Len(), expected)
+		return nil, Reject("PART-VERIFY-1", CodeWrongPart, "part index=%d has %d transfers, expected %d", index, transfers.Len(), expected)
 	}
 	hashes := transfers.ComputeHashes()
 	if root := transfers.computePartRoots(hashes)[0]; root != m.PartRoots[index] {
-		return nil, Reject("PART-VERIFY-1", "wrong_part", "part index=%d has root=%#x, expected %#x", index, root, m.PartRoots[index])
+		return nil, Reject("PART-VERIFY-1", CodeWrongPart, "part index=%d has root=%#x, expected %#x", index, root, m.PartRoots[index])
 	}
 	return hashes, nil
 }

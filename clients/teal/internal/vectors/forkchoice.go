@@ -103,9 +103,9 @@ func (r *stepRunner) receiveGossip(topic string, data []byte) (string, error) {
 	}
 	switch {
 	case gossip.IsIgnored(err):
-		return "ignore:" + types.GetCode(err), err
+		return "ignore:" + formatResult(err), err
 	case err != nil:
-		return "reject:" + types.GetCode(err), err
+		return "reject:" + formatResult(err), err
 	}
 	if block, isBlock := message.(*types.SignedBlock); isBlock {
 		err = r.chain.Import(block, r.nowMs)

@@ -49,7 +49,7 @@ func runSSZ(in *input) (object, error) {
 	}
 	pointer := reflect.New(goType).Interface()
 	if err := ssz.Decode(in.Bytes, pointer); err != nil {
-		return nil, types.Reject("SSZ-2", "malformed", "%v", err)
+		return nil, types.Reject("SSZ-2", types.CodeMalformed, "%v", err)
 	}
 	return object{"root": jsontext.FormatRoot(ssz.ComputeRoot(pointer)), "sha256": digestEncoding(pointer)}, nil
 }

@@ -104,7 +104,7 @@ func formatResult(err error) string {
 	if err == nil {
 		return "ok"
 	}
-	return types.GetCode(err)
+	return string(types.GetCode(err))
 }
 
 // Run answers each line of reader with one line on writer.

@@ -24,13 +24,14 @@ func FuzzBatchInPieces(f *testing.F) {
 			if err != nil {
 				return err
 			}
-			if joined = (TransferBatch{piece.Slot, append(joined.Transfers, piece.Transfers...)}); len(piece.Transfers) > batchPieceBytes {
+			joined = (TransferBatch{piece.Slot, append(joined.Transfers, piece.Transfers...)})
+			if len(piece.Transfers) > batchPieceBytes {
 				t.Errorf("piece size=%d, expected at most %d", len(piece.Transfers), batchPieceBytes)
 			}
 			return nil
 		})
 		if _, decodeErr := types.Decode[TransferBatch](payload); decodeErr != nil {
-			if types.GetCode(err) != "malformed" || len(joined.Transfers) > 0 {
+			if types.GetCode(err) != types.CodeMalformed || len(joined.Transfers) > 0 {
 				t.Errorf("error=%v after %d bytes, expected malformed before any", err, len(joined.Transfers))
 			}
 			return

@@ -38,15 +38,15 @@ func CheckCredential(network *types.Network, core *types.StateCore, signed *Sign
 	credential := &signed.Credential
 	switch message := network.CredentialDomain.ComputeSigningRoot(credential); {
 	case credential.Role != role || credential.Subject != subject:
-		return types.Reject("CRED-1", "wrong_subject", "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, role, subject)
+		return types.Reject("CRED-1", types.CodeWrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, role, subject)
 	case credential.IsExpired(nowMs):
-		return types.Reject("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
+		return types.Reject("CRED-2", types.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
 	case !core.IsActiveMember(credential.Member):
-		return types.Reject("CRED-3", "unknown_member", "member=%d does not exist or is not active", credential.Member)
+		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d does not exist or is not active", credential.Member)
 	case !edverify.Verify(&core.Members[credential.Member].PublicKey, message[:], &signed.Signature):
-		return types.Reject("CRED-4", "bad_credential_signature", "the signature does not verify under the key of member=%d", credential.Member)
+		return types.Reject("CRED-4", types.CodeBadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
 	case slices.Contains(core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}):
-		return types.Reject("CRED-5", "credential_revoked", "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
+		return types.Reject("CRED-5", types.CodeCredentialRevoked, "serial=%d of member=%d is revoked", credential.Serial, credential.Member)
 	}
 	return nil
 }

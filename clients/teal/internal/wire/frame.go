@@ -71,14 +71,14 @@ func ReadFrameHeader(reader io.Reader, getLimit func(kind uint8) int) (kind uint
 	}
 	length := int(binary.LittleEndian.Uint32(header[:]))
 	if length == 0 {
-		return 0, 0, types.Reject("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
+		return 0, 0, types.Reject("NET-SCORE-1", types.CodeMalformed, "frame length=0, expected at least 1")
 	}
 	if err := ReadPayload(reader, header[4:]); err != nil {
 		return 0, 0, err
 	}
 	kind = header[4]
 	if limit := getLimit(kind); length > limit {
-		return 0, 0, types.Reject("NET-SCORE-1", "malformed", "frame kind=%d has length=%d, expected at most %d", kind, length, limit)
+		return 0, 0, types.Reject("NET-SCORE-1", types.CodeMalformed, "frame kind=%d has length=%d, expected at most %d", kind, length, limit)
 	}
 	return kind, length - 1, nil
 }

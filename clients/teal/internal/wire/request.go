@@ -73,7 +73,7 @@ func CheckResponseKind(kind uint8, payload []byte) error {
 	case kind == ResponseUnavailable:
 		return ErrUnavailable
 	case kind > ResponseServerError:
-		return types.Reject("NET-SCORE-1", "malformed", "response kind=%d, expected 0..3", kind)
+		return types.Reject("NET-SCORE-1", types.CodeMalformed, "response kind=%d, expected 0..3", kind)
 	}
 	return fmt.Errorf("response kind=%d: %q", kind, TruncateText(string(payload)))
 }
