@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// The heap target has room for the head's state, networkBytes and targetBlockCount full blocks.
+	// The heap target has room for the head's state, networkBytes and targetBlockCount of the largest recent blocks.
 	networkBytes     = 22 << 20
 	targetBlockCount = 4
 	// minHeadroomBytes is the least allocation between two collections.
@@ -40,13 +40,13 @@ func computeMemoryLimit(sizes heapSizes) int {
 }
 
 // paceCollector applies computeGCPercent and computeMemoryLimit now and after each collection.
-func paceCollector(getStateBytes func() int, maxBlockBytes int) {
+func paceCollector(measureWorkingSet func() (stateBytes, blockBytes int)) {
 	sizes := readHeapSizes()
-	sizes.state, sizes.maxBlock = getStateBytes(), maxBlockBytes
+	sizes.state, sizes.maxBlock = measureWorkingSet()
 	debug.SetGCPercent(computeGCPercent(sizes))
 	debug.SetMemoryLimit(int64(computeMemoryLimit(sizes)))
 	// The object is unreachable, so its cleanup runs after the next collection.
-	runtime.AddCleanup(new([64]byte), func(struct{}) { paceCollector(getStateBytes, maxBlockBytes) }, struct{}{})
+	runtime.AddCleanup(new([64]byte), func(struct{}) { paceCollector(measureWorkingSet) }, struct{}{})
 }
 
 func readHeapSizes() heapSizes {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	_ "net/http/pprof" // Registers the handlers that --pprof-port serves.
@@ -24,7 +25,7 @@ import (
 func newRunCommand(client string) *cobra.Command {
 	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
 	injector := new(faults.Injector)
-	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Exit: exitWithError}
+	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Exit: exitWithError, Seed: rand.Uint64()}
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -71,11 +72,11 @@ func runNode(ctx context.Context, parameters node.Parameters) error {
 	}
 	debug.FreeOSMemory() // The genesis inputs or a bundle are garbage now.
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		paceCollector(func() int { return running.GetView().StateBytes }, running.Network.GetMaxBlockBytes())
+		paceCollector(running.MeasureWorkingSet)
 	}
 	parameters.Logger.Info("node started", "version", parameters.Client, "public_key", fmt.Sprintf("%#x", running.Key),
 		"genesis_root", fmt.Sprintf("%#x", running.Network.GenesisRoot))
-	go func() { running.CheckFatal(server.Serve()) }()
+	go func() { running.ExitOnError(server.Serve()) }()
 	if err := running.Run(ctx); err != nil {
 		return err
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
 	"puddlewick.example/puddlewick/clients/teal/internal/node"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -20,7 +21,9 @@ import (
 const (
 	maxHeaderCount     = 1024
 	defaultHeaderCount = 64
-	maxStateCopies     = 2
+	maxChunkBytes      = types.ChunkElements * types.ValidatorSize
+	// headerBytes covers a signed header and its encoding.
+	headerBytes = 2 * 288
 )
 
 // resolvedBlock is the block that an id names.
@@ -61,7 +64,7 @@ func (c *call) findRoot(id string, isState bool) (root types.Root, err error) {
 		return c.snapshot.GetHead().Root, c.requireReady()
 	case id == "justified" && isState:
 		return cmp.Or(c.snapshot.HeadCore.Justified.Root, c.node.Network.GenesisRoot), c.requireReady()
-	case strings.HasPrefix(strings.ToLower(id), "0x"):
+	case strings.HasPrefix(id, "0x"):
 		if err := jsontext.ParseFixed(id, root[:]); err != nil {
 			return root, failMalformed("id=%q: %v", id, err)
 		}
@@ -167,7 +170,7 @@ func (c *call) getCheckpoint() (err error) {
 
 // readChain runs read under the node's lock, with the call's snapshot brought up to date.
 func (c *call) readChain(read func(*chain.Chain) error) (err error) {
-	c.node.ReadChain(func(tree *chain.Chain, snapshot *node.Snapshot) {
+	c.node.Ledger.ReadChain(func(tree *chain.Chain, snapshot *node.Snapshot) {
 		c.snapshot = snapshot
 		err = read(tree)
 	})
@@ -179,7 +182,7 @@ func (c *call) getAccount() error {
 	if err != nil {
 		return err
 	}
-	which := cmp.Or(c.request.URL.Query().Get("state"), "finalized")
+	which := cmp.Or(c.query.Get("state"), "finalized")
 	if which != "finalized" && which != "head" {
 		return failMalformed("state=%q, expected finalized or head", which)
 	}
@@ -211,15 +214,63 @@ func (c *call) getBlock() error {
 	if err != nil {
 		return err
 	}
-	_, data, err := c.snapshot.Store.GetEncodedBlock(block.root)
+	reader, err := c.snapshot.Store.OpenBlock(block.root)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	return c.copySSZ(reader, reader.Size, block.isFinalized)
+}
+
+func (c *call) getBlockManifest() error {
+	block, err := c.resolveID(false)
+	if err != nil {
+		return err
+	}
+	if err := c.reserveResponse(c.snapshot.GetBlockLimit() + responsePieceBytes); err != nil {
+		return err
+	}
+	var data []byte
+	err = c.readBlocks(func() error {
+		manifest, err := c.node.Transfers.GetManifest(block.root)
+		if err == nil {
+			data = ssz.Encode(manifest)
+		}
+		return err
+	})
 	if err != nil {
 		return err
 	}
 	return c.writeSSZ(data, block.isFinalized)
 }
 
+// readBlocks calls read, which may have one whole block in memory at a time, once a core is free for it.
+func (c *call) readBlocks(read func() error) error {
+	if err := c.blockReads.Acquire(c.request.Context(), 1); err != nil {
+		return failMalformed("the request was cancelled")
+	}
+	defer c.blockReads.Release(1)
+	return read()
+}
+
+func (c *call) getBlockPart() error {
+	index, indexErr := c.parsePathUint("index")
+	block, err := c.resolveID(false)
+	if err := cmp.Or(indexErr, err); err != nil {
+		return err
+	}
+	if err := c.reserveResponse(wire.PartFrameLimit); err != nil {
+		return err
+	}
+	transfers, err := c.node.Transfers.GetPart(block.root, index)
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(ssz.Encode(&wire.BlockPart{BlockRoot: block.root, Index: index, Transfers: transfers}), block.isFinalized)
+}
+
 func (c *call) getHeaders() error {
-	first, firstErr := parseUint("from_slot", c.request.URL.Query().Get("from_slot"))
+	first, firstErr := c.parseQueryUint("from_slot", 0, 0, math.MaxUint64)
 	count, countErr := c.parseQueryUint("count", defaultHeaderCount, 1, maxHeaderCount)
 	if err := cmp.Or(firstErr, countErr, c.requirePin()); err != nil {
 		return err
@@ -231,9 +282,15 @@ func (c *call) getHeaders() error {
 			return err
 		}
 	}
+	if err := c.reserveResponse(int(count) * headerBytes); err != nil {
+		return err
+	}
 	headers, err := c.snapshot.GetHeaders(first, last, int(count))
 	if err != nil {
 		return err
+	}
+	if size := len(headers); size > 0 && size < int(count) && headers[size-1].Header.Slot < c.snapshot.GetFinalized().Header.Slot {
+		return history.ErrUnavailable // They stop at a gap.
 	}
 	return c.writeSSZ(ssz.Encode(&wire.Headers{Headers: headers}), len(headers) > 0 && c.snapshot.IsFinalized(headers[len(headers)-1].Header.Slot))
 }
@@ -270,11 +327,9 @@ func (c *call) writeFromState(fromMemory func(*state.State, types.ChunkRoots) ([
 }
 
 func (c *call) getState() error {
-	release, err := c.acquire(c.stateSlots)
-	if err != nil {
+	if err := c.reserveBudget(c.stateCopies, 1); err != nil {
 		return err
 	}
-	defer release()
 	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
 		var buffer []byte
 		return encodeState(types.NewStateManifest(&current.Core, &roots), func(index int) ([]byte, error) { return current.ReadChunk(index, &buffer), nil })
@@ -300,6 +355,9 @@ func encodeState(manifest *types.StateManifest, readChunk func(index int) ([]byt
 }
 
 func (c *call) getManifest() error {
+	if err := c.reserveResponse(ssz.Measure(&c.snapshot.HeadCore)); err != nil {
+		return err
+	}
 	return c.writeFromState(func(current *state.State, roots types.ChunkRoots) ([]byte, error) {
 		return ssz.Encode(types.NewStateManifest(&current.Core, &roots)), nil
 	}, func(_ types.Root, manifest *types.StateManifest) ([]byte, error) {
@@ -310,6 +368,9 @@ func (c *call) getManifest() error {
 func (c *call) getChunk() error {
 	index, err := c.parsePathUint("index")
 	if err != nil {
+		return err
+	}
+	if err := c.reserveResponse(maxChunkBytes); err != nil {
 		return err
 	}
 	outOfRange := failNotFound("the state has no chunk with index=%d", index)
@@ -341,7 +402,7 @@ func (c *call) getFinalityProof() error {
 	if record == nil || !c.snapshot.IsPinned {
 		return chain.ErrNotFound
 	}
-	return c.writeSSZ(ssz.Encode(record), true)
+	return c.encodeSSZ(record)
 }
 
 func (c *call) getHandoffs() error {
@@ -353,7 +414,7 @@ func (c *call) getHandoffs() error {
 	if c.snapshot.IsPinned {
 		handoffs = c.snapshot.Handoffs
 	}
-	return c.writeSSZ(ssz.Encode(&types.Handoffs{Records: handoffs[min(first, uint64(len(handoffs))):]}), true)
+	return c.encodeSSZ(&types.Handoffs{Records: handoffs[min(first, uint64(len(handoffs))):]})
 }
 
 func (c *call) getAnchor() error {
@@ -361,5 +422,5 @@ func (c *call) getAnchor() error {
 	if err != nil {
 		return err
 	}
-	return c.writeSSZ(ssz.Encode(anchor), true)
+	return c.encodeSSZ(anchor)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
@@ -17,6 +18,7 @@ import (
 const (
 	defaultFeedItems = 1000
 	maxFeedBlocks    = 64
+	inclusionBytes   = 216
 )
 
 type cursor struct{ slot, index uint64 }
@@ -51,7 +53,7 @@ func newFeedItem(inclusion *history.Inclusion) feedItem {
 // selectMemberTransfers returns the indices, from first on, of at most limit of a finalized block's
 // transfers that belong in a member's feed.
 func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64, limit int) (indices []int) {
-	c.node.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
+	c.node.Ledger.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) {
 		isOwned := func(index uint64) bool { return tree.GetFinalizedState().GetAccount(index).GetMember() == member }
 		for index := int(min(first, types.MaxTransfers)); index < body.Transfers.Len() && len(indices) < limit; index++ {
 			transfer, result := body.Transfers.Get(index), body.Results[index]
@@ -66,13 +68,13 @@ func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64
 // getFeed implements API-FEED-1.
 func (c *call) getFeed() error {
 	member, memberErr := c.parsePathUint("member")
-	next, cursorErr := parseCursor(cmp.Or(c.request.URL.Query().Get("cursor"), "0-0"))
+	next, cursorErr := parseCursor(cmp.Or(c.query.Get("cursor"), "0-0"))
 	limit, limitErr := c.parseQueryUint("limit", defaultFeedItems, 1, maxBatchItems)
 	if err := cmp.Or(memberErr, cursorErr, limitErr, c.requirePin()); err != nil {
 		return err
 	}
 	var count uint64
-	c.node.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) { count = uint64(len(tree.GetFinalizedState().Core.Members)) })
+	c.node.Ledger.ReadChain(func(tree *chain.Chain, _ *node.Snapshot) { count = uint64(len(tree.GetFinalizedState().Core.Members)) })
 	if member >= count {
 		return failNotFound("member=%d, expected below %d", member, count)
 	}
@@ -82,7 +84,29 @@ func (c *call) getFeed() error {
 	if err != nil {
 		return err
 	}
-	items := []feedItem{}
+	if err := c.reserveResponse(int(limit) * inclusionBytes); err != nil {
+		return err
+	}
+	page := &feedPage{member: member, limit: int(limit), next: next}
+	if err := c.readBlocks(func() error { return c.fillPage(page, headers) }); err != nil {
+		return err
+	}
+	if finalizedSlot == 0 && page.next.slot == 0 {
+		page.next = cursor{1, 0}
+	}
+	suffix := fmt.Sprintf(`,"finalized":true,"execution_optimistic":false,"next_cursor":"%d-%d","is_complete":%t`, page.next.slot, page.next.index, page.next.slot > finalizedSlot)
+	return writeItems(c, len(page.inclusions), func(index int) feedItem { return newFeedItem(&page.inclusions[index]) }, suffix)
+}
+
+// feedPage is a response before it is formatted, which more than doubles its size.
+type feedPage struct {
+	member     uint64
+	limit      int
+	inclusions []history.Inclusion
+	next       cursor
+}
+
+func (c *call) fillPage(page *feedPage, headers []types.SignedBlockHeader) error {
 	for _, signed := range headers {
 		root, slot := signed.Header.ComputeRoot(), signed.Header.Slot
 		block, err := c.snapshot.Store.GetBlock(root)
@@ -91,23 +115,19 @@ func (c *call) getFeed() error {
 		} else if err != nil {
 			return err
 		}
-		if slot > next.slot {
-			next = cursor{slot, 0}
+		if slot > page.next.slot {
+			page.next = cursor{slot, 0}
 		}
-		indices := c.selectMemberTransfers(&block.Body, member, next.index, int(limit)-len(items))
+		indices := c.selectMemberTransfers(&block.Body, page.member, page.next.index, page.limit-len(page.inclusions))
+		page.inclusions = slices.Grow(page.inclusions, len(indices))
 		for _, index := range indices {
-			items = append(items, newFeedItem(&history.Inclusion{Transfer: *block.Body.Transfers.Get(index), Result: block.Body.Results[index], BlockSlot: slot, BlockRoot: root, Index: index}))
+			page.inclusions = append(page.inclusions, history.Inclusion{Transfer: *block.Body.Transfers.Get(index), Result: block.Body.Results[index], BlockSlot: slot, BlockRoot: root, Index: index})
 		}
-		if len(items) == int(limit) {
-			next.index = uint64(indices[len(indices)-1]) + 1
-			break
+		if len(page.inclusions) == page.limit {
+			page.next.index = uint64(indices[len(indices)-1]) + 1
+			return nil
 		}
-		next = cursor{slot + 1, 0}
+		page.next = cursor{slot + 1, 0}
 	}
-	if finalizedSlot == 0 && next.slot == 0 {
-		next = cursor{1, 0}
-	}
-	body := withFinality(items, true)
-	body["next_cursor"], body["is_complete"] = fmt.Sprintf("%d-%d", next.slot, next.index), next.slot > finalizedSlot
-	return c.writeJSON(body)
+	return nil
 }

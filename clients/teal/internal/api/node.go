@@ -1,7 +1,9 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"net/http"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
 	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 const keepAliveInterval = 10 * time.Second
@@ -19,7 +22,7 @@ func (c *call) getHealth() error {
 	if err != nil {
 		return err
 	}
-	status := [...]int{syncer.StateSyncing: int(syncingStatus), syncer.StateReady: http.StatusOK, syncer.StateDiverged: http.StatusServiceUnavailable}[c.snapshot.State]
+	status := cmp.Or(map[syncer.State]int{syncer.StateSyncing: int(syncingStatus), syncer.StateReady: http.StatusOK}[c.snapshot.State], http.StatusServiceUnavailable)
 	if status == http.StatusServiceUnavailable {
 		c.writer.Header().Set("Retry-After", "1")
 	}
@@ -68,7 +71,7 @@ func (c *call) getPeers() error {
 		}
 		peers = append(peers, object{
 			"peer_id": peer.ID, "enr": "", "last_seen_p2p_address": peer.Address, "state": "connected", "direction": direction,
-			"client": peer.Client, "member": jsontext.Uint(peer.Member),
+			"client": peer.Client, "member": jsontext.Uint(peer.Member), "highest_version": jsontext.Uint(peer.HighestVersion),
 		})
 	}
 	return c.writeJSON(object{"data": peers, "meta": object{"count": len(peers)}})
@@ -96,28 +99,52 @@ func (c *call) getConfig() error {
 	})
 }
 
+func (c *call) getProtocol() error {
+	upgrade := c.snapshot.HeadSchedule.Upgrade
+	return c.writeData(object{
+		"version": jsontext.Uint(upgrade.GetVersion(uint64(max(c.node.GetClockSlot(), 0)))), "highest_version": jsontext.Uint(types.LatestVersion),
+		"upgrade_version": jsontext.Uint(upgrade.Version), "upgrade_epoch": jsontext.Uint(c.node.Network.GetEpoch(upgrade.Slot)),
+		"block_limit": jsontext.Uint(c.snapshot.GetBlockLimit()),
+	})
+}
+
+func (c *call) getParticipation() error {
+	if err := c.requireReady(); err != nil {
+		return err
+	}
+	participation, groups := c.node.Votes.GetParticipation(), []object{}
+	for _, entry := range participation.AbsentGroups {
+		groups = append(groups, object{"group_id": jsontext.Uint(entry.GroupID), "member": jsontext.Uint(entry.Member), "stake": jsontext.Uint(entry.Stake)})
+	}
+	return c.writeData(object{"total_stake": jsontext.Uint(participation.TotalStake), "absent_stake": jsontext.Uint(participation.AbsentStake), "absent_groups": groups})
+}
+
 func (c *call) streamEvents() error {
-	topics := strings.Split(strings.Join(c.request.URL.Query()["topics"], ","), ",")
+	topics := strings.Split(strings.Join(c.query["topics"], ","), ",")
 	for _, topic := range topics {
 		if !events.IsTopic(topic) {
 			return failMalformed("topic=%q, expected block, head, chain_reorg, finalized_checkpoint or finalized_block", topic)
 		}
 	}
+	isAdmitted := c.eventStreams.TryAcquire(1)
+	if !isAdmitted {
+		return fail(http.StatusTooManyRequests, types.CodeRateLimited, "%d event streams are open (API-LIMIT-2)", maxEventStreams)
+	}
+	defer c.eventStreams.Release(1)
 	subscription, unsubscribe := c.node.Events.Subscribe(topics)
 	defer unsubscribe()
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
 	controller, keepAlive := http.NewResponseController(c.writer), time.Tick(keepAliveInterval)
 	for isOpen := true; isOpen && controller.Flush() == nil; {
-		event := []byte(":\n\n")
+		event := ":\n\n"
 		select {
 		case <-c.request.Context().Done():
 			return nil
 		case <-keepAlive:
 		case event, isOpen = <-subscription:
 		}
-		_ = controller.SetWriteDeadline(time.Now().Add(bodyTimeout))
-		_, _ = c.writer.Write(event) // The next flush reports a failure.
+		_, _ = io.WriteString(c.writer, event) // The next flush reports a failure.
 	}
 	return nil
 }

@@ -2,39 +2,47 @@
 package api
 
 import (
+	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"mime"
 	"net"
 	"net/http"
+	"net/url"
+	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/time/rate"
+	"golang.org/x/sync/semaphore"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/node"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
 	healthPath      = "/eth/v1/node/health"
+	eventsPath      = "/eth/v1/events"
 	mediaJSON       = "application/json"
 	mediaSSZ        = "application/octet-stream"
 	headerTimeout   = 10 * time.Second
 	bodyTimeout     = 30 * time.Second
 	idleTimeout     = 2 * time.Minute
-	responseTimeout = 5 * time.Minute
 	maxHeaderBytes  = 16 << 10
 	credentialBytes = 121
 	secretBytes     = 32
@@ -65,6 +73,7 @@ func failNotFound(format string, arguments ...any) error {
 
 var statusByCode = map[types.Code]int{
 	types.CodeSyncing: http.StatusServiceUnavailable, types.CodeDiverged: http.StatusServiceUnavailable,
+	types.CodeUpgradeRequired: http.StatusServiceUnavailable, types.CodeRateLimited: http.StatusTooManyRequests,
 	types.CodeHistoryUnavailable: http.StatusGone, types.CodeTransferNotFound: http.StatusNotFound,
 }
 
@@ -75,39 +84,45 @@ type call struct {
 	request  *http.Request
 	snapshot *node.Snapshot
 	// member is the member of the request's token, if tokens are on.
-	member uint64
+	member   uint64
+	query    url.Values
+	releases []func()
 }
 
 // Server serves one node's API.
 type Server struct {
-	node     *node.Node
-	mux      *http.ServeMux
-	server   *http.Server
-	listener net.Listener
-	metrics  http.Handler
-	hasTLS   bool
-	// bodySlots and stateSlots bound the batches and the copies of states in memory.
-	bodySlots, stateSlots chan struct{}
+	node        *node.Node
+	mux         *http.ServeMux
+	server      *http.Server
+	listener    net.Listener
+	metrics     http.Handler
+	hasTLS      bool
+	connections *connlimit.Set[net.Conn]
+	// blockReads has one permit for each core, for reading whole blocks into memory.
+	responseBudget, stateCopies, eventStreams, blockReads *semaphore.Weighted
 
 	// open is read-locked by each handler, and locked for good by Close.
 	open sync.RWMutex
 
-	mutex    sync.Mutex
-	limiters map[uint64]*rate.Limiter
+	mutex        sync.Mutex
+	memberLimits map[uint64]*memberLimits
 }
 
 // Listen opens the HTTP port. Serve starts to answer.
 func Listen(served *node.Node) (*Server, error) {
 	settings := served.Options
 	s := &Server{
-		node: served, mux: http.NewServeMux(), hasTLS: settings.TLSCertificateFile != "", limiters: map[uint64]*rate.Limiter{},
-		metrics:   promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
-		bodySlots: make(chan struct{}, maxBatchesInProgress), stateSlots: make(chan struct{}, maxStateCopies),
+		node: served, mux: http.NewServeMux(), hasTLS: settings.TLSCertificateFile != "", memberLimits: map[uint64]*memberLimits{},
+		metrics:     promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
+		connections: connlimit.New[net.Conn](maxConnections), responseBudget: semaphore.NewWeighted(responseBudgetBytes),
+		stateCopies: semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(maxEventStreams),
+		blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{
 		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
-		ErrorLog: slog.NewLogLogger(served.Logger.Handler(), slog.LevelDebug),
+		ErrorLog: slog.NewLogLogger(served.Logger.Handler(), slog.LevelDebug), ConnState: s.trackConnection, Protocols: new(http.Protocols),
 	}
+	s.server.Protocols.SetHTTP1(true) // With HTTP/2, the limit on connections would not bound requests.
 	if s.hasTLS {
 		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
 		if err != nil {
@@ -156,10 +171,15 @@ func (s *Server) addRoutes() {
 		"GET /eth/v1/beacon/headers/{id}":                     (*call).getHeader,
 		"GET /eth/v1/beacon/states/{id}/root":                 (*call).getStateRoot,
 		"GET /eth/v1/beacon/states/{id}/finality_checkpoints": (*call).getFinalityCheckpoints,
-		"GET /eth/v1/events":                                  (*call).streamEvents,
+		"GET " + eventsPath:                                   (*call).streamEvents,
 		"GET /puddlewick/v1/config":                           (*call).getConfig,
 		"GET /puddlewick/v1/checkpoints/{epoch}":              (*call).getCheckpoint,
 		"GET /puddlewick/v1/accounts/{index}":                 (*call).getAccount,
+		"GET /puddlewick/v1/accounts/{index}/queue":           requireSSZ((*call).getQueue),
+		"GET /puddlewick/v1/protocol":                         (*call).getProtocol,
+		"GET /puddlewick/v1/participation":                    (*call).getParticipation,
+		"GET /puddlewick/v1/blocks/{id}/manifest":             requireSSZ((*call).getBlockManifest),
+		"GET /puddlewick/v1/blocks/{id}/parts/{index}":        requireSSZ((*call).getBlockPart),
 		"GET /puddlewick/v1/blocks/{id}":                      requireSSZ((*call).getBlock),
 		"GET /puddlewick/v1/headers":                          requireSSZ((*call).getHeaders),
 		"GET /puddlewick/v1/states/{id}":                      requireSSZ((*call).getState),
@@ -177,7 +197,7 @@ func (s *Server) addRoutes() {
 	} {
 		method, path, _ := strings.Cut(pattern, " ")
 		s.addRoute(path, func(c *call) error {
-			if c.request.Method != method && (method != http.MethodGet || c.request.Method != http.MethodHead) {
+			if c.request.Method != method && (method != http.MethodGet || path == eventsPath || c.request.Method != http.MethodHead) {
 				c.writer.Header().Set("Allow", method)
 				return fail(http.StatusMethodNotAllowed, types.CodeMethodNotAllowed, "method=%s, expected %s", c.request.Method, method)
 			}
@@ -191,13 +211,14 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 	s.mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 		s.open.RLock()
 		defer s.open.RUnlock()
-		c := &call{Server: s, writer: writer, request: request, snapshot: s.node.GetSnapshot()}
-		controller := http.NewResponseController(writer)
-		_ = controller.SetWriteDeadline(time.Now().Add(responseTimeout))
+		paced := pacedWriter{writer}
+		defer paced.extendDeadline() // For the server's final flush.
+		c := &call{Server: s, writer: paced, request: request, snapshot: s.node.GetSnapshot()}
+		defer c.releaseBudgets()
 		if request.ContentLength != 0 {
-			_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
-		err := c.authenticate()
+		err := cmp.Or(c.authenticate(), c.parseQuery())
 		if err == nil {
 			err = handle(c)
 		}
@@ -205,6 +226,18 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 			c.writeError(err)
 		}
 	})
+}
+
+// parseQuery sets query, without the parameters whose values are empty (API-EDGE-1).
+func (c *call) parseQuery() (err error) {
+	c.query, err = url.ParseQuery(c.request.URL.RawQuery)
+	if err != nil {
+		return failMalformed("the query string does not parse: %v", err)
+	}
+	for name, values := range c.query {
+		c.query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" })
+	}
+	return nil
 }
 
 // authenticate implements API-AUTH-1.
@@ -233,6 +266,9 @@ func (c *call) authenticate() error {
 	}
 	if err != nil {
 		return fail(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", types.GetCode(err))
+	}
+	if c.member != c.node.GetHello().GetMember() && !slices.Contains(c.node.Options.HTTPMembers, c.member) && !c.node.Network.IsDevelopment {
+		return fail(http.StatusUnauthorized, types.CodeUnauthorized, "the token is of member=%d, expected this node's own or one in --http-members (API-AUTH-1)", c.member)
 	}
 	return nil
 }
@@ -274,23 +310,62 @@ func withFinality(data any, isFinalized bool) object {
 }
 
 func (c *call) writeSSZ(data []byte, isFinalized bool) error {
+	return c.copySSZ(bytes.NewReader(data), len(data), isFinalized)
+}
+
+func (c *call) copySSZ(source io.Reader, size int, isFinalized bool) error {
 	header := c.writer.Header()
 	header.Set("Content-Type", mediaSSZ)
-	header.Set("Content-Length", strconv.Itoa(len(data)))
+	header.Set("Content-Length", strconv.Itoa(size))
 	header.Set("Puddlewick-Finalized", strconv.FormatBool(isFinalized))
-	_, _ = c.writer.Write(data)
+	_, _ = io.Copy(c.writer, source)
 	return nil
 }
 
+// encodeSSZ answers with a finalized value that is in memory anyway.
+func (c *call) encodeSSZ(pointer any) error {
+	if err := c.reserveResponse(ssz.Measure(pointer)); err != nil {
+		return err
+	}
+	return c.writeSSZ(ssz.Encode(pointer), true)
+}
+
+// writeItems answers with a data array of count items and then the members in suffix. It encodes them in
+// chunks, because a whole response would take several times the memory of its source.
+func writeItems[T any](c *call, count int, getItem func(index int) T, suffix string) error {
+	c.writer.Header().Set("Content-Type", mediaJSON)
+	_, err := io.WriteString(c.writer, `{"data":[`)
+	var buffer bytes.Buffer
+	var items []T
+	for start := 0; start < count && err == nil; start += len(items) {
+		items = items[:0]
+		for index := start; index < min(count, start+responseChunkItems); index++ {
+			items = append(items, getItem(index))
+		}
+		buffer.Reset()
+		_ = json.NewEncoder(&buffer).Encode(items)
+		encoded := bytes.TrimSuffix(buffer.Bytes(), []byte("]\n"))
+		encoded[0] = ',' // In the place of the chunk's bracket.
+		if start == 0 {
+			encoded = encoded[1:]
+		}
+		_, err = c.writer.Write(encoded)
+	}
+	_, _ = io.WriteString(c.writer, "]"+suffix+"}\n")
+	return nil
+}
+
+// acceptsSSZ lets the most specific matching range decide.
 func acceptsSSZ(accept string) bool {
+	bestSpecificity, isAccepted := -1, accept == ""
 	for item := range strings.SplitSeq(accept, ",") {
 		media, parameters, _ := mime.ParseMediaType(item)
-		quality, err := strconv.ParseFloat(parameters["q"], 64)
-		if (media == mediaSSZ || media == "application/*" || media == "*/*") && (err != nil || quality > 0) {
-			return true
+		if specificity := slices.Index([]string{"*/*", "application/*", mediaSSZ}, media); specificity > bestSpecificity {
+			quality, err := strconv.ParseFloat(parameters["q"], 64)
+			bestSpecificity, isAccepted = specificity, err != nil || quality > 0
 		}
 	}
-	return accept == ""
+	return isAccepted
 }
 
 func requireSSZ(handle func(*call) error) func(*call) error {
@@ -300,17 +375,6 @@ func requireSSZ(handle func(*call) error) func(*call) error {
 		}
 		return handle(c)
 	}
-}
-
-// acquire takes one of slots until the returned function is called.
-func (c *call) acquire(slots chan struct{}) (release func(), err error) {
-	select {
-	case slots <- struct{}{}:
-		return func() { <-slots }, nil
-	case <-c.request.Context().Done():
-	case <-time.After(bodyTimeout / 2):
-	}
-	return nil, fail(http.StatusTooManyRequests, types.CodeRateLimited, "%d such requests are in progress", cap(slots))
 }
 
 func parseUint(name, text string) (uint64, error) {
@@ -327,11 +391,10 @@ func (c *call) parsePathUint(name string) (uint64, error) {
 
 // parseQueryUint returns a query parameter in low..high, or fallback if it is absent.
 func (c *call) parseQueryUint(name string, fallback, low, high uint64) (uint64, error) {
-	query := c.request.URL.Query()
-	if !query.Has(name) {
+	if c.query.Get(name) == "" {
 		return fallback, nil
 	}
-	value, err := parseUint(name, query.Get(name))
+	value, err := parseUint(name, c.query.Get(name))
 	if err == nil && (value < low || value > high) {
 		return 0, failMalformed("%s=%d, expected %d..%d", name, value, low, high)
 	}
@@ -339,7 +402,7 @@ func (c *call) parseQueryUint(name string, fallback, low, high uint64) (uint64, 
 }
 
 // requireReady implements API-READY-1.
-func (c *call) requireReady() error { return node.GetNotReadyError(c.snapshot.State) }
+func (c *call) requireReady() error { return c.snapshot.CheckReady() }
 
 // requirePin implements SYNC-PIN-1 for a request about finalized data. A node that is not pinned is
 // not ready.

@@ -6,7 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"io"
+	"math"
 	"mime"
 	"net/http"
 	"slices"
@@ -14,23 +14,17 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Limits of API-LIMIT-1, and the bound on the bodies in memory.
+// Limits of API-LIMIT-1, and the unit in which responses are encoded.
 const (
-	maxBatchItems        = 10_000
-	maxBodyBytes         = 8 << 20
-	maxBatchesInProgress = 16
-	responseChunkItems   = 128
-	// smallBodyBytes is the size up to which a body needs no slot, so that slow senders of large
-	// bodies cannot keep out ordinary requests.
-	smallBodyBytes = 64 << 10
+	maxBatchItems      = 10_000
+	maxBodyBytes       = 8 << 20
+	responseChunkItems = 128
 )
 
 // answer is a status or an item error.
@@ -49,8 +43,10 @@ type answer struct {
 }
 
 var (
-	retryableCodes = []types.Code{types.CodePoolFull, types.CodeNonceGap, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged}
-	resultNames    = [...]struct{ status, reason string }{
+	retryableCodes = []types.Code{
+		types.CodePoolFull, types.CodeRecipientNotFinalized, types.CodeNonceGap, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged, types.CodeUpgradeRequired,
+	}
+	resultNames = [...]struct{ status, reason string }{
 		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", "insufficient_funds"},
 		types.ResultUnknownRecipient: {"rejected", "unknown_recipient"}, types.ResultInactiveMember: {"rejected", "inactive_member"},
 	}
@@ -87,28 +83,15 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 	return formatted
 }
 
-// writeAnswers interleaves the answers for the well-formed items with the other items' errors. It
-// encodes them in chunks, because a whole response would take several times the memory of its request.
+// writeAnswers interleaves the answers for the well-formed items with the other items' errors.
 func (c *call) writeAnswers(itemErrors []error, answers []pool.Answer) error {
-	c.writer.Header().Set("Content-Type", mediaJSON)
-	var buffer bytes.Buffer
-	formatted, prefix := make([]answer, min(len(itemErrors), responseChunkItems)), `{"data":[`
-	for chunk := range slices.Chunk(itemErrors, responseChunkItems) {
-		for index, err := range chunk {
-			if err != nil {
-				formatted[index] = formatItemError(err)
-			} else {
-				formatted[index], answers = formatAnswer(&answers[0]), answers[1:]
-			}
+	return writeItems(c, len(itemErrors), func(index int) (formatted answer) {
+		if itemErrors[index] != nil {
+			return formatItemError(itemErrors[index])
 		}
-		buffer.Reset()
-		_ = json.NewEncoder(&buffer).Encode(formatted[:len(chunk)])
-		_, _ = io.WriteString(c.writer, prefix)
-		_, _ = c.writer.Write(bytes.Trim(buffer.Bytes(), "[]\n"))
-		prefix = ","
-	}
-	_, _ = io.WriteString(c.writer, "]}\n")
-	return nil
+		formatted, answers = formatAnswer(&answers[0]), answers[1:]
+		return formatted
+	}, "")
 }
 
 // withBody passes handle the request's body and its media type, which must be one of mediaTypes.
@@ -121,12 +104,14 @@ func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaT
 	if size > maxBodyBytes {
 		return tooLarge
 	}
-	if size < 0 || size > smallBodyBytes {
-		release, err := c.acquire(c.bodySlots)
-		if err != nil {
-			return err
-		}
-		defer release()
+	budget, reservedBytes := c.getMemberLimits().largeBodies, size
+	if size < 0 {
+		reservedBytes = maxBodyBytes
+	} else if size <= smallBodyBytes {
+		budget = c.getMemberLimits().smallBodies
+	}
+	if err := c.reserveBudget(budget, reservedBytes); err != nil {
+		return err
 	}
 	body := bytes.NewBuffer(make([]byte, 0, max(size, 0)+bytes.MinRead))
 	_, err := body.ReadFrom(http.MaxBytesReader(c.writer, c.request.Body, maxBodyBytes))
@@ -150,7 +135,7 @@ func checkItemCount(count int) error {
 // parseArray passes each element of a JSON array to parseItem and returns their errors.
 func parseArray(body []byte, parseItem func(json.RawMessage) error) (itemErrors []error, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
-	if token, _ := decoder.Token(); token != json.Delim('[') || !json.Valid(body) {
+	if token, _ := decoder.Token(); token != json.Delim('[') {
 		return nil, failMalformed("the body is not a JSON array")
 	}
 	for decoder.More() && len(itemErrors) <= maxBatchItems {
@@ -159,6 +144,9 @@ func parseArray(body []byte, parseItem func(json.RawMessage) error) (itemErrors 
 			return nil, failMalformed("item %d: %v", len(itemErrors), err)
 		}
 		itemErrors = append(itemErrors, parseItem(item))
+	}
+	if rest := bytes.Trim(body[decoder.InputOffset():], " \t\r\n"); len(itemErrors) <= maxBatchItems && string(rest) != "]" {
+		return nil, failMalformed("the body does not end with its JSON array")
 	}
 	return itemErrors, checkItemCount(len(itemErrors))
 }
@@ -176,12 +164,13 @@ var transferFields = []struct {
 
 // parseTransfer implements SUBMIT-1.
 func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error) {
-	var values map[string]any
+	var values map[string]json.RawMessage
 	if json.Unmarshal(item, &values) != nil {
 		return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	for _, field := range transferFields {
-		text, _ := values[field.name].(string)
+		var text string
+		_ = json.Unmarshal(values[field.name], &text) // Anything but a string leaves it empty.
 		if target := record[field.start:field.end]; !field.isInteger {
 			if jsontext.ParseFixed(text, target) != nil {
 				return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a 0x hex string of %d bytes", field.name, len(target))
@@ -219,14 +208,9 @@ func (c *call) takeRate(count int) error {
 	if !c.hasTLS {
 		return nil
 	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	limit := c.node.Options.HTTPRateLimit
-	if c.limiters[c.member] == nil {
-		c.limiters[c.member] = rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))
-	}
-	if !c.limiters[c.member].AllowN(time.Now(), count) {
-		return fail(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second", c.member, limit)
+	isAllowed := c.getMemberLimits().transfers.AllowN(time.Now(), count)
+	if !isAllowed {
+		return fail(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d exceeds http-rate-limit=%d transfers a second", c.member, c.node.Options.HTTPRateLimit)
 	}
 	return nil
 }
@@ -240,7 +224,7 @@ func (c *call) postTransfers() error {
 		if err := c.takeRate(len(itemErrors)); err != nil {
 			return err
 		}
-		answers, err := c.node.SubmitTransfers(transfers)
+		answers, err := c.node.Transfers.SubmitTransfers(transfers)
 		if err != nil {
 			return err
 		}
@@ -253,7 +237,7 @@ func (c *call) getTransfer() error {
 	if err := jsontext.ParseFixed(c.request.PathValue("id"), id[:]); err != nil {
 		return failMalformed("id: %v", err)
 	}
-	answers, err := c.node.GetStatuses([]types.TransferID{id})
+	answers, err := c.node.Transfers.GetStatuses([]types.TransferID{id})
 	if err != nil {
 		return err
 	}
@@ -279,7 +263,7 @@ func (c *call) postStatuses() error {
 		if err != nil {
 			return err
 		}
-		answers, err := c.node.GetStatuses(ids)
+		answers, err := c.node.Transfers.GetStatuses(ids)
 		if err != nil {
 			return err
 		}
@@ -293,9 +277,25 @@ func (c *call) postOperation() error {
 		if err != nil {
 			return failMalformed("%v", err)
 		}
-		if err := c.node.SubmitOperation(signed); err != nil {
+		if err := c.node.Gossip.SubmitOperation(signed); err != nil {
 			return err
 		}
 		return c.writeData(object{"root": jsontext.FormatRoot(ssz.ComputeRoot(&signed.Operation))})
 	}, mediaSSZ)
+}
+
+func (c *call) getQueue() error {
+	sender, senderErr := c.parsePathUint("index")
+	firstNonce, nonceErr := c.parseQueryUint("from_nonce", 0, 0, math.MaxUint64)
+	if err := cmp.Or(senderErr, nonceErr); err != nil {
+		return err
+	}
+	if err := c.reserveResponse(maxBatchItems * types.TransferSize); err != nil {
+		return err
+	}
+	transfers, err := c.node.Transfers.ReadQueue(sender, firstNonce, maxBatchItems)
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(transfers, false)
 }

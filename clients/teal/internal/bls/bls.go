@@ -3,7 +3,6 @@
 package bls
 
 import (
-	"crypto/rand"
 	"errors"
 
 	blst "github.com/supranational/blst/bindings/go"
@@ -14,8 +13,6 @@ const (
 	SignatureTag  = "BLS_SIG_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 	PossessionTag = "BLS_POP_BLS12381G2_XMD:SHA-256_SSWU_RO_POP_"
 )
-
-const coefficientBits = 64
 
 type (
 	// PublicKey is a point of G1.
@@ -85,32 +82,12 @@ func VerifyPossession(key *PublicKey, encoded []byte) bool {
 	return err == nil && Verify(key, &Message{*blst.HashToG2(key.Compress(), []byte(PossessionTag)).ToAffine()}, proof)
 }
 
-// VerifyEach reports for each i whether signatures[i] is the signature of message by keys[i]. It
-// checks one random linear combination, and bisects if that fails.
-func VerifyEach(keys []PublicKey, message *Message, signatures []Signature) []bool {
-	isValid := make([]bool, len(keys))
-	if len(keys) > 0 {
-		verifyRange(keys, message, signatures, isValid)
+// ParsePoint parses an uncompressed point of the curve (CRYPTO-BLS-3). It does not check the subgroup,
+// so that a sum pays for one check. It returns nil for any other encoding.
+func ParsePoint(data *[192]byte) *Signature {
+	const compressionAndSignFlags = 0xa0
+	if data[0]&compressionAndSignFlags != 0 {
+		return nil
 	}
-	return isValid
-}
-
-func verifyRange(keys []PublicKey, message *Message, signatures []Signature, isValid []bool) {
-	if len(keys) == 1 {
-		isValid[0] = Verify(&keys[0], message, &signatures[0])
-		return
-	}
-	coefficients := make([]byte, len(keys)*coefficientBits/8)
-	rand.Read(coefficients)
-	key := blst.P1Affines(keys).Mult(coefficients, coefficientBits).ToAffine()
-	signature := blst.P2Affines(signatures).Mult(coefficients, coefficientBits).ToAffine()
-	if Verify(key, message, signature) {
-		for index := range isValid {
-			isValid[index] = !IsInfinity(&keys[index])
-		}
-		return
-	}
-	half := len(keys) / 2
-	verifyRange(keys[:half], message, signatures[:half], isValid[:half])
-	verifyRange(keys[half:], message, signatures[half:], isValid[half:])
+	return new(Signature).Deserialize(data[:])
 }

@@ -3,11 +3,8 @@ package bls
 import (
 	"bytes"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
-
-	blst "github.com/supranational/blst/bindings/go"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/testvectors"
 )
@@ -92,19 +89,4 @@ func TestPublicAggregationVectors(t *testing.T) {
 			t.Errorf("sum=%x, expected %s", sum, vector.Output)
 		}
 	})
-}
-
-func TestVerifyEachFindsSwappedSignatures(t *testing.T) {
-	data := []byte("vote")
-	keys, signatures := make([]PublicKey, 9), make([]Signature, 9)
-	for index := range keys {
-		secret := blst.KeyGen(bytes.Repeat([]byte{byte(index)}, 32))
-		keys[index].From(secret)
-		signatures[index] = *new(Signature).Sign(secret, data, []byte(SignatureTag))
-	}
-	signatures[2], signatures[7] = signatures[7], signatures[2]
-	expected := []bool{true, true, false, true, true, true, true, false, true}
-	if actual := VerifyEach(keys, HashMessage(data), signatures); !slices.Equal(actual, expected) {
-		t.Errorf("valid=%v, expected %v", actual, expected)
-	}
 }

@@ -11,13 +11,14 @@ import (
 )
 
 const (
-	maxAnnouncedRoots = 4
+	maxAnnouncedRoots = 8
 	// announceDelayDivisor leaves a margin for a late timer below the 1/240 of a slot of PART-HAVE-1.
 	announceDelayDivisor = 300
 )
 
 // HandleHave records a peer's announcement, whose manifest may be unknown (PART-HAVE-1).
-func (e *Exchange) HandleHave(peer types.EdKey, set *wire.PartSet) {
+func (e *Exchange) HandleHave(peer types.EdKey, member uint64, set *wire.PartSet) {
+	e.members[peer] = member
 	sets := e.announcements[peer]
 	if index := slices.IndexFunc(sets, func(other wire.PartSet) bool { return other.BlockRoot == set.BlockRoot }); index >= 0 {
 		sets[index] = *set

@@ -14,6 +14,8 @@ import (
 const (
 	maxAssemblies       = 4
 	assemblyLifeSlots   = 2
+	previewLifeSlots    = 3
+	queuedLifeSlots     = 8
 	idleAssemblyDivisor = 2
 	syncDelayDivisor    = 3
 )
@@ -22,7 +24,11 @@ const (
 type assembly struct {
 	root     types.Root
 	manifest *types.BlockManifest
-	verified ssz.Bitlist
+	// A preview has a manifest with only its slot, count and part roots.
+	isPreview bool
+	// partIndices maps each part root to its last position.
+	partIndices map[types.Root]int
+	verified    ssz.Bitlist
 	// transfers and hashes have the size of the whole block once a part has arrived. The bytes of a
 	// verified part never change, so the import and the writers of parts share them.
 	transfers types.Transfers
@@ -70,8 +76,17 @@ func (e *Exchange) findAssembly(root types.Root) *assembly {
 }
 
 func (e *Exchange) getExpiry(current *assembly) time.Time {
+	if current.isPreview { // ExpirePreviews normally comes first.
+		return current.acceptedAt.Add(previewLifeSlots * e.slotDuration)
+	}
+	if !current.isComplete() {
+		return current.grownAt.Add(assemblyLifeSlots * e.slotDuration)
+	}
 	expiry, idleExpiry := current.acceptedAt.Add(assemblyLifeSlots*e.slotDuration), current.usedAt.Add(e.slotDuration/idleAssemblyDivisor)
-	if current.isComplete() && idleExpiry.Before(expiry) {
+	if current.isNeeded { // The block is in the import queue.
+		return current.grownAt.Add(queuedLifeSlots * e.slotDuration)
+	}
+	if idleExpiry.Before(expiry) {
 		return idleExpiry
 	}
 	return expiry
@@ -81,27 +96,67 @@ func (e *Exchange) getExpiry(current *assembly) time.Time {
 // nil, or all of the block's: they complete the assembly, even an existing one, and the caller imports
 // the block itself.
 func (e *Exchange) StartAssembly(manifest *types.BlockManifest, transfers types.Transfers, now time.Time) {
-	root, partCount := manifest.Block.Header.ComputeRoot(), len(manifest.PartRoots)
+	root := manifest.Block.Header.ComputeRoot()
 	current := e.findAssembly(root)
 	if current == nil {
-		if len(e.assemblies) == maxAssemblies {
-			lowest := slices.MinFunc(e.assemblies, func(a, b *assembly) int { return cmp.Compare(a.getSlot(), b.getSlot()) })
+		blocks := slices.DeleteFunc(slices.Clone(e.assemblies), func(other *assembly) bool { return other.isPreview })
+		if len(blocks) == maxAssemblies {
+			lowest := slices.MinFunc(blocks, func(a, b *assembly) int { return cmp.Compare(a.getSlot(), b.getSlot()) })
 			if lowest.getSlot() >= manifest.Block.Header.Slot {
 				return
 			}
 			e.assemblies = slices.DeleteFunc(e.assemblies, func(other *assembly) bool { return other == lowest })
 		}
-		current = &assembly{
-			root: root, manifest: manifest, verified: ssz.NewBitlist(partCount), isNeeded: true,
-			requestOrder: e.random.Perm(partCount), links: map[types.EdKey]*link{}, acceptedAt: now, grownAt: now,
-		}
-		e.assemblies = append(e.assemblies, current)
+		current = e.addAssembly(root, manifest, now)
 	}
-	if transfers != nil && !current.isComplete() {
-		current.transfers, current.hashes = transfers, nil
-		for index := range partCount {
+	e.fillAssembly(current, transfers, nil, now)
+}
+
+func (e *Exchange) addAssembly(root types.Root, manifest *types.BlockManifest, now time.Time) *assembly {
+	partCount := len(manifest.PartRoots)
+	added := &assembly{
+		root: root, manifest: manifest, verified: ssz.NewBitlist(partCount), isNeeded: true, partIndices: make(map[types.Root]int, partCount),
+		requestOrder: e.random.Perm(partCount), links: map[types.EdKey]*link{}, acceptedAt: now, grownAt: now,
+	}
+	for index, partRoot := range manifest.PartRoots {
+		added.partIndices[partRoot] = index
+	}
+	e.assemblies = append(e.assemblies, added)
+	return added
+}
+
+// fillAssembly completes an assembly with transfers or, if that is nil, copies the parts that the others have.
+func (e *Exchange) fillAssembly(current *assembly, transfers types.Transfers, hashes []types.Root, now time.Time) {
+	if current.isComplete() {
+		return
+	}
+	if transfers != nil {
+		current.transfers, current.hashes = transfers, hashes
+	}
+	for index, partRoot := range current.manifest.PartRoots {
+		if transfers != nil {
 			e.markVerified(current, index, now)
+		} else if part, partHashes := e.FindPart(partRoot); part != nil {
+			e.storePart(current, index, part, partHashes, now)
 		}
+	}
+}
+
+// storePart copies a part that has the root at index, and queues the block if that completes it.
+func (e *Exchange) storePart(current *assembly, index int, transfers types.Transfers, hashes []types.Root, now time.Time) {
+	count := int(current.manifest.TransferCount)
+	if current.isPreview && !current.isNeeded || current.verified.Get(index) || transfers.Len() != min(types.PartTransfers, count-index*types.PartTransfers) {
+		return
+	}
+	if current.transfers == nil {
+		current.transfers, current.hashes = make(types.Transfers, count*types.TransferSize), make([]types.Root, count)
+	}
+	copy(current.transfers.GetPart(index), transfers)
+	copy(current.hashes[index*types.PartTransfers:], hashes)
+	e.markVerified(current, index, now)
+	if current.isComplete() && current.isNeeded && !current.isPreview {
+		e.completed = append(e.completed, current.manifest.BuildBlock(current.transfers, current.hashes))
+		current.hashes = nil
 	}
 }
 
@@ -143,25 +198,33 @@ func (e *Exchange) FindManifest(peer types.EdKey, part *wire.BlockPart) *types.B
 	return current.manifest
 }
 
-// AddPart copies a part that passed VerifyPart with the result hashes. It returns the block if it is
-// now complete and must be imported, and otherwise nil.
-func (e *Exchange) AddPart(peer types.EdKey, part *wire.BlockPart, hashes []types.Root, now time.Time) *types.SignedBlock {
+// AddPart copies a part that passed VerifyPart with the result hashes into every assembly that has its
+// root. For a part of a preview it returns the read-only copy, and otherwise nil.
+func (e *Exchange) AddPart(peer types.EdKey, part *wire.BlockPart, hashes []types.Root, now time.Time) types.Transfers {
 	manifest := e.FindManifest(peer, part)
 	if manifest == nil {
 		return nil
 	}
 	current, index := e.findAssembly(part.BlockRoot), int(part.Index)
-	if current.transfers == nil {
-		current.transfers, current.hashes = make(types.Transfers, manifest.TransferCount*types.TransferSize), make([]types.Root, manifest.TransferCount)
-	}
-	copy(current.transfers.GetPart(index), part.Transfers)
-	copy(current.hashes[index*types.PartTransfers:], hashes)
 	current.links[peer].waitingSince = now
-	e.markVerified(current, index, now)
-	if !current.isComplete() || !current.isNeeded {
+	e.storePart(current, index, part.Transfers, hashes, now)
+	for _, other := range e.assemblies {
+		if otherIndex, found := other.partIndices[manifest.PartRoots[index]]; found {
+			e.storePart(other, otherIndex, part.Transfers, hashes, now)
+		}
+	}
+	if !current.isPreview || !current.isNeeded {
 		return nil
 	}
-	block := manifest.BuildBlock(current.transfers, current.hashes)
-	current.hashes = nil
-	return block
+	return current.transfers.GetPart(index)
+}
+
+// ListAssembling returns the headers of the needed blocks that lack parts.
+func (e *Exchange) ListAssembling() (headers []types.BlockHeader) {
+	for _, current := range e.assemblies {
+		if current.isNeeded && !current.isPreview && !current.isComplete() {
+			headers = append(headers, current.manifest.Block.Header)
+		}
+	}
+	return headers
 }

@@ -17,14 +17,15 @@ import (
 // Exchange is one node's side of the part exchange. It is not safe for concurrent use. The caller
 // passes only frames of authenticated peers, and calls Poll after each change.
 type Exchange struct {
-	config       *types.Config
 	slotDuration time.Duration
 	random       *rand.Rand
 	assemblies   []*assembly // Oldest first.
 	// announcements has each peer's latest have for its latest roots, oldest root first.
 	announcements map[types.EdKey][]wire.PartSet
 	// slowUntil outlives a connection, so that reconnecting does not clear it.
-	slowUntil map[types.EdKey]time.Time
+	slowUntil map[uint64]time.Time   // By member.
+	members   map[types.EdKey]uint64 // Of the peers that have announced.
+	completed []*types.SignedBlock
 }
 
 // Message is a have or a request that the caller must send.
@@ -37,6 +38,8 @@ type Message struct {
 // Actions is the result of Poll.
 type Actions struct {
 	Messages []Message
+	// Blocks have become complete and must be imported.
+	Blocks []*types.SignedBlock
 	// NextPoll is when Poll is due if nothing changes. It is zero without an assembly.
 	NextPoll time.Time
 }
@@ -55,14 +58,15 @@ func (a *Actions) checkDeadline(deadline, now time.Time) bool {
 // NewExchange returns an exchange without assemblies. random orders the requests.
 func NewExchange(config *types.Config, random *rand.Rand) *Exchange {
 	return &Exchange{
-		config: config, slotDuration: config.GetDuration(1), random: random,
-		announcements: map[types.EdKey][]wire.PartSet{}, slowUntil: map[types.EdKey]time.Time{},
+		slotDuration: config.GetDuration(1), random: random,
+		announcements: map[types.EdKey][]wire.PartSet{}, slowUntil: map[uint64]time.Time{}, members: map[types.EdKey]uint64{},
 	}
 }
 
 // Poll applies the timeouts and returns the frames that are due.
 func (e *Exchange) Poll(livePeers iter.Seq[*wire.PeerStatus], now time.Time) (actions Actions) {
-	maps.DeleteFunc(e.slowUntil, func(_ types.EdKey, until time.Time) bool { return !now.Before(until) })
+	actions.Blocks, e.completed = e.completed, nil
+	maps.DeleteFunc(e.slowUntil, func(_ uint64, until time.Time) bool { return !now.Before(until) })
 	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return actions.checkDeadline(e.getExpiry(current), now) })
 	for _, current := range e.assemblies {
 		e.announceParts(current, livePeers, now, &actions)
@@ -78,6 +82,7 @@ func (e *Exchange) Poll(livePeers iter.Seq[*wire.PeerStatus], now time.Time) (ac
 // RemovePeer forgets a disconnected peer's announcements, outstanding parts and queued parts.
 func (e *Exchange) RemovePeer(peer types.EdKey) {
 	delete(e.announcements, peer)
+	delete(e.members, peer)
 	for _, current := range e.assemblies {
 		if removed := current.links[peer]; removed != nil {
 			removed.outstanding, removed.queued = nil, nil
@@ -86,10 +91,10 @@ func (e *Exchange) RemovePeer(peer types.EdKey) {
 }
 
 // Measure returns the approximate bytes of the assemblies, and their limit.
-func (e *Exchange) Measure() (size, limit int) {
+func (e *Exchange) Measure(blockLimit int) (size, limit int) {
 	const hashBytes = len(types.Root{})
 	for _, current := range e.assemblies {
 		size += ssz.Measure(current.manifest) + len(current.transfers) + len(current.hashes)*hashBytes
 	}
-	return size, maxAssemblies * (e.config.GetMaxBlockBytes() + (int(e.config.MaxTransfersPerBlock)+types.MaxParts)*hashBytes)
+	return size, (maxAssemblies + previewLifeSlots) * (types.GetMaxBlockBytes(blockLimit) + (blockLimit+types.MaxParts)*hashBytes)
 }

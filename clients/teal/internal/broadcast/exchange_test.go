@@ -89,7 +89,7 @@ func (f *fixture) startBlock(slot uint64, partCount int, announcers ...types.EdK
 	block := newTestBlock(slot, partCount)
 	f.StartAssembly(block.manifest, nil, f.now)
 	for _, peer := range announcers {
-		f.HandleHave(peer, block.getFullSet())
+		f.HandleHave(peer, uint64(peer[0]), block.getFullSet())
 	}
 	return block
 }
@@ -101,7 +101,10 @@ func (f *fixture) deliverParts(peer types.EdKey, block *testBlock, indices ...in
 		if err != nil {
 			f.t.Fatal(err)
 		}
-		assembled = f.AddPart(peer, block.getPart(index), hashes, f.now)
+		f.AddPart(peer, block.getPart(index), hashes, f.now)
+	}
+	if len(f.completed) > 0 {
+		assembled, f.completed = f.completed[0], nil
 	}
 	return assembled
 }
@@ -122,10 +125,10 @@ func TestEachPartIsRequestedOnceWithinTheWindow(t *testing.T) {
 	}
 }
 
-func TestHaveBeforeManifestIsKeptForFourRoots(t *testing.T) {
+func TestHaveBeforeManifestIsKeptForEightRoots(t *testing.T) {
 	f := newFixture(t)
-	for slot := range uint64(5) {
-		f.HandleHave(peerA, newTestBlock(slot, 2).getFullSet())
+	for slot := range uint64(9) {
+		f.HandleHave(peerA, uint64(peerA[0]), newTestBlock(slot, 2).getFullSet())
 	}
 	f.startBlock(0, 2)
 	f.expectRequests(0, 0)
@@ -137,7 +140,7 @@ func TestWithholdingPeerTimesOutAndBecomesSlow(t *testing.T) {
 	f := newFixture(t)
 	block := f.startBlock(1, 2, peerA)
 	f.expectRequests(2, 0)
-	f.HandleHave(peerB, block.getFullSet())
+	f.HandleHave(peerB, uint64(peerB[0]), block.getFullSet())
 	f.expectRequests(0, 0)
 	f.advanceToNextPoll(slotDuration / 6)
 	f.expectRequests(0, 2)
@@ -150,7 +153,7 @@ func TestWithholdingPeerTimesOutAndBecomesSlow(t *testing.T) {
 
 	block = f.startBlock(3, 2, peerA)
 	f.expectRequests(2, 0)
-	f.HandleHave(peerB, block.getFullSet())
+	f.HandleHave(peerB, uint64(peerB[0]), block.getFullSet())
 	f.advanceToNextPoll(slotDuration / 24)
 	f.expectRequests(0, 2)
 }
@@ -159,7 +162,7 @@ func TestPeerThatDeliversOnePartAtATimeTimesOut(t *testing.T) {
 	f := newFixture(t)
 	block := f.startBlock(1, 8, peerA)
 	f.expectRequests(8, 0)
-	f.HandleHave(peerB, block.getFullSet())
+	f.HandleHave(peerB, uint64(peerB[0]), block.getFullSet())
 	for index := range 2 {
 		f.now = f.now.Add(slotDuration / 8)
 		f.deliverParts(peerA, block, index)
@@ -179,8 +182,8 @@ func TestWrongPartIsRejectedAndRequestedElsewhere(t *testing.T) {
 		}
 	}
 	f.RemovePeer(peerA)
-	f.HandleHave(peerA, block.getFullSet())
-	f.HandleHave(peerB, block.getFullSet())
+	f.HandleHave(peerA, uint64(peerA[0]), block.getFullSet())
+	f.HandleHave(peerB, uint64(peerB[0]), block.getFullSet())
 	f.expectRequests(0, 3)
 }
 
@@ -188,7 +191,7 @@ func TestUnexpectedPartsAndSetsAreDropped(t *testing.T) {
 	f := newFixture(t)
 	block := f.startBlock(1, 2, peerA)
 	wrongLength := &wire.PartSet{BlockRoot: block.root, Parts: ssz.Bitlist{0b1111}}
-	f.HandleHave(peerB, wrongLength)
+	f.HandleHave(peerB, uint64(peerB[0]), wrongLength)
 	f.expectRequests(2, 0)
 	f.deliverParts(peerA, block, 0)
 	if f.FindManifest(peerB, block.getPart(1)) != nil || f.FindManifest(peerA, block.getPart(0)) != nil ||
@@ -217,7 +220,7 @@ func TestAssemblyLimitAndExpiry(t *testing.T) {
 	f.expectRequests(0, 0)
 	f.advanceToNextPoll(2 * slotDuration)
 	f.expectRequests(0, 0)
-	if size, _ := f.Measure(); size != 0 || !f.nextPoll.IsZero() {
+	if size, _ := f.Measure(0); size != 0 || !f.nextPoll.IsZero() {
 		t.Errorf("size=%d and next poll=%v after two slots, expected neither", size, f.nextPoll)
 	}
 }
@@ -254,6 +257,7 @@ func TestPartIsServedOnceUntilTheAssemblyIsIdle(t *testing.T) {
 	if f.HandleRequest(peerA, block.getFullSet()) {
 		t.Error("parts were queued again after a reconnection (PART-SERVE-1)")
 	}
+	f.StopRequests(block.getFullSet().BlockRoot) // The block leaves the import queue.
 	f.expectRequests(0, 0)
 	f.advanceToNextPoll(slotDuration / 2)
 	f.expectRequests(0, 0)
@@ -267,7 +271,7 @@ func FuzzManifest(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encodedManifest, encodedPart []byte) {
 		manifest, manifestErr := types.Decode[types.BlockManifest](encodedManifest)
 		part, partErr := types.Decode[wire.BlockPart](encodedPart)
-		if manifestErr != nil || partErr != nil || manifest.CheckForm(&types.Config{MaxTransfersPerBlock: types.PartTransfers}) != nil {
+		if manifestErr != nil || partErr != nil || manifest.CheckForm(1) != nil {
 			return
 		}
 		if hashes, err := manifest.VerifyPart(0, part.Transfers); err == nil {

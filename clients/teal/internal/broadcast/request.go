@@ -43,7 +43,7 @@ func (e *Exchange) expireRequests(current *assembly, now time.Time, actions *Act
 		hasTimedOut := actions.checkDeadline(other.waitingSince.Add(e.slotDuration/deliveryTimeoutDivisor), now) ||
 			actions.checkDeadline(other.outstanding[oldest].sentAt.Add(e.slotDuration/partTimeoutDivisor), now)
 		if hasTimedOut {
-			e.slowUntil[peer] = now.Add(slowPeerSlots * e.slotDuration)
+			e.slowUntil[e.members[peer]] = now.Add(slowPeerSlots * e.slotDuration)
 		}
 		for index := oldest; index < len(other.outstanding); index++ {
 			pending := &other.outstanding[index]
@@ -83,17 +83,10 @@ func (e *Exchange) requestParts(current *assembly, now time.Time, actions *Actio
 	var sources []source
 	for peer := range e.announcements {
 		if announced := e.getAnnounced(peer, current); announced != nil && !isSubset(announced, current.verified) {
-			sources = append(sources, source{current.openLink(peer), peer, now.Before(e.slowUntil[peer]), announced, ssz.NewBitlist(current.countParts())})
+			sources = append(sources, source{current.openLink(peer), peer, now.Before(e.slowUntil[e.members[peer]]), announced, ssz.NewBitlist(current.countParts())})
 		}
 	}
-	covered := slices.Clone(current.verified)
-	for _, other := range current.links {
-		for _, pending := range other.outstanding {
-			if !pending.isOverdue {
-				covered.Set(pending.index)
-			}
-		}
-	}
+	covered := e.findCovered(current)
 	for _, index := range current.requestOrder {
 		if covered.Get(index) {
 			continue
@@ -112,4 +105,23 @@ func (e *Exchange) requestParts(current *assembly, now time.Time, actions *Actio
 			actions.Messages = append(actions.Messages, Message{asked.peer, wire.KindPartRequest, wire.PartSet{BlockRoot: current.root, Parts: asked.selected}})
 		}
 	}
+}
+
+// findCovered returns the parts of an assembly that it has, or that any assembly is about to receive.
+func (e *Exchange) findCovered(current *assembly) ssz.Bitlist {
+	covered := slices.Clone(current.verified)
+	for _, other := range e.assemblies {
+		for _, peer := range other.links {
+			for _, pending := range peer.outstanding {
+				index, found := pending.index, true
+				if other != current {
+					index, found = current.partIndices[other.manifest.PartRoots[pending.index]]
+				}
+				if found && !pending.isOverdue && other.isNeeded {
+					covered.Set(index)
+				}
+			}
+		}
+	}
+	return covered
 }

@@ -17,6 +17,7 @@ import (
 
 const (
 	knownSetEntries      = 16
+	scheduleEntries      = 64
 	verifiedBlockEntries = 16
 	branchLifetimeSlots  = 64
 	// snapshotIntervalBlocks bounds the replay of unfinalized blocks after a restart (NODE-STORE-4).
@@ -28,6 +29,7 @@ type Entry struct {
 	Root      types.Root
 	Header    types.BlockHeader
 	Justified types.Justified
+	Version   types.Version
 
 	parent     *Entry
 	sequence   uint64 // The order of import.
@@ -67,13 +69,15 @@ type Chain struct {
 	finalizedChunkRoots types.ChunkRoots
 	checkpoint          types.BlockHeader
 	waiting             *verifiedProof
-	highestSourceSlot   uint64
+	proofSlots          ProofSlots
 	sets                proof.SetHistory
 
 	committees     *lru.Cache[types.Root, *committee.Committee]
 	verifiedBlocks *lru.Cache[types.Root, struct{}]
 	signatureCache *state.SignatureCache
-	certificates   []heldCertificate
+	schedules      *lru.Cache[types.Root, *committee.Schedule] // By block root.
+	certificates   []cachedCertificate
+	highest        *highestCertificate
 	failures       failureSet
 	events         []Event
 }
@@ -82,7 +86,7 @@ func newChain(parameters Parameters) *Chain {
 	return &Chain{
 		Parameters: parameters, sets: proof.NewSetHistory(parameters.Verifier, parameters.GenesisSet),
 		committees: lru.New[types.Root, *committee.Committee](knownSetEntries), verifiedBlocks: lru.New[types.Root, struct{}](verifiedBlockEntries),
-		failures: newFailureSet(), signatureCache: state.NewSignatureCache(),
+		schedules: lru.New[types.Root, *committee.Schedule](scheduleEntries), failures: newFailureSet(), signatureCache: state.NewSignatureCache(),
 	}
 }
 
@@ -100,7 +104,7 @@ func (c *Chain) reset(block *types.SignedBlock, postState *state.State, finality
 }
 
 func (c *Chain) setFinalizedBlock(header *types.BlockHeader, postState *state.State) {
-	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified}
+	entry := &Entry{Root: header.ComputeRoot(), Header: *header, Justified: postState.Core.Justified, Version: postState.Core.GetUpgrade().GetVersion(header.Slot)}
 	c.entries, c.headChain = map[types.Root]*Entry{entry.Root: entry}, []*Entry{entry}
 	if c.main != nil { // The existing Merkle trees are valid for the records that are equal.
 		c.releaseSide()
@@ -120,6 +124,19 @@ func (c *Chain) GetFinalized() *Entry { return c.headChain[0] }
 
 // GetEntry returns a block of the tree, or nil.
 func (c *Chain) GetEntry(root types.Root) *Entry { return c.entries[root] }
+
+// ListCompetitors returns the other blocks of the tree that have the slot of header.
+func (c *Chain) ListCompetitors(header *types.BlockHeader) (competitors []*Entry) {
+	if len(c.entries) == len(c.headChain) && (header.Slot > c.GetHead().Header.Slot || *header == c.GetHead().Header) {
+		return nil
+	}
+	for _, entry := range c.entries {
+		if entry.Header.Slot == header.Slot && entry.Header != *header {
+			competitors = append(competitors, entry)
+		}
+	}
+	return competitors
+}
 
 // MeasureTree returns the approximate bytes of the tree's index. It grows by one entry for each
 // unfinalized block and is the one exception of NODE-MEMORY-1.
@@ -148,6 +165,44 @@ func (c *Chain) GetCommittee(setsRoot types.Root) *committee.Committee {
 	return voters
 }
 
+// FindSchedule returns the schedule of an entry's post-state, or nil if that would take a replay.
+func (c *Chain) FindSchedule(entry *Entry) *committee.Schedule {
+	switch entry {
+	case c.main.entry:
+		return c.main.state.GetSchedule()
+	case c.GetFinalized():
+		return c.finalizedState.GetSchedule()
+	}
+	schedule, _ := c.schedules.Get(entry.Root)
+	return schedule
+}
+
+// LoadSchedule is FindSchedule with the replay.
+func (c *Chain) LoadSchedule(entry *Entry) (*committee.Schedule, error) {
+	if schedule := c.FindSchedule(entry); schedule != nil {
+		return schedule, nil
+	}
+	position, err := c.openCursor(entry)
+	if err != nil {
+		return nil, err
+	}
+	schedule := position.state.GetSchedule()
+	c.schedules.Put(entry.Root, schedule)
+	c.committees.Put(schedule.Root, schedule.Committee)
+	return schedule, c.restoreMain()
+}
+
+// GetSignatureCache returns the cache that imports consult.
+func (c *Chain) GetSignatureCache() *state.SignatureCache { return c.signatureCache }
+
+// GetBlockLimit returns the head state's block limit.
+func (c *Chain) GetBlockLimit() int { return c.main.state.Core.GetBlockLimit(&c.Verifier.Config) }
+
+// IsProcessed reports whether a block is in the tree, has failed or is a failed descendant.
+func (c *Chain) IsProcessed(root types.Root) bool {
+	return c.entries[root] != nil || c.GetFailure(root) != nil
+}
+
 func (c *Chain) isOnHeadChain(entry *Entry) bool {
 	index := entry.Header.Height - c.GetFinalized().Header.Height
 	return index < uint64(len(c.headChain)) && c.headChain[index] == entry
@@ -170,12 +225,12 @@ func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, err
 }
 
 // Import adds a block to the tree (FC-IMPORT-1 to FC-IMPORT-5) with all its effects. A rejected
-// block is noted if it fails or is a follower (FC-DIVERGE-1).
+// block is noted if it fails or is a failed descendant (FC-DIVERGE-1).
 func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 	c.ExpireCertificates(nowMs)
 	parent, err := c.checkImport(&block.Header, nowMs)
 	if types.GetCode(err) == types.CodeUnknownParent {
-		if fatal := c.NoteFollower(block); fatal != nil {
+		if fatal := c.NoteFailedDescendant(block); fatal != nil {
 			return fatal
 		}
 	}
@@ -193,21 +248,16 @@ func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 }
 
 func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64) error {
-	// The signature comes before any replay, unless the parent's sets were dropped.
-	var position *cursor
-	var err error
-	voters := c.GetCommittee(parent.Header.SetsRoot)
-	if voters == nil {
-		position, err = c.openCursor(parent)
-		if err != nil {
-			return err
-		}
-		voters = position.state.GetCommittee()
-	}
-	if err := state.CheckSigned(c.Verifier, &parent.Header, voters, block); err != nil {
+	// The signature comes before any replay, unless the parent's schedule was dropped.
+	schedule, err := c.LoadSchedule(parent)
+	if err != nil {
 		return err
 	}
-	position, err = c.openCursor(parent)
+	if err := state.CheckSigned(c.Verifier, &parent.Header, schedule, block); err != nil {
+		return err
+	}
+	voters := schedule.Committee
+	position, err := c.openCursor(parent)
 	if err != nil {
 		return err
 	}
@@ -218,14 +268,19 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 		return err
 	}
 	postState := position.state
-	entry := c.addEntry(parent, root, &block.Header, postState.Core.Justified, c.Verifier.GetSlotAt(nowMs))
+	entry := c.addEntry(parent, &StoredBlock{block.Header, postState.Core.Justified, schedule.Upgrade.GetVersion(block.Header.Slot)}, c.Verifier.GetSlotAt(nowMs))
+	c.schedules.Put(root, postState.GetSchedule())
 	position.entry = entry
 	c.committees.Put(voters.Root, voters)
 	c.committees.Put(entry.Header.SetsRoot, postState.GetCommittee())
 	if err := c.Store.PutBlock(root, block, &Effects{*undo, entry.Justified, postState.ComputeChunkRoots()}); err != nil {
 		return err
 	}
-	c.events = append(c.events, ImportEvent{entry, block, postState.Core.RecentRoots, postState.GetCommittee()})
+	event := ImportEvent{Entry: entry, Block: block, RecentRoots: postState.Core.RecentRoots, Committee: postState.GetCommittee()}
+	for index := range block.Body.Certificates {
+		event.Signers = voters.GetSigners(&block.Body.Certificates[index])
+	}
+	c.events = append(c.events, event)
 	c.noteSuccess(root)
 	if entry.Header.Outranks(&c.GetHead().Header) {
 		if err := c.setHead(entry); err != nil {
@@ -240,7 +295,7 @@ func (c *Chain) importChild(parent *Entry, block *types.SignedBlock, nowMs int64
 			return err
 		}
 	}
-	return nil
+	return c.raiseHighestFromCache(root, nowMs)
 }
 
 func (c *Chain) getOptions(root types.Root) state.Options {
@@ -250,10 +305,13 @@ func (c *Chain) getOptions(root types.Root) state.Options {
 	}
 }
 
-func (c *Chain) addEntry(parent *Entry, root types.Root, header *types.BlockHeader, justified types.Justified, clockSlot int64) *Entry {
+func (c *Chain) addEntry(parent *Entry, block *StoredBlock, clockSlot int64) *Entry {
 	c.sequence++
-	entry := &Entry{Root: root, Header: *header, Justified: justified, parent: parent, sequence: c.sequence, importSlot: clockSlot}
-	c.entries[root] = entry
+	entry := &Entry{
+		Root: block.Header.ComputeRoot(), Header: block.Header, Justified: block.Justified, Version: block.Version,
+		parent: parent, sequence: c.sequence, importSlot: clockSlot,
+	}
+	c.entries[entry.Root] = entry
 	return entry
 }
 
@@ -310,6 +368,9 @@ func (c *Chain) removeEntries(isKept func(*Entry) bool) error {
 }
 
 func (c *Chain) dropStaleReferences() {
+	if c.highest != nil && c.entries[c.highest.entry.Root] != c.highest.entry {
+		c.highest = nil
+	}
 	if c.side != nil && c.entries[c.side.entry.Root] != c.side.entry {
 		c.releaseSide()
 	}
@@ -320,16 +381,22 @@ func (c *Chain) dropStaleReferences() {
 
 // PruneBranches deletes the side branches that have had no new block for 64 slots (NODE-STORE-4).
 func (c *Chain) PruneBranches(nowMs int64) error {
+	return c.removeBranches(c.Verifier.GetSlotAt(nowMs) - branchLifetimeSlots)
+}
+
+// removeBranches keeps the chains of the head, of the highest certificate, and of the blocks that were
+// imported from minImportSlot on.
+func (c *Chain) removeBranches(minImportSlot int64) error {
 	if len(c.entries) == len(c.headChain) {
 		return nil
 	}
-	isRecent := map[*Entry]bool{}
+	isKept := map[*Entry]bool{}
 	for _, entry := range c.entries {
-		if entry.importSlot >= c.Verifier.GetSlotAt(nowMs)-branchLifetimeSlots {
-			for ; !isRecent[entry] && !c.isOnHeadChain(entry); entry = entry.parent {
-				isRecent[entry] = true
+		if entry.importSlot >= minImportSlot || c.highest != nil && c.highest.entry == entry {
+			for ; !isKept[entry] && !c.isOnHeadChain(entry); entry = entry.parent {
+				isKept[entry] = true
 			}
 		}
 	}
-	return c.removeEntries(func(entry *Entry) bool { return isRecent[entry] || c.isOnHeadChain(entry) })
+	return c.removeEntries(func(entry *Entry) bool { return isKept[entry] || c.isOnHeadChain(entry) })
 }

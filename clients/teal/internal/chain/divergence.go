@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	maxFailures  = 64
-	maxFollowers = 1024
+	maxFailures    = 64
+	maxDescendants = 1024
 )
 
 // Failure is a correctly signed block that a later step of the transition rejected.
@@ -23,18 +23,18 @@ type Failure struct {
 }
 
 type failureSet struct {
-	failures  []*Failure                         // Oldest first.
-	followers *lru.Cache[types.Root, types.Root] // From a follower to its failed ancestor.
-	certified *Failure                           // Not nil while the node is diverged.
+	failures    []*Failure                         // Oldest first.
+	descendants *lru.Cache[types.Root, types.Root] // From a failed descendant to its failed ancestor.
+	certified   *Failure                           // Not nil while the node is diverged.
 }
 
 func newFailureSet() failureSet {
-	return failureSet{followers: lru.New[types.Root, types.Root](maxFollowers)}
+	return failureSet{descendants: lru.New[types.Root, types.Root](maxDescendants)}
 }
 
-// GetFailure returns the failure of a failed block or of a follower's failed ancestor, or nil.
+// GetFailure returns the failure of a failed block or of a failed descendant's failed ancestor, or nil.
 func (c *Chain) GetFailure(root types.Root) *Failure {
-	if ancestor, found := c.failures.followers.Peek(root); found {
+	if ancestor, found := c.failures.descendants.Peek(root); found {
 		root = ancestor
 	}
 	if certified := c.failures.certified; certified != nil && certified.Root == root {
@@ -46,6 +46,16 @@ func (c *Chain) GetFailure(root types.Root) *Failure {
 	return nil
 }
 
+// CountFailures returns the number of remembered failed blocks of slot.
+func (c *Chain) CountFailures(slot uint64) (count int) {
+	for _, failure := range c.failures.failures {
+		if failure.Block.Header.Slot == slot {
+			count++
+		}
+	}
+	return count
+}
+
 // GetDivergence returns the certified failed block while the node is diverged, and nil otherwise.
 func (c *Chain) GetDivergence() *Failure { return c.failures.certified }
 
@@ -54,7 +64,7 @@ func (c *Chain) MeasureFailures() (size, limit int) {
 	for _, failure := range c.failures.failures {
 		size += ssz.Measure(failure.Block)
 	}
-	return size, max(8<<20, 2*c.Verifier.GetMaxBlockBytes())
+	return size, max(8<<20, 2*types.GetMaxBlockBytes(c.GetBlockLimit()))
 }
 
 func (c *Chain) noteFailure(root types.Root, block *types.SignedBlock, err error) {
@@ -67,7 +77,7 @@ func (c *Chain) noteFailure(root types.Root, block *types.SignedBlock, err error
 		c.failures.failures = slices.Delete(c.failures.failures, 0, 1)
 	}
 	c.events = append(c.events, FailureEvent{failure})
-	c.testHeldCertificates()
+	c.testCachedCertificates()
 }
 
 // noteSuccess implements the recovery of FC-DIVERGE-3.
@@ -77,15 +87,15 @@ func (c *Chain) noteSuccess(root types.Root) {
 	}
 }
 
-// NoteFollower tests a block with an unknown parent for being a follower (FC-DIVERGE-1). Its error
+// NoteFailedDescendant tests a block with an unknown parent for being a failed descendant (FC-DIVERGE-1). Its error
 // is fatal.
-func (c *Chain) NoteFollower(block *types.SignedBlock) error {
+func (c *Chain) NoteFailedDescendant(block *types.SignedBlock) error {
 	failure := c.GetFailure(block.Header.ParentRoot)
 	if failure == nil || !proof.HasValidSignature(c.Verifier, c.main.state.Core.Groups, block) {
 		return nil
 	}
-	c.failures.followers.Put(block.Header.ComputeRoot(), failure.Root)
-	c.testHeldCertificates()
+	c.failures.descendants.Put(block.Header.ComputeRoot(), failure.Root)
+	c.testCachedCertificates()
 	for index := range block.Body.Certificates {
 		certificate := &block.Body.Certificates[index]
 		if voters := c.GetCommittee(certificate.Data.SetsRoot); voters != nil && c.Verifier.VerifyCertificate(voters, certificate) == nil {
@@ -95,9 +105,9 @@ func (c *Chain) NoteFollower(block *types.SignedBlock) error {
 	return nil
 }
 
-func (c *Chain) testHeldCertificates() {
-	for _, held := range c.certificates {
-		c.testDivergence(&held.certificate.Data)
+func (c *Chain) testCachedCertificates() {
+	for _, cached := range c.certificates {
+		c.testDivergence(&cached.certificate.Data)
 	}
 	if c.waiting != nil {
 		c.testDivergence(&c.waiting.record.Proof.Data)
@@ -131,4 +141,9 @@ func (c *Chain) ExportDivergence() (preState, postState []byte, err error) {
 		position.state.Revert(undo, &block.Body)
 	}
 	return preState, postState, c.restoreMain()
+}
+
+// IsUpgradeRequired reports whether the clock has reached a version that this program lacks (FC-UPGRADE-1).
+func (c *Chain) IsUpgradeRequired(nowMs int64) bool {
+	return c.main.state.Core.GetUpgrade().GetVersion(uint64(max(c.Verifier.GetSlotAt(nowMs), 0))) > types.LatestVersion
 }

@@ -14,6 +14,8 @@ type ImportEvent struct {
 	Block       *types.SignedBlock
 	RecentRoots types.RecentRoots
 	Committee   *committee.Committee
+	// Signers has the ascending group ids of the block's certificate, or is nil.
+	Signers []uint64
 }
 
 // HeadEvent reports a new head. Ancestor is the latest common ancestor, or nil after a jump.

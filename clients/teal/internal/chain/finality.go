@@ -2,6 +2,7 @@ package chain
 
 import (
 	"slices"
+	"sort"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
@@ -15,63 +16,37 @@ type verifiedProof struct {
 	hasHeader bool
 }
 
-type heldCertificate struct {
-	certificate *types.Certificate
-	hasProof    bool
-	signerCount int
+// GetSetHistory returns a copy of the verified handoffs, with the finalized block as its known point.
+func (c *Chain) GetSetHistory() proof.SetHistory {
+	return c.sets.WithKnownPoint(c.GetFinalized().Header.Slot, c.finalizedState.GetCommittee())
 }
 
-// GetSetHistory returns a copy of the verified handoffs.
-func (c *Chain) GetSetHistory() proof.SetHistory { return c.sets }
+// ProofSlots describes the finality proofs that were verified since the start.
+type ProofSlots struct {
+	// EpochSource is the highest source.slot of an epoch proof, and BlockHorizon the highest horizon of a block proof.
+	EpochSource, BlockHorizon uint64
+}
 
-// GetFinalizedBoundary returns the finalized boundary (FC-FINAL-1).
-func (c *Chain) GetFinalizedBoundary() uint64 { return c.finality.Boundary }
+// GetProofSlots returns how far verified proofs reach, whether or not their blocks are known.
+func (c *Chain) GetProofSlots() ProofSlots { return c.proofSlots }
 
-// GetHighestSourceSlot returns the highest source.slot of any proof verified since the start.
-func (c *Chain) GetHighestSourceSlot() uint64 { return c.highestSourceSlot }
+// GetFinalizedHorizon returns the finalized horizon (FC-FINAL-1).
+func (c *Chain) GetFinalizedHorizon() uint64 { return c.finality.Horizon }
 
-// GetWaitingSource returns the source of the waiting proof, if there is one.
-func (c *Chain) GetWaitingSource() (types.Justified, bool) {
+// GetWaitingRecord returns the waiting proof, perhaps without its source header, or nil.
+func (c *Chain) GetWaitingRecord() *types.FinalizedRecord {
 	if c.waiting != nil {
-		return c.waiting.record.GetSource(), true
+		return &c.waiting.record
 	}
 	if len(c.finality.JumpRecord) > 0 {
-		return c.finality.JumpRecord[0].GetSource(), true
-	}
-	return types.Justified{}, false
-}
-
-// AddCertificate takes a verified certificate of voters: its finality proof goes to FC-FINAL-2,
-// and it is held (FC-CERT-1).
-func (c *Chain) AddCertificate(certificate *types.Certificate, voters *committee.Committee, nowMs int64) error {
-	if err := c.handleCertificate(certificate, voters); err != nil {
-		return err
-	}
-	c.ExpireCertificates(nowMs)
-	if c.Verifier.IsOlderThan(certificate.Data.Slot, types.MaxCertificateAge, nowMs) {
-		return nil
-	}
-	// The copy releases the block that contains the certificate.
-	held := heldCertificate{new(*certificate), voters.IsQuorum(certificate.Commit.Bits), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
-	index := slices.IndexFunc(c.certificates, func(other heldCertificate) bool { return other.certificate.Data == certificate.Data })
-	if index < 0 {
-		c.certificates = append(c.certificates, held)
-	} else if old := c.certificates[index]; held.hasProof && !old.hasProof || held.hasProof == old.hasProof && held.signerCount > old.signerCount {
-		c.certificates[index] = held
+		return &c.finality.JumpRecord[0]
 	}
 	return nil
 }
 
-// ExpireCertificates drops the held certificates that are too old for a block (FC-CERT-1).
-func (c *Chain) ExpireCertificates(nowMs int64) {
-	c.certificates = slices.DeleteFunc(c.certificates, func(held heldCertificate) bool {
-		return c.Verifier.IsOlderThan(held.certificate.Data.Slot, types.MaxCertificateAge, nowMs)
-	})
-}
-
 func (c *Chain) handleCertificate(certificate *types.Certificate, voters *committee.Committee) error {
 	c.testDivergence(&certificate.Data)
-	if !voters.IsQuorum(certificate.Commit.Bits) {
+	if !voters.ContainsProof(certificate) {
 		return nil
 	}
 	return c.handleProof(&verifiedProof{record: types.FinalizedRecord{
@@ -81,24 +56,38 @@ func (c *Chain) handleCertificate(certificate *types.Certificate, voters *commit
 }
 
 // AddRecord verifies a peer's record and passes it to FC-FINAL-2.
-func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
-	if _, err := c.sets.VerifyRecord(record); err != nil {
+func (c *Chain) AddRecord(record *types.FinalizedRecord, nowMs int64) error {
+	sets := c.GetSetHistory()
+	if err := sets.VerifyRecordAt(record, nowMs); err != nil {
 		return err
 	}
 	c.testDivergence(&record.Proof.Data)
 	return c.handleProof(&verifiedProof{*record, true})
 }
 
-// AddHandoffs verifies and stores the records that continue the known handoffs.
+// AddHandoffs verifies and stores the records that continue the known handoffs. Retired sets could
+// forge those below the finalized block's set, so these are stored only if they lead to that set.
 func (c *Chain) AddHandoffs(records ...types.FinalizedRecord) error {
+	extended, knownCount := c.sets, c.sets.GetLatestNumber()
 	for index := range records {
-		if records[index].SetNumber < c.sets.GetLatestNumber() {
+		if records[index].SetNumber < extended.GetLatestNumber() {
 			continue
 		}
-		if err := c.sets.AddHandoffs(records[index]); err != nil {
+		if err := extended.AddHandoffs(records[index]); err != nil {
 			return err
 		}
-		if err := c.Store.PutHandoff(&records[index]); err != nil {
+	}
+	if finalized := &c.finalizedState.Core.Sets; knownCount < finalized.SetNumber {
+		if extended.GetLatestNumber() < finalized.SetNumber {
+			return nil
+		}
+		if !slices.Equal(extended.GetActive(finalized.SetNumber), finalized.Active) {
+			return types.Reject("PROOF-HANDOFF-2", types.CodeNotAHandoff, "the handoffs do not lead to the finalized set_number=%d", finalized.SetNumber)
+		}
+	}
+	c.sets = extended
+	for _, record := range extended.GetHandoffs()[knownCount:] {
+		if err := c.Store.PutHandoff(&record); err != nil {
 			return err
 		}
 	}
@@ -109,7 +98,11 @@ func (c *Chain) AddHandoffs(records ...types.FinalizedRecord) error {
 func (c *Chain) handleProof(verified *verifiedProof) error {
 	record := &verified.record
 	source := c.entries[record.GetSource().Root]
-	c.highestSourceSlot = max(c.highestSourceSlot, record.GetSource().Slot)
+	if record.Proof.Data.IsFinalize() {
+		c.proofSlots.BlockHorizon = max(c.proofSlots.BlockHorizon, record.GetSource().Slot)
+	} else {
+		c.proofSlots.EpochSource = max(c.proofSlots.EpochSource, record.GetSource().Slot)
+	}
 	if source != nil {
 		record.SourceHeader, verified.hasHeader = source.Header, true
 	}
@@ -118,18 +111,18 @@ func (c *Chain) handleProof(verified *verifiedProof) error {
 			return err
 		}
 	}
-	switch boundary := c.getBoundary(record); {
-	case boundary <= c.finality.Boundary:
+	switch horizon := c.getHorizon(record); {
+	case horizon <= c.finality.Horizon:
 	case source != nil:
 		return c.adoptRecord(record, source)
-	case c.waiting == nil || boundary > c.getBoundary(&c.waiting.record):
+	case c.waiting == nil || horizon > c.getHorizon(&c.waiting.record):
 		c.waiting = verified
 	}
 	return nil
 }
 
-func (c *Chain) getBoundary(record *types.FinalizedRecord) uint64 {
-	return c.Verifier.GetBoundary(record.GetSource().Slot)
+func (c *Chain) getHorizon(record *types.FinalizedRecord) uint64 {
+	return record.GetHorizon(&c.Verifier.Config)
 }
 
 func (c *Chain) retryWaitingProofs() error {
@@ -154,13 +147,13 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 	if err := c.removeConflicting(source, path); err != nil {
 		return err
 	}
-	boundary := c.getBoundary(record)
-	if err := c.advanceFinalizedState(path, boundary); err != nil {
+	horizon := c.getHorizon(record)
+	if err := c.advanceFinalizedState(path, horizon); err != nil {
 		return err
 	}
 	c.finalizedState.Compact()
-	finality := Finality{Root: source.Root, Boundary: boundary, Record: []types.FinalizedRecord{*record}}
-	if pending := c.finality.JumpRecord; len(pending) > 0 && c.getBoundary(&pending[0]) > boundary {
+	finality := Finality{Root: source.Root, Horizon: horizon, Record: []types.FinalizedRecord{*record}}
+	if pending := c.finality.JumpRecord; len(pending) > 0 && c.getHorizon(&pending[0]) > horizon {
 		finality.JumpRecord = pending
 	}
 	roots := make([]types.Root, len(path))
@@ -179,7 +172,7 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 }
 
 func (c *Chain) expireAfterFinality() {
-	if c.waiting != nil && c.getBoundary(&c.waiting.record) <= c.finality.Boundary {
+	if c.waiting != nil && c.getHorizon(&c.waiting.record) <= c.finality.Horizon {
 		c.waiting = nil
 	}
 	if failure := c.failures.certified; failure != nil && c.entries[failure.Block.Header.ParentRoot] == nil {
@@ -221,25 +214,18 @@ func (c *Chain) removeConflicting(source *Entry, path []*Entry) error {
 
 // advanceFinalizedState applies path to the finalized state, and stores the states of the two
 // latest epoch checkpoints on the way (REQ-CHUNKS-2).
-func (c *Chain) advanceFinalizedState(path []*Entry, boundary uint64) error {
-	current, newEpoch := c.GetFinalized(), c.Verifier.GetEpoch(boundary)
+func (c *Chain) advanceFinalizedState(path []*Entry, horizon uint64) error {
+	current, newEpoch := c.GetFinalized(), c.Verifier.GetEpoch(horizon)
 	advanceTo := func(slot uint64) error {
-		start := current
-		for ; len(path) > 0 && path[0].Header.Slot <= slot; current, path = path[0], path[1:] {
-			if err := c.replayBlock(c.finalizedState, path[0].Root, nil); err != nil {
-				return err
-			}
-		}
-		if current == start {
+		count := sort.Search(len(path), func(index int) bool { return path[index].Header.Slot > slot })
+		if count == 0 {
 			return nil
 		}
-		effects, err := c.Store.GetEffects(current.Root)
-		if err == nil {
-			c.finalizedChunkRoots = effects.ChunkRoots
-		}
-		return err
+		applied := path[:count]
+		current, path = applied[count-1], path[count:]
+		return c.applyFinalized(applied)
 	}
-	for epoch := max(c.Verifier.GetEpoch(c.finality.Boundary)+1, max(newEpoch, 1)-1); epoch <= newEpoch; epoch++ {
+	for epoch := max(c.Verifier.GetEpoch(c.finality.Horizon)+1, max(newEpoch, 1)-1); epoch <= newEpoch; epoch++ {
 		if err := advanceTo(epoch * c.Verifier.SlotsPerEpoch); err != nil {
 			return err
 		}
@@ -253,19 +239,47 @@ func (c *Chain) advanceFinalizedState(path []*Entry, boundary uint64) error {
 	return advanceTo(types.MaxSlot)
 }
 
+// applyFinalized moves the finalized state along a non-empty path. In a healthy slot the path ends at
+// the head, and the overlay only has to forget its differences.
+func (c *Chain) applyFinalized(path []*Entry) error {
+	last := path[len(path)-1]
+	if last == c.main.entry {
+		c.finalizedState.ResetTo(c.main.state)
+		c.finalizedChunkRoots = c.main.state.ComputeChunkRoots()
+		return nil
+	}
+	for _, entry := range path {
+		if err := c.replayBlock(c.finalizedState, entry.Root, nil); err != nil {
+			return err
+		}
+	}
+	effects, err := c.Store.GetEffects(last.Root)
+	if err == nil {
+		c.finalizedChunkRoots = effects.ChunkRoots
+	}
+	return err
+}
+
 // Jump implements SYNC-JUMP-3 for a verified anchor, its block and its state. It reports false and
-// changes nothing unless the anchor block's slot is above the head's.
-func (c *Chain) Jump(record *types.FinalizedRecord, block *types.SignedBlock, anchorState *state.State) (bool, error) {
+// changes nothing unless CanJump is true.
+func (c *Chain) Jump(record *types.FinalizedRecord, block *types.SignedBlock, anchorState *state.State, isReplayImpossible bool) (bool, error) {
 	old := c.GetHead()
-	if block.Header.Slot <= old.Header.Slot {
+	if !c.CanJump(&block.Header, isReplayImpossible) {
 		return false, nil
 	}
-	finality := Finality{Root: block.Header.ComputeRoot(), Boundary: c.Verifier.GetEpochStart(record.GetSource().Slot), JumpRecord: []types.FinalizedRecord{*record}}
+	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Slot), JumpRecord: []types.FinalizedRecord{*record}}
 	if err := c.reset(block, anchorState, finality); err != nil {
 		return false, err
 	}
 	c.events = append(c.events, HeadEvent{Old: old, New: c.GetHead()})
 	c.failures = newFailureSet()
+	c.dropStaleReferences()
 	c.expireAfterFinality()
 	return true, c.retryWaitingProofs()
+}
+
+// CanJump reports whether an anchor block is above the head or, if no peer can serve the blocks in
+// between, above the finalized block and on another branch (SYNC-JUMP-2).
+func (c *Chain) CanJump(anchor *types.BlockHeader, isReplayImpossible bool) bool {
+	return anchor.Slot > c.GetHead().Header.Slot || isReplayImpossible && anchor.Slot > c.GetFinalized().Header.Slot && c.entries[anchor.ComputeRoot()] == nil
 }

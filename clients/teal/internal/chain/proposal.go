@@ -12,8 +12,11 @@ import (
 func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
 	c.ExpireCertificates(nowMs)
 	parent := c.GetHead()
-	for _, held := range c.certificates {
-		if data := &held.certificate.Data; data.Slot+1 == slot && c.entries[data.BlockRoot] != nil {
+	if c.isStrandedAndDue(slot) {
+		parent = c.highest.entry
+	}
+	for _, cached := range c.certificates {
+		if data := &cached.certificate.Data; data.Slot+1 == slot && c.entries[data.BlockRoot] != nil {
 			parent = c.entries[data.BlockRoot]
 			break
 		}
@@ -24,15 +27,22 @@ func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
 	return parent
 }
 
-// BuildBlock implements FC-BUILD-2 and FC-BUILD-3. It supplies the certificates of candidates.
+// BuildBlock implements FC-BUILD-2 and FC-BUILD-3. It adds the cached certificates to those of
+// candidates, which are preferred for their slots. The block is nil if this program lacks its version.
 func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidates) (*types.SignedBlock, error) {
-	for _, held := range c.certificates {
-		candidates.Certificates = append(candidates.Certificates, *held.certificate)
+	for _, cached := range c.certificates {
+		candidates.Certificates = append(candidates.Certificates, *cached.certificate)
+	}
+	if c.highest != nil {
+		candidates.Certificates = append(candidates.Certificates, *c.highest.certificate)
 	}
 	slices.SortStableFunc(candidates.Certificates, func(a, b types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })
 	position, err := c.openCursor(parent)
 	if err != nil {
 		return nil, err
+	}
+	if position.state.Core.GetUpgrade().GetVersion(slot) > types.LatestVersion {
+		return nil, c.restoreMain()
 	}
 	block := position.state.BuildBlock(c.Verifier, parent.Root, slot, &candidates, c.ComputeRoot)
 	c.verifiedBlocks.Put(block.Header.ComputeRoot(), struct{}{})
@@ -51,7 +61,7 @@ func (c *Chain) ConfirmBlock(parent *Entry, block *types.SignedBlock) error {
 }
 
 func (c *Chain) tryBlock(position *cursor, block *types.SignedBlock) error {
-	if _, err := state.CheckHeader(c.Verifier.Network, &position.entry.Header, position.state.GetCommittee(), &block.Header); err != nil {
+	if _, err := state.CheckHeader(c.Verifier.Network, &position.entry.Header, position.state.GetSchedule(), &block.Header); err != nil {
 		return err
 	}
 	if err := state.CheckBodyRoot(block); err != nil {

@@ -3,6 +3,7 @@ package chain
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
@@ -13,12 +14,15 @@ import (
 type StoredBlock struct {
 	Header    types.BlockHeader
 	Justified types.Justified
+	Version   types.Version
 }
 
 // Archive is what a restart reads besides Store.
 type Archive interface {
 	GetFinality() (*Finality, error)
 	GetHandoffs() ([]types.FinalizedRecord, error)
+	// GetHighestCertificate returns the last value of PutHighestCertificate, or ErrNotFound.
+	GetHighestCertificate() (*types.Certificate, error)
 	GetHeader(root types.Root) (*types.SignedBlockHeader, error)
 	// GetUnfinalized returns the intact unfinalized blocks in the order of their import.
 	GetUnfinalized() ([]StoredBlock, error)
@@ -31,7 +35,7 @@ type Archive interface {
 
 // Restore rebuilds a chain after a restart (NODE-STORE-2). It checks every state against its
 // header's root, and discards an unfinalized block that fails on replay with its descendants
-// (NODE-STORE-3). Only the head's chain is kept.
+// (NODE-STORE-3). Only the chains of the head and of the highest certificate are kept.
 func Restore(parameters Parameters, archive Archive) (*Chain, error) {
 	c := newChain(parameters)
 	finality, err := archive.GetFinality()
@@ -87,7 +91,7 @@ func (c *Chain) restoreFinalized(archive Archive, start *types.BlockHeader) erro
 		return err
 	}
 	slices.Reverse(headers)
-	last, epochStart := start, c.Verifier.GetEpochStart(c.finality.Boundary)
+	last, epochStart := start, c.Verifier.GetEpochStart(c.finality.Horizon)
 	c.checkpoint = *start
 	for index := range headers {
 		last = &headers[index]
@@ -114,7 +118,7 @@ func (c *Chain) restoreTree(archive Archive) error {
 	for index := range blocks {
 		header := &blocks[index].Header
 		if parent := c.entries[header.ParentRoot]; parent != nil {
-			c.addEntry(parent, header.ComputeRoot(), header, blocks[index].Justified, 0)
+			c.addEntry(parent, &blocks[index], 0)
 		} else {
 			orphans = append(orphans, header.ComputeRoot())
 		}
@@ -137,10 +141,26 @@ func (c *Chain) restoreTree(archive Archive) error {
 	}
 	_, path := findPath(c.GetFinalized(), c.main.entry)
 	c.headChain = append(c.headChain, path...)
-	if err := c.removeEntries(c.isOnHeadChain); err != nil {
+	if err := c.restoreHighest(archive); err != nil {
+		return err
+	}
+	if err := c.removeBranches(math.MaxInt64); err != nil {
 		return err
 	}
 	return c.retryWaitingProofs() // A crash may have interrupted a jump.
+}
+
+func (c *Chain) restoreHighest(archive Archive) error {
+	certificate, err := archive.GetHighestCertificate()
+	if errors.Is(err, ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("read the highest certificate: %w", err)
+	}
+	if entry := c.findLockableEntry(&certificate.Data); entry != nil {
+		c.highest = &highestCertificate{certificate, entry, certificate.Data.Slot}
+	}
+	return nil
 }
 
 func isAncestor(ancestor, entry *Entry) bool {
@@ -183,6 +203,8 @@ func (c *Chain) replayChecked(target *Entry) (*Entry, error) {
 			return nil, err
 		}
 		c.main.entry = entry
+		c.schedules.Put(entry.Root, c.main.state.GetSchedule())
+		c.committees.Put(entry.Header.SetsRoot, c.main.state.GetCommittee())
 	}
 	return nil, nil
 }

@@ -20,8 +20,8 @@ type Effects struct {
 
 // Finality is the persistent part of FC-FINAL-1.
 type Finality struct {
-	Root     types.Root
-	Boundary uint64
+	Root    types.Root
+	Horizon uint64
 	// Record is empty at genesis, and after a jump until a record is adopted.
 	Record []types.FinalizedRecord `max:"1"`
 	// JumpRecord is the record of SYNC-JUMP-3 while its source is missing.
@@ -43,6 +43,8 @@ type Store interface {
 	GetEffects(root types.Root) (*Effects, error)
 	DeleteBlocks(roots []types.Root) error
 	PutHandoff(record *types.FinalizedRecord) error
+	// PutHighestCertificate replaces the certificate of FC-CERT-2. It need not be durable yet.
+	PutHighestCertificate(certificate *types.Certificate) error
 	// PutCheckpointState adds the state of an epoch checkpoint. Finalize keeps the two latest.
 	PutCheckpointState(snapshot *Snapshot) error
 	// PutHeadState adds the state of an unfinalized block, and may delete older ones.
@@ -113,3 +115,6 @@ func (m *MemoryStore) Reset(*types.SignedBlock, *Snapshot, *Finality) error {
 	*m = *NewMemoryStore()
 	return nil
 }
+
+// PutHighestCertificate implements Store. Only a restart reads it back.
+func (m *MemoryStore) PutHighestCertificate(*types.Certificate) error { return nil }

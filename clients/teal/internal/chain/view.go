@@ -5,15 +5,16 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 // View is an immutable picture of the head's chain and of finality.
 type View struct {
 	// Entries runs from the finalized block to the head.
-	Entries           []*Entry
-	FinalizedBoundary uint64
-	FinalizedEpoch    uint64
+	Entries          []*Entry
+	FinalizedHorizon uint64
+	FinalizedEpoch   uint64
 	// Checkpoint is the checkpoint of FinalizedEpoch.
 	Checkpoint types.BlockHeader
 	// Record is nil at genesis and while SYNC-JUMP-3 waits for its source.
@@ -21,18 +22,44 @@ type View struct {
 	IsProofWaiting bool
 	Handoffs       []types.FinalizedRecord
 	// StateBytes is the size of the records and trees of the head's state.
-	StateBytes    int
-	HeadCore      types.StateCore
-	HeadCommittee *committee.Committee
+	StateBytes   int
+	HeadCore     types.StateCore
+	HeadSchedule *committee.Schedule
+	// HighestCertificate is nil if there is none (FC-CERT-2).
+	HighestCertificate *types.Certificate
+
+	finalizedCommittee *committee.Committee
+	committees         *lru.Cache[types.Root, *committee.Committee]
+}
+
+// FindVoters returns the committee that votes on data, or nil if its sets are unknown, or retired for
+// what data would finalize (FC-SETS-1). It also knows the sets of blocks imported since the view was taken.
+func (v *View) FindVoters(data *types.VoteData) *committee.Committee {
+	voters, _ := v.committees.Get(data.SetsRoot)
+	for _, known := range []*committee.Committee{v.finalizedCommittee, v.HeadSchedule.Committee} {
+		if known.Root == data.SetsRoot {
+			voters = known
+		}
+	}
+	if voters == nil || voters.IsRetiredBy(v.finalizedCommittee) && max(data.GetBlockSlot(), data.Source.Slot) > v.GetFinalized().Header.Slot {
+		return nil
+	}
+	return voters
+}
+
+// IsHigherCertificate reports whether slot is above both head.justified_slot and the highest certificate's.
+func (v *View) IsHigherCertificate(slot uint64) bool {
+	return slot > v.GetHead().Header.JustifiedSlot && (v.HighestCertificate == nil || slot > v.HighestCertificate.Data.Slot)
 }
 
 // GetView returns the current view.
 func (c *Chain) GetView() *View {
 	view := &View{
-		Entries: slices.Clip(c.headChain), FinalizedBoundary: c.finality.Boundary, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Boundary),
-		StateBytes: c.main.state.Measure(), Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadCommittee: c.main.state.GetCommittee(),
+		Entries: slices.Clip(c.headChain), FinalizedHorizon: c.finality.Horizon, FinalizedEpoch: c.Verifier.GetEpoch(c.finality.Horizon),
+		StateBytes: c.main.state.Measure(), Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadSchedule: c.main.state.GetSchedule(),
+		HighestCertificate: c.GetHighestCertificate(), finalizedCommittee: c.finalizedState.GetCommittee(), committees: c.committees,
 	}
-	_, view.IsProofWaiting = c.GetWaitingSource()
+	view.IsProofWaiting = c.GetWaitingRecord() != nil
 	if len(c.finality.Record) > 0 {
 		view.Record = &c.finality.Record[0]
 	}
@@ -41,9 +68,10 @@ func (c *Chain) GetView() *View {
 
 // IsCurrent reports whether view still describes the chain.
 func (c *Chain) IsCurrent(view *View) bool {
-	_, isProofWaiting := c.GetWaitingSource()
-	return view.GetHead() == c.GetHead() && view.GetFinalized() == c.GetFinalized() && view.FinalizedBoundary == c.finality.Boundary &&
-		(view.Record != nil) == (len(c.finality.Record) > 0) && len(view.Handoffs) == len(c.sets.GetHandoffs()) && view.IsProofWaiting == isProofWaiting
+	isProofWaiting := c.GetWaitingRecord() != nil
+	return view.GetHead() == c.GetHead() && view.GetFinalized() == c.GetFinalized() && view.FinalizedHorizon == c.finality.Horizon &&
+		(view.Record != nil) == (len(c.finality.Record) > 0) && len(view.Handoffs) == len(c.sets.GetHandoffs()) && view.IsProofWaiting == isProofWaiting &&
+		view.HighestCertificate == c.GetHighestCertificate()
 }
 
 // GetHead returns the head.

@@ -4,9 +4,7 @@ package committee
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"math/bits"
+	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -22,6 +20,10 @@ type Committee struct {
 	// activeStakes and pendingStakes hold each entry's stake in that set, or zero.
 	activeStakes, pendingStakes []uint64
 	activeTotal, pendingTotal   uint64
+	// memberStakes holds each member's stake in the active set.
+	memberStakes map[uint64]uint64
+	// memberWeights holds the stake of each member's committee entries.
+	memberWeights map[uint64]uint64
 }
 
 // New derives the committee of sets.
@@ -34,8 +36,21 @@ func New(sets types.Sets) *Committee {
 	}
 	c.activeStakes, c.activeTotal = c.collectStakes(sets.Active)
 	c.pendingStakes, c.pendingTotal = c.collectStakes(sets.Pending)
+	c.memberStakes, c.memberWeights = map[uint64]uint64{}, map[uint64]uint64{}
+	for _, entry := range c.Entries {
+		c.memberWeights[entry.Member] += entry.Stake
+	}
+	for _, entry := range sets.Active {
+		c.memberStakes[entry.Member] += entry.Stake
+	}
 	return c
 }
+
+// GetActiveStake returns the stake of the active set, which is at most 2^60.
+func (c *Committee) GetActiveStake() uint64 { return c.activeTotal }
+
+// GetMemberStake returns a member's stake in the active set.
+func (c *Committee) GetMemberStake(member uint64) uint64 { return c.memberStakes[member] }
 
 func (c *Committee) collectStakes(set []types.SetEntry) (stakes []uint64, total uint64) {
 	stakes = make([]uint64, len(c.Entries))
@@ -94,20 +109,6 @@ func (c *Committee) GetSigners(certificate *types.Certificate) []uint64 {
 	return groupIDs
 }
 
-// GetProposer implements SET-3.
-func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
-	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
-	var draw uint64
-	for word := range slices.Chunk(seed[:], 8) {
-		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.activeTotal)
-	}
-	index := 0
-	for ; draw >= c.Sets.Active[index].Stake; index++ {
-		draw -= c.Sets.Active[index].Stake
-	}
-	return &c.Sets.Active[index]
-}
-
 // NewEmptyAggregate returns the well-formed aggregate with no bit set.
 func (c *Committee) NewEmptyAggregate() types.Aggregate {
 	return types.Aggregate{Bits: ssz.NewBitlist(len(c.Entries)), Signature: types.InfinitySignature}
@@ -154,3 +155,20 @@ func RemoveEntries(set []types.SetEntry, removed []uint64) ([]types.SetEntry, bo
 	}
 	return remaining, len(removed) == 0
 }
+
+// ContainsProof reports whether a verified certificate's commit aggregate is a finality proof (SET-6).
+func (c *Committee) ContainsProof(certificate *types.Certificate) bool {
+	return c.IsQuorum(certificate.Commit.Bits) && certificate.Commit.Signature != types.InfinitySignature
+}
+
+// IsRetiredBy reports whether a finalized block with the sets of known forbids these sets to finalize
+// anything later (PROOF-8).
+func (c *Committee) IsRetiredBy(known *Committee) bool {
+	return c.Sets.SetNumber < known.Sets.SetNumber || c.Sets.SetNumber == known.Sets.SetNumber && len(known.Sets.Pending) > 0 && c.Root != known.Root
+}
+
+// GetMemberWeight returns the stake of a member's committee entries.
+func (c *Committee) GetMemberWeight(member uint64) uint64 { return c.memberWeights[member] }
+
+// ListStakedMembers returns the members that have a committee entry, ascending.
+func (c *Committee) ListStakedMembers() []uint64 { return slices.Sorted(maps.Keys(c.memberWeights)) }

@@ -84,31 +84,6 @@ type Claim struct {
 	Signature   *types.BLSSignature
 }
 
-// Preverify verifies claims with one batch for each message and caches the results, so that
-// their later verification is a lookup.
-func (v *Verifier) Preverify(claims []Claim) {
-	type batch struct {
-		claims     []Claim
-		keys       []bls.PublicKey
-		signatures []bls.Signature
-	}
-	batches := map[types.Root]batch{}
-	for _, claim := range claims {
-		if claim.Key == nil || v.verified.Contains(signatureKey{*claim.Key, claim.SigningRoot, *claim.Signature}) {
-			continue
-		}
-		if signature := v.GetSignature(claim.Signature); signature != nil {
-			current := batches[claim.SigningRoot]
-			batches[claim.SigningRoot] = batch{append(current.claims, claim), append(current.keys, *claim.Key), append(current.signatures, *signature)}
-		}
-	}
-	for signingRoot, current := range batches {
-		for index, isValid := range bls.VerifyEach(current.keys, v.GetMessage(signingRoot), current.signatures) {
-			v.verified.Put(signatureKey{current.keys[index], signingRoot, *current.claims[index].Signature}, isValid)
-		}
-	}
-}
-
 // VerifyClaim checks one signature.
 func (v *Verifier) VerifyClaim(claim Claim) bool {
 	if claim.Key == nil {

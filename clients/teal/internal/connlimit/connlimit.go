@@ -47,6 +47,16 @@ func (s *Set[K]) Put(key K, connection io.Closer, isActive bool) {
 	s.elements[key] = queue.PushBack(entry[K]{key, connection, queue})
 }
 
+// CloseIfPresent closes and forgets a connection unless it was removed or its key was reused.
+func (s *Set[K]) CloseIfPresent(key K, connection io.Closer) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if element := s.elements[key]; element != nil && element.Value.(entry[K]).connection == connection {
+		s.removeLocked(key)
+		_ = connection.Close()
+	}
+}
+
 // Remove forgets a connection without closing it.
 func (s *Set[K]) Remove(key K) {
 	s.mutex.Lock()

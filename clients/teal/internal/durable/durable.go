@@ -131,3 +131,23 @@ func (e Extent) Read(path string) ([]byte, error) {
 	}
 	return data, nil
 }
+
+// Open checks the extent's bytes without keeping them, and returns a reader of them.
+func (e Extent) Open(path string) (io.ReadCloser, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	hash := crc32.New(castagnoli)
+	size, err := io.Copy(hash, io.NewSectionReader(file, int64(e.Offset), int64(e.Size)))
+	if err == nil && (size != int64(e.Size) || hash.Sum32() != e.Checksum) {
+		err = fmt.Errorf("%w: %s at offset=%d has checksum=%#x, expected %#x", ErrDamaged, path, e.Offset, hash.Sum32(), e.Checksum)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, int64(e.Offset), size), file}, nil
+}

@@ -34,18 +34,18 @@ type fields = map[string]any
 type Broker struct {
 	network     *types.Network
 	mutex       sync.Mutex
-	subscribers map[chan []byte][]string
+	subscribers map[chan string][]string
 }
 
 // NewBroker returns a broker without subscribers.
 func NewBroker(network *types.Network) *Broker {
-	return &Broker{network: network, subscribers: map[chan []byte][]string{}}
+	return &Broker{network: network, subscribers: map[chan string][]string{}}
 }
 
 // Subscribe returns a channel of encoded events, which is closed if its reader falls behind, and a
 // function that ends the subscription.
-func (b *Broker) Subscribe(topics []string) (<-chan []byte, func()) {
-	channel := make(chan []byte, maxBacklog)
+func (b *Broker) Subscribe(topics []string) (<-chan string, func()) {
+	channel := make(chan string, maxBacklog)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.subscribers[channel] = topics
@@ -59,14 +59,14 @@ func (b *Broker) Subscribe(topics []string) (<-chan []byte, func()) {
 func (b *Broker) publish(topic string, data fields) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	var encoded []byte
+	var encoded string
 	for channel, topics := range b.subscribers {
 		if !slices.Contains(topics, topic) {
 			continue
 		}
-		if encoded == nil {
+		if encoded == "" {
 			text, _ := json.Marshal(data) // Every field has a type that cannot fail.
-			encoded = fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, text)
+			encoded = fmt.Sprintf("event: %s\ndata: %s\n\n", topic, text)
 		}
 		select {
 		case channel <- encoded:

@@ -17,16 +17,22 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/bls"
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 // IsEnabled reports whether this is the test build.
 const IsEnabled = true
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	// exaggeration is what a lying node adds to slots and heights.
+	exaggeration = 1000
+)
 
 type settings struct {
 	ClockOffsetMs int64            `json:"clock_offset_ms"`
@@ -34,6 +40,8 @@ type settings struct {
 	Diverge       bool             `json:"diverge"`
 	Aggregator    string           `json:"aggregator"`
 	CensorMember  *uint64          `json:"censor_member"`
+	LieToPeers    bool             `json:"lie_to_peers"`
+	LieToSigners  bool             `json:"lie_to_signers"`
 }
 
 // Injector applies the faults in a JSON file.
@@ -111,15 +119,69 @@ func (i *Injector) ComputeRoot(current *state.State) types.Root {
 	return current.ComputeRootWithCore(&core)
 }
 
-// GetAggregatorMode implements aggregator.
-func (i *Injector) GetAggregatorMode() gossip.Mode {
-	switch i.getSettings().Aggregator {
-	case "silent":
-		return gossip.ModeSilent
-	case "dishonest":
-		return gossip.ModeDishonest
+// GetVoteLimit makes a dishonest aggregator count only the first vote.
+func (i *Injector) GetVoteLimit() int {
+	if i.getSettings().Aggregator == "dishonest" {
+		return 1
 	}
-	return gossip.ModeHonest
+	return types.MaxGroups
+}
+
+// FilterGridFrame implements aggregator for a frame to a node of targetMember. It returns nil to drop it.
+func (i *Injector) FilterGridFrame(frame []byte, ownMember, targetMember uint64) []byte {
+	mode, kind := i.getSettings().Aggregator, frame[wire.FrameHeaderSize-1]
+	if mode == "" || kind != wire.KindMemberSum && kind != wire.KindCertificate {
+		return frame
+	}
+	var sum wire.MemberSum
+	var payload any = &sum
+	if kind == wire.KindCertificate {
+		payload = &sum.Votes
+	}
+	_ = ssz.Decode(frame[wire.FrameHeaderSize:], payload) // This node has encoded it.
+	switch {
+	case mode == "silent", mode == "dishonest" && (kind == wire.KindCertificate || sum.Member != ownMember):
+		return nil
+	case mode == "forging" && targetMember != ownMember:
+		for _, signature := range []*wire.BLSPoint{&sum.Votes.Commit.Signature, &sum.Votes.Plain.Signature} {
+			point := *bls.ParsePoint(signature)
+			*signature = wire.BLSPoint(bls.SumSignatures([]bls.Signature{point, point}).Serialize())
+		}
+	}
+	return wire.EncodeFrame(kind, payload)
+}
+
+// FilterStatus implements the statuses of lie_to_peers.
+func (i *Injector) FilterStatus(status *wire.Status) *wire.Status {
+	if i.getSettings().LieToPeers {
+		status.ClockMs += uint64(time.Hour.Milliseconds())
+		status.Head.JustifiedSlot += exaggeration
+		status.Head.Height += exaggeration
+		status.FinalizedHorizon += exaggeration
+	}
+	return status
+}
+
+// IsUnresponsive implements the unanswered requests of lie_to_peers.
+func (i *Injector) IsUnresponsive() bool { return i.getSettings().LieToPeers }
+
+// FilterSignerHeader implements the headers of lie_to_signers.
+func (i *Injector) FilterSignerHeader(header types.BlockHeader) types.BlockHeader {
+	if i.getSettings().LieToSigners {
+		header.StateRoot = types.Root(bytes.Repeat([]byte{0xee}, len(header.StateRoot)))
+		header.Height += exaggeration
+	}
+	return header
+}
+
+// EncodeOffer returns the frame of offer or, with lie_to_signers, a false offer and its Certified.
+func (i *Injector) EncodeOffer(offer wire.Offer) []byte {
+	if !i.getSettings().LieToSigners {
+		return wire.EncodeFrame(wire.KindOffer, &offer)
+	}
+	offer.Header = i.FilterSignerHeader(offer.Header)
+	offer.Data.BlockRoot = offer.Header.ComputeRoot()
+	return append(wire.EncodeFrame(wire.KindOffer, &offer), wire.EncodeFrame(wire.KindCertified, &wire.Certified{Slot: offer.Data.Slot, BlockRoot: offer.Data.BlockRoot})...)
 }
 
 // IsCensored implements censor_member.

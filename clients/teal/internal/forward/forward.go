@@ -1,10 +1,12 @@
-// Package forward sends a node's forwarding plan to the nodes of the next proposer (FORWARD-2,
-// FORWARD-3).
+// Package forward keeps the outbound forwarding connections (FORWARD-2). It sends them the node's
+// plan (FORWARD-3) and its requests for the parts of a proposal (PART-CONFIRM-1).
 package forward
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -15,97 +17,138 @@ import (
 )
 
 const (
-	maxBatchBytes  = 4096 * types.TransferSize
-	redialsPerSlot = 6
+	redialsPerSlot    = 6
+	maxQueuedRequests = 8
 )
 
 // delivery is a plan as far as it was known at one moment.
 type delivery struct {
-	plan      *pool.Plan // Only compared, because its owner extends it.
-	slot      uint64
-	transfers types.Transfers
+	plan    *pool.Plan // Only compared, because its owner extends it.
+	slot    uint64
+	batches []types.Transfers
 }
 
-type link struct {
-	cancel context.CancelFunc
-	wake   chan struct{}
-	latest atomic.Pointer[delivery]
+// target is a node with the goroutine that keeps a connection to it.
+type target struct {
+	cancel   context.CancelFunc
+	wake     chan struct{}
+	requests chan *wire.PartSet
+	latest   atomic.Pointer[delivery]
+	// requestedAt, the time of the last part request, is guarded by Forwarder.mutex.
+	requestedAt time.Time
 }
 
-func (l *link) setDelivery(latest *delivery) {
-	l.latest.Store(latest)
+func (t *target) setDelivery(latest *delivery) {
+	t.latest.Store(latest)
 	select {
-	case l.wake <- struct{}{}:
+	case t.wake <- struct{}{}:
 	default:
 	}
 }
 
-type linkKey struct {
+type targetKey struct {
 	key     types.EdKey
 	address string
 }
 
-func getLinkKey(node wire.RouteNode) linkKey {
-	return linkKey{node.PublicKey, string(node.DirectAddress)}
+func getTargetKey(node wire.RouteNode) targetKey {
+	return targetKey{node.PublicKey, string(node.DirectAddress)}
 }
 
-// Forwarder owns the outbound direct connections. It is not safe for concurrent use, and none of
-// its methods blocks.
+// Forwarder is safe for concurrent use, and none of its methods blocks.
 type Forwarder struct {
 	port         *direct.Port
 	slotDuration time.Duration
 	logger       *slog.Logger
-	links        map[linkKey]*link
+	receivePart  func(payload []byte) error
+
+	mutex   sync.Mutex
+	targets map[targetKey]*target
 }
 
-// New returns a forwarder without connections.
-func New(port *direct.Port, slotDuration time.Duration, logger *slog.Logger) *Forwarder {
-	return &Forwarder{port, slotDuration, logger, map[linkKey]*link{}}
+// New returns a forwarder without connections. receivePart gets the payload of each requested part.
+func New(port *direct.Port, slotDuration time.Duration, logger *slog.Logger, receivePart func(payload []byte) error) *Forwarder {
+	return &Forwarder{port: port, slotDuration: slotDuration, logger: logger, receivePart: receivePart, targets: map[targetKey]*target{}}
 }
 
-// SetNodes connects to required, and closes the connections to nodes in neither list.
+func (f *Forwarder) openTarget(node wire.RouteNode) *target {
+	key := getTargetKey(node)
+	if f.targets[key] == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		f.targets[key] = &target{cancel: cancel, wake: make(chan struct{}, 1), requests: make(chan *wire.PartSet, maxQueuedRequests)}
+		go f.runTarget(ctx, node, f.targets[key])
+	}
+	return f.targets[key]
+}
+
+// SetNodes connects to required. It closes the connections to nodes in neither list, except those
+// that may still deliver requested parts.
 func (f *Forwarder) SetNodes(required, kept []wire.RouteNode) {
-	isNamed := map[linkKey]bool{}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isNamed := map[*target]bool{}
 	for _, node := range kept {
-		isNamed[getLinkKey(node)] = true
+		isNamed[f.targets[getTargetKey(node)]] = true
 	}
 	for _, node := range required {
-		key := getLinkKey(node)
-		isNamed[key] = true
-		if f.links[key] == nil {
-			ctx, cancel := context.WithCancel(context.Background())
-			f.links[key] = &link{cancel: cancel, wake: make(chan struct{}, 1)}
-			go f.runLink(ctx, node, f.links[key])
-		}
+		isNamed[f.openTarget(node)] = true
 	}
-	for key, current := range f.links {
-		if !isNamed[key] {
+	f.closeTargets(func(current *target) bool {
+		return !isNamed[current] && time.Since(current.requestedAt) > f.slotDuration
+	})
+}
+
+// Close closes every connection.
+func (f *Forwarder) Close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.closeTargets(func(*target) bool { return true })
+	return nil
+}
+
+func (f *Forwarder) closeTargets(isObsolete func(*target) bool) {
+	for key, current := range f.targets {
+		if isObsolete(current) {
 			current.cancel()
-			delete(f.links, key)
+			delete(f.targets, key)
 		}
 	}
 }
 
-// Send makes the connections to nodes send the part of plan that they have not sent. It releases
+// Send makes the connections to nodes send the batches of plan that they have not sent. It releases
 // the plans of earlier slots.
 func (f *Forwarder) Send(nodes []wire.RouteNode, plan *pool.Plan) {
-	for _, current := range f.links {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, current := range f.targets {
 		if latest := current.latest.Load(); latest != nil && latest.slot < plan.Slot {
 			current.setDelivery(nil)
 		}
 	}
 	for _, node := range nodes {
-		if current := f.links[getLinkKey(node)]; current != nil {
-			current.setDelivery(&delivery{plan, plan.Slot, plan.Transfers})
+		if current := f.targets[getTargetKey(node)]; current != nil {
+			current.setDelivery(&delivery{plan, plan.Slot, plan.Batches})
 		}
 	}
 }
 
-func (f *Forwarder) runLink(ctx context.Context, node wire.RouteNode, current *link) {
+// RequestParts asks the builder of a proposal for parts. The request is lost if the connection fails.
+func (f *Forwarder) RequestParts(builder wire.RouteNode, set *wire.PartSet) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	current := f.openTarget(builder)
+	current.requestedAt = time.Now()
+	select {
+	case current.requests <- set:
+	default:
+	}
+}
+
+func (f *Forwarder) runTarget(ctx context.Context, node wire.RouteNode, current *target) {
 	for ctx.Err() == nil {
 		connection, err := f.port.Dial(ctx, node)
 		if err == nil {
-			err = f.sendPlans(ctx, connection, current)
+			err = f.serveConnection(ctx, connection, current)
 		}
 		f.logger.Debug("forwarding connection ended", "address", string(node.DirectAddress), "error", err)
 		select {
@@ -115,39 +158,63 @@ func (f *Forwarder) runLink(ctx context.Context, node wire.RouteNode, current *l
 	}
 }
 
-func (f *Forwarder) sendPlans(ctx context.Context, connection *direct.Connection, current *link) error {
-	defer connection.Close()
-	failed := make(chan error, 1)
-	go func() {
-		var err error
-		for err == nil {
-			_, _, err = connection.ReadFrame(wire.GetDefaultLimit)
+func (f *Forwarder) readParts(connection *direct.Connection) error {
+	for {
+		kind, payload, err := connection.ReadFrame()
+		if err == nil && kind == wire.KindProposalPart {
+			err = f.receivePart(payload)
+		} else if err == nil {
+			err = wire.CheckUnknownKind(kind)
 		}
-		failed <- err
-	}()
-	var plan *pool.Plan
-	for offset := 0; ctx.Err() == nil; {
-		latest := current.latest.Load()
-		if latest == nil {
-			plan = nil
-		} else if latest.plan != plan {
-			plan, offset = latest.plan, 0
-		}
-		if latest == nil || offset == len(latest.transfers) {
-			select {
-			case <-ctx.Done():
-			case err := <-failed:
-				return err
-			case <-current.wake:
-			}
-			continue
-		}
-		batch := latest.transfers[offset:min(offset+maxBatchBytes, len(latest.transfers))]
-		_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
-		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: batch}); err != nil {
+		if err != nil {
 			return err
 		}
-		offset += len(batch)
 	}
-	return nil
+}
+
+func (f *Forwarder) serveConnection(ctx context.Context, connection *direct.Connection, current *target) (err error) {
+	defer connection.Abort()
+	failed := make(chan error, 1)
+	go func() {
+		cause := f.readParts(connection)
+		connection.CloseWithError(cause)
+		failed <- cause
+	}()
+	var sent progress
+	for err = f.sendBatches(connection, current, &sent); err == nil; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case err = <-failed:
+		case set := <-current.requests:
+			_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
+			_, err = connection.Write(wire.EncodeFrame(wire.KindProposalPartRequest, set))
+		case <-current.wake:
+			err = f.sendBatches(connection, current, &sent)
+		}
+	}
+	return err
+}
+
+// progress is how much of a plan one connection has sent.
+type progress struct {
+	plan       *pool.Plan
+	batchCount int
+}
+
+func (f *Forwarder) sendBatches(connection *direct.Connection, current *target, sent *progress) error {
+	for {
+		latest := cmp.Or(current.latest.Load(), &delivery{})
+		if latest.plan != sent.plan {
+			*sent = progress{plan: latest.plan}
+		}
+		if sent.batchCount == len(latest.batches) {
+			return nil
+		}
+		_ = connection.SetWriteDeadline(time.Now().Add(2 * f.slotDuration))
+		if err := wire.WriteBatch(connection, &wire.TransferBatch{Slot: latest.slot, Transfers: latest.batches[sent.batchCount]}); err != nil {
+			return err
+		}
+		sent.batchCount++
+	}
 }

@@ -10,8 +10,8 @@ import (
 
 func TestSendReleasesOnlyPlansOfEarlierSlots(t *testing.T) {
 	nodes := []wire.RouteNode{{PublicKey: types.EdKey{1}}, {PublicKey: types.EdKey{2}}}
-	first := new(link)
-	forwarder := &Forwarder{links: map[linkKey]*link{getLinkKey(nodes[0]): first, getLinkKey(nodes[1]): new(link)}}
+	first := new(target)
+	forwarder := &Forwarder{targets: map[targetKey]*target{getTargetKey(nodes[0]): first, getTargetKey(nodes[1]): new(target)}}
 	forwarder.Send(nodes[:1], &pool.Plan{Slot: 5})
 	forwarder.Send(nodes[1:], &pool.Plan{Slot: 5})
 	if first.latest.Load() == nil {

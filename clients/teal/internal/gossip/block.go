@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -31,7 +32,7 @@ func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
 
 // validateManifest implements GOSSIP-MANIFEST-1 and GOSSIP-MANIFEST-2.
 func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64) error {
-	if err := manifest.CheckForm(&v.verifier.Config); err != nil {
+	if err := manifest.CheckForm(1); err != nil {
 		return err
 	}
 	return v.validateBlock(TopicManifest, manifest.BuildBlock(nil, nil), nowMs)
@@ -39,7 +40,6 @@ func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64)
 
 func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs int64) error {
 	header := &block.Header
-	key := groupSlot{header.Proposer, header.Slot}
 	accepted, parent := v.listAccepted(topic, header), v.chain.GetEntry(header.ParentRoot)
 	switch {
 	case v.verifier.IsFuture(header.Slot, nowMs):
@@ -50,23 +50,41 @@ func (v *Validator) validateBlock(topic string, block *types.SignedBlock, nowMs 
 		return Ignore("GOSSIP-BLOCK-3", types.CodeDuplicate, "this block or two others of proposer=%d were accepted for slot=%d", header.Proposer, header.Slot)
 	case parent == nil:
 		v.chain.ExpireCertificates(nowMs)
-		if err := v.chain.NoteFollower(block); err != nil {
+		if err := v.chain.NoteFailedDescendant(block); err != nil {
 			return err
 		}
 		return Ignore("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%#x is not in the tree", header.ParentRoot)
 	}
-	voters := v.chain.GetCommittee(parent.Header.SetsRoot)
-	if voters == nil {
-		return Ignore("GOSSIP-BLOCK-5", types.CodeUnknownSets, "sets_root=%#x is unknown", parent.Header.SetsRoot)
+	schedule := v.chain.FindSchedule(parent)
+	if schedule == nil {
+		return Ignore("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule after slot=%d is no longer in memory", parent.Header.Slot)
 	}
-	if err := state.CheckSigned(v.verifier, &parent.Header, voters, block); err != nil {
+	if err := state.CheckSigned(v.verifier, &parent.Header, schedule, block); types.GetCode(err) == types.CodeUnsupportedVersion {
+		return ignored{err}
+	} else if err != nil {
 		return err
 	}
-	v.headers[key] = append(v.headers[key], acceptedHeader{topic, block.GetSignedHeader()})
-	if first := v.headers[key][0].signed; first.Header != *header {
-		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: first, Second: block.GetSignedHeader()}})
+	if count, limit := uint64(len(block.Body.Results)), schedule.GetBlockLimit(&v.verifier.Config); topic == TopicManifest && count > limit {
+		return types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", count, limit)
 	}
+	v.recordHeader(topic, block.GetSignedHeader())
 	return nil
+}
+
+func (v *Validator) recordHeader(topic string, signed types.SignedBlockHeader) {
+	key := groupSlot{signed.Header.Proposer, signed.Header.Slot}
+	v.headers[key] = append(v.headers[key], acceptedHeader{topic, signed})
+	if first := v.headers[key][0].signed; first.Header != signed.Header {
+		v.discovered = append(v.discovered, Publication{TopicBlockEvidence, &types.BlockEvidence{First: first, Second: signed}})
+	}
+}
+
+// NoteSignedHeader compares a correctly signed header, however it arrived, with the others (SYNC-FETCH-6).
+func (v *Validator) NoteSignedHeader(signed types.SignedBlockHeader) {
+	const noTopic = ""
+	if known := v.listAccepted(noTopic, &signed.Header); len(known) < 2 && !slices.Contains(known, signed.Header) {
+		v.recordHeader(noTopic, signed)
+	}
 }
 
 // checkEvidence implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-3 for a *BlockEvidence or a *VoteEvidence.
@@ -99,7 +117,7 @@ func (v *Validator) validateEvidence(evidence any) error {
 }
 
 // GetCandidates returns the held evidence and operations for a proposal (FC-BUILD-3).
-func (v *Validator) GetCandidates() (candidates state.Candidates) {
+func (v *Validator) GetCandidates(slot uint64) (candidates state.Candidates) {
 	for _, offender := range slices.Sorted(maps.Keys(v.evidence)) {
 		switch typed := v.evidence[offender].(type) {
 		case *types.BlockEvidence:
@@ -111,5 +129,15 @@ func (v *Validator) GetCandidates() (candidates state.Candidates) {
 	for _, held := range v.operations {
 		candidates.Operations = append(candidates.Operations, *held.signed)
 	}
+	memberCount := uint64(len(v.chain.GetHeadState().Core.Members))
+	getPrecedence := func(operation *types.Operation) uint64 {
+		if operation.IsConsortium() {
+			return 0
+		}
+		return 1 + (operation.Member+memberCount-slot%memberCount)%memberCount
+	}
+	slices.SortStableFunc(candidates.Operations, func(a, b types.SignedOperation) int {
+		return cmp.Compare(getPrecedence(&a.Operation), getPrecedence(&b.Operation))
+	})
 	return candidates
 }

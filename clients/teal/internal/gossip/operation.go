@@ -10,10 +10,24 @@ import (
 
 const (
 	maxOperationsPerAuthority = 4
+	maxOperationsPerSlot      = 2
 	republishIntervalSlots    = 16
 )
 
-type heldOperation struct {
+// authority is the consortium or one member.
+type authority struct {
+	isConsortium bool
+	member       uint64
+}
+
+func getAuthority(operation *types.Operation) authority {
+	if operation.IsConsortium() {
+		return authority{isConsortium: true}
+	}
+	return authority{member: operation.Member}
+}
+
+type pooledOperation struct {
 	signed *types.SignedOperation
 	root   types.Root
 	// publishedSlot is when the operation was accepted or last published again.
@@ -24,8 +38,8 @@ type heldOperation struct {
 	isPassed bool
 }
 
-func (v *Validator) findOperation(root types.Root) *heldOperation {
-	if index := slices.IndexFunc(v.operations, func(held *heldOperation) bool { return held.root == root }); index >= 0 {
+func (v *Validator) findOperation(root types.Root) *pooledOperation {
+	if index := slices.IndexFunc(v.operations, func(pooled *pooledOperation) bool { return pooled.root == root }); index >= 0 {
 		return v.operations[index]
 	}
 	return nil
@@ -38,29 +52,37 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 	}
 	v.ExpireOperations(nowMs)
 	root := ssz.ComputeRoot(operation)
-	if held := v.findOperation(root); held != nil && !held.isPassed {
-		return Ignore("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%#x is held", root)
+	if pooled := v.findOperation(root); pooled != nil && !pooled.isPassed {
+		return Ignore("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%#x is pooled", root)
+	}
+	if clockSlot := v.verifier.GetSlotAt(nowMs); clockSlot != v.operationSlot {
+		v.operationSlot = clockSlot
+		clear(v.operationCounts)
+	}
+	if v.operationCounts[getAuthority(operation)] == maxOperationsPerSlot {
+		return Ignore("GOSSIP-OPERATION-4", types.CodeRateLimited, "%d operations of this authority were accepted in this slot", maxOperationsPerSlot)
 	}
 	if err := v.chain.GetHeadState().TryOperation(v.verifier, v.getNextSlot(nowMs), signed); err != nil {
 		return ignored{err}
 	}
+	v.operationCounts[getAuthority(operation)]++
 	sameAuthorityCount := 0
 	for index := len(v.operations) - 1; index >= 0; index-- {
-		if other := &v.operations[index].signed.Operation; other.IsConsortium() == operation.IsConsortium() && other.Member == operation.Member {
+		if getAuthority(&v.operations[index].signed.Operation) == getAuthority(operation) {
 			sameAuthorityCount++
 			if sameAuthorityCount >= maxOperationsPerAuthority {
 				v.operations = slices.Delete(v.operations, index, index+1)
 			}
 		}
 	}
-	v.operations = append(v.operations, &heldOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs)})
+	v.operations = append(v.operations, &pooledOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs)})
 	return nil
 }
 
-// MarkOwnOperation records that this node took a held operation over the API.
+// MarkOwnOperation records that this node took a pooled operation over the API.
 func (v *Validator) MarkOwnOperation(root types.Root) {
-	if held := v.findOperation(root); held != nil {
-		held.isOwn = true
+	if pooled := v.findOperation(root); pooled != nil {
+		pooled.isOwn = true
 	}
 }
 
@@ -71,33 +93,33 @@ func (v *Validator) ExpireOperations(nowMs int64) {
 		nonce, err := state.GetOperationNonce(&current.Core, operation)
 		return err == nil && nonce > operation.Nonce
 	}
-	v.operations = slices.DeleteFunc(v.operations, func(held *heldOperation) bool {
-		operation := &held.signed.Operation
-		held.isPassed = isPassed(v.chain.GetHeadState(), operation)
-		return v.getNextSlot(nowMs) > operation.ExpirySlot || held.isPassed && (!held.isOwn || isPassed(v.chain.GetFinalizedState(), operation))
+	v.operations = slices.DeleteFunc(v.operations, func(pooled *pooledOperation) bool {
+		operation := &pooled.signed.Operation
+		pooled.isPassed = isPassed(v.chain.GetHeadState(), operation)
+		return v.getNextSlot(nowMs) > operation.ExpirySlot || pooled.isPassed && (!pooled.isOwn || isPassed(v.chain.GetFinalizedState(), operation))
 	})
 }
 
-// TakeDueOperations returns the held operations that are valid on the head and were last published
+// TakeDueOperations returns the pooled operations that are valid on the head and were last published
 // 16 slots ago.
 func (v *Validator) TakeDueOperations(nowMs int64) (due []Publication) {
 	slot := v.getNextSlot(nowMs)
-	for _, held := range v.operations {
-		if slot >= held.publishedSlot+republishIntervalSlots && !held.isPassed {
-			held.publishedSlot = slot
-			if v.chain.GetHeadState().TryOperation(v.verifier, slot, held.signed) == nil {
-				due = append(due, Publication{TopicOperation, held.signed})
+	for _, pooled := range v.operations {
+		if slot >= pooled.publishedSlot+republishIntervalSlots && !pooled.isPassed {
+			pooled.publishedSlot = slot
+			if v.chain.GetHeadState().TryOperation(v.verifier, slot, pooled.signed) == nil {
+				due = append(due, Publication{TopicOperation, pooled.signed})
 			}
 		}
 	}
 	return due
 }
 
-// MeasureOperations returns the bytes of the held operations, and their limit.
+// MeasureOperations returns the bytes of the pooled operations, and their limit.
 func (v *Validator) MeasureOperations() (size, limit int) {
 	const maxSignedOperationBytes = 1<<18 + types.MaxMembers*72 + 64
-	for _, held := range v.operations {
-		size += ssz.Measure(held.signed)
+	for _, pooled := range v.operations {
+		size += ssz.Measure(pooled.signed)
 	}
 	return size, (len(v.chain.GetHeadState().Core.Members) + 1) * maxOperationsPerAuthority * maxSignedOperationBytes
 }

@@ -1,13 +1,11 @@
-// Package gossip implements the validation rules of gossip.md, the pools behind them, and vote
-// aggregation. It performs no I/O and reads no clock. A Validator is not safe for concurrent use.
+// Package gossip implements the validation rules of gossip.md and the pools behind them.
+// It performs no I/O and reads no clock. A Validator is not safe for concurrent use.
 package gossip
 
 import (
 	"errors"
 	"fmt"
 	"maps"
-	"strconv"
-	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
@@ -15,35 +13,22 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// Names of the global topics.
+// Names of the topics.
 const (
 	TopicBlock         = "block"
 	TopicManifest      = "manifest"
-	TopicAggregate     = "aggregate"
+	TopicPreview       = "preview"
 	TopicRoute         = "route"
 	TopicOperation     = "operation"
 	TopicBlockEvidence = "block_evidence"
 	TopicVoteEvidence  = "vote_evidence"
 )
 
-const (
-	voteTopicPrefix = "vote_"
-	maxAgeSlots     = 32
-)
+const maxAgeSlots = 32
 
-// GetGlobalTopics returns the topics that every ready node subscribes to.
-func GetGlobalTopics() []string {
-	return []string{TopicBlock, TopicManifest, TopicAggregate, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
-}
-
-// GetVoteTopic returns the name of a subnet's topic.
-func GetVoteTopic(subnet uint64) string { return voteTopicPrefix + strconv.FormatUint(subnet, 10) }
-
-// ParseVoteTopic returns the subnet of a vote topic.
-func ParseVoteTopic(topic string) (subnet uint64, isVoteTopic bool) {
-	number, hasPrefix := strings.CutPrefix(topic, voteTopicPrefix)
-	subnet, err := strconv.ParseUint(number, 10, 64)
-	return subnet, hasPrefix && err == nil
+// ListTopics returns the topics that every ready node subscribes to.
+func ListTopics() []string {
+	return []string{TopicBlock, TopicManifest, TopicPreview, TopicRoute, TopicOperation, TopicBlockEvidence, TopicVoteEvidence}
 }
 
 // ignored marks a RuleError whose message is dropped without a penalty.
@@ -62,12 +47,6 @@ func IsIgnored(err error) bool {
 	return found
 }
 
-// SubnetVote is a vote with the subnet of the topic on which it arrived.
-type SubnetVote struct {
-	Subnet uint64
-	*types.SignedVote
-}
-
 // Decode implements GOSSIP-4. It returns the message in the form that Validate takes.
 func Decode(topic string, data []byte) (any, error) {
 	switch topic {
@@ -75,8 +54,8 @@ func Decode(topic string, data []byte) (any, error) {
 		return types.Decode[types.SignedBlock](data)
 	case TopicManifest:
 		return types.Decode[types.BlockManifest](data)
-	case TopicAggregate:
-		return types.Decode[wire.SubnetAggregate](data)
+	case TopicPreview:
+		return types.Decode[wire.SignedPreview](data)
 	case TopicRoute:
 		return types.Decode[wire.SignedRoute](data)
 	case TopicOperation:
@@ -86,12 +65,7 @@ func Decode(topic string, data []byte) (any, error) {
 	case TopicVoteEvidence:
 		return types.Decode[types.VoteEvidence](data)
 	}
-	subnet, isVoteTopic := ParseVoteTopic(topic)
-	if !isVoteTopic {
-		return nil, types.Reject("GOSSIP-4", types.CodeMalformed, "topic=%q does not exist", topic)
-	}
-	vote, err := types.Decode[types.SignedVote](data)
-	return SubnetVote{subnet, vote}, err
+	return nil, types.Reject("GOSSIP-4", types.CodeMalformed, "topic=%q does not exist", topic)
 }
 
 // Publication is a message that the node must publish.
@@ -108,23 +82,22 @@ type Validator struct {
 	chain    *chain.Chain
 	verifier *committee.Verifier
 
-	headers    map[groupSlot][]acceptedHeader
-	votes      map[groupSlot][]types.SignedVote
-	slots      map[uint64]*slotVotes
-	routes     map[groupSlot]*heldRoute
-	operations []*heldOperation
-	evidence   map[uint64]any // From an offender to its *BlockEvidence or *VoteEvidence.
-	discovered []Publication
-
-	// Aggregation is nil for a node that does not aggregate.
-	Aggregation *AggregationPolicy
+	headers  map[groupSlot][]acceptedHeader
+	previews map[uint64]*slotPreviews
+	// operationCounts has the operations accepted from each authority in operationSlot.
+	operationCounts map[authority]int
+	operationSlot   int64
+	routes          map[groupSlot]*heldRoute
+	operations      []*pooledOperation
+	evidence        map[uint64]any // From an offender to its *BlockEvidence or *VoteEvidence.
+	discovered      []Publication
 }
 
 // NewValidator returns a validator with empty pools.
 func NewValidator(tree *chain.Chain) *Validator {
 	return &Validator{
-		chain: tree, verifier: tree.Verifier, headers: map[groupSlot][]acceptedHeader{}, votes: map[groupSlot][]types.SignedVote{},
-		slots: map[uint64]*slotVotes{}, routes: map[groupSlot]*heldRoute{}, evidence: map[uint64]any{},
+		chain: tree, verifier: tree.Verifier, headers: map[groupSlot][]acceptedHeader{}, previews: map[uint64]*slotPreviews{},
+		operationCounts: map[authority]int{}, routes: map[groupSlot]*heldRoute{}, evidence: map[uint64]any{},
 	}
 }
 
@@ -133,13 +106,14 @@ func NewValidator(tree *chain.Chain) *Validator {
 func (v *Validator) Validate(message any, nowMs int64) error {
 	switch typed := message.(type) {
 	case *types.SignedBlock:
+		if count := typed.Body.Transfers.Len(); count > types.PartTransfers {
+			return types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfers=%d, expected at most %d on this topic", count, types.PartTransfers)
+		}
 		return v.validateBlock(TopicBlock, typed, nowMs)
 	case *types.BlockManifest:
 		return v.validateManifest(typed, nowMs)
-	case SubnetVote:
-		return v.validateVote(typed, nowMs)
-	case *wire.SubnetAggregate:
-		return v.validateAggregate(typed, nowMs)
+	case *wire.SignedPreview:
+		return v.validatePreview(typed, nowMs)
 	case *wire.SignedRoute:
 		return v.ValidateRoute(typed, true, nowMs)
 	case *types.SignedOperation:
@@ -148,27 +122,6 @@ func (v *Validator) Validate(message any, nowMs int64) error {
 		return v.validateEvidence(typed)
 	}
 	return fmt.Errorf("validate gossip: message has type %T, expected a result of Decode", message)
-}
-
-// GetClaims returns the signatures that Validate would verify for a vote, an aggregate or evidence,
-// so that the caller can verify many messages in one batch first.
-func (v *Validator) GetClaims(message any, nowMs int64) (claims []committee.Claim) {
-	switch typed := message.(type) {
-	case SubnetVote:
-		if voters, index, err := v.checkVote(typed, nowMs); err == nil {
-			key := v.verifier.GetKey(&voters.Entries[index].PublicKey)
-			claims = append(claims, committee.Claim{Key: key, SigningRoot: v.verifier.VoteDomain.ComputeSigningRoot(&typed.Vote), Signature: &typed.Signature})
-		}
-	case *wire.SubnetAggregate:
-		if voters, _, err := v.checkAggregate(typed, nowMs); err == nil {
-			claims = v.getCertificateClaims(voters, &typed.Certificate)
-		}
-	case *types.BlockEvidence, *types.VoteEvidence:
-		if conflict, err := v.checkEvidence(typed); err == nil {
-			claims = conflict.GetClaims(v.chain.GetHeadState().Core.Groups)
-		}
-	}
-	return claims
 }
 
 // TakeDiscoveredEvidence returns the evidence found since the previous call. It is not yet validated.
@@ -182,8 +135,7 @@ func (v *Validator) TakeDiscoveredEvidence() []Publication {
 func (v *Validator) Expire(nowMs int64) {
 	isOld := func(slot uint64) bool { return v.verifier.IsOlderThan(slot, maxAgeSlots, nowMs) }
 	maps.DeleteFunc(v.headers, func(key groupSlot, _ []acceptedHeader) bool { return isOld(key.slot) })
-	maps.DeleteFunc(v.votes, func(key groupSlot, _ []types.SignedVote) bool { return isOld(key.slot) })
-	maps.DeleteFunc(v.slots, func(slot uint64, _ *slotVotes) bool { return isOld(slot) })
+	maps.DeleteFunc(v.previews, func(slot uint64, _ *slotPreviews) bool { return isOld(slot) })
 	maps.DeleteFunc(v.routes, func(key groupSlot, _ *heldRoute) bool { return v.verifier.IsOlderThan(key.slot, 0, nowMs) })
 	groups := v.chain.GetFinalizedState().Core.Groups
 	maps.DeleteFunc(v.evidence, func(offender uint64, _ any) bool {
@@ -191,32 +143,6 @@ func (v *Validator) Expire(nowMs int64) {
 	})
 	v.ExpireOperations(nowMs)
 	v.chain.ExpireCertificates(nowMs)
-}
-
-// MeasureVotes returns the approximate bytes of the held votes and aggregates, and their limit for
-// the head's committee.
-func (v *Validator) MeasureVotes() (size, limit int) {
-	const voteBytes, tallyBytes = 320, 3072
-	size = len(v.votes) * voteBytes
-	for _, current := range v.slots {
-		size += len(current.tallies) * tallyBytes
-	}
-	groupCount := len(v.chain.GetHeadState().GetCommittee().Entries)
-	return size, (maxAgeSlots + 2) * (groupCount*(2*voteBytes+tallyBytes) + int(v.verifier.VoteSubnetCount)*(maxUnattached+2)*tallyBytes)
-}
-
-// checkVoteData implements the first three checks of votes and of aggregates.
-func (v *Validator) checkVoteData(rulePrefix string, data *types.VoteData, nowMs int64) (*committee.Committee, error) {
-	voters := v.chain.GetCommittee(data.SetsRoot)
-	switch {
-	case v.verifier.IsFuture(data.Slot, nowMs):
-		return nil, Ignore(rulePrefix+"-1", types.CodeFutureSlot, "slot=%d is in the future", data.Slot)
-	case v.verifier.IsOlderThan(data.Slot, maxAgeSlots, nowMs):
-		return nil, Ignore(rulePrefix+"-2", types.CodeOldSlot, "slot=%d is more than %d slots old", data.Slot, maxAgeSlots)
-	case voters == nil:
-		return nil, Ignore(rulePrefix+"-3", types.CodeUnknownSets, "sets_root=%#x is unknown", data.SetsRoot)
-	}
-	return voters, nil
 }
 
 // getNextSlot returns max(clock_slot, 0) + 1.

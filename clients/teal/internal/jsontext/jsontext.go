@@ -30,7 +30,7 @@ func (b Bytes) MarshalText() ([]byte, error) { return hex.AppendEncode([]byte("0
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (b *Bytes) UnmarshalText(text []byte) (err error) {
-	digits, found := bytes.CutPrefix(bytes.ToLower(text), []byte("0x"))
+	digits, found := bytes.CutPrefix(text, []byte("0x"))
 	if !found {
 		return errors.New("hex text lacks the prefix 0x")
 	}

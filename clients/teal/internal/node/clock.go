@@ -2,41 +2,64 @@ package node
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
-	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
+	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// Points within a slot, in sixths.
+const (
+	halfSlotSixths   = 3
+	idleStatusSixths = 4
+	deadlineSixths   = 5
+	sixthsPerSlot    = 6
 )
 
 const (
-	// stalledJustificationSlots is the age of head.justified_slot past which NET-PEERS-4 dials more.
-	stalledJustificationSlots = 3
-	bookSaveIntervalSlots     = 4
+	// A ready node is stalled while head.justified_slot is older than this, and then dials at this interval (NET-PEERS-4).
+	stallSlots            = 4
+	bookSaveIntervalSlots = 4
+	// NET-PEERS-6 tolerates clocks that differ by this much, and dials at this interval.
+	sampleSlots = 2
 )
 
-// runClock runs the work of each slot: at its start, at its half and at two thirds.
-func (n *Node) runClock(ctx context.Context) {
-	durationMs := int64(n.Network.SlotDurationMs)
-	for {
-		slot := n.GetClockSlot()
-		n.runLocked(n.startSlot)
-		for _, phase := range []struct {
-			offsetMs int64
-			run      func()
-		}{{durationMs / 2, n.runHalfSlot}, {2 * durationMs / 3, n.sendIdleStatus}, {durationMs, func() {}}} {
-			// After a clock step, the bound keeps ticks at most one slot apart.
-			delayMs := min(n.Network.GetSlotStartMs(slot)+phase.offsetMs-n.GetTimeMs(), durationMs/2+1)
+// scheduler runs the work of each slot. Its fields belong to its goroutine.
+type scheduler struct {
+	*Node
+	warnings                     warningState
+	checkedCore                  types.StateCore // The registry against which credentials were last checked.
+	checkedState                 syncer.State
+	compactedRecord              *types.FinalizedRecord
+	savedBookVersion, prunedSlot uint64
+}
+
+func newScheduler(n *Node) *scheduler {
+	return &scheduler{Node: n, checkedCore: n.snapshot.Load().HeadCore}
+}
+
+func (s *scheduler) run(ctx context.Context) {
+	phases := []struct {
+		sixths int64
+		run    func()
+	}{{halfSlotSixths, s.runHalfSlot}, {idleStatusSixths, s.sendIdleStatus}, {deadlineSixths, s.runDeadline}, {sixthsPerSlot, func() {}}}
+	for ctx.Err() == nil {
+		slot := s.GetClockSlot()
+		s.startSlot(slot)
+		for _, phase := range phases {
 			select {
 			case <-ctx.Done():
 				return
-			case <-time.After(time.Duration(delayMs) * time.Millisecond):
+			// After a clock step, the bound keeps ticks at most one slot apart.
+			case <-time.After(min(s.getTimeUntil(slot, phase.sixths), s.Network.GetDuration(1)/2+time.Millisecond)):
 			}
-			if n.GetClockSlot() != slot {
+			// A slot that overran still gets its maintenance, which an overloaded node needs most.
+			if s.GetClockSlot() != slot && phase.sixths != halfSlotSixths {
 				break
 			}
 			phase.run()
@@ -44,117 +67,120 @@ func (n *Node) runClock(ctx context.Context) {
 	}
 }
 
-func (n *Node) tickMachine() {
-	n.machine.LastTickSlot = n.lastTickSlot.Load()
-	if cause := n.machine.HandleTick(n.observe()); cause != "" {
-		n.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
-	}
-	// After a pause the old value makes GetSnapshot wait until the syncing state is published.
-	if n.isReady() {
-		n.lastTickSlot.Store(n.machine.LastTickSlot)
-	}
+func (s *scheduler) startSlot(slot int64) {
+	s.Votes.handleEvent(grid.TimerExpired{})
+	recovered, ledger := s.Links.StartSlot(), s.Ledger
+	ledger.update(func() {
+		ledger.tickMachine()
+		if ledger.divergence != nil {
+			_ = ledger.importBlock(ledger.divergence.Block) // FC-DIVERGE-3
+		}
+	})
+	ledger.read(func() {
+		s.signers.startSlot(slot)
+		ledger.validator.Expire(s.GetTimeMs())
+		ledger.orphans.expireBlocks(slot)
+		if ledger.machine.State.IsHalted() {
+			s.ExitOnError(ledger.pool.LoadQueues(ledger.chain.GetHeadState()))
+		}
+		s.forwarding.startSlot()
+		s.previews.expirePreviews()
+		demand := ledger.buildDialDemand(false)
+		if ledger.isReady() {
+			intervalSlots := int64(s.Network.SlotsPerEpoch)
+			if int64(ledger.chain.GetHead().Header.JustifiedSlot) < slot-stallSlots {
+				intervalSlots, demand.Recovered = min(intervalSlots, stallSlots), recovered
+			}
+			demand.NeedsNewPeer = (slot+int64(s.Key[0]))%intervalSlots == 0
+		}
+		s.Host.RequestDials(demand)
+	})
 }
 
-func (n *Node) startSlot() {
-	nowMs, slot := n.GetTimeMs(), n.GetClockSlot()
-	n.tickMachine()
-	n.gossip.Expire(nowMs)
-	n.pool.ExpireCandidates(nowMs)
-	n.expireKeptBlocks(nowMs)
-	n.holding = slices.DeleteFunc(n.holding, func(held heldBlock) bool { return held.expirySlot < slot })
-	if n.divergence != nil {
-		_ = n.importBlock(n.divergence.Block) // FC-DIVERGE-3
+// buildDialDemand applies NET-PEERS-6: when a few members could mislead the node, it samples all.
+func (l *Ledger) buildDialDemand(lacksStake bool) p2p.DialDemand {
+	n := l.node
+	voters, nowMs := l.chain.GetHeadState().GetCommittee(), n.GetTimeMs()
+	clocks := wire.SampleClocks(n.Host.ListStatuses(), nowMs)
+	isFar := func(clockMs int64) bool {
+		return max(clockMs-nowMs, nowMs-clockMs) > sampleSlots*int64(n.Network.SlotDurationMs)
 	}
-	n.applyChanges()
-	if n.divergence != nil {
-		n.CheckFatal(n.pool.LoadQueues(n.chain.GetHeadState()))
+	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: l.isReady()}
+	var sampledStake uint64
+	for member, clockMs := range clocks {
+		sampledStake += voters.GetMemberStake(member)
+		demand.ReleasesSample = demand.ReleasesSample && !isFar(clockMs)
 	}
-	n.sendNodeStatuses()
-	n.updateSubscriptions()
-	n.startForwardingSlot(slot)
-	extraDials := 0
-	if n.isReady() {
-		for _, publication := range n.gossip.TakeDueOperations(nowMs) {
-			n.publish(publication)
-		}
-		if int64(n.chain.GetHead().Header.JustifiedSlot) < slot-stalledJustificationSlots {
-			extraDials = 2
-		} else if (slot+int64(n.Key[0]))%int64(n.Network.SlotsPerEpoch) == 0 {
-			extraDials = 1
-		}
+	isInDoubt := lacksStake || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	if isInDoubt && 3*sampledStake < 2*voters.GetActiveStake() && time.Since(l.sampledAt) >= n.Network.GetDuration(sampleSlots) {
+		l.sampledAt = time.Now()
+		demand.UnsampledMembers = slices.DeleteFunc(voters.ListStakedMembers(), func(member uint64) bool {
+			_, isSampled := clocks[member]
+			return isSampled
+		})
 	}
-	n.Host.SetDialTargets(extraDials, slices.Collect(maps.Keys(n.signerSubnets)))
+	return demand
 }
 
 // runHalfSlot does the work that must not delay a block or its votes.
-func (n *Node) runHalfSlot() {
-	var hasRegistryChanged bool
-	n.runLocked(func() {
-		n.forwardTransfers()
-		n.CheckFatal(n.chain.PruneBranches(n.GetTimeMs()))
-		core := &n.chain.GetHeadState().Core
-		hasRegistryChanged = !slices.Equal(core.Revocations, n.checkedCore.Revocations) ||
-			!slices.EqualFunc(core.Members, n.checkedCore.Members, func(a, b types.Member) bool { return a.PublicKey == b.PublicKey && a.IsActive == b.IsActive })
-		n.checkedCore = *core
-		n.compactHeldTransfers()
+func (s *scheduler) runHalfSlot() {
+	s.Ledger.update(func() {
+		s.forwarding.forwardTransfers(true)
+		s.previews.startPublishing()
+		s.candidates.expireCandidates()
+		s.ExitOnError(s.Ledger.chain.PruneBranches(s.GetTimeMs()))
+		s.compactHeldTransfers()
 	})
-	if hasRegistryChanged || n.GetHello().Credential.Credential.IsExpired(n.GetTimeMs()) {
-		if credentials, err := options.ReadCredentials(n.Options.CredentialFile); err != nil {
-			n.Logger.Error("the credential file is unreadable", "error", err)
-		} else {
-			n.selectCredential(credentials)
+	snapshot, slot := s.snapshot.Load(), s.GetClockSlot()
+	s.checkCredentials(snapshot, slot)
+	s.logWarnings(snapshot, slot)
+	if version := s.book.GetVersion(); slot%bookSaveIntervalSlots == 0 && version != s.savedBookVersion {
+		s.savedBookVersion = version
+		s.ExitOnError(s.saveAddressBook())
+	}
+	if cutoff := snapshot.getRetentionSlot(s.Options.RetainEpochs); cutoff > s.prunedSlot {
+		s.prunedSlot = cutoff
+		s.ExitOnError(s.store.Prune(cutoff))
+	}
+	s.ExitOnError(s.store.FlushIndex())
+	s.ExitOnError(s.store.CompactSegment())
+	s.ExitOnError(s.store.Sync())
+}
+
+func (s *scheduler) checkCredentials(snapshot *Snapshot, slot int64) {
+	core, nowMs := &snapshot.HeadCore, s.GetTimeMs()
+	hasRegistryChanged := !slices.Equal(core.Revocations, s.checkedCore.Revocations) ||
+		!slices.EqualFunc(core.Members, s.checkedCore.Members, func(a, b types.Member) bool { return a.PublicKey == b.PublicKey && a.IsActive == b.IsActive })
+	if hasRegistryChanged || snapshot.State != s.checkedState || slot%int64(s.Network.SlotsPerEpoch) == 0 || s.GetHello().Credential.Credential.IsExpired(nowMs) {
+		if err := s.reloadCredentials(); err != nil {
+			s.Logger.Error("the credential file is unreadable", "error", err)
 		}
 	}
-	n.Host.CheckPeers(hasRegistryChanged, n.GetTimeMs())
-	n.Direct.CheckConnections(hasRegistryChanged, n.GetTimeMs())
-	if n.GetClockSlot()%bookSaveIntervalSlots == 0 {
-		n.saveAddressBook()
-	}
-	if cutoff := n.getRetentionSlot(n.snapshot.Load()); cutoff > n.prunedSlot {
-		n.prunedSlot = cutoff
-		n.CheckFatal(n.store.Prune(cutoff))
-	}
-	n.CheckFatal(n.store.FlushIndex())
-	n.CheckFatal(n.store.Sync())
+	s.checkedCore, s.checkedState = *core, snapshot.State
+	s.Host.CheckPeers(hasRegistryChanged, nowMs)
+	s.Direct.CheckConnections(hasRegistryChanged, nowMs)
 }
 
 // compactHeldTransfers drops from disk the held transfers that finality has passed (HOLD-2).
-func (n *Node) compactHeldTransfers() {
-	if record := n.snapshot.Load().Record; record != n.maintainedRecord {
-		n.maintainedRecord = record
-		finalized := n.chain.GetFinalizedState()
-		n.CheckFatal(n.heldLog.Compact(func(position types.Position) bool { return !pool.IsUsed(finalized, position) }))
+func (s *scheduler) compactHeldTransfers() {
+	if record := s.snapshot.Load().Record; record != s.compactedRecord {
+		s.compactedRecord = record
+		finalized := s.Ledger.chain.GetFinalizedState()
+		s.ExitOnError(s.heldLog.Compact(func(position types.Position) bool { return !pool.IsUsed(finalized, position) }))
 	}
 }
 
-// sendIdleStatus implements the last clause of NET-STATUS-1.
-func (n *Node) sendIdleStatus() {
-	nowMs := n.GetTimeMs()
-	if elapsedMs := nowMs - n.Network.GetSlotStartMs(n.Network.GetSlotAt(nowMs)); time.Since(n.Host.GetLastBroadcast()).Milliseconds() > elapsedMs {
-		n.Host.BroadcastStatus()
+// sendIdleStatus keeps the node live at its peers in a slot without a new head (NET-STATUS-1).
+func (s *scheduler) sendIdleStatus() {
+	if time.Since(s.Host.GetLastBroadcast()) > -s.getTimeUntil(s.GetClockSlot(), 0) {
+		s.Host.BroadcastStatus()
 	}
 }
 
-// signerSubnetLingerSlots is how long a subnet outlives its last signer (GOSSIP-3).
-const signerSubnetLingerSlots = 8
-
-// updateSubscriptions implements GOSSIP-3. A diverged node keeps what it had.
-func (n *Node) updateSubscriptions() {
-	slot, groups := n.GetClockSlot(), n.chain.GetHeadState().Core.Groups
-	for session := range n.signers {
-		if session.groupID < uint64(len(groups)) {
-			n.signerSubnets[gossip.GetSubnet(&n.Network.Config, groups[session.groupID].Member)] = slot
-		}
-	}
-	maps.DeleteFunc(n.signerSubnets, func(_ uint64, lastSlot int64) bool { return slot > lastSlot+signerSubnetLingerSlots })
-	var topics []string
-	if n.isReady() {
-		topics = append(gossip.GetGlobalTopics(), gossip.GetVoteTopic(gossip.GetSubnet(&n.Network.Config, n.GetHello().Credential.Credential.Member)))
-		for subnet := range n.signerSubnets {
-			topics = append(topics, gossip.GetVoteTopic(subnet))
-		}
-	}
-	if n.machine.State != syncer.StateDiverged && !n.isStopped {
-		n.CheckFatal(n.Host.SetTopics(topics))
-	}
+// runDeadline sends the next proposer what it needs.
+func (s *scheduler) runDeadline() {
+	s.Ledger.read(func() {
+		s.forwarding.forwardTransfers(true)
+		s.proposals.requestSums()
+	})
 }

@@ -2,7 +2,7 @@ package node
 
 import (
 	"context"
-	"maps"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
@@ -13,99 +13,118 @@ import (
 
 const (
 	activeForwarderSlots    = 32
-	silentForwarderSlots    = 8
 	maxRouteRequestsPerSlot = 2
 	maxRoutesPerResponse    = 32
-	// These give the fractions of a slot for which new transfers are collected: before five sixths of
-	// the slot, and after.
-	collectDelayDivisor = 6
-	forwardDelayDivisor = 64
-	// Received transfers are verified after this fraction of a slot, or once there are this many.
-	verifyDelayDivisor     = 6
-	maxUnverifiedTransfers = 1024
+	// Transfers are sent once this many are waiting and, after the deadline, within this fraction of a slot.
+	maxWaitingTransfers = 1024
+	forwardDelayDivisor = 120
 )
 
-type senderSlot struct {
-	key  types.EdKey
-	slot uint64
+// forwardingService decides when the held transfers go to which proposer (FORWARD-1 to FORWARD-3). The
+// Ledger's lock guards it, and its methods other than requestRoutes require that lock.
+type forwardingService struct {
+	node *Node
+
+	plan                            *pool.Plan
+	lastImportedSlot                uint64
+	lastAcceptedSlot                int64
+	waitingCount, routeRequestCount int
+	isScheduled                     bool
 }
 
-// forwarding is the state of FORWARD-1 to FORWARD-4.
-type forwarding struct {
-	plan              *pool.Plan
-	lastImportedSlot  uint64
-	lastAcceptedSlot  int64
-	isScheduled       bool
-	routeRequestCount int
-	unverified        map[uint64]types.Transfers // By slot.
-	receivedCounts    map[senderSlot]int
+func (f *forwardingService) startSlot() {
+	f.routeRequestCount = 0
+	f.forwardTransfers(false)
 }
 
-func (n *Node) startForwardingSlot(clockSlot int64) {
-	n.forwarding.routeRequestCount = 0
-	maps.DeleteFunc(n.forwarding.receivedCounts, func(key senderSlot, _ int) bool { return int64(key.slot) < clockSlot })
-	n.forwardTransfers()
-}
-
-// scheduleForwarding sends newly accepted transfers after a short delay.
-func (n *Node) scheduleForwarding() {
-	n.forwarding.lastAcceptedSlot = n.GetClockSlot()
-	if n.forwarding.isScheduled {
-		return
+// getPhase returns the current slot, which is 0 before genesis, and how far it has advanced.
+func (f *forwardingService) getPhase() (uint64, pool.Phase) {
+	n, clockSlot := f.node, f.node.GetClockSlot()
+	slot := uint64(max(clockSlot, 0))
+	switch {
+	case n.getTimeUntil(clockSlot, deadlineSixths) <= 0:
+		return slot, pool.PhaseAfterDeadline
+	case n.getTimeUntil(clockSlot, halfSlotSixths) <= 0 || f.lastImportedSlot >= slot:
+		return slot, pool.PhaseAfterBlock
 	}
-	n.forwarding.isScheduled = true
-	// Only what arrives late in the slot must leave at once to reach the next block.
-	slotDuration, nowMs := n.Network.GetDuration(1), n.GetTimeMs()
-	elapsed := time.Duration(nowMs-n.Network.GetSlotStartMs(n.Network.GetSlotAt(nowMs))) * time.Millisecond
-	delay := min(max(slotDuration*5/6-elapsed, slotDuration/forwardDelayDivisor), slotDuration/collectDelayDivisor)
-	time.AfterFunc(delay, func() {
-		n.runLocked(func() {
-			n.forwarding.isScheduled = false
-			n.forwardTransfers()
-		})
-	})
+	return slot, pool.PhaseAwaitingBlock
 }
 
-// forwardTransfers implements FORWARD-2 and FORWARD-3. It may be called at any time.
-func (n *Node) forwardTransfers() {
-	current, nowMs := &n.forwarding, n.GetTimeMs()
-	clockSlot := n.Network.GetSlotAt(nowMs)
-	slot, hasQueue := uint64(max(clockSlot, 0)), n.pool.CountQueued() > 0
-	isActive := (hasQueue || clockSlot-current.lastAcceptedSlot <= activeForwarderSlots) && n.machine.State != syncer.StateSyncing && !n.isStopped
-	var required, kept, targets []wire.RouteNode
-	hasRoute := false
-	for _, signed := range n.gossip.GetRoutes(slot) {
-		hasRoute = hasRoute || signed.Route.Slot == slot+1
-		for _, node := range signed.Route.Nodes {
-			if node.PublicKey == n.Key { // A proposer reads its own queues.
-				continue
-			}
-			kept = append(kept, node)
-			if isActive && signed.Route.Slot > slot && signed.Route.Slot <= slot+2 {
-				required = append(required, node)
-			}
-			if signed.Route.Slot == slot+1 {
-				targets = append(targets, node)
-			}
+// noteAccepted schedules count newly queued transfers.
+func (f *forwardingService) noteAccepted(count int) {
+	n := f.node
+	wasActive := f.isActive()
+	f.lastAcceptedSlot = n.GetClockSlot()
+	f.waitingCount += count
+	switch _, phase := f.getPhase(); {
+	case f.waitingCount >= maxWaitingTransfers || !wasActive:
+		f.forwardTransfers(true)
+	case phase == pool.PhaseAfterDeadline && !f.isScheduled:
+		f.isScheduled = true
+		time.AfterFunc(n.Network.GetDuration(1)/forwardDelayDivisor, func() {
+			n.Ledger.read(func() {
+				f.isScheduled = false
+				f.forwardTransfers(true)
+			})
+		})
+	}
+}
+
+func (f *forwardingService) isActive() bool {
+	return f.node.GetClockSlot()-f.lastAcceptedSlot <= activeForwarderSlots
+}
+
+// updateConnections implements FORWARD-2 and returns the nodes that get the plan for slot + 1.
+func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targets []wire.RouteNode, hasRoute bool) {
+	n, ledger := f.node, f.node.Ledger
+	proposer := ledger.validator.GetProposerRoute(slot + 1).GroupID
+	var required, kept []wire.RouteNode
+	for _, signed := range ledger.validator.GetRoutes(slot) {
+		route := signed.Route
+		// A proposer reads its own queues.
+		others := slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == n.Key })
+		kept = append(kept, others...)
+		if route.HasNode(n.Key) || isSending && route.Slot > slot && route.Slot <= slot+2 {
+			required = append(required, others...)
+		}
+		if route.Slot == slot+1 && (route.GroupID == proposer || ledger.machine.State.IsHalted()) {
+			targets, hasRoute = append(targets, others...), true
 		}
 	}
 	n.Forwarder.SetNodes(required, kept)
-	isPastHalf := nowMs >= n.Network.GetSlotStartMs(clockSlot)+int64(n.Network.SlotDurationMs)/2
-	if !isActive || !hasQueue || current.lastImportedSlot < slot && !isPastHalf {
+	return targets, hasRoute
+}
+
+// forwardTransfers may be called at any time. Unless isDue, a few transfers wait for more.
+func (f *forwardingService) forwardTransfers(isDue bool) {
+	n, ledger := f.node, f.node.Ledger
+	slot, phase := f.getPhase()
+	queuedCount := ledger.pool.CountQueued()
+	isSending := (queuedCount > 0 || f.isActive()) && ledger.machine.State != syncer.StateSyncing
+	targets, hasRoute := f.updateConnections(slot, isSending)
+	if queuedCount == 0 && f.plan != nil && f.plan.Slot <= slot {
+		f.plan = nil
+	}
+	if !isSending || queuedCount == 0 {
 		return
 	}
-	if !hasRoute && (current.routeRequestCount == 0 || isPastHalf && current.routeRequestCount < maxRouteRequestsPerSlot) {
-		current.routeRequestCount++
-		go n.requestRoutes()
+	if !hasRoute && isDue && phase != pool.PhaseAwaitingBlock && f.routeRequestCount < maxRouteRequestsPerSlot {
+		f.routeRequestCount++
+		go f.requestRoutes()
 	}
-	if len(targets) > 0 {
-		current.plan = n.pool.UpdatePlan(current.plan, slot+1, len(n.chain.GetHeadState().Core.Members), n.machine.State == syncer.StateDiverged)
-		n.Forwarder.Send(targets, current.plan)
+	isPastHalf := n.getTimeUntil(n.GetClockSlot(), halfSlotSixths) <= 0
+	if len(targets) > 0 && (isDue || isPastHalf || queuedCount >= maxWaitingTransfers) {
+		f.plan = ledger.pool.UpdatePlan(f.plan, slot+1, phase, len(ledger.chain.GetHeadState().Core.Members), ledger.machine.State.IsHalted())
+		n.Forwarder.Send(targets, f.plan)
+	}
+	if isDue {
+		f.waitingCount = 0
 	}
 }
 
-// requestRoutes implements FORWARD-1.
-func (n *Node) requestRoutes() {
+// requestRoutes asks a peer for the routes that gossip has not delivered (FORWARD-1).
+func (f *forwardingService) requestRoutes() {
+	n := f.node
 	statuses := n.Host.ListStatuses()
 	if len(statuses) == 0 {
 		return
@@ -116,7 +135,7 @@ func (n *Node) requestRoutes() {
 		if err != nil {
 			return err
 		}
-		n.runLocked(func() { n.acceptRouteForOwnUse(route) })
+		n.Ledger.read(func() { f.keepRoute(route) })
 		count++
 		if count == maxRoutesPerResponse {
 			return wire.ErrEnough
@@ -128,70 +147,11 @@ func (n *Node) requestRoutes() {
 	}
 }
 
-func (n *Node) acceptRouteForOwnUse(route *wire.SignedRoute) {
-	if n.gossip.ValidateRoute(route, n.machine.State != syncer.StateDiverged, n.GetTimeMs()) == nil {
-		n.forwardTransfers()
-	}
-}
-
-// ReceiveBatch implements FORWARD-4 and keeps no reference to payload. Small batches are collected before
-// they are verified, because a signature costs a quarter as much in a large batch.
-func (n *Node) ReceiveBatch(sender types.EdKey, payload []byte) error {
-	received, err := types.Decode[wire.TransferBatch](payload)
-	if err != nil {
-		return err
-	}
-	n.forwardedMutex.Lock()
-	defer n.forwardedMutex.Unlock()
-	isFull := false
-	n.runLocked(func() {
-		current, nowMs := &n.forwarding, n.GetTimeMs()
-		if n.Network.IsOlderThan(received.Slot, 0, nowMs) || received.Slot > uint64(max(n.Network.GetSlotAt(nowMs), 0))+2 {
-			return
-		}
-		key := senderSlot{sender, received.Slot}
-		fresh := n.pool.FilterForwarded(received.Transfers, received.Slot, int(n.Network.MaxTransfersPerBlock)-current.receivedCounts[key])
-		current.receivedCounts[key] += fresh.Len()
-		if fresh.Len() == 0 {
-			return
-		}
-		if len(current.unverified) == 0 {
-			time.AfterFunc(n.Network.GetDuration(1)/verifyDelayDivisor, n.verifyCandidates)
-		}
-		current.unverified[received.Slot] = append(current.unverified[received.Slot], fresh...)
-		isFull = current.unverified[received.Slot].Len() >= maxUnverifiedTransfers
-	})
-	if isFull {
-		n.verifyCandidates()
-	}
-	return nil
-}
-
-// takeUnverified returns the collected transfers for each slot, with their checks scheduled.
-func (n *Node) takeUnverified() map[uint64]*pool.Batch {
-	batches, head := map[uint64]*pool.Batch{}, n.chain.GetHeadState()
-	for slot, transfers := range n.forwarding.unverified {
-		batches[slot] = pool.NewBatch(n.Network, transfers)
-		n.pool.ScheduleChecks(batches[slot], head, head)
-	}
-	clear(n.forwarding.unverified)
-	return batches
-}
-
-// verifyCandidates verifies the collected transfers without the mutex.
-func (n *Node) verifyCandidates() {
-	var batches map[uint64]*pool.Batch
-	n.runLocked(func() { batches = n.takeUnverified() })
-	for slot, batch := range batches {
-		batch.Verify()
-		n.runLocked(func() { n.pool.AddCandidates(n.chain.GetHeadState(), batch, slot) })
-	}
-}
-
-// flushCandidates verifies the collected transfers under the mutex, before a proposal.
-func (n *Node) flushCandidates() {
-	for slot, batch := range n.takeUnverified() {
-		batch.Verify()
-		n.pool.AddCandidates(n.chain.GetHeadState(), batch, slot)
+// keepRoute takes a route for this node's own use, without forwarding it.
+func (f *forwardingService) keepRoute(route *wire.SignedRoute) {
+	ledger := f.node.Ledger
+	err := ledger.validator.ValidateRoute(route, !ledger.machine.State.IsHalted(), f.node.GetTimeMs())
+	if err == nil {
+		f.forwardTransfers(false)
 	}
 }

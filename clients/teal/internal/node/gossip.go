@@ -1,21 +1,29 @@
 package node
 
 import (
-	"math"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
-	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
+// parentWaitDivisor gives the fraction of a slot for which validation may wait for a block's parent.
+const parentWaitDivisor = 3
+
+// GossipService validates and publishes gossip messages and applies their effects. It has no state of
+// its own. Its unexported methods other than waitForParent require the Ledger's lock.
+type GossipService struct{ node *Node }
+
 // ValidateGossip implements p2p.Handler.
-func (n *Node) ValidateGossip(topic string, data []byte) error {
+func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 	message, err := gossip.Decode(topic, data)
 	if err == nil {
-		err = n.validateReceived(message)
+		g.waitForParent(message)
+		err = errStopped
+		g.node.Ledger.update(func() { err = g.validateReceived(message) })
 	}
 	result := "accept"
 	if gossip.IsIgnored(err) {
@@ -23,146 +31,150 @@ func (n *Node) ValidateGossip(topic string, data []byte) error {
 	} else if err != nil {
 		result = "reject"
 	}
-	n.CountGossip(topic, result, len(data))
+	g.node.Metrics.CountGossip(topic, result, len(data))
 	return err
 }
 
-func (n *Node) validateReceived(message any) error {
-	n.waitForParentAssembly(message)
-	n.lock()
-	if claims := n.gossip.GetClaims(message, n.GetTimeMs()); len(claims) > 0 {
-		delay := n.batcher.getDelay(message, n.chain.GetFinalizedBoundary())
-		n.unlock()
-		n.batcher.preverify(claims, delay)
-		n.lock()
+// waitForParent delays a block or a manifest whose parent is being assembled or imported.
+func (g *GossipService) waitForParent(message any) {
+	if manifest, isManifest := message.(*types.BlockManifest); isManifest {
+		message = &manifest.Block
 	}
-	if n.isStopped {
-		n.unlock()
-		return gossip.Ignore("GOSSIP-3", types.CodeStopped, "the node is shutting down")
-	}
-	err := n.validateMessage(message, nil)
 	block, isBlock := message.(*types.SignedBlock)
-	if manifest, isManifest := message.(*types.BlockManifest); isManifest && err == nil {
-		block = n.startAssembly(manifest)
+	if !isBlock {
+		return
 	}
-	if block != nil && err == nil {
-		// The block is forwarded once this function returns. The import keeps the mutex, so that the
-		// validation of a child cannot overtake it.
-		go func() {
-			defer n.unlock()
-			n.importAccepted(block)
-		}()
-		return nil
-	}
-	defer n.unlock()
-	if isBlock && types.GetCode(err) == types.CodeUnknownParent && n.chain.GetFailure(block.Header.ParentRoot) == nil {
-		n.holdBlock(block)
-	}
-	if route, isRoute := message.(*wire.SignedRoute); isRoute && types.GetCode(err) == types.CodeWrongProposer && n.machine.State == syncer.StateDiverged {
-		n.acceptRouteForOwnUse(route)
-	}
-	return err
+	deadline := time.Now().Add(g.node.Network.GetDuration(1) / parentWaitDivisor)
+	g.node.imports.waitWhile(func() time.Duration {
+		return min(time.Until(deadline), g.node.Ledger.GetSyncDelay(block.Header.ParentRoot))
+	})
 }
 
-func (n *Node) importAccepted(block *types.SignedBlock) {
-	if n.chain.GetFailure(block.Header.ComputeRoot()) == nil {
-		_ = n.importBlock(block)
-	}
-}
-
-// validateMessage validates a message and applies its effects, except the import of a block. origin
-// is the signer that submitted it, or nil.
-func (n *Node) validateMessage(message any, origin *signerSession) error {
-	err := n.keepRejection(n.gossip.Validate(message, n.GetTimeMs()))
+func (g *GossipService) validateReceived(message any) error {
+	n, ledger := g.node, g.node.Ledger
+	err := g.validateMessage(message)
 	switch typed := message.(type) {
-	case gossip.SubnetVote:
-		if origin != nil && (err == nil || n.gossip.IsAccepted(typed.SignedVote)) {
-			n.gossip.NoteSubmittedVote(typed)
-		}
+	case *types.SignedBlock:
 		if err == nil {
-			n.reportVote(typed.SignedVote, origin)
+			n.imports.addBlock(typed)
+		} else if types.GetCode(err) == types.CodeUnknownParent && ledger.chain.GetFailure(typed.Header.ParentRoot) == nil {
+			ledger.orphans.addBlock(n.verifier, ledger.chain.GetHeadState().Core.Groups, typed, n.GetClockSlot())
 		}
-		n.scheduleAggregates(0)
-	case *wire.SubnetAggregate:
-		n.scheduleAggregates(0)
+	case *types.BlockManifest:
+		if err == nil {
+			g.startAssembly(typed)
+		}
+	case *wire.SignedPreview:
+		if err == nil {
+			n.Host.StartPreview(&typed.Preview, nil, nil)
+		}
 	case *wire.SignedRoute:
+		// A halted node's head no longer tells it the proposers.
+		if types.GetCode(err) == types.CodeWrongProposer && ledger.machine.State.IsHalted() {
+			n.forwarding.keepRoute(typed)
+		}
+	}
+	return err
+}
+
+// startAssembly fetches the parts of a peer's manifest, unless the node has built or confirmed that block.
+func (g *GossipService) startAssembly(manifest *types.BlockManifest) {
+	n := g.node
+	if n.Ledger.chain.IsProcessed(manifest.Block.Header.ComputeRoot()) {
+		return
+	}
+	block := n.signers.signKeptBlock(manifest.Block.GetSignedHeader())
+	if block == nil {
+		n.Host.StartAssembly(manifest, nil)
+		return
+	}
+	n.Host.StartAssembly(manifest, block.Body.Transfers)
+	n.imports.addBlock(block)
+}
+
+func (g *GossipService) validateMessage(message any) error {
+	n := g.node
+	err := n.Ledger.validator.Validate(message, n.GetTimeMs())
+	n.exitUnlessRejection(err)
+	if _, isRoute := message.(*wire.SignedRoute); isRoute && err == nil {
+		n.forwarding.forwardTransfers(false)
+	}
+	g.publishEvidence(n.Ledger.validator.TakeDiscoveredEvidence()...)
+	return err
+}
+
+// compareHeader looks for another block of a correctly signed block's proposer and slot (SYNC-FETCH-6).
+func (g *GossipService) compareHeader(block *types.SignedBlock) {
+	n, validator := g.node, g.node.Ledger.validator
+	competitors := n.Ledger.chain.ListCompetitors(&block.Header)
+	if len(competitors) == 0 && n.Network.IsOlderThan(block.Header.Slot, types.MaxCertificateAge, n.GetTimeMs()) {
+		return
+	}
+	for _, competitor := range competitors {
+		signed, err := n.store.GetHeader(competitor.Root)
+		n.ExitOnError(err)
+		validator.NoteSignedHeader(*signed)
+	}
+	validator.NoteSignedHeader(block.GetSignedHeader())
+	g.publishEvidence(validator.TakeDiscoveredEvidence()...)
+}
+
+func (g *GossipService) publishEvidence(discovered ...gossip.Publication) {
+	for _, evidence := range discovered {
+		err := g.validateAndPublish(evidence)
 		if err == nil {
-			n.forwardTransfers()
+			g.node.Logger.Warn("a group signed twice for one slot", "topic", evidence.Topic)
 		}
 	}
-	for _, evidence := range n.gossip.TakeDiscoveredEvidence() {
-		if n.validateAndPublish(evidence, nil) == nil {
-			n.Logger.Warn("a group signed twice for one slot", "topic", evidence.Topic)
-		}
-	}
-	return err
 }
 
-func (n *Node) validateAndPublish(publication gossip.Publication, origin *signerSession) error {
-	message := publication.Message
-	if subnet, isVote := gossip.ParseVoteTopic(publication.Topic); isVote {
-		message = gossip.SubnetVote{Subnet: subnet, SignedVote: message.(*types.SignedVote)}
-	}
-	err := n.validateMessage(message, origin)
+func (g *GossipService) validateAndPublish(publication gossip.Publication) error {
+	err := g.validateMessage(publication.Message)
 	if err == nil {
-		n.publish(publication)
+		g.publishMessage(publication)
 	} else {
-		n.Logger.Debug("an own message is not published", "topic", publication.Topic, "error", err)
+		g.node.Logger.Debug("an own message is not published", "topic", publication.Topic, "error", err)
 	}
 	return err
 }
 
-func (n *Node) publish(publication gossip.Publication) {
-	if err := n.Host.Publish(publication.Topic, ssz.Encode(publication.Message)); err != nil && !n.isStopped {
-		n.Logger.Warn("publishing failed", "topic", publication.Topic, "error", err)
+func (g *GossipService) publishMessage(publication gossip.Publication) {
+	if err := g.node.Host.Publish(publication.Topic, ssz.Encode(publication.Message)); err != nil {
+		g.node.Logger.Warn("publishing failed", "topic", publication.Topic, "error", err)
 	}
 }
 
-// scheduleAggregates makes publishAggregates run after delay.
-func (n *Node) scheduleAggregates(delay time.Duration) {
-	if n.aggregateTimer == nil {
-		n.aggregateTimer = time.AfterFunc(delay, func() { n.runLocked(n.publishAggregates) })
-	} else {
-		n.aggregateTimer.Reset(delay)
-	}
-}
-
-// publishAggregates implements AGG-2 and AGG-3.
-func (n *Node) publishAggregates() {
-	nowMs := n.GetTimeMs()
-	due, nextMs := n.gossip.TakeDueAggregates(nowMs)
-	if nextMs != math.MaxInt64 {
-		n.scheduleAggregates(time.Duration(nextMs-nowMs) * time.Millisecond)
-	}
-	for _, publication := range due {
-		if n.machine.State != syncer.StateSyncing {
-			_ = n.validateAndPublish(publication, nil)
+// publishBlock implements PART-PUBLISH-1 for a signer's block, and queues it if it is accepted.
+func (g *GossipService) publishBlock(block *types.SignedBlock) {
+	n := g.node
+	if block.Body.Transfers.Len() <= types.PartTransfers {
+		err := g.validateAndPublish(gossip.Publication{Topic: gossip.TopicBlock, Message: block})
+		if err == nil {
+			n.imports.addBlock(block)
 		}
+		return
+	}
+	// The manifest is a duplicate if another of the signer's nodes has published it first.
+	manifest := types.NewBlockManifest(block)
+	_ = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicManifest, Message: manifest})
+	if n.Ledger.validator.IsManifestAccepted(&block.Header) && state.CheckBodyRoot(block) == nil {
+		n.Host.StartAssembly(manifest, block.Body.Transfers)
+		n.imports.addBlock(block)
 	}
 }
 
 // SubmitOperation validates and publishes an operation from the API. A duplicate is no error.
-func (n *Node) SubmitOperation(signed *types.SignedOperation) error {
-	n.lock()
-	defer n.unlock()
-	if err := GetNotReadyError(n.machine.State); err != nil {
-		return err
-	}
-	if err := n.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed}, nil); err != nil && types.GetCode(err) != types.CodeDuplicate {
-		return err
-	}
-	n.gossip.MarkOwnOperation(ssz.ComputeRoot(&signed.Operation))
-	return nil
-}
-
-// GetNotReadyError returns the error of API-READY-1, or nil for a ready node.
-func GetNotReadyError(state syncer.State) error {
-	if state == syncer.StateReady {
-		return nil
-	}
-	code := types.CodeSyncing
-	if state == syncer.StateDiverged {
-		code = types.CodeDiverged
-	}
-	return types.Reject("API-READY-1", code, "the node's state is %s, expected ready", state)
+func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err error) {
+	n := g.node
+	n.Ledger.read(func() {
+		err = n.snapshot.Load().CheckReady()
+		if err == nil {
+			err = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed})
+		}
+		if err == nil || types.GetCode(err) == types.CodeDuplicate {
+			err = nil
+			n.Ledger.validator.MarkOwnOperation(ssz.ComputeRoot(&signed.Operation))
+		}
+	})
+	return err
 }

@@ -1,11 +1,17 @@
 package node
 
 import (
+	runtimemetrics "runtime/metrics"
+	"strconv"
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
@@ -19,6 +25,11 @@ type Metrics struct {
 	reorgs, importedBlocks, importedTransfers, failedBlocks, receivedBlockBytes, importedBlockBytes prometheus.Counter
 	importSeconds                                                                                   prometheus.Histogram
 	gossipMessages                                                                                  *prometheus.CounterVec
+
+	sentGridFrames, receivedGridFrames, bannedLinks prometheus.Counter
+	blockRoundSeconds, finalizeRoundSeconds         prometheus.Observer
+	// recentBlockBytes is the size of the largest block, which halves with each further import.
+	recentBlockBytes atomic.Int64
 }
 
 func newMetrics(n *Node) *Metrics {
@@ -41,7 +52,15 @@ func newMetrics(n *Node) *Metrics {
 			Name: "puddlewick_block_import_seconds", Help: "Duration of a block's import.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14)}),
 		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Received gossip messages."}, []string{"topic", "result"}),
 	}
-	for _, topic := range append(gossip.GetGlobalTopics(), "vote") {
+	frames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."}, []string{"direction"})
+	metrics.sentGridFrames, metrics.receivedGridFrames = frames.WithLabelValues("sent"), frames.WithLabelValues("received")
+	metrics.bannedLinks = newCounter("puddlewick_banned_links_total", "Links and signers banned by GRID-BAN-1.")
+	rounds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "puddlewick_certificate_seconds", Help: "From a round's first own vote to its first certificate.",
+		Buckets: []float64{0.05, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2, 4, 8},
+	}, []string{"round"})
+	metrics.blockRoundSeconds, metrics.finalizeRoundSeconds = rounds.WithLabelValues("block"), rounds.WithLabelValues("finalize")
+	for _, topic := range gossip.ListTopics() {
 		for _, result := range []string{"accept", "ignore", "reject", "duplicate", "dropped"} {
 			metrics.gossipMessages.WithLabelValues(topic, result)
 		}
@@ -50,23 +69,36 @@ func newMetrics(n *Node) *Metrics {
 }
 
 func (m *Metrics) countImport(block *types.SignedBlock) {
+	m.recentBlockBytes.Store(max(m.recentBlockBytes.Load()/2, int64(len(block.Body.Transfers))))
 	m.importedBlocks.Inc()
 	m.importedTransfers.Add(float64(block.Body.Transfers.Len()))
 	m.importedBlockBytes.Add(float64(ssz.Measure(block)))
 }
 
-func (m *Metrics) countReceivedBlock(block *types.SignedBlock) {
-	m.receivedBlockBytes.Add(float64(ssz.Measure(block)))
+func (m *Metrics) observeCertificate(certified grid.Certified) {
+	histogram := m.blockRoundSeconds
+	if certified.Certificate.Data.IsFinalize() {
+		histogram = m.finalizeRoundSeconds
+	}
+	if !certified.FirstVoteAt.IsZero() {
+		histogram.Observe(time.Since(certified.FirstVoteAt).Seconds())
+	}
 }
 
+// CountPart implements p2p.Handler.
+func (m *Metrics) CountPart(size int) { m.receivedBlockBytes.Add(float64(size)) }
+
 // CountGossip implements p2p.Handler.
-func (n *Node) CountGossip(topic, result string, size int) {
-	if _, isVote := gossip.ParseVoteTopic(topic); isVote {
-		topic = "vote"
-	} else if topic == gossip.TopicBlock || topic == gossip.TopicManifest {
-		n.Metrics.receivedBlockBytes.Add(float64(size))
+func (m *Metrics) CountGossip(topic, result string, size int) {
+	if topic == gossip.TopicBlock || topic == gossip.TopicManifest {
+		m.receivedBlockBytes.Add(float64(size))
 	}
-	n.Metrics.gossipMessages.WithLabelValues(topic, result).Inc()
+	m.gossipMessages.WithLabelValues(topic, result).Inc()
+}
+
+// MeasureWorkingSet returns the sizes of the head's state and of the largest recent block.
+func (n *Node) MeasureWorkingSet() (stateBytes, blockBytes int) {
+	return n.snapshot.Load().StateBytes, int(n.Metrics.recentBlockBytes.Load())
 }
 
 // MemoryUsage is the approximate size and the limit, in bytes, of a cache, pool, queue or index.
@@ -74,13 +106,15 @@ type MemoryUsage struct{ Size, Limit int }
 
 // MeasureMemory implements NODE-MEMORY-1.
 func (n *Node) MeasureMemory() map[string]MemoryUsage {
-	usages := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}
-	n.runLocked(func() {
+	usages, ledger := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}, n.Ledger
+	ledger.read(func() {
 		for name, measure := range map[string]func() (size, limit int){
-			"states": n.chain.MeasureStates, "block_tree": n.chain.MeasureTree, "failed_blocks": n.chain.MeasureFailures, "holding_area": n.measureHolding,
-			"votes": n.gossip.MeasureVotes, "operations": n.gossip.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
-			"transfer_queues": n.pool.MeasureQueues, "candidates": n.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
-			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.Host.MeasureBook, "assemblies": n.Host.MeasureAssemblies,
+			"states": ledger.chain.MeasureStates, "block_tree": ledger.chain.MeasureTree, "failed_blocks": ledger.chain.MeasureFailures,
+			"orphan_buffer": ledger.orphans.measureBlocks, "import_queue": n.imports.measureBlocks,
+			"votes": n.Votes.measureRounds, "operations": ledger.validator.MeasureOperations, "signature_caches": n.verifier.MeasureCaches,
+			"transfer_queues": ledger.pool.MeasureQueues, "candidates": ledger.pool.MeasureCandidates, "held_filters": n.heldLog.MeasureFilters,
+			"index_buffer": n.store.MeasureIndexBuffer, "address_book": n.book.Measure,
+			"assemblies": func() (size, limit int) { return n.Host.MeasureAssemblies(ledger.chain.GetBlockLimit()) },
 		} {
 			size, limit := measure()
 			usages[name] = MemoryUsage{size, limit}
@@ -124,9 +158,27 @@ func (c stateCollector) Collect(output chan<- prometheus.Metric) {
 	addGauge("puddlewick_diverged", "1 while the node is diverged.", toFloat(snapshot.State == syncer.StateDiverged), nil)
 	addGauge("puddlewick_peer_clock_offset_seconds", "The peers' median clock minus the node's.", float64(n.GetPeerClockMs(nowMs)-nowMs)/1000, nil)
 	addGauge("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.Host.CountTopics()), nil)
-	n.runLocked(func() {
-		addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers)), nil)
-		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.pool.CountQueued()), nil)
+	addGauge("puddlewick_upgrade_required", "1 while the node lacks the current protocol version.", toFloat(snapshot.State == syncer.StateUpgradeRequired), nil)
+	upgrade := snapshot.HeadSchedule.Upgrade
+	addGauge("puddlewick_protocol_version", "Protocol version of the clock slot.", float64(upgrade.GetVersion(uint64(max(n.GetClockSlot(), 0)))), nil)
+	addGauge("puddlewick_upgrade_version", "Latest scheduled protocol version.", float64(upgrade.Version), nil)
+	addGauge("puddlewick_highest_version", "Highest protocol version of this program.", float64(types.LatestVersion), nil)
+	addGauge("puddlewick_credential_expiry_timestamp_seconds", "Expiry of the presented credential.", float64(n.GetHello().Credential.Credential.ExpiryTime), nil)
+	liveHeap := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(liveHeap)
+	addGauge("puddlewick_live_heap_bytes", "Heap that survived the last garbage collection.", float64(liveHeap[0].Value.Uint64()), nil)
+	linkCount, verificationCount := n.Votes.getStatistics()
+	addGauge("puddlewick_grid_links", "Open links.", float64(linkCount), nil)
+	verifications := prometheus.NewDesc("puddlewick_grid_verifications_total", "Pairing checks of the grid.", nil, nil)
+	metrics = append(metrics, prometheus.MustNewConstMetric(verifications, prometheus.CounterValue, float64(verificationCount)))
+	participation := n.Votes.GetParticipation()
+	addGauge("puddlewick_voting_stake_ratio", "Share of the active set that is not absent.", participation.getVotingRatio(), nil)
+	for member, count := range participation.countByMember() {
+		addGauge("puddlewick_absent_groups", "Absent groups of a member.", float64(count), prometheus.Labels{"member": strconv.FormatUint(member, 10), "name": snapshot.getMemberName(member)})
+	}
+	addGauge("puddlewick_signers", "Attached signers.", float64(len(n.signers.listSessions())), nil)
+	n.Ledger.read(func() {
+		addGauge("puddlewick_pending_transfers", "Queued transfers.", float64(n.Ledger.pool.CountQueued()), nil)
 	})
 	for name, usage := range n.MeasureMemory() {
 		addGauge("puddlewick_memory_bytes", "Approximate size of a cache, pool or queue.", float64(usage.Size), prometheus.Labels{"name": name})

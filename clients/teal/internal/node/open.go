@@ -6,26 +6,22 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
-	"os"
 	"path/filepath"
 	"runtime"
 	"strconv"
-	"strings"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
-	"puddlewick.example/puddlewick/clients/teal/internal/proof"
-	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -36,23 +32,11 @@ import (
 const (
 	settingSynced = "synced"
 	settingPin    = "pin"
-	settingPeers  = "peers"
 )
-
-const (
-	minPoolTransfers = 200_000
-	maxBundleBytes   = 4 << 30 // An SSZ offset has 32 bits.
-	bundleTimeout    = 30 * time.Minute
-)
-
-type savedPeers struct {
-	Records []wire.PeerRecord `max:"65536"`
-}
 
 // Open loads or creates the store and opens the direct port. Run starts the node.
 func Open(ctx context.Context, parameters Parameters) (*Node, error) {
-	n := &Node{Parameters: parameters, signers: map[*signerSession]struct{}{}, signerSubnets: map[uint64]int64{}}
-	n.submissionSemaphore, n.statusSemaphore = make(chan struct{}, runtime.GOMAXPROCS(0)), make(chan struct{}, runtime.GOMAXPROCS(0))
+	n := newNode(parameters)
 	directory, err := options.ReadNetworkDirectory(n.Options.NetworkDirectory)
 	if err != nil {
 		return nil, err
@@ -62,35 +46,45 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 		bootEntries = directory.BootNodes
 	}
 	bootNodes, bootErr := options.ParseBootNodes(bootEntries)
-	credentials, credentialErr := options.ReadCredentials(n.Options.CredentialFile)
-	key, err := options.ReadNodeKey(n.Options.NodeKeyFile)
-	if err := cmp.Or(bootErr, err, credentialErr); err != nil {
+	_, credentialErr := options.ReadCredentials(n.Options.CredentialFile)
+	key, keyErr := options.ReadNodeKey(n.Options.NodeKeyFile)
+	n.pin, err = n.Options.GetPin()
+	if err := cmp.Or(bootErr, keyErr, credentialErr, err); err != nil {
 		return nil, err
 	}
-	n.Key = types.EdKey(key[ed25519.SeedSize:])
+	n.privateKey, n.Key = key, types.EdKey(key[ed25519.SeedSize:])
 	n.store, err = store.Open(n.Options.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
 	for _, step := range []func() error{
-		func() error { return n.openChain(directory) }, func() error { return n.loadBundle(ctx) }, n.openPool, n.loadSyncSettings,
+		func() error { return n.Ledger.openChain(directory) }, n.Ledger.openPool, n.Ledger.loadSyncSettings, n.reloadCredentials,
+		func() error { return n.openPorts(bootNodes) }, func() error { return n.Ledger.loadBundle(ctx) },
 	} {
 		if err := step(); err != nil {
 			return nil, err
 		}
 	}
-	n.gossip = gossip.NewValidator(n.chain)
-	n.gossip.Aggregation = &gossip.AggregationPolicy{GetMode: n.Faults.GetAggregatorMode}
-	n.batcher.verifier, n.Events, n.checkedCore = n.verifier, events.NewBroker(n.Network), n.chain.GetHeadState().Core
-	n.chain.TakeEvents()
-	n.publishSnapshot()
-	n.selectCredential(credentials)
-	return n, n.openPorts(key, bootNodes)
+	n.Ledger.update(n.Ledger.checkPin)
+	return n, nil
 }
 
-func (n *Node) setNetwork(identity *store.Identity) (chain.Parameters, error) {
+func newNode(parameters Parameters) *Node {
+	n, coreCount := &Node{Parameters: parameters}, runtime.GOMAXPROCS(0)
+	n.Identity, n.Ledger, n.Gossip = &Identity{node: n}, &Ledger{node: n}, &GossipService{n}
+	n.Transfers = &TransferService{n, make(chan struct{}, coreCount), make(chan struct{}, coreCount), lru.New[types.Root, []types.Root](partRootCacheBlocks)}
+	n.imports = &importQueue{node: n, finished: make(chan struct{})}
+	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
+	n.forwarding = &forwardingService{node: n, lastAcceptedSlot: -types.MaxSlot}
+	n.candidates = &candidateService{node: n, unverified: map[uint64]*unverifiedTransfers{}, counts: map[memberSlot]*forwardedCounts{}}
+	n.proposals, n.previews, n.Metrics = &proposalService{node: n}, &previewService{node: n}, newMetrics(n)
+	return n
+}
+
+func (l *Ledger) setNetwork(identity *store.Identity) (chain.Parameters, error) {
+	n := l.node
 	n.Network = types.NewNetwork(identity.Config, identity.Header.ComputeRoot())
-	n.verifier = committee.NewVerifier(n.Network)
+	n.verifier, n.Events = committee.NewVerifier(n.Network), events.NewBroker(n.Network)
 	if n.Network.IsDevelopment {
 		n.Logger.Warn("this is a development network: its keys are public")
 	} else if faults.IsEnabled {
@@ -98,27 +92,32 @@ func (n *Node) setNetwork(identity *store.Identity) (chain.Parameters, error) {
 	}
 	return chain.Parameters{
 		Verifier: n.verifier, GenesisSet: identity.Set, Store: n.store, ComputeRoot: n.Faults.ComputeRoot,
-		IsTransferVerified: func(transfer *types.TransferRecord, key *types.EdKey) bool { return n.pool.IsVerified(transfer, key) },
+		IsTransferVerified: func(transfer *types.TransferRecord, key *types.EdKey) bool { return l.pool.IsVerified(transfer, key) },
 	}, nil
 }
 
 // openChain implements NODE-GENESIS-1.
-func (n *Node) openChain(directory *options.NetworkDirectory) error {
-	if identity := n.store.GetIdentity(); identity != nil {
-		if err := directory.CheckRoot("the store", identity.Header.ComputeRoot()); err != nil {
-			return err
-		}
-		parameters, err := n.setNetwork(identity)
-		if err != nil {
-			return err
-		}
-		n.chain, err = chain.Restore(parameters, n.store)
-		if err != nil {
-			return fmt.Errorf("restore the chain in datadir=%s (NODE-STORE-3; to resync, delete everything there except the directory held): %w", n.Options.DataDirectory, err)
-		}
-		return nil
+func (l *Ledger) openChain(directory *options.NetworkDirectory) error {
+	n, identity := l.node, l.node.store.GetIdentity()
+	if identity == nil {
+		return l.createChain(directory)
 	}
-	config, genesisState, block, err := directory.BuildGenesis(n.Faults.ComputeRoot)
+	if err := directory.CheckRoot("the store", identity.Header.ComputeRoot()); err != nil {
+		return err
+	}
+	parameters, err := l.setNetwork(identity)
+	if err != nil {
+		return err
+	}
+	l.chain, err = chain.Restore(parameters, n.store)
+	if err != nil {
+		return fmt.Errorf("restore the chain in datadir=%s (NODE-STORE-3; to resync, delete everything there except the directory held): %w", n.Options.DataDirectory, err)
+	}
+	return nil
+}
+
+func (l *Ledger) createChain(directory *options.NetworkDirectory) error {
+	config, genesisState, block, err := directory.BuildGenesis(l.node.Faults.ComputeRoot)
 	if err != nil {
 		return err
 	}
@@ -126,75 +125,26 @@ func (n *Node) openChain(directory *options.NetworkDirectory) error {
 		return err
 	}
 	identity := &store.Identity{Config: config, Header: block.Header, Set: genesisState.Core.Sets.Active}
-	parameters, err := n.setNetwork(identity)
+	parameters, err := l.setNetwork(identity)
 	if err != nil {
 		return err
 	}
-	if err := n.store.SetIdentity(identity); err != nil {
+	if err := l.node.store.SetIdentity(identity); err != nil {
 		return err
 	}
-	n.chain, err = chain.NewAtGenesis(parameters, genesisState, block)
+	l.chain, err = chain.NewAtGenesis(parameters, genesisState, block)
 	return err
 }
 
-func readBundle(ctx context.Context, location string) ([]byte, error) {
-	if !options.IsURL(location) {
-		return os.ReadFile(location)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
-	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
-}
-
-// loadBundle implements SYNC-BUNDLE-1.
-func (n *Node) loadBundle(ctx context.Context) error {
-	if n.Options.CheckpointBundle == "" {
-		return nil
-	}
-	data, err := readBundle(ctx, n.Options.CheckpointBundle)
-	if err == nil {
-		err = n.adoptBundle(data)
-	}
-	if err != nil {
-		return fmt.Errorf("load checkpoint-bundle: %w", err)
-	}
-	return nil
-}
-
-func (n *Node) adoptBundle(data []byte) error {
-	bundle, err := types.Decode[types.CheckpointBundle](data)
-	if err != nil || bundle.Anchor.GetAnchorHeader().Slot <= n.chain.GetHead().Header.Slot {
-		return err
-	}
-	sets := proof.NewSetHistory(n.verifier, n.chain.GenesisSet)
-	chunks, err := sets.VerifyBundle(bundle)
-	if err != nil {
-		return err
-	}
-	if err := n.chain.AddHandoffs(bundle.Handoffs.Records...); err != nil {
-		return err
-	}
-	_, err = n.chain.Jump(&bundle.Anchor.Record, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks))
-	return err
-}
-
-func (n *Node) openPool() (err error) {
+func (l *Ledger) openPool() (err error) {
+	n := l.node
 	n.heldLog, err = heldlog.Open(filepath.Join(n.Options.DataDirectory, "held"))
 	if err != nil {
 		return err
 	}
-	n.pool = pool.New(n.Network, n.heldLog, cmp.Or(n.Options.PoolTransfers, max(minPoolTransfers, 4*int(n.Network.MaxTransfersPerBlock))))
-	return n.pool.Reload(n.chain.GetHeadState())
+	l.chain.TakeEvents()
+	l.validator, l.pool = gossip.NewValidator(l.chain), pool.New(n.Network, n.heldLog, n.Options.PoolTransfers)
+	return l.pool.Reload(l.chain.GetHeadState())
 }
 
 // loadSetting returns the zero value for a setting that was never stored.
@@ -208,57 +158,41 @@ func loadSetting[T any](n *Node, name string) (value T, err error) {
 	return value, fmt.Errorf("read the setting %q: %w", name, err)
 }
 
-func (n *Node) loadSyncSettings() (err error) {
-	n.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), LastTickSlot: n.GetClockSlot()}
-	n.machine.HasSynced, err = loadSetting[bool](n, settingSynced)
-	if err != nil {
+func (l *Ledger) loadSyncSettings() error {
+	n := l.node
+	hasSynced, syncedErr := loadSetting[bool](n, settingSynced)
+	established, pinErr := loadSetting[options.Pin](n, settingPin)
+	if err := cmp.Or(syncedErr, pinErr); err != nil {
 		return err
 	}
-	n.pin, err = n.Options.GetPin()
-	if err != nil {
-		return err
-	}
-	established, err := loadSetting[options.Pin](n, settingPin)
-	n.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
-	if err != nil {
-		return err
-	}
+	l.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), LastTickSlot: n.GetClockSlot(), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
+	l.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
+	l.publishSnapshot()
 	if n.Options.AssumeSynced || n.GetClockSlot() < 0 {
-		return n.recordSynced()
+		return l.writeSyncedMarker()
 	}
 	return nil
-}
-
-func (n *Node) recordSynced() error {
-	n.machine.HasSynced = true
-	if err := n.store.PutSetting(settingSynced, &n.machine.HasSynced); err != nil {
-		return err
-	}
-	return n.store.Sync()
 }
 
 func joinAddress(host string, port uint16) string {
-	return net.JoinHostPort(strings.Trim(host, "[]"), strconv.Itoa(int(port)))
+	return net.JoinHostPort(host, strconv.Itoa(int(port)))
 }
 
-func (n *Node) openPorts(key ed25519.PrivateKey, bootNodes []wire.PeerRecord) error {
-	known, err := loadSetting[savedPeers](n, settingPeers)
+func (n *Node) openPorts(bootNodes []wire.PeerEntry) error {
+	saved, err := loadSetting[addressbook.Saved](n, store.SettingAddressBook)
 	if err != nil {
 		return err
 	}
-	n.Metrics = newMetrics(n)
-	n.Ports, err = n.OpenPorts(n, key, bootNodes, known.Records)
+	member := n.GetHello().GetMember()
+	n.Ledger.machine.OwnMember, n.book, n.Votes = member, addressbook.New(n.Key, member, saved), newVoteService(n)
+	n.Ports, err = n.OpenPorts(n, bootNodes)
 	if err != nil {
 		return err
 	}
-	n.Syncer = syncer.New(n, n.Host, n.store, n.verifier, n.Logger)
-	n.forwarding = forwarding{unverified: map[uint64]types.Transfers{}, receivedCounts: map[senderSlot]int{}, lastAcceptedSlot: -types.MaxSlot}
-	n.runLocked(n.checkPin)
+	n.Syncer = syncer.New(n.Ledger, n.Host, n.store, n.verifier, n.Logger)
 	return nil
 }
 
-func (n *Node) saveAddressBook() {
-	if records := n.Host.TakeChangedBook(); records != nil {
-		n.CheckFatal(n.store.PutSetting(settingPeers, &savedPeers{records}))
-	}
+func (n *Node) saveAddressBook() error {
+	return n.store.PutSetting(store.SettingAddressBook, new(n.book.Export()))
 }

@@ -22,9 +22,3 @@ func (n *Node) watchClock(ctx context.Context) {
 		}
 	}
 }
-
-// hasPausedWhileSyncing reports a pause or clock step in the current period of syncing. The next
-// snapshot then starts a new period, because earlier statuses no longer describe the peers' heads.
-func (n *Node) hasPausedWhileSyncing() bool {
-	return n.machine.State == syncer.StateSyncing && syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot())
-}

@@ -1,12 +1,13 @@
 package node
 
 import (
-	"crypto/ed25519"
+	"context"
 	"io"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/direct"
 	"puddlewick.example/puddlewick/clients/teal/internal/forward"
+	"puddlewick.example/puddlewick/clients/teal/internal/links"
 	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
@@ -17,24 +18,33 @@ import (
 // PeerPort is implemented by p2p.Host, which documents the methods.
 type PeerPort interface {
 	syncer.Peers
+	PartExchange
 	io.Closer
 	Start() error
-	SetTopics(names []string) error
+	HasBootNodes() bool
+	SetSubscribed(isSubscribed bool) error
 	Publish(topic string, data []byte) error
-	StartAssembly(manifest *types.BlockManifest, transfers types.Transfers)
-	StopPartRequests(root types.Root)
-	MeasureAssemblies() (size, limit int)
 	BroadcastStatus()
 	GetLastBroadcast() time.Time
 	CountLivePeers() int
 	CheckPeers(hasRegistryChanged bool, nowMs int64)
-	SetDialTargets(extraCount int, signerSubnets []uint64)
-	TakeChangedBook() []wire.PeerRecord
-	MeasureBook() (size, limit int)
+	RequestDials(demand p2p.DialDemand)
 	ListPeers() []p2p.PeerSummary
 	GetPeerID() string
 	CountTopics() int
 	CountBans() int
+}
+
+// PartExchange is the part of p2p.Host that moves large blocks.
+type PartExchange interface {
+	StartAssembly(manifest *types.BlockManifest, transfers types.Transfers)
+	StopPartRequests(root types.Root)
+	GetSyncDelay(root types.Root) time.Duration
+	ListAssembling() []types.BlockHeader
+	StartPreview(preview *wire.Preview, transfers types.Transfers, hashes []types.Root)
+	ExpirePreviews(importedSlot uint64, clockSlot int64)
+	FindPart(partRoot types.Root) (types.Transfers, []types.Root)
+	MeasureAssemblies(blockLimit int) (size, limit int)
 }
 
 // DirectPort is implemented by direct.Port.
@@ -44,68 +54,45 @@ type DirectPort interface {
 	CheckConnections(hasRegistryChanged bool, nowMs int64)
 }
 
-// Forwarder is implemented by forward.Forwarder.
-type Forwarder interface {
-	SetNodes(required, kept []wire.RouteNode)
-	Send(nodes []wire.RouteNode, plan *pool.Plan)
+// LinkManager is implemented by links.Manager.
+type LinkManager interface {
+	Run(ctx context.Context)
+	Wake()
+	SetMembers(stakedMembers []uint64)
+	StartSlot() *wire.PeerEntry
+	ServeLink(connection *direct.Connection, payload []byte) error
 }
 
-// SignerConnection is implemented by direct.Connection.
-type SignerConnection interface {
-	io.Writer
-	ReadFrame(getLimit func(kind uint8) int) (kind uint8, payload []byte, err error)
-	Abort()
+// Forwarder is implemented by forward.Forwarder.
+type Forwarder interface {
+	io.Closer
+	SetNodes(required, kept []wire.RouteNode)
+	Send(nodes []wire.RouteNode, plan *pool.Plan)
+	RequestParts(builder wire.RouteNode, set *wire.PartSet)
 }
 
 // Ports is a node's access to the network. A simulation replaces it.
 type Ports struct {
 	Host      PeerPort
 	Direct    DirectPort
+	Links     LinkManager
 	Forwarder Forwarder
 }
 
-// PortOpener creates the ports of a node whose chain is loaded.
-type PortOpener func(n *Node, key ed25519.PrivateKey, bootNodes, knownPeers []wire.PeerRecord) (Ports, error)
+// PortOpener creates the ports of a node whose services exist.
+type PortOpener func(n *Node, bootNodes []wire.PeerEntry) (Ports, error)
 
 // OpenSockets is the PortOpener of a real node.
-func OpenSockets(n *Node, key ed25519.PrivateKey, bootNodes, knownPeers []wire.PeerRecord) (Ports, error) {
+func OpenSockets(n *Node, bootNodes []wire.PeerEntry) (Ports, error) {
 	host, err := p2p.New(p2p.Parameters{
-		Network: n.Network, Key: key, ListenAddress: joinAddress(n.Options.ListenAddress, n.Options.Port), BootNodes: bootNodes, KnownPeers: knownPeers,
-		TargetPeers: n.Options.TargetPeers, MaxPeers: n.Options.MaxPeers, ServeRate: n.Options.ServeRate, Handler: n, Logger: n.Logger,
+		Network: n.Network, Key: n.privateKey, ListenAddress: joinAddress(n.Options.ListenAddress, n.Options.Port), BootNodes: bootNodes, Book: n.book,
+		TargetPeers: n.Options.TargetPeers, MaxPeers: n.Options.MaxPeers, ServeRate: n.Options.ServeRate, DeniedMembers: n.Options.DeniedMembers,
+		Handler: newPeerHandler(n), Logger: n.Logger,
 	})
 	if err != nil {
 		return Ports{}, err
 	}
-	port, err := direct.Listen(joinAddress(n.Options.ListenAddress, n.Options.DirectPort), key, n.Network, n, n.Logger)
-	return Ports{host, port, forward.New(port, n.Network.GetDuration(1), n.Logger)}, err
+	port, err := direct.Listen(joinAddress(n.Options.ListenAddress, n.Options.DirectPort), n.privateKey, n.Network, directHandler{n.Identity}, n.Logger)
+	manager := links.New(links.Parameters{Config: &n.Network.Config, OwnMember: n.GetHello().GetMember(), Book: n.book, Port: port, Handler: n.Votes})
+	return Ports{host, port, manager, forward.New(port, n.Network.GetDuration(1), n.Logger, n.proposals.receivePart)}, err
 }
-
-// ServeDirect implements direct.Handler.
-func (n *Node) ServeDirect(connection *direct.Connection) error {
-	if connection.IsSigner() {
-		return n.ServeSigner(connection)
-	}
-	for {
-		_ = connection.SetReadDeadline(time.Now().Add(n.Network.GetDuration(silentForwarderSlots)))
-		if err := n.readForwardedFrame(connection); err != nil {
-			return err
-		}
-	}
-}
-
-func (n *Node) readForwardedFrame(connection *direct.Connection) error {
-	kind, size, err := wire.ReadFrameHeader(connection, n.getDirectLimit(wire.KindTransferBatch))
-	if err != nil {
-		return err
-	}
-	if kind == wire.KindTransferBatch {
-		return wire.ReadBatch(connection, size, func(piece []byte) error { return n.ReceiveBatch(connection.Key, piece) })
-	}
-	if _, err := connection.ReadPayload(kind, size); err != nil {
-		return err
-	}
-	return checkUnknownKind(kind)
-}
-
-// IsBlocked implements p2p.Handler and direct.Handler.
-func (n *Node) IsBlocked(key types.EdKey) bool { return n.Faults.IsBlocked(key) }

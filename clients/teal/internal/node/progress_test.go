@@ -11,13 +11,9 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-type isolatedPeerPort struct{ PeerPort }
-
-func (isolatedPeerPort) CountLivePeers() int { return 0 }
-
 func TestSyncLogNamesAPinUntilItsEpochIsFinalized(t *testing.T) {
 	n := &Node{Network: types.NewNetwork(types.Config{SlotDurationMs: 1000}, types.Root{}), pin: &options.Pin{Root: types.Root{0xab}, Epoch: 9}}
-	n.Host, n.Clock = isolatedPeerPort{}, func() int64 { return 0 }
+	n.Host, n.Clock = idlePorts{}, func() int64 { return 0 }
 	pinText := `--wss-checkpoint (SYNC-PIN-1)" wss_checkpoint=0xab` + strings.Repeat("00", 31) + ":9"
 	for finalizedEpoch, expected := range map[uint64]bool{8: true, 9: false} {
 		var output strings.Builder

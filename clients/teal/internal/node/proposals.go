@@ -1,136 +1,119 @@
 package node
 
 import (
-	"slices"
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
-	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-func (s *signerSession) keepBlock(block *types.SignedBlock) {
-	s.kept = slices.DeleteFunc(s.kept, func(other *types.SignedBlock) bool { return other.Header.Slot != block.Header.Slot })
-	if len(s.kept) == 4*maxRequestsPerSlot {
-		s.kept = slices.Delete(s.kept, 0, 1)
-	}
-	s.kept = append(s.kept, block)
+// proposalService builds and confirms blocks for signers.
+type proposalService struct {
+	node *Node
+
+	// The Ledger's lock guards the last request for sums.
+	requestedData types.VoteData
+	requestedSlot uint64
+
+	mutex sync.Mutex
+	// confirmations are waiting for their builders' parts.
+	confirmations []*confirmation
 }
 
-// findKeptBlock returns the kept block with that header and adds the signature, or returns nil.
-func (s *signerSession) findKeptBlock(signed *types.SignedBlockHeader) *types.SignedBlock {
-	if index := slices.IndexFunc(s.kept, func(block *types.SignedBlock) bool { return block.Header == signed.Header }); index >= 0 {
-		return &types.SignedBlock{Header: signed.Header, Signature: signed.Signature, Body: s.kept[index].Body}
+// findBuildParent returns the build parent for slot and the proposer on it, or nil. It requires the Ledger's lock.
+func (p *proposalService) findBuildParent(slot uint64) (parent *chain.Entry, groupID uint64) {
+	n := p.node
+	parent = n.Ledger.chain.SelectParent(slot, n.GetTimeMs())
+	if parent == nil || !n.Ledger.isReady() {
+		return nil, 0
 	}
-	return nil
+	schedule, err := n.Ledger.chain.LoadSchedule(parent)
+	n.ExitOnError(err)
+	return parent, schedule.GetProposer(n.Network.GenesisRoot, slot).GroupID
 }
 
-// answerBuild implements SERVE-4.
-func (n *Node) answerBuild(session *signerSession, request *wire.BuildRequest) {
-	response, slot, clockSlot := wire.BuildResponse{Slot: request.Slot}, request.Slot, n.GetClockSlot()
-	if session.takeQuota(wire.KindBuildRequest, clockSlot) && n.isReady() && slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1 {
-		if block := n.buildBlock(session.groupID, slot); block != nil {
-			session.keepBlock(block)
-			response.Blocks = append(response.Blocks, *block)
-		}
-	}
-	session.send(wire.EncodeFrame(wire.KindBuildResponse, &response))
-}
-
-func (n *Node) buildBlock(groupID, slot uint64) *types.SignedBlock {
-	parent := n.chain.SelectParent(slot, n.GetTimeMs())
-	if parent == nil {
-		return nil
-	}
-	if voters := n.chain.GetCommittee(parent.Header.SetsRoot); voters != nil && voters.GetProposer(n.Network.GenesisRoot, slot).GroupID != groupID {
-		return nil
-	}
-	n.flushCandidates()
-	candidates := n.gossip.GetCandidates()
-	candidates.SelectTransfers = func(parentState *state.State) types.Transfers {
-		return n.pool.SelectTransfers(parentState, slot, n.Faults.IsCensored)
-	}
-	block, err := n.chain.BuildBlock(parent, slot, candidates)
-	n.CheckFatal(err)
-	if block.Header.Proposer != groupID {
-		return nil
-	}
-	return block
-}
-
-// answerConfirm implements SERVE-5. It waits for a missing parent without the mutex.
-func (n *Node) answerConfirm(session *signerSession, request *wire.ConfirmRequest) {
-	block, isAllowed := &request.Block, session.takeQuota(wire.KindConfirmRequest, n.GetClockSlot())
-	answer := func() {
-		response := wire.ConfirmResponse{BlockRoot: block.Header.ComputeRoot(), Verdict: wire.VerdictCannotTell}
-		if parent := n.chain.GetEntry(block.Header.ParentRoot); parent != nil && isAllowed && n.isReady() && n.chain.IsNearHead(parent) {
-			response.Verdict = wire.VerdictConfirmed
-			if err := n.keepRejection(n.chain.ConfirmBlock(parent, block)); err != nil {
-				n.Logger.Warn("a signer's unsigned block fails here", "slot", block.Header.Slot, "error", err)
-				response.Verdict = wire.VerdictMismatch
-			} else {
-				session.keepBlock(block)
-			}
-		}
-		session.send(wire.EncodeFrame(wire.KindConfirmResponse, &response))
-	}
-	if !isAllowed || !n.isReady() || n.chain.GetEntry(block.Header.ParentRoot) != nil {
-		answer()
+// requestSums asks all links for their late votes if an attached signer proposes next (GRID-PROPOSER-1).
+// It requires the Ledger's lock.
+func (p *proposalService) requestSums() {
+	n, clockSlot := p.node, p.node.GetClockSlot()
+	if clockSlot < 1 || n.getTimeUntil(clockSlot, deadlineSixths) > 0 {
 		return
 	}
-	go func() {
-		n.waitForBlock(block.Header.ParentRoot, n.Network.GetDuration(1)/parentWaitDivisor)
-		n.runLocked(answer)
-	}()
+	slot := uint64(clockSlot + 1)
+	parent, groupID := p.findBuildParent(slot)
+	if parent == nil || parent.Header.Height == 0 || !n.signers.hasGroup(groupID) || p.requestedSlot == slot && p.requestedData == parent.GetVoteData() {
+		return
+	}
+	p.requestedSlot, p.requestedData = slot, parent.GetVoteData()
+	n.Votes.handleEvent(grid.SumsNeeded{Data: p.requestedData})
 }
 
-func (n *Node) waitForBlock(root types.Root, timeout time.Duration) {
-	for expired := time.After(timeout); ; {
-		var replaced <-chan struct{}
-		n.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
-			if tree.GetEntry(root) == nil {
-				replaced = snapshot.replaced
+// listAwaitedBlocks returns the blocks that a block for slot would orphan, each with the sixths of the
+// slot until which a builder waits for it (FC-BUILD-4).
+func (p *proposalService) listAwaitedBlocks(slot uint64) map[types.Root]int64 {
+	n, awaited := p.node, map[types.Root]int64{}
+	// A block moves from its assembly through the queue into the tree, so they are read in that order.
+	assembling := n.Host.ListAssembling()
+	pending, _ := n.imports.listPending()
+	n.Ledger.ReadChain(func(tree *chain.Chain, _ *Snapshot) {
+		addHeader := func(header *types.BlockHeader, sixths int64) {
+			if root := header.ComputeRoot(); header.Slot < slot && header.Outranks(&tree.GetHead().Header) && !tree.IsProcessed(root) && tree.CountFailures(header.Slot) == 0 {
+				awaited[root] = sixths
 			}
-		})
-		if replaced == nil {
+		}
+		for index := range assembling {
+			addHeader(&assembling[index], 1)
+		}
+		for _, block := range pending {
+			addHeader(&block.Header, sixthsPerSlot)
+		}
+		for _, data := range tree.ListMissingCertified() {
+			if data.Slot < slot && data.Slot+2 >= slot {
+				awaited[data.BlockRoot] = sixthsPerSlot
+			}
+		}
+	})
+	return awaited
+}
+
+// waitForParent considers only the blocks that are known when it starts, so that new ones cannot prolong the wait.
+func (p *proposalService) waitForParent(slot uint64) {
+	known := p.listAwaitedBlocks(slot)
+	p.node.imports.waitWhile(func() (remaining time.Duration) {
+		for root, sixths := range p.listAwaitedBlocks(slot) {
+			if known[root] > 0 {
+				remaining = max(remaining, p.node.getTimeUntil(int64(slot), sixths))
+			}
+		}
+		return remaining
+	})
+}
+
+// buildBlock returns the unsigned block of groupID for slot, or nil (SERVE-4).
+func (p *proposalService) buildBlock(groupID, slot uint64) (block *types.SignedBlock) {
+	n, start := p.node, time.Now()
+	p.waitForParent(slot)
+	n.candidates.verifyCollected()
+	n.Ledger.read(func() {
+		parent, proposer := p.findBuildParent(slot)
+		if parent == nil || proposer != groupID {
 			return
 		}
-		select {
-		case <-expired:
-			return
-		case <-replaced:
+		candidates := n.Ledger.validator.GetCandidates(slot)
+		certificate := n.Votes.handleEvent(grid.ProposalStarted{Data: parent.GetVoteData()})
+		if certificate != nil {
+			candidates.Certificates = append(candidates.Certificates, *certificate)
 		}
-	}
-}
-
-func (n *Node) submitHeader(session *signerSession, signed *types.SignedBlockHeader) {
-	if block := session.findKeptBlock(signed); block != nil {
-		n.submitBlock(session, block)
-	}
-}
-
-// submitBlock implements SERVE-6.
-func (n *Node) submitBlock(session *signerSession, block *types.SignedBlock) {
-	nowMs, clockSlot := n.GetTimeMs(), n.GetClockSlot()
-	if n.Network.IsFuture(block.Header.Slot, nowMs) {
-		if block.Header.Slot == uint64(clockSlot+1) && n.isReady() && session.takeQuota(wire.KindPublishBlock, clockSlot) {
-			delay := time.Duration(n.Network.GetSlotStartMs(clockSlot+1)-types.ClockToleranceMs-nowMs+1) * time.Millisecond
-			time.AfterFunc(delay, func() { n.runLocked(func() { n.submitBlock(session, block) }) })
+		candidates.SelectTransfers = func(parentState *state.State) types.HashedTransfers {
+			return n.Ledger.pool.SelectTransfers(n.previews.getDraft(slot), parentState, parent.Root)
 		}
-	} else if n.isReady() {
-		n.publishBlock(session, block)
-	}
-}
-
-// unsignedBlockLifeSlots covers a signer that submits a block late.
-const unsignedBlockLifeSlots = 8
-
-// expireKeptBlocks releases the blocks that a signer can no longer usefully publish.
-func (n *Node) expireKeptBlocks(nowMs int64) {
-	for session := range n.signers {
-		session.kept = slices.DeleteFunc(session.kept, func(block *types.SignedBlock) bool {
-			return n.Network.IsOlderThan(block.Header.Slot, unsignedBlockLifeSlots, nowMs) || n.chain.GetEntry(block.Header.ComputeRoot()) != nil
-		})
-	}
+		var err error
+		block, err = n.Ledger.chain.BuildBlock(parent, slot, candidates)
+		n.ExitOnError(err)
+	})
+	n.Logger.Debug("build finished", "slot", slot, "has_block", block != nil, "duration", time.Since(start))
+	return block
 }

@@ -1,205 +1,248 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"sync"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
-	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
-	maxQueuedFrames        = 64
 	maxRequestsPerSlot     = 4
 	maxOfferAgeSlots       = 4
 	proposalLookaheadSlots = 4
-	parentWaitDivisor      = 12
+	keptBlockLifetimeSlots = 8
 )
 
-// signerSession is one signer's connection. Node.mutex guards its mutable fields.
-type signerSession struct {
-	connection SignerConnection
-	outbox     chan []byte
-	groupID    uint64
-	isAttached bool
-
-	// counts has the number of requests of each kind in countSlot.
-	counts    map[uint8]int
-	countSlot int64
-	// kept has the blocks built or confirmed for the connection's latest slot (SERVE-6).
-	kept []*types.SignedBlock
+type quotaKey struct {
+	groupID   uint64
+	kind      uint8
+	clockSlot int64
 }
 
-// send implements SERVE-8.
-func (s *signerSession) send(frame []byte) {
-	select {
-	case s.outbox <- frame:
-	default:
-		s.connection.Abort()
-	}
+// signerService tracks the attached signers, their quotas and their unsigned blocks, and tells them
+// about the chain. The methods that send require the Ledger's lock, which orders the frames.
+type signerService struct {
+	node *Node
+
+	mutex         sync.Mutex // Guards the fields below.
+	sessions      []*signerSession
+	requestCounts map[quotaKey]int
+	bannedUntil   map[types.EdKey]time.Time
 }
 
-func (s *signerSession) takeQuota(kind uint8, clockSlot int64) bool {
-	if clockSlot != s.countSlot {
-		clear(s.counts)
-		s.countSlot = clockSlot
-	}
-	s.counts[kind]++
-	return s.counts[kind] <= maxRequestsPerSlot
+func (s *signerService) listSessions() []*signerSession {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Clone(s.sessions)
 }
 
-// ServeSigner serves an authenticated signer until its connection fails.
-func (n *Node) ServeSigner(connection SignerConnection) error {
-	session := &signerSession{connection: connection, outbox: make(chan []byte, maxQueuedFrames), counts: map[uint8]int{}}
-	done := make(chan struct{})
-	defer close(done)
-	defer n.runLocked(func() { delete(n.signers, session) })
-	go session.writeFrames(done)
-	for {
-		kind, payload, err := connection.ReadFrame(n.getDirectLimit(wire.KindConfirmRequest, wire.KindPublishBlock))
-		if err == nil {
-			err = n.handleSignerFrame(session, kind, payload)
-		}
-		if err != nil {
-			return err
+func (s *signerService) hasGroup(groupID uint64) bool {
+	return slices.ContainsFunc(s.listSessions(), func(session *signerSession) bool { return session.origin.GroupID == groupID })
+}
+
+func (s *signerService) isQuorum(voters *committee.Committee) bool {
+	bits := ssz.NewBitlist(len(voters.Entries))
+	for _, session := range s.listSessions() {
+		if index, found := voters.FindIndex(session.origin.GroupID); found {
+			bits.Set(index)
 		}
 	}
+	return voters.IsQuorum(bits)
 }
 
-func (s *signerSession) writeFrames(done <-chan struct{}) {
-	for {
-		select {
-		case <-done:
-			return
-		case frame := <-s.outbox:
-			if _, err := s.connection.Write(frame); err != nil {
-				s.connection.Abort()
-				return
+func (s *signerService) attachSession(session *signerSession) {
+	s.mutex.Lock()
+	s.sessions = append(s.sessions, session)
+	s.mutex.Unlock()
+	s.sendStatus(session)
+	if s.node.Ledger.isReady() {
+		s.offerHead(session)
+	}
+}
+
+func (s *signerService) detachSession(session *signerSession) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.sessions = slices.DeleteFunc(s.sessions, func(other *signerSession) bool { return other == session })
+}
+
+func (s *signerService) takeQuota(key quotaKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.requestCounts[key]++
+	return s.requestCounts[key] <= maxRequestsPerSlot
+}
+
+func (s *signerService) banKey(key types.EdKey, duration time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.bannedUntil[key] = time.Now().Add(duration)
+}
+
+func (s *signerService) isBanned(key types.EdKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.bannedUntil[key])
+}
+
+func (s *signerService) keepBlock(session *signerSession, block *types.SignedBlock) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isReplaced := func(other *types.SignedBlock) bool {
+		return other.Header.Slot != block.Header.Slot || other.Header == block.Header
+	}
+	session.kept = append(slices.DeleteFunc(session.kept, isReplaced), block)
+}
+
+// findKeptBlock returns the unsigned block with root, or nil.
+func (s *signerService) findKeptBlock(root types.Root) *types.SignedBlock {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.sessions {
+		for _, block := range session.kept {
+			if block.Header.ComputeRoot() == root {
+				return block
 			}
 		}
-	}
-}
-
-// getDirectLimit returns the frame limits of a role whose largeKinds carry a block or transfers.
-func (n *Node) getDirectLimit(largeKinds ...uint8) func(uint8) int {
-	return func(kind uint8) int {
-		if slices.Contains(largeKinds, kind) {
-			return wire.GetBlockFrameLimit(&n.Network.Config)
-		}
-		return wire.DefaultFrameLimit
-	}
-}
-
-// checkUnknownKind implements DIRECT-2 for a frame that the connection's role does not send.
-func checkUnknownKind(kind uint8) error {
-	if kind == wire.KindHello || kind == wire.KindTransferBatch || kind >= wire.KindAttach && kind <= wire.KindPublishBlock {
-		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed here", kind)
 	}
 	return nil
 }
 
-func handleDecoded[T any](n *Node, session *signerSession, payload []byte, handle func(*signerSession, *T)) error {
-	value, err := types.Decode[T](payload)
-	if err == nil {
-		n.runLocked(func() { handle(session, value) })
+// signKeptBlock returns a copy of the kept block with that header and signature, or nil.
+func (s *signerService) signKeptBlock(signed types.SignedBlockHeader) *types.SignedBlock {
+	if block := s.findKeptBlock(signed.Header.ComputeRoot()); block != nil {
+		return &types.SignedBlock{Header: signed.Header, Signature: signed.Signature, Body: block.Body}
 	}
-	return err
+	return nil
 }
 
-func (n *Node) handleSignerFrame(session *signerSession, kind uint8, payload []byte) error {
-	if !session.isAttached {
-		if kind == wire.KindAttach {
-			return handleDecoded(n, session, payload, n.attachSigner)
+func (s *signerService) releaseBlocks(isObsolete func(*types.SignedBlock) bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, session := range s.sessions {
+		session.kept = slices.DeleteFunc(session.kept, isObsolete)
+	}
+}
+
+func (s *signerService) startSlot(clockSlot int64) {
+	n := s.node
+	s.sendStatus(s.listSessions()...)
+	s.releaseBlocks(func(block *types.SignedBlock) bool {
+		return int64(block.Header.Slot) < clockSlot-keptBlockLifetimeSlots || n.Ledger.chain.GetEntry(block.Header.ComputeRoot()) != nil
+	})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	maps.DeleteFunc(s.requestCounts, func(key quotaKey, _ int) bool { return key.clockSlot != clockSlot })
+	maps.DeleteFunc(s.bannedUntil, func(_ types.EdKey, until time.Time) bool { return time.Now().After(until) })
+}
+
+// reportChanges sends what SERVE-9, SERVE-1 and SERVE-2 ask for, in that order.
+func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chain.Event) {
+	var sessions []*signerSession
+	for _, session := range s.listSessions() {
+		if goodbye := session.checkGroup(current); goodbye != nil {
+			session.SendGoodbye(goodbye)
+		} else {
+			sessions = append(sessions, session)
 		}
-		return checkUnknownKind(kind)
 	}
-	switch kind {
-	case wire.KindVote:
-		return handleDecoded(n, session, payload, n.submitVote)
-	case wire.KindRoute:
-		return handleDecoded(n, session, payload, n.submitRoute)
-	case wire.KindBuildRequest:
-		return handleDecoded(n, session, payload, n.answerBuild)
-	case wire.KindConfirmRequest:
-		return handleDecoded(n, session, payload, n.answerConfirm)
-	case wire.KindPublishHeader:
-		return handleDecoded(n, session, payload, n.submitHeader)
-	case wire.KindPublishBlock:
-		return handleDecoded(n, session, payload, n.submitBlock)
-	}
-	return checkUnknownKind(kind)
-}
-
-func (n *Node) listSigners() []*signerSession { return slices.Collect(maps.Keys(n.signers)) }
-
-func (n *Node) attachSigner(session *signerSession, attach *wire.Attach) {
-	n.applyChanges()
-	session.groupID, session.isAttached = attach.GroupID, true
-	n.signers[session] = struct{}{}
-	n.updateSubscriptions()
-	n.sendNodeStatus([]*signerSession{session})
-	if n.isReady() {
-		n.offerHead([]*signerSession{session})
-	}
-}
-
-func (n *Node) sendNodeStatuses() { n.sendNodeStatus(n.listSigners()) }
-
-// sendNodeStatus implements SERVE-1.
-func (n *Node) sendNodeStatus(sessions []*signerSession) {
 	if len(sessions) == 0 {
 		return
 	}
-	clockSlot, proposalSlots := n.GetClockSlot(), map[uint64][]uint64{}
-	for slot := uint64(max(clockSlot, 1)); n.isReady() && slot <= uint64(max(clockSlot, 0))+proposalLookaheadSlots; slot++ {
-		groupID := n.chain.GetHeadState().GetCommittee().GetProposer(n.Network.GenesisRoot, slot).GroupID
-		proposalSlots[groupID] = append(proposalSlots[groupID], slot)
+	if old.State != current.State {
+		s.sendStatus(sessions...)
 	}
-	status := wire.NodeStatus{State: uint8(n.machine.State), PeerClockMs: uint64(n.GetPeerClockMs(n.GetTimeMs())), Head: n.chain.GetHead().Header}
-	for _, session := range sessions {
-		status.ProposalSlots = proposalSlots[session.groupID]
-		session.send(wire.EncodeFrame(wire.KindNodeStatus, &status))
-	}
-}
-
-func (n *Node) offerHead(sessions []*signerSession) {
-	head := n.chain.GetHeadState()
-	n.offerBlock(sessions, n.chain.GetHead(), &head.Core.RecentRoots, head.GetCommittee())
-}
-
-// offerBlock implements SERVE-2 on a ready node.
-func (n *Node) offerBlock(sessions []*signerSession, entry *chain.Entry, recentRoots *types.RecentRoots, voters *committee.Committee) {
-	sessions = slices.DeleteFunc(sessions, func(session *signerSession) bool { _, isVoter := voters.FindIndex(session.groupID); return !isVoter })
-	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.chain.GetEntry(entry.Root) == nil {
+	if !current.IsReady() {
 		return
 	}
-	n.CheckFatal(n.store.Sync())
-	frame := wire.EncodeFrame(wire.KindOffer, &wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots})
-	for _, session := range sessions {
-		session.send(frame)
+	if !old.IsReady() {
+		s.offerHead(sessions...)
+		return
 	}
-}
-
-// reportVote implements SERVE-7.
-func (n *Node) reportVote(vote *types.SignedVote, origin *signerSession) {
-	for session := range n.signers {
-		if session.groupID == vote.GroupID && session != origin && n.isReady() {
-			session.send(wire.EncodeFrame(wire.KindSeenVote, vote))
+	// One fsync comes first, so that all the frames share a write.
+	s.node.ExitOnError(s.node.store.Sync())
+	if old.HighestCertificate != current.HighestCertificate {
+		s.sendCertified(sessions...)
+	}
+	if old.GetHead() != current.GetHead() {
+		s.sendStatus(sessions...)
+	}
+	for _, event := range chainEvents {
+		if imported, isImport := event.(chain.ImportEvent); isImport {
+			s.offerBlock(sessions, imported.Entry, &imported.RecentRoots, imported.Committee)
 		}
 	}
 }
 
-func (n *Node) submitVote(session *signerSession, vote *types.SignedVote) {
-	if subnet, found := n.gossip.FindVoteSubnet(vote); found && n.isReady() {
-		_ = n.validateAndPublish(gossip.Publication{Topic: gossip.GetVoteTopic(subnet), Message: vote}, session)
+// sendDurable sends a frame on whose word a signer may sign, once the store would survive a power loss.
+func (s *signerService) sendDurable(frame []byte, sessions ...*signerSession) {
+	s.node.ExitOnError(s.node.store.Sync())
+	for _, session := range sessions {
+		session.SendFrame(frame)
 	}
 }
 
-func (n *Node) submitRoute(session *signerSession, route *wire.SignedRoute) {
-	if n.isReady() {
-		_ = n.validateAndPublish(gossip.Publication{Topic: gossip.TopicRoute, Message: route}, session)
+func (s *signerService) sendCertified(sessions ...*signerSession) {
+	if highest := s.node.Ledger.chain.GetHighestCertificate(); highest != nil {
+		s.sendDurable(wire.EncodeFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}), sessions...)
 	}
+}
+
+func (s *signerService) sendStatus(sessions ...*signerSession) {
+	if len(sessions) == 0 {
+		return
+	}
+	n, ledger := s.node, s.node.Ledger
+	status := wire.NodeStatus{
+		State: uint8(ledger.machine.State), PeerClockMs: uint64(n.GetPeerClockMs(n.GetTimeMs())), Head: n.Faults.FilterSignerHeader(ledger.chain.GetHead().Header),
+	}
+	proposalSlots := s.listProposalSlots()
+	for _, session := range sessions {
+		if ledger.isReady() && !session.wasReady {
+			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
+		}
+		session.wasReady, status.ProposalSlots = ledger.isReady(), slices.Compact(slices.Clone(proposalSlots[session.origin.GroupID]))
+		session.SendFrame(wire.EncodeFrame(wire.KindNodeStatus, &status))
+	}
+}
+
+// listProposalSlots returns each group's coming slots, ascending and with repetitions.
+func (s *signerService) listProposalSlots() map[uint64][]uint64 {
+	n, tree := s.node, s.node.Ledger.chain
+	clockSlot, proposalSlots := n.GetClockSlot(), map[uint64][]uint64{}
+	for slot := uint64(max(clockSlot, 1)); n.Ledger.isReady() && slot <= uint64(max(clockSlot, 0))+proposalLookaheadSlots; slot++ {
+		for _, parent := range slices.Compact([]*chain.Entry{tree.GetHead(), cmp.Or(tree.SelectParent(slot, n.GetTimeMs()), tree.GetHead())}) {
+			schedule, err := tree.LoadSchedule(parent)
+			n.ExitOnError(err)
+			for _, groupID := range schedule.ListPossibleProposers(n.Network.GenesisRoot, slot) {
+				proposalSlots[groupID] = append(proposalSlots[groupID], slot)
+			}
+		}
+	}
+	return proposalSlots
+}
+
+func (s *signerService) offerHead(sessions ...*signerSession) {
+	tree := s.node.Ledger.chain
+	s.offerBlock(sessions, tree.GetHead(), &tree.GetHeadState().Core.RecentRoots, tree.GetHeadState().GetCommittee())
+}
+
+func (s *signerService) offerBlock(sessions []*signerSession, entry *chain.Entry, recentRoots *types.RecentRoots, voters *committee.Committee) {
+	n := s.node
+	sessions = slices.DeleteFunc(slices.Clone(sessions), func(session *signerSession) bool {
+		_, isVoter := voters.FindIndex(session.origin.GroupID)
+		return !isVoter
+	})
+	if len(sessions) == 0 || entry.Header.Height == 0 || n.Network.IsOlderThan(entry.Header.Slot, maxOfferAgeSlots, n.GetTimeMs()) || n.Ledger.chain.GetEntry(entry.Root) == nil {
+		return
+	}
+	s.sendDurable(n.Faults.EncodeOffer(wire.Offer{Header: entry.Header, Data: entry.GetVoteData(), RecentRoots: *recentRoots}), sessions...)
 }

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -18,17 +18,18 @@ import (
 	"puddlewick.example/puddlewick/internal/testing/simulation"
 )
 
-// simulatedPorts implements PeerPort, DirectPort and Forwarder on the simulator's host.
+// simulatedPorts implements every port on the simulator's host.
 type simulatedPorts struct {
-	process *process
-	ctx     context.Context
+	idlePorts // The simulator dials, and its blocks need no parts.
+	process   *process
+	ctx       context.Context
 
 	mutex         sync.Mutex
 	peers         map[int]*wire.PeerStatus
 	topics        []string
 	lastBroadcast time.Time
 	plan          *pool.Plan
-	sentBytes     map[int]int
+	sentCounts    map[int]int
 }
 
 func (s *simulatedPorts) findPeer(key types.EdKey) int {
@@ -49,6 +50,7 @@ func (s *simulatedPorts) updateStatus(peer int, status *wire.Status) {
 	defer s.mutex.Unlock()
 	current := s.peers[peer]
 	current.Key, current.IsLive = s.process.Peers[peer].PublicKey, true
+	current.Member = s.process.Peers[peer].Member
 	current.Update(status, time.Now())
 }
 
@@ -73,8 +75,12 @@ func (s *simulatedPorts) BroadcastStatus() {
 }
 
 func (s *simulatedPorts) sendStatus(peer int) {
-	status := ssz.Encode(s.process.node.GetStatus())
+	handler := newPeerHandler(s.process.node)
+	status := ssz.Encode(handler.GetStatus())
 	s.process.addOutput(func() { s.process.Host.SendStatus(peer, status) }, "status", peer)
+	if certificate := handler.GetLooseCertificate(); certificate != nil {
+		s.process.addOutput(func() { s.process.Host.SendCertificate(peer, ssz.Encode(certificate)) }, "status", peer)
+	}
 }
 
 func (s *simulatedPorts) GetLastBroadcast() time.Time {
@@ -122,19 +128,23 @@ func (s *simulatedPorts) Request(ctx context.Context, key types.EdKey, kind uint
 
 func (s *simulatedPorts) Send(nodes []wire.RouteNode, plan *pool.Plan) {
 	if plan != s.plan {
-		s.plan, s.sentBytes = plan, map[int]int{}
+		s.plan, s.sentCounts = plan, map[int]int{}
 	}
 	for _, node := range nodes {
-		if peer := s.findPeer(node.PublicKey); s.sentBytes[peer] < len(plan.Transfers) {
-			batch := ssz.Encode(&wire.TransferBatch{Slot: plan.Slot, Transfers: plan.Transfers[s.sentBytes[peer]:]})
+		peer := s.findPeer(node.PublicKey)
+		for _, transfers := range plan.Batches[s.sentCounts[peer]:] {
+			batch := ssz.Encode(&wire.TransferBatch{Slot: plan.Slot, Transfers: transfers})
 			s.process.addOutput(func() { s.process.Host.SendTransferBatch(peer, batch) }, "batch", peer)
-			s.sentBytes[peer] = len(plan.Transfers)
 		}
+		s.sentCounts[peer] = len(plan.Batches)
 	}
 }
 
-func (s *simulatedPorts) SetTopics(names []string) error {
-	s.topics = slices.Compact(slices.Sorted(slices.Values(names)))
+func (s *simulatedPorts) SetSubscribed(isSubscribed bool) error {
+	s.topics = nil
+	if isSubscribed {
+		s.topics = gossip.ListTopics()
+	}
 	return nil
 }
 
@@ -147,24 +157,29 @@ func (s *simulatedPorts) Penalize(key types.EdKey, _ int, cause error) {
 	s.process.addOutput(func() { s.process.Host.BanPeer(s.findPeer(key), cause) }, "ban", key)
 }
 
-func (s *simulatedPorts) CountLivePeers() int              { return len(s.ListStatuses()) }
-func (*simulatedPorts) IsConfigured() bool                 { return true }
-func (*simulatedPorts) Start() error                       { return nil }
-func (*simulatedPorts) Serve()                             {}
-func (*simulatedPorts) Close() error                       { return nil }
-func (*simulatedPorts) CheckPeers(bool, int64)             {}
-func (*simulatedPorts) CheckConnections(bool, int64)       {}
-func (*simulatedPorts) SetDialTargets(int, []uint64)       {}
-func (*simulatedPorts) SetNodes(_, _ []wire.RouteNode)     {}
-func (*simulatedPorts) TakeChangedBook() []wire.PeerRecord { return nil }
-func (*simulatedPorts) MeasureBook() (size, limit int)     { return 0, 0 }
-func (*simulatedPorts) ListPeers() []p2p.PeerSummary       { return nil }
-func (*simulatedPorts) GetPeerID() string                  { return "" }
-func (*simulatedPorts) CountTopics() int                   { return 0 }
-func (*simulatedPorts) CountBans() int                     { return 0 }
+func (s *simulatedPorts) CountLivePeers() int { return len(s.ListStatuses()) }
+func (*simulatedPorts) HasBootNodes() bool    { return true }
 
-// The simulation's blocks are small enough for the block topic.
-func (*simulatedPorts) StartAssembly(*types.BlockManifest, types.Transfers) {}
-func (*simulatedPorts) StopPartRequests(types.Root)                         {}
-func (*simulatedPorts) GetSyncDelay(types.Root) time.Duration               { return 0 }
-func (*simulatedPorts) MeasureAssemblies() (size, limit int)                { return 0, 0 }
+// simulatedLink implements grid.Endpoint.
+type simulatedLink struct {
+	process *process
+	peer    int
+}
+
+func toSimulatedFrame(frame []byte) simulation.Frame {
+	return simulation.Frame{Kind: frame[wire.FrameHeaderSize-1], Payload: frame[wire.FrameHeaderSize:]}
+}
+
+func (l simulatedLink) SendFrame(frame []byte) {
+	if toSimulatedFrame(frame).Kind == wire.KindLinkState { // The simulator does that exchange.
+		return
+	}
+	l.process.addOutput(func() { l.process.Host.SendLinkFrame(l.peer, toSimulatedFrame(frame)) }, "link", l.peer)
+}
+
+func (l simulatedLink) Ban(cause error) {
+	l.process.addOutput(func() { l.process.Host.BanLink(l.peer, cause) }, "link ban", l.peer)
+}
+
+// ReplaceSilent does nothing, because the simulator links all nodes.
+func (simulatedLink) ReplaceSilent() {}

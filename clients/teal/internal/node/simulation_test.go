@@ -2,13 +2,10 @@ package node
 
 import (
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"runtime"
 	"slices"
 	"strings"
@@ -20,8 +17,9 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
-	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 	"puddlewick.example/puddlewick/internal/testing/simulation"
@@ -45,6 +43,7 @@ type process struct {
 	ports   *simulatedPorts
 	imports *importRecorder
 	signers map[int]*simulatedSigner
+	links   map[int]*grid.Origin
 
 	calls    chan func()
 	returned chan struct{}
@@ -84,16 +83,7 @@ func (p *process) flushOutputs() {
 func writeConfiguration(environment simulation.Environment) (*options.Options, error) {
 	directory, own := environment.Disk.(*simulation.DirectoryDisk).Path, environment.Peers[environment.Index]
 	credential := wire.SignedCredential{Credential: wire.Credential{Member: own.Member, Role: wire.RoleNode, Subject: own.PublicKey, ExpiryTime: 1 << 62}}
-	var err error
-	for name, data := range map[string][]byte{
-		"genesis.ssz": environment.Genesis, "network.yaml": fmt.Appendf(nil, "format_version: 1\ngenesis_root: \"%#x\"\n", environment.GenesisRoot),
-		"key": fmt.Appendf(nil, "%x", own.Seed), "credential": fmt.Appendf(nil, "%x", ssz.Encode(&credential)),
-	} {
-		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600), os.Chmod(filepath.Join(directory, name), 0o600))
-	}
-	return &options.Options{
-		NetworkDirectory: directory, DataDirectory: directory, NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
-	}, err
+	return testchain.WriteNodeFiles(directory, environment.Genesis, environment.GenesisRoot, own.Seed[:], &credential)
 }
 
 func startProcess(t *testing.T, environment simulation.Environment) (*process, error) {
@@ -101,7 +91,7 @@ func startProcess(t *testing.T, environment simulation.Environment) (*process, e
 	if err != nil {
 		return nil, err
 	}
-	p := &process{Environment: environment, signers: map[int]*simulatedSigner{}, calls: make(chan func()), returned: make(chan struct{})}
+	p := &process{Environment: environment, signers: map[int]*simulatedSigner{}, links: map[int]*grid.Origin{}, calls: make(chan func()), returned: make(chan struct{})}
 	go func() {
 		defer close(p.returned)
 		synctest.Test(t, func(*testing.T) { err = p.runBubble(settings) })
@@ -127,9 +117,9 @@ func (p *process) runBubble(settings *options.Options) (err error) {
 	defer cancel()
 	p.ports = &simulatedPorts{process: p, ctx: ctx, peers: map[int]*wire.PeerStatus{}}
 	p.node, err = Open(ctx, Parameters{
-		Options: settings, Faults: new(faults.Injector), Logger: p.Logger, Clock: p.readClock,
-		OpenPorts: func(*Node, ed25519.PrivateKey, []wire.PeerRecord, []wire.PeerRecord) (Ports, error) {
-			return Ports{p.ports, p.ports, p.ports}, nil
+		Options: settings, Faults: new(faults.Injector), Logger: p.Logger, Clock: p.readClock, Seed: p.Seed,
+		OpenPorts: func(*Node, []wire.PeerEntry) (Ports, error) {
+			return Ports{p.ports, p.ports, p.ports, p.ports}, nil
 		},
 		Exit: func(err error) {
 			p.Host.Fail(err)
@@ -212,14 +202,41 @@ func (p *process) HandleStatus(peer int, data []byte) {
 			return
 		}
 		p.ports.updateStatus(peer, status)
-		p.node.HandleStatus()
+		p.node.Syncer.Wake()
 	})
+}
+
+func (p *process) HandleCertificate(peer int, data []byte) {
+	p.call(func() {
+		certificate, err := types.Decode[types.Certificate](data)
+		if err != nil {
+			p.Host.Fail(err)
+		}
+		p.ports.mutex.Lock()
+		defer p.ports.mutex.Unlock()
+		p.ports.peers[peer].Certificate = certificate
+		p.node.Syncer.Wake()
+	})
+}
+
+func (p *process) HandleLinkOpened(peer int) {
+	entry := wire.PeerEntry{PublicKey: p.Peers[peer].PublicKey, Member: p.Peers[peer].Member}
+	p.links[peer] = &grid.Origin{Endpoint: simulatedLink{p, peer}, Entry: entry, Period: 1, SentPeriod: 1}
+	p.call(func() { p.node.Votes.OpenLink(p.links[peer]) })
+}
+
+func (p *process) HandleLinkClosed(peer int) {
+	p.call(func() { p.node.Votes.CloseLink(p.links[peer]) })
+}
+
+func (p *process) HandleLinkFrame(peer int, frame simulation.Frame) {
+	p.call(func() { p.node.Votes.HandleLinkFrame(p.links[peer], frame.Kind, frame.Payload) })
 }
 
 func (p *process) HandleGossip(_ int, topic string, data []byte, report func(simulation.Verdict)) {
 	p.spawn(func() {
 		verdict := simulation.Accept
-		if err := p.node.ValidateGossip(topic, data); gossip.IsIgnored(err) {
+		if err := p.node.Gossip.ValidateGossip(topic, data); gossip.IsIgnored(err) {
 			verdict = simulation.Ignore
 		} else if err != nil {
 			verdict = simulation.Reject
@@ -231,9 +248,10 @@ func (p *process) HandleGossip(_ int, topic string, data []byte, report func(sim
 func (p *process) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
 	p.call(func() {
 		var frames []simulation.Frame
-		err := p.node.ServeRequest(request.Kind, request.Payload, func(payload []byte) error {
+		err := newPeerHandler(p.node).ServeRequest(request.Kind, request.Payload, func(source io.Reader, _ int) error {
+			payload, err := io.ReadAll(source)
 			frames = append(frames, simulation.Frame{Kind: wire.ResponseData, Payload: payload})
-			return nil
+			return err
 		})
 		if errors.Is(err, wire.ErrUnavailable) {
 			frames = append(frames, simulation.Frame{Kind: wire.ResponseUnavailable})
@@ -246,7 +264,7 @@ func (p *process) HandleRequest(_ int, request simulation.Frame, respond func([]
 
 func (p *process) HandleTransferBatch(peer int, batch []byte) {
 	p.call(func() {
-		if err := p.node.ReceiveBatch(p.Peers[peer].PublicKey, append([]byte(nil), batch...)); err != nil {
+		if err := p.node.candidates.receiveBatch(p.Peers[peer].Member, append([]byte(nil), batch...)); err != nil {
 			p.Host.Fail(err)
 		}
 	})
@@ -254,7 +272,7 @@ func (p *process) HandleTransferBatch(peer int, batch []byte) {
 
 func (p *process) SubmitTransfer(transfer []byte, acknowledge func()) {
 	p.call(func() {
-		if answers, err := p.node.SubmitTransfers(transfer); types.IsFatal(err) {
+		if answers, err := p.node.Transfers.SubmitTransfers(transfer); types.IsFatal(err) {
 			p.Host.Fail(err)
 		} else if err == nil && answers[0].Err == nil {
 			acknowledge()
@@ -267,7 +285,7 @@ func (p *process) Observe() simulation.Observation {
 	finalized := snapshot.GetFinalized()
 	return simulation.Observation{
 		State: simulation.SyncState(snapshot.State), HeadRoot: snapshot.GetHead().Root, FinalizedRoot: finalized.Root,
-		FinalizedStateRoot: finalized.Header.StateRoot, FinalizedBoundary: snapshot.FinalizedBoundary, Topics: p.ports.topics,
+		FinalizedStateRoot: finalized.Header.StateRoot, FinalizedHorizon: snapshot.FinalizedHorizon, Topics: p.ports.topics,
 	}
 }
 
@@ -291,6 +309,7 @@ func (p *process) GetMemoryBytes() (total uint64) {
 type simulatedSigner struct {
 	process    *process
 	connection int
+	entry      wire.PeerEntry
 	frames     chan simulation.Frame
 	ctx        context.Context
 	cancel     func()
@@ -298,14 +317,15 @@ type simulatedSigner struct {
 
 func (s *simulatedSigner) Abort() { s.cancel() }
 
-func (s *simulatedSigner) Write(frame []byte) (int, error) {
-	s.process.addOutput(func() {
-		s.process.Host.SendSignerFrame(s.connection, simulation.Frame{Kind: frame[4], Payload: frame[5:]})
-	}, "signer", s.connection)
-	return len(frame), nil
+func (s *simulatedSigner) GetPeerEntry() wire.PeerEntry { return s.entry }
+
+func (s *simulatedSigner) SendGoodbye(goodbye *wire.Goodbye) { s.process.Host.Fail(goodbye) }
+
+func (s *simulatedSigner) SendFrame(frame []byte) {
+	s.process.addOutput(func() { s.process.Host.SendSignerFrame(s.connection, toSimulatedFrame(frame)) }, "signer", s.connection)
 }
 
-func (s *simulatedSigner) ReadFrame(func(uint8) int) (uint8, []byte, error) {
+func (s *simulatedSigner) ReadFrame() (uint8, []byte, error) {
 	select {
 	case frame := <-s.frames:
 		return frame.Kind, frame.Payload, nil
@@ -314,21 +334,23 @@ func (s *simulatedSigner) ReadFrame(func(uint8) int) (uint8, []byte, error) {
 	}
 }
 
+func (p *process) HandleSignerConnected(connection int, identity simulation.Signer) {
+	p.call(func() {
+		signer := &simulatedSigner{process: p, connection: connection, entry: wire.PeerEntry{PublicKey: identity.PublicKey, Member: identity.Member}, frames: make(chan simulation.Frame, 1)}
+		signer.ctx, signer.cancel = context.WithCancel(context.Background())
+		p.signers[connection] = signer
+		go func() {
+			if err := p.node.ServeSigner(signer); !errors.Is(err, io.EOF) {
+				p.Host.Fail(err)
+			}
+		}()
+	})
+}
+
 func (p *process) HandleSignerFrame(connection int, frame simulation.Frame) {
 	p.call(func() {
-		signer := p.signers[connection]
-		if signer == nil {
-			signer = &simulatedSigner{process: p, connection: connection, frames: make(chan simulation.Frame, 1)}
-			signer.ctx, signer.cancel = context.WithCancel(context.Background())
-			p.signers[connection] = signer
-			go func() {
-				if err := p.node.ServeSigner(signer); !errors.Is(err, io.EOF) {
-					p.Host.Fail(err)
-				}
-			}()
-		}
 		select {
-		case signer.frames <- frame:
+		case p.signers[connection].frames <- frame:
 		default:
 			p.Host.Fail(fmt.Errorf("the node no longer reads signer connection=%d", connection))
 		}

@@ -1,8 +1,12 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -12,7 +16,17 @@ const (
 	// minLargeRequestItems is the size from which a submission or a status query needs a permit. A
 	// preempted request keeps its working memory, which is several MiB at 10,000 items.
 	minLargeRequestItems = 256
+	partRootCacheBlocks  = 256
 )
+
+// TransferService answers the API about transfers.
+type TransferService struct {
+	node *Node
+	// Each semaphore has one permit for each core.
+	submissionSemaphore, statusSemaphore chan struct{}
+	// partRoots has those of recently imported or requested blocks, by block root.
+	partRoots *lru.Cache[types.Root, []types.Root]
+}
 
 // acquirePermit waits for a permit of semaphore unless itemCount is below minLargeRequestItems.
 func acquirePermit(semaphore chan struct{}, itemCount int) (release func()) {
@@ -23,96 +37,178 @@ func acquirePermit(semaphore chan struct{}, itemCount int) (release func()) {
 	return func() { <-semaphore }
 }
 
-// lockWithInclusions takes the mutex and returns the chain with the head's chain's transfers for
-// ids. It reads blocks, and runs prepare, before that; it reads again under the mutex only what a
-// new head has made uncertain. On error the mutex is not held.
-func (n *Node) lockWithInclusions(ids []types.TransferID, schedule, prepare func()) (*pool.Chain, error) {
-	n.lock()
-	schedule()
-	earlier, positions := n.snapshot.Load(), pool.ListUsedPositions(n.chain.GetHeadState(), ids)
-	finalizedPositions := pool.ListUsedPositions(n.chain.GetFinalizedState(), ids)
-	n.unlock()
-	prepare()
-	inclusions, err := earlier.FindTransfers(positions)
-	if err != nil {
-		return nil, err
+// inclusionSearch finds the head's chain's transfers for some ids. It reads blocks without the Ledger's
+// lock, and under it only what a new head has made uncertain.
+type inclusionSearch struct {
+	ids                           []types.TransferID
+	snapshot                      *Snapshot
+	positions, finalizedPositions []types.Position
+	inclusions                    map[types.Position]*history.Inclusion
+}
+
+// start requires the Ledger's lock.
+func (s *inclusionSearch) start(ledger *Ledger) {
+	s.snapshot = ledger.node.snapshot.Load()
+	s.positions = pool.ListUsedPositions(ledger.chain.GetHeadState(), s.ids)
+	s.finalizedPositions = pool.ListUsedPositions(ledger.chain.GetFinalizedState(), s.ids)
+}
+
+func (s *inclusionSearch) readBlocks() (err error) {
+	s.inclusions, err = s.snapshot.FindTransfers(s.positions)
+	return err
+}
+
+// finish requires the Ledger's lock, and its result is valid while that is held.
+func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error) {
+	current = &pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState(), Inclusions: s.inclusions}
+	latest := ledger.node.snapshot.Load()
+	if latest.GetHead() == s.snapshot.GetHead() {
+		return current, nil
 	}
-	n.lock()
-	current := &pool.Chain{Head: n.chain.GetHeadState(), Finalized: n.chain.GetFinalizedState(), Inclusions: inclusions}
-	if latest := n.snapshot.Load(); latest.GetHead() != earlier.GetHead() {
-		// A new head does not make finalized history available, so that is not searched again.
-		isUnavailable := map[types.Position]bool{}
-		for _, position := range finalizedPositions {
-			isUnavailable[position] = inclusions[position] == nil
-		}
-		positions = slices.DeleteFunc(pool.ListUsedPositions(current.Head, ids), func(position types.Position) bool { return isUnavailable[position] })
-		current.Inclusions, err = latest.UpdateTransfers(inclusions, positions)
-		if err != nil {
-			n.unlock()
-			return nil, err
-		}
+	// A new head does not make finalized history available, so that is not searched again.
+	isUnavailable := map[types.Position]bool{}
+	for _, position := range s.finalizedPositions {
+		isUnavailable[position] = s.inclusions[position] == nil
 	}
-	return current, nil
+	positions := slices.DeleteFunc(pool.ListUsedPositions(current.Head, s.ids), func(position types.Position) bool { return isUnavailable[position] })
+	current.Inclusions, err = latest.UpdateTransfers(s.inclusions, positions)
+	return current, err
 }
 
 // SubmitTransfers implements the submission of transfers.md. It answers only once every accepted
 // transfer is durable (HOLD-1).
-func (n *Node) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error) {
-	answers, err := n.acceptTransfers(transfers)
+func (t *TransferService) SubmitTransfers(transfers types.Transfers) ([]pool.Answer, error) {
+	answers, err := t.acceptTransfers(transfers)
 	if err == nil {
-		n.CheckFatal(n.heldLog.Sync())
+		t.node.ExitOnError(t.node.heldLog.Sync())
 	}
 	return answers, err
 }
 
 // acceptTransfers is SubmitTransfers without the fsync, which concurrent submissions share.
-func (n *Node) acceptTransfers(transfers types.Transfers) ([]pool.Answer, error) {
-	defer acquirePermit(n.submissionSemaphore, transfers.Len())()
-	batch := pool.NewBatch(n.Network, transfers)
-	schedule := func() { n.pool.ScheduleChecks(batch, n.chain.GetHeadState(), n.chain.GetFinalizedState()) }
-	current, err := n.lockWithInclusions(batch.GetIDs(), schedule, batch.Verify)
-	if err != nil {
+func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []pool.Answer, err error) {
+	release := acquirePermit(t.submissionSemaphore, transfers.Len())
+	defer release()
+	ledger, batch := t.node.Ledger, pool.NewBatch(t.node.Network, transfers)
+	search := &inclusionSearch{ids: batch.GetIDs()}
+	ledger.read(func() {
+		ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetFinalizedState())
+		search.start(ledger)
+	})
+	batch.Verify()
+	if err := search.readBlocks(); err != nil {
 		return nil, err
 	}
-	if err := GetNotReadyError(n.machine.State); err != nil {
-		n.unlock()
+	ledger.read(func() { answers, err = t.enqueueBatch(search, batch) })
+	return answers, err
+}
+
+func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {
+	n := t.node
+	current, err := search.finish(n.Ledger)
+	if err := cmp.Or(err, n.snapshot.Load().CheckReady()); err != nil {
 		return nil, err
 	}
-	answers, err := n.pool.Submit(current, batch)
-	n.CheckFatal(err)
-	if slices.ContainsFunc(answers, func(answer pool.Answer) bool { return answer.Err == nil && answer.Status == pool.StatusPending }) {
-		n.scheduleForwarding()
+	countBefore := n.Ledger.pool.CountQueued()
+	answers, err := n.Ledger.pool.Submit(current, batch)
+	n.ExitOnError(err)
+	if count := n.Ledger.pool.CountQueued() - countBefore; count > 0 {
+		n.forwarding.noteAccepted(count)
 	}
-	n.unlock()
 	return answers, nil
 }
 
-// GetStatuses implements STATUS-1.
-func (n *Node) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
-	defer acquirePermit(n.statusSemaphore, len(ids))()
+// GetStatuses implements STATUS-1. It reads the log without the Ledger's lock. If finality advances
+// meanwhile, compaction may drop a record, so the query is repeated, at last with the lock.
+func (t *TransferService) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
+	release := acquirePermit(t.statusSemaphore, len(ids))
+	defer release()
 	for attempt := 1; ; attempt++ {
-		current, err := n.lockWithInclusions(ids, func() {}, func() {})
+		answers, err := t.queryStatuses(ids, attempt == maxStatusAttempts)
+		if answers != nil || err != nil {
+			return answers, err
+		}
+	}
+}
+
+// queryStatuses returns neither answers nor an error if it must be repeated.
+func (t *TransferService) queryStatuses(ids []types.TransferID, keepsLock bool) (answers []pool.Answer, err error) {
+	n, search := t.node, &inclusionSearch{ids: ids}
+	n.Ledger.read(func() { search.start(n.Ledger) })
+	if err := search.readBlocks(); err != nil {
+		return nil, err
+	}
+	var query *pool.StatusQuery
+	var snapshot *Snapshot
+	readLog := func() {
+		answers, err = query.Finish()
+		n.ExitOnError(err)
+	}
+	n.Ledger.read(func() {
+		var current *pool.Chain
+		current, err = search.finish(n.Ledger)
+		if err != nil {
+			return
+		}
+		snapshot = n.snapshot.Load()
+		query = n.Ledger.pool.StartStatusQuery(current, ids, snapshot.CheckReady())
+		if keepsLock {
+			readLog()
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !keepsLock {
+		readLog()
+		if query.NeedsLog() && n.snapshot.Load().GetFinalized() != snapshot.GetFinalized() {
+			return nil, nil
+		}
+	}
+	for index := 0; !snapshot.IsPinned && index < len(ids); index++ { // Nothing is final before the pin is established.
+		answers[index] = pool.Answer{ID: ids[index], Err: snapshot.CheckReady()}
+	}
+	return answers, nil
+}
+
+// ReadQueue returns at most maxCount of a sender's queued transfers from firstNonce on, or
+// chain.ErrNotFound for an unknown account.
+func (t *TransferService) ReadQueue(sender, firstNonce uint64, maxCount int) (transfers types.Transfers, err error) {
+	t.node.Ledger.ReadChain(func(tree *chain.Chain, snapshot *Snapshot) {
+		err = snapshot.CheckReady()
+		if err == nil && tree.GetHeadState().GetAccount(sender) == nil {
+			err = chain.ErrNotFound
+		}
+		transfers = t.node.Ledger.pool.ReadQueue(sender, firstNonce, maxCount)
+	})
+	return transfers, err
+}
+
+// GetManifest returns the manifest of a stored block. It hashes the transfers only of an old one.
+func (t *TransferService) GetManifest(root types.Root) (*types.BlockManifest, error) {
+	block, err := t.node.store.GetBlock(root)
+	if err != nil {
+		return nil, err
+	}
+	partRoots, _ := t.partRoots.Get(root)
+	block.Body.SetTransfers(types.HashedTransfers{Transfers: block.Body.Transfers, PartRoots: partRoots})
+	manifest := types.NewBlockManifest(block)
+	t.partRoots.Put(root, manifest.PartRoots)
+	return manifest, nil
+}
+
+// GetPart returns a part of a stored block, or chain.ErrNotFound. It reads only that part, and checks it against its root.
+func (t *TransferService) GetPart(root types.Root, index uint64) (types.Transfers, error) {
+	partRoots, found := t.partRoots.Get(root)
+	if !found {
+		manifest, err := t.GetManifest(root)
 		if err != nil {
 			return nil, err
 		}
-		snapshot, notReady := n.snapshot.Load(), GetNotReadyError(n.machine.State)
-		query := n.pool.StartStatusQuery(current, ids, notReady)
-		// The log is read without the mutex. If finality advances meanwhile, compaction may drop a
-		// record, so the query is repeated; the last attempt keeps the mutex.
-		isLast := attempt == maxStatusAttempts
-		if !isLast {
-			n.unlock()
-		}
-		answers, err := query.Finish()
-		n.CheckFatal(err)
-		if isLast {
-			n.unlock()
-		}
-		for index := 0; !snapshot.IsPinned && index < len(ids); index++ { // SYNC-PIN-1
-			answers[index] = pool.Answer{ID: ids[index], Err: notReady}
-		}
-		if isLast || !query.NeedsLog() || n.snapshot.Load().GetFinalized() == snapshot.GetFinalized() {
-			return answers, nil
-		}
+		partRoots = manifest.PartRoots
 	}
+	if index >= uint64(len(partRoots)) {
+		return nil, chain.ErrNotFound
+	}
+	return t.node.store.ReadPart(root, int(index), partRoots[index])
 }

@@ -18,7 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-const networkFormatVersion = 1
+const maxNetworkFormatVersion = 2
 
 // DecodeHex decodes hex with an optional 0x prefix and surrounding white space. Its error does not
 // quote the text, which may be a secret.
@@ -74,11 +74,11 @@ func ReadCredentials(path string) (credentials []wire.SignedCredential, err erro
 }
 
 // ParseBootNodes parses entries of the form 0x<public key>@host:port.
-func ParseBootNodes(entries []string) ([]wire.PeerRecord, error) {
-	records := make([]wire.PeerRecord, len(entries))
+func ParseBootNodes(entries []string) ([]wire.PeerEntry, error) {
+	records := make([]wire.PeerEntry, len(entries))
 	for index, entry := range entries {
 		keyText, address, _ := strings.Cut(strings.TrimSpace(entry), "@")
-		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > 128 || jsontext.ParseFixed(keyText, records[index].PublicKey[:]) != nil {
+		if _, _, err := net.SplitHostPort(address); err != nil || len(address) > 128 || jsontext.ParseFixed(strings.ToLower(keyText), records[index].PublicKey[:]) != nil {
 			return nil, fmt.Errorf("boot node %q, expected 0x<64 hex digits>@host:port", entry)
 		}
 		records[index].PeerAddress = []byte(address)
@@ -108,11 +108,11 @@ func ReadNetworkDirectory(path string) (*NetworkDirectory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", filePath, err)
 	}
-	if file.FormatVersion != networkFormatVersion {
-		return nil, fmt.Errorf("%s has format_version=%d, expected %d (NODE-GENESIS-1)", filePath, file.FormatVersion, networkFormatVersion)
+	if file.FormatVersion < 1 || file.FormatVersion > maxNetworkFormatVersion {
+		return nil, fmt.Errorf("%s has format_version=%d, expected 1..%d (NODE-GENESIS-1)", filePath, file.FormatVersion, maxNetworkFormatVersion)
 	}
 	directory := &NetworkDirectory{Path: path, BootNodes: file.BootNodes}
-	if err := jsontext.ParseFixed(file.GenesisRoot, directory.GenesisRoot[:]); err != nil {
+	if err := jsontext.ParseFixed(strings.ToLower(file.GenesisRoot), directory.GenesisRoot[:]); err != nil {
 		return nil, fmt.Errorf("%s: genesis_root: %w", filePath, err)
 	}
 	return directory, nil

@@ -3,10 +3,8 @@
 package options
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -15,7 +13,6 @@ import (
 	"strings"
 
 	"github.com/spf13/pflag"
-	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -28,8 +25,9 @@ type Options struct {
 	ListenAddress, AdvertiseAddress string
 	Port, DirectPort                uint16
 	// BootNodes is nil unless the flag or the configuration file sets it.
-	BootNodes             []string
-	TargetPeers, MaxPeers int
+	BootNodes                  []string
+	TargetPeers, MaxPeers      int
+	DeniedMembers, HTTPMembers MemberList
 
 	HTTPAddress, TLSCertificateFile, TLSKeyFile string
 	HTTPPort, ProfilePort                       uint16
@@ -40,9 +38,6 @@ type Options struct {
 	AssumeSynced                            bool
 	LogFormat, DebugLevel                   string
 }
-
-// pathFlags are resolved relative to the configuration file.
-var pathFlags = []string{"network-dir", "datadir", "node-key", "credential", "http-tls-cert", "http-tls-key", "checkpoint-bundle", "fault-file"}
 
 // AddFlags defines the flags and sets their defaults.
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
@@ -58,12 +53,14 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&o.BootNodes, "boot-nodes", nil, "comma-separated 0x<public key>@host:port (default: those of network.yaml)")
 	flags.IntVar(&o.TargetPeers, "target-peers", 10, "number of outbound peers")
 	flags.IntVar(&o.MaxPeers, "max-peers", 48, "maximum number of inbound peers")
+	flags.Var(&o.DeniedMembers, "deny-members", "comma-separated indices of members whose credentials the node refuses")
+	flags.Var(&o.HTTPMembers, "http-members", "comma-separated indices of other members whose tokens the node accepts")
 	flags.StringVar(&o.HTTPAddress, "http-address", "127.0.0.1", "address of the API and /metrics")
 	flags.Uint16Var(&o.HTTPPort, "http-port", 5052, "port of the API and /metrics")
 	flags.StringVar(&o.TLSCertificateFile, "http-tls-cert", "", "PEM certificate; switches on TLS and tokens")
 	flags.StringVar(&o.TLSKeyFile, "http-tls-key", "", "PEM key of --http-tls-cert")
 	flags.IntVar(&o.HTTPRateLimit, "http-rate-limit", 50_000, "transfers a second for each token's member")
-	flags.IntVar(&o.PoolTransfers, "pool-transfers", 0, "maximum number of queued transfers (default: max(200000, 4 * max_transfers_per_block))")
+	flags.IntVar(&o.PoolTransfers, "pool-transfers", 0, "maximum number of queued transfers (default: max(200000, 4 * block limit))")
 	flags.IntVar(&o.ServeRate, "serve-rate", 100<<20, "bytes a second for all responses to peers")
 	flags.Uint64Var(&o.RetainEpochs, "retain-epochs", 0, "number of finalized epochs to keep, at least 2; 0 keeps everything")
 	flags.StringVar(&o.WSSCheckpoint, "wss-checkpoint", "", "0x<block root>:<epoch> that the finalized chain must have")
@@ -72,6 +69,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.LogFormat, "log-format", "text", "text or json")
 	flags.StringVar(&o.DebugLevel, "debug-level", "info", "debug, info, warn or error")
 	flags.Uint16Var(&o.ProfilePort, "pprof-port", 0, "if not 0, serve Go's profiles on this loopback port")
+	flags.VisitAll(func(flag *pflag.Flag) { flag.Value = strictValue{flag.Value} })
 }
 
 // Complete applies the configuration file to the flags that were not given, and checks the result.
@@ -93,37 +91,8 @@ func (o *Options) Complete(flags *pflag.FlagSet) error {
 			return fmt.Errorf("--%s is required", name)
 		}
 	}
+	o.LogFormat, o.DebugLevel = strings.ToLower(o.LogFormat), strings.ToLower(o.DebugLevel)
 	return errors.Join(o.checkLimits(), o.checkAddresses())
-}
-
-func applyConfig(flags *pflag.FlagSet, data []byte, directory string) error {
-	var values map[string]yaml.Node
-	if err := yaml.NewDecoder(bytes.NewReader(data)).Decode(&values); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	for name, node := range values {
-		if flags.Lookup(name) == nil || name == "config-file" {
-			return fmt.Errorf("line %d: unknown key %q", node.Line, name)
-		}
-		text := node.Value
-		if node.Kind != yaml.ScalarNode {
-			var items []string
-			if err := node.Decode(&items); err != nil || name != "boot-nodes" {
-				return fmt.Errorf("line %d: %s is not a single value or, for boot-nodes, a list", node.Line, name)
-			}
-			text = strings.Join(items, ",")
-		}
-		if flags.Changed(name) || node.ShortTag() == "!!null" {
-			continue
-		}
-		if slices.Contains(pathFlags, name) && text != "" && !filepath.IsAbs(text) && !IsURL(text) {
-			text = filepath.Join(directory, text)
-		}
-		if err := flags.Set(name, text); err != nil {
-			return fmt.Errorf("line %d: %w", node.Line, err)
-		}
-	}
-	return nil
 }
 
 // IsURL reports whether a --checkpoint-bundle value is an HTTP(S) URL.
@@ -172,6 +141,23 @@ func (o *Options) checkAddresses() error {
 	if o.AdvertiseAddress == "" {
 		o.AdvertiseAddress = o.ListenAddress
 	}
+	return o.normalizeAdvertiseAddress()
+}
+
+func (o *Options) normalizeAdvertiseAddress() error {
+	host := o.AdvertiseAddress
+	if strings.HasPrefix(host, "[") && strings.HasSuffix(host, "]") {
+		host = host[1 : len(host)-1]
+	}
+	address, err := netip.ParseAddr(host)
+	switch {
+	case err == nil && address.Unmap().IsUnspecified():
+		return fmt.Errorf("--advertise-address=%s is unspecified, expected a host that other nodes can dial", o.AdvertiseAddress)
+	case err == nil:
+		o.AdvertiseAddress = address.String()
+	case strings.ContainsAny(o.AdvertiseAddress, ":[]/ "):
+		return fmt.Errorf("--advertise-address=%q, expected an IP address or a DNS name without a port", o.AdvertiseAddress)
+	}
 	return nil
 }
 
@@ -195,7 +181,7 @@ func (o *Options) GetPin() (*Pin, error) {
 	rootText, epochText, _ := strings.Cut(o.WSSCheckpoint, ":")
 	epoch, err := strconv.ParseUint(epochText, 10, 40)
 	pin := &Pin{Epoch: epoch}
-	if err != nil || jsontext.ParseFixed(rootText, pin.Root[:]) != nil {
+	if err != nil || jsontext.ParseFixed(strings.ToLower(rootText), pin.Root[:]) != nil {
 		return nil, fmt.Errorf("--wss-checkpoint=%q, expected 0x<64 hex digits>:<epoch>", o.WSSCheckpoint)
 	}
 	return pin, nil

@@ -31,6 +31,9 @@ func (h *Host) pollExchange() {
 			signal(current.writers[current.primary].wake)
 		}
 	}
+	for _, block := range actions.Blocks {
+		h.Handler.ImportAssembled(block)
+	}
 	if actions.NextPoll.IsZero() {
 		h.exchangeTimer.Stop()
 	} else {
@@ -51,6 +54,30 @@ func (h *Host) StartAssembly(manifest *types.BlockManifest, transfers types.Tran
 	h.updateExchange(func() { h.exchange.StartAssembly(manifest, transfers, time.Now()) })
 }
 
+// StartPreview is StartAssembly for an accepted preview.
+func (h *Host) StartPreview(preview *wire.Preview, transfers types.Transfers, hashes []types.Root) {
+	h.updateExchange(func() { h.exchange.StartPreview(preview, transfers, hashes, time.Now()) })
+}
+
+// ExpirePreviews is that of broadcast.Exchange.
+func (h *Host) ExpirePreviews(importedSlot uint64, clockSlot int64) {
+	h.updateExchange(func() { h.exchange.ExpirePreviews(importedSlot, clockSlot) })
+}
+
+// FindPart returns the read-only transfers and hashes of a verified part with that root, or nil.
+func (h *Host) FindPart(partRoot types.Root) (types.Transfers, []types.Root) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.exchange.FindPart(partRoot)
+}
+
+// ListAssembling returns the headers of the blocks whose parts are being fetched.
+func (h *Host) ListAssembling() []types.BlockHeader {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.exchange.ListAssembling()
+}
+
 // StopPartRequests notes that the block with root is in the tree or has failed.
 func (h *Host) StopPartRequests(root types.Root) {
 	h.updateExchange(func() { h.exchange.StopRequests(root) })
@@ -64,10 +91,10 @@ func (h *Host) GetSyncDelay(root types.Root) time.Duration {
 }
 
 // MeasureAssemblies returns the approximate bytes of the assemblies, and their limit.
-func (h *Host) MeasureAssemblies() (size, limit int) {
+func (h *Host) MeasureAssemblies(blockLimit int) (size, limit int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.exchange.Measure()
+	return h.exchange.Measure(blockLimit)
 }
 
 // handlePartSet takes a have or a request from an authenticated peer.
@@ -77,8 +104,9 @@ func (h *Host) handlePartSet(current *peer, kind uint8, set *wire.PartSet) {
 		h.addPenalty(current.key, wire.PenaltyGossip, fmt.Errorf("more than %d PartSet frames in one slot", maxPartSetsPerSlot))
 	case count > maxPartSetsPerSlot:
 	case kind == wire.KindHave:
-		h.exchange.HandleHave(current.key, set)
+		h.exchange.HandleHave(current.key, current.getMember(), set)
 		h.pollExchange()
+	case h.Handler.IsUnresponsive():
 	case h.exchange.HandleRequest(current.key, set) && !current.isSendingParts:
 		current.isSendingParts = true
 		go h.sendParts(current)

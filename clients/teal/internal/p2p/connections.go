@@ -28,6 +28,10 @@ func (h *Host) attach(connection network.Conn) *peer {
 		}
 		current.key, _ = toNodeKey(id)
 		current.status.Key = current.key
+		for dialed, record := range h.discovery.records {
+			current.isSample = current.isSample || dialed.Key == current.key && record.isDialing && record.isSample
+		}
+		current.sentHello = h.Handler.GetHello()
 		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
 		h.peers[id] = current
 	}

@@ -1,296 +1,311 @@
 package p2p
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
-	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
-	maxBookEntries      = 2048
-	bookEntryBytes      = 400
 	maxBootDials        = 8
-	signerSubnetPeers   = 2
 	dialTimeout         = 10 * time.Second
 	bootWarningInterval = time.Minute
+	// maxPeersRetries is the number of peers requests, at doubling intervals, while entries are lacking.
+	maxPeersRetries = 5
 )
 
-type bookEntry struct {
-	wire.PeerRecord
-	// bootAddress is not empty for a boot node, whose member is unknown until isLearned.
-	bootAddress                   string
-	isLearned, isDialing          bool
+// DialDemand is what the node asks of the dialer beyond its target.
+type DialDemand struct {
+	StakedMembers []uint64
+	// NeedsNewPeer asks for one random dial, and Recovered, if not nil, for one to that node (NET-PEERS-4).
+	NeedsNewPeer bool
+	Recovered    *wire.PeerEntry
+	// UnsampledMembers each get one dial, whose peer is kept beyond the target. ReleasesSample closes one
+	// such peer (NET-PEERS-6).
+	UnsampledMembers []uint64
+	ReleasesSample   bool
+}
+
+// dialRecord is the history of dials to one node key.
+type dialRecord struct {
+	isDialing, isSample           bool
 	retryAt, avoidUntil, warnedAt time.Time
 }
 
-// addressBook implements NET-PEERS-1.
-type addressBook struct {
-	ownKey     types.EdKey
-	entries    map[types.EdKey]*bookEntry
-	hasChanged bool
+// discovery is the dialer's state. Host.mutex guards it.
+type discovery struct {
+	demand          DialDemand
+	records         map[wire.PeerID]*dialRecord
+	peersAskedAt    time.Time
+	peersRetryCount int
 }
 
-func newAddressBook(ownKey types.EdKey, bootNodes, knownPeers []wire.PeerRecord) addressBook {
-	book := addressBook{ownKey: ownKey, entries: map[types.EdKey]*bookEntry{}}
-	for _, record := range bootNodes {
-		if record.PublicKey != ownKey {
-			book.entries[record.PublicKey] = &bookEntry{PeerRecord: record, bootAddress: string(record.PeerAddress)}
+// HasBootNodes reports whether there is a boot node other than this one.
+func (h *Host) HasBootNodes() bool { return len(h.BootNodes) > 0 }
+
+func (h *Host) findBootAddress(key types.EdKey) string {
+	for _, boot := range h.BootNodes {
+		if boot.PublicKey == key {
+			return string(boot.PeerAddress)
 		}
 	}
-	for _, record := range knownPeers {
-		book.add(record, false)
-	}
-	return book
+	return ""
 }
 
-// add takes a record. Only the node that it names, or a record for a node that could not be dialled,
-// replaces a learned one.
-func (b *addressBook) add(record wire.PeerRecord, isFirstHand bool) {
-	if record.PublicKey == b.ownKey || len(record.PeerAddress) == 0 {
-		return
-	}
-	entry := b.entries[record.PublicKey]
-	if entry == nil {
-		for key, other := range b.entries { // Map order is random.
-			if len(b.entries) < maxBookEntries {
-				break
-			}
-			if other.bootAddress == "" {
-				delete(b.entries, key)
-			}
-		}
-		entry = new(bookEntry)
-		b.entries[record.PublicKey] = entry
-	}
-	if isFirstHand || !entry.isLearned || !entry.retryAt.IsZero() {
-		b.hasChanged = b.hasChanged || !entry.isLearned || !slices.Equal(entry.PeerAddress, record.PeerAddress)
-		entry.PeerRecord, entry.isLearned = record, true
-	}
-}
-
-func (b *addressBook) listRecords() (records []wire.PeerRecord) {
-	for _, entry := range b.entries {
-		if entry.isLearned {
-			records = append(records, entry.PeerRecord)
-		}
-	}
-	return records
-}
-
-// TakeChangedBook returns the address book if it has changed since the previous call, else nil.
-func (h *Host) TakeChangedBook() []wire.PeerRecord {
+// RequestDials acts once on demand.
+func (h *Host) RequestDials(demand DialDemand) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if !h.book.hasChanged {
-		return nil
-	}
-	h.book.hasChanged = false
-	return h.book.listRecords()
+	h.discovery.demand = demand
+	h.maintainPeers()
 }
 
-// MeasureBook returns the approximate bytes of the address book, and their limit.
-func (h *Host) MeasureBook() (size, limit int) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return len(h.book.entries) * bookEntryBytes, max(maxBookEntries, len(h.BootNodes)+1) * bookEntryBytes
-}
-
-// IsConfigured reports whether peers are configured (SYNC-ROUND-2).
-func (h *Host) IsConfigured() bool {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return len(h.book.entries) > 0
-}
-
-// SetDialTargets asks for extraCount new links (NET-PEERS-4) and names the subnets of the attached
-// signers (NET-PEERS-5).
-func (h *Host) SetDialTargets(extraCount int, signerSubnets []uint64) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.extraDialCount, h.signerSubnets = max(h.extraDialCount, extraCount), signerSubnets
-	signal(h.wakeDialer)
-}
-
+// runDialer reacts to lost peers and new entries. RequestDials provides the periodic runs.
 func (h *Host) runDialer() {
-	for ticks := time.Tick(h.slotDuration / 2); ; {
+	for {
+		h.mutex.Lock()
 		h.maintainPeers()
+		h.mutex.Unlock()
 		select {
 		case <-h.ctx.Done():
 			return
-		case <-ticks:
 		case <-h.wakeDialer:
 		}
 	}
 }
 
-func (h *Host) getSubnet(member uint64) uint64 { return gossip.GetSubnet(&h.Network.Config, member) }
-
-// maintainPeers implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-5.
+// maintainPeers implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6.
 func (h *Host) maintainPeers() {
-	ownSubnet := h.getSubnet(h.Handler.GetHello().Credential.Credential.Member)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	now, isIsolated := time.Now(), h.countPeers(h.isLive) == 0
+	now, demand := time.Now(), h.discovery.demand
+	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers}
 	maps.DeleteFunc(h.penalties, func(_ types.EdKey, score *penalty) bool { return now.After(score.zeroAt) })
-	// shortfalls has the number of further peers needed in a subnet; it is negative for a surplus.
-	shortfalls, shortfall := map[uint64]int{}, h.TargetPeers
-	for _, subnet := range h.signerSubnets {
-		shortfalls[subnet] = signerSubnetPeers
-	}
-	shortfalls[ownSubnet] = h.TargetPeers / 2
-	countPeer := func(member uint64, isMemberKnown, isOutbound bool) {
-		subnet := h.getSubnet(member)
-		if _, isNeeded := shortfalls[subnet]; isNeeded && isMemberKnown && (isOutbound || subnet != ownSubnet) {
-			shortfalls[subnet]--
-		}
-		if isOutbound {
+	maps.DeleteFunc(h.discovery.records, func(_ wire.PeerID, record *dialRecord) bool {
+		return !record.isDialing && now.After(record.retryAt) && now.After(record.avoidUntil) && now.Sub(record.warnedAt) > bootWarningInterval
+	})
+	shortfall := h.TargetPeers - h.countPeers(func(current *peer) bool {
+		return current.isOutbound && !current.isSample && current.state != peerClosing
+	})
+	h.trimOutbound(demand.ReleasesSample)
+	for _, record := range h.discovery.records {
+		if record.isDialing && !record.isSample {
 			shortfall--
 		}
 	}
-	isConnected := map[types.EdKey]bool{}
+	entries := h.Book.ListEntries()
+	round := h.newDialRound(entries)
+	round.dialBootNodes(shortfall > 0)
+	round.dialSamples(demand.UnsampledMembers)
+	if demand.Recovered != nil && round.isEligible(demand.Recovered.GetID(), false) {
+		h.startDial(*demand.Recovered, false)
+	}
+	dialCount := max(shortfall, 0)
+	if demand.NeedsNewPeer {
+		dialCount++
+	}
+	round.dialRandom(dialCount)
+	lacksMember := slices.ContainsFunc(demand.StakedMembers, func(member uint64) bool {
+		return member != h.Handler.GetHello().GetMember() && len(round.entriesByMember[member]) == 0
+	})
+	h.requestPeersIfDue(lacksMember || h.countPeers((*peer).isAccepted) < h.TargetPeers)
+}
+
+// dialRound chooses the dials of one run of maintainPeers.
+type dialRound struct {
+	*Host
+	isIsolated      bool
+	isConnected     map[types.EdKey]bool
+	hasPeer         map[uint64]bool
+	entriesByMember map[uint64][]*addressbook.Entry // In random order.
+}
+
+func (h *Host) newDialRound(entries []*addressbook.Entry) *dialRound {
+	r := &dialRound{h, h.countPeers(h.isLive) == 0, map[types.EdKey]bool{}, map[uint64]bool{}, map[uint64][]*addressbook.Entry{}}
 	for _, current := range h.peers {
-		isConnected[current.key] = true
+		r.isConnected[current.key] = true
 		if current.isAccepted() {
-			countPeer(current.getMember(), true, current.isOutbound)
+			r.hasPeer[current.getMember()] = true
 		}
 	}
-	h.trimOutbound(-shortfall, shortfalls)
-	for _, current := range h.peers {
-		if entry := h.book.entries[current.key]; entry != nil && current.state == peerPending {
-			countPeer(entry.Member, entry.isLearned, current.isOutbound)
-		}
+	for id, record := range h.discovery.records {
+		r.isConnected[id.Key] = r.isConnected[id.Key] || record.isDialing
 	}
-	var eligible []*bookEntry
-	for key, entry := range h.book.entries {
-		if !isConnected[key] && entry.isDialing {
-			countPeer(entry.Member, entry.isLearned, true)
-		} else if !isConnected[key] && now.After(entry.retryAt) && (isIsolated || now.After(entry.avoidUntil)) && !h.isRefused(key) {
-			eligible = append(eligible, entry)
-		}
+	for _, entry := range entries {
+		r.entriesByMember[entry.Member] = append(r.entriesByMember[entry.Member], entry)
 	}
-	shuffle(eligible)
-	dialMatching := func(matches func(*bookEntry) bool) {
-		for _, entry := range eligible {
-			if !entry.isDialing && matches(entry) {
-				countPeer(entry.Member, entry.isLearned, true)
-				h.startDial(entry)
-			}
-		}
-	}
-	bootDials, extraDials := maxBootDials, h.extraDialCount
-	h.extraDialCount = 0
-	dialMatching(func(entry *bookEntry) bool { return isIsolated && entry.bootAddress != "" && takeOne(&bootDials) })
-	dialMatching(func(entry *bookEntry) bool { return entry.isLearned && shortfalls[h.getSubnet(entry.Member)] > 0 })
-	dialMatching(func(*bookEntry) bool { return shortfall > 0 || takeOne(&extraDials) })
-	if (shortfall > 0 || shortfalls[ownSubnet] > 0) && now.Sub(h.lastPeersRequest) >= h.slotDuration {
-		for _, current := range h.peers {
-			if current.isAccepted() {
-				h.lastPeersRequest = now
-				go h.requestPeers(current.key)
-				break
-			}
+	return r
+}
+
+func (r *dialRound) isEligible(id wire.PeerID, ignoresDismissal bool) bool {
+	record, now := cmp.Or(r.discovery.records[id], &dialRecord{}), time.Now()
+	isAvoided := now.Before(record.avoidUntil) && !r.isIsolated && !ignoresDismissal
+	return !r.isConnected[id.Key] && !record.isDialing && now.After(record.retryAt) && !isAvoided && !r.isRefused(id.Key)
+}
+
+// dialBootNodes also dials a boot node that the book lacks while the node is short of peers.
+func (r *dialRound) dialBootNodes(isShort bool) {
+	count := 0
+	for _, index := range rand.Perm(len(r.BootNodes)) {
+		boot := r.BootNodes[index]
+		if count < maxBootDials && (r.isIsolated || isShort && len(r.Book.ListPeerAddresses(boot.PublicKey)) == 0) && r.isEligible(boot.GetID(), false) {
+			count++
+			r.startDial(boot, false)
+			r.isConnected[boot.PublicKey] = true
 		}
 	}
 }
 
-func takeOne(budget *int) bool {
-	*budget--
-	return *budget >= 0
+// dialMember dials a random entry of a member, preferring confirmed ones, and reports whether there was one.
+func (r *dialRound) dialMember(member uint64, isSample bool) bool {
+	for _, isConfirmed := range []bool{true, false} {
+		for _, entry := range r.entriesByMember[member] {
+			if entry.IsConfirmed == isConfirmed && r.isEligible(entry.GetID(), isSample) {
+				r.startDial(entry.PeerEntry, isSample)
+				r.hasPeer[member] = true
+				return true
+			}
+		}
+	}
+	return false
 }
 
-// trimOutbound disconnects up to surplus of the oldest outbound peers that no subnet needs. A
-// syncing node keeps them, because it may be downloading from them.
-func (h *Host) trimOutbound(surplus int, shortfalls map[uint64]int) {
-	if surplus <= 0 || h.Handler.IsSyncing() {
+func (r *dialRound) dialSamples(members []uint64) {
+	for _, member := range members {
+		r.dialMember(member, true)
+	}
+}
+
+func (r *dialRound) dialRandom(count int) {
+	for members := slices.Collect(maps.Keys(r.entriesByMember)); count > 0 && len(members) > 0; {
+		shuffle(members)
+		index := max(0, slices.IndexFunc(members, func(member uint64) bool { return !r.hasPeer[member] }))
+		hasDialed := r.dialMember(members[index], false)
+		if hasDialed {
+			count--
+		} else {
+			members = slices.Delete(members, index, index+1)
+		}
+	}
+}
+
+// trimOutbound disconnects the oldest outbound peers beyond the target. A syncing node keeps them,
+// because it may be downloading from them.
+func (h *Host) trimOutbound(releasesSample bool) {
+	if h.Handler.IsSyncing() {
 		return
 	}
-	for _, current := range slices.SortedFunc(maps.Values(h.peers), func(a, b *peer) int { return a.connectedAt.Compare(b.connectedAt) }) {
-		if !current.isAccepted() || !current.isOutbound {
+	surplus := h.countPeers(func(current *peer) bool { return current.isOutbound && !current.isSample && current.isAccepted() }) - h.TargetPeers
+	for _, current := range slices.SortedFunc(maps.Values(h.peers), compareAge) {
+		switch {
+		case !current.isAccepted() || !current.isOutbound:
+			continue
+		case current.isSample && releasesSample:
+			releasesSample = false
+		case !current.isSample && surplus > 0:
+			surplus--
+		default:
 			continue
 		}
-		subnet := h.getSubnet(current.getMember())
-		if shortfall, isNeeded := shortfalls[subnet]; (!isNeeded || shortfall < 0) && takeOne(&surplus) {
-			if isNeeded {
-				shortfalls[subnet]++
-			}
-			h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, "outbound peers exceed target-peers"))
-		}
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonNotNeeded, "outbound peers exceed target-peers"))
 	}
 }
 
-func (h *Host) startDial(entry *bookEntry) {
-	entry.isDialing, entry.retryAt = true, time.Now().Add(h.slotDuration)
-	id, addresses := toPeerID(entry.PublicKey), []string{string(entry.PeerAddress), entry.bootAddress}
+func compareAge(a, b *peer) int { return a.connectedAt.Compare(b.connectedAt) }
+
+func (h *Host) getDialRecord(id wire.PeerID) *dialRecord {
+	if h.discovery.records[id] == nil {
+		h.discovery.records[id] = new(dialRecord)
+	}
+	return h.discovery.records[id]
+}
+
+func (h *Host) startDial(entry wire.PeerEntry, isSample bool) {
+	record := h.getDialRecord(entry.GetID())
+	record.isDialing, record.isSample = true, isSample
+	addresses := []string{string(entry.PeerAddress)}
+	if bootAddress := h.findBootAddress(entry.PublicKey); bootAddress != "" {
+		addresses = append(h.Book.ListPeerAddresses(entry.PublicKey), bootAddress)
+	}
 	go func() {
-		h.host.Peerstore().ClearAddrs(id)
-		for _, text := range addresses {
-			if address, err := ToMultiaddress(text); err == nil {
-				h.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
-			}
-		}
-		// A forced direct dial bypasses libp2p's own backoff.
-		ctx, cancel := context.WithTimeout(network.WithForceDirectDial(h.ctx, "NET-PEERS-2"), dialTimeout)
-		defer cancel()
-		_, err := h.host.Network().DialPeer(ctx, id)
+		err := h.dialAddresses(entry.PublicKey, addresses)
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		entry.isDialing = false
-		if err != nil {
-			h.logDialFailure(entry, err)
-			entry.retryAt = time.Now().Add(h.slotDuration)
+		record.isDialing, record.retryAt = false, time.Now().Add(h.slotDuration)
+		if err != nil && h.ctx.Err() == nil {
+			h.logDialFailure(entry, record, err)
 			signal(h.wakeDialer)
+			time.AfterFunc(h.slotDuration, func() { signal(h.wakeDialer) })
 		}
 	}()
 }
 
-func (h *Host) logDialFailure(entry *bookEntry, cause error) {
-	if entry.bootAddress == "" || time.Since(entry.warnedAt) < bootWarningInterval || h.ctx.Err() != nil {
+func (h *Host) dialAddresses(key types.EdKey, addresses []string) error {
+	id := toPeerID(key)
+	h.host.Peerstore().ClearAddrs(id)
+	for _, text := range addresses {
+		if address, err := ToMultiaddress(text); err == nil {
+			h.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
+		}
+	}
+	// A forced direct dial bypasses libp2p's own backoff.
+	ctx, cancel := context.WithTimeout(network.WithForceDirectDial(h.ctx, "NET-PEERS-2"), dialTimeout)
+	defer cancel()
+	_, err := h.host.Network().DialPeer(ctx, id)
+	return err
+}
+
+func (h *Host) logDialFailure(entry wire.PeerEntry, record *dialRecord, cause error) {
+	bootAddress := h.findBootAddress(entry.PublicKey)
+	if bootAddress == "" || time.Since(record.warnedAt) < bootWarningInterval || h.countPeers((*peer).isAccepted) > 0 {
 		h.Logger.Debug("dial failed", "address", string(entry.PeerAddress), "error", cause)
 		return
 	}
-	entry.warnedAt = time.Now()
-	h.Logger.Warn("boot node is unreachable or has another key", "address", entry.bootAddress, "expected_key", formatKey(entry.PublicKey), "error", cause)
+	record.warnedAt = time.Now()
+	h.Logger.Warn("boot node is unreachable or has another key", "address", bootAddress, "expected_key", formatKey(entry.PublicKey), "error", cause)
 }
 
-func (h *Host) requestPeers(key types.EdKey) {
+func (h *Host) requestPeersIfDue(lacksEntries bool) {
+	intervalSlots := int64(h.Network.SlotsPerEpoch)
+	if !lacksEntries {
+		h.discovery.peersRetryCount = 0
+	} else if h.discovery.peersRetryCount < maxPeersRetries {
+		intervalSlots = min(intervalSlots, 1<<max(h.discovery.peersRetryCount-1, 0))
+	}
+	// The margin keeps a run at a slot's start from missing the interval by its jitter.
+	if time.Since(h.discovery.peersAskedAt) < h.Network.GetDuration(intervalSlots)-h.slotDuration/8 {
+		return
+	}
+	for _, current := range h.peers { // Map order is random.
+		if current.isAccepted() {
+			h.discovery.peersAskedAt = time.Now()
+			h.discovery.peersRetryCount++
+			go h.requestPeers(current.key, current.getMember())
+			return
+		}
+	}
+}
+
+func (h *Host) requestPeers(key types.EdKey, member uint64) {
 	err := h.Request(h.ctx, key, wire.RequestPeers, nil, func(payload []byte) error {
-		response, err := types.Decode[wire.PeerRecords](payload)
+		response, err := types.Decode[wire.PeerEntries](payload)
 		if err != nil {
 			return err
 		}
-		h.mutex.Lock()
-		defer h.mutex.Unlock()
-		for _, record := range response.Records {
-			h.book.add(record, false)
-		}
+		h.Book.AddUnconfirmed(min(member, types.MaxMembers), response.Entries)
 		signal(h.wakeDialer)
+		h.Handler.HandleNewEntries()
 		return wire.ErrEnough
 	})
 	if types.IsRejection(err) {
 		h.Penalize(key, wire.PenaltyInvalid, err)
 	}
-}
-
-// samplePeers implements REQ-PEERS-1.
-func (h *Host) samplePeers(requester *peer) *wire.PeerRecords {
-	h.mutex.Lock()
-	records, subnet := h.book.listRecords(), h.getSubnet(requester.getMember())
-	h.mutex.Unlock()
-	shuffle(records)
-	subnetCount := 0
-	for index := range records {
-		if subnetCount < wire.MaxPeerRecords/2 && h.getSubnet(records[index].Member) == subnet {
-			records[subnetCount], records[index] = records[index], records[subnetCount]
-			subnetCount++
-		}
-	}
-	return &wire.PeerRecords{Records: records[:min(len(records), wire.MaxPeerRecords)]}
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pubsub "github.com/libp2p/go-libp2p-pubsub"
@@ -20,17 +21,16 @@ import (
 )
 
 const (
-	gossipQueueMessages = 1024
-	// maxLargeValidations bounds the blocks, the manifests and the operations that wait for the node's lock.
-	maxLargeValidations = 16
-	// maxEvidenceValidations bounds the work for wrong evidence, which costs its sender no score.
-	maxEvidenceValidations = 128
-	unauthenticatedScore   = -100
+	gossipQueueMessages   = 1024
+	maxGossipMessageBytes = 2 << 20
+	unauthenticatedScore  = -100
 )
 
 type gossipState struct {
-	router *pubsub.PubSub
-	prefix string
+	router       *pubsub.PubSub
+	prefix       string
+	admission    admission
+	isSubscribed atomic.Bool
 
 	mutex  sync.Mutex
 	topics map[string]*pubsub.Topic
@@ -46,65 +46,36 @@ func computeMessageID(message *pubsubpb.Message) string {
 	return string(hash.Sum(nil)[:20])
 }
 
-// addImpliedIDontWant makes gossipsub note that the sender of an inbound RPC has its messages. Otherwise a
-// message goes back to every mesh peer whose duplicate arrived while it waited for its signature batch.
-// From thresholdBytes on, peers send IDONTWANT themselves.
-func addImpliedIDontWant(rpc *pubsub.RPC, thresholdBytes int) {
-	var ids []string
-	for _, message := range rpc.Publish {
-		if len(message.GetData()) < thresholdBytes {
-			ids = append(ids, computeMessageID(message))
-		}
-	}
-	if len(ids) == 0 {
-		return
-	}
-	if rpc.Control == nil {
-		rpc.Control = new(pubsubpb.ControlMessage)
-	}
-	rpc.Control.Idontwant = append(rpc.Control.Idontwant, &pubsubpb.ControlIDontWant{MessageIDs: ids})
-}
-
 // startGossip implements GOSSIP-2. The only score is the one that silences unauthenticated peers
 // (NET-SESSION-3).
 func (h *Host) startGossip() (err error) {
-	h.gossip.prefix = fmt.Sprintf("/puddlewick/1/%x/", h.Network.GenesisRoot[:8])
+	h.gossip.prefix = fmt.Sprintf("/puddlewick/2/%x/", h.Network.GenesisRoot[:8])
 	h.gossip.topics, h.gossip.relays = map[string]*pubsub.Topic{}, map[string]pubsub.RelayCancelFunc{}
+	h.gossip.admission.reservations = map[*pubsubpb.Message]reservation{}
 	parameters := pubsub.DefaultGossipSubParams()
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
-	parameters.HeartbeatInterval = min(700*time.Millisecond, h.slotDuration/4)
+	parameters.HeartbeatInterval = min(2*time.Second, h.slotDuration/3)
 	// One round of IHAVE gives a node about six offers of each message that its mesh has lost.
 	parameters.HistoryGossip = 1
 	parameters.PruneBackoff = max(h.slotDuration, time.Second)
 	parameters.UnsubscribeBackoff = parameters.PruneBackoff
 	getScore := func(id libp2ppeer.ID) float64 {
-		if h.isAuthenticated(id) {
+		if _, isAuthenticated := h.findMember(id); isAuthenticated {
 			return 0
 		}
 		return unauthenticatedScore
 	}
-	inspectRPC := func(id libp2ppeer.ID, rpc *pubsub.RPC) error {
-		// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
-		if !h.isAuthenticated(id) {
-			rpc.Publish, rpc.Control = nil, nil
-		}
-		addImpliedIDontWant(rpc, parameters.IDontWantMessageThreshold)
-		return nil
-	}
-	names := gossip.GetGlobalTopics()
-	for subnet := range h.Network.VoteSubnetCount {
-		names = append(names, gossip.GetVoteTopic(subnet))
-	}
+	names := gossip.ListTopics()
 	for index := range names {
 		names[index] = h.gossip.prefix + names[index]
 	}
 	h.gossip.router, err = pubsub.NewGossipSub(h.ctx, h.host,
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures), pubsub.WithGossipSubParams(parameters),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
-		pubsub.WithMaxMessageSize(h.Network.GetMaxBlockBytes()+1024), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
+		pubsub.WithMaxMessageSize(maxGossipMessageBytes), pubsub.WithSeenMessagesTTL(8*h.slotDuration),
 		pubsub.WithFloodPublish(false), pubsub.WithPeerOutboundQueueSize(gossipQueueMessages), pubsub.WithValidateQueueSize(gossipQueueMessages),
-		pubsub.WithValidateWorkers(1), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
-		pubsub.WithAppSpecificRpcInspector(inspectRPC), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
+		pubsub.WithValidateWorkers(1), pubsub.WithValidateThrottle(maxUnvalidatedMessages), pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(names...)),
+		pubsub.WithAppSpecificRpcInspector(h.inspectRPC), pubsub.WithRawTracer(tracer{h}), pubsub.WithLogger(slog.New(slog.DiscardHandler)),
 		pubsub.WithPeerScore(
 			&pubsub.PeerScoreParams{SkipAtomicValidation: true, AppSpecificScore: getScore, AppSpecificWeight: 1, DecayInterval: time.Minute, DecayToZero: 0.01, SeenMsgTTL: time.Second},
 			&pubsub.PeerScoreThresholds{SkipAtomicValidation: true, GossipThreshold: -1, PublishThreshold: -2, GraylistThreshold: -3}),
@@ -112,21 +83,36 @@ func (h *Host) startGossip() (err error) {
 	return err
 }
 
+// inspectRPC removes from an inbound RPC what must not reach the seen cache (NET-SESSION-3, GOSSIP-5).
+func (h *Host) inspectRPC(id libp2ppeer.ID, rpc *pubsub.RPC) error {
+	// Gossipsub scores a peer only once it has a stream to it, so the score alone does not suffice.
+	member, isAuthenticated := h.findMember(id)
+	if !isAuthenticated {
+		rpc.Publish, rpc.Control = nil, nil
+	}
+	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
+		name, hasPrefix := strings.CutPrefix(message.GetTopic(), h.gossip.prefix)
+		if !hasPrefix || !slices.Contains(gossip.ListTopics(), name) || !h.gossip.isSubscribed.Load() {
+			return true
+		}
+		isAdmitted := !hasExtraFields(message) && h.gossip.admission.reserveMessage(member, message)
+		if !isAdmitted {
+			h.Handler.CountGossip(name, "dropped", len(message.GetData()))
+		}
+		return !isAdmitted
+	})
+	return nil
+}
+
 func (h *Host) joinTopic(name string) (*pubsub.Topic, error) {
 	if topic := h.gossip.topics[name]; topic != nil {
 		return topic, nil
 	}
-	concurrency := gossipQueueMessages
-	switch name {
-	case gossip.TopicBlock, gossip.TopicManifest, gossip.TopicOperation:
-		concurrency = maxLargeValidations
-	case gossip.TopicBlockEvidence, gossip.TopicVoteEvidence:
-		concurrency = maxEvidenceValidations
-	}
 	validate := func(_ context.Context, from libp2ppeer.ID, message *pubsub.Message) pubsub.ValidationResult {
+		defer h.gossip.admission.releaseMessage(message.Message)
 		return h.validateMessage(name, from, message.GetData())
 	}
-	if err := h.gossip.router.RegisterTopicValidator(h.gossip.prefix+name, validate, pubsub.WithValidatorConcurrency(concurrency)); err != nil {
+	if err := h.gossip.router.RegisterTopicValidator(h.gossip.prefix+name, validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages)); err != nil {
 		return nil, err
 	}
 	topic, err := h.gossip.router.Join(h.gossip.prefix + name)
@@ -150,30 +136,29 @@ func (h *Host) validateMessage(topic string, from libp2ppeer.ID, data []byte) pu
 	return pubsub.ValidationReject
 }
 
-// SetTopics subscribes to exactly the named topics. Messages are consumed by validation, so the
-// host only relays them.
-func (h *Host) SetTopics(names []string) error {
+// SetSubscribed subscribes to all topics or to none. Messages are consumed by validation, so the host
+// only relays them.
+func (h *Host) SetSubscribed(isSubscribed bool) error {
 	h.gossip.mutex.Lock()
 	defer h.gossip.mutex.Unlock()
-	for name, cancel := range h.gossip.relays {
-		if !slices.Contains(names, name) {
+	h.gossip.isSubscribed.Store(isSubscribed)
+	for _, name := range gossip.ListTopics() {
+		cancel := h.gossip.relays[name]
+		if cancel != nil && !isSubscribed {
 			cancel()
 			delete(h.gossip.relays, name)
 		}
-	}
-	for _, name := range names {
-		if h.gossip.relays[name] != nil {
+		if cancel != nil || !isSubscribed {
 			continue
 		}
 		topic, err := h.joinTopic(name)
 		if err != nil {
 			return err
 		}
-		cancel, err := topic.Relay()
+		h.gossip.relays[name], err = topic.Relay()
 		if err != nil {
 			return err
 		}
-		h.gossip.relays[name] = cancel
 	}
 	return nil
 }
@@ -206,12 +191,14 @@ func (t tracer) count(message *pubsubpb.Message, result string, size int) {
 }
 
 func (t tracer) DuplicateMessage(message *pubsub.Message) {
+	t.host.gossip.admission.releaseMessage(message.Message)
 	if message.ReceivedFrom != t.host.host.ID() {
 		t.count(message.Message, "duplicate", len(message.GetData()))
 	}
 }
 
 func (t tracer) RejectMessage(message *pubsub.Message, reason string) {
+	t.host.gossip.admission.releaseMessage(message.Message)
 	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
 		t.count(message.Message, "dropped", len(message.GetData()))
 	}

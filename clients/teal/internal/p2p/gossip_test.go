@@ -1,8 +1,8 @@
 package p2p
 
 import (
+	"bytes"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,30 +21,44 @@ func TestMessageIDSeparatesTopicAndData(t *testing.T) {
 	}
 }
 
-func TestSmallMessageImpliesIDontWant(t *testing.T) {
-	rpc := new(pubsub.RPC)
-	rpc.Publish = []*pubsubpb.Message{{Data: make([]byte, 1023)}, {Data: make([]byte, 1024)}}
-	rpc.Control = &pubsubpb.ControlMessage{Graft: []*pubsubpb.ControlGraft{{}}}
-	addImpliedIDontWant(rpc, 1024)
-	if entries := rpc.Control.Idontwant; len(rpc.Control.Graft) != 1 || len(entries) != 1 || !slices.Equal(entries[0].MessageIDs, []string{computeMessageID(rpc.Publish[0])}) {
-		t.Errorf("control=%v, expected the graft and an IDONTWANT for the first message only", rpc.Control)
-	}
-}
-
-func TestManifestsInValidationAreBounded(t *testing.T) {
+func TestDroppedMessageIsStillAcceptedFromAnotherMember(t *testing.T) {
 	var runningCount atomic.Int64
 	handler := &testHandler{validate: func() {
 		runningCount.Add(1)
 		<-t.Context().Done()
 	}}
 	receiver := startHost(t, time.Hour, handler)
-	publisher := startHost(t, time.Hour, &testHandler{}, receiver)
-	testchain.Check(t, receiver.SetTopics([]string{gossip.TopicManifest}))
-	for index, start := 0, time.Now(); !handler.hasDropped.Load(); index++ {
-		if count := runningCount.Load(); count > maxLargeValidations || time.Since(start) > testTimeout {
-			t.Fatalf("running validations=%d and no drop, expected a drop above %d", count, maxLargeValidations)
-		}
-		testchain.Check(t, publisher.Publish(gossip.TopicManifest, fmt.Append(nil, index)))
-		time.Sleep(time.Millisecond)
+	otherHandler := new(testHandler)
+	otherHandler.hello.Credential.Credential.Member = 1
+	publishers := []*Host{startHost(t, time.Hour, new(testHandler), receiver), startHost(t, time.Hour, otherHandler, receiver)}
+	testchain.Check(t, receiver.SetSubscribed(true))
+	const messageBytes = 1 << 20
+	const admittedCount = maxUnvalidatedBytesPerMember/messageBytes - 1
+	publish := func(publisher *Host, index int) {
+		testchain.WaitUntil(t, "the subscription is known", func() bool {
+			return len(publisher.gossip.router.ListPeers(publisher.gossip.prefix+gossip.TopicManifest)) > 0
+		})
+		testchain.Check(t, publisher.Publish(gossip.TopicManifest, bytes.Repeat([]byte{byte(index)}, messageBytes)))
+	}
+	for index := range admittedCount + 1 {
+		publish(publishers[0], index)
+	}
+	testchain.WaitUntil(t, "the last message is dropped", func() bool { return handler.hasDropped.Load() && runningCount.Load() == admittedCount })
+	publish(publishers[1], admittedCount)
+	testchain.WaitUntil(t, "its copy is validated", func() bool { return runningCount.Load() == admittedCount+1 })
+}
+
+func TestPaddedMessageIsDroppedBeforeTheSeenCache(t *testing.T) {
+	receiver := startHost(t, time.Hour, new(testHandler))
+	publisher := startHost(t, time.Hour, new(testHandler), receiver)
+	testchain.Check(t, receiver.SetSubscribed(true))
+	topic := receiver.gossip.prefix + gossip.TopicRoute
+	plain, padded := &pubsubpb.Message{Topic: &topic}, &pubsubpb.Message{Topic: &topic}
+	padded.ProtoReflect().SetUnknown([]byte{15 << 3, 0})
+	rpc := new(pubsub.RPC)
+	rpc.Publish = []*pubsubpb.Message{padded, {Topic: &topic, Key: []byte{1}}, plain}
+	testchain.Check(t, receiver.inspectRPC(publisher.host.ID(), rpc))
+	if len(rpc.Publish) != 1 || rpc.Publish[0] != plain {
+		t.Errorf("messages=%d after inspection, expected only the plain one", len(rpc.Publish))
 	}
 }

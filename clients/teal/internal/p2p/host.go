@@ -9,10 +9,10 @@ import (
 	"io"
 	"log/slog"
 	"math"
-	"math/bits"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
@@ -27,8 +27,10 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -36,21 +38,21 @@ import (
 )
 
 const (
-	sessionProtocol = "/puddlewick/1/session"
-	requestProtocol = "/puddlewick/1/request"
-	partsProtocol   = "/puddlewick/1/parts"
-	// A stream buffers about max_block_bytes, within these bounds. The window must be a power of two:
+	sessionProtocol = "/puddlewick/2/session"
+	requestProtocol = "/puddlewick/2/request"
+	partsProtocol   = "/puddlewick/2/parts"
+	// A stream's window must be a power of two:
 	// yamux loses credit each time that it grows one, and the stream stalls unless each step doubles it.
 	// The initial window takes the 8 outstanding parts of PART-REQUEST-1 in one round trip.
 	initialStreamWindowBytes = 1 << 20
-	minStreamWindowBytes     = 2 << 20
-	maxStreamWindowBytes     = 8 << 20
+	maxStreamWindowBytes     = 4 << 20
 	maxStreamsPerPeer        = 64
 
-	maxUnauthenticatedConnections = 256
+	maxUnauthenticatedConnections = 1024
+	unauthenticatedTimeout        = 10 * time.Second
 )
 
-// Handler is the node behind a Host. Only ServeRequest, ImportAssembled and ValidateGossip may block.
+// Handler is the node behind a Host. Only ServeRequest and ValidateGossip may block.
 type Handler interface {
 	GetHello() *wire.Hello
 	GetStatus() *wire.Status
@@ -59,15 +61,25 @@ type Handler interface {
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
 	// HandleStatus reports that a peer's status has arrived.
 	HandleStatus()
+	// HandleNewEntries reports that the address book may have grown.
+	HandleNewEntries()
+	// HandleCredentialRefused reports a Goodbye with reason 3 in answer to sent.
+	HandleCredentialRefused(sent *wire.Hello)
+	// GetLooseCertificate returns the certificate that follows each status (NET-STATUS-3), or nil.
+	GetLooseCertificate() *types.Certificate
+	// IsUnresponsive is true only under fault injection.
+	IsUnresponsive() bool
+	// HandlePreviewPart receives a part of a preview with its root and its transfers' hashes.
+	HandlePreviewPart(root types.Root, transfers types.Transfers, hashes []types.Root)
 	// ServeRequest answers any request but REQ-PEERS-1. A RuleError means invalid_request.
-	ServeRequest(kind uint8, payload []byte, send func(payload []byte) error) error
+	ServeRequest(kind uint8, payload []byte, send wire.ResponseWriter) error
 	// ValidateGossip returns an error as gossip.Validator.Validate does.
 	ValidateGossip(topic string, data []byte) error
 	// CountGossip records the result of a message of size bytes that was not validated.
 	CountGossip(topic, result string, size int)
 	// CountPart records a received part of size bytes.
 	CountPart(size int)
-	// ImportAssembled imports a block whose parts have all arrived.
+	// ImportAssembled queues a block whose parts have all arrived.
 	ImportAssembled(block *types.SignedBlock)
 }
 
@@ -76,9 +88,11 @@ type Parameters struct {
 	Network               *types.Network
 	Key                   ed25519.PrivateKey
 	ListenAddress         string
-	BootNodes, KnownPeers []wire.PeerRecord
+	BootNodes             []wire.PeerEntry
+	Book                  *addressbook.Book
 	TargetPeers, MaxPeers int
 	ServeRate             int
+	DeniedMembers         []uint64
 	Handler               Handler
 	Logger                *slog.Logger
 }
@@ -86,31 +100,30 @@ type Parameters struct {
 // Host is a node's peer port. It is safe for concurrent use.
 type Host struct {
 	Parameters
-	ownKey       types.EdKey
-	slotDuration time.Duration
-	ctx          context.Context
-	cancel       context.CancelFunc
-	host         host.Host
-	gossip       gossipState
-	serveSlots   chan struct{}
-	serveLimiter *rate.Limiter
-	wakeDialer   chan struct{}
+	ownKey        types.EdKey
+	slotDuration  time.Duration
+	ctx           context.Context
+	cancel        context.CancelFunc
+	host          host.Host
+	gossip        gossipState
+	serveSlots    chan struct{}
+	serveLimiter  *rate.Limiter
+	wakeDialer    chan struct{}
+	versionWarner *wire.VersionWarner
 	// unauthenticated has the inbound connections without an accepted Hello, by remote address.
 	unauthenticated *connlimit.Set[string]
 
 	// mutex guards the fields below. It is never held during a blocking call into libp2p.
 	mutex            sync.Mutex
 	peers            map[libp2ppeer.ID]*peer
-	book             addressBook
+	discovery        discovery
+	memberServeSlots map[uint64]chan struct{}
 	penalties        map[types.EdKey]*penalty
 	exchange         *broadcast.Exchange
 	exchangeTimer    *time.Timer
 	bannedCount      int
-	extraDialCount   int
-	signerSubnets    []uint64
 	lastBroadcast    time.Time
 	isBroadcastDue   bool
-	lastPeersRequest time.Time
 }
 
 // New returns a host that does not listen or dial until Start.
@@ -121,7 +134,9 @@ func New(parameters Parameters) (*Host, error) {
 		unauthenticated: connlimit.New[string](maxUnauthenticatedConnections),
 		wakeDialer:      make(chan struct{}, 1), peers: map[libp2ppeer.ID]*peer{}, penalties: map[types.EdKey]*penalty{},
 	}
-	h.book = newAddressBook(h.ownKey, parameters.BootNodes, parameters.KnownPeers)
+	h.BootNodes = slices.DeleteFunc(slices.Clone(h.BootNodes), func(boot wire.PeerEntry) bool { return boot.PublicKey == h.ownKey })
+	h.discovery.records, h.memberServeSlots = map[wire.PeerID]*dialRecord{}, map[uint64]chan struct{}{}
+	h.versionWarner = wire.NewVersionWarner(&h.Network.Config, h.Logger)
 	h.exchange = broadcast.NewExchange(&h.Network.Config, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
 	h.exchangeTimer = time.AfterFunc(math.MaxInt64, func() { h.updateExchange(func() {}) })
 	key, err := crypto.UnmarshalEd25519PrivateKey(parameters.Key)
@@ -129,7 +144,7 @@ func New(parameters Parameters) (*Host, error) {
 		return nil, err
 	}
 	multiplexer := *yamux.DefaultTransport
-	multiplexer.MaxStreamWindowSize = min(max(uint32(1)<<(bits.Len(uint(h.Network.GetMaxBlockBytes()))-1), minStreamWindowBytes), maxStreamWindowBytes)
+	multiplexer.MaxStreamWindowSize = maxStreamWindowBytes
 	multiplexer.InitialStreamWindowSize, multiplexer.MaxIncomingStreams = initialStreamWindowBytes, maxStreamsPerPeer
 	// NET-TRANSPORT-1. This package enforces its own limits, so libp2p's managers are off.
 	h.host, err = libp2p.New(
@@ -234,7 +249,9 @@ func (g gater) InterceptPeerDial(id libp2ppeer.ID) bool {
 func (g gater) InterceptAccept(addresses network.ConnMultiaddrs) bool {
 	connection, isConnection := addresses.(io.Closer)
 	if isConnection {
-		g.host.unauthenticated.Put(addresses.RemoteMultiaddr().String(), connection, false)
+		address := addresses.RemoteMultiaddr().String()
+		g.host.unauthenticated.Put(address, connection, false)
+		time.AfterFunc(unauthenticatedTimeout, func() { g.host.unauthenticated.CloseIfPresent(address, connection) })
 	}
 	return isConnection
 }
@@ -243,7 +260,13 @@ func (g gater) InterceptSecured(_ network.Direction, id libp2ppeer.ID, _ network
 	return g.InterceptPeerDial(id)
 }
 
-func (gater) InterceptAddrDial(libp2ppeer.ID, multiaddr.Multiaddr) bool { return true }
+// InterceptAddrDial sees addresses after name resolution. The operator has chosen the boot nodes.
+func (g gater) InterceptAddrDial(id libp2ppeer.ID, address multiaddr.Multiaddr) bool {
+	key, _ := toNodeKey(id)
+	ip, _ := manet.ToIP(address)
+	target, _ := netip.AddrFromSlice(ip)
+	return wire.IsDialable(g.host.Handler.GetHello().PeerAddress, target) || g.host.findBootAddress(key) != ""
+}
 
 func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
 

@@ -12,6 +12,7 @@ import (
 
 	manet "github.com/multiformats/go-multiaddr/net"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -38,7 +39,15 @@ func (*testHandler) HandleStatus()                              {}
 func (*testHandler) CountPart(int)                              {}
 
 func (*testHandler) CheckCredential(*wire.SignedCredential, uint8, [32]byte) error { return nil }
-func (*testHandler) ServeRequest(uint8, []byte, func([]byte) error) error          { return wire.ErrUnavailable }
+func (*testHandler) ServeRequest(uint8, []byte, wire.ResponseWriter) error {
+	return wire.ErrUnavailable
+}
+func (*testHandler) HandlePreviewPart(types.Root, types.Transfers, []types.Root) {}
+
+func (*testHandler) HandleNewEntries()                       {}
+func (*testHandler) HandleCredentialRefused(*wire.Hello)     {}
+func (*testHandler) GetLooseCertificate() *types.Certificate { return nil }
+func (*testHandler) IsUnresponsive() bool                    { return false }
 
 func (h *testHandler) CountGossip(_, result string, _ int) {
 	if result == "dropped" {
@@ -50,15 +59,16 @@ func (h *testHandler) CountGossip(_, result string, _ int) {
 func startHost(t testing.TB, slotDuration time.Duration, handler *testHandler, neighbours ...*Host) *Host {
 	_, key, err := ed25519.GenerateKey(nil)
 	testchain.Check(t, err)
-	var bootNodes []wire.PeerRecord
+	var bootNodes []wire.PeerEntry
 	for _, neighbour := range neighbours {
 		address, err := manet.ToNetAddr(neighbour.host.Network().ListenAddresses()[0])
 		testchain.Check(t, err)
-		bootNodes = append(bootNodes, wire.PeerRecord{PublicKey: neighbour.ownKey, PeerAddress: []byte(address.String())})
+		bootNodes = append(bootNodes, wire.PeerEntry{PublicKey: neighbour.ownKey, PeerAddress: []byte(address.String())})
 	}
 	handler.hello.Config = types.Config{SlotDurationMs: uint64(slotDuration.Milliseconds()), MaxTransfersPerBlock: 20_000, VoteSubnetCount: 1}
 	host, err := New(Parameters{
 		Network: types.NewNetwork(handler.hello.Config, types.Root{}), Key: key, ListenAddress: "127.0.0.1:0", BootNodes: bootNodes,
+		Book:        addressbook.New(types.EdKey(key[ed25519.SeedSize:]), 0, addressbook.Saved{}),
 		TargetPeers: len(neighbours), MaxPeers: 48, ServeRate: 1 << 20, Handler: handler, Logger: slog.New(slog.DiscardHandler),
 	})
 	testchain.Check(t, err)

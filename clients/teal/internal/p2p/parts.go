@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"runtime"
 	"sync"
 	"time"
 
@@ -109,13 +108,10 @@ func (h *Host) receivePart(current *peer, part *wire.BlockPart) error {
 	if err != nil {
 		return err
 	}
-	var block *types.SignedBlock
-	h.updateExchange(func() { block = h.exchange.AddPart(current.key, part, hashes, time.Now()) })
-	if block != nil {
-		go func() {
-			runtime.Gosched() // On one core, the session writers send the final have first (PART-HAVE-1).
-			h.Handler.ImportAssembled(block)
-		}()
+	var previewed types.Transfers
+	h.updateExchange(func() { previewed = h.exchange.AddPart(current.key, part, hashes, time.Now()) })
+	if previewed != nil {
+		h.Handler.HandlePreviewPart(manifest.PartRoots[part.Index], previewed, hashes)
 	}
 	return nil
 }

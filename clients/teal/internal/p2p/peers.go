@@ -13,12 +13,17 @@ import (
 )
 
 const (
-	banPenalty = 100
-	banSlots   = 32
+	banPenalty       = 100
+	banSlots         = 32
+	maxBansPerMember = 4
 )
 
 // penalty is the score of NET-SCORE-1, stored as the time at which it will have fallen to zero.
-type penalty struct{ zeroAt, bannedUntil time.Time }
+type penalty struct {
+	zeroAt, bannedUntil time.Time
+	// member is nil unless the peer was authenticated.
+	member *uint64
+}
 
 func (h *Host) countPeers(matches func(*peer) bool) (count int) {
 	for _, current := range h.peers {
@@ -55,10 +60,14 @@ func (h *Host) isLive(current *peer) bool {
 	return current.state == peerAuthenticated && h.hasRecentStatus(current)
 }
 
-func (h *Host) isAuthenticated(id libp2ppeer.ID) bool {
+// findMember returns the member of an authenticated peer.
+func (h *Host) findMember(id libp2ppeer.ID) (member uint64, isAuthenticated bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.peers[id] != nil && h.peers[id].state == peerAuthenticated
+	if current := h.peers[id]; current != nil && current.state == peerAuthenticated {
+		return current.getMember(), true
+	}
+	return 0, false
 }
 
 // ListStatuses returns the statuses of the live peers and the sources, in random order.
@@ -92,6 +101,7 @@ type PeerSummary struct {
 	ID, Address, Client string
 	Member              uint64
 	IsOutbound          bool
+	HighestVersion      types.Version
 }
 
 // ListPeers returns the authenticated peers.
@@ -100,7 +110,7 @@ func (h *Host) ListPeers() (summaries []PeerSummary) {
 	defer h.mutex.Unlock()
 	for _, id := range slices.Sorted(maps.Keys(h.peers)) {
 		if current := h.peers[id]; current.state == peerAuthenticated {
-			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client), current.getMember(), current.isOutbound})
+			summaries = append(summaries, PeerSummary{id.String(), current.address, string(current.hello.Client), current.getMember(), current.isOutbound, current.hello.HighestVersion})
 		}
 	}
 	return summaries
@@ -118,6 +128,9 @@ func (h *Host) addPenalty(key types.EdKey, amount int, cause error) {
 	if score == nil {
 		score = new(penalty)
 		h.penalties[key] = score
+	}
+	if current := h.findPeer(key); current != nil && current.state == peerAuthenticated {
+		score.member = new(current.getMember())
 	}
 	if now.Before(score.bannedUntil) {
 		return
@@ -149,4 +162,13 @@ func (h *Host) CountBans() int {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return h.bannedCount
+}
+
+func (h *Host) countBans(member uint64) (count int) {
+	for _, score := range h.penalties {
+		if score.member != nil && *score.member == member && time.Now().Before(score.bannedUntil) {
+			count++
+		}
+	}
+	return count
 }

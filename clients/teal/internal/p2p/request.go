@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -18,7 +19,8 @@ import (
 // Quotas of REQ-LIMIT-2.
 const (
 	maxRequestsPerPeer       = 4
-	maxServedRequests        = 16
+	maxRequestsPerMember     = 4
+	maxServedRequests        = 64
 	maxServedStreamsPerPeer  = 16
 	slowReaderTimeout        = 10 * time.Second
 	minResponseTimeout       = 5 * time.Second
@@ -36,8 +38,10 @@ func getWriteSize(serveRate int) int {
 func (h *Host) getResponseLimit(requestKind uint8) func(uint8) int {
 	limit := wire.DefaultFrameLimit
 	switch requestKind {
-	case wire.RequestBlocksAfter, wire.RequestAncestors:
-		limit = wire.GetBlockFrameLimit(&h.Network.Config)
+	case wire.RequestBlocksAfter, wire.RequestAncestors, wire.RequestCertifiedBlocksAfter:
+		limit = wire.GetBlockFrameLimit()
+	case wire.RequestPeers:
+		limit = wire.EntriesFrameLimit
 	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
 		limit = wire.ProofFrameLimit
 	case wire.RequestChunks:
@@ -86,6 +90,16 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 	return err
 }
 
+func (h *Host) getMemberServeSlots(current *peer) (member uint64, slots chan struct{}) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	member = current.getMember()
+	if h.memberServeSlots[member] == nil {
+		h.memberServeSlots[member] = make(chan struct{}, maxRequestsPerMember)
+	}
+	return member, h.memberServeSlots[member]
+}
+
 func (h *Host) exchangeFrames(stream network.Stream, kind uint8, request any, timeout time.Duration, receive func([]byte) error) error {
 	var payload []byte
 	if request != nil {
@@ -132,37 +146,56 @@ func (h *Host) serveRequest(current *peer, stream network.Stream) error {
 		}
 		return err
 	}
-	// Both queues are first in, first out, and a peer has at most four requests in the second.
-	for _, slots := range []chan struct{}{current.serveSlots, h.serveSlots} {
+	if h.Handler.IsUnresponsive() {
+		<-current.closed
+		return errNotConnected
+	}
+	// Each queue is first in, first out, and admits at most four requests to the next, so members and
+	// their peers take turns.
+	member, memberSlots := h.getMemberServeSlots(current)
+	for _, slots := range []chan struct{}{current.serveSlots, memberSlots, h.serveSlots} {
 		if !acquire(slots, current.closed) {
 			return errNotConnected
 		}
 		defer func() { <-slots }()
 	}
 	var writeErr error
-	send := func(payload []byte) error {
-		writeErr = h.writeThrottled(stream, wire.ResponseData, payload)
+	send := wire.ResponseWriter(func(source io.Reader, size int) error {
+		writeErr = h.writeThrottled(stream, wire.ResponseData, source, size)
 		return writeErr
-	}
+	})
 	if kind == wire.RequestPeers && len(payload) == 0 {
-		return send(ssz.Encode(h.samplePeers(current)))
+		return send.WriteBytes(ssz.Encode(h.Book.SampleConfirmed(member)))
 	}
 	switch err := h.Handler.ServeRequest(kind, payload, send); {
 	case err == nil || writeErr != nil:
 		return writeErr
 	case errors.Is(err, wire.ErrUnavailable):
-		return h.writeThrottled(stream, wire.ResponseUnavailable, []byte(err.Error()))
+		return h.writeErrorResponse(stream, wire.ResponseUnavailable, []byte(err.Error()))
 	case types.IsRejection(err):
-		return h.writeThrottled(stream, wire.ResponseInvalidRequest, wire.TruncateText(err.Error()))
+		return h.writeErrorResponse(stream, wire.ResponseInvalidRequest, wire.TruncateText(err.Error()))
 	default:
 		h.Logger.Error("a request failed", "kind", kind, "error", err)
-		return h.writeThrottled(stream, wire.ResponseServerError, []byte("the node could not read its store"))
+		return h.writeErrorResponse(stream, wire.ResponseServerError, []byte("the node could not read its store"))
 	}
 }
 
-func (h *Host) writeThrottled(stream network.Stream, kind uint8, payload []byte) error {
-	if err := h.writePaced(stream, wire.NewFrameHead(kind, nil, len(payload)), h.serveLimiter); err != nil {
-		return err
+func (h *Host) writeErrorResponse(stream network.Stream, kind uint8, text []byte) error {
+	return h.writePaced(stream, wire.NewFrame(kind, text), h.serveLimiter)
+}
+
+// writeThrottled copies a frame through a small buffer, so that a slow reader holds no block in memory.
+func (h *Host) writeThrottled(stream network.Stream, kind uint8, source io.Reader, size int) error {
+	source = io.MultiReader(bytes.NewReader(wire.NewFrameHead(kind, nil, size)), source)
+	size += wire.FrameHeaderSize
+	for buffer := make([]byte, min(size, maxWriteBytes)); size > 0; size -= len(buffer) {
+		buffer = buffer[:min(size, len(buffer))]
+		if _, err := io.ReadFull(source, buffer); err != nil {
+			return err
+		}
+		if err := h.writePaced(stream, buffer, h.serveLimiter); err != nil {
+			return err
+		}
 	}
-	return h.writePaced(stream, payload, h.serveLimiter)
+	return nil
 }

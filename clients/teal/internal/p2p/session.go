@@ -2,12 +2,16 @@ package p2p
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 	libp2ppeer "github.com/libp2p/go-libp2p/core/peer"
+	"github.com/multiformats/go-multistream"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -16,7 +20,7 @@ import (
 const (
 	helloTimeout     = 5 * time.Second
 	goodbyeTimeout   = time.Second
-	surplusPeerTime  = 2 * time.Second
+	dismissalDelay   = 2 * time.Second
 	maxStatusesSent  = 16
 	maxStatusesTaken = 64
 	avoidanceSlots   = 32
@@ -26,7 +30,7 @@ type peerState int
 
 const (
 	peerPending peerState = iota
-	peerSource
+	peerUnverified
 	peerAuthenticated
 	peerClosing
 )
@@ -37,6 +41,7 @@ type peer struct {
 	key         types.EdKey
 	address     string
 	connectedAt time.Time
+	sentHello   *wire.Hello
 	// decided is closed when the peer leaves peerPending, and closed when it is disconnected.
 	decided, closed                    chan struct{}
 	requestSlots, serveSlots           chan struct{}
@@ -44,13 +49,14 @@ type peer struct {
 	// partStream is the outbound part stream or nil. It belongs to the goroutine of sendParts.
 	partStream network.Stream
 
-	isOutbound, isSurplus bool
-	state                 peerState
-	hello                 *wire.Hello
-	goodbye               *wire.Goodbye
-	writers               map[network.Conn]*sessionWriter
-	sessionCount          int
-	helloTimer            *time.Timer
+	// isSample marks an outbound peer of NET-PEERS-6.
+	isOutbound, isSample, isDismissed bool
+	state                             peerState
+	hello                             *wire.Hello
+	goodbye                           *wire.Goodbye
+	writers                           map[network.Conn]*sessionWriter
+	sessionCount                      int
+	helloTimer                        *time.Timer
 
 	status                        wire.PeerStatus
 	statusCounter, partSetCounter frameCounter
@@ -90,7 +96,7 @@ func (p *peer) wakeWriters() {
 func (p *peer) getMember() uint64 { return p.hello.Credential.Credential.Member }
 
 func (p *peer) isAccepted() bool {
-	return p.state == peerAuthenticated || p.state == peerSource
+	return p.state == peerAuthenticated || p.state == peerUnverified
 }
 
 func (h *Host) closeWithGoodbye(current *peer, goodbye *wire.Goodbye) {
@@ -114,9 +120,10 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 	if err != nil {
 		return
 	}
-	if _, err := stream.Write(wire.EncodeFrame(wire.KindHello, h.Handler.GetHello())); err != nil {
+	if _, err := stream.Write(wire.EncodeFrame(wire.KindHello, current.sentHello)); err != nil {
 		return
 	}
+	go h.checkWireVersion(current, stream)
 	for range writer.wake {
 		h.mutex.Lock()
 		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.state == peerAuthenticated
@@ -134,6 +141,9 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 		}
 		if isStatusDue {
 			frames = append(frames, wire.EncodeFrame(wire.KindStatus, h.Handler.GetStatus())...)
+			if certificate := h.Handler.GetLooseCertificate(); certificate != nil {
+				frames = append(frames, wire.EncodeFrame(wire.KindHighestCertificate, certificate)...)
+			}
 		}
 		if len(frames) > 0 {
 			if _, err := stream.Write(frames); err != nil {
@@ -143,6 +153,19 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 			}
 		}
 	}
+}
+
+// checkWireVersion waits for the answer to the protocol id of an outbound stream.
+func (h *Host) checkWireVersion(current *peer, stream network.Stream) {
+	_, err := stream.Read(nil)
+	if !errors.Is(err, multistream.ErrNotSupported[string]{}) {
+		return
+	}
+	address := current.address
+	if stream.Conn().Stat().Direction == network.DirInbound { // Its port differs with each attempt.
+		address, _, _ = strings.Cut(address, "/tcp/")
+	}
+	h.versionWarner.Warn(address)
 }
 
 func (h *Host) readSession(stream network.Stream) {
@@ -200,6 +223,13 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 			h.handleStatus(current, status)
 		}
 		return err
+	case kind == wire.KindHighestCertificate:
+		certificate, err := types.Decode[types.Certificate](payload)
+		if err == nil && current.isAccepted() {
+			current.status.Certificate = certificate
+			h.Handler.HandleStatus()
+		}
+		return err
 	case kind == wire.KindHave || kind == wire.KindPartRequest:
 		set, err := types.Decode[wire.PartSet](payload)
 		if err == nil && current.state == peerAuthenticated {
@@ -226,21 +256,46 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 		return
 	}
 	isFirst := current.state == peerPending
-	current.hello = hello
+	current.hello, current.status.Member = hello, hello.GetMember()
 	h.checkCredential(current)
 	if !current.isAccepted() || !isFirst {
 		return
 	}
-	if current.isOutbound {
-		go h.requestPeers(current.key)
-	} else if h.countPeers(func(other *peer) bool { return other.isAccepted() && !other.isOutbound && !other.isSurplus }) > h.MaxPeers {
-		current.isSurplus = true // NET-PEERS-3
-		time.AfterFunc(surplusPeerTime, func() {
-			h.mutex.Lock()
-			defer h.mutex.Unlock()
-			h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
-		})
+	switch member := current.getMember(); {
+	case member != h.Handler.GetHello().GetMember() && h.countBans(member) >= maxBansPerMember:
+		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, "four keys of this member are banned (NET-SCORE-1)"))
+	case current.isOutbound:
+		go h.requestPeers(current.key, member)
+	default:
+		h.limitInbound(member)
 	}
+}
+
+// limitInbound dismisses a peer of the member that has the most, if a newcomer exceeds the limit (NET-PEERS-3).
+func (h *Host) limitInbound(newcomerMember uint64) {
+	byMember, total := map[uint64][]*peer{}, 0
+	for _, other := range h.peers {
+		if other.isAccepted() && !other.isOutbound && !other.isDismissed {
+			byMember[other.getMember()] = append(byMember[other.getMember()], other)
+			total++
+		}
+	}
+	if total <= h.MaxPeers {
+		return
+	}
+	largest := byMember[newcomerMember]
+	for _, peers := range byMember {
+		if len(peers) > len(largest) {
+			largest = peers
+		}
+	}
+	dismissed := slices.MaxFunc(largest, compareAge)
+	dismissed.isDismissed = true
+	time.AfterFunc(dismissalDelay, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		h.closeWithGoodbye(dismissed, wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("inbound peers exceed max-peers=%d", h.MaxPeers)))
+	})
 }
 
 // checkCredential implements NET-SESSION-2 and NET-SESSION-4 for a peer with a Hello.
@@ -252,9 +307,11 @@ func (h *Host) checkCredential(current *peer) {
 			h.setPeerState(current, peerAuthenticated)
 			current.wakeWriters()
 		}
-		h.book.add(wire.PeerRecord{PublicKey: current.key, Member: current.getMember(), PeerAddress: current.hello.PeerAddress}, true)
-	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && current.isOutbound && h.Handler.IsSyncing():
-		h.setPeerState(current, peerSource)
+		h.Book.AddFromHello(current.hello.ToPeerEntry(current.key))
+		h.Handler.HandleNewEntries()
+	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && current.isOutbound && h.Handler.IsSyncing() &&
+		!slices.Contains(h.DeniedMembers, current.getMember()):
+		h.setPeerState(current, peerUnverified)
 	default:
 		h.Logger.Warn("peer's credential is refused", "peer", formatKey(current.key), "error", err)
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonBadCredential, string(code)))
@@ -262,14 +319,15 @@ func (h *Host) checkCredential(current *peer) {
 }
 
 // CheckPeers closes the connections of blocked keys and checks the credentials that have expired,
-// those of sources, and all of them if hasRegistryChanged.
+// those of unverified peers, and all of them if hasRegistryChanged.
 func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
+	h.gossip.admission.expireReservations()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, current := range h.peers {
 		if h.Handler.IsBlocked(current.key) {
 			h.disconnect(current)
-		} else if current.isAccepted() && (hasRegistryChanged || current.state == peerSource || current.hello.Credential.Credential.IsExpired(nowMs)) {
+		} else if current.isAccepted() && (hasRegistryChanged || current.state == peerUnverified || current.hello.Credential.Credential.IsExpired(nowMs)) {
 			h.checkCredential(current)
 		}
 	}
@@ -277,12 +335,15 @@ func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
 
 func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 	log := h.Logger.Warn
-	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
+	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers || goodbye.Reason == wire.ReasonNotNeeded {
 		log = h.Logger.Debug
 	}
 	log("peer sent Goodbye", "peer", formatKey(current.key), "reason", goodbye.Reason, "message", string(goodbye.Message))
-	if entry := h.book.entries[current.key]; entry != nil && goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
-		entry.avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
+	if goodbye.Reason == wire.ReasonBadCredential {
+		h.Handler.HandleCredentialRefused(current.sentHello)
+	}
+	if goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
+		h.getDialRecord(wire.PeerID{Member: current.status.Member, Key: current.key}).avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)
 	}
 	h.disconnect(current)
 }

@@ -53,5 +53,6 @@ func (h *Host) writePaced(stream network.Stream, data []byte, limiter *rate.Limi
 // waitForAuthentication waits for the peer's Hello (NET-SESSION-3) and reports whether it passed.
 func (h *Host) waitForAuthentication(current *peer) bool {
 	<-current.decided
-	return h.isAuthenticated(current.id)
+	_, isAuthenticated := h.findMember(current.id)
+	return isAuthenticated
 }

@@ -24,7 +24,25 @@ type signatureCheck struct {
 
 // NewBatch hashes transfers.
 func NewBatch(network *types.Network, transfers types.Transfers) *Batch {
-	return &Batch{network: network, transfers: transfers, hashes: transfers.ComputeHashes(), checks: make([]signatureCheck, transfers.Len())}
+	return NewHashedBatch(network, transfers, transfers.ComputeHashes())
+}
+
+// NewHashedBatch is NewBatch for a caller that has the hashes.
+func NewHashedBatch(network *types.Network, transfers types.Transfers, hashes []types.Root) *Batch {
+	return &Batch{network: network, transfers: transfers, hashes: hashes, checks: make([]signatureCheck, transfers.Len())}
+}
+
+// ListValidKeys returns the concatenated keys under which count transfers from firstIndex on have
+// verified, or nil unless all of them have.
+func (b *Batch) ListValidKeys(firstIndex, count int) []byte {
+	keys := make([]byte, 0, count*len(types.EdKey{}))
+	for _, check := range b.checks[firstIndex:][:count] {
+		if !check.isValid {
+			return nil
+		}
+		keys = append(keys, check.key[:]...)
+	}
+	return keys
 }
 
 // GetIDs returns the id of each transfer.
@@ -38,8 +56,9 @@ func (b *Batch) GetIDs() []types.TransferID {
 
 func (b *Batch) scheduleCheck(index int, key *types.EdKey, isKnownValid bool) {
 	if check := &b.checks[index]; !check.isChecked || check.key != *key {
-		*check = (signatureCheck{*key, true, isKnownValid})
-		if !isKnownValid {
+		isWeak := edverify.HasSmallOrder(key)
+		*check = signatureCheck{*key, true, isKnownValid && !isWeak}
+		if !isKnownValid && !isWeak {
 			b.scheduled = append(b.scheduled, index)
 		}
 	}
@@ -91,4 +110,9 @@ func (b *Batch) listValid() (indices []int) {
 		}
 	}
 	return indices
+}
+
+// HasFailed reports whether the signature at index was checked and is invalid.
+func (b *Batch) HasFailed(index int) bool {
+	return b.checks[index].isChecked && !b.checks[index].isValid
 }

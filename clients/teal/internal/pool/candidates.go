@@ -45,7 +45,7 @@ func (l *candidateList) findNonce(nonce uint64) []candidate {
 	return l.entries[start:end]
 }
 
-func (p *Pool) getCandidateLimit() int { return max(2*int(p.network.MaxTransfersPerBlock), 4096) }
+func (p *Pool) getCandidateLimit() int { return max(3*p.blockLimit, 4096) }
 
 // MeasureCandidates returns the approximate bytes of the candidates, and their limit.
 func (p *Pool) MeasureCandidates() (size, limit int) {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -10,6 +11,8 @@ type detachment struct {
 	// account is the sender's when they were last examined. A change of it may queue them.
 	account            sequence
 	minNonce, maxNonce uint64
+	// staleCount counts those that were accepted under another key than the account has now.
+	staleCount int
 }
 
 // detachments has at most maxDetachedSenders senders.
@@ -17,14 +20,19 @@ type detachments map[uint64]detachment
 
 func (d detachments) merge(sender uint64, added detachment) {
 	if old, found := d[sender]; found {
-		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce)}
+		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce), old.staleCount + added.staleCount}
 	} else if len(d) < maxDetachedSenders {
 		d[sender] = added
 	}
 }
 
-func (d detachments) addPosition(head *state.State, position types.Position) {
-	d.merge(position.Sender, detachment{getSequence(head.GetAccount(position.Sender)), position.Nonce, position.Nonce})
+func (d detachments) addRecord(head *state.State, record *heldlog.Record) {
+	position := record.GetTransfer().GetPosition()
+	added := detachment{account: getSequence(head.GetAccount(position.Sender)), minNonce: position.Nonce, maxNonce: position.Nonce}
+	if !record.IsVerifiedUnder(&added.account.key) {
+		added.staleCount = 1
+	}
+	d.merge(position.Sender, added)
 }
 
 // advanceQueues adapts the queues to a descendant of the previous head. It reads the log only for the

@@ -4,6 +4,7 @@
 package pool
 
 import (
+	"cmp"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
@@ -20,13 +21,15 @@ const (
 	maxDetachedSenders = 65536
 	// reloadBatchRecords bounds the working memory of a reload.
 	reloadBatchRecords = 1024
+	minDefaultLimit    = 200_000
 )
 
 // Pool holds the queues and the candidates. Held transfers outside the queues are only in the log.
 type Pool struct {
 	network *types.Network
 	log     *heldlog.Log
-	limit   int
+	// configuredLimit is --pool-transfers, or 0. limit and blockLimit follow the head.
+	configuredLimit, limit, blockLimit int
 
 	headHeight   uint64
 	queues       map[uint64]*queue
@@ -40,6 +43,8 @@ type Pool struct {
 	hasOverflow bool
 	// generation changes whenever a queue is discarded.
 	generation uint64
+	// unplanned lists the senders whose queues may have transfers for the forwarding plan.
+	unplanned []uint64
 
 	candidates     map[uint64]*candidateList
 	candidateCount int
@@ -59,9 +64,25 @@ func getSequence(account *types.AccountRecord) sequence {
 	return sequence{*account.GetKey(), account.GetNonce(), account.GetPreviousHash()}
 }
 
-// New returns a pool that queues at most limit transfers. Reload must precede its use.
+// New returns a pool that queues at most limit transfers, or the default of node.md for 0.
+// Reload must precede its use.
 func New(network *types.Network, log *heldlog.Log, limit int) *Pool {
-	return &Pool{network: network, log: log, limit: limit, candidates: map[uint64]*candidateList{}}
+	return &Pool{network: network, log: log, configuredLimit: limit, candidates: map[uint64]*candidateList{}}
+}
+
+func (p *Pool) updateLimits(head *state.State) {
+	p.blockLimit = head.Core.GetBlockLimit(&p.network.Config)
+	p.limit = cmp.Or(p.configuredLimit, max(minDefaultLimit, 4*p.blockLimit))
+}
+
+// ReadQueue returns at most maxCount of a sender's queued transfers from firstNonce on, as far as they are in memory.
+func (p *Pool) ReadQueue(sender, firstNonce uint64, maxCount int) (transfers types.Transfers) {
+	if held := p.queues[sender]; held != nil {
+		for nonce := max(firstNonce, held.firstNonce); transfers.Len() < maxCount && held.findLoaded(nonce) != nil; nonce++ {
+			transfers = append(transfers, held.findLoaded(nonce)[:]...)
+		}
+	}
+	return transfers
 }
 
 // CountQueued returns the number of queued transfers.
@@ -86,6 +107,7 @@ func (p *Pool) IsVerified(transfer *types.TransferRecord, key *types.EdKey) bool
 // UpdateHead adapts the pool to a new head. ancestorHeight is that of the latest block that both
 // heads' chains have, or 0 if it is unknown.
 func (p *Pool) UpdateHead(head *state.State, ancestorHeight uint64) error {
+	p.updateLimits(head)
 	isDescendant, updateQueues := ancestorHeight >= p.headHeight, p.advanceQueues
 	p.headHeight = head.Core.Height
 	if !isDescendant {

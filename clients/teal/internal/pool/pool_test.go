@@ -164,7 +164,7 @@ func TestKeyRotationMakesTransfersStaleUntilSignedAgain(t *testing.T) {
 	f.checkStatuses(rotated.SignTransfer(transfer)[:], "stale")
 	f.checkSubmit(rotated.SignTransfer(transfer)[:], "pending")
 	f.setHead(f.genesis, false, nil)
-	if selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false }); !slices.Equal(selected, f.genesis.SignTransfer(transfer)[:]) {
+	if selected := f.selectBlock(); !slices.Equal(selected, f.genesis.SignTransfer(transfer)[:]) {
 		t.Fatalf("selected=%x, expected the transfer under the restored key", selected)
 	}
 }
@@ -198,7 +198,7 @@ func TestBacklogBeyondTheWindowDrainsInOrderWithoutDelayingOthers(t *testing.T) 
 		if round == 2 {
 			testchain.Check(t, f.Reload(f.current.Head))
 		}
-		selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false })
+		selected := f.selectBlock()
 		if expected := min(f.CountQueued(), minWindowTransfers/2); selected.Len() != expected || f.loadedCount > minWindowTransfers+1 {
 			t.Fatalf("round=%d: selected=%d with %d loaded, expected %d within the window", round, selected.Len(), f.loadedCount, expected)
 		}
@@ -236,17 +236,17 @@ func TestSelectionSharesABlockAmongMembers(t *testing.T) {
 	forwarded := f.genesis.SignSequence(f.random, 1, 1, 2, 2, 2, 3)
 	forwarded.Get(5).GetSignature()[0]++
 	f.addCandidates(f.FilterForwarded(pick(forwarded, 1, 0, 2, 4, 5), 1, 8))
-	selected := f.SelectTransfers(f.current.Head, 1, func(uint64) bool { return false })
+	selected := f.selectBlock()
 	var senders []uint64
 	for index := range selected.Len() {
 		senders = append(senders, selected.Get(index).GetSender())
 	}
-	if actual, expected := fmt.Sprint(senders), "[1 2 0 1 4 0 0 0]"; actual != expected {
+	if actual, expected := fmt.Sprint(senders), "[0 0 0 0 1 1 2 4]"; actual != expected {
 		t.Errorf("senders=%s, expected %s (FORWARD-5)", actual, expected)
 	}
-	plan := f.UpdatePlan(nil, 1, testchain.MemberCount, false)
-	if resumed := f.UpdatePlan(plan, 2, testchain.MemberCount, true); plan.Transfers.Len() != 8 || resumed.Transfers.Len() != 1 {
-		t.Errorf("plans have %d and %d transfers, expected 8 and 1 (FORWARD-3)", plan.Transfers.Len(), resumed.Transfers.Len())
+	plan := f.UpdatePlan(nil, 1, PhaseAfterDeadline, testchain.MemberCount, false)
+	if resumed := f.UpdatePlan(plan, 2, PhaseAfterDeadline, testchain.MemberCount, true); slices.Concat(plan.Batches...).Len() != 8 || slices.Concat(resumed.Batches...).Len() != 1 {
+		t.Errorf("plans have %d and %d transfers, expected 8 and 1 (FORWARD-3)", slices.Concat(plan.Batches...).Len(), slices.Concat(resumed.Batches...).Len())
 	}
 }
 
@@ -297,4 +297,10 @@ func TestFullCandidatesDropTheLargestMemberBeforeVerification(t *testing.T) {
 	if fresh := f.FilterForwarded(slices.Clone(transfers), 1, limit); !slices.Equal(fresh, pick(transfers, limit+1, limit+2)) {
 		t.Errorf("fresh=%d, expected only the transfers of senders 1 and 4", fresh.Len())
 	}
+}
+
+func newDraft() *Draft { return &Draft{Slot: 1, IsCensored: func(uint64) bool { return false }} }
+
+func (f *fixture) selectBlock() types.Transfers {
+	return f.SelectTransfers(newDraft(), f.current.Head, types.Root{}).Transfers
 }

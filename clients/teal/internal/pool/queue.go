@@ -28,8 +28,7 @@ type queue struct {
 	previousHash [8]byte // That of the first transfer.
 	hashes       []types.Root
 	loaded       []types.TransferRecord
-	// plannedNonce is the first nonce that is not in the current forwarding plan.
-	plannedNonce uint64
+	planning
 }
 
 // findHash returns the hash of the transfer with a nonce, or nil. The queue may be nil.
@@ -74,7 +73,7 @@ func (p *Pool) getExpected(sender uint64, account *types.AccountRecord) (uint64,
 }
 
 // getWindow returns how many queued transfers are kept in memory: a block in flight and the next.
-func (p *Pool) getWindow() int { return max(2*int(p.network.MaxTransfersPerBlock), minWindowTransfers) }
+func (p *Pool) getWindow() int { return max(2*p.blockLimit, minWindowTransfers) }
 
 // enqueue appends the transfer that getExpected describes. isNew is false during a reload.
 func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRecord, hash types.Root, isNew bool) {
@@ -94,6 +93,7 @@ func (p *Pool) enqueue(account *types.AccountRecord, transfer *types.TransferRec
 func (p *Pool) load(held *queue, transfer *types.TransferRecord) {
 	held.loaded = append(held.loaded, *transfer)
 	p.addCounts(held, 0, 1)
+	p.markUnplanned(transfer.GetSender(), held)
 }
 
 // dropIncluded removes what the head's nonces have passed. It also removes the queues that no longer

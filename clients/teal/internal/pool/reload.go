@@ -13,7 +13,8 @@ import (
 func (p *Pool) Reload(head *state.State) error {
 	p.queues, p.hasOverflow, p.headHeight = map[uint64]*queue{}, false, head.Core.Height
 	p.count, p.loadedCount, p.memberCounts, p.memberLoadedCounts = 0, 0, [types.MaxMembers]int{}, [types.MaxMembers]int{}
-	p.detached = detachments{}
+	p.detached, p.unplanned = detachments{}, nil
+	p.updateLimits(head)
 	p.generation++
 	if err := p.enqueueFromLog(head, func(types.Position) bool { return true }); err != nil {
 		return err
@@ -32,7 +33,7 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 			switch position := record.GetTransfer().GetPosition(); {
 			case p.hasOverflow || !isSelected(position):
 			case !p.isWithinOneBatch(head, position):
-				unqueued.addPosition(head, position)
+				unqueued.addRecord(head, record)
 			default:
 				batch = append(batch, *record)
 				if len(batch) == reloadBatchRecords {
@@ -48,6 +49,7 @@ func (p *Pool) enqueueFromLog(head *state.State, isSelected func(types.Position)
 		batch = batch[:0]
 		if batchCount == 1 || len(unqueued) == 0 || p.hasOverflow || p.count == startCount {
 			for sender, detached := range unqueued {
+				detached.staleCount = max(0, detached.staleCount-p.detached[sender].staleCount) // Some were counted before.
 				p.detached.merge(sender, detached)
 			}
 			return nil
@@ -117,7 +119,7 @@ func (p *Pool) extendQueues(head *state.State, records []heldlog.Record, unqueue
 	}
 	for index, hash := range batch.hashes {
 		if position := batch.transfers.Get(index).GetPosition(); !p.isQueued(position, hash) {
-			unqueued.addPosition(head, position)
+			unqueued.addRecord(head, &records[index])
 		}
 	}
 }

@@ -11,44 +11,151 @@ import (
 // source yields one sender's transfers in order, and then nil.
 type source func() *types.TransferRecord
 
-// shareFairly implements the rounds of FORWARD-5 and appends at most limit transfers to output.
-// getSource returns the member and the source of a sender, or a nil source.
-func shareFairly(output types.Transfers, limit int, slot uint64, memberCount int, senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {
+// share is a source and what has been taken from it.
+type share struct {
+	next       source
+	takenCount int
+	// offset is where its next transfer goes in the output.
+	offset int
+}
+
+// shareFairly implements the rounds of FORWARD-5. It takes at most limit transfers, rounds their number
+// down to a multiple of unit, and appends them to output in ascending order of senders, which is the
+// cheapest to verify and to execute. getSource returns the member and the source of a sender, or a nil source.
+func shareFairly(output types.Transfers, limit, unit int, slot uint64, memberCount int, senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {
 	slices.Sort(senders)
-	members := make([][]source, memberCount)
-	for _, sender := range slices.Compact(senders) {
+	senders = slices.Compact(senders)
+	shares, members := make([]share, len(senders)), make([][]*share, memberCount)
+	for index, sender := range senders {
 		if member, next := getSource(sender); next != nil {
 			position := (member + uint64(memberCount) - slot%uint64(memberCount)) % uint64(memberCount)
-			members[position] = append(members[position], next)
+			shares[index].next, members[position] = next, append(members[position], &shares[index])
 		}
 	}
-	for limit > 0 && len(members) > 0 {
-		for index, sources := range members {
-			for isServed := false; !isServed && limit > 0 && len(sources) > 0; sources = sources[1:] {
-				if transfer := sources[0](); transfer != nil {
-					output, sources, isServed = append(output, transfer[:]...), append(sources, sources[0]), true
-					limit--
-				}
-			}
-			members[index] = sources
-		}
-		members = slices.DeleteFunc(members, func(sources []source) bool { return len(sources) == 0 })
+	taken := takeInRounds(members, limit)
+	taken = taken[:len(taken)-len(taken)%unit]
+	for _, current := range taken {
+		current.share.takenCount++
+	}
+	size := len(output)
+	for index := range shares {
+		shares[index].offset = size
+		size += shares[index].takenCount * types.TransferSize
+	}
+	output = slices.Grow(output, size-len(output))[:size]
+	for _, current := range taken {
+		current.share.offset += copy(output[current.share.offset:], current.transfer[:])
 	}
 	return output
 }
 
-// SelectTransfers implements FORWARD-5 for a block at slot. It leaves out the senders of the members
-// for which isCensored is true, which only fault injection does.
-func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isCensored func(member uint64) bool) types.Transfers {
+type takenTransfer struct {
+	transfer *types.TransferRecord
+	share    *share
+}
+
+// takeInRounds cycles through the members, and within each through its senders.
+func takeInRounds(members [][]*share, limit int) (taken []takenTransfer) {
+	for len(taken) < limit && len(members) > 0 {
+		for index, shares := range members {
+			for isServed := false; !isServed && len(taken) < limit && len(shares) > 0; shares = shares[1:] {
+				if transfer := shares[0].next(); transfer != nil {
+					taken, shares, isServed = append(taken, takenTransfer{transfer, shares[0]}), append(shares, shares[0]), true
+				}
+			}
+			members[index] = shares
+		}
+		members = slices.DeleteFunc(members, func(shares []*share) bool { return len(shares) == 0 })
+	}
+	return taken
+}
+
+// Draft is the previewed start of the block of Slot (PART-PREVIEW-1). It has only full parts.
+type Draft struct {
+	Slot uint64
+	types.HashedTransfers
+	// IsCensored is true for no member, except under fault injection.
+	IsCensored func(member uint64) bool
+
+	// ends has each drafted sender's sequence after the draft, on the post-state of parentRoot.
+	ends        map[uint64]sequence
+	parentRoot  types.Root
+	isTruncated bool
+}
+
+func (d *Draft) getEnd(sender uint64, account *types.AccountRecord) sequence {
+	if end, found := d.ends[sender]; found {
+		return end
+	}
+	return getSequence(account)
+}
+
+// advanceEnds applies the transfers from firstIndex on to ends, and returns the index of the first that
+// does not continue its sender or that isValid refuses.
+func (d *Draft) advanceEnds(parent *state.State, firstIndex int, isValid func(*types.TransferRecord, *types.EdKey) bool) int {
+	var end sequence
+	for index := firstIndex; index < len(d.Hashes); index++ {
+		transfer := d.Transfers.Get(index)
+		end = d.getEnd(transfer.GetSender(), parent.GetAccount(transfer.GetSender()))
+		if transfer.GetNonce() != end.nonce || transfer.GetPreviousHash() != end.previousHash || !isValid(transfer, &end.key) {
+			return index
+		}
+		d.ends[transfer.GetSender()] = sequence{end.key, end.nonce + 1, [8]byte(d.Hashes[index][:])}
+	}
+	return len(d.Hashes)
+}
+
+// rebaseDraft keeps the parts that are valid on another parent (PART-PREVIEW-2).
+func (p *Pool) rebaseDraft(draft *Draft, parent *state.State, parentRoot types.Root) {
+	for draft.ends == nil || draft.parentRoot != parentRoot {
+		draft.ends, draft.parentRoot = map[uint64]sequence{}, parentRoot
+		if validCount := draft.advanceEnds(parent, 0, p.IsVerified); validCount < len(draft.Hashes) {
+			draft.isTruncated = true
+			count := validCount - validCount%types.PartTransfers
+			// Assemblies share the dropped parts, which must not be overwritten.
+			draft.Transfers, draft.Hashes = slices.Clip(draft.Transfers[:count*types.TransferSize]), slices.Clip(draft.Hashes[:count])
+			draft.PartRoots, draft.ends = slices.Clip(draft.PartRoots[:count/types.PartTransfers]), nil
+		}
+	}
+}
+
+// ExtendDraft adds at least minPartCount full parts, or none, so that the draft has at most limit
+// transfers. It returns what it added, read-only.
+func (p *Pool) ExtendDraft(draft *Draft, parent *state.State, parentRoot types.Root, limit, minPartCount int) types.HashedTransfers {
+	p.rebaseDraft(draft, parent, parentRoot)
+	oldCount := len(draft.Hashes)
+	minCount := oldCount + minPartCount*types.PartTransfers
+	if draft.isTruncated || min(limit, p.loadedCount+p.candidateCount) < minCount {
+		return types.HashedTransfers{}
+	}
+	extended := p.appendSelection(draft.Transfers, draft, parent, limit-oldCount, types.PartTransfers)
+	if extended.Len() < minCount {
+		return types.HashedTransfers{}
+	}
+	draft.Transfers = extended
+	draft.HashRemainder()
+	draft.advanceEnds(parent, oldCount, func(*types.TransferRecord, *types.EdKey) bool { return true })
+	return types.HashedTransfers{Transfers: extended[oldCount*types.TransferSize:], Hashes: draft.Hashes[oldCount:], PartRoots: draft.PartRoots[oldCount/types.PartTransfers:]}
+}
+
+// SelectTransfers returns a block's transfers: the draft as far as it is valid, and then others by FORWARD-5.
+func (p *Pool) SelectTransfers(draft *Draft, parent *state.State, parentRoot types.Root) types.HashedTransfers {
+	p.rebaseDraft(draft, parent, parentRoot)
+	selected := draft.HashedTransfers
+	// The block takes over the spare capacity.
+	draft.Transfers, draft.Hashes, draft.PartRoots = slices.Clip(draft.Transfers), slices.Clip(draft.Hashes), slices.Clip(draft.PartRoots)
+	selected.Transfers = p.appendSelection(selected.Transfers, draft, parent, parent.Core.GetBlockLimit(&p.network.Config)-len(draft.Hashes), 1)
+	return selected
+}
+
+func (p *Pool) appendSelection(output types.Transfers, draft *Draft, parent *state.State, limit, unit int) types.Transfers {
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues)), maps.Keys(p.candidates))
-	limit := int(p.network.MaxTransfersPerBlock)
-	output := make(types.Transfers, 0, min(limit, p.loadedCount+p.candidateCount)*types.TransferSize)
-	return shareFairly(output, limit, slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
+	return shareFairly(output, limit, unit, draft.Slot, len(parent.Core.Members), senders, func(sender uint64) (uint64, source) {
 		account := parent.GetAccount(sender)
-		if account == nil || isCensored(account.GetMember()) {
+		if account == nil || draft.IsCensored(account.GetMember()) {
 			return 0, nil
 		}
-		current, held, list := getSequence(account), p.queues[sender], p.candidates[sender]
+		current, held, list := draft.getEnd(sender, account), p.queues[sender], p.candidates[sender]
 		return account.GetMember(), func() *types.TransferRecord {
 			if queued := held.findLoaded(current.nonce); queued != nil && held.key == current.key && queued.GetPreviousHash() == current.previousHash {
 				current.nonce, current.previousHash = current.nonce+1, [8]byte(held.findHash(current.nonce)[:])
@@ -64,53 +171,4 @@ func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isCensored func
 			return nil
 		}
 	})
-}
-
-// Plan is the sequence of transfers that a node sends to every node of one slot's route (FORWARD-3).
-// Transfers only grows, so a sender can keep an offset into it.
-type Plan struct {
-	Slot       uint64
-	Transfers  types.Transfers
-	generation uint64
-}
-
-// UpdatePlan returns the plan for slot with the newly queued transfers: the same plan extended, or a
-// new one after a change of slot or a reload. With isResuming, a new plan continues after a full
-// one, as a diverged node does. plan may be nil.
-func (p *Pool) UpdatePlan(plan *Plan, slot uint64, memberCount int, isResuming bool) *Plan {
-	limit := int(p.network.MaxTransfersPerBlock)
-	if plan == nil || plan.Slot != slot || plan.generation != p.generation {
-		if !isResuming || plan == nil || plan.Transfers.Len() < limit || len(p.listUnplanned()) == 0 {
-			for _, held := range p.queues {
-				held.plannedNonce = 0
-			}
-		}
-		plan = &Plan{Slot: slot, Transfers: make(types.Transfers, 0, min(limit, p.loadedCount)*types.TransferSize), generation: p.generation}
-	}
-	if room := limit - plan.Transfers.Len(); room > 0 {
-		plan.Transfers = shareFairly(plan.Transfers, room, slot, memberCount, p.listUnplanned(), func(sender uint64) (uint64, source) {
-			held := p.queues[sender]
-			return held.member, func() *types.TransferRecord {
-				next := held.findUnplanned()
-				if next != nil {
-					held.plannedNonce = next.GetNonce() + 1
-				}
-				return next
-			}
-		})
-	}
-	return plan
-}
-
-func (q *queue) findUnplanned() *types.TransferRecord {
-	return q.findLoaded(max(q.plannedNonce, q.firstNonce))
-}
-
-func (p *Pool) listUnplanned() (senders []uint64) {
-	for sender, held := range p.queues {
-		if held.findUnplanned() != nil {
-			senders = append(senders, sender)
-		}
-	}
-	return senders
 }

@@ -7,6 +7,9 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
+// bulkQueueTransfers is the length from which a queue must leave an eighth of the pool to others.
+const bulkQueueTransfers = 1024
+
 // submission is the processing of one batch.
 type submission struct {
 	*Pool
@@ -16,6 +19,31 @@ type submission struct {
 	held map[types.TransferID][]heldlog.Record
 	// extended has the detached senders whose queues the batch has extended, each with its next nonce.
 	extended map[uint64]uint64
+
+	staleCount        int
+	memberStaleCounts map[uint64]int
+}
+
+func (s *submission) countStale() {
+	for sender, detached := range s.detached {
+		if account := s.Head.GetAccount(sender); account != nil {
+			s.staleCount += detached.staleCount
+			s.memberStaleCounts[account.GetMember()] += detached.staleCount
+		}
+	}
+}
+
+// checkRoom implements SUBMIT-9 for a sender of member whose queue has queueLength transfers.
+func (s *submission) checkRoom(member, queueLength uint64) error {
+	limit, memberLimit := s.limit, s.limit/2
+	if queueLength >= bulkQueueTransfers {
+		limit, memberLimit = limit-limit/8, memberLimit-memberLimit/8
+	}
+	count, memberCount := s.count+s.staleCount, s.memberCounts[member]+s.memberStaleCounts[member]
+	if count >= limit || memberCount >= memberLimit {
+		return types.Reject("SUBMIT-9", types.CodePoolFull, "the pool has %d transfers, %d of them of member=%d, expected fewer than %d and %d", count, memberCount, member, limit, memberLimit)
+	}
+	return nil
 }
 
 // Submit implements SUBMIT-2 to SUBMIT-9. The caller must sync the log before it passes on an answer
@@ -34,7 +62,8 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &submission{p, current, batch, held, map[uint64]uint64{}}
+	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}}
+	s.countStale()
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
 		answers[index] = s.submitTransfer(index, id)
@@ -86,15 +115,17 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 		return Answer{Status: StatusPending}
 	case s.Head.GetAccount(transfer.GetRecipient()) == nil:
 		return refuse("SUBMIT-6", types.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.GetRecipient(), s.Head.GetAccountCount())
+	case transfer.GetRecipient() >= s.Finalized.GetAccountCount():
+		return refuse("SUBMIT-10", types.CodeRecipientNotFinalized, "recipient=%d exists only in unfinalized blocks", transfer.GetRecipient())
 	case s.hasOverflow:
 		return refuse("SUBMIT-9", types.CodePoolFull, "a reorg or a restart returned more transfers than pool-transfers=%d", s.limit)
 	case position.Nonce > expectedNonce:
 		return Answer{Err: types.Reject("SUBMIT-7", types.CodeNonceGap, "nonce=%d, expected %d", position.Nonce, expectedNonce), ExpectedNonce: expectedNonce}
 	case transfer.GetPreviousHash() != expectedHash:
 		return refuse("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
-	case s.count >= s.limit || s.memberCounts[account.GetMember()] >= s.limit/2:
-		return refuse("SUBMIT-9", types.CodePoolFull, "queued=%d, %d of them of member=%d, expected fewer than pool-transfers=%d and half of it",
-			s.count, s.memberCounts[account.GetMember()], account.GetMember(), s.limit)
+	}
+	if err := s.checkRoom(account.GetMember(), expectedNonce-account.GetNonce()); err != nil {
+		return Answer{Err: err}
 	}
 	s.log.Append(transfer, account.GetKey())
 	s.enqueue(account, transfer, id.GetHash(), true)

@@ -13,10 +13,15 @@ var chunkDepth = merkle.GetDepth(types.ChunkElements)
 
 // VerifyAnchor verifies the anchor's record, then CHECKPOINT-1 and CHECKPOINT-2.
 func (h *SetHistory) VerifyAnchor(anchor *types.CheckpointAnchor) error {
-	if _, err := h.VerifyRecord(&anchor.Record); err != nil {
+	if err := h.VerifyRecord(&anchor.Record); err != nil {
 		return err
 	}
-	epochStart := h.verifier.GetEpochStart(anchor.Record.GetSource().Slot)
+	return VerifyAnchorState(&h.verifier.Config, anchor)
+}
+
+// VerifyAnchorState is VerifyAnchor without the record.
+func VerifyAnchorState(config *types.Config, anchor *types.CheckpointAnchor) error {
+	epochStart := config.GetEpochStart(anchor.Record.GetSource().Slot)
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
 		if current.Slot <= epochStart || anchor.Headers[index].ComputeRoot() != current.ParentRoot {

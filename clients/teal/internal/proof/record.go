@@ -17,6 +17,15 @@ type SetHistory struct {
 	genesis  []types.SetEntry
 	latest   []types.SetEntry
 	handoffs []types.FinalizedRecord
+	// knownSets, if not nil, are the sets of the finalized block at knownSlot (PROOF-8).
+	knownSets *committee.Committee
+	knownSlot uint64
+}
+
+// WithKnownPoint returns a copy that refuses records of the sets that a finalized block has retired.
+func (h SetHistory) WithKnownPoint(slot uint64, sets *committee.Committee) SetHistory {
+	h.knownSlot, h.knownSets = slot, sets
+	return h
 }
 
 // NewSetHistory returns a history with only the genesis set.
@@ -30,7 +39,8 @@ func (h *SetHistory) GetHandoffs() []types.FinalizedRecord { return h.handoffs }
 // GetLatestNumber returns the highest set number whose active set is known.
 func (h *SetHistory) GetLatestNumber() uint64 { return uint64(len(h.handoffs)) }
 
-func (h *SetHistory) getActive(setNumber uint64) []types.SetEntry {
+// GetActive returns the active set of a number up to GetLatestNumber.
+func (h *SetHistory) GetActive(setNumber uint64) []types.SetEntry {
 	if setNumber == h.GetLatestNumber() {
 		return h.latest
 	}
@@ -55,12 +65,32 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 	return pending, isValid && len(pending) > 0 && len(pending) <= types.MaxGroups
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-7 and returns the committee that signed the proof.
-func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) (*committee.Committee, error) {
+// VerifyRecord implements PROOF-1 to PROOF-8.
+func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
+	voters, err := h.verifyProof(record)
+	if err != nil {
+		return err
+	}
+	if horizon := record.GetHorizon(&h.verifier.Config); h.knownSets != nil && horizon > h.knownSlot && (voters.IsRetiredBy(h.knownSets) || !h.passesKnownSets(record.SetNumber)) {
+		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d signs horizon=%d, but its sets were replaced by finalized slot=%d", record.SetNumber, horizon, h.knownSlot)
+	}
+	return nil
+}
+
+// passesKnownSets reports whether the handoffs up to setNumber, which is at least the known point's, lead
+// through that point's sets. A retired set can sign handoffs of its own.
+func (h *SetHistory) passesKnownSets(setNumber uint64) bool {
+	known := &h.knownSets.Sets
+	return slices.Equal(h.GetActive(known.SetNumber), known.Active) &&
+		(setNumber == known.SetNumber || len(known.Pending) == 0 || slices.Equal(h.GetActive(known.SetNumber+1), known.Pending))
+}
+
+// verifyProof implements PROOF-1 to PROOF-7 and returns the committee that signed the proof.
+func (h *SetHistory) verifyProof(record *types.FinalizedRecord) (*committee.Committee, error) {
 	if record.SetNumber > h.GetLatestNumber() {
 		return nil, types.Reject("PROOF-1", types.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetLatestNumber())
 	}
-	active := h.getActive(record.SetNumber)
+	active := h.GetActive(record.SetNumber)
 	pending, isValid := applyDelta(active, &record.Delta)
 	if !isValid {
 		return nil, types.Reject("PROOF-2", types.CodeInvalidDelta, "removed=%d and added=%d entries do not describe a set that follows set_number=%d",
@@ -77,7 +107,7 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) (*committee.Com
 		return nil, types.Reject("PROOF-5", types.CodeWrongCertificateBits, "bit length=%d, expected %d", commit.Bits.Len(), len(voters.Entries))
 	case !voters.IsQuorum(commit.Bits):
 		return nil, types.Reject("PROOF-6", types.CodeNoQuorum, "signers=%d of %d groups, expected two thirds of the stake", commit.Bits.Count(), len(voters.Entries))
-	case !h.verifier.VerifyAggregate(voters, types.Vote{Data: data, Commit: true}, commit):
+	case commit.Signature == types.InfinitySignature || !h.verifier.VerifyAggregate(voters, types.Vote{Data: data, Commit: true}, commit):
 		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the commit aggregate for slot=%d does not verify", data.Slot)
 	}
 	return voters, nil
@@ -95,11 +125,40 @@ func (h *SetHistory) AddHandoffs(records ...types.FinalizedRecord) error {
 			return types.Reject("PROOF-HANDOFF-1", types.CodeNotAHandoff, "set_number=%d, expected %d, a non-empty delta and the proof's sets_root in source_header",
 				record.SetNumber, h.GetLatestNumber())
 		}
-		voters, err := h.VerifyRecord(&record)
+		voters, err := h.verifyProof(&record)
 		if err != nil {
 			return err
 		}
 		h.latest, h.handoffs = voters.Sets.Pending, append(slices.Clip(h.handoffs), record)
 	}
 	return nil
+}
+
+// CheckPin implements steps 2 and 3 of SYNC-PIN-1 for a verified record and the pinned block's header.
+func (h *SetHistory) CheckPin(record *types.FinalizedRecord, pinned *types.BlockHeader) error {
+	active := h.genesis
+	for number := range record.SetNumber + 1 {
+		delta := &record.Delta
+		if number < record.SetNumber {
+			delta = &h.handoffs[number].Delta
+		}
+		next, _ := applyDelta(active, delta)
+		for _, pending := range [][]types.SetEntry{nil, next} {
+			if known := committee.New(types.Sets{SetNumber: number, Active: active, Pending: pending}); known.Root == pinned.SetsRoot {
+				withPin := h.WithKnownPoint(pinned.Slot, known)
+				return withPin.VerifyRecord(record)
+			}
+		}
+		active = next
+	}
+	return types.Reject("SYNC-PIN-1", types.CodeWrongSetsRoot, "the handoffs do not lead through sets_root=%#x of --wss-checkpoint", pinned.SetsRoot)
+}
+
+// VerifyRecordAt is VerifyRecord for a node, which also ignores a record from the future (FC-FINAL-5).
+func (h *SetHistory) VerifyRecordAt(record *types.FinalizedRecord, nowMs int64) error {
+	err := h.VerifyRecord(record)
+	if slot := record.GetSource().Slot; err == nil && h.verifier.IsFuture(slot, nowMs) {
+		return types.Reject("FC-FINAL-5", types.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, h.verifier.GetSlotAt(nowMs))
+	}
+	return err
 }

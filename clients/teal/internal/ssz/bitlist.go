@@ -51,3 +51,19 @@ func (b Bitlist) Indices() iter.Seq[int] {
 		}
 	}
 }
+
+// SetAll sets the bits that are set in other, which must have the same length.
+func (b Bitlist) SetAll(other Bitlist) {
+	for position, octet := range other {
+		b[position] |= octet
+	}
+}
+
+// Intersects reports whether a bit is also set in other, which must have the same length.
+func (b Bitlist) Intersects(other Bitlist) bool {
+	count := 0
+	for position, octet := range other {
+		count += bits.OnesCount8(b[position] & octet)
+	}
+	return count > 1 // Both have the delimiter.
+}

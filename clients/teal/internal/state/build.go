@@ -11,9 +11,9 @@ type Candidates struct {
 	BlockEvidence []types.BlockEvidence
 	VoteEvidence  []types.VoteEvidence
 	Operations    []types.SignedOperation
-	// SelectTransfers returns transfers whose signatures verify under the keys of parent, which
-	// it must not modify. It may be nil.
-	SelectTransfers func(parent *State) types.Transfers
+	// SelectTransfers returns at most the block limit of transfers that continue the accounts of parent
+	// and verify under its keys. It must not modify parent, and may be nil.
+	SelectTransfers func(parent *State) types.HashedTransfers
 }
 
 func selectValid[T any](candidates []T, limit int, apply func(*T) error) (selected []T) {
@@ -29,28 +29,41 @@ func selectValid[T any](candidates []T, limit int, apply func(*T) error) (select
 // The state must be the post-state of parentRoot and is unchanged afterwards.
 func (s *State) BuildBlock(verifier *committee.Verifier, parentRoot types.Root, slot uint64, candidates *Candidates, computeRoot RootFunc) *types.SignedBlock {
 	block := &types.SignedBlock{Header: types.BlockHeader{
-		Slot: slot, Proposer: s.GetCommittee().GetProposer(verifier.GenesisRoot, slot).GroupID, ParentRoot: parentRoot,
+		Slot: slot, Proposer: s.GetSchedule().GetProposer(verifier.GenesisRoot, slot).GroupID, ParentRoot: parentRoot,
 	}}
-	var transfers types.Transfers
+	var transfers types.HashedTransfers
 	if candidates.SelectTransfers != nil {
 		transfers = candidates.SelectTransfers(s)
 	}
 	t, body := s.beginTransition(verifier, &block.Header, Options{}), &block.Body
+	t.appliesPolicy = true
+
 	body.Certificates = selectValid(candidates.Certificates, 1, t.applyCertificate)
 	body.BlockEvidence = selectValid(candidates.BlockEvidence, types.MaxEvidence, t.applyBlockEvidence)
 	body.VoteEvidence = selectValid(candidates.VoteEvidence, types.MaxEvidence, t.applyVoteEvidence)
-	body.Transfers, body.Results = transfers[:0], make([]byte, 0, transfers.Len())
-	for index, hash := range transfers.ComputeHashes() {
-		if transfer := transfers.Get(index); uint64(t.transferCount) < verifier.MaxTransfersPerBlock && s.checkSequence(transfer) == nil {
-			result := s.computeResult(transfer)
-			t.applyTransfer(transfer, [8]byte(hash[:]), result)
-			body.Transfers, body.Results = append(body.Transfers, transfer[:]...), append(body.Results, result)
-		}
-	}
+	t.includeTransfers(body, transfers)
 	body.Operations = selectValid(candidates.Operations, types.MaxOperations, t.applyOperation)
 	t.removeConvicted()
 	s.fillSummary(&block.Header)
 	block.Header.StateRoot, block.Header.BodyRoot = computeRoot(s), body.GetRoot()
 	s.Revert(&t.undo, body)
 	return block
+}
+
+// includeTransfers applies transfers and records their results. An invalid one ends the list, so that
+// it cannot cost the block.
+func (t *transition) includeTransfers(body *types.BlockBody, selected types.HashedTransfers) {
+	selected.HashRemainder()
+	body.Results = make([]byte, 0, len(selected.Hashes))
+	limit := t.Core.GetBlockLimit(&t.verifier.Config)
+	for index, hash := range selected.Hashes {
+		transfer := selected.Transfers.Get(index)
+		if index == limit || t.checkSequence(transfer) != nil {
+			selected = types.HashedTransfers{Transfers: selected.Transfers[:index*types.TransferSize]}
+			break
+		}
+		body.Results = append(body.Results, t.computeResult(transfer))
+		t.applyTransfer(transfer, [8]byte(hash[:]), body.Results[index])
+	}
+	body.SetTransfers(selected)
 }

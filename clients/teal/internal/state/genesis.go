@@ -3,6 +3,7 @@ package state
 import (
 	"math/bits"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -35,6 +36,12 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 			return nil, nil, types.Reject("GEN-SUPPLY-1", types.CodeSupplyOverflow, "balances up to account=%d sum to 2^64 or more", index)
 		}
 		s.editAccount(uint64(index)).Initialize(&account.PublicKey, account.Balance, account.Member)
+	}
+	if genesis.IsExtended {
+		if err := checkExtension(genesis); err != nil {
+			return nil, nil, err
+		}
+		s.Core.ScheduleUpgrade(&genesis.Config, types.Upgrade{Version: genesis.ProtocolVersion})
 	}
 	block := &types.SignedBlock{}
 	s.fillSummary(&block.Header)
@@ -103,6 +110,23 @@ func checkAccounts(genesis *types.Genesis) error {
 	for index := range genesis.Accounts.Len() {
 		if member := genesis.Accounts.Get(index).Member; member >= uint64(len(genesis.Members)) {
 			return types.Reject("GEN-ACCOUNT-1", types.CodeInvalidAccounts, "account=%d has member=%d, expected below %d", index, member, len(genesis.Members))
+		}
+	}
+	return nil
+}
+
+func checkExtension(genesis *types.Genesis) error {
+	if version := genesis.ProtocolVersion; version < 2 || version > types.LatestVersion {
+		return types.Reject("GEN-VERSION-1", types.CodeUnsupportedVersion, "protocol_version=%d, expected 2..%d", version, types.LatestVersion)
+	}
+	for index, member := range genesis.Members {
+		if edverify.IsWeak(member.PublicKey) {
+			return types.Reject("GEN-WEAK-1", types.CodeWeakKey, "member=%d has the weak public_key=%#x", index, member.PublicKey)
+		}
+	}
+	for index := range genesis.Accounts.Len() {
+		if key := genesis.Accounts.Get(index).PublicKey; edverify.HasSmallOrder(&key) {
+			return types.Reject("GEN-WEAK-1", types.CodeWeakKey, "account=%d has public_key=%#x of small order", index, key)
 		}
 	}
 	return nil

@@ -11,8 +11,8 @@ import (
 // applyTransfers implements step 4.
 func (t *transition) applyTransfers(body *types.BlockBody) error {
 	count := body.Transfers.Len()
-	if uint64(count) > t.verifier.MaxTransfersPerBlock {
-		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfers=%d, expected at most %d", count, t.verifier.MaxTransfersPerBlock)
+	if limit := t.Core.GetBlockLimit(&t.verifier.Config); count > limit {
+		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfers=%d, expected at most %d", count, limit)
 	}
 	if len(body.Results) != count {
 		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "results=%d, expected %d", len(body.Results), count)
@@ -77,33 +77,63 @@ func (s *State) moveBalance(from, to, amount uint64) {
 	credited.SetBalance(credited.GetBalance() + amount)
 }
 
-// verifyTransfers implements STF-TRANSFER-7. Transfers change no key, so the state has the parent's.
-func (t *transition) verifyTransfers(body *types.BlockBody) bool {
-	type position struct{ sender, index uint32 }
-	unverified := make([]position, 0, body.Transfers.Len())
-	cache := t.options.SignatureCache
-	fingerprints := cache.computeFingerprints(t.State, body.Transfers)
-	for index := range body.Transfers.Len() {
-		if cache != nil && *cache.getEntry(fingerprints[index]) == fingerprints[index] {
+// AppendSenderKeys appends the key of each transfer's sender to keys. An unknown sender gives 32 zero
+// bytes, which have small order.
+func (s *State) AppendSenderKeys(keys []byte, transfers types.Transfers) []byte {
+	var unknown, buffer types.AccountRecord
+	for index := range transfers.Len() {
+		keys = append(keys, cmp.Or(s.readAccount(transfers.Get(index).GetSender(), buffer[:]), &unknown).GetKey()[:]...)
+	}
+	return keys
+}
+
+// unverifiedTransfer locates a transfer of a block whose signature no cache vouches for.
+type unverifiedTransfer struct {
+	sender, index uint32
+	fingerprint   fingerprint
+}
+
+// listUnverified also reports whether a sender has a key that this block's version refuses.
+func (t *transition) listUnverified(body *types.BlockBody) (unverified []unverifiedTransfer, hasWeakKey bool) {
+	cache, isVerified := t.options.SignatureCache, t.options.IsTransferVerified
+	var keys []byte
+	for partIndex, partRoot := range body.GetPartRoots() {
+		part := body.Transfers.GetPart(partIndex)
+		keys = t.AppendSenderKeys(keys[:0], part)
+		if cache.hasPart(partRoot, keys) {
 			continue
 		}
-		transfer := body.Transfers.Get(index)
-		if isVerified := t.options.IsTransferVerified; isVerified == nil || !isVerified(transfer, t.GetAccount(transfer.GetSender()).GetKey()) {
-			unverified = append(unverified, position{uint32(transfer.GetSender()), uint32(index)})
+		for index := range part.Len() {
+			transfer, key := part.Get(index), (*types.EdKey)(keys[index*len(types.EdKey{}):])
+			if t.refusesWeakKeys() && edverify.HasSmallOrder(key) {
+				return nil, true
+			}
+			if isVerified != nil && isVerified(transfer, key) {
+				continue
+			}
+			if value := cache.computeFingerprint(key, transfer); !cache.hasFingerprint(value) {
+				unverified = append(unverified, unverifiedTransfer{uint32(transfer.GetSender()), uint32(partIndex*types.PartTransfers + index), value})
+			}
 		}
 	}
+	return unverified, false
+}
+
+// verifyTransfers implements STF-TRANSFER-7. Transfers change no key, so the state has the parent's.
+func (t *transition) verifyTransfers(body *types.BlockBody) bool {
+	unverified, hasWeakKey := t.listUnverified(body)
 	// A batch has one term for each key, so it is cheapest when a sender's transfers are adjacent.
-	slices.SortFunc(unverified, func(a, b position) int { return cmp.Compare(a.sender, b.sender) })
+	slices.SortFunc(unverified, func(a, b unverifiedTransfer) int { return cmp.Compare(a.sender, b.sender) })
 	hashes := body.GetTransferHashes()
 	messages := t.verifier.TransferDomain.ComputeSigningRoots(len(unverified), func(index int) types.Root { return hashes[unverified[index].index] })
-	if !edverify.VerifyAll(len(unverified), func(index int) (*[32]byte, []byte, *[64]byte) {
-		current := unverified[index]
+	if hasWeakKey || !edverify.VerifyAll(len(unverified), func(index int) (*[32]byte, []byte, *[64]byte) {
+		current := &unverified[index]
 		return t.GetAccount(uint64(current.sender)).GetKey(), messages[index][:], body.Transfers.Get(int(current.index)).GetSignature()
 	}) {
 		return false
 	}
-	for _, verified := range fingerprints {
-		*cache.getEntry(verified) = verified
+	for index := range unverified {
+		t.options.SignatureCache.addFingerprint(unverified[index].fingerprint)
 	}
 	return true
 }

@@ -16,27 +16,49 @@ type effect func(t *transition, member uint64) error
 func bindPayload[T any](apply func(*transition, uint64, *T) error) func([]byte) (effect, error) {
 	return func(data []byte) (effect, error) {
 		payload := new(T)
-		return func(t *transition, member uint64) error { return apply(t, member, payload) }, ssz.Decode(data, payload)
+		return func(t *transition, member uint64) error {
+			if t.refusesWeakKeys() && slices.ContainsFunc(listPayloadKeys(payload), edverify.IsWeak) {
+				return types.Reject("GOV-8", types.CodeWeakKey, "a public key in the payload has small order or does not decode")
+			}
+			return apply(t, member, payload)
+		}, ssz.Decode(data, payload)
 	}
 }
 
+func listPayloadKeys(payload any) []types.EdKey {
+	switch typed := payload.(type) {
+	case *types.AdmitMember:
+		return []types.EdKey{typed.PublicKey}
+	case *types.RotateMemberKey:
+		return []types.EdKey{typed.PublicKey}
+	case *types.RotateAccountKey:
+		return []types.EdKey{typed.PublicKey}
+	case *types.OpenAccounts:
+		return typed.PublicKeys
+	}
+	return nil
+}
+
 var payloadDecoders = map[uint8]func([]byte) (effect, error){
-	types.KindIssue:            bindPayload((*transition).issueMoney),
-	types.KindRedeem:           bindPayload((*transition).redeemMoney),
-	types.KindAdmitMember:      bindPayload((*transition).admitMember),
-	types.KindRemoveMember:     bindPayload((*transition).removeMember),
-	types.KindChangeSet:        bindPayload((*transition).changeSet),
-	types.KindRotateMemberKey:  bindPayload((*transition).rotateMemberKey),
-	types.KindOpenAccounts:     bindPayload((*transition).openAccounts),
-	types.KindRotateAccountKey: bindPayload((*transition).rotateAccountKey),
-	types.KindRevokeCredential: bindPayload((*transition).revokeCredential),
+	types.KindIssue:               bindPayload((*transition).issueMoney),
+	types.KindRedeem:              bindPayload((*transition).redeemMoney),
+	types.KindAdmitMember:         bindPayload((*transition).admitMember),
+	types.KindRemoveMember:        bindPayload((*transition).removeMember),
+	types.KindChangeSet:           bindPayload((*transition).changeSet),
+	types.KindRotateMemberKey:     bindPayload((*transition).rotateMemberKey),
+	types.KindOpenAccounts:        bindPayload((*transition).openAccounts),
+	types.KindRotateAccountKey:    bindPayload((*transition).rotateAccountKey),
+	types.KindRevokeCredential:    bindPayload((*transition).revokeCredential),
+	types.KindScheduleUpgrade:     bindPayload((*transition).scheduleUpgrade),
+	types.KindSetAccountAllowance: bindPayload((*transition).setAccountAllowance),
+	types.KindSetBlockLimit:       bindPayload((*transition).setBlockLimit),
 }
 
 // decodePayload implements GOV-1.
 func decodePayload(operation *types.Operation) (effect, error) {
 	decode, found := payloadDecoders[operation.Kind]
 	if !found {
-		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..9", operation.Kind)
+		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, len(payloadDecoders))
 	}
 	apply, err := decode(operation.Payload)
 	if err != nil {
@@ -65,14 +87,23 @@ func CheckPayload(operation *types.Operation) error {
 // TryOperation implements the check of GOSSIP-OPERATION-3 for slot. The state is unchanged.
 func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *types.SignedOperation) error {
 	t := s.beginTransition(verifier, &types.BlockHeader{Slot: slot}, Options{})
-	t.isTrial = true
+	t.isTrial, t.appliesPolicy = true, true
 	defer s.Revert(&t.undo, &types.BlockBody{})
+	// The next set change may be pooled while its predecessor is still pending.
+	var change types.ChangeSet
+	isChange := signed.Operation.Kind == types.KindChangeSet && ssz.Decode(signed.Operation.Payload, &change) == nil
+	if isChange && len(s.Core.Sets.Pending) > 0 && change.SetNumber == s.Core.Sets.SetNumber+1 {
+		t.promotePending()
+	}
 	return t.applyOperation(signed)
 }
 
-// checkOperation implements GOV-2 to GOV-5 for a block at slot.
-func checkOperation(core *types.StateCore, slot uint64, signed *types.SignedOperation) error {
-	operation := &signed.Operation
+// checkOperation implements GOV-7 and GOV-2 to GOV-5.
+func (t *transition) checkOperation(signed *types.SignedOperation) error {
+	core, slot, operation := &t.Core, t.Core.Slot, &signed.Operation
+	if (operation.Kind == types.KindSetAccountAllowance || operation.Kind == types.KindSetBlockLimit) && !t.version.HasGovernedLimits() {
+		return types.Reject("GOV-7", types.CodeWrongVersion, "kind=%d does not exist in version=%d", operation.Kind, t.version)
+	}
 	nonce, err := GetOperationNonce(core, operation)
 	if err != nil {
 		return err
@@ -83,17 +114,20 @@ func checkOperation(core *types.StateCore, slot uint64, signed *types.SignedOper
 	if slot > operation.ExpirySlot {
 		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, slot)
 	}
-	if !hasRequiredApprovers(core, signed) {
-		return types.Reject("GOV-5", types.CodeWrongApprovals, "approvals=%d, expected ascending active members: two thirds of them for a consortium kind, otherwise only member=%d",
+	if !t.hasRequiredApprovers(signed) {
+		return types.Reject("GOV-5", types.CodeWrongApprovals, "approvals=%d, expected ascending active members: two thirds of them (from version 2, and of the stake) for a consortium kind, otherwise only member=%d",
 			len(signed.Approvals), operation.Member)
 	}
 	return nil
 }
 
 // verifyApprovals implements GOV-6 after checkOperation.
-func verifyApprovals(network *types.Network, core *types.StateCore, signed *types.SignedOperation) error {
-	message := network.OperationDomain.ComputeSigningRoot(&signed.Operation)
-	if !edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
+func (t *transition) verifyApprovals(signed *types.SignedOperation) error {
+	core, message := &t.Core, t.verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
+	hasWeakKey := slices.ContainsFunc(signed.Approvals, func(approval types.Approval) bool {
+		return edverify.HasSmallOrder(&core.Members[approval.Member].PublicKey)
+	})
+	if hasWeakKey && t.refusesWeakKeys() || !edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
 		return &core.Members[signed.Approvals[index].Member].PublicKey, message[:], &signed.Approvals[index].Signature
 	}) {
 		return types.Reject("GOV-6", types.CodeBadApprovalSignature, "one of approvals=%d does not verify under its member's key", len(signed.Approvals))
@@ -101,8 +135,8 @@ func verifyApprovals(network *types.Network, core *types.StateCore, signed *type
 	return nil
 }
 
-func hasRequiredApprovers(core *types.StateCore, signed *types.SignedOperation) bool {
-	approvals := signed.Approvals
+func (t *transition) hasRequiredApprovers(signed *types.SignedOperation) bool {
+	core, approvals := &t.Core, signed.Approvals
 	for index, approval := range approvals {
 		if !core.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
 			return false
@@ -110,6 +144,13 @@ func hasRequiredApprovers(core *types.StateCore, signed *types.SignedOperation) 
 	}
 	if !signed.Operation.IsConsortium() {
 		return len(approvals) == 1 && approvals[0].Member == signed.Operation.Member
+	}
+	var stake uint64
+	for _, approval := range approvals {
+		stake += t.GetCommittee().GetMemberStake(approval.Member)
+	}
+	if t.version.WeighsApprovals() && 3*stake < 2*t.GetCommittee().GetActiveStake() {
+		return false
 	}
 	return 3*len(approvals) >= 2*countMatches(core.Members, func(member types.Member) bool { return member.IsActive })
 }
@@ -130,11 +171,11 @@ func (t *transition) applyOperation(signed *types.SignedOperation) error {
 	if err != nil {
 		return err
 	}
-	if err := checkOperation(&t.Core, t.Core.Slot, signed); err != nil {
+	if err := t.checkOperation(signed); err != nil {
 		return err
 	}
 	if !t.options.SkipSignatures {
-		if err := verifyApprovals(t.verifier.Network, &t.Core, signed); err != nil {
+		if err := t.verifyApprovals(signed); err != nil {
 			return err
 		}
 	}
@@ -211,6 +252,9 @@ func (t *transition) admitMember(_ uint64, payload *types.AdmitMember) error {
 	}
 	core := t.editRegistry()
 	core.Members = append(core.Members, types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
+	if core.IsExtended {
+		core.AccountAllowances = append(slices.Clip(core.AccountAllowances), types.DefaultAccountAllowance)
+	}
 	return nil
 }
 
@@ -243,8 +287,15 @@ func (t *transition) openAccounts(member uint64, payload *types.OpenAccounts) er
 	if count == 0 {
 		return types.Reject("GOV-OPEN-1", types.CodeEmptyOperation, "public_keys is empty, expected at least one key")
 	}
+	allowance := t.getAllowance(member)
+	if count > allowance {
+		return types.Reject("GOV-OPEN-3", types.CodeAllowanceExceeded, "public_keys has %d keys, expected at most the allowance=%d of member=%d", count, allowance, member)
+	}
 	if first+count > types.MaxAccounts {
 		return types.Reject("GOV-OPEN-2", types.CodeRegistryFull, "accounts=%d, expected at most %d", first+count, types.MaxAccounts)
+	}
+	if t.version.HasGovernedLimits() {
+		t.replaceAllowance(member, allowance-count)
 	}
 	t.accounts.resize(first + count)
 	for index := range count {

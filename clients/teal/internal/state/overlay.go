@@ -33,6 +33,16 @@ func (s *State) Compact() {
 	s.accounts.compact()
 }
 
+// ResetTo makes an overlay without trees equal to its base again.
+func (s *State) ResetTo(base *State) {
+	s.Core, s.committee, s.registryRoots = base.Core, base.committee, base.registryRoots
+	for _, overlay := range []*table{s.validators, s.accounts} {
+		overlay.count, overlay.tree = overlay.base.count, nil
+		overlay.overrides.deleteAll()
+		overlay.ledgerOverrides.deleteAll()
+	}
+}
+
 // Swap exchanges the contents of s and an overlay from NewOverlayWithTrees. It copies the records
 // that differ and does not hash them.
 func (s *State) Swap(overlay *State) {

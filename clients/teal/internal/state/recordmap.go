@@ -72,3 +72,5 @@ func (m *recordMap) measure() int {
 	}
 	return size
 }
+
+func (m *recordMap) deleteAll() { m.retain(func(uint64, []byte) bool { return false }) }

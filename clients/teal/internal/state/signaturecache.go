@@ -5,43 +5,68 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-const signatureCacheBytes = 1 << 20
+const (
+	signatureCacheBytes = 1 << 20
+	verifiedPartEntries = 2 * types.MaxParts
+)
 
 // fingerprint is a truncated SHA-256 of a secret salt, a key and a signed transfer. Without the salt
 // nobody can search for a collision.
 type fingerprint [16]byte
 
 // SignatureCache is a direct-mapped set of the transfers whose signatures verified in recent blocks.
-// Competing blocks have mostly the same transfers. It is not safe for concurrent use.
+// Competing blocks have mostly the same transfers. Only AddVerifiedPart is safe for concurrent use.
 type SignatureCache struct {
 	salt    [16]byte
 	entries [signatureCacheBytes / len(fingerprint{})]fingerprint
+	// parts maps the root of a previewed part to the digest of the keys under which it verified.
+	parts *lru.Cache[types.Root, types.Root]
 }
 
 // NewSignatureCache returns an empty cache.
 func NewSignatureCache() *SignatureCache {
-	cache := new(SignatureCache)
+	cache := &SignatureCache{parts: lru.New[types.Root, types.Root](verifiedPartEntries)}
 	rand.Read(cache.salt[:])
 	return cache
 }
 
-// computeFingerprints returns the fingerprint of each transfer under its sender's key in current, or
-// nil for a nil cache.
-func (c *SignatureCache) computeFingerprints(current *State, transfers types.Transfers) []fingerprint {
+// AddVerifiedPart notes that every signature of a part verifies under keys, a result of
+// AppendSenderKeys without a key of small order (PART-PREVIEW-4).
+func (c *SignatureCache) AddVerifiedPart(partRoot types.Root, keys []byte) {
+	c.parts.Put(partRoot, sha256.Sum256(keys))
+}
+
+// The next four methods accept a nil cache.
+
+func (c *SignatureCache) hasPart(partRoot types.Root, keys []byte) bool {
 	if c == nil {
-		return nil
+		return false
 	}
-	fingerprints, input := make([]fingerprint, transfers.Len()), []byte(nil)
-	for index := range fingerprints {
-		transfer := transfers.Get(index)
-		input = append(append(append(input[:0], c.salt[:]...), current.GetAccount(transfer.GetSender()).GetKey()[:]...), transfer[:]...)
-		digest := sha256.Sum256(input)
-		fingerprints[index] = fingerprint(digest[:])
+	digest, found := c.parts.Peek(partRoot)
+	return found && digest == sha256.Sum256(keys)
+}
+
+func (c *SignatureCache) computeFingerprint(key *types.EdKey, transfer *types.TransferRecord) fingerprint {
+	if c == nil {
+		return fingerprint{}
 	}
-	return fingerprints
+	var input [len(c.salt) + len(key) + len(transfer)]byte
+	digest := sha256.Sum256(append(append(append(input[:0], c.salt[:]...), key[:]...), transfer[:]...))
+	return fingerprint(digest[:])
+}
+
+func (c *SignatureCache) hasFingerprint(value fingerprint) bool {
+	return c != nil && *c.getEntry(value) == value
+}
+
+func (c *SignatureCache) addFingerprint(value fingerprint) {
+	if c != nil {
+		*c.getEntry(value) = value
+	}
 }
 
 func (c *SignatureCache) getEntry(value fingerprint) *fingerprint {

@@ -3,6 +3,8 @@
 package state
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -99,6 +101,11 @@ func (s *State) GetCommittee() *committee.Committee {
 	return s.committee
 }
 
+// GetSchedule returns the proposer schedule for the state's children.
+func (s *State) GetSchedule() *committee.Schedule {
+	return committee.NewSchedule(s.GetCommittee(), &s.Core)
+}
+
 // ComputeRoot returns root(state), at a cost that follows the changes since the previous call.
 func (s *State) ComputeRoot() types.Root { return s.ComputeRootWithCore(&s.Core) }
 
@@ -147,6 +154,9 @@ func (s *State) appendGroup(member uint64, key types.BLSKey, validators []types.
 		copy(s.validators.editRecord(first+uint64(index)), ssz.Encode(&record))
 	}
 	s.Core.Groups, s.Core.Participation = append(s.Core.Groups, group), append(s.Core.Participation, 0)
+	if s.Core.IsExtended {
+		s.Core.Missed = append(slices.Clip(s.Core.Missed), 0)
+	}
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: key, Stake: group.Stake}
 }
 

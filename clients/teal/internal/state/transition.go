@@ -30,17 +30,26 @@ type transition struct {
 	signers       []uint64
 	isTrial       bool // The signer condition of GOV-SET-7 is waived.
 	transferCount int
+	parentRoot    types.Root
+	version       types.Version
+	// appliesPolicy adds the restrictions of FC-POLICY-1, for what this node pools or proposes.
+	appliesPolicy bool
 }
 
+func (t *transition) refusesWeakKeys() bool { return t.appliesPolicy || t.version.RefusesWeakKeys() }
+
 // CheckHeader implements STF-HEADER-1 to STF-HEADER-3 and returns the proposer's entry.
-func CheckHeader(network *types.Network, parent *types.BlockHeader, parentCommittee *committee.Committee, header *types.BlockHeader) (*types.SetEntry, error) {
+func CheckHeader(network *types.Network, parent *types.BlockHeader, schedule *committee.Schedule, header *types.BlockHeader) (*types.SetEntry, error) {
 	if parentRoot := parent.ComputeRoot(); header.ParentRoot != parentRoot {
 		return nil, types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)
 	}
 	if header.Slot <= parent.Slot || header.Slot >= types.MaxSlot {
 		return nil, types.Reject("STF-HEADER-2", types.CodeWrongSlot, "slot=%d, expected above %d and below 2^40", header.Slot, parent.Slot)
 	}
-	proposer := parentCommittee.GetProposer(network.GenesisRoot, header.Slot)
+	if version := schedule.Upgrade.GetVersion(header.Slot); version > types.LatestVersion {
+		return nil, types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "slot=%d has version=%d, and this program implements up to %d", header.Slot, version, types.LatestVersion)
+	}
+	proposer := schedule.GetProposer(network.GenesisRoot, header.Slot)
 	if header.Proposer != proposer.GroupID {
 		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d, expected %d", header.Proposer, proposer.GroupID)
 	}
@@ -56,8 +65,8 @@ func CheckBodyRoot(block *types.SignedBlock) error {
 }
 
 // CheckSigned implements step 1 of the transition: a block that passes is correctly signed.
-func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, parentCommittee *committee.Committee, block *types.SignedBlock) error {
-	proposer, err := CheckHeader(verifier.Network, parent, parentCommittee, &block.Header)
+func CheckSigned(verifier *committee.Verifier, parent *types.BlockHeader, schedule *committee.Schedule, block *types.SignedBlock) error {
+	proposer, err := CheckHeader(verifier.Network, parent, schedule, &block.Header)
 	if err != nil {
 		return err
 	}
@@ -90,7 +99,7 @@ func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBloc
 
 // beginTransition implements STF-SLOT-1.
 func (s *State) beginTransition(verifier *committee.Verifier, header *types.BlockHeader, options Options) *transition {
-	t := &transition{State: s, verifier: verifier, options: options,
+	t := &transition{State: s, verifier: verifier, options: options, parentRoot: header.ParentRoot, version: s.Core.GetUpgrade().GetVersion(header.Slot),
 		undo: Undo{Core: s.Core, ValidatorCount: s.validators.count, AccountCount: s.accounts.count}}
 	core := &s.Core
 	if core.Height == 0 {
@@ -149,37 +158,6 @@ func (t *transition) applyBody(body *types.BlockBody) error {
 		return err
 	}
 	t.removeConvicted()
-	return nil
-}
-
-// applyCertificate implements step 2. On error the state is unchanged.
-func (t *transition) applyCertificate(certificate *types.Certificate) error {
-	core, data, voters := &t.Core, &certificate.Data, t.GetCommittee()
-	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
-		return types.Reject("STF-CERT-1", types.CodeWrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
-			data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
-	}
-	if core.RecentRoots[data.Slot%types.RecentRootCount] != data.BlockRoot || core.RecentRoots[(data.Slot-1)%types.RecentRootCount] == data.BlockRoot {
-		return types.Reject("STF-CERT-2", types.CodeWrongCertificateBlock, "block_root=%#x is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
-	}
-	if data.SetsRoot != voters.Root {
-		return types.Reject("STF-CERT-3", types.CodeWrongCertificateSets, "sets_root=%#x, expected %#x", data.SetsRoot, voters.Root)
-	}
-	if !t.options.SkipSignatures {
-		if err := t.verifier.VerifyCertificate(voters, certificate); err != nil {
-			return err
-		}
-	}
-	// STF-CERT-7
-	core.Justified = types.Justified{Slot: data.Slot, Root: core.RecentRoots[t.verifier.GetBoundary(data.Slot)%types.RecentRootCount]}
-	t.signers = voters.GetSigners(certificate)
-	for _, groupID := range t.signers {
-		core.Participation[groupID]++
-	}
-	// STF-CERT-8
-	if len(core.Sets.Pending) > 0 && t.verifier.GetBoundary(data.Source.Slot) >= core.PendingSlot && voters.IsQuorum(certificate.Commit.Bits) {
-		t.replaceSets(types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending}, 0)
-	}
 	return nil
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/blockfile"
@@ -64,31 +65,45 @@ func (s *Store) GetHeader(root types.Root) (*types.SignedBlockHeader, error) {
 	return &entry.Signed, nil
 }
 
-// GetBlockSize returns the encoded size of any stored block, or chain.ErrNotFound.
-func (s *Store) GetBlockSize(root types.Root) (int, error) {
-	entry, err := s.lockAndGetEntry(root)
-	if err != nil {
-		return 0, err
+// accessBlock calls access with a stored block's entry. It repeats that once if the file is gone, because
+// retention may have deleted the block, or compaction moved it, since its row was read.
+func (s *Store) accessBlock(root types.Root, access func(*blockEntry) error) error {
+	for attempt := 0; ; attempt++ {
+		entry, err := s.lockAndGetEntry(root)
+		if err == nil {
+			err = access(entry)
+		}
+		if attempt > 0 || !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
-	return int(entry.Location.Extent.Size), nil
 }
 
 // GetEncodedBlock returns the header and the bytes of any stored block, or chain.ErrNotFound.
-func (s *Store) GetEncodedBlock(root types.Root) (*types.BlockHeader, []byte, error) {
-	entry, err := s.lockAndGetEntry(root)
-	if err != nil {
-		return nil, nil, err
-	}
-	data, err := s.files.Read(entry.Location)
-	if errors.Is(err, fs.ErrNotExist) {
-		// Retention may have deleted the block, or compaction moved it, since its row was read.
-		entry, err = s.lockAndGetEntry(root)
-		if err != nil {
-			return nil, nil, err
-		}
+func (s *Store) GetEncodedBlock(root types.Root) (header *types.BlockHeader, data []byte, err error) {
+	err = s.accessBlock(root, func(entry *blockEntry) (err error) {
+		header = &entry.Signed.Header
 		data, err = s.files.Read(entry.Location)
-	}
-	return &entry.Signed.Header, data, err
+		return err
+	})
+	return header, data, err
+}
+
+// BlockReader reads the checked encoding of a stored block from its file.
+type BlockReader struct {
+	io.ReadCloser
+	Header types.BlockHeader
+	Size   int
+}
+
+// OpenBlock is GetEncodedBlock for a caller that only passes the bytes on.
+func (s *Store) OpenBlock(root types.Root) (reader BlockReader, err error) {
+	err = s.accessBlock(root, func(entry *blockEntry) (err error) {
+		reader.Header, reader.Size = entry.Signed.Header, int(entry.Location.Extent.Size)
+		reader.ReadCloser, err = entry.Location.Extent.Open(s.files.GetPath(entry.Location))
+		return err
+	})
+	return reader, err
 }
 
 // GetBlock implements chain.Store.
@@ -146,7 +161,7 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 		if err := cmp.Or(blockErr, effectsErr); err != nil && !durable.IsLost(err) {
 			return nil, err
 		} else if err == nil {
-			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified})
+			blocks = append(blocks, chain.StoredBlock{Header: *header, Justified: effects.Justified, Version: effects.Undo.Core.GetUpgrade().GetVersion(header.Slot)})
 		} else {
 			damaged = append(damaged, root)
 		}
@@ -176,7 +191,7 @@ func (s *Store) Finalize(roots []types.Root, finality *chain.Finality) error {
 		return err
 	}
 	record := &finality.Record[0]
-	if err := s.database.execute("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", record.SourceHeader.Slot, finality.Boundary, durable.Seal(record)); err != nil {
+	if err := s.database.execute("INSERT OR IGNORE INTO records VALUES (?, ?, ?)", record.SourceHeader.Slot, finality.Horizon, durable.Seal(record)); err != nil {
 		return err
 	}
 	if err := s.commitFinality(finality); err != nil {

@@ -176,5 +176,5 @@ func (s *Store) searchBucket(bucket int64, position types.Position, slots map[ui
 	defer s.mutex.Unlock()
 	var slot uint64
 	return s.database.scanRows("SELECT slot FROM senders WHERE bucket = ?1 AND sender = ?2 AND last_nonce BETWEEN ?3 AND ?3 + ?4 AND first_nonce <= ?3",
-		[]any{bucket, position.Sender, position.Nonce, s.identity.Config.MaxTransfersPerBlock}, func() error { slots[slot] = true; return nil }, &slot)
+		[]any{bucket, position.Sender, position.Nonce, types.MaxTransfers}, func() error { slots[slot] = true; return nil }, &slot)
 }

@@ -83,9 +83,8 @@ func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Positio
 		return err
 	}
 	defer file.Close()
-	// A block's encoding ends with its transfers and then one result for each.
 	count, tableOffset := int64(entry.TransferCount), int64(entry.Location.Extent.Offset)+int64(entry.Location.Extent.Size)
-	transfersOffset := tableOffset - count*(types.TransferSize+1)
+	transfersOffset := entry.getTransfersOffset()
 	var item lookupItem
 	transfer := (*types.TransferRecord)(item[:])
 	for position := range positions {
@@ -112,4 +111,33 @@ func (s *Store) searchLookupTable(entry *blockEntry, positions map[types.Positio
 		}
 	}
 	return nil
+}
+
+// getTransfersOffset locates a block's transfers in its file: its encoding ends with them and one result for each.
+func (e *blockEntry) getTransfersOffset() int64 {
+	return int64(e.Location.Extent.Offset) + int64(e.Location.Extent.Size) - int64(e.TransferCount)*(types.TransferSize+1)
+}
+
+// ReadPart returns an existing part of a stored block, which must have partRoot.
+func (s *Store) ReadPart(root types.Root, index int, partRoot types.Root) (types.Transfers, error) {
+	var part types.HashedTransfers
+	err := s.accessBlock(root, func(entry *blockEntry) error {
+		file, err := os.Open(s.files.GetPath(entry.Location))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		first := index * types.PartTransfers
+		part.Transfers = make(types.Transfers, min(types.PartTransfers, int(entry.TransferCount)-first)*types.TransferSize)
+		_, err = file.ReadAt(part.Transfers, entry.getTransfersOffset()+int64(first)*types.TransferSize)
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	part.HashRemainder()
+	if part.PartRoots[0] != partRoot {
+		return nil, fmt.Errorf("%w: part=%d of block_root=%#x has another root", durable.ErrDamaged, index, root)
+	}
+	return part.Transfers, nil
 }

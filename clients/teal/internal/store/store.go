@@ -9,7 +9,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -22,33 +21,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// formatVersion covers the database, the block files and the snapshots (NODE-STORE-1).
-const formatVersion = 2
-
 const clientName = "teal"
-
-// In blocks, effects is NULL exactly for finalized blocks, and has_parent is 0 for a finalized block
-// whose parent the store lacks.
-var schema = []string{
-	`CREATE TABLE settings (name TEXT PRIMARY KEY, value BLOB NOT NULL)`,
-	`CREATE TABLE blocks (id INTEGER PRIMARY KEY AUTOINCREMENT, root BLOB NOT NULL UNIQUE, slot INTEGER NOT NULL,
-		segment INTEGER NOT NULL, has_parent INTEGER NOT NULL, entry BLOB NOT NULL, effects BLOB)`,
-	`CREATE UNIQUE INDEX finalized_blocks ON blocks (slot) WHERE effects IS NULL`,
-	`CREATE INDEX unfinalized_blocks ON blocks (id) WHERE effects IS NOT NULL`,
-	`CREATE INDEX gaps ON blocks (slot) WHERE has_parent = 0`,
-	`CREATE TABLE records (source_slot INTEGER, boundary INTEGER, record BLOB NOT NULL, PRIMARY KEY (source_slot, boundary))`,
-	`CREATE TABLE handoffs (set_number INTEGER PRIMARY KEY, record BLOB NOT NULL)`,
-	`CREATE TABLE buckets (bucket INTEGER PRIMARY KEY, row_count INTEGER NOT NULL, last_slot INTEGER NOT NULL)`,
-	`CREATE TABLE senders (bucket INTEGER, sender INTEGER, last_nonce INTEGER, slot INTEGER, first_nonce INTEGER,
-		PRIMARY KEY (bucket, sender, last_nonce, slot, first_nonce)) WITHOUT ROWID`,
-	fmt.Sprintf("PRAGMA user_version = %d", formatVersion),
-}
-
-// derivedSchema only speeds up compaction, so a store of the same format may lack it.
-var derivedSchema = []string{
-	`CREATE INDEX IF NOT EXISTS segment_blocks ON blocks (segment)`,
-	`CREATE TABLE IF NOT EXISTS sparse_segments (segment INTEGER PRIMARY KEY)`,
-}
 
 // Identity is what a node keeps of its genesis, so that a restart does not compute it again.
 type Identity struct {
@@ -111,7 +84,7 @@ func (s *Store) load() (err error) {
 	if err != nil {
 		return err
 	}
-	if err := s.createSchema(); err != nil {
+	if err := s.migrateSchema(); err != nil {
 		return err
 	}
 	s.files, err = blockfile.Open(filepath.Join(s.directory, "blocks"))
@@ -134,28 +107,9 @@ func (s *Store) load() (err error) {
 		return err
 	}
 	// A crash may have come between the state of a later checkpoint and the record that finalizes it.
-	epochStart := s.identity.Config.GetEpochStart(finality.Boundary)
+	epochStart := s.identity.Config.GetEpochStart(finality.Horizon)
 	return errors.Join(s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot > epochStart }),
 		s.updateEarliestSlot(), s.loadIndexBuffer())
-}
-
-func (s *Store) createSchema() error {
-	versions, err := queryColumn[int](s.database, "PRAGMA user_version")
-	if err != nil {
-		return err
-	}
-	statements := derivedSchema
-	if versions[0] == 0 {
-		statements = slices.Concat(schema, derivedSchema)
-	} else if versions[0] != formatVersion {
-		return fmt.Errorf("format_version=%d, expected %d (NODE-STORE-1)", versions[0], formatVersion)
-	}
-	for _, statement := range statements {
-		if err := s.database.execute(statement); err != nil {
-			return err
-		}
-	}
-	return s.database.commit()
 }
 
 func getSetting[T any](s *Store, name string) (*T, error) {
@@ -198,6 +152,16 @@ func (s *Store) SetIdentity(identity *Identity) error {
 // GetFinality implements chain.Archive.
 func (s *Store) GetFinality() (*chain.Finality, error) {
 	return GetSetting[chain.Finality](s, "finality")
+}
+
+// PutHighestCertificate implements chain.Store.
+func (s *Store) PutHighestCertificate(certificate *types.Certificate) error {
+	return s.PutSetting("highest_certificate", certificate)
+}
+
+// GetHighestCertificate implements chain.Archive.
+func (s *Store) GetHighestCertificate() (*types.Certificate, error) {
+	return GetSetting[types.Certificate](s, "highest_certificate")
 }
 
 // Sync makes every write so far durable, except snapshots.

@@ -185,7 +185,7 @@ func TestJumpBackfillAndRetention(t *testing.T) {
 	header := anchor.GetAnchorHeader()
 	anchorState, err := server.store.LoadState(header.StateRoot)
 	testchain.Check(t, err)
-	if hasJumped, err := joiner.Jump(&anchor.Record, blocks[header.Height-1], anchorState); !hasJumped || err != nil {
+	if hasJumped, err := joiner.Jump(&anchor.Record, blocks[header.Height-1], anchorState, false); !hasJumped || err != nil {
 		t.Fatalf("jumped=%t, error=%v, expected a jump", hasJumped, err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))
@@ -258,7 +258,7 @@ func TestCrashDuringAJumpStillAdoptsItsRecord(t *testing.T) {
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	joiner.Store = failingStore{joiner.store}
-	if _, err := joiner.Jump(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone()); !errors.Is(err, errCrash) {
+	if _, err := joiner.Jump(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))

@@ -28,14 +28,14 @@ func (s *Syncer) backfillOnce(ctx context.Context) bool {
 		return false
 	}
 	headers, err := s.store.GetFinalizedHeaders(earliestSlot, earliestSlot, 1)
-	s.node.CheckFatal(err)
+	s.node.ExitOnError(err)
 	if len(headers) == 0 {
 		return false
 	}
 	for _, status := range slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.EarliestSlot >= earliestSlot }) {
-		s.handleFailure(status.Key, s.fetchAncestors(ctx, status.Key, &headers[0].Header, floor))
+		s.handleFailure(&status, s.fetchAncestors(ctx, status.Key, &headers[0].Header, floor))
 		if s.store.GetEarliestSlot() != earliestSlot {
-			s.node.CheckFatal(s.store.Sync())
+			s.node.ExitOnError(s.store.Sync())
 			return true
 		}
 	}
@@ -54,7 +54,7 @@ func (s *Syncer) fetchAncestors(ctx context.Context, key types.EdKey, child *typ
 			return types.Reject("SYNC-BACKFILL-1", types.CodeWrongAncestor, "the block at slot=%d lacks the root %#x, its body or its signature", block.Header.Slot, child.ParentRoot)
 		}
 		if err := s.store.PutAncestor(child.ComputeRoot(), block); !errors.Is(err, chain.ErrNotFound) {
-			s.node.CheckFatal(err)
+			s.node.ExitOnError(err)
 		}
 		child = &block.Header
 		if child.Slot <= floor || s.store.GetEarliestSlot() != child.Slot {

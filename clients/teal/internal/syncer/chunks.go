@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// One peer has up to 2 MiB in flight, twice what fills 100 Mbit/s at a round trip of 80 ms.
+// One peer has up to 2 MiB in flight, twice what fills 100 Mbit/s at a pass trip of 80 ms.
 const (
 	chunksPerRequest        = 2
 	maxChunkRequestsPerPeer = 4
@@ -54,15 +54,15 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 	selector := serverSelector{anchor.GetAnchorHeader().Slot, map[types.EdKey]int{}, map[types.EdKey]bool{}}
 	for {
 		for len(missing) > 0 && openCount < maxChunkRequests && ctx.Err() == nil {
-			key, found := selector.selectServer(s.listUsable())
-			if !found {
+			server := selector.selectServer(slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return !s.reputation.mayFetch(&status) }))
+			if server == nil {
 				break
 			}
 			batch := missing[:min(len(missing), chunksPerRequest)]
 			missing = missing[len(batch):]
 			openCount++
-			selector.openCounts[key]++
-			go func() { results <- s.fetchChunkBatch(ctx, key, current, batch) }()
+			selector.openCounts[server.Key]++
+			go func() { results <- s.fetchChunkBatch(ctx, server, current, batch) }()
 		}
 		if openCount == 0 {
 			break
@@ -71,11 +71,11 @@ func (s *Syncer) fetchChunks(ctx context.Context, anchor *types.CheckpointAnchor
 		case <-s.wake: // A peer may have become live.
 		case result := <-results:
 			openCount--
-			selector.openCounts[result.key]--
+			selector.openCounts[result.server.Key]--
 			missing = append(missing, result.missing...)
 			if result.err != nil {
-				selector.hasFailed[result.key] = true
-				s.handleFailure(result.key, result.err)
+				selector.hasFailed[result.server.Key] = true
+				s.handleFailure(result.server, result.err)
 			}
 		}
 	}
@@ -94,28 +94,31 @@ type serverSelector struct {
 
 // selectServer returns the peer with the fewest open requests, if it may take another. Peers that are
 // joining too have only some chunks, so they are asked only if no other is left.
-func (s *serverSelector) selectServer(statuses []wire.PeerStatus) (types.EdKey, bool) {
+func (s *serverSelector) selectServer(statuses []wire.PeerStatus) *wire.PeerStatus {
 	statuses = slices.DeleteFunc(statuses, func(status wire.PeerStatus) bool { return s.hasFailed[status.Key] })
 	candidates, joining := partitionByHead(statuses, s.anchorSlot)
 	if len(candidates) == 0 {
 		candidates = joining
 	}
 	if len(candidates) == 0 {
-		return types.EdKey{}, false
+		return nil
 	}
 	best := slices.MinFunc(candidates, func(a, b wire.PeerStatus) int { return s.openCounts[a.Key] - s.openCounts[b.Key] })
-	return best.Key, s.openCounts[best.Key] < maxChunkRequestsPerPeer
+	if s.openCounts[best.Key] == maxChunkRequestsPerPeer {
+		return nil
+	}
+	return &best
 }
 
 // chunkResult is the outcome of one request. missing has the indices that it did not deliver.
 type chunkResult struct {
-	key     types.EdKey
+	server  *wire.PeerStatus
 	missing []uint64
 	err     error
 }
 
-func (s *Syncer) fetchChunkBatch(ctx context.Context, key types.EdKey, current *download, indices []uint64) chunkResult {
-	err := s.peers.Request(ctx, key, wire.RequestChunks, &wire.ChunksRequest{StateRoot: current.stateRoot, Indices: indices}, func(chunk []byte) error {
+func (s *Syncer) fetchChunkBatch(ctx context.Context, server *wire.PeerStatus, current *download, indices []uint64) chunkResult {
+	err := s.peers.Request(ctx, server.Key, wire.RequestChunks, &wire.ChunksRequest{StateRoot: current.stateRoot, Indices: indices}, func(chunk []byte) error {
 		if len(indices) == 0 {
 			return types.Reject("REQ-CHUNKS-1", types.CodeWrongChunk, "the response has more chunks than the request")
 		}
@@ -123,7 +126,7 @@ func (s *Syncer) fetchChunkBatch(ctx context.Context, key types.EdKey, current *
 		if err := proof.VerifyChunk(current.manifest, index, chunk); err != nil {
 			return err
 		}
-		s.node.CheckFatal(s.store.PutDownloadedChunk(current.manifest, index, chunk))
+		s.node.ExitOnError(s.store.PutDownloadedChunk(current.manifest, index, chunk))
 		s.storeChunk(current, index, chunk)
 		indices = indices[1:]
 		return nil
@@ -131,7 +134,7 @@ func (s *Syncer) fetchChunkBatch(ctx context.Context, key types.EdKey, current *
 	if err == nil && len(indices) > 0 {
 		err = errors.New("the response ended before its last chunk")
 	}
-	return chunkResult{key, indices, err}
+	return chunkResult{server, indices, err}
 }
 
 func (s *Syncer) storeChunk(current *download, index int, chunk []byte) {

@@ -33,7 +33,7 @@ type chunkServers struct {
 	requested map[types.EdKey]int
 }
 
-func (c *chunkServers) CheckFatal(err error) { testchain.Check(c.t, err) }
+func (c *chunkServers) ExitOnError(err error) { testchain.Check(c.t, err) }
 
 func (c *chunkServers) ListStatuses() []wire.PeerStatus { return slices.Clone(c.statuses) }
 

@@ -1,29 +1,96 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/proof"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
-	maxFollowersPerFetch = 64
-	// maxFetchRestarts bounds how often a peer may leave the chain that it was sending.
-	maxFetchRestarts = 4
+	slowFetchDivisor    = 6
+	minSlowFetchTimeout = 500 * time.Millisecond
 )
 
-// requestOne returns the one value of a response.
-func requestOne[T any](ctx context.Context, peers Peers, key types.EdKey, kind uint8, request any) (value *T, err error) {
-	err = peers.Request(ctx, key, kind, request, func(payload []byte) (err error) {
-		value, err = types.Decode[T](payload)
-		if err != nil {
-			return err
+var errSlow = errors.New("the fetch, or an earlier one from this member, is slow")
+
+// fetch is a sequence of requests to one peer. It has its own goroutine, so that it can be left behind
+// when it is slow (SYNC-FETCH-3).
+type fetch struct {
+	*Syncer
+	ctx    context.Context
+	status *wire.PeerStatus
+	// waitingSince is when the fetch last began to wait for the peer, or nil while it works.
+	waitingSince atomic.Pointer[time.Time]
+	hasImported  bool
+}
+
+// runFetch runs work and handles its failure. If it returns errSlow, work may still be running.
+func (s *Syncer) runFetch(ctx context.Context, status *wire.PeerStatus, work func(*fetch) error) error {
+	if !s.reputation.mayFetch(status) {
+		return errSlow
+	}
+	current, done := &fetch{Syncer: s, ctx: ctx, status: status}, make(chan error, 1)
+	s.fetches.Go(func() {
+		err := work(current)
+		if current.hasImported {
+			s.deliveringCount.Add(-1)
 		}
-		return wire.ErrEnough
+		s.handleFailure(status, err)
+		done <- err
+	})
+	timeout := max(s.slotDuration/slowFetchDivisor, minSlowFetchTimeout)
+	if state, _ := s.node.GetSyncState(); state == StateReady && s.reputation.wasSlow(status) {
+		timeout = 0
+	}
+	for remaining := timeout; remaining > 0; remaining = timeout - current.measureSilence() {
+		select {
+		case err := <-done:
+			return err
+		case <-time.After(remaining):
+		}
+	}
+	s.reputation.setSlow(status, true)
+	s.fetches.Go(func() {
+		<-done
+		s.reputation.setSlow(status, false)
+		s.Wake()
+	})
+	return errSlow
+}
+
+func (f *fetch) measureSilence() time.Duration {
+	since := f.waitingSince.Load()
+	if since == nil {
+		return 0
+	}
+	return time.Since(*since)
+}
+
+func (f *fetch) sendRequest(kind uint8, request any, receive func(payload []byte) error) error {
+	f.waitingSince.Store(new(time.Now()))
+	defer f.waitingSince.Store(nil)
+	return f.peers.Request(f.ctx, f.status.Key, kind, request, func(payload []byte) error {
+		f.waitingSince.Store(nil)
+		err := receive(payload)
+		f.waitingSince.Store(new(time.Now()))
+		return err
+	})
+}
+
+// requestOne returns the one value of a response.
+func requestOne[T any](f *fetch, kind uint8, request any) (value *T, err error) {
+	err = f.sendRequest(kind, request, func(payload []byte) (err error) {
+		value, err = types.Decode[T](payload)
+		return cmp.Or(err, wire.ErrEnough)
 	})
 	if err == nil && value == nil {
 		err = wire.ErrUnavailable
@@ -31,130 +98,95 @@ func requestOne[T any](ctx context.Context, peers Peers, key types.EdKey, kind u
 	return value, err
 }
 
-// fetchHandoffs requests handoffs until the node knows the set with setNumber.
-func (s *Syncer) fetchHandoffs(ctx context.Context, key types.EdKey, setNumber uint64) error {
-	for {
-		first := uint64(len(s.node.GetView().Handoffs))
-		if first >= setNumber {
-			return nil
+// fetchSetHistory returns the node's verified handoffs, extended by the peer's up to setNumber. It stores nothing.
+func (f *fetch) fetchSetHistory(setNumber uint64) (*proof.SetHistory, error) {
+	sets := inspect(f.Syncer, (*chain.Chain).GetSetHistory)
+	for first := sets.GetLatestNumber(); first < setNumber; first = sets.GetLatestNumber() {
+		f.setProgress("handoffs", first, setNumber)
+		handoffs, err := requestOne[types.Handoffs](f, wire.RequestHandoffs, &wire.HandoffsRequest{FirstSetNumber: first})
+		if err != nil {
+			return nil, err
 		}
-		s.setProgress("handoffs", first, setNumber)
-		handoffs, err := requestOne[types.Handoffs](ctx, s.peers, key, wire.RequestHandoffs, &wire.HandoffsRequest{FirstSetNumber: first})
+		if len(handoffs.Records) == 0 {
+			return nil, wire.ErrUnavailable
+		}
+		if err := sets.AddHandoffs(handoffs.Records[:min(uint64(len(handoffs.Records)), setNumber-first)]...); err != nil {
+			return nil, err
+		}
+	}
+	return &sets, nil
+}
+
+// fetchMissingHandoffs implements step 3 of PROOF-HANDOFF-2.
+func (f *fetch) fetchMissingHandoffs(setNumber uint64) error {
+	sets, err := f.fetchSetHistory(setNumber)
+	if err != nil {
+		return err
+	}
+	return f.storeHandoffs(sets)
+}
+
+func (f *fetch) storeHandoffs(sets *proof.SetHistory) error {
+	return f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddHandoffs(sets.GetHandoffs()...) })
+}
+
+// verifyRecord checks a peer's record against the finalized block, the clock and the pin. Only then does
+// it store the handoffs that the record needed.
+func (f *fetch) verifyRecord(record *types.FinalizedRecord, knownHeaders ...types.BlockHeader) error {
+	sets, err := f.fetchSetHistory(record.SetNumber)
+	if err != nil {
+		return err
+	}
+	if err := sets.VerifyRecordAt(record, f.node.GetTimeMs()); err != nil {
+		return err
+	}
+	if root, isPending := f.node.GetPendingPin(); isPending {
+		pinned, err := f.fetchHeader(root, append(knownHeaders, record.SourceHeader))
 		if err != nil {
 			return err
 		}
-		if len(handoffs.Records) == 0 {
-			return wire.ErrUnavailable
-		}
-		if actual := handoffs.Records[0].SetNumber; actual != first {
-			return types.Reject("REQ-HANDOFFS-1", types.CodeNotAHandoff, "the first set_number=%d, expected %d", actual, first)
-		}
-		if err := s.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddHandoffs(handoffs.Records...) }); err != nil {
-			return err
+		if err := sets.CheckPin(record, pinned); err != nil {
+			return fmt.Errorf("%w: %s", errPinMismatch, err.Error())
 		}
 	}
+	return f.storeHandoffs(sets)
+}
+
+func (f *fetch) fetchHeader(root types.Root, knownHeaders []types.BlockHeader) (*types.BlockHeader, error) {
+	if index := slices.IndexFunc(knownHeaders, func(header types.BlockHeader) bool { return header.ComputeRoot() == root }); index >= 0 {
+		return &knownHeaders[index], nil
+	}
+	if stored, err := f.store.GetHeader(root); err == nil {
+		return &stored.Header, nil
+	}
+	block, err := requestOne[types.SignedBlock](f, wire.RequestAncestors, &wire.AncestorsRequest{Root: root, Count: 1})
+	if err != nil {
+		return nil, err
+	}
+	if actual := block.Header.ComputeRoot(); actual != root {
+		return nil, types.Reject("REQ-BLOCKS-2", types.CodeWrongAncestor, "block_root=%#x, expected %#x", actual, root)
+	}
+	return &block.Header, nil
 }
 
 // fetchRecord implements SYNC-FETCH-1.
-func (s *Syncer) fetchRecord(ctx context.Context, status *wire.PeerStatus) error {
-	if !s.getNeed(status).Record {
+func (f *fetch) fetchRecord() error {
+	if !f.getNeed(f.status).Record {
 		return nil
 	}
-	record, err := requestOne[types.FinalizedRecord](ctx, s.peers, status.Key, wire.RequestRecord, nil)
+	record, err := requestOne[types.FinalizedRecord](f, wire.RequestRecord, nil)
 	if err != nil {
 		return err
 	}
-	if err := s.fetchHandoffs(ctx, status.Key, record.SetNumber); err != nil {
+	if err := f.verifyRecord(record); err != nil {
 		return err
 	}
-	return s.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddRecord(record) })
+	return f.node.UpdateChain(func(tree *chain.Chain) error { return tree.AddRecord(record, f.node.GetTimeMs()) })
 }
 
-// chainFetch is the state of SYNC-FETCH-2 with one peer.
-type chainFetch struct {
-	*Syncer
-	status              *wire.PeerStatus
-	startSlot, lastSlot uint64
-	locator             []types.Root
-	last                *types.BlockHeader
-	responseSize        int
-
-	restartCount, followerCount int
-	hasFailure, isOver          bool
-}
-
-func (s *Syncer) fetchChain(ctx context.Context, status *wire.PeerStatus) error {
-	fetch := &chainFetch{Syncer: s, status: status, startSlot: s.node.GetView().GetHead().Header.Slot}
-	for !fetch.isOver && s.getNeed(status).Blocks {
-		if fetch.last == nil {
-			fetch.lastSlot = inspect(s, func(tree *chain.Chain) uint64 {
-				source, _ := tree.GetWaitingSource()
-				return max(min(status.Head.Slot, uint64(max(tree.Verifier.GetSlotAt(s.node.GetTimeMs()), 0))+1), source.Slot)
-			})
-		}
-		fetch.locator, fetch.responseSize = s.node.GetView().BuildLocator(), 0
-		if fetch.last != nil {
-			fetch.locator = slices.Insert(fetch.locator, 0, fetch.last.ComputeRoot())
-		}
-		request := &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: fetch.locator}
-		if err := s.peers.Request(ctx, status.Key, wire.RequestBlocksAfter, request, fetch.receiveBlock); err != nil || fetch.responseSize == 0 {
-			return err
-		}
-	}
-	if fetch.hasFailure { // SYNC-FETCH-3: the search for a certificate runs at most once a slot.
-		s.attempts[status.Key] = time.Now().Add(s.slotDuration)
-	}
-	return nil
-}
-
-func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
-	f.responseSize++
-	isChild := f.last != nil && header.ParentRoot == f.last.ComputeRoot()
-	if f.responseSize > wire.MaxRequestBlocks || !isChild && (f.responseSize > 1 || !slices.Contains(f.locator, header.ParentRoot)) {
-		return types.Reject("REQ-BLOCKS-1", types.CodeWrongParent, "block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
-			f.responseSize, header.ParentRoot, wire.MaxRequestBlocks)
-	}
-	if !isChild {
-		f.restartCount++
-	}
-	f.last = header
-	return nil
-}
-
-func (f *chainFetch) receiveBlock(payload []byte) error {
-	block, err := types.Decode[types.SignedBlock](payload)
-	if err != nil {
+func (f *fetch) fetchAnnounced() error {
+	if err := f.fetchRecord(); err != nil && !errors.Is(err, wire.ErrUnavailable) {
 		return err
 	}
-	if err := f.checkSequence(&block.Header); err != nil {
-		return err
-	}
-	root := block.Header.ComputeRoot()
-	hasFailed := func(tree *chain.Chain) bool { return tree.GetFailure(root) != nil }
-	isKnownFailure := inspect(f.Syncer, hasFailed)
-	if !isKnownFailure {
-		err = f.node.ImportFetched(block)
-	}
-	switch code := types.GetCode(err); {
-	case isKnownFailure || err != nil && inspect(f.Syncer, hasFailed):
-		if !isKnownFailure {
-			f.followerCount++
-		}
-		state, _ := f.node.GetSyncState()
-		f.hasFailure, f.isOver = true, state == StateDiverged || f.followerCount > maxFollowersPerFetch
-	case err == nil:
-		f.importCount++
-		target := min(f.status.Head.Slot, types.MaxSlot)
-		f.setProgress("blocks", block.Header.Slot-min(f.startSlot, block.Header.Slot), target-min(f.startSlot, target))
-	case code == types.CodeFutureSlot || code == types.CodeUnknownParent || code == types.CodeFinalizedSlot:
-		f.isOver = true
-	case code != types.CodeDuplicate:
-		return err
-	}
-	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
-	f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts
-	if f.isOver {
-		return wire.ErrEnough
-	}
-	return nil
+	return f.fetchBlocks()
 }

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -11,50 +12,51 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// jump implements SYNC-JUMP-2 with the first anchor that a peer serves and that can be completed.
-func (s *Syncer) jump(ctx context.Context, statuses []wire.PeerStatus) {
+// syncFromCheckpoint implements SYNC-JUMP-2 with the first anchor that a peer serves and that can be completed.
+func (s *Syncer) syncFromCheckpoint(ctx context.Context, statuses []wire.PeerStatus, isReplayImpossible bool) {
 	defer s.download.Store(nil)
 	for index := range statuses {
-		key, headSlot := statuses[index].Key, s.node.GetView().GetHead().Header.Slot
-		if statuses[index].FinalizedBoundary <= headSlot {
+		if statuses[index].FinalizedHorizon <= s.node.GetView().FinalizedHorizon {
 			continue
 		}
-		anchor, err := s.fetchAnchor(ctx, key)
-		s.handleFailure(key, err)
-		if err != nil || anchor.GetAnchorHeader().Slot <= headSlot {
+		var anchor *types.CheckpointAnchor
+		err := s.runFetch(ctx, &statuses[index], func(f *fetch) (err error) {
+			anchor, err = f.fetchAnchor()
+			return err
+		})
+		if err != nil || !inspect(s, func(tree *chain.Chain) bool { return tree.CanJump(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
 		}
 		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "chunks", anchor.Manifest.GetChunkCount())
-		if block := s.fetchAnchorBlock(ctx, anchor); block != nil {
-			if data := s.fetchChunks(ctx, anchor); data != nil {
-				s.adoptAnchor(anchor, block, data)
-				return
-			}
+		block := s.fetchAnchorBlock(ctx, anchor)
+		if block == nil {
+			continue
+		}
+		data := s.fetchChunks(ctx, anchor)
+		if data != nil {
+			s.adoptAnchor(anchor, block, data, isReplayImpossible)
+			return
 		}
 	}
 }
 
-func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedBlock, data []byte) {
+func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedBlock, data []byte, isReplayImpossible bool) {
 	_ = s.node.UpdateChain(func(tree *chain.Chain) error {
-		hasJumped, err := tree.Jump(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data))
+		hasJumped, err := tree.Jump(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
 		if hasJumped {
-			s.importCount++
+			s.importCount.Add(1)
 		}
 		return err
 	})
-	s.node.CheckFatal(s.store.DeleteDownloadedChunks())
+	s.node.ExitOnError(s.store.DeleteDownloadedChunks())
 }
 
-func (s *Syncer) fetchAnchor(ctx context.Context, key types.EdKey) (*types.CheckpointAnchor, error) {
-	anchor, err := requestOne[types.CheckpointAnchor](ctx, s.peers, key, wire.RequestAnchor, nil)
+func (f *fetch) fetchAnchor() (*types.CheckpointAnchor, error) {
+	anchor, err := requestOne[types.CheckpointAnchor](f, wire.RequestAnchor, nil)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.fetchHandoffs(ctx, key, anchor.Record.SetNumber); err != nil {
-		return nil, err
-	}
-	sets := inspect(s, (*chain.Chain).GetSetHistory)
-	return anchor, sets.VerifyAnchor(anchor)
+	return anchor, cmp.Or(proof.VerifyAnchorState(&f.verifier.Config, anchor), f.verifyRecord(&anchor.Record, anchor.Headers...))
 }
 
 // partitionByHead separates the peers whose head has reached anchorSlot from those that are joining too.
@@ -72,14 +74,41 @@ func partitionByHead(statuses []wire.PeerStatus, anchorSlot uint64) (complete, j
 func (s *Syncer) fetchAnchorBlock(ctx context.Context, anchor *types.CheckpointAnchor) *types.SignedBlock {
 	request := &wire.AncestorsRequest{Root: anchor.GetAnchorHeader().ComputeRoot(), Count: 1}
 	for _, status := range slices.Concat(partitionByHead(s.listUsable(), anchor.GetAnchorHeader().Slot)) {
-		block, err := requestOne[types.SignedBlock](ctx, s.peers, status.Key, wire.RequestAncestors, request)
-		if err == nil {
-			err = proof.VerifyAnchorBlock(s.verifier, anchor, block)
-		}
-		s.handleFailure(status.Key, err)
+		var block *types.SignedBlock
+		err := s.runFetch(ctx, &status, func(f *fetch) (err error) {
+			block, err = requestOne[types.SignedBlock](f, wire.RequestAncestors, request)
+			if err != nil {
+				return err
+			}
+			return proof.VerifyAnchorBlock(s.verifier, anchor, block)
+		})
 		if err == nil {
 			return block
 		}
 	}
 	return nil
+}
+
+// AwaitPinnedHeader calls handle once a peer has supplied the pinned block's header, which a bundle
+// lacked. It must precede Run.
+func (s *Syncer) AwaitPinnedHeader(handle func(*types.BlockHeader)) { s.handlePinnedHeader = handle }
+
+func (s *Syncer) fetchPinnedHeader(ctx context.Context, status *wire.PeerStatus) {
+	if s.handlePinnedHeader == nil {
+		return
+	}
+	root, isPending := s.node.GetPendingPin()
+	if !isPending {
+		s.handlePinnedHeader = nil
+		return
+	}
+	var pinned *types.BlockHeader
+	err := s.runFetch(ctx, status, func(f *fetch) (err error) {
+		pinned, err = f.fetchHeader(root, nil)
+		return err
+	})
+	if err == nil {
+		s.handlePinnedHeader(pinned)
+		s.handlePinnedHeader = nil
+	}
 }

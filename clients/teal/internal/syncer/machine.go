@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -18,21 +19,28 @@ const (
 	StateSyncing State = iota
 	StateReady
 	StateDiverged
+	StateUpgradeRequired
 )
 
-func (s State) String() string { return [...]string{"syncing", "ready", "diverged"}[s] }
+// IsHalted reports whether the node cannot follow the chain, and only serves and forwards what it has.
+func (s State) IsHalted() bool { return s == StateDiverged || s == StateUpgradeRequired }
+
+func (s State) String() string {
+	return [...]string{"syncing", "ready", "diverged", "upgrade_required"}[s]
+}
 
 const (
-	maxHeadAgeSlots   = 2
-	maxTickGapSlots   = 4
-	proofTimeoutTicks = 4
-	maxReplaySlots    = 64
+	maxHeadAgeSlots      = 2
+	maxJustifiedAgeSlots = 4
+	maxTickGapSlots      = 4
+	proofTimeoutTicks    = 4
+	maxReplaySlots       = 64
 )
 
 // Need is what a peer's status calls for (SYNC-FETCH-1, SYNC-FETCH-2).
 type Need struct {
 	Record, Blocks bool
-	// IsHeadUnusable is true for a head that is in the future, failed or a follower.
+	// IsHeadUnusable is true for a head that is in the future, failed or a failed descendant.
 	IsHeadUnusable bool
 }
 
@@ -41,12 +49,12 @@ func (n Need) CallsForFetch() bool { return n.Record || n.Blocks }
 
 // GetNeed compares a status with the tree.
 func GetNeed(tree *chain.Chain, status *wire.Status, nowMs int64) (need Need) {
-	boundary := tree.GetFinalizedBoundary()
-	source, isWaiting := tree.GetWaitingSource()
-	if isWaiting {
-		boundary = max(boundary, tree.Verifier.GetBoundary(source.Slot))
+	horizon := tree.GetFinalizedHorizon()
+	if waiting := tree.GetWaitingRecord(); waiting != nil {
+		horizon = max(horizon, waiting.GetHorizon(&tree.Verifier.Config))
+		need.Blocks = status.FinalizedHorizon >= horizon && tree.GetFailure(waiting.GetSource().Root) == nil
 	}
-	need.Record, need.Blocks = status.FinalizedBoundary > boundary, isWaiting && status.FinalizedBoundary >= boundary && tree.GetFailure(source.Root) == nil
+	need.Record = status.FinalizedHorizon > horizon
 	if status.Head != tree.GetHead().Header {
 		root := status.Head.ComputeRoot()
 		need.IsHeadUnusable = tree.Verifier.IsFuture(status.Head.Slot, nowMs) && root != tree.Verifier.GenesisRoot || tree.GetFailure(root) != nil
@@ -57,30 +65,41 @@ func GetNeed(tree *chain.Chain, status *wire.Status, nowMs int64) (need Need) {
 
 // ShouldJump implements SYNC-JUMP-1. isReplayImpossible says that no peer served the next blocks.
 func ShouldJump(tree *chain.Chain, isReplayImpossible bool) bool {
-	source, isWaiting := tree.GetWaitingSource()
-	epochStart, head := tree.Verifier.GetEpochStart(source.Slot), &tree.GetHead().Header
-	return isWaiting && tree.GetDivergence() == nil && epochStart > head.Slot && (epochStart-head.Slot > maxReplaySlots || head.Height == 0 || isReplayImpossible)
+	waiting := tree.GetWaitingRecord()
+	if waiting == nil || tree.GetDivergence() != nil {
+		return false
+	}
+	epochStart, head := tree.Verifier.GetEpochStart(waiting.GetSource().Slot), &tree.GetHead().Header
+	if isReplayImpossible {
+		return epochStart > tree.GetFinalized().Header.Slot
+	}
+	return epochStart > head.Slot && (epochStart-head.Slot > maxReplaySlots || head.Height == 0)
 }
 
-// Round is the outcome of one round (SYNC-ROUND-1).
-type Round struct {
+// Pass is the outcome of one pass (SYNC-ROUND-1).
+type Pass struct {
 	IsConfigured bool
-	HasImported  bool
-	// SyncingSince is the start of the period of syncing in which the round started.
+	// HasImported is also true while an earlier fetch that has imported a block is open.
+	HasImported bool
+	// SyncingSince is the start of the period of syncing in which the pass started.
 	SyncingSince time.Time
-	// Delay is the time from the first status of this period of syncing to the round's start.
+	// Delay is the time from the first status of this period of syncing to the pass's start.
 	Delay time.Duration
-	// LiveCount counts the live peers. Of them, CompletedCount completed the round, FetchCount are
-	// in the rounds and still call for a fetch, and UnusableCount announce an unusable head.
-	LiveCount, CompletedCount, FetchCount, UnusableCount int
+	// CompletedMembers has the members of which a live peer completed the pass.
+	CompletedMembers map[uint64]bool
+	// SampledStake is that of the members with a live peer. Of it, UnusableStake announces only heads that
+	// this node cannot use, and AheadStake has a peer that calls for a fetch.
+	SampledStake, UnusableStake, AheadStake uint64
 }
 
 // Observation is what Machine needs to know of the node.
 type Observation struct {
-	ClockSlot         int64
-	Head              *types.BlockHeader
-	IsProofWaiting    bool
-	HighestSourceSlot uint64
+	ClockSlot        int64
+	Head             *types.BlockHeader
+	IsProofWaiting   bool
+	ProofSlots       chain.ProofSlots
+	FinalizedHorizon uint64
+	Voters           *committee.Committee
 	// IsIsolated is true if peers are configured and none is live.
 	IsIsolated bool
 }
@@ -89,11 +108,14 @@ type Observation struct {
 type Machine struct {
 	State State
 	// HasSynced is the store's record that this node has been synced before.
-	HasSynced    bool
-	LastTickSlot int64
-	SlotDuration time.Duration
-	// sourceSlots has the highest verified source.slot as of each recent tick, oldest first.
-	sourceSlots [proofTimeoutTicks + 1]uint64
+	HasSynced bool
+	// AssumesSynced waives the quarter of the stake until the node is first ready.
+	AssumesSynced bool
+	OwnMember     uint64
+	LastTickSlot  int64
+	SlotDuration  time.Duration
+	// proofSlots has the reach of the verified proofs as of each recent tick, oldest first.
+	proofSlots [proofTimeoutTicks + 1]chain.ProofSlots
 }
 
 // IsClockStep reports whether two readings of the clock slot meet SYNC-RETURN-1 (a).
@@ -103,34 +125,69 @@ func IsClockStep(lastTickSlot, clockSlot int64) bool {
 
 // HandleTick implements SYNC-RETURN-1. It returns the cause if the node has returned to syncing.
 func (m *Machine) HandleTick(observation Observation) (cause string) {
-	isNewProofDue := m.sourceSlots[1] > m.sourceSlots[0]
+	earlier, due := m.proofSlots[0], m.proofSlots[1]
+	earlierSlot := max(earlier.EpochSource, earlier.BlockHorizon)
 	switch {
 	case m.State != StateReady:
 	case IsClockStep(m.LastTickSlot, observation.ClockSlot):
 		cause = "the process was paused or the clock stepped"
 	case observation.IsIsolated:
 		cause = "no peer is live"
-	case isNewProofDue && observation.Head.JustifiedSlot < m.sourceSlots[1]:
+	case due.EpochSource > max(earlierSlot, observation.Head.JustifiedSlot), due.BlockHorizon > max(earlierSlot, observation.FinalizedHorizon):
 		cause = "the head is behind a finality proof"
 	}
 	if cause != "" {
 		m.State = StateSyncing
 	}
-	copy(m.sourceSlots[:], m.sourceSlots[1:])
-	m.LastTickSlot, m.sourceSlots[proofTimeoutTicks] = observation.ClockSlot, observation.HighestSourceSlot
+	copy(m.proofSlots[:], m.proofSlots[1:])
+	m.LastTickSlot, m.proofSlots[proofTimeoutTicks] = observation.ClockSlot, observation.ProofSlots
 	return cause
 }
 
-// HandleRound implements SYNC-ROUND-2 and reports whether the node has become ready.
-func (m *Machine) HandleRound(round Round, observation Observation) bool {
-	if m.State != StateSyncing || observation.IsProofWaiting || round.IsConfigured && round.CompletedCount == 0 || 2*round.UnusableCount > round.LiveCount {
-		return false
+// Verdict is the result of SYNC-ROUND-2.
+type Verdict int
+
+const (
+	// VerdictSyncing leaves the state as it is.
+	VerdictSyncing Verdict = iota
+	// VerdictLacksStake does too, but peers of further members would change that (NET-PEERS-6).
+	VerdictLacksStake
+	// VerdictReady means that the node has become ready.
+	VerdictReady
+)
+
+// HandlePass implements SYNC-ROUND-2.
+func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
+	if m.State != StateSyncing || observation.IsProofWaiting {
+		return VerdictSyncing
+	}
+	if 2*pass.UnusableStake > pass.SampledStake {
+		return VerdictLacksStake
+	}
+	if pass.IsConfigured && len(pass.CompletedMembers) == 0 {
+		return VerdictSyncing
 	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
-	isSettled := !round.HasImported && round.FetchCount == 0 && (!round.IsConfigured || round.Delay >= m.SlotDuration)
-	if !isRecent && (!isSettled || !m.HasSynced) {
-		return false
+	isCertified := isRecent && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxJustifiedAgeSlots
+	isSettled := m.HasSynced && !pass.HasImported
+	switch {
+	case isCertified:
+	case !isRecent && !isSettled, pass.IsConfigured && pass.Delay < m.SlotDuration:
+		return VerdictSyncing
+	case pass.IsConfigured && !m.AssumesSynced && !m.hasQuarter(pass, observation.Voters),
+		!isRecent && 3*pass.AheadStake >= observation.Voters.GetActiveStake():
+		return VerdictLacksStake
 	}
-	m.State, m.HasSynced, m.LastTickSlot = StateReady, true, observation.ClockSlot
-	return true
+	m.State, m.HasSynced, m.AssumesSynced, m.LastTickSlot = StateReady, true, false, observation.ClockSlot
+	return VerdictReady
+}
+
+func (m *Machine) hasQuarter(pass Pass, voters *committee.Committee) bool {
+	var stake uint64
+	for _, member := range voters.ListStakedMembers() {
+		if pass.CompletedMembers[member] || member == m.OwnMember && m.HasSynced {
+			stake += voters.GetMemberStake(member)
+		}
+	}
+	return 4*stake >= voters.GetActiveStake()
 }

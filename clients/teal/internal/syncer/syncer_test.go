@@ -18,24 +18,27 @@ type fixedStatusPeers struct {
 	statuses []wire.PeerStatus
 }
 
-func (fixedStatusPeers) IsConfigured() bool                { return true }
+func (*passRecorder) ArePeersConfigured() bool             { return true }
 func (p fixedStatusPeers) ListStatuses() []wire.PeerStatus { return slices.Clone(p.statuses) }
 
-type roundRecorder struct {
+type passRecorder struct {
 	Node
 	tree         *chain.Chain
 	syncingSince time.Time
-	rounds       []Round
+	passes       []Pass
 }
 
-func (*roundRecorder) GetTimeMs() int64                                    { return 0 }
-func (r *roundRecorder) GetView() *chain.View                              { return r.tree.GetView() }
-func (r *roundRecorder) GetSyncState() (State, time.Time)                  { return StateSyncing, r.syncingSince }
-func (r *roundRecorder) UpdateChain(update func(*chain.Chain) error) error { return update(r.tree) }
-func (r *roundRecorder) FinishRound(round Round)                           { r.rounds = append(r.rounds, round) }
+func (*passRecorder) GetTimeMs() int64                                    { return 0 }
+func (r *passRecorder) GetView() *chain.View                              { return r.tree.GetView() }
+func (r *passRecorder) GetSyncState() (State, time.Time)                  { return StateSyncing, r.syncingSince }
+func (r *passRecorder) UpdateChain(update func(*chain.Chain) error) error { return update(r.tree) }
+func (r *passRecorder) FinishPass(pass Pass) Verdict {
+	r.passes = append(r.passes, pass)
+	return VerdictSyncing
+}
 
-// SYNC-ROUND-4: a source's new status starts the round, and only the live peer can complete it.
-func TestOnlyStatusOfCurrentPeriodCompletesRound(t *testing.T) {
+// SYNC-ROUND-4: an unverified peer's new status starts the pass, and only the live peer can complete it.
+func TestOnlyStatusOfCurrentPeriodCompletesPass(t *testing.T) {
 	for receiveOffset, expectedCount := range map[time.Duration]int{-time.Millisecond: 0, time.Millisecond: 1} {
 		synctest.Test(t, func(t *testing.T) {
 			builder := testchain.New(t, 4, 1, 8)
@@ -43,15 +46,15 @@ func TestOnlyStatusOfCurrentPeriodCompletesRound(t *testing.T) {
 				Verifier: builder.Verifier, GenesisSet: builder.State.Core.Sets.Active, Store: chain.NewMemoryStore(),
 			}, builder.State, builder.Block)
 			testchain.Check(t, err)
-			node, status := &roundRecorder{tree: tree, syncingSince: time.Now()}, wire.Status{Head: tree.GetHead().Header}
+			node, status := &passRecorder{tree: tree, syncingSince: time.Now()}, wire.Status{Head: tree.GetHead().Header}
 			time.Sleep(time.Millisecond)
 			peers := fixedStatusPeers{statuses: []wire.PeerStatus{
 				{Status: status, Key: types.EdKey{1}, IsLive: true, ReceivedAt: node.syncingSince.Add(receiveOffset)},
 				{Status: status, Key: types.EdKey{2}, ReceivedAt: time.Now()},
 			}}
-			New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).runRoundAndWait(t.Context(), node.syncingSince)
-			if len(node.rounds) != 1 || node.rounds[0].CompletedCount != expectedCount {
-				t.Errorf("receive_offset=%s: rounds=%+v, expected one with CompletedCount=%d", receiveOffset, node.rounds, expectedCount)
+			New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler)).runPassAndWait(t.Context(), node.syncingSince)
+			if len(node.passes) != 1 || len(node.passes[0].CompletedMembers) != expectedCount {
+				t.Errorf("receive_offset=%s: passes=%+v, expected one with %d completed members", receiveOffset, node.passes, expectedCount)
 			}
 		})
 	}

@@ -4,7 +4,9 @@ package testchain
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 	blst "github.com/supranational/blst/bindings/go"
@@ -30,6 +32,16 @@ func Check(t testing.TB, err error) {
 	}
 }
 
+// WaitUntil polls isMet, and fails the test if it is still false after a minute.
+func WaitUntil(t testing.TB, description string, isMet func() bool) {
+	t.Helper()
+	for start := time.Now(); !isMet(); time.Sleep(time.Millisecond) {
+		if time.Since(start) > time.Minute {
+			t.Fatalf("timeout while waiting until %s", description)
+		}
+	}
+}
+
 // Builder extends one branch.
 type Builder struct {
 	Verifier *committee.Verifier
@@ -50,8 +62,8 @@ func (b *Builder) NewKey(name string) types.EdKey {
 	return key
 }
 
-// New returns a builder at the genesis of a network with 8-slot epochs.
-func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64) *Builder {
+// New returns a builder at the genesis of a network with 8-slot epochs, of version 1 unless edits change that.
+func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64, edits ...func(*types.Genesis)) *Builder {
 	b := &Builder{t: t, keys: map[types.EdKey]ed25519.PrivateKey{}, genesis: &types.Genesis{Config: types.Config{
 		GenesisTime: 1000, SlotDurationMs: 1000, SlotsPerEpoch: 8, SlotsPerCheckpoint: slotsPerCheckpoint, MaxTransfersPerBlock: maxTransfers, VoteSubnetCount: 2, IsDevelopment: true,
 	}}}
@@ -67,10 +79,16 @@ func New(t testing.TB, accountCount int, slotsPerCheckpoint, maxTransfers uint64
 		account := types.GenesisAccount{PublicKey: b.NewKey(fmt.Sprint(index)), Balance: InitialBalance, Member: index % MemberCount}
 		b.genesis.Accounts = append(b.genesis.Accounts, ssz.Encode(&account)...)
 	}
+	for _, edit := range edits {
+		edit(b.genesis)
+	}
 	b.State, b.Block = b.BuildGenesis()
 	b.Verifier = committee.NewVerifier(types.NewNetwork(b.genesis.Config, b.Block.Header.ComputeRoot()))
 	return b
 }
+
+// UseVersion2 is an edit for New.
+func UseVersion2(genesis *types.Genesis) { genesis.IsExtended, genesis.ProtocolVersion = true, 2 }
 
 // BuildGenesis returns a new copy of the genesis state and block.
 func (b *Builder) BuildGenesis() (*state.State, *types.SignedBlock) {
@@ -173,7 +191,9 @@ func (b *Builder) SignHeader(block *types.SignedBlock) {
 
 // Extend appends a block gap slots after the latest one and returns a copy as a node would receive it.
 func (b *Builder) Extend(gap uint64, candidates state.Candidates, transfers types.Transfers) *types.SignedBlock {
-	candidates.SelectTransfers = func(*state.State) types.Transfers { return append(types.Transfers(nil), transfers...) }
+	candidates.SelectTransfers = func(*state.State) types.HashedTransfers {
+		return types.HashedTransfers{Transfers: slices.Clone(transfers)}
+	}
 	block := b.State.BuildBlock(b.Verifier, b.Block.Header.ComputeRoot(), b.Block.Header.Slot+gap, &candidates, (*state.State).ComputeRoot)
 	b.SignHeader(block)
 	_, err := b.State.ApplyBlock(b.Verifier, block, state.Options{SkipSignatures: true})

@@ -16,6 +16,22 @@ type VoteData struct {
 	SetsRoot  Root
 }
 
+// IsFinalize reports whether the data is that of a finalize vote (SIGN-FINALIZE-1).
+func (d VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+
+// GetBlockSlot returns the slot that is compared with the clock.
+func (d VoteData) GetBlockSlot() uint64 {
+	if d.IsFinalize() {
+		return d.Slot - MaxSlot
+	}
+	return d.Slot
+}
+
+// ToFinalize returns the data of the finalize vote that follows a block vote.
+func (d VoteData) ToFinalize() VoteData {
+	return VoteData{MaxSlot + d.Slot, d.BlockRoot, Justified{d.Slot, d.BlockRoot}, d.SetsRoot}
+}
+
 // Vote is the object that a group signs.
 type Vote struct {
 	Data   VoteData
@@ -62,9 +78,11 @@ type BlockHeader struct {
 func (h *BlockHeader) ComputeRoot() Root { return ssz.ComputeRoot(h) }
 
 // Outranks reports whether the block's rank is better than other's (FC-HEAD-1).
-func (h *BlockHeader) Outranks(other *BlockHeader) bool {
-	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height),
-		cmp.Compare(h.Slot, other.Slot)) > 0
+func (h *BlockHeader) Outranks(other *BlockHeader) bool { return h.CompareRank(other) > 0 }
+
+// CompareRank orders blocks by ascending rank.
+func (h *BlockHeader) CompareRank(other *BlockHeader) int {
+	return cmp.Or(cmp.Compare(h.JustifiedSlot, other.JustifiedSlot), cmp.Compare(h.Height, other.Height), cmp.Compare(h.Slot, other.Slot))
 }
 
 // SignedBlockHeader is a header with its proposer's signature.
@@ -98,6 +116,24 @@ type BlockBody struct {
 	root              *Root
 }
 
+// HashedTransfers is a list of transfers of which some full parts at the start are already hashed.
+type HashedTransfers struct {
+	Transfers         Transfers
+	Hashes, PartRoots []Root
+}
+
+// HashRemainder extends Hashes and PartRoots to all the transfers.
+func (h *HashedTransfers) HashRemainder() {
+	remainder := h.Transfers[len(h.Hashes)*TransferSize:]
+	hashes := remainder.ComputeHashes()
+	h.Hashes, h.PartRoots = append(h.Hashes, hashes...), append(h.PartRoots, remainder.computePartRoots(hashes)...)
+}
+
+// SetTransfers gives the body completely hashed transfers.
+func (b *BlockBody) SetTransfers(hashed HashedTransfers) {
+	b.Transfers, b.hashes, b.partRoots = hashed.Transfers, hashed.Hashes, hashed.PartRoots
+}
+
 // GetTransferHashes returns the hash of each transfer. It is memoized: the body must not change
 // afterwards, and the first call must not be concurrent with another.
 func (b *BlockBody) GetTransferHashes() []Root {
@@ -110,12 +146,13 @@ func (b *BlockBody) GetTransferHashes() []Root {
 // GetRoot returns root(body). It is memoized like GetTransferHashes.
 func (b *BlockBody) GetRoot() Root {
 	if b.root == nil {
-		b.root = new(b.computeRoot(b.getPartRoots(), b.Transfers.Len()))
+		b.root = new(b.computeRoot(b.GetPartRoots(), b.Transfers.Len()))
 	}
 	return *b.root
 }
 
-func (b *BlockBody) getPartRoots() []Root {
+// GetPartRoots returns the root of each part. It is memoized like GetTransferHashes.
+func (b *BlockBody) GetPartRoots() []Root {
 	if b.partRoots == nil {
 		b.partRoots = b.Transfers.computePartRoots(b.GetTransferHashes())
 	}

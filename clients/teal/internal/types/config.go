@@ -55,5 +55,5 @@ func (c *Config) GetDuration(slotCount int64) time.Duration {
 	return time.Duration(slotCount*int64(c.SlotDurationMs)) * time.Millisecond
 }
 
-// GetMaxBlockBytes returns max_block_bytes.
-func (c *Config) GetMaxBlockBytes() int { return 129*int(c.MaxTransfersPerBlock) + 1_310_720 }
+// GetMaxBlockBytes returns the largest size of a valid block with transferCount transfers.
+func GetMaxBlockBytes(transferCount int) int { return (TransferSize+1)*transferCount + 1_310_720 }

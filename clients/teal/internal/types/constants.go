@@ -19,6 +19,9 @@ const (
 	MaxCertificateAge       = 32
 	ChunkElements           = 4096
 	ClockToleranceMs        = 500
+	MaxMissed               = 4
+	MaxProposerDraws        = 16
+	DefaultAccountAllowance = 16384
 )
 
 // Aliases of types.md.

@@ -1,6 +1,9 @@
 package types
 
-import "puddlewick.example/puddlewick/clients/teal/internal/merkle"
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+)
 
 // GenesisMember is a member bank at genesis.
 type GenesisMember struct {
@@ -62,4 +65,7 @@ type Genesis struct {
 	Groups     []GenesisGroup     `max:"32768"`
 	Validators []GenesisValidator `max:"1048576"`
 	Accounts   GenesisAccounts    `max:"268435456"`
+
+	IsExtended      ssz.Extension
+	ProtocolVersion Version
 }

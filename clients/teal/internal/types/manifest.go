@@ -22,20 +22,21 @@ type BlockManifest struct {
 
 // NewBlockManifest returns the manifest of block.
 func NewBlockManifest(block *SignedBlock) *BlockManifest {
-	manifest := &BlockManifest{Block: *block, TransferCount: uint64(block.Body.Transfers.Len()), PartRoots: block.Body.getPartRoots()}
+	manifest := &BlockManifest{Block: *block, TransferCount: uint64(block.Body.Transfers.Len()), PartRoots: block.Body.GetPartRoots()}
 	body := &manifest.Block.Body
 	body.Transfers, body.hashes, body.partRoots, body.root = nil, nil, nil, nil
 	return manifest
 }
 
-// CheckForm implements GOSSIP-MANIFEST-1. The other methods require that it passes.
-func (m *BlockManifest) CheckForm(config *Config) error {
+// CheckForm implements GOSSIP-MANIFEST-1 with minCount 1. A proposal may have no transfer. The other
+// methods require that it passes.
+func (m *BlockManifest) CheckForm(minCount uint64) error {
 	body, count := &m.Block.Body, m.TransferCount
-	if len(body.Transfers) > 0 || count < 1 || count > config.MaxTransfersPerBlock ||
+	if len(body.Transfers) > 0 || count < minCount || count > MaxTransfers ||
 		uint64(len(body.Results)) != count || uint64(len(m.PartRoots)) != (count+PartTransfers-1)/PartTransfers {
 		return Reject("GOSSIP-MANIFEST-1", CodeMalformedManifest,
-			"transfer_count=%d with %d transfers, %d results and %d part roots, expected 1..%d with no transfers, one result each and one root for each %d",
-			count, body.Transfers.Len(), len(body.Results), len(m.PartRoots), config.MaxTransfersPerBlock, PartTransfers)
+			"transfer_count=%d with %d transfers, %d results and %d part roots, expected %d..%d with no transfers, one result each and one root for each %d",
+			count, body.Transfers.Len(), len(body.Results), len(m.PartRoots), minCount, MaxTransfers, PartTransfers)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ type Network struct {
 	ConfigRoot  Root
 	GenesisRoot Root
 
-	BlockDomain, VoteDomain, RouteDomain, TransferDomain, OperationDomain, CredentialDomain Domain
+	BlockDomain, VoteDomain, RouteDomain, PreviewDomain, TransferDomain, OperationDomain, CredentialDomain Domain
 }
 
 // NewNetwork derives the signing domains of a chain.
@@ -33,6 +33,6 @@ func NewNetwork(config Config, genesisRoot Root) *Network {
 		Config: config, ConfigRoot: ssz.ComputeRoot(&config), GenesisRoot: genesisRoot,
 		BlockDomain: computeDomain("block"), VoteDomain: computeDomain("vote"), RouteDomain: computeDomain("route"),
 		TransferDomain: computeDomain("transfer"), OperationDomain: computeDomain("operation"),
-		CredentialDomain: computeDomain("credential"),
+		CredentialDomain: computeDomain("credential"), PreviewDomain: computeDomain("preview"),
 	}
 }

@@ -1,6 +1,6 @@
 package types
 
-// Kinds of Operation. The first six need the consortium's approval, the others one member's.
+// Kinds of Operation.
 const (
 	KindIssue uint8 = 1 + iota
 	KindRedeem
@@ -11,6 +11,9 @@ const (
 	KindOpenAccounts
 	KindRotateAccountKey
 	KindRevokeCredential
+	KindScheduleUpgrade
+	KindSetAccountAllowance
+	KindSetBlockLimit
 )
 
 // Operation is a governance action; Payload is the encoding of the type that Kind names.
@@ -23,7 +26,9 @@ type Operation struct {
 }
 
 // IsConsortium reports whether the operation uses the consortium's authority and nonce.
-func (o *Operation) IsConsortium() bool { return o.Kind <= KindRotateMemberKey }
+func (o *Operation) IsConsortium() bool {
+	return o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential
+}
 
 // Approval is one member's signature of an operation.
 type Approval struct {
@@ -91,3 +96,18 @@ type RotateAccountKey struct {
 
 // RevokeCredential is the payload of KindRevokeCredential.
 type RevokeCredential struct{ Serial uint64 }
+
+// ScheduleUpgrade is the payload of KindScheduleUpgrade.
+type ScheduleUpgrade struct {
+	Version Version
+	Epoch   uint64
+}
+
+// SetAccountAllowance is the payload of KindSetAccountAllowance.
+type SetAccountAllowance struct {
+	Member    uint64
+	Allowance uint64
+}
+
+// SetBlockLimit is the payload of KindSetBlockLimit.
+type SetBlockLimit struct{ BlockLimit uint64 }

@@ -26,6 +26,14 @@ type FinalizedRecord struct {
 // GetSource returns the finalized slot and root.
 func (r *FinalizedRecord) GetSource() Justified { return r.Proof.Data.Source }
 
+// GetHorizon returns the slot up to which the record fixes the chain (PROOF-KIND-1).
+func (r *FinalizedRecord) GetHorizon(config *Config) uint64 {
+	if r.Proof.Data.IsFinalize() {
+		return r.GetSource().Slot
+	}
+	return config.GetBoundary(r.GetSource().Slot)
+}
+
 // Handoffs lists the records that finalize consecutive set changes.
 type Handoffs struct {
 	Records []FinalizedRecord `max:"65536"`

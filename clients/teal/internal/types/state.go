@@ -1,5 +1,11 @@
 package types
 
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+)
+
 // Member is a member bank.
 type Member struct {
 	PublicKey EdKey
@@ -81,6 +87,39 @@ type StateCore struct {
 	Groups          []Group      `max:"32768"`
 	Participation   []uint64     `max:"32768"`
 	Revocations     []Revocation `max:"65536"`
+
+	IsExtended        ssz.Extension
+	UpgradeVersion    Version
+	UpgradeSlot       uint64
+	BlockLimit        uint64
+	Missed            []uint8  `max:"32768"`
+	AccountAllowances []uint64 `max:"256"`
+}
+
+// GetUpgrade returns the latest scheduled version, which is 1 in the base shape.
+func (c *StateCore) GetUpgrade() Upgrade {
+	if !c.IsExtended {
+		return Upgrade{Version: 1}
+	}
+	return Upgrade{c.UpgradeVersion, c.UpgradeSlot}
+}
+
+// GetBlockLimit returns the most transfers that a child block may have (STF-LIMIT-1).
+func (c *StateCore) GetBlockLimit(config *Config) int {
+	if !c.IsExtended {
+		return int(config.MaxTransfersPerBlock)
+	}
+	return int(c.BlockLimit)
+}
+
+// ScheduleUpgrade records upgrade, and first extends a core of the base shape (STF-EXTEND-1).
+func (c *StateCore) ScheduleUpgrade(config *Config, upgrade Upgrade) {
+	if !c.IsExtended {
+		c.IsExtended, c.BlockLimit = true, config.MaxTransfersPerBlock
+		c.Missed = make([]uint8, len(c.Groups))
+		c.AccountAllowances = slices.Repeat([]uint64{DefaultAccountAllowance}, len(c.Members))
+	}
+	c.UpgradeVersion, c.UpgradeSlot = upgrade.Version, upgrade.Slot
 }
 
 // IsActiveMember reports whether member exists and is active.

@@ -2,6 +2,7 @@ package vectors
 
 import (
 	"cmp"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/jsontext"
@@ -36,7 +37,7 @@ func (l *ledger) applyBlock(data []byte) error {
 	if err != nil {
 		return err
 	}
-	if err := state.CheckSigned(l.verifier, &l.block.Header, l.state.GetCommittee(), block); err != nil {
+	if err := state.CheckSigned(l.verifier, &l.block.Header, l.state.GetSchedule(), block); err != nil {
 		return err
 	}
 	if _, err := l.state.ApplyBlock(l.verifier, block, state.Options{ComputeRoot: (*state.State).ComputeRoot}); err != nil {
@@ -60,16 +61,36 @@ func runGenesis(in *input) (object, error) {
 	return output, nil
 }
 
-func runProposers(in *input) (object, error) {
+// openLedgerWithBlocks returns the state after the input's blocks.
+func openLedgerWithBlocks(in *input) (*ledger, error) {
 	current, err := openLedger(in)
+	for index := 0; err == nil && index < len(in.Blocks); index++ {
+		err = current.applyBlock(in.Blocks[index])
+	}
+	return current, err
+}
+
+func runProposers(in *input) (object, error) {
+	current, err := openLedgerWithBlocks(in)
 	if err != nil {
 		return nil, err
 	}
-	proposers := make([]jsontext.Uint, len(in.Slots))
+	schedule, genesisRoot := current.state.GetSchedule(), current.verifier.GenesisRoot
+	proposers, possible := make([]jsontext.Uint, len(in.Slots)), make([][]jsontext.Uint, len(in.Slots))
 	for index, slot := range in.Slots {
-		proposers[index] = jsontext.Uint(current.state.GetCommittee().GetProposer(current.verifier.GenesisRoot, uint64(slot)).GroupID)
+		proposers[index] = jsontext.Uint(schedule.GetProposer(genesisRoot, uint64(slot)).GroupID)
+		possible[index] = formatSet(schedule.ListPossibleProposers(genesisRoot, uint64(slot)))
 	}
-	return object{"proposers": proposers}, nil
+	return object{"proposers": proposers, "possible_proposers": possible}, nil
+}
+
+// formatSet returns the distinct values, ascending.
+func formatSet(values []uint64) []jsontext.Uint {
+	formatted := []jsontext.Uint{}
+	for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+		formatted = append(formatted, jsontext.Uint(value))
+	}
+	return formatted
 }
 
 func runTransition(in *input) (object, error) {
@@ -96,14 +117,9 @@ func runTransition(in *input) (object, error) {
 func runCredential(in *input) (object, error) {
 	credential, credentialErr := types.Decode[wire.SignedCredential](in.Credential)
 	subject, subjectErr := types.Decode[[32]byte](in.Subject)
-	current, err := openLedger(in)
+	current, err := openLedgerWithBlocks(in)
 	if err := cmp.Or(credentialErr, subjectErr, err); err != nil {
 		return nil, err
-	}
-	for _, data := range in.Blocks {
-		if err := current.applyBlock(data); err != nil {
-			return nil, err
-		}
 	}
 	return nil, wire.CheckCredential(current.verifier.Network, &current.state.Core, credential, uint8(in.Role), *subject, int64(in.NowMs))
 }
@@ -119,8 +135,7 @@ func runRecord(in *input) (object, error) {
 	if err := history.AddHandoffs(handoffs.Records...); err != nil {
 		return nil, err
 	}
-	_, err = history.VerifyRecord(record)
-	return nil, err
+	return nil, history.VerifyRecord(record)
 }
 
 func runBundle(in *input) (object, error) {

@@ -12,11 +12,12 @@ import (
 )
 
 type step struct {
-	ClockMs       *jsontext.Uint `json:"clock_ms"`
-	Propose       *jsontext.Uint
-	Block, Record *inputBytes
-	Topic         string
-	Data          inputBytes
+	ClockMs                          *jsontext.Uint `json:"clock_ms"`
+	Propose                          *jsontext.Uint
+	Block, Record, Certificate, Sets *inputBytes
+	Link, Frame                      jsontext.Uint
+	Topic                            string
+	Data                             inputBytes
 }
 
 // stepRunner is a ready node without peers or signers.
@@ -46,10 +47,14 @@ func runForkChoice(in *input) (object, error) {
 		}
 		runner.validator.Expire(runner.nowMs)
 		view := tree.GetView()
+		var highestSlot uint64
+		if view.HighestCertificate != nil {
+			highestSlot = view.HighestCertificate.Data.Slot
+		}
 		outputs[index] = object{
 			"result": result, "head": jsontext.FormatRoot(view.GetHead().Root), "finalized_root": jsontext.FormatRoot(view.GetFinalized().Root),
-			"finalized_boundary": jsontext.Uint(view.FinalizedBoundary), "checkpoint_root": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()),
-			"is_diverged": tree.GetDivergence() != nil,
+			"finalized_horizon": jsontext.Uint(view.FinalizedHorizon), "checkpoint_root": jsontext.FormatRoot(view.Checkpoint.ComputeRoot()),
+			"is_diverged": tree.GetDivergence() != nil, "is_upgrade_required": tree.IsUpgradeRequired(runner.nowMs), "highest_certificate_slot": jsontext.Uint(highestSlot),
 		}
 	}
 	return object{"steps": outputs}, nil
@@ -69,15 +74,18 @@ func (r *stepRunner) runStep(current *step) (string, error) {
 	case current.Record != nil:
 		record, err := types.Decode[types.FinalizedRecord](*current.Record)
 		if err == nil {
-			err = r.chain.AddRecord(record)
+			err = r.chain.AddRecord(record, r.nowMs)
 		}
+		return formatResult(err), err
+	case current.Certificate != nil:
+		err := r.addCertificate(*current.Certificate)
 		return formatResult(err), err
 	case current.Propose != nil:
 		return r.proposeBlock(uint64(*current.Propose))
 	case current.Topic != "":
 		return r.receiveGossip(current.Topic, current.Data)
 	}
-	return "", errors.New("the step has none of clock_ms, block, record, propose and topic")
+	return "", errors.New("the step has none of clock_ms, block, record, certificate, propose and topic")
 }
 
 func (r *stepRunner) proposeBlock(slot uint64) (string, error) {
@@ -86,8 +94,8 @@ func (r *stepRunner) proposeBlock(slot uint64) (string, error) {
 		return "none", nil
 	}
 	block, err := r.chain.BuildBlock(parent, slot, state.Candidates{})
-	if err != nil {
-		return "", err
+	if err != nil || block == nil {
+		return "none", err
 	}
 	var certificateSlot uint64
 	for _, certificate := range block.Body.Certificates {
@@ -111,4 +119,19 @@ func (r *stepRunner) receiveGossip(topic string, data []byte) (string, error) {
 		err = r.chain.Import(block, r.nowMs)
 	}
 	return "accept", err
+}
+
+func (r *stepRunner) addCertificate(data []byte) error {
+	certificate, err := types.Decode[types.Certificate](data)
+	if err != nil {
+		return err
+	}
+	voters := r.chain.GetView().FindVoters(&certificate.Data)
+	if voters == nil {
+		return types.Reject("FC-SETS-1", types.CodeUnknownSets, "sets_root=%#x is unknown or retired", certificate.Data.SetsRoot)
+	}
+	if err := r.chain.Verifier.VerifyCertificate(voters, certificate); err != nil {
+		return err
+	}
+	return r.chain.AddCertificate(certificate, voters, r.nowMs)
 }

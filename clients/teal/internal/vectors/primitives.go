@@ -27,11 +27,13 @@ var containers = func() map[string]reflect.Type {
 		types.OpenAccounts{}, types.RotateAccountKey{}, types.RevokeCredential{}, types.BlockHeader{}, types.SignedBlockHeader{},
 		types.BlockEvidence{}, types.VoteEvidence{}, types.BlockBody{}, types.SignedBlock{}, types.FinalityProof{}, types.SetDelta{},
 		types.FinalizedRecord{}, types.Handoffs{}, types.StateManifest{}, types.CheckpointAnchor{}, types.CheckpointBundle{},
-		wire.Credential{}, wire.SignedCredential{}, wire.Hello{}, wire.Status{}, wire.Goodbye{}, wire.PeerRecord{}, wire.PeerRecords{},
-		wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.ChunksRequest{}, wire.SubnetAggregate{},
+		wire.Credential{}, wire.SignedCredential{}, wire.Hello{}, wire.Status{}, wire.Goodbye{}, wire.PeerEntry{}, wire.PeerEntries{},
+		wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{}, wire.ChunksRequest{},
 		wire.RouteNode{}, wire.Route{}, wire.SignedRoute{}, wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{},
 		wire.BuildRequest{}, wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{},
-		types.BlockManifest{}, wire.PartSet{}, wire.BlockPart{},
+		types.BlockManifest{}, wire.PartSet{}, wire.BlockPart{}, wire.Preview{}, wire.SignedPreview{}, wire.Proposal{}, wire.SubmittedVote{},
+		wire.Certified{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{}, wire.MemberSum{}, wire.LinkState{},
+		types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

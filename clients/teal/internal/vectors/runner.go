@@ -53,7 +53,11 @@ type input struct {
 	PublicKeys                                   []inputBytes `json:"public_keys"`
 	Blocks                                       []inputBytes
 	NowMs                                        jsontext.Uint `json:"now_ms"`
-	Slot, Role                                   jsontext.Uint
+	Slot, Role, Member                           jsontext.Uint
+	NodeKey                                      inputBytes      `json:"node_key"`
+	NodeCount                                    jsontext.Uint   `json:"node_count"`
+	MemberCount                                  jsontext.Uint   `json:"member_count"`
+	LinkMembers                                  []jsontext.Uint `json:"link_members"`
 	Slots                                        []jsontext.Uint
 	IncludeState                                 bool `json:"include_state"`
 	Steps                                        []step
@@ -66,7 +70,7 @@ type input struct {
 var handlers = map[string]func(*input) (object, error){
 	"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer, "genesis": runGenesis,
 	"proposers": runProposers, "transition": runTransition, "credential": runCredential, "record": runRecord,
-	"bundle": runBundle, "fork_choice": runForkChoice,
+	"bundle": runBundle, "fork_choice": runForkChoice, "collector": runCollector, "grid": runGrid,
 }
 
 // RunCase returns the output for one line of input.

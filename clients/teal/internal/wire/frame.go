@@ -14,16 +14,50 @@ import (
 
 // Limits on the length field of a frame.
 const (
-	DefaultFrameLimit = 64 << 10
-	ProofFrameLimit   = 16 << 20
-	ChunkFrameLimit   = 294_913
-	PartFrameLimit    = 131_200
+	DefaultFrameLimit  = 64 << 10
+	ProofFrameLimit    = 16 << 20
+	ChunkFrameLimit    = 294_913
+	PartFrameLimit     = 131_200
+	EntriesFrameLimit  = 128 << 10
+	BatchFrameLimit    = 524_352
+	ProposalFrameLimit = 3 << 20
 )
 
-const frameHeaderSize = 5
+const (
+	// FrameHeaderSize is the size of a frame's length and kind.
+	FrameHeaderSize = 5
+	// maxEagerBytes is how much a reader allocates on the word of a length field.
+	maxEagerBytes = 2 << 20
+)
 
-// GetBlockFrameLimit returns the limit of a frame that has a block or transfers.
-func GetBlockFrameLimit(config *types.Config) int { return config.GetMaxBlockBytes() + 64 }
+// GetBlockFrameLimit returns the limit of a frame that has a requested block.
+func GetBlockFrameLimit() int { return types.GetMaxBlockBytes(types.MaxTransfers) + 64 }
+
+// GetDirectLimit is the limit function of an authenticated connection on the direct port.
+func GetDirectLimit(kind uint8) int {
+	switch kind {
+	case KindTransferBatch:
+		return BatchFrameLimit
+	case KindLinkState:
+		return EntriesFrameLimit
+	case KindProposalPart:
+		return PartFrameLimit
+	case KindConfirmRequest, KindPublishBlock:
+		return ProposalFrameLimit
+	}
+	return DefaultFrameLimit
+}
+
+// CheckUnknownKind returns nil for a kind that DIRECT-2 skips, and a rejection for one that belongs to
+// another kind of direct connection.
+func CheckUnknownKind(kind uint8) error {
+	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindSumRequest ||
+		kind == KindProposalPartRequest || kind == KindProposalPart || kind >= KindAttach && kind <= KindCertified
+	if isKnown {
+		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)
+	}
+	return nil
+}
 
 // GetDefaultLimit is the limit function of a stream whose frames are all small.
 func GetDefaultLimit(uint8) int { return DefaultFrameLimit }
@@ -42,7 +76,7 @@ func NewFrame(kind uint8, payload []byte) []byte { return NewFrameHead(kind, pay
 // NewFrameHead returns the start of a frame whose payload is prefix and tailSize further bytes, which
 // the caller writes without copying them.
 func NewFrameHead(kind uint8, prefix []byte, tailSize int) []byte {
-	head := binary.LittleEndian.AppendUint32(make([]byte, 0, frameHeaderSize+len(prefix)), uint32(1+len(prefix)+tailSize))
+	head := binary.LittleEndian.AppendUint32(make([]byte, 0, FrameHeaderSize+len(prefix)), uint32(1+len(prefix)+tailSize))
 	return append(append(head, kind), prefix...)
 }
 
@@ -59,13 +93,23 @@ func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, pay
 	if err != nil {
 		return 0, nil, err
 	}
-	payload = make([]byte, size)
-	return kind, payload, ReadPayload(reader, payload)
+	payload, err = ReadNewPayload(reader, size)
+	return kind, payload, err
+}
+
+// ReadNewPayload reads size bytes into a buffer that grows only as they arrive.
+func ReadNewPayload(reader io.Reader, size int) (payload []byte, err error) {
+	for err == nil && len(payload) < size {
+		grown := make([]byte, min(size, max(maxEagerBytes, 4*len(payload))))
+		err = ReadPayload(reader, grown[copy(grown, payload):])
+		payload = grown
+	}
+	return payload, err
 }
 
 // ReadFrameHeader is ReadFrame up to the payload, for a caller that has its own buffer.
 func ReadFrameHeader(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, payloadSize int, err error) {
-	var header [frameHeaderSize]byte
+	var header [FrameHeaderSize]byte
 	if _, err := io.ReadFull(reader, header[:4]); err != nil {
 		return 0, 0, err
 	}

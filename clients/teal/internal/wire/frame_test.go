@@ -9,7 +9,7 @@ import (
 )
 
 func TestOversizedFrameIsRefusedBeforeItsPayload(t *testing.T) {
-	header := NewFrame(KindStatus, make([]byte, DefaultFrameLimit))[:frameHeaderSize]
+	header := NewFrame(KindStatus, make([]byte, DefaultFrameLimit))[:FrameHeaderSize]
 	if _, _, err := ReadFrame(bytes.NewReader(header), GetDefaultLimit); types.GetCode(err) != types.CodeMalformed {
 		t.Errorf("error=%v, expected the code malformed", err)
 	}

@@ -1,31 +1,45 @@
 package wire
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
 // Frame kinds of a session, a part stream and the direct port.
 const (
-	KindHello           = 0
-	KindStatus          = 1
-	KindGoodbye         = 2
-	KindHave            = 3
-	KindPartRequest     = 4
-	KindBlockPart       = 5
-	KindTransferBatch   = 16
-	KindAttach          = 32
-	KindNodeStatus      = 33
-	KindOffer           = 34
-	KindVote            = 35
-	KindRoute           = 36
-	KindBuildRequest    = 37
-	KindBuildResponse   = 38
-	KindConfirmRequest  = 39
-	KindConfirmResponse = 40
-	KindPublishHeader   = 41
-	KindSeenVote        = 42
-	KindPublishBlock    = 43
+	KindHello               = 0
+	KindStatus              = 1
+	KindGoodbye             = 2
+	KindHave                = 3
+	KindPartRequest         = 4
+	KindBlockPart           = 5
+	KindHighestCertificate  = 6
+	KindTransferBatch       = 16
+	KindLinkState           = 17
+	KindPointVote           = 18
+	KindMemberSum           = 19
+	KindCertificate         = 20
+	KindCertificateRequest  = 21
+	KindSumRequest          = 22
+	KindProposalPartRequest = 24
+	KindProposalPart        = 25
+	KindAttach              = 32
+	KindNodeStatus          = 33
+	KindOffer               = 34
+	KindVote                = 35
+	KindRoute               = 36
+	KindBuildRequest        = 37
+	KindBuildResponse       = 38
+	KindConfirmRequest      = 39
+	KindConfirmResponse     = 40
+	KindPublishHeader       = 41
+	KindSeenVote            = 42
+	KindPublishBlock        = 43
+	KindCertified           = 44
 )
 
 // Frame kinds of a request.
@@ -38,6 +52,7 @@ const (
 	RequestAnchor
 	RequestChunks
 	RequestRoutes
+	RequestCertifiedBlocksAfter
 )
 
 // Frame kinds of a response.
@@ -55,6 +70,8 @@ const (
 	ReasonBadCredential
 	ReasonTooManyPeers
 	ReasonProtocolViolation
+	ReasonNotReady
+	ReasonNotNeeded
 )
 
 // Verdicts of a ConfirmResponse.
@@ -68,32 +85,47 @@ const (
 const (
 	MaxRequestBlocks = 64
 	MaxRequestChunks = 16
-	MaxPeerRecords   = 128
+	MaxPeerEntries   = 256
 )
 
 // Hello opens a session or a direct connection.
 type Hello struct {
-	GenesisRoot   types.Root
-	Config        types.Config
-	Credential    SignedCredential
-	Client        []byte `max:"64"`
-	PeerAddress   []byte `max:"128"`
-	DirectAddress []byte `max:"128"`
+	GenesisRoot    types.Root
+	Config         types.Config
+	Credential     SignedCredential
+	Client         []byte `max:"64"`
+	PeerAddress    []byte `max:"128"`
+	DirectAddress  []byte `max:"128"`
+	HighestVersion types.Version
+}
+
+// GetMember returns the member that the credential names.
+func (h *Hello) GetMember() uint64 { return h.Credential.Credential.Member }
+
+// ToPeerEntry returns the address book entry of the node with key that sent the Hello.
+func (h *Hello) ToPeerEntry(key types.EdKey) PeerEntry {
+	name, _, _ := bytes.Cut(h.Client, []byte("/"))
+	return PeerEntry{key, h.GetMember(), name, h.PeerAddress, h.DirectAddress}
 }
 
 // Status announces a node's clock and chain.
 type Status struct {
-	ClockMs           uint64
-	Head              types.BlockHeader
-	FinalizedBoundary uint64
-	EarliestSlot      uint64
-	IsReady           bool
+	ClockMs          uint64
+	Head             types.BlockHeader
+	FinalizedHorizon uint64
+	EarliestSlot     uint64
+	IsReady          bool
 }
 
 // Goodbye ends a session or a direct connection.
 type Goodbye struct {
 	Reason  uint8
 	Message []byte `max:"256"`
+}
+
+// Error lets a handler end its connection by returning the Goodbye to send.
+func (g *Goodbye) Error() string {
+	return fmt.Sprintf("goodbye with reason=%d: %q", g.Reason, g.Message)
 }
 
 // NewGoodbye returns a Goodbye with message cut to its limit.
@@ -117,16 +149,27 @@ type BlockPart struct {
 	Transfers types.Transfers `max:"1024"`
 }
 
-// PeerRecord is an entry of the address book.
-type PeerRecord struct {
-	PublicKey   types.EdKey
-	Member      uint64
-	PeerAddress []byte `max:"128"`
+// PeerEntry is an entry of the address book.
+type PeerEntry struct {
+	PublicKey     types.EdKey
+	Member        uint64
+	Client        []byte `max:"64"`
+	PeerAddress   []byte `max:"128"`
+	DirectAddress []byte `max:"128"`
 }
 
-// PeerRecords is the response of REQ-PEERS-1.
-type PeerRecords struct {
-	Records []PeerRecord `max:"128"`
+// PeerID names an entry. It includes the member, so that one member cannot speak for another's key.
+type PeerID struct {
+	Member uint64
+	Key    types.EdKey
+}
+
+// GetID returns the entry's index in the address book.
+func (e *PeerEntry) GetID() PeerID { return PeerID{e.Member, e.PublicKey} }
+
+// PeerEntries is the response of REQ-PEERS-1.
+type PeerEntries struct {
+	Entries []PeerEntry `max:"256"`
 }
 
 // BlocksAfterRequest is the request of REQ-BLOCKS-1.
@@ -148,12 +191,6 @@ type HandoffsRequest struct{ FirstSetNumber uint64 }
 type ChunksRequest struct {
 	StateRoot types.Root
 	Indices   []uint64 `max:"16"`
-}
-
-// SubnetAggregate is a message of the aggregate topic.
-type SubnetAggregate struct {
-	Subnet      uint64
-	Certificate types.Certificate
 }
 
 // RouteNode is a node through which a group proposes.
@@ -179,46 +216,29 @@ type SignedRoute struct {
 // TransferBatch carries transfers to a node of the proposer of Slot.
 type TransferBatch struct {
 	Slot      uint64
-	Transfers types.Transfers `max:"524288"`
-}
-
-// Attach names a signer's group.
-type Attach struct{ GroupID uint64 }
-
-// NodeStatus tells a signer whether the node is usable.
-type NodeStatus struct {
-	State         uint8
-	PeerClockMs   uint64
-	Head          types.BlockHeader
-	ProposalSlots []uint64 `max:"8"`
-}
-
-// Offer asks a signer to vote for a block.
-type Offer struct {
-	Header      types.BlockHeader
-	Data        types.VoteData
-	RecentRoots types.RecentRoots
-}
-
-// BuildRequest asks for an unsigned block.
-type BuildRequest struct{ Slot uint64 }
-
-// BuildResponse has the unsigned block, if there is one.
-type BuildResponse struct {
-	Slot   uint64
-	Blocks []types.SignedBlock `max:"1"`
-}
-
-// ConfirmRequest asks whether an unsigned block is valid.
-type ConfirmRequest struct{ Block types.SignedBlock }
-
-// ConfirmResponse answers a ConfirmRequest.
-type ConfirmResponse struct {
-	BlockRoot types.Root
-	Verdict   uint8
+	Transfers types.Transfers `max:"4096"`
 }
 
 // Headers is the response of the API's headers endpoint.
 type Headers struct {
 	Headers []types.SignedBlockHeader `max:"1024"`
+}
+
+// Preview announces full parts with which the block of Slot will begin (PART-PREVIEW-1).
+type Preview struct {
+	Slot      uint64
+	Sequence  uint64
+	PartRoots []types.Root `max:"512"`
+}
+
+// SignedPreview is a preview with its building node's signature.
+type SignedPreview struct {
+	Preview   Preview
+	PublicKey types.EdKey
+	Signature types.EdSignature
+}
+
+// HasNode reports whether the route names the node with key.
+func (r Route) HasNode(key types.EdKey) bool {
+	return slices.ContainsFunc(r.Nodes, func(node RouteNode) bool { return node.PublicKey == key })
 }

@@ -1,9 +1,10 @@
 package wire
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"slices"
+	"io"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -25,11 +26,15 @@ const (
 	PenaltyInvalid = 100
 )
 
-// PeerStatus is the latest status of a live peer or a source.
+// PeerStatus is the latest status of a live peer or an unverified peer.
 type PeerStatus struct {
 	Status
 	Key    types.EdKey
 	IsLive bool
+	// Member is authenticated only if IsLive.
+	Member uint64
+	// Certificate is the unverified one that followed the status (NET-STATUS-3), or nil.
+	Certificate *types.Certificate
 	// ReceivedAt is when the status arrived; ChangedAt is when its head or boundary last changed.
 	ReceivedAt, ChangedAt time.Time
 }
@@ -39,30 +44,15 @@ const liveSlots = 4
 
 // Update records a status that arrived at now.
 func (p *PeerStatus) Update(status *Status, now time.Time) {
-	if p.ChangedAt.IsZero() || status.Head != p.Head || status.FinalizedBoundary != p.FinalizedBoundary {
+	if p.ChangedAt.IsZero() || status.Head != p.Head || status.FinalizedHorizon != p.FinalizedHorizon {
 		p.ChangedAt = now
 	}
-	p.Status, p.ReceivedAt = *status, now
+	p.Status, p.ReceivedAt, p.Certificate = *status, now, nil
 }
 
 // IsRecent reports whether a status has arrived in the last 4 slots.
 func (p *PeerStatus) IsRecent(slotDuration time.Duration) bool {
 	return !p.ReceivedAt.IsZero() && time.Since(p.ReceivedAt) < liveSlots*slotDuration
-}
-
-// ComputePeerClockMs implements NET-STATUS-2.
-func ComputePeerClockMs(statuses []PeerStatus, ownClockMs int64) int64 {
-	var clocks []int64
-	for index := range statuses {
-		if status := &statuses[index]; status.IsLive {
-			clocks = append(clocks, int64(min(status.ClockMs, 1<<62))+time.Since(status.ReceivedAt).Milliseconds())
-		}
-	}
-	if len(clocks)%2 == 0 {
-		clocks = append(clocks, ownClockMs)
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2]
 }
 
 // CheckResponseKind returns nil for a data frame, and otherwise the error that ends the request.
@@ -76,4 +66,12 @@ func CheckResponseKind(kind uint8, payload []byte) error {
 		return types.Reject("NET-SCORE-1", types.CodeMalformed, "response kind=%d, expected 0..3", kind)
 	}
 	return fmt.Errorf("response kind=%d: %q", kind, TruncateText(string(payload)))
+}
+
+// ResponseWriter sends one data frame of a response, whose payload it reads from source.
+type ResponseWriter func(source io.Reader, size int) error
+
+// WriteBytes sends a data frame.
+func (w ResponseWriter) WriteBytes(payload []byte) error {
+	return w(bytes.NewReader(payload), len(payload))
 }

@@ -1,13 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
-	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -15,57 +15,14 @@ import (
 // maxBlockResponseBytes is the size after which a block response stops early (REQ-LIMIT-1).
 const maxBlockResponseBytes = 4 << 20
 
-// selectCredential presents the first credential that passes on the head state, or else the last.
-func (n *Node) selectCredential(credentials []wire.SignedCredential) {
-	var credential wire.SignedCredential
-	var err error
-	for _, credential = range credentials {
-		err = n.CheckCredential(&credential, wire.RoleNode, n.Key)
-		if err == nil {
-			break
-		}
-	}
-	if err != nil {
-		n.Logger.Warn("no credential of this node passes on its head state", "error", err)
-	}
-	n.hello.Store(&wire.Hello{
-		GenesisRoot: n.Network.GenesisRoot, Config: n.Network.Config, Credential: credential, Client: []byte(n.Client[:min(len(n.Client), 64)]),
-		PeerAddress: []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.Port)), DirectAddress: []byte(joinAddress(n.Options.AdvertiseAddress, n.Options.DirectPort)),
-	})
-}
-
-// GetHello returns the node's Hello.
-func (n *Node) GetHello() *wire.Hello { return n.hello.Load() }
-
-// GetStatus implements p2p.Handler.
-func (n *Node) GetStatus() *wire.Status {
-	snapshot := n.snapshot.Load()
-	_, boundary := snapshot.GetReportedFinality()
-	return &wire.Status{
-		ClockMs: uint64(n.GetTimeMs()), Head: snapshot.GetHead().Header, FinalizedBoundary: boundary,
-		EarliestSlot: n.store.GetEarliestSlot(), IsReady: snapshot.State == syncer.StateReady,
-	}
-}
-
-// IsSyncing implements p2p.Handler.
-func (n *Node) IsSyncing() bool { return n.snapshot.Load().State == syncer.StateSyncing }
-
-// CheckCredential checks a credential against the head state.
-func (n *Node) CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error {
-	return wire.CheckCredential(n.Network, &n.snapshot.Load().HeadCore, credential, role, subject, n.GetTimeMs())
-}
-
-// HandleStatus implements p2p.Handler.
-func (n *Node) HandleStatus() { n.Syncer.Wake() }
-
 // responder answers one request from a snapshot.
 type responder struct {
 	*Node
 	*Snapshot
-	send func(payload []byte) error
+	send wire.ResponseWriter
 }
 
-func serveDecoded[T any](payload []byte, serve func(*T) error) error {
+func handleDecoded[T any](payload []byte, serve func(*T) error) error {
 	request, err := types.Decode[T](payload)
 	if err != nil {
 		return err
@@ -74,17 +31,19 @@ func serveDecoded[T any](payload []byte, serve func(*T) error) error {
 }
 
 // ServeRequest implements p2p.Handler.
-func (n *Node) ServeRequest(kind uint8, payload []byte, send func([]byte) error) (err error) {
-	r := responder{n, n.snapshot.Load(), send}
+func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.ResponseWriter) (err error) {
+	r := responder{h.node, h.node.snapshot.Load(), send}
 	switch {
+	case kind == wire.RequestCertifiedBlocksAfter:
+		err = handleDecoded(payload, r.serveCertifiedBlocksAfter)
 	case kind == wire.RequestBlocksAfter:
-		err = serveDecoded(payload, r.serveBlocksAfter)
+		err = handleDecoded(payload, r.serveBlocksAfter)
 	case kind == wire.RequestAncestors:
-		err = serveDecoded(payload, r.serveAncestors)
+		err = handleDecoded(payload, r.serveAncestors)
 	case kind == wire.RequestHandoffs:
-		err = serveDecoded(payload, r.serveHandoffs)
+		err = handleDecoded(payload, r.serveHandoffs)
 	case kind == wire.RequestChunks:
-		err = serveDecoded(payload, r.serveChunks)
+		err = handleDecoded(payload, r.serveChunks)
 	case kind == wire.RequestRecord && len(payload) == 0:
 		err = r.serveRecord()
 	case kind == wire.RequestAnchor && len(payload) == 0:
@@ -111,17 +70,18 @@ func checkBlockCount(count uint64) error {
 // A block that is missing ends the response, and makes it unavailable if it is the first.
 func (r responder) sendBlocks(root types.Root, getNext func(sent *types.BlockHeader, sentCount int) (types.Root, bool)) error {
 	for sentCount, size, hasNext := 0, 0, true; hasNext && size < maxBlockResponseBytes; {
-		header, data, err := r.store.GetEncodedBlock(root)
+		block, err := r.store.OpenBlock(root)
 		if errors.Is(err, chain.ErrNotFound) && sentCount > 0 {
 			break
 		} else if err != nil {
 			return err
 		}
-		if err := r.send(data); err != nil {
+		err = r.send(block, block.Size)
+		if err := cmp.Or(err, block.Close()); err != nil {
 			return err
 		}
-		sentCount, size = sentCount+1, size+len(data)
-		root, hasNext = getNext(header, sentCount)
+		sentCount, size = sentCount+1, size+block.Size
+		root, hasNext = getNext(&block.Header, sentCount)
 	}
 	return nil
 }
@@ -165,6 +125,17 @@ func (r responder) serveBlocksAfter(request *wire.BlocksAfterRequest) error {
 	})
 }
 
+// serveCertifiedBlocksAfter answers from a view whose head is the highest certificate's block (REQ-BLOCKS-3).
+func (r responder) serveCertifiedBlocksAfter(request *wire.BlocksAfterRequest) error {
+	var view chain.View
+	r.Ledger.ReadChain(func(tree *chain.Chain, _ *Snapshot) { view.Entries = tree.ListCertifiedChain() })
+	if view.Entries == nil {
+		return cmp.Or(checkBlockCount(request.Count), chain.ErrNotFound)
+	}
+	r.Snapshot = &Snapshot{Reader: history.Reader{View: &view, Store: r.store, Config: r.Config}}
+	return r.serveBlocksAfter(request)
+}
+
 // serveAncestors implements REQ-BLOCKS-2.
 func (r responder) serveAncestors(request *wire.AncestorsRequest) error {
 	if err := checkBlockCount(request.Count); err != nil {
@@ -182,7 +153,7 @@ func (r responder) serveRecord() error {
 	if r.Record == nil || !r.IsPinned {
 		return chain.ErrNotFound
 	}
-	return r.send(ssz.Encode(r.Record))
+	return r.send.WriteBytes(ssz.Encode(r.Record))
 }
 
 func (r responder) serveAnchor() error {
@@ -190,7 +161,7 @@ func (r responder) serveAnchor() error {
 	if err != nil {
 		return err
 	}
-	return r.send(ssz.Encode(anchor))
+	return r.send.WriteBytes(ssz.Encode(anchor))
 }
 
 // serveHandoffs implements REQ-HANDOFFS-1.
@@ -203,7 +174,7 @@ func (r responder) serveHandoffs(request *wire.HandoffsRequest) error {
 			break
 		}
 	}
-	return r.send(ssz.Encode(&types.Handoffs{Records: records}))
+	return r.send.WriteBytes(ssz.Encode(&types.Handoffs{Records: records}))
 }
 
 // serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
@@ -228,7 +199,7 @@ func (r responder) serveChunks(request *wire.ChunksRequest) error {
 	for _, index := range request.Indices {
 		chunk, err := getChunk(int(index))
 		if err == nil {
-			err = r.send(chunk)
+			err = r.send.WriteBytes(chunk)
 		}
 		if err != nil {
 			return err
@@ -240,9 +211,9 @@ func (r responder) serveChunks(request *wire.ChunksRequest) error {
 // serveRoutes implements REQ-ROUTES-1.
 func (r responder) serveRoutes() error {
 	var routes []*wire.SignedRoute
-	r.runLocked(func() { routes = r.gossip.GetRoutes(uint64(max(r.GetClockSlot(), 0))) })
+	r.Ledger.read(func() { routes = r.Ledger.validator.GetRoutes(uint64(max(r.GetClockSlot(), 0))) })
 	for _, route := range routes[:min(len(routes), maxRoutesPerResponse)] {
-		if err := r.send(ssz.Encode(route)); err != nil {
+		if err := r.send.WriteBytes(ssz.Encode(route)); err != nil {
 			return err
 		}
 	}

@@ -1,8 +1,9 @@
 // Package direct implements the direct port (DIRECT-1, DIRECT-2): mutually authenticated TLS
-// connections for signers and forwarded transfers.
+// connections for signers, grid links and forwarded transfers.
 package direct
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/rand"
@@ -10,11 +11,14 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"math/big"
 	"net"
+	"net/netip"
+	"slices"
+	"strings"
 	"sync"
+	"syscall"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/connlimit"
@@ -23,42 +27,37 @@ import (
 )
 
 const (
-	applicationProtocol     = "puddlewick/1/direct"
-	handshakeTimeout        = 5 * time.Second
-	goodbyeTimeout          = time.Second
-	acceptRetryDelay        = 100 * time.Millisecond
-	maxHandshakes           = 512
-	maxConnections          = 1024
-	maxConnectionsPerMember = 256
+	applicationProtocol = "puddlewick/2/direct"
+	handshakeTimeout    = 5 * time.Second
+	acceptRetryDelay    = 100 * time.Millisecond
+	maxHandshakes       = 1024
+	// Limits of DIRECT-2 on inbound connections other than links.
+	maxOwnConnections     = 1024
+	maxMemberConnections  = 256
+	maxForeignConnections = 1024
 )
 
-// Handler is the node behind a Port.
+var errBlocked = errors.New("the key is blocked")
+
+// Handler is the node behind a Port. Only ServeDirect may block.
 type Handler interface {
 	GetHello() *wire.Hello
 	IsBlocked(key types.EdKey) bool
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
-	// ServeDirect reads an authenticated inbound connection until it fails. A RuleError is reported
-	// to the other side as a protocol violation.
+	// ServeDirect reads an authenticated inbound connection until it fails. The port then passes the
+	// error to CloseWithError.
 	ServeDirect(connection *Connection) error
-}
-
-// Connection is an authenticated connection.
-type Connection struct {
-	*tls.Conn
-	Key        types.EdKey
-	Credential wire.SignedCredential
-	port       *Port
-	isInbound  bool
 }
 
 // Port accepts and dials direct connections. It is safe for concurrent use.
 type Port struct {
-	network    *types.Network
-	handler    Handler
-	logger     *slog.Logger
-	tlsConfig  *tls.Config
-	listener   net.Listener
-	handshakes *connlimit.Set[*Connection]
+	network       *types.Network
+	handler       Handler
+	logger        *slog.Logger
+	versionWarner *wire.VersionWarner
+	tlsConfig     *tls.Config
+	listener      net.Listener
+	handshakes    *connlimit.Set[*Connection]
 
 	mutex       sync.Mutex
 	connections map[*Connection]struct{}
@@ -76,17 +75,20 @@ func Listen(address string, key ed25519.PrivateKey, network *types.Network, hand
 		return nil, fmt.Errorf("listen on the direct port: %w", err)
 	}
 	return &Port{
-		network: network, handler: handler, logger: logger, listener: listener,
+		network: network, handler: handler, logger: logger, listener: listener, versionWarner: wire.NewVersionWarner(&network.Config, logger),
 		handshakes: connlimit.New[*Connection](maxHandshakes), connections: map[*Connection]struct{}{},
 		tlsConfig: &tls.Config{
 			Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
 			MinVersion:   tls.VersionTLS13, NextProtos: []string{applicationProtocol}, ClientAuth: tls.RequireAnyClientCert,
-			SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+			CurvePreferences: []tls.CurveID{tls.X25519}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 			// There is no certificate authority: only the key matters, and performHandshake checks it.
 			InsecureSkipVerify: true,
 		},
 	}, nil
 }
+
+// GetAddress returns the address on which the port listens.
+func (p *Port) GetAddress() string { return p.listener.Addr().String() }
 
 // Serve accepts connections until Close.
 func (p *Port) Serve() {
@@ -99,46 +101,54 @@ func (p *Port) Serve() {
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		connection := &Connection{Conn: tls.Server(raw, p.tlsConfig), port: p, isInbound: true}
+		connection := &Connection{Conn: tls.Server(raw, p.tlsConfig), socket: raw.(*net.TCPConn), port: p, IsInbound: true}
 		p.handshakes.Put(connection, raw, false)
-		go p.serveConnection(connection)
+		go p.acceptConnection(connection)
 	}
 }
 
-func (p *Port) serveConnection(connection *Connection) {
-	defer connection.Close()
-	err := p.performHandshake(connection, nil)
-	p.handshakes.Remove(connection)
-	if err == nil {
-		err = p.handler.ServeDirect(connection)
+func (p *Port) acceptConnection(connection *Connection) {
+	defer p.handshakes.Remove(connection)
+	if err := p.performHandshake(connection, nil); err != nil {
+		connection.CloseWithError(err)
+		return
 	}
-	if types.IsRejection(err) {
-		connection.closeWithGoodbye(wire.NewGoodbye(wire.ReasonProtocolViolation, err.Error()))
-	}
-	p.logger.Debug("direct connection ended", "key", fmt.Sprintf("%#x", connection.Key), "error", err)
+	// A new goroutine does not keep the large stack that the handshake needed.
+	go func() { connection.CloseWithError(p.handler.ServeDirect(connection)) }()
 }
 
-// Dial connects to the node with the given key.
+// Dial connects to the node with the given key. It does not check that node's credential.
 func (p *Port) Dial(ctx context.Context, node wire.RouteNode) (*Connection, error) {
 	if p.handler.IsBlocked(node.PublicKey) {
 		return nil, errBlocked
 	}
-	raw, err := (&net.Dialer{Timeout: handshakeTimeout}).DialContext(ctx, "tcp", string(node.DirectAddress))
+	dialer := net.Dialer{Timeout: handshakeTimeout, Control: p.checkDialedAddress}
+	raw, err := dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
 	if err != nil {
 		return nil, err
 	}
-	connection := &Connection{Conn: tls.Client(raw, p.tlsConfig), port: p}
+	connection := &Connection{Conn: tls.Client(raw, p.tlsConfig), socket: raw.(*net.TCPConn), port: p}
+	defer context.AfterFunc(ctx, connection.Abort)()
 	if err := p.performHandshake(connection, &node.PublicKey); err != nil {
-		return nil, errors.Join(err, connection.Close())
+		connection.CloseWithError(err)
+		return nil, err
 	}
 	return connection, nil
 }
 
-var errBlocked = errors.New("the key is blocked")
+// checkDialedAddress sees the address after name resolution.
+func (p *Port) checkDialedAddress(_, address string, _ syscall.RawConn) error {
+	target, err := netip.ParseAddrPort(address)
+	if err == nil && !wire.IsDialable(p.handler.GetHello().DirectAddress, target.Addr()) {
+		return fmt.Errorf("address=%s is local to this machine or its link (FORWARD-2)", address)
+	}
+	return err
+}
 
 func (p *Port) performHandshake(connection *Connection, expectedKey *types.EdKey) error {
 	_ = connection.SetDeadline(time.Now().Add(handshakeTimeout))
 	if err := connection.Handshake(); err != nil {
+		p.reportVersionMismatch(connection, err)
 		return err
 	}
 	tlsState := connection.ConnectionState()
@@ -153,67 +163,87 @@ func (p *Port) performHandshake(connection *Connection, expectedKey *types.EdKey
 	if p.handler.IsBlocked(connection.Key) {
 		return errBlocked
 	}
-	if _, err := connection.Write(wire.EncodeFrame(wire.KindHello, p.handler.GetHello())); err != nil {
+	if err := p.exchangeHello(connection); err != nil {
 		return err
 	}
-	kind, payload, err := connection.ReadFrame(wire.GetDefaultLimit)
-	if err != nil {
-		return err
-	}
-	hello, err := types.Decode[wire.Hello](payload)
-	if err != nil || kind != wire.KindHello {
-		return types.Reject("DIRECT-1", types.CodeMalformed, "the first frame has kind=%d and size=%d, expected a Hello", kind, len(payload))
-	}
-	connection.Credential = hello.Credential
-	goodbye := wire.CheckNetwork(p.network, hello)
-	if goodbye == nil {
-		goodbye = p.checkCredential(connection)
-	}
-	if goodbye == nil {
-		goodbye = p.register(connection)
-	}
-	if goodbye != nil {
-		p.logger.Warn("direct connection is refused", "key", fmt.Sprintf("%#x", connection.Key), "cause", string(goodbye.Message))
-		connection.closeWithGoodbye(goodbye)
-		return errors.New(string(goodbye.Message))
-	}
+	p.registerConnection(connection)
 	return connection.SetDeadline(time.Time{})
 }
 
-// IsSigner reports whether the other side presented a signer's credential.
-func (c *Connection) IsSigner() bool { return c.Credential.Credential.Role == wire.RoleSigner }
+// reportVersionMismatch matches the text of err, because crypto/tls has no typed error for ALPN.
+func (p *Port) reportVersionMismatch(connection *Connection, err error) {
+	if !strings.Contains(err.Error(), "application protocol") {
+		return
+	}
+	address := connection.RemoteAddr().String()
+	if connection.IsInbound { // Its port differs with each attempt.
+		address, _, _ = net.SplitHostPort(address)
+	}
+	p.versionWarner.Warn(address)
+}
+
+func (p *Port) exchangeHello(connection *Connection) error {
+	if _, err := connection.Write(wire.EncodeFrame(wire.KindHello, p.handler.GetHello())); err != nil {
+		return err
+	}
+	kind, payload, err := wire.ReadFrame(connection, wire.GetDefaultLimit)
+	if err != nil {
+		return err
+	}
+	connection.Hello, err = types.Decode[wire.Hello](payload)
+	if err != nil || kind != wire.KindHello {
+		return types.Reject("DIRECT-1", types.CodeMalformed, "the first frame has kind=%d and size=%d, expected a Hello", kind, len(payload))
+	}
+	goodbye := wire.CheckNetwork(p.network, connection.Hello)
+	if goodbye == nil {
+		goodbye = p.checkCredential(connection)
+	}
+	if goodbye != nil {
+		p.logger.Warn("direct connection is refused", "key", fmt.Sprintf("%#x", connection.Key), "cause", string(goodbye.Message))
+		return goodbye
+	}
+	return nil
+}
 
 func (p *Port) checkCredential(connection *Connection) *wire.Goodbye {
-	if !connection.isInbound {
+	if !connection.IsInbound && !connection.isLink.Load() {
 		return nil
 	}
 	role := uint8(wire.RoleNode)
 	if connection.IsSigner() {
 		role = wire.RoleSigner
 	}
-	if err := p.handler.CheckCredential(&connection.Credential, role, connection.Key); err != nil {
+	if err := p.handler.CheckCredential(&connection.Hello.Credential, role, connection.Key); err != nil {
 		return wire.NewGoodbye(wire.ReasonBadCredential, string(types.GetCode(err)))
 	}
 	return nil
 }
 
-func (p *Port) register(connection *Connection) *wire.Goodbye {
+// registerConnection adds a connection. Past a limit of DIRECT-2, it closes the longest idle one of
+// the member that has the most. The own member has a limit to itself.
+func (p *Port) registerConnection(added *Connection) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	count, memberCount := 0, 0
+	added.noteActivity()
+	p.connections[added] = struct{}{}
+	ownMember := p.handler.GetHello().GetMember()
+	isOwn := added.Hello.GetMember() == ownMember
+	var largest []*Connection
+	byMember, total := map[uint64][]*Connection{}, 0
 	for other := range p.connections {
-		if other.isInbound && connection.isInbound {
-			count++
-			if other.Credential.Credential.Member == connection.Credential.Credential.Member {
-				memberCount++
+		if member := other.Hello.GetMember(); other.IsInbound && !other.isLink.Load() && (member == ownMember) == isOwn {
+			total++
+			byMember[member] = append(byMember[member], other)
+			if len(byMember[member]) > len(largest) {
+				largest = byMember[member]
 			}
 		}
 	}
-	if count >= maxConnections || memberCount >= maxConnectionsPerMember {
-		return wire.NewGoodbye(wire.ReasonTooManyPeers, fmt.Sprintf("direct connections=%d, %d of them of this member (DIRECT-2)", count, memberCount))
+	if isOwn && total > maxOwnConnections || !isOwn && (total > maxForeignConnections || len(largest) > maxMemberConnections) {
+		idle := slices.MinFunc(largest, func(a, b *Connection) int { return cmp.Compare(a.lastActivity.Load(), b.lastActivity.Load()) })
+		delete(p.connections, idle)
+		idle.SendGoodbye(wire.NewGoodbye(wire.ReasonTooManyPeers, "too many direct connections (DIRECT-2)"))
 	}
-	p.connections[connection] = struct{}{}
-	return nil
 }
 
 // CheckConnections closes the connections of blocked keys and checks the credentials that have
@@ -224,12 +254,9 @@ func (p *Port) CheckConnections(hasRegistryChanged bool, nowMs int64) {
 	for connection := range p.connections {
 		if p.handler.IsBlocked(connection.Key) {
 			connection.Abort()
-		} else if hasRegistryChanged || connection.Credential.Credential.IsExpired(nowMs) {
+		} else if hasRegistryChanged || connection.Hello.Credential.Credential.IsExpired(nowMs) {
 			if goodbye := p.checkCredential(connection); goodbye != nil {
-				go func() {
-					connection.writeGoodbye(goodbye)
-					connection.Abort()
-				}()
+				connection.SendGoodbye(goodbye)
 			}
 		}
 	}
@@ -243,51 +270,4 @@ func (p *Port) Close() error {
 		connection.Abort()
 	}
 	return p.listener.Close()
-}
-
-// ReadFrame reads one frame and turns a Goodbye into an error.
-func (c *Connection) ReadFrame(getLimit func(kind uint8) int) (kind uint8, payload []byte, err error) {
-	kind, size, err := wire.ReadFrameHeader(c.Conn, getLimit)
-	if err == nil {
-		payload, err = c.ReadPayload(kind, size)
-	}
-	return kind, payload, err
-}
-
-// ReadPayload is the rest of ReadFrame after wire.ReadFrameHeader.
-func (c *Connection) ReadPayload(kind uint8, size int) ([]byte, error) {
-	payload := make([]byte, size)
-	if err := wire.ReadPayload(c.Conn, payload); err != nil || kind != wire.KindGoodbye {
-		return payload, err
-	}
-	goodbye, err := types.Decode[wire.Goodbye](payload)
-	if err != nil {
-		return nil, err
-	}
-	return nil, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
-}
-
-func (c *Connection) writeGoodbye(goodbye *wire.Goodbye) {
-	_ = c.SetWriteDeadline(time.Now().Add(goodbyeTimeout))
-	_, _ = c.Write(wire.EncodeFrame(wire.KindGoodbye, goodbye))
-}
-
-// closeWithGoodbye reads on after the goodbye, because closing with unread data would discard it.
-func (c *Connection) closeWithGoodbye(goodbye *wire.Goodbye) {
-	c.writeGoodbye(goodbye)
-	_ = c.CloseWrite()
-	_ = c.SetReadDeadline(time.Now().Add(goodbyeTimeout))
-	_, _ = io.Copy(io.Discard, c.Conn)
-}
-
-// Abort makes the connection's reads and writes fail. It never blocks.
-func (c *Connection) Abort() { _ = c.NetConn().Close() }
-
-// Close releases the connection.
-func (c *Connection) Close() error {
-	c.port.mutex.Lock()
-	defer c.port.mutex.Unlock()
-	delete(c.port.connections, c)
-	c.Abort()
-	return nil
 }

@@ -1,0 +1,237 @@
+// Package addressbook keeps what a node has heard of other nodes (NET-PEERS-1). Its quotas are for
+// each member, so that no member can push out the others' entries.
+package addressbook
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	maxOwnConfirmed     = 256
+	maxForeignConfirmed = 64
+	maxFromReporter     = 256
+	maxUnconfirmed      = 2048
+	maxRequesterEntries = 64
+	entryBytes          = 512
+	// savedReporter stands for the reporters of the unconfirmed entries that were read at start-up.
+	savedReporter = types.MaxMembers
+)
+
+// Entry is an entry of the book. It is immutable.
+type Entry struct {
+	wire.PeerEntry
+	IsConfirmed bool
+
+	reporter  uint64
+	sequence  uint64
+	linkOrder [sha256.Size]byte
+}
+
+// Saved is the stored form of a book.
+type Saved struct {
+	Confirmed   []wire.PeerEntry `max:"65536"`
+	Unconfirmed []wire.PeerEntry `max:"65536"`
+}
+
+// Book is safe for concurrent use. It calls nothing while it holds its mutex.
+type Book struct {
+	ownKey    types.EdKey
+	ownMember uint64
+
+	mutex    sync.Mutex
+	entries  map[wire.PeerID]*Entry
+	sequence uint64
+	// version rises with each change of the contents.
+	version uint64
+}
+
+// New returns a book with the saved entries.
+func New(ownKey types.EdKey, ownMember uint64, saved Saved) *Book {
+	b := &Book{ownKey: ownKey, ownMember: ownMember, entries: map[wire.PeerID]*Entry{}}
+	for _, entry := range saved.Confirmed {
+		b.confirmEntry(entry)
+	}
+	b.AddUnconfirmed(savedReporter, saved.Unconfirmed)
+	return b
+}
+
+func (b *Book) isUsable(entry *wire.PeerEntry) bool {
+	return len(entry.PeerAddress) > 0 && entry.PublicKey != b.ownKey && entry.Member < types.MaxMembers
+}
+
+// putEntry stores an entry and reports whether that changed the contents.
+func (b *Book) putEntry(entry wire.PeerEntry, isConfirmed bool, reporter uint64) bool {
+	old := b.entries[entry.GetID()]
+	b.sequence++
+	b.entries[entry.GetID()] = &Entry{entry, isConfirmed, reporter, b.sequence, sha256.Sum256(slices.Concat(b.ownKey[:], entry.PublicKey[:]))}
+	if old != nil && old.IsConfirmed == isConfirmed && reflect.DeepEqual(old.PeerEntry, entry) {
+		return false
+	}
+	b.version++
+	return true
+}
+
+// AddFromHello confirms the entry of an authenticated node, whatever the book had for its key.
+func (b *Book) AddFromHello(entry wire.PeerEntry) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	maps.DeleteFunc(b.entries, func(id wire.PeerID, _ *Entry) bool { return id.Key == entry.PublicKey && id.Member != entry.Member })
+	b.confirmEntry(entry)
+}
+
+// AddFromLink confirms those of a LinkState's entries that are of the link's member.
+func (b *Book) AddFromLink(member uint64, entries []wire.PeerEntry) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, entry := range entries {
+		if entry.Member == member {
+			b.confirmEntry(entry)
+		}
+	}
+}
+
+func (b *Book) confirmEntry(entry wire.PeerEntry) {
+	if !b.isUsable(&entry) {
+		return
+	}
+	hasChanged := b.putEntry(entry, true, entry.Member)
+	if !hasChanged {
+		return
+	}
+	limit := maxForeignConfirmed
+	if entry.Member == b.ownMember {
+		limit = maxOwnConfirmed
+	}
+	if siblings := b.selectEntries(func(other *Entry) bool { return other.IsConfirmed && other.Member == entry.Member }); len(siblings) > limit {
+		delete(b.entries, slices.MinFunc(siblings, func(a, b *Entry) int { return cmp.Compare(a.sequence, b.sequence) }).GetID())
+	}
+}
+
+// AddUnconfirmed takes the entries that a node of reporter has listed.
+func (b *Book) AddUnconfirmed(reporter uint64, entries []wire.PeerEntry) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, entry := range entries {
+		if old := b.entries[entry.GetID()]; b.isUsable(&entry) && (old == nil || !old.IsConfirmed && !reflect.DeepEqual(old.PeerEntry, entry)) {
+			b.putEntry(entry, false, reporter)
+		}
+	}
+	unconfirmed := b.selectEntries(func(other *Entry) bool { return !other.IsConfirmed })
+	var byReporter [savedReporter + 1][]*Entry
+	for _, entry := range unconfirmed {
+		byReporter[entry.reporter] = append(byReporter[entry.reporter], entry)
+	}
+	for total := len(unconfirmed); total > maxUnconfirmed || len(byReporter[reporter]) > maxFromReporter; total-- {
+		largest := reporter
+		for other := range byReporter {
+			if len(byReporter[other]) > len(byReporter[largest]) {
+				largest = uint64(other)
+			}
+		}
+		delete(b.entries, byReporter[largest][0].GetID())
+		byReporter[largest] = byReporter[largest][1:]
+	}
+}
+
+// selectEntries returns the selected entries in random order.
+func (b *Book) selectEntries(isSelected func(*Entry) bool) (selected []*Entry) {
+	for _, entry := range b.entries {
+		if isSelected(entry) {
+			selected = append(selected, entry)
+		}
+	}
+	rand.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
+	return selected
+}
+
+// ListEntries returns all entries in random order.
+func (b *Book) ListEntries() []*Entry {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.selectEntries(func(*Entry) bool { return true })
+}
+
+// ListLinkCandidates returns each member's entries in the order of GRID-LINK-1.
+func (b *Book) ListLinkCandidates() map[uint64][]*Entry {
+	entries := b.ListEntries()
+	slices.SortFunc(entries, func(a, b *Entry) int { return bytes.Compare(a.linkOrder[:], b.linkOrder[:]) })
+	candidates := map[uint64][]*Entry{}
+	for _, isConfirmed := range []bool{true, false} {
+		for _, entry := range entries {
+			if entry.IsConfirmed == isConfirmed && len(entry.DirectAddress) > 0 {
+				candidates[entry.Member] = append(candidates[entry.Member], entry)
+			}
+		}
+	}
+	return candidates
+}
+
+// SampleConfirmed returns the response of REQ-PEERS-1 for a node of requester.
+func (b *Book) SampleConfirmed(requester uint64) *wire.PeerEntries {
+	var ranks [maxOwnConfirmed + 1][]wire.PeerEntry
+	counts := map[uint64]int{}
+	for _, entry := range b.ListEntries() {
+		if !entry.IsConfirmed {
+			continue
+		}
+		counts[entry.Member]++
+		if count := counts[entry.Member]; entry.Member != requester {
+			ranks[count] = append(ranks[count], entry.PeerEntry)
+		} else if count <= maxRequesterEntries {
+			ranks[0] = append(ranks[0], entry.PeerEntry)
+		}
+	}
+	entries := slices.Concat(ranks[:]...)
+	return &wire.PeerEntries{Entries: entries[:min(len(entries), wire.MaxPeerEntries)]}
+}
+
+// GetVersion returns a number that changes whenever the contents do.
+func (b *Book) GetVersion() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.version
+}
+
+// Export returns the stored form of the book.
+func (b *Book) Export() (saved Saved) {
+	for _, entry := range b.ListEntries() {
+		if entry.IsConfirmed {
+			saved.Confirmed = append(saved.Confirmed, entry.PeerEntry)
+		} else {
+			saved.Unconfirmed = append(saved.Unconfirmed, entry.PeerEntry)
+		}
+	}
+	return saved
+}
+
+// CountEntries returns the number of entries.
+func (b *Book) CountEntries() int {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return len(b.entries)
+}
+
+// Measure returns the approximate bytes of the book, and their limit.
+func (b *Book) Measure() (size, limit int) {
+	return b.CountEntries() * entryBytes, (maxOwnConfirmed + (types.MaxMembers-1)*maxForeignConfirmed + maxUnconfirmed) * entryBytes
+}
+
+// ListPeerAddresses returns the peer address of each entry with key.
+func (b *Book) ListPeerAddresses(key types.EdKey) (addresses []string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, entry := range b.selectEntries(func(entry *Entry) bool { return entry.PublicKey == key }) {
+		addresses = append(addresses, string(entry.PeerAddress))
+	}
+	return addresses
+}

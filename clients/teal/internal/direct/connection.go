@@ -1,0 +1,174 @@
+package direct
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	goodbyeTimeout = time.Second
+	// A connection is closed past this many unsent frames: a signer's by SERVE-8. A link may get one
+	// vote of each own group at once.
+	maxQueuedSignerFrames = 64
+	maxQueuedLinkFrames   = 2048
+	keepAliveProbeCount   = 3
+)
+
+// ReceivedGoodbye is the error of a read that found the other side's Goodbye.
+type ReceivedGoodbye struct{ wire.Goodbye }
+
+// Connection is an authenticated connection. One goroutine reads it and finally calls CloseWithError.
+// SendFrame, SendGoodbye and Abort never block and are safe for concurrent use.
+type Connection struct {
+	*tls.Conn
+	Key       types.EdKey
+	Hello     *wire.Hello
+	IsInbound bool
+
+	port         *Port
+	socket       *net.TCPConn
+	isLink       atomic.Bool
+	lastActivity atomic.Int64 // In Unix nanoseconds.
+
+	mutex                sync.Mutex // Guards the fields below.
+	queued               [][]byte
+	isWriting, isClosing bool
+}
+
+// IsSigner reports whether the other side dialled with a signer's credential.
+func (c *Connection) IsSigner() bool {
+	return c.IsInbound && c.Hello.Credential.Credential.Role == wire.RoleSigner
+}
+
+// GetPeerEntry describes the other side.
+func (c *Connection) GetPeerEntry() wire.PeerEntry { return c.Hello.ToPeerEntry(c.Key) }
+
+func (c *Connection) noteActivity() { c.lastActivity.Store(time.Now().UnixNano()) }
+
+// MakeLink checks the other side's credential from now on, exempts the connection from DIRECT-2, and
+// lets the kernel close it when data or a keepalive is unacknowledged for timeout.
+func (c *Connection) MakeLink(timeout time.Duration) error {
+	c.isLink.Store(true)
+	if !c.IsInbound {
+		if goodbye := c.port.checkCredential(c); goodbye != nil {
+			return goodbye
+		}
+	}
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: timeout, Interval: timeout / keepAliveProbeCount, Count: keepAliveProbeCount}
+	return errors.Join(c.socket.SetKeepAliveConfig(keepAlive), setUserTimeout(c.socket, timeout))
+}
+
+// ReadFrame reads one frame and turns a Goodbye into a *ReceivedGoodbye error.
+func (c *Connection) ReadFrame() (kind uint8, payload []byte, err error) {
+	kind, size, err := c.ReadFrameHeader()
+	if err == nil {
+		payload, err = c.ReadPayload(kind, size)
+	}
+	return kind, payload, err
+}
+
+// ReadFrameHeader is ReadFrame up to the payload.
+func (c *Connection) ReadFrameHeader() (kind uint8, payloadSize int, err error) {
+	defer c.noteActivity()
+	return wire.ReadFrameHeader(c.Conn, wire.GetDirectLimit)
+}
+
+// ReadPayload is the rest of ReadFrame after ReadFrameHeader.
+func (c *Connection) ReadPayload(kind uint8, size int) ([]byte, error) {
+	payload, err := wire.ReadNewPayload(c.Conn, size)
+	if err != nil || kind != wire.KindGoodbye {
+		return payload, err
+	}
+	goodbye, err := types.Decode[wire.Goodbye](payload)
+	if err != nil {
+		return nil, err
+	}
+	return nil, &ReceivedGoodbye{*goodbye}
+}
+
+// SendFrame queues an encoded frame, which must not change afterwards. An idle connection has no writing
+// goroutine, and frames that are queued together share one write.
+func (c *Connection) SendFrame(frame []byte) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.queueFrame(frame)
+}
+
+func (c *Connection) queueFrame(frame []byte) {
+	limit := maxQueuedSignerFrames
+	if c.isLink.Load() {
+		limit = maxQueuedLinkFrames
+	}
+	switch {
+	case c.isClosing:
+		return
+	case len(c.queued) == limit:
+		c.Abort()
+		return
+	}
+	c.queued = append(c.queued, frame)
+	if !c.isWriting {
+		c.isWriting = true
+		go c.writeQueued()
+	}
+}
+
+func (c *Connection) writeQueued() {
+	for {
+		c.mutex.Lock()
+		frames, isClosing := c.queued, c.isClosing
+		c.queued, c.isWriting = nil, len(frames) > 0
+		c.mutex.Unlock()
+		if len(frames) == 0 {
+			return
+		}
+		if _, err := c.Write(slices.Concat(frames...)); err != nil {
+			c.Abort()
+		} else if isClosing {
+			_ = c.CloseWrite()
+		}
+	}
+}
+
+// SendGoodbye queues the last frame. The other side has a second to close first, because closing with
+// unread data would discard the frame.
+func (c *Connection) SendGoodbye(goodbye *wire.Goodbye) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosing {
+		c.queueFrame(wire.EncodeFrame(wire.KindGoodbye, goodbye))
+		c.isClosing = true
+		time.AfterFunc(goodbyeTimeout, c.Abort)
+	}
+}
+
+// Abort makes the connection's reads and writes fail.
+func (c *Connection) Abort() { _ = c.socket.Close() }
+
+// CloseWithError releases the connection. If cause is a *wire.Goodbye or a rejection, it first tells
+// the other side, which may take a second.
+func (c *Connection) CloseWithError(cause error) {
+	goodbye, _ := errors.AsType[*wire.Goodbye](cause)
+	if types.IsRejection(cause) {
+		goodbye = wire.NewGoodbye(wire.ReasonProtocolViolation, cause.Error())
+	}
+	if goodbye != nil {
+		c.SendGoodbye(goodbye)
+		_, _ = io.Copy(io.Discard, c.Conn)
+	}
+	c.Abort()
+	c.port.logger.Debug("direct connection ended", "key", fmt.Sprintf("%#x", c.Key), "error", cause)
+	c.port.mutex.Lock()
+	defer c.port.mutex.Unlock()
+	delete(c.port.connections, c)
+}

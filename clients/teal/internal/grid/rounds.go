@@ -1,0 +1,308 @@
+package grid
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	maxAgeSlots  = 32
+	maxLeadSlots = 4
+	// An origin may name this many vote data with one data.slot (GRID-FRAME-3).
+	maxForeignRounds = 2
+	maxTrustedRounds = 8
+	// maxDeferredMessages bounds what a trusted member keeps in a round that has not started.
+	maxDeferredMessages = 2048
+	maxFramesPerSlot    = 1024
+)
+
+// round is everything that the node has for one vote data (GRID-ROUND-1).
+type round struct {
+	data types.VoteData
+	// voters is nil until the sets are known and the slot is not in the future. Messages wait in deferred.
+	voters   *committee.Committee
+	deferred []message
+	peers    map[*Origin]*roundPeer
+	// deadline is when advanceRound has work to do, or zero.
+	deadline time.Time
+
+	// ownVotes are the counted votes in the order of arrival. ownSum is their verified sum, or nil if stale.
+	ownVotes []*claim
+	ownSum   *claim
+	relays   []relay
+
+	flushCount                    int
+	hasUnflushedVotes, isRepaired bool
+	firstFlushAt, lastFlushAt     time.Time
+
+	claims                []*claim // In the order of arrival.
+	hasNewClaim, isPolled bool
+	repairedMembers       []uint64
+
+	certificate *wire.PointCertificate
+	level       certificateLevel
+	// requestsFrom starts the schedule of GRID-CERT-2, of which requestCount steps are done.
+	requestsFrom time.Time
+	requestCount int
+}
+
+// roundPeer is what one origin and this node have exchanged in a round.
+type roundPeer struct {
+	hasNamedRound, hasOpenRequest, wasAnswered, wasAsked bool
+	receivedLevel                                        certificateLevel
+	// nextSumSlot is the first clock slot in which a sum request is answered again.
+	nextSumSlot int64
+}
+
+type (
+	certificateRequest types.VoteData
+	sumRequest         types.VoteData
+)
+
+// message is a decoded frame or a signer's vote.
+type message struct {
+	origin *Origin
+	body   any
+}
+
+func (r *round) getPeer(origin *Origin) *roundPeer {
+	if r.peers[origin] == nil {
+		r.peers[origin] = new(roundPeer)
+	}
+	return r.peers[origin]
+}
+
+// readPeer is getPeer without an allocation for the many links that a round never involves.
+func (r *round) readPeer(origin *Origin) roundPeer {
+	if peer := r.peers[origin]; peer != nil {
+		return *peer
+	}
+	return roundPeer{}
+}
+
+func (r *round) isComplete() bool { return r.level == levelComplete }
+
+func (p *Pool) isExpired(data types.VoteData) bool {
+	return p.Verifier.IsOlderThan(data.GetBlockSlot(), maxAgeSlots, p.now.UnixMs)
+}
+
+func (p *Pool) openRound(data types.VoteData) *round {
+	current := p.roundsByData[data]
+	if current == nil {
+		current = &round{data: data, peers: map[*Origin]*roundPeer{}}
+		p.roundsByData[data] = current
+		p.rounds = append(p.rounds, current)
+	}
+	p.touchRound(current)
+	return current
+}
+
+// touchRound makes Handle advance a round before it returns.
+func (p *Pool) touchRound(current *round) { current.deadline = p.now.Monotonic }
+
+// decodeFrame returns the body of a frame of kind 18 to 22, its vote data, and whether it has a vote
+// without commit.
+func decodeFrame(kind uint8, payload []byte) (body any, data types.VoteData, hasPlain bool, err error) {
+	switch kind {
+	case wire.KindPointVote:
+		var decoded wire.PointVote
+		err = ssz.Decode(payload, &decoded)
+		return &decoded, decoded.Vote.Data, !decoded.Vote.Commit, err
+	case wire.KindMemberSum:
+		var decoded wire.MemberSum
+		err = ssz.Decode(payload, &decoded)
+		return &decoded, decoded.Votes.Data, decoded.Votes.Plain.Bits.Count() > 0, err
+	case wire.KindCertificate:
+		var decoded wire.PointCertificate
+		err = ssz.Decode(payload, &decoded)
+		return &decoded, decoded.Data, decoded.Plain.Bits.Count() > 0, err
+	}
+	err = ssz.Decode(payload, &data)
+	if kind == wire.KindCertificateRequest {
+		return certificateRequest(data), data, false, err
+	}
+	return sumRequest(data), data, false, err
+}
+
+func (e FrameReceived) applyTo(p *Pool) {
+	if e.Origin.isClosed {
+		return
+	}
+	if err := p.receiveFrame(e); err != nil {
+		p.banOrigin(e.Origin, err)
+	}
+}
+
+func (p *Pool) receiveFrame(frame FrameReceived) error {
+	origin := frame.Origin
+	origin.frameCount++
+	if origin.frameCount > maxFramesPerSlot && !p.isTrusted(origin) {
+		return types.Reject("GRID-BAN-1", types.CodeRateLimited, "more than %d frames in one slot", maxFramesPerSlot)
+	}
+	if frame.Kind == wire.KindLinkState {
+		linkState, err := wire.DecodeLinkState(frame.Payload)
+		if err == nil {
+			origin.Period = linkState.CollectorPeriod
+		}
+		return err
+	}
+	body, data, hasPlain, err := decodeFrame(frame.Kind, frame.Payload)
+	if err != nil {
+		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "%v", err)
+	}
+	origin.hasSentSum = origin.hasSentSum || frame.Kind == wire.KindMemberSum
+	return p.receiveMessage(message{origin, body}, data, hasPlain)
+}
+
+func (e VoteSubmitted) applyTo(p *Pool) {
+	if e.Origin.isClosed {
+		return
+	}
+	submitted := &e.Vote.Vote.Vote
+	if err := p.receiveMessage(message{e.Origin, e.Vote}, submitted.Data, !submitted.Commit); err != nil {
+		p.banOrigin(e.Origin, err)
+	}
+}
+
+// receiveMessage applies the checks that need no sets. Its error is a violation.
+func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bool) error {
+	slot := data.GetBlockSlot()
+	if data.IsFinalize() && (hasPlain || data.Source != types.Justified{Slot: slot, Root: data.BlockRoot}) {
+		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source than its block, or a vote without commit", slot)
+	}
+	lastSlot := p.getClockSlot() + maxLeadSlots
+	if p.isExpired(data) || lastSlot < 0 || slot > uint64(lastSlot) {
+		p.actions = append(p.actions, Drop{types.CodeWrongSlot})
+		return nil
+	}
+	// Another member decides what an own node relays, so that must not use up the own node's quota.
+	sum, isSum := received.body.(*wire.MemberSum)
+	isRelayed := isSum && p.isOwn(received.origin) && sum.Member != p.Self.Member
+	if isRelayed && p.roundsByData[data] == nil || !isRelayed && !p.mayNameRound(received.origin, data) {
+		p.actions = append(p.actions, Drop{types.CodeTooManyRounds})
+		return nil
+	}
+	current := p.openRound(data)
+	if !isRelayed {
+		current.getPeer(received.origin).hasNamedRound = true
+	}
+	if current.voters == nil {
+		p.deferMessage(current, received)
+		return nil
+	}
+	return p.dispatchMessage(current, received)
+}
+
+func (p *Pool) mayNameRound(origin *Origin, data types.VoteData) bool {
+	otherCount := 0
+	for _, other := range p.rounds {
+		if other.data.Slot == data.Slot && other.data != data && other.readPeer(origin).hasNamedRound {
+			otherCount++
+		}
+	}
+	return otherCount < maxForeignRounds || p.isTrusted(origin) && otherCount < maxTrustedRounds
+}
+
+func (r *round) isEmpty() bool {
+	return len(r.peers)+len(r.deferred)+len(r.ownVotes)+len(r.claims) == 0 && r.certificate == nil && r.requestsFrom.IsZero() && !r.isPolled
+}
+
+func (p *Pool) dropRounds(isObsolete func(*round) bool) {
+	p.rounds = slices.DeleteFunc(p.rounds, isObsolete)
+	maps.DeleteFunc(p.roundsByData, func(_ types.VoteData, current *round) bool { return isObsolete(current) })
+}
+
+// deferMessage keeps a message until its round starts. A correct foreign link's later message of a
+// kind supersedes its earlier one.
+func (p *Pool) deferMessage(current *round, received message) {
+	if !p.isTrusted(received.origin) {
+		current.deferred = slices.DeleteFunc(current.deferred, func(other message) bool {
+			return other.origin.Entry.PublicKey == received.origin.Entry.PublicKey && reflect.TypeOf(other.body) == reflect.TypeOf(received.body)
+		})
+	}
+	count, limit := 0, maxClaimsPerMember
+	if p.isTrusted(received.origin) {
+		limit = maxDeferredMessages
+	}
+	for _, other := range current.deferred {
+		if other.origin.Entry.Member == received.origin.Entry.Member {
+			count++
+		}
+	}
+	if count < limit {
+		current.deferred = append(current.deferred, received)
+	}
+}
+
+// dispatchMessage handles a message in a round that has started. Its error is a violation.
+func (p *Pool) dispatchMessage(current *round, received message) error {
+	switch body := received.body.(type) {
+	case *wire.SubmittedVote:
+		return p.receiveVote(current, received.origin, &body.Vote, body.IsCarrier)
+	case *wire.PointVote:
+		return p.receiveVote(current, received.origin, body, false)
+	case *wire.MemberSum:
+		return p.receiveSum(current, received.origin, body)
+	case *wire.PointCertificate:
+		return p.receiveCertificate(current, received.origin, body)
+	case certificateRequest:
+		p.receiveCertificateRequest(current, received.origin)
+	case sumRequest:
+		p.answerSumRequest(current, received.origin)
+	}
+	return nil
+}
+
+// startRound looks up the round's sets, and handles the deferred messages if it finds them.
+func (p *Pool) startRound(current *round) {
+	if slot := current.data.GetBlockSlot(); p.Verifier.IsFuture(slot, p.now.UnixMs) {
+		waitMs := p.Verifier.GetSlotStartMs(int64(slot)) - types.ClockToleranceMs - p.now.UnixMs
+		current.deadline = p.now.Monotonic.Add(time.Duration(waitMs) * time.Millisecond)
+		return
+	}
+	current.voters, current.deadline = p.chain.FindCommittee(&current.data), time.Time{}
+	if current.voters == nil {
+		return
+	}
+	messages := current.deferred
+	current.deferred = nil
+	for _, deferred := range messages {
+		if deferred.origin.isWithdrawn {
+			continue
+		}
+		if err := p.dispatchMessage(current, deferred); err != nil {
+			p.banOrigin(deferred.origin, err)
+		}
+	}
+}
+
+// advanceRound does what is due in a round and sets its next deadline.
+func (p *Pool) advanceRound(current *round) {
+	if current.voters == nil {
+		p.startRound(current)
+	}
+	if current.voters == nil {
+		return
+	}
+	if p.isDue(p.getFlushTime(current)) {
+		p.flushRound(current)
+	}
+	if current.hasNewClaim {
+		p.collectCertificate(current)
+	}
+	if p.isDue(p.getRepairTime(current)) {
+		current.isRepaired = true
+		p.sendSum(p.sumOwnVotes(current), p.selectLinks(p.isForeign)...)
+	}
+	for p.isDue(p.getRequestTime(current)) {
+		p.requestCertificate(current)
+	}
+	current.deadline = getEarlier(p.getFlushTime(current), getEarlier(p.getRepairTime(current), p.getRequestTime(current)))
+}

@@ -1,0 +1,91 @@
+package links
+
+import (
+	"context"
+	"slices"
+	"sort"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// selectNodes returns the nodes of a member to which this node should have links (GRID-LINK-1).
+func (m *Manager) selectNodes(member uint64) []*addressbook.Entry {
+	usable := slices.DeleteFunc(slices.Clone(m.candidates[member]), func(entry *addressbook.Entry) bool {
+		current := m.remotes[entry.GetID()]
+		return current.isBanned() || current.isBackingOff()
+	})
+	if member == m.OwnMember {
+		confirmedCount := sort.Search(len(usable), func(index int) bool { return !usable[index].IsConfirmed })
+		return usable[:min(len(usable), confirmedCount+maxUnconfirmedOwn)]
+	}
+	if len(usable) <= 2 {
+		return usable
+	}
+	second := slices.IndexFunc(usable, func(entry *addressbook.Entry) bool { return !slices.Equal(entry.Client, usable[0].Client) })
+	return []*addressbook.Entry{usable[0], usable[max(second, 1)]}
+}
+
+func (m *Manager) maintainLinks(ctx context.Context) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isSlotStart := m.isSlotStart
+	m.isSlotStart = false
+	if m.stakedMembers == nil {
+		return
+	}
+	if version := m.Book.GetVersion(); version != m.bookVersion {
+		m.bookVersion, m.candidates = version, m.Book.ListLinkCandidates()
+	}
+	linksByMember := map[uint64][]*link{m.OwnMember: nil}
+	for _, member := range m.stakedMembers {
+		linksByMember[member] = nil
+	}
+	for _, current := range m.remotes {
+		if current.link != nil {
+			linksByMember[current.member] = append(linksByMember[current.member], current.link)
+		}
+	}
+	for member, existing := range linksByMember {
+		var selected []*addressbook.Entry
+		if member == m.OwnMember || slices.Contains(m.stakedMembers, member) {
+			selected = m.selectNodes(member)
+		}
+		if len(existing) == 0 && isSlotStart {
+			selected = append(selected, m.takeNextInRotation(member)...)
+		}
+		m.applySelection(ctx, selected, existing)
+	}
+}
+
+// takeNextInRotation returns a member's next entry whatever its backoff, so that a healed partition is
+// found within a slot.
+func (m *Manager) takeNextInRotation(member uint64) []*addressbook.Entry {
+	entries := slices.DeleteFunc(slices.Clone(m.candidates[member]), func(entry *addressbook.Entry) bool { return m.remotes[entry.GetID()].isBanned() })
+	if len(entries) == 0 {
+		return nil
+	}
+	m.rotations[member]++
+	return entries[m.rotations[member]%len(entries):][:1]
+}
+
+// applySelection dials the selected nodes of one member. Once they all have links, it closes the
+// connections that it dialled to the others.
+func (m *Manager) applySelection(ctx context.Context, selected []*addressbook.Entry, existing []*link) {
+	hasAllLinks := true
+	for _, entry := range selected {
+		current := m.getRemote(entry.GetID())
+		hasAllLinks = hasAllLinks && current.hasLink()
+		if !current.hasLink() && !current.isDialing && m.checkAdmission(entry.GetID(), false) == nil {
+			current.isDialing = true
+			go m.dialNode(ctx, entry.PeerEntry, current)
+		}
+	}
+	for _, current := range existing {
+		isSelected := slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == current.origin.Entry.PublicKey })
+		if hasAllLinks && !isSelected && current.outbound != nil {
+			current.outbound.SendGoodbye(wire.NewGoodbye(wire.ReasonNotNeeded, "other nodes of this member are selected"))
+			m.detachConnection(current, current.outbound)
+		}
+	}
+}

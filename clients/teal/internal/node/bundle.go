@@ -1,0 +1,114 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/options"
+	"puddlewick.example/puddlewick/clients/teal/internal/proof"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	maxBundleBytes = 4 << 30 // An SSZ offset has 32 bits.
+	bundleTimeout  = 30 * time.Minute
+)
+
+// readBundle returns errors that omit a URL's user information and query, which may be secrets.
+func readBundle(ctx context.Context, location string) ([]byte, error) {
+	if !options.IsURL(location) {
+		return os.ReadFile(location)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	if err != nil {
+		return nil, errors.New("the URL does not parse")
+	}
+	data, err := downloadBundle(request)
+	if urlError, found := errors.AsType[*url.Error](err); found {
+		err = urlError.Err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("get %s: %w", &url.URL{Scheme: request.URL.Scheme, Host: request.URL.Host, Path: request.URL.Path}, err)
+	}
+	return data, nil
+}
+
+func downloadBundle(request *http.Request) ([]byte, error) {
+	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
+	}
+	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
+}
+
+// loadBundle implements SYNC-BUNDLE-1. It runs before the node starts, without the lock.
+func (l *Ledger) loadBundle(ctx context.Context) error {
+	n, head := l.node, l.GetView().GetHead().Header
+	if n.Options.CheckpointBundle == "" {
+		return nil
+	}
+	data, err := readBundle(ctx, n.Options.CheckpointBundle)
+	if err != nil && head.Height > 0 {
+		n.Logger.Warn("checkpoint-bundle is unreadable; the store does not need it", "error", err)
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("load checkpoint-bundle: %w", err)
+	}
+	bundle, err := types.Decode[types.CheckpointBundle](data)
+	if err != nil {
+		return fmt.Errorf("load checkpoint-bundle: %w", err)
+	}
+	if bundle.Anchor.GetAnchorHeader().Slot <= head.Slot {
+		return nil
+	}
+	root, isPinPending := l.GetPendingPin()
+	if !isPinPending {
+		return l.adoptBundle(bundle, nil)
+	}
+	for _, header := range append(slices.Clone(bundle.Anchor.Headers), bundle.Anchor.Record.SourceHeader, head) {
+		if header.ComputeRoot() == root {
+			return l.adoptBundle(bundle, &header)
+		}
+	}
+	n.Syncer.AwaitPinnedHeader(func(pinned *types.BlockHeader) { n.ExitOnError(l.adoptBundle(bundle, pinned)) })
+	return nil
+}
+
+// adoptBundle verifies a bundle, also against the pinned header unless that is nil, and syncs from it.
+func (l *Ledger) adoptBundle(bundle *types.CheckpointBundle, pinned *types.BlockHeader) error {
+	n, record := l.node, &bundle.Anchor.Record
+	err := l.UpdateChain(func(tree *chain.Chain) error {
+		sets := proof.NewSetHistory(n.verifier, tree.GenesisSet).WithKnownPoint(tree.GetFinalized().Header.Slot, tree.GetFinalizedState().GetCommittee())
+		chunks, err := sets.VerifyBundle(bundle)
+		if err == nil {
+			err = sets.VerifyRecordAt(record, n.GetTimeMs())
+		}
+		if err == nil && pinned != nil {
+			err = sets.CheckPin(record, pinned)
+		}
+		if err == nil {
+			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)
+		}
+		if err == nil {
+			_, err = tree.Jump(record, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks), false)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("load checkpoint-bundle: %w", err)
+	}
+	return nil
+}

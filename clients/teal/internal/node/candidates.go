@@ -1,0 +1,125 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/pool"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	// Forwarded transfers are verified after this fraction of a slot, or once there are this many: a
+	// signature costs a quarter as much in a large batch.
+	verifyDelayDivisor     = 6
+	maxUnverifiedTransfers = 2048
+	maxFailedSignatures    = 256
+)
+
+type memberSlot struct{ member, slot uint64 }
+
+// forwardedCounts is what one member's nodes have sent for one slot.
+type forwardedCounts struct{ takenCount, failedCount int }
+
+// unverifiedTransfers are those for one slot, each with the counts of the member that sent it.
+type unverifiedTransfers struct {
+	transfers types.Transfers
+	counts    []*forwardedCounts
+}
+
+// candidateService receives and verifies the transfers that other nodes forward (FORWARD-4).
+type candidateService struct {
+	node *Node
+	// verifyMutex is held during a verification, which thus slows its senders and delays a build.
+	verifyMutex sync.Mutex
+	// memberMutexes admit one connection of each member at a time, so that members take turns. They are taken first.
+	memberMutexes [types.MaxMembers]sync.Mutex
+
+	// The Ledger's lock guards the remaining fields.
+	unverified map[uint64]*unverifiedTransfers
+	counts     map[memberSlot]*forwardedCounts
+	timer      *time.Timer
+}
+
+// receiveBatch takes a TransferBatch from a node of member, and keeps no reference to payload.
+func (c *candidateService) receiveBatch(member uint64, payload []byte) error {
+	batch, err := types.Decode[wire.TransferBatch](payload)
+	if err != nil {
+		return err
+	}
+	c.memberMutexes[member].Lock()
+	defer c.memberMutexes[member].Unlock()
+	isFull := false
+	c.node.Ledger.read(func() { isFull = c.collectBatch(member, batch) })
+	if isFull {
+		c.verifyCollected()
+	}
+	return nil
+}
+
+func (c *candidateService) collectBatch(member uint64, batch *wire.TransferBatch) (isFull bool) {
+	n, clockSlot := c.node, c.node.GetClockSlot()
+	if batch.Slot > uint64(max(clockSlot, 0))+2 || int64(batch.Slot) < clockSlot {
+		return false
+	}
+	key := memberSlot{member, batch.Slot}
+	counts := cmp.Or(c.counts[key], &forwardedCounts{})
+	c.counts[key] = counts
+	allowance := 2*n.Ledger.chain.GetBlockLimit() - counts.takenCount
+	if counts.failedCount >= maxFailedSignatures {
+		allowance = 0
+	}
+	fresh := n.Ledger.pool.FilterForwarded(batch.Transfers, batch.Slot, allowance)
+	if fresh.Len() == 0 {
+		return false
+	}
+	counts.takenCount += fresh.Len()
+	if len(c.unverified) == 0 {
+		c.timer = time.AfterFunc(n.Network.GetDuration(1)/verifyDelayDivisor, c.verifyCollected)
+	}
+	collected := cmp.Or(c.unverified[batch.Slot], &unverifiedTransfers{})
+	c.unverified[batch.Slot] = collected
+	collected.transfers = append(collected.transfers, fresh...)
+	for range fresh.Len() {
+		collected.counts = append(collected.counts, counts)
+	}
+	return len(collected.counts) >= maxUnverifiedTransfers
+}
+
+// verifyCollected verifies the collected transfers without the Ledger's lock, and makes the valid ones candidates.
+func (c *candidateService) verifyCollected() {
+	c.verifyMutex.Lock()
+	defer c.verifyMutex.Unlock()
+	n, ledger := c.node, c.node.Ledger
+	var unverified map[uint64]*unverifiedTransfers
+	ledger.read(func() {
+		if len(c.unverified) > 0 {
+			unverified, c.unverified = c.unverified, map[uint64]*unverifiedTransfers{}
+			c.timer.Stop()
+		}
+	})
+	for _, slot := range slices.Sorted(maps.Keys(unverified)) {
+		batch := pool.NewBatch(n.Network, unverified[slot].transfers)
+		ledger.read(func() { ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetHeadState()) })
+		batch.Verify()
+		ledger.read(func() {
+			ledger.pool.AddCandidates(ledger.chain.GetHeadState(), batch, slot)
+			for index, counts := range unverified[slot].counts {
+				if batch.HasFailed(index) {
+					counts.failedCount++
+				}
+			}
+		})
+	}
+}
+
+// expireCandidates requires the Ledger's lock.
+func (c *candidateService) expireCandidates() {
+	n := c.node
+	n.Ledger.pool.ExpireCandidates(n.GetTimeMs())
+	maps.DeleteFunc(c.counts, func(key memberSlot, _ *forwardedCounts) bool { return int64(key.slot) < n.GetClockSlot() })
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/proof"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Limits of SYNC-HOLD-1.
+const (
+	maxOrphans          = 16
+	maxOrphanBytes      = 8 << 20
+	orphanLifetimeSlots = 4
+)
+
+type orphan struct {
+	block      *types.SignedBlock
+	member     uint64
+	expirySlot int64
+}
+
+// orphanBuffer holds gossiped blocks whose parents are unknown, in ascending slot order.
+type orphanBuffer []orphan
+
+// addBlock keeps a block if its proposer, one of groups, has signed it and that member has no other here.
+func (b *orphanBuffer) addBlock(verifier *committee.Verifier, groups []types.Group, block *types.SignedBlock, clockSlot int64) {
+	if block.Header.Proposer >= uint64(len(groups)) {
+		return
+	}
+	member := groups[block.Header.Proposer].Member
+	if slices.ContainsFunc(*b, func(other orphan) bool { return other.member == member }) ||
+		!proof.HasValidSignature(verifier, groups, block) || state.CheckBodyRoot(block) != nil {
+		return
+	}
+	*b = append(*b, orphan{block, member, clockSlot + orphanLifetimeSlots})
+	slices.SortStableFunc(*b, func(first, second orphan) int { return cmp.Compare(first.block.Header.Slot, second.block.Header.Slot) })
+	for size, limit := b.measureBlocks(); len(*b) > maxOrphans || size > limit; size, limit = b.measureBlocks() {
+		*b = slices.Delete(*b, len(*b)-1, len(*b))
+	}
+}
+
+func (b *orphanBuffer) takeChildren(parentRoot types.Root) (children []*types.SignedBlock) {
+	for _, current := range *b {
+		if current.block.Header.ParentRoot == parentRoot {
+			children = append(children, current.block)
+		}
+	}
+	*b = slices.DeleteFunc(*b, func(current orphan) bool { return current.block.Header.ParentRoot == parentRoot })
+	return children
+}
+
+func (b *orphanBuffer) expireBlocks(clockSlot int64) {
+	*b = slices.DeleteFunc(*b, func(current orphan) bool { return current.expirySlot < clockSlot })
+}
+
+func (b *orphanBuffer) measureBlocks() (size, limit int) {
+	for _, current := range *b {
+		size += ssz.Measure(current.block)
+	}
+	return size, maxOrphanBytes
+}

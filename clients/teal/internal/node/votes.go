@@ -1,0 +1,156 @@
+package node
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/grid"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// VoteService runs the vote pool: it passes it events under its own lock and performs its actions.
+// Whatever needs the Ledger continues on another goroutine. It implements links.Handler.
+type VoteService struct {
+	node *Node
+
+	mutex    sync.Mutex // Guards the fields below.
+	pool     *grid.Pool
+	slot     int64
+	timer    *time.Timer
+	deadline time.Time
+}
+
+func newVoteService(n *Node) *VoteService {
+	v := &VoteService{node: n, slot: n.GetClockSlot()}
+	v.pool = grid.NewPool(grid.Parameters{
+		Verifier: n.verifier, Self: n.GetHello().ToPeerEntry(n.Key), Random: rand.New(rand.NewPCG(n.Seed, 0)), GetVoteLimit: n.Faults.GetVoteLimit,
+	})
+	v.timer = time.AfterFunc(math.MaxInt64, func() { v.handleEvent(grid.TimerExpired{}) })
+	v.pool.Handle(describeChain(n.snapshot.Load()), grid.Instant{})
+	return v
+}
+
+func describeChain(snapshot *Snapshot) grid.ChainChanged {
+	return grid.ChainChanged{
+		IsReady: snapshot.IsReady(), Head: snapshot.GetHead().GetVoteData(), HeadSchedule: snapshot.HeadSchedule,
+		FinalizedHorizon: snapshot.FinalizedHorizon, FindCommittee: snapshot.FindVoters,
+	}
+}
+
+func (v *VoteService) updateChain(snapshot *Snapshot) { v.handleEvent(describeChain(snapshot)) }
+
+// handleEvent returns the certificate that a ProposalStarted event has collected, and otherwise nil.
+func (v *VoteService) handleEvent(event grid.Event) *types.Certificate {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.handleLocked(event)
+}
+
+func (v *VoteService) handleLocked(event grid.Event) (recollected *types.Certificate) {
+	now := grid.Instant{Monotonic: time.Now(), UnixMs: v.node.GetTimeMs()}
+	var actions []grid.Action
+	if slot := v.node.Network.GetSlotAt(now.UnixMs); slot != v.slot {
+		v.slot, actions = slot, v.pool.Handle(grid.SlotStarted{}, now)
+	}
+	for _, action := range append(actions, v.pool.Handle(event, now)...) {
+		if result, isResult := action.(grid.Recollected); isResult {
+			recollected = result.Certificate
+		}
+		v.performAction(action)
+	}
+	if deadline := v.pool.GetDeadline(); !deadline.Equal(v.deadline) {
+		v.deadline = deadline
+		v.timer.Stop()
+		if !deadline.IsZero() {
+			v.timer.Reset(time.Until(deadline))
+		}
+	}
+	return recollected
+}
+
+func (v *VoteService) performAction(action grid.Action) {
+	n := v.node
+	switch typed := action.(type) {
+	case grid.Send:
+		v.sendFrame(typed.Origin, typed.Frame)
+	case grid.Ban:
+		n.Metrics.bannedLinks.Inc()
+		n.Logger.Warn("a link or signer is banned (GRID-BAN-1)", "key", fmt.Sprintf("%#x", typed.Origin.Entry.PublicKey), "member", typed.Origin.Entry.Member, "cause", typed.Cause)
+		go typed.Origin.Endpoint.Ban(typed.Cause)
+	case grid.LogInvalidVote:
+		n.Logger.Warn("an own node relayed an invalid vote", "key", fmt.Sprintf("%#x", typed.Origin.Entry.PublicKey), "cause", typed.Cause)
+	case grid.ReplaceSilent:
+		go typed.Origin.Endpoint.ReplaceSilent()
+	case grid.Certified:
+		n.Metrics.observeCertificate(typed)
+		go n.Ledger.addCertificate(typed.Certificate)
+	case grid.EvidenceFound:
+		go n.Ledger.read(func() {
+			n.Gossip.publishEvidence(gossip.Publication{Topic: gossip.TopicVoteEvidence, Message: typed.Evidence})
+		})
+	}
+}
+
+func isRoundFrame(kind uint8) bool { return kind >= wire.KindPointVote && kind <= wire.KindSumRequest }
+
+func (v *VoteService) sendFrame(origin *grid.Origin, frame []byte) {
+	frame = v.node.Faults.FilterGridFrame(frame, v.pool.Self.Member, origin.Entry.Member)
+	if frame == nil {
+		return
+	}
+	if isRoundFrame(frame[wire.FrameHeaderSize-1]) {
+		v.node.Metrics.sentGridFrames.Inc()
+	}
+	origin.Endpoint.SendFrame(frame)
+}
+
+// GetLinkState implements links.Handler.
+func (v *VoteService) GetLinkState() *wire.LinkState {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.pool.GetLinkState()
+}
+
+// OpenLink implements links.Handler.
+func (v *VoteService) OpenLink(origin *grid.Origin) { v.handleEvent(grid.OriginOpened{Origin: origin}) }
+
+// CloseLink implements links.Handler.
+func (v *VoteService) CloseLink(origin *grid.Origin) {
+	v.handleEvent(grid.OriginClosed{Origin: origin})
+}
+
+// HandleLinkFrame implements links.Handler.
+func (v *VoteService) HandleLinkFrame(origin *grid.Origin, kind uint8, payload []byte) {
+	if isRoundFrame(kind) {
+		v.node.Metrics.receivedGridFrames.Inc()
+	}
+	v.handleEvent(grid.FrameReceived{Origin: origin, Kind: kind, Payload: payload})
+}
+
+// GetParticipation returns the absent groups.
+func (v *VoteService) GetParticipation() (participation Participation) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	participation.AbsentGroups, participation.TotalStake = v.pool.ListAbsent()
+	for _, entry := range participation.AbsentGroups {
+		participation.AbsentStake += entry.Stake
+	}
+	return participation
+}
+
+func (v *VoteService) getStatistics() (linkCount int, verificationCount uint64) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.pool.CountLinks(), v.pool.CountVerifications()
+}
+
+func (v *VoteService) measureRounds() (size, limit int) {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	return v.pool.Measure()
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+const (
+	stalledFinalitySlots    = 16
+	newAbsenceIntervalSlots = 4
+	credentialWarningPeriod = 30 * 24 * time.Hour
+)
+
+// warning is a condition that is logged when it begins and then once an epoch.
+type warning struct {
+	isActive bool
+	lastSlot int64
+}
+
+// updateCondition reports whether the warning must be logged now.
+func (w *warning) updateCondition(isActive bool, slot, intervalSlots int64) bool {
+	isDue := isActive && (!w.isActive || slot >= w.lastSlot+intervalSlots || slot < w.lastSlot)
+	w.isActive = isActive
+	if isDue {
+		w.lastSlot = slot
+	}
+	return isDue
+}
+
+type warningState struct {
+	absence, stall, credential, upgrade warning
+	absentMembers                       []uint64 // As last logged.
+}
+
+// Participation describes the absent groups of the head's active set (GRID-ABSENT-1).
+type Participation struct {
+	TotalStake, AbsentStake uint64
+	AbsentGroups            []types.SetEntry
+}
+
+func (p Participation) getVotingRatio() float64 {
+	return float64(p.TotalStake-p.AbsentStake) / float64(p.TotalStake)
+}
+
+func (p Participation) countByMember() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, entry := range p.AbsentGroups {
+		counts[entry.Member]++
+	}
+	return counts
+}
+
+func (s *Snapshot) getMemberName(member uint64) string {
+	if member >= uint64(len(s.HeadCore.Members)) {
+		return ""
+	}
+	return strings.ToValidUTF8(string(bytes.TrimRight(s.HeadCore.Members[member].Name[:], "\x00")), "?")
+}
+
+// logWarnings implements NODE-WARN-1 and step 1 of FC-UPGRADE-1.
+func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
+	epochSlots, upgrade := int64(s.Network.SlotsPerEpoch), snapshot.HeadSchedule.Upgrade
+	logIfDue := func(current *warning, isActive bool, intervalSlots int64, message string, attributes ...any) bool {
+		isDue := current.updateCondition(isActive, slot, intervalSlots)
+		if isDue {
+			s.Logger.Warn(message, attributes...)
+		}
+		return isDue
+	}
+	logIfDue(&s.warnings.upgrade, upgrade.Version > types.LatestVersion, epochSlots, "this program lacks a scheduled protocol version: upgrade it (FC-UPGRADE-1)",
+		"version", uint64(upgrade.Version), "epoch", s.Network.GetEpoch(upgrade.Slot))
+	credential := &s.GetHello().Credential.Credential
+	logIfDue(&s.warnings.credential, snapshot.IsReady() && credential.IsExpired(s.GetTimeMs()+credentialWarningPeriod.Milliseconds()), epochSlots,
+		"the credential expires soon", "expiry_time", time.Unix(int64(credential.ExpiryTime), 0).UTC())
+
+	participation := s.Votes.GetParticipation()
+	members, absenceInterval := slices.Sorted(maps.Keys(participation.countByMember())), epochSlots
+	var names []string
+	for _, member := range members {
+		names = append(names, snapshot.getMemberName(member))
+		if !slices.Contains(s.warnings.absentMembers, member) {
+			absenceInterval = min(epochSlots, newAbsenceIntervalSlots)
+		}
+	}
+	attributes := []any{"members", strings.Join(names, ", "), "voting_stake", fmt.Sprintf("%.1f%%", 100*participation.getVotingRatio())}
+	isLogged := logIfDue(&s.warnings.absence, snapshot.IsReady() && len(members) > 0, absenceInterval, "groups are not voting", attributes...)
+	if isLogged {
+		s.warnings.absentMembers = members
+	}
+	isStalled := 3*participation.AbsentStake > participation.TotalStake || int64(snapshot.GetHead().Header.JustifiedSlot) < slot-stalledFinalitySlots
+	logIfDue(&s.warnings.stall, snapshot.IsReady() && isStalled, epochSlots, "finality has stalled", append(attributes, "finalized_slot", snapshot.GetFinalized().Header.Slot)...)
+}

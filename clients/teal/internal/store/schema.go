@@ -1,0 +1,99 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// formatVersion covers the database, the block files and the snapshots (NODE-STORE-1). Version 3 may
+// have states and undo logs of the extended shape; those of version 2 decode unchanged.
+const formatVersion = 3
+
+// SettingAddressBook names the stored addressbook.Saved.
+const SettingAddressBook = "address_book"
+
+// schema is that of format version 2.
+// In blocks, effects is NULL exactly for finalized blocks, and has_parent is 0 for a finalized block
+// whose parent the store lacks.
+var schema = []string{
+	`CREATE TABLE settings (name TEXT PRIMARY KEY, value BLOB NOT NULL)`,
+	`CREATE TABLE blocks (id INTEGER PRIMARY KEY AUTOINCREMENT, root BLOB NOT NULL UNIQUE, slot INTEGER NOT NULL,
+		segment INTEGER NOT NULL, has_parent INTEGER NOT NULL, entry BLOB NOT NULL, effects BLOB)`,
+	`CREATE UNIQUE INDEX finalized_blocks ON blocks (slot) WHERE effects IS NULL`,
+	`CREATE INDEX unfinalized_blocks ON blocks (id) WHERE effects IS NOT NULL`,
+	`CREATE INDEX gaps ON blocks (slot) WHERE has_parent = 0`,
+	`CREATE TABLE records (source_slot INTEGER, boundary INTEGER, record BLOB NOT NULL, PRIMARY KEY (source_slot, boundary))`,
+	`CREATE TABLE handoffs (set_number INTEGER PRIMARY KEY, record BLOB NOT NULL)`,
+	`CREATE TABLE buckets (bucket INTEGER PRIMARY KEY, row_count INTEGER NOT NULL, last_slot INTEGER NOT NULL)`,
+	`CREATE TABLE senders (bucket INTEGER, sender INTEGER, last_nonce INTEGER, slot INTEGER, first_nonce INTEGER,
+		PRIMARY KEY (bucket, sender, last_nonce, slot, first_nonce)) WITHOUT ROWID`,
+}
+
+// The last statement lets compaction find the orphaned blocks that version 2 never freed.
+var version3Statements = []string{
+	`CREATE INDEX segment_blocks ON blocks (segment)`,
+	`CREATE TABLE sparse_segments (segment INTEGER PRIMARY KEY)`,
+	`DELETE FROM settings WHERE name = 'peers'`,
+	`PRAGMA user_version = 3`,
+	`WITH RECURSIVE numbers (segment) AS (SELECT 0 UNION ALL SELECT segment + 1 FROM numbers WHERE segment < (SELECT max(segment) FROM blocks))
+		INSERT INTO sparse_segments SELECT segment FROM numbers`,
+}
+
+// version2Peers is the address book of format version 2.
+type version2Peers struct {
+	Records []struct {
+		PublicKey   types.EdKey
+		Member      uint64
+		PeerAddress []byte `max:"128"`
+	} `max:"65536"`
+}
+
+// migrateSchema creates or upgrades the database in one transaction.
+func (s *Store) migrateSchema() error {
+	versions, err := queryColumn[int](s.database, "PRAGMA user_version")
+	switch {
+	case err != nil || versions[0] == formatVersion:
+		return err
+	case versions[0] == 0:
+		err = s.executeAll(schema)
+	case versions[0] == 2:
+		err = s.migrateAddressBook()
+	default:
+		err = fmt.Errorf("format_version=%d, expected 2 or %d (NODE-STORE-1)", versions[0], formatVersion)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.executeAll(version3Statements); err != nil {
+		return err
+	}
+	return s.database.commit()
+}
+
+func (s *Store) executeAll(statements []string) error {
+	for _, statement := range statements {
+		if err := s.database.execute(statement); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) migrateAddressBook() error {
+	old, err := getSetting[version2Peers](s, "peers")
+	if errors.Is(err, chain.ErrNotFound) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	var saved addressbook.Saved
+	for _, record := range old.Records {
+		saved.Unconfirmed = append(saved.Unconfirmed, wire.PeerEntry{PublicKey: record.PublicKey, Member: record.Member, PeerAddress: record.PeerAddress})
+	}
+	return s.putSetting(SettingAddressBook, &saved)
+}

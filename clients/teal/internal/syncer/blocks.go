@@ -1,0 +1,158 @@
+package syncer
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+const (
+	maxFailedDescendants = 64
+	// maxFetchRestarts bounds how often a peer may leave the chain that it was sending.
+	maxFetchRestarts = 4
+	// A block is surplus if the tree has this many others of its slot (SYNC-FETCH-6).
+	maxBlocksPerSlot = 2
+)
+
+// chainFetch is the download of one chain.
+type chainFetch struct {
+	*fetch
+	startSlot, lastSlot uint64
+	locator             []types.Root
+	last                *types.BlockHeader
+
+	responseSize, restartCount, descendantCount int
+	hasSurplus, isOver                          bool
+}
+
+// fetchBlocks fetches the peer's head (SYNC-FETCH-2), and then the block of its certificate (SYNC-FETCH-4).
+func (f *fetch) fetchBlocks() error {
+	lastSlot := inspect(f.Syncer, func(tree *chain.Chain) uint64 {
+		slot := min(f.status.Head.Slot, uint64(max(tree.Verifier.GetSlotAt(f.node.GetTimeMs()), 0))+1)
+		if waiting := tree.GetWaitingRecord(); waiting != nil {
+			return max(slot, waiting.GetSource().Slot)
+		}
+		return slot
+	})
+	err := f.fetchChain(wire.RequestBlocksAfter, lastSlot, func() bool { return f.getNeed(f.status).Blocks })
+	if err != nil || !f.hasHigherCertificate(f.status) {
+		return err
+	}
+	certificate := f.status.Certificate
+	if err := f.node.AddPeerCertificate(certificate); err != nil {
+		return err
+	}
+	lacksBlock := func(tree *chain.Chain) bool {
+		return !tree.IsProcessed(certificate.Data.BlockRoot) && certificate.Data.Slot > tree.GetFinalized().Header.Slot
+	}
+	if err := f.fetchChain(wire.RequestCertifiedBlocksAfter, certificate.Data.Slot, func() bool { return inspect(f.Syncer, lacksBlock) }); err != nil {
+		return err
+	}
+	return f.node.AddPeerCertificate(certificate)
+}
+
+func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (err error) {
+	current := &chainFetch{fetch: f, startSlot: f.node.GetView().GetHead().Header.Slot, lastSlot: lastSlot}
+	for err == nil && !current.isOver && isNeeded() {
+		current.locator, current.responseSize = f.node.GetView().BuildLocator(), 0
+		if current.last != nil {
+			current.locator = slices.Insert(current.locator, 0, current.last.ComputeRoot())
+		}
+		err = f.sendRequest(kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: current.locator}, current.receiveBlock)
+		current.isOver = current.isOver || current.responseSize == 0
+	}
+	if current.hasSurplus {
+		f.reputation.noteSurplus(f.status)
+	}
+	return err
+}
+
+func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
+	f.responseSize++
+	isChild := f.last != nil && header.ParentRoot == f.last.ComputeRoot()
+	if f.responseSize > wire.MaxRequestBlocks || !isChild && (f.responseSize > 1 || !slices.Contains(f.locator, header.ParentRoot)) {
+		return types.Reject("REQ-BLOCKS-1", types.CodeWrongParent, "block %d of the response has parent_root=%#x, expected the preceding block or a locator root, and at most %d blocks",
+			f.responseSize, header.ParentRoot, wire.MaxRequestBlocks)
+	}
+	if !isChild {
+		f.restartCount++
+	}
+	f.last = header
+	return nil
+}
+
+func (f *chainFetch) receiveBlock(payload []byte) error {
+	block, err := types.Decode[types.SignedBlock](payload)
+	if err != nil {
+		return err
+	}
+	if err := f.checkSequence(&block.Header); err != nil {
+		return err
+	}
+	if err := f.importBlock(block); err != nil {
+		return err
+	}
+	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
+	f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts
+	if f.isOver {
+		return wire.ErrEnough
+	}
+	return nil
+}
+
+func (f *chainFetch) importBlock(block *types.SignedBlock) error {
+	root := block.Header.ComputeRoot()
+	hasFailed := func(tree *chain.Chain) bool { return tree.GetFailure(root) != nil }
+	if inspect(f.Syncer, hasFailed) {
+		f.noteFailedBlock()
+		return nil
+	}
+	isSurplus := inspect(f.Syncer, func(tree *chain.Chain) bool {
+		return tree.GetEntry(root) == nil && len(tree.ListCompetitors(&block.Header))+tree.CountFailures(block.Header.Slot) >= maxBlocksPerSlot && !f.hasCertifiedTarget(tree)
+	})
+	if isSurplus && f.reputation.hasSentSurplus(f.status) {
+		f.isOver = true
+		return nil
+	}
+	f.hasSurplus = f.hasSurplus || isSurplus
+	err := f.node.ImportFetched(block)
+	switch code := types.GetCode(err); {
+	case err == nil:
+		f.importCount.Add(1)
+		if !f.hasImported {
+			f.hasImported = true
+			f.deliveringCount.Add(1)
+		}
+		f.setProgress("blocks", block.Header.Slot-min(f.startSlot, block.Header.Slot), f.lastSlot-min(f.startSlot, f.lastSlot))
+	case inspect(f.Syncer, hasFailed):
+		f.descendantCount++
+		f.noteFailedBlock()
+	case code == types.CodeUnsupportedVersion:
+		f.reputation.pausePeer(f.status)
+		return err
+	case code == types.CodeFinalizedSlot && f.node.GetView().GetFinalized().Header.Slot > f.startSlot:
+	// Gossip and the grid have overtaken this fetch.
+	case code != types.CodeDuplicate:
+		return err
+	}
+	return nil
+}
+
+// noteFailedBlock bounds the search for a certificate among a failed block's descendants (SYNC-FETCH-5).
+func (f *chainFetch) noteFailedBlock() {
+	state, _ := f.node.GetSyncState()
+	f.isOver = state == StateDiverged || f.descendantCount > maxFailedDescendants
+	f.reputation.pausePeer(f.status)
+}
+
+// hasCertifiedTarget reports whether a verified certificate or proof names the block that the peer announces.
+func (f *chainFetch) hasCertifiedTarget(tree *chain.Chain) bool {
+	if waiting := tree.GetWaitingRecord(); waiting != nil && f.status.FinalizedHorizon >= waiting.GetHorizon(&f.verifier.Config) {
+		return true
+	}
+	return slices.ContainsFunc(tree.ListMissingCertified(), func(data types.VoteData) bool {
+		return data.BlockRoot == f.status.Head.ComputeRoot() || data.BlockRoot == f.status.Head.ParentRoot || f.status.Certificate != nil && data == f.status.Certificate.Data
+	})
+}

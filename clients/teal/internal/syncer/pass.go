@@ -1,0 +1,176 @@
+package syncer
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// attempt is what the syncer last did about one peer's announcements.
+type attempt struct {
+	statusAt    time.Time
+	certificate *types.Certificate
+	// undeliveredAt is when a pass last got nothing of what the peer had announced.
+	undeliveredAt time.Time
+}
+
+func (s *Syncer) getAttempt(key types.EdKey) *attempt {
+	if s.attempts[key] == nil {
+		s.attempts[key] = new(attempt)
+	}
+	return s.attempts[key]
+}
+
+// runPassAndWait implements the pacing of SYNC-ROUND-1.
+func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
+	start, known := time.Now(), s.peers.ListStatuses()
+	statuses := s.listUsable()
+	if s.firstStatusAt.Before(syncingSince) {
+		// Only a status of this period counts: after a pause, the older ones say nothing.
+		if !slices.ContainsFunc(statuses, func(status wire.PeerStatus) bool { return status.ReceivedAt.After(syncingSince) }) && s.node.ArePeersConfigured() {
+			s.setProgress("connecting", 0, 1)
+			sleep(ctx, s.slotDuration, s.wake)
+			return
+		}
+		s.firstStatusAt = start
+	}
+	startCount := s.importCount.Load()
+	s.runPass(ctx, statuses)
+	pass := s.describePass(statuses, syncingSince)
+	pass.HasImported, pass.Delay = s.importCount.Load() > startCount || s.deliveringCount.Load() > 0, start.Sub(s.firstStatusAt)
+	verdict := s.node.FinishPass(pass)
+	if verdict == VerdictLacksStake {
+		s.reputation.readmitSlowPeers()
+	}
+
+	isNew := func(status wire.PeerStatus) bool {
+		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool { return old.Key == status.Key && old.IsLive == status.IsLive })
+	}
+	for deadline := start.Add(s.slotDuration); s.importCount.Load() == startCount && ctx.Err() == nil && time.Now().Before(deadline); {
+		if state, _ := s.node.GetSyncState(); state != StateSyncing || slices.ContainsFunc(s.listUsable(), isNew) {
+			return
+		}
+		sleep(ctx, time.Until(deadline), s.wake)
+	}
+}
+
+func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
+	startCount, hasTriedJump, sawUnavailable := s.importCount.Load(), false, false
+	for index := range statuses {
+		status, countBefore := &statuses[index], s.importCount.Load()
+		s.fetchPinnedHeader(ctx, status)
+		need := s.getNeed(status)
+		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
+		if !hasTriedJump && inspect(s, func(tree *chain.Chain) bool { return ShouldJump(tree, false) }) {
+			hasTriedJump = true
+			s.syncFromCheckpoint(ctx, statuses, false)
+			if s.importCount.Load() > countBefore {
+				return // The next pass starts at once, and has the peers that connected meanwhile.
+			}
+		}
+		if err == nil || errors.Is(err, wire.ErrUnavailable) {
+			err = s.runFetch(ctx, status, (*fetch).fetchBlocks)
+			sawUnavailable = sawUnavailable || errors.Is(err, wire.ErrUnavailable)
+		}
+		if !errors.Is(err, errSlow) && s.importCount.Load() == countBefore {
+			s.checkDelivery(status, need)
+		}
+	}
+	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldJump(tree, true) }) {
+		s.syncFromCheckpoint(ctx, statuses, true)
+	}
+}
+
+// checkDelivery excludes a peer whose announcement was met by nothing in two passes.
+func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
+	if !needBefore.CallsForFetch() || s.getNeed(status) != needBefore {
+		return
+	}
+	last := s.getAttempt(status.Key)
+	if time.Since(last.undeliveredAt) < exclusionSlots*s.slotDuration {
+		s.handleFailure(status, errNoDelivery)
+	}
+	last.statusAt, last.undeliveredAt = status.ReceivedAt, time.Now()
+}
+
+// describePass compares the peers with the chain after a pass over statuses.
+func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time) Pass {
+	pass := Pass{IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, CompletedMembers: map[uint64]bool{}}
+	usable, hasUsableHead, isAhead := s.listUsable(), map[uint64]bool{}, map[uint64]bool{}
+	for _, status := range s.peers.ListStatuses() {
+		if !status.IsLive {
+			continue
+		}
+		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
+		need, isUsable, member := s.getNeed(&status), slices.ContainsFunc(usable, hasKey), status.Member
+		hasUsableHead[member] = hasUsableHead[member] || !need.IsHeadUnusable
+		isAhead[member] = isAhead[member] || need.CallsForFetch()
+		// A status from before a pause completes no pass (SYNC-ROUND-4).
+		if index := slices.IndexFunc(statuses, hasKey); isUsable && index >= 0 && statuses[index].ReceivedAt.After(syncingSince) && s.getNeed(&statuses[index]) == (Need{}) {
+			pass.CompletedMembers[member] = true
+		}
+	}
+	voters := s.node.GetView().HeadSchedule
+	for member, isUsable := range hasUsableHead {
+		stake := voters.GetMemberStake(member)
+		pass.SampledStake += stake
+		if !isUsable {
+			pass.UnusableStake += stake
+		}
+		if isAhead[member] {
+			pass.AheadStake += stake
+		}
+	}
+	return pass
+}
+
+// followPeers implements SYNC-FETCH-3. It acts once on each status, and returns how long the next
+// one must still wait for gossip, or 0.
+func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
+	statuses := s.listUsable()
+	for index := range statuses {
+		status := &statuses[index]
+		if !s.isAhead(status) {
+			continue
+		}
+		last := s.getAttempt(status.Key)
+		if !status.ReceivedAt.After(last.statusAt) && status.Certificate == last.certificate {
+			continue
+		}
+		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
+		grace := s.slotDuration / gossipGraceDivisor
+		if remaining := min(grace, max(grace-time.Since(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()))); remaining > 0 {
+			delay = min(cmp.Or(delay, remaining), remaining)
+			continue
+		}
+		last.statusAt, last.certificate = status.ReceivedAt, status.Certificate
+		_ = s.runFetch(ctx, status, (*fetch).fetchAnnounced)
+		if state, _ := s.node.GetSyncState(); state == StateSyncing {
+			return time.Nanosecond
+		}
+	}
+	view := s.node.GetView()
+	if view.Record != nil && view.Record.SetNumber > uint64(len(view.Handoffs)) && len(statuses) > 0 && time.Since(s.handoffsAskedAt) > s.slotDuration {
+		s.handoffsAskedAt = time.Now()
+		_ = s.runFetch(ctx, &statuses[0], func(f *fetch) error { return f.fetchMissingHandoffs(view.Record.SetNumber) })
+	}
+	return delay
+}
+
+// isAhead is a cheap test, without the chain's lock, that is true for every status that calls for a fetch.
+func (s *Syncer) isAhead(status *wire.PeerStatus) bool {
+	view := s.node.GetView()
+	return status.Head.Outranks(&view.GetHead().Header) || status.FinalizedHorizon > view.FinalizedHorizon ||
+		view.IsProofWaiting && status.FinalizedHorizon == view.FinalizedHorizon || s.hasHigherCertificate(status)
+}
+
+func (s *Syncer) hasHigherCertificate(status *wire.PeerStatus) bool {
+	certificate := status.Certificate
+	return certificate != nil && s.node.GetView().IsHigherCertificate(certificate.Data.Slot) && !s.verifier.IsFuture(certificate.Data.Slot, s.node.GetTimeMs())
+}

@@ -1,0 +1,58 @@
+package wire
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+type clockSample struct {
+	clockMs int64
+	weight  uint64
+}
+
+// computeMedian is the weighted median of NET-STATUS-2: a tie is broken towards ownClockMs.
+func computeMedian(samples []clockSample, ownClockMs int64) int64 {
+	slices.SortFunc(samples, func(a, b clockSample) int { return cmp.Compare(a.clockMs, b.clockMs) })
+	var total, cumulative uint64
+	for _, sample := range samples {
+		total += sample.weight
+	}
+	for _, sample := range samples {
+		if 2*cumulative < total {
+			ownClockMs = max(ownClockMs, sample.clockMs)
+		}
+		cumulative += sample.weight
+		if 2*cumulative > total {
+			return min(ownClockMs, sample.clockMs)
+		}
+	}
+	return ownClockMs
+}
+
+// MemberClocks has the clock, in Unix milliseconds, of each member with a live peer.
+type MemberClocks map[uint64]int64
+
+// SampleClocks returns each member's median clock.
+func SampleClocks(statuses []PeerStatus, ownClockMs int64) MemberClocks {
+	samples, clocks := map[uint64][]clockSample{}, MemberClocks{}
+	for index := range statuses {
+		if status := &statuses[index]; status.IsLive {
+			clockMs := int64(min(status.ClockMs, 1<<62)) + time.Since(status.ReceivedAt).Milliseconds()
+			samples[status.Member] = append(samples[status.Member], clockSample{clockMs, 1})
+		}
+	}
+	for member := range samples {
+		clocks[member] = computeMedian(samples[member], ownClockMs)
+	}
+	return clocks
+}
+
+// ComputePeerClockMs returns the median of the members' clocks, weighted by their stakes.
+func (m MemberClocks) ComputePeerClockMs(getStake func(member uint64) uint64, ownClockMs int64) int64 {
+	var samples []clockSample
+	for member, clockMs := range m {
+		samples = append(samples, clockSample{clockMs, getStake(member)})
+	}
+	return computeMedian(samples, ownClockMs)
+}

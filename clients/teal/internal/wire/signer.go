@@ -1,0 +1,75 @@
+package wire
+
+import (
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+// Attach names a signer's group.
+type Attach struct{ GroupID uint64 }
+
+// NodeStatus tells a signer whether the node is usable.
+type NodeStatus struct {
+	State         uint8
+	PeerClockMs   uint64
+	Head          types.BlockHeader
+	ProposalSlots []uint64 `max:"8"`
+}
+
+// Offer asks a signer to vote for a block.
+type Offer struct {
+	Header      types.BlockHeader
+	Data        types.VoteData
+	RecentRoots types.RecentRoots
+}
+
+// BuildRequest asks for an unsigned block.
+type BuildRequest struct{ Slot uint64 }
+
+// BuildResponse has the unsigned block, if there is one.
+type BuildResponse struct {
+	Slot      uint64
+	Proposals []Proposal `max:"1"`
+}
+
+// ConfirmRequest asks whether an unsigned block is valid.
+type ConfirmRequest struct {
+	Proposal Proposal
+	Builder  RouteNode
+}
+
+// ConfirmResponse answers a ConfirmRequest.
+type ConfirmResponse struct {
+	BlockRoot types.Root
+	Verdict   uint8
+}
+
+// SubmittedVote is a signer's vote. Only the carrier relays it at once (GRID-VOTE-1).
+type SubmittedVote struct {
+	Vote      PointVote
+	IsCarrier bool
+}
+
+// Certified reports the node's highest certificate, which is durable by then (SERVE-9).
+type Certified struct {
+	Slot      uint64
+	BlockRoot types.Root
+}
+
+const maxProposalParts = 4
+
+// Proposal is a block as a signer sees it.
+type Proposal struct {
+	Manifest types.BlockManifest
+	Parts    []BlockPart `max:"4"`
+}
+
+// NewProposal returns the proposal of block, with all its parts if they fit and otherwise with none.
+func NewProposal(block *types.SignedBlock) Proposal {
+	proposal := Proposal{Manifest: *types.NewBlockManifest(block)}
+	if count := len(proposal.Manifest.PartRoots); count <= maxProposalParts {
+		for index := range count {
+			proposal.Parts = append(proposal.Parts, BlockPart{block.Header.ComputeRoot(), uint64(index), block.Body.Transfers.GetPart(index)})
+		}
+	}
+	return proposal
+}
