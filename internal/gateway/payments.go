@@ -93,6 +93,13 @@ func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, isSelected fu
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
 	results, err := g.Outbox.Lookup(ctx, uetr)
+	if err == nil && !slices.ContainsFunc(results, isSelected) {
+		// Lookup catches up with the chain only if it knows no payment at all with uetr.
+		err = g.Outbox.CatchUp(ctx)
+		if err == nil {
+			results, err = g.Outbox.Lookup(ctx, uetr)
+		}
+	}
 	if err != nil && !errors.Is(err, outbox.ErrUnknownUETR) {
 		return nil, err
 	}

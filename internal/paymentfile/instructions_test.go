@@ -98,7 +98,7 @@ func TestDigestCoversBusinessDetailsOnly(t *testing.T) {
 		original, replacement string
 		isSame                bool
 	}{
-		{"M1", "M2", true}, {"><", ">\n <", true}, {"12.50", "12.5", true},
+		{"M1", "M2", true}, {"BICFI", "BIC", true}, {"><", ">\n <", true}, {"12.50", "12.5", true},
 		{"E1", "E2", false}, {"Creditor", "Other", false}, {"03-10", "04-10", false}, {"<!--transaction-->", formatTimeLimit("RjctTm", "16:00:00Z"), false},
 	} {
 		if isSame := readEdited(t, test.original, test.replacement).GetDetails().Digest == digest; isSame != test.isSame {

@@ -24,7 +24,11 @@ func computeDigest(transaction *xmlElement, settlementDate string) [16]byte {
 
 // appendCanonicalForm delimits with control characters, which XML cannot contain.
 func appendCanonicalForm(output []byte, element *xmlElement) []byte {
-	for _, field := range [...]string{element.name, element.currency, element.text} {
+	name := element.name
+	if name == "BIC" { // Renamed after version 001.02.
+		name = "BICFI"
+	}
+	for _, field := range [...]string{name, element.currency, element.text} {
 		output = append(append(output, 0), field...)
 	}
 	for _, child := range element.children {
