@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 )
 
 const (
@@ -51,7 +52,7 @@ func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err erro
 				limitBytes = maxBodyBudgetBytes
 			}
 			if !b.reserve(capacity-cap(body), limitBytes) {
-				return body, newError("rate_limited", "the request bodies in progress exceed %d bytes", limitBytes)
+				return body, newError(rule.CodeRateLimited, "the request bodies in progress exceed %d bytes", limitBytes)
 			}
 			body = append(make([]byte, 0, capacity), body...)
 		}
@@ -60,7 +61,7 @@ func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err erro
 		body = body[:len(body)+count]
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
-		return body, newError("malformed_request", "read the body: %v", err)
+		return body, newError(rule.CodeMalformedRequest, "read the body: %v", err)
 	}
 	return body, nil
 }
@@ -71,7 +72,7 @@ func (b *byteBudget) release(byteCount int) { b.usedBytes.Add(-int64(byteCount))
 func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType string, body []byte) error) error {
 	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
 	if !slices.Contains(allowedTypes, mediaType) {
-		return newError("unsupported_media_type", "Content-Type=%.80q, expected %s", r.Header.Get("Content-Type"), strings.Join(allowedTypes, " or "))
+		return newError(rule.CodeUnsupportedMediaType, "Content-Type=%.80q, expected %s", r.Header.Get("Content-Type"), strings.Join(allowedTypes, " or "))
 	}
 	if r.ContentLength <= maxBodyBytes {
 		maxBytes := maxBodyBytes
@@ -88,7 +89,7 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 	}
 	// Otherwise net/http delays the response until it has read more of the body.
 	r.writer.Header().Set("Connection", "close")
-	return newError("batch_too_large", "the body exceeds %d bytes", maxBodyBytes)
+	return newError(rule.CodeBatchTooLarge, "the body exceeds %d bytes", maxBodyBytes)
 }
 
 // acceptsSSZ reports whether an Accept header allows application/octet-stream.
@@ -106,7 +107,7 @@ func acceptsSSZ(header string) bool {
 func requireSSZ(handle handler) handler {
 	return func(r *request) error {
 		if header := strings.Join(r.Header.Values("Accept"), ","); !acceptsSSZ(header) {
-			return newError("not_acceptable", "Accept=%.80q, expected %s", header, mediaSSZ)
+			return newError(rule.CodeNotAcceptable, "Accept=%.80q, expected %s", header, mediaSSZ)
 		}
 		return handle(r)
 	}

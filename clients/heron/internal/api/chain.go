@@ -6,6 +6,7 @@ import (
 	"net/http"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -45,7 +46,7 @@ func (s *Server) getFinalityCheckpoints(r *request) error {
 	view := block.view
 	postState := map[string]*state.State{"head": view.HeadState, "finalized": view.FinalizedState}[r.PathValue("id")]
 	if postState == nil {
-		return newError("not_found", "id=%s, expected head or finalized", r.PathValue("id"))
+		return newError(rule.CodeNotFound, "id=%s, expected head or finalized", r.PathValue("id"))
 	}
 	finalized := object{"epoch": "0", "root": types.Root{}}
 	if epoch := s.Core.Chain.GetFinalizedEpoch(view); epoch > 0 {
@@ -63,17 +64,19 @@ func (s *Server) getCheckpoint(r *request) (err error) {
 	finalizedEpoch := s.Core.Chain.GetFinalizedEpoch(view)
 	epoch, checkpoint := finalizedEpoch, view.Checkpoint
 	if id := r.PathValue("id"); id != "finalized" {
-		if epoch, err = parseNumber("epoch", id); err != nil {
+		epoch, err = parseNumber("epoch", id)
+		if err != nil {
 			return err
 		}
 	}
 	switch {
 	case epoch > finalizedEpoch:
-		return newError("not_found", "epoch=%d is not finalized", epoch)
+		return newError(rule.CodeNotFound, "epoch=%d is not finalized", epoch)
 	case epoch > 0 && view.IsPinPending:
 		return checkPin(view)
 	case epoch < finalizedEpoch:
-		if checkpoint = s.Core.Chain.FindCheckpoint(view, epoch); checkpoint == nil {
+		checkpoint = s.Core.Chain.FindCheckpoint(view, epoch)
+		if checkpoint == nil {
 			return newHistoryError(epoch * s.Core.Config.SlotsPerEpoch)
 		}
 	}
@@ -92,14 +95,14 @@ func (s *Server) getAccount(r *request) error {
 	case "", "finalized":
 		err = cmp.Or(err, checkPin(view))
 	default:
-		err = newError("malformed_request", "state=%.80q, expected head or finalized", stateName)
+		err = newError(rule.CodeMalformedRequest, "state=%.80q, expected head or finalized", stateName)
 	}
 	if err != nil {
 		return err
 	}
 	account := source.GetAccount(index)
 	if account == nil {
-		return newError("not_found", "index=%d, expected below %d", index, source.Accounts.Len())
+		return newError(rule.CodeNotFound, "index=%d, expected below %d", index, source.Accounts.Len())
 	}
 	return r.writeFinalizable(object{
 		"index": formatNumber(index), "member": formatNumber(account.Member), "public_key": types.FormatHex(account.PublicKey[:]),
@@ -156,7 +159,8 @@ func (s *Server) listChainFrom(fromSlot, lastSlot uint64, count int) ([]*store.E
 func (s *Server) getHeaders(r *request) error {
 	fromSlot, slotErr := r.parseQueryNumber("from_slot", 0, 0, math.MaxUint64)
 	count, err := r.parseQueryNumber("count", 64, 1, 1024)
-	if err = cmp.Or(slotErr, err); err != nil {
+	err = cmp.Or(slotErr, err)
+	if err != nil {
 		return err
 	}
 	var response wire.Headers
@@ -195,8 +199,9 @@ func (s *Server) withState(r *request, use func(source state.Source, isFinalized
 	case block.view.Finalized.Root:
 		source = block.view.FinalizedState.GetChunks()
 	default:
-		if source = s.Core.Chain.OpenState(block.Entry); source == nil {
-			return newError("not_found", "this node does not keep the state of block %s", block.Root)
+		source = s.Core.Chain.States.OpenState(block.Entry)
+		if source == nil {
+			return newError(rule.CodeNotFound, "this node does not keep the state of block %s", block.Root)
 		}
 	}
 	defer source.Close()
@@ -226,7 +231,7 @@ func (s *Server) getChunk(r *request) error {
 	}
 	return s.withState(r, func(source state.Source, isFinalized bool) error {
 		if count := state.CountChunks(source.GetManifest()); index >= uint64(count) {
-			return newError("not_found", "chunk index=%d, expected below %d", index, count)
+			return newError(rule.CodeNotFound, "chunk index=%d, expected below %d", index, count)
 		}
 		data, err := source.ReadChunk(int(index))
 		if err != nil {
@@ -244,7 +249,7 @@ func (s *Server) getFinalityProof(r *request) error {
 		s.Core.Chain.Read(func(*chain.View) { record, err = s.Core.Chain.Store.FindRecord(slot), cmp.Or(parseErr, err) })
 	}
 	if err == nil && record == nil {
-		err = newError("not_found", "this node has no finality proof for %s", id)
+		err = newError(rule.CodeNotFound, "this node has no finality proof for %s", id)
 	}
 	if err != nil {
 		return err
@@ -254,16 +259,17 @@ func (s *Server) getFinalityProof(r *request) error {
 
 func (s *Server) getHandoffs(r *request) error {
 	first, err := r.parseQueryNumber("first_set_number", 0, 0, math.MaxUint64)
-	if err = cmp.Or(err, checkPin(s.Core.Chain.GetView())); err != nil {
+	err = cmp.Or(err, checkPin(s.Core.Chain.GetView()))
+	if err != nil {
 		return err
 	}
-	return r.writeSSZ(ssz.Marshal(s.Core.Chain.ListHandoffs(first)), true)
+	return r.writeSSZ(ssz.Marshal(s.Core.Chain.Sets.ListHandoffs(first)), true)
 }
 
 func (s *Server) getAnchor(r *request) error {
-	anchor := s.Core.Chain.BuildAnchor()
+	anchor := s.Core.Chain.Archive.BuildAnchor()
 	if anchor == nil {
-		return newError("not_found", "this node has no anchor: its finalized epoch is 0, or it has just joined")
+		return newError(rule.CodeNotFound, "this node has no anchor: its finalized epoch is 0, or it has just joined")
 	}
 	return r.writeSSZ(ssz.Marshal(anchor), true)
 }

@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 )
 
@@ -97,13 +98,13 @@ func (h *EventHub) publishHead(previous, current *chain.View) {
 func (h *EventHub) addSubscriber(topics []string) (chan *[]byte, error) {
 	for _, topic := range topics {
 		if !slices.Contains(eventTopics, topic) {
-			return nil, newError("malformed_request", "topic=%.80q, expected one of %s", topic, strings.Join(eventTopics, ", "))
+			return nil, newError(rule.CodeMalformedRequest, "topic=%.80q, expected one of %s", topic, strings.Join(eventTopics, ", "))
 		}
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if len(h.subscribers) >= maxSubscribers {
-		return nil, newError("rate_limited", "the node has %d event subscribers", maxSubscribers)
+		return nil, newError(rule.CodeRateLimited, "the node has %d event subscribers", maxSubscribers)
 	}
 	queue := make(chan *[]byte, maxQueuedEvents)
 	h.subscribers[queue] = slices.Compact(slices.Sorted(slices.Values(topics)))

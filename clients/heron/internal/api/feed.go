@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -26,8 +27,9 @@ func parseCursor(text string) (parsed cursor, err error) {
 	slotText, indexText, _ := strings.Cut(text, "-")
 	var slotErr error
 	parsed.slot, slotErr = strconv.ParseUint(slotText, 10, 64)
-	if parsed.index, err = strconv.ParseUint(indexText, 10, 64); slotErr != nil || err != nil {
-		return parsed, newError("malformed_request", "cursor=%.80q, expected <slot>-<index>", text)
+	parsed.index, err = strconv.ParseUint(indexText, 10, 64)
+	if slotErr != nil || err != nil {
+		return parsed, newError(rule.CodeMalformedRequest, "cursor=%.80q, expected <slot>-<index>", text)
 	}
 	return parsed, nil
 }
@@ -69,11 +71,12 @@ func (s *Server) getFeed(r *request) error {
 	member, memberErr := parseNumber("member", r.PathValue("index"))
 	limit, limitErr := r.parseQueryNumber("limit", 1000, 1, maxBatchItems)
 	start, err := parseCursor(cmp.Or(r.URL.Query().Get("cursor"), "0-0"))
-	if err = cmp.Or(memberErr, limitErr, err, checkPin(view)); err != nil {
+	err = cmp.Or(memberErr, limitErr, err, checkPin(view))
+	if err != nil {
 		return err
 	}
 	if memberCount := len(view.FinalizedState.Core.Members); member >= uint64(memberCount) {
-		return newError("not_found", "member=%d, expected below %d", member, memberCount)
+		return newError(rule.CodeNotFound, "member=%d, expected below %d", member, memberCount)
 	}
 	lastSlot := view.Finalized.Header.Slot
 	entries, err := s.listChainFrom(start.slot, lastSlot, maxFeedBlocks)
@@ -90,7 +93,8 @@ func (s *Server) getFeed(r *request) error {
 			break
 		}
 		page.next = cursor{slot: entry.Header.Slot + 1}
-		if readBytes += entry.Length; readBytes > maxFeedBytes {
+		readBytes += entry.Length
+		if readBytes > maxFeedBytes {
 			break
 		}
 	}

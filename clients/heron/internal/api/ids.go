@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -17,13 +18,13 @@ type resolvedBlock struct {
 }
 
 func newHistoryError(slot uint64) error {
-	return newError("history_unavailable", "this node lacks the finalized history at slot=%d", slot)
+	return newError(rule.CodeHistoryUnavailable, "this node lacks the finalized history at slot=%d", slot)
 }
 
 // checkPin refuses finalized data beyond genesis until the pinned checkpoint is established (SYNC-PIN-1).
 func checkPin(view *chain.View) error {
 	if view.IsPinPending {
-		return newError("syncing", "the checkpoint of --wss-checkpoint is not established yet")
+		return newError(rule.CodeSyncing, "the checkpoint of --wss-checkpoint is not established yet")
 	}
 	return nil
 }
@@ -33,7 +34,8 @@ func (s *Server) resolveBlock(r *request, isStateID bool) (block resolvedBlock, 
 	id, notReady := r.PathValue("id"), s.checkReady()
 	s.Core.Chain.Read(func(view *chain.View) {
 		block.view = view
-		if block.Entry, err = s.findBlock(view, id, isStateID, notReady); block.Entry != nil {
+		block.Entry, err = s.findBlock(view, id, isStateID, notReady)
+		if block.Entry != nil {
 			block.isCanonical = s.Core.Chain.Store.IsCanonical(block.Root, block.Header.Slot)
 			block.isFinalized = block.isCanonical && block.Header.Slot <= view.Finalized.Header.Slot
 		}
@@ -41,7 +43,7 @@ func (s *Server) resolveBlock(r *request, isStateID bool) (block resolvedBlock, 
 	switch {
 	case err != nil:
 	case block.Entry == nil:
-		err = cmp.Or(notReady, newError("not_found", "id=%s names no block that this node has", id))
+		err = cmp.Or(notReady, newError(rule.CodeNotFound, "id=%s names no block that this node has", id))
 	case !block.isFinalized:
 		err = notReady
 	case block.Header.Slot > 0:
@@ -69,7 +71,7 @@ func (s *Server) findBlock(view *chain.View, id string, isStateID bool, notReady
 	case strings.HasPrefix(id, "0x"):
 		var root types.Root
 		if err := root.UnmarshalText([]byte(id)); err != nil {
-			return nil, newError("malformed_request", "id: %v", err)
+			return nil, newError(rule.CodeMalformedRequest, "id: %v", err)
 		}
 		if isStateID {
 			return s.findByStateRoot(view, root), nil
@@ -83,7 +85,7 @@ func (s *Server) findBlock(view *chain.View, id string, isStateID bool, notReady
 	if s.Core.Chain.FindBlockAtOrBefore(slot) == nil {
 		return nil, newHistoryError(slot)
 	}
-	return nil, cmp.Or(checkPin(view), newError("not_found", "slot=%d has no block", slot))
+	return nil, cmp.Or(checkPin(view), newError(rule.CodeNotFound, "slot=%d has no block", slot))
 }
 
 func (s *Server) findByStateRoot(view *chain.View, stateRoot types.Root) (found *store.Entry) {

@@ -40,7 +40,7 @@ func TestParseTransfers(t *testing.T) {
 func TestStreamedStatusesAreValidJSON(t *testing.T) {
 	statuses := make([]pool.Status, 1000)
 	statuses[1] = pool.Status{Stage: pool.StageFinalized, Inclusion: &store.Inclusion{Result: 2, BlockSlot: 7}}
-	statuses[2].Err = rule.NewError("SUBMIT-7", "nonce_gap", "quote=%q", `"`)
+	statuses[2].Err = rule.NewError("SUBMIT-7", rule.CodeNonceGap, "quote=%q", `"`)
 	recorder := httptest.NewRecorder()
 	_ = (&request{Request: new(http.Request), writer: recorder}).writeStatuses(statuses)
 	var response struct{ Data []map[string]any }

@@ -113,12 +113,14 @@ func New(shared *service.Context, network *p2p.Network) *Server {
 		s.mux.Handle(path, s.adapt(func(r *request) error {
 			if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet) {
 				r.writer.Header().Set("Allow", method)
-				return newError("method_not_allowed", "method=%s, expected %s", r.Method, method)
+				return newError(rule.CodeMethodNotAllowed, "method=%s, expected %s", r.Method, method)
 			}
 			return handle(r)
 		}))
 	}
-	s.mux.Handle("/", s.adapt(func(r *request) error { return newError("not_found", "path=%.200q is not an endpoint", r.URL.Path) }))
+	s.mux.Handle("/", s.adapt(func(r *request) error {
+		return newError(rule.CodeNotFound, "path=%.200q is not an endpoint", r.URL.Path)
+	}))
 	return s
 }
 
@@ -169,7 +171,7 @@ func (s *Server) authenticate(r *request) error {
 			host = strings.Trim(r.Host, "[]")
 		}
 		if !config.IsLoopback(host) {
-			return newError("unauthorized", "Host=%.100q, expected localhost or a loopback address", r.Host)
+			return newError(rule.CodeUnauthorized, "Host=%.100q, expected localhost or a loopback address", r.Host)
 		}
 		return nil
 	}
@@ -179,7 +181,7 @@ func (s *Server) authenticate(r *request) error {
 	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
 	token, err := config.DecodeHex(text, wire.SignedCredentialBytes+32)
 	if err != nil || !strings.EqualFold(scheme, "Bearer") {
-		return newError("unauthorized", "expected the header Authorization: Bearer and a token of 306 hex digits")
+		return newError(rule.CodeUnauthorized, "expected the header Authorization: Bearer and a token of 306 hex digits")
 	}
 	return ssz.DecodeThen(token[:wire.SignedCredentialBytes], func(signed *wire.SignedCredential) error {
 		s.mutex.Lock()
@@ -190,7 +192,7 @@ func (s *Server) authenticate(r *request) error {
 		}
 		checker.Subject = sha256.Sum256(token[wire.SignedCredentialBytes:])
 		if err := s.Identity.Check(checker); err != nil {
-			return newError("unauthorized", "the token fails with %s", rule.GetCode(err))
+			return newError(rule.CodeUnauthorized, "the token fails with %s", rule.GetCode(err))
 		}
 		s.tokens.Put(*signed, checker)
 		r.member = &signed.Credential.Member
@@ -210,7 +212,7 @@ func (s *Server) limitRate(r *request, transferCount int) error {
 		s.limiters[*r.member] = rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))
 	}
 	if !s.limiters[*r.member].AllowN(time.Now(), transferCount) {
-		return newError("rate_limited", "member=%d exceeds %d transfers a second", *r.member, limit)
+		return newError(rule.CodeRateLimited, "member=%d exceeds %d transfers a second", *r.member, limit)
 	}
 	return nil
 }
@@ -218,7 +220,7 @@ func (s *Server) limitRate(r *request, transferCount int) error {
 // checkReady implements API-READY-1. Call it before reading the view that the answer uses.
 func (s *Server) checkReady() error {
 	if state := s.Core.Sync.GetState(); state != syncer.Ready {
-		return newError(state.String(), "the node is %s and answers only for finalized data", state)
+		return newError(rule.Code(state.String()), "the node is %s and answers only for finalized data", state)
 	}
 	return nil
 }
@@ -228,14 +230,14 @@ func (s *Server) GetUsage() []bounded.Usage {
 	return []bounded.Usage{s.bodies.getUsage(), s.Events.getUsage()}
 }
 
-func newError(identifier, format string, arguments ...any) error {
-	return rule.NewError("API-ERROR-1", identifier, format, arguments...)
+func newError(code rule.Code, format string, arguments ...any) error {
+	return rule.NewError("API-ERROR-1", code, format, arguments...)
 }
 
-var errorStatuses = map[string]int{
-	"malformed_request": 400, "unauthorized": 401, "not_found": 404, "transfer_not_found": 404, "method_not_allowed": 405,
-	"not_acceptable": 406, "history_unavailable": 410, "batch_too_large": 413, "unsupported_media_type": 415,
-	"rate_limited": 429, "syncing": 503, "diverged": 503,
+var errorStatuses = map[rule.Code]int{
+	rule.CodeMalformedRequest: 400, rule.CodeUnauthorized: 401, rule.CodeNotFound: 404, rule.CodeTransferNotFound: 404, rule.CodeMethodNotAllowed: 405,
+	rule.CodeNotAcceptable: 406, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413, rule.CodeUnsupportedMediaType: 415,
+	rule.CodeRateLimited: 429, rule.CodeSyncing: 503, rule.CodeDiverged: 503,
 }
 
 func getErrorStatus(err error) int {
@@ -268,7 +270,7 @@ func formatNumber(value uint64) string { return strconv.FormatUint(value, 10) }
 func parseNumber(name, text string) (uint64, error) {
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
-		return 0, newError("malformed_request", "%s=%.80q, expected a decimal integer below 2^64", name, text)
+		return 0, newError(rule.CodeMalformedRequest, "%s=%.80q, expected a decimal integer below 2^64", name, text)
 	}
 	return value, nil
 }
@@ -281,7 +283,7 @@ func (r *request) parseQueryNumber(name string, defaultValue, low, high uint64) 
 	}
 	value, err := parseNumber(name, query.Get(name))
 	if err == nil && (value < low || value > high) {
-		err = newError("malformed_request", "%s=%d, expected %d..%d", name, value, low, high)
+		err = newError(rule.CodeMalformedRequest, "%s=%d, expected %d..%d", name, value, low, high)
 	}
 	return value, err
 }

@@ -49,14 +49,14 @@ func closeList(output []byte, closing byte) []byte {
 // appendStatusFields writes the fields of a status or an item error.
 func appendStatusFields(output []byte, status *pool.Status) []byte {
 	rejection := rule.GetError(status.Err)
-	if rejection == nil || !slices.Contains([]string{"malformed_transfer", "amount_overflow", "malformed_request"}, rejection.Code) {
+	if rejection == nil || !slices.Contains([]rule.Code{rule.CodeMalformedTransfer, rule.CodeAmountOverflow, rule.CodeMalformedRequest}, rejection.Code) {
 		id := status.ID.Bytes()
 		output = appendHex(output, "id", id[:])
 	}
 	if rejection != nil {
-		isRetryable := slices.Contains([]string{"pool_full", "nonce_gap", "history_unavailable", "syncing", "diverged"}, rejection.Code)
+		isRetryable := slices.Contains([]rule.Code{rule.CodePoolFull, rule.CodeNonceGap, rule.CodeHistoryUnavailable, rule.CodeSyncing, rule.CodeDiverged}, rejection.Code)
 		output = appendValue(appendValue(appendValue(output, "error", rejection.Code), "message", rejection.Detail), "retryable", isRetryable)
-		if rejection.Code == "nonce_gap" {
+		if rejection.Code == rule.CodeNonceGap {
 			output = appendNumber(output, "expected_nonce", status.ExpectedNonce)
 		}
 		return output

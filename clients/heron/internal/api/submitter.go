@@ -44,7 +44,8 @@ type submissionGroup struct {
 func (s *submitter) join(transfers []types.SignedTransfer) (group *submissionGroup, offset int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.activeCount++; s.activeCount > 1 {
+	s.activeCount++
+	if s.activeCount > 1 {
 		s.lastOverlapAt = time.Now()
 	}
 	isBusy := time.Since(s.lastOverlapAt) < 2*s.window && s.recentCount >= minBusyTransfers && time.Since(s.recentStart) < 2*s.window
@@ -62,7 +63,8 @@ func (s *submitter) join(transfers []types.SignedTransfer) (group *submissionGro
 func (s *submitter) leave(transferCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.activeCount--; time.Since(s.recentStart) > s.window {
+	s.activeCount--
+	if time.Since(s.recentStart) > s.window {
 		s.recentStart, s.recentCount = time.Now(), 0
 	}
 	s.recentCount += transferCount

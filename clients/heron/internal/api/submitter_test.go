@@ -33,7 +33,8 @@ func TestConcurrentSubmissionsAreMergedAndGetTheirOwnStatuses(t *testing.T) {
 				}
 			})
 		}
-		if clients.Wait(); len(calls) > cap(calls)*3/4 {
+		clients.Wait()
+		if len(calls) > cap(calls)*3/4 {
 			t.Fatalf("%d requests took %d calls, expected them to be merged", cap(calls), len(calls))
 		}
 	})

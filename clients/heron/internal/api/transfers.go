@@ -19,9 +19,9 @@ import (
 
 func checkBatchLength(count int) error {
 	if count == 0 {
-		return newError("malformed_request", "the batch is empty, expected 1..%d items", maxBatchItems)
+		return newError(rule.CodeMalformedRequest, "the batch is empty, expected 1..%d items", maxBatchItems)
 	} else if count > maxBatchItems {
-		return newError("batch_too_large", "the batch has more than %d items", maxBatchItems)
+		return newError(rule.CodeBatchTooLarge, "the batch has more than %d items", maxBatchItems)
 	}
 	return nil
 }
@@ -31,24 +31,26 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	token, err := decoder.Token()
 	if token != json.Delim('[') {
-		return nil, nil, newError("malformed_request", "the body is not a JSON array")
+		return nil, nil, newError(rule.CodeMalformedRequest, "the body is not a JSON array")
 	}
 	var text json.RawMessage
 	for err == nil && decoder.More() && len(items) <= maxBatchItems {
-		if err = decoder.Decode(&text); err == nil {
+		err = decoder.Decode(&text)
+		if err == nil {
 			item, itemErr := parseItem(text)
 			items, itemErrors = append(items, item), append(itemErrors, itemErr)
 		}
 	}
 	if err == nil && len(items) <= maxBatchItems {
-		if _, err = decoder.Token(); err == nil {
+		_, err = decoder.Token()
+		if err == nil {
 			if _, endErr := decoder.Token(); !errors.Is(endErr, io.EOF) {
 				err = errors.New("data follows the array")
 			}
 		}
 	}
 	if err != nil {
-		return nil, nil, newError("malformed_request", "the body is not a JSON array: %v", err)
+		return nil, nil, newError(rule.CodeMalformedRequest, "the body is not a JSON array: %v", err)
 	}
 	return items, itemErrors, checkBatchLength(len(items))
 }
@@ -58,23 +60,23 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error) {
 	var fields map[string]any
 	if json.Unmarshal(text, &fields) != nil {
-		return signed, rule.NewError("SUBMIT-1", "malformed_transfer", "the item is not a JSON object")
+		return signed, rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	var overflowErr error
 	parseInteger := func(name string) uint64 {
 		digits, _ := fields[name].(string)
 		value, parseErr := strconv.ParseUint(digits, 10, 64)
 		if name == "amount" && errors.Is(parseErr, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "" {
-			overflowErr = rule.NewError("SUBMIT-1", "amount_overflow", "amount=%.80s, expected below 2^64", digits)
+			overflowErr = rule.NewError("SUBMIT-1", rule.CodeAmountOverflow, "amount=%.80s, expected below 2^64", digits)
 		} else if parseErr != nil && err == nil {
-			err = rule.NewError("SUBMIT-1", "malformed_transfer", "%s=%.80q, expected a string of decimal digits below 2^64", name, digits)
+			err = rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "%s=%.80q, expected a string of decimal digits below 2^64", name, digits)
 		}
 		return value
 	}
 	parseBytes := func(name string, output []byte) {
 		digits, _ := fields[name].(string)
 		if parseErr := types.ParseFixedHex(output, digits); parseErr != nil && err == nil {
-			err = rule.NewError("SUBMIT-1", "malformed_transfer", "%s: %v", name, parseErr)
+			err = rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "%s: %v", name, parseErr)
 		}
 	}
 	signed.Transfer = types.Transfer{
@@ -92,7 +94,7 @@ func parseTransfers(mediaType string, body []byte) ([]types.SignedTransfer, []er
 		return parseArray(body, parseTransfer)
 	}
 	if len(body)%types.SignedTransferBytes != 0 {
-		return nil, nil, newError("malformed_request", "the body has %d bytes, expected a multiple of %d", len(body), types.SignedTransferBytes)
+		return nil, nil, newError(rule.CodeMalformedRequest, "the body has %d bytes, expected a multiple of %d", len(body), types.SignedTransferBytes)
 	}
 	transfers := ssz.FromBytes[types.SignedTransfer](body)
 	return transfers, make([]error, len(transfers)), checkBatchLength(len(transfers))
@@ -112,7 +114,8 @@ func processValid[Item any](items []Item, itemErrors []error, process func([]Ite
 	}
 	statuses := make([]pool.Status, len(items))
 	for i := range statuses {
-		if statuses[i].Err = itemErrors[i]; itemErrors[i] == nil {
+		statuses[i].Err = itemErrors[i]
+		if itemErrors[i] == nil {
 			statuses[i], processed = processed[0], processed[1:]
 		}
 	}
@@ -140,7 +143,7 @@ func (s *Server) postTransfers(r *request) error {
 func parseID(text string) (types.TransferID, error) {
 	id, err := types.ParseTransferID(text)
 	if err != nil {
-		return id, newError("malformed_request", "id: %v", err)
+		return id, newError(rule.CodeMalformedRequest, "id: %v", err)
 	}
 	return id, nil
 }
@@ -191,9 +194,9 @@ func (s *Server) postOperation(r *request) error {
 		}
 		signed, err := ssz.Decode[types.SignedOperation](body)
 		if err != nil {
-			return newError("malformed_request", "the body is not a SignedOperation: %v", err)
+			return newError(rule.CodeMalformedRequest, "the body is not a SignedOperation: %v", err)
 		}
-		if err := s.Core.Submit(gossip.TopicOperation, body, nil); err != nil && rule.GetCode(err) != "duplicate" {
+		if err := s.Core.Submit(gossip.TopicOperation, body, nil); err != nil && rule.GetCode(err) != rule.CodeDuplicate {
 			r.writeError(http.StatusBadRequest, err)
 			return nil
 		}

@@ -133,7 +133,7 @@ func (e *Exchange) CompleteAssembly(block *types.Block) bool {
 // HandlePart implements PART-VERIFY-1, and keeps no reference to part. It returns the block if
 // the part completes it. An error calls for the sender's ban.
 func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
-	block := e.noteDelivery(key, part)
+	block := e.recordDelivery(key, part)
 	if block == nil {
 		return nil, nil
 	}
@@ -141,14 +141,14 @@ func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) (*types.Blo
 	root, expectedRoot := types.Root(types.ComputePartRoot(part.Transfers, hashes)), types.Root(block.GetPartRoots()[index])
 	if expectedLength := len(types.GetPart(block.Body.Transfers, index)); len(part.Transfers) != expectedLength || root != expectedRoot {
 		e.RemovePeer(key)
-		return nil, rule.NewError("PART-VERIFY-1", "wrong_part", "part %d of block %s has length=%d and root=%s, expected %d and %s",
+		return nil, rule.NewError("PART-VERIFY-1", rule.CodeWrongPart, "part %d of block %s has length=%d and root=%s, expected %d and %s",
 			index, block.Root, len(part.Transfers), root, expectedLength, expectedRoot)
 	}
 	return e.storePart(part, hashes), nil
 }
 
-// noteDelivery returns the block of a part that is missing and was requested from the peer, or else nil.
-func (e *Exchange) noteDelivery(key types.EdKey, part *wire.BlockPart) *types.Block {
+// recordDelivery returns the block of a part that is missing and was requested from the peer, or else nil.
+func (e *Exchange) recordDelivery(key types.EdKey, part *wire.BlockPart) *types.Block {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	a := e.findAssembly(part.BlockRoot)
@@ -159,7 +159,8 @@ func (e *Exchange) noteDelivery(key types.EdKey, part *wire.BlockPart) *types.Bl
 	if l == nil || !l.requested.has(int(part.Index)) {
 		return nil
 	}
-	if l.progressAt = e.Clock.Monotonic(); a.verified.has(int(part.Index)) {
+	l.progressAt = e.Clock.Monotonic()
+	if a.verified.has(int(part.Index)) {
 		return nil
 	}
 	return a.block
@@ -174,7 +175,8 @@ func (e *Exchange) storePart(part *wire.BlockPart, hashes []ssz.Hash) *types.Blo
 	}
 	copy(types.GetPart(a.block.Body.Transfers, index), part.Transfers)
 	copy(types.GetPart(a.block.GetTransferHashes(), index), hashes)
-	if a.progressAt = e.Clock.Monotonic(); a.verified.count() == a.announcedCount {
+	a.progressAt = e.Clock.Monotonic()
+	if a.verified.count() == a.announcedCount {
 		a.announceAt = a.progressAt + e.Config.Slots(1)/haveDelaysPerSlot
 	}
 	a.verified.add(index)

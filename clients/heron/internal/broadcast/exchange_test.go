@@ -31,7 +31,7 @@ func newTestExchange(seed uint64, peers ...types.EdKey) *testExchange {
 	})
 	for _, key := range peers {
 		e.AddPeer(key)
-		e.NoteStatus(key, &wire.Status{IsReady: true})
+		e.RecordStatus(key, &wire.Status{IsReady: true})
 	}
 	return e
 }
@@ -101,7 +101,8 @@ func TestEveryNodeReceivesEachPartOnce(t *testing.T) {
 	block, nodes := makeBlock(1, 0, partCount), make([]*testExchange, nodeCount)
 	getKey := func(index int) types.EdKey { return types.EdKey{byte((index + nodeCount) % nodeCount)} }
 	for index := range nodes {
-		if nodes[index] = newTestExchange(uint64(index), getKey(index-2), getKey(index-1), getKey(index+1), getKey(index+2)); index > 0 {
+		nodes[index] = newTestExchange(uint64(index), getKey(index-2), getKey(index-1), getKey(index+1), getKey(index+2))
+		if index > 0 {
 			nodes[index].AddManifest(block.BuildManifest())
 		}
 	}
@@ -153,8 +154,8 @@ func TestHaveBeforeManifestIsKeptForFourRoots(t *testing.T) {
 func TestHavesAreBatchedAndSkipPeersThatNeedNone(t *testing.T) {
 	syncingPeer, currentPeer := types.EdKey{3}, types.EdKey{4}
 	e, block := newTestExchange(0, firstPeer, secondPeer, syncingPeer, currentPeer), makeBlock(1, 0, 3)
-	e.NoteStatus(syncingPeer, new(wire.Status))
-	e.NoteStatus(currentPeer, &wire.Status{IsReady: true, Head: block.Header})
+	e.RecordStatus(syncingPeer, new(wire.Status))
+	e.RecordStatus(currentPeer, &wire.Status{IsReady: true, Head: block.Header})
 	e.AddManifest(block.BuildManifest())
 	e.HandleHave(firstPeer, &wire.PartSet{BlockRoot: block.Root, Parts: ssz.Bitlist{0b11111}})
 	e.expectFrames(t, firstPeer, wire.KindPartRequest, 0)
@@ -235,7 +236,7 @@ func TestWrongPartIsRequestedElsewhere(t *testing.T) {
 		corrupt(part)
 		e.deliverPart(t, secondPeer, part) // An unrequested part is dropped unchecked.
 		e.deliverPart(t, firstPeer, &wire.BlockPart{BlockRoot: block.Root, Index: 1 << 63})
-		if _, err := e.HandlePart(firstPeer, part); rule.GetCode(err) != "wrong_part" {
+		if _, err := e.HandlePart(firstPeer, part); rule.GetCode(err) != rule.CodeWrongPart {
 			t.Fatalf("a wrong %s gave error=%v, expected wrong_part", name, err)
 		}
 		e.expectFrames(t, secondPeer, wire.KindPartRequest, 2)
@@ -254,7 +255,8 @@ func TestOnlyVerifiedPartsAreServedAndOnlyOnce(t *testing.T) {
 	}
 	e.RemovePeer(secondPeer)
 	e.AddPeer(secondPeer)
-	if e.HandleRequest(secondPeer, makeSet(block)); e.TakePart(secondPeer) != nil {
+	e.HandleRequest(secondPeer, makeSet(block))
+	if e.TakePart(secondPeer) != nil {
 		t.Fatal("a part was served again after a reconnection")
 	}
 }
@@ -294,7 +296,8 @@ func TestAssembliesAreLimitedAndExpire(t *testing.T) {
 	if usage := e.GetUsage(); assemblyBytes == 0 || usage.Bytes != 3*assemblyBytes {
 		t.Fatalf("bytes=%d, expected three incomplete assemblies of %d", usage.Bytes, assemblyBytes)
 	}
-	if e.expectWait(t, 0); e.GetUsage().Bytes != 0 {
+	e.expectWait(t, 0)
+	if e.GetUsage().Bytes != 0 {
 		t.Fatalf("bytes=%d after two slots, expected 0", e.GetUsage().Bytes)
 	}
 }

@@ -105,12 +105,13 @@ func (e *Exchange) RemovePeer(key types.EdKey) {
 	}
 }
 
-// NoteStatus records whether a peer is to get haves (PART-HAVE-1).
-func (e *Exchange) NoteStatus(key types.EdKey, status *wire.Status) {
+// RecordStatus records whether a peer is to get haves (PART-HAVE-1).
+func (e *Exchange) RecordStatus(key types.EdKey, status *wire.Status) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if p := e.findPeer(key); p != nil {
-		if p.headRoot, p.readyUntil = status.Head.Root(), 0; status.IsReady {
+		p.headRoot, p.readyUntil = status.Head.Root(), 0
+		if status.IsReady {
 			p.readyUntil = e.Clock.Monotonic() + e.Config.Slots(wire.LivenessSlots)
 		}
 	}

@@ -13,8 +13,9 @@ import (
 // maxCertificates is far above the one for each of 33 slots that honest signers allow.
 const maxCertificates = 256
 
-// certificateCache holds certificates in the order in which their data was first held (FC-CERT-1).
-type certificateCache struct {
+// CertificatePool holds certificates in the order in which their data was first held (FC-CERT-1).
+type CertificatePool struct {
+	*Reader
 	mutex sync.Mutex
 	held  *bounded.Map[types.VoteData, *heldCertificate]
 }
@@ -25,35 +26,35 @@ type heldCertificate struct {
 	signerCount int
 }
 
-func (s *certificateCache) initialize() {
-	s.held = bounded.NewMap[types.VoteData, *heldCertificate](maxCertificates)
+func newCertificatePool(reader *Reader) *CertificatePool {
+	return &CertificatePool{Reader: reader, held: bounded.NewMap[types.VoteData, *heldCertificate](maxCertificates)}
 }
 
-func (s *certificateCache) getUsage() bounded.Usage {
+func (s *CertificatePool) getUsage() bounded.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.held.GetUsage("certificates", 1024)
 }
 
-func (c *Chain) holdCertificate(certificate *types.Certificate, committee *state.Committee) {
+func (p *CertificatePool) holdCertificate(certificate *types.Certificate, committee *state.Committee) {
 	offered := heldCertificate{certificate, committee.IsQuorum(certificate.Commit.Bits), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
-	c.certificates.mutex.Lock()
-	defer c.certificates.mutex.Unlock()
-	if held, isHeld := c.certificates.held.Get(certificate.Data); !isHeld {
-		c.certificates.held.Put(certificate.Data, &offered)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if held, isHeld := p.held.Get(certificate.Data); !isHeld {
+		p.held.Put(certificate.Data, &offered)
 	} else if offered.hasProof && !held.hasProof || offered.hasProof == held.hasProof && offered.signerCount > held.signerCount {
 		*held = offered
 	}
 }
 
-// ListCertificates returns the held certificates, highest slot first, then in the order held.
-func (c *Chain) ListCertificates() (certificates []*types.Certificate) {
-	clockSlot := c.GetClockSlot()
-	c.certificates.mutex.Lock()
-	defer c.certificates.mutex.Unlock()
-	for data, held := range c.certificates.held.All() {
+// List returns the held certificates, highest slot first, then in the order held.
+func (p *CertificatePool) List() (certificates []*types.Certificate) {
+	clockSlot := p.GetClockSlot()
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for data, held := range p.held.All() {
 		if types.IsOlder(data.Slot, clockSlot, types.MaxCertificateAge) {
-			c.certificates.held.Delete(data)
+			p.held.Delete(data)
 		} else {
 			certificates = append(certificates, held.certificate)
 		}

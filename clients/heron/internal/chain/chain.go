@@ -3,14 +3,19 @@
 //
 // The tree lives in the store. Memory holds only its tips and a few states, so it does not grow
 // while finality stalls (journal/heron-store.md).
+//
+// Locks are taken in this order:
+//
+//  1. Archive.mutex, for snapshot files and finalized segments.
+//  2. Chain.importing, for a whole import: the transition and the fsync of the block.
+//  3. Chain.writer, for a change of the tree. A finality proof takes only this one and the next.
+//  4. Reader.index, while the store's canonical chain differs from the view. No fsync runs under it.
+//  5. The mutex of one of StateCache, SetRegistry, CertificatePool and FailureTracker.
 package chain
 
 import (
-	"fmt"
 	"log/slog"
-	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
@@ -19,27 +24,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
-
-// View is an immutable picture of the chain.
-type View struct {
-	Head           *store.Entry
-	HeadState      *state.State
-	Finalized      *store.Entry
-	FinalizedState *state.State
-	Boundary       uint64
-	// Record is nil at genesis, and after a jump until the source is imported.
-	Record *types.FinalizedRecord
-	// Checkpoint is the checkpoint of the finalized epoch (FC-FINAL-4).
-	Checkpoint *store.Entry
-	// Earliest is the first block from which the head's chain has no gap.
-	Earliest *store.Entry
-	// ReorgCount rises whenever the head moves to a block that does not descend from the old head.
-	ReorgCount uint64
-	// ForkSlot is the slot of the common ancestor in the latest reorg.
-	ForkSlot uint64
-	// IsPinPending is set until the pinned checkpoint is established (SYNC-PIN-1).
-	IsPinPending bool
-}
 
 // Import describes an imported block.
 type Import struct {
@@ -74,28 +58,21 @@ type Options struct {
 	Pin          *store.Pin
 }
 
-// Chain is safe for concurrent use, once Hooks is set.
+// Chain orders the changes of its parts, each of which owns its state. It is safe for concurrent
+// use, once Hooks is set.
 type Chain struct {
-	Options
-	Hooks Hooks
+	*Reader
+	States       *StateCache
+	Sets         *SetRegistry
+	Certificates *CertificatePool
+	Failures     *FailureTracker
+	Proposals    *Proposals
+	Archive      *Archive
 
-	// writer serializes all changes. It guards next and tips.
+	importing sync.Mutex
+	// writer guards tree.
 	writer sync.Mutex
-	// next is the view that the running change is building.
-	next View
-	tips []*store.Entry
-	// index is held exclusively while the store's canonical chain differs from the view.
-	index sync.RWMutex
-	view  atomic.Pointer[View]
-	// snapshots serializes the writers of snapshot files and of finalized segments.
-	snapshots sync.Mutex
-	// confirming is held while a confirmation replays blocks.
-	confirming sync.Mutex
-
-	states       stateCache
-	proofs       proofTracker
-	certificates certificateCache
-	failures     failureTracker
+	tree   *tree
 }
 
 // Initialize writes the genesis to an empty store.
@@ -115,116 +92,91 @@ func Initialize(database *store.Store, config *types.Config, genesisState *state
 // Open loads the chain from an initialized store. genesisState, if not nil, saves reading the
 // snapshot that Initialize has just written.
 func Open(options Options, genesisState *state.State) (*Chain, error) {
-	c := &Chain{Options: options, tips: options.Store.ListTips()}
-	c.states.initialize()
-	c.certificates.initialize()
-	c.failures.initialize()
-	c.initializeProofs()
-	finality := c.Store.GetFinality()
-	next := &c.next
-	next.Finalized, next.Earliest, next.Boundary = c.Store.GetEntry(finality.Root), c.Store.GetEntry(finality.EarliestRoot), finality.Boundary
-	if next.Finalized == nil || next.Earliest == nil {
-		return nil, fmt.Errorf("the store in %s is damaged: finalized block %s is missing; delete the directory to sync again", c.Store.Directory, finality.Root)
-	}
-	next.Record = c.Store.GetRecord(next.Finalized.Header.Slot, next.Boundary)
-	next.Checkpoint = c.FindCheckpoint(next, c.GetFinalizedEpoch(next))
-	next.Head, _ = c.Store.FindCanonical(math.MaxUint64)
-	next.IsPinPending = c.Pin != nil && (c.Store.GetPin() == nil || *c.Store.GetPin() != *c.Pin)
+	c := &Chain{Reader: &Reader{Options: options}}
+	c.States = newStateCache(c.Reader)
+	c.Sets = newSetRegistry(c.Reader, c.States)
+	c.Certificates = newCertificatePool(c.Reader)
+	c.Failures = newFailureTracker(c.Reader, c.States)
+	c.Proposals = &Proposals{Reader: c.Reader, states: c.States, certificates: c.Certificates}
+	c.Archive = &Archive{Reader: c.Reader, states: c.States, editHistory: c.editHistory}
+	c.tree = &tree{Reader: c.Reader, states: c.States, sets: c.Sets, tips: options.Store.ListTips()}
 	if genesisState != nil {
-		c.states.add(c.Rules.GenesisRoot, genesisState)
+		c.States.add(c.Rules.GenesisRoot, genesisState)
 	}
-	var err error
-	if next.FinalizedState, err = c.loadState(next.Finalized); err != nil {
-		return nil, c.describeDamage(err)
+	if err := c.tree.loadFinality(); err != nil {
+		return nil, err
 	}
-	c.view.Store(&View{Head: next.Finalized, HeadState: next.FinalizedState, Finalized: next.Finalized, FinalizedState: next.FinalizedState})
-	if record := c.Store.GetJumpRecord(); record != nil && c.getBoundary(record) > next.Boundary {
-		c.proofs.jumpRecord = record
-	}
-	c.change(nil, c.pruneConflictingBranches)
+	// Until the head's state is replayed, the view has the finalized block as its head.
+	initial := c.tree.next
+	initial.Head, initial.HeadState = initial.Finalized, initial.FinalizedState
+	c.view.Store(&initial)
+	c.change(nil, c.tree.pruneConflictingBranches)
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
 	return c, nil
 }
 
-// GetView returns the current view.
-func (c *Chain) GetView() *View { return c.view.Load() }
-
-// Read calls read while the store's canonical chain is that of view. read must not change the
-// chain or call Read.
-func (c *Chain) Read(read func(view *View)) {
-	c.index.RLock()
-	defer c.index.RUnlock()
-	read(c.view.Load())
-}
-
-// WaitForImport returns once no change is running.
+// WaitForImport returns once no import is running.
 func (c *Chain) WaitForImport() {
-	c.writer.Lock()
-	defer c.writer.Unlock()
+	c.importing.Lock()
+	defer c.importing.Unlock()
 }
 
-// IsImporting reports whether a change is running.
+// IsImporting reports whether an import is running.
 func (c *Chain) IsImporting() bool {
-	if !c.writer.TryLock() {
+	if !c.importing.TryLock() {
 		return true
 	}
-	c.writer.Unlock()
+	c.importing.Unlock()
 	return false
 }
-
-// GetClockSlot returns clock_slot.
-func (c *Chain) GetClockSlot() int64 { return c.Rules.Config.SlotAt(c.Clock.NowMs()) }
-
-// GetFinalizedEpoch implements FC-FINAL-4.
-func (c *Chain) GetFinalizedEpoch(view *View) uint64 { return c.Rules.Config.Epoch(view.Boundary) }
 
 // change runs edit, chooses the head and publishes the view. The caller holds c.writer.
 func (c *Chain) change(imported *Import, edit func()) {
 	previous := c.view.Load()
 	c.index.Lock()
 	edit()
-	c.adoptWaitingProofs()
-	c.chooseHead(imported)
-	c.checkPin()
-	if c.next.Finalized != previous.Finalized || c.next.Boundary != previous.Boundary {
-		c.Store.Sync() // FC-FINAL-3
+	c.tree.adoptWaitingProofs()
+	c.tree.chooseHead(imported)
+	c.tree.checkPin()
+	current := new(c.tree.next)
+	// Finality is reported only once it is durable (FC-FINAL-3). During that fsync, readers get the
+	// new head with the old finalized block, from which it also descends.
+	hasNewFinality := current.Finalized != previous.Finalized || current.Boundary != previous.Boundary
+	if hasNewFinality {
+		c.view.Store(current.copyWithFinalityOf(previous))
+	} else {
+		c.view.Store(current)
 	}
-	current := new(c.next)
-	c.view.Store(current)
 	c.index.Unlock()
-	c.endObsoleteDivergence()
+	if hasNewFinality {
+		c.Store.Sync()
+		c.view.Store(current)
+	}
+	c.Failures.endObsoleteDivergence()
 	if c.Hooks.OnChange != nil {
 		c.Hooks.OnChange(previous, current, imported)
 	}
 }
 
-func (c *Chain) putFinality(batch *store.Batch) {
-	batch.PutFinality(&store.Finality{Root: c.next.Finalized.Root, Boundary: c.next.Boundary, EarliestRoot: c.next.Earliest.Root})
-}
-
-// IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
-func (c *Chain) IsPinUnfinalized(view *View) bool {
-	return view.IsPinPending && c.Pin.Epoch > c.GetFinalizedEpoch(view)
-}
-
-// checkPin implements SYNC-PIN-1.
-func (c *Chain) checkPin() {
-	if !c.next.IsPinPending || c.IsPinUnfinalized(&c.next) {
-		return
-	}
-	checkpoint := c.FindCheckpoint(&c.next, c.Pin.Epoch)
-	if checkpoint == nil {
-		return
-	}
-	if checkpoint.Root != c.Pin.Root {
-		c.Store.Fatal(fmt.Errorf("SYNC-PIN-1: the finalized checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", c.Pin.Epoch, checkpoint.Root, c.Pin.Root))
-	}
-	c.Store.Write(func(batch *store.Batch) { batch.PutPin(c.Pin) })
-	c.next.IsPinPending = false
-}
-
 // GetUsage reports the chain's memory.
 func (c *Chain) GetUsage() []bounded.Usage {
-	return append(c.states.getUsage(c.GetView()), c.certificates.getUsage(), c.failures.getUsage())
+	return append(c.States.getUsage(c.GetView()), c.Certificates.getUsage(), c.Failures.getUsage())
+}
+
+// lockAndChange is change for a caller that does not hold c.writer.
+func (c *Chain) lockAndChange(edit func()) {
+	c.writer.Lock()
+	defer c.writer.Unlock()
+	c.change(nil, edit)
+}
+
+// editHistory commits a batch that may move the start of the history.
+func (c *Chain) editHistory(edit func(batch *store.Batch, next *View)) {
+	c.lockAndChange(func() {
+		c.Store.Write(func(batch *store.Batch) {
+			edit(batch, &c.tree.next)
+			c.tree.putFinality(batch)
+		})
+	})
 }

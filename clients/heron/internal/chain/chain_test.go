@@ -95,7 +95,8 @@ func TestBranchCountIsBounded(t *testing.T) {
 		block = network.Propose(network.Genesis, slot+1, transition.Proposal{})
 		fixture.Check(t, c.Import(block.Block))
 	}
-	if checkHead(t, c, block); len(c.Store.ListTips()) > 65 {
+	checkHead(t, c, block)
+	if len(c.Store.ListTips()) > 65 {
 		t.Fatalf("tip count=%d, expected at most 65", len(c.Store.ListTips()))
 	}
 }
@@ -126,7 +127,7 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
 	checkHead(t, c, blocks[59])
 	segments, _ := fs.List("/node/blocks")
-	if view := c.GetView(); view.Earliest.Header.Slot != 40 || c.NeedsBackfill(view) || len(segments) != 1 {
+	if view := c.GetView(); view.Earliest.Header.Slot != 40 || c.Archive.NeedsBackfill(view) || len(segments) != 1 {
 		t.Fatalf("earliest slot=%d with segments %v, expected 40, no backfill and one segment", view.Earliest.Header.Slot, segments)
 	}
 	if c.FindBlockAtOrBefore(39) != nil || findInclusion(c, 1, 0) != nil || c.Store.FindRecord(0).SourceHeader.Slot > 40 {

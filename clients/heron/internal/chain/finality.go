@@ -2,103 +2,19 @@ package chain
 
 import (
 	"fmt"
-	"sync"
+	"math"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/proof"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
-
-// proofTracker holds the set history and the proofs whose source is not in the tree. A record
-// that was made from a certificate has no source header until it is adopted.
-type proofTracker struct {
-	mutex   sync.Mutex
-	history *proof.SetHistory
-	// waiting and jumpRecord change only under Chain.writer as well.
-	waiting    *types.FinalizedRecord
-	jumpRecord *types.FinalizedRecord
-}
-
-func (c *Chain) initializeProofs() {
-	c.proofs.history = proof.NewSetHistory(c.Rules, c.Store.GetNetwork().GenesisSet)
-	c.proofs.history.FindCommittee = c.FindCommittee
-	c.extendSetHistory()
-}
-
-// extendSetHistory appends the stored handoffs that continue the history.
-func (c *Chain) extendSetHistory() {
-	c.proofs.mutex.Lock()
-	defer c.proofs.mutex.Unlock()
-	history := c.proofs.history
-	for handoff := c.Store.GetHandoff(history.GetHandoffCount()); handoff != nil; handoff = c.Store.GetHandoff(history.GetHandoffCount()) {
-		history.AppendVerified(handoff)
-	}
-}
-
-// GetHandoffCount returns the number of consecutive handoffs from set 0.
-func (c *Chain) GetHandoffCount() uint64 {
-	c.proofs.mutex.Lock()
-	defer c.proofs.mutex.Unlock()
-	return c.proofs.history.GetHandoffCount()
-}
-
-// ListHandoffs returns consecutive handoffs from firstSetNumber, as many as fit a frame.
-func (c *Chain) ListHandoffs(firstSetNumber uint64) *types.Handoffs {
-	handoffs, size := new(types.Handoffs), 8
-	for handoff := c.Store.GetHandoff(firstSetNumber); handoff != nil; handoff = c.Store.GetHandoff(handoff.SetNumber + 1) {
-		if size += 4 + ssz.GetSize(handoff); size > wire.ProofFrameLimit {
-			break
-		}
-		handoffs.Records = append(handoffs.Records, *handoff)
-	}
-	return handoffs
-}
-
-// AddHandoffs verifies and stores handoffs that start at firstSetNumber <= GetHandoffCount().
-func (c *Chain) AddHandoffs(firstSetNumber uint64, handoffs *types.Handoffs) error {
-	for i := range handoffs.Records {
-		c.proofs.mutex.Lock()
-		err := c.proofs.history.VerifyHandoff(firstSetNumber+uint64(i), &handoffs.Records[i])
-		c.proofs.mutex.Unlock()
-		if err != nil {
-			return err
-		}
-		c.saveHandoff(&handoffs.Records[i])
-	}
-	return nil
-}
-
-// saveHandoff implements PROOF-HANDOFF-2 for a verified record.
-func (c *Chain) saveHandoff(record *types.FinalizedRecord) {
-	if !record.Delta.IsEmpty() && c.Store.GetHandoff(record.SetNumber) == nil {
-		complete := *record
-		if source := c.Store.GetEntry(record.Proof.Data.Source.Root); source != nil {
-			complete.SourceHeader = source.Header
-		}
-		if proof.IsHandoff(&complete) {
-			c.Store.Write(func(batch *store.Batch) { batch.PutHandoff(&complete) })
-			c.Store.Sync()
-			c.extendSetHistory()
-		}
-	}
-}
-
-// VerifyRecord implements PROOF-1 to PROOF-7.
-func (c *Chain) VerifyRecord(record *types.FinalizedRecord) error {
-	c.proofs.mutex.Lock()
-	defer c.proofs.mutex.Unlock()
-	return c.proofs.history.VerifyRecord(record)
-}
 
 // AddRecord verifies a peer's record and passes it to FC-FINAL-2.
 func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
-	if err := c.VerifyRecord(record); err != nil {
+	if err := c.Sets.VerifyRecord(record); err != nil {
 		return err
 	}
-	c.testForDivergence(&record.Proof.Data)
+	c.Failures.testForDivergence(&record.Proof.Data)
 	c.observeProof(record)
 	c.addProof(record)
 	return nil
@@ -106,7 +22,7 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 
 // AddCertificate holds a certificate that was combined from verified votes (AGG-4).
 func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.Committee) {
-	c.holdCertificate(certificate, committee)
+	c.Certificates.holdCertificate(certificate, committee)
 	if record := c.observeCertificate(certificate, committee); record != nil {
 		c.addProof(record)
 	}
@@ -114,7 +30,7 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.
 
 // observeCertificate tests a verified certificate for divergence, and returns its finality proof, if any.
 func (c *Chain) observeCertificate(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {
-	c.testForDivergence(&certificate.Data)
+	c.Failures.testForDivergence(&certificate.Data)
 	if !committee.IsQuorum(certificate.Commit.Bits) {
 		return nil
 	}
@@ -127,105 +43,93 @@ func (c *Chain) observeCertificate(certificate *types.Certificate, committee *st
 }
 
 func (c *Chain) observeProof(record *types.FinalizedRecord) {
-	c.saveHandoff(record)
+	c.Sets.saveHandoff(record)
 	if c.Hooks.OnProof != nil {
 		c.Hooks.OnProof(record.Proof.Data.Source.Slot)
 	}
 }
 
-func (c *Chain) getBoundary(record *types.FinalizedRecord) uint64 {
-	return c.Rules.Config.Boundary(record.Proof.Data.Source.Slot)
+func (r *Reader) getBoundary(record *types.FinalizedRecord) uint64 {
+	return r.Rules.Config.Boundary(record.Proof.Data.Source.Slot)
 }
 
-// addProof waits for a running import only if the proof can raise the finalized boundary.
 func (c *Chain) addProof(record *types.FinalizedRecord) {
 	if c.getBoundary(record) > c.GetView().Boundary {
-		c.writer.Lock()
-		defer c.writer.Unlock()
-		c.change(nil, func() { c.handleProof(record) })
+		c.lockAndChange(func() { c.tree.handleProof(record) })
 	}
 }
 
-// GetWaitingRecord returns the waiting proof, or nil. Its source header may be missing.
-func (c *Chain) GetWaitingRecord() *types.FinalizedRecord {
-	c.proofs.mutex.Lock()
-	defer c.proofs.mutex.Unlock()
-	if jumpRecord := c.proofs.jumpRecord; jumpRecord != nil && (c.proofs.waiting == nil || c.getBoundary(jumpRecord) >= c.getBoundary(c.proofs.waiting)) {
-		return jumpRecord
-	}
-	return c.proofs.waiting
-}
-
-func (c *Chain) setProof(field **types.FinalizedRecord, record *types.FinalizedRecord) {
-	c.proofs.mutex.Lock()
-	defer c.proofs.mutex.Unlock()
-	*field = record
-}
-
-// handleProof implements FC-FINAL-2, inside Chain.change.
-func (c *Chain) handleProof(record *types.FinalizedRecord) {
-	if !c.resolveProof(record) && (c.proofs.waiting == nil || c.getBoundary(record) > c.getBoundary(c.proofs.waiting)) {
-		c.setProof(&c.proofs.waiting, record)
+// handleProof adopts a verified record, or keeps the highest one that has to wait for its block (FC-FINAL-2).
+func (t *tree) handleProof(record *types.FinalizedRecord) {
+	isResolved := t.resolveProof(record)
+	if !isResolved && (t.waiting == nil || t.getBoundary(record) > t.getBoundary(t.waiting)) {
+		t.waiting = record
 	}
 }
 
-func (c *Chain) adoptWaitingProofs() {
-	for _, field := range []**types.FinalizedRecord{&c.proofs.jumpRecord, &c.proofs.waiting, &c.proofs.jumpRecord} {
-		if *field != nil && c.resolveProof(*field) {
-			c.setProof(field, nil)
+func (t *tree) adoptWaitingProofs() {
+	for _, field := range []**types.FinalizedRecord{&t.jumpRecord, &t.waiting, &t.jumpRecord} {
+		if *field != nil && t.resolveProof(*field) {
+			*field = nil
 		}
+	}
+	t.next.Waiting = t.waiting
+	if t.jumpRecord != nil && (t.waiting == nil || t.getBoundary(t.jumpRecord) >= t.getBoundary(t.waiting)) {
+		t.next.Waiting = t.jumpRecord
 	}
 }
 
 // resolveProof adopts a proof if it can. It returns false if the proof has to wait.
-func (c *Chain) resolveProof(record *types.FinalizedRecord) bool {
-	if c.getBoundary(record) <= c.next.Boundary {
+func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
+	if t.getBoundary(record) <= t.next.Boundary {
 		return true
 	}
-	source := c.findInTree(&c.next, record.Proof.Data.Source.Root)
+	source := t.findInTree(&t.next, record.Proof.Data.Source.Root)
 	if source == nil {
 		return false
 	}
-	sourceState, err := c.loadState(source)
-	if err == nil && !c.Store.IsCanonical(source.Root, source.Header.Slot) {
-		err = c.moveCanonical(source, nil)
+	sourceState, err := t.states.loadState(source)
+	if err == nil && !t.Store.IsCanonical(source.Root, source.Header.Slot) {
+		err = t.moveCanonical(source, nil)
 	}
 	if err != nil {
-		c.discardUnreadable(err)
+		t.discardUnreadable(err)
 		return false
 	}
 	adopted := *record
 	adopted.SourceHeader = source.Header
-	c.saveHandoff(&adopted)
-	next := &c.next
-	next.Finalized, next.FinalizedState, next.Boundary, next.Record = source, sourceState, c.getBoundary(record), &adopted
-	next.Checkpoint = c.FindCheckpoint(next, c.GetFinalizedEpoch(next))
-	c.Store.Write(func(batch *store.Batch) {
+	t.sets.putHandoff(&adopted)
+	next := &t.next
+	next.Finalized, next.FinalizedState, next.Boundary, next.Record = source, sourceState, t.getBoundary(record), &adopted
+	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
+	t.Store.Write(func(batch *store.Batch) {
 		batch.PutRecord(&adopted, next.Boundary)
-		c.putFinality(batch)
+		t.putFinality(batch)
 	})
-	c.pruneConflictingBranches()
-	c.states.releaseBefore(source.Header.Slot)
+	t.pruneConflictingBranches()
+	t.states.releaseBefore(source.Header.Slot)
 	return true
 }
 
 // Jump makes a verified anchor block the finalized block and the head (SYNC-JUMP-3).
 func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
-	c.snapshots.Lock()
-	defer c.snapshots.Unlock()
+	c.Archive.mutex.Lock()
+	defer c.Archive.mutex.Unlock()
+	c.importing.Lock()
+	defer c.importing.Unlock()
 	c.writer.Lock()
 	defer c.writer.Unlock()
-	next := &c.next
+	next := &c.tree.next
 	if block.Header.Slot <= next.Finalized.Header.Slot || c.FindInTree(block.Root) != nil {
 		return fmt.Errorf("anchor block %s at slot=%d is in the tree or not above the finalized block", block.Root, block.Header.Slot)
 	}
 	entry := c.Store.AppendBlock(block)
 	c.Store.WriteSnapshot(entry.GetSnapshotID(), anchorState)
-	c.states.releaseBefore(types.MaxSlot)
-	c.states.add(block.Root, anchorState)
+	c.States.releaseBefore(types.MaxSlot)
+	c.States.add(block.Root, anchorState)
 	c.change(nil, func() {
 		c.Store.Write(func(batch *store.Batch) {
-			c.truncateCanonical(batch, next.Finalized.Header.Slot)
+			c.tree.truncateCanonical(batch, next.Finalized.Header.Slot)
 			next.Head, next.Finalized, next.Checkpoint, next.Earliest, next.FinalizedState = entry, entry, entry, entry, anchorState
 			next.Boundary, next.Record = c.Rules.Config.EpochStart(c.getBoundary(record)), nil
 			if record.Proof.Data.Source.Root == block.Root {
@@ -236,11 +140,11 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 			batch.PutEntry(entry)
 			batch.PutTip(entry.Root)
 			batch.PutCanonical(entry, block)
-			c.putFinality(batch)
+			c.tree.putFinality(batch)
 		})
-		c.tips = append(c.tips, entry)
-		c.setProof(&c.proofs.jumpRecord, record)
-		c.pruneConflictingBranches()
+		c.tree.tips = append(c.tree.tips, entry)
+		c.tree.jumpRecord = record
+		c.tree.pruneConflictingBranches()
 	})
 	for _, id := range c.Store.ListSnapshots() {
 		if id != entry.GetSnapshotID() {
@@ -248,5 +152,46 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 		}
 	}
 	c.Store.DeleteSavedChunks()
+	return nil
+}
+
+func (t *tree) putFinality(batch *store.Batch) {
+	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Boundary: t.next.Boundary, EarliestRoot: t.next.Earliest.Root})
+}
+
+// checkPin implements SYNC-PIN-1.
+func (t *tree) checkPin() {
+	if !t.next.IsPinPending || t.IsPinUnfinalized(&t.next) {
+		return
+	}
+	checkpoint := t.FindCheckpoint(&t.next, t.Pin.Epoch)
+	if checkpoint == nil {
+		return
+	}
+	if checkpoint.Root != t.Pin.Root {
+		t.Store.Fatal(fmt.Errorf("SYNC-PIN-1: the finalized checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", t.Pin.Epoch, checkpoint.Root, t.Pin.Root))
+	}
+	t.Store.Write(func(batch *store.Batch) { batch.PutPin(t.Pin) })
+	t.next.IsPinPending = false
+}
+
+// loadFinality fills t.next from the store, except for the head's state.
+func (t *tree) loadFinality() (err error) {
+	finality, next := t.Store.GetFinality(), &t.next
+	next.Finalized, next.Earliest, next.Boundary = t.Store.GetEntry(finality.Root), t.Store.GetEntry(finality.EarliestRoot), finality.Boundary
+	if next.Finalized == nil || next.Earliest == nil {
+		return t.describeDamage(fmt.Errorf("finalized block %s is missing", finality.Root))
+	}
+	next.Record = t.Store.GetRecord(next.Finalized.Header.Slot, next.Boundary)
+	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
+	next.Head, _ = t.Store.FindCanonical(math.MaxUint64)
+	next.IsPinPending = t.Pin != nil && (t.Store.GetPin() == nil || *t.Store.GetPin() != *t.Pin)
+	if record := t.Store.GetJumpRecord(); record != nil && t.getBoundary(record) > next.Boundary {
+		t.jumpRecord = record
+	}
+	next.FinalizedState, err = t.states.loadState(next.Finalized)
+	if err != nil {
+		return t.describeDamage(err)
+	}
 	return nil
 }

@@ -1,14 +1,11 @@
 package chain
 
 import (
-	"fmt"
-	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
-	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -32,8 +29,9 @@ const (
 
 type stateMap = bounded.Map[types.Root, *state.State]
 
-// stateCache holds post-states by block root. They share most of their pages.
-type stateCache struct {
+// StateCache holds post-states by block root. They share most of their pages.
+type StateCache struct {
+	*Reader
 	mutex sync.Mutex
 	// tips holds the ends of the branches that grew last; sameBranchCount imports in a row extended one.
 	tips            *stateMap
@@ -49,15 +47,17 @@ type stateCache struct {
 	committees *bounded.Map[types.Root, *state.Committee]
 }
 
-func (s *stateCache) initialize() {
+func newStateCache(reader *Reader) *StateCache {
+	s := &StateCache{Reader: reader}
 	newMap := bounded.NewMap[types.Root, *state.State]
 	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
 	s.justified, s.prepared = newMap(maxJustifiedStates), newMap(maxPreparedStates)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
+	return s
 }
 
 // add caches a state that was loaded.
-func (s *stateCache) add(root types.Root, postState *state.State) {
+func (s *StateCache) add(root types.Root, postState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.parent.Put(root, postState)
@@ -65,7 +65,7 @@ func (s *stateCache) add(root types.Root, postState *state.State) {
 }
 
 // addImported caches the states around an import.
-func (s *stateCache) addImported(block *types.Block, parentState, postState *state.State) {
+func (s *StateCache) addImported(block *types.Block, parentState, postState *state.State) {
 	parentRoot, justifiedRoot := block.Header.ParentRoot, postState.Core.Justified.Root
 	justifiedState := s.get(justifiedRoot)
 	s.add(parentRoot, parentState)
@@ -74,7 +74,8 @@ func (s *stateCache) addImported(block *types.Block, parentState, postState *sta
 	if justifiedState != nil {
 		s.justified.Put(justifiedRoot, justifiedState)
 	}
-	if s.sameBranchCount++; parentRoot != s.lastRoot {
+	s.sameBranchCount++
+	if parentRoot != s.lastRoot {
 		s.sameBranchCount = 0
 	} else if s.sameBranchCount >= tipLifetimeBlocks {
 		s.tips.Clear()
@@ -94,7 +95,7 @@ func deleteStatesBefore(states *stateMap, slot uint64) {
 	}
 }
 
-func (s *stateCache) get(root types.Root) *state.State {
+func (s *StateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.unsaved} {
@@ -105,14 +106,14 @@ func (s *stateCache) get(root types.Root) *state.State {
 	return nil
 }
 
-func (s *stateCache) keepUntilSaved(root types.Root, checkpointState *state.State) {
+func (s *StateCache) keepUntilSaved(root types.Root, checkpointState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.unsaved.Put(root, checkpointState)
 }
 
 // releaseSaved drops the checkpoint state if its snapshot is among ids.
-func (s *stateCache) releaseSaved(ids []store.SnapshotID) {
+func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, id := range ids {
@@ -121,7 +122,7 @@ func (s *stateCache) releaseSaved(ids []store.SnapshotID) {
 }
 
 // releaseBefore drops the states that finality has made useless.
-func (s *stateCache) releaseBefore(slot uint64) {
+func (s *StateCache) releaseBefore(slot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.prepared} {
@@ -129,13 +130,13 @@ func (s *stateCache) releaseBefore(slot uint64) {
 	}
 }
 
-func (s *stateCache) addPrepared(root types.Root, postState *state.State) {
+func (s *StateCache) addPrepared(root types.Root, postState *state.State) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.prepared.Put(root, postState)
 }
 
-func (s *stateCache) takePrepared(root types.Root) *state.State {
+func (s *StateCache) takePrepared(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	postState, _ := s.prepared.Get(root)
@@ -145,7 +146,7 @@ func (s *stateCache) takePrepared(root types.Root) *state.State {
 
 // getUsage counts the head and the finalized state in full. The others share their pages, and
 // the limit assumes that they share none.
-func (s *stateCache) getUsage(view *View) []bounded.Usage {
+func (s *StateCache) getUsage(view *View) []bounded.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return []bounded.Usage{
@@ -155,122 +156,24 @@ func (s *stateCache) getUsage(view *View) []bounded.Usage {
 }
 
 // FindCommittee returns known sets (FC-SETS-1), or nil. It never replays a block.
-func (c *Chain) FindCommittee(setsRoot types.Root) *state.Committee {
-	view := c.GetView()
+func (s *StateCache) FindCommittee(setsRoot types.Root) *state.Committee {
+	view := s.GetView()
 	for _, known := range []*state.State{view.HeadState, view.FinalizedState} {
 		if known.Committee.Root == setsRoot {
 			return known.Committee
 		}
 	}
-	c.states.mutex.Lock()
-	defer c.states.mutex.Unlock()
-	committee, _ := c.states.committees.Get(setsRoot)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	committee, _ := s.committees.Get(setsRoot)
 	return committee
 }
 
-func (c *Chain) findCachedState(root types.Root) *state.State {
-	if view := c.GetView(); view != nil && root == view.Head.Root {
+func (s *StateCache) findCachedState(root types.Root) *state.State {
+	if view := s.GetView(); view != nil && root == view.Head.Root {
 		return view.HeadState
 	} else if view != nil && root == view.Finalized.Root {
 		return view.FinalizedState
 	}
-	return c.states.get(root)
-}
-
-// replayError names a stored block that cannot be read or fails on replay.
-type replayError struct {
-	entry *store.Entry
-	cause error
-}
-
-func (e *replayError) Error() string {
-	return fmt.Sprintf("stored block %s at slot=%d: %v", e.entry.Root, e.entry.Header.Slot, e.cause)
-}
-
-func (e *replayError) Unwrap() error { return e.cause }
-
-// describeDamage turns an error of loadState into a fatal one.
-func (c *Chain) describeDamage(cause error) error {
-	if store.IsSystemError(cause) {
-		return fmt.Errorf("read the store in %s: %w", c.Store.Directory, cause)
-	}
-	return fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", c.Store.Directory, cause)
-}
-
-// loadState returns a block's post-state and caches it.
-func (c *Chain) loadState(entry *store.Entry) (*state.State, error) {
-	if cached := c.findCachedState(entry.Root); cached != nil {
-		return cached, nil
-	}
-	postState, err := c.replayState(entry)
-	if err == nil {
-		c.states.add(entry.Root, postState)
-	}
-	return postState, err
-}
-
-// replayState replays the blocks after the latest ancestor whose state is cached or has a
-// snapshot. It holds one block at a time.
-func (c *Chain) replayState(target *store.Entry) (*state.State, error) {
-	snapshots := c.Store.ListSnapshots()
-	var roots []types.Root
-	current := c.findCachedState(target.Root)
-	for entry := target; current == nil; {
-		if slices.Contains(snapshots, entry.GetSnapshotID()) {
-			var err error
-			if current, err = c.loadSnapshot(entry); err != nil {
-				return nil, err
-			} else if current != nil {
-				break
-			}
-		}
-		roots = append(roots, entry.Root)
-		if current = c.findCachedState(entry.Header.ParentRoot); current == nil {
-			if entry = c.Store.GetEntry(entry.Header.ParentRoot); entry == nil || len(snapshots) == 0 || entry.Header.Slot < snapshots[len(snapshots)-1].Slot {
-				return nil, fmt.Errorf("no valid snapshot precedes block %s at slot=%d", target.Root, target.Header.Slot)
-			}
-		}
-	}
-	for _, root := range slices.Backward(roots) {
-		entry := c.Store.GetEntry(root)
-		if entry == nil {
-			return nil, fmt.Errorf("block %s was deleted during its replay", root)
-		}
-		block, err := c.Store.ReadBlock(entry)
-		if err == nil {
-			current, err = c.Rules.Apply(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
-		}
-		if err != nil {
-			return nil, &replayError{entry, err}
-		}
-	}
-	return current, nil
-}
-
-// loadSnapshot deletes a damaged snapshot and returns no state and no error for it.
-func (c *Chain) loadSnapshot(entry *store.Entry) (*state.State, error) {
-	var similar *state.State
-	if view := c.GetView(); view != nil {
-		similar = view.FinalizedState
-	}
-	loaded, err := c.Store.LoadState(entry, similar)
-	if store.IsSystemError(err) {
-		return nil, err
-	} else if err != nil {
-		c.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", err)
-		c.Store.DeleteSnapshot(entry.GetSnapshotID())
-	}
-	return loaded, nil
-}
-
-// OpenState returns a block's post-state for serving, if it is in memory or has a snapshot;
-// otherwise nil. It never replays a block. The caller closes the result.
-func (c *Chain) OpenState(entry *store.Entry) state.Source {
-	if cached := c.findCachedState(entry.Root); cached != nil {
-		return cached.GetChunks()
-	}
-	if snapshot, err := c.Store.OpenSnapshot(entry); err == nil {
-		return snapshot
-	}
-	return nil
+	return s.get(root)
 }

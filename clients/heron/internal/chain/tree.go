@@ -8,8 +8,18 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// Every function in this file that writes runs inside Chain.change. Each store.Write leaves a
-// consistent tree, so a crash between two of them needs no repair.
+// tree changes the stored blocks, the head and finality. Its methods run inside Chain.change. Each
+// store.Write leaves a consistent tree, so a crash between two of them needs no repair.
+type tree struct {
+	*Reader
+	states *StateCache
+	sets   *SetRegistry
+	// next is the view that the running change is building.
+	next View
+	tips []*store.Entry
+	// waiting and jumpRecord are verified records whose source is not in the tree.
+	waiting, jumpRecord *types.FinalizedRecord
+}
 
 const (
 	// maxTips bounds the branches; past it the worst-ranked one is forgotten.
@@ -20,23 +30,23 @@ const (
 	minTipsForPruning = 64
 )
 
-func (c *Chain) removeFromTips(root types.Root) {
-	c.tips = slices.DeleteFunc(c.tips, func(tip *store.Entry) bool { return tip.Root == root })
+func (t *tree) removeFromTips(root types.Root) {
+	t.tips = slices.DeleteFunc(t.tips, func(tip *store.Entry) bool { return tip.Root == root })
 }
 
-func (c *Chain) addToTree(parent, entry *store.Entry) {
-	for _, tip := range c.tips {
+func (t *tree) addToTree(parent, entry *store.Entry) {
+	for _, tip := range t.tips {
 		entry.ImportOrder = max(entry.ImportOrder, tip.ImportOrder+1)
 	}
 	parent.ChildCount++
-	c.Store.Write(func(batch *store.Batch) {
+	t.Store.Write(func(batch *store.Batch) {
 		batch.PutEntry(parent)
 		batch.PutEntry(entry)
 		batch.DeleteTip(parent.Root)
 		batch.PutTip(entry.Root)
 	})
-	c.removeFromTips(parent.Root)
-	c.tips = append(c.tips, entry)
+	t.removeFromTips(parent.Root)
+	t.tips = append(t.tips, entry)
 }
 
 // compareTips orders the better tip first (FC-HEAD-1). A child outranks its parent, so the head is a tip.
@@ -47,127 +57,128 @@ func compareTips(a, b *store.Entry) int {
 	return 1
 }
 
-func (c *Chain) chooseHead(imported *Import) {
+func (t *tree) chooseHead(imported *Import) {
 	for {
-		slices.SortFunc(c.tips, compareTips)
-		best := c.tips[0]
-		headState, err := c.loadState(best)
+		slices.SortFunc(t.tips, compareTips)
+		best := t.tips[0]
+		headState, err := t.states.loadState(best)
 		if err == nil {
-			err = c.moveCanonical(best, imported)
+			err = t.moveCanonical(best, imported)
 		}
 		if err == nil {
-			c.next.HeadState = headState
+			t.next.HeadState = headState
 			break
 		}
-		c.discardUnreadable(err)
+		t.discardUnreadable(err)
 	}
-	for len(c.tips) > minTipsForPruning {
-		worst := c.tips[len(c.tips)-1]
-		if len(c.tips) <= maxTips && worst.Header.Slot+staleBranchSlots >= c.next.Head.Header.Slot {
+	for len(t.tips) > minTipsForPruning {
+		worst := t.tips[len(t.tips)-1]
+		if len(t.tips) <= maxTips && worst.Header.Slot+staleBranchSlots >= t.next.Head.Header.Slot {
 			break
 		}
-		c.deleteBranch(worst)
+		t.deleteBranch(worst)
 	}
-}
-
-// listSideBranch returns the roots from entry back to, and without, its latest canonical
-// ancestor, and that ancestor; nil if a jump has cut the branch off.
-func (c *Chain) listSideBranch(entry *store.Entry) (roots []types.Root, fork *store.Entry) {
-	for entry != nil && !c.Store.IsCanonical(entry.Root, entry.Header.Slot) {
-		roots = append(roots, entry.Root)
-		entry = c.Store.GetEntry(entry.Header.ParentRoot)
-	}
-	return roots, entry
 }
 
 // truncateCanonical takes the blocks after slot off the head's chain.
-func (c *Chain) truncateCanonical(batch *store.Batch, slot uint64) {
-	c.Store.ScanCanonical(slot+1, func(entry *store.Entry) bool {
+func (t *tree) truncateCanonical(batch *store.Batch, slot uint64) {
+	t.Store.ScanCanonical(slot+1, func(entry *store.Entry) bool {
 		batch.DeleteCanonical(entry.Header.Slot)
 		return true
 	})
-	c.next.ReorgCount++
-	c.next.ForkSlot = slot
+	t.next.ReorgCount++
+	t.next.ForkSlot = slot
 }
 
 // moveCanonical makes target, a block of the tree, the end of the canonical chain.
-func (c *Chain) moveCanonical(target *store.Entry, imported *Import) error {
-	if target.Root == c.next.Head.Root {
+func (t *tree) moveCanonical(target *store.Entry, imported *Import) error {
+	if target.Root == t.next.Head.Root {
 		return nil
 	}
-	roots, fork := c.listSideBranch(target)
-	if fork.Root != c.next.Head.Root {
-		c.Store.Write(func(batch *store.Batch) { c.truncateCanonical(batch, fork.Header.Slot) })
-		c.next.Head = fork
+	roots, fork := t.listSideBranch(target)
+	if fork.Root != t.next.Head.Root {
+		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, fork.Header.Slot) })
+		t.next.Head = fork
 	}
 	for _, root := range slices.Backward(roots) {
-		entry := c.Store.GetEntry(root)
+		entry := t.Store.GetEntry(root)
 		var block *types.Block
 		var err error
 		if imported != nil && imported.Block.Root == root {
 			block = imported.Block
-		} else if block, err = c.Store.ReadBlock(entry); err != nil {
+		} else if block, err = t.Store.ReadBlock(entry); err != nil {
 			return &replayError{entry, err}
 		}
-		c.Store.Write(func(batch *store.Batch) { batch.PutCanonical(entry, block) })
-		c.next.Head = entry
+		t.Store.Write(func(batch *store.Batch) { batch.PutCanonical(entry, block) })
+		t.next.Head = entry
 	}
 	return nil
 }
 
 // deleteBranch deletes a tip and its ancestors, up to one that is canonical or has another child.
-func (c *Chain) deleteBranch(tip *store.Entry) {
-	for tip != nil && !c.Store.IsCanonical(tip.Root, tip.Header.Slot) {
-		parent := c.Store.GetEntry(tip.Header.ParentRoot)
-		c.removeFromTips(tip.Root)
-		c.Store.Write(func(batch *store.Batch) {
+func (t *tree) deleteBranch(tip *store.Entry) {
+	for tip != nil && !t.Store.IsCanonical(tip.Root, tip.Header.Slot) {
+		parent := t.Store.GetEntry(tip.Header.ParentRoot)
+		t.removeFromTips(tip.Root)
+		t.Store.Write(func(batch *store.Batch) {
 			batch.DeleteEntry(tip.Root)
 			batch.DeleteTip(tip.Root)
-			if tip = nil; parent == nil {
+			tip = nil
+			if parent == nil {
 				return
 			}
 			parent.ChildCount--
 			batch.PutEntry(parent)
-			isHistory := parent.Header.Slot < c.next.Finalized.Header.Slot && c.Store.IsCanonical(parent.Root, parent.Header.Slot)
+			isHistory := parent.Header.Slot < t.next.Finalized.Header.Slot && t.Store.IsCanonical(parent.Root, parent.Header.Slot)
 			if parent.ChildCount == 0 && !isHistory {
 				batch.PutTip(parent.Root)
-				c.tips, tip = append(c.tips, parent), parent
+				t.tips, tip = append(t.tips, parent), parent
 			}
 		})
 	}
 }
 
 // pruneConflictingBranches deletes the blocks that do not descend from the finalized block.
-func (c *Chain) pruneConflictingBranches() {
-	for _, tip := range slices.Clone(c.tips) {
-		if _, fork := c.listSideBranch(tip); fork != nil && fork.Header.Slot >= c.next.Finalized.Header.Slot {
+func (t *tree) pruneConflictingBranches() {
+	for _, tip := range slices.Clone(t.tips) {
+		if _, fork := t.listSideBranch(tip); fork != nil && fork.Header.Slot >= t.next.Finalized.Header.Slot {
 			continue
 		}
-		if c.Store.IsCanonical(tip.Root, tip.Header.Slot) { // The finalized block from before a jump.
-			c.removeFromTips(tip.Root)
-			c.Store.Write(func(batch *store.Batch) { batch.DeleteTip(tip.Root) })
+		if t.Store.IsCanonical(tip.Root, tip.Header.Slot) { // The finalized block from before a jump.
+			t.removeFromTips(tip.Root)
+			t.Store.Write(func(batch *store.Batch) { batch.DeleteTip(tip.Root) })
 		} else {
-			c.deleteBranch(tip)
+			t.deleteBranch(tip)
 		}
 	}
 }
 
 // discardUnreadable deletes an unfinalized block that failed on replay, with its descendants
 // (NODE-STORE-3). Any other damage is fatal.
-func (c *Chain) discardUnreadable(cause error) {
+func (t *tree) discardUnreadable(cause error) {
 	failure, isReplayError := errors.AsType[*replayError](cause)
-	if !isReplayError || store.IsSystemError(cause) || failure.entry.Header.Slot <= c.next.Finalized.Header.Slot {
-		c.Store.Fatal(c.describeDamage(cause))
+	if !isReplayError || store.IsSystemError(cause) || failure.entry.Header.Slot <= t.next.Finalized.Header.Slot {
+		t.Store.Fatal(t.describeDamage(cause))
 	}
 	damaged := failure.entry
-	c.Logger.Warn("discarding a stored block and its descendants", "rule", "NODE-STORE-3", "error", cause)
-	if c.Store.IsCanonical(damaged.Root, damaged.Header.Slot) {
-		c.next.Head = c.Store.GetEntry(damaged.Header.ParentRoot)
-		c.Store.Write(func(batch *store.Batch) { c.truncateCanonical(batch, c.next.Head.Header.Slot) })
+	t.Logger.Warn("discarding a stored block and its descendants", "rule", "NODE-STORE-3", "error", cause)
+	if t.Store.IsCanonical(damaged.Root, damaged.Header.Slot) {
+		t.next.Head = t.Store.GetEntry(damaged.Header.ParentRoot)
+		t.Store.Write(func(batch *store.Batch) { t.truncateCanonical(batch, t.next.Head.Header.Slot) })
 	}
-	for _, tip := range slices.Clone(c.tips) {
-		if roots, _ := c.listSideBranch(tip); slices.Contains(roots, damaged.Root) {
-			c.deleteBranch(tip)
+	for _, tip := range slices.Clone(t.tips) {
+		if roots, _ := t.listSideBranch(tip); slices.Contains(roots, damaged.Root) {
+			t.deleteBranch(tip)
+		}
+	}
+}
+
+// discardIfUnreadable repeats a replay that failed outside Chain.writer, where the cause may have
+// been a concurrent deletion rather than damage.
+func (t *tree) discardIfUnreadable(root types.Root) {
+	if entry := t.findInTree(&t.next, root); entry != nil {
+		if _, err := t.states.loadState(entry); err != nil {
+			t.discardUnreadable(err)
 		}
 	}
 }

@@ -2,6 +2,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -9,6 +10,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -161,13 +163,36 @@ func (c *Config) checkAddresses() error {
 		return errors.New("--http-tls-cert and --http-tls-key are required together")
 	case c.HTTPCertPath == "" && !IsLoopback(c.HTTPAddress):
 		return fmt.Errorf("API-AUTH-1: --http-address=%q is not a loopback address, so TLS is required (--http-tls-cert and --http-tls-key)", c.HTTPAddress)
-	case c.AdvertiseAddress == "":
-		c.AdvertiseAddress = c.ListenAddress
 	}
-	return nil
+	var err error
+	c.AdvertiseAddress, err = normalizeAdvertisedHost(cmp.Or(c.AdvertiseAddress, c.ListenAddress))
+	return err
+}
+
+var logLevels = map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}
+
+var hostNamePattern = regexp.MustCompile(`^[\w-]+(\.[\w-]+)*\.?$`)
+
+// normalizeAdvertisedHost returns the form of --advertise-address that goes into Hello.
+func normalizeAdvertisedHost(text string) (string, error) {
+	host := text
+	if strings.HasPrefix(text, "[") && strings.HasSuffix(text, "]") {
+		host = text[1 : len(text)-1]
+	}
+	switch ip := net.ParseIP(host); {
+	case ip.IsUnspecified():
+		return "", fmt.Errorf("--advertise-address=%q is unspecified, expected an address that peers can dial", text)
+	case ip != nil:
+		return ip.String(), nil
+	case !hostNamePattern.MatchString(text):
+		return "", fmt.Errorf("--advertise-address=%q, expected an IP address or a host name, without a port", text)
+	}
+	return text, nil
 }
 
 func (c *Config) checkOptions() error {
+	var isKnownLevel bool
+	c.LogLevel, isKnownLevel = logLevels[c.logLevelText]
 	switch {
 	case c.RetainEpochs == 1:
 		return errors.New("--retain-epochs=1, expected 0 or at least 2")
@@ -175,7 +200,7 @@ func (c *Config) checkOptions() error {
 		return fmt.Errorf("--serve-rate=%d and --http-rate-limit=%d, expected both above 0", c.ServeRate, c.HTTPRateLimit)
 	case c.LogFormat != "text" && c.LogFormat != "json":
 		return fmt.Errorf("--log-format=%q, expected text or json", c.LogFormat)
-	case c.LogLevel.UnmarshalText([]byte(c.logLevelText)) != nil:
+	case !isKnownLevel:
 		return fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", c.logLevelText)
 	case c.pinText == "":
 		return nil
@@ -183,7 +208,8 @@ func (c *Config) checkOptions() error {
 	c.Pin = new(store.Pin)
 	rootText, epochText, _ := strings.Cut(c.pinText, ":")
 	var err error
-	if c.Pin.Epoch, err = strconv.ParseUint(epochText, 10, 40); err != nil || c.Pin.Root.UnmarshalText([]byte(rootText)) != nil {
+	c.Pin.Epoch, err = strconv.ParseUint(epochText, 10, 40)
+	if err != nil || c.Pin.Root.UnmarshalText([]byte(rootText)) != nil {
 		return fmt.Errorf("--wss-checkpoint=%q, expected 0x<block root>:<epoch>", c.pinText)
 	}
 	return nil

@@ -36,6 +36,7 @@ func TestBadSettingsNameTheirCause(t *testing.T) {
 	for line, expected := range map[string]string{
 		"colour: red": `line 5: key "colour" is unknown`, "port: 70000": `key "port"`, "retain-epochs: 1": "--retain-epochs=1",
 		"http-address: 192.0.2.1": "API-AUTH-1", "listen-address: 0.0.0.0": "--advertise-address", "wss-checkpoint: '0x00:1'": "--wss-checkpoint",
+		"debug-level: INFO": "--debug-level", "advertise-address: '[::]'": "unspecified", "advertise-address: localhost:9000": "without a port",
 	} {
 		if _, err := parse(t, requiredKeys+line); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error=%v, expected one with %q", line, err, expected)
@@ -74,4 +75,10 @@ func FuzzParsers(f *testing.F) {
 			t.Fatalf("text=%q gave address=%q", text, records[0].PeerAddress)
 		}
 	})
+}
+
+func TestBracketedAdvertiseAddressIsNormalized(t *testing.T) {
+	if c, err := parse(t, requiredKeys, "--advertise-address", "[::1]"); err != nil || c.AdvertiseAddress != "::1" {
+		t.Fatalf("address=%q, error=%v, expected ::1", c.AdvertiseAddress, err)
+	}
 }

@@ -91,7 +91,7 @@ func New(options Options) *Core {
 			}
 			environment.OnChainChange(previous, current, imported)
 		},
-		OnProof: c.Sync.NoteProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Pool.ListUnverified,
+		OnProof: c.Sync.RecordProof, OnFailure: environment.OnFailedBlock, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Pool.ListUnverified,
 	}
 	if c.Chain.GetClockSlot() < 0 {
 		c.Chain.Store.MarkSynced() // SYNC-ROUND-2
@@ -125,9 +125,9 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 			c.Parts.AddManifest(message.Manifest)
 		}
 		c.finishAccepted(topic, &message, nil)
-	case code == "unknown_parent" && topic == gossip.TopicBlock && !c.Chain.IsFailedOrFollower(message.Block.Header.ParentRoot):
+	case code == rule.CodeUnknownParent && topic == gossip.TopicBlock && !c.Chain.Failures.IsFailedOrFollower(message.Block.Header.ParentRoot):
 		c.holdBlock(peer, message.Block)
-	case code == "wrong_proposer" && topic == gossip.TopicRoute:
+	case code == rule.CodeWrongProposer && topic == gossip.TopicRoute:
 		c.addRouteIfDiverged(data)
 	}
 	return message, err
@@ -143,7 +143,7 @@ func (c *Core) AddFetchedRoute(data []byte) error {
 }
 
 func (c *Core) addRouteIfDiverged(data []byte) {
-	if route, err := ssz.Decode[wire.SignedRoute](data); err == nil && c.Chain.IsDiverged() {
+	if route, err := ssz.Decode[wire.SignedRoute](data); err == nil && c.Chain.Failures.IsDiverged() {
 		_ = c.Gossip.Routes.AddWithoutProposerCheck(route) // The message is ignored either way.
 	}
 }
@@ -199,7 +199,7 @@ func (c *Core) submitManifest(block *types.Block) error {
 
 // ImportAccepted imports a block that gossip validation accepted, or that was assembled or held.
 func (c *Core) ImportAccepted(block *types.Block) {
-	if c.Chain.IsFailedOrFollower(block.Root) || c.Chain.IsOnAbandonedBranch(&block.Header) {
+	if c.Chain.Failures.IsFailedOrFollower(block.Root) || c.Chain.States.RequiresDeepReplay(&block.Header) {
 		return
 	}
 	if err := c.Chain.Import(block); err != nil {
@@ -233,11 +233,11 @@ func (c *Core) GetUsage() []bounded.Usage {
 		[]bounded.Usage{c.holding.getUsage(), c.Parts.GetUsage(), c.Signers.getUsage(), {Name: "ed25519_keys", Bytes: keyCacheBytes, LimitBytes: keyCacheBytes}})
 }
 
-// IsWorthWaiting reports whether a block with an unknown parent is signed, and gossip has accepted
+// IsParentImportPending reports whether a block with an unknown parent is signed, and gossip has accepted
 // that parent, whose import is therefore about to finish.
-func (c *Core) IsWorthWaiting(block *types.Block) bool {
+func (c *Core) IsParentImportPending(block *types.Block) bool {
 	view, parentRoot := c.Chain.GetView(), block.Header.ParentRoot
-	return c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) && !c.Chain.IsFailedOrFollower(parentRoot) && c.isAuthentic(block)
+	return c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) && !c.Chain.Failures.IsFailedOrFollower(parentRoot) && c.isAuthentic(block)
 }
 
 // GetReportedFinality returns the finalized block's slot and the finalized epoch, or zeros while

@@ -49,7 +49,8 @@ func (n *testNode) Request(_ context.Context, peer types.EdKey, kind byte, paylo
 		payload = server.onRequest(kind, payload)
 	}
 	return server.ServeRequest(kind, payload, func(data []byte) error {
-		if data = slices.Clone(data); kind == server.corruptedKind {
+		data = slices.Clone(data)
+		if kind == server.corruptedKind {
 			data[len(data)/2]++
 		}
 		return handle(data)
@@ -84,7 +85,7 @@ func (n *testNode) runSlots(slotCount int) {
 			n.network.Clock.Advance(n.Config.Slots(1))
 		}
 		for index, peer := range n.peers {
-			n.Sync.NoteStatus(types.EdKey{byte(index)}, peer.BuildStatus(), false)
+			n.Sync.RecordStatus(types.EdKey{byte(index)}, peer.BuildStatus(), false)
 		}
 		n.Sync.Tick()
 		n.RunSlotDuties()
@@ -175,7 +176,8 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	server := newTestNode(t, network, chain.Options{}, blocks)
 	n := newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}, nil, server)
 	n.runSlots(1)
-	if n.check(t, syncer.Syncing, blocks[20]); n.BuildStatus().FinalizedBoundary != 0 {
+	n.check(t, syncer.Syncing, blocks[20])
+	if n.BuildStatus().FinalizedBoundary != 0 {
 		t.Fatal("the status reports finality before the pin is established")
 	}
 	n.backfill()
@@ -237,7 +239,7 @@ func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 2, true)
 	n := newTestNode(t, network, chain.Options{}, nil)
-	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != "unknown_parent" {
+	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != rule.CodeUnknownParent {
 		t.Fatalf("error=%v, expected unknown_parent", err)
 	}
 	n.ImportAccepted(blocks[0].Block)
@@ -253,13 +255,15 @@ func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
 		t.Fatalf("%d aggregates are due and the next in %s, expected subnet 0's, four steps, and slot 1 finalized", len(due), wait)
 	}
 	network.Clock.Advance(wait)
-	if due, _ = n.Gossip.Votes.TakeDueAggregates(); len(due) != 1 || due[0].Certificate.Commit.Bits.Count() != 1 {
+	due, _ = n.Gossip.Votes.TakeDueAggregates()
+	if len(due) != 1 || due[0].Certificate.Commit.Bits.Count() != 1 {
 		t.Fatalf("%d aggregates are due, expected subnet 1's with one signer", len(due))
 	}
 	// In the next slot, the absent group costs no wait.
 	next := network.Extend(blocks[1], 1, true)[0]
 	fixture.Check(t, n.SubmitVote(network.MakeVote(next, 3), nil))
-	if due, _ = n.Gossip.Votes.TakeDueAggregates(); len(due) != 1 {
+	due, _ = n.Gossip.Votes.TakeDueAggregates()
+	if len(due) != 1 {
 		t.Fatalf("%d aggregates are due, expected subnet 1's at once", len(due))
 	}
 }
@@ -271,7 +275,8 @@ func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
 	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
 	slow.onRequest = func(_ byte, payload []byte) []byte {
 		request, _ := ssz.Decode[wire.BlocksAfterRequest](payload)
-		if requestCount++; requestCount == 1 {
+		requestCount++
+		if requestCount == 1 {
 			request.Locator = []types.Root{network.Genesis.Root}
 		}
 		network.Clock.Elapsed += 2 * time.Second
@@ -279,7 +284,8 @@ func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
 	}
 	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
 	n.runSlots(1)
-	if n.check(t, syncer.Ready, blocks[19]); requestCount > 3 || len(n.banned) != 0 {
+	n.check(t, syncer.Ready, blocks[19])
+	if requestCount > 3 || len(n.banned) != 0 {
 		t.Fatalf("the slow peer got %d requests and %d bans, expected at most 3 and none", requestCount, len(n.banned))
 	}
 }

@@ -51,14 +51,14 @@ func (c *Core) buildBlock(slot, groupID uint64) *types.Block {
 		return nil
 	}
 	c.Chain.WaitForImport()
-	parent, parentState := c.Chain.ChooseParent(slot)
+	parent, parentState := c.Chain.Proposals.ChooseParent(slot)
 	if parent == nil || parentState.Committee.GetProposer(c.Chain.Rules.GenesisRoot, slot) != groupID {
 		return nil
 	}
 	proposal := &transition.Proposal{Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
 	c.Pool.SelectTransfers(parentState, slot, c.isCensored, proposal)
-	return c.Chain.Build(parent, parentState, slot, proposal)
+	return c.Chain.Proposals.Build(parent, parentState, slot, proposal)
 }
 
 // confirmBlock implements SERVE-5, except for the wait for the parent.
@@ -66,10 +66,10 @@ func (c *Core) confirmBlock(block *types.Block) (verdict uint8) {
 	if !c.IsReady() {
 		return wire.VerdictCannotTell
 	}
-	switch err := c.Chain.Confirm(block); {
+	switch err := c.Chain.Proposals.Confirm(block); {
 	case err == nil:
 		return wire.VerdictConfirmed
-	case rule.GetCode(err) == "unknown_parent":
+	case rule.GetCode(err) == rule.CodeUnknownParent:
 		return wire.VerdictCannotTell
 	default:
 		c.Chain.Logger.Warn("a block that a signer asked to confirm is invalid", "slot", block.Header.Slot, "error", err)
@@ -89,7 +89,7 @@ func (c *Core) getGroupSubnet(groupID uint64) (subnet uint64, isRegistered bool)
 // SubmitVote implements SERVE-3 for a vote.
 func (c *Core) SubmitVote(vote *types.SignedVote, origin *Signer) error {
 	subnet, _ := c.getGroupSubnet(vote.GroupID)
-	if committee := c.Chain.FindCommittee(vote.Vote.Data.SetsRoot); committee != nil {
+	if committee := c.Chain.States.FindCommittee(vote.Vote.Data.SetsRoot); committee != nil {
 		if index, isFound := committee.FindGroup(vote.GroupID); isFound {
 			subnet = votes.GetSubnet(c.Config, committee.Entries[index].Member)
 		}

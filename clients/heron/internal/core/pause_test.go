@@ -28,7 +28,7 @@ func TestStatusBufferedDuringAPauseDoesNotEndSyncing(t *testing.T) {
 			if isTickFirst {
 				n.Sync.Tick()
 			}
-			n.Sync.NoteStatus(types.EdKey{}, bufferedStatus, false)
+			n.Sync.RecordStatus(types.EdKey{}, bufferedStatus, false)
 			n.runTasks()
 			n.check(t, syncer.Syncing, blocks[2])
 			n.runSlots(2)
@@ -56,7 +56,7 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 			network.Clock.Advance(n.Config.Slots(1))
 			n.Sync.Tick()
 			// The fetch from a source keeps the round running.
-			n.Sync.NoteStatus(types.EdKey{1}, newTestNode(t, network, chain.Options{}, blocks).BuildStatus(), true)
+			n.Sync.RecordStatus(types.EdKey{1}, newTestNode(t, network, chain.Options{}, blocks).BuildStatus(), true)
 			task, _ := n.Sync.NextTask()
 			if task == nil {
 				t.Fatal("task=nil, expected a fetch from the source")
@@ -80,7 +80,7 @@ func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	blocks := network.Extend(network.Genesis, 3, true)
 	network.Clock.Advance(network.Rules.Config.Slots(5))
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
-	n.Sync.NoteStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+	n.Sync.RecordStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 	n.runTasks()
 	n.check(t, syncer.Syncing, blocks[2])
@@ -107,7 +107,7 @@ func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 	for stepIndex := 0; ; stepIndex++ {
 		network.Clock.Advance(network.Rules.Config.Slots(5))
 		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
-		n.Sync.NoteStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+		n.Sync.RecordStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
 		readCount := 0
 		n.Chain.Clock = hookedClock{network.Clock, func() {
 			if readCount == stepIndex {

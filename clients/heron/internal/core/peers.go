@@ -29,7 +29,8 @@ func (p *StatusPacer) TakeDue(c *Core) (isDue bool, wait time.Duration) {
 	if head == p.sentHead && state == p.sentState && (slot == p.sentSlot || isEarly) {
 		return false, 0
 	}
-	if wait = p.sentAt + c.Config.Slots(1)/maxStatusesPerSlot - now; p.hasSent && wait > 0 {
+	wait = p.sentAt + c.Config.Slots(1)/maxStatusesPerSlot - now
+	if p.hasSent && wait > 0 {
 		return false, wait
 	}
 	*p = StatusPacer{true, now, slot, head, state}

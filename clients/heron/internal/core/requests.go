@@ -20,7 +20,7 @@ const maxBlockResponseBytes = 4 << 20
 type SendFunc func(data []byte) error
 
 func newInvalidRequestError(format string, arguments ...any) error {
-	return rule.NewError("REQ-LIMIT-1", "invalid_request", format, arguments...)
+	return rule.NewError("REQ-LIMIT-1", rule.CodeInvalidRequest, format, arguments...)
 }
 
 func serveDecoded[Request any](payload []byte, send SendFunc, serve func(*Request, SendFunc) error) error {
@@ -50,7 +50,7 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 		return serveDecoded(payload, send, c.serveChunks)
 	case wire.RequestHandoffs:
 		return serveDecoded(payload, send, func(request *wire.HandoffsRequest, send SendFunc) error {
-			return send(ssz.Marshal(c.Chain.ListHandoffs(request.FirstSetNumber)))
+			return send(ssz.Marshal(c.Chain.Sets.ListHandoffs(request.FirstSetNumber)))
 		})
 	}
 	switch view := c.Chain.GetView(); {
@@ -60,7 +60,7 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 	case kind == wire.RequestRecord:
 		return sendIfPresent(view.Record, send)
 	case kind == wire.RequestAnchor:
-		return sendIfPresent(c.Chain.BuildAnchor(), send)
+		return sendIfPresent(c.Chain.Archive.BuildAnchor(), send)
 	case kind == wire.RequestRoutes:
 		routes := c.Gossip.Routes.List()
 		for _, route := range routes[:min(len(routes), wire.MaxRoutesPerRequest)] {
@@ -92,7 +92,8 @@ func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
 		if err := send(block.GetEncoding()); err != nil {
 			return err
 		}
-		if sentBytes += len(block.GetEncoding()); sentBytes >= maxBlockResponseBytes {
+		sentBytes += len(block.GetEncoding())
+		if sentBytes >= maxBlockResponseBytes {
 			break
 		}
 	}
@@ -141,7 +142,7 @@ func (c *Core) openCheckpointState(stateRoot types.Root) state.Source {
 	}
 	for _, checkpoint := range c.Chain.ListCheckpoints(c.Chain.GetView()) {
 		if checkpoint.Header.StateRoot == stateRoot {
-			return c.Chain.OpenState(checkpoint)
+			return c.Chain.States.OpenState(checkpoint)
 		}
 	}
 	return nil
@@ -176,7 +177,7 @@ func GetResponseKind(err error) byte {
 	switch {
 	case errors.Is(err, wire.ErrUnavailable):
 		return wire.ResponseUnavailable
-	case rule.GetCode(err) == "invalid_request":
+	case rule.GetCode(err) == rule.CodeInvalidRequest:
 		return wire.ResponseInvalidRequest
 	}
 	return wire.ResponseServerError

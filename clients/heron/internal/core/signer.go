@@ -109,7 +109,8 @@ func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
 		})
 	case wire.KindPublishBlock:
 		var block *types.Block
-		if block, err = types.DecodeBlock(payload); err == nil {
+		block, err = types.DecodeBlock(payload)
+		if err == nil {
 			job = s.newPublishJob(block.Header.Slot, func() *types.Block { return block })
 		}
 	default:

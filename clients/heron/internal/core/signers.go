@@ -98,7 +98,8 @@ func (h *SignerHub) Update() {
 	syncStore := sync.OnceFunc(c.Chain.Store.Sync)
 	for _, signer := range h.list() {
 		offers, previous := imported, signer.reported
-		if signer.reported = current; previous != current {
+		signer.reported = current
+		if previous != current {
 			status := c.buildNodeStatus(signer.groupID)
 			signer.reported.state = syncer.State(status.State)
 			signer.send(wire.KindNodeStatus, ssz.Marshal(status))
@@ -114,7 +115,8 @@ func (h *SignerHub) Update() {
 		}
 		for _, queued := range offers {
 			if _, isInCommittee := queued.committee.FindGroup(signer.groupID); isInCommittee {
-				if syncStore(); c.IsReady() {
+				syncStore()
+				if c.IsReady() {
 					signer.send(wire.KindOffer, ssz.Marshal(&queued.message))
 				}
 			}

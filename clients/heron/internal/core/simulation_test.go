@@ -120,7 +120,8 @@ func (n *simulatedNode) addCoroutine(step func()) {
 // runLoops does the work of a running node's goroutines.
 func (n *simulatedNode) runLoops() {
 	for _, c := range n.coroutines {
-		if n.running = c; !c.isBlocked {
+		n.running = c
+		if !c.isBlocked {
 			c.resume()
 		}
 	}
@@ -135,7 +136,7 @@ func (n *simulatedNode) runLoops() {
 	}
 	if view := n.Chain.GetView(); view != n.view {
 		n.ImportHeldBlocks()
-		n.Chain.MaintainStorage()
+		n.Chain.Archive.MaintainStorage()
 		if view.Finalized != n.view.Finalized {
 			n.Pool.ReleaseFinalized()
 		}
@@ -202,7 +203,8 @@ func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, kind byte, 
 		return os.ErrDeadlineExceeded
 	}
 	for index := 0; err == nil && index < len(frames); index++ {
-		if err = wire.ErrUnavailable; frames[index].Kind == wire.ResponseData {
+		err = wire.ErrUnavailable
+		if frames[index].Kind == wire.ResponseData {
 			err = handle(frames[index].Payload)
 		}
 	}
@@ -237,7 +239,7 @@ func (n *simulatedNode) failOn(err error) {
 
 func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
 	n.failOn(ssz.DecodeThen(encoding, func(status *wire.Status) error {
-		n.Sync.NoteStatus(n.Peers[peer].PublicKey, status, false)
+		n.Sync.RecordStatus(n.Peers[peer].PublicKey, status, false)
 		return nil
 	}))
 	n.runLoops()
@@ -250,7 +252,8 @@ func (n *simulatedNode) HandleGossip(peer int, topic string, data []byte, report
 	case err != nil:
 		report(simulation.Ignore)
 	default:
-		if report(simulation.Accept); message.Block != nil {
+		report(simulation.Accept)
+		if message.Block != nil {
 			n.ImportAccepted(message.Block)
 		}
 	}
@@ -287,7 +290,8 @@ func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame
 	}
 	signer := n.signers[n.findSigner(connection)]
 	job, err := signer.HandleFrame(frame.Kind, frame.Payload)
-	if n.failOn(err); job != nil {
+	n.failOn(err)
+	if job != nil {
 		signer.jobs = append(signer.jobs, job)
 	}
 	n.runLoops()

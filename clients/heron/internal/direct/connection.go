@@ -67,7 +67,8 @@ func (c *connection) handshake(checkKey func(types.EdKey) error) error {
 	if !isEd25519 || session.NegotiatedProtocol != alpnProtocol {
 		return fmt.Errorf("DIRECT-1: ALPN=%q, expected %q and an Ed25519 certificate", session.NegotiatedProtocol, alpnProtocol)
 	}
-	if c.key = types.EdKey(key); c.Faults.IsBlocked(c.key) {
+	c.key = types.EdKey(key)
+	if c.Faults.IsBlocked(c.key) {
 		return errors.New("the key is blocked")
 	}
 	if err := checkKey(c.key); err != nil {
@@ -81,7 +82,8 @@ func (c *connection) handshake(checkKey func(types.EdKey) error) error {
 	if err != nil || kind != wire.KindHello {
 		return errors.Join(fmt.Errorf("DIRECT-1: first frame has kind=%d, expected Hello", kind), err)
 	}
-	if c.hello, err = ssz.Decode[wire.Hello](payload); err != nil {
+	c.hello, err = ssz.Decode[wire.Hello](payload)
+	if err != nil {
 		return err
 	}
 	if err := ownHello.CheckSameNetwork(c.hello); err != nil {
@@ -109,15 +111,15 @@ func (c *connection) writeLast(kind byte, payload []byte) {
 	c.close()
 }
 
-// refuse logs cause, says goodbye and returns cause. Nothing else may be using the connection.
+// refuse logs cause, sends a Goodbye and returns cause. Nothing else may be using the connection.
 func (c *connection) refuse(cause error) error {
 	c.Logger.Warn("refusing a direct connection", "key", types.FormatHex(c.key[:]), "error", cause)
-	c.sayGoodbye(wire.NewGoodbye(cause))
+	c.sendGoodbye(wire.NewGoodbye(cause))
 	return cause
 }
 
-// sayGoodbye drains the connection, because closing it with unread data could discard the Goodbye.
-func (c *connection) sayGoodbye(goodbye *wire.Goodbye) {
+// sendGoodbye drains the connection, because closing it with unread data could discard the Goodbye.
+func (c *connection) sendGoodbye(goodbye *wire.Goodbye) {
 	if c.write(wire.KindGoodbye, ssz.Marshal(goodbye)) == nil && c.stream.SetReadDeadline(time.Now().Add(goodbyeTimeout)) == nil {
 		_, _ = io.Copy(io.Discard, c.reader)
 	}

@@ -25,7 +25,8 @@ func (p permitPool) runWithPermit(lease time.Duration, read, handle func() error
 	defer release()
 	timer := time.AfterFunc(lease, release)
 	err := read()
-	if timer.Stop(); err != nil {
+	timer.Stop()
+	if err != nil {
 		return err
 	}
 	return handle()

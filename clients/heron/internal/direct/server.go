@@ -44,10 +44,12 @@ type Server struct {
 func Listen(shared *service.Context) (*Server, error) {
 	s := &Server{Context: shared, batchPermits: make(permitPool, maxBatchPermits), admitted: map[*connection]*wire.CredentialChecker{}}
 	var err error
-	if s.tlsConfig, err = newTLSConfig(shared.Identity.PrivateKey); err != nil {
+	s.tlsConfig, err = newTLSConfig(shared.Identity.PrivateKey)
+	if err != nil {
 		return nil, err
 	}
-	if s.listener, err = net.Listen("tcp", config.JoinAddress(shared.Flags.ListenAddress, shared.Flags.DirectPort)); err != nil {
+	s.listener, err = net.Listen("tcp", config.JoinAddress(shared.Flags.ListenAddress, shared.Flags.DirectPort))
+	if err != nil {
 		return nil, fmt.Errorf("listen on --direct-port=%d: %w", shared.Flags.DirectPort, err)
 	}
 	shared.Identity.DirectAddress = net.JoinHostPort(shared.Flags.AdvertiseAddress, strconv.Itoa(s.listener.Addr().(*net.TCPAddr).Port))
@@ -71,7 +73,8 @@ func (s *Server) Run(ctx context.Context) {
 			c := newConnection(s.Context, tls.Server(socket, s.tlsConfig))
 			defer c.close()
 			err := s.admit(c)
-			if <-handshakes; err == nil {
+			<-handshakes
+			if err == nil {
 				err = s.serve(ctx, c)
 			}
 			s.Logger.Debug("a direct connection ended", "address", socket.RemoteAddr().String(), "error", err)
@@ -105,7 +108,7 @@ func (s *Server) admit(c *connection) error {
 	}
 	s.mutex.Unlock()
 	if isFull {
-		c.sayGoodbye(&wire.Goodbye{Reason: wire.ReasonTooManyPeers})
+		c.sendGoodbye(&wire.Goodbye{Reason: wire.ReasonTooManyPeers})
 		return errors.New("DIRECT-2: too many connections")
 	}
 	return nil

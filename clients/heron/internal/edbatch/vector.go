@@ -1,8 +1,6 @@
-//go:build goexperiment.simd && amd64 && !go1.27
+//go:build goexperiment.simd && amd64 && !go1.28
 
 package edbatch
-
-//go:generate go run generate.go
 
 import (
 	"simd/archsimd"
@@ -38,14 +36,14 @@ func (v *vector) load(elements []field.Element) {
 		for lane := range min(len(elements), laneCount) {
 			lanes[lane] = asWords(&elements[lane])[index]
 		}
-		v.setWord(index, archsimd.LoadUint64x8(&lanes))
+		v.setWord(index, loadLanes(&lanes))
 	}
 }
 
 func (v *vector) store(elements []field.Element) {
 	for index := range len(words{}) {
 		var lanes [laneCount]uint64
-		v.getWord(index).Store(&lanes)
+		storeLanes(v.getWord(index), &lanes)
 		for lane := range min(len(elements), laneCount) {
 			asWords(&elements[lane])[index] = lanes[lane]
 		}
@@ -74,7 +72,8 @@ func raise(values []field.Element) {
 	for _, step := range powerChain {
 		t := registers[step.input]
 		for range step.squaringCount {
-			if t[0].square(&t[0]); len(high) > 0 {
+			t[0].square(&t[0])
+			if len(high) > 0 {
 				t[1].square(&t[1])
 			}
 		}

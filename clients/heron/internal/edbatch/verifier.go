@@ -214,7 +214,8 @@ func (s *shard) decompressKeys(cache *keyCache) {
 	var missing []*preparedKey
 	for i := range s.keys {
 		key := &s.keys[i]
-		if key.isValid = cache.load(&key.encoding, &key.point); !key.isValid {
+		key.isValid = cache.load(&key.encoding, &key.point)
+		if !key.isValid {
 			missing = append(missing, key)
 		}
 	}

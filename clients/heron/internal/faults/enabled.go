@@ -63,7 +63,8 @@ func (i *Injector) Load() error {
 	}
 	if err == nil && string(data) != i.current.Load().text {
 		loaded := &settings{text: string(data)}
-		if err = json.Unmarshal(data, loaded); err == nil {
+		err = json.Unmarshal(data, loaded)
+		if err == nil {
 			i.current.Store(loaded)
 		}
 	}
@@ -125,7 +126,7 @@ func (i *Injector) IsAggregationSuppressed() bool {
 
 // OnVote implements the dishonest aggregator for an accepted vote.
 func (i *Injector) OnVote(c *core.Core, vote *types.SignedVote) {
-	committee := c.Chain.FindCommittee(vote.Vote.Data.SetsRoot)
+	committee := c.Chain.States.FindCommittee(vote.Vote.Data.SetsRoot)
 	if i.current.Load().Aggregator != "dishonest" || committee == nil {
 		return
 	}

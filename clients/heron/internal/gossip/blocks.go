@@ -47,8 +47,9 @@ func (f *BlockFilter) checkNew(topic string, block *types.Block) (other *types.S
 			continue
 		}
 		if header.topic == topic {
-			if topicCount++; header.root == block.Root || topicCount == 2 {
-				return nil, rule.NewError("GOSSIP-BLOCK-3", "duplicate", "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
+			topicCount++
+			if header.root == block.Root || topicCount == 2 {
+				return nil, rule.NewError("GOSSIP-BLOCK-3", rule.CodeDuplicate, "block %s or two others were accepted for slot=%d", block.Root, block.Header.Slot)
 			}
 		}
 		if other == nil && header.root != block.Root {
@@ -62,10 +63,10 @@ func (f *BlockFilter) checkNew(topic string, block *types.Block) (other *types.S
 func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidence, error) {
 	slot, clockSlot := block.Header.Slot, f.chain.GetClockSlot()
 	if f.chain.Rules.Config.IsFuture(slot, f.chain.Clock.NowMs()) {
-		return nil, rule.NewError("GOSSIP-BLOCK-1", "future_slot", "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
+		return nil, rule.NewError("GOSSIP-BLOCK-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", slot, clockSlot)
 	}
 	if finalizedSlot := f.chain.GetView().Finalized.Header.Slot; slot <= finalizedSlot || types.IsOlder(slot, clockSlot, maxBlockAgeSlots) {
-		return nil, rule.NewError("GOSSIP-BLOCK-2", "old_slot", "slot=%d, expected above %d and at least %d", slot, finalizedSlot, clockSlot-maxBlockAgeSlots)
+		return nil, rule.NewError("GOSSIP-BLOCK-2", rule.CodeOldSlot, "slot=%d, expected above %d and at least %d", slot, finalizedSlot, clockSlot-maxBlockAgeSlots)
 	}
 	f.mutex.Lock()
 	_, err := f.checkNew(topic, block)
@@ -93,12 +94,12 @@ func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidenc
 func (f *BlockFilter) checkHeader(block *types.Block) error {
 	parent := f.chain.FindInTree(block.Header.ParentRoot)
 	if parent == nil {
-		f.chain.NoteFollower(block)
-		return rule.NewError("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", block.Header.ParentRoot)
+		f.chain.RecordFollower(block)
+		return rule.NewError("GOSSIP-BLOCK-4", rule.CodeUnknownParent, "parent_root=%s is not in the tree", block.Header.ParentRoot)
 	}
-	committee := f.chain.FindCommittee(parent.Header.SetsRoot)
+	committee := f.chain.States.FindCommittee(parent.Header.SetsRoot)
 	if committee == nil {
-		return rule.NewError("GOSSIP-BLOCK-5", "unknown_sets", "the parent's sets_root=%s is unknown", parent.Header.SetsRoot)
+		return rule.NewError("GOSSIP-BLOCK-5", rule.CodeUnknownSets, "the parent's sets_root=%s is unknown", parent.Header.SetsRoot)
 	}
 	if err := f.chain.Rules.CheckHeader(parent.Header.Slot, committee, block, transition.Options{}); err != nil {
 		return rule.Reject(err)

@@ -35,7 +35,7 @@ func (p *EvidencePool) prune() {
 // add implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4.
 func (p *EvidencePool) add(conflict *transition.Conflict, evidence heldEvidence) error {
 	headState := p.chain.GetView().HeadState
-	if err := conflict.Check(headState); rule.GetCode(err) == "not_conflicting" {
+	if err := conflict.Check(headState); rule.GetCode(err) == rule.CodeNotConflicting {
 		return rule.Reject(err)
 	} else if err != nil {
 		return err
@@ -44,7 +44,7 @@ func (p *EvidencePool) add(conflict *transition.Conflict, evidence heldEvidence)
 	defer p.mutex.Unlock()
 	p.prune()
 	if _, isHeld := p.held[conflict.GetOffender()]; isHeld {
-		return rule.NewError("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is held", conflict.GetOffender())
+		return rule.NewError("GOSSIP-EVIDENCE-3", rule.CodeDuplicate, "evidence against group=%d is held", conflict.GetOffender())
 	}
 	if err := p.chain.Rules.VerifyConflict(headState, conflict); err != nil {
 		return err

@@ -90,7 +90,7 @@ func (p *OperationPool) Add(signed *types.SignedOperation) error {
 	isHeld := findOperation(p.held[getAuthority(&signed.Operation)], operation.root) != nil
 	p.mutex.Unlock()
 	if isHeld {
-		return rule.NewError("GOSSIP-OPERATION-2", "duplicate", "operation %s is held", operation.root)
+		return rule.NewError("GOSSIP-OPERATION-2", rule.CodeDuplicate, "operation %s is held", operation.root)
 	}
 	return p.holdIfValid(operation)
 }

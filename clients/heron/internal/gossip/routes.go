@@ -46,7 +46,7 @@ func (t *RouteTable) checkNew(route *wire.Route) error {
 	accepted := t.routes[routeKey{route.Slot, route.GroupID}]
 	if accepted == nil && len(t.routes) >= maxRoutes ||
 		accepted != nil && (accepted.updateCount >= maxRouteUpdates || route.Sequence <= accepted.signed.Route.Sequence) {
-		return rule.NewError("GOSSIP-ROUTE-3", "duplicate", "sequence=%d does not update the route of slot=%d", route.Sequence, route.Slot)
+		return rule.NewError("GOSSIP-ROUTE-3", rule.CodeDuplicate, "sequence=%d does not update the route of slot=%d", route.Sequence, route.Slot)
 	}
 	return nil
 }
@@ -54,10 +54,10 @@ func (t *RouteTable) checkNew(route *wire.Route) error {
 func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error {
 	route, rules, view, clockSlot := &signed.Route, t.chain.Rules, t.chain.GetView(), t.chain.GetClockSlot()
 	if firstSlot := uint64(max(clockSlot, 0)); route.Slot < firstSlot || route.Slot > firstSlot+maxRouteLeadSlots {
-		return rule.NewError("GOSSIP-ROUTE-1", "wrong_route_slot", "slot=%d, expected %d..%d", route.Slot, firstSlot, firstSlot+maxRouteLeadSlots)
+		return rule.NewError("GOSSIP-ROUTE-1", rule.CodeWrongRouteSlot, "slot=%d, expected %d..%d", route.Slot, firstSlot, firstSlot+maxRouteLeadSlots)
 	}
 	if expected := view.HeadState.Committee.GetProposer(rules.GenesisRoot, route.Slot); isProposerChecked && route.GroupID != expected {
-		return rule.NewError("GOSSIP-ROUTE-2", "wrong_proposer", "group=%d, expected %d for slot=%d", route.GroupID, expected, route.Slot)
+		return rule.NewError("GOSSIP-ROUTE-2", rule.CodeWrongProposer, "group=%d, expected %d for slot=%d", route.GroupID, expected, route.Slot)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -66,7 +66,7 @@ func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error
 		return err
 	}
 	if len(route.Nodes) == 0 || !rules.VerifyRegistrySignature(view.HeadState, route.GroupID, rules.Domains.Route.ComputeMessage(ssz.Root(route)), &signed.Signature) {
-		err := rule.NewError("GOSSIP-ROUTE-4", "bad_route", "the route of group=%d has %d nodes, expected at least one and a valid signature", route.GroupID, len(route.Nodes))
+		err := rule.NewError("GOSSIP-ROUTE-4", rule.CodeBadRoute, "the route of group=%d has %d nodes, expected at least one and a valid signature", route.GroupID, len(route.Nodes))
 		if route.GroupID >= uint64(len(view.FinalizedState.Core.Groups)) {
 			return err
 		}

@@ -120,11 +120,12 @@ func (v *Validator) Validate(topic string, data []byte, verify votes.VerifyFunc)
 	}
 	subnet, isVoteTopic := ParseVoteTopic(topic)
 	if !isVoteTopic {
-		return message, rule.NewError("GOSSIP-3", "unknown_topic", "topic=%q is not defined", topic)
+		return message, rule.NewError("GOSSIP-3", rule.CodeUnknownTopic, "topic=%q is not defined", topic)
 	}
 	err = decodeThen(data, func(vote *types.SignedVote) error {
 		evidence, err := v.Votes.AddVote(vote, subnet, verify)
-		if message.Vote = vote; evidence != nil {
+		message.Vote = vote
+		if evidence != nil {
 			message.EvidenceTopic, message.Evidence = TopicVoteEvidence, ssz.Marshal(evidence)
 		}
 		return err
@@ -141,7 +142,7 @@ func (v *Validator) ValidateBlock(block *types.Block) (Message, error) {
 func (v *Validator) ValidateManifest(manifest *types.BlockManifest) (Message, error) {
 	count, limit := manifest.TransferCount, v.Chain.Rules.Config.MaxTransfersPerBlock
 	if body := &manifest.Block.Body; len(body.Transfers) > 0 || count < 1 || count > limit || len(body.Results) != int(count) || len(manifest.PartRoots) != types.CountParts(int(count)) {
-		return Message{}, rule.Reject(rule.NewError("GOSSIP-MANIFEST-1", "malformed_manifest",
+		return Message{}, rule.Reject(rule.NewError("GOSSIP-MANIFEST-1", rule.CodeMalformedManifest,
 			"transfer_count=%d with %d results, %d part roots and %d transfers, expected 1..%d, as many results, one root for each part and no transfers",
 			count, len(body.Results), len(manifest.PartRoots), len(body.Transfers), limit))
 	}

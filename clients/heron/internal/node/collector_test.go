@@ -22,7 +22,8 @@ func TestStepRunsAfterEachCollection(t *testing.T) {
 		return count < expectedCount
 	})
 	for collectionCount := 0; len(counts) < expectedCount; collectionCount++ {
-		if runtime.GC(); collectionCount == 100_000 {
+		runtime.GC()
+		if collectionCount == 100_000 {
 			t.Fatalf("the step ran %d times, expected %d", len(counts), expectedCount)
 		}
 	}

@@ -108,7 +108,8 @@ func (n *node) newBackfill(ctx context.Context) func() time.Duration {
 		}
 		for ctx.Err() == nil {
 			startedAt := time.Now()
-			if attempt++; !n.Core.Fetcher.RunBackfill(ctx, attempt) {
+			attempt++
+			if !n.Core.Fetcher.RunBackfill(ctx, attempt) {
 				break
 			}
 			if n.Core.IsReady() {

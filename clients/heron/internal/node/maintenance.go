@@ -36,7 +36,7 @@ func (n *node) newMaintenance() func() time.Duration {
 			return wait
 		}
 		if view.Head.Root != head || view.Finalized.Root != finalized {
-			n.Core.Chain.MaintainStorage()
+			n.Core.Chain.Archive.MaintainStorage()
 		}
 		if view.Finalized.Root != finalized {
 			n.Core.Pool.ReleaseFinalized()

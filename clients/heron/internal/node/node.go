@@ -80,13 +80,15 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 	if err != nil {
 		return nil, err
 	}
-	if shared.Identity, err = service.ReadIdentity(flags, options.Client); err != nil {
+	shared.Identity, err = service.ReadIdentity(flags, options.Client)
+	if err != nil {
 		return nil, err
 	}
 	if err := serveProfiles(flags.PprofPort); err != nil {
 		return nil, err
 	}
-	if shared.Identity.Chain, err = openChain(options, network, shared.Logger); err != nil {
+	shared.Identity.Chain, err = openChain(options, network, shared.Logger)
+	if err != nil {
 		return nil, err
 	}
 	c, n := shared.Identity.Chain, new(node)
@@ -95,10 +97,12 @@ func assemble(ctx context.Context, options Options) (*node, error) {
 			return nil, err
 		}
 	}
-	if n.Network, err = p2p.New(shared, bootNodes); err != nil {
+	n.Network, err = p2p.New(shared, bootNodes)
+	if err != nil {
 		return nil, err
 	}
-	if n.direct, err = direct.Listen(shared); err != nil {
+	n.direct, err = direct.Listen(shared)
+	if err != nil {
 		return nil, err
 	}
 	n.api = api.New(shared, n.Network)

@@ -88,8 +88,8 @@ func (b *addressBook) edit(key types.EdKey, change func(*bookEntry)) {
 	}
 }
 
-// postpone keeps the node from dialling key for duration. If isFull, a node without live peers dials anyway.
-func (b *addressBook) postpone(key types.EdKey, duration time.Duration, isFull bool) {
+// delayDial keeps the node from dialling key for duration. If isFull, a node without live peers dials anyway.
+func (b *addressBook) delayDial(key types.EdKey, duration time.Duration, isFull bool) {
 	b.edit(key, func(entry *bookEntry) {
 		if isFull {
 			entry.fullUntil = time.Now().Add(duration)
@@ -117,7 +117,8 @@ func (b *addressBook) sample(count int, isSuitable func(*bookEntry) bool) (recor
 		if !isSuitable(entry) {
 			continue
 		}
-		if suitableCount++; len(records) < count {
+		suitableCount++
+		if len(records) < count {
 			records = append(records, entry.PeerRecord)
 		} else if index := rand.IntN(suitableCount); index < count {
 			records[index] = entry.PeerRecord

@@ -23,8 +23,8 @@ const (
 	maxBootDials         = 8
 	peersPerSignerSubnet = 2
 	dialTimeout          = 5 * time.Second
-	// discoveryPause batches the changes that wake discovery.
-	discoveryPause = 20 * time.Millisecond
+	// discoveryDebounce batches the changes that wake discovery.
+	discoveryDebounce = 20 * time.Millisecond
 )
 
 // discovery implements NET-PEERS-2 to NET-PEERS-5. One goroutine runs it.
@@ -36,8 +36,8 @@ type discovery struct {
 	dialing   map[types.EdKey]uint64
 }
 
-// census counts the peers that are useful or may soon be.
-type census struct {
+// peerCounts counts the peers that are useful or may soon be.
+type peerCounts struct {
 	isTaken map[types.EdKey]bool
 	live    []types.EdKey
 	// outbound lists the live outbound sessions; outboundCount also counts dials and handshakes.
@@ -53,12 +53,12 @@ func (n *Network) runDiscovery(ctx context.Context) {
 	d := &discovery{Network: n, dialing: map[types.EdKey]uint64{}, lastSlot: n.Core.Chain.GetClockSlot()}
 	service.RunOnSignals(ctx, func() time.Duration {
 		d.adjustPeers(ctx)
-		time.Sleep(discoveryPause)
+		time.Sleep(discoveryDebounce)
 		return 0
 	}, &n.Signals.Tick, &n.Signals.Signers, &n.peersChanged)
 }
 
-func (c *census) count(key types.EdKey, subnet uint64, isOutbound bool) {
+func (c *peerCounts) count(key types.EdKey, subnet uint64, isOutbound bool) {
 	c.isTaken[key] = true
 	c.subnetCounts[subnet]++
 	if isOutbound {
@@ -67,8 +67,8 @@ func (c *census) count(key types.EdKey, subnet uint64, isOutbound bool) {
 	}
 }
 
-func (d *discovery) takeCensus() *census {
-	c := &census{isTaken: map[types.EdKey]bool{}, subnetCounts: map[uint64]int{}, outboundSubnetCounts: map[uint64]int{}}
+func (d *discovery) countPeers() *peerCounts {
+	c := &peerCounts{isTaken: map[types.EdKey]bool{}, subnetCounts: map[uint64]int{}, outboundSubnetCounts: map[uint64]int{}}
 	d.dialMutex.Lock()
 	dialing := maps.Clone(d.dialing)
 	d.dialMutex.Unlock()
@@ -93,7 +93,7 @@ func (d *discovery) takeCensus() *census {
 }
 
 func (d *discovery) adjustPeers(ctx context.Context) {
-	c, target := d.takeCensus(), int(d.Flags.TargetPeers)
+	c, target := d.countPeers(), int(d.Flags.TargetPeers)
 	ownSubnet, signerSubnets := d.getSubnet(d.Identity.GetMember()), d.Core.Signers.ListSubnets()
 	isInSubnet := func(subnet uint64) func(*bookEntry) bool {
 		return func(entry *bookEntry) bool { return entry.isMemberKnown && d.getSubnet(entry.Member) == subnet }
@@ -128,7 +128,7 @@ func (d *discovery) adjustPeers(ctx context.Context) {
 }
 
 // dropSurplusOutbound disconnects the oldest outbound peers past the target, but keeps the subnet shares.
-func (d *discovery) dropSurplusOutbound(c *census, ownSubnet uint64, signerSubnets []uint64) {
+func (d *discovery) dropSurplusOutbound(c *peerCounts, ownSubnet uint64, signerSubnets []uint64) {
 	surplusCount := len(c.outbound) - int(d.Flags.TargetPeers)
 	slices.SortFunc(c.outbound, func(a, b *session) int { return a.startedAt.Compare(b.startedAt) })
 	for _, s := range c.outbound {
@@ -139,12 +139,12 @@ func (d *discovery) dropSurplusOutbound(c *census, ownSubnet uint64, signerSubne
 			surplusCount--
 			c.outboundSubnetCounts[subnet]--
 			c.subnetCounts[subnet]--
-			go d.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers})
+			go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers})
 		}
 	}
 }
 
-func (d *discovery) dialSome(ctx context.Context, c *census, count int, isSuitable func(*bookEntry) bool) {
+func (d *discovery) dialSome(ctx context.Context, c *peerCounts, count int, isSuitable func(*bookEntry) bool) {
 	now := time.Now()
 	for _, record := range d.book.sample(count, func(entry *bookEntry) bool {
 		return isSuitable(entry) && !c.isTaken[entry.PublicKey] && now.After(entry.retryAt) && (now.After(entry.fullUntil) || len(c.live) == 0)
@@ -165,7 +165,8 @@ func (d *discovery) dial(ctx context.Context, record wire.PeerRecord) {
 		d.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
 		dialContext, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "NET-PEERS-2 replaces the dial backoff"), dialTimeout)
 		var connection network.Conn
-		if connection, err = d.host.Network().DialPeer(dialContext, id); err == nil {
+		connection, err = d.host.Network().DialPeer(dialContext, id)
+		if err == nil {
 			d.getSession(connection)
 		}
 		cancel()
@@ -220,7 +221,8 @@ func (n *Network) RequestRoutes(ctx context.Context) {
 	}
 	key, frameCount := peers[rand.IntN(len(peers))], 0
 	err := n.Request(ctx, key, wire.RequestRoutes, nil, func(data []byte) error {
-		if frameCount++; frameCount > wire.MaxRoutesPerRequest {
+		frameCount++
+		if frameCount > wire.MaxRoutesPerRequest {
 			return errResponseComplete
 		}
 		return n.Core.AddFetchedRoute(data)

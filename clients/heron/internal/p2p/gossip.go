@@ -219,7 +219,7 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	g.retryAfterImports(func() (isFinal bool) {
 		message, err = g.Core.ValidateGossip(key, topic, received.Data)
 		code := rule.GetCode(err)
-		return code != "unknown_sets" && (code != "unknown_parent" || !g.Core.IsWorthWaiting(message.Block))
+		return code != rule.CodeUnknownSets && (code != rule.CodeUnknownParent || !g.Core.IsParentImportPending(message.Block))
 	})
 	switch {
 	case errors.Is(err, rule.ErrReject):
@@ -227,7 +227,8 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 		g.penalize(key, minorPenalty, err)
 		return pubsub.ValidationReject
 	case err != nil:
-		if g.Metrics.CountGossip(topic, metrics.ResultIgnore); message.Block != nil {
+		g.Metrics.CountGossip(topic, metrics.ResultIgnore)
+		if message.Block != nil {
 			g.Signals.Status.Notify()
 		}
 		return pubsub.ValidationIgnore

@@ -97,7 +97,8 @@ func (s *deduplicatingStream) inspectRPC() error {
 		if count < 0 {
 			continue
 		}
-		if s.remainingBytes = uint64(prefixBytes) + length; s.remainingBytes > gossipBufferBytes {
+		s.remainingBytes = uint64(prefixBytes) + length
+		if s.remainingBytes > gossipBufferBytes {
 			return nil
 		}
 		frame, err := s.reader.Peek(int(s.remainingBytes))

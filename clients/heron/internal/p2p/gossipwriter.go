@@ -29,8 +29,8 @@ type coalescingStream struct {
 	err error
 }
 
-// isEcho reports whether data is one RPC of nothing but messages that the peer has sent.
-func (s *coalescingStream) isEcho(data []byte) bool {
+// isReceivedFromPeer reports whether data is one RPC of nothing but messages that the peer has sent.
+func (s *coalescingStream) isReceivedFromPeer(data []byte) bool {
 	rpc, count := protowire.ConsumeBytes(data)
 	return count == len(data) && len(rpc) > 0 && count <= gossipBufferBytes &&
 		visitMessages(rpc, func(topic, data []byte) bool { return s.received.has(computeMessageID(topic, data)) })
@@ -38,7 +38,7 @@ func (s *coalescingStream) isEcho(data []byte) bool {
 
 // Write takes whole RPCs with their length prefixes, as gossipsub writes them.
 func (s *coalescingStream) Write(data []byte) (int, error) {
-	if s.isEcho(data) {
+	if s.isReceivedFromPeer(data) {
 		return len(data), nil
 	}
 	s.mutex.Lock()

@@ -58,7 +58,8 @@ func New(shared *service.Context, bootNodes []wire.PeerRecord) (*Network, error)
 
 // Listen opens the peer port and sets Identity.PeerAddress.
 func (n *Network) Listen(ctx context.Context) (err error) {
-	if n.gossip, err = newGossipRouter(ctx, n); err != nil {
+	n.gossip, err = newGossipRouter(ctx, n)
+	if err != nil {
 		return fmt.Errorf("start gossipsub: %w", err)
 	}
 	isListening := make(chan struct{})
@@ -87,7 +88,7 @@ func (n *Network) Listen(ctx context.Context) (err error) {
 	return err
 }
 
-// Run maintains the peers until ctx ends, and then says goodbye to them.
+// Run maintains the peers until ctx ends, and then sends each a Goodbye.
 func (n *Network) Run(ctx context.Context) {
 	go n.runDiscovery(ctx)
 	go n.runStatusBroadcast(ctx)
@@ -95,7 +96,7 @@ func (n *Network) Run(ctx context.Context) {
 	service.RunOnSignals(ctx, n.checkSessions, &n.Signals.Tick, &n.Signals.State)
 	var goodbyes sync.WaitGroup
 	for _, s := range n.listSessions() {
-		goodbyes.Go(func() { n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonShutdown}) })
+		goodbyes.Go(func() { n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonShutdown}) })
 	}
 	goodbyes.Wait()
 	n.saveAddressBook()

@@ -61,7 +61,7 @@ func (n *Network) handlePartSet(s *session, kind byte, set *wire.PartSet) {
 	isFlood := s.partSets.increment(clockSlot) == maxReceivedPartSets+1
 	s.mutex.Unlock()
 	if isFlood {
-		n.penalize(s.key, minorPenalty, rule.NewError("PART-VERIFY-1", "too_many_part_sets", "more than %d PartSet frames in slot=%d", maxReceivedPartSets, clockSlot))
+		n.penalize(s.key, minorPenalty, rule.NewError("PART-VERIFY-1", rule.CodeTooManyPartSets, "more than %d PartSet frames in slot=%d", maxReceivedPartSets, clockSlot))
 	}
 }
 
@@ -113,7 +113,8 @@ func (n *Network) readPart(s *session, stream network.Stream) error {
 	n.Metrics.ReceivedBlockBytes.Add(float64(length))
 	return ssz.DecodeThen(buffer[:length], func(part *wire.BlockPart) error {
 		block, err := n.Core.Parts.HandlePart(s.key, part)
-		if n.ScheduleParts(); err != nil {
+		n.ScheduleParts()
+		if err != nil {
 			n.Ban(s.key, err)
 		} else if block != nil {
 			n.gossip.scheduleImport(block)

@@ -99,7 +99,8 @@ func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, paylo
 	}
 	for err == nil {
 		var data []byte
-		if data, err = readResponseFrame(stream, n.getResponseLimit(kind), timeout); errors.Is(err, io.EOF) {
+		data, err = readResponseFrame(stream, n.getResponseLimit(kind), timeout)
+		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
 			if kind == wire.RequestBlocksAfter || kind == wire.RequestAncestors {
@@ -123,14 +124,14 @@ func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Durati
 		return wire.DefaultFrameLimit
 	})
 	switch {
-	case rule.GetCode(err) == "malformed":
+	case rule.GetCode(err) == rule.CodeMalformed:
 		return nil, rule.Reject(err)
 	case err != nil || kind == wire.ResponseData:
 		return data, err
 	case kind == wire.ResponseUnavailable:
 		return nil, wire.ErrUnavailable
 	case kind > wire.ResponseServerError:
-		return nil, rule.Reject(rule.NewError("NET-SCORE-1", "malformed", "response kind=%d, expected 0..3", kind))
+		return nil, rule.Reject(rule.NewError("NET-SCORE-1", rule.CodeMalformed, "response kind=%d, expected 0..3", kind))
 	}
 	return nil, fmt.Errorf("the peer answered with kind=%d: %.256q", kind, data)
 }
@@ -157,7 +158,8 @@ type throttledWriter struct {
 func (w throttledWriter) Write(data []byte) (writtenCount int, err error) {
 	for err == nil && writtenCount < len(data) {
 		part := data[writtenCount:min(writtenCount+throttleBytes, len(data))]
-		if err = errors.Join(w.bandwidth.WaitN(w.ctx, len(part)), w.stream.SetWriteDeadline(time.Now().Add(writeTimeout))); err == nil {
+		err = errors.Join(w.bandwidth.WaitN(w.ctx, len(part)), w.stream.SetWriteDeadline(time.Now().Add(writeTimeout)))
+		if err == nil {
 			var count int
 			count, err = w.stream.Write(part)
 			writtenCount += count
@@ -171,7 +173,8 @@ func (n *Network) serveRequest(stream network.Stream) {
 	select {
 	case s.queuedResponses <- struct{}{}:
 		err := n.answerRequest(s, stream)
-		if <-s.queuedResponses; err == nil {
+		<-s.queuedResponses
+		if err == nil {
 			_ = stream.Close()
 			return
 		}

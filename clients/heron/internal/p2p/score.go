@@ -47,7 +47,8 @@ func (t *scoreTable) add(key types.EdKey, penalty int, now time.Time) bool {
 	if now.Before(entry.bannedUntil) {
 		return false
 	}
-	if entry.penalty = min(entry.penalty+penalty, banPenalty); entry.penalty == banPenalty {
+	entry.penalty = min(entry.penalty+penalty, banPenalty)
+	if entry.penalty == banPenalty {
 		entry.bannedUntil = now.Add(banSlots * t.slotDuration)
 	}
 	return entry.penalty == banPenalty
@@ -72,7 +73,7 @@ func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
 	n.Logger.Warn("banning a peer", "rule", "NET-SCORE-1", "peer", types.FormatHex(key[:]), "error", cause)
 	n.Metrics.BannedPeers.Inc()
 	if s := n.findSession(key); s != nil {
-		go n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())})
+		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())})
 	}
 }
 

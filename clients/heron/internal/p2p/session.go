@@ -177,13 +177,13 @@ func (n *Network) dropIfDisconnected(id peer.ID) {
 		delete(n.sessions, key)
 		s.cancel()
 		s.helloTimer.Stop()
-		n.endTrust(s)
+		n.markClosing(s)
 		n.peersChanged.Notify()
 	}
 }
 
-// endTrust reports whether the session was not closing already.
-func (n *Network) endTrust(s *session) bool {
+// markClosing reports whether the session was not closing already.
+func (n *Network) markClosing(s *session) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.info.trust == trustClosing {
@@ -196,9 +196,9 @@ func (n *Network) endTrust(s *session) bool {
 	return true
 }
 
-// sayGoodbye returns when the peer is disconnected (NET-SESSION-1).
-func (n *Network) sayGoodbye(s *session, goodbye *wire.Goodbye) {
-	if !n.endTrust(s) {
+// sendGoodbye returns when the peer is disconnected (NET-SESSION-1).
+func (n *Network) sendGoodbye(s *session, goodbye *wire.Goodbye) {
+	if !n.markClosing(s) {
 		return
 	}
 	go func() {
@@ -288,20 +288,21 @@ func (n *Network) readSession(stream network.Stream) {
 
 // handleReadError bans an authenticated peer for a malformed frame, and disconnects any other.
 func (n *Network) handleReadError(s *session, err error) {
-	if rule.GetCode(err) != "malformed" {
+	if rule.GetCode(err) != rule.CodeMalformed {
 		return
 	}
 	if s.getInfo().trust == trustAuthenticated {
 		n.Ban(s.key, err)
 	} else {
-		go n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(err.Error())})
+		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(err.Error())})
 	}
 }
 
 func (s *session) addReader(count int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.readerCount += count; s.readerCount == 0 {
+	s.readerCount += count
+	if s.readerCount == 0 {
 		s.helloTimer.Reset(helloTimeout)
 	} else {
 		s.helloTimer.Stop()
@@ -323,8 +324,8 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 
 func (n *Network) refuse(s *session, cause error) {
 	n.Logger.Warn("refusing a peer", "peer", types.FormatHex(s.key[:]), "error", cause)
-	n.book.postpone(s.key, n.Core.Config.Slots(1), false)
-	go n.sayGoodbye(s, wire.NewGoodbye(cause))
+	n.book.delayDial(s.key, n.Core.Config.Slots(1), false)
+	go n.sendGoodbye(s, wire.NewGoodbye(cause))
 }
 
 // checkCredential sets a peer's trust from its credential and the head state.
@@ -337,7 +338,7 @@ func (n *Network) checkCredential(s *session) {
 	}
 	err := n.Identity.Check(s.credential)
 	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
-	isSource := isSyncing && s.info.isOutbound && !wasAuthenticated && (code == "unknown_member" || code == "bad_credential_signature")
+	isSource := isSyncing && s.info.isOutbound && !wasAuthenticated && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
 	if err == nil && !wasAuthenticated {
 		s.info.trust = trustAuthenticated
 		n.Core.Parts.AddPeer(s.key)
@@ -366,7 +367,7 @@ func (n *Network) admit(s *session, record wire.PeerRecord) {
 	s.mutex.Lock()
 	s.info.isSurplus = !s.info.isOutbound && inboundCount > int(n.Flags.MaxPeers)
 	if s.info.isSurplus {
-		time.AfterFunc(surplusDuration, func() { n.sayGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
+		time.AfterFunc(surplusDuration, func() { n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
 	}
 	s.mutex.Unlock()
 	s.requestStatus()
@@ -379,13 +380,13 @@ func (n *Network) handleStatus(s *session, status *wire.Status) {
 	s.mutex.Lock()
 	isFlood := s.statuses.increment(clockSlot) == maxReceivedStatuses+1
 	if s.info.trust == trustAuthenticated || s.info.trust == trustSource {
-		n.Core.Sync.NoteStatus(s.key, status, s.info.trust == trustSource)
+		n.Core.Sync.RecordStatus(s.key, status, s.info.trust == trustSource)
 	}
 	s.mutex.Unlock()
-	n.Core.Parts.NoteStatus(s.key, status)
+	n.Core.Parts.RecordStatus(s.key, status)
 	n.Signals.Status.Notify()
 	if isFlood {
-		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", "too_many_statuses", "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
+		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", rule.CodeTooManyStatuses, "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
 	}
 }
 
@@ -394,11 +395,11 @@ func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
 	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
 		log = n.Logger.Debug
 	}
-	log("a peer said goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
+	log("a peer sent a Goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
 	if goodbye.Reason == wire.ReasonTooManyPeers {
-		n.book.postpone(s.key, n.Core.Config.Slots(32), true)
+		n.book.delayDial(s.key, n.Core.Config.Slots(32), true)
 	}
-	n.book.postpone(s.key, n.Core.Config.Slots(1), false)
+	n.book.delayDial(s.key, n.Core.Config.Slots(1), false)
 	n.disconnect(s)
 }
 

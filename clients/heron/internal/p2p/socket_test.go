@@ -36,7 +36,8 @@ func TestWrappedSocketKeepsDeadlinesPartialWritesAndEOF(t *testing.T) {
 		written <- errors.Join(err, writer.Close())
 	}()
 	received, err := io.ReadAll(reader)
-	if err = errors.Join(err, <-written); err != nil || !bytes.Equal(received, sent) {
+	err = errors.Join(err, <-written)
+	if err != nil || !bytes.Equal(received, sent) {
 		t.Fatalf("received %d bytes with error=%v, expected the %d that were sent", len(received), err, len(sent))
 	}
 	if _, err := writer.Write(sent); !errors.Is(err, net.ErrClosed) {

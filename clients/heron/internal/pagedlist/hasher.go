@@ -100,7 +100,8 @@ func (h *chunkHasher[T, Tail]) hashLevel(level int) {
 	}
 	roots := ssz.HashLayer(ssz.HashLayer(ssz.HashLayer(h.buffer)))
 	for i, job := range jobs {
-		if *job.output = roots[i]; job.cachedRoot != nil {
+		*job.output = roots[i]
+		if job.cachedRoot != nil {
 			*job.cachedRoot = roots[i]
 		}
 	}

@@ -114,7 +114,8 @@ func (s *candidateSet) add(added []candidate, account *types.Account) {
 func (s *candidateSet) setItems(sender uint64, items []candidate) {
 	list := s.lists[sender]
 	s.count += len(items) - len(list.items)
-	if list.items = items; len(items) == 0 {
+	list.items = items
+	if len(items) == 0 {
 		delete(s.lists, sender)
 	}
 }

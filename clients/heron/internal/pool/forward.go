@@ -12,7 +12,7 @@ import (
 // max_transfers_per_block in all (FORWARD-3). A diverged node continues where it stopped in the
 // previous slot.
 func (p *Pool) AppendUnsent(sent []types.SignedTransfer, slot uint64) []types.SignedTransfer {
-	isDiverged := p.chain.IsDiverged()
+	isDiverged := p.chain.Failures.IsDiverged()
 	p.access(func(view *chain.View) {
 		if slot != p.forwardSlot && (!isDiverged || len(p.unsent) == 0) {
 			p.unsent = maps.Clone(p.queues)
@@ -36,7 +36,8 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, slot uint64) []types.Si
 		for _, r := range runs {
 			q := p.unsent[r.sender]
 			sent = append(sent, l.loadTransfers(q, q.sentCount+r.count)[q.sentCount:]...)
-			if q.sentCount += r.count; q.sentCount == len(q.hashes) {
+			q.sentCount += r.count
+			if q.sentCount == len(q.hashes) {
 				delete(p.unsent, r.sender)
 			}
 		}

@@ -47,7 +47,7 @@ func (p *testPool) checkStatuses(statuses []Status, expected ...string) {
 	for _, status := range statuses {
 		name := [...]string{"pending", "included", "finalized", "superseded"}[status.Stage]
 		if status.Err != nil {
-			name = rule.GetCode(status.Err)
+			name = string(rule.GetCode(status.Err))
 		} else if status.IsStale {
 			name = "stale"
 		}
@@ -69,7 +69,8 @@ func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
 func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 	p.t.Helper()
 	var proposal transition.Proposal
-	if p.SelectTransfers(p.chain.GetView().HeadState, 0, nil, &proposal); !slices.Equal(proposal.Transfers, expected) {
+	p.SelectTransfers(p.chain.GetView().HeadState, 0, nil, &proposal)
+	if !slices.Equal(proposal.Transfers, expected) {
 		p.t.Fatalf("selected %d transfers, expected %d others", len(proposal.Transfers), len(expected))
 	}
 }
@@ -175,7 +176,8 @@ func TestForwardingIsIncrementalVerifiedAndFair(t *testing.T) {
 	p.Submit(bulk[:2])
 	sent := p.AppendUnsent(nil, 1)
 	p.Submit(bulk[2:])
-	if sent = p.AppendUnsent(sent, 1); !slices.Equal(sent, bulk[:16]) || !slices.Equal(p.AppendUnsent(nil, 2), sent) {
+	sent = p.AppendUnsent(sent, 1)
+	if !slices.Equal(sent, bulk[:16]) || !slices.Equal(p.AppendUnsent(nil, 2), sent) {
 		t.Fatalf("sent %d transfers, expected the first 16 once for each slot", len(sent))
 	}
 	other[2].Signature[0]++
@@ -205,7 +207,8 @@ func TestShareEvenlyEqualsRoundRobin(t *testing.T) {
 				takenCount++
 			}
 		}
-		if shareEvenly(counts, limit, firstIndex); !slices.Equal(counts, expected) {
+		shareEvenly(counts, limit, firstIndex)
+		if !slices.Equal(counts, expected) {
 			t.Fatalf("limit=%d: shares=%v, expected %v", limit, counts, expected)
 		}
 	}
@@ -222,7 +225,8 @@ func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
 		p.ReceiveBatch(types.EdKey{}, batch)
 		p.SelectTransfers(p.Genesis.State, 1, nil, new(transition.Proposal))
 	}
-	if p.checkSelected(transfers); p.candidates.count != len(transfers) {
+	p.checkSelected(transfers)
+	if p.candidates.count != len(transfers) {
 		t.Fatalf("candidate count=%d, expected %d", p.candidates.count, len(transfers))
 	}
 }

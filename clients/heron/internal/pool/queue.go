@@ -148,7 +148,8 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 		longest = append(longest, links[index].hash)
 	}
 	slices.Reverse(longest)
-	if q.hasOthers = q.hasOthers || len(longest) < len(links); q.hasOthers || len(longest) > 0 {
+	q.hasOthers = q.hasOthers || len(longest) < len(links)
+	if q.hasOthers || len(longest) > 0 {
 		p.appendHashes(q, longest...)
 	}
 }
@@ -167,6 +168,7 @@ func (p *Pool) reloadQueues() {
 	for _, q := range p.queues {
 		p.deleteQueue(q)
 	}
+	p.chain.Store.HeldLog.Index()
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
@@ -194,7 +196,8 @@ func (p *Pool) advanceQueues() {
 			q.start, q.sentCount = start, max(0, q.sentCount-includedCount)
 			p.addToCounts(q, -includedCount)
 		default:
-			if p.deleteQueue(q); q.hasOthers || includedCount >= 0 {
+			p.deleteQueue(q)
+			if q.hasOthers || includedCount >= 0 {
 				outdated = append(outdated, q)
 			}
 			continue
@@ -206,6 +209,7 @@ func (p *Pool) advanceQueues() {
 	if len(outdated)+len(truncated) == 0 {
 		return
 	}
+	p.chain.Store.HeldLog.Index()
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	for _, q := range outdated {

@@ -25,7 +25,8 @@ func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
 	p.received = append(p.received, forwardedBatch{quotaKey{nodeKey, batch.Slot}, batch.Transfers})
-	if p.receivedCount += len(batch.Transfers); p.receivedCount >= minVerifiedBatch {
+	p.receivedCount += len(batch.Transfers)
+	if p.receivedCount >= minVerifiedBatch {
 		// A sender that was behind has sent what the running import is verifying and will include.
 		p.chain.WaitForImport()
 		p.verifyReceived()
@@ -51,7 +52,8 @@ func (p *Pool) verifyReceived() {
 		arrivals = p.candidates.trimArrivals(arrivals, len(verifiedState.Core.Members))
 		fresh = make([]types.SignedTransfer, len(arrivals))
 		for index, a := range arrivals {
-			if fresh[index] = *a.transfer; !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.Sender))) {
+			fresh[index] = *a.transfer
+			if !p.isVerified(a.transfer, verifiedState.Accounts.GetKey(int(a.transfer.Transfer.Sender))) {
 				unverified = append(unverified, index)
 			}
 		}

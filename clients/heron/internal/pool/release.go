@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -9,7 +11,14 @@ import (
 // that are superseded (HOLD-3). Calls must not overlap.
 func (p *Pool) ReleaseFinalized() {
 	const maxBatchWrites = 4096
-	finalized := p.chain.GetView().FinalizedState
+	// Updating the queues indexes any logged transfer that conflicts with the chain, so the cursor
+	// below sees every transfer that can be superseded.
+	var finalized *state.State
+	p.access(func(view *chain.View) { finalized = view.FinalizedState })
+	p.chain.Store.HeldLog.Release(func(sender, nonce uint64) bool {
+		account := finalized.GetAccount(sender)
+		return account != nil && nonce < account.Nonce
+	}, &p.mutex)
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	// superseded holds the positions that follow a superseded transfer of the current sender.

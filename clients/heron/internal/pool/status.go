@@ -45,12 +45,15 @@ func (p *Pool) newLookup() *lookup {
 
 func (l *lookup) close() {
 	l.transfers.Close()
-	if l.cursor != nil {
-		l.cursor.Close()
-	}
+	l.closeCursor()
 }
 
-func (l *lookup) getCursor() *store.HeldCursor {
+// getCursor returns a cursor that sees every held transfer of sender in firstNonce..lastNonce.
+func (l *lookup) getCursor(sender, firstNonce, lastNonce uint64) *store.HeldCursor {
+	if l.chain.Store.HeldLog.HasUnindexed(sender, firstNonce, lastNonce) {
+		l.chain.Store.HeldLog.Index()
+		l.closeCursor()
+	}
 	if l.cursor == nil {
 		l.cursor = l.chain.Store.NewHeldCursor()
 	}
@@ -58,7 +61,7 @@ func (l *lookup) getCursor() *store.HeldCursor {
 }
 
 func (l *lookup) findHeld(id types.TransferID) *store.Held {
-	if held := l.getCursor().Seek(id); held != nil && held.GetID() == id {
+	if held := l.getCursor(id.Sender, id.Nonce, id.Nonce).Seek(id); held != nil && held.GetID() == id {
 		return held
 	}
 	return nil
@@ -81,7 +84,7 @@ func isNonceFinalized(view *chain.View, sender, nonce uint64) bool {
 func (l *lookup) getFinalizedStatus(id types.TransferID) Status {
 	switch inclusion, isSame := l.findIncluded(id); {
 	case inclusion == nil:
-		return Status{ID: id, Err: rule.NewError("STATUS-1", "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
+		return Status{ID: id, Err: rule.NewError("STATUS-1", rule.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
 	case isSame:
 		return Status{ID: id, Stage: StageFinalized, Inclusion: inclusion}
 	}
@@ -104,7 +107,7 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReady error) []Status {
 
 func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
 	if l.view.IsPinPending {
-		return Status{ID: id, Err: rule.NewError("SYNC-PIN-1", "syncing", "the pinned checkpoint is not established yet")}
+		return Status{ID: id, Err: rule.NewError("SYNC-PIN-1", rule.CodeSyncing, "the pinned checkpoint is not established yet")}
 	}
 	if isNonceFinalized(l.view, id.Sender, id.Nonce) {
 		return l.getFinalizedStatus(id)
@@ -123,7 +126,14 @@ func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
 	case held != nil:
 		status.IsStale = account != nil && l.isStale(held, &account.PublicKey)
 	case notReady == nil:
-		status.Err = rule.NewError("STATUS-1", "transfer_not_found", "this node neither holds nor includes this transfer with nonce=%d of sender=%d", id.Nonce, id.Sender)
+		status.Err = rule.NewError("STATUS-1", rule.CodeTransferNotFound, "this node neither holds nor includes this transfer with nonce=%d of sender=%d", id.Nonce, id.Sender)
 	}
 	return status
+}
+
+func (l *lookup) closeCursor() {
+	if l.cursor != nil {
+		l.cursor.Close()
+		l.cursor = nil
+	}
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"math"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -21,7 +23,8 @@ const (
 // submission is one batch in progress.
 type submission struct {
 	*lookup
-	batch *store.Batch
+	// held lists the transfers to append to the log.
+	held []store.LoggedTransfer
 	// verifiedState holds the keys under which the verdicts were reached.
 	verifiedState *state.State
 	needsSync     bool
@@ -30,21 +33,19 @@ type submission struct {
 // Submit implements SUBMIT-2 to SUBMIT-9. Whatever it acknowledges is fsynced (HOLD-1).
 func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
 	hashes := types.HashTransfers(transfers)
-	s := &submission{}
+	s := &submission{held: make([]store.LoggedTransfer, 0, len(transfers))}
 	verdicts := p.verifySubmitted(s, transfers, hashes)
 	statuses := make([]Status, len(transfers))
 	p.access(func(*chain.View) {
 		s.lookup = p.newLookup()
 		defer s.close()
-		p.chain.Store.Write(func(batch *store.Batch) {
-			s.batch = batch
-			for index := range transfers {
-				statuses[index] = s.submit(&entry{transfers[index], hashes[index]}, verdicts[index])
-			}
-		})
+		for index := range transfers {
+			statuses[index] = s.submit(&entry{transfers[index], hashes[index]}, verdicts[index])
+		}
+		p.chain.Store.HeldLog.Append(s.held)
 	})
 	if s.needsSync {
-		p.chain.Store.Sync()
+		p.chain.Store.HeldLog.Sync()
 	}
 	return statuses
 }
@@ -58,7 +59,8 @@ func (p *Pool) verifySubmitted(s *submission, transfers []types.SignedTransfer, 
 		for index := range transfers {
 			transfer := &transfers[index].Transfer
 			if account := view.HeadState.GetAccount(transfer.Sender); account != nil && !isNonceFinalized(view, transfer.Sender, transfer.Nonce) {
-				if verdicts[index] = verdictValid; !p.isVerified(&transfers[index], &account.PublicKey) {
+				verdicts[index] = verdictValid
+				if !p.isVerified(&transfers[index], &account.PublicKey) {
 					indices = append(indices, index)
 				}
 			}
@@ -78,33 +80,34 @@ func (s *submission) isSignatureValid(submitted *entry, account *types.Account, 
 }
 
 func (s *submission) hold(submitted *entry, verifiedKey types.EdKey) {
-	s.batch.PutHeld(&store.Held{SignedTransfer: submitted.SignedTransfer, Hash: submitted.hash, VerifiedKey: verifiedKey})
+	s.held = append(s.held, store.LoggedTransfer{SignedTransfer: submitted.SignedTransfer, VerifiedKey: verifiedKey})
 	s.needsSync = true
 }
 
 func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	transfer, head := &submitted.Transfer, s.view.HeadState
 	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: submitted.hash}
-	refuse := func(ruleID, code, format string, arguments ...any) Status {
+	refuse := func(ruleID string, code rule.Code, format string, arguments ...any) Status {
 		return Status{ID: id, Err: rule.NewError(ruleID, code, format, arguments...)}
 	}
 	account := head.GetAccount(id.Sender)
 	if account == nil {
-		return refuse("SUBMIT-2", "unknown_sender", "sender=%d, expected below %d", id.Sender, head.Accounts.Len())
+		return refuse("SUBMIT-2", rule.CodeUnknownSender, "sender=%d, expected below %d", id.Sender, head.Accounts.Len())
 	}
 	if isNonceFinalized(s.view, id.Sender, id.Nonce) {
 		if status := s.getFinalizedStatus(id); status.Stage != StageSuperseded {
 			return status
 		}
-		return refuse("SUBMIT-3", "nonce_reused", "a different finalized transfer has nonce=%d", id.Nonce)
+		return refuse("SUBMIT-3", rule.CodeNonceReused, "a different finalized transfer has nonce=%d", id.Nonce)
 	}
 	inclusion, isIncluded := s.findIncluded(id)
 	isValid := s.isSignatureValid(submitted, account, verdict)
 	if !isValid && (!isIncluded || inclusion.Transfer.Signature != submitted.Signature) {
-		return refuse("SUBMIT-4", "bad_signature", "the signature does not verify under the key of sender=%d on this chain", id.Sender)
+		return refuse("SUBMIT-4", rule.CodeBadSignature, "the signature does not verify under the key of sender=%d on this chain", id.Sender)
 	}
 	if isIncluded {
-		if s.needsSync = true; isValid {
+		s.needsSync = true
+		if isValid {
 			s.hold(submitted, account.PublicKey)
 		} else if s.findHeld(id) == nil {
 			s.hold(submitted, unknownKey)
@@ -122,26 +125,26 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	}
 	switch {
 	case id.Nonce < expected.nonce:
-		return refuse("SUBMIT-5", "nonce_conflict", "a different transfer has nonce=%d; the expected nonce is %d", id.Nonce, expected.nonce)
+		return refuse("SUBMIT-5", rule.CodeNonceConflict, "a different transfer has nonce=%d; the expected nonce is %d", id.Nonce, expected.nonce)
 	case head.GetAccount(transfer.Recipient) == nil:
-		return refuse("SUBMIT-6", "unknown_recipient", "recipient=%d, expected below %d", transfer.Recipient, head.Accounts.Len())
+		return refuse("SUBMIT-6", rule.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.Recipient, head.Accounts.Len())
 	case q.isTruncated:
-		return refuse("SUBMIT-9", "pool_full", "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.capacity)
+		return refuse("SUBMIT-9", rule.CodePoolFull, "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.capacity)
 	case id.Nonce > expected.nonce:
-		status := refuse("SUBMIT-7", "nonce_gap", "nonce=%d, expected %d", id.Nonce, expected.nonce)
+		status := refuse("SUBMIT-7", rule.CodeNonceGap, "nonce=%d, expected %d", id.Nonce, expected.nonce)
 		status.ExpectedNonce = expected.nonce
 		return status
 	case transfer.PreviousHash != expected.previousHash:
-		return refuse("SUBMIT-8", "wrong_previous_hash", "previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
+		return refuse("SUBMIT-8", rule.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
 	case s.queuedCount >= s.capacity || s.memberCounts[q.member] >= s.capacity/2:
-		return refuse("SUBMIT-9", "pool_full", "the queues hold %d transfers and member=%d has %d, expected fewer than %d and %d",
+		return refuse("SUBMIT-9", rule.CodePoolFull, "the queues hold %d transfers and member=%d has %d, expected fewer than %d and %d",
 			s.queuedCount, q.member, s.memberCounts[q.member], s.capacity, s.capacity/2)
 	}
 	s.hold(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
 	if q.hasOthers {
-		s.extendQueue(q, s.getCursor())
+		s.extendQueue(q, s.getCursor(q.sender, q.getEnd().nonce, math.MaxUint64))
 	}
 	return Status{ID: id}
 }

@@ -45,8 +45,9 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 		isValid = isValid && entry.GroupID > lastID && entry.Stake >= 1 && entry.Stake <= maxGroupStake
 		lastID = entry.GroupID
 	}
-	if pending = append(pending, delta.Added...); !isValid || len(pending) == 0 || len(pending) > types.MaxGroups {
-		return nil, rule.NewError("PROOF-2", "invalid_delta", "removing %d and adding %d groups does not give a valid set from %d groups", len(delta.Removed), len(delta.Added), len(active))
+	pending = append(pending, delta.Added...)
+	if !isValid || len(pending) == 0 || len(pending) > types.MaxGroups {
+		return nil, rule.NewError("PROOF-2", rule.CodeInvalidDelta, "removing %d and adding %d groups does not give a valid set from %d groups", len(delta.Removed), len(delta.Added), len(active))
 	}
 	return pending, nil
 }
@@ -54,7 +55,7 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 // VerifyRecord implements PROOF-1 to PROOF-7.
 func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	if record.SetNumber > h.GetHandoffCount() {
-		return rule.NewError("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, h.GetHandoffCount())
+		return rule.NewError("PROOF-1", rule.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetHandoffCount())
 	}
 	active := h.genesis
 	for i := range record.SetNumber {
@@ -67,7 +68,7 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	data, commit := &record.Proof.Data, &record.Proof.Commit
 	committee := state.NewCommittee(types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending})
 	if committee.Root != data.SetsRoot {
-		return rule.NewError("PROOF-3", "wrong_sets_root", "data.sets_root=%s, expected %s", data.SetsRoot, committee.Root)
+		return rule.NewError("PROOF-3", rule.CodeWrongSetsRoot, "data.sets_root=%s, expected %s", data.SetsRoot, committee.Root)
 	}
 	if h.FindCommittee != nil {
 		if known := h.FindCommittee(committee.Root); known != nil {
@@ -76,13 +77,13 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	}
 	switch sourceRoot := record.SourceHeader.Root(); {
 	case sourceRoot != data.Source.Root:
-		return rule.NewError("PROOF-4", "wrong_source_header", "source_header has root=%s, expected %s", sourceRoot, data.Source.Root)
+		return rule.NewError("PROOF-4", rule.CodeWrongSourceHeader, "source_header has root=%s, expected %s", sourceRoot, data.Source.Root)
 	case !committee.IsWellFormed(commit.Bits):
-		return rule.NewError("PROOF-5", "wrong_certificate_bits", "bit count=%d, expected %d", commit.Bits.Len(), len(committee.Entries))
+		return rule.NewError("PROOF-5", rule.CodeWrongCertificateBits, "bit count=%d, expected %d", commit.Bits.Len(), len(committee.Entries))
 	case !committee.IsQuorum(commit.Bits):
-		return rule.NewError("PROOF-6", "no_quorum", "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
+		return rule.NewError("PROOF-6", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
 	case !h.rules.VerifyAggregate(committee, data, true, commit):
-		return rule.NewError("PROOF-7", "bad_certificate_signature", "the aggregate for slot=%d does not verify", data.Slot)
+		return rule.NewError("PROOF-7", rule.CodeBadCertificateSignature, "the aggregate for slot=%d does not verify", data.Slot)
 	}
 	return nil
 }
@@ -95,7 +96,7 @@ func IsHandoff(record *types.FinalizedRecord) bool {
 // VerifyHandoff implements PROOF-HANDOFF-1 for handoff setNumber.
 func (h *SetHistory) VerifyHandoff(setNumber uint64, record *types.FinalizedRecord) error {
 	if record.SetNumber != setNumber || !IsHandoff(record) {
-		return rule.NewError("PROOF-HANDOFF-1", "not_a_handoff", "set_number=%d, expected %d with a delta and a source under the same sets", record.SetNumber, setNumber)
+		return rule.NewError("PROOF-HANDOFF-1", rule.CodeNotAHandoff, "set_number=%d, expected %d with a delta and a source under the same sets", record.SetNumber, setNumber)
 	}
 	return h.VerifyRecord(record)
 }
@@ -107,7 +108,7 @@ func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.
 	headers := slices.Concat([]types.BlockHeader{anchor.Record.SourceHeader}, anchor.Headers)
 	for i := range headers {
 		if (headers[i].Slot <= epochStart) != (i == len(headers)-1) || i > 0 && headers[i].Root() != headers[i-1].ParentRoot {
-			return nil, nil, rule.NewError("CHECKPOINT-1", "wrong_anchor_headers", "header %d of %d has slot=%d, expected a chain that ends with the first slot at or below %d", i+1, len(headers), headers[i].Slot, epochStart)
+			return nil, nil, rule.NewError("CHECKPOINT-1", rule.CodeWrongAnchorHeaders, "header %d of %d has slot=%d, expected a chain that ends with the first slot at or below %d", i+1, len(headers), headers[i].Slot, epochStart)
 		}
 	}
 	header := &headers[len(headers)-1]
@@ -120,7 +121,7 @@ func VerifyAnchor(config *types.Config, anchor *types.CheckpointAnchor) (*types.
 func VerifyAnchorBlock(rules *transition.Rules, block *types.Block, expectedRoot types.Root, registry *state.State) error {
 	if block.Root != expectedRoot || block.GetBodyRoot() != block.Header.BodyRoot ||
 		block.Root != rules.GenesisRoot && !rules.VerifyBlockSignature(registry, block) {
-		return rule.NewError("CHECKPOINT-4", "wrong_anchor_block", "block has root=%s, expected %s with its body and a valid signature", block.Root, expectedRoot)
+		return rule.NewError("CHECKPOINT-4", rule.CodeWrongAnchorBlock, "block has root=%s, expected %s with its body and a valid signature", block.Root, expectedRoot)
 	}
 	return nil
 }
@@ -132,7 +133,7 @@ func VerifyBundle(rules *transition.Rules, bundle *types.CheckpointBundle) (*typ
 		return nil, nil, err
 	}
 	if len(bundle.Chunks) != chunks.Count() {
-		return nil, nil, rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk count=%d, expected %d", len(bundle.Chunks), chunks.Count())
+		return nil, nil, rule.NewError("CHECKPOINT-3", rule.CodeWrongChunk, "chunk count=%d, expected %d", len(bundle.Chunks), chunks.Count())
 	}
 	for index, data := range bundle.Chunks {
 		if err := chunks.Add(index, data); err != nil {

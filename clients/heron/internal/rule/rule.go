@@ -9,14 +9,14 @@ import (
 // Error is a rejection: the rule id, the rejection code and the values that caused it.
 type Error struct {
 	Rule   string
-	Code   string
+	Code   Code
 	Detail string
 }
 
 func (e *Error) Error() string { return fmt.Sprintf("%s (%s): %s", e.Code, e.Rule, e.Detail) }
 
 // NewError returns a rejection with a formatted detail.
-func NewError(ruleID, code, format string, arguments ...any) error {
+func NewError(ruleID string, code Code, format string, arguments ...any) error {
 	return &Error{Rule: ruleID, Code: code, Detail: fmt.Sprintf(format, arguments...)}
 }
 
@@ -27,7 +27,7 @@ func GetError(err error) *Error {
 }
 
 // GetCode returns the rejection code in err's chain, or "" if there is none.
-func GetCode(err error) string {
+func GetCode(err error) Code {
 	if rejection := GetError(err); rejection != nil {
 		return rejection.Code
 	}

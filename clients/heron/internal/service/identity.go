@@ -68,7 +68,8 @@ func (i *Identity) ChooseCredential() (credential wire.SignedCredential, err err
 	}
 	i.members = members
 	for index := range i.credentials {
-		if credential, err = i.credentials[index].Signed, i.Check(&i.credentials[index]); err == nil {
+		credential, err = i.credentials[index].Signed, i.Check(&i.credentials[index])
+		if err == nil {
 			break
 		}
 	}

@@ -90,7 +90,7 @@ func (s *schema) encode(output []byte, value reflect.Value) []byte {
 }
 
 func (s *schema) newMalformedError(format string, arguments ...any) error {
-	return rule.NewError("SSZ-2", "malformed", s.name+": "+format, arguments...)
+	return rule.NewError("SSZ-2", rule.CodeMalformed, s.name+": "+format, arguments...)
 }
 
 func (s *schema) decode(data []byte, value reflect.Value) error {

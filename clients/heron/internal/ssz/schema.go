@@ -72,7 +72,8 @@ func compile(goType reflect.Type, name, limits string) *schema {
 	case reflect.Slice:
 		limit, innerLimits, _ := strings.Cut(limits, ",")
 		var err error
-		if s.count, err = strconv.Atoi(limit); err != nil {
+		s.count, err = strconv.Atoi(limit)
+		if err != nil {
 			panic(fmt.Sprintf("ssz: field %s has limit=%q, expected an integer", name, limit))
 		}
 		s.kind, s.element = kindList, compile(goType.Elem(), name, innerLimits)

@@ -41,14 +41,14 @@ func NewChunks(manifest *types.StateManifest, stateRoot types.Root) (*Chunks, er
 	if manifest.ValidatorCount > types.MaxValidators || manifest.AccountCount > types.MaxAccounts ||
 		len(manifest.ValidatorChunkRoots) != pagedlist.CountChunks(int(manifest.ValidatorCount)) ||
 		len(manifest.AccountChunkRoots) != pagedlist.CountChunks(int(manifest.AccountCount)) {
-		return nil, rule.NewError("CHECKPOINT-2", "wrong_manifest", "validator_count=%d with %d roots, account_count=%d with %d roots, expected one root for each chunk",
+		return nil, rule.NewError("CHECKPOINT-2", rule.CodeWrongManifest, "validator_count=%d with %d roots, account_count=%d with %d roots, expected one root for each chunk",
 			manifest.ValidatorCount, len(manifest.ValidatorChunkRoots), manifest.AccountCount, len(manifest.AccountChunkRoots))
 	}
 	root := combineRoots(ssz.Root(&manifest.Core),
 		pagedlist.ComputeRoot(manifest.ValidatorChunkRoots, types.ValidatorsDepth, int(manifest.ValidatorCount)),
 		pagedlist.ComputeRoot(manifest.AccountChunkRoots, types.AccountsDepth, int(manifest.AccountCount)))
 	if root != stateRoot {
-		return nil, rule.NewError("CHECKPOINT-2", "wrong_manifest", "state root=%s, expected %s", root, stateRoot)
+		return nil, rule.NewError("CHECKPOINT-2", rule.CodeWrongManifest, "state root=%s, expected %s", root, stateRoot)
 	}
 	return allocateChunks(manifest), nil
 }
@@ -134,7 +134,7 @@ func (c *Chunks) AppendChunk(output []byte, index int) []byte {
 // Add verifies (CHECKPOINT-3) and copies chunk index < Count().
 func (c *Chunks) Add(index int, data []byte) error {
 	if len(data) != c.GetChunkSize(index) {
-		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has size=%d, expected %d", index, len(data), c.GetChunkSize(index))
+		return rule.NewError("CHECKPOINT-3", rule.CodeWrongChunk, "chunk %d has size=%d, expected %d", index, len(data), c.GetChunkSize(index))
 	}
 	if index < len(c.validators) {
 		return addChunk(c, index, &c.validators[index], pagedlist.DeriveChunk(&c.base.Validators, index, ssz.FromBytes[types.Validator](data)))
@@ -145,7 +145,7 @@ func (c *Chunks) Add(index int, data []byte) error {
 
 func addChunk[T, Tail any](c *Chunks, index int, target *pagedlist.Chunk[T, Tail], chunk pagedlist.Chunk[T, Tail]) error {
 	if root, expectedRoot := types.Root(chunk.Root()), c.GetChunkRoot(index); root != expectedRoot {
-		return rule.NewError("CHECKPOINT-3", "wrong_chunk", "chunk %d has root=%s, expected %s", index, root, expectedRoot)
+		return rule.NewError("CHECKPOINT-3", rule.CodeWrongChunk, "chunk %d has root=%s, expected %s", index, root, expectedRoot)
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

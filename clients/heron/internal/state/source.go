@@ -47,7 +47,8 @@ func WriteEncoding(writer io.Writer, source Source) error {
 	}
 	_, err := writer.Write(append(data, core...))
 	for index := 0; err == nil && index < CountChunks(manifest); index++ {
-		if data, err = source.ReadChunk(index); err == nil {
+		data, err = source.ReadChunk(index)
+		if err == nil {
 			_, err = writer.Write(data)
 		}
 	}

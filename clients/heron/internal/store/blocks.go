@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,7 +12,7 @@ import (
 // slotsPerSegment slots share one segment file.
 const slotsPerSegment = 32
 
-// Entry is a stored block's header, its position in its segment file and its place in the tree.
+// Entry is a stored block's header, its position in its segment file and its links in the tree.
 type Entry struct {
 	Root          types.Root
 	Header        types.BlockHeader
@@ -48,7 +47,8 @@ func (s *Store) AppendBlock(block *types.Block) *Entry {
 	s.check("open a segment", err)
 	info, err := file.Stat()
 	s.check("stat a segment", err)
-	if entry.Offset = uint64(info.Size()); entry.Offset == 0 {
+	entry.Offset = uint64(info.Size())
+	if entry.Offset == 0 {
 		s.syncDirectory(s.getPath(segmentDirectory))
 	}
 	_, err = file.WriteAt(encoding, int64(entry.Offset))
@@ -74,19 +74,9 @@ func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
 	return types.DecodeBlock(encoding)
 }
 
-// listSegments returns the first slot of each segment file.
-func (s *Store) listSegments() (firstSlots []uint64) {
-	for _, name := range s.listDirectory(segmentDirectory) {
-		if firstSlot, err := strconv.ParseUint(name, 10, 64); err == nil {
-			firstSlots = append(firstSlots, firstSlot)
-		}
-	}
-	return firstSlots
-}
-
 // DeleteSegments deletes the segment files whose slots are all below slot.
 func (s *Store) DeleteSegments(slot uint64) {
-	for _, firstSlot := range s.listSegments() {
+	for _, firstSlot := range s.listNumberedFiles(segmentDirectory) {
 		if firstSlot+slotsPerSegment <= slot {
 			s.Sync()
 			s.check("delete a segment", s.FS.Remove(s.getSegmentPath(firstSlot)))

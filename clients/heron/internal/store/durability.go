@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"sync"
 
@@ -9,35 +10,25 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const syncMarkerBytes = 12
-
 // syncCounter detects the loss of writes that were fsynced (NODE-STORE-3). Pebble takes damage
 // near the end of its log for a torn write and drops the rest without an error. So each Sync
-// numbers itself in the log and, once that is durable, in a marker file. The marker needs no
-// fsync: it may lag the log, but it is never ahead of an intact one.
+// numbers itself in the log and, once that is durable, in a marker file.
 type syncCounter struct {
 	mutex          sync.Mutex
 	marker         vfs.File
 	logged, marked uint64
 }
 
-func (s *Store) openSyncCounter() error {
-	path, counter := s.getPath("synced"), &s.syncs
+func (s *Store) openSyncCounter() (err error) {
+	counter := &s.syncs
 	if logged := load[uint64](s, []byte{keySyncCount}); logged != nil {
 		counter.logged = *logged
 	}
-	data, err := s.readFile(path, syncMarkerBytes)
-	if err != nil {
-		return err
+	counter.marker, err = s.openMarker(s.getPath("synced"), &counter.marked)
+	if err == nil && counter.logged < counter.marked {
+		return errors.Join(fmt.Errorf("NODE-STORE-3: the store in %s is damaged: its log ends at fsync %d, expected %d, so acknowledged transfers may be missing; delete the directory to sync again",
+			s.Directory, counter.logged, counter.marked), counter.marker.Close())
 	}
-	if len(data) == syncMarkerBytes && computeChecksum(data[:8]) == binary.LittleEndian.Uint32(data[8:]) {
-		counter.marked = binary.LittleEndian.Uint64(data)
-	}
-	if counter.logged < counter.marked {
-		return fmt.Errorf("NODE-STORE-3: the store in %s is damaged: its log ends at fsync %d, expected %d, so acknowledged transfers may be missing; delete the directory to sync again",
-			s.Directory, counter.logged, counter.marked)
-	}
-	counter.marker, err = s.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	return err
 }
 
@@ -56,8 +47,6 @@ func (s *Store) Sync() {
 	defer counter.mutex.Unlock()
 	if number > counter.marked {
 		counter.marked = number
-		data := binary.LittleEndian.AppendUint64(nil, number)
-		_, err := counter.marker.WriteAt(binary.LittleEndian.AppendUint32(data, computeChecksum(data)), 0)
-		s.check("write the fsync marker", err)
+		s.writeMarker(counter.marker, &number)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"strconv"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,7 +25,8 @@ func (s *Store) syncDirectory(path string) {
 func (s *Store) writeFile(path string, isDurable bool, write func(io.Writer) error) {
 	file, err := s.FS.Create(path, vfs.WriteCategoryUnspecified)
 	s.check("create a file", err)
-	if err = write(file); err == nil && isDurable {
+	err = write(file)
+	if err == nil && isDurable {
 		err = file.Sync()
 	}
 	s.check("write "+path, errors.Join(err, file.Close()))
@@ -73,4 +75,14 @@ func readRange(file vfs.File, offset, length uint64, checksum uint32) ([]byte, e
 		return nil, fmt.Errorf("%d bytes at offset=%d have checksum=%#x, expected %#x", length, offset, actual, checksum)
 	}
 	return data, nil
+}
+
+// listNumberedFiles returns the file names in a directory that are decimal numbers, in no order.
+func (s *Store) listNumberedFiles(directory string) (numbers []uint64) {
+	for _, name := range s.listDirectory(directory) {
+		if number, err := strconv.ParseUint(name, 10, 64); err == nil {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }

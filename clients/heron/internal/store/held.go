@@ -45,7 +45,7 @@ func (b *Batch) PutHeld(held *Held) {
 // DeleteHeld releases a held transfer.
 func (b *Batch) DeleteHeld(id types.TransferID) { b.delete(makeHeldKey(id)) }
 
-// HeldCursor reads held transfers in the order of their ids, as they were when it was opened.
+// HeldCursor reads the indexed held transfers (see HeldLog) in the order of their ids, as they were when it was opened.
 type HeldCursor struct {
 	store    *Store
 	iterator *pebble.Iterator

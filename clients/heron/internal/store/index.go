@@ -36,7 +36,8 @@ func groupBySender(transfers []types.SignedTransfer) iter.Seq2[[]byte, []uint64]
 				end++
 			}
 			last := &transfers[uint32(order[end-1])].Transfer
-			if key = appendIndexKey(key[:0], last.Sender, last.Nonce); !yield(key, order[start:end]) {
+			key = appendIndexKey(key[:0], last.Sender, last.Nonce)
+			if !yield(key, order[start:end]) {
 				return
 			}
 		}

@@ -45,7 +45,7 @@ func (s *Store) FreeOrphanedBlocks(finalizedSlot uint64) {
 	if endSlot <= startSlot {
 		return
 	}
-	for _, firstSlot := range s.listSegments() {
+	for _, firstSlot := range s.listNumberedFiles(segmentDirectory) {
 		if firstSlot >= startSlot && firstSlot < endSlot {
 			s.freeRanges(firstSlot, s.listOrphanedRanges(firstSlot))
 		}

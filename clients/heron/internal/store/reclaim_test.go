@@ -36,7 +36,8 @@ func TestPowerLossRestoresNoEntryOfFreedBlock(t *testing.T) {
 			s.Sync()
 			s.Write(func(batch *Batch) { batch.DeleteEntry(entry.Root) })
 			fileSystem.path = s.getSegmentPath(entry.Header.Slot)
-			if freeBlock(s, entry); fileSystem.crashed == nil {
+			freeBlock(s, entry)
+			if fileSystem.crashed == nil {
 				t.Fatalf("segment=%s was not opened, expected its block to be freed", fileSystem.path)
 			}
 			if openInMemory(t, fileSystem.crashed).GetEntry(entry.Root) != nil {

@@ -24,7 +24,10 @@ type snapshotFooter struct {
 	Checksums []uint32 `limit:"65792"`
 }
 
-const snapshotTrailerBytes = 8
+const (
+	snapshotVersion      = 1
+	snapshotTrailerBytes = 8
+)
 
 // SnapshotID names the block whose post-state a snapshot holds.
 type SnapshotID struct {
@@ -45,7 +48,8 @@ func (s *Store) ListSnapshots() (ids []SnapshotID) {
 		var id SnapshotID
 		var err error
 		slotText, rootText, _ := strings.Cut(name, "-")
-		if id.Slot, err = strconv.ParseUint(slotText, 10, 64); err == nil && id.Root.UnmarshalText([]byte(rootText)) == nil {
+		id.Slot, err = strconv.ParseUint(slotText, 10, 64)
+		if err == nil && id.Root.UnmarshalText([]byte(rootText)) == nil {
 			ids = append(ids, id)
 		}
 	}
@@ -59,7 +63,7 @@ func (s *Store) ListSnapshots() (ids []SnapshotID) {
 func (s *Store) WriteSnapshot(id SnapshotID, postState *state.State) {
 	temporaryPath, chunks := s.getPath(snapshotDirectory, "partial"), postState.GetChunks()
 	s.writeFile(temporaryPath, true, func(writer io.Writer) error {
-		footer := snapshotFooter{Version: formatVersion, Manifest: *chunks.Manifest}
+		footer := snapshotFooter{Version: snapshotVersion, Manifest: *chunks.Manifest}
 		var buffer []byte
 		for index := range chunks.Count() {
 			buffer = chunks.AppendChunk(buffer[:0], index)
@@ -128,11 +132,13 @@ func (n *Snapshot) readFooter(stateRoot types.Root) error {
 	if err != nil {
 		return err
 	}
-	if n.chunks, err = state.NewChunks(&footer.Manifest, stateRoot); err != nil {
+	n.chunks, err = state.NewChunks(&footer.Manifest, stateRoot)
+	if err != nil {
 		return err
 	}
-	if n.checksums = footer.Checksums; footer.Version != formatVersion || len(n.checksums) != n.chunks.Count() {
-		return fmt.Errorf("version=%d with %d checksums, expected %d with %d", footer.Version, len(n.checksums), formatVersion, n.chunks.Count())
+	n.checksums = footer.Checksums
+	if footer.Version != snapshotVersion || len(n.checksums) != n.chunks.Count() {
+		return fmt.Errorf("version=%d with %d checksums, expected %d with %d", footer.Version, len(n.checksums), snapshotVersion, n.chunks.Count())
 	}
 	return nil
 }

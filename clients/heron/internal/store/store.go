@@ -1,4 +1,4 @@
-// Package store keeps a node's data: indices and held transfers in Pebble, blocks in
+// Package store keeps a node's data: indices in Pebble, blocks and held transfers in
 // append-only segment files, and states in snapshot files (journal/heron-store.md).
 //
 // The file system is a parameter, so tests run in memory and can drop unsynced writes. A failed
@@ -21,7 +21,9 @@ import (
 )
 
 const (
-	formatVersion   = 1
+	// formatVersion 2 adds the held-transfer log and the states of protocol version 2. Everything in
+	// a store of version 1 is valid in it, so Open only raises the number.
+	formatVersion   = 2
 	memTableBytes   = 2 << 20
 	blockCacheBytes = 2 << 20
 	// maxMemTables counts the table being written and those being flushed.
@@ -39,6 +41,7 @@ const (
 	keySyncCount    = 'y'
 	keyFreedSlot    = 'e'
 	keyPin          = 'p'
+	keyHeldLogStart = 'l'
 	prefixEntry     = 'b' // block root
 	prefixTip       = 't' // block root
 	prefixCanonical = 'c' // slot
@@ -53,6 +56,7 @@ const (
 	segmentDirectory  = "blocks"
 	snapshotDirectory = "states"
 	chunkDirectory    = "chunks"
+	heldDirectory     = "held"
 	divergedDirectory = "diverged"
 )
 
@@ -67,7 +71,8 @@ type Options struct {
 // Store is safe for concurrent use.
 type Store struct {
 	Options
-	db *pebble.DB
+	HeldLog HeldLog
+	db      *pebble.DB
 	// appendMutex serializes appends to segment files.
 	appendMutex sync.Mutex
 	syncs       syncCounter
@@ -88,7 +93,7 @@ func Open(options Options) (*Store, error) {
 	if err := s.claimDirectory(); err != nil {
 		return nil, err
 	}
-	for _, name := range []string{segmentDirectory, snapshotDirectory, chunkDirectory} {
+	for _, name := range []string{segmentDirectory, snapshotDirectory, chunkDirectory, heldDirectory} {
 		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
 			return nil, err
 		}
@@ -112,18 +117,24 @@ func Open(options Options) (*Store, error) {
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	pebbleOptions.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	var err error
-	if s.db, err = pebble.Open(s.getPath(databaseDirectory), pebbleOptions); err != nil {
+	s.db, err = pebble.Open(s.getPath(databaseDirectory), pebbleOptions)
+	if err != nil {
 		return nil, fmt.Errorf("open the store in %s (is it damaged, or in use by another node?): %w", s.Directory, err)
 	}
-	if version := load[uint64](s, []byte{keyVersion}); version == nil {
+	if version := load[uint64](s, []byte{keyVersion}); version == nil || *version < formatVersion {
 		s.syncDirectory(s.Directory)
 		s.syncDirectory(s.FS.PathDir(s.Directory))
 		s.Write(func(batch *Batch) { batch.put([]byte{keyVersion}, new(uint64(formatVersion))) })
+		// A program of version 1 would ignore the log, so it must refuse the store before the log has content.
+		s.check("fsync the format version", s.db.LogData(nil, pebble.Sync))
 	} else if *version != formatVersion {
-		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected %d", s.Directory, *version, formatVersion), s.db.Close())
+		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, *version, formatVersion), s.db.Close())
 	}
 	if err := s.openSyncCounter(); err != nil {
 		return nil, errors.Join(err, s.db.Close())
+	}
+	if err := s.HeldLog.open(s); err != nil {
+		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
 }
@@ -146,7 +157,9 @@ func (s *Store) claimDirectory() error {
 }
 
 // Close releases the store. Nothing may use it concurrently or afterwards.
-func (s *Store) Close() error { return errors.Join(s.db.Close(), s.syncs.marker.Close()) }
+func (s *Store) Close() error {
+	return errors.Join(s.db.Close(), s.syncs.marker.Close(), s.HeldLog.close())
+}
 
 func (s *Store) getPath(elements ...string) string {
 	return s.FS.PathJoin(s.Directory, s.FS.PathJoin(elements...))

@@ -49,7 +49,8 @@ func TestDamageToSyncedWritesIsFatal(t *testing.T) {
 		check(t, err)
 		check(t, os.WriteFile(logs[0], damage(log), 0o600))
 		for range 2 { // A second start must not get past the damage either.
-			if s, err = openDirectory(killed); (err == nil) != (name == "none") {
+			s, err = openDirectory(killed)
+			if (err == nil) != (name == "none") {
 				t.Fatalf("damage=%s: error=%v", name, err)
 			} else if err == nil {
 				check(t, s.Close())

@@ -60,7 +60,7 @@ func (f *Fetcher) setProgress(phase string, current, last uint64) {
 }
 
 func newUnexpectedError(format string, arguments ...any) error {
-	return rule.Reject(rule.NewError("NET-SCORE-1", "unexpected_response", format, arguments...))
+	return rule.Reject(rule.NewError("NET-SCORE-1", rule.CodeUnexpectedResponse, format, arguments...))
 }
 
 // request sends one request of at most maxFrames frames, and applies SYNC-ROUND-3 to its outcome.
@@ -71,16 +71,17 @@ func (f *Fetcher) request(ctx context.Context, peer types.EdKey, kind byte, payl
 	}
 	frameCount := 0
 	err := f.network.Request(ctx, peer, kind, encoding, func(data []byte) error {
-		if frameCount++; frameCount > maxFrames {
+		frameCount++
+		if frameCount > maxFrames {
 			return newUnexpectedError("request kind=%d got more than %d frames", kind, maxFrames)
 		}
 		return handle(data)
 	})
-	f.blame(peer, err)
+	f.penalizePeer(peer, err)
 	return err
 }
 
-func (f *Fetcher) blame(peer types.EdKey, err error) {
+func (f *Fetcher) penalizePeer(peer types.EdKey, err error) {
 	isTimeout, isInvalid := errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, rule.ErrReject)
 	if isTimeout || isInvalid {
 		f.chain.Logger.Warn("leaving a peer out of sync rounds", "rule", "SYNC-ROUND-3", "peer", types.FormatHex(peer[:]), "error", err)
@@ -94,7 +95,8 @@ func (f *Fetcher) blame(peer types.EdKey, err error) {
 // requestOne sends a request whose response is one value.
 func requestOne[T any](ctx context.Context, f *Fetcher, peer types.EdKey, kind byte, payload any) (value *T, err error) {
 	err = f.request(ctx, peer, kind, payload, 1, func(data []byte) (err error) {
-		if value, err = ssz.Decode[T](data); err != nil {
+		value, err = ssz.Decode[T](data)
+		if err != nil {
 			return rule.Reject(err)
 		}
 		return nil
@@ -141,7 +143,7 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 
 // fetchHandoffs fetches handoffs until the node knows set setNumber.
 func (f *Fetcher) fetchHandoffs(ctx context.Context, peer types.EdKey, setNumber uint64) error {
-	for count := f.chain.GetHandoffCount(); count < setNumber; count = f.chain.GetHandoffCount() {
+	for count := f.chain.Sets.GetHandoffCount(); count < setNumber; count = f.chain.Sets.GetHandoffCount() {
 		f.setProgress(PhaseHandoffs, count, setNumber)
 		handoffs, err := requestOne[types.Handoffs](ctx, f, peer, wire.RequestHandoffs, &wire.HandoffsRequest{FirstSetNumber: count})
 		if err != nil {
@@ -150,18 +152,18 @@ func (f *Fetcher) fetchHandoffs(ctx context.Context, peer types.EdKey, setNumber
 		if len(handoffs.Records) == 0 {
 			return wire.ErrUnavailable
 		}
-		if err := f.chain.AddHandoffs(count, handoffs); err != nil {
+		if err := f.chain.Sets.AddHandoffs(count, handoffs); err != nil {
 			return f.reject(peer, err)
 		}
 	}
 	return nil
 }
 
-// reject blames a peer for data that fails a check; nil stays nil.
+// reject penalizes a peer for data that fails a check; nil stays nil.
 func (f *Fetcher) reject(peer types.EdKey, err error) error {
 	if err != nil {
 		err = rule.Reject(err)
-		f.blame(peer, err)
+		f.penalizePeer(peer, err)
 	}
 	return err
 }
@@ -200,25 +202,26 @@ func (f *Fetcher) fetchBlocks(ctx context.Context, task *Task, result *Result) b
 }
 
 func (f *Fetcher) importFetched(block *types.Block, result *Result) error {
-	if !f.chain.IsFailedOrFollower(block.Root) {
+	if !f.chain.Failures.IsFailedOrFollower(block.Root) {
 		switch err := f.chain.Import(block); {
 		case err == nil:
 			result.HasImported, result.progressAt = true, f.chain.Clock.Monotonic()
 			return nil
-		case f.chain.IsFailedOrFollower(block.Root):
-		case rule.GetCode(err) == "duplicate" || rule.GetCode(err) == "finalized_slot" && f.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+		case f.chain.Failures.IsFailedOrFollower(block.Root):
+		case rule.GetCode(err) == rule.CodeDuplicate || rule.GetCode(err) == rule.CodeFinalizedSlot && f.chain.Store.IsCanonical(block.Root, block.Header.Slot):
 			if idleTime := f.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&f.chain.Rules.Config) {
 				return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
 			}
 			return nil
-		case slices.Contains([]string{"finalized_slot", "future_slot", "unknown_parent"}, rule.GetCode(err)):
+		case slices.Contains([]rule.Code{rule.CodeFinalizedSlot, rule.CodeFutureSlot, rule.CodeUnknownParent}, rule.GetCode(err)):
 			return errStop
 		default:
 			return rule.Reject(err)
 		}
 	}
 	result.HasFailedBlock = true
-	if result.followerCount++; result.followerCount > maxFollowersPerFetch || f.chain.IsDiverged() {
+	result.followerCount++
+	if result.followerCount > maxFollowersPerFetch || f.chain.Failures.IsDiverged() {
 		return errStop
 	}
 	return nil
@@ -228,10 +231,10 @@ func (f *Fetcher) importFetched(block *types.Block, result *Result) error {
 // chooses the peer by attempt, which the caller raises after each call without progress.
 func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	view := f.chain.GetView()
-	if !f.chain.NeedsBackfill(view) || f.machine.GetState() != Ready && !view.IsPinPending {
+	if !f.chain.Archive.NeedsBackfill(view) || f.machine.GetState() != Ready && !view.IsPinPending {
 		return false
 	}
-	if f.chain.JoinStoredHistory() {
+	if f.chain.Archive.JoinStoredHistory() {
 		return true
 	}
 	peers := f.machine.ListPeers(func(status *wire.Status) bool { return status.EarliestSlot < view.Earliest.Header.Slot })
@@ -242,11 +245,12 @@ func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {
 	child := view.Earliest
 	request := &wire.AncestorsRequest{Root: child.Header.ParentRoot, Count: blocksPerRequest}
 	_ = f.requestBlocks(ctx, peers[attempt%len(peers)], wire.RequestAncestors, request, blocksPerRequest, func(block *types.Block) error {
-		if err := f.chain.Backfill(child, block); err != nil {
+		if err := f.chain.Archive.Backfill(child, block); err != nil {
 			return rule.Reject(err)
 		}
 		current := f.chain.GetView()
-		if child = current.Earliest; child.Root != block.Root || !f.chain.NeedsBackfill(current) || f.chain.Store.GetEntry(child.Header.ParentRoot) != nil {
+		child = current.Earliest
+		if child.Root != block.Root || !f.chain.Archive.NeedsBackfill(current) || f.chain.Store.GetEntry(child.Header.ParentRoot) != nil {
 			return errStop
 		}
 		return nil

@@ -40,7 +40,7 @@ func (f *Fetcher) FindDownload(stateRoot types.Root) *state.Chunks {
 
 // shouldJump implements SYNC-JUMP-1.
 func (f *Fetcher) shouldJump(task *Task) bool {
-	waiting := f.chain.GetWaitingRecord()
+	waiting := f.chain.GetView().Waiting
 	if waiting == nil || f.machine.GetState() != Syncing {
 		return false
 	}
@@ -71,7 +71,7 @@ func (f *Fetcher) jumpToAnchorOf(ctx context.Context, peer types.EdKey, task *Ta
 	if err != nil {
 		return err
 	}
-	if err := f.chain.VerifyRecord(&anchor.Record); err != nil {
+	if err := f.chain.Sets.VerifyRecord(&anchor.Record); err != nil {
 		return f.reject(peer, err)
 	}
 	header, chunks, err := proof.VerifyAnchor(&f.chain.Rules.Config, anchor)
@@ -109,8 +109,9 @@ func adoptCheckpoint(c *chain.Chain, record *types.FinalizedRecord, block *types
 
 func (f *Fetcher) fetchAnchorBlock(ctx context.Context, peer types.EdKey, root types.Root) (block *types.Block, err error) {
 	err = f.requestBlocks(ctx, peer, wire.RequestAncestors, &wire.AncestorsRequest{Root: root, Count: 1}, 1, func(received *types.Block) error {
-		if block = received; block.Root != root {
-			return rule.Reject(rule.NewError("CHECKPOINT-4", "wrong_anchor_block", "block has root=%s, expected %s", block.Root, root))
+		block = received
+		if block.Root != root {
+			return rule.Reject(rule.NewError("CHECKPOINT-4", rule.CodeWrongAnchorBlock, "block has root=%s, expected %s", block.Root, root))
 		}
 		return nil
 	})
@@ -184,13 +185,13 @@ func (f *Fetcher) fetchChunks(ctx context.Context, peer types.EdKey, stateRoot t
 func VerifyBundle(c *chain.Chain, encoding []byte) (*types.FinalizedRecord, *types.Block, *state.State, error) {
 	bundle, err := ssz.Decode[types.CheckpointBundle](encoding)
 	if err == nil && bundle.Version != 1 {
-		err = rule.NewError("SYNC-BUNDLE-1", "malformed", "version=%d, expected 1", bundle.Version)
+		err = rule.NewError("SYNC-BUNDLE-1", rule.CodeMalformed, "version=%d, expected 1", bundle.Version)
 	}
 	if err == nil {
-		err = c.AddHandoffs(0, &bundle.Handoffs)
+		err = c.Sets.AddHandoffs(0, &bundle.Handoffs)
 	}
 	if err == nil {
-		err = c.VerifyRecord(&bundle.Anchor.Record)
+		err = c.Sets.VerifyRecord(&bundle.Anchor.Record)
 	}
 	if err != nil {
 		return nil, nil, nil, err

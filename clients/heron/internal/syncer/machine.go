@@ -57,8 +57,8 @@ type peerState struct {
 	isStale bool
 	// isAttempted is set once a ready node has acted on this status.
 	isAttempted bool
-	// fruitlessAt is when the peer's latest task ended, if it imported nothing; otherwise 0.
-	fruitlessAt time.Duration
+	// lastEmptyFetchAt is when the peer's latest task ended, if it imported nothing; otherwise 0.
+	lastEmptyFetchAt time.Duration
 	// orphan is a block with an unknown parent that the peer gossiped, or nil.
 	orphan *types.BlockHeader
 }
@@ -156,8 +156,8 @@ func (m *Machine) Tick() {
 	}
 }
 
-// NoteProof implements chain.Hooks.OnProof.
-func (m *Machine) NoteProof(sourceSlot uint64) {
+// RecordProof implements chain.Hooks.OnProof.
+func (m *Machine) RecordProof(sourceSlot uint64) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if sourceSlot > m.highestSourceSlot {
@@ -170,15 +170,16 @@ func (m *Machine) NoteProof(sourceSlot uint64) {
 func (m *Machine) UpdateDivergence() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.failedHead = (types.Root{}); m.Chain.IsDiverged() {
+	m.failedHead = (types.Root{})
+	if m.Chain.Failures.IsDiverged() {
 		m.setState(Diverged, "FC-DIVERGE-2")
 	} else if m.state == Diverged {
 		m.setState(Syncing, "FC-DIVERGE-3")
 	}
 }
 
-// NoteStatus records a status of an authenticated peer or a source (NET-SESSION-4).
-func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool) {
+// RecordStatus records a status of an authenticated peer or a source (NET-SESSION-4).
+func (m *Machine) RecordStatus(key types.EdKey, status *wire.Status, isSource bool) {
 	headRoot := status.Head.Root()
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -192,8 +193,8 @@ func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool
 		m.peers[key] = peer
 	}
 	if peer.headRoot != headRoot || peer.status.FinalizedBoundary != status.FinalizedBoundary {
-		// A peer whose announcements keep changing does not postpone the fetch for ever.
-		if peer.isAttempted || !m.callsForFetch(peer) {
+		// A peer whose announcements keep changing does not delayDial the fetch for ever.
+		if peer.isAttempted || !m.requiresFetch(peer) {
 			peer.announcedAt = now
 		}
 	}
@@ -204,8 +205,8 @@ func (m *Machine) NoteStatus(key types.EdKey, status *wire.Status, isSource bool
 	}
 }
 
-// NoteOrphan asks for the chain of a peer that gossiped a block with an unknown parent (SYNC-HOLD-1).
-func (m *Machine) NoteOrphan(key types.EdKey, header types.BlockHeader) {
+// RecordOrphan asks for the chain of a peer that gossiped a block with an unknown parent (SYNC-HOLD-1).
+func (m *Machine) RecordOrphan(key types.EdKey, header types.BlockHeader) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if peer := m.peers[key]; peer != nil {
@@ -251,7 +252,7 @@ func (m *Machine) listUsablePeers() []*peerState {
 		}
 	}
 	// A peer that only timed out is used if no other is left, or none of the others is as far.
-	if !slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.IsReady || m.callsForFetch(peer) }) {
+	if !slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.IsReady || m.requiresFetch(peer) }) {
 		usable = append(usable, timedOut...)
 	}
 	slices.SortFunc(usable, func(a, b *peerState) int {

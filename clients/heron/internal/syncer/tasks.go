@@ -60,7 +60,7 @@ type syncingPeriod struct {
 }
 
 func getWaitingBoundary(c *chain.Chain) (boundary uint64, isWaiting bool) {
-	if waiting := c.GetWaitingRecord(); waiting != nil {
+	if waiting := c.GetView().Waiting; waiting != nil {
 		return c.Rules.Config.Boundary(waiting.Proof.Data.Source.Slot), true
 	}
 	return 0, false
@@ -74,7 +74,7 @@ func needsRecord(c *chain.Chain, status *wire.Status) bool {
 
 // IsMissing reports whether a block is neither in the tree, nor failed, nor a follower.
 func IsMissing(c *chain.Chain, root types.Root) bool {
-	return !c.IsFailedOrFollower(root) && c.FindInTree(root) == nil
+	return !c.Failures.IsFailedOrFollower(root) && c.FindInTree(root) == nil
 }
 
 // needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
@@ -94,15 +94,15 @@ func needsBlocks(c *chain.Chain, status *wire.Status) bool {
 // needsHandoffs implements the last sentence of PROOF-HANDOFF-2.
 func needsHandoffs(c *chain.Chain) bool {
 	record := c.GetView().Record
-	return record != nil && record.SetNumber > c.GetHandoffCount()
+	return record != nil && record.SetNumber > c.Sets.GetHandoffCount()
 }
 
-func (m *Machine) callsForFetch(peer *peerState) bool {
+func (m *Machine) requiresFetch(peer *peerState) bool {
 	return needsRecord(m.Chain, &peer.status) || peer.headRoot != m.failedHead && needsBlocks(m.Chain, &peer.status)
 }
 
 func (m *Machine) isTaskNeeded(task *Task) bool {
-	return m.callsForFetch(&peerState{status: task.Status, headRoot: task.Status.Head.Root()})
+	return m.requiresFetch(&peerState{status: task.Status, headRoot: task.Status.Head.Root()})
 }
 
 // NextTask returns the next task. Without one, it returns how long to wait at most before asking
@@ -120,7 +120,8 @@ func (m *Machine) NextTask() (*Task, time.Duration) {
 		for len(current.remaining) > 0 {
 			task := current.remaining[0]
 			_, isConnected := m.peers[task.Peer]
-			if current.remaining = current.remaining[1:]; isConnected && m.isTaskNeeded(task) {
+			current.remaining = current.remaining[1:]
+			if isConnected && m.isTaskNeeded(task) {
 				return task, 0
 			}
 			current.isCompleted = current.isCompleted || isConnected && task.canCompleteRound
@@ -135,10 +136,11 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	wait := m.config.Slots(1)
 	// A peer that announces much and delivers nothing waits behind the others.
 	peers := m.listUsablePeers()
-	slices.SortStableFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.fruitlessAt, b.fruitlessAt) })
+	slices.SortStableFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt) })
 	for _, peer := range peers {
 		task := &Task{Peer: peer.key, Status: peer.status, Orphan: peer.orphan}
-		if peer.orphan = nil; needsParent(m.Chain, task.Orphan) {
+		peer.orphan = nil
+		if needsParent(m.Chain, task.Orphan) {
 			delay := m.GetFetchDelay(task.Orphan.ParentRoot)
 			if delay == 0 {
 				return task, 0
@@ -146,7 +148,7 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 			peer.orphan, wait = task.Orphan, min(wait, delay)
 			continue
 		}
-		if peer.isAttempted || !m.callsForFetch(peer) && !needsHandoffs(m.Chain) {
+		if peer.isAttempted || !m.requiresFetch(peer) && !needsHandoffs(m.Chain) {
 			continue
 		}
 		remaining := max(peer.announcedAt+m.config.Slots(1)/6-m.getNow(), m.GetFetchDelay(peer.headRoot), m.GetFetchDelay(peer.status.Head.ParentRoot))
@@ -167,9 +169,9 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 		m.failedHead = task.Status.Head.Root()
 	}
 	if peer, now := m.peers[task.Peer], m.getNow(); peer != nil && result.HasImported {
-		peer.fruitlessAt = 0
+		peer.lastEmptyFetchAt = 0
 	} else if peer != nil && m.isTaskNeeded(task) {
-		peer.fruitlessAt = now
+		peer.lastEmptyFetchAt = now
 		// A slow answer that brings nothing counts as a timeout (SYNC-ROUND-3).
 		if _, isExcluded := m.exclusions[task.Peer]; !isExcluded && now-result.startedAt > m.config.Slots(1)/2 {
 			m.exclusions[task.Peer] = exclusion{now + m.config.Slots(exclusionSlots), true}
@@ -234,14 +236,14 @@ func (m *Machine) finishRound(finished *round) {
 // findExit implements SYNC-ROUND-2. It returns "" if syncing continues.
 func (m *Machine) findExit(finished *round) string {
 	view, isAlone := m.Chain.GetView(), !m.ArePeersConfigured()
-	if !finished.isCompleted && !isAlone || m.Chain.GetWaitingRecord() != nil || view.IsPinPending {
+	if !finished.isCompleted && !isAlone || m.Chain.GetView().Waiting != nil || view.IsPinPending {
 		return ""
 	}
 	livePeers, unusableHeadCount := m.listLivePeers(), 0
 	for _, peer := range livePeers {
 		// Before genesis, the genesis block is no sign of a wrong clock.
 		isFuture := peer.status.Head.Slot > 0 && m.config.IsFuture(peer.status.Head.Slot, m.Chain.Clock.NowMs())
-		if isFuture || peer.headRoot == m.failedHead || m.Chain.IsFailedOrFollower(peer.headRoot) {
+		if isFuture || peer.headRoot == m.failedHead || m.Chain.Failures.IsFailedOrFollower(peer.headRoot) {
 			unusableHeadCount++
 		}
 	}
@@ -252,7 +254,7 @@ func (m *Machine) findExit(finished *round) string {
 		return "SYNC-ROUND-2: the head is recent"
 	case finished.HasImported || !m.Chain.Store.WasSynced() || !isAlone && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
 		return ""
-	case slices.ContainsFunc(m.listUsablePeers(), func(peer *peerState) bool { return !peer.isSource && m.callsForFetch(peer) }):
+	case slices.ContainsFunc(m.listUsablePeers(), func(peer *peerState) bool { return !peer.isSource && m.requiresFetch(peer) }):
 		return ""
 	}
 	return "SYNC-ROUND-2: no peer has a better head"

@@ -35,18 +35,18 @@ type execution struct {
 func (r *Rules) CheckHeader(parentSlot uint64, committee *state.Committee, block *types.Block, options Options) error {
 	header := &block.Header
 	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return rule.NewError("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
+		return rule.NewError("STF-HEADER-2", rule.CodeWrongSlot, "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
 	}
 	if expected := committee.GetProposer(r.GenesisRoot, header.Slot); header.Proposer != expected {
-		return rule.NewError("STF-HEADER-3", "wrong_proposer", "proposer=%d, expected %d for slot=%d", header.Proposer, expected, header.Slot)
+		return rule.NewError("STF-HEADER-3", rule.CodeWrongProposer, "proposer=%d, expected %d for slot=%d", header.Proposer, expected, header.Slot)
 	}
 	index, _ := committee.FindGroup(header.Proposer)
 	if !options.IsUnsigned && !options.IsReplay &&
 		!r.VerifyGroupSignature(committee, header.Proposer, &committee.Entries[index].PublicKey, r.Domains.Block.ComputeMessage(block.Root), &block.Signature) {
-		return rule.NewError("STF-HEADER-4", "bad_block_signature", "the signature of block %s does not verify for proposer=%d", block.Root, header.Proposer)
+		return rule.NewError("STF-HEADER-4", rule.CodeBadBlockSignature, "the signature of block %s does not verify for proposer=%d", block.Root, header.Proposer)
 	}
 	if bodyRoot := block.GetBodyRoot(); header.BodyRoot != bodyRoot {
-		return rule.NewError("STF-HEADER-5", "wrong_body_root", "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
+		return rule.NewError("STF-HEADER-5", rule.CodeWrongBodyRoot, "body_root=%s, expected %s", header.BodyRoot, bodyRoot)
 	}
 	return nil
 }
@@ -56,7 +56,7 @@ func (r *Rules) CheckHeader(parentSlot uint64, committee *state.Committee, block
 // point of failure (FC-DIVERGE-2).
 func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.Block, options Options) (*state.State, error) {
 	if block.Header.ParentRoot != parentRoot {
-		return nil, rule.NewError("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
+		return nil, rule.NewError("STF-HEADER-1", rule.CodeWrongParent, "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
 	}
 	if err := r.CheckHeader(parent.Core.Slot, parent.Committee, block, options); err != nil {
 		return nil, err
@@ -69,11 +69,12 @@ func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.B
 		return e.state, err
 	}
 	stateRoot := computed.StateRoot
-	if computed.StateRoot = block.Header.StateRoot; computed != block.Header {
-		return e.state, rule.NewError("STF-POST-1", "wrong_header_summary", "header=%+v, expected %+v", block.Header, computed)
+	computed.StateRoot = block.Header.StateRoot
+	if computed != block.Header {
+		return e.state, rule.NewError("STF-POST-1", rule.CodeWrongHeaderSummary, "header=%+v, expected %+v", block.Header, computed)
 	}
 	if stateRoot != block.Header.StateRoot {
-		return e.state, rule.NewError("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", block.Header.StateRoot, stateRoot)
+		return e.state, rule.NewError("STF-POST-2", rule.CodeWrongStateRoot, "state_root=%s, expected %s", block.Header.StateRoot, stateRoot)
 	}
 	return e.state, nil
 }
@@ -138,15 +139,15 @@ func (e *execution) processBody(parent *state.State, block *types.Block, options
 func (e *execution) processCertificate(certificate *types.Certificate, isReplay bool) error {
 	core, data, committee := &e.state.Core, &certificate.Data, e.state.Committee
 	if data.Slot <= core.Justified.Slot || data.Slot >= core.Slot || core.Slot-data.Slot > types.MaxCertificateAge {
-		return rule.NewError("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
+		return rule.NewError("STF-CERT-1", rule.CodeWrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1..%d below slot=%d",
 			data.Slot, core.Justified.Slot, types.MaxCertificateAge, core.Slot)
 	}
 	getRecentRoot := func(slot uint64) types.Root { return core.RecentRoots[slot%types.RecentRootCount] }
 	if getRecentRoot(data.Slot) != data.BlockRoot || getRecentRoot(data.Slot-1) == data.BlockRoot {
-		return rule.NewError("STF-CERT-2", "wrong_certificate_block", "data.block_root=%s is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
+		return rule.NewError("STF-CERT-2", rule.CodeWrongCertificateBlock, "data.block_root=%s is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
 	}
 	if data.SetsRoot != committee.Root {
-		return rule.NewError("STF-CERT-3", "wrong_certificate_sets", "data.sets_root=%s, expected %s", data.SetsRoot, committee.Root)
+		return rule.NewError("STF-CERT-3", rule.CodeWrongCertificateSets, "data.sets_root=%s, expected %s", data.SetsRoot, committee.Root)
 	}
 	if !isReplay {
 		if err := e.rules.VerifyCertificate(committee, certificate); err != nil {
@@ -207,10 +208,10 @@ func (e *execution) removeConvictedGroups() {
 // processTransfers implements STF-TRANSFER-1 to STF-TRANSFER-6.
 func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) error {
 	if limit := e.rules.Config.MaxTransfersPerBlock; uint64(len(body.Transfers)) > limit {
-		return rule.NewError("STF-TRANSFER-1", "too_many_transfers", "transfer count=%d, expected at most %d", len(body.Transfers), limit)
+		return rule.NewError("STF-TRANSFER-1", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", len(body.Transfers), limit)
 	}
 	if len(body.Results) != len(body.Transfers) {
-		return rule.NewError("STF-TRANSFER-2", "wrong_result_count", "result count=%d, expected %d", len(body.Results), len(body.Transfers))
+		return rule.NewError("STF-TRANSFER-2", rule.CodeWrongResultCount, "result count=%d, expected %d", len(body.Results), len(body.Transfers))
 	}
 	for index := range body.Transfers {
 		if index%prefetchLength == 0 {
@@ -221,7 +222,7 @@ func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) e
 			return err
 		}
 		if result != body.Results[index] {
-			return rule.NewError("STF-TRANSFER-6", "wrong_result", "results[%d]=%d, expected %d", index, body.Results[index], result)
+			return rule.NewError("STF-TRANSFER-6", rule.CodeWrongResult, "results[%d]=%d, expected %d", index, body.Results[index], result)
 		}
 	}
 	return nil
@@ -245,14 +246,14 @@ func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
 // applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. On error, the state is unchanged.
 func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (result uint8, err error) {
 	if !e.state.HasAccount(transfer.Sender) {
-		return 0, rule.NewError("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.Sender, e.state.Accounts.Len())
+		return 0, rule.NewError("STF-TRANSFER-3", rule.CodeUnknownSender, "sender=%d, expected below %d", transfer.Sender, e.state.Accounts.Len())
 	}
 	sender := e.state.Accounts.GetTail(int(transfer.Sender))
 	switch {
 	case transfer.Nonce != sender.Nonce:
-		return 0, rule.NewError("STF-TRANSFER-4", "wrong_nonce", "sender=%d has nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
+		return 0, rule.NewError("STF-TRANSFER-4", rule.CodeWrongNonce, "sender=%d has nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
 	case transfer.PreviousHash != sender.PreviousHash:
-		return 0, rule.NewError("STF-TRANSFER-5", "wrong_previous_hash", "sender=%d has previous_hash=%#x, expected %#x", transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
+		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
 	}
 	sender = e.state.Accounts.EditTail(int(transfer.Sender))
 	sender.Nonce++
@@ -285,7 +286,7 @@ func (r *Rules) verifyTransfers(parent *state.State, block *types.Block, options
 		}
 	}
 	if !r.Ed25519.VerifyAll(len(indices), r.newItemGetter(parent, transfers, block.GetTransferHashes(), indices)) {
-		return rule.NewError("STF-TRANSFER-7", "bad_transfer_signature", "a signature among the %d transfers of block %s does not verify", len(transfers), block.Root)
+		return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "a signature among the %d transfers of block %s does not verify", len(transfers), block.Root)
 	}
 	return nil
 }

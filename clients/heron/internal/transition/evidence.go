@@ -39,11 +39,11 @@ func (c *Conflict) GetOffender() uint64 { return c[0].groupID }
 func (c *Conflict) Check(s *state.State) error {
 	switch offender := c.GetOffender(); {
 	case offender != c[1].groupID || c[0].slot != c[1].slot || c[0].message == c[1].message:
-		return rule.NewError("STF-EVIDENCE-1", "not_conflicting", "groups=%d,%d and slots=%d,%d, expected different messages of one group and slot", offender, c[1].groupID, c[0].slot, c[1].slot)
+		return rule.NewError("STF-EVIDENCE-1", rule.CodeNotConflicting, "groups=%d,%d and slots=%d,%d, expected different messages of one group and slot", offender, c[1].groupID, c[0].slot, c[1].slot)
 	case offender >= uint64(len(s.Core.Groups)):
-		return rule.NewError("STF-EVIDENCE-2", "unknown_group", "offender=%d, expected below %d", offender, len(s.Core.Groups))
+		return rule.NewError("STF-EVIDENCE-2", rule.CodeUnknownGroup, "offender=%d, expected below %d", offender, len(s.Core.Groups))
 	case s.Core.Groups[offender].IsConvicted:
-		return rule.NewError("STF-EVIDENCE-3", "already_convicted", "offender=%d is already convicted", offender)
+		return rule.NewError("STF-EVIDENCE-3", rule.CodeAlreadyConvicted, "offender=%d is already convicted", offender)
 	}
 	return nil
 }
@@ -52,7 +52,7 @@ func (c *Conflict) Check(s *state.State) error {
 func (r *Rules) VerifyConflict(s *state.State, conflict *Conflict) error {
 	for i := range conflict {
 		if !r.VerifyRegistrySignature(s, conflict[i].groupID, conflict[i].message, &conflict[i].signature) {
-			return rule.NewError("STF-EVIDENCE-4", "bad_evidence_signature", "signature %d does not verify for offender=%d", i+1, conflict.GetOffender())
+			return rule.NewError("STF-EVIDENCE-4", rule.CodeBadEvidenceSignature, "signature %d does not verify for offender=%d", i+1, conflict.GetOffender())
 		}
 	}
 	return nil

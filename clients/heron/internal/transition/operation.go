@@ -17,7 +17,7 @@ type effect func(e *execution, member uint64) error
 func decodeEffect[Payload any](payload []byte, apply func(*execution, uint64, *Payload) error) (effect, error) {
 	decoded, err := ssz.Decode[Payload](payload)
 	if err != nil {
-		return nil, rule.NewError("GOV-1", "malformed_operation", "payload: %v", err)
+		return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "payload: %v", err)
 	}
 	return func(e *execution, member uint64) error { return apply(e, member, decoded) }, nil
 }
@@ -44,7 +44,7 @@ func decodeOperation(operation *types.Operation) (effect, error) {
 	case types.KindRevokeCredential:
 		return decodeEffect(operation.Payload, (*execution).revokeCredential)
 	}
-	return nil, rule.NewError("GOV-1", "malformed_operation", "kind=%d, expected 1..9", operation.Kind)
+	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..9", operation.Kind)
 }
 
 // CheckOperationForm implements GOV-1.
@@ -79,13 +79,13 @@ func (e *execution) processOperation(signed *types.SignedOperation) error {
 		return err
 	}
 	if operation.IsConsortium() && operation.Member != 0 || !operation.IsConsortium() && !e.state.IsActiveMember(operation.Member) {
-		return rule.NewError("GOV-2", "wrong_authority", "kind=%d has member=%d, expected 0 for the consortium or else an active member", operation.Kind, operation.Member)
+		return rule.NewError("GOV-2", rule.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for the consortium or else an active member", operation.Kind, operation.Member)
 	}
 	if expected := GetOperationNonce(e.state, operation); operation.Nonce != expected {
-		return rule.NewError("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, expected)
+		return rule.NewError("GOV-3", rule.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)
 	}
 	if core.Slot > operation.ExpirySlot {
-		return rule.NewError("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, core.Slot)
+		return rule.NewError("GOV-4", rule.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, core.Slot)
 	}
 	if err := e.checkApprovals(signed); err != nil {
 		return err
@@ -103,7 +103,7 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	approvals, members := signed.Approvals, e.state.Core.Members
 	for i, approval := range approvals {
 		if !e.state.IsActiveMember(approval.Member) || i > 0 && approval.Member <= approvals[i-1].Member {
-			return rule.NewError("GOV-5", "wrong_approvals", "approval %d has member=%d, expected active members in ascending order", i, approval.Member)
+			return rule.NewError("GOV-5", rule.CodeWrongApprovals, "approval %d has member=%d, expected active members in ascending order", i, approval.Member)
 		}
 	}
 	if signed.Operation.IsConsortium() {
@@ -114,38 +114,38 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 			}
 		}
 		if 3*len(approvals) < 2*activeCount {
-			return rule.NewError("GOV-5", "wrong_approvals", "approval count=%d, expected two thirds of %d active members", len(approvals), activeCount)
+			return rule.NewError("GOV-5", rule.CodeWrongApprovals, "approval count=%d, expected two thirds of %d active members", len(approvals), activeCount)
 		}
 	} else if len(approvals) != 1 || approvals[0].Member != signed.Operation.Member {
-		return rule.NewError("GOV-5", "wrong_approvals", "approval count=%d, expected only that of member=%d", len(approvals), signed.Operation.Member)
+		return rule.NewError("GOV-5", rule.CodeWrongApprovals, "approval count=%d, expected only that of member=%d", len(approvals), signed.Operation.Member)
 	}
 	message := e.rules.Domains.Operation.ComputeMessage(ssz.Root(&signed.Operation))
 	invalid := e.rules.Ed25519.FindInvalid(len(approvals), func(i int, item *edbatch.Item) {
 		*item = edbatch.Item{PublicKey: members[approvals[i].Member].PublicKey, Message: message, Signature: approvals[i].Signature}
 	})
 	if len(invalid) > 0 {
-		return rule.NewError("GOV-6", "bad_approval_signature", "the approval of member=%d does not verify", approvals[invalid[0]].Member)
+		return rule.NewError("GOV-6", rule.CodeBadApprovalSignature, "the approval of member=%d does not verify", approvals[invalid[0]].Member)
 	}
 	return nil
 }
 
 func (e *execution) editAccount(ruleID string, index uint64) (*types.AccountTail, error) {
 	if !e.state.HasAccount(index) {
-		return nil, rule.NewError(ruleID, "unknown_account", "account=%d, expected below %d", index, e.state.Accounts.Len())
+		return nil, rule.NewError(ruleID, rule.CodeUnknownAccount, "account=%d, expected below %d", index, e.state.Accounts.Len())
 	}
 	return e.state.Accounts.EditTail(int(index)), nil
 }
 
 func (e *execution) editActiveMember(ruleID string, index uint64) (*types.Member, error) {
 	if !e.state.IsActiveMember(index) {
-		return nil, rule.NewError(ruleID, "unknown_member", "member=%d, expected an existing, active member", index)
+		return nil, rule.NewError(ruleID, rule.CodeUnknownMember, "member=%d, expected an existing, active member", index)
 	}
 	return &(*e.state.EditMembers())[index], nil
 }
 
 func (e *execution) checkUnusedMemberKey(ruleID string, key types.EdKey) error {
 	if index := slices.IndexFunc(e.state.Core.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
-		return rule.NewError(ruleID, "duplicate_key", "public_key=%#x is the key of member=%d", key, index)
+		return rule.NewError(ruleID, rule.CodeDuplicateKey, "public_key=%#x is the key of member=%d", key, index)
 	}
 	return nil
 }
@@ -156,7 +156,7 @@ func (e *execution) issueMoney(_ uint64, payload *types.Issue) error {
 		return err
 	}
 	if limit := math.MaxUint64 - e.state.Core.TotalSupply; payload.Amount > limit {
-		return rule.NewError("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", payload.Amount, limit)
+		return rule.NewError("GOV-ISSUE-2", rule.CodeSupplyOverflow, "amount=%d, expected at most %d", payload.Amount, limit)
 	}
 	account.Balance += payload.Amount
 	e.state.Core.TotalSupply += payload.Amount
@@ -169,7 +169,7 @@ func (e *execution) redeemMoney(_ uint64, payload *types.Redeem) error {
 		return err
 	}
 	if payload.Amount > account.Balance {
-		return rule.NewError("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
+		return rule.NewError("GOV-REDEEM-2", rule.CodeInsufficientFunds, "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
 	}
 	account.Balance -= payload.Amount
 	e.state.Core.TotalSupply -= payload.Amount
@@ -178,7 +178,7 @@ func (e *execution) redeemMoney(_ uint64, payload *types.Redeem) error {
 
 func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
 	if len(e.state.Core.Members) >= types.MaxMembers {
-		return rule.NewError("GOV-ADMIT-1", "registry_full", "member count=%d, expected below %d", len(e.state.Core.Members), types.MaxMembers)
+		return rule.NewError("GOV-ADMIT-1", rule.CodeRegistryFull, "member count=%d, expected below %d", len(e.state.Core.Members), types.MaxMembers)
 	}
 	if err := e.checkUnusedMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
 		return err
@@ -195,7 +195,7 @@ func (e *execution) removeMember(_ uint64, payload *types.RemoveMember) error {
 	}
 	for _, entry := range e.state.Committee.Entries {
 		if entry.Member == payload.Member {
-			return rule.NewError("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a set", payload.Member, entry.GroupID)
+			return rule.NewError("GOV-REMOVE-2", rule.CodeMemberHasStake, "member=%d has group=%d in a set", payload.Member, entry.GroupID)
 		}
 	}
 	member.IsActive = false
@@ -216,10 +216,10 @@ func (e *execution) rotateMemberKey(_ uint64, payload *types.RotateMemberKey) er
 
 func (e *execution) openAccounts(member uint64, payload *types.OpenAccounts) error {
 	if len(payload.PublicKeys) == 0 {
-		return rule.NewError("GOV-OPEN-1", "empty_operation", "public_keys is empty, expected at least one key")
+		return rule.NewError("GOV-OPEN-1", rule.CodeEmptyOperation, "public_keys is empty, expected at least one key")
 	}
 	if count := e.state.Accounts.Len() + len(payload.PublicKeys); count > types.MaxAccounts {
-		return rule.NewError("GOV-OPEN-2", "registry_full", "account count=%d, expected at most %d", count, types.MaxAccounts)
+		return rule.NewError("GOV-OPEN-2", rule.CodeRegistryFull, "account count=%d, expected at most %d", count, types.MaxAccounts)
 	}
 	for _, key := range payload.PublicKeys {
 		e.state.Accounts.Append(types.Account{PublicKey: key, Member: member})
@@ -233,7 +233,7 @@ func (e *execution) rotateAccountKey(member uint64, payload *types.RotateAccount
 		return err
 	}
 	if account.Member != member {
-		return rule.NewError("GOV-ACCOUNTKEY-2", "not_account_owner", "member=%d, expected %d for account=%d", member, account.Member, payload.Account)
+		return rule.NewError("GOV-ACCOUNTKEY-2", rule.CodeNotAccountOwner, "member=%d, expected %d for account=%d", member, account.Member, payload.Account)
 	}
 	rotated := e.state.Accounts.Get(int(payload.Account))
 	rotated.PublicKey = payload.PublicKey
@@ -248,12 +248,12 @@ func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredent
 			continue
 		}
 		if revocation.Serial == payload.Serial {
-			return rule.NewError("GOV-REVOKE-1", "already_revoked", "member=%d has already revoked serial=%d", member, payload.Serial)
+			return rule.NewError("GOV-REVOKE-1", rule.CodeAlreadyRevoked, "member=%d has already revoked serial=%d", member, payload.Serial)
 		}
 		revokedCount++
 	}
 	if revokedCount >= types.MaxRevocationsPerMember {
-		return rule.NewError("GOV-REVOKE-2", "registry_full", "member=%d has %d revocations, expected below %d", member, revokedCount, types.MaxRevocationsPerMember)
+		return rule.NewError("GOV-REVOKE-2", rule.CodeRegistryFull, "member=%d has %d revocations, expected below %d", member, revokedCount, types.MaxRevocationsPerMember)
 	}
 	revocations := e.state.EditRevocations()
 	*revocations = append(*revocations, types.Revocation{Member: member, Serial: payload.Serial})

@@ -95,14 +95,14 @@ func HasWellFormedBits(committee *state.Committee, certificate *types.Certificat
 // VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
 func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	if !HasWellFormedBits(committee, certificate) {
-		return rule.NewError("STF-CERT-4", "wrong_certificate_bits", "aggregates have %d and %d bits, expected %d each and none set in both",
+		return rule.NewError("STF-CERT-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each and none set in both",
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
 	}
 	if signers := certificate.Commit.Bits.Union(certificate.Plain.Bits); !committee.IsQuorum(signers) {
-		return rule.NewError("STF-CERT-5", "no_quorum", "%d of %d groups signed, expected two thirds of the stake", signers.Count(), len(committee.Entries))
+		return rule.NewError("STF-CERT-5", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", signers.Count(), len(committee.Entries))
 	}
 	if !r.VerifyAggregate(committee, &certificate.Data, true, &certificate.Commit) || !r.VerifyAggregate(committee, &certificate.Data, false, &certificate.Plain) {
-		return rule.NewError("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+		return rule.NewError("STF-CERT-6", rule.CodeBadCertificateSignature, "an aggregate for slot=%d does not verify", certificate.Data.Slot)
 	}
 	return nil
 }

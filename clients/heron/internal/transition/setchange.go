@@ -15,14 +15,14 @@ import (
 func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	sets := &e.state.Core.Sets
 	if change.SetNumber != sets.SetNumber {
-		return rule.NewError("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
+		return rule.NewError("GOV-SET-1", rule.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
 	if len(sets.Pending) > 0 {
-		return rule.NewError("GOV-SET-2", "set_change_pending", "a change has been pending since slot=%d", e.state.Core.PendingSlot)
+		return rule.NewError("GOV-SET-2", rule.CodeSetChangePending, "a change has been pending since slot=%d", e.state.Core.PendingSlot)
 	}
 	newSet, isRemovalValid := state.RemoveEntries(sets.Active, change.Removed)
 	if !isRemovalValid || len(change.Removed)+len(change.Added) == 0 {
-		return rule.NewError("GOV-SET-3", "invalid_set_change", "%d groups removed and %d added, expected at least one, and ascending active groups in removed", len(change.Removed), len(change.Added))
+		return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange, "%d groups removed and %d added, expected at least one, and ascending active groups in removed", len(change.Removed), len(change.Added))
 	}
 	if err := e.checkNewGroups(change.Added); err != nil {
 		return err
@@ -39,7 +39,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		newSet = append(newSet, e.state.RegisterGroup(group.Member, groupKeys[index], validators))
 	}
 	if len(newSet) == 0 || !e.isSignerCheckSkipped && !e.haveSignersTwoThirds(newSet) {
-		return rule.NewError("GOV-SET-7", "new_set_not_live", "the new set has %d groups, expected this block's %d signers to hold two thirds of it", len(newSet), len(e.signerIDs))
+		return rule.NewError("GOV-SET-7", rule.CodeNewSetNotLive, "the new set has %d groups, expected this block's %d signers to hold two thirds of it", len(newSet), len(e.signerIDs))
 	}
 	e.setPending(newSet)
 	return nil
@@ -51,25 +51,25 @@ func (e *execution) checkNewGroups(groups []types.NewGroup) error {
 	for index, group := range groups {
 		validatorCount += len(group.Validators)
 		if !e.state.IsActiveMember(group.Member) || len(group.Validators) == 0 || validatorCount > types.MaxNewValidators {
-			return rule.NewError("GOV-SET-3", "invalid_set_change", "added[%d] has member=%d and %d validators, expected an active member, a validator and at most %d in all",
+			return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange, "added[%d] has member=%d and %d validators, expected an active member, a validator and at most %d in all",
 				index, group.Member, len(group.Validators), types.MaxNewValidators)
 		}
 		for _, validator := range group.Validators {
 			if !state.IsValidStake(validator.Stake) {
-				return rule.NewError("GOV-SET-3", "invalid_set_change", "added[%d] has stake=%d, expected 1..2^40", index, validator.Stake)
+				return rule.NewError("GOV-SET-3", rule.CodeInvalidSetChange, "added[%d] has stake=%d, expected 1..2^40", index, validator.Stake)
 			}
 			newKeys[validator.PublicKey] = true
 		}
 	}
 	totalGroups, totalValidators := len(e.state.Core.Groups)+len(groups), e.state.Validators.Len()+validatorCount
 	if totalGroups > types.MaxGroups || totalValidators > types.MaxValidators {
-		return rule.NewError("GOV-SET-4", "registry_full", "%d groups and %d validators, expected at most %d and %d", totalGroups, totalValidators, types.MaxGroups, types.MaxValidators)
+		return rule.NewError("GOV-SET-4", rule.CodeRegistryFull, "%d groups and %d validators, expected at most %d and %d", totalGroups, totalValidators, types.MaxGroups, types.MaxValidators)
 	}
 	for validator := range e.state.Validators.All() {
 		delete(newKeys, validator.PublicKey)
 	}
 	if len(newKeys) != validatorCount {
-		return rule.NewError("GOV-SET-5", "duplicate_key", "%d of %d new validator keys are unique, expected all", len(newKeys), validatorCount)
+		return rule.NewError("GOV-SET-5", rule.CodeDuplicateKey, "%d of %d new validator keys are unique, expected all", len(newKeys), validatorCount)
 	}
 	return nil
 }
@@ -95,7 +95,7 @@ func (c *possessionCache) getGroupKeys(change *types.ChangeSet) ([]types.BLSKey,
 		c.groupKeys.Put(root, groupKeys)
 	}
 	if len(groupKeys) != len(change.Added) {
-		return nil, rule.NewError("GOV-SET-6", "bad_possession_proof", "one of the %d added groups has an invalid key or proof, or keys that sum to infinity", len(change.Added))
+		return nil, rule.NewError("GOV-SET-6", rule.CodeBadPossessionProof, "one of the %d added groups has an invalid key or proof, or keys that sum to infinity", len(change.Added))
 	}
 	return groupKeys, nil
 }

@@ -45,7 +45,8 @@ func withNode(encodedGenesis []byte, use func(*node) error) error {
 	defer database.Close()
 	chain.Initialize(database, &h.rules.Config, h.state, h.block)
 	n := &node{clock: types.ManualClock{UnixMs: h.rules.Config.SlotStartMs(0)}}
-	if n.chain, err = chain.Open(chain.Options{Rules: h.rules, Store: database, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}, h.state); err != nil {
+	n.chain, err = chain.Open(chain.Options{Rules: h.rules, Store: database, Clock: &n.clock, Logger: slog.New(slog.DiscardHandler)}, h.state)
+	if err != nil {
 		return err
 	}
 	n.validator = gossip.NewValidator(votes.NewPool(votes.Options{Chain: n.chain}))
@@ -61,7 +62,7 @@ func runForkChoice(in *input) (object, error) {
 			view := n.chain.GetView()
 			outputs[i] = object{
 				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_boundary": formatNumber(view.Boundary),
-				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.IsDiverged(),
+				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.Failures.IsDiverged(),
 			}
 		}
 		return nil
@@ -92,9 +93,9 @@ func (n *node) runStep(s *step) string {
 	message, err := n.validator.Validate(s.Topic, s.Data, n.chain.Rules.BLS.VerifyChecks)
 	switch {
 	case errors.Is(err, rule.ErrReject):
-		return "reject:" + rule.GetCode(err)
+		return "reject:" + formatResult(err)
 	case err != nil:
-		return "ignore:" + rule.GetCode(err)
+		return "ignore:" + formatResult(err)
 	case s.Topic == gossip.TopicBlock:
 		_ = n.chain.Import(message.Block) // The step's result is the validation's.
 	}
@@ -102,12 +103,12 @@ func (n *node) runStep(s *step) string {
 }
 
 func (n *node) propose(slot uint64) string {
-	parent, parentState := n.chain.ChooseParent(slot)
+	parent, parentState := n.chain.Proposals.ChooseParent(slot)
 	if parent == nil {
 		return "none"
 	}
 	var certificateSlot uint64
-	for _, certificate := range n.chain.Build(parent, parentState, slot, &transition.Proposal{}).Body.Certificates {
+	for _, certificate := range n.chain.Proposals.Build(parent, parentState, slot, &transition.Proposal{}).Body.Certificates {
 		certificateSlot = certificate.Data.Slot
 	}
 	return fmt.Sprintf("%s:%d", parent.Root, certificateSlot)

@@ -165,7 +165,8 @@ func runCredential(in *input) error {
 	h, genesisErr := startHistory(in.Genesis)
 	signed, err := ssz.Decode[wire.SignedCredential](in.Credential)
 	subject := toFixed[[32]byte](in.Subject, &genesisErr)
-	if err = cmp.Or(genesisErr, err); err != nil {
+	err = cmp.Or(genesisErr, err)
+	if err != nil {
 		return err
 	}
 	for _, encoding := range in.Blocks {
@@ -184,10 +185,10 @@ func runRecord(in *input) error {
 		return err
 	}
 	return withNode(in.Genesis, func(n *node) error {
-		if err := n.chain.AddHandoffs(0, handoffs); err != nil {
+		if err := n.chain.Sets.AddHandoffs(0, handoffs); err != nil {
 			return err
 		}
-		return n.chain.VerifyRecord(record)
+		return n.chain.Sets.VerifyRecord(record)
 	})
 }
 

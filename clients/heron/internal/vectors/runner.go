@@ -104,7 +104,7 @@ func formatResult(err error) string {
 	if err == nil {
 		return "ok"
 	}
-	return rule.GetCode(err)
+	return string(rule.GetCode(err))
 }
 
 func reportResult(run func(*input) error) func(*input) (object, error) {
@@ -129,7 +129,8 @@ func RunCase(line []byte) (map[string]any, error) {
 	output, err := object(nil), errUnsupported
 	if handler := handlers[envelope.Kind]; handler != nil {
 		var in input
-		if err = json.Unmarshal(envelope.Input, &in); err == nil {
+		err = json.Unmarshal(envelope.Input, &in)
+		if err == nil {
 			output, err = handler(&in)
 		}
 	}

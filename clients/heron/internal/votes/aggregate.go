@@ -20,7 +20,7 @@ func (p *Pool) AddAggregate(aggregate *wire.SubnetAggregate, verify VerifyFunc) 
 	}
 	offered := p.weighAggregate(aggregate, committee)
 	if offered == nil {
-		return rule.Reject(rule.NewError("GOSSIP-AGGREGATE-4", "wrong_certificate_bits", "expected two disjoint lists of %d bits with signers, all of subnet=%d", len(committee.Entries), aggregate.Subnet))
+		return rule.Reject(rule.NewError("GOSSIP-AGGREGATE-4", rule.CodeWrongCertificateBits, "expected two disjoint lists of %d bits with signers, all of subnet=%d", len(committee.Entries), aggregate.Subnet))
 	}
 	p.mutex.Lock()
 	_, isImproving := p.testImprovement(data, aggregate.Subnet, offered.weights)
@@ -30,7 +30,7 @@ func (p *Pool) AddAggregate(aggregate *wire.SubnetAggregate, verify VerifyFunc) 
 		return newNoImprovementError(aggregate)
 	}
 	if !isVerified && !p.verifyParts(certificate, committee, offered, verify) {
-		return rule.Reject(rule.NewError("GOSSIP-AGGREGATE-6", "bad_certificate_signature", "the aggregate of subnet=%d in slot=%d does not verify", aggregate.Subnet, data.Slot))
+		return rule.Reject(rule.NewError("GOSSIP-AGGREGATE-6", rule.CodeBadCertificateSignature, "the aggregate of subnet=%d in slot=%d does not verify", aggregate.Subnet, data.Slot))
 	}
 	combined, err := p.acceptAggregate(aggregate, committee, offered)
 	p.holdCombined(data, committee, combined)
@@ -38,7 +38,7 @@ func (p *Pool) AddAggregate(aggregate *wire.SubnetAggregate, verify VerifyFunc) 
 }
 
 func newNoImprovementError(aggregate *wire.SubnetAggregate) error {
-	return rule.NewError("GOSSIP-AGGREGATE-5", "no_improvement", "subnet=%d has an aggregate at least as heavy in slot=%d", aggregate.Subnet, aggregate.Certificate.Data.Slot)
+	return rule.NewError("GOSSIP-AGGREGATE-5", rule.CodeNoImprovement, "subnet=%d has an aggregate at least as heavy in slot=%d", aggregate.Subnet, aggregate.Certificate.Data.Slot)
 }
 
 // weighAggregate returns a tally without signatures, or nil if GOSSIP-AGGREGATE-4 fails.
@@ -96,12 +96,12 @@ func (p *Pool) testImprovement(data *types.VoteData, subnet uint64, offered weig
 	if votes := slot.findSubnet(data, subnet); votes != nil && votes.best[bySigners] != nil {
 		return nil, offered[bySigners] > votes.best[bySigners].weights[bySigners] || offered[byCommit] > votes.best[byCommit].weights[byCommit]
 	}
-	if len(slot.kept[subnet]) < maxUnattachedData || p.Chain.IsVoteDataInTree(data) {
+	if len(slot.kept[subnet]) < maxUnattachedData || p.Chain.States.IsVoteDataInTree(data) {
 		return nil, true
 	}
 	unattachedCount := 0
 	for _, kept := range slot.kept[subnet] {
-		if p.Chain.IsVoteDataInTree(&kept.data) {
+		if p.Chain.States.IsVoteDataInTree(&kept.data) {
 			continue
 		}
 		unattachedCount++

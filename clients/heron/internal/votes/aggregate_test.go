@@ -26,7 +26,7 @@ func TestOnlyTheExactSumOfVerifiedVotesSkipsVerification(t *testing.T) {
 	wrongSignature.Certificate.Commit.Signature = network.MakeVote(block, 0).Signature
 	wrongBits.Certificate.Commit.Bits = []byte{0b10001}
 	for _, invalid := range []wire.SubnetAggregate{wrongSignature, wrongBits} {
-		if err := pool.AddAggregate(&invalid, c.Rules.BLS.VerifyChecks); rule.GetCode(err) != "bad_certificate_signature" {
+		if err := pool.AddAggregate(&invalid, c.Rules.BLS.VerifyChecks); rule.GetCode(err) != rule.CodeBadCertificateSignature {
 			t.Fatalf("error=%v, expected bad_certificate_signature", err)
 		}
 	}

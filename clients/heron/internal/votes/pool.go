@@ -83,14 +83,14 @@ func GetSubnet(config *types.Config, member uint64) uint64 { return member % con
 func (p *Pool) checkData(ruleName string, data *types.VoteData) (*state.Committee, error) {
 	clockSlot := p.Chain.GetClockSlot()
 	if p.config.IsFuture(data.Slot, p.Chain.Clock.NowMs()) {
-		return nil, rule.NewError(ruleName+"-1", "future_slot", "slot=%d, expected at most clock_slot=%d", data.Slot, clockSlot)
+		return nil, rule.NewError(ruleName+"-1", rule.CodeFutureSlot, "slot=%d, expected at most clock_slot=%d", data.Slot, clockSlot)
 	}
 	if types.IsOlder(data.Slot, clockSlot, types.MaxCertificateAge) {
-		return nil, rule.NewError(ruleName+"-2", "old_slot", "slot=%d, expected at least %d", data.Slot, clockSlot-types.MaxCertificateAge)
+		return nil, rule.NewError(ruleName+"-2", rule.CodeOldSlot, "slot=%d, expected at least %d", data.Slot, clockSlot-types.MaxCertificateAge)
 	}
-	committee := p.Chain.FindCommittee(data.SetsRoot)
+	committee := p.Chain.States.FindCommittee(data.SetsRoot)
 	if committee == nil {
-		return nil, rule.NewError(ruleName+"-3", "unknown_sets", "sets_root=%s is unknown", data.SetsRoot)
+		return nil, rule.NewError(ruleName+"-3", rule.CodeUnknownSets, "sets_root=%s is unknown", data.SetsRoot)
 	}
 	return committee, nil
 }
@@ -134,7 +134,7 @@ func (s *slotVotes) getSubnet(data *types.VoteData, committee *state.Committee, 
 func (s *slotVotes) checkNewVote(vote *types.SignedVote) error {
 	accepted := s.accepted[vote.GroupID]
 	if len(accepted) == 2 || len(accepted) == 1 && accepted[0].Vote == vote.Vote {
-		return rule.NewError("GOSSIP-VOTE-5", "duplicate", "group=%d already has %d votes in slot=%d", vote.GroupID, len(accepted), vote.Vote.Data.Slot)
+		return rule.NewError("GOSSIP-VOTE-5", rule.CodeDuplicate, "group=%d already has %d votes in slot=%d", vote.GroupID, len(accepted), vote.Vote.Data.Slot)
 	}
 	return nil
 }
@@ -149,7 +149,7 @@ func (p *Pool) AddVote(vote *types.SignedVote, subnet uint64, verify VerifyFunc)
 	}
 	index, isFound := committee.FindGroup(vote.GroupID)
 	if !isFound || GetSubnet(p.config, committee.Entries[index].Member) != subnet {
-		return nil, rule.Reject(rule.NewError("GOSSIP-VOTE-4", "wrong_subnet", "group=%d is not in the committee of subnet=%d", vote.GroupID, subnet))
+		return nil, rule.Reject(rule.NewError("GOSSIP-VOTE-4", rule.CodeWrongSubnet, "group=%d is not in the committee of subnet=%d", vote.GroupID, subnet))
 	}
 	p.mutex.Lock()
 	err = p.getSlot(data.Slot).checkNewVote(vote)
@@ -159,7 +159,7 @@ func (p *Pool) AddVote(vote *types.SignedVote, subnet uint64, verify VerifyFunc)
 	}
 	check := bls.Check{Message: p.Chain.Rules.ComputeVoteMessage(data, vote.Vote.Commit), Key: committee.GetKey(index), Signature: bls.ParseSignature(&vote.Signature)}
 	if !verify([]bls.Check{check})[0] {
-		return nil, rule.Reject(rule.NewError("GOSSIP-VOTE-6", "bad_vote_signature", "the vote of group=%d in slot=%d does not verify", vote.GroupID, data.Slot))
+		return nil, rule.Reject(rule.NewError("GOSSIP-VOTE-6", rule.CodeBadVoteSignature, "the vote of group=%d in slot=%d does not verify", vote.GroupID, data.Slot))
 	}
 	evidence, combined, err := p.acceptVote(vote, committee, index, check.Signature)
 	p.holdCombined(data, committee, combined)

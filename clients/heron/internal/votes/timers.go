@@ -46,7 +46,8 @@ func (v *subnetVotes) getTurn(ownGroups map[uint64]bool) (turn int) {
 		if ownGroups[v.committee.Entries[index].GroupID] {
 			return turn
 		}
-		if turn++; turn == maxTurn {
+		turn++
+		if turn == maxTurn {
 			break
 		}
 	}

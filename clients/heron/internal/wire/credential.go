@@ -52,20 +52,20 @@ func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, now
 	credential := &c.Signed.Credential
 	switch {
 	case credential.Role != c.Role || credential.Subject != c.Subject:
-		return rule.NewError("CRED-1", "wrong_subject", "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role, c.Subject)
+		return rule.NewError("CRED-1", rule.CodeWrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role, c.Subject)
 	case uint64(max(nowMs, 0)/1000) > credential.ExpiryTime:
-		return rule.NewError("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
+		return rule.NewError("CRED-2", rule.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
 	case !head.IsActiveMember(credential.Member):
-		return rule.NewError("CRED-3", "unknown_member", "member=%d, expected an existing, active member", credential.Member)
+		return rule.NewError("CRED-3", rule.CodeUnknownMember, "member=%d, expected an existing, active member", credential.Member)
 	}
 	if key := head.Core.Members[credential.Member].PublicKey; c.verifiedKey == nil || *c.verifiedKey != key {
 		if message := domains.Credential.ComputeMessage(ssz.Root(credential)); !edbatch.Verify(&key, message[:], &c.Signed.Signature) {
-			return rule.NewError("CRED-4", "bad_credential_signature", "the signature does not verify for member=%d", credential.Member)
+			return rule.NewError("CRED-4", rule.CodeBadCredentialSignature, "the signature does not verify for member=%d", credential.Member)
 		}
 		c.verifiedKey = &key
 	}
 	if slices.Contains(head.Core.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
-		return rule.NewError("CRED-5", "credential_revoked", "member=%d has revoked serial=%d", credential.Member, credential.Serial)
+		return rule.NewError("CRED-5", rule.CodeCredentialRevoked, "member=%d has revoked serial=%d", credential.Member, credential.Serial)
 	}
 	return nil
 }
@@ -81,18 +81,18 @@ func (h *Hello) CheckSameNetwork(remote *Hello) error {
 			if name == "currency" {
 				format = "%s=%q, expected %q"
 			}
-			return rule.NewError("NET-SESSION-2", "wrong_network", format, name, other.Field(i).Interface(), own.Field(i).Interface())
+			return rule.NewError("NET-SESSION-2", rule.CodeWrongNetwork, format, name, other.Field(i).Interface(), own.Field(i).Interface())
 		}
 	}
 	if h.GenesisRoot != remote.GenesisRoot {
-		return rule.NewError("NET-SESSION-2", "wrong_network", "genesis_root=%s, expected %s", remote.GenesisRoot, h.GenesisRoot)
+		return rule.NewError("NET-SESSION-2", rule.CodeWrongNetwork, "genesis_root=%s, expected %s", remote.GenesisRoot, h.GenesisRoot)
 	}
 	return nil
 }
 
 // NewGoodbye returns the Goodbye for a failed CheckSameNetwork or credential check.
 func NewGoodbye(cause error) *Goodbye {
-	if code := rule.GetCode(cause); code != "wrong_network" {
+	if code := rule.GetCode(cause); code != rule.CodeWrongNetwork {
 		return &Goodbye{Reason: ReasonBadCredential, Message: []byte(code)}
 	}
 	return &Goodbye{Reason: ReasonWrongNetwork, Message: TruncateText(rule.GetError(cause).Detail)}

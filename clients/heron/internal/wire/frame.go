@@ -67,13 +67,14 @@ func ReadFrameHeader(reader io.Reader, getLimit func(kind byte) int) (kind byte,
 	}
 	length := int(binary.LittleEndian.Uint32(header[:]))
 	if length == 0 {
-		return 0, 0, rule.NewError("NET-SCORE-1", "malformed", "frame length=0, expected at least 1")
+		return 0, 0, rule.NewError("NET-SCORE-1", rule.CodeMalformed, "frame length=0, expected at least 1")
 	}
 	if err := ReadPayload(reader, header[4:]); err != nil {
 		return 0, 0, err
 	}
-	if kind = header[4]; length > getLimit(kind) {
-		return 0, 0, rule.NewError("NET-SCORE-1", "malformed", "frame of kind=%d has length=%d, expected at most %d", kind, length, getLimit(kind))
+	kind = header[4]
+	if length > getLimit(kind) {
+		return 0, 0, rule.NewError("NET-SCORE-1", rule.CodeMalformed, "frame of kind=%d has length=%d, expected at most %d", kind, length, getLimit(kind))
 	}
 	return kind, length - 1, nil
 }
@@ -121,5 +122,5 @@ func TruncateText(text string) []byte { return []byte(text[:min(len(text), MaxTe
 
 // NewWrongKindError reports a known kind of frame from the wrong role or at the wrong time (DIRECT-2).
 func NewWrongKindError(kind byte) error {
-	return rule.NewError("DIRECT-2", "malformed", "frame kind=%d is not allowed here", kind)
+	return rule.NewError("DIRECT-2", rule.CodeMalformed, "frame kind=%d is not allowed here", kind)
 }

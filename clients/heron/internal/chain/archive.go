@@ -1,0 +1,109 @@
+package chain
+
+import (
+	"fmt"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/proof"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// maxBlocksPerStep bounds the time for which history maintenance delays an import.
+	maxBlocksPerStep = 1024
+	maxLocatorRoots  = 62
+)
+
+// Archive keeps the finalized history and the snapshots: it backfills, prunes and serves them.
+type Archive struct {
+	*Reader
+	states      *StateCache
+	editHistory func(edit func(batch *store.Batch, next *View))
+	// mutex serializes the writers of snapshot files and of finalized segments.
+	mutex sync.Mutex
+}
+
+// BuildAnchor implements REQ-ANCHOR-1. It returns nil if there is none.
+func (a *Archive) BuildAnchor() *types.CheckpointAnchor {
+	view := a.GetView()
+	if view.Record == nil || view.IsPinPending {
+		return nil
+	}
+	if anchor := a.buildAnchorFor(view.Record); anchor != nil {
+		return anchor
+	}
+	if checkpoints := a.ListCheckpoints(view); len(checkpoints) > 1 {
+		return a.buildAnchorFor(a.Store.FindRecord(checkpoints[1].Header.Slot))
+	}
+	return nil
+}
+
+func (a *Archive) buildAnchorFor(record *types.FinalizedRecord) *types.CheckpointAnchor {
+	epochStart := a.Rules.Config.EpochStart(record.Proof.Data.Source.Slot)
+	anchor := &types.CheckpointAnchor{Record: *record}
+	entry := a.Store.GetEntry(record.Proof.Data.Source.Root)
+	for entry != nil && entry.Header.Slot > epochStart {
+		entry = a.Store.GetEntry(entry.Header.ParentRoot)
+		if entry != nil {
+			anchor.Headers = append(anchor.Headers, entry.Header)
+		}
+	}
+	if entry == nil || epochStart == 0 {
+		return nil
+	}
+	source := a.states.OpenState(entry)
+	if source == nil {
+		return nil
+	}
+	defer source.Close()
+	anchor.Manifest = *source.GetManifest()
+	return anchor
+}
+
+// NeedsBackfill reports whether the block before view.Earliest is missing and within the retention limit.
+func (a *Archive) NeedsBackfill(view *View) bool {
+	return view.Earliest.Header.Slot > a.getRetentionSlot(view)
+}
+
+// JoinStoredHistory extends Earliest over history that the store has from before a jump. It
+// reports whether it did.
+func (a *Archive) JoinStoredHistory() bool {
+	start := a.GetView().Earliest
+	earliest := start
+	for range maxBlocksPerStep {
+		parent := a.Store.GetEntry(earliest.Header.ParentRoot)
+		if parent == nil || !a.Store.IsCanonical(parent.Root, parent.Header.Slot) {
+			break
+		}
+		earliest = parent
+	}
+	if earliest == start {
+		return false
+	}
+	a.editHistory(func(_ *store.Batch, next *View) {
+		if next.Earliest.Root == start.Root && a.Store.GetEntry(earliest.Root) != nil {
+			next.Earliest = earliest
+		}
+	})
+	return true
+}
+
+// Backfill verifies and stores the parent of child, the earliest block (SYNC-BACKFILL-1).
+func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
+	if err := proof.VerifyAnchorBlock(a.Rules, block, child.Header.ParentRoot, a.GetView().FinalizedState); err != nil {
+		return fmt.Errorf("SYNC-BACKFILL-1: %w", err)
+	}
+	a.mutex.Lock() // Until the entry is written, MaintainStorage would take the bytes for an orphan's.
+	defer a.mutex.Unlock()
+	entry := a.Store.AppendBlock(block)
+	entry.ChildCount = 1
+	a.editHistory(func(batch *store.Batch, next *View) {
+		if next.Earliest.Root == child.Root {
+			batch.PutEntry(entry)
+			batch.PutCanonical(entry, block)
+			next.Earliest = entry
+		}
+	})
+	return nil
+}

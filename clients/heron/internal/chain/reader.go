@@ -1,0 +1,162 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// View is an immutable picture of the chain.
+type View struct {
+	Head           *store.Entry
+	HeadState      *state.State
+	Finalized      *store.Entry
+	FinalizedState *state.State
+	Boundary       uint64
+	// Record is nil at genesis, and after a jump until the source is imported.
+	Record *types.FinalizedRecord
+	// Waiting is the highest verified record whose source is not in the tree, or nil. Its source header may be missing.
+	Waiting *types.FinalizedRecord
+	// Checkpoint is the checkpoint of the finalized epoch (FC-FINAL-4).
+	Checkpoint *store.Entry
+	// Earliest is the first block from which the head's chain has no gap.
+	Earliest *store.Entry
+	// ReorgCount rises whenever the head moves to a block that does not descend from the old head.
+	ReorgCount uint64
+	// ForkSlot is the slot of the common ancestor in the latest reorg.
+	ForkSlot uint64
+	// IsPinPending is set until the pinned checkpoint is established (SYNC-PIN-1).
+	IsPinPending bool
+}
+
+func (v View) copyWithFinalityOf(other *View) *View {
+	v.Finalized, v.FinalizedState, v.Boundary = other.Finalized, other.FinalizedState, other.Boundary
+	v.Record, v.Checkpoint, v.IsPinPending = other.Record, other.Checkpoint, other.IsPinPending
+	return &v
+}
+
+// Reader answers queries from the published view and the store. Every part of the chain shares one.
+type Reader struct {
+	Options
+	Hooks Hooks
+
+	// index is held exclusively while the store's canonical chain differs from the view.
+	index sync.RWMutex
+	view  atomic.Pointer[View]
+}
+
+// GetView returns the current view.
+func (r *Reader) GetView() *View { return r.view.Load() }
+
+// Read calls read while the store's canonical chain is that of view. read must not change the
+// chain or call Read.
+func (r *Reader) Read(read func(view *View)) {
+	r.index.RLock()
+	defer r.index.RUnlock()
+	read(r.view.Load())
+}
+
+// GetClockSlot returns clock_slot.
+func (r *Reader) GetClockSlot() int64 { return r.Rules.Config.SlotAt(r.Clock.NowMs()) }
+
+// GetFinalizedEpoch implements FC-FINAL-4.
+func (r *Reader) GetFinalizedEpoch(view *View) uint64 { return r.Rules.Config.Epoch(view.Boundary) }
+
+// IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
+func (r *Reader) IsPinUnfinalized(view *View) bool {
+	return view.IsPinPending && r.Pin.Epoch > r.GetFinalizedEpoch(view)
+}
+
+// FindInTree returns the entry of a block of the tree, or nil.
+func (r *Reader) FindInTree(root types.Root) *store.Entry { return r.findInTree(r.GetView(), root) }
+
+func (r *Reader) findInTree(view *View, root types.Root) *store.Entry {
+	if entry := r.Store.GetEntry(root); entry != nil && (entry.Header.Slot > view.Finalized.Header.Slot || root == view.Finalized.Root) {
+		return entry
+	}
+	return nil
+}
+
+func (r *Reader) isDeepFork(root types.Root) bool {
+	_, fork := r.listSideBranch(r.Store.GetEntry(root))
+	return fork != nil && fork.Header.Height+staleBranchSlots < r.GetView().Head.Header.Height
+}
+
+// listSideBranch returns the roots from entry back to, and without, its latest canonical
+// ancestor, and that ancestor; nil if a jump has cut the branch off.
+func (r *Reader) listSideBranch(entry *store.Entry) (roots []types.Root, fork *store.Entry) {
+	for entry != nil && !r.Store.IsCanonical(entry.Root, entry.Header.Slot) {
+		roots = append(roots, entry.Root)
+		entry = r.Store.GetEntry(entry.Header.ParentRoot)
+	}
+	return roots, entry
+}
+
+// FindBlockAtOrBefore returns the head's latest ancestor at or before slot, or nil if the node
+// lacks that history. For an unfinalized slot, call it inside Read.
+func (r *Reader) FindBlockAtOrBefore(slot uint64) *store.Entry {
+	entry, next := r.Store.FindCanonical(slot)
+	if entry.Header.Slot == slot || next == nil || next.Header.ParentRoot == entry.Root {
+		return entry
+	}
+	return nil
+}
+
+// FindCheckpoint returns the checkpoint of a finalized epoch (FC-FINAL-4), or nil if the node lacks
+// that history. The head's chain may have blocks between the finalized block and the boundary.
+func (r *Reader) FindCheckpoint(view *View, epoch uint64) *store.Entry {
+	if slot := epoch * r.Rules.Config.SlotsPerEpoch; slot < view.Finalized.Header.Slot {
+		return r.FindBlockAtOrBefore(slot)
+	}
+	return view.Finalized
+}
+
+// ListChain returns up to count consecutive blocks of the head's chain after the canonical block
+// previous. It stops at a gap.
+func (r *Reader) ListChain(previous *store.Entry, count int) (entries []*store.Entry) {
+	r.Store.ScanCanonical(previous.Header.Slot+1, func(entry *store.Entry) bool {
+		if entry.Header.ParentRoot != previous.Root {
+			return false
+		}
+		previous, entries = entry, append(entries, entry)
+		return len(entries) < count
+	})
+	return entries
+}
+
+// BuildLocator lists the head, ancestors at growing distances, and the finalized block (SYNC-FETCH-2).
+// Distances are in slots, which the store indexes. The side branches that grew last come first, so
+// that an interrupted fetch resumes where it stopped.
+func (r *Reader) BuildLocator() (roots []types.Root) {
+	const maxSideTips = 4
+	r.Read(func(view *View) {
+		tips := slices.DeleteFunc(r.Store.ListTips(), func(tip *store.Entry) bool { return tip.Root == view.Head.Root })
+		slices.SortFunc(tips, func(a, b *store.Entry) int { return cmp.Compare(b.ImportOrder, a.ImportOrder) })
+		for _, tip := range tips[:min(len(tips), maxSideTips)] {
+			roots = append(roots, tip.Root)
+		}
+		entry := view.Head
+		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots) < maxLocatorRoots; distance *= 2 {
+			roots = append(roots, entry.Root)
+			entry, _ = r.Store.FindCanonical(min(entry.Header.Slot-1, view.Head.Header.Slot-min(distance, view.Head.Header.Slot)))
+		}
+		roots = append(roots, view.Finalized.Root)
+	})
+	return roots
+}
+
+// ListCheckpoints returns the two latest finalized epoch checkpoints that the node has, newest first.
+func (r *Reader) ListCheckpoints(view *View) []*store.Entry {
+	checkpoints := []*store.Entry{view.Checkpoint}
+	if epoch := r.GetFinalizedEpoch(view); epoch > 0 {
+		if previous := r.FindCheckpoint(view, epoch-1); previous != nil {
+			checkpoints = append(checkpoints, previous)
+		}
+	}
+	return checkpoints
+}

@@ -1,0 +1,138 @@
+package chain
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// RequiresDeepReplay reports whether a block cannot become the head and its import would replay
+// a branch that forked long ago. Gossip does not pay for that; sync fetches the block if it matters.
+func (s *StateCache) RequiresDeepReplay(header *types.BlockHeader) bool {
+	return !header.Outranks(&s.GetView().Head.Header) && s.findCachedState(header.ParentRoot) == nil && s.isDeepFork(header.ParentRoot)
+}
+
+// IsVoteDataInTree reports whether data is the vote data of a block of the tree. It never replays a block.
+func (s *StateCache) IsVoteDataInTree(data *types.VoteData) bool {
+	entry := s.FindInTree(data.BlockRoot)
+	if entry == nil || entry.Header.Slot == 0 || entry.Header.Slot != data.Slot || entry.Header.JustifiedSlot != data.Source.Slot || entry.Header.SetsRoot != data.SetsRoot {
+		return false
+	}
+	if postState := s.findCachedState(entry.Root); postState != nil {
+		return postState.Core.Justified == data.Source
+	}
+	boundary := s.Rules.Config.Boundary(data.Source.Slot)
+	for entry != nil && entry.Header.Slot > boundary {
+		if s.Store.IsCanonical(entry.Root, entry.Header.Slot) {
+			entry, _ = s.Store.FindCanonical(boundary)
+		} else {
+			entry = s.Store.GetEntry(entry.Header.ParentRoot)
+		}
+	}
+	return entry != nil && entry.Root == data.Source.Root
+}
+
+// replayError names a stored block that cannot be read or fails on replay.
+type replayError struct {
+	entry *store.Entry
+	cause error
+}
+
+func (e *replayError) Error() string {
+	return fmt.Sprintf("stored block %s at slot=%d: %v", e.entry.Root, e.entry.Header.Slot, e.cause)
+}
+
+func (e *replayError) Unwrap() error { return e.cause }
+
+// describeDamage turns an error of loadState into a fatal one.
+func (r *Reader) describeDamage(cause error) error {
+	if store.IsSystemError(cause) {
+		return fmt.Errorf("read the store in %s: %w", r.Store.Directory, cause)
+	}
+	return fmt.Errorf("the store in %s is damaged: %w; delete the directory to sync again", r.Store.Directory, cause)
+}
+
+// loadState returns a block's post-state and caches it.
+func (s *StateCache) loadState(entry *store.Entry) (*state.State, error) {
+	if cached := s.findCachedState(entry.Root); cached != nil {
+		return cached, nil
+	}
+	postState, err := s.replayState(entry)
+	if err == nil {
+		s.add(entry.Root, postState)
+	}
+	return postState, err
+}
+
+// replayState replays the blocks after the latest ancestor whose state is cached or has a
+// snapshot. It holds one block at a time.
+func (s *StateCache) replayState(target *store.Entry) (*state.State, error) {
+	snapshots := s.Store.ListSnapshots()
+	var roots []types.Root
+	current := s.findCachedState(target.Root)
+	for entry := target; current == nil; {
+		if slices.Contains(snapshots, entry.GetSnapshotID()) {
+			var err error
+			current, err = s.loadSnapshot(entry)
+			if err != nil {
+				return nil, err
+			} else if current != nil {
+				break
+			}
+		}
+		roots = append(roots, entry.Root)
+		current = s.findCachedState(entry.Header.ParentRoot)
+		if current == nil {
+			entry = s.Store.GetEntry(entry.Header.ParentRoot)
+			if entry == nil || len(snapshots) == 0 || entry.Header.Slot < snapshots[len(snapshots)-1].Slot {
+				return nil, fmt.Errorf("no valid snapshot precedes block %s at slot=%d", target.Root, target.Header.Slot)
+			}
+		}
+	}
+	for _, root := range slices.Backward(roots) {
+		entry := s.Store.GetEntry(root)
+		if entry == nil {
+			return nil, fmt.Errorf("block %s was deleted during its replay", root)
+		}
+		block, err := s.Store.ReadBlock(entry)
+		if err == nil {
+			current, err = s.Rules.Apply(entry.Header.ParentRoot, current, block, transition.Options{IsReplay: true})
+		}
+		if err != nil {
+			return nil, &replayError{entry, err}
+		}
+	}
+	return current, nil
+}
+
+// loadSnapshot deletes a damaged snapshot and returns no state and no error for it.
+func (s *StateCache) loadSnapshot(entry *store.Entry) (*state.State, error) {
+	var similar *state.State
+	if view := s.GetView(); view != nil {
+		similar = view.FinalizedState
+	}
+	loaded, err := s.Store.LoadState(entry, similar)
+	if store.IsSystemError(err) {
+		return nil, err
+	} else if err != nil {
+		s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", err)
+		s.Store.DeleteSnapshot(entry.GetSnapshotID())
+	}
+	return loaded, nil
+}
+
+// OpenState returns a block's post-state for serving, if it is in memory or has a snapshot;
+// otherwise nil. It never replays a block. The caller closes the result.
+func (s *StateCache) OpenState(entry *store.Entry) state.Source {
+	if cached := s.findCachedState(entry.Root); cached != nil {
+		return cached.GetChunks()
+	}
+	if snapshot, err := s.Store.OpenSnapshot(entry); err == nil {
+		return snapshot
+	}
+	return nil
+}

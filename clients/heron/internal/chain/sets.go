@@ -1,0 +1,101 @@
+package chain
+
+import (
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/proof"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// SetRegistry holds the handoffs, and with them the validator sets under which records verify.
+type SetRegistry struct {
+	*Reader
+	mutex   sync.Mutex
+	history *proof.SetHistory
+}
+
+func newSetRegistry(reader *Reader, states *StateCache) *SetRegistry {
+	s := &SetRegistry{Reader: reader, history: proof.NewSetHistory(reader.Rules, reader.Store.GetNetwork().GenesisSet)}
+	s.history.FindCommittee = states.FindCommittee
+	s.extendSetHistory()
+	return s
+}
+
+// extendSetHistory appends the stored handoffs that continue the history.
+func (s *SetRegistry) extendSetHistory() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	history := s.history
+	for handoff := s.Store.GetHandoff(history.GetHandoffCount()); handoff != nil; handoff = s.Store.GetHandoff(history.GetHandoffCount()) {
+		history.AppendVerified(handoff)
+	}
+}
+
+// GetHandoffCount returns the number of consecutive handoffs from set 0.
+func (s *SetRegistry) GetHandoffCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.GetHandoffCount()
+}
+
+// ListHandoffs returns consecutive handoffs from firstSetNumber, as many as fit a frame.
+func (s *SetRegistry) ListHandoffs(firstSetNumber uint64) *types.Handoffs {
+	handoffs, size := new(types.Handoffs), 8
+	for handoff := s.Store.GetHandoff(firstSetNumber); handoff != nil; handoff = s.Store.GetHandoff(handoff.SetNumber + 1) {
+		size += 4 + ssz.GetSize(handoff)
+		if size > wire.ProofFrameLimit {
+			break
+		}
+		handoffs.Records = append(handoffs.Records, *handoff)
+	}
+	return handoffs
+}
+
+// AddHandoffs verifies and stores handoffs that start at firstSetNumber <= GetHandoffCount().
+func (s *SetRegistry) AddHandoffs(firstSetNumber uint64, handoffs *types.Handoffs) error {
+	for i := range handoffs.Records {
+		s.mutex.Lock()
+		err := s.history.VerifyHandoff(firstSetNumber+uint64(i), &handoffs.Records[i])
+		s.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		s.saveHandoff(&handoffs.Records[i])
+	}
+	return nil
+}
+
+// saveHandoff durably stores a verified record if it is a new handoff (PROOF-HANDOFF-2).
+func (s *SetRegistry) saveHandoff(record *types.FinalizedRecord) {
+	isNew := s.putHandoff(record)
+	if isNew {
+		s.Store.Sync()
+	}
+}
+
+// VerifyRecord implements PROOF-1 to PROOF-7.
+func (s *SetRegistry) VerifyRecord(record *types.FinalizedRecord) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.VerifyRecord(record)
+}
+
+// putHandoff is saveHandoff without the fsync. It reports whether it wrote anything.
+func (s *SetRegistry) putHandoff(record *types.FinalizedRecord) bool {
+	if record.Delta.IsEmpty() || s.Store.GetHandoff(record.SetNumber) != nil {
+		return false
+	}
+	complete := *record
+	if source := s.Store.GetEntry(record.Proof.Data.Source.Root); source != nil {
+		complete.SourceHeader = source.Header
+	}
+	if !proof.IsHandoff(&complete) {
+		return false
+	}
+	s.Store.Write(func(batch *store.Batch) { batch.PutHandoff(&complete) })
+	s.extendSetHistory()
+	return true
+}

@@ -1,0 +1,100 @@
+package store
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func appendNonce(s *Store, nonce uint64) {
+	s.HeldLog.Append([]LoggedTransfer{{SignedTransfer: types.SignedTransfer{Transfer: types.Transfer{Sender: 1, Nonce: nonce}}}})
+}
+
+func releaseBelow(s *Store, finalizedNonce uint64) {
+	s.HeldLog.Release(func(_, nonce uint64) bool { return nonce < finalizedNonce }, new(sync.Mutex))
+}
+
+func listIndexedNonces(s *Store) (nonces []uint64) {
+	cursor := s.NewHeldCursor()
+	defer cursor.Close()
+	for held := cursor.Seek(types.TransferID{}); held != nil; held = cursor.Next() {
+		nonces = append(nonces, held.Transfer.Nonce)
+	}
+	return nonces
+}
+
+func TestPromptlyFinalizedTransfersAreNeverIndexed(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openInMemory(t, fileSystem)
+	for nonce := range uint64(20) {
+		appendNonce(s, nonce)
+		releaseBelow(s, nonce)
+	}
+	appendNonce(s, 20)
+	s.HeldLog.Sync()
+	appendNonce(s, 21)
+	if nonces, files := listIndexedNonces(s), s.listNumberedFiles(heldDirectory); len(nonces) != 0 || len(files) != 2 {
+		t.Fatalf("indexed nonces=%v and segments=%v, expected none and two", nonces, files)
+	}
+	recovered := openInMemory(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	if nonces := listIndexedNonces(recovered); !slices.Equal(nonces, []uint64{19, 20}) {
+		t.Fatalf("nonces=%v after a power loss, expected the acknowledged 19 and 20", nonces)
+	}
+}
+
+func TestStallBoundsTheLogAndLosesNothing(t *testing.T) {
+	const transferCount = 30
+	fileSystem := vfs.NewCrashableMem()
+	s := openInMemory(t, fileSystem)
+	for nonce := range uint64(transferCount) {
+		appendNonce(s, nonce)
+		releaseBelow(s, 0)
+	}
+	recovered := openInMemory(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+	if nonces := listIndexedNonces(recovered); len(nonces) != transferCount || len(s.HeldLog.segments) != maxHeldSegments {
+		t.Fatalf("nonces=%v with %d segments, expected %d with %d", nonces, len(s.HeldLog.segments), transferCount, maxHeldSegments)
+	}
+}
+
+// FuzzHeldLogDamage changes or truncates one of two fsynced segments, which must never open (NODE-STORE-3).
+func FuzzHeldLogDamage(f *testing.F) {
+	for _, offset := range []uint16{0, 3, 5, 100, recordHeaderBytes + loggedTransferBytes} {
+		for _, isSealed := range []bool{false, true} {
+			f.Add(isSealed, offset, byte(0))
+			f.Add(isSealed, offset, byte(0x80))
+		}
+	}
+	f.Fuzz(func(t *testing.T, isSealed bool, offset uint16, mask byte) {
+		fileSystem := vfs.NewCrashableMem()
+		s := openInMemory(t, fileSystem)
+		appendNonce(s, 0)
+		releaseBelow(s, 0)
+		appendNonce(s, 1)
+		appendNonce(s, 2)
+		s.HeldLog.Sync()
+		segment := s.HeldLog.segments[1]
+		if isSealed {
+			segment = s.HeldLog.segments[0]
+		}
+		path := s.HeldLog.getSegmentPath(segment.number)
+		data, err := s.readFile(path, 1<<20)
+		check(t, err)
+		index := int(offset) % len(data)
+		data[index] ^= mask
+		if mask == 0 {
+			data = data[:index]
+		}
+		s.writeBytes(path, true, data)
+		afterKill := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+		_, err = Open(Options{FS: afterKill, Directory: s.Directory, Fatal: s.Fatal})
+		if err == nil || !strings.Contains(err.Error(), "NODE-STORE-3") {
+			t.Fatalf("error=%v, expected NODE-STORE-3", err)
+		}
+	})
+}
