@@ -20,7 +20,7 @@ func TestParseTransfers(t *testing.T) {
 	replace := func(old, replacement string) string {
 		return "[" + strings.Replace(validItem, old, replacement, 1) + "]"
 	}
-	for body, expected := range map[string]string{
+	for body, expected := range map[string]rule.Code{
 		replace("", ""): "", replace(`"3"`, `"18446744073709551616"`): "amount_overflow", replace(`"3"`, `3`): "malformed_transfer",
 		replace(`"4"`, `"18446744073709551616"`): "malformed_transfer", replace(`"3"`, `"-3"`): "malformed_transfer",
 		replace("sender", "Sender"): "malformed_transfer", replace("AB", "A"): "malformed_transfer", "[null]": "malformed_transfer",

@@ -29,7 +29,7 @@ func init() { blst.SetMaxProcs(1) }
 // PublicKey is a valid key. A nil *PublicKey stands for an invalid one, under which nothing verifies.
 type PublicKey = blst.P1Affine
 
-// Signature is a point of the subgroup. A nil *Signature stands for an invalid encoding.
+// Signature is a point of the curve, whose subgroup Verify checks. A nil *Signature stands for an invalid encoding.
 type Signature = blst.P2Affine
 
 // InfinitySignature returns the signature of an aggregate without signers (SET-4).
@@ -45,41 +45,18 @@ func ParsePublicKey(encoding *[48]byte) *PublicKey {
 	return key
 }
 
-// ParseSignature returns nil unless encoding is a subgroup point.
+// ParseSignature returns nil unless encoding is a compressed point of the curve.
 func ParseSignature(encoding *[96]byte) *Signature {
 	local := *encoding
-	signature := new(Signature).Uncompress(local[:])
-	if signature == nil || !signature.SigValidate(false) {
-		return nil
-	}
-	return signature
+	return new(Signature).Uncompress(local[:])
 }
 
-// SumKeys returns nil if keys is empty, holds an invalid key or sums to infinity.
+// SumKeys returns nil if keys is empty, holds an invalid key or sums to infinity (CRYPTO-BLS-1).
 func SumKeys(keys []*PublicKey) *PublicKey {
-	points := make(blst.P1Affines, len(keys))
-	for i, key := range keys {
-		if key == nil {
-			return nil
-		}
-		points[i] = *key
-	}
-	if len(points) == 0 {
-		return nil
-	}
-	if sum := points.Add().ToAffine(); *sum != (PublicKey{}) {
+	if sum := AddKeys(keys); sum != nil && *sum != (PublicKey{}) {
 		return sum
 	}
 	return nil
-}
-
-// SumSignatures returns the encoding of the aggregate of valid signatures.
-func SumSignatures(signatures []*Signature) [96]byte {
-	var sum blst.P2
-	for _, signature := range signatures {
-		sum.AddAssign(signature)
-	}
-	return [96]byte(sum.Compress())
 }
 
 // Message is a message hashed to the curve, which takes a fifth of a verification.
@@ -94,54 +71,13 @@ var negatedGenerator = *new(blst.P1).SubAssign(blst.P1Generator()).ToAffine()
 
 // Verify checks one signature.
 func (m Message) Verify(key *PublicKey, signature *Signature) bool {
-	if key == nil || signature == nil || *key == (PublicKey{}) || *signature == (Signature{}) {
+	if key == nil || signature == nil || *key == (PublicKey{}) || *signature == (Signature{}) || !signature.InG2() {
 		return false
 	}
 	product := blst.Fp12MillerLoopN([]Signature{*m.point, *signature}, []PublicKey{*key, negatedGenerator})
 	product.FinalExp()
 	one := blst.Fp12One()
 	return product.Equals(&one)
-}
-
-// VerifyEach reports for each i whether signatures[i] verifies under keys[i]. It takes one
-// pairing check if all do, and bisects otherwise.
-func (m Message) VerifyEach(keys []*PublicKey, signatures []*Signature) []bool {
-	results := make([]bool, len(keys))
-	var indices []int
-	for i := range keys {
-		if keys[i] != nil && signatures[i] != nil {
-			indices = append(indices, i)
-		}
-	}
-	var verifyRange func(indices []int)
-	verifyRange = func(indices []int) {
-		if m.verifyBatch(keys, signatures, indices) {
-			for _, index := range indices {
-				results[index] = true
-			}
-		} else if len(indices) > 1 {
-			verifyRange(indices[:len(indices)/2])
-			verifyRange(indices[len(indices)/2:])
-		}
-	}
-	if len(indices) > 0 {
-		verifyRange(indices)
-	}
-	return results
-}
-
-func (m Message) verifyBatch(keys []*PublicKey, signatures []*Signature, indices []int) bool {
-	if len(indices) == 1 {
-		return m.Verify(keys[indices[0]], signatures[indices[0]])
-	}
-	coefficients := make([]byte, coefficientBytes*len(indices))
-	_, _ = rand.Read(coefficients) // Read never fails.
-	keyPoints, signaturePoints := make(blst.P1Affines, len(indices)), make(blst.P2Affines, len(indices))
-	for i, index := range indices {
-		keyPoints[i], signaturePoints[i] = *keys[index], *signatures[index]
-	}
-	return m.Verify(keyPoints.Mult(coefficients, 8*coefficientBytes).ToAffine(),
-		signaturePoints.Mult(coefficients, 8*coefficientBytes).ToAffine())
 }
 
 // VerifyPossessions checks in batches that each of at least one valid key has its proof of
@@ -169,9 +105,43 @@ func verifyPossessionShard(keys []*PublicKey, proofs []*Signature) bool {
 	for i, key := range keys {
 		messages[i] = key.Compress()
 	}
-	return new(Signature).MultipleAggregateVerify(proofs, false, keys, false, messages, []byte(PossessionTag), func(coefficient *blst.Scalar) {
+	return new(Signature).MultipleAggregateVerify(proofs, true, keys, false, messages, []byte(PossessionTag), func(coefficient *blst.Scalar) {
 		var random [32]byte
 		_, _ = rand.Read(random[:]) // Read never fails.
 		coefficient.FromBEndian(random[:])
 	}, 8*coefficientBytes)
+}
+
+// ParsePoint returns nil unless encoding is an uncompressed point of the curve (CRYPTO-BLS-3).
+func ParsePoint(encoding *[192]byte) *Signature {
+	const compressionFlag, signFlag = 0x80, 0x20
+	local := *encoding
+	if local[0]&(compressionFlag|signFlag) != 0 {
+		return nil
+	}
+	return new(Signature).Deserialize(local[:])
+}
+
+// AddKeys returns the sum of keys, which may be infinity, or nil if one of them is invalid.
+func AddKeys(keys []*PublicKey) *PublicKey {
+	if len(keys) == 0 {
+		return new(PublicKey)
+	}
+	points := make(blst.P1Affines, len(keys))
+	for i, key := range keys {
+		if key == nil {
+			return nil
+		}
+		points[i] = *key
+	}
+	return points.Add().ToAffine()
+}
+
+// AddSignatures returns the sum of points of the curve; infinity for none.
+func AddSignatures(signatures []*Signature) *Signature {
+	var sum blst.P2
+	for _, signature := range signatures {
+		sum.AddAssign(signature)
+	}
+	return sum.ToAffine()
 }

@@ -71,9 +71,9 @@ func TestPublicVectors(t *testing.T) {
 			signatures = append(signatures, ParseSignature((*[96]byte)(signature)))
 		}
 		if expected == nil {
-			return SumSignatures(signatures) == InfinitySignature() // SET-4
+			return [96]byte(AddSignatures(signatures).Compress()) == InfinitySignature() // SET-4
 		}
-		return SumSignatures(signatures) == [96]byte(expected)
+		return [96]byte(AddSignatures(signatures).Compress()) == [96]byte(expected)
 	})
 }
 
@@ -84,16 +84,6 @@ func signMany(count int, message []byte) (keys []*PublicKey, signatures []*Signa
 		signatures = append(signatures, new(Signature).Sign(secret, message, []byte(SignatureTag)))
 	}
 	return keys, signatures
-}
-
-func TestVerifyEachFindsSwappedAndInvalidSignatures(t *testing.T) {
-	keys, signatures := signMany(7, []byte("vote"))
-	signatures[1], signatures[2] = signatures[2], signatures[1]
-	keys[4], signatures[6] = nil, new(Signature)
-	expected := []bool{true, false, false, true, false, true, false}
-	if actual := HashMessage([]byte("vote"), SignatureTag).VerifyEach(keys, signatures); !slices.Equal(actual, expected) {
-		t.Fatalf("results=%v, expected %v", actual, expected)
-	}
 }
 
 func TestVerifyPossessionsRejectsSwappedProofs(t *testing.T) {
@@ -115,4 +105,32 @@ func TestKeysThatSumToInfinityAreRejected(t *testing.T) {
 	if sum := SumKeys([]*PublicKey{&negatedGenerator, blst.P1Generator().ToAffine()}); sum != nil {
 		t.Fatalf("sum=%x, expected nil", sum.Compress())
 	}
+}
+
+// SET-4
+func TestAggregateWhoseKeysCancelVerifiesOnlyAtInfinity(t *testing.T) {
+	keySum, verifier := AddKeys([]*PublicKey{&negatedGenerator, blst.P1Generator().ToAffine()}), NewVerifier()
+	if !verifier.VerifySum([32]byte{}, keySum, ParsePoint(&[192]byte{0x40})) {
+		t.Error("the signature at infinity was refused")
+	}
+	if verifier.VerifySum([32]byte{}, keySum, blst.P2Generator().ToAffine()) || verifier.VerifySum([32]byte{}, AddKeys([]*PublicKey{nil}), new(Signature)) {
+		t.Error("another signature, or an invalid key, was accepted")
+	}
+}
+
+// CRYPTO-BLS-3
+func FuzzParsePointAcceptsOnlyCanonicalEncodings(f *testing.F) {
+	generator := blst.P2Generator().ToAffine()
+	withSignFlag := generator.Serialize()
+	withSignFlag[0] |= 0x20
+	for _, seed := range [][]byte{nil, {0x40}, {0x40, 1}, {0x60}, {0xc0}, generator.Serialize(), generator.Compress(), withSignFlag} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var encoding [192]byte
+		copy(encoding[:], data)
+		if point := ParsePoint(&encoding); point != nil && [192]byte(point.Serialize()) != encoding {
+			t.Fatalf("encoding=%x parses as %x", encoding, point.Serialize())
+		}
+	})
 }

@@ -12,13 +12,6 @@ const (
 	maxValidClaims    = 1024
 )
 
-// Check is one signature to verify over a signing root.
-type Check struct {
-	Message   [32]byte
-	Key       *PublicKey
-	Signature *Signature
-}
-
 // Claim identifies a verification by everything that determines its result.
 type Claim [32]byte
 
@@ -58,23 +51,18 @@ func (v *Verifier) hashMessage(signingRoot [32]byte) Message {
 	return message
 }
 
-// VerifyChecks returns the result of each check. Checks of one message share a pairing check.
-func (v *Verifier) VerifyChecks(checks []Check) []bool {
-	indicesByMessage := map[[32]byte][]int{}
-	for index, check := range checks {
-		indicesByMessage[check.Message] = append(indicesByMessage[check.Message], index)
+// Verify checks one signature over a signing root.
+func (v *Verifier) Verify(signingRoot [32]byte, key *PublicKey, signature *Signature) bool {
+	return v.hashMessage(signingRoot).Verify(key, signature)
+}
+
+// VerifySum checks an aggregate under the result of AddKeys. Keys that cancel verify exactly the
+// signature at infinity, so that a sum of valid aggregates is valid (SET-4).
+func (v *Verifier) VerifySum(signingRoot [32]byte, keySum *PublicKey, signature *Signature) bool {
+	if keySum != nil && *keySum == (PublicKey{}) {
+		return signature != nil && *signature == (Signature{})
 	}
-	results := make([]bool, len(checks))
-	for signingRoot, indices := range indicesByMessage {
-		keys, signatures := make([]*PublicKey, len(indices)), make([]*Signature, len(indices))
-		for i, index := range indices {
-			keys[i], signatures[i] = checks[index].Key, checks[index].Signature
-		}
-		for i, isValid := range v.hashMessage(signingRoot).VerifyEach(keys, signatures) {
-			results[indices[i]] = isValid
-		}
-	}
-	return results
+	return v.Verify(signingRoot, keySum, signature)
 }
 
 // VerifyOnce returns true for a claim that is known to be valid, and otherwise calls verify.

@@ -37,7 +37,7 @@ func (s *CertificatePool) getUsage() bounded.Usage {
 }
 
 func (p *CertificatePool) holdCertificate(certificate *types.Certificate, committee *state.Committee) {
-	offered := heldCertificate{certificate, committee.IsQuorum(certificate.Commit.Bits), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
+	offered := heldCertificate{certificate, committee.IsProof(&certificate.Commit), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if held, isHeld := p.held.Get(certificate.Data); !isHeld {

@@ -38,7 +38,7 @@ type Hooks struct {
 	// OnChange follows each import (with imported set) and each other change of the view.
 	OnChange func(previous, current *View, imported *Import)
 	// OnProof follows each verified finality proof.
-	OnProof func(sourceSlot uint64)
+	OnProof func(data *types.VoteData)
 	// OnFailure follows each failed block.
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
@@ -82,6 +82,7 @@ func Initialize(database *store.Store, config *types.Config, genesisState *state
 	database.Write(func(batch *store.Batch) {
 		batch.PutNetwork(&store.Network{Config: *config, GenesisHeader: genesisBlock.Header, GenesisSet: genesisState.Core.Sets.Active})
 		batch.PutEntry(entry)
+		batch.PutParameters(entry.Root, genesisState)
 		batch.PutTip(entry.Root)
 		batch.PutCanonical(entry, genesisBlock)
 		batch.PutFinality(&store.Finality{Root: entry.Root, EarliestRoot: entry.Root})
@@ -99,7 +100,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	c.Failures = newFailureTracker(c.Reader, c.States)
 	c.Proposals = &Proposals{Reader: c.Reader, states: c.States, certificates: c.Certificates}
 	c.Archive = &Archive{Reader: c.Reader, states: c.States, editHistory: c.editHistory}
-	c.tree = &tree{Reader: c.Reader, states: c.States, sets: c.Sets, tips: options.Store.ListTips()}
+	c.tree = &tree{Reader: c.Reader, states: c.States, sets: c.Sets, certificates: c.Certificates, tips: options.Store.ListTips()}
 	if genesisState != nil {
 		c.States.add(c.Rules.GenesisRoot, genesisState)
 	}
@@ -138,11 +139,12 @@ func (c *Chain) change(imported *Import, edit func()) {
 	edit()
 	c.tree.adoptWaitingProofs()
 	c.tree.chooseHead(imported)
+	c.tree.updateHighestCertificate()
 	c.tree.checkPin()
 	current := new(c.tree.next)
 	// Finality is reported only once it is durable (FC-FINAL-3). During that fsync, readers get the
 	// new head with the old finalized block, from which it also descends.
-	hasNewFinality := current.Finalized != previous.Finalized || current.Boundary != previous.Boundary
+	hasNewFinality := current.Finalized != previous.Finalized || current.Horizon != previous.Horizon
 	if hasNewFinality {
 		c.view.Store(current.copyWithFinalityOf(previous))
 	} else {

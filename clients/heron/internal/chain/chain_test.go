@@ -150,8 +150,8 @@ func TestUnfinalizedBlockBelowTheBoundaryIsNoCheckpoint(t *testing.T) {
 		checkHead(t, opened, blocks[6])
 		view := opened.GetView()
 		for _, checkpoint := range append(opened.ListCheckpoints(view), opened.FindCheckpoint(view, 1)) {
-			if view.Boundary != 16 || checkpoint.Root != blocks[5].Root {
-				t.Fatalf("boundary=%d with a checkpoint at slot=%d, expected 16 and 6", view.Boundary, checkpoint.Header.Slot)
+			if view.Horizon != 16 || checkpoint.Root != blocks[5].Root {
+				t.Fatalf("boundary=%d with a checkpoint at slot=%d, expected 16 and 6", view.Horizon, checkpoint.Header.Slot)
 			}
 		}
 	}

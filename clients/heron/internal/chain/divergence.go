@@ -12,7 +12,7 @@ import (
 
 const (
 	maxFailedBlocks = 64
-	maxFollowers    = 1024
+	maxDescendants    = 1024
 )
 
 // failedBlock's bytes are in a segment file, but it has no stored entry.
@@ -27,20 +27,20 @@ type FailureTracker struct {
 	states    *StateCache
 	mutex     sync.Mutex
 	failed    *bounded.Map[types.Root, *failedBlock]
-	followers *bounded.Map[types.Root, *failedBlock]
+	descendants *bounded.Map[types.Root, *failedBlock]
 	// divergedAt is the failed block that made the node diverged, or nil.
 	divergedAt *failedBlock
 }
 
 func newFailureTracker(reader *Reader, states *StateCache) *FailureTracker {
 	newMap := bounded.NewMap[types.Root, *failedBlock]
-	return &FailureTracker{Reader: reader, states: states, failed: newMap(maxFailedBlocks), followers: newMap(maxFollowers)}
+	return &FailureTracker{Reader: reader, states: states, failed: newMap(maxFailedBlocks), descendants: newMap(maxDescendants)}
 }
 
 func (f *FailureTracker) getUsage() bounded.Usage {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return f.followers.GetUsage("failed_blocks", 768)
+	return f.descendants.GetUsage("failed_blocks", 768)
 }
 
 func (f *FailureTracker) find(root types.Root) *failedBlock {
@@ -52,7 +52,7 @@ func (f *FailureTracker) find(root types.Root) *failedBlock {
 	if failure, isFailed := f.failed.Get(root); isFailed {
 		return failure
 	}
-	failure, _ := f.followers.Get(root)
+	failure, _ := f.descendants.Get(root)
 	return failure
 }
 
@@ -68,14 +68,14 @@ func (f *FailureTracker) getDivergence() *failedBlock {
 	return f.divergedAt
 }
 
-// IsFailedOrFollower reports whether a block failed or descends from one that did.
-func (f *FailureTracker) IsFailedOrFollower(root types.Root) bool { return f.find(root) != nil }
+// IsFailedOrDescendant reports whether a block failed or descends from one that did.
+func (f *FailureTracker) IsFailedOrDescendant(root types.Root) bool { return f.find(root) != nil }
 
 // IsDiverged implements FC-DIVERGE-2.
 func (f *FailureTracker) IsDiverged() bool { return f.getDivergence() != nil }
 
 func (c *Chain) recordFailure(block *types.Block, cause error) {
-	if c.Failures.IsFailedOrFollower(block.Root) {
+	if c.Failures.IsFailedOrDescendant(block.Root) {
 		return
 	}
 	c.Logger.Warn("a correctly signed block failed", "root", block.Root, "slot", block.Header.Slot, "proposer", block.Header.Proposer, "error", cause)
@@ -86,13 +86,13 @@ func (c *Chain) recordFailure(block *types.Block, cause error) {
 	c.testHeldForDivergence()
 }
 
-// RecordFollower tests whether a block with an unknown parent descends from a failed one (FC-DIVERGE-1).
-func (c *Chain) RecordFollower(block *types.Block) {
+// RecordFailedDescendant tests whether a block with an unknown parent descends from a failed one (FC-DIVERGE-1).
+func (c *Chain) RecordFailedDescendant(block *types.Block) {
 	failure := c.Failures.find(block.Header.ParentRoot)
 	if failure == nil || !c.Rules.VerifyBlockSignature(c.GetView().HeadState, block) {
 		return
 	}
-	c.Failures.put(c.Failures.followers, block.Root, failure)
+	c.Failures.put(c.Failures.descendants, block.Root, failure)
 	c.testHeldForDivergence()
 	for i := range block.Body.Certificates {
 		certificate := &block.Body.Certificates[i]
@@ -178,7 +178,7 @@ func (c *Chain) RetryFailedBlock() {
 
 // forgetFailure forgets all failures once a failed block has been imported.
 func (f *FailureTracker) forgetFailure(importedRoot types.Root) {
-	if f.IsFailedOrFollower(importedRoot) {
+	if f.IsFailedOrDescendant(importedRoot) {
 		f.clearFailures()
 	}
 }
@@ -194,7 +194,7 @@ func (f *FailureTracker) clearFailures() {
 	wasDiverged := f.divergedAt != nil
 	f.divergedAt = nil
 	f.failed.Clear()
-	f.followers.Clear()
+	f.descendants.Clear()
 	f.mutex.Unlock()
 	if wasDiverged && f.Hooks.OnDivergence != nil {
 		f.Hooks.OnDivergence()

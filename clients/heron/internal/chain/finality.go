@@ -4,15 +4,19 @@ import (
 	"fmt"
 	"math"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// AddRecord verifies a peer's record and passes it to FC-FINAL-2.
+// AddRecord verifies a peer's record and passes it to FC-FINAL-2. The code future_slot is no fault of the peer (FC-FINAL-5).
 func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 	if err := c.Sets.VerifyRecord(record); err != nil {
 		return err
+	}
+	if slot := record.Proof.Data.Source.Slot; c.Rules.Config.IsFuture(slot, c.Clock.NowMs()) {
+		return rule.NewError("FC-FINAL-5", rule.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, c.GetClockSlot())
 	}
 	c.Failures.testForDivergence(&record.Proof.Data)
 	c.observeProof(record)
@@ -20,10 +24,17 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 	return nil
 }
 
-// AddCertificate holds a certificate that was combined from verified votes (AGG-4).
+// AddCertificate takes a verified quorum of block votes or of finalize votes. It never waits for a
+// transition, but for the fsync of a new finalized block.
 func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.Committee) {
-	c.Certificates.holdCertificate(certificate, committee)
-	if record := c.observeCertificate(certificate, committee); record != nil {
+	if !certificate.Data.IsFinalize() {
+		c.Certificates.holdCertificate(certificate, committee)
+	}
+	record := c.observeCertificate(certificate, committee)
+	if c.canBecomeHighest(c.GetView(), &certificate.Data) {
+		c.lockAndChange(func() { c.tree.raiseHighestCertificate(certificate) })
+	}
+	if record != nil {
 		c.addProof(record)
 	}
 }
@@ -31,7 +42,7 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.
 // observeCertificate tests a verified certificate for divergence, and returns its finality proof, if any.
 func (c *Chain) observeCertificate(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {
 	c.Failures.testForDivergence(&certificate.Data)
-	if !committee.IsQuorum(certificate.Commit.Bits) {
+	if !committee.IsProof(&certificate.Commit) {
 		return nil
 	}
 	record := &types.FinalizedRecord{
@@ -45,16 +56,12 @@ func (c *Chain) observeCertificate(certificate *types.Certificate, committee *st
 func (c *Chain) observeProof(record *types.FinalizedRecord) {
 	c.Sets.saveHandoff(record)
 	if c.Hooks.OnProof != nil {
-		c.Hooks.OnProof(record.Proof.Data.Source.Slot)
+		c.Hooks.OnProof(&record.Proof.Data)
 	}
 }
 
-func (r *Reader) getBoundary(record *types.FinalizedRecord) uint64 {
-	return r.Rules.Config.Boundary(record.Proof.Data.Source.Slot)
-}
-
 func (c *Chain) addProof(record *types.FinalizedRecord) {
-	if c.getBoundary(record) > c.GetView().Boundary {
+	if c.GetHorizon(record) > c.GetView().Horizon {
 		c.lockAndChange(func() { c.tree.handleProof(record) })
 	}
 }
@@ -62,7 +69,7 @@ func (c *Chain) addProof(record *types.FinalizedRecord) {
 // handleProof adopts a verified record, or keeps the highest one that has to wait for its block (FC-FINAL-2).
 func (t *tree) handleProof(record *types.FinalizedRecord) {
 	isResolved := t.resolveProof(record)
-	if !isResolved && (t.waiting == nil || t.getBoundary(record) > t.getBoundary(t.waiting)) {
+	if !isResolved && (t.waiting == nil || t.GetHorizon(record) > t.GetHorizon(t.waiting)) {
 		t.waiting = record
 	}
 }
@@ -74,14 +81,14 @@ func (t *tree) adoptWaitingProofs() {
 		}
 	}
 	t.next.Waiting = t.waiting
-	if t.jumpRecord != nil && (t.waiting == nil || t.getBoundary(t.jumpRecord) >= t.getBoundary(t.waiting)) {
+	if t.jumpRecord != nil && (t.waiting == nil || t.GetHorizon(t.jumpRecord) >= t.GetHorizon(t.waiting)) {
 		t.next.Waiting = t.jumpRecord
 	}
 }
 
 // resolveProof adopts a proof if it can. It returns false if the proof has to wait.
 func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
-	if t.getBoundary(record) <= t.next.Boundary {
+	if t.GetHorizon(record) <= t.next.Horizon {
 		return true
 	}
 	source := t.findInTree(&t.next, record.Proof.Data.Source.Root)
@@ -100,10 +107,10 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 	adopted.SourceHeader = source.Header
 	t.sets.putHandoff(&adopted)
 	next := &t.next
-	next.Finalized, next.FinalizedState, next.Boundary, next.Record = source, sourceState, t.getBoundary(record), &adopted
+	next.Finalized, next.FinalizedState, next.Horizon, next.Record = source, sourceState, t.GetHorizon(record), &adopted
 	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
 	t.Store.Write(func(batch *store.Batch) {
-		batch.PutRecord(&adopted, next.Boundary)
+		batch.PutRecord(&adopted, next.Horizon)
 		t.putFinality(batch)
 	})
 	t.pruneConflictingBranches()
@@ -131,13 +138,14 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 		c.Store.Write(func(batch *store.Batch) {
 			c.tree.truncateCanonical(batch, next.Finalized.Header.Slot)
 			next.Head, next.Finalized, next.Checkpoint, next.Earliest, next.FinalizedState = entry, entry, entry, entry, anchorState
-			next.Boundary, next.Record = c.Rules.Config.EpochStart(c.getBoundary(record)), nil
+			next.Horizon, next.Record = c.Rules.Config.EpochStart(c.GetHorizon(record)), nil
 			if record.Proof.Data.Source.Root == block.Root {
-				next.Boundary, next.Record = c.getBoundary(record), record
-				batch.PutRecord(record, next.Boundary)
+				next.Horizon, next.Record = c.GetHorizon(record), record
+				batch.PutRecord(record, next.Horizon)
 			}
 			batch.PutJumpRecord(record)
 			batch.PutEntry(entry)
+			batch.PutParameters(entry.Root, anchorState)
 			batch.PutTip(entry.Root)
 			batch.PutCanonical(entry, block)
 			c.tree.putFinality(batch)
@@ -156,7 +164,7 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 }
 
 func (t *tree) putFinality(batch *store.Batch) {
-	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Boundary: t.next.Boundary, EarliestRoot: t.next.Earliest.Root})
+	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Horizon: t.next.Horizon, EarliestRoot: t.next.Earliest.Root})
 }
 
 // checkPin implements SYNC-PIN-1.
@@ -178,16 +186,19 @@ func (t *tree) checkPin() {
 // loadFinality fills t.next from the store, except for the head's state.
 func (t *tree) loadFinality() (err error) {
 	finality, next := t.Store.GetFinality(), &t.next
-	next.Finalized, next.Earliest, next.Boundary = t.Store.GetEntry(finality.Root), t.Store.GetEntry(finality.EarliestRoot), finality.Boundary
+	next.Finalized, next.Earliest, next.Horizon = t.Store.GetEntry(finality.Root), t.Store.GetEntry(finality.EarliestRoot), finality.Horizon
 	if next.Finalized == nil || next.Earliest == nil {
 		return t.describeDamage(fmt.Errorf("finalized block %s is missing", finality.Root))
 	}
-	next.Record = t.Store.GetRecord(next.Finalized.Header.Slot, next.Boundary)
+	next.Record = t.Store.GetRecord(next.Finalized.Header.Slot, next.Horizon)
 	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
 	next.Head, _ = t.Store.FindCanonical(math.MaxUint64)
 	next.IsPinPending = t.Pin != nil && (t.Store.GetPin() == nil || *t.Store.GetPin() != *t.Pin)
-	if record := t.Store.GetJumpRecord(); record != nil && t.getBoundary(record) > next.Boundary {
+	if record := t.Store.GetJumpRecord(); record != nil && t.GetHorizon(record) > next.Horizon {
 		t.jumpRecord = record
+	}
+	if certificate := t.Store.GetHighestCertificate(); certificate != nil {
+		next.Highest = &HighestCertificate{certificate, certificate.Data.Slot}
 	}
 	next.FinalizedState, err = t.states.loadState(next.Finalized)
 	if err != nil {

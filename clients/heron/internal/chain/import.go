@@ -27,13 +27,13 @@ func (c *Chain) checkImport(block *types.Block) (*store.Entry, error) {
 	}
 	parent := c.FindInTree(block.Header.ParentRoot)
 	if parent == nil {
-		c.RecordFollower(block)
+		c.RecordFailedDescendant(block)
 		return nil, newUnknownParentError(block)
 	}
 	// The parent's state may take a long replay, so the header comes first. The transition repeats
 	// these checks from their caches.
-	if committee := c.States.FindCommittee(parent.Header.SetsRoot); committee != nil {
-		return parent, c.Rules.CheckHeader(parent.Header.Slot, committee, block, transition.Options{})
+	if schedule := c.States.FindSchedule(parent); schedule != nil {
+		return parent, c.Rules.CheckHeader(schedule, block, transition.Options{})
 	}
 	return parent, nil
 }
@@ -92,10 +92,13 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 		c.Certificates.holdCertificate(&certificate, parentState.Committee)
 	}
 	c.change(imported, func() {
-		c.tree.addToTree(parent, entry)
+		c.tree.addToTree(parent, entry, postState)
 		c.tree.adoptWaitingProofs()
 		for _, record := range records {
 			c.tree.handleProof(record)
+		}
+		for _, certificate := range block.Body.Certificates {
+			c.tree.raiseHighestCertificate(&certificate)
 		}
 	})
 	c.Failures.forgetFailure(block.Root)
@@ -105,7 +108,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 // runTransition reuses the post-state of a block that this node has built or confirmed.
 func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*state.State, error) {
 	if postState := c.States.takePrepared(block.Root); postState != nil {
-		if err := c.Rules.CheckHeader(parentState.Core.Slot, parentState.Committee, block, transition.Options{}); err != nil {
+		if err := c.Rules.CheckHeader(parentState.GetSchedule(), block, transition.Options{}); err != nil {
 			return nil, err
 		}
 		return postState, nil

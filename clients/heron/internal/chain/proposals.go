@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -18,18 +19,10 @@ type Proposals struct {
 	confirming sync.Mutex
 }
 
-// ChooseParent implements FC-BUILD-1. It returns nil if there is no proposal.
+// ChooseParent returns the build parent and its state, or nil if there is no proposal.
 func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
-	parent := p.GetView().Head
-	for _, certificate := range p.certificates.List() {
-		if certificate.Data.Slot == slot-1 {
-			if certified := p.FindInTree(certificate.Data.BlockRoot); certified != nil {
-				parent = certified
-				break
-			}
-		}
-	}
-	if parent.Header.Slot >= slot {
+	parent := p.FindParent(slot)
+	if parent.Header.Slot >= slot || p.Store.GetParameters(parent.Root).GetVersion(slot) > types.HighestVersion {
 		return nil, nil
 	}
 	parentState, err := p.states.loadState(parent)
@@ -42,7 +35,7 @@ func (p *Proposals) ChooseParent(slot uint64) (*store.Entry, *state.State) {
 
 // Build returns an unsigned block, whose import will not run the transition again.
 func (p *Proposals) Build(parent *store.Entry, parentState *state.State, slot uint64, proposal *transition.Proposal) *types.Block {
-	proposal.Certificates = p.certificates.List()
+
 	block, postState := p.Rules.Build(parent.Root, parentState, slot, proposal)
 	p.states.addPrepared(block.Root, postState)
 	return block
@@ -70,4 +63,36 @@ func (p *Proposals) Confirm(block *types.Block) error {
 		p.states.addPrepared(block.Root, postState)
 	}
 	return err
+}
+
+// FindParent returns the build parent for slot (FC-BUILD-1). It loads no state.
+func (p *Proposals) FindParent(slot uint64) *store.Entry {
+	view := p.GetView()
+	for _, certificate := range p.certificates.List() {
+		if certificate.Data.Slot == slot-1 {
+			if certified := p.findInTree(view, certificate.Data.BlockRoot); certified != nil {
+				return certified
+			}
+		}
+	}
+	loose := view.GetLooseCertificate()
+	if loose != nil && slot >= loose.DueSlot && p.Rules.CheckCertificateData(view.Head.Root, view.HeadState, slot, &loose.Data) != nil {
+		return cmp.Or(p.findInTree(view, loose.Data.BlockRoot), view.Head)
+	}
+	return view.Head
+}
+
+// ChooseCertificate returns the certificate for a block at slot on parent, or nil (FC-BUILD-2).
+func (p *Proposals) ChooseCertificate(parent *store.Entry, parentState *state.State, slot uint64) (chosen *types.Certificate) {
+	certificates := p.certificates.List()
+	if highest := p.GetView().Highest; highest != nil {
+		certificates = append(certificates, highest.Certificate)
+	}
+	for _, certificate := range certificates {
+		isHigher := chosen == nil || certificate.Data.Slot > chosen.Data.Slot
+		if isHigher && p.Rules.CheckCertificateData(parent.Root, parentState, slot, &certificate.Data) == nil {
+			chosen = certificate
+		}
+	}
+	return chosen
 }

@@ -17,11 +17,13 @@ type View struct {
 	HeadState      *state.State
 	Finalized      *store.Entry
 	FinalizedState *state.State
-	Boundary       uint64
+	Horizon        uint64
 	// Record is nil at genesis, and after a jump until the source is imported.
 	Record *types.FinalizedRecord
 	// Waiting is the highest verified record whose source is not in the tree, or nil. Its source header may be missing.
 	Waiting *types.FinalizedRecord
+	// Highest is the highest certificate, or nil (FC-CERT-2). It is durable after the next Store.Sync.
+	Highest *HighestCertificate
 	// Checkpoint is the checkpoint of the finalized epoch (FC-FINAL-4).
 	Checkpoint *store.Entry
 	// Earliest is the first block from which the head's chain has no gap.
@@ -35,7 +37,7 @@ type View struct {
 }
 
 func (v View) copyWithFinalityOf(other *View) *View {
-	v.Finalized, v.FinalizedState, v.Boundary = other.Finalized, other.FinalizedState, other.Boundary
+	v.Finalized, v.FinalizedState, v.Horizon = other.Finalized, other.FinalizedState, other.Horizon
 	v.Record, v.Checkpoint, v.IsPinPending = other.Record, other.Checkpoint, other.IsPinPending
 	return &v
 }
@@ -65,7 +67,7 @@ func (r *Reader) Read(read func(view *View)) {
 func (r *Reader) GetClockSlot() int64 { return r.Rules.Config.SlotAt(r.Clock.NowMs()) }
 
 // GetFinalizedEpoch implements FC-FINAL-4.
-func (r *Reader) GetFinalizedEpoch(view *View) uint64 { return r.Rules.Config.Epoch(view.Boundary) }
+func (r *Reader) GetFinalizedEpoch(view *View) uint64 { return r.Rules.Config.Epoch(view.Horizon) }
 
 // IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
 func (r *Reader) IsPinUnfinalized(view *View) bool {
@@ -159,4 +161,14 @@ func (r *Reader) ListCheckpoints(view *View) []*store.Entry {
 		}
 	}
 	return checkpoints
+}
+
+// GetHorizon returns the slot by which records are ordered (PROOF-KIND-1).
+func (r *Reader) GetHorizon(record *types.FinalizedRecord) uint64 {
+	return r.Rules.Config.GetHorizon(&record.Proof.Data)
+}
+
+// GetBlockLimit returns the head state's block limit.
+func (r *Reader) GetBlockLimit() int {
+	return r.GetView().HeadState.GetParameters().GetBlockLimit(&r.Rules.Config)
 }

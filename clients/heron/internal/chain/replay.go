@@ -16,26 +16,6 @@ func (s *StateCache) RequiresDeepReplay(header *types.BlockHeader) bool {
 	return !header.Outranks(&s.GetView().Head.Header) && s.findCachedState(header.ParentRoot) == nil && s.isDeepFork(header.ParentRoot)
 }
 
-// IsVoteDataInTree reports whether data is the vote data of a block of the tree. It never replays a block.
-func (s *StateCache) IsVoteDataInTree(data *types.VoteData) bool {
-	entry := s.FindInTree(data.BlockRoot)
-	if entry == nil || entry.Header.Slot == 0 || entry.Header.Slot != data.Slot || entry.Header.JustifiedSlot != data.Source.Slot || entry.Header.SetsRoot != data.SetsRoot {
-		return false
-	}
-	if postState := s.findCachedState(entry.Root); postState != nil {
-		return postState.Core.Justified == data.Source
-	}
-	boundary := s.Rules.Config.Boundary(data.Source.Slot)
-	for entry != nil && entry.Header.Slot > boundary {
-		if s.Store.IsCanonical(entry.Root, entry.Header.Slot) {
-			entry, _ = s.Store.FindCanonical(boundary)
-		} else {
-			entry = s.Store.GetEntry(entry.Header.ParentRoot)
-		}
-	}
-	return entry != nil && entry.Root == data.Source.Root
-}
-
 // replayError names a stored block that cannot be read or fails on replay.
 type replayError struct {
 	entry *store.Entry

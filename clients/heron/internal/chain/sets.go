@@ -1,9 +1,11 @@
 package chain
 
 import (
+	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/proof"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -54,15 +56,28 @@ func (s *SetRegistry) ListHandoffs(firstSetNumber uint64) *types.Handoffs {
 	return handoffs
 }
 
-// AddHandoffs verifies and stores handoffs that start at firstSetNumber <= GetHandoffCount().
+// AddHandoffs verifies and stores handoffs that start at firstSetNumber <= GetHandoffCount(). Retired
+// sets can sign anything, so handoffs below the finalized state's set count only if they lead to
+// it (PROOF-HANDOFF-2). If they end before it, the error is wire.ErrUnavailable.
 func (s *SetRegistry) AddHandoffs(firstSetNumber uint64, handoffs *types.Handoffs) error {
+	history, known := s.cloneHistory(), &s.GetView().FinalizedState.Core.Sets
+	hasGap := history.GetHandoffCount() < known.SetNumber
 	for i := range handoffs.Records {
-		s.mutex.Lock()
-		err := s.history.VerifyHandoff(firstSetNumber+uint64(i), &handoffs.Records[i])
-		s.mutex.Unlock()
-		if err != nil {
+		record := &handoffs.Records[i]
+		if err := history.VerifyHandoff(firstSetNumber+uint64(i), record); err != nil {
 			return err
 		}
+		if record.SetNumber == history.GetHandoffCount() {
+			history.AppendVerified(record)
+		}
+	}
+	if history.GetHandoffCount() < known.SetNumber {
+		return wire.ErrUnavailable
+	}
+	if hasGap && !slices.Equal(history.GetActiveSet(known.SetNumber), known.Active) {
+		return rule.NewError("PROOF-HANDOFF-2", rule.CodeRetiredSet, "the handoffs do not lead to the finalized set with set_number=%d", known.SetNumber)
+	}
+	for i := range handoffs.Records {
 		s.saveHandoff(&handoffs.Records[i])
 	}
 	return nil
@@ -76,11 +91,12 @@ func (s *SetRegistry) saveHandoff(record *types.FinalizedRecord) {
 	}
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-7.
+// VerifyRecord implements PROOF-1 to PROOF-8.
 func (s *SetRegistry) VerifyRecord(record *types.FinalizedRecord) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.history.VerifyRecord(record)
+	if err := s.cloneHistory().VerifyRecord(record); err != nil {
+		return err
+	}
+	return proof.CheckNotRetired(s.GetView().FinalizedState, s.GetHorizon(record), record.SetNumber, record.Proof.Data.SetsRoot)
 }
 
 // putHandoff is saveHandoff without the fsync. It reports whether it wrote anything.
@@ -98,4 +114,10 @@ func (s *SetRegistry) putHandoff(record *types.FinalizedRecord) bool {
 	s.Store.Write(func(batch *store.Batch) { batch.PutHandoff(&complete) })
 	s.extendSetHistory()
 	return true
+}
+
+func (s *SetRegistry) cloneHistory() *proof.SetHistory {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.history.Clone()
 }

@@ -177,3 +177,15 @@ func (s *StateCache) findCachedState(root types.Root) *state.State {
 	}
 	return s.get(root)
 }
+
+// FindSchedule returns the schedule of a block of the tree, or nil if its sets are not known. It never replays a block.
+func (s *StateCache) FindSchedule(entry *store.Entry) *state.Schedule {
+	if cached := s.findCachedState(entry.Root); cached != nil {
+		return cached.GetSchedule()
+	}
+	parameters, committee := s.Store.GetParameters(entry.Root), s.FindCommittee(entry.Header.SetsRoot)
+	if committee == nil || s.Store.GetEntry(entry.Root) == nil { // A concurrent deletion also takes the parameters.
+		return nil
+	}
+	return &state.Schedule{Parameters: parameters, Committee: committee, Slot: entry.Header.Slot, JustifiedSlot: entry.Header.JustifiedSlot}
+}

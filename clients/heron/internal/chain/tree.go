@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -12,8 +13,9 @@ import (
 // store.Write leaves a consistent tree, so a crash between two of them needs no repair.
 type tree struct {
 	*Reader
-	states *StateCache
-	sets   *SetRegistry
+	states       *StateCache
+	sets         *SetRegistry
+	certificates *CertificatePool
 	// next is the view that the running change is building.
 	next View
 	tips []*store.Entry
@@ -34,7 +36,7 @@ func (t *tree) removeFromTips(root types.Root) {
 	t.tips = slices.DeleteFunc(t.tips, func(tip *store.Entry) bool { return tip.Root == root })
 }
 
-func (t *tree) addToTree(parent, entry *store.Entry) {
+func (t *tree) addToTree(parent, entry *store.Entry, postState *state.State) {
 	for _, tip := range t.tips {
 		entry.ImportOrder = max(entry.ImportOrder, tip.ImportOrder+1)
 	}
@@ -42,6 +44,7 @@ func (t *tree) addToTree(parent, entry *store.Entry) {
 	t.Store.Write(func(batch *store.Batch) {
 		batch.PutEntry(parent)
 		batch.PutEntry(entry)
+		batch.PutParameters(entry.Root, postState)
 		batch.DeleteTip(parent.Root)
 		batch.PutTip(entry.Root)
 	})
@@ -73,6 +76,9 @@ func (t *tree) chooseHead(imported *Import) {
 	}
 	for len(t.tips) > minTipsForPruning {
 		worst := t.tips[len(t.tips)-1]
+		if t.isOnlyTipOfHighestCertificate(worst) {
+			worst = t.tips[len(t.tips)-2]
+		}
 		if len(t.tips) <= maxTips && worst.Header.Slot+staleBranchSlots >= t.next.Head.Header.Slot {
 			break
 		}

@@ -107,10 +107,10 @@ func (c *Core) BuildStatus() *wire.Status {
 	view := c.Chain.GetView()
 	status := &wire.Status{
 		ClockMs: uint64(max(c.Chain.Clock.NowMs(), 0)), Head: view.Head.Header,
-		FinalizedBoundary: view.Boundary, EarliestSlot: view.Earliest.Header.Slot, IsReady: c.IsReady(),
+		FinalizedHorizon: view.Horizon, EarliestSlot: view.Earliest.Header.Slot, IsReady: c.IsReady(),
 	}
 	if view.IsPinPending {
-		status.FinalizedBoundary = 0
+		status.FinalizedHorizon = 0
 	}
 	return status
 }
@@ -125,7 +125,7 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 			c.Parts.AddManifest(message.Manifest)
 		}
 		c.finishAccepted(topic, &message, nil)
-	case code == rule.CodeUnknownParent && topic == gossip.TopicBlock && !c.Chain.Failures.IsFailedOrFollower(message.Block.Header.ParentRoot):
+	case code == rule.CodeUnknownParent && topic == gossip.TopicBlock && !c.Chain.Failures.IsFailedOrDescendant(message.Block.Header.ParentRoot):
 		c.holdBlock(peer, message.Block)
 	case code == rule.CodeWrongProposer && topic == gossip.TopicRoute:
 		c.addRouteIfDiverged(data)
@@ -199,7 +199,7 @@ func (c *Core) submitManifest(block *types.Block) error {
 
 // ImportAccepted imports a block that gossip validation accepted, or that was assembled or held.
 func (c *Core) ImportAccepted(block *types.Block) {
-	if c.Chain.Failures.IsFailedOrFollower(block.Root) || c.Chain.States.RequiresDeepReplay(&block.Header) {
+	if c.Chain.Failures.IsFailedOrDescendant(block.Root) || c.Chain.States.RequiresDeepReplay(&block.Header) {
 		return
 	}
 	if err := c.Chain.Import(block); err != nil {
@@ -237,7 +237,7 @@ func (c *Core) GetUsage() []bounded.Usage {
 // that parent, whose import is therefore about to finish.
 func (c *Core) IsParentImportPending(block *types.Block) bool {
 	view, parentRoot := c.Chain.GetView(), block.Header.ParentRoot
-	return c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) && !c.Chain.Failures.IsFailedOrFollower(parentRoot) && c.isAuthentic(block)
+	return c.Gossip.Blocks.IsAcceptedAfter(parentRoot, view.Finalized.Header.Slot) && !c.Chain.Failures.IsFailedOrDescendant(parentRoot) && c.isAuthentic(block)
 }
 
 // GetReportedFinality returns the finalized block's slot and the finalized epoch, or zeros while

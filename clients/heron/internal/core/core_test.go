@@ -177,7 +177,7 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	n := newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[7].Root, Epoch: 1}}, nil, server)
 	n.runSlots(1)
 	n.check(t, syncer.Syncing, blocks[20])
-	if n.BuildStatus().FinalizedBoundary != 0 {
+	if n.BuildStatus().FinalizedHorizon != 0 {
 		t.Fatal("the status reports finality before the pin is established")
 	}
 	n.backfill()

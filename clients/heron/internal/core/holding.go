@@ -71,7 +71,7 @@ func (c *Core) takeImportable() *types.Block {
 	defer h.mutex.Unlock()
 	h.blocks = slices.DeleteFunc(h.blocks, func(held heldBlock) bool { return now > held.expiresAt })
 	for index, held := range h.blocks {
-		if c.Chain.FindInTree(held.Header.ParentRoot) != nil || c.Chain.Failures.IsFailedOrFollower(held.Header.ParentRoot) {
+		if c.Chain.FindInTree(held.Header.ParentRoot) != nil || c.Chain.Failures.IsFailedOrDescendant(held.Header.ParentRoot) {
 			h.blocks = slices.Delete(h.blocks, index, index+1)
 			return held.Block
 		}

@@ -314,7 +314,7 @@ func (n *simulatedNode) Observe() simulation.Observation {
 	n.topics = n.ListTopics(n.Peers[n.Index].Member, n.topics)
 	return simulation.Observation{
 		State: simulation.SyncState(syncState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
-		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedBoundary: view.Boundary, Topics: n.topics,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon, Topics: n.topics,
 	}
 }
 

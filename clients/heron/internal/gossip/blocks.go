@@ -94,7 +94,7 @@ func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidenc
 func (f *BlockFilter) checkHeader(block *types.Block) error {
 	parent := f.chain.FindInTree(block.Header.ParentRoot)
 	if parent == nil {
-		f.chain.RecordFollower(block)
+		f.chain.RecordFailedDescendant(block)
 		return rule.NewError("GOSSIP-BLOCK-4", rule.CodeUnknownParent, "parent_root=%s is not in the tree", block.Header.ParentRoot)
 	}
 	committee := f.chain.States.FindCommittee(parent.Header.SetsRoot)

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -104,7 +105,7 @@ func (p *Pool) deleteQueue(q *queue) {
 
 // isStale implements HOLD-4.
 func (p *Pool) isStale(held *store.Held, key *types.EdKey) bool {
-	return (held.VerifiedKey != *key || *key == unknownKey) && !p.chain.Rules.VerifyTransfer(key, held.Hash, &held.Signature)
+	return (held.VerifiedKey != *key || edbatch.IsSmallOrderKey(key)) && !p.chain.Rules.VerifyTransfer(key, held.Hash, &held.Signature)
 }
 
 // extendQueue appends the longest chain on disk that continues the queue, as far as it fits.

@@ -4,6 +4,7 @@ package proof
 import (
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
@@ -34,6 +35,33 @@ func (h *SetHistory) AppendVerified(handoff *types.FinalizedRecord) {
 	h.deltas = append(h.deltas, handoff.Delta)
 }
 
+// Clone returns a history to which handoffs can be appended tentatively.
+func (h *SetHistory) Clone() *SetHistory {
+	clone := *h
+	clone.deltas = slices.Clip(h.deltas)
+	return &clone
+}
+
+// GetActiveSet returns active[setNumber] for setNumber <= GetHandoffCount().
+func (h *SetHistory) GetActiveSet(setNumber uint64) []types.SetEntry {
+	active := h.genesis
+	for i := range setNumber {
+		active, _ = applyDelta(active, &h.deltas[i]) // These deltas were verified.
+	}
+	return active
+}
+
+// CheckNotRetired refuses sets that were replaced before finalized, for anything newer than it:
+// their keys may have leaked since (PROOF-8).
+func CheckNotRetired(finalized *state.State, horizon, setNumber uint64, setsRoot types.Root) error {
+	known := &finalized.Core.Sets
+	if horizon > finalized.Core.Slot && (setNumber < known.SetNumber || setNumber == known.SetNumber && len(known.Pending) > 0 && setsRoot != finalized.Committee.Root) {
+		return rule.NewError("PROOF-8", rule.CodeRetiredSet, "horizon=%d has set_number=%d and sets_root=%s, expected no earlier sets than number %d with root %s, which are final at slot=%d",
+			horizon, setNumber, setsRoot, known.SetNumber, finalized.Committee.Root, finalized.Core.Slot)
+	}
+	return nil
+}
+
 // applyDelta implements PROOF-2 and returns the pending set.
 func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntry, error) {
 	if delta.IsEmpty() {
@@ -57,10 +85,7 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	if record.SetNumber > h.GetHandoffCount() {
 		return rule.NewError("PROOF-1", rule.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetHandoffCount())
 	}
-	active := h.genesis
-	for i := range record.SetNumber {
-		active, _ = applyDelta(active, &h.deltas[i]) // These deltas were verified.
-	}
+	active := h.GetActiveSet(record.SetNumber)
 	pending, err := applyDelta(active, &record.Delta)
 	if err != nil {
 		return err
@@ -82,7 +107,7 @@ func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 		return rule.NewError("PROOF-5", rule.CodeWrongCertificateBits, "bit count=%d, expected %d", commit.Bits.Len(), len(committee.Entries))
 	case !committee.IsQuorum(commit.Bits):
 		return rule.NewError("PROOF-6", rule.CodeNoQuorum, "%d of %d groups signed, expected two thirds of the stake", commit.Bits.Count(), len(committee.Entries))
-	case !h.rules.VerifyAggregate(committee, data, true, commit):
+	case commit.Signature == bls.InfinitySignature() || !h.rules.VerifyAggregate(committee, data, true, commit):
 		return rule.NewError("PROOF-7", rule.CodeBadCertificateSignature, "the aggregate for slot=%d does not verify", data.Slot)
 	}
 	return nil

@@ -5,6 +5,7 @@ type Code string
 
 // The rejection codes of the specification.
 const (
+	CodeAllowanceExceeded       Code = "allowance_exceeded"
 	CodeAlreadyConvicted        Code = "already_convicted"
 	CodeAlreadyRevoked          Code = "already_revoked"
 	CodeAmountOverflow          Code = "amount_overflow"
@@ -33,6 +34,7 @@ const (
 	CodeInvalidConfig           Code = "invalid_config"
 	CodeInvalidDelta            Code = "invalid_delta"
 	CodeInvalidGroups           Code = "invalid_groups"
+	CodeInvalidLimit            Code = "invalid_limit"
 	CodeInvalidMembers          Code = "invalid_members"
 	CodeInvalidRequest          Code = "invalid_request"
 	CodeInvalidSetChange        Code = "invalid_set_change"
@@ -60,6 +62,7 @@ const (
 	CodePoolFull                Code = "pool_full"
 	CodeRateLimited             Code = "rate_limited"
 	CodeRegistryFull            Code = "registry_full"
+	CodeRetiredSet              Code = "retired_set"
 	CodeSetChangePending        Code = "set_change_pending"
 	CodeSupplyOverflow          Code = "supply_overflow"
 	CodeSyncing                 Code = "syncing"
@@ -79,6 +82,8 @@ const (
 	CodeUnknownSets             Code = "unknown_sets"
 	CodeUnknownTopic            Code = "unknown_topic"
 	CodeUnsupportedMediaType    Code = "unsupported_media_type"
+	CodeUnsupportedVersion      Code = "unsupported_version"
+	CodeWeakKey                 Code = "weak_key"
 	CodeWrongAnchorBlock        Code = "wrong_anchor_block"
 	CodeWrongAnchorHeaders      Code = "wrong_anchor_headers"
 	CodeWrongApprovals          Code = "wrong_approvals"
@@ -108,4 +113,6 @@ const (
 	CodeWrongStateRoot          Code = "wrong_state_root"
 	CodeWrongSubject            Code = "wrong_subject"
 	CodeWrongSubnet             Code = "wrong_subnet"
+	CodeWrongUpgradeEpoch       Code = "wrong_upgrade_epoch"
+	CodeWrongVersion            Code = "wrong_version"
 )

@@ -48,6 +48,7 @@ func DecodeThen[T any](data []byte, handle func(*T) error) error {
 }
 
 func (s *schema) getSize(value reflect.Value) int {
+	s = s.selectShape(value)
 	if s.size != 0 {
 		return s.size
 	}
@@ -66,6 +67,7 @@ func (s *schema) getSize(value reflect.Value) int {
 }
 
 func (s *schema) encode(output []byte, value reflect.Value) []byte {
+	s = s.selectShape(value)
 	if memory, isMemory := s.getMemory(value); isMemory {
 		return append(output, memory...)
 	}
@@ -94,6 +96,10 @@ func (s *schema) newMalformedError(format string, arguments ...any) error {
 }
 
 func (s *schema) decode(data []byte, value reflect.Value) error {
+	if s.base != nil {
+		value.Field(len(s.fields)).SetBool(s.isExtendedEncoding(data))
+		s = s.selectShape(value)
+	}
 	if s.size != 0 && len(data) != s.size {
 		return s.newMalformedError("size=%d, expected %d", len(data), s.size)
 	}

@@ -40,6 +40,7 @@ func (s *schema) computeRoot(value reflect.Value) Hash {
 }
 
 func (s *schema) putRoot(hasher *fastssz.Hasher, value reflect.Value) {
+	s = s.selectShape(value)
 	memory, isMemory := s.getMemory(value)
 	if s.isBasic() {
 		hasher.AppendBytes32(memory)

@@ -4,6 +4,9 @@
 // limit in the tag `limit:"N"`, or `limit:"N,M"` for a list of lists. A list with the tag
 // `alias:"true"` shares memory with the decoder's input. Types whose memory layout is their
 // encoding ("flat" types) are copied as bytes and hashed in batches.
+//
+// A container with two shapes (SSZ-4) ends with a bool that has the tag `extends:"Field"`. That bool
+// is not encoded: it says whether Field and the fields after it are present.
 package ssz
 
 import (
@@ -43,6 +46,8 @@ type schema struct {
 	name      string
 	isFlat    bool
 	isAliased bool
+	// base is the base shape of a container that has two, or nil.
+	base *schema
 }
 
 // schemas memoizes compile, a pure function of the type.
@@ -81,17 +86,23 @@ func compile(goType reflect.Type, name, limits string) *schema {
 			s.kind = kindBitlist
 		}
 	case reflect.Struct:
-		compileContainer(s, goType)
+		fieldCount := goType.NumField()
+		if first, hasShapes := goType.FieldByName(goType.Field(fieldCount - 1).Tag.Get("extends")); hasShapes {
+			fieldCount--
+			s.base = &schema{name: name}
+			compileContainer(s.base, goType, first.Index[0])
+		}
+		compileContainer(s, goType, fieldCount)
 	default:
 		panic(fmt.Sprintf("ssz: field %s has unsupported type %s", name, goType))
 	}
 	return s
 }
 
-func compileContainer(s *schema, goType reflect.Type) {
+func compileContainer(s *schema, goType reflect.Type, fieldCount int) {
 	s.kind, s.isFlat = kindContainer, true
 	isFixed := true
-	for i := range goType.NumField() {
+	for i := range fieldCount {
 		goField := goType.Field(i)
 		field := compile(goField.Type, goType.Name()+"."+goField.Name, goField.Tag.Get("limit"))
 		field.isAliased = goField.Tag.Get("alias") == "true"
@@ -166,4 +177,21 @@ func FromBytes[T any](data []byte) []T {
 		return nil
 	}
 	return unsafe.Slice((*T)(unsafe.Pointer(&data[0])), count)
+}
+
+// selectShape returns the schema of the shape that value has.
+func (s *schema) selectShape(value reflect.Value) *schema {
+	if s.base != nil && !value.Field(len(s.fields)).Bool() {
+		return s.base
+	}
+	return s
+}
+
+// isExtendedEncoding reports whether the first offset in data is that of the extended shape.
+func (s *schema) isExtendedEncoding(data []byte) bool {
+	position := 0
+	for index := 0; s.fields[index].size != 0; index++ {
+		position += s.fields[index].size
+	}
+	return len(data) >= position+offsetBytes && int(binary.LittleEndian.Uint32(data[position:])) == s.fixedPartSize
 }

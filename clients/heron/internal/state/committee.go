@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -27,6 +26,9 @@ type Committee struct {
 	weights      [][2]uint64
 	totalWeights [2]uint64
 	keys         []lazyKey
+	// memberIndices lists the committee indices of each member's entries.
+	memberIndices [types.MaxMembers][]int
+	memberStakes  [types.MaxMembers]uint64
 }
 
 type lazyKey struct {
@@ -50,9 +52,15 @@ func NewCommittee(sets types.Sets) *Committee {
 			}
 			committee.totalWeights[setIndex] += entry.Stake
 			if setIndex == 0 {
+				committee.memberStakes[entry.Member%types.MaxMembers] += entry.Stake
 				committee.cumulativeStakes = append(committee.cumulativeStakes, committee.totalWeights[0])
 			}
 		}
+	}
+	// The remainder only matters for the sets of an unverified record, whose members can be anything.
+	for index, entry := range committee.Entries {
+		indices := &committee.memberIndices[entry.Member%types.MaxMembers]
+		*indices = append(*indices, index)
 	}
 	return committee
 }
@@ -73,13 +81,13 @@ func (c *Committee) GetKey(index int) *bls.PublicKey {
 	return lazy.key
 }
 
-// SumKeys returns the sum of the keys that well-formed signers selects.
+// SumKeys returns the sum of the keys that well-formed signers selects, as bls.AddKeys does.
 func (c *Committee) SumKeys(signers ssz.Bitlist) *bls.PublicKey {
 	keys := make([]*bls.PublicKey, 0, signers.Count())
 	for index := range signers.Indices() {
 		keys = append(keys, c.GetKey(index))
 	}
-	return bls.SumKeys(keys)
+	return bls.AddKeys(keys)
 }
 
 // IsWellFormed implements SET-4.
@@ -98,9 +106,8 @@ func (c *Committee) IsQuorum(signers ssz.Bitlist) bool {
 	return IsTwoThirds(activeStake, c.totalWeights[0]) && IsTwoThirds(pendingStake, c.totalWeights[1])
 }
 
-// GetProposer implements SET-3.
-func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) uint64 {
-	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
+// drawGroup maps a seed to an active group, in proportion to stake.
+func (c *Committee) drawGroup(seed [32]byte) uint64 {
 	var draw uint64
 	for word := range slices.Chunk(seed[:], 8) {
 		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.totalWeights[0])
@@ -135,4 +142,28 @@ func RemoveEntries(set []types.SetEntry, removed []uint64) ([]types.SetEntry, bo
 		}
 	}
 	return remaining, len(removed) == 0
+}
+
+// ListMemberIndices returns the committee indices of a member's entries. The caller must not modify them.
+func (c *Committee) ListMemberIndices(member uint64) []int {
+	if member >= types.MaxMembers {
+		return nil
+	}
+	return c.memberIndices[member]
+}
+
+// GetMemberStake returns a member's stake in the active set.
+func (c *Committee) GetMemberStake(member uint64) uint64 {
+	if member >= types.MaxMembers {
+		return 0
+	}
+	return c.memberStakes[member]
+}
+
+// GetTotalStake returns the stake of the active set.
+func (c *Committee) GetTotalStake() uint64 { return c.totalWeights[0] }
+
+// IsProof reports whether a verified aggregate of commit votes is a finality proof (SET-6).
+func (c *Committee) IsProof(commit *types.Aggregate) bool {
+	return c.IsQuorum(commit.Bits) && commit.Signature != bls.InfinitySignature()
 }

@@ -2,7 +2,9 @@ package state
 
 import (
 	"math/bits"
+	"slices"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/pagedlist"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -90,6 +92,9 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := checkGenesisExtension(genesis); err != nil {
+		return nil, nil, err
+	}
 	s := &State{
 		Core:       types.StateCore{ConfigRoot: ssz.Root(&genesis.Config), TotalSupply: totalSupply},
 		Validators: pagedlist.New[types.Validator, types.ValidatorTail](types.ValidatorsDepth, nil),
@@ -105,6 +110,10 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	s.SetSets(types.Sets{Active: active})
 	for _, account := range genesis.Accounts {
 		s.Accounts.Append(types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member})
+	}
+	if genesis.IsExtended {
+		s.Extend(&genesis.Config)
+		s.Core.UpgradeVersion = genesis.ProtocolVersion
 	}
 	var block types.SignedBlock
 	block.Header.BodyRoot = block.Body.ComputeRoot(nil)
@@ -122,6 +131,9 @@ func (s *State) RegisterGroup(member uint64, publicKey types.BLSKey, validators 
 	}
 	groups, participation := s.EditGroups(), s.EditParticipation()
 	*groups, *participation = append(*groups, group), append(*participation, 0)
+	if s.Core.IsExtended {
+		s.Core.Missed = append(slices.Clip(s.Core.Missed), 0)
+	}
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: publicKey, Stake: group.Stake}
 }
 
@@ -130,4 +142,25 @@ func (s *State) FillHeader(header *types.BlockHeader) {
 	header.StateRoot = s.Commit()
 	header.Height, header.JustifiedSlot = s.Core.Height, s.Core.Justified.Slot
 	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, ssz.Root(&s.Core.RecentRoots)
+}
+
+// checkGenesisExtension implements GEN-VERSION-1 and GEN-WEAK-1. It does not decode account keys, which would slow every start.
+func checkGenesisExtension(genesis *types.Genesis) error {
+	if !genesis.IsExtended {
+		return nil
+	}
+	if version := types.Version(genesis.ProtocolVersion); version < 2 || version > types.HighestVersion {
+		return rule.NewError("GEN-VERSION-1", rule.CodeUnsupportedVersion, "protocol_version=%d, expected 2..%d", version, types.HighestVersion)
+	}
+	for index, member := range genesis.Members {
+		if edbatch.IsWeakKey(member.PublicKey) {
+			return rule.NewError("GEN-WEAK-1", rule.CodeWeakKey, "member %d has the weak public_key=%#x", index, member.PublicKey)
+		}
+	}
+	for index := range genesis.Accounts {
+		if key := &genesis.Accounts[index].PublicKey; edbatch.IsSmallOrderKey(key) {
+			return rule.NewError("GEN-WEAK-1", rule.CodeWeakKey, "account %d has the weak public_key=%#x", index, *key)
+		}
+	}
+	return nil
 }

@@ -11,7 +11,7 @@ import (
 
 // State is one version of the state. After Commit it is immutable and safe for concurrent
 // reads; to change it, Clone it. The slices of Core are shared between versions, so they are
-// changed only through the Edit methods and SetSets.
+// changed only through the Edit methods and SetSets, or replaced by a modified copy.
 type State struct {
 	Core       types.StateCore
 	Committee  *Committee
@@ -76,11 +76,16 @@ func (s *State) Commit() types.Root {
 		RecentRoots, Sets                           types.Root
 		PendingSlot, TotalSupply, GovernanceNonce   uint64
 		Members, Groups, Participation, Revocations types.Root
+		UpgradeVersion, UpgradeSlot, BlockLimit     uint64
+		Missed                                      []uint8  `limit:"32768"`
+		AccountAllowances                           []uint64 `limit:"256"`
+		IsExtended                                  bool     `extends:"UpgradeVersion"`
 	}{
 		s.Core.ConfigRoot, s.Core.Slot, s.Core.Height, s.Core.Justified, ssz.Root(&s.Core.RecentRoots), s.Committee.Root,
 		s.Core.PendingSlot, s.Core.TotalSupply, s.Core.GovernanceNonce,
 		getCachedRoot(&s.membersRoot, "Members"), getCachedRoot(&s.groupsRoot, "Groups"),
 		getCachedRoot(&s.participationRoot, "Participation"), getCachedRoot(&s.revocationsRoot, "Revocations"),
+		s.Core.UpgradeVersion, s.Core.UpgradeSlot, s.Core.BlockLimit, s.Core.Missed, s.Core.AccountAllowances, s.Core.IsExtended,
 	}
 	return combineRoots(ssz.Root(&summary), s.Validators.Commit(), s.Accounts.Commit())
 }
@@ -114,4 +119,12 @@ func (s *State) IsActiveMember(member uint64) bool {
 // GetVoteData implements STF-VOTE-1 for the block whose post-state is s.
 func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
 	return types.VoteData{Slot: s.Core.Slot, BlockRoot: blockRoot, Source: s.Core.Justified, SetsRoot: s.Committee.Root}
+}
+
+// Extend gives a state of the base shape the extended one (STF-EXTEND-1).
+func (s *State) Extend(config *types.Config) {
+	if !s.Core.IsExtended {
+		s.Core.IsExtended, s.Core.BlockLimit, s.Core.Missed = true, config.MaxTransfersPerBlock, make([]uint8, len(s.Core.Groups))
+		s.Core.AccountAllowances = slices.Repeat([]uint64{types.DefaultAccountAllowance}, len(s.Core.Members))
+	}
 }

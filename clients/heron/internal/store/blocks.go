@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -95,7 +97,10 @@ func (s *Store) GetEntry(root types.Root) *Entry {
 func (b *Batch) PutEntry(entry *Entry) { b.put(makeRootKey(prefixEntry, entry.Root), entry) }
 
 // DeleteEntry forgets a block. Its bytes stay until its segment is finalized.
-func (b *Batch) DeleteEntry(root types.Root) { b.delete(makeRootKey(prefixEntry, root)) }
+func (b *Batch) DeleteEntry(root types.Root) {
+	b.delete(makeRootKey(prefixEntry, root))
+	b.delete(makeRootKey(prefixParameters, root))
+}
 
 // PutTip records that a block has no child.
 func (b *Batch) PutTip(root types.Root) { b.put(makeRootKey(prefixTip, root), &root) }
@@ -154,4 +159,15 @@ func (s *Store) FindCanonical(slot uint64) (entry, next *Entry) {
 		next = decodeValue[Entry](s, s.getValue(iterator))
 	}
 	return entry, next
+}
+
+// PutParameters stores the parameters of a block's post-state.
+func (b *Batch) PutParameters(root types.Root, postState *state.State) {
+	b.put(makeRootKey(prefixParameters, root), new(postState.GetParameters()))
+}
+
+// GetParameters returns the parameters of a block of the tree. A store of format version 1 has
+// none, and the zero value is right for all its blocks.
+func (s *Store) GetParameters(root types.Root) state.Parameters {
+	return *cmp.Or(load[state.Parameters](s, makeRootKey(prefixParameters, root)), new(state.Parameters))
 }

@@ -15,7 +15,7 @@ type Network struct {
 // Finality names the finalized block and the start of the history without gaps.
 type Finality struct {
 	Root         types.Root
-	Boundary     uint64
+	Horizon      uint64
 	EarliestRoot types.Root
 }
 
@@ -81,13 +81,13 @@ func (s *Store) SaveAddressBook(records []wire.PeerRecord) {
 }
 
 // PutRecord stores an adopted record (NODE-STORE-5).
-func (b *Batch) PutRecord(record *types.FinalizedRecord, boundary uint64) {
-	b.put(makeKey(prefixRecord, record.SourceHeader.Slot, boundary), record)
+func (b *Batch) PutRecord(record *types.FinalizedRecord, horizon uint64) {
+	b.put(makeKey(prefixRecord, record.SourceHeader.Slot, horizon), record)
 }
 
-// GetRecord returns the record that was adopted for a source block and boundary, or nil.
-func (s *Store) GetRecord(sourceBlockSlot, boundary uint64) *types.FinalizedRecord {
-	return load[types.FinalizedRecord](s, makeKey(prefixRecord, sourceBlockSlot, boundary))
+// GetRecord returns the record that was adopted for a source block and horizon, or nil.
+func (s *Store) GetRecord(sourceBlockSlot, horizon uint64) *types.FinalizedRecord {
+	return load[types.FinalizedRecord](s, makeKey(prefixRecord, sourceBlockSlot, horizon))
 }
 
 // FindRecord returns the first adopted record whose source block's slot is at least slot, or nil.
@@ -119,4 +119,14 @@ func (s *Store) GetHandoff(setNumber uint64) *types.FinalizedRecord {
 // PutHandoff stores a verified handoff.
 func (b *Batch) PutHandoff(record *types.FinalizedRecord) {
 	b.put(makeKey(prefixHandoff, record.SetNumber), record)
+}
+
+// GetHighestCertificate returns the certificate that was last the highest (FC-CERT-2), or nil.
+func (s *Store) GetHighestCertificate() *types.Certificate {
+	return load[types.Certificate](s, []byte{keyCertificate})
+}
+
+// PutHighestCertificate replaces the highest certificate.
+func (b *Batch) PutHighestCertificate(certificate *types.Certificate) {
+	b.put([]byte{keyCertificate}, certificate)
 }

@@ -32,23 +32,25 @@ const (
 
 // The first byte of each Pebble key. Integers in keys are big-endian.
 const (
-	keyVersion      = 'v'
-	keyNetwork      = 'n'
-	keyFinality     = 'f'
-	keyJumpRecord   = 'j'
-	keyWasSynced    = 's'
-	keyAddressBook  = 'a'
-	keySyncCount    = 'y'
-	keyFreedSlot    = 'e'
-	keyPin          = 'p'
-	keyHeldLogStart = 'l'
-	prefixEntry     = 'b' // block root
-	prefixTip       = 't' // block root
-	prefixCanonical = 'c' // slot
-	prefixRecord    = 'r' // source block's slot, boundary
-	prefixHandoff   = 'o' // set number
-	prefixIndex     = 'i' // sender, its last nonce in the block
-	prefixHeld      = 'h' // transfer id
+	keyVersion       = 'v'
+	keyNetwork       = 'n'
+	keyFinality      = 'f'
+	keyJumpRecord    = 'j'
+	keyWasSynced     = 's'
+	keyAddressBook   = 'a'
+	keySyncCount     = 'y'
+	keyFreedSlot     = 'e'
+	keyPin           = 'p'
+	keyHeldLogStart  = 'l'
+	keyCertificate   = 'q'
+	prefixEntry      = 'b' // block root
+	prefixParameters = 'd' // block root
+	prefixTip        = 't' // block root
+	prefixCanonical  = 'c' // slot
+	prefixRecord     = 'r' // source block's slot, horizon
+	prefixHandoff    = 'o' // set number
+	prefixIndex      = 'i' // sender, its last nonce in the block
+	prefixHeld       = 'h' // transfer id
 )
 
 const (

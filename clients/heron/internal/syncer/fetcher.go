@@ -15,8 +15,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// maxFollowersPerFetch is how far a fetch reads past a failed block (SYNC-FETCH-3).
-const maxFollowersPerFetch = 64
+// maxDescendantsPerFetch is how far a fetch reads past a failed block (SYNC-FETCH-3).
+const maxDescendantsPerFetch = 64
 
 // Network sends requests to peers.
 type Network interface {
@@ -202,12 +202,12 @@ func (f *Fetcher) fetchBlocks(ctx context.Context, task *Task, result *Result) b
 }
 
 func (f *Fetcher) importFetched(block *types.Block, result *Result) error {
-	if !f.chain.Failures.IsFailedOrFollower(block.Root) {
+	if !f.chain.Failures.IsFailedOrDescendant(block.Root) {
 		switch err := f.chain.Import(block); {
 		case err == nil:
 			result.HasImported, result.progressAt = true, f.chain.Clock.Monotonic()
 			return nil
-		case f.chain.Failures.IsFailedOrFollower(block.Root):
+		case f.chain.Failures.IsFailedOrDescendant(block.Root):
 		case rule.GetCode(err) == rule.CodeDuplicate || rule.GetCode(err) == rule.CodeFinalizedSlot && f.chain.Store.IsCanonical(block.Root, block.Header.Slot):
 			if idleTime := f.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&f.chain.Rules.Config) {
 				return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
@@ -220,8 +220,8 @@ func (f *Fetcher) importFetched(block *types.Block, result *Result) error {
 		}
 	}
 	result.HasFailedBlock = true
-	result.followerCount++
-	if result.followerCount > maxFollowersPerFetch || f.chain.Failures.IsDiverged() {
+	result.descendantCount++
+	if result.descendantCount > maxDescendantsPerFetch || f.chain.Failures.IsDiverged() {
 		return errStop
 	}
 	return nil

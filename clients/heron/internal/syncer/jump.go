@@ -46,14 +46,14 @@ func (f *Fetcher) shouldJump(task *Task) bool {
 	}
 	view, epochStart := f.chain.GetView(), f.chain.Rules.Config.EpochStart(waiting.Proof.Data.Source.Slot)
 	headSlot := view.Head.Header.Slot
-	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Boundary && task.IsHistoryUnavailable
+	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Horizon && task.IsHistoryUnavailable
 }
 
 // jump implements SYNC-JUMP-2 and reports whether the node has jumped.
 func (f *Fetcher) jump(ctx context.Context, task *Task) bool {
 	defer f.download.Store(nil)
-	boundary := f.chain.GetView().Boundary
-	for _, peer := range f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedBoundary > boundary }) {
+	horizon := f.chain.GetView().Horizon
+	for _, peer := range f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon }) {
 		err := f.jumpToAnchorOf(ctx, peer, task)
 		if err == nil {
 			return true
@@ -130,7 +130,7 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 	}
 	var failedPeers sync.Map
 	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
-		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedBoundary >= header.Slot }), func(peer types.EdKey) bool {
+		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon >= header.Slot }), func(peer types.EdKey) bool {
 			_, hasFailed := failedPeers.Load(peer)
 			return hasFailed
 		})

@@ -51,7 +51,7 @@ type peerState struct {
 	status   wire.Status
 	headRoot types.Root
 	isSource bool
-	// receivedAt is when the status arrived, announcedAt when its head or boundary first did.
+	// receivedAt is when the status arrived, announcedAt when its head or horizon first did.
 	receivedAt, announcedAt time.Duration
 	// isStale is set if the status arrived before the latest pause or clock step (SYNC-ROUND-4).
 	isStale bool
@@ -192,7 +192,7 @@ func (m *Machine) RecordStatus(key types.EdKey, status *wire.Status, isSource bo
 		peer = &peerState{key: key}
 		m.peers[key] = peer
 	}
-	if peer.headRoot != headRoot || peer.status.FinalizedBoundary != status.FinalizedBoundary {
+	if peer.headRoot != headRoot || peer.status.FinalizedHorizon != status.FinalizedHorizon {
 		// A peer whose announcements keep changing does not delayDial the fetch for ever.
 		if peer.isAttempted || !m.requiresFetch(peer) {
 			peer.announcedAt = now

@@ -35,7 +35,7 @@ type Result struct {
 	// lastRoot and lastSlot name the last block received.
 	lastRoot      types.Root
 	lastSlot      uint64
-	followerCount int
+	descendantCount int
 	// startedAt is the start of the task, and progressAt that or its latest import.
 	startedAt, progressAt time.Duration
 }
@@ -59,7 +59,7 @@ type syncingPeriod struct {
 	isHistoryUnavailable bool
 }
 
-func getWaitingBoundary(c *chain.Chain) (boundary uint64, isWaiting bool) {
+func getWaitingHorizon(c *chain.Chain) (horizon uint64, isWaiting bool) {
 	if waiting := c.GetView().Waiting; waiting != nil {
 		return c.Rules.Config.Boundary(waiting.Proof.Data.Source.Slot), true
 	}
@@ -68,13 +68,13 @@ func getWaitingBoundary(c *chain.Chain) (boundary uint64, isWaiting bool) {
 
 // needsRecord implements the condition of SYNC-FETCH-1.
 func needsRecord(c *chain.Chain, status *wire.Status) bool {
-	waitingBoundary, _ := getWaitingBoundary(c)
-	return status.FinalizedBoundary > max(c.GetView().Boundary, waitingBoundary)
+	waitingHorizon, _ := getWaitingHorizon(c)
+	return status.FinalizedHorizon > max(c.GetView().Horizon, waitingHorizon)
 }
 
-// IsMissing reports whether a block is neither in the tree, nor failed, nor a follower.
+// IsMissing reports whether a block is neither in the tree, nor failed, nor a failed descendant.
 func IsMissing(c *chain.Chain, root types.Root) bool {
-	return !c.Failures.IsFailedOrFollower(root) && c.FindInTree(root) == nil
+	return !c.Failures.IsFailedOrDescendant(root) && c.FindInTree(root) == nil
 }
 
 // needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
@@ -85,7 +85,7 @@ func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
 
 // needsBlocks implements the conditions of SYNC-FETCH-2.
 func needsBlocks(c *chain.Chain, status *wire.Status) bool {
-	if boundary, isWaiting := getWaitingBoundary(c); isWaiting && status.FinalizedBoundary >= boundary {
+	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && status.FinalizedHorizon >= horizon {
 		return true
 	}
 	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && IsMissing(c, status.Head.Root())
@@ -243,7 +243,7 @@ func (m *Machine) findExit(finished *round) string {
 	for _, peer := range livePeers {
 		// Before genesis, the genesis block is no sign of a wrong clock.
 		isFuture := peer.status.Head.Slot > 0 && m.config.IsFuture(peer.status.Head.Slot, m.Chain.Clock.NowMs())
-		if isFuture || peer.headRoot == m.failedHead || m.Chain.Failures.IsFailedOrFollower(peer.headRoot) {
+		if isFuture || peer.headRoot == m.failedHead || m.Chain.Failures.IsFailedOrDescendant(peer.headRoot) {
 			unusableHeadCount++
 		}
 	}

@@ -22,7 +22,7 @@ type Proposal struct {
 // out each candidate that is invalid (FC-BUILD-2, FC-BUILD-3).
 func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, proposal *Proposal) (*types.Block, *state.State) {
 	e := r.startExecution(parentRoot, parent, slot)
-	block := types.SignedBlock{Header: types.BlockHeader{Slot: slot, Proposer: parent.Committee.GetProposer(r.GenesisRoot, slot), ParentRoot: parentRoot}}
+	block := types.SignedBlock{Header: types.BlockHeader{Slot: slot, Proposer: parent.GetSchedule().GetProposer(r.GenesisRoot, slot), ParentRoot: parentRoot}}
 	body := &block.Body
 	for _, certificate := range proposal.Certificates {
 		if e.processCertificate(certificate, false) == nil {
@@ -53,7 +53,8 @@ func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, p
 			break
 		}
 		e.state.Commit()
-		attempt := &execution{rules: r, state: e.state.Clone(), signerIDs: e.signerIDs}
+		attempt := new(*e)
+		attempt.state, attempt.isPolicyApplied = e.state.Clone(), true
 		if attempt.processOperation(operation) == nil {
 			e, body.Operations = attempt, append(body.Operations, *operation)
 		}

@@ -1,7 +1,6 @@
 package transition
 
 import (
-	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
@@ -43,8 +42,14 @@ func decodeOperation(operation *types.Operation) (effect, error) {
 		return decodeEffect(operation.Payload, (*execution).rotateAccountKey)
 	case types.KindRevokeCredential:
 		return decodeEffect(operation.Payload, (*execution).revokeCredential)
+	case types.KindScheduleUpgrade:
+		return decodeEffect(operation.Payload, (*execution).scheduleUpgrade)
+	case types.KindSetAccountAllowance:
+		return decodeEffect(operation.Payload, (*execution).setAccountAllowance)
+	case types.KindSetBlockLimit:
+		return decodeEffect(operation.Payload, (*execution).setBlockLimit)
 	}
-	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..9", operation.Kind)
+	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, types.KindSetBlockLimit)
 }
 
 // CheckOperationForm implements GOV-1.
@@ -55,7 +60,7 @@ func CheckOperationForm(operation *types.Operation) error {
 
 // CheckOperation implements GOSSIP-OPERATION-3 on s, which it does not change.
 func (r *Rules) CheckOperation(s *state.State, slot uint64, operation *types.SignedOperation) error {
-	e := &execution{rules: r, state: s.Clone(), isSignerCheckSkipped: true}
+	e := &execution{rules: r, state: s.Clone(), version: s.GetParameters().GetVersion(slot), isSignerCheckSkipped: true, isPolicyApplied: true}
 	e.state.Core.Slot = slot
 	return e.processOperation(operation)
 }
@@ -71,12 +76,15 @@ func GetOperationNonce(s *state.State, operation *types.Operation) uint64 {
 	return 0
 }
 
-// processOperation implements GOV-1 to GOV-6 and the kind's rules. On error, the state may have changed.
+// processOperation implements GOV-1 to GOV-8 and the kind's rules. On error, the state may have changed.
 func (e *execution) processOperation(signed *types.SignedOperation) error {
 	operation, core := &signed.Operation, &e.state.Core
 	apply, err := decodeOperation(operation)
 	if err != nil {
 		return err
+	}
+	if (operation.Kind == types.KindSetAccountAllowance || operation.Kind == types.KindSetBlockLimit) && !e.version.HasAdjustableLimits() {
+		return rule.NewError("GOV-7", rule.CodeWrongVersion, "kind=%d does not exist in version=%d", operation.Kind, e.version)
 	}
 	if operation.IsConsortium() && operation.Member != 0 || !operation.IsConsortium() && !e.state.IsActiveMember(operation.Member) {
 		return rule.NewError("GOV-2", rule.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for the consortium or else an active member", operation.Kind, operation.Member)
@@ -116,6 +124,9 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 		if 3*len(approvals) < 2*activeCount {
 			return rule.NewError("GOV-5", rule.CodeWrongApprovals, "approval count=%d, expected two thirds of %d active members", len(approvals), activeCount)
 		}
+		if err := e.checkApprovalStake(approvals); err != nil {
+			return err
+		}
 	} else if len(approvals) != 1 || approvals[0].Member != signed.Operation.Member {
 		return rule.NewError("GOV-5", rule.CodeWrongApprovals, "approval count=%d, expected only that of member=%d", len(approvals), signed.Operation.Member)
 	}
@@ -123,139 +134,38 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	invalid := e.rules.Ed25519.FindInvalid(len(approvals), func(i int, item *edbatch.Item) {
 		*item = edbatch.Item{PublicKey: members[approvals[i].Member].PublicKey, Message: message, Signature: approvals[i].Signature}
 	})
+	for index, approval := range approvals {
+		if e.rejectsWeakKeys() && edbatch.IsSmallOrderKey(&members[approval.Member].PublicKey) {
+			invalid = append(invalid, index)
+		}
+	}
 	if len(invalid) > 0 {
 		return rule.NewError("GOV-6", rule.CodeBadApprovalSignature, "the approval of member=%d does not verify", approvals[invalid[0]].Member)
 	}
 	return nil
 }
 
-func (e *execution) editAccount(ruleID string, index uint64) (*types.AccountTail, error) {
-	if !e.state.HasAccount(index) {
-		return nil, rule.NewError(ruleID, rule.CodeUnknownAccount, "account=%d, expected below %d", index, e.state.Accounts.Len())
+// checkApprovalStake keeps members without stake from outvoting those that secure the chain (GOV-5).
+func (e *execution) checkApprovalStake(approvals []types.Approval) error {
+	var stake uint64
+	for _, approval := range approvals {
+		stake += e.state.Committee.GetMemberStake(approval.Member)
 	}
-	return e.state.Accounts.EditTail(int(index)), nil
-}
-
-func (e *execution) editActiveMember(ruleID string, index uint64) (*types.Member, error) {
-	if !e.state.IsActiveMember(index) {
-		return nil, rule.NewError(ruleID, rule.CodeUnknownMember, "member=%d, expected an existing, active member", index)
-	}
-	return &(*e.state.EditMembers())[index], nil
-}
-
-func (e *execution) checkUnusedMemberKey(ruleID string, key types.EdKey) error {
-	if index := slices.IndexFunc(e.state.Core.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
-		return rule.NewError(ruleID, rule.CodeDuplicateKey, "public_key=%#x is the key of member=%d", key, index)
+	if total := e.state.Committee.GetTotalStake(); e.version.WeighsApprovalsByStake() && !state.IsTwoThirds(stake, total) {
+		return rule.NewError("GOV-5", rule.CodeWrongApprovals, "the approving members have stake=%d, expected two thirds of %d", stake, total)
 	}
 	return nil
 }
 
-func (e *execution) issueMoney(_ uint64, payload *types.Issue) error {
-	account, err := e.editAccount("GOV-ISSUE-1", payload.Account)
-	if err != nil {
-		return err
-	}
-	if limit := math.MaxUint64 - e.state.Core.TotalSupply; payload.Amount > limit {
-		return rule.NewError("GOV-ISSUE-2", rule.CodeSupplyOverflow, "amount=%d, expected at most %d", payload.Amount, limit)
-	}
-	account.Balance += payload.Amount
-	e.state.Core.TotalSupply += payload.Amount
-	return nil
-}
+func (e *execution) rejectsWeakKeys() bool { return e.version.RejectsWeakKeys() || e.isPolicyApplied }
 
-func (e *execution) redeemMoney(_ uint64, payload *types.Redeem) error {
-	account, err := e.editAccount("GOV-REDEEM-1", payload.Account)
-	if err != nil {
-		return err
+// checkNewKeys refuses keys under which anyone, or nobody, can sign (GOV-8).
+func (e *execution) checkNewKeys(keys ...types.EdKey) error {
+	if !e.rejectsWeakKeys() {
+		return nil
 	}
-	if payload.Amount > account.Balance {
-		return rule.NewError("GOV-REDEEM-2", rule.CodeInsufficientFunds, "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
+	if index := slices.IndexFunc(keys, edbatch.IsWeakKey); index >= 0 {
+		return rule.NewError("GOV-8", rule.CodeWeakKey, "public_key=%#x does not decode or has small order", keys[index])
 	}
-	account.Balance -= payload.Amount
-	e.state.Core.TotalSupply -= payload.Amount
-	return nil
-}
-
-func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
-	if len(e.state.Core.Members) >= types.MaxMembers {
-		return rule.NewError("GOV-ADMIT-1", rule.CodeRegistryFull, "member count=%d, expected below %d", len(e.state.Core.Members), types.MaxMembers)
-	}
-	if err := e.checkUnusedMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
-		return err
-	}
-	members := e.state.EditMembers()
-	*members = append(*members, types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
-	return nil
-}
-
-func (e *execution) removeMember(_ uint64, payload *types.RemoveMember) error {
-	member, err := e.editActiveMember("GOV-REMOVE-1", payload.Member)
-	if err != nil {
-		return err
-	}
-	for _, entry := range e.state.Committee.Entries {
-		if entry.Member == payload.Member {
-			return rule.NewError("GOV-REMOVE-2", rule.CodeMemberHasStake, "member=%d has group=%d in a set", payload.Member, entry.GroupID)
-		}
-	}
-	member.IsActive = false
-	return nil
-}
-
-func (e *execution) rotateMemberKey(_ uint64, payload *types.RotateMemberKey) error {
-	member, err := e.editActiveMember("GOV-MEMBERKEY-1", payload.Member)
-	if err != nil {
-		return err
-	}
-	if err := e.checkUnusedMemberKey("GOV-MEMBERKEY-2", payload.PublicKey); err != nil {
-		return err
-	}
-	member.PublicKey = payload.PublicKey
-	return nil
-}
-
-func (e *execution) openAccounts(member uint64, payload *types.OpenAccounts) error {
-	if len(payload.PublicKeys) == 0 {
-		return rule.NewError("GOV-OPEN-1", rule.CodeEmptyOperation, "public_keys is empty, expected at least one key")
-	}
-	if count := e.state.Accounts.Len() + len(payload.PublicKeys); count > types.MaxAccounts {
-		return rule.NewError("GOV-OPEN-2", rule.CodeRegistryFull, "account count=%d, expected at most %d", count, types.MaxAccounts)
-	}
-	for _, key := range payload.PublicKeys {
-		e.state.Accounts.Append(types.Account{PublicKey: key, Member: member})
-	}
-	return nil
-}
-
-func (e *execution) rotateAccountKey(member uint64, payload *types.RotateAccountKey) error {
-	account, err := e.editAccount("GOV-ACCOUNTKEY-1", payload.Account)
-	if err != nil {
-		return err
-	}
-	if account.Member != member {
-		return rule.NewError("GOV-ACCOUNTKEY-2", rule.CodeNotAccountOwner, "member=%d, expected %d for account=%d", member, account.Member, payload.Account)
-	}
-	rotated := e.state.Accounts.Get(int(payload.Account))
-	rotated.PublicKey = payload.PublicKey
-	e.state.Accounts.Set(int(payload.Account), rotated)
-	return nil
-}
-
-func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredential) error {
-	revokedCount := 0
-	for _, revocation := range e.state.Core.Revocations {
-		if revocation.Member != member {
-			continue
-		}
-		if revocation.Serial == payload.Serial {
-			return rule.NewError("GOV-REVOKE-1", rule.CodeAlreadyRevoked, "member=%d has already revoked serial=%d", member, payload.Serial)
-		}
-		revokedCount++
-	}
-	if revokedCount >= types.MaxRevocationsPerMember {
-		return rule.NewError("GOV-REVOKE-2", rule.CodeRegistryFull, "member=%d has %d revocations, expected below %d", member, revokedCount, types.MaxRevocationsPerMember)
-	}
-	revocations := e.state.EditRevocations()
-	*revocations = append(*revocations, types.Revocation{Member: member, Serial: payload.Serial})
 	return nil
 }

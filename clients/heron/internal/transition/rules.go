@@ -2,6 +2,8 @@
 package transition
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
@@ -16,6 +18,9 @@ const (
 	claimSingle byte = iota
 	claimAggregate
 )
+
+// KeyCacheBytes holds 32,768 decompressed Ed25519 keys.
+const KeyCacheBytes = 2 << 20
 
 // Rules holds one chain's parameters and its signature verifiers. It is safe for concurrent use.
 type Rules struct {
@@ -33,25 +38,20 @@ type Rules struct {
 // NewRules returns the rules of the chain with genesisRoot.
 func NewRules(config types.Config, genesisRoot types.Root) *Rules {
 	rules := &Rules{Config: config, GenesisRoot: genesisRoot, Domains: types.NewDomains(genesisRoot), BLS: bls.NewVerifier()}
-	rules.Ed25519 = edbatch.NewVerifier(rules.GetKeyCacheBytes())
+	rules.Ed25519 = edbatch.NewVerifier(KeyCacheBytes)
 	rules.possessions.groupKeys = bounded.NewMap[types.Root, []types.BLSKey](maxPossessionResults)
 	return rules
 }
-
-// GetKeyCacheBytes returns the size of the Ed25519 key cache: two keys for each transfer of a full block.
-func (r *Rules) GetKeyCacheBytes() int { return min(128*int(r.Config.MaxTransfersPerBlock), 16<<20) }
 
 // VerifyGroupSignature verifies a signature under a group's key. committee supplies the parsed
 // key if the group is in it.
 func (r *Rules) VerifyGroupSignature(committee *state.Committee, groupID uint64, key *types.BLSKey, message types.Root, signature *types.BLSSignature) bool {
 	return r.BLS.VerifyOnce(bls.NewClaim(claimSingle, key[:], message[:], signature[:]), func() bool {
-		check := bls.Check{Message: message, Signature: bls.ParseSignature(signature)}
+
 		if index, isFound := committee.FindGroup(groupID); isFound && committee.Entries[index].PublicKey == *key {
-			check.Key = committee.GetKey(index)
-		} else {
-			check.Key = bls.ParsePublicKey(key)
+			return r.BLS.Verify(message, committee.GetKey(index), bls.ParseSignature(signature))
 		}
-		return r.BLS.VerifyChecks([]bls.Check{check})[0]
+		return r.BLS.Verify(message, bls.ParsePublicKey(key), bls.ParseSignature(signature))
 	})
 }
 
@@ -82,7 +82,7 @@ func (r *Rules) VerifyAggregate(committee *state.Committee, data *types.VoteData
 	}
 	message := r.ComputeVoteMessage(data, isCommit)
 	return r.BLS.VerifyOnce(NewAggregateClaim(message, aggregate), func() bool {
-		return r.BLS.VerifyChecks([]bls.Check{{Message: message, Key: committee.SumKeys(aggregate.Bits), Signature: bls.ParseSignature(&aggregate.Signature)}})[0]
+		return r.BLS.VerifySum(message, committee.SumKeys(aggregate.Bits), bls.ParseSignature(&aggregate.Signature))
 	})
 }
 
@@ -108,13 +108,19 @@ func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types
 }
 
 // FindInvalidTransfers returns the members of indices whose transfer's signature fails under its
-// sender's key in s. The senders exist.
+// sender's key in s, or whose sender's key is weak (FC-POLICY-1), in ascending order. The senders exist.
 func (r *Rules) FindInvalidTransfers(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) []int {
 	invalid := r.Ed25519.FindInvalid(len(indices), r.newItemGetter(s, transfers, hashes, indices))
 	for i := range invalid {
 		invalid[i] = indices[invalid[i]]
 	}
-	return invalid
+	for _, index := range indices {
+		if edbatch.IsSmallOrderKey(s.Accounts.GetKey(int(transfers[index].Transfer.Sender))) {
+			invalid = append(invalid, index)
+		}
+	}
+	slices.Sort(invalid)
+	return slices.Compact(invalid)
 }
 
 func (r *Rules) newItemGetter(s *state.State, transfers []types.SignedTransfer, hashes []ssz.Hash, indices []int) func(int, *edbatch.Item) {
@@ -125,8 +131,8 @@ func (r *Rules) newItemGetter(s *state.State, transfers []types.SignedTransfer, 
 	}
 }
 
-// VerifyTransfer verifies one transfer's signature under key.
+// VerifyTransfer verifies one transfer's signature under key, which must not be weak.
 func (r *Rules) VerifyTransfer(key *types.EdKey, hash types.Root, signature *types.EdSignature) bool {
 	message := r.Domains.Transfer.ComputeMessage(hash)
-	return edbatch.Verify(key, message[:], signature)
+	return !edbatch.IsSmallOrderKey(key) && edbatch.Verify(key, message[:], signature)
 }

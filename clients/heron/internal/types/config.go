@@ -1,8 +1,6 @@
 package types
 
-import (
-	"time"
-)
+import "time"
 
 // Config holds a network's parameters.
 type Config struct {
@@ -50,6 +48,9 @@ type Genesis struct {
 	Groups     []GenesisGroup     `limit:"32768"`
 	Validators []GenesisValidator `limit:"1048576" alias:"true"`
 	Accounts   []GenesisAccount   `limit:"268435456" alias:"true"`
+
+	ProtocolVersion uint64
+	IsExtended      bool `extends:"ProtocolVersion"`
 }
 
 // SlotStartMs implements slot_start_ms (CLOCK-1) for a slot below MaxSlot.

@@ -26,6 +26,9 @@ const (
 	RecentRootCount         = 64
 	MaxCertificateAge       = 32
 	ClockToleranceMs        = 500
+	MaxMissed               = 4
+	MaxProposerDraws        = 16
+	DefaultAccountAllowance = 16384
 )
 
 // Root is a hash tree root. Its text form is 0x-prefixed hex.

@@ -1,6 +1,6 @@
 package types
 
-// Operation kinds. Kinds up to KindRotateMemberKey need the consortium's authority.
+// Operation kinds.
 const (
 	KindIssue uint8 = iota + 1
 	KindRedeem
@@ -11,6 +11,9 @@ const (
 	KindOpenAccounts
 	KindRotateAccountKey
 	KindRevokeCredential
+	KindScheduleUpgrade
+	KindSetAccountAllowance
+	KindSetBlockLimit
 )
 
 // Operation is a governance or member action.
@@ -23,7 +26,9 @@ type Operation struct {
 }
 
 // IsConsortium reports whether the operation needs two thirds of the members.
-func (o *Operation) IsConsortium() bool { return o.Kind <= KindRotateMemberKey }
+func (o *Operation) IsConsortium() bool {
+	return o.Kind <= KindRotateMemberKey || o.Kind >= KindScheduleUpgrade
+}
 
 // Approval is one member's signature of an operation.
 type Approval struct {
@@ -91,3 +96,12 @@ type RotateAccountKey struct {
 
 // RevokeCredential is the payload of KindRevokeCredential.
 type RevokeCredential struct{ Serial uint64 }
+
+// ScheduleUpgrade is the payload of KindScheduleUpgrade.
+type ScheduleUpgrade struct{ Version, Epoch uint64 }
+
+// SetAccountAllowance is the payload of KindSetAccountAllowance.
+type SetAccountAllowance struct{ Member, Allowance uint64 }
+
+// SetBlockLimit is the payload of KindSetBlockLimit.
+type SetBlockLimit struct{ BlockLimit uint64 }

@@ -93,6 +93,13 @@ type StateCore struct {
 	Groups          []Group      `limit:"32768"`
 	Participation   []uint64     `limit:"32768"`
 	Revocations     []Revocation `limit:"65536"`
+
+	UpgradeVersion    uint64
+	UpgradeSlot       uint64
+	BlockLimit        uint64
+	Missed            []uint8  `limit:"32768"`
+	AccountAllowances []uint64 `limit:"256"`
+	IsExtended        bool     `extends:"UpgradeVersion"`
 }
 
 // State is the encoded form of a state; package state has the working form.

@@ -35,3 +35,27 @@ type Certificate struct {
 	Commit Aggregate
 	Plain  Aggregate
 }
+
+// NewFinalizeData returns the data of the finalize votes for a block (SIGN-FINALIZE-1).
+func NewFinalizeData(slot uint64, blockRoot, setsRoot Root) VoteData {
+	return VoteData{Slot: MaxSlot + slot, BlockRoot: blockRoot, Source: Justified{slot, blockRoot}, SetsRoot: setsRoot}
+}
+
+// IsFinalize reports whether d is the data of finalize votes rather than of block votes.
+func (d *VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+
+// GetBlockSlot returns the slot to compare with the clock.
+func (d *VoteData) GetBlockSlot() uint64 {
+	if d.IsFinalize() {
+		return d.Slot - MaxSlot
+	}
+	return d.Slot
+}
+
+// GetHorizon returns the slot up to which a finality proof with data fixes the chain (PROOF-KIND-1).
+func (c *Config) GetHorizon(data *VoteData) uint64 {
+	if data.IsFinalize() {
+		return data.Source.Slot
+	}
+	return c.Boundary(data.Source.Slot)
+}

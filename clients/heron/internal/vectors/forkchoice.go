@@ -61,7 +61,7 @@ func runForkChoice(in *input) (object, error) {
 			result := n.runStep(&in.Steps[i])
 			view := n.chain.GetView()
 			outputs[i] = object{
-				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_boundary": formatNumber(view.Boundary),
+				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_boundary": formatNumber(view.Horizon),
 				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.Failures.IsDiverged(),
 			}
 		}

@@ -98,7 +98,7 @@ type Hello struct {
 type Status struct {
 	ClockMs           uint64
 	Head              types.BlockHeader
-	FinalizedBoundary uint64
+	FinalizedHorizon uint64
 	EarliestSlot      uint64
 	IsReady           bool
 }

@@ -1,0 +1,69 @@
+package chain
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// A certificate that arrived late is due after dueDelayFactor times its delay: on a slow network
+	// the next one is on its way (FC-CERT-3).
+	dueDelayFactor = 5
+	maxDueSlots    = 64
+)
+
+// HighestCertificate is the certificate on which signers may be locked although no block includes it.
+type HighestCertificate struct {
+	*types.Certificate
+	// DueSlot is the first slot whose proposal may abandon the head for the certificate's block.
+	DueSlot uint64
+}
+
+// GetLooseCertificate returns the highest certificate if the head's chain does not include it, or else nil.
+func (v *View) GetLooseCertificate() *HighestCertificate {
+	if v.Highest != nil && v.Highest.Data.Slot > v.Head.Header.JustifiedSlot {
+		return v.Highest
+	}
+	return nil
+}
+
+// canBecomeHighest reports whether a verified certificate with data would replace view.Highest (FC-CERT-2).
+func (r *Reader) canBecomeHighest(view *View, data *types.VoteData) bool {
+	if view.Highest != nil && data.Slot <= view.Highest.Data.Slot || data.Slot < view.Finalized.Header.Slot {
+		return false
+	}
+	entry := r.findInTree(view, data.BlockRoot)
+	// An upgrade is scheduled epochs ahead, so a block's own parameters give its version too.
+	return entry != nil && entry.Header.Slot == data.Slot && entry.Header.SetsRoot == data.SetsRoot &&
+		r.Store.GetParameters(entry.Root).GetVersion(data.Slot).HasBlockProofs()
+}
+
+func (t *tree) raiseHighestCertificate(certificate *types.Certificate) {
+	if !t.canBecomeHighest(&t.next, &certificate.Data) {
+		return
+	}
+	delaySlots := uint64(max(0, t.GetClockSlot()-int64(certificate.Data.Slot)))
+	t.next.Highest = &HighestCertificate{certificate, certificate.Data.Slot + min(dueDelayFactor*delaySlots, maxDueSlots)}
+	t.Store.Write(func(batch *store.Batch) { batch.PutHighestCertificate(certificate) })
+}
+
+// updateHighestCertificate drops one whose block has left the tree, and tests the cached certificates.
+func (t *tree) updateHighestCertificate() {
+	if highest := t.next.Highest; highest != nil && t.findInTree(&t.next, highest.Data.BlockRoot) == nil {
+		t.next.Highest = nil
+	}
+	for _, certificate := range t.certificates.List() {
+		t.raiseHighestCertificate(certificate)
+	}
+}
+
+// isOnlyTipOfHighestCertificate reports whether deleting tip's branch could delete the highest certificate's block.
+func (t *tree) isOnlyTipOfHighestCertificate(tip *store.Entry) bool {
+	hasBlock := func(tip *store.Entry) bool {
+		roots, _ := t.listSideBranch(tip)
+		return slices.Contains(roots, t.next.Highest.Data.BlockRoot)
+	}
+	return t.next.Highest != nil && hasBlock(tip) && !slices.ContainsFunc(t.tips, func(other *store.Entry) bool { return other != tip && hasBlock(other) })
+}

@@ -1,0 +1,101 @@
+package transition
+
+import (
+	"runtime"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// processTransfers implements STF-TRANSFER-1 to STF-TRANSFER-6.
+func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) error {
+	if limit := e.parent.GetParameters().GetBlockLimit(&e.rules.Config); len(body.Transfers) > limit {
+		return rule.NewError("STF-TRANSFER-1", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", len(body.Transfers), limit)
+	}
+	if len(body.Results) != len(body.Transfers) {
+		return rule.NewError("STF-TRANSFER-2", rule.CodeWrongResultCount, "result count=%d, expected %d", len(body.Results), len(body.Transfers))
+	}
+	for index := range body.Transfers {
+		if index%prefetchLength == 0 {
+			e.prefetchAccounts(body.Transfers[index:min(index+prefetchLength, len(body.Transfers))])
+		}
+		result, err := e.applyTransfer(&body.Transfers[index].Transfer, &hashes[index])
+		if err != nil {
+			return err
+		}
+		if result != body.Results[index] {
+			return rule.NewError("STF-TRANSFER-6", rule.CodeWrongResult, "results[%d]=%d, expected %d", index, body.Results[index], result)
+		}
+	}
+	return nil
+}
+
+// prefetchLength transfers touch at most 170 KB of pages and nodes, which fit the L2 cache.
+const prefetchLength = 128
+
+// prefetchAccounts reads the transfers' accounts in a loop without dependencies, so that the
+// processor overlaps the cache misses that applyTransfer would take one after another.
+func (e *execution) prefetchAccounts(transfers []types.SignedTransfer) {
+	var sum uint64
+	for index := range transfers {
+		if transfer := &transfers[index].Transfer; e.state.HasAccount(max(transfer.Sender, transfer.Recipient)) {
+			sum += e.state.Accounts.GetTail(int(transfer.Sender)).Member + e.state.Accounts.GetTail(int(transfer.Recipient)).Member
+		}
+	}
+	runtime.KeepAlive(sum)
+}
+
+// applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. On error, the state is unchanged.
+func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (result uint8, err error) {
+	if !e.state.HasAccount(transfer.Sender) {
+		return 0, rule.NewError("STF-TRANSFER-3", rule.CodeUnknownSender, "sender=%d, expected below %d", transfer.Sender, e.state.Accounts.Len())
+	}
+	sender := e.state.Accounts.GetTail(int(transfer.Sender))
+	switch {
+	case transfer.Nonce != sender.Nonce:
+		return 0, rule.NewError("STF-TRANSFER-4", rule.CodeWrongNonce, "sender=%d has nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
+	case transfer.PreviousHash != sender.PreviousHash:
+		return 0, rule.NewError("STF-TRANSFER-5", rule.CodeWrongPreviousHash, "sender=%d has previous_hash=%#x, expected %#x", transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
+	}
+	sender = e.state.Accounts.EditTail(int(transfer.Sender))
+	sender.Nonce++
+	sender.PreviousHash = [8]byte(hash[:])
+	switch {
+	case e.state.Core.Slot > transfer.ExpirySlot:
+		return types.ResultExpired, nil
+	case !e.state.HasAccount(transfer.Recipient):
+		return types.ResultUnknownRecipient, nil
+	case !e.state.IsActiveMember(sender.Member) || !e.state.IsActiveMember(e.state.Accounts.GetTail(int(transfer.Recipient)).Member):
+		return types.ResultInactiveMember, nil
+	case transfer.Amount > sender.Balance:
+		return types.ResultInsufficientFunds, nil
+	}
+	sender.Balance -= transfer.Amount
+	e.state.Accounts.EditTail(int(transfer.Recipient)).Balance += transfer.Amount
+	return types.ResultSettled, nil
+}
+
+// verifyTransfers implements STF-TRANSFER-7.
+func (e *execution) verifyTransfers(block *types.Block, options Options) error {
+	r, parent, transfers := e.rules, e.parent, block.Body.Transfers
+	for index := range transfers {
+		if sender := transfers[index].Transfer.Sender; e.version.RejectsWeakKeys() && edbatch.IsSmallOrderKey(parent.Accounts.GetKey(int(sender))) {
+			return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "sender=%d has a weak key", sender)
+		}
+	}
+	var indices []int
+	if options.ListUnverified != nil {
+		indices = options.ListUnverified(parent, transfers)
+	} else {
+		indices = make([]int, len(transfers))
+		for i := range indices {
+			indices[i] = i
+		}
+	}
+	if !r.Ed25519.VerifyAll(len(indices), r.newItemGetter(parent, transfers, block.GetTransferHashes(), indices)) {
+		return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "a signature among the %d transfers of block %s does not verify", len(transfers), block.Root)
+	}
+	return nil
+}
