@@ -31,21 +31,32 @@ type Options struct {
 	Random *rand.Rand
 	// IsKnown reports whether a block is in the tree or failed. It must not block.
 	IsKnown func(types.Root) bool
+	// IsQueued reports whether a block waits for its import or is in it. It must not block.
+	IsQueued func(types.Root) bool
 }
 
 // Exchange holds the assemblies. It is safe for concurrent use.
 type Exchange struct {
 	Options
 
-	mutex      sync.Mutex
+	mutex sync.Mutex
+	// assemblies is ordered by slot, and then by age.
 	assemblies []*assembly
 	peers      []*peer
+	// slowUntil ends the demotion of each member's peers (PART-REQUEST-2).
+	slowUntil [types.MaxMembers]time.Duration
+	// completed lists the blocks that wait for TakeCompleted.
+	completed []*types.Block
 }
 
 type assembly struct {
 	// block has valid transfers and transfer hashes only in the verified parts.
 	block    *types.Block
 	verified bitset
+	// isPreview is set if block only holds the parts of a preview; isTaken once TakePreview has returned it.
+	isPreview, isTaken bool
+	// partIndices maps each part's root to its index.
+	partIndices map[ssz.Hash]int
 	// requestOrder is a random permutation of the part indices.
 	requestOrder []int
 	// progressAt is the start or the arrival of the latest part; servedAt is when a part was last sent.
@@ -76,18 +87,22 @@ func (e *Exchange) findAssembly(root types.Root) *assembly {
 	return nil
 }
 
-// addAssembly returns nil if the block gets no assembly (PART-ASSEMBLE-2).
-func (e *Exchange) addAssembly(block *types.Block) *assembly {
-	if len(e.assemblies) == maxAssemblies {
-		if block.Header.Slot <= e.assemblies[0].block.Header.Slot {
+// addAssembly returns nil if the block gets no assembly (PART-ASSEMBLE-2). Gossip validation bounds the previews.
+func (e *Exchange) addAssembly(block *types.Block, isPreview bool) *assembly {
+	blocks := slices.DeleteFunc(slices.Clone(e.assemblies), func(a *assembly) bool { return a.isPreview })
+	if !isPreview && len(blocks) == maxAssemblies {
+		if block.Header.Slot <= blocks[0].block.Header.Slot {
 			return nil
 		}
-		e.assemblies = slices.Delete(e.assemblies, 0, 1)
+		e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return a == blocks[0] })
 	}
 	now := e.Clock.Monotonic()
 	added := &assembly{
-		block: block, requestOrder: e.Random.Perm(types.CountParts(len(block.Body.Transfers))),
-		startedAt: now, progressAt: now, links: map[types.EdKey]*link{},
+		block: block, isPreview: isPreview, requestOrder: e.Random.Perm(types.CountParts(len(block.Body.Transfers))),
+		startedAt: now, progressAt: now, links: map[types.EdKey]*link{}, partIndices: map[ssz.Hash]int{},
+	}
+	for index, root := range block.GetPartRoots() {
+		added.partIndices[root] = index
 	}
 	e.assemblies = append(e.assemblies, added)
 	slices.SortStableFunc(e.assemblies, func(a, b *assembly) int { return cmp.Compare(a.block.Header.Slot, b.block.Header.Slot) })
@@ -96,20 +111,16 @@ func (e *Exchange) addAssembly(block *types.Block) *assembly {
 
 // AddManifest starts the assembly of a manifest that gossip validation accepted (PART-ASSEMBLE-1).
 func (e *Exchange) AddManifest(manifest *types.BlockManifest) {
-	if e.IsKnown(manifest.Block.Header.Root()) { // Such an assembly would stay empty.
-		return
+	if !e.IsKnown(manifest.Block.Header.Root()) { // Such an assembly would stay empty.
+		e.startAssembly(manifest.AllocateBlock(), false)
 	}
-	block := manifest.AllocateBlock()
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.addAssembly(block)
 }
 
 // AddBlock offers all parts of a block whose manifest this node publishes (PART-PUBLISH-1).
 func (e *Exchange) AddBlock(block *types.Block) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if a := e.addAssembly(block); a != nil {
+	if a := e.addAssembly(block, false); a != nil {
 		a.complete(block, e.Clock.Monotonic())
 	}
 }
@@ -130,21 +141,31 @@ func (e *Exchange) CompleteAssembly(block *types.Block) bool {
 	return true
 }
 
-// HandlePart implements PART-VERIFY-1, and keeps no reference to part. It returns the block if
-// the part completes it. An error calls for the sender's ban.
-func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
+// HandlePart implements PART-VERIFY-1, and keeps no reference to part. An error calls for the sender's ban.
+func (e *Exchange) HandlePart(key types.EdKey, part *wire.BlockPart) error {
 	block := e.recordDelivery(key, part)
 	if block == nil {
-		return nil, nil
+		return nil
 	}
-	index, hashes := int(part.Index), types.HashTransfers(part.Transfers)
-	root, expectedRoot := types.Root(types.ComputePartRoot(part.Transfers, hashes)), types.Root(block.GetPartRoots()[index])
-	if expectedLength := len(types.GetPart(block.Body.Transfers, index)); len(part.Transfers) != expectedLength || root != expectedRoot {
+	root := block.GetPartRoots()[part.Index]
+	hashes, isValid := block.VerifyPart(int(part.Index), part.Transfers)
+	if !isValid {
 		e.RemovePeer(key)
-		return nil, rule.NewError("PART-VERIFY-1", rule.CodeWrongPart, "part %d of block %s has length=%d and root=%s, expected %d and %s",
-			index, block.Root, len(part.Transfers), root, expectedLength, expectedRoot)
+		return rule.NewError("PART-VERIFY-1", rule.CodeWrongPart, "part %d of block %s, with length=%d, does not have root=%s", part.Index, block.Root, len(part.Transfers), types.Root(root))
 	}
-	return e.storePart(part, hashes), nil
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, a := range e.assemblies {
+		index, hasPart := a.partIndices[root]
+		if a.block == block { // An invalid block can have one part at two indices.
+			index = int(part.Index)
+		}
+		if hasPart && !a.verified.has(index) && len(types.GetPart(a.block.Body.Transfers, index)) == len(part.Transfers) {
+			a.block.SetPart(index, part.Transfers, hashes)
+			e.markVerified(a, index)
+		}
+	}
+	return nil
 }
 
 // recordDelivery returns the block of a part that is missing and was requested from the peer, or else nil.
@@ -166,30 +187,6 @@ func (e *Exchange) recordDelivery(key types.EdKey, part *wire.BlockPart) *types.
 	return a.block
 }
 
-func (e *Exchange) storePart(part *wire.BlockPart, hashes []ssz.Hash) *types.Block {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	a, index := e.findAssembly(part.BlockRoot), int(part.Index)
-	if a == nil || a.verified.has(index) {
-		return nil
-	}
-	copy(types.GetPart(a.block.Body.Transfers, index), part.Transfers)
-	copy(types.GetPart(a.block.GetTransferHashes(), index), hashes)
-	a.progressAt = e.Clock.Monotonic()
-	if a.verified.count() == a.announcedCount {
-		a.announceAt = a.progressAt + e.Config.Slots(1)/haveDelaysPerSlot
-	}
-	a.verified.add(index)
-	for _, l := range a.links {
-		l.outstanding = slices.DeleteFunc(l.outstanding, func(r request) bool { return r.index == index })
-		l.unsent.remove(index)
-	}
-	if !a.isComplete() {
-		return nil
-	}
-	return a.block
-}
-
 // GetFetchDelay returns how long sync leaves a block to its assembly, or 0 (PART-SYNC-1).
 func (e *Exchange) GetFetchDelay(root types.Root) time.Duration {
 	e.mutex.Lock()
@@ -201,13 +198,56 @@ func (e *Exchange) GetFetchDelay(root types.Root) time.Duration {
 }
 
 // GetUsage reports the memory of the assemblies: their encodings and their transfer hashes.
-func (e *Exchange) GetUsage() bounded.Usage {
+func (e *Exchange) GetUsage(blockLimit int) bounded.Usage {
+	const previewedSlotCount = 2
 	const hashBytes = len(ssz.Hash{})
-	usage := bounded.Usage{Name: "assemblies", LimitBytes: maxAssemblies * (e.Config.MaxBlockBytes() + hashBytes*int(e.Config.MaxTransfersPerBlock))}
+	usage := bounded.Usage{Name: "assemblies", LimitBytes: (maxAssemblies + previewedSlotCount) * (types.GetMaxBlockBytes(blockLimit) + hashBytes*blockLimit)}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	for _, a := range e.assemblies {
 		usage.Bytes += ssz.GetSize(&a.block.SignedBlock) + hashBytes*len(a.block.Body.Transfers)
 	}
 	return usage
+}
+
+// startAssembly adds an assembly with the parts that others already have (PART-PREVIEW-4).
+func (e *Exchange) startAssembly(block *types.Block, isPreview bool) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if a := e.addAssembly(block, isPreview); a != nil {
+		for _, index := range e.copyKnownParts(block) {
+			e.markVerified(a, index)
+		}
+	}
+}
+
+func (e *Exchange) markVerified(a *assembly, index int) {
+	a.progressAt = e.Clock.Monotonic()
+	if a.verified.count() == a.announcedCount {
+		a.announceAt = a.progressAt + e.Config.Slots(1)/haveDelaysPerSlot
+	}
+	a.verified.add(index)
+	for _, l := range a.links {
+		l.outstanding = slices.DeleteFunc(l.outstanding, func(r request) bool { return r.index == index })
+		l.unsent.remove(index)
+	}
+	if a.isComplete() && !a.isPreview {
+		e.completed = append(e.completed, a.block)
+	}
+}
+
+// TakeCompleted returns the blocks whose last part has arrived since the last call. The caller imports them.
+func (e *Exchange) TakeCompleted() []*types.Block {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	completed := e.completed
+	e.completed = nil
+	return completed
+}
+
+// IsAssembling reports whether a block that is not known yet has an assembly and satisfies isMatch.
+func (e *Exchange) IsAssembling(isMatch func(*types.Block) bool) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return slices.ContainsFunc(e.assemblies, func(a *assembly) bool { return !a.isPreview && isMatch(a.block) && !e.IsKnown(a.block.Root) })
 }

@@ -9,15 +9,15 @@ import (
 )
 
 // maxHavesPerPeer is the limit of PART-HAVE-1.
-const maxHavesPerPeer = 4
+const maxHavesPerPeer = 8
 
 type peer struct {
 	key      types.EdKey
+	member   uint64
 	headRoot types.Root
 	// readyUntil is when the peer stops being live, or 0 if its status is not ready.
 	readyUntil time.Duration
-	// slowUntil ends the demotion of PART-REQUEST-2.
-	slowUntil time.Duration
+
 	// haves is ordered from the oldest block root to the latest.
 	haves []have
 }
@@ -85,11 +85,11 @@ func (a *assembly) buildFrame(kind byte, parts *bitset) Frame {
 }
 
 // AddPeer admits an authenticated peer. The frames of any other are dropped (PART-STREAM-1).
-func (e *Exchange) AddPeer(key types.EdKey) {
+func (e *Exchange) AddPeer(key types.EdKey, member uint64) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if e.findPeer(key) == nil {
-		e.peers = append(e.peers, &peer{key: key})
+		e.peers = append(e.peers, &peer{key: key, member: member})
 	}
 }
 
@@ -156,7 +156,7 @@ func (e *Exchange) TakePart(key types.EdKey) *wire.BlockPart {
 		if l := a.links[key]; l != nil && len(l.queue) > 0 {
 			index := l.queue[0]
 			l.queue, a.servedAt = l.queue[1:], e.Clock.Monotonic()
-			return &wire.BlockPart{BlockRoot: a.block.Root, Index: uint64(index), Transfers: types.GetPart(a.block.Body.Transfers, index)}
+			return wire.NewBlockPart(a.block, index)
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ const (
 type Work struct {
 	// FramePeers have a result for TakeFrames, and PartPeers one for TakePart.
 	FramePeers, PartPeers []types.EdKey
+	// HasPreview is set if TakePreview has a result.
+	HasPreview bool
 	// Wait is the time until Schedule is due without an event, or 0 for never.
 	Wait time.Duration
 }
@@ -35,16 +37,18 @@ func (w *Work) isExpired(remaining time.Duration) bool {
 	return remaining <= 0
 }
 
-// Schedule applies the timeouts and assigns the missing parts to peers.
+// Schedule applies the timeouts and assigns the missing parts to peers. Dropping an assembly is
+// not urgent and has no timer, so the owner also calls it a few times in each slot.
 func (e *Exchange) Schedule() (work Work) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	now := e.Clock.Monotonic()
-	e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return work.isExpired(e.getExpiry(a) - now) })
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return e.isObsolete(a, now) })
 	for _, a := range e.assemblies {
 		if count := a.verified.count(); count > a.announcedCount && (a.isComplete() || work.isExpired(a.announceAt-now)) {
 			a.announcedCount = count
 		}
+		work.HasPreview = work.HasPreview || a.isPreviewReady()
 		if !a.isComplete() && !e.IsKnown(a.block.Root) {
 			e.expireRequests(a, now)
 			e.assignParts(a, now)
@@ -67,18 +71,6 @@ func (e *Exchange) Schedule() (work Work) {
 	return work
 }
 
-// getExpiry implements the lifetime of PART-ASSEMBLE-2. A queued part counts as being served.
-func (e *Exchange) getExpiry(a *assembly) time.Duration {
-	expiry, isIdle := a.startedAt+e.Config.Slots(maxAssemblySlots), a.isComplete()
-	for _, l := range a.links {
-		isIdle = isIdle && len(l.queue) == 0
-	}
-	if isIdle {
-		return min(expiry, max(a.progressAt, a.servedAt)+e.Config.Slots(1)/2)
-	}
-	return expiry
-}
-
 // getTimeout returns when a peer times out, and false if all its outstanding parts already have.
 func (e *Exchange) getTimeout(l *link) (deadline time.Duration, isRunning bool) {
 	for _, r := range l.outstanding {
@@ -97,7 +89,7 @@ func (e *Exchange) expireRequests(a *assembly, now time.Duration) {
 			for i := range l.outstanding {
 				l.outstanding[i].overdueAt, l.outstanding[i].hasTimedOut = now, true
 			}
-			p.slowUntil = now + e.Config.Slots(slowPeerSlots)
+			e.slowUntil[p.member] = now + e.Config.Slots(slowPeerSlots)
 		}
 	}
 }
@@ -124,20 +116,16 @@ type source struct {
 // assignParts implements PART-REQUEST-1.
 func (e *Exchange) assignParts(a *assembly, now time.Duration) {
 	var buffer [32]source
-	sources, assigned := buffer[:0], a.verified
+	sources, assigned := buffer[:0], e.listRequestedParts(a, now)
 	for _, p := range e.peers {
 		l := a.getLink(p.key)
-		for _, r := range l.outstanding {
-			if now < r.overdueAt {
-				assigned.add(r.index)
-			}
-		}
+
 		if announced := p.getAnnounced(a); !announced.isSubsetOf(&a.verified) {
-			sources = append(sources, source{l, announced, now < p.slowUntil})
+			sources = append(sources, source{l, announced, now < e.slowUntil[p.member]})
 		}
 	}
 	for _, index := range a.requestOrder {
-		if assigned.has(index) {
+		if assigned.has(index) || a.verified.has(index) {
 			continue
 		}
 		chosen := chooseSource(sources, index)
@@ -167,4 +155,20 @@ func chooseSource(sources []source, index int) (chosen *source) {
 		}
 	}
 	return chosen
+}
+
+// isObsolete implements the lifetime of PART-ASSEMBLE-2. A queued part counts as being served.
+func (e *Exchange) isObsolete(a *assembly, now time.Duration) bool {
+	lifetime := e.Config.Slots(maxAssemblySlots)
+	switch {
+	case a.isPreview:
+		return types.IsOlder(a.block.Header.Slot, e.Config.SlotAt(e.Clock.NowMs()), 1)
+	case !a.isComplete():
+		return now >= a.progressAt+lifetime
+	}
+	isIdle := now >= max(a.progressAt, a.servedAt)+e.Config.Slots(1)/2
+	for _, l := range a.links {
+		isIdle = isIdle && len(l.queue) == 0
+	}
+	return (isIdle || now >= a.startedAt+lifetime) && !slices.Contains(e.completed, a.block) && !e.IsQueued(a.block.Root)
 }

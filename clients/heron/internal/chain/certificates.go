@@ -13,50 +13,50 @@ import (
 // maxCertificates is far above the one for each of 33 slots that honest signers allow.
 const maxCertificates = 256
 
-// CertificatePool holds certificates in the order in which their data was first held (FC-CERT-1).
+// CertificatePool holds certificates in the order in which their data was first cached (FC-CERT-1).
 type CertificatePool struct {
 	*Reader
-	mutex sync.Mutex
-	held  *bounded.Map[types.VoteData, *heldCertificate]
+	mutex  sync.Mutex
+	cached *bounded.Map[types.VoteData, *cachedCertificate]
 }
 
-type heldCertificate struct {
+type cachedCertificate struct {
 	certificate *types.Certificate
 	hasProof    bool
 	signerCount int
 }
 
 func newCertificatePool(reader *Reader) *CertificatePool {
-	return &CertificatePool{Reader: reader, held: bounded.NewMap[types.VoteData, *heldCertificate](maxCertificates)}
+	return &CertificatePool{Reader: reader, cached: bounded.NewMap[types.VoteData, *cachedCertificate](maxCertificates)}
 }
 
 func (s *CertificatePool) getUsage() bounded.Usage {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.held.GetUsage("certificates", 1024)
+	return s.cached.GetUsage("certificates", 1024)
 }
 
-func (p *CertificatePool) holdCertificate(certificate *types.Certificate, committee *state.Committee) {
-	offered := heldCertificate{certificate, committee.IsProof(&certificate.Commit), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
+func (p *CertificatePool) add(certificate *types.Certificate, committee *state.Committee) {
+	offered := cachedCertificate{certificate, committee.IsProof(&certificate.Commit), certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if held, isHeld := p.held.Get(certificate.Data); !isHeld {
-		p.held.Put(certificate.Data, &offered)
-	} else if offered.hasProof && !held.hasProof || offered.hasProof == held.hasProof && offered.signerCount > held.signerCount {
-		*held = offered
+	if cached, isCached := p.cached.Get(certificate.Data); !isCached {
+		p.cached.Put(certificate.Data, &offered)
+	} else if offered.hasProof && !cached.hasProof || offered.hasProof == cached.hasProof && offered.signerCount > cached.signerCount {
+		*cached = offered
 	}
 }
 
-// List returns the held certificates, highest slot first, then in the order held.
+// List returns the cached certificates, highest slot first, then in the order cached.
 func (p *CertificatePool) List() (certificates []*types.Certificate) {
 	clockSlot := p.GetClockSlot()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for data, held := range p.held.All() {
+	for data, cached := range p.cached.All() {
 		if types.IsOlder(data.Slot, clockSlot, types.MaxCertificateAge) {
-			p.held.Delete(data)
+			p.cached.Delete(data)
 		} else {
-			certificates = append(certificates, held.certificate)
+			certificates = append(certificates, cached.certificate)
 		}
 	}
 	slices.SortStableFunc(certificates, func(a, b *types.Certificate) int { return cmp.Compare(b.Data.Slot, a.Data.Slot) })

@@ -7,10 +7,10 @@
 // Locks are taken in this order:
 //
 //  1. Archive.mutex, for snapshot files and finalized segments.
-//  2. Chain.importing, for a whole import: the transition and the fsync of the block.
+//  2. Chain.importing, for a whole import or confirmation: the transition and the fsync of the block.
 //  3. Chain.writer, for a change of the tree. A finality proof takes only this one and the next.
 //  4. Reader.index, while the store's canonical chain differs from the view. No fsync runs under it.
-//  5. The mutex of one of StateCache, SetRegistry, CertificatePool and FailureTracker.
+//  5. The mutex of one of StateCache, SetRegistry, CertificatePool, ImportQueue and FailureTracker.
 package chain
 
 import (
@@ -30,6 +30,8 @@ type Import struct {
 	Block     *types.Block
 	PostState *state.State
 	Duration  time.Duration
+	// Evidence is set if the tree has another block of this slot and proposer (SYNC-FETCH-6).
+	Evidence *types.BlockEvidence
 }
 
 // Hooks tell the chain's owner what happened. Each may be nil. They must not block, and must not
@@ -39,12 +41,14 @@ type Hooks struct {
 	OnChange func(previous, current *View, imported *Import)
 	// OnProof follows each verified finality proof.
 	OnProof func(data *types.VoteData)
+	// OnDequeue follows the removal of a block from the import queue.
+	OnDequeue func()
 	// OnFailure follows each failed block.
 	OnFailure func()
 	// OnDivergence follows each change of IsDiverged. Calls may overlap, so it reads the current value.
 	OnDivergence func()
 	// ListUnverified is transition.Options.ListUnverified.
-	ListUnverified func(parent *state.State, transfers []types.SignedTransfer) []int
+	ListUnverified func(parent *state.State, block *types.Block) []int
 }
 
 // Options configures Open.
@@ -68,6 +72,7 @@ type Chain struct {
 	Failures     *FailureTracker
 	Proposals    *Proposals
 	Archive      *Archive
+	Queue        *ImportQueue
 
 	importing sync.Mutex
 	// writer guards tree.
@@ -98,7 +103,8 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	c.Sets = newSetRegistry(c.Reader, c.States)
 	c.Certificates = newCertificatePool(c.Reader)
 	c.Failures = newFailureTracker(c.Reader, c.States)
-	c.Proposals = &Proposals{Reader: c.Reader, states: c.States, certificates: c.Certificates}
+	c.Proposals = &Proposals{Reader: c.Reader, states: c.States, certificates: c.Certificates, importing: &c.importing}
+	c.Queue = &ImportQueue{Reader: c.Reader}
 	c.Archive = &Archive{Reader: c.Reader, states: c.States, editHistory: c.editHistory}
 	c.tree = &tree{Reader: c.Reader, states: c.States, sets: c.Sets, certificates: c.Certificates, tips: options.Store.ListTips()}
 	if genesisState != nil {

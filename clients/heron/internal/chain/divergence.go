@@ -12,7 +12,7 @@ import (
 
 const (
 	maxFailedBlocks = 64
-	maxDescendants    = 1024
+	maxDescendants  = 1024
 )
 
 // failedBlock's bytes are in a segment file, but it has no stored entry.
@@ -24,9 +24,9 @@ type failedBlock struct {
 // FailureTracker implements FC-DIVERGE-1. Both maps lead to the failed block.
 type FailureTracker struct {
 	*Reader
-	states    *StateCache
-	mutex     sync.Mutex
-	failed    *bounded.Map[types.Root, *failedBlock]
+	states      *StateCache
+	mutex       sync.Mutex
+	failed      *bounded.Map[types.Root, *failedBlock]
 	descendants *bounded.Map[types.Root, *failedBlock]
 	// divergedAt is the failed block that made the node diverged, or nil.
 	divergedAt *failedBlock
@@ -83,7 +83,7 @@ func (c *Chain) recordFailure(block *types.Block, cause error) {
 	if c.Hooks.OnFailure != nil {
 		c.Hooks.OnFailure()
 	}
-	c.testHeldForDivergence()
+	c.testCachedForDivergence()
 }
 
 // RecordFailedDescendant tests whether a block with an unknown parent descends from a failed one (FC-DIVERGE-1).
@@ -93,7 +93,7 @@ func (c *Chain) RecordFailedDescendant(block *types.Block) {
 		return
 	}
 	c.Failures.put(c.Failures.descendants, block.Root, failure)
-	c.testHeldForDivergence()
+	c.testCachedForDivergence()
 	for i := range block.Body.Certificates {
 		certificate := &block.Body.Certificates[i]
 		if committee := c.States.FindCommittee(certificate.Data.SetsRoot); committee != nil && c.Rules.VerifyCertificate(committee, certificate) == nil {
@@ -104,7 +104,7 @@ func (c *Chain) RecordFailedDescendant(block *types.Block) {
 	}
 }
 
-func (c *Chain) testHeldForDivergence() {
+func (c *Chain) testCachedForDivergence() {
 	for _, certificate := range c.Certificates.List() {
 		c.Failures.testForDivergence(&certificate.Data)
 	}

@@ -28,7 +28,7 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 // transition, but for the fsync of a new finalized block.
 func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.Committee) {
 	if !certificate.Data.IsFinalize() {
-		c.Certificates.holdCertificate(certificate, committee)
+		c.Certificates.add(certificate, committee)
 	}
 	record := c.observeCertificate(certificate, committee)
 	if c.canBecomeHighest(c.GetView(), &certificate.Data) {

@@ -44,6 +44,8 @@ func newUnknownParentError(block *types.Block) error {
 
 // Import implements FC-IMPORT-1 to FC-IMPORT-5 and what follows an import.
 func (c *Chain) Import(block *types.Block) error {
+	removeFromQueue := c.Queue.Add(block)
+	defer removeFromQueue()
 	c.importing.Lock()
 	defer c.importing.Unlock()
 	parent, err := c.checkImport(block)
@@ -77,6 +79,11 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	if parent == nil { // A proof has finalized another branch during the transition.
 		return newUnknownParentError(block)
 	}
+	for _, other := range c.Store.ListEntriesAt(block.Header.Slot) {
+		if other.Header.Proposer == block.Header.Proposer && other.Root != block.Root {
+			imported.Evidence = &types.BlockEvidence{First: types.SignedBlockHeader{Header: other.Header, Signature: other.Signature}, Second: block.GetSignedHeader()}
+		}
+	}
 	c.States.addImported(block, parentState, postState)
 	if block.Header.Slot%c.Rules.Config.SlotsPerEpoch == 0 {
 		c.States.keepUntilSaved(block.Root, postState)
@@ -89,7 +96,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 		if record := c.observeCertificate(&certificate, parentState.Committee); record != nil {
 			records = append(records, record)
 		}
-		c.Certificates.holdCertificate(&certificate, parentState.Committee)
+		c.Certificates.add(&certificate, parentState.Committee)
 	}
 	c.change(imported, func() {
 		c.tree.addToTree(parent, entry, postState)
@@ -114,4 +121,9 @@ func (c *Chain) runTransition(parentState *state.State, block *types.Block) (*st
 		return postState, nil
 	}
 	return c.Rules.Apply(block.Header.ParentRoot, parentState, block, transition.Options{ListUnverified: c.Hooks.ListUnverified})
+}
+
+// IsMissing reports whether a block is neither in the tree, nor failed, nor a failed descendant.
+func (c *Chain) IsMissing(root types.Root) bool {
+	return !c.Failures.IsFailedOrDescendant(root) && c.FindInTree(root) == nil
 }

@@ -93,7 +93,7 @@ func (a *Archive) pruneHistory(slot uint64) {
 				batch.DeleteIndex(block)
 			}
 			batch.DeleteCanonical(oldest.Header.Slot)
-			batch.DeleteEntry(oldest.Root)
+			batch.DeleteEntry(oldest)
 			batch.DeleteRecords(oldest.Header.Slot)
 			if next.Earliest.Header.Slot <= oldest.Header.Slot {
 				next.Earliest = following

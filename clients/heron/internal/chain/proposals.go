@@ -15,8 +15,9 @@ type Proposals struct {
 	*Reader
 	states       *StateCache
 	certificates *CertificatePool
-	// confirming is held while a confirmation replays blocks. Nothing waits for it.
-	confirming sync.Mutex
+	// importing is Chain.importing. A confirmation holds it, so that the import of the same block
+	// waits for its post-state instead of computing it again.
+	importing *sync.Mutex
 }
 
 // ChooseParent returns the build parent and its state, or nil if there is no proposal.
@@ -43,16 +44,15 @@ func (p *Proposals) Build(parent *store.Entry, parentState *state.State, slot ui
 
 // Confirm implements SERVE-5. An error with the code unknown_parent means "cannot tell".
 func (p *Proposals) Confirm(block *types.Block) error {
+	p.importing.Lock()
+	defer p.importing.Unlock()
 	parent := p.FindInTree(block.Header.ParentRoot)
 	if parent == nil {
 		return newUnknownParentError(block)
 	}
-	// The block is unsigned, so it gets at most a short replay, and only while no other runs.
-	if p.states.findCachedState(parent.Root) == nil {
-		if p.isDeepFork(parent.Root) || !p.confirming.TryLock() {
-			return newUnknownParentError(block)
-		}
-		defer p.confirming.Unlock()
+	// The block is unsigned, so it gets at most a short replay.
+	if p.states.findCachedState(parent.Root) == nil && p.isDeepFork(parent.Root) {
+		return newUnknownParentError(block)
 	}
 	parentState, err := p.states.replayState(parent)
 	if err != nil {

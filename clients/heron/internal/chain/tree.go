@@ -127,7 +127,7 @@ func (t *tree) deleteBranch(tip *store.Entry) {
 		parent := t.Store.GetEntry(tip.Header.ParentRoot)
 		t.removeFromTips(tip.Root)
 		t.Store.Write(func(batch *store.Batch) {
-			batch.DeleteEntry(tip.Root)
+			batch.DeleteEntry(tip)
 			batch.DeleteTip(tip.Root)
 			tip = nil
 			if parent == nil {

@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -32,7 +33,7 @@ type forwarder struct {
 	// sent lists the transfers for slot, which every link of the slot's route sends in order.
 	slot              uint64
 	sent              []types.SignedTransfer
-	isFlushDue        service.Signal
+	isFlushDue        wake.Signal
 	routeRequestCount int
 	routeRequestTick  int
 }
@@ -45,8 +46,8 @@ type linkAddress struct {
 // RunForwarder sends the queued transfers to the next proposers until ctx ends.
 func (s *Server) RunForwarder(ctx context.Context, requestRoutes func(context.Context)) {
 	f := &forwarder{Server: s, ctx: ctx, requestRoutes: requestRoutes, links: map[linkAddress]*link{}}
-	go service.RunOnSignals(ctx, f.paceFlushes, &s.Signals.Transfers)
-	service.RunOnSignals(ctx, f.forward, &s.Signals.Tick, &s.Signals.Chain, &s.Signals.Routes, &f.isFlushDue)
+	go wake.RunOnSignals(ctx, f.paceFlushes, &s.Signals.Transfers)
+	wake.RunOnSignals(ctx, f.forward, &s.Signals.Tick, &s.Signals.Chain, &s.Signals.Routes, &f.isFlushDue)
 }
 
 // paceFlushes follows submissions. For most of a slot the ticks send them, in few batches; from
@@ -118,7 +119,7 @@ type link struct {
 	*Server
 	linkAddress
 	cancel  context.CancelFunc
-	changed service.Signal
+	changed wake.Signal
 
 	mutex     sync.Mutex
 	slot      uint64
@@ -128,7 +129,7 @@ type link struct {
 func (f *forwarder) startLink(address linkAddress) *link {
 	ctx, cancel := context.WithCancel(f.ctx)
 	l := &link{Server: f.Server, linkAddress: address, cancel: cancel}
-	go service.RunOnSignals(ctx, func() time.Duration {
+	go wake.RunOnSignals(ctx, func() time.Duration {
 		if err := l.connectAndSend(ctx); ctx.Err() == nil {
 			l.Logger.Debug("a forwarding connection ended", "address", l.address, "error", err)
 		}
@@ -170,7 +171,7 @@ func (l *link) connectAndSend(ctx context.Context) error {
 	}()
 	var sentSlot uint64
 	var sentCount int
-	service.RunOnSignals(ctx, func() time.Duration {
+	wake.RunOnSignals(ctx, func() time.Duration {
 		l.mutex.Lock()
 		slot, transfers := l.slot, l.transfers
 		l.mutex.Unlock()

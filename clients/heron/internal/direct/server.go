@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -58,7 +59,7 @@ func Listen(shared *service.Context) (*Server, error) {
 
 // Run serves connections until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	go service.RunOnSignals(ctx, s.checkConnections, &s.Signals.Tick)
+	go wake.RunOnSignals(ctx, s.checkConnections, &s.Signals.Tick)
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
 	handshakes := make(chan struct{}, maxHandshakes)
 	for ctx.Err() == nil {

@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -36,7 +36,7 @@ func (c *connection) serveSigner(ctx context.Context) error {
 	go c.writeFrames(ctx, output)
 	go func() {
 		for job := range jobs {
-			service.WaitUntil(&c.Signals.Chain, job.GetWait(), func() bool { return job.GetWait() <= 0 })
+			wake.WaitUntil(&c.Signals.Chain, job.GetWait(), func() bool { return job.GetWait() <= 0 })
 			job.Run()
 		}
 	}()

@@ -72,7 +72,7 @@ func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidenc
 	_, err := f.checkNew(topic, block)
 	f.mutex.Unlock()
 	if err == nil {
-		err = f.checkHeader(block)
+		err = f.checkHeader(topic, block)
 	}
 	if err != nil {
 		return nil, err
@@ -91,18 +91,23 @@ func (f *BlockFilter) add(topic string, block *types.Block) (*types.BlockEvidenc
 	return &types.BlockEvidence{First: *other, Second: block.GetSignedHeader()}, nil
 }
 
-func (f *BlockFilter) checkHeader(block *types.Block) error {
+func (f *BlockFilter) checkHeader(topic string, block *types.Block) error {
 	parent := f.chain.FindInTree(block.Header.ParentRoot)
 	if parent == nil {
 		f.chain.RecordFailedDescendant(block)
 		return rule.NewError("GOSSIP-BLOCK-4", rule.CodeUnknownParent, "parent_root=%s is not in the tree", block.Header.ParentRoot)
 	}
-	committee := f.chain.States.FindCommittee(parent.Header.SetsRoot)
-	if committee == nil {
+	schedule := f.chain.States.FindSchedule(parent)
+	if schedule == nil {
 		return rule.NewError("GOSSIP-BLOCK-5", rule.CodeUnknownSets, "the parent's sets_root=%s is unknown", parent.Header.SetsRoot)
 	}
-	if err := f.chain.Rules.CheckHeader(parent.Header.Slot, committee, block, transition.Options{}); err != nil {
+	if err := f.chain.Rules.CheckHeader(schedule, block, transition.Options{}); rule.GetCode(err) == rule.CodeUnsupportedVersion {
+		return err
+	} else if err != nil {
 		return rule.Reject(err)
+	}
+	if count, limit := len(block.Body.Results), schedule.GetBlockLimit(&f.chain.Rules.Config); topic == TopicManifest && count > limit {
+		return rule.Reject(rule.NewError("GOSSIP-MANIFEST-3", rule.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", count, limit))
 	}
 	return nil
 }

@@ -12,28 +12,28 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// heldEvidence has exactly one of its fields set.
-type heldEvidence struct {
+// pooledEvidence has exactly one of its fields set.
+type pooledEvidence struct {
 	block *types.BlockEvidence
 	vote  *types.VoteEvidence
 }
 
 // EvidencePool holds one item for each offender until the finalized state convicts it (FC-BUILD-3).
 type EvidencePool struct {
-	chain *chain.Chain
-	mutex sync.Mutex
-	held  map[uint64]heldEvidence
+	chain  *chain.Chain
+	mutex  sync.Mutex
+	pooled map[uint64]pooledEvidence
 }
 
 func (p *EvidencePool) prune() {
 	groups := p.chain.GetView().FinalizedState.Core.Groups
-	maps.DeleteFunc(p.held, func(offender uint64, _ heldEvidence) bool {
+	maps.DeleteFunc(p.pooled, func(offender uint64, _ pooledEvidence) bool {
 		return offender < uint64(len(groups)) && groups[offender].IsConvicted
 	})
 }
 
 // add implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4.
-func (p *EvidencePool) add(conflict *transition.Conflict, evidence heldEvidence) error {
+func (p *EvidencePool) add(conflict *transition.Conflict, evidence pooledEvidence) error {
 	headState := p.chain.GetView().HeadState
 	if err := conflict.Check(headState); rule.GetCode(err) == rule.CodeNotConflicting {
 		return rule.Reject(err)
@@ -43,23 +43,23 @@ func (p *EvidencePool) add(conflict *transition.Conflict, evidence heldEvidence)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.prune()
-	if _, isHeld := p.held[conflict.GetOffender()]; isHeld {
-		return rule.NewError("GOSSIP-EVIDENCE-3", rule.CodeDuplicate, "evidence against group=%d is held", conflict.GetOffender())
+	if _, isPooled := p.pooled[conflict.GetOffender()]; isPooled {
+		return rule.NewError("GOSSIP-EVIDENCE-3", rule.CodeDuplicate, "evidence against group=%d is pooled", conflict.GetOffender())
 	}
 	if err := p.chain.Rules.VerifyConflict(headState, conflict); err != nil {
 		return err
 	}
-	p.held[conflict.GetOffender()] = evidence
+	p.pooled[conflict.GetOffender()] = evidence
 	return nil
 }
 
-// AddTo appends the held evidence to a proposal, in the order of the offenders.
+// AddTo appends the pooled evidence to a proposal, in the order of the offenders.
 func (p *EvidencePool) AddTo(proposal *transition.Proposal) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.prune()
-	for _, offender := range slices.Sorted(maps.Keys(p.held)) {
-		if evidence := p.held[offender]; evidence.block != nil {
+	for _, offender := range slices.Sorted(maps.Keys(p.pooled)) {
+		if evidence := p.pooled[offender]; evidence.block != nil {
 			proposal.BlockEvidence = append(proposal.BlockEvidence, *evidence.block)
 		} else {
 			proposal.VoteEvidence = append(proposal.VoteEvidence, *evidence.vote)
@@ -70,5 +70,5 @@ func (p *EvidencePool) AddTo(proposal *transition.Proposal) {
 func (p *EvidencePool) getUsage() bounded.Usage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return bounded.NewUsage("evidence", len(p.held), len(p.chain.GetView().HeadState.Core.Groups), 640)
+	return bounded.NewUsage("evidence", len(p.pooled), len(p.chain.GetView().HeadState.Core.Groups), 640)
 }

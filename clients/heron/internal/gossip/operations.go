@@ -15,14 +15,16 @@ import (
 )
 
 const (
-	maxHeldPerAuthority = 4
+	maxPooledPerAuthority = 4
 	// maxSubmittedPerAuthority bounds the operations that wait for finality at the node that took them.
 	maxSubmittedPerAuthority = 32
 	republishIntervalSlots   = 16
-	maxOperationBytes        = 280 << 10
+	// maxAcceptedPerSlot bounds the verification and the traffic that one authority causes (GOSSIP-OPERATION-4).
+	maxAcceptedPerSlot = 2
+	maxOperationBytes  = 280 << 10
 )
 
-type heldOperation struct {
+type pooledOperation struct {
 	root   types.Root
 	signed *types.SignedOperation
 	// publishedSlot is the slot in which the node accepted or last published it.
@@ -31,31 +33,34 @@ type heldOperation struct {
 
 // OperationPool holds operations by authority: 0 for the consortium, and member+1 for a member.
 type OperationPool struct {
-	chain *chain.Chain
-	mutex sync.Mutex
-	held  map[uint64][]*heldOperation
+	chain  *chain.Chain
+	mutex  sync.Mutex
+	pooled map[uint64][]*pooledOperation
 	// submitted holds what came over the API, until the finalized nonce passes it.
-	submitted map[uint64][]*heldOperation
+	submitted map[uint64][]*pooledOperation
+	// accepted counts each authority's operations in the clock slot acceptedSlot.
+	accepted     map[uint64]int
+	acceptedSlot int64
 }
 
 func getAuthority(operation *types.Operation) uint64 {
 	if operation.IsConsortium() {
 		return 0
 	}
-	return operation.Member + 1
+	return min(operation.Member, types.MaxMembers) + 1
 }
 
 func (p *OperationPool) getNextSlot() uint64 { return uint64(max(p.chain.GetClockSlot(), 0)) + 1 }
 
-func findOperation(operations []*heldOperation, root types.Root) *heldOperation {
-	if index := slices.IndexFunc(operations, func(held *heldOperation) bool { return held.root == root }); index >= 0 {
+func findOperation(operations []*pooledOperation, root types.Root) *pooledOperation {
+	if index := slices.IndexFunc(operations, func(pooled *pooledOperation) bool { return pooled.root == root }); index >= 0 {
 		return operations[index]
 	}
 	return nil
 }
 
 // appendOperation adds an operation unless it is there; past limit, it replaces the oldest.
-func appendOperation(pool map[uint64][]*heldOperation, operation *heldOperation, limit int) {
+func appendOperation(pool map[uint64][]*pooledOperation, operation *pooledOperation, limit int) {
 	authority := getAuthority(&operation.signed.Operation)
 	if operations := pool[authority]; findOperation(operations, operation.root) == nil {
 		pool[authority] = append(slices.Delete(operations, 0, max(0, len(operations)+1-limit)), operation)
@@ -65,17 +70,17 @@ func appendOperation(pool map[uint64][]*heldOperation, operation *heldOperation,
 // Prune drops the operations that have expired or whose nonce is used. The node calls it on each head change.
 func (p *OperationPool) Prune() {
 	view, nextSlot := p.chain.GetView(), p.getNextSlot()
-	prune := func(pool map[uint64][]*heldOperation, s *state.State) {
+	prune := func(pool map[uint64][]*pooledOperation, s *state.State) {
 		for authority := range pool {
-			pool[authority] = slices.DeleteFunc(pool[authority], func(held *heldOperation) bool {
-				operation := &held.signed.Operation
+			pool[authority] = slices.DeleteFunc(pool[authority], func(pooled *pooledOperation) bool {
+				operation := &pooled.signed.Operation
 				return nextSlot > operation.ExpirySlot || transition.GetOperationNonce(s, operation) > operation.Nonce
 			})
 		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	prune(p.held, view.HeadState)
+	prune(p.pooled, view.HeadState)
 	prune(p.submitted, view.FinalizedState)
 }
 
@@ -85,37 +90,62 @@ func (p *OperationPool) Add(signed *types.SignedOperation) error {
 		return rule.Reject(err)
 	}
 	p.Prune()
-	operation := &heldOperation{root: ssz.Root(&signed.Operation), signed: signed, publishedSlot: p.getNextSlot()}
+	operation := &pooledOperation{root: ssz.Root(&signed.Operation), signed: signed, publishedSlot: p.getNextSlot()}
 	p.mutex.Lock()
-	isHeld := findOperation(p.held[getAuthority(&signed.Operation)], operation.root) != nil
+	err := p.checkNew(operation)
 	p.mutex.Unlock()
-	if isHeld {
-		return rule.NewError("GOSSIP-OPERATION-2", rule.CodeDuplicate, "operation %s is held", operation.root)
+	if err == nil {
+		err = p.chain.Rules.CheckOperation(p.chain.GetView().HeadState, p.getNextSlot(), signed)
 	}
-	return p.holdIfValid(operation)
+	if err != nil {
+		return err
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if err := p.checkNew(operation); err != nil {
+		return err
+	}
+	p.accepted[getAuthority(&signed.Operation)]++
+	appendOperation(p.pooled, operation, maxPooledPerAuthority)
+	return nil
 }
 
-func (p *OperationPool) holdIfValid(operation *heldOperation) error {
+// checkNew implements GOSSIP-OPERATION-2 and GOSSIP-OPERATION-4. The caller holds p.mutex.
+func (p *OperationPool) checkNew(operation *pooledOperation) error {
+	if clockSlot := p.chain.GetClockSlot(); clockSlot != p.acceptedSlot {
+		p.acceptedSlot = clockSlot
+		clear(p.accepted)
+	}
+	switch authority := getAuthority(&operation.signed.Operation); {
+	case findOperation(p.pooled[authority], operation.root) != nil:
+		return rule.NewError("GOSSIP-OPERATION-2", rule.CodeDuplicate, "operation %s is pooled", operation.root)
+	case p.accepted[authority] >= maxAcceptedPerSlot:
+		return rule.NewError("GOSSIP-OPERATION-4", rule.CodeRateLimited, "%d operations of this authority were accepted in slot=%d", maxAcceptedPerSlot, p.acceptedSlot)
+	}
+	return nil
+}
+
+func (p *OperationPool) poolIfValid(operation *pooledOperation) error {
 	if err := p.chain.Rules.CheckOperation(p.chain.GetView().HeadState, p.getNextSlot(), operation.signed); err != nil {
 		return err
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	appendOperation(p.held, operation, maxHeldPerAuthority)
+	appendOperation(p.pooled, operation, maxPooledPerAuthority)
 	return nil
 }
 
-// KeepUntilFinal marks the held copy of an operation as one that came over the API.
+// KeepUntilFinal marks the pooled copy of an operation as one that came over the API.
 func (p *OperationPool) KeepUntilFinal(operation *types.Operation) {
 	root := ssz.Root(operation)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if held := findOperation(p.held[getAuthority(operation)], root); held != nil {
-		appendOperation(p.submitted, held, maxSubmittedPerAuthority)
+	if pooled := findOperation(p.pooled[getAuthority(operation)], root); pooled != nil {
+		appendOperation(p.submitted, pooled, maxSubmittedPerAuthority)
 	}
 }
 
-func listOperations(pool map[uint64][]*heldOperation) (operations []*heldOperation) {
+func listOperations(pool map[uint64][]*pooledOperation) (operations []*pooledOperation) {
 	for _, authority := range slices.Sorted(maps.Keys(pool)) {
 		operations = append(operations, pool[authority]...)
 	}
@@ -127,32 +157,32 @@ func listOperations(pool map[uint64][]*heldOperation) (operations []*heldOperati
 func (p *OperationPool) TakeDueForRepublication() (due []*types.SignedOperation) {
 	p.Prune()
 	nextSlot := p.getNextSlot()
-	var old []*heldOperation
+	var old []*pooledOperation
 	p.mutex.Lock()
-	for _, operation := range slices.Concat(listOperations(p.held), listOperations(p.submitted)) {
+	for _, operation := range slices.Concat(listOperations(p.pooled), listOperations(p.submitted)) {
 		if nextSlot >= operation.publishedSlot+republishIntervalSlots {
 			operation.publishedSlot, old = nextSlot, append(old, operation)
 		}
 	}
 	p.mutex.Unlock()
 	for _, operation := range old {
-		if p.holdIfValid(operation) == nil {
+		if p.poolIfValid(operation) == nil {
 			due = append(due, operation.signed)
 		}
 	}
 	return due
 }
 
-// List returns the held operations: the consortium's first, then the members' in an order that
+// List returns the pooled operations: the consortium's first, then the members' in an order that
 // rotates with the slot, so that no member waits for ever.
 func (p *OperationPool) List(slot uint64) (operations []*types.SignedOperation) {
 	p.Prune()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, held := range listOperations(p.held) {
-		operations = append(operations, held.signed)
+	for _, pooled := range listOperations(p.pooled) {
+		operations = append(operations, pooled.signed)
 	}
-	if members := operations[len(p.held[0]):]; len(members) > 0 {
+	if members := operations[len(p.pooled[0]):]; len(members) > 0 {
 		start := slot % uint64(len(members))
 		copy(members, slices.Concat(members[start:], members[:start]))
 	}
@@ -161,10 +191,10 @@ func (p *OperationPool) List(slot uint64) (operations []*types.SignedOperation) 
 
 func (p *OperationPool) getUsage() bounded.Usage {
 	authorityCount := len(p.chain.GetView().HeadState.Core.Members) + 1
-	usage := bounded.Usage{Name: "operations", LimitBytes: authorityCount * (maxHeldPerAuthority + maxSubmittedPerAuthority) * maxOperationBytes}
+	usage := bounded.Usage{Name: "operations", LimitBytes: authorityCount * (maxPooledPerAuthority + maxSubmittedPerAuthority) * maxOperationBytes}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, operation := range slices.Concat(listOperations(p.held), listOperations(p.submitted)) {
+	for _, operation := range slices.Concat(listOperations(p.pooled), listOperations(p.submitted)) {
 		usage.Bytes += ssz.GetSize(operation.signed)
 	}
 	return usage

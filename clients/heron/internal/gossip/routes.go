@@ -56,8 +56,8 @@ func (t *RouteTable) add(signed *wire.SignedRoute, isProposerChecked bool) error
 	if firstSlot := uint64(max(clockSlot, 0)); route.Slot < firstSlot || route.Slot > firstSlot+maxRouteLeadSlots {
 		return rule.NewError("GOSSIP-ROUTE-1", rule.CodeWrongRouteSlot, "slot=%d, expected %d..%d", route.Slot, firstSlot, firstSlot+maxRouteLeadSlots)
 	}
-	if expected := view.HeadState.Committee.GetProposer(rules.GenesisRoot, route.Slot); isProposerChecked && route.GroupID != expected {
-		return rule.NewError("GOSSIP-ROUTE-2", rule.CodeWrongProposer, "group=%d, expected %d for slot=%d", route.GroupID, expected, route.Slot)
+	if isProposerChecked && !view.HeadState.GetSchedule().IsPossibleProposer(rules.GenesisRoot, route.Slot, route.GroupID) {
+		return rule.NewError("GOSSIP-ROUTE-2", rule.CodeWrongProposer, "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -101,4 +101,15 @@ func (t *RouteTable) getUsage() bounded.Usage {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return bounded.NewUsage("routes", len(t.routes), maxRoutes, 768)
+}
+
+// FindProposerRoute returns the route of slot's proposer by the head state, or nil.
+func (t *RouteTable) FindProposerRoute(slot uint64) *wire.Route {
+	proposer := t.chain.GetView().HeadState.GetSchedule().GetProposer(t.chain.Rules.GenesisRoot, slot)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if accepted := t.routes[routeKey{slot, proposer}]; accepted != nil {
+		return &accepted.signed.Route
+	}
+	return nil
 }

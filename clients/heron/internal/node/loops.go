@@ -6,6 +6,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 )
 
 const (
@@ -21,15 +22,15 @@ func (n *node) startLoops(ctx context.Context) {
 	go n.Faults.Watch(ctx, n.tick)
 	go n.direct.Run(ctx)
 	go n.direct.RunForwarder(ctx, n.RequestRoutes)
-	go service.RunOnSignals(ctx, n.runClock)
-	go service.RunOnSignals(ctx, n.logProgress)
-	go service.RunOnSignals(ctx, n.publishAggregates, &signals.Votes)
-	go service.RunOnSignals(ctx, n.updateSigners, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
-	go service.RunOnSignals(ctx, n.newSlotDuties(), &signals.Tick)
-	go service.RunOnSignals(ctx, n.followChain, &signals.Chain)
-	go service.RunOnSignals(ctx, n.newMaintenance(), &signals.Chain)
-	go service.RunOnSignals(ctx, func() time.Duration { return n.runSyncTasks(ctx) }, &signals.Status, &signals.State)
-	go service.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Tick)
+	go wake.RunOnSignals(ctx, n.runClock)
+	go wake.RunOnSignals(ctx, n.logProgress)
+	go wake.RunOnSignals(ctx, n.publishAggregates, &signals.Votes)
+	go wake.RunOnSignals(ctx, n.updateSigners, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.RunOnSignals(ctx, n.newSlotDuties(), &signals.Tick)
+	go wake.RunOnSignals(ctx, n.followChain, &signals.Chain)
+	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Chain)
+	go wake.RunOnSignals(ctx, func() time.Duration { return n.runSyncTasks(ctx) }, &signals.Status, &signals.State)
+	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Tick)
 }
 
 func (n *node) tick() {

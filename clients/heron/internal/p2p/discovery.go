@@ -12,10 +12,10 @@ import (
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/votes"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -51,7 +51,7 @@ func (n *Network) getSubnet(member uint64) uint64 { return votes.GetSubnet(n.Cor
 
 func (n *Network) runDiscovery(ctx context.Context) {
 	d := &discovery{Network: n, dialing: map[types.EdKey]uint64{}, lastSlot: n.Core.Chain.GetClockSlot()}
-	service.RunOnSignals(ctx, func() time.Duration {
+	wake.RunOnSignals(ctx, func() time.Duration {
 		d.adjustPeers(ctx)
 		time.Sleep(discoveryDebounce)
 		return 0

@@ -21,8 +21,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 )
 
 const (
@@ -256,7 +256,7 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 	}
 	select {
 	case g.delayed <- struct{}{}:
-		service.WaitUntil(&g.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
+		wake.WaitUntil(&g.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
 		<-g.delayed
 	default:
 	}

@@ -18,6 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -38,7 +39,7 @@ type Network struct {
 	gossip *gossipRouter
 	parts  partScheduler
 	// peersChanged follows a change of the sessions or of the address book.
-	peersChanged       service.Signal
+	peersChanged       wake.Signal
 	waitingStreamCount atomic.Int64
 
 	mutex    sync.Mutex
@@ -92,8 +93,8 @@ func (n *Network) Listen(ctx context.Context) (err error) {
 func (n *Network) Run(ctx context.Context) {
 	go n.runDiscovery(ctx)
 	go n.runStatusBroadcast(ctx)
-	go service.RunOnSignals(ctx, n.gossip.updateSubscriptions, &n.Signals.State, &n.Signals.Signers, &n.Signals.Tick)
-	service.RunOnSignals(ctx, n.checkSessions, &n.Signals.Tick, &n.Signals.State)
+	go wake.RunOnSignals(ctx, n.gossip.updateSubscriptions, &n.Signals.State, &n.Signals.Signers, &n.Signals.Tick)
+	wake.RunOnSignals(ctx, n.checkSessions, &n.Signals.Tick, &n.Signals.State)
 	var goodbyes sync.WaitGroup
 	for _, s := range n.listSessions() {
 		goodbyes.Go(func() { n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonShutdown}) })
@@ -105,7 +106,7 @@ func (n *Network) Run(ctx context.Context) {
 // runStatusBroadcast implements NET-STATUS-1.
 func (n *Network) runStatusBroadcast(ctx context.Context) {
 	var pacer core.StatusPacer
-	service.RunOnSignals(ctx, func() time.Duration {
+	wake.RunOnSignals(ctx, func() time.Duration {
 		isDue, wait := pacer.TakeDue(n.Core)
 		if isDue {
 			for _, s := range n.listSessions() {

@@ -40,19 +40,27 @@ func (b Bitlist) CountCommon(other Bitlist) int {
 // Union returns a new list with the bits that are set in either.
 func (b Bitlist) Union(other Bitlist) Bitlist {
 	union := slices.Clone(b)
-	for i := range union {
-		union[i] |= other[i]
-	}
+	union.Merge(other)
 	return union
 }
 
 // Indices yields the indices of the set bits in ascending order.
 func (b Bitlist) Indices() iter.Seq[int] {
 	return func(yield func(int) bool) {
-		for index := range b.Len() {
-			if b.Has(index) && !yield(index) {
-				return
+		length := b.Len()
+		for byteIndex, remaining := range b {
+			for ; remaining != 0; remaining &= remaining - 1 {
+				if index := 8*byteIndex + bits.TrailingZeros8(remaining); index == length || !yield(index) {
+					return
+				}
 			}
 		}
+	}
+}
+
+// Merge sets the bits that are set in other.
+func (b Bitlist) Merge(other Bitlist) {
+	for i := range b {
+		b[i] |= other[i]
 	}
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -94,12 +95,16 @@ func (s *Store) GetEntry(root types.Root) *Entry {
 }
 
 // PutEntry stores or replaces an entry.
-func (b *Batch) PutEntry(entry *Entry) { b.put(makeRootKey(prefixEntry, entry.Root), entry) }
+func (b *Batch) PutEntry(entry *Entry) {
+	b.put(makeRootKey(prefixEntry, entry.Root), entry)
+	b.putBytes(makeSlotKey(entry), nil)
+}
 
 // DeleteEntry forgets a block. Its bytes stay until its segment is finalized.
-func (b *Batch) DeleteEntry(root types.Root) {
-	b.delete(makeRootKey(prefixEntry, root))
-	b.delete(makeRootKey(prefixParameters, root))
+func (b *Batch) DeleteEntry(entry *Entry) {
+	b.delete(makeRootKey(prefixEntry, entry.Root))
+	b.delete(makeRootKey(prefixParameters, entry.Root))
+	b.delete(makeSlotKey(entry))
 }
 
 // PutTip records that a block has no child.
@@ -170,4 +175,24 @@ func (b *Batch) PutParameters(root types.Root, postState *state.State) {
 // none, and the zero value is right for all its blocks.
 func (s *Store) GetParameters(root types.Root) state.Parameters {
 	return *cmp.Or(load[state.Parameters](s, makeRootKey(prefixParameters, root)), new(state.Parameters))
+}
+
+func makeSlotKey(entry *Entry) []byte {
+	return append(makeKey(prefixSlot, entry.Header.Slot), entry.Root[:]...)
+}
+
+// ListEntriesAt returns the blocks of slot on all branches, except those that format version 1 stored.
+func (s *Store) ListEntriesAt(slot uint64) (entries []*Entry) {
+	prefix := makeKey(prefixSlot, slot)
+	s.scan(prefix, func(key, _ []byte) bool {
+		root, isAtSlot := bytes.CutPrefix(key, prefix)
+		if !isAtSlot {
+			return false
+		}
+		if entry := s.GetEntry(types.Root(root)); entry != nil {
+			entries = append(entries, entry)
+		}
+		return true
+	})
+	return entries
 }

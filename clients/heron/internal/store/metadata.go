@@ -1,6 +1,9 @@
 package store
 
 import (
+	"cmp"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -26,7 +29,7 @@ type Pin struct {
 }
 
 type addressBook struct {
-	Records []wire.PeerRecord `limit:"2048"`
+	Entries []addressbook.SavedEntry `limit:"32768"`
 }
 
 // GetNetwork returns nil for an empty store.
@@ -66,17 +69,14 @@ func (s *Store) MarkSynced() {
 	}
 }
 
-// GetAddressBook returns the saved peer records.
-func (s *Store) GetAddressBook() []wire.PeerRecord {
-	if book := load[addressBook](s, []byte{keyAddressBook}); book != nil {
-		return book.Records
-	}
-	return nil
+// GetAddressBook returns the saved entries.
+func (s *Store) GetAddressBook() []addressbook.SavedEntry {
+	return cmp.Or(load[addressBook](s, []byte{keyAddressBook}), new(addressBook)).Entries
 }
 
-// SaveAddressBook durably replaces the saved peer records.
-func (s *Store) SaveAddressBook(records []wire.PeerRecord) {
-	s.Write(func(batch *Batch) { batch.put([]byte{keyAddressBook}, &addressBook{records}) })
+// SaveAddressBook durably replaces the saved entries.
+func (s *Store) SaveAddressBook(entries []addressbook.SavedEntry) {
+	s.Write(func(batch *Batch) { batch.put([]byte{keyAddressBook}, &addressBook{entries}) })
 	s.Sync()
 }
 
@@ -129,4 +129,26 @@ func (s *Store) GetHighestCertificate() *types.Certificate {
 // PutHighestCertificate replaces the highest certificate.
 func (b *Batch) PutHighestCertificate(certificate *types.Certificate) {
 	b.put([]byte{keyCertificate}, certificate)
+}
+
+// migrateAddressBook turns the records of format version 1 into unconfirmed entries.
+func (b *Batch) migrateAddressBook() {
+	type version1Book struct {
+		Records []struct {
+			PublicKey   types.EdKey
+			Member      uint64
+			PeerAddress []byte `limit:"128"`
+		} `limit:"2048"`
+	}
+	old := load[version1Book](b.store, []byte{keyVersion1Book})
+	if old == nil {
+		return
+	}
+	var book addressBook
+	for _, record := range old.Records {
+		entry := wire.PeerEntry{PublicKey: record.PublicKey, Member: record.Member, PeerAddress: record.PeerAddress}
+		book.Entries = append(book.Entries, addressbook.SavedEntry{Entry: entry, Reporter: record.Member})
+	}
+	b.put([]byte{keyAddressBook}, &book)
+	b.delete([]byte{keyVersion1Book})
 }

@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// formatVersion 2 adds the held-transfer log and the states of protocol version 2. Everything in
-	// a store of version 1 is valid in it, so Open only raises the number.
+	// formatVersion 2 adds the held-transfer log and the states of protocol version 2. Of a store of
+	// version 1, only the address book needs converting.
 	formatVersion   = 2
 	memTableBytes   = 2 << 20
 	blockCacheBytes = 2 << 20
@@ -37,7 +37,8 @@ const (
 	keyFinality      = 'f'
 	keyJumpRecord    = 'j'
 	keyWasSynced     = 's'
-	keyAddressBook   = 'a'
+	keyAddressBook   = 'A'
+	keyVersion1Book  = 'a'
 	keySyncCount     = 'y'
 	keyFreedSlot     = 'e'
 	keyPin           = 'p'
@@ -45,6 +46,7 @@ const (
 	keyCertificate   = 'q'
 	prefixEntry      = 'b' // block root
 	prefixParameters = 'd' // block root
+	prefixSlot       = 'g' // slot, block root
 	prefixTip        = 't' // block root
 	prefixCanonical  = 'c' // slot
 	prefixRecord     = 'r' // source block's slot, horizon
@@ -126,7 +128,10 @@ func Open(options Options) (*Store, error) {
 	if version := load[uint64](s, []byte{keyVersion}); version == nil || *version < formatVersion {
 		s.syncDirectory(s.Directory)
 		s.syncDirectory(s.FS.PathDir(s.Directory))
-		s.Write(func(batch *Batch) { batch.put([]byte{keyVersion}, new(uint64(formatVersion))) })
+		s.Write(func(batch *Batch) {
+			batch.migrateAddressBook()
+			batch.put([]byte{keyVersion}, new(uint64(formatVersion)))
+		})
 		// A program of version 1 would ignore the log, so it must refuse the store before the log has content.
 		s.check("fsync the format version", s.db.LogData(nil, pebble.Sync))
 	} else if *version != formatVersion {

@@ -15,7 +15,7 @@ type Options struct {
 	IsReplay bool
 	// ListUnverified returns the indices of the transfers that are not known to verify under
 	// their sender's key in parent. If it is nil, all are verified.
-	ListUnverified func(parent *state.State, transfers []types.SignedTransfer) []int
+	ListUnverified func(parent *state.State, block *types.Block) []int
 }
 
 // execution is one block's transition in progress.

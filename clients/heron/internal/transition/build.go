@@ -16,6 +16,8 @@ type Proposal struct {
 	// ownership of Transfers and TransferHashes.
 	Transfers      []types.SignedTransfer
 	TransferHashes []ssz.Hash
+	// PartRoots holds the roots of the first parts of Transfers, which previews have computed.
+	PartRoots []ssz.Hash
 }
 
 // Build returns an unsigned block for a slot above the parent's, and its post-state. It leaves
@@ -40,7 +42,7 @@ func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, p
 			body.VoteEvidence = append(body.VoteEvidence, evidence)
 		}
 	}
-	body.Transfers = proposal.Transfers[:0]
+	body.Transfers, body.Results = proposal.Transfers[:0], make([]uint8, 0, len(proposal.Transfers))
 	hashes := proposal.TransferHashes[:0]
 	for i := range proposal.Transfers {
 		if result, err := e.applyTransfer(&proposal.Transfers[i].Transfer, &proposal.TransferHashes[i]); err == nil {
@@ -60,7 +62,10 @@ func (r *Rules) Build(parentRoot types.Root, parent *state.State, slot uint64, p
 		}
 	}
 	e.removeConvictedGroups()
-	block.Header.BodyRoot = body.ComputeRoot(hashes)
+	partRoots := proposal.PartRoots
+	if len(body.Transfers) < len(proposal.Transfers) {
+		partRoots = nil
+	}
 	e.fillHeader(&block.Header, false)
-	return types.NewBlock(&block, hashes), e.state
+	return types.NewBuiltBlock(&block, hashes, partRoots), e.state
 }

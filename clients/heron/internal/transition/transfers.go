@@ -87,7 +87,7 @@ func (e *execution) verifyTransfers(block *types.Block, options Options) error {
 	}
 	var indices []int
 	if options.ListUnverified != nil {
-		indices = options.ListUnverified(parent, transfers)
+		indices = options.ListUnverified(parent, block)
 	} else {
 		indices = make([]int, len(transfers))
 		for i := range indices {

@@ -52,7 +52,7 @@ type BlockBody struct {
 
 // ComputeRoot returns root(body), given HashTransfers(b.Transfers).
 func (b *BlockBody) ComputeRoot(transferHashes []ssz.Hash) Root {
-	return b.computeRoot(computePartRoots(b.Transfers, transferHashes), len(b.Transfers))
+	return b.computeRoot(ComputePartRoots(b.Transfers, transferHashes), len(b.Transfers))
 }
 
 func (b *BlockBody) computeRoot(partRoots []ssz.Hash, transferCount int) Root {
@@ -87,7 +87,7 @@ type Block struct {
 func NewBlock(signed *SignedBlock, transferHashes []ssz.Hash) *Block {
 	block := &Block{SignedBlock: *signed, Root: signed.Header.Root()}
 	block.GetEncoding = sync.OnceValue(func() []byte { return ssz.Marshal(&block.SignedBlock) })
-	block.setPartRoots(sync.OnceValue(func() []ssz.Hash { return computePartRoots(block.Body.Transfers, block.GetTransferHashes()) }), len(block.Body.Transfers))
+	block.setPartRoots(sync.OnceValue(func() []ssz.Hash { return ComputePartRoots(block.Body.Transfers, block.GetTransferHashes()) }), len(block.Body.Transfers))
 	block.GetTransferHashes = sync.OnceValue(func() []ssz.Hash {
 		if transferHashes != nil {
 			return transferHashes

@@ -93,5 +93,10 @@ func (c *Config) Slots(slotCount int) time.Duration {
 	return time.Duration(slotCount) * time.Duration(c.SlotDurationMs) * time.Millisecond
 }
 
-// MaxBlockBytes bounds the encoding of a valid block.
-func (c *Config) MaxBlockBytes() int { return 129*int(c.MaxTransfersPerBlock) + 1_310_720 }
+// GetMaxBlockBytes bounds the encoding of a valid block of transferCount transfers.
+func GetMaxBlockBytes(transferCount int) int { return 129*transferCount + 1_310_720 }
+
+// GetSlotOffset returns how far nowMs is into its slot.
+func (c *Config) GetSlotOffset(nowMs int64) time.Duration {
+	return time.Duration(nowMs-c.SlotStartMs(c.SlotAt(nowMs))) * time.Millisecond
+}

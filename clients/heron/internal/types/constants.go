@@ -40,6 +40,8 @@ type (
 	BLSKey = [48]byte
 	// BLSSignature is a compressed G2 point.
 	BLSSignature = [96]byte
+	// BLSPoint is an uncompressed G2 point, which can be added without a square root.
+	BLSPoint = [192]byte
 	// EdKey is an Ed25519 public key.
 	EdKey = [32]byte
 	// EdSignature is an Ed25519 signature.

@@ -11,7 +11,7 @@ type Domain [32]byte
 
 // Domains holds a chain's signing domains.
 type Domains struct {
-	Block, Vote, Route, Transfer, Operation, Credential Domain
+	Block, Vote, Route, Transfer, Operation, Credential, Preview Domain
 }
 
 // NewDomain derives the domain of the object type name, such as "block".
@@ -25,6 +25,7 @@ func NewDomains(genesisRoot Root) Domains {
 		Block: NewDomain("block", genesisRoot), Vote: NewDomain("vote", genesisRoot),
 		Route: NewDomain("route", genesisRoot), Transfer: NewDomain("transfer", genesisRoot),
 		Operation: NewDomain("operation", genesisRoot), Credential: NewDomain("credential", genesisRoot),
+		Preview: NewDomain("preview", genesisRoot),
 	}
 }
 

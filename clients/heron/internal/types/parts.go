@@ -47,7 +47,8 @@ func ComputePartRoot(transfers []SignedTransfer, hashes []ssz.Hash) ssz.Hash {
 	return ssz.Merkleize(batchRoots, batchDepth, partDepth)
 }
 
-func computePartRoots(transfers []SignedTransfer, hashes []ssz.Hash) []ssz.Hash {
+// ComputePartRoots returns the root of each part, given HashTransfers(transfers).
+func ComputePartRoots(transfers []SignedTransfer, hashes []ssz.Hash) []ssz.Hash {
 	roots := make([]ssz.Hash, CountParts(len(transfers)))
 	for index := range roots {
 		roots[index] = ComputePartRoot(GetPart(transfers, index), GetPart(hashes, index))
@@ -65,6 +66,42 @@ func (b *Block) BuildManifest() *BlockManifest {
 	manifest := &BlockManifest{Block: b.SignedBlock, TransferCount: uint64(len(b.Body.Transfers)), PartRoots: b.GetPartRoots()}
 	manifest.Block.Body.Transfers = nil
 	return manifest
+}
+
+// IsWellFormed reports whether the manifest has no transfers, and the results and part roots of TransferCount.
+func (m *BlockManifest) IsWellFormed() bool {
+	body := &m.Block.Body
+	return len(body.Transfers) == 0 && uint64(len(body.Results)) == m.TransferCount && len(m.PartRoots) == CountParts(len(body.Results))
+}
+
+// NewPartList returns a Block that only holds parts, for the exchange of a preview with root.
+func NewPartList(root Root, slot uint64, transfers []SignedTransfer, hashes, partRoots []ssz.Hash) *Block {
+	block := NewBlock(&SignedBlock{Header: BlockHeader{Slot: slot}, Body: BlockBody{Transfers: transfers}}, hashes)
+	block.Root, block.GetPartRoots = root, func() []ssz.Hash { return partRoots }
+	return block
+}
+
+// NewBuiltBlock sets unsigned's body root and wraps it. partRoots has the roots of its first parts, if they are known.
+func NewBuiltBlock(unsigned *SignedBlock, hashes, partRoots []ssz.Hash) *Block {
+	transfers := unsigned.Body.Transfers
+	knownCount := len(partRoots) * PartTransfers
+	partRoots = slices.Concat(partRoots, ComputePartRoots(transfers[knownCount:], hashes[knownCount:]))
+	unsigned.Header.BodyRoot = unsigned.Body.computeRoot(partRoots, len(transfers))
+	block := NewBlock(unsigned, hashes)
+	block.setPartRoots(func() []ssz.Hash { return partRoots }, len(transfers))
+	return block
+}
+
+// VerifyPart reports whether transfers are the block's part index, and returns their hashes.
+func (b *Block) VerifyPart(index int, transfers []SignedTransfer) (hashes []ssz.Hash, isValid bool) {
+	hashes = HashTransfers(transfers)
+	return hashes, len(transfers) == len(GetPart(b.Body.Transfers, index)) && ComputePartRoot(transfers, hashes) == b.GetPartRoots()[index]
+}
+
+// SetPart copies a verified part into a block from AllocateBlock.
+func (b *Block) SetPart(index int, transfers []SignedTransfer, hashes []ssz.Hash) {
+	copy(GetPart(b.Body.Transfers, index), transfers)
+	copy(GetPart(b.GetTransferHashes(), index), hashes)
 }
 
 // BuildStub returns the block without transfers, whose GetBodyRoot is that of the complete block.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -14,10 +15,15 @@ import (
 
 // Limits on a frame's length, which counts the kind and the payload.
 const (
-	DefaultFrameLimit = 64 << 10
-	ProofFrameLimit   = 16 << 20
-	ChunkFrameLimit   = 294_913
-	PartFrameLimit    = 131_200
+	DefaultFrameLimit  = 64 << 10
+	ProofFrameLimit    = 16 << 20
+	ChunkFrameLimit    = 294_913
+	PartFrameLimit     = 131_200
+	PeerListFrameLimit = 128 << 10
+	BatchFrameLimit    = 524_352
+	ProposalFrameLimit = 3 << 20
+	// maxPreallocatedBytes of a payload are allocated on the word of its length.
+	maxPreallocatedBytes = 2 << 20
 	// MaxTextBytes limits the text of a Goodbye or an error response.
 	MaxTextBytes = 256
 	headerBytes  = 5
@@ -26,8 +32,8 @@ const (
 // ErrUnavailable is the answer of a server that lacks what was requested.
 var ErrUnavailable = errors.New("unavailable")
 
-// GetBlockFrameLimit returns the limit of frames that hold a block or transfers.
-func GetBlockFrameLimit(config *types.Config) int { return config.MaxBlockBytes() + 64 }
+// GetBlockFrameLimit returns the limit of frames that hold a requested block.
+func GetBlockFrameLimit() int { return types.GetMaxBlockBytes(types.MaxTransfers) + 64 }
 
 // GetRequestTimeout implements REQ-LIMIT-3.
 func GetRequestTimeout(config *types.Config) time.Duration {
@@ -49,8 +55,7 @@ func GetPartsStreamLimit(kind byte) int {
 func ReadFrame(reader io.Reader, getLimit func(kind byte) int) (kind byte, payload []byte, err error) {
 	kind, payloadLength, err := ReadFrameHeader(reader, getLimit)
 	if err == nil {
-		payload = make([]byte, payloadLength)
-		err = ReadPayload(reader, payload)
+		payload, err = ReadNewPayload(reader, payloadLength)
 	}
 	if err != nil {
 		return 0, nil, err
@@ -79,6 +84,20 @@ func ReadFrameHeader(reader io.Reader, getLimit func(kind byte) int) (kind byte,
 	return kind, length - 1, nil
 }
 
+// ReadNewPayload reads the rest of a frame into a buffer that grows as the bytes arrive.
+func ReadNewPayload(reader io.Reader, length int) ([]byte, error) {
+	var payload []byte
+	for len(payload) < length {
+		grown := make([]byte, min(length, max(maxPreallocatedBytes, 4*len(payload))))
+		copy(grown, payload)
+		if err := ReadPayload(reader, grown[len(payload):]); err != nil {
+			return nil, err
+		}
+		payload = grown
+	}
+	return payload, nil
+}
+
 // ReadPayload fills payload from the rest of a frame. It never returns io.EOF.
 func ReadPayload(reader io.Reader, payload []byte) error {
 	_, err := io.ReadFull(reader, payload)
@@ -97,8 +116,8 @@ func WriteFrame(writer io.Writer, kind byte, payload []byte) error {
 }
 
 // WritePart writes a part's frame without copying its transfers.
-func WritePart(writer io.Writer, part *BlockPart) error {
-	return writeSplitFrame(writer, KindPart, ssz.Marshal(&BlockPart{BlockRoot: part.BlockRoot, Index: part.Index}), ssz.AsBytes(part.Transfers))
+func WritePart(writer io.Writer, kind byte, part *BlockPart) error {
+	return writeSplitFrame(writer, kind, ssz.Marshal(&BlockPart{BlockRoot: part.BlockRoot, Index: part.Index}), ssz.AsBytes(part.Transfers))
 }
 
 // WriteTransferBatch writes a batch's frame without copying its transfers.
@@ -123,4 +142,31 @@ func TruncateText(text string) []byte { return []byte(text[:min(len(text), MaxTe
 // NewWrongKindError reports a known kind of frame from the wrong role or at the wrong time (DIRECT-2).
 func NewWrongKindError(kind byte) error {
 	return rule.NewError("DIRECT-2", rule.CodeMalformed, "frame kind=%d is not allowed here", kind)
+}
+
+// Frame is a frame to send. Several connections may share its payload.
+type Frame struct {
+	Kind    byte
+	Payload []byte
+}
+
+// NewFrame encodes the value that message points to.
+func NewFrame(kind byte, message any) Frame { return Frame{kind, ssz.Marshal(message)} }
+
+// EncodeFrames returns the bytes of frames, for one write.
+func EncodeFrames(frames ...Frame) (encoding []byte) {
+	for _, frame := range frames {
+		encoding = binary.LittleEndian.AppendUint32(slices.Grow(encoding, headerBytes+len(frame.Payload)), uint32(1+len(frame.Payload)))
+		encoding = append(append(encoding, frame.Kind), frame.Payload...)
+	}
+	return encoding
+}
+
+// DecodeOrReject returns the error of handle, or one with rule.ErrReject if payload does not decode.
+func DecodeOrReject[T any](payload []byte, handle func(*T) error) error {
+	value, err := ssz.Decode[T](payload)
+	if err != nil {
+		return rule.Reject(err)
+	}
+	return handle(value)
 }

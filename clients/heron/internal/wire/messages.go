@@ -2,9 +2,15 @@
 package wire
 
 import (
+	"bytes"
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
+
+// Namespace starts every protocol id, topic and ALPN name. It has the wire version (NET-VERSION-1).
+const Namespace = "puddlewick/2/"
 
 // Frame kinds of a session.
 const (
@@ -13,10 +19,17 @@ const (
 	KindGoodbye
 	KindHave
 	KindPartRequest
+	// KindPart is the only frame kind of a parts stream.
+	KindPart
+	KindLooseCertificate
 )
 
-// KindPart is the only frame kind of a parts stream.
-const KindPart byte = 5
+// Frame kinds of a forwarding connection.
+const (
+	KindTransferBatch      byte = 16
+	KindBuilderPartRequest byte = 24
+	KindBuilderPart        byte = 25
+)
 
 // LivenessSlots is how long a status makes its sender live (NET-STATUS-1).
 const LivenessSlots = 4
@@ -31,6 +44,7 @@ const (
 	RequestAnchor
 	RequestChunks
 	RequestRoutes
+	RequestCertifiedBlocksAfter
 )
 
 // Frame kinds of responses.
@@ -41,25 +55,6 @@ const (
 	ResponseServerError
 )
 
-// KindTransferBatch is the only frame kind of a forwarding connection.
-const KindTransferBatch byte = 16
-
-// Frame kinds of a signer's connection.
-const (
-	KindAttach byte = iota + 32
-	KindNodeStatus
-	KindOffer
-	KindSubmitVote
-	KindSubmitRoute
-	KindBuildRequest
-	KindBuildResponse
-	KindConfirmRequest
-	KindConfirmResponse
-	KindPublishHeader
-	KindObservedVote
-	KindPublishBlock
-)
-
 // Reasons of a Goodbye.
 const (
 	ReasonShutdown uint8 = iota + 1
@@ -67,40 +62,56 @@ const (
 	ReasonBadCredential
 	ReasonTooManyPeers
 	ReasonViolation
-)
-
-// Verdicts of a ConfirmResponse.
-const (
-	VerdictConfirmed uint8 = iota
-	VerdictMismatch
-	VerdictCannotTell
+	ReasonNotReady
+	ReasonNotNeeded
 )
 
 // Limits of requests (REQ-LIMIT-1).
 const (
 	MaxBlocksPerRequest = 64
 	MaxChunksPerRequest = 16
-	MaxPeerRecords      = 128
+	MaxPeerEntries      = 256
 	MaxRoutesPerRequest = 32
 )
 
 // Hello opens a session or a direct connection.
 type Hello struct {
-	GenesisRoot   types.Root
-	Config        types.Config
-	Credential    SignedCredential
+	GenesisRoot    types.Root
+	Config         types.Config
+	Credential     SignedCredential
+	Client         []byte `limit:"64"`
+	PeerAddress    []byte `limit:"128"`
+	DirectAddress  []byte `limit:"128"`
+	HighestVersion uint64
+}
+
+// ToEntry returns the address book entry of the node with key that sent h.
+func (h *Hello) ToEntry(key types.EdKey) PeerEntry {
+	name, _, _ := bytes.Cut(h.Client, []byte("/"))
+	return PeerEntry{key, h.Credential.Credential.Member, name, h.PeerAddress, h.DirectAddress}
+}
+
+// PeerEntry is a hint at where a node listens.
+type PeerEntry struct {
+	PublicKey     types.EdKey
+	Member        uint64
 	Client        []byte `limit:"64"`
 	PeerAddress   []byte `limit:"128"`
 	DirectAddress []byte `limit:"128"`
 }
 
+// PeerEntries answers RequestPeers.
+type PeerEntries struct {
+	Entries []PeerEntry `limit:"256"`
+}
+
 // Status announces a node's clock and chain.
 type Status struct {
-	ClockMs           uint64
-	Head              types.BlockHeader
+	ClockMs          uint64
+	Head             types.BlockHeader
 	FinalizedHorizon uint64
-	EarliestSlot      uint64
-	IsReady           bool
+	EarliestSlot     uint64
+	IsReady          bool
 }
 
 // Goodbye ends a session.
@@ -120,18 +131,6 @@ type BlockPart struct {
 	BlockRoot types.Root
 	Index     uint64
 	Transfers []types.SignedTransfer `limit:"1024" alias:"true"`
-}
-
-// PeerRecord is a hint at where a node listens.
-type PeerRecord struct {
-	PublicKey   types.EdKey
-	Member      uint64
-	PeerAddress []byte `limit:"128"`
-}
-
-// PeerRecords answers RequestPeers.
-type PeerRecords struct {
-	Records []PeerRecord `limit:"128"`
 }
 
 // BlocksAfterRequest is the payload of RequestBlocksAfter.
@@ -155,12 +154,6 @@ type ChunksRequest struct {
 	Indices   []uint64 `limit:"16"`
 }
 
-// SubnetAggregate is the message of the aggregate topic.
-type SubnetAggregate struct {
-	Subnet      uint64
-	Certificate types.Certificate
-}
-
 // RouteNode is a node through which a group proposes.
 type RouteNode struct {
 	PublicKey     types.EdKey
@@ -175,52 +168,38 @@ type Route struct {
 	Nodes    []RouteNode `limit:"3"`
 }
 
+// HasNode reports whether the route names the node with key.
+func (r *Route) HasNode(key types.EdKey) bool {
+	return slices.ContainsFunc(r.Nodes, func(node RouteNode) bool { return node.PublicKey == key })
+}
+
 // SignedRoute is the message of the route topic.
 type SignedRoute struct {
 	Route     Route
 	Signature types.BLSSignature
 }
 
+// Preview announces parts with which the block of Slot is going to begin.
+type Preview struct {
+	Slot      uint64
+	Sequence  uint64
+	PartRoots []ssz.Hash `limit:"512"`
+}
+
+// SignedPreview is the message of the preview topic.
+type SignedPreview struct {
+	Preview   Preview
+	PublicKey types.EdKey
+	Signature types.EdSignature
+}
+
+// MaxBatchTransfers is the limit of TransferBatch.Transfers.
+const MaxBatchTransfers = 4096
+
 // TransferBatch carries transfers to the proposer of Slot.
 type TransferBatch struct {
 	Slot      uint64
-	Transfers []types.SignedTransfer `limit:"524288" alias:"true"`
-}
-
-// Attach names a signer's group.
-type Attach struct{ GroupID uint64 }
-
-// NodeStatus tells a signer whether and where it can sign.
-type NodeStatus struct {
-	State         uint8
-	PeerClockMs   uint64
-	Head          types.BlockHeader
-	ProposalSlots []uint64 `limit:"8"`
-}
-
-// Offer asks a signer to vote for a block.
-type Offer struct {
-	Header      types.BlockHeader
-	Data        types.VoteData
-	RecentRoots [types.RecentRootCount]types.Root
-}
-
-// BuildRequest asks for an unsigned block.
-type BuildRequest struct{ Slot uint64 }
-
-// BuildResponse answers a BuildRequest.
-type BuildResponse struct {
-	Slot   uint64
-	Blocks []types.SignedBlock `limit:"1"`
-}
-
-// ConfirmRequest asks whether an unsigned block is valid.
-type ConfirmRequest struct{ Block types.SignedBlock }
-
-// ConfirmResponse answers a ConfirmRequest.
-type ConfirmResponse struct {
-	BlockRoot types.Root
-	Verdict   uint8
+	Transfers []types.SignedTransfer `limit:"4096" alias:"true"`
 }
 
 // Headers is the response of the API's headers endpoint.

@@ -1,4 +1,4 @@
-package p2p
+package socket
 
 import (
 	"io"
@@ -16,8 +16,8 @@ type rawSocket struct {
 	raw syscall.RawConn
 }
 
-// wrapSocket returns a rawSocket if connection exposes its file descriptor, and otherwise connection.
-func wrapSocket(connection net.Conn) net.Conn {
+// Wrap returns a rawSocket if connection exposes its file descriptor, and otherwise connection.
+func Wrap(connection net.Conn) net.Conn {
 	if socket, isSocket := connection.(syscall.Conn); isSocket {
 		if raw, err := socket.SyscallConn(); err == nil {
 			return &rawSocket{connection, raw}

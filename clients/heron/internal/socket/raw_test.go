@@ -1,4 +1,4 @@
-package p2p
+package socket
 
 import (
 	"bytes"
@@ -21,7 +21,7 @@ func TestWrappedSocketKeepsDeadlinesPartialWritesAndEOF(t *testing.T) {
 	fixture.Check(t, err)
 	accepted, err := listener.Accept()
 	fixture.Check(t, err)
-	writer, reader := wrapSocket(dialled), wrapSocket(accepted)
+	writer, reader := Wrap(dialled), Wrap(accepted)
 	defer reader.Close()
 
 	fixture.Check(t, reader.SetReadDeadline(time.Now().Add(time.Millisecond)))

@@ -1,0 +1,16 @@
+package bounded
+
+// SlotCounter counts events in one clock slot. Its zero value is ready to use.
+type SlotCounter struct {
+	slot  int64
+	count int
+}
+
+// Increment returns the number of events in slot, this one included.
+func (c *SlotCounter) Increment(slot int64) int {
+	if c.slot != slot {
+		*c = SlotCounter{slot: slot}
+	}
+	c.count++
+	return c.count
+}

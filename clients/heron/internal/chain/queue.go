@@ -1,0 +1,43 @@
+package chain
+
+import (
+	"slices"
+	"sync"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// ImportQueue lists the complete blocks that wait for their import or are in it.
+type ImportQueue struct {
+	*Reader
+	mutex  sync.Mutex
+	blocks []*types.Block
+}
+
+// Add lists block until the caller calls remove.
+func (q *ImportQueue) Add(block *types.Block) (remove func()) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.blocks = append(q.blocks, block)
+	return func() {
+		q.mutex.Lock()
+		index := slices.Index(q.blocks, block)
+		q.blocks = slices.Delete(q.blocks, index, index+1)
+		q.mutex.Unlock()
+		if q.Hooks.OnDequeue != nil {
+			q.Hooks.OnDequeue()
+		}
+	}
+}
+
+// ContainsFunc reports whether a listed block satisfies isMatch.
+func (q *ImportQueue) ContainsFunc(isMatch func(*types.Block) bool) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.blocks, isMatch)
+}
+
+// Contains reports whether a block with root is listed.
+func (q *ImportQueue) Contains(root types.Root) bool {
+	return q.ContainsFunc(func(block *types.Block) bool { return block.Root == root })
+}

@@ -1,0 +1,91 @@
+package grid
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+const (
+	// A stall is polled in its first initialPollCount slots, and then every pollIntervalSlots.
+	initialPollCount  = 2
+	pollIntervalSlots = 4
+)
+
+// observation is the groups that were seen voting for one block.
+type observation struct {
+	committee *state.Committee
+	signers   ssz.Bitlist
+}
+
+func (o *observation) hasGroup(groupID uint64) bool {
+	index, isInCommittee := o.committee.FindGroup(groupID)
+	return isInCommittee && o.signers.Has(index)
+}
+
+// absenceTracker tells operators who is not voting (GRID-ABSENT-1). No consensus rule reads it.
+type absenceTracker struct {
+	latest, previous *observation
+	// polled is the round of the running poll, or nil. pollCount counts the polls since the last certificate.
+	polled       *round
+	pollCount    int
+	lastPollSlot int64
+	// lastTestedSlot is the latest clock slot at whose start a poll was considered.
+	lastTestedSlot int64
+}
+
+// ObserveSigners records the groups, as well-formed bits of committee, that voted for one block.
+func (p *Pool) ObserveSigners(committee *state.Committee, signers ssz.Bitlist) {
+	p.absence.previous, p.absence.latest = p.absence.latest, &observation{committee, signers}
+}
+
+// ListAbsentGroups returns the active groups that are in neither of the two latest observations.
+func (p *Pool) ListAbsentGroups(active []types.SetEntry) (absent []types.SetEntry) {
+	a := &p.absence
+	for _, entry := range active {
+		if a.previous != nil && !a.previous.hasGroup(entry.GroupID) && !a.latest.hasGroup(entry.GroupID) {
+			absent = append(absent, entry)
+		}
+	}
+	return absent
+}
+
+// pollAbsentGroups asks each member who has voted, when no certificate shows it.
+func (p *Pool) pollAbsentGroups() {
+	a, config, clockSlot := &p.absence, &p.Rules.Config, p.getClockSlot()
+	isFirstHalf := config.GetSlotOffset(p.Clock.NowMs()) < config.Slots(1)/2
+	if a.polled != nil && (!isFirstHalf || clockSlot != a.lastPollSlot) {
+		signers := ssz.NewBitlist(len(a.polled.committee.Entries))
+		for _, t := range slices.Concat(a.polled.votes, a.polled.claims) {
+			signers.Merge(t.signers)
+		}
+		p.ObserveSigners(a.polled.committee, signers)
+		a.polled = nil
+	}
+	if clockSlot == a.lastTestedSlot || !isFirstHalf {
+		return
+	}
+	a.lastTestedSlot = clockSlot
+	head := p.Chain.GetHead()
+	data := head.State.GetVoteData(head.Root)
+	if data.Slot == 0 || int64(data.Slot) >= clockSlot || !p.isInWindow(data.Slot) || len(p.links)+len(p.signers) == 0 {
+		return
+	}
+	r := p.getRound(&data, p.Self.Member)
+	p.activateRound(r)
+	if r.certificate != nil || r.committee == nil {
+		a.pollCount = 0
+		return
+	}
+	if a.pollCount >= initialPollCount && clockSlot >= a.lastPollSlot && clockSlot < a.lastPollSlot+pollIntervalSlots {
+		return
+	}
+	a.polled, a.lastPollSlot = r, clockSlot
+	a.pollCount++
+	links := p.sampleLinks(len(p.links), func(l *link) bool { return !p.isOwn(l.Origin) && len(r.committee.ListMemberIndices(l.Member)) > 0 })
+	slices.SortStableFunc(links, func(a, b *link) int { return cmp.Compare(a.Member, b.Member) })
+	p.requestSums(r, slices.CompactFunc(links, func(a, b *link) bool { return a.Member == b.Member }))
+}

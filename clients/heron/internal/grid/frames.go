@@ -1,0 +1,114 @@
+package grid
+
+import (
+	"errors"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// maxFramesPerSlot is the limit for a foreign link (GRID-BAN-1).
+const maxFramesPerSlot = 1024
+
+// HandleFrame takes one of the frames 18 to 22 from a link. The error says why the frame was
+// dropped; with rule.ErrReject, the link is among the bans.
+func (p *Pool) HandleFrame(key types.EdKey, frame wire.Frame) error {
+	l := p.linksByKey[key]
+	if l == nil {
+		return errors.New("the link is closed")
+	}
+	frameCount := l.frames.Increment(p.getClockSlot())
+	var err error
+	if frameCount > maxFramesPerSlot && !p.isOwn(l.Origin) && !p.Rules.Config.IsDevelopment {
+		err = newViolation("GRID-BAN-1", rule.CodeRateLimited, "more than %d frames in one slot", maxFramesPerSlot)
+	} else {
+		err = p.dispatchFrame(l, frame)
+	}
+	p.banIfViolation(l.Origin, err)
+	return err
+}
+
+func newViolation(ruleID string, code rule.Code, format string, arguments ...any) error {
+	return rule.Reject(rule.NewError(ruleID, code, format, arguments...))
+}
+
+func (p *Pool) banIfViolation(origin Origin, err error) {
+	if errors.Is(err, rule.ErrReject) {
+		p.ban(origin, err)
+	}
+}
+
+func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
+	receive := func(data *types.VoteData, hasPlainVote bool, apply func(*round) error) error {
+		return p.receive(data, hasPlainVote, deferredFrame{l.Origin, len(frame.Payload), apply})
+	}
+	switch frame.Kind {
+	case wire.KindVote:
+		return wire.DecodeOrReject(frame.Payload, func(vote *wire.PointVote) error {
+			return receive(&vote.Vote.Data, !vote.Vote.Commit, func(r *round) error { return p.addVote(r, l.Origin, vote, false) })
+		})
+	case wire.KindSum:
+		return wire.DecodeOrReject(frame.Payload, func(sum *wire.MemberSum) error {
+			return receive(&sum.Votes.Data, sum.Votes.Plain.Bits.Count() > 0, func(r *round) error { return p.addSum(r, l, sum) })
+		})
+	case wire.KindCertificate:
+		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {
+			return receive(&votes.Data, votes.Plain.Bits.Count() > 0, func(r *round) error { return p.addCertificate(r, l, votes) })
+		})
+	case wire.KindCertificateRequest, wire.KindSumRequest:
+		return wire.DecodeOrReject(frame.Payload, func(data *types.VoteData) error {
+			return receive(data, false, func(r *round) error {
+				p.answerRequest(r, l, frame.Kind)
+				return nil
+			})
+		})
+	}
+	return rule.Reject(wire.NewWrongKindError(frame.Kind))
+}
+
+// receive applies a decoded frame to its round, now or as soon as the round is active.
+func (p *Pool) receive(data *types.VoteData, hasPlainVote bool, frame deferredFrame) error {
+	if data.IsFinalize() && (hasPlainVote || *data != types.NewFinalizeData(data.GetBlockSlot(), data.BlockRoot, data.SetsRoot)) {
+		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes", data.GetBlockSlot())
+	}
+	r, err := p.admitData(frame.origin, data)
+	if err != nil {
+		return err
+	}
+	p.activateRound(r)
+	if r.committee != nil {
+		err = frame.apply(r)
+		p.advanceRound(r)
+		return err
+	}
+	member := frame.origin.Member
+	if limit := p.getQuota(frame.origin).deferredBytes; p.deferredBytes[member]+frame.byteCount > limit {
+		return rule.NewError("NODE-MEMORY-1", rule.CodeTooManyRounds, "member=%d has %d bytes of frames waiting for their sets or their slot", member, limit)
+	}
+	p.deferredBytes[member] += frame.byteCount
+	r.deferred = append(r.deferred, frame)
+	return nil
+}
+
+func (p *Pool) answerRequest(r *round, l *link, kind byte) {
+	if p.linksByKey[l.Key] != l {
+		return
+	}
+	e := r.getExchange(l)
+	if kind == wire.KindCertificateRequest {
+		e.hasRequested = true
+		if r.certificate != nil && !e.wasAnswered {
+			p.sendCertificate(r, []*link{l})
+		}
+		return
+	}
+	requestCount := e.sumRequests.Increment(p.getClockSlot())
+	if requestCount > 1 {
+		return
+	}
+	if sum := p.sumOwnVotes(r); sum != nil {
+		p.send(l.Origin, sum.toSumFrame(r))
+		p.collect(r)
+	}
+}

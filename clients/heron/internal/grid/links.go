@@ -1,0 +1,174 @@
+package grid
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+const (
+	// MaxLinksPerMember is the number of links that a node accepts from a foreign member (GRID-LINK-1).
+	MaxLinksPerMember  = 16
+	maxCollectorPeriod = 16
+	// nodesPerPeriodStep keeps at least 16 collectors in each slot (GRID-LINK-3).
+	nodesPerPeriodStep = 16
+	// silentSlotCount collector slots without a sum make a link silent (GRID-LINK-2).
+	silentSlotCount = 3
+)
+
+type link struct {
+	Origin
+	collectorPeriod uint64
+	frames          bounded.SlotCounter
+	// lastSumSlot is the latest block slot of a sum from the link, or else the slot in which it opened.
+	lastSumSlot uint64
+}
+
+// ComputeCollectorPeriod returns the period of a node whose member has ownNodeCount linked nodes,
+// itself included, and that has links to foreignMemberCount staked members.
+func ComputeCollectorPeriod(ownNodeCount, foreignMemberCount int) uint64 {
+	limit := min(max(ownNodeCount*(foreignMemberCount+1)/nodesPerPeriodStep, 1), maxCollectorPeriod)
+	return 1 << (bits.Len(uint(limit)) - 1)
+}
+
+// IsValidCollectorPeriod reports whether a LinkState may announce period.
+func IsValidCollectorPeriod(period uint64) bool {
+	return bits.OnesCount64(period) == 1 && period <= maxCollectorPeriod
+}
+
+func isCollector(key types.EdKey, period, blockSlot uint64) bool {
+	var input [40]byte
+	copy(input[:], key[:])
+	binary.LittleEndian.PutUint64(input[32:], blockSlot)
+	digest := sha256.Sum256(input[:])
+	return binary.LittleEndian.Uint64(digest[:])%period == 0
+}
+
+func (l *link) isCollector(blockSlot uint64) bool {
+	return isCollector(l.Key, l.collectorPeriod, blockSlot)
+}
+
+func (p *Pool) isCollector(blockSlot uint64) bool {
+	return isCollector(p.Self.Key, p.collectorPeriod, blockSlot)
+}
+
+// SetCollectorPeriod records the period that this node has announced.
+func (p *Pool) SetCollectorPeriod(period uint64) { p.collectorPeriod = period }
+
+// OpenLink adds a link, or updates its valid collector period. Nothing is ever sent again, so the
+// link gets what it has missed in the rounds that still need it (GRID-LINK-4).
+func (p *Pool) OpenLink(origin Origin, collectorPeriod uint64) {
+	l, clockSlot := p.linksByKey[origin.Key], p.getClockSlot()
+	if l == nil {
+		l = &link{Origin: origin, lastSumSlot: uint64(max(clockSlot, 0))}
+		p.links, p.linksByKey[origin.Key] = append(p.links, l), l
+	}
+	l.collectorPeriod = collectorPeriod
+	for _, r := range p.rounds {
+		if r.certificate != nil || types.IsOlder(r.blockSlot, clockSlot, 1) {
+			continue
+		}
+		for _, vote := range r.submitted {
+			if p.isVoteRecipient(r, vote.term, l) {
+				p.send(l.Origin, wire.NewFrame(wire.KindVote, vote.term.vote))
+			}
+		}
+		if r.flushed != nil && !p.isOwn(origin) && l.isCollector(r.blockSlot) {
+			p.send(l.Origin, r.flushed.toSumFrame(r))
+		}
+	}
+}
+
+// CloseLink removes a link. What it has sent stays.
+func (p *Pool) CloseLink(key types.EdKey) {
+	l := p.linksByKey[key]
+	delete(p.linksByKey, key)
+	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
+	for _, r := range p.rounds {
+		delete(r.exchanges, l)
+	}
+}
+
+// ListForeignCollectors returns the links that get this node's sums for blockSlot.
+func (p *Pool) ListForeignCollectors(blockSlot uint64) (origins []Origin) {
+	for _, l := range p.listLinks(func(l *link) bool { return !p.isOwn(l.Origin) && l.isCollector(blockSlot) }) {
+		origins = append(origins, l.Origin)
+	}
+	return origins
+}
+
+// ListSilentLinks returns the foreign links that sent no sum in this node's last three slots as a collector.
+func (p *Pool) ListSilentLinks() (keys []types.EdKey) {
+	finished := slices.DeleteFunc(slices.Clone(p.collectedSlots), func(slot uint64) bool { return int64(slot) >= p.getClockSlot() })
+	for _, l := range p.links {
+		if len(finished) >= silentSlotCount && !p.isOwn(l.Origin) && l.lastSumSlot < finished[len(finished)-silentSlotCount] {
+			keys = append(keys, l.Key)
+		}
+	}
+	return keys
+}
+
+func (p *Pool) recordSum(l *link, blockSlot uint64) {
+	l.lastSumSlot = max(l.lastSumSlot, blockSlot)
+	count := len(p.collectedSlots)
+	if (count == 0 || p.collectedSlots[count-1] < blockSlot) && p.isCollector(blockSlot) {
+		p.collectedSlots = append(p.collectedSlots[max(0, count-silentSlotCount):], blockSlot)
+	}
+}
+
+func (p *Pool) listLinks(isMatch func(*link) bool) (links []*link) {
+	for _, l := range p.links {
+		if isMatch(l) {
+			links = append(links, l)
+		}
+	}
+	return links
+}
+
+// sampleLinks returns up to count random links that satisfy isMatch.
+func (p *Pool) sampleLinks(count int, isMatch func(*link) bool) []*link {
+	links := p.listLinks(isMatch)
+	p.Random.Shuffle(len(links), func(i, j int) { links[i], links[j] = links[j], links[i] })
+	return links[:min(count, len(links))]
+}
+
+func (p *Pool) send(to Origin, frame wire.Frame) {
+	p.actions.Messages = append(p.actions.Messages, Message{to, frame})
+}
+
+func (p *Pool) sendToLinks(links []*link, frame wire.Frame) {
+	for _, l := range links {
+		p.send(l.Origin, frame)
+	}
+}
+
+// ban drops an origin and whatever rests on its word alone (GRID-BAN-1).
+func (p *Pool) ban(origin Origin, cause error) {
+	if p.isBanPending(origin) {
+		return
+	}
+	p.actions.Bans = append(p.actions.Bans, Ban{origin, cause})
+	if origin.IsSigner() {
+		p.DetachSigner(origin)
+	} else {
+		p.CloseLink(origin.Key)
+	}
+	for _, r := range p.rounds {
+		p.dropDeferred(r, func(frame deferredFrame) bool { return frame.origin == origin })
+		for _, t := range slices.Concat(r.votes, r.claims) {
+			t.origins = slices.DeleteFunc(t.origins, func(other Origin) bool { return other == origin })
+			if len(t.origins) == 0 && !t.isVerified {
+				p.dropTerm(r, t)
+			}
+		}
+	}
+}
+
+func (p *Pool) isBanPending(origin Origin) bool {
+	return slices.ContainsFunc(p.actions.Bans, func(ban Ban) bool { return ban.Origin == origin })
+}

@@ -1,0 +1,217 @@
+package grid
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// maxLeadSlots is how far ahead of the clock a frame is kept (GRID-FRAME-2).
+const maxLeadSlots = 4
+
+// quota bounds what one origin, and one member with any number of keys, can make a pool hold.
+type quota struct {
+	// roundsPerOrigin and roundsPerMember apply to each data.slot. A member is charged only for rounds that it creates.
+	roundsPerOrigin, roundsPerMember int
+	deferredBytes                    int
+}
+
+func (p *Pool) getQuota(origin Origin) quota {
+	if p.isOwn(origin) || p.Rules.Config.IsDevelopment {
+		return quota{roundsPerOrigin: 8, roundsPerMember: 32, deferredBytes: 4 << 20}
+	}
+	return quota{roundsPerOrigin: 2, roundsPerMember: 8, deferredBytes: 256 << 10}
+}
+
+// slotVotes is what the rounds with one data.slot share.
+type slotVotes struct {
+	rounds []*round
+	// copies holds the different votes of each group, normally one (GRID-VOTE-2).
+	copies map[uint64][]*term
+	// named lists the rounds that each recent origin has named (GRID-FRAME-3).
+	named []namedRound
+}
+
+type namedRound struct {
+	origin Origin
+	round  *round
+}
+
+// round is everything that the pool has for one vote data.
+type round struct {
+	data      types.VoteData
+	blockSlot uint64
+	creator   uint64
+	// committee is nil, and frames wait in deferred, until the sets are known and the slot has come.
+	committee *state.Committee
+	deferred  []deferredFrame
+	deadline  time.Duration
+
+	// votes holds the counted votes of own groups, in the order of arrival.
+	votes []*term
+	// submitted holds the votes that came from an attached signer.
+	submitted []submittedVote
+	// ownSum is the verified sum of votes, or nil if they have changed since. flushed is the latest one sent to collectors.
+	ownSum, flushed           *term
+	flushCount                int
+	firstFlushAt, lastFlushAt time.Duration
+	hasRepaired               bool
+	// relayedMembers lists the members whose repair sum this node has passed on.
+	relayedMembers []uint64
+
+	// claims is in the order of GRID-COLLECT-1.
+	claims           []*term
+	hasRequestedSums bool
+	certificate      *term
+	isComplete       bool
+
+	// requestCount certificate requests were sent in the schedule that began at requestsStartAt.
+	requestsStartAt time.Duration
+	requestCount    int
+	exchanges       map[*link]*exchange
+}
+
+// exchange is what a round has exchanged with one link.
+type exchange struct {
+	// hasCertificate and hasCompleteCertificate say what the link has sent or was sent.
+	hasCertificate, hasCompleteCertificate bool
+	wasAsked                               bool
+	hasRequested, wasAnswered              bool
+	sumRequests                            bounded.SlotCounter
+}
+
+func (r *round) getExchange(l *link) *exchange {
+	if r.exchanges[l] == nil {
+		r.exchanges[l] = new(exchange)
+	}
+	return r.exchanges[l]
+}
+
+func (p *Pool) findRound(data *types.VoteData) *round {
+	if slot := p.slots[data.Slot]; slot != nil {
+		for _, r := range slot.rounds {
+			if r.data == *data {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Pool) isInWindow(blockSlot uint64) bool {
+	clockSlot := p.getClockSlot()
+	return !types.IsOlder(blockSlot, clockSlot, types.MaxCertificateAge) && blockSlot < types.MaxSlot && int64(blockSlot) <= clockSlot+maxLeadSlots
+}
+
+// admitData returns the round for a frame of origin, unless GRID-FRAME-2 or GRID-FRAME-3 drops the frame.
+func (p *Pool) admitData(origin Origin, data *types.VoteData) (*round, error) {
+	if !p.isInWindow(data.GetBlockSlot()) {
+		return nil, rule.NewError("GRID-FRAME-2", rule.CodeWrongSlot, "block slot=%d, expected -%d..+%d from clock_slot=%d", data.GetBlockSlot(), types.MaxCertificateAge, maxLeadSlots, p.getClockSlot())
+	}
+	slot, r, limit := p.getSlot(data.Slot), p.findRound(data), p.getQuota(origin)
+	namedCount, createdCount := 0, 0
+	for index := range slot.named {
+		if named := &slot.named[index]; named.origin == origin && named.round == r {
+			return r, nil
+		} else if named.origin == origin {
+			namedCount++
+		}
+	}
+	for _, other := range slot.rounds {
+		if other.creator == origin.Member {
+			createdCount++
+		}
+	}
+	if namedCount >= limit.roundsPerOrigin || r == nil && createdCount >= limit.roundsPerMember {
+		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "the origin has named %d other vote data with slot=%d, and member=%d has created %d", namedCount, data.Slot, origin.Member, createdCount)
+	}
+	r = p.getRound(data, origin.Member)
+	// Only a member that keeps changing its keys reaches this limit, and its own quota still applies.
+	const maxNamedRounds = 1024
+	slot.named = append(slot.named[max(0, len(slot.named)+1-maxNamedRounds):], namedRound{origin, r})
+	return r, nil
+}
+
+func (p *Pool) getSlot(dataSlot uint64) *slotVotes {
+	if p.slots[dataSlot] == nil {
+		p.slots[dataSlot] = &slotVotes{copies: map[uint64][]*term{}}
+	}
+	return p.slots[dataSlot]
+}
+
+func (p *Pool) getRound(data *types.VoteData, creator uint64) *round {
+	r := p.findRound(data)
+	if r == nil {
+		r = &round{data: *data, blockSlot: data.GetBlockSlot(), creator: creator, deadline: never, requestsStartAt: never, exchanges: map[*link]*exchange{}}
+		slot := p.getSlot(data.Slot)
+		slot.rounds, p.rounds = append(slot.rounds, r), append(p.rounds, r)
+	}
+	return r
+}
+
+// deferredFrame is a frame that arrived before its sets or its slot. Nobody sends it again (GRID-ROUND-1).
+type deferredFrame struct {
+	origin    Origin
+	byteCount int
+	apply     func(*round) error
+}
+
+// activateRound applies a round's deferred frames once it can.
+func (p *Pool) activateRound(r *round) {
+	if r.committee != nil || p.Rules.Config.IsFuture(r.blockSlot, p.Clock.NowMs()) {
+		return
+	}
+	r.committee = p.Chain.FindCommittee(&r.data)
+	if r.committee == nil {
+		return
+	}
+	deferred := slices.Clone(r.deferred)
+	p.dropDeferred(r, func(deferredFrame) bool { return true })
+	for _, frame := range deferred {
+		if !p.isBanPending(frame.origin) {
+			p.banIfViolation(frame.origin, frame.apply(r))
+		}
+	}
+	p.advanceRound(r)
+}
+
+func (p *Pool) dropDeferred(r *round, isDropped func(deferredFrame) bool) {
+	for _, frame := range r.deferred {
+		if isDropped(frame) {
+			p.deferredBytes[frame.origin.Member] -= frame.byteCount
+		}
+	}
+	r.deferred = slices.DeleteFunc(r.deferred, isDropped)
+}
+
+// dropExpiredRounds also drops the rounds that a backward clock step has put far ahead.
+func (p *Pool) dropExpiredRounds() {
+	var kept []*round
+	for _, r := range p.rounds {
+		if p.isInWindow(r.blockSlot) {
+			kept = append(kept, r)
+		} else {
+			p.dropDeferred(r, func(deferredFrame) bool { return true })
+			delete(p.slots, r.data.Slot)
+		}
+	}
+	p.rounds = kept
+}
+
+// dropTerm removes an invalid or unsupported vote or claim.
+func (p *Pool) dropTerm(r *round, t *term) {
+	isSame := func(other *term) bool { return other == t }
+	if slices.Contains(r.votes, t) {
+		r.votes, r.ownSum = slices.DeleteFunc(r.votes, isSame), nil
+	}
+	r.claims = slices.DeleteFunc(r.claims, isSame)
+	r.submitted = slices.DeleteFunc(r.submitted, func(vote submittedVote) bool { return vote.term == t })
+	if t.vote != nil {
+		copies := p.slots[r.data.Slot].copies
+		copies[t.vote.GroupID] = slices.DeleteFunc(copies[t.vote.GroupID], isSame)
+	}
+}

@@ -1,0 +1,172 @@
+package grid
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// part is the votes of a term that have one value of commit.
+type part struct {
+	bits      ssz.Bitlist
+	signature *bls.Signature
+}
+
+// term is one or more votes for a round's data: a vote, a member's sum or a certificate.
+type term struct {
+	commit, plain part
+	// signers is the union of both parts' bits.
+	signers              ssz.Bitlist
+	weight, commitWeight uint64
+	// isVerified is set only for a term that was verified by itself: errors can cancel in a sum.
+	isVerified bool
+
+	member uint64
+	// origins lists those who sent exactly this term, and are banned if it is invalid.
+	origins   []Origin
+	arrivedAt time.Duration
+	// vote is set for a single vote.
+	vote *wire.PointVote
+}
+
+func newTerm(r *round, commit, plain part) *term {
+	t := &term{commit: commit, plain: plain, signers: commit.bits.Union(plain.bits)}
+	for index := range t.signers.Indices() {
+		entry := &r.committee.Entries[index]
+		t.member = entry.Member
+		t.weight += entry.Stake
+		if commit.bits.Has(index) {
+			t.commitWeight += entry.Stake
+		}
+	}
+	return t
+}
+
+func newSignatureViolation(r *round) error {
+	return newViolation("GRID-VERIFY-1", rule.CodeBadVoteSignature, "a signature for block %s at slot=%d does not verify", r.data.BlockRoot, r.blockSlot)
+}
+
+// checkBits implements the part of GRID-FRAME-4 that sums and certificates share.
+func checkBits(r *round, votes *wire.PointCertificate) error {
+	commit, plain := votes.Commit.Bits, votes.Plain.Bits
+	if !r.committee.IsWellFormed(commit) || !r.committee.IsWellFormed(plain) || commit.CountCommon(plain) > 0 || commit.Count()+plain.Count() == 0 {
+		return newViolation("GRID-FRAME-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each, one set and none set in both", commit.Len(), plain.Len(), len(r.committee.Entries))
+	}
+	return nil
+}
+
+// parseTerm takes votes that have passed checkBits.
+func parseTerm(r *round, votes *wire.PointCertificate) (*term, error) {
+	commit, plain := part{votes.Commit.Bits, bls.ParsePoint(&votes.Commit.Signature)}, part{votes.Plain.Bits, bls.ParsePoint(&votes.Plain.Signature)}
+	if commit.signature == nil || plain.signature == nil {
+		return nil, newSignatureViolation(r)
+	}
+	return newTerm(r, commit, plain), nil
+}
+
+func parseVote(r *round, vote *wire.PointVote, committeeIndex int) (*term, error) {
+	bitCount := len(r.committee.Entries)
+	commit, plain := part{ssz.NewBitlist(bitCount), bls.ParsePoint(&vote.Signature)}, part{ssz.NewBitlist(bitCount), new(bls.Signature)}
+	if commit.signature == nil {
+		return nil, newSignatureViolation(r)
+	}
+	commit.bits.Set(committeeIndex)
+	if !vote.Vote.Commit {
+		commit, plain = plain, commit
+	}
+	t := newTerm(r, commit, plain)
+	t.vote = vote
+	return t, nil
+}
+
+// addTerms returns the sum of at least one term. Their signers are disjoint.
+func addTerms(r *round, terms []*term) *term {
+	addParts := func(getPart func(*term) part) part {
+		bits, signatures := ssz.NewBitlist(len(r.committee.Entries)), make([]*bls.Signature, len(terms))
+		for index, t := range terms {
+			bits.Merge(getPart(t).bits)
+			signatures[index] = getPart(t).signature
+		}
+		return part{bits, bls.AddSignatures(signatures)}
+	}
+	sum := newTerm(r, addParts(func(t *term) part { return t.commit }), addParts(func(t *term) part { return t.plain }))
+	sum.isVerified = !slices.ContainsFunc(terms, func(t *term) bool { return !t.isVerified })
+	return sum
+}
+
+// verifyTerm checks both parts separately (SET-4), at most once.
+func (p *Pool) verifyTerm(r *round, t *term) bool {
+	verifyPart := func(votes part, isCommit bool) bool {
+		if votes.bits.Count() == 0 {
+			return *votes.signature == bls.Signature{}
+		}
+		p.actions.PairingCount++
+		return p.Rules.BLS.VerifySum(p.Rules.ComputeVoteMessage(&r.data, isCommit), r.committee.SumKeys(votes.bits), votes.signature)
+	}
+	t.isVerified = t.isVerified || verifyPart(t.commit, true) && verifyPart(t.plain, false)
+	return t.isVerified
+}
+
+// addAndVerify returns the verified sum of terms. If the sum fails, it drops at least one invalid
+// term, bans its origins and returns nil (GRID-VERIFY-1).
+func (p *Pool) addAndVerify(r *round, terms []*term) *term {
+	sum := addTerms(r, terms)
+	if p.verifyTerm(r, sum) {
+		return sum
+	}
+	unverified := slices.DeleteFunc(slices.Clone(terms), func(t *term) bool { return t.isVerified })
+	for _, invalid := range p.findInvalidTerms(r, unverified) {
+		p.rejectTerm(r, invalid)
+	}
+	return nil
+}
+
+// findInvalidTerms bisects terms whose sum is known to be invalid. A sum of valid terms is valid,
+// so if the left half verifies, the right half needs no check.
+func (p *Pool) findInvalidTerms(r *round, terms []*term) []*term {
+	if len(terms) == 1 {
+		return terms
+	}
+	left, right := terms[:len(terms)/2], terms[len(terms)/2:]
+	if p.verifyTerm(r, addTerms(r, left)) {
+		return p.findInvalidTerms(r, right)
+	}
+	if p.verifyTerm(r, addTerms(r, right)) {
+		return p.findInvalidTerms(r, left)
+	}
+	return slices.Concat(p.findInvalidTerms(r, left), p.findInvalidTerms(r, right))
+}
+
+func (p *Pool) rejectTerm(r *round, invalid *term) {
+	p.dropTerm(r, invalid)
+	for _, origin := range invalid.origins {
+		p.ban(origin, newSignatureViolation(r))
+	}
+}
+
+func (t *term) toPointCertificate(r *round) *wire.PointCertificate {
+	encode := func(votes part) wire.PointAggregate {
+		return wire.PointAggregate{Bits: votes.bits, Signature: types.BLSPoint(votes.signature.Serialize())}
+	}
+	return &wire.PointCertificate{Data: r.data, Commit: encode(t.commit), Plain: encode(t.plain)}
+}
+
+func (t *term) toSumFrame(r *round) wire.Frame {
+	return wire.NewFrame(wire.KindSum, &wire.MemberSum{Member: t.member, Votes: *t.toPointCertificate(r)})
+}
+
+func (t *term) toCertificate(r *round) *types.Certificate {
+	compress := func(votes part) types.Aggregate {
+		return types.Aggregate{Bits: votes.bits, Signature: types.BLSSignature(votes.signature.Compress())}
+	}
+	return &types.Certificate{Data: r.data, Commit: compress(t.commit), Plain: compress(t.plain)}
+}
+
+func (t *term) toSignedVote() types.SignedVote {
+	return types.SignedVote{Vote: t.vote.Vote, GroupID: t.vote.GroupID, Signature: types.BLSSignature(bls.ParsePoint(&t.vote.Signature).Compress())}
+}

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package p2p
-
-import "net"
-
-func wrapSocket(connection net.Conn) net.Conn { return connection }

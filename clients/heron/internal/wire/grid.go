@@ -1,0 +1,48 @@
+package wire
+
+import (
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Frame kinds of a link.
+const (
+	KindLinkState byte = iota + 17
+	KindVote
+	KindSum
+	KindCertificate
+	KindCertificateRequest
+	KindSumRequest
+)
+
+// PointVote is a SignedVote with an uncompressed signature.
+type PointVote struct {
+	Vote      types.Vote
+	GroupID   uint64
+	Signature types.BLSPoint
+}
+
+// PointAggregate is an Aggregate with an uncompressed signature.
+type PointAggregate struct {
+	Bits      ssz.Bitlist `limit:"32768"`
+	Signature types.BLSPoint
+}
+
+// PointCertificate is a Certificate with uncompressed signatures.
+type PointCertificate struct {
+	Data   types.VoteData
+	Commit PointAggregate
+	Plain  PointAggregate
+}
+
+// MemberSum is the sum of some votes of one member's groups.
+type MemberSum struct {
+	Member uint64
+	Votes  PointCertificate
+}
+
+// LinkState opens a link, and lists the sender's member's nodes.
+type LinkState struct {
+	CollectorPeriod uint64
+	Nodes           []PeerEntry `limit:"256"`
+}
