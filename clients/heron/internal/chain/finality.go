@@ -15,8 +15,8 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 	if err := c.Sets.VerifyRecord(record); err != nil {
 		return err
 	}
-	if slot := record.Proof.Data.Source.Slot; c.Rules.Config.IsFuture(slot, c.Clock.NowMs()) {
-		return rule.NewError("FC-FINAL-5", rule.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, c.GetClockSlot())
+	if err := c.CheckRecordSlot(record); err != nil {
+		return err
 	}
 	c.Failures.testForDivergence(&record.Proof.Data)
 	c.observeProof(record)
@@ -203,6 +203,14 @@ func (t *tree) loadFinality() (err error) {
 	next.FinalizedState, err = t.states.loadState(next.Finalized)
 	if err != nil {
 		return t.describeDamage(err)
+	}
+	return nil
+}
+
+// CheckRecordSlot ignores a record from the future (FC-FINAL-5).
+func (r *Reader) CheckRecordSlot(record *types.FinalizedRecord) error {
+	if slot := record.Proof.Data.Source.Slot; r.Rules.Config.IsFuture(slot, r.Clock.NowMs()) {
+		return rule.NewError("FC-FINAL-5", rule.CodeFutureSlot, "source.slot=%d, expected at most clock_slot=%d", slot, r.GetClockSlot())
 	}
 	return nil
 }

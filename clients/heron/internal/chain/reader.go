@@ -172,3 +172,43 @@ func (r *Reader) GetHorizon(record *types.FinalizedRecord) uint64 {
 func (r *Reader) GetBlockLimit() int {
 	return r.GetView().HeadState.GetParameters().GetBlockLimit(&r.Rules.Config)
 }
+
+// IsUpgradeScheduled reports whether the head state schedules a version that this program lacks.
+func (v *View) IsUpgradeScheduled() bool {
+	return types.Version(v.HeadState.Core.UpgradeVersion) > types.HighestVersion
+}
+
+// IsUpgradeRequired reports whether that version has begun (FC-UPGRADE-1).
+func (r *Reader) IsUpgradeRequired() bool {
+	view := r.GetView()
+	return view.IsUpgradeScheduled() && r.GetClockSlot() >= int64(view.HeadState.Core.UpgradeSlot)
+}
+
+// ListBranch returns up to count blocks that follow the first locator root on the chain of tip, a
+// block of the tree. isFound is false if no root is on that chain, or history is missing after it. Call it inside Read.
+func (r *Reader) ListBranch(tip *store.Entry, locator []types.Root, count int) (entries []*store.Entry, isFound bool) {
+	sideRoots, fork := r.listSideBranch(tip)
+	slices.Reverse(sideRoots)
+	for _, root := range locator {
+		if index := slices.Index(sideRoots, root); index >= 0 {
+			return r.appendEntries(nil, sideRoots[index+1:], count), true
+		}
+		start := r.Store.GetEntry(root)
+		if start == nil || fork == nil || start.Header.Slot > fork.Header.Slot || !r.Store.IsCanonical(root, start.Header.Slot) {
+			continue
+		}
+		entries = slices.DeleteFunc(r.ListChain(start, count), func(entry *store.Entry) bool { return entry.Header.Slot > fork.Header.Slot })
+		if root == fork.Root || len(entries) > 0 && entries[len(entries)-1].Root == fork.Root {
+			return r.appendEntries(entries, sideRoots, count), true
+		}
+		return entries, len(entries) > 0
+	}
+	return nil, false
+}
+
+func (r *Reader) appendEntries(entries []*store.Entry, roots []types.Root, count int) []*store.Entry {
+	for _, root := range roots[:min(len(roots), count-len(entries))] {
+		entries = append(entries, r.Store.GetEntry(root))
+	}
+	return entries
+}

@@ -56,33 +56,6 @@ func (s *SetRegistry) ListHandoffs(firstSetNumber uint64) *types.Handoffs {
 	return handoffs
 }
 
-// AddHandoffs verifies and stores handoffs that start at firstSetNumber <= GetHandoffCount(). Retired
-// sets can sign anything, so handoffs below the finalized state's set count only if they lead to
-// it (PROOF-HANDOFF-2). If they end before it, the error is wire.ErrUnavailable.
-func (s *SetRegistry) AddHandoffs(firstSetNumber uint64, handoffs *types.Handoffs) error {
-	history, known := s.cloneHistory(), &s.GetView().FinalizedState.Core.Sets
-	hasGap := history.GetHandoffCount() < known.SetNumber
-	for i := range handoffs.Records {
-		record := &handoffs.Records[i]
-		if err := history.VerifyHandoff(firstSetNumber+uint64(i), record); err != nil {
-			return err
-		}
-		if record.SetNumber == history.GetHandoffCount() {
-			history.AppendVerified(record)
-		}
-	}
-	if history.GetHandoffCount() < known.SetNumber {
-		return wire.ErrUnavailable
-	}
-	if hasGap && !slices.Equal(history.GetActiveSet(known.SetNumber), known.Active) {
-		return rule.NewError("PROOF-HANDOFF-2", rule.CodeRetiredSet, "the handoffs do not lead to the finalized set with set_number=%d", known.SetNumber)
-	}
-	for i := range handoffs.Records {
-		s.saveHandoff(&handoffs.Records[i])
-	}
-	return nil
-}
-
 // saveHandoff durably stores a verified record if it is a new handoff (PROOF-HANDOFF-2).
 func (s *SetRegistry) saveHandoff(record *types.FinalizedRecord) {
 	isNew := s.putHandoff(record)
@@ -93,10 +66,7 @@ func (s *SetRegistry) saveHandoff(record *types.FinalizedRecord) {
 
 // VerifyRecord implements PROOF-1 to PROOF-8.
 func (s *SetRegistry) VerifyRecord(record *types.FinalizedRecord) error {
-	if err := s.cloneHistory().VerifyRecord(record); err != nil {
-		return err
-	}
-	return proof.CheckNotRetired(s.GetView().FinalizedState, s.GetHorizon(record), record.SetNumber, record.Proof.Data.SetsRoot)
+	return s.StartExtension().VerifyRecord(record)
 }
 
 // putHandoff is saveHandoff without the fsync. It reports whether it wrote anything.
@@ -116,8 +86,49 @@ func (s *SetRegistry) putHandoff(record *types.FinalizedRecord) bool {
 	return true
 }
 
-func (s *SetRegistry) cloneHistory() *proof.SetHistory {
+// SetExtension is the stored handoffs and further verified ones. Retired sets can sign anything, so
+// those are stored only after everything that came with them has passed.
+type SetExtension struct {
+	*proof.SetHistory
+	registry *SetRegistry
+	added    []types.FinalizedRecord
+}
+
+// StartExtension returns an extension that adds nothing yet.
+func (s *SetRegistry) StartExtension() *SetExtension {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.history.Clone()
+	return &SetExtension{SetHistory: s.history.Clone(), registry: s}
+}
+
+// Add verifies handoffs that start at firstSetNumber <= GetHandoffCount().
+func (e *SetExtension) Add(firstSetNumber uint64, handoffs *types.Handoffs) error {
+	if err := e.Extend(firstSetNumber, handoffs.Records); err != nil {
+		return err
+	}
+	e.added = append(e.added, handoffs.Records...)
+	return nil
+}
+
+// VerifyRecord implements PROOF-1 to PROOF-8.
+func (e *SetExtension) VerifyRecord(record *types.FinalizedRecord) error {
+	if err := e.SetHistory.VerifyRecord(record); err != nil {
+		return err
+	}
+	return proof.NewKnownPoint(e.registry.GetView().FinalizedState).CheckNotRetired(&e.registry.Rules.Config, &record.Proof.Data, record.SetNumber)
+}
+
+// Commit stores the added handoffs if they lead to the finalized state's set (PROOF-HANDOFF-2).
+func (e *SetExtension) Commit() error {
+	if len(e.added) == 0 {
+		return nil
+	}
+	known := &e.registry.GetView().FinalizedState.Core.Sets
+	if e.GetHandoffCount() < known.SetNumber || !slices.Equal(e.GetActiveSet(known.SetNumber), known.Active) {
+		return rule.NewError("PROOF-HANDOFF-2", rule.CodeRetiredSet, "the handoffs do not lead to the finalized set with set_number=%d", known.SetNumber)
+	}
+	for i := range e.added {
+		e.registry.saveHandoff(&e.added[i])
+	}
+	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/proof"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -188,4 +189,13 @@ func (s *StateCache) FindSchedule(entry *store.Entry) *state.Schedule {
 		return nil
 	}
 	return &state.Schedule{Parameters: parameters, Committee: committee, Slot: entry.Header.Slot, JustifiedSlot: entry.Header.JustifiedSlot}
+}
+
+// FindVotingCommittee returns the sets under which votes with data count, or nil if they are unknown or retired (FC-SETS-1).
+func (s *StateCache) FindVotingCommittee(data *types.VoteData) *state.Committee {
+	committee := s.FindCommittee(data.SetsRoot)
+	if committee == nil || proof.NewKnownPoint(s.GetView().FinalizedState).CheckNotRetired(&s.Rules.Config, data, committee.Sets.SetNumber) != nil {
+		return nil
+	}
+	return committee
 }

@@ -3,10 +3,9 @@ package core
 import (
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/votes"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // maxStatusesPerSlot paces the statuses that follow head changes (NET-STATUS-1).
@@ -37,16 +36,24 @@ func (p *StatusPacer) TakeDue(c *Core) (isDue bool, wait time.Duration) {
 	return true, 0
 }
 
-// ListTopics implements GOSSIP-3 for a node of member. A diverged node keeps its current topics.
-func (c *Core) ListTopics(member uint64, current []string) (names []string) {
-	switch c.Sync.GetState() {
-	case syncer.Diverged:
-		return current
-	case syncer.Ready:
-		names = gossip.ListGlobalTopics()
-		for _, subnet := range append(c.Signers.ListSubnets(), votes.GetSubnet(c.Config, member)) {
-			names = append(names, gossip.GetVoteTopic(subnet))
-		}
+// BuildStatus returns the status for peers (NET-STATUS-1).
+func (c *Core) BuildStatus() *wire.Status {
+	view := c.Chain.GetView()
+	status := &wire.Status{
+		ClockMs: uint64(max(c.Chain.Clock.NowMs(), 0)), Head: view.Head.Header,
+		FinalizedHorizon: view.Horizon, EarliestSlot: view.Earliest.Header.Slot, IsReady: c.IsReady(),
 	}
-	return names
+	if view.IsPinPending {
+		status.FinalizedHorizon = 0
+	}
+	return status
+}
+
+// FindStatusCertificate returns the certificate that follows each status, or nil. Signers may be
+// locked on it, and the next block has not included it (NET-STATUS-3).
+func (c *Core) FindStatusCertificate() *types.Certificate {
+	if loose := c.Chain.GetView().GetLooseCertificate(); loose != nil && types.IsOlder(loose.Data.Slot, c.Chain.GetClockSlot(), 1) {
+		return loose.Certificate
+	}
+	return nil
 }

@@ -42,8 +42,10 @@ func sendIfPresent[T any](value *T, send SendFunc) error {
 // the code invalid_request, send's error, or a server error.
 func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 	switch kind {
-	case wire.RequestBlocksAfter:
-		return serveDecoded(payload, send, c.serveBlocksAfter)
+	case wire.RequestBlocksAfter, wire.RequestCertifiedBlocksAfter:
+		return serveDecoded(payload, send, func(request *wire.BlocksAfterRequest, send SendFunc) error {
+			return c.serveBlocksAfter(request, kind == wire.RequestCertifiedBlocksAfter, send)
+		})
 	case wire.RequestAncestors:
 		return serveDecoded(payload, send, c.serveAncestors)
 	case wire.RequestChunks:
@@ -103,22 +105,21 @@ func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
 	return nil
 }
 
-// serveBlocksAfter implements REQ-BLOCKS-1.
-func (c *Core) serveBlocksAfter(request *wire.BlocksAfterRequest, send SendFunc) error {
+// serveBlocksAfter serves the head's chain (REQ-BLOCKS-1) or the highest certificate's (REQ-BLOCKS-3).
+func (c *Core) serveBlocksAfter(request *wire.BlocksAfterRequest, isCertifiedChain bool, send SendFunc) error {
 	if err := checkBlockCount(request.Count); err != nil {
 		return err
 	}
 	var entries []*store.Entry
-	isHead := false
+	isFound := false
 	c.Chain.Read(func(view *chain.View) {
-		for _, root := range request.Locator {
-			if entry := c.Chain.Store.GetEntry(root); entry != nil && c.Chain.Store.IsCanonical(root, entry.Header.Slot) {
-				entries, isHead = c.Chain.ListChain(entry, int(request.Count)), root == view.Head.Root
-				return
-			}
+		if !isCertifiedChain {
+			entries, isFound = c.Chain.ListBranch(view.Head, request.Locator, int(request.Count))
+		} else if view.Highest != nil {
+			entries, isFound = c.Chain.ListBranch(c.Chain.Store.GetEntry(view.Highest.Data.BlockRoot), request.Locator, int(request.Count))
 		}
 	})
-	if isHead {
+	if isFound && len(entries) == 0 {
 		return nil
 	}
 	return c.sendBlocks(entries, send)

@@ -1,145 +1,154 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	// maxRequestsPerSlot is the limit of SERVE-5, for builds and for confirmations.
-	maxRequestsPerSlot = 4
-	maxKeptBlocks      = 2 * maxRequestsPerSlot
+	maxKeptBlocks = 2 * maxRequestsPerSlot
 	// keptBlockSlots frees a kept block once a signature for it is no longer to be expected.
-	keptBlockSlots = 8
+	keptBlockSlots = 7
 )
 
-// slotQuota counts requests in one clock slot.
-type slotQuota struct {
-	slot  int64
-	count int
-}
-
-func (q *slotQuota) take(slot int64) bool {
-	if q.slot != slot {
-		*q = slotQuota{slot: slot}
-	}
-	q.count++
-	return q.count <= maxRequestsPerSlot
+// SignerConnection is the transport of one signer. Neither method may block.
+type SignerConnection interface {
+	// Send sends frames in one write.
+	Send(frames ...wire.Frame)
+	// Refuse ends the connection for a bad credential.
+	Refuse(cause error)
 }
 
 // Signer is one signer's connection.
 type Signer struct {
+	Origin     grid.Origin
 	core       *Core
-	send       func(kind byte, payload []byte)
+	connection SignerConnection
 	groupID    uint64
 	isAttached bool
-	// isSubnetDeferred is true from an attachment to a diverged node until the node is ready
-	// (GOSSIP-3). After the attachment, SignerHub.mutex guards it.
-	isSubnetDeferred bool
-	// reported belongs to SignerHub.Update, and the quotas to HandleFrame.
-	reported              reportedStatus
-	builds, confirmations slotQuota
+	// reported and reportedCertificate belong to SignerHub.Update.
+	reported            reportedStatus
+	reportedCertificate *chain.HighestCertificate
+	// confirmation is the one that waits for parts, or nil.
+	confirmation atomic.Pointer[partialBlock]
 
 	mutex sync.Mutex
 	// kept holds the blocks that were built or confirmed for the latest slot (SERVE-6).
 	kept []*types.Block
 }
 
-// Job is the slow part of a signer's request. A signer's jobs run in order, apart from
-// HandleFrame, so that they do not delay its votes.
-type Job struct {
-	// GetWait returns the time until the job is due, or at most 0 if it is. An import may shorten it.
-	GetWait func() time.Duration
-	Run     func()
-}
-
-// Connect starts a signer's connection. send must not block.
-func (h *SignerHub) Connect(send func(kind byte, payload []byte)) *Signer {
-	return &Signer{core: h.core, send: send}
+// Connect starts the connection of an authenticated signer. A signer believes its nodes, so
+// it may use only its own member's (SERVE-10).
+func (h *SignerHub) Connect(key types.EdKey, member uint64, connection SignerConnection) (*Signer, error) {
+	if member != h.core.Member && !h.core.Config.IsDevelopment {
+		return nil, rule.NewError("SERVE-10", rule.CodeWrongMember, "the signer has member=%d, expected the node's %d", member, h.core.Member)
+	}
+	return &Signer{Origin: grid.Origin{Key: key, Member: member, SignerID: h.connectionCount.Add(1)}, core: h.core, connection: connection}, nil
 }
 
 // Disconnect ends the connection.
 func (s *Signer) Disconnect() {
-	h := &s.core.Signers
+	s.core.Votes.Access(func(pool *grid.Pool) { pool.DetachSigner(s.Origin) })
+	h := s.core.Signers
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.signers = slices.DeleteFunc(h.signers, func(other *Signer) bool { return other == s })
 }
 
+// checkGroup passes a group that is not registered yet, so that a new one can connect beforehand.
+func (s *Signer) checkGroup() error {
+	if groups := s.core.Chain.GetView().HeadState.Core.Groups; s.groupID < uint64(len(groups)) && groups[s.groupID].Member != s.Origin.Member {
+		return rule.NewError("SERVE-10", rule.CodeWrongMember, "group=%d has member=%d, expected the credential's %d", s.groupID, groups[s.groupID].Member, s.Origin.Member)
+	}
+	return nil
+}
+
 // HandleFrame handles a frame of signer.md, and may return a job. An error ends the connection.
 func (s *Signer) HandleFrame(kind byte, payload []byte) (job *Job, err error) {
-	c := s.core
 	if s.isAttached == (kind == wire.KindAttach) {
 		return nil, wire.NewWrongKindError(kind)
 	}
 	switch kind {
 	case wire.KindAttach:
-		err = ssz.DecodeThen(payload, s.attach)
+		return nil, ssz.DecodeThen(payload, s.attach)
 	case wire.KindSubmitVote:
-		err = ssz.DecodeThen(payload, func(vote *types.SignedVote) error {
-			s.submit("vote", func() error { return c.SubmitVote(vote, s) })
-			return nil
-		})
+		err = wire.DecodeOrReject(payload, s.submitVote)
 	case wire.KindSubmitRoute:
-		err = ssz.DecodeThen(payload, func(*wire.SignedRoute) error {
-			s.submit("route", func() error { return c.Submit(gossip.TopicRoute, payload, s) })
-			return nil
-		})
+		err = ssz.DecodeThen(payload, func(signed *wire.SignedRoute) error { return s.submitRoute(&signed.Route, payload) })
 	case wire.KindBuildRequest:
-		err = ssz.DecodeThen(payload, func(request *wire.BuildRequest) error {
-			job = s.newBuildJob(request.Slot)
-			return nil
-		})
+		return decodeJob(payload, s.newBuildJob)
 	case wire.KindConfirmRequest:
-		err = ssz.DecodeThen(payload, func(request *wire.ConfirmRequest) error {
-			job = s.newConfirmJob(types.NewBlock(&request.Block, nil))
-			return nil
-		})
+		return decodeJob(payload, s.newConfirmJob)
 	case wire.KindPublishHeader:
-		err = ssz.DecodeThen(payload, func(signed *types.SignedBlockHeader) error {
-			job = s.newPublishJob(signed.Header.Slot, func() *types.Block { return s.signKeptBlock(signed) })
-			return nil
-		})
+		return decodeJob(payload, s.newHeaderJob)
 	case wire.KindPublishBlock:
-		var block *types.Block
-		block, err = types.DecodeBlock(payload)
-		if err == nil {
-			job = s.newPublishJob(block.Header.Slot, func() *types.Block { return block })
-		}
+		return decodeJob(payload, s.newProposalJob)
 	default:
 		err = wire.NewWrongKindError(kind)
 	}
-	return job, err
+	if errors.Is(err, rule.ErrReject) {
+		s.core.Environment.BanOrigin(s.Origin, err)
+		return nil, nil
+	}
+	return nil, err
+}
+
+func decodeJob[Request any](payload []byte, newJob func(*Request) *Job) (*Job, error) {
+	request, err := ssz.Decode[Request](payload)
+	if err != nil {
+		return nil, err
+	}
+	return newJob(request), nil
 }
 
 func (s *Signer) attach(request *wire.Attach) error {
-	s.groupID, s.isAttached = request.GroupID, true
-	s.isSubnetDeferred = s.core.Sync.GetState() == syncer.Diverged
+	s.groupID = request.GroupID
+	if err := s.checkGroup(); err != nil {
+		s.connection.Refuse(err)
+		return nil
+	}
+	s.isAttached = true
 	s.core.Chain.Logger.Info("a signer attached", "group", s.groupID)
-	h := &s.core.Signers
+	s.core.Votes.Access(func(pool *grid.Pool) { pool.AttachSigner(s.Origin, s.groupID) })
+	h := s.core.Signers
 	h.mutex.Lock()
-	defer h.mutex.Unlock()
 	h.signers = append(h.signers, s)
+	h.mutex.Unlock()
+	s.core.Signals.Signers.Notify()
 	return nil
 }
 
-// submit runs publish if the node is ready (SERVE-1), and reports whether it succeeded.
-func (s *Signer) submit(messageName string, publish func() error) bool {
-	if !s.core.IsReady() {
-		return false
-	}
-	err := publish()
+func (s *Signer) logDropped(messageName string, err error) {
 	if err != nil {
 		s.core.Chain.Logger.Debug("a signer's message was not published", "message", messageName, "group", s.groupID, "error", err)
 	}
-	return err == nil
+}
+
+func (s *Signer) submitVote(vote *wire.SubmittedVote) error {
+	if s.core.IsReady() {
+		s.core.Votes.Access(func(pool *grid.Pool) { s.logDropped("vote", pool.SubmitVote(s.Origin, vote)) })
+	}
+	return nil
+}
+
+func (s *Signer) submitRoute(route *wire.Route, encoding []byte) error {
+	if route.GroupID != s.groupID {
+		return rule.Reject(rule.NewError("SERVE-10", rule.CodeWrongMember, "the route is by group=%d, expected the attached %d", route.GroupID, s.groupID))
+	}
+	if s.core.IsReady() {
+		s.logDropped("route", s.core.Submit(gossip.TopicRoute, encoding))
+	}
+	return nil
 }
 
 func (s *Signer) keepBlock(block *types.Block) {
@@ -149,81 +158,29 @@ func (s *Signer) keepBlock(block *types.Block) {
 	s.kept = append(slices.Delete(s.kept, 0, max(0, len(s.kept)+1-maxKeptBlocks)), block)
 }
 
-func (s *Signer) dropOldBlocks(clockSlot int64) {
+func (s *Signer) dropObsoleteBlocks() {
+	clockSlot, headRoot := s.core.Chain.GetClockSlot(), s.core.Chain.GetView().Head.Root
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool { return types.IsOlder(kept.Header.Slot, clockSlot, keptBlockSlots) })
+	s.kept = slices.DeleteFunc(s.kept, func(kept *types.Block) bool {
+		return types.IsOlder(kept.Header.Slot, clockSlot, keptBlockSlots) || kept.Root != headRoot && s.core.Chain.Store.GetEntry(kept.Root) != nil
+	})
 }
 
-func (s *Signer) signKeptBlock(signed *types.SignedBlockHeader) *types.Block {
-	root := signed.Header.Root()
+func (s *Signer) findKeptBlock(root types.Root) *types.Block {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if index := slices.IndexFunc(s.kept, func(kept *types.Block) bool { return kept.Root == root }); index >= 0 {
-		return s.kept[index].WithSignature(signed.Signature)
+		return s.kept[index]
 	}
 	return nil
 }
 
-func (s *Signer) countKeptBlocks() int {
+func (s *Signer) countKeptBytes() (byteCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.kept)
-}
-
-// newBuildJob implements SERVE-4.
-func (s *Signer) newBuildJob(slot uint64) *Job {
-	isAllowed := s.builds.take(s.core.Chain.GetClockSlot())
-	return &Job{GetWait: func() time.Duration { return 0 }, Run: func() {
-		response := wire.BuildResponse{Slot: slot}
-		if isAllowed {
-			if block := s.core.buildBlock(slot, s.groupID); block != nil {
-				s.keepBlock(block)
-				response.Blocks = []types.SignedBlock{block.SignedBlock}
-			}
-		}
-		s.send(wire.KindBuildResponse, ssz.Marshal(&response))
-	}}
-}
-
-// newConfirmJob implements SERVE-5.
-func (s *Signer) newConfirmJob(block *types.Block) *Job {
-	c := s.core
-	isAllowed, deadline := s.confirmations.take(c.Chain.GetClockSlot()), c.Chain.Clock.Monotonic()+c.Config.Slots(1)/12
-	return &Job{
-		GetWait: func() time.Duration {
-			if !isAllowed || !c.IsReady() || c.Chain.FindInTree(block.Header.ParentRoot) != nil {
-				return 0
-			}
-			return deadline - c.Chain.Clock.Monotonic()
-		},
-		Run: func() {
-			response := wire.ConfirmResponse{BlockRoot: block.Root, Verdict: wire.VerdictCannotTell}
-			if isAllowed {
-				response.Verdict = c.confirmBlock(block)
-			}
-			if response.Verdict == wire.VerdictConfirmed {
-				s.keepBlock(block)
-			}
-			s.send(wire.KindConfirmResponse, ssz.Marshal(&response))
-		},
+	for _, kept := range s.kept {
+		byteCount += ssz.GetSize(&kept.SignedBlock)
 	}
-}
-
-// newPublishJob implements SERVE-6. getBlock may return nil.
-func (s *Signer) newPublishJob(slot uint64, getBlock func() *types.Block) *Job {
-	c := s.core
-	return &Job{
-		GetWait: func() time.Duration {
-			if slot >= types.MaxSlot || int64(slot) != c.Chain.GetClockSlot()+1 {
-				return 0
-			}
-			return time.Duration(c.Config.SlotStartMs(int64(slot))-types.ClockToleranceMs-c.Chain.Clock.NowMs()) * time.Millisecond
-		},
-		Run: func() {
-			if block := getBlock(); block != nil && s.submit("block", func() error { return c.submitBlock(block) }) {
-				c.ImportAccepted(block)
-			}
-		},
-	}
+	return byteCount
 }

@@ -1,59 +1,73 @@
 package core
 
 import (
-	"maps"
 	"slices"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
+	proposalLeadSlots = 4
+	maxOfferAgeSlots  = 4
 	// maxQueuedOffers bounds the offers that wait for an fsync; past it the oldest is dropped.
 	maxQueuedOffers = 32
-	// subnetLingerSlots is how long a signer's subnet stays subscribed after it has gone (GOSSIP-3).
-	subnetLingerSlots = 8
 )
 
-// SignerHub sends statuses, offers and votes to the attached signers.
+// SignerHub sends statuses, offers and certificates to the attached signers.
 type SignerHub struct {
-	core    *Core
+	core            *Core
+	connectionCount atomic.Uint64
+
+	// mutex guards the fields below. No other lock is taken under it.
 	mutex   sync.Mutex
 	signers []*Signer
 	offers  []*offer
-	// subnetExpiries maps each signer's subnet to the end of its subscription.
-	subnetExpiries map[uint64]time.Duration
+	// quotas is keyed by registered group, so that reconnecting does not renew one.
+	quotas map[uint64]*requestQuota
 }
 
-func (h *SignerHub) list() []*Signer {
+// offer is an Offer and the committee whose groups get it.
+type offer struct {
+	frame     wire.Frame
+	committee *state.Committee
+}
+
+func (h *SignerHub) listSigners() []*Signer {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return slices.Clone(h.signers)
 }
 
 // GetCount returns the number of attached signers.
-func (h *SignerHub) GetCount() int { return len(h.list()) }
+func (h *SignerHub) GetCount() int { return len(h.listSigners()) }
 
-// ListSubnets returns the subnets of the signers that are attached or recently were, except
-// the deferred ones.
-func (h *SignerHub) ListSubnets() []uint64 {
-	now, isReady := h.core.Chain.Clock.Monotonic(), h.core.IsReady()
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	for _, signer := range h.signers {
-		signer.isSubnetDeferred = signer.isSubnetDeferred && !isReady
-		if subnet, isRegistered := h.core.getGroupSubnet(signer.groupID); isRegistered && !signer.isSubnetDeferred {
-			h.subnetExpiries[subnet] = now + h.core.Config.Slots(subnetLingerSlots)
+func (h *SignerHub) isAttached(groupID uint64) bool {
+	return slices.ContainsFunc(h.listSigners(), func(signer *Signer) bool { return signer.groupID == groupID })
+}
+
+func (h *SignerHub) sendIfReady(origin grid.Origin, frame wire.Frame) {
+	for _, signer := range h.listSigners() {
+		if signer.Origin == origin && h.core.IsReady() {
+			signer.connection.Send(frame)
 		}
 	}
-	maps.DeleteFunc(h.subnetExpiries, func(_ uint64, expiry time.Duration) bool { return now > expiry })
-	return slices.Sorted(maps.Keys(h.subnetExpiries))
+}
+
+// buildOffer returns nil if the block is not offered (SERVE-2).
+func (c *Core) buildOffer(header *types.BlockHeader, postState *state.State) *offer {
+	if header.Slot == 0 || types.IsOlder(header.Slot, c.Chain.GetClockSlot(), maxOfferAgeSlots) || !c.IsReady() {
+		return nil
+	}
+	message := &wire.Offer{Header: *header, Data: postState.GetVoteData(header.Root()), RecentRoots: postState.Core.RecentRoots}
+	return &offer{wire.NewFrame(wire.KindOffer, message), postState.Committee}
 }
 
 // queueOffer keeps the offer for an imported block until the next Update.
@@ -65,15 +79,6 @@ func (h *SignerHub) queueOffer(imported *chain.Import) {
 	}
 }
 
-// reportVote implements SERVE-7. origin is the signer that submitted the vote, if any.
-func (h *SignerHub) reportVote(vote *types.SignedVote, origin *Signer) {
-	for _, signer := range h.list() {
-		if signer.groupID == vote.GroupID && signer != origin && h.core.IsReady() {
-			signer.send(wire.KindObservedVote, ssz.Marshal(vote))
-		}
-	}
-}
-
 // reportedStatus is what determines whether a signer needs a new NodeStatus (SERVE-1).
 type reportedStatus struct {
 	isSent    bool
@@ -82,52 +87,129 @@ type reportedStatus struct {
 	head      types.Root
 }
 
-// Update implements SERVE-1 and SERVE-2. One goroutine calls it at the start of each slot, and
-// after each attachment and each change of the chain or of the sync state.
+// signerUpdate is one call of Update. Its functions do their work at most once for all signers.
+type signerUpdate struct {
+	core   *Core
+	status reportedStatus
+	view   *chain.View
+	offers []*offer
+	// syncStore makes view, and the offered blocks, durable. A signer's vote or lock rests on that.
+	syncStore      func()
+	getPeerClockMs func() int64
+	listSchedules  func() map[uint64][]*state.Schedule
+}
+
+// Update implements SERVE-1, SERVE-2 and SERVE-9. One goroutine calls it at the start of each slot,
+// and after each attachment and each change of the chain or of the sync state.
 func (h *SignerHub) Update() {
 	c := h.core
+	u := &signerUpdate{core: c, syncStore: sync.OnceFunc(c.Chain.Store.Sync)}
 	h.mutex.Lock()
-	imported := h.offers
-	h.offers = nil
+	u.offers, h.offers = h.offers, nil
 	h.mutex.Unlock()
-	current := reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.Sync.GetState()}
-	view := c.Chain.GetView()
-	if current.state == syncer.Ready {
-		current.head = view.Head.Root
+	u.status = reportedStatus{isSent: true, clockSlot: c.Chain.GetClockSlot(), state: c.Sync.GetState()}
+	u.view = c.Chain.GetView()
+	if u.status.state == syncer.Ready {
+		u.status.head = u.view.Head.Root
 	}
-	syncStore := sync.OnceFunc(c.Chain.Store.Sync)
-	for _, signer := range h.list() {
-		offers, previous := imported, signer.reported
-		signer.reported = current
-		if previous != current {
-			status := c.buildNodeStatus(signer.groupID)
-			signer.reported.state = syncer.State(status.State)
-			signer.send(wire.KindNodeStatus, ssz.Marshal(status))
-			signer.dropOldBlocks(current.clockSlot)
-		}
-		if signer.reported.state != syncer.Ready {
-			continue
-		}
-		if !previous.isSent || previous.state != syncer.Ready {
-			if headOffer := c.buildOffer(&view.Head.Header, view.HeadState); headOffer != nil {
-				offers = append(slices.Clip(offers), headOffer)
-			}
-		}
-		for _, queued := range offers {
-			if _, isInCommittee := queued.committee.FindGroup(signer.groupID); isInCommittee {
-				syncStore()
-				if c.IsReady() {
-					signer.send(wire.KindOffer, ssz.Marshal(&queued.message))
-				}
-			}
+	u.getPeerClockMs = sync.OnceValue(func() int64 { return c.Sync.SurveyClocks().PeerClockMs })
+	u.listSchedules = sync.OnceValue(u.findSchedules)
+	for _, signer := range h.listSigners() {
+		if err := signer.checkGroup(); err != nil {
+			signer.Disconnect()
+			signer.connection.Refuse(err)
+		} else {
+			u.updateSigner(signer)
 		}
 	}
 }
 
-func (h *SignerHub) getUsage() bounded.Usage {
-	signers, keptCount := h.list(), 0
-	for _, signer := range signers {
-		keptCount += signer.countKeptBlocks()
+func (u *signerUpdate) updateSigner(signer *Signer) {
+	var frames []wire.Frame
+	previous, isReady := signer.reported, u.status.state == syncer.Ready
+	isNewlyReady := isReady && (!previous.isSent || previous.state != syncer.Ready)
+	if highest := u.view.Highest; isReady && highest != nil && (isNewlyReady || highest != signer.reportedCertificate) {
+		u.syncStore()
+		frames = append(frames, wire.NewFrame(wire.KindCertified, &wire.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))
 	}
-	return bounded.NewUsage("signer_blocks", keptCount, max(1, len(signers))*maxKeptBlocks, h.core.Config.MaxBlockBytes())
+	offers := u.offers
+	if isNewlyReady {
+		offers = append(slices.Clip(offers), u.core.buildOffer(&u.view.Head.Header, u.view.HeadState))
+	}
+	var offerFrames []wire.Frame
+	for _, queued := range offers {
+		if isReady && queued != nil && queued.committee.HasGroup(signer.groupID) {
+			u.syncStore()
+			offerFrames = append(offerFrames, queued.frame)
+		}
+	}
+	if previous != u.status {
+		frames = append(frames, wire.NewFrame(wire.KindNodeStatus, u.buildNodeStatus(signer.groupID)))
+	}
+	// A pause during the fsync ends readiness. The state change then causes another update.
+	if len(frames)+len(offerFrames) > 0 && u.core.Sync.GetState() == u.status.state {
+		signer.reported, signer.reportedCertificate = u.status, u.view.Highest
+		signer.connection.Send(append(frames, offerFrames...)...)
+	}
+}
+
+// findSchedules returns, for each slot that a status covers, the schedules of the head and of the build parent.
+func (u *signerUpdate) findSchedules() map[uint64][]*state.Schedule {
+	schedules, clockSlot := map[uint64][]*state.Schedule{}, uint64(max(u.status.clockSlot, 0))
+	for slot := max(clockSlot, 1); u.status.state == syncer.Ready && slot <= clockSlot+proposalLeadSlots; slot++ {
+		schedules[slot] = []*state.Schedule{u.view.HeadState.GetSchedule()}
+		if parent := u.core.Chain.Proposals.FindParent(slot); parent.Root != u.view.Head.Root {
+			schedules[slot] = append(schedules[slot], u.core.Chain.States.FindSchedule(parent))
+		}
+	}
+	return schedules
+}
+
+func (u *signerUpdate) buildNodeStatus(groupID uint64) *wire.NodeStatus {
+	status := &wire.NodeStatus{State: uint8(u.status.state), PeerClockMs: uint64(max(u.getPeerClockMs(), 0)), Head: u.view.Head.Header}
+	for slot, schedules := range u.listSchedules() {
+		if slices.ContainsFunc(schedules, func(schedule *state.Schedule) bool {
+			return schedule != nil && schedule.IsPossibleProposer(u.core.Chain.Rules.GenesisRoot, slot, groupID)
+		}) {
+			status.ProposalSlots = append(status.ProposalSlots, slot)
+		}
+	}
+	slices.Sort(status.ProposalSlots)
+	return status
+}
+
+// FindBuiltBlock returns a block that this node has built and still keeps, or nil (PART-CONFIRM-1).
+func (h *SignerHub) FindBuiltBlock(root types.Root) *types.Block {
+	for _, signer := range h.listSigners() {
+		if block := signer.findKeptBlock(root); block != nil {
+			return block
+		}
+	}
+	return nil
+}
+
+// HandleBuilderPart takes an answer to Environment.RequestBuilderParts, and keeps no reference to it.
+func (h *SignerHub) HandleBuilderPart(builder types.EdKey, part *wire.BlockPart) {
+	for _, signer := range h.listSigners() {
+		if pending := signer.confirmation.Load(); pending != nil && pending.builder == builder && pending.block.Root == part.BlockRoot {
+			pending.addPart(part)
+			h.core.Signals.Jobs.Notify()
+		}
+	}
+}
+
+// dropObsoleteBlocks frees the kept blocks that no signature can still publish.
+func (h *SignerHub) dropObsoleteBlocks() {
+	for _, signer := range h.listSigners() {
+		signer.dropObsoleteBlocks()
+	}
+}
+
+func (h *SignerHub) getUsage() bounded.Usage {
+	signers := h.listSigners()
+	usage := bounded.NewUsage("signer_blocks", 0, max(1, len(signers))*maxKeptBlocks, types.GetMaxBlockBytes(h.core.Chain.GetBlockLimit()))
+	for _, signer := range signers {
+		usage.Bytes += signer.countKeptBytes()
+	}
+	return usage
 }

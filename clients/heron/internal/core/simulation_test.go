@@ -135,7 +135,7 @@ func (n *simulatedNode) runLoops() {
 		n.PublishAggregate(aggregate)
 	}
 	if view := n.Chain.GetView(); view != n.view {
-		n.ImportHeldBlocks()
+		n.ImportOrphans()
 		n.Chain.Archive.MaintainStorage()
 		if view.Finalized != n.view.Finalized {
 			n.Pool.ReleaseFinalized()

@@ -68,8 +68,7 @@ func (p *Pool) listPreviousVotes(r *round) (votes []*term) {
 func (p *Pool) hasExpectedVotes(r *round) bool {
 	previous := p.listPreviousVotes(r)
 	return len(previous) > 0 && !slices.ContainsFunc(previous, func(expected *term) bool {
-		_, isInCommittee := r.committee.FindGroup(expected.vote.GroupID)
-		return isInCommittee && !hasGroupVote(r.votes, expected.vote.GroupID)
+		return r.committee.HasGroup(expected.vote.GroupID) && !hasGroupVote(r.votes, expected.vote.GroupID)
 	})
 }
 

@@ -107,6 +107,11 @@ func (p *Pool) answerRequest(r *round, l *link, kind byte) {
 	if requestCount > 1 {
 		return
 	}
+	for _, vote := range r.submitted {
+		if vote.term.member != p.Self.Member { // GRID-DEVELOPMENT-1
+			p.send(l.Origin, wire.NewFrame(wire.KindVote, vote.term.vote))
+		}
+	}
 	if sum := p.sumOwnVotes(r); sum != nil {
 		p.send(l.Origin, sum.toSumFrame(r))
 		p.collect(r)

@@ -41,7 +41,8 @@ func IsValidCollectorPeriod(period uint64) bool {
 	return bits.OnesCount64(period) == 1 && period <= maxCollectorPeriod
 }
 
-func isCollector(key types.EdKey, period, blockSlot uint64) bool {
+// IsCollector reports whether the node with key, which has announced period, collects for blockSlot (GRID-COLLECTOR-1).
+func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
 	var input [40]byte
 	copy(input[:], key[:])
 	binary.LittleEndian.PutUint64(input[32:], blockSlot)
@@ -50,11 +51,11 @@ func isCollector(key types.EdKey, period, blockSlot uint64) bool {
 }
 
 func (l *link) isCollector(blockSlot uint64) bool {
-	return isCollector(l.Key, l.collectorPeriod, blockSlot)
+	return IsCollector(l.Key, l.collectorPeriod, blockSlot)
 }
 
 func (p *Pool) isCollector(blockSlot uint64) bool {
-	return isCollector(p.Self.Key, p.collectorPeriod, blockSlot)
+	return IsCollector(p.Self.Key, p.collectorPeriod, blockSlot)
 }
 
 // SetCollectorPeriod records the period that this node has announced.

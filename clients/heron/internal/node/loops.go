@@ -83,7 +83,7 @@ func (n *node) newSlotDuties() func() time.Duration {
 }
 
 func (n *node) followChain() time.Duration {
-	n.Core.ImportHeldBlocks()
+	n.Core.ImportOrphans()
 	n.Core.Pool.Update()
 	return 0
 }

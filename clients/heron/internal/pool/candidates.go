@@ -37,27 +37,38 @@ func (l *candidateList) search(nonce uint64) int {
 	return sort.Search(len(l.items), func(i int) bool { return l.items[i].Transfer.Nonce >= nonce })
 }
 
-type quotaKey struct {
-	node types.EdKey
-	slot uint64
-}
+// quotaKey names the member whose nodes forwarded a batch, and the batch's slot.
+type quotaKey struct{ member, slot uint64 }
+
+// quotaUsage counts what FORWARD-4 limits for one quotaKey.
+type quotaUsage struct{ receivedCount, invalidCount int }
+
+// Limits of FORWARD-4.
+const (
+	minCandidateCapacity = 4096
+	capacityBlocks       = 3
+	memberQuotaBlocks    = 2
+	maxInvalidSignatures = 256
+)
 
 // maxCompetitors bounds the candidates for one nonce, and so the time of a lookup.
 const maxCompetitors = 16
 
 // candidateSet holds forwarded transfers (FORWARD-4).
 type candidateSet struct {
-	lists    map[uint64]*candidateList
-	count    int
-	capacity int
-	// receivedCounts counts the new transfers that each node has sent for a slot.
-	receivedCounts map[quotaKey]uint64
-	quota          uint64
+	lists                   map[uint64]*candidateList
+	count                   int
+	usages                  map[quotaKey]*quotaUsage
+	blockLimit, minCapacity int
 }
 
-func (s *candidateSet) initialize(config *types.Config) {
-	s.lists, s.receivedCounts = map[uint64]*candidateList{}, map[quotaKey]uint64{}
-	s.quota, s.capacity = config.MaxTransfersPerBlock, max(2*int(config.MaxTransfersPerBlock), 4096)
+func (s *candidateSet) getCapacity() int { return max(capacityBlocks*s.blockLimit, s.minCapacity) }
+
+func (s *candidateSet) getUsage(key quotaKey) *quotaUsage {
+	if s.usages[key] == nil {
+		s.usages[key] = new(quotaUsage)
+	}
+	return s.usages[key]
 }
 
 func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candidate {
@@ -72,17 +83,17 @@ func (s *candidateSet) find(transfer *types.Transfer, key *types.EdKey) *candida
 	return nil
 }
 
-// admit reports whether a forwarded transfer is new and within its node's quota. It raises the slot of a duplicate.
-func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, origin quotaKey) bool {
+// admit reports whether a forwarded transfer is new and within the forwarding member's quota. It raises the slot of a duplicate.
+func (s *candidateSet) admit(transfer *types.Transfer, account *types.Account, slot uint64, usage *quotaUsage) bool {
 	if transfer.Nonce < account.Nonce {
 		return false
 	}
 	if duplicate := s.find(transfer, &account.PublicKey); duplicate != nil {
-		duplicate.slot = max(duplicate.slot, origin.slot)
+		duplicate.slot = max(duplicate.slot, slot)
 		return false
 	}
-	s.receivedCounts[origin]++
-	return s.receivedCounts[origin] <= s.quota
+	usage.receivedCount++
+	return usage.receivedCount <= memberQuotaBlocks*s.blockLimit && usage.invalidCount < maxInvalidSignatures
 }
 
 // add merges one sender's transfers, in any order, into its list.
@@ -132,7 +143,7 @@ func (s *candidateSet) dropIncluded(head *state.State) {
 }
 
 func (s *candidateSet) dropExpired(clockSlot int64) {
-	maps.DeleteFunc(s.receivedCounts, func(key quotaKey, _ uint64) bool { return int64(key.slot)+1 < clockSlot })
+	maps.DeleteFunc(s.usages, func(key quotaKey, _ *quotaUsage) bool { return int64(key.slot)+1 < clockSlot })
 	for sender, list := range s.lists {
 		s.setItems(sender, slices.DeleteFunc(list.items, func(item candidate) bool { return clockSlot > int64(item.slot)+1 }))
 	}
@@ -149,7 +160,7 @@ func (s *candidateSet) shareCapacity(added map[uint64]run, memberCount int) []ru
 			runs = append(runs, r)
 		}
 	}
-	shareFairly(runs, s.capacity, 0, memberCount)
+	shareFairly(runs, s.getCapacity(), 0, memberCount)
 	return runs
 }
 
@@ -157,12 +168,13 @@ func (s *candidateSet) shareCapacity(added map[uint64]run, memberCount int) []ru
 type arrival struct {
 	transfer     *types.SignedTransfer
 	member, slot uint64
+	usage        *quotaUsage
 }
 
 // trimArrivals removes the arrivals that dropExcess would drop, which saves their verification.
 // It removes no candidate: the arrivals may be forged.
 func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arrival {
-	if s.count+len(arrivals) <= s.capacity {
+	if s.count+len(arrivals) <= s.getCapacity() {
 		return arrivals
 	}
 	added := map[uint64]run{}
@@ -188,7 +200,7 @@ func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arriv
 
 // dropExcess drops from the members that have the most, highest nonces first.
 func (s *candidateSet) dropExcess(memberCount int) {
-	if s.count <= s.capacity {
+	if s.count <= s.getCapacity() {
 		return
 	}
 	for _, r := range s.shareCapacity(nil, memberCount) {

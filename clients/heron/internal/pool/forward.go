@@ -2,45 +2,118 @@ package pool
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// AppendUnsent appends to sent the queued transfers that it has not yet taken for slot, up to
-// max_transfers_per_block in all (FORWARD-3). A diverged node continues where it stopped in the
-// previous slot.
-func (p *Pool) AppendUnsent(sent []types.SignedTransfer, slot uint64) []types.SignedTransfer {
-	isDiverged := p.chain.Failures.IsDiverged()
+// bulkThreshold transfers of one sender are served like any others. Further ones leave room for
+// other senders, in the pool and in each slot's forwarding.
+const bulkThreshold = 1024
+
+// forwardProgress says which transfers of a queue were taken for Pool.forwardSlot: those at the
+// indices below resentEnd, and those in deferredEnd..sentEnd. The ones between were sent for the
+// previous slot, whose block is likely to include them.
+type forwardProgress struct {
+	resentEnd, deferredEnd, sentEnd int
+	takenCount                      int
+}
+
+func (f *forwardProgress) dropFirst(count int) {
+	f.resentEnd, f.deferredEnd, f.sentEnd = max(0, f.resentEnd-count), max(0, f.deferredEnd-count), max(0, f.sentEnd-count)
+}
+
+func (f *forwardProgress) countDeferred() int { return f.deferredEnd - f.resentEnd }
+
+// startNextSlot defers the transfers that the previous slot's proposer got without a gap.
+func (f *forwardProgress) startNextSlot() {
+	end := f.sentEnd
+	if f.countDeferred() > 0 {
+		end = f.resentEnd
+	}
+	*f = forwardProgress{deferredEnd: end, sentEnd: end}
+}
+
+// ForwardRequest describes a moment of FORWARD-3.
+type ForwardRequest struct {
+	Slot uint64
+	// IsResendDue is set once the previous slot's block is imported or late.
+	IsResendDue bool
+	// ReservedCount of the block limit is not available to bulk transfers.
+	ReservedCount int
+	// IsHeadFrozen is set if the head shows no inclusions. Each slot then continues where the last one stopped.
+	IsHeadFrozen bool
+}
+
+// AppendUnsent appends to sent the queued transfers that it has not yet taken for request.Slot, up
+// to the block limit in all (FORWARD-3).
+func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest) []types.SignedTransfer {
 	p.access(func(view *chain.View) {
-		if slot != p.forwardSlot && (!isDiverged || len(p.unsent) == 0) {
-			p.unsent = maps.Clone(p.queues)
-			for _, q := range p.queues {
-				q.sentCount = 0
-			}
-		}
-		p.forwardSlot = slot
-		room := int(p.chain.Rules.Config.MaxTransfersPerBlock) - len(sent)
-		if room == 0 || len(p.unsent) == 0 {
-			return
-		}
-		runs := make([]run, 0, len(p.unsent))
-		for sender, q := range p.unsent {
-			runs = append(runs, run{q.member, sender, len(q.hashes) - q.sentCount})
-		}
-		shareFairly(runs, room, slot, len(view.HeadState.Core.Members))
+		p.startForwardSlot(request)
 		l := p.newLookup()
 		defer l.close()
-		sent = slices.Grow(sent, sumCounts(runs))
-		for _, r := range runs {
-			q := p.unsent[r.sender]
-			sent = append(sent, l.loadTransfers(q, q.sentCount+r.count)[q.sentCount:]...)
-			q.sentCount += r.count
-			if q.sentCount == len(q.hashes) {
-				delete(p.unsent, r.sender)
+		limit := p.chain.GetBlockLimit()
+		for _, q := range p.unsent {
+			// If the previous slot is missed, later nonces are useless without these, so they keep their room.
+			if !request.IsResendDue {
+				limit -= q.progress.countDeferred()
 			}
 		}
+		sent = l.appendShares(sent, request, limit, bulkThreshold)
+		sent = l.appendShares(sent, request, limit-request.ReservedCount, math.MaxInt)
 	})
+	return sent
+}
+
+func (p *Pool) startForwardSlot(request ForwardRequest) {
+	previousSlot := p.forwardSlot
+	p.forwardSlot = request.Slot
+	if request.Slot == previousSlot || request.IsHeadFrozen && len(p.unsent) > 0 {
+		return
+	}
+	p.unsent = maps.Clone(p.queues)
+	for _, q := range p.queues {
+		if request.Slot == previousSlot+1 {
+			q.progress.startNextSlot()
+		} else {
+			q.progress = forwardProgress{}
+		}
+	}
+}
+
+// appendShares fills sent up to limit, fairly, with at most senderLimit transfers of each sender in the slot.
+func (l *lookup) appendShares(sent []types.SignedTransfer, request ForwardRequest, limit, senderLimit int) []types.SignedTransfer {
+	if len(sent) >= limit {
+		return sent
+	}
+	var runs []run
+	for sender, q := range l.unsent {
+		count := len(q.hashes) - q.progress.sentEnd
+		if request.IsResendDue {
+			count += q.progress.countDeferred()
+		}
+		if count := min(count, senderLimit-q.progress.takenCount); count > 0 {
+			runs = append(runs, run{q.member, sender, count})
+		}
+	}
+	shareFairly(runs, limit-len(sent), request.Slot, len(l.view.HeadState.Core.Members))
+	sent = slices.Grow(sent, sumCounts(runs))
+	for _, r := range runs {
+		q := l.unsent[r.sender]
+		progress, resentCount := &q.progress, 0
+		if request.IsResendDue {
+			resentCount = min(r.count, progress.countDeferred())
+		}
+		transfers := l.loadTransfers(q, progress.sentEnd+r.count-resentCount)
+		sent = append(append(sent, transfers[progress.resentEnd:][:resentCount]...), transfers[progress.sentEnd:]...)
+		progress.resentEnd += resentCount
+		progress.takenCount += r.count
+		progress.sentEnd = len(transfers)
+		if progress.sentEnd == len(q.hashes) && progress.countDeferred() == 0 {
+			delete(l.unsent, r.sender)
+		}
+	}
 	return sent
 }

@@ -3,7 +3,9 @@
 package pool
 
 import (
+	"cmp"
 	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -40,7 +42,7 @@ func (p position) getNext(hash *types.Root) position { return position{p.nonce +
 // Pool is safe for concurrent use. Its lock is taken inside chain.Read, never the reverse.
 type Pool struct {
 	chain *chain.Chain
-	// capacity is --pool-transfers.
+	// capacity is --pool-transfers, or 0 for the default.
 	capacity int
 
 	// receiving lets one forwarded batch be verified at a time, which bounds the memory when all
@@ -51,16 +53,19 @@ type Pool struct {
 
 	mutex sync.Mutex
 	// view is the chain that the queues and candidates continue; nil before the first use.
-	view         *chain.View
-	queues       map[uint64]*queue
-	queuedCount  int
+	view                    *chain.View
+	queues                  map[uint64]*queue
+	queuedCount, staleCount int
+	// memberCounts counts each member's queued and stale transfers.
 	memberCounts [types.MaxMembers]int
+	// acceptedCount counts the transfers that were ever accepted.
+	acceptedCount atomic.Int64
 	// lastAcceptedSlot is the clock slot of the latest accepted transfer, if hasAccepted.
 	lastAcceptedSlot int64
 	hasAccepted      bool
-	// forwardSlot is the slot for which the queues' sentCount counts.
+	// forwardSlot is the slot for which the queues' forwarding progress counts.
 	forwardSlot uint64
-	// unsent holds the queues that may have entries past sentCount.
+	// unsent holds the queues that may have entries to forward.
 	unsent     map[uint64]*queue
 	candidates candidateSet
 }
@@ -68,7 +73,7 @@ type Pool struct {
 // New returns the pool of the transfers in the chain's store.
 func New(c *chain.Chain, capacity int) *Pool {
 	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
-	p.candidates.initialize(&c.Rules.Config)
+	p.candidates = candidateSet{lists: map[uint64]*candidateList{}, usages: map[quotaKey]*quotaUsage{}, minCapacity: minCandidateCapacity}
 	return p
 }
 
@@ -86,7 +91,7 @@ func (p *Pool) access(use func(view *chain.View)) {
 			p.advanceQueues()
 			p.candidates.dropIncluded(view.HeadState)
 		}
-		p.view = view
+		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
 		use(view)
 	})
 }
@@ -121,13 +126,14 @@ func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool
 	return candidate != nil && candidate.Signature == transfer.Signature
 }
 
-// ListUnverified implements transition.Options.ListUnverified. It does not read the chain.
+// ListUnverified returns the indices of the transfers that the pool has not verified under their
+// sender's key in parent. It leaves out unknown senders, and does not read the chain.
 func (p *Pool) ListUnverified(parent *state.State, transfers []types.SignedTransfer) []int {
 	indices := make([]int, 0, len(transfers))
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for index := range transfers {
-		if account := parent.GetAccount(transfers[index].Transfer.Sender); account != nil && !p.isVerified(&transfers[index], &account.PublicKey) {
+		if sender := transfers[index].Transfer.Sender; parent.HasAccount(sender) && !p.isVerified(&transfers[index], parent.Accounts.GetKey(int(sender))) {
 			indices = append(indices, index)
 		}
 	}
@@ -139,7 +145,29 @@ func (p *Pool) GetUsage() []bounded.Usage {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return []bounded.Usage{
-		bounded.NewUsage("transfer_queues", p.queuedCount, p.capacity, entryBytes),
-		bounded.NewUsage("transfer_candidates", p.candidates.count, p.candidates.capacity, entryBytes),
+		bounded.NewUsage("transfer_queues", p.queuedCount, p.getCapacity(), entryBytes),
+		bounded.NewUsage("transfer_candidates", p.candidates.count, p.candidates.getCapacity(), entryBytes),
 	}
+}
+
+// getCapacity returns --pool-transfers. Its default follows the block limit, which the consortium can change.
+func (p *Pool) getCapacity() int { return cmp.Or(p.capacity, max(200_000, 4*p.chain.GetBlockLimit())) }
+
+// GetAcceptedCount returns the number of transfers that this process has accepted.
+func (p *Pool) GetAcceptedCount() int64 { return p.acceptedCount.Load() }
+
+// ListQueue returns up to limit transfers of a sender's queue from firstNonce on.
+func (p *Pool) ListQueue(sender, firstNonce uint64, limit int) (transfers []types.SignedTransfer) {
+	p.access(func(*chain.View) {
+		q := p.queues[sender]
+		if q == nil {
+			return
+		}
+		l := p.newLookup()
+		defer l.close()
+		for index := q.findIndex(max(firstNonce, q.start.nonce)); index >= 0 && index < len(q.hashes) && len(transfers) < limit; index++ {
+			transfers = append(transfers, l.readTransfer(q, index))
+		}
+	})
+	return transfers
 }

@@ -23,8 +23,9 @@ type queue struct {
 	// from disk when it is forwarded or proposed.
 	hashes    []types.Root
 	transfers []types.SignedTransfer
-	// sentCount transfers have been taken for Pool.forwardSlot.
-	sentCount int
+	progress  forwardProgress
+	// staleCount held transfers need a signature under the sender's new key (HOLD-4).
+	staleCount int
 	// hasOthers is set if the disk has transfers at or above start that are not in the queue.
 	hasOthers bool
 	// isTruncated is set if the chain continues on disk because the pool is full.
@@ -71,7 +72,7 @@ func (p *Pool) appendHashes(q *queue, hashes ...types.Root) {
 
 // appendSubmitted keeps the transfer itself in memory unless there is a backlog.
 func (p *Pool) appendSubmitted(q *queue, submitted *entry) {
-	if len(q.transfers) == len(q.hashes) && p.queuedCount < backlogBlocks*int(p.chain.Rules.Config.MaxTransfersPerBlock) {
+	if len(q.transfers) == len(q.hashes) && p.queuedCount < backlogBlocks*p.chain.GetBlockLimit() {
 		q.transfers = append(q.transfers, submitted.SignedTransfer)
 	}
 	p.appendHashes(q, submitted.hash)
@@ -79,15 +80,8 @@ func (p *Pool) appendSubmitted(q *queue, submitted *entry) {
 
 // loadTransfers returns the first count transfers of a queue, which then stay in memory.
 func (l *lookup) loadTransfers(q *queue, count int) []types.SignedTransfer {
-	q.transfers = slices.Grow(q.transfers, max(0, count-len(q.transfers)))
 	for index := len(q.transfers); index < count; index++ {
-		id := types.TransferID{Sender: q.sender, Nonce: q.start.nonce + uint64(index), Hash: q.hashes[index]}
-		held := l.findHeld(id)
-		if held == nil {
-			l.chain.Store.Fatal(fmt.Errorf("NODE-STORE-3: the store lacks the held transfer with nonce=%d of sender=%d", id.Nonce, id.Sender))
-			return nil
-		}
-		q.transfers = append(q.transfers, held.SignedTransfer)
+		q.transfers = append(q.transfers, l.readTransfer(q, index))
 	}
 	return q.transfers[:count]
 }
@@ -99,6 +93,7 @@ func dropFirst[T any](values []T, count int) []T {
 
 func (p *Pool) deleteQueue(q *queue) {
 	p.addToCounts(q, -len(q.hashes))
+	p.addToStaleCounts(q, -q.staleCount)
 	delete(p.queues, q.sender)
 	delete(p.unsent, q.sender)
 }
@@ -118,7 +113,7 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	var links []link
 	// linkIndices maps the position after each reachable transfer of the last two nonces to its link.
 	linkIndices := map[position]int{end: -1}
-	lastNonce, room := end.nonce, uint64(max(0, p.capacity-p.queuedCount))
+	lastNonce, room := end.nonce, uint64(max(0, p.getCapacity()-p.queuedCount))
 	q.isTruncated = false
 	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: end.nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
 		if held.Transfer.Nonce > lastNonce {
@@ -161,7 +156,16 @@ func (p *Pool) loadQueue(sender uint64, cursor *store.HeldCursor) {
 		p.queues[sender] = &queue{sender: sender, hasOthers: true}
 		return
 	}
-	p.extendQueue(newQueue(sender, account), cursor)
+	q := newQueue(sender, account)
+	p.extendQueue(q, cursor)
+	if !q.hasOthers {
+		return
+	}
+	for held := cursor.Seek(types.TransferID{Sender: sender, Nonce: q.getEnd().nonce}); held != nil && held.Transfer.Sender == sender; held = cursor.Next() {
+		if held.VerifiedKey != q.key && !held.IsSuperseded {
+			p.addToStaleCounts(q, 1)
+		}
+	}
 }
 
 // reloadQueues reads all queues from disk, at the start and after a reorg.
@@ -194,7 +198,8 @@ func (p *Pool) advanceQueues() {
 		case isUnchanged:
 		case includedCount >= 0 && account.PublicKey == q.key && q.getPosition(includedCount) == start:
 			q.hashes, q.transfers = dropFirst(q.hashes, includedCount), dropFirst(q.transfers, includedCount)
-			q.start, q.sentCount = start, max(0, q.sentCount-includedCount)
+			q.start = start
+			q.progress.dropFirst(includedCount)
 			p.addToCounts(q, -includedCount)
 		default:
 			p.deleteQueue(q)
@@ -219,4 +224,24 @@ func (p *Pool) advanceQueues() {
 	for _, q := range truncated {
 		p.extendQueue(q, cursor)
 	}
+}
+
+// readTransfer returns the transfer at index of a queue, from memory or else from disk.
+func (l *lookup) readTransfer(q *queue, index int) types.SignedTransfer {
+	if index < len(q.transfers) {
+		return q.transfers[index]
+	}
+	id := types.TransferID{Sender: q.sender, Nonce: q.start.nonce + uint64(index), Hash: q.hashes[index]}
+	held := l.findHeld(id)
+	if held == nil {
+		l.chain.Store.Fatal(fmt.Errorf("NODE-STORE-3: the store lacks the held transfer with nonce=%d of sender=%d", id.Nonce, id.Sender))
+		return types.SignedTransfer{}
+	}
+	return held.SignedTransfer
+}
+
+func (p *Pool) addToStaleCounts(q *queue, count int) {
+	q.staleCount += count
+	p.staleCount += count
+	p.memberCounts[q.member] += count
 }

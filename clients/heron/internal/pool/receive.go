@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -17,14 +19,14 @@ type forwardedBatch struct {
 	transfers []types.SignedTransfer
 }
 
-// ReceiveBatch implements FORWARD-4 for a batch from the node with nodeKey. It keeps batch.Transfers.
-func (p *Pool) ReceiveBatch(nodeKey types.EdKey, batch *wire.TransferBatch) {
+// ReceiveBatch implements FORWARD-4 for a batch from a node of member. It keeps batch.Transfers.
+func (p *Pool) ReceiveBatch(member uint64, batch *wire.TransferBatch) {
 	if firstSlot := uint64(max(p.chain.GetClockSlot(), 0)); batch.Slot < firstSlot || batch.Slot > firstSlot+2 || len(batch.Transfers) == 0 {
 		return
 	}
 	p.receiving.Lock()
 	defer p.receiving.Unlock()
-	p.received = append(p.received, forwardedBatch{quotaKey{nodeKey, batch.Slot}, batch.Transfers})
+	p.received = append(p.received, forwardedBatch{quotaKey{member, batch.Slot}, batch.Transfers})
 	p.receivedCount += len(batch.Transfers)
 	if p.receivedCount >= minVerifiedBatch {
 		// A sender that was behind has sent what the running import is verifying and will include.
@@ -42,10 +44,11 @@ func (p *Pool) verifyReceived() {
 	p.access(func(view *chain.View) {
 		verifiedState = view.HeadState
 		for _, batch := range p.received {
+			usage := p.candidates.getUsage(batch.quotaKey)
 			for index := range batch.transfers {
 				transfer := &batch.transfers[index]
-				if account := verifiedState.GetAccount(transfer.Transfer.Sender); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.quotaKey) {
-					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot})
+				if account := verifiedState.GetAccount(transfer.Transfer.Sender); account != nil && p.candidates.admit(&transfer.Transfer, account, batch.slot, usage) {
+					arrivals = append(arrivals, arrival{transfer, account.Member, batch.slot, usage})
 				}
 			}
 		}
@@ -63,13 +66,15 @@ func (p *Pool) verifyReceived() {
 	invalid := p.chain.Rules.FindInvalidTransfers(verifiedState, fresh, hashes, unverified)
 	bySender := map[uint64][]candidate{}
 	for index := range fresh {
-		if sender := fresh[index].Transfer.Sender; len(invalid) > 0 && invalid[0] == index {
-			invalid = invalid[1:]
-		} else {
+		if _, isInvalid := slices.BinarySearch(invalid, index); !isInvalid {
+			sender := fresh[index].Transfer.Sender
 			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, arrivals[index].slot})
 		}
 	}
 	p.access(func(view *chain.View) {
+		for _, index := range invalid {
+			arrivals[index].usage.invalidCount++
+		}
 		for sender, added := range bySender {
 			if account := view.HeadState.GetAccount(sender); account != nil && account.PublicKey == verifiedState.GetAccount(sender).PublicKey {
 				p.candidates.add(added, account)

@@ -3,8 +3,6 @@ package pool
 import (
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
-	"puddlewick.example/puddlewick/clients/heron/internal/state"
-	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -34,11 +32,11 @@ func findSuccessor(q *queue, list *candidateList, key *types.EdKey, next positio
 	return successor{}, false
 }
 
-// visitSuccessors visits up to limit consecutive transfers that continue account, and returns their number.
-func (p *Pool) visitSuccessors(sender uint64, account *types.Account, limit int, visit func(successor)) (count int) {
+// visitSuccessors visits up to limit consecutive transfers from next on, and returns their number.
+func (p *Pool) visitSuccessors(sender uint64, key *types.EdKey, next position, limit int, visit func(successor)) (count int) {
 	q, list := p.queues[sender], p.candidates.lists[sender]
-	for next := getAccountPosition(account); count < limit; count++ {
-		found, isFound := findSuccessor(q, list, &account.PublicKey, next)
+	for ; count < limit; count++ {
+		found, isFound := findSuccessor(q, list, key, next)
 		if !isFound {
 			break
 		}
@@ -48,12 +46,15 @@ func (p *Pool) visitSuccessors(sender uint64, account *types.Account, limit int,
 	return count
 }
 
-// listAvailableRuns counts, for each sender, the transfers that continue its account in parent.
-func (p *Pool) listAvailableRuns(parent *state.State, limit int, isExcluded func(member uint64) bool) []run {
-	runs := make([]run, 0, len(p.queues)+len(p.candidates.lists))
+// listAvailableRuns counts, for each sender, the transfers that continue prefix.
+func (p *Pool) listAvailableRuns(prefix *Prefix, limit int, isExcluded func(member uint64) bool) (runs []run) {
 	addRun := func(sender uint64) {
-		if account := parent.GetAccount(sender); account != nil && (isExcluded == nil || !isExcluded(account.Member)) {
-			runs = append(runs, run{account.Member, sender, p.visitSuccessors(sender, account, limit, func(successor) {})})
+		account := prefix.parent.GetAccount(sender)
+		if account == nil || isExcluded != nil && isExcluded(account.Member) {
+			return
+		}
+		if count := p.visitSuccessors(sender, &account.PublicKey, prefix.getNext(sender, account), limit, func(successor) {}); count > 0 {
+			runs = append(runs, run{account.Member, sender, count})
 		}
 	}
 	for sender := range p.queues {
@@ -67,31 +68,37 @@ func (p *Pool) listAvailableRuns(parent *state.State, limit int, isExcluded func
 	return runs
 }
 
-// SelectTransfers implements FORWARD-5 and sets the proposal's transfers. It leaves out the
-// accounts of the members for which isExcluded, if set, is true.
-func (p *Pool) SelectTransfers(parent *state.State, slot uint64, isExcluded func(member uint64) bool, proposal *transition.Proposal) {
-	limit := int(p.chain.Rules.Config.MaxTransfersPerBlock)
+// SelectTransfers returns up to limit transfers that continue prefix, and their hashes (FORWARD-5).
+// It leaves out the accounts of the members for which isExcluded, if set, is true.
+func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExcluded func(member uint64) bool) (transfers []types.SignedTransfer, hashes []ssz.Hash) {
 	if p.receiving.TryLock() { // A proposal does not queue behind other nodes' batches.
 		p.verifyReceived()
 		p.receiving.Unlock()
 	}
 	p.access(func(*chain.View) {
-		p.candidates.dropExpired(p.chain.GetClockSlot())
-		runs := p.listAvailableRuns(parent, limit, isExcluded)
-		shareFairly(runs, limit, slot, len(parent.Core.Members))
-		proposal.Transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
-		proposal.TransferHashes = make([]ssz.Hash, 0, cap(proposal.Transfers))
+		runs := p.listAvailableRuns(prefix, limit, isExcluded)
+		shareFairly(runs, limit, slot, len(prefix.parent.Core.Members))
+		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
+		hashes = make([]ssz.Hash, 0, cap(transfers))
 		l := p.newLookup()
 		defer l.close()
 		for _, r := range runs {
-			p.visitSuccessors(r.sender, parent.GetAccount(r.sender), r.count, func(found successor) {
-				proposal.TransferHashes = append(proposal.TransferHashes, *found.hash)
+			account := prefix.parent.GetAccount(r.sender)
+			p.visitSuccessors(r.sender, &account.PublicKey, prefix.getNext(r.sender, account), r.count, func(found successor) {
+				hashes = append(hashes, *found.hash)
 				if found.candidate != nil {
-					proposal.Transfers = append(proposal.Transfers, found.candidate.SignedTransfer)
+					transfers = append(transfers, found.candidate.SignedTransfer)
 				} else {
-					proposal.Transfers = append(proposal.Transfers, l.loadTransfers(found.queue, found.index+1)[found.index])
+					transfers = append(transfers, l.readTransfer(found.queue, found.index))
 				}
 			})
 		}
 	})
+	return transfers, hashes
+}
+
+// CountAvailable returns an upper bound on the transfers that a block on the head could take.
+func (p *Pool) CountAvailable() (count int) {
+	p.access(func(*chain.View) { count = p.queuedCount + p.candidates.count })
+	return count
 }

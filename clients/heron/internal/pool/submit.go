@@ -123,23 +123,31 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		s.needsSync = true // The request that stored it may not have fsynced yet.
 		return Status{ID: id}
 	}
+	isSignedAgain := q.staleCount > 0 && id.Nonce == expected.nonce && s.findHeld(id) != nil
+	totalLimit, memberLimit := s.getLimits(q)
 	switch {
 	case id.Nonce < expected.nonce:
 		return refuse("SUBMIT-5", rule.CodeNonceConflict, "a different transfer has nonce=%d; the expected nonce is %d", id.Nonce, expected.nonce)
-	case head.GetAccount(transfer.Recipient) == nil:
+	case !head.HasAccount(transfer.Recipient):
 		return refuse("SUBMIT-6", rule.CodeUnknownRecipient, "recipient=%d, expected below %d", transfer.Recipient, head.Accounts.Len())
+	case !s.view.FinalizedState.HasAccount(transfer.Recipient):
+		return refuse("SUBMIT-10", rule.CodeRecipientNotFinalized, "recipient=%d is not finalized yet, so a reorg could give its index to another member", transfer.Recipient)
 	case q.isTruncated:
-		return refuse("SUBMIT-9", rule.CodePoolFull, "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.capacity)
+		return refuse("SUBMIT-9", rule.CodePoolFull, "the queue of sender=%d continues on disk, past the limit of %d transfers", id.Sender, s.getCapacity())
 	case id.Nonce > expected.nonce:
 		status := refuse("SUBMIT-7", rule.CodeNonceGap, "nonce=%d, expected %d", id.Nonce, expected.nonce)
 		status.ExpectedNonce = expected.nonce
 		return status
 	case transfer.PreviousHash != expected.previousHash:
 		return refuse("SUBMIT-8", rule.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
-	case s.queuedCount >= s.capacity || s.memberCounts[q.member] >= s.capacity/2:
+	case !isSignedAgain && (s.queuedCount+s.staleCount >= totalLimit || s.memberCounts[q.member] >= memberLimit):
 		return refuse("SUBMIT-9", rule.CodePoolFull, "the queues hold %d transfers and member=%d has %d, expected fewer than %d and %d",
-			s.queuedCount, q.member, s.memberCounts[q.member], s.capacity, s.capacity/2)
+			s.queuedCount+s.staleCount, q.member, s.memberCounts[q.member], totalLimit, memberLimit)
 	}
+	if isSignedAgain {
+		s.addToStaleCounts(q, -1)
+	}
+	s.acceptedCount.Add(1)
 	s.hold(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
@@ -155,4 +163,14 @@ var unknownKey types.EdKey
 func (s *submission) isHeldAndValid(id types.TransferID, account *types.Account) bool {
 	held := s.findHeld(id)
 	return held != nil && !held.IsSuperseded && !s.isStale(held, &account.PublicKey)
+}
+
+// getLimits implements SUBMIT-9: a bulk file leaves an eighth of each limit to other accounts.
+func (s *submission) getLimits(q *queue) (totalLimit, memberLimit int) {
+	totalLimit = s.getCapacity()
+	memberLimit = totalLimit / 2
+	if len(q.hashes) >= bulkThreshold {
+		return totalLimit - totalLimit/8, memberLimit - memberLimit/8
+	}
+	return totalLimit, memberLimit
 }

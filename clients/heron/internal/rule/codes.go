@@ -61,6 +61,7 @@ const (
 	CodeOperationExpired        Code = "operation_expired"
 	CodePoolFull                Code = "pool_full"
 	CodeRateLimited             Code = "rate_limited"
+	CodeRecipientNotFinalized   Code = "recipient_not_finalized"
 	CodeRegistryFull            Code = "registry_full"
 	CodeRetiredSet              Code = "retired_set"
 	CodeSetChangePending        Code = "set_change_pending"

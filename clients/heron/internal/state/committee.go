@@ -74,6 +74,12 @@ func FindEntry(set []types.SetEntry, groupID uint64) (int, bool) {
 // FindGroup returns a group's committee index.
 func (c *Committee) FindGroup(groupID uint64) (int, bool) { return FindEntry(c.Entries, groupID) }
 
+// HasGroup reports whether a group is in the committee.
+func (c *Committee) HasGroup(groupID uint64) bool {
+	_, isFound := c.FindGroup(groupID)
+	return isFound
+}
+
 // GetKey returns the key of entry index, or nil if it is invalid (GEN-KEYS-1).
 func (c *Committee) GetKey(index int) *bls.PublicKey {
 	lazy := &c.keys[index]

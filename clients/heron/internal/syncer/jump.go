@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -9,7 +10,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/proof"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -18,7 +18,7 @@ import (
 const (
 	maxReplaySlots = 64
 	// maxChunkPeers peers are asked in parallel, with maxChunkRequests requests in all. A stream starts
-	// with a window of 256 KiB, so the requests to one peer fill 100 Mbit/s at a round trip of 80 ms.
+	// with a window of 256 KiB, so the requests to one peer fill 100 Mbit/s at a pass trip of 80 ms.
 	maxChunkPeers           = 8
 	maxChunkRequests        = 16
 	maxChunkRequestsPerPeer = 4
@@ -46,57 +46,64 @@ func (f *Fetcher) shouldJump(task *Task) bool {
 	}
 	view, epochStart := f.chain.GetView(), f.chain.Rules.Config.EpochStart(waiting.Proof.Data.Source.Slot)
 	headSlot := view.Head.Header.Slot
-	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Horizon && task.IsHistoryUnavailable
+	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Horizon && task.isHistoryUnavailable
 }
 
-// jump implements SYNC-JUMP-2 and reports whether the node has jumped.
-func (f *Fetcher) jump(ctx context.Context, task *Task) bool {
-	defer f.download.Store(nil)
-	horizon := f.chain.GetView().Horizon
-	for _, peer := range f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon }) {
-		err := f.jumpToAnchorOf(ctx, peer, task)
+// jump implements SYNC-JUMP-2, starting with this server, and reports whether the node has jumped.
+func (s *server) jump() bool {
+	horizon := s.chain.GetView().Horizon
+	peers := s.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon })
+	if index := slices.Index(peers, s.peer); index > 0 {
+		peers[0], peers[index] = peers[index], peers[0]
+	}
+	for _, peer := range peers {
+		err := (&server{s.Fetcher, s.ctx, peer, s.task}).jumpToAnchor()
 		if err == nil {
 			return true
 		}
-		f.chain.Logger.Info("cannot jump to a peer's checkpoint", "peer", types.FormatHex(peer[:]), "error", err)
+		s.chain.Logger.Info("cannot jump to a peer's checkpoint", "peer", types.FormatHex(peer.Key[:]), "error", err)
+		if !s.shouldJump(s.task) {
+			break
+		}
 	}
 	return false
 }
 
-func (f *Fetcher) jumpToAnchorOf(ctx context.Context, peer types.EdKey, task *Task) error {
-	anchor, err := requestOne[types.CheckpointAnchor](ctx, f, peer, wire.RequestAnchor, nil)
+func (s *server) jumpToAnchor() error {
+	anchor, err := requestOne[types.CheckpointAnchor](s, wire.RequestAnchor, nil)
 	if err == nil {
-		err = f.fetchHandoffs(ctx, peer, anchor.Record.SetNumber)
+		err = s.verifyRecord(&anchor.Record, anchor.Headers)
 	}
 	if err != nil {
 		return err
 	}
-	if err := f.chain.Sets.VerifyRecord(&anchor.Record); err != nil {
-		return f.reject(peer, err)
-	}
-	header, chunks, err := proof.VerifyAnchor(&f.chain.Rules.Config, anchor)
+	header, chunks, err := proof.VerifyAnchor(&s.chain.Rules.Config, anchor)
 	if err != nil {
-		return f.reject(peer, err)
+		return s.reject(err)
 	}
 	// A node on a branch that no peer can bridge jumps even if its own head is later.
-	view := f.chain.GetView()
-	if header.Slot <= view.Finalized.Header.Slot || header.Slot <= view.Head.Header.Slot && !task.IsHistoryUnavailable {
+	view := s.chain.GetView()
+	if header.Slot <= view.Finalized.Header.Slot || header.Slot <= view.Head.Header.Slot && !s.task.isHistoryUnavailable {
 		return fmt.Errorf("anchor slot=%d, expected above the head's %d", header.Slot, view.Head.Header.Slot)
 	}
-	block, err := f.fetchAnchorBlock(ctx, peer, header.Root())
+	block, err := s.fetchBlock(header.Root())
 	if err != nil {
 		return err
 	}
 	chunks.Reuse(view.HeadState)
-	f.download.Store(&download{header.StateRoot, chunks})
-	if err := f.downloadChunks(ctx, header, chunks); err != nil {
+	isOnlyDownload := s.download.CompareAndSwap(nil, &download{header.StateRoot, chunks})
+	if !isOnlyDownload {
+		return errors.New("another task started a download while this one was stalled")
+	}
+	defer s.download.Store(nil)
+	if err := s.downloadChunks(s.ctx, header, chunks); err != nil {
 		return err
 	}
 	anchorState := chunks.BuildState()
-	if err := proof.VerifyAnchorBlock(f.chain.Rules, block, header.Root(), anchorState); err != nil {
-		return f.reject(peer, err)
+	if err := proof.VerifyAnchorBlock(s.chain.Rules, block, header.Root(), anchorState); err != nil {
+		return s.reject(err)
 	}
-	return adoptCheckpoint(f.chain, &anchor.Record, block, anchorState)
+	return adoptCheckpoint(s.chain, &anchor.Record, block, anchorState)
 }
 
 func adoptCheckpoint(c *chain.Chain, record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
@@ -105,20 +112,6 @@ func adoptCheckpoint(c *chain.Chain, record *types.FinalizedRecord, block *types
 	}
 	c.Logger.Info("jumped to a verified checkpoint", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
 	return nil
-}
-
-func (f *Fetcher) fetchAnchorBlock(ctx context.Context, peer types.EdKey, root types.Root) (block *types.Block, err error) {
-	err = f.requestBlocks(ctx, peer, wire.RequestAncestors, &wire.AncestorsRequest{Root: root, Count: 1}, 1, func(received *types.Block) error {
-		block = received
-		if block.Root != root {
-			return rule.Reject(rule.NewError("CHECKPOINT-4", rule.CodeWrongAnchorBlock, "block has root=%s, expected %s", block.Root, root))
-		}
-		return nil
-	})
-	if err == nil && block == nil {
-		err = wire.ErrUnavailable
-	}
-	return block, err
 }
 
 // downloadChunks fetches the missing chunks in passes. A peer that fails takes no part in later passes.
@@ -130,7 +123,7 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 	}
 	var failedPeers sync.Map
 	for missing := chunks.ListMissing(); len(missing) > 0; missing = chunks.ListMissing() {
-		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon >= header.Slot }), func(peer types.EdKey) bool {
+		peers := slices.DeleteFunc(f.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon >= header.Slot }), func(peer Peer) bool {
 			_, hasFailed := failedPeers.Load(peer)
 			return hasFailed
 		})
@@ -149,7 +142,7 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 		for _, peer := range slices.Repeat(peers, requestsPerPeer) {
 			workers = append(workers, func() {
 				for indices := range requests {
-					if f.fetchChunks(ctx, peer, header.StateRoot, chunks, indices) != nil {
+					if err := f.fetchChunks(ctx, peer, header.StateRoot, chunks, indices); err != nil {
 						failedPeers.Store(peer, true)
 						return
 					}
@@ -161,13 +154,13 @@ func (f *Fetcher) downloadChunks(ctx context.Context, header *types.BlockHeader,
 	return nil
 }
 
-func (f *Fetcher) fetchChunks(ctx context.Context, peer types.EdKey, stateRoot types.Root, chunks *state.Chunks, indices []int) error {
+func (f *Fetcher) fetchChunks(ctx context.Context, peer Peer, stateRoot types.Root, chunks *state.Chunks, indices []int) error {
 	request := &wire.ChunksRequest{StateRoot: stateRoot}
 	for _, index := range indices {
 		request.Indices = append(request.Indices, uint64(index))
 	}
 	f.setProgress(PhaseState, uint64(chunks.Count()-len(chunks.ListMissing())), uint64(chunks.Count()))
-	err := f.request(ctx, peer, wire.RequestChunks, request, len(indices), func(data []byte) error {
+	err := (&server{Fetcher: f, ctx: ctx, peer: peer}).request(wire.RequestChunks, request, len(indices), func(data []byte) error {
 		if err := chunks.Add(indices[0], data); err != nil {
 			return rule.Reject(err)
 		}
@@ -179,32 +172,4 @@ func (f *Fetcher) fetchChunks(ctx context.Context, peer types.EdKey, stateRoot t
 		return wire.ErrUnavailable
 	}
 	return err
-}
-
-// VerifyBundle verifies an encoded CheckpointBundle, and stores its handoffs.
-func VerifyBundle(c *chain.Chain, encoding []byte) (*types.FinalizedRecord, *types.Block, *state.State, error) {
-	bundle, err := ssz.Decode[types.CheckpointBundle](encoding)
-	if err == nil && bundle.Version != 1 {
-		err = rule.NewError("SYNC-BUNDLE-1", rule.CodeMalformed, "version=%d, expected 1", bundle.Version)
-	}
-	if err == nil {
-		err = c.Sets.AddHandoffs(0, &bundle.Handoffs)
-	}
-	if err == nil {
-		err = c.Sets.VerifyRecord(&bundle.Anchor.Record)
-	}
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	block, anchorState, err := proof.VerifyBundle(c.Rules, bundle)
-	return new(bundle.Anchor.Record), block, anchorState, err
-}
-
-// ApplyBundle implements SYNC-BUNDLE-1.
-func ApplyBundle(c *chain.Chain, encoding []byte) error {
-	record, block, anchorState, err := VerifyBundle(c, encoding)
-	if err != nil || block.Header.Slot <= c.GetView().Head.Header.Slot {
-		return err
-	}
-	return adoptCheckpoint(c, record, block, anchorState)
 }

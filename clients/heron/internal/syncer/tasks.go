@@ -2,158 +2,99 @@ package syncer
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// Task is the fetching that one peer's status calls for.
+// Task is the fetching that one peer's announcement calls for.
 type Task struct {
-	Peer   types.EdKey
-	Status wire.Status
-	// Orphan, if set, is a block that the peer gossiped and whose parent was unknown.
-	Orphan *types.BlockHeader
-	// IsHistoryUnavailable is set if no peer could serve the next blocks in the last round (SYNC-JUMP-1).
-	IsHistoryUnavailable bool
-	round                *round
-	// canCompleteRound is false for a source and for a stale status.
-	canCompleteRound bool
+	peer Peer
+	announcement
+	// isHistoryUnavailable is set if no peer could serve the next blocks in the last pass (SYNC-JUMP-1).
+	isHistoryUnavailable bool
+	// isSurplusLimited ends the task at a third block of one slot (SYNC-FETCH-6).
+	isSurplusLimited bool
+	pass             *pass
+	// canCompletePass is false for an unverified peer and for a stale status.
+	canCompletePass bool
+	// silentSince is the monotonic time since which the task has been waiting for bytes, or notWaiting.
+	silentSince atomic.Int64
 }
 
 // Result is the outcome of a Task.
 type Result struct {
-	// HasImported is set if a block or a state was imported.
-	HasImported bool
-	// IsUnavailable is set if the peer could not serve the next blocks.
-	IsUnavailable bool
-	// HasFailedBlock is set if the peer's chain has a failed block.
-	HasFailedBlock bool
-
+	// hasImported is set if a block or a state was imported, and hasRecord if a higher record was verified.
+	hasImported, hasRecord bool
+	// isUnavailable is set if the peer could not serve the next blocks.
+	isUnavailable bool
+	// hasFailedBlock is set if the peer's chain has a failed block.
+	hasFailedBlock  bool
+	hasSurplusBlock bool
+	// hasUnsupportedBlock is set if the peer's chain has a block of a version that this program lacks.
+	hasUnsupportedBlock bool
 	// lastRoot and lastSlot name the last block received.
-	lastRoot      types.Root
-	lastSlot      uint64
+	lastRoot        types.Root
+	lastSlot        uint64
 	descendantCount int
 	// startedAt is the start of the task, and progressAt that or its latest import.
 	startedAt, progressAt time.Duration
 }
 
-// round is one round of SYNC-ROUND-1.
-type round struct {
-	startedAt time.Duration
-	remaining []*Task
-	// Result accumulates the tasks' results.
-	Result
-	isCompleted bool
+func (m *Machine) requiresFetch(a *announcement) bool {
+	return needsRecord(m.Chain, &a.status) || a.headRoot != m.failedHead && m.getNow() >= m.unsupportedRetryAt && needsBlocks(m.Chain, &a.status)
 }
 
-// syncingPeriod is the state of one period of syncing. A state change, a pause or a clock step resets it.
-type syncingPeriod struct {
-	hasStatus            bool
-	firstStatusAt        time.Duration
-	round                *round
-	nextRoundAt          time.Duration
-	hasNewPeer           bool
-	isHistoryUnavailable bool
-}
-
-func getWaitingHorizon(c *chain.Chain) (horizon uint64, isWaiting bool) {
-	if waiting := c.GetView().Waiting; waiting != nil {
-		return c.Rules.Config.Boundary(waiting.Proof.Data.Source.Slot), true
-	}
-	return 0, false
-}
-
-// needsRecord implements the condition of SYNC-FETCH-1.
-func needsRecord(c *chain.Chain, status *wire.Status) bool {
-	waitingHorizon, _ := getWaitingHorizon(c)
-	return status.FinalizedHorizon > max(c.GetView().Horizon, waitingHorizon)
-}
-
-// IsMissing reports whether a block is neither in the tree, nor failed, nor a failed descendant.
-func IsMissing(c *chain.Chain, root types.Root) bool {
-	return !c.Failures.IsFailedOrDescendant(root) && c.FindInTree(root) == nil
-}
-
-// needsParent reports whether an orphan is worth a fetch. One that the head outranks is not:
-// after a partition, its branch would take as long to import as the partition lasted.
-func needsParent(c *chain.Chain, orphan *types.BlockHeader) bool {
-	return orphan != nil && !c.GetView().Head.Header.Outranks(orphan) && IsMissing(c, orphan.ParentRoot)
-}
-
-// needsBlocks implements the conditions of SYNC-FETCH-2.
-func needsBlocks(c *chain.Chain, status *wire.Status) bool {
-	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && status.FinalizedHorizon >= horizon {
-		return true
-	}
-	return status.Head.Outranks(&c.GetView().Head.Header) && !c.Rules.Config.IsFuture(status.Head.Slot, c.Clock.NowMs()) && IsMissing(c, status.Head.Root())
-}
-
-// needsHandoffs implements the last sentence of PROOF-HANDOFF-2.
-func needsHandoffs(c *chain.Chain) bool {
-	record := c.GetView().Record
-	return record != nil && record.SetNumber > c.Sets.GetHandoffCount()
-}
-
-func (m *Machine) requiresFetch(peer *peerState) bool {
-	return needsRecord(m.Chain, &peer.status) || peer.headRoot != m.failedHead && needsBlocks(m.Chain, &peer.status)
-}
-
-func (m *Machine) isTaskNeeded(task *Task) bool {
-	return m.requiresFetch(&peerState{status: task.Status, headRoot: task.Status.Head.Root()})
-}
-
-// NextTask returns the next task. Without one, it returns how long to wait at most before asking
-// again; a status or a state change should end the wait. Only one task runs at a time.
-func (m *Machine) NextTask() (*Task, time.Duration) {
+// NextTask returns a task to run, concurrently with those that have stalled. Without one, it returns
+// how long to wait at most before asking again; a status, a state change or the end of a task should end the wait.
+func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for m.state == Syncing {
-		if m.period.round == nil {
-			if wait := m.startRound(); wait > 0 {
-				return nil, wait
-			}
+	for _, running := range m.running {
+		if wait := m.getTimeUntilStall(running); wait > 0 {
+			return nil, wait
 		}
-		current := m.period.round
-		for len(current.remaining) > 0 {
-			task := current.remaining[0]
-			_, isConnected := m.peers[task.Peer]
-			current.remaining = current.remaining[1:]
-			if isConnected && m.isTaskNeeded(task) {
-				return task, 0
-			}
-			current.isCompleted = current.isCompleted || isConnected && task.canCompleteRound
-		}
-		m.finishRound(current)
 	}
-	return m.nextReadyTask()
+	if m.state == Syncing {
+		task, wait = m.nextPassTask()
+	}
+	if m.state != Syncing {
+		task, wait = m.nextReadyTask()
+	}
+	if task != nil {
+		task.silentSince.Store(notWaiting)
+		task.isSurplusLimited = m.getNow() < m.surplusLimitedUntil[task.peer.getQuotaID()]
+		m.running = append(m.running, task)
+	}
+	return task, wait
 }
 
-// nextReadyTask implements SYNC-FETCH-3, also for a diverged node (FC-DIVERGE-3).
+// nextReadyTask first leaves gossip and the grid time to deliver (SYNC-FETCH-3), also on a diverged node.
 func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	wait := m.config.Slots(1)
 	// A peer that announces much and delivers nothing waits behind the others.
 	peers := m.listUsablePeers()
 	slices.SortStableFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt) })
 	for _, peer := range peers {
-		task := &Task{Peer: peer.key, Status: peer.status, Orphan: peer.orphan}
-		peer.orphan = nil
-		if needsParent(m.Chain, task.Orphan) {
-			delay := m.GetFetchDelay(task.Orphan.ParentRoot)
-			if delay == 0 {
-				return task, 0
-			}
-			peer.orphan, wait = task.Orphan, min(wait, delay)
+		var remaining time.Duration
+		switch {
+		case m.findRunningTask(peer.Peer) != nil:
 			continue
-		}
-		if peer.isAttempted || !m.requiresFetch(peer) && !needsHandoffs(m.Chain) {
+		case needsParent(m.Chain, peer.orphan):
+			remaining = m.GetFetchDelay(peer.orphan.ParentRoot)
+		case needsCertifiedBlock(m.Chain, peer.certificate):
+		case peer.isAttempted || !m.requiresFetch(&peer.announcement) && !needsHandoffs(m.Chain):
+			peer.orphan, peer.certificate = nil, nil
 			continue
+		default:
+			remaining = max(peer.announcedAt+m.config.Slots(1)/6-m.getNow(), m.GetFetchDelay(peer.headRoot), m.GetFetchDelay(peer.status.Head.ParentRoot))
 		}
-		remaining := max(peer.announcedAt+m.config.Slots(1)/6-m.getNow(), m.GetFetchDelay(peer.headRoot), m.GetFetchDelay(peer.status.Head.ParentRoot))
 		if remaining <= 0 {
-			peer.isAttempted = true
+			task := &Task{peer: peer.Peer, announcement: peer.announcement}
+			peer.orphan, peer.certificate, peer.isAttempted = nil, nil, true
 			return task, 0
 		}
 		wait = min(wait, remaining)
@@ -161,101 +102,60 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	return nil, wait
 }
 
-// CompleteTask records the result of the task that NextTask returned.
+// CompleteTask records the result of a task that NextTask returned.
 func (m *Machine) CompleteTask(task *Task, result Result) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if result.HasFailedBlock {
-		m.failedHead = task.Status.Head.Root()
+	m.running = slices.DeleteFunc(m.running, func(other *Task) bool { return other == task })
+	if result.hasFailedBlock {
+		m.failedHead = task.headRoot
 	}
-	if peer, now := m.peers[task.Peer], m.getNow(); peer != nil && result.HasImported {
-		peer.lastEmptyFetchAt = 0
-	} else if peer != nil && m.isTaskNeeded(task) {
-		peer.lastEmptyFetchAt = now
-		// A slow answer that brings nothing counts as a timeout (SYNC-ROUND-3).
-		if _, isExcluded := m.exclusions[task.Peer]; !isExcluded && now-result.startedAt > m.config.Slots(1)/2 {
-			m.exclusions[task.Peer] = exclusion{now + m.config.Slots(exclusionSlots), true}
+	if result.hasUnsupportedBlock {
+		m.unsupportedRetryAt = m.getNow() + m.config.Slots(1)
+	}
+	if result.hasSurplusBlock {
+		m.surplusLimitedUntil[task.peer.getQuotaID()] = m.getNow() + m.config.Slots(exclusionSlots)
+	}
+	if peer := m.peers[task.peer.Key]; peer != nil {
+		m.recordDelivery(peer, task, result)
+	}
+	if task.pass != nil {
+		m.addToPass(task, result)
+	}
+}
+
+const notWaiting = -1
+
+// getTimeUntilStall is at most 0 for a task that no longer delays others (SYNC-FETCH-3).
+func (m *Machine) getTimeUntilStall(task *Task) time.Duration {
+	timeout := max(m.config.Slots(1)/6, 500*time.Millisecond)
+	if silentSince := task.silentSince.Load(); silentSince != notWaiting {
+		return time.Duration(silentSince) + timeout - m.getNow()
+	}
+	return timeout
+}
+
+// findRunningTask returns the task of the peer's member, or nil.
+func (m *Machine) findRunningTask(peer Peer) *Task {
+	for _, task := range m.running {
+		if task.peer.getQuotaID() == peer.getQuotaID() {
+			return task
 		}
 	}
-	if current := task.round; current != nil {
-		current.HasImported = current.HasImported || result.HasImported
-		current.IsUnavailable = current.IsUnavailable || result.IsUnavailable
-		current.isCompleted = current.isCompleted || task.canCompleteRound && !m.isTaskNeeded(task)
-	}
+	return nil
 }
 
-// startRound returns 0 if it has started a round, and otherwise the time to wait.
-func (m *Machine) startRound() time.Duration {
-	period, peers, now := &m.period, m.listUsablePeers(), m.getNow()
-	if m.ArePeersConfigured() && len(peers) == 0 {
-		return m.config.Slots(1)
-	}
-	if now < period.nextRoundAt && !period.hasNewPeer {
-		return period.nextRoundAt - now
-	}
-	period.round, period.hasNewPeer = &round{startedAt: now}, false
-	for _, peer := range peers {
-		period.round.remaining = append(period.round.remaining, &Task{
-			Peer: peer.key, Status: peer.status, IsHistoryUnavailable: period.isHistoryUnavailable, round: period.round,
-			canCompleteRound: !peer.isSource && !peer.isStale,
-		})
-	}
-	return 0
-}
-
-// detectInterruption reports whether a pause or a clock step has discarded current (SYNC-ROUND-4).
-func (m *Machine) detectInterruption(current *round) bool {
-	m.detectClockGap()
-	return m.period.round != current
-}
-
-func (m *Machine) finishRound(finished *round) {
-	// findExit reads the clock, so the comparison must follow it.
-	cause := m.findExit(finished)
-	if m.detectInterruption(finished) {
+// recordDelivery excludes a peer that keeps announcing what it does not deliver (SYNC-ROUND-3).
+func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
+	if result.hasImported || result.hasRecord || !m.requiresFetch(&task.announcement) {
+		peer.lastEmptyFetchAt, peer.emptyPassCount = 0, 0
 		return
 	}
-	if cause != "" {
-		// MarkSynced may block in an fsync. The record stays valid after a pause there, because the
-		// round ended before it. GetState detects a gap that follows the second comparison.
-		m.Chain.Store.MarkSynced()
-		if !m.detectInterruption(finished) {
-			m.setState(Ready, cause)
-		}
-		return
+	peer.lastEmptyFetchAt = m.getNow()
+	if task.pass != nil {
+		peer.emptyPassCount++
 	}
-	period := &m.period
-	wasHistoryUnavailable := period.isHistoryUnavailable
-	period.round, period.nextRoundAt = nil, finished.startedAt+m.config.Slots(1)
-	period.isHistoryUnavailable = finished.IsUnavailable && !finished.HasImported
-	if finished.HasImported || period.isHistoryUnavailable && !wasHistoryUnavailable {
-		period.nextRoundAt = 0
+	if duration := m.getNow() - result.startedAt; peer.emptyPassCount >= 2 || duration > m.config.Slots(1)/2 {
+		m.excludePeer(peer.Peer, fmt.Errorf("it delivered nothing toward head slot=%d and horizon=%d, in %d passes and a fetch of %s", task.status.Head.Slot, task.status.FinalizedHorizon, peer.emptyPassCount, duration))
 	}
-}
-
-// findExit implements SYNC-ROUND-2. It returns "" if syncing continues.
-func (m *Machine) findExit(finished *round) string {
-	view, isAlone := m.Chain.GetView(), !m.ArePeersConfigured()
-	if !finished.isCompleted && !isAlone || m.Chain.GetView().Waiting != nil || view.IsPinPending {
-		return ""
-	}
-	livePeers, unusableHeadCount := m.listLivePeers(), 0
-	for _, peer := range livePeers {
-		// Before genesis, the genesis block is no sign of a wrong clock.
-		isFuture := peer.status.Head.Slot > 0 && m.config.IsFuture(peer.status.Head.Slot, m.Chain.Clock.NowMs())
-		if isFuture || peer.headRoot == m.failedHead || m.Chain.Failures.IsFailedOrDescendant(peer.headRoot) {
-			unusableHeadCount++
-		}
-	}
-	switch {
-	case 2*unusableHeadCount > len(livePeers):
-		return ""
-	case !types.IsOlder(view.Head.Header.Slot, m.Chain.GetClockSlot(), maxHeadLagSlots):
-		return "SYNC-ROUND-2: the head is recent"
-	case finished.HasImported || !m.Chain.Store.WasSynced() || !isAlone && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
-		return ""
-	case slices.ContainsFunc(m.listUsablePeers(), func(peer *peerState) bool { return !peer.isSource && m.requiresFetch(peer) }):
-		return ""
-	}
-	return "SYNC-ROUND-2: no peer has a better head"
 }

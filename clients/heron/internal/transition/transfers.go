@@ -6,6 +6,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -94,8 +95,13 @@ func (e *execution) verifyTransfers(block *types.Block, options Options) error {
 			indices[i] = i
 		}
 	}
-	if !r.Ed25519.VerifyAll(len(indices), r.newItemGetter(parent, transfers, block.GetTransferHashes(), indices)) {
+	if !r.VerifyTransfers(parent, block, indices) {
 		return rule.NewError("STF-TRANSFER-7", rule.CodeBadTransferSignature, "a signature among the %d transfers of block %s does not verify", len(transfers), block.Root)
 	}
 	return nil
+}
+
+// VerifyTransfers reports whether the block's transfers at indices all verify under their senders' keys in s.
+func (r *Rules) VerifyTransfers(s *state.State, block *types.Block, indices []int) bool {
+	return r.Ed25519.VerifyAll(len(indices), r.newItemGetter(s, block.Body.Transfers, block.GetTransferHashes(), indices))
 }

@@ -20,11 +20,13 @@ var containers = []any{
 	types.Justified{}, types.StateCore{}, types.State{}, types.Transfer{}, types.SignedTransfer{},
 	types.VoteData{}, types.Vote{}, types.SignedVote{}, types.Aggregate{}, types.Certificate{},
 	wire.Credential{}, wire.SignedCredential{}, wire.Hello{}, wire.Status{}, wire.Goodbye{},
-	wire.PeerRecord{}, wire.PeerRecords{}, wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{},
-	wire.ChunksRequest{}, wire.SubnetAggregate{}, wire.RouteNode{}, wire.Route{}, wire.SignedRoute{},
+	wire.PeerEntry{}, wire.PeerEntries{}, wire.BlocksAfterRequest{}, wire.AncestorsRequest{}, wire.HandoffsRequest{},
+	wire.ChunksRequest{}, wire.RouteNode{}, wire.Route{}, wire.SignedRoute{},
 	wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{}, wire.BuildRequest{},
 	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{}, types.BlockManifest{},
-	wire.PartSet{}, wire.BlockPart{},
+	wire.PartSet{}, wire.BlockPart{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{},
+	wire.MemberSum{}, wire.LinkState{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
+	wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.

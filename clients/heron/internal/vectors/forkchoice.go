@@ -12,18 +12,19 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
-	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/votes"
 )
 
 type step struct {
-	ClockMs *number `json:"clock_ms"`
-	Block   *hexBytes
-	Record  *hexBytes
-	Topic   string
-	Data    hexBytes
-	Propose *number
+	ClockMs     *number `json:"clock_ms"`
+	Block       *hexBytes
+	Record      *hexBytes
+	Topic       string
+	Data        hexBytes
+	Propose     *number
+	Certificate *hexBytes
+	Sets        *hexBytes
+	Link, Frame number
 }
 
 // node is the chain and the gossip validator of a running node, over a store in memory.
@@ -49,7 +50,7 @@ func withNode(encodedGenesis []byte, use func(*node) error) error {
 	if err != nil {
 		return err
 	}
-	n.validator = gossip.NewValidator(votes.NewPool(votes.Options{Chain: n.chain}))
+	n.validator = gossip.NewValidator(n.chain)
 	n.chain.Hooks.OnChange = func(_, _ *chain.View, _ *chain.Import) { n.validator.Operations.Prune() }
 	return use(n)
 }
@@ -60,9 +61,14 @@ func runForkChoice(in *input) (object, error) {
 		for i := range in.Steps {
 			result := n.runStep(&in.Steps[i])
 			view := n.chain.GetView()
+			var highestSlot uint64
+			if view.Highest != nil {
+				highestSlot = view.Highest.Data.Slot
+			}
 			outputs[i] = object{
-				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_boundary": formatNumber(view.Horizon),
+				"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "finalized_horizon": formatNumber(view.Horizon),
 				"checkpoint_root": view.Checkpoint.Root, "is_diverged": n.chain.Failures.IsDiverged(),
+				"highest_certificate_slot": formatNumber(highestSlot), "is_upgrade_required": n.chain.IsUpgradeRequired(),
 			}
 		}
 		return nil
@@ -87,10 +93,12 @@ func (n *node) runStep(s *step) string {
 			err = n.chain.AddRecord(record)
 		}
 		return formatResult(err)
+	case s.Certificate != nil:
+		return formatResult(ssz.DecodeThen(*s.Certificate, n.addCertificate))
 	case s.Propose != nil:
 		return n.propose(uint64(*s.Propose))
 	}
-	message, err := n.validator.Validate(s.Topic, s.Data, n.chain.Rules.BLS.VerifyChecks)
+	message, err := n.validator.Validate(s.Topic, s.Data)
 	switch {
 	case errors.Is(err, rule.ErrReject):
 		return "reject:" + formatResult(err)
@@ -108,8 +116,21 @@ func (n *node) propose(slot uint64) string {
 		return "none"
 	}
 	var certificateSlot uint64
-	for _, certificate := range n.chain.Proposals.Build(parent, parentState, slot, &transition.Proposal{}).Body.Certificates {
+	if certificate := n.chain.Proposals.ChooseCertificate(parent, parentState, slot); certificate != nil {
 		certificateSlot = certificate.Data.Slot
 	}
 	return fmt.Sprintf("%s:%d", parent.Root, certificateSlot)
+}
+
+// addCertificate stands in for the grid.
+func (n *node) addCertificate(certificate *types.Certificate) error {
+	committee := n.chain.States.FindVotingCommittee(&certificate.Data)
+	if committee == nil {
+		return rule.NewError("FC-SETS-1", rule.CodeUnknownSets, "sets_root=%s is unknown", certificate.Data.SetsRoot)
+	}
+	if err := n.chain.Rules.VerifyCertificate(committee, certificate); err != nil {
+		return err
+	}
+	n.chain.AddCertificate(certificate, committee)
+	return nil
 }

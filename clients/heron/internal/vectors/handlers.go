@@ -60,8 +60,8 @@ func runBLS(in *input) (output object, err error) {
 	for _, key := range in.PublicKeys {
 		keys = append(keys, bls.ParsePublicKey(new(toFixed[[48]byte](key, &err))))
 	}
-	check := bls.Check{Message: toFixed[[32]byte](in.Message, &err), Key: bls.SumKeys(keys), Signature: bls.ParseSignature(new(toFixed[[96]byte](in.Signature, &err)))}
-	return object{"valid": bls.NewVerifier().VerifyChecks([]bls.Check{check})[0]}, err
+	message, signature := toFixed[[32]byte](in.Message, &err), bls.ParseSignature(new(toFixed[[96]byte](in.Signature, &err)))
+	return object{"valid": bls.NewVerifier().Verify(message, bls.SumKeys(keys), signature)}, err
 }
 
 func runTransfer(in *input) (object, error) {
@@ -129,14 +129,22 @@ func runGenesis(in *input) (object, error) {
 
 func runProposers(in *input) (object, error) {
 	h, err := startHistory(in.Genesis)
+	for index := 0; err == nil && index < len(in.Blocks); index++ {
+		err = h.applyBlock(in.Blocks[index])
+	}
 	if err != nil {
 		return nil, err
 	}
-	proposers := make([]string, len(in.Slots))
+	schedule, proposers, possible := h.state.GetSchedule(), make([]string, len(in.Slots)), make([][]string, len(in.Slots))
 	for i, slot := range in.Slots {
-		proposers[i] = formatNumber(h.state.Committee.GetProposer(h.rules.GenesisRoot, uint64(slot)))
+		proposers[i] = formatNumber(schedule.GetProposer(h.rules.GenesisRoot, uint64(slot)))
+		for _, entry := range h.state.Core.Sets.Active {
+			if schedule.IsPossibleProposer(h.rules.GenesisRoot, uint64(slot), entry.GroupID) {
+				possible[i] = append(possible[i], formatNumber(entry.GroupID))
+			}
+		}
 	}
-	return object{"proposers": proposers}, nil
+	return object{"proposers": proposers, "possible_proposers": possible}, nil
 }
 
 func runTransition(in *input) (object, error) {
@@ -185,18 +193,19 @@ func runRecord(in *input) error {
 		return err
 	}
 	return withNode(in.Genesis, func(n *node) error {
-		if err := n.chain.Sets.AddHandoffs(0, handoffs); err != nil {
+		extension := n.chain.Sets.StartExtension()
+		if err := extension.Add(0, handoffs); err != nil {
 			return err
 		}
-		return n.chain.Sets.VerifyRecord(record)
+		return extension.VerifyRecord(record)
 	})
 }
 
 func runBundle(in *input) (output object, err error) {
 	err = withNode(in.Genesis, func(n *node) error {
-		_, _, anchorState, err := syncer.VerifyBundle(n.chain, in.Bundle)
+		bundle, err := syncer.VerifyBundle(n.chain, in.Bundle)
 		if err == nil {
-			output = describeState(anchorState, object{})
+			output = describeState(bundle.State, object{})
 		}
 		return err
 	})

@@ -90,6 +90,11 @@ type input struct {
 	Record       hexBytes
 	Bundle       hexBytes
 	Steps        []step
+	NodeKey      hexBytes `json:"node_key"`
+	NodeCount    number   `json:"node_count"`
+	MemberCount  number   `json:"member_count"`
+	Member       number
+	LinkMembers  []number `json:"link_members"`
 }
 
 var errUnsupported = errors.New("unsupported")
@@ -98,6 +103,7 @@ var handlers = map[string]func(*input) (object, error){
 	"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer,
 	"genesis": runGenesis, "proposers": runProposers, "transition": runTransition, "bundle": runBundle,
 	"credential": reportResult(runCredential), "record": reportResult(runRecord), "fork_choice": runForkChoice,
+	"collector": runCollector, "grid": runGrid,
 }
 
 func formatResult(err error) string {

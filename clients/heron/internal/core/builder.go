@@ -1,0 +1,168 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/pool"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Limits of PART-PREVIEW-1.
+const (
+	previewStepsPerSlot = 12
+	minPreviewParts     = 4
+)
+
+// Builder prepares and builds the blocks of the attached signers.
+type Builder struct {
+	core *Core
+
+	// mutex guards the fields below, and serializes previews and builds.
+	mutex sync.Mutex
+	// slot is the slot that is being prepared.
+	slot uint64
+	// prefix holds its previewed parts, or is nil.
+	prefix        *pool.Prefix
+	previewCount  uint64
+	nextPreviewAt time.Duration
+	// summedRoot is the parent whose sums were requested.
+	summedRoot types.Root
+}
+
+// Prepare does what a proposer's node does in the slot before its own. It returns the time until
+// it is due again, or 0 if the next tick, head or route is soon enough.
+func (b *Builder) Prepare() time.Duration {
+	slot := uint64(max(b.core.Chain.GetClockSlot(), 0)) + 1
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	isPreviousDone := b.core.Chain.GetView().Head.Header.Slot+1 >= slot || b.core.IsSlotPast(1, 2)
+	if !isPreviousDone || !b.core.IsReady() {
+		return 0
+	}
+	if b.slot != slot {
+		b.slot, b.prefix, b.previewCount, b.nextPreviewAt, b.summedRoot = slot, nil, 0, 0, types.Root{}
+	}
+	if b.core.IsSlotPast(5, 6) {
+		b.requestSums()
+	}
+	if !b.isPreviewer() {
+		return 0
+	}
+	if now := b.core.Chain.Clock.Monotonic(); now >= b.nextPreviewAt {
+		b.nextPreviewAt = now + b.core.Config.Slots(1)/previewStepsPerSlot
+		b.publishPreview()
+	}
+	return max(b.nextPreviewAt-b.core.Chain.Clock.Monotonic(), time.Millisecond)
+}
+
+// requestSums collects the parent's votes again, so that slow groups do not count as absent (GRID-PROPOSER-1).
+func (b *Builder) requestSums() {
+	c := b.core
+	parent := c.Chain.Proposals.FindParent(b.slot)
+	schedule := c.Chain.States.FindSchedule(parent)
+	if parent.Root == b.summedRoot || parent.Header.Slot == 0 || schedule == nil || !c.Signers.isAttached(schedule.GetProposer(c.Chain.Rules.GenesisRoot, b.slot)) {
+		return
+	}
+	if parent, parentState := c.Chain.Proposals.ChooseParent(b.slot); parent != nil {
+		b.summedRoot = parent.Root
+		c.Votes.Access(func(pool *grid.Pool) { pool.RequestSums(new(parentState.GetVoteData(parent.Root))) })
+	}
+}
+
+func (b *Builder) isPreviewer() bool {
+	route := b.core.Gossip.Routes.FindProposerRoute(b.slot)
+	return route != nil && route.Nodes[0].PublicKey == b.core.PublicKey && b.core.Signers.isAttached(route.GroupID)
+}
+
+// publishPreview implements one step of PART-PREVIEW-1.
+func (b *Builder) publishPreview() {
+	c, view := b.core, b.core.Chain.GetView()
+	// A block that is on its way would invalidate most of the preview.
+	if view.Head.Header.Slot >= b.slot || b.getParentWait(b.slot) > 0 {
+		return
+	}
+	prefix := cmp.Or(b.prefix, pool.NewPrefix(view.HeadState)).Rebase(view.HeadState)
+	elapsed := min(c.Config.Slots(1)-c.getTimeUntilSlot(b.slot), c.Config.Slots(1))
+	limit := min(int(time.Duration(c.Chain.GetBlockLimit())*elapsed/c.Config.Slots(1)), c.Pool.CountAvailable()) - prefix.CountTransfers()
+	if limit < minPreviewParts*types.PartTransfers {
+		return
+	}
+	transfers, hashes := c.Pool.SelectTransfers(prefix, b.slot, limit-limit%types.PartTransfers, c.IsCensored)
+	count := len(transfers) - len(transfers)%types.PartTransfers
+	if count < minPreviewParts*types.PartTransfers {
+		return
+	}
+	transfers, hashes = transfers[:count], hashes[:count]
+	signed := wire.SignedPreview{Preview: wire.Preview{Slot: b.slot, Sequence: b.previewCount, PartRoots: types.ComputePartRoots(transfers, hashes)}, PublicKey: c.PublicKey}
+	parts := types.NewPartList(ssz.Root(&signed.Preview), b.slot, transfers, hashes, signed.Preview.PartRoots)
+	message := c.Chain.Rules.Domains.Preview.ComputeMessage(parts.Root)
+	signed.Signature = c.Sign(message[:])
+	if err := c.Submit(gossip.TopicPreview, ssz.Marshal(&signed)); err != nil {
+		c.Chain.Logger.Debug("a preview was not published", "slot", b.slot, "error", err)
+		return
+	}
+	c.Parts.AddOwnPreview(parts)
+	c.Environment.OnAssemblyStarted()
+	prefix.Append(parts)
+	b.prefix = prefix
+	b.previewCount++
+}
+
+// getParentWait returns how long a build for slot still waits for a block that is about to arrive.
+// Building beside it would orphan it, and under load that repeats in every slot (FC-BUILD-4).
+func (b *Builder) getParentWait(slot uint64) time.Duration {
+	c, view := b.core, b.core.Chain.GetView()
+	isBetter := func(block *types.Block) bool {
+		return block.Header.Slot < slot && block.Header.Outranks(&view.Head.Header)
+	}
+	isMissing := func(certificate *types.Certificate) bool {
+		data := &certificate.Data
+		return data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot && c.Chain.IsMissing(data.BlockRoot)
+	}
+	switch {
+	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
+		return c.getTimeUntilSlot(slot + 1)
+	case c.Parts.IsAssembling(isBetter):
+		return c.getTimeUntilSlot(slot) + c.Config.Slots(1)/6
+	}
+	return 0
+}
+
+// buildBlock implements FC-BUILD-1 to FC-BUILD-3. It returns nil unless groupID is the proposer.
+func (b *Builder) buildBlock(slot, groupID uint64) *types.Block {
+	c := b.core
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	parent, parentState := c.Chain.Proposals.ChooseParent(slot)
+	if parent == nil || parentState.GetSchedule().GetProposer(c.Chain.Rules.GenesisRoot, slot) != groupID {
+		return nil
+	}
+	proposal := &transition.Proposal{Certificates: b.listCertificates(parent, parentState, slot), Operations: c.Gossip.Operations.List(slot)}
+	c.Gossip.Evidence.AddTo(proposal)
+	prefix, limit := pool.NewPrefix(parentState), parentState.GetParameters().GetBlockLimit(c.Config)
+	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= limit {
+		prefix = b.prefix.Rebase(parentState)
+	}
+	transfers, hashes := c.Pool.SelectTransfers(prefix, slot, limit-prefix.CountTransfers(), c.IsCensored)
+	prefix.FillProposal(proposal, transfers, hashes)
+	return c.Chain.Proposals.Build(parent, parentState, slot, proposal)
+}
+
+// listCertificates returns the certificates for a block in order of preference: what the grid
+// collects now comes before a cached one, which may have been crafted to leave out correct groups.
+func (b *Builder) listCertificates(parent *store.Entry, parentState *state.State, slot uint64) []*types.Certificate {
+	cached := b.core.Chain.Proposals.ChooseCertificate(parent, parentState, slot)
+	var collected *types.Certificate
+	b.core.Votes.Access(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
+	return slices.DeleteFunc([]*types.Certificate{collected, cached}, func(certificate *types.Certificate) bool { return certificate == nil })
+}

@@ -1,0 +1,170 @@
+package core
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// maxRequestsPerSlot is the limit of SERVE-5, for builds and for confirmations.
+const maxRequestsPerSlot = 4
+
+// Job is the slow part of a signer's request. A signer's jobs run in order, apart from
+// HandleFrame, so that they do not delay its votes.
+type Job struct {
+	// GetWait returns the time until the job is due, or at most 0 if it is. Signals.Jobs may change it.
+	GetWait func() time.Duration
+	Run     func()
+}
+
+type requestQuota struct{ builds, confirmations bounded.SlotCounter }
+
+// admitRequest reports whether the signer may have a block of slot executed, and counts the request.
+func (s *Signer) admitRequest(slot uint64, getCounter func(*requestQuota) *bounded.SlotCounter) bool {
+	c, h, clockSlot := s.core, s.core.Signers, s.core.Chain.GetClockSlot()
+	isCurrent := slot < types.MaxSlot && max(int64(slot)-clockSlot, clockSlot-int64(slot)) <= 1
+	if !isCurrent || !c.IsReady() || s.groupID >= uint64(len(c.Chain.GetView().HeadState.Core.Groups)) {
+		return false
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.quotas[s.groupID] == nil {
+		h.quotas[s.groupID] = new(requestQuota)
+	}
+	return getCounter(h.quotas[s.groupID]).Increment(clockSlot) <= maxRequestsPerSlot
+}
+
+// newBuildJob implements SERVE-4. It answers a refused request at once, and returns nil.
+func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
+	response, builder := &wire.BuildResponse{Slot: request.Slot}, s.core.Builder
+	respond := func() { s.connection.Send(wire.NewFrame(wire.KindBuildResponse, response)) }
+	isAdmitted := s.admitRequest(request.Slot, func(quota *requestQuota) *bounded.SlotCounter { return &quota.builds })
+	if !isAdmitted {
+		respond()
+		return nil
+	}
+	return &Job{
+		GetWait: func() time.Duration { return builder.getParentWait(request.Slot) },
+		Run: func() {
+			if block := builder.buildBlock(request.Slot, s.groupID); block != nil && s.core.IsReady() {
+				s.keepBlock(block)
+				response.Proposals = []wire.Proposal{wire.NewProposal(block)}
+			}
+			respond()
+		},
+	}
+}
+
+// newConfirmJob implements SERVE-5. It answers a refused request at once, and returns nil.
+func (s *Signer) newConfirmJob(request *wire.ConfirmRequest) *Job {
+	c, header := s.core, &request.Proposal.Manifest.Block.Header
+	respond := func(verdict uint8) {
+		s.connection.Send(wire.NewFrame(wire.KindConfirmResponse, &wire.ConfirmResponse{BlockRoot: header.Root(), Verdict: verdict}))
+	}
+	isAdmitted := header.Proposer == s.groupID && s.admitRequest(header.Slot, func(quota *requestQuota) *bounded.SlotCounter { return &quota.confirmations })
+	if !isAdmitted {
+		respond(wire.VerdictCannotTell)
+		return nil
+	}
+	if !request.Proposal.Manifest.IsWellFormed() || request.Proposal.Manifest.BuildStub().GetBodyRoot() != header.BodyRoot {
+		respond(wire.VerdictMismatch)
+		return nil
+	}
+	parentDeadline := c.Chain.Clock.Monotonic() + c.Config.Slots(1)/12
+	getPartial := sync.OnceValue(func() *partialBlock {
+		partial := c.newPartialBlock(&request.Proposal, request.Builder.PublicKey)
+		s.confirmation.Store(partial)
+		if missing := partial.listMissing(); missing.Count() > 0 {
+			c.Environment.RequestBuilderParts(request.Builder, &wire.PartSet{BlockRoot: partial.block.Root, Parts: missing})
+		}
+		return partial
+	})
+	return &Job{
+		GetWait: func() time.Duration {
+			partsWait := getPartial().getWait(c.Config.Slots(1) / 6)
+			switch {
+			case c.Chain.Queue.Contains(header.ParentRoot):
+				return c.Config.Slots(1)
+			case c.Chain.FindInTree(header.ParentRoot) == nil:
+				return parentDeadline - c.Chain.Clock.Monotonic()
+			}
+			return partsWait
+		},
+		Run: func() {
+			s.confirmation.Store(nil)
+			respond(s.confirmBlock(getPartial()))
+		},
+	}
+}
+
+func (s *Signer) confirmBlock(partial *partialBlock) (verdict uint8) {
+	c := s.core
+	isComplete, err := partial.getResult()
+	if !c.IsReady() || err == nil && !isComplete {
+		return wire.VerdictCannotTell
+	}
+	if err == nil {
+		err = c.Chain.Proposals.Confirm(partial.block)
+	}
+	switch code := rule.GetCode(err); {
+	case err == nil:
+		s.keepBlock(partial.block)
+		return wire.VerdictConfirmed
+	case code == rule.CodeUnknownParent || code == rule.CodeUnsupportedVersion:
+		return wire.VerdictCannotTell
+	}
+	c.Chain.Logger.Warn("a block that a signer asked to confirm is invalid", "slot", partial.block.Header.Slot, "error", err)
+	return wire.VerdictMismatch
+}
+
+// newHeaderJob joins a signature with a kept body (SERVE-6).
+func (s *Signer) newHeaderJob(signed *types.SignedBlockHeader) *Job {
+	return s.newPublishJob(signed.Header.Slot, func() *types.Block {
+		if kept := s.findKeptBlock(signed.Header.Root()); kept != nil {
+			return kept.WithSignature(signed.Signature)
+		}
+		return nil
+	})
+}
+
+// newProposalJob publishes a block that this node has neither built nor confirmed.
+func (s *Signer) newProposalJob(proposal *wire.Proposal) *Job {
+	return s.newPublishJob(proposal.Manifest.Block.Header.Slot, func() *types.Block {
+		signed := proposal.Manifest.Block
+		slices.SortFunc(proposal.Parts, func(a, b wire.BlockPart) int { return cmp.Compare(a.Index, b.Index) })
+		for _, part := range proposal.Parts {
+			signed.Body.Transfers = append(slices.Clip(signed.Body.Transfers), part.Transfers...)
+		}
+		return types.NewBlock(&signed, nil) // Gossip validation checks its body root.
+	})
+}
+
+// newPublishJob waits until the block is no longer in the future. getBlock may return nil.
+func (s *Signer) newPublishJob(slot uint64, getBlock func() *types.Block) *Job {
+	c := s.core
+	return &Job{
+		GetWait: func() time.Duration {
+			if slot >= types.MaxSlot || int64(slot) != c.Chain.GetClockSlot()+1 {
+				return 0
+			}
+			return c.getTimeUntilSlot(slot) - types.ClockToleranceMs*time.Millisecond
+		},
+		Run: func() {
+			block := getBlock()
+			if block == nil || !c.IsReady() {
+				return
+			}
+			err := c.submitBlock(block)
+			s.logDropped("block", err)
+			if err == nil {
+				c.ImportAccepted(block)
+			}
+		},
+	}
+}

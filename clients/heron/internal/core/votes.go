@@ -1,0 +1,197 @@
+package core
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// maxQueuedImports bounds the imports that the grid has yet to hear of; only recent ones matter to it.
+const maxQueuedImports = 32
+
+// VoteService runs the grid's pool under a lock of its own and performs its actions. Whatever takes
+// one of the chain's locks goes through a queue to ApplyResults, so a vote never waits for an import
+// or an fsync, and an import never waits for a pairing (GRID-ROUND-1).
+type VoteService struct {
+	core *Core
+
+	// mutex guards pool and timerDeadline.
+	mutex         sync.Mutex
+	pool          *grid.Pool
+	timerDeadline time.Duration
+
+	// queueMutex guards queued. No other lock is taken under it.
+	queueMutex sync.Mutex
+	queued     voteQueue
+}
+
+type voteQueue struct {
+	results       []grid.Result
+	voteEvidence  []*types.VoteEvidence
+	blockEvidence []*types.BlockEvidence
+	imports       []importNotice
+}
+
+// importNotice is what the grid needs of an imported block.
+type importNotice struct {
+	data types.VoteData
+	// signers, if set, are those of the certificate in a new head, as bits of committee.
+	signers   ssz.Bitlist
+	committee *state.Committee
+}
+
+// gridChain implements grid.Chain.
+type gridChain struct{ chain *chain.Chain }
+
+func (g gridChain) FindCommittee(data *types.VoteData) *state.Committee {
+	return g.chain.States.FindVotingCommittee(data)
+}
+
+func (g gridChain) GetHead() grid.Head {
+	view := g.chain.GetView()
+	return grid.Head{Root: view.Head.Root, State: view.HeadState, FinalizedHorizon: view.Horizon}
+}
+
+func newVoteService(c *Core) *VoteService {
+	return &VoteService{core: c, pool: grid.NewPool(grid.Options{
+		Rules: c.Chain.Rules, Clock: c.Chain.Clock, Chain: gridChain{c.Chain},
+		Self: grid.Origin{Key: c.PublicKey, Member: c.Member}, Random: rand.New(rand.NewPCG(c.Seed, 1)),
+	})}
+}
+
+// Access passes events to the pool, or reads it, and then performs the resulting actions.
+func (v *VoteService) Access(use func(*grid.Pool)) {
+	environment := v.core.Environment
+	v.mutex.Lock()
+	use(v.pool)
+	actions := v.pool.TakeActions()
+	v.updateTimer()
+	v.mutex.Unlock()
+
+	if len(actions.Results)+len(actions.Evidence) > 0 {
+		v.enqueue(func(queued *voteQueue) {
+			queued.results, queued.voteEvidence = append(queued.results, actions.Results...), append(queued.voteEvidence, actions.Evidence...)
+		})
+	}
+	for _, message := range actions.Messages {
+		if message.To.IsSigner() {
+			v.core.Signers.sendIfReady(message.To, message.Frame)
+		} else {
+			environment.SendOnLink(message.To.Key, message.Frame)
+		}
+	}
+	for _, ban := range actions.Bans {
+		environment.BanOrigin(ban.Origin, ban.Cause)
+	}
+	environment.OnVoteActions(&actions)
+}
+
+// updateTimer also stops the timer when the last deadline goes, which saves a wake-up.
+func (v *VoteService) updateTimer() {
+	deadline, isRunning := v.pool.GetDeadline()
+	if deadline == v.timerDeadline {
+		return
+	}
+	v.timerDeadline = deadline
+	if isRunning {
+		v.core.Environment.SetVoteTimer(max(deadline-v.core.Chain.Clock.Monotonic(), 0))
+	} else {
+		v.core.Environment.SetVoteTimer(-1)
+	}
+}
+
+// RunTimers is the callback of Environment.SetVoteTimer.
+func (v *VoteService) RunTimers() {
+	v.Access(func(pool *grid.Pool) {
+		v.timerDeadline = 0
+		pool.RunTimers()
+	})
+}
+
+// Update is grid.Pool.Update.
+func (v *VoteService) Update() { v.Access((*grid.Pool).Update) }
+
+func (v *VoteService) enqueue(edit func(*voteQueue)) {
+	v.queueMutex.Lock()
+	edit(&v.queued)
+	v.queueMutex.Unlock()
+	v.core.Signals.Results.Notify()
+}
+
+func (v *VoteService) queueImport(imported *chain.Import, previous, current *chain.View) {
+	block := imported.Block
+	notice := importNotice{data: imported.PostState.GetVoteData(block.Root)}
+	if certificates := block.Body.Certificates; len(certificates) > 0 && current.Head.Root == block.Root && previous.Head.Root != block.Root {
+		notice.signers, notice.committee = certificates[0].Commit.Bits.Union(certificates[0].Plain.Bits), v.core.Chain.States.FindCommittee(certificates[0].Data.SetsRoot)
+	}
+	v.enqueue(func(queued *voteQueue) {
+		queued.imports = append(queued.imports[max(0, len(queued.imports)+1-maxQueuedImports):], notice)
+		if imported.Evidence != nil {
+			queued.blockEvidence = append(queued.blockEvidence, imported.Evidence)
+		}
+	})
+}
+
+// ApplyResults passes the grid's certificates to the chain, and the chain's imports to the grid. One goroutine calls it.
+func (v *VoteService) ApplyResults() {
+	v.queueMutex.Lock()
+	queued := v.queued
+	v.queued = voteQueue{}
+	v.queueMutex.Unlock()
+
+	for _, result := range queued.results {
+		v.core.Chain.AddCertificate(result.Certificate, result.Committee)
+	}
+	for _, notice := range queued.imports {
+		v.Access(func(pool *grid.Pool) {
+			pool.HandleImport(&notice.data)
+			pool.Update()
+			if notice.committee != nil {
+				pool.ObserveSigners(notice.committee, notice.signers)
+			}
+		})
+	}
+	for _, evidence := range queued.voteEvidence {
+		v.core.publishEvidence(gossip.TopicVoteEvidence, evidence)
+	}
+	for _, evidence := range queued.blockEvidence {
+		v.core.publishEvidence(gossip.TopicBlockEvidence, evidence)
+	}
+}
+
+// Participation says who is not voting (GRID-ABSENT-1).
+type Participation struct {
+	TotalStake, AbsentStake uint64
+	AbsentGroups            []types.SetEntry
+	// Members is the registry in which the groups' members are.
+	Members []types.Member
+}
+
+// GetVotingRatio returns the share of the stake that is not absent.
+func (p *Participation) GetVotingRatio() float64 {
+	return 1 - float64(p.AbsentStake)/float64(p.TotalStake)
+}
+
+// GetParticipation describes the head's active set.
+func (v *VoteService) GetParticipation() *Participation {
+	head := v.core.Chain.GetView().HeadState
+	participation := &Participation{TotalStake: head.Committee.GetTotalStake(), Members: head.Core.Members}
+	v.Access(func(pool *grid.Pool) { participation.AbsentGroups = pool.ListAbsentGroups(head.Core.Sets.Active) })
+	for _, entry := range participation.AbsentGroups {
+		participation.AbsentStake += entry.Stake
+	}
+	return participation
+}
+
+func (v *VoteService) getUsage() (usage bounded.Usage) {
+	v.Access(func(pool *grid.Pool) { usage = pool.GetUsage() })
+	return usage
+}

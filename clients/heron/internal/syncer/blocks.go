@@ -1,0 +1,92 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+const (
+	// maxDescendantsPerFetch is how far a fetch reads past a failed block, looking for its certificate (SYNC-FETCH-5).
+	maxDescendantsPerFetch = 64
+	// maxBlocksPerSlot is enough for evidence; further blocks of a slot are surplus (SYNC-FETCH-6).
+	maxBlocksPerSlot = 2
+)
+
+// fetchBlocks makes one request of SYNC-FETCH-2 or SYNC-FETCH-4, and reports whether another may be useful.
+func (s *server) fetchBlocks(kind byte, result *Result) bool {
+	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: s.chain.BuildLocator()}
+	if result.lastRoot != (types.Root{}) {
+		request.Locator = slices.Insert(request.Locator, 0, result.lastRoot)
+	}
+	parents, previousSlot := request.Locator, result.lastSlot
+	err := s.requestBlocks(kind, request, wire.MaxBlocksPerRequest, func(block *types.Block) error {
+		if !slices.Contains(parents, block.Header.ParentRoot) {
+			return newUnexpectedError("block %s has parent_root=%s, expected a locator root or the previous block", block.Root, block.Header.ParentRoot)
+		}
+		parents, result.lastRoot, result.lastSlot = []types.Root{block.Root}, block.Root, block.Header.Slot
+		s.setProgress(PhaseBlocks, block.Header.Slot, s.task.status.Head.Slot)
+		return s.importFetched(block, result)
+	})
+	result.isUnavailable = errors.Is(err, wire.ErrUnavailable) && kind == wire.RequestBlocksAfter
+	return err == nil && result.lastSlot > previousSlot
+}
+
+// fetchCertifiedChain fetches the block of the peer's loose certificate, which its head may not descend from.
+func (s *server) fetchCertifiedChain(result *Result) {
+	certificate := s.task.certificate
+	if certificate == nil {
+		return
+	}
+	result.lastRoot, result.lastSlot = types.Root{}, 0
+	for hasProgress := !result.isUnavailable; hasProgress && needsCertifiedBlock(s.chain, certificate); {
+		hasProgress = s.fetchBlocks(wire.RequestCertifiedBlocksAfter, result)
+	}
+	_ = s.reject(addLooseCertificate(s.chain, certificate)) // reject has logged the cause.
+}
+
+func (s *server) importFetched(block *types.Block, result *Result) error {
+	if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
+		isSurplus := len(s.chain.Store.ListEntriesAt(block.Header.Slot)) >= maxBlocksPerSlot && s.chain.Store.GetEntry(block.Root) == nil
+		if isSurplus && s.task.isSurplusLimited {
+			return errStop
+		}
+		err := s.chain.Import(block)
+		if err == nil {
+			result.hasImported, result.progressAt = true, s.chain.Clock.Monotonic()
+			result.hasSurplusBlock = result.hasSurplusBlock || isSurplus
+			return nil
+		}
+		if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
+			return s.classifyImportError(block, result, err)
+		}
+	}
+	result.hasFailedBlock = true
+	result.descendantCount++
+	if result.descendantCount > maxDescendantsPerFetch || s.chain.Failures.IsDiverged() {
+		return errStop
+	}
+	return nil
+}
+
+// classifyImportError returns nil if the response is still useful, and a rejection if the server is at fault.
+func (s *server) classifyImportError(block *types.Block, result *Result, err error) error {
+	switch code := rule.GetCode(err); {
+	case code == rule.CodeDuplicate || code == rule.CodeFinalizedSlot && s.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+		if idleTime := s.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&s.chain.Rules.Config) {
+			return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
+		}
+		return nil
+	case code == rule.CodeUnsupportedVersion:
+		result.hasUnsupportedBlock = true
+		return errStop
+	case code == rule.CodeFinalizedSlot || code == rule.CodeFutureSlot || code == rule.CodeUnknownParent:
+		return errStop
+	}
+	return rule.Reject(err)
+}

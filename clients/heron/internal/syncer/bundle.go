@@ -1,0 +1,94 @@
+package syncer
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/proof"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// Bundle is a verified CheckpointBundle, of which nothing is stored yet.
+type Bundle struct {
+	State     *state.State
+	block     *types.Block
+	record    *types.FinalizedRecord
+	headers   []types.BlockHeader
+	extension *chain.SetExtension
+}
+
+// VerifyBundle verifies an encoded CheckpointBundle.
+func VerifyBundle(c *chain.Chain, encoding []byte) (*Bundle, error) {
+	decoded, err := ssz.Decode[types.CheckpointBundle](encoding)
+	if err != nil {
+		return nil, err
+	}
+	if decoded.Version != 1 {
+		return nil, rule.NewError("SYNC-BUNDLE-1", rule.CodeMalformed, "version=%d, expected 1", decoded.Version)
+	}
+	anchor := &decoded.Anchor
+	bundle := &Bundle{record: new(anchor.Record), headers: append(slices.Clip(anchor.Headers), anchor.Record.SourceHeader), extension: c.Sets.StartExtension()}
+	if err := bundle.extension.Add(0, &decoded.Handoffs); err != nil {
+		return nil, err
+	}
+	if err := bundle.extension.VerifyRecord(bundle.record); err != nil {
+		return nil, err
+	}
+	bundle.block, bundle.State, err = proof.VerifyBundle(c.Rules, decoded)
+	return bundle, err
+}
+
+// ApplyBundle implements SYNC-BUNDLE-1. If the bundle has to be checked against a pinned header
+// that it does not contain, it waits until a peer has sent that header.
+func (f *Fetcher) ApplyBundle(encoding []byte) error {
+	bundle, err := VerifyBundle(f.chain, encoding)
+	if err != nil {
+		return err
+	}
+	if f.chain.IsPinUnfinalized(f.chain.GetView()) && f.findPinnedHeader(bundle.headers) == nil {
+		f.bundle.Store(bundle)
+		return nil
+	}
+	return f.adoptBundle(bundle)
+}
+
+func (f *Fetcher) adoptBundle(bundle *Bundle) error {
+	view := f.chain.GetView()
+	if bundle.block.Header.Slot <= view.Head.Header.Slot {
+		return nil
+	}
+	if err := f.chain.CheckRecordSlot(bundle.record); err != nil {
+		return err
+	}
+	if f.chain.IsPinUnfinalized(view) {
+		if err := bundle.extension.CheckAgainstPin(bundle.record, f.findPinnedHeader(nil)); err != nil {
+			return err
+		}
+	}
+	if err := bundle.extension.Commit(); err != nil {
+		return err
+	}
+	return adoptCheckpoint(f.chain, bundle.record, bundle.block, bundle.State)
+}
+
+// applyWaitingBundle returns the server's error. A bundle that conflicts with the pin is fatal (SYNC-PIN-1).
+func (s *server) applyWaitingBundle() error {
+	if s.bundle.Load() == nil {
+		return nil
+	}
+	if _, err := s.fetchPinnedHeader(nil); err != nil {
+		return err
+	}
+	bundle := s.bundle.Swap(nil)
+	if bundle == nil {
+		return nil
+	}
+	if err := s.adoptBundle(bundle); err != nil {
+		s.chain.Store.Fatal(fmt.Errorf("--checkpoint-bundle: %w", err))
+	}
+	return nil
+}

@@ -1,0 +1,175 @@
+package syncer
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+// pass is one pass of SYNC-ROUND-1.
+type pass struct {
+	startedAt                  time.Duration
+	remaining                  []*Task
+	hasImported, isUnavailable bool
+	// completed lists the live peers that have completed the pass.
+	completed []*peerState
+}
+
+// syncingPeriod is the state of one period of syncing. A state change, a pause or a clock step resets it.
+type syncingPeriod struct {
+	hasStatus            bool
+	firstStatusAt        time.Duration
+	pass                 *pass
+	nextPassAt           time.Duration
+	isPassDue            bool
+	isHistoryUnavailable bool
+	// isStakeUnmet is set if only a condition on stake kept the last pass from ending syncing.
+	isStakeUnmet bool
+}
+
+// startPass returns 0 if it has started a pass, and otherwise the time to wait.
+func (m *Machine) startPass() time.Duration {
+	period, peers, now := &m.period, m.listUsablePeers(), m.getNow()
+	if m.ArePeersConfigured() && len(peers) == 0 {
+		return m.config.Slots(1)
+	}
+	if now < period.nextPassAt && !period.isPassDue {
+		return period.nextPassAt - now
+	}
+	period.pass, period.isPassDue = &pass{startedAt: now}, false
+	for _, peer := range peers {
+		period.pass.remaining = append(period.pass.remaining, &Task{
+			peer: peer.Peer, announcement: peer.announcement, isHistoryUnavailable: period.isHistoryUnavailable, pass: period.pass,
+			canCompletePass: !peer.IsUnverified && !peer.isStale,
+		})
+	}
+	return 0
+}
+
+// detectInterruption reports whether a pause or a clock step has discarded current (SYNC-ROUND-4).
+func (m *Machine) detectInterruption(current *pass) bool {
+	m.detectClockGap()
+	return m.period.pass != current
+}
+
+func (m *Machine) finishPass(finished *pass) {
+	// findExit reads the clock, so the comparison must follow it.
+	cause, isStakeUnmet := m.findExit(finished)
+	if m.detectInterruption(finished) {
+		return
+	}
+	if cause != "" {
+		// MarkSynced may block in an fsync. The record stays valid after a pause there, because the
+		// pass ended before it. GetState detects a gap that follows the second comparison.
+		m.Chain.Store.MarkSynced()
+		if !m.detectInterruption(finished) {
+			m.setState(Ready, cause)
+		}
+		return
+	}
+	period := &m.period
+	if isStakeUnmet && !period.isStakeUnmet {
+		m.OnStakeUnmet()
+	}
+	period.isStakeUnmet = isStakeUnmet
+	wasHistoryUnavailable := period.isHistoryUnavailable
+	period.pass, period.nextPassAt = nil, finished.startedAt+m.config.Slots(1)
+	period.isHistoryUnavailable = finished.isUnavailable && !finished.hasImported
+	if finished.hasImported || period.isHistoryUnavailable && !wasHistoryUnavailable {
+		period.nextPassAt = 0
+	}
+}
+
+// findExit implements SYNC-ROUND-2. It returns no cause if syncing continues.
+func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
+	const maxCertificateLagSlots = 4
+	view, hasPeers := m.Chain.GetView(), m.ArePeersConfigured()
+	if view.Waiting != nil || view.IsPinPending || hasPeers && len(finished.completed) == 0 {
+		return "", false
+	}
+	live := m.listLivePeers()
+	sampledStake := m.sumMemberStakes(live, func(*peerState) bool { return true })
+	usableStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.isHeadUsable(&peer.announcement) })
+	if 2*usableStake < sampledStake {
+		return "", true
+	}
+	clockSlot := m.Chain.GetClockSlot()
+	isRecent := !types.IsOlder(view.Head.Header.Slot, clockSlot, maxHeadLagSlots)
+	if isRecent && !types.IsOlder(view.Head.Header.JustifiedSlot, clockSlot, maxCertificateLagSlots) {
+		return "SYNC-ROUND-2: the head and its certificate are recent", false
+	}
+
+	// No recent certificate vouches for the head, so members must.
+	wasSynced := m.Chain.Store.WasSynced()
+	switch {
+	case !isRecent && (!wasSynced || finished.hasImported || m.isBetterHeadAnnounced(live)):
+		return "", false
+	case hasPeers && !m.IsSyncAssumed && !m.hasQuarterCompleted(finished, wasSynced):
+		return "", true
+	case hasPeers && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
+		return "", false
+	case isRecent:
+		return "SYNC-ROUND-2: the head is recent", false
+	}
+	return "SYNC-ROUND-2: no peer has a better head", false
+}
+
+// nextPassTask runs passes until one has a task, the next has to wait, or syncing ends.
+func (m *Machine) nextPassTask() (*Task, time.Duration) {
+	for m.state == Syncing {
+		if m.period.pass == nil {
+			if wait := m.startPass(); wait > 0 {
+				return nil, wait
+			}
+		}
+		current := m.period.pass
+		for len(current.remaining) > 0 {
+			task := current.remaining[0]
+			current.remaining = current.remaining[1:]
+			if m.peers[task.peer.Key] != nil && m.requiresFetch(&task.announcement) && m.findRunningTask(task.peer) == nil {
+				return task, 0
+			}
+			m.addToPass(task, Result{})
+		}
+		m.finishPass(current)
+	}
+	return nil, 0
+}
+
+// addToPass counts a task's result. A task that stalled may end after its pass.
+func (m *Machine) addToPass(task *Task, result Result) {
+	m.period.isPassDue = m.period.isPassDue || result.hasImported
+	current := m.period.pass
+	if current == nil {
+		return
+	}
+	current.hasImported = current.hasImported || result.hasImported
+	current.isUnavailable = current.isUnavailable || result.isUnavailable
+	peer := m.peers[task.peer.Key]
+	if task.pass == current && peer != nil && task.canCompletePass && !m.requiresFetch(&task.announcement) && m.isHeadUsable(&task.announcement) {
+		current.completed = append(current.completed, peer)
+	}
+}
+
+// isHeadUsable is false if the head suggests that this node's clock or its transition is wrong.
+func (m *Machine) isHeadUsable(a *announcement) bool {
+	// Before genesis, the genesis block is no sign of a wrong clock.
+	isFuture := a.status.Head.Slot > 0 && m.config.IsFuture(a.status.Head.Slot, m.Chain.Clock.NowMs())
+	return !isFuture && a.headRoot != m.failedHead && !m.Chain.Failures.IsFailedOrDescendant(a.headRoot)
+}
+
+func (m *Machine) hasQuarterCompleted(finished *pass, wasSynced bool) bool {
+	completed := finished.completed
+	if wasSynced {
+		completed = append(slices.Clip(completed), &peerState{Peer: Peer{Member: m.Member}})
+	}
+	return 4*m.sumMemberStakes(completed, func(*peerState) bool { return true }) >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
+}
+
+// isBetterHeadAnnounced disregards excluded peers, unless they have too much stake to be all faulty (SYNC-ROUND-3).
+func (m *Machine) isBetterHeadAnnounced(live []*peerState) bool {
+	ahead := slices.DeleteFunc(slices.Clone(live), func(peer *peerState) bool { return !m.requiresFetch(&peer.announcement) })
+	return slices.ContainsFunc(ahead, func(peer *peerState) bool { return !m.isExcluded(peer) }) ||
+		3*m.sumMemberStakes(ahead, m.isExcluded) >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
+}
