@@ -8,39 +8,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 )
 
 const (
 	mediaJSON = "application/json"
 	mediaSSZ  = "application/octet-stream"
-	// maxBodyBudgetBytes bounds the bodies of all requests in progress.
-	maxBodyBudgetBytes = 5 * maxBodyBytes
-	// largeBodyBudgetBytes leaves the rest to small bodies, so that large ones cannot lock them out.
-	largeBodyBudgetBytes = 4 * maxBodyBytes
-	smallBodyBytes       = 64 << 10
 )
-
-// byteBudget counts body bytes as they arrive, so that a client that announces a large body and
-// sends nothing takes none of it.
-type byteBudget struct{ usedBytes atomic.Int64 }
-
-// reserve reports whether byteCount more bytes stay within limitBytes, and then counts them.
-func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
-	for used := b.usedBytes.Load(); used+int64(byteCount) <= int64(limitBytes); used = b.usedBytes.Load() {
-		if b.usedBytes.CompareAndSwap(used, used+int64(byteCount)) {
-			return true
-		}
-	}
-	return false
-}
-
-func (b *byteBudget) getUsage() bounded.Usage {
-	return bounded.Usage{Name: "request_bodies", Bytes: int(b.usedBytes.Load()), LimitBytes: maxBodyBudgetBytes}
-}
 
 // read returns a body of at most maxBytes, or more than maxBytes of a longer one. The buffer
 // grows as bytes arrive, and its capacity stays charged until the caller releases it.
@@ -66,8 +41,6 @@ func (b *byteBudget) read(reader io.Reader, maxBytes int) (body []byte, err erro
 	return body, nil
 }
 
-func (b *byteBudget) release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
-
 // withBody calls use with the media type, one of allowedTypes, and the body (API-LIMIT-1).
 func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType string, body []byte) error) error {
 	mediaType, _, _ := mime.ParseMediaType(r.Header.Get("Content-Type"))
@@ -79,8 +52,8 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 		if r.ContentLength >= 0 {
 			maxBytes = int(r.ContentLength)
 		}
-		body, err := s.bodies.read(r.Body, maxBytes)
-		defer s.bodies.release(cap(body)) // Holds no reference, so a parsed body can be collected.
+		body, err := r.getBodyBudget().read(r.Body, maxBytes)
+		defer r.getBodyBudget().release(cap(body)) // Holds no reference, so a parsed body can be collected.
 		if err != nil {
 			return err
 		} else if len(body) <= maxBytes {
@@ -92,13 +65,14 @@ func (s *Server) withBody(r *request, allowedTypes []string, use func(mediaType 
 	return newError(rule.CodeBatchTooLarge, "the body exceeds %d bytes", maxBodyBytes)
 }
 
-// acceptsSSZ reports whether an Accept header allows application/octet-stream.
+// acceptsSSZ reports whether an Accept header allows application/octet-stream. The most specific range decides.
 func acceptsSSZ(header string) bool {
-	for item := range strings.SplitSeq(header, ",") {
-		mediaType, parameters, _ := mime.ParseMediaType(item)
-		quality, err := strconv.ParseFloat(parameters["q"], 64)
-		if slices.Contains([]string{mediaSSZ, "application/*", "*/*"}, mediaType) && (err != nil || quality > 0) {
-			return true
+	for _, mediaRange := range []string{mediaSSZ, "application/*", "*/*"} {
+		for item := range strings.SplitSeq(header, ",") {
+			if mediaType, parameters, _ := mime.ParseMediaType(item); mediaType == mediaRange {
+				quality, err := strconv.ParseFloat(parameters["q"], 64)
+				return err != nil || quality > 0
+			}
 		}
 	}
 	return header == ""
@@ -119,6 +93,9 @@ func (r *request) setSSZHeaders(isFinalized bool) {
 }
 
 func (r *request) writeSSZ(encoding []byte, isFinalized bool) error {
+	if err := r.reserveResponseBytes(len(encoding)); err != nil {
+		return err
+	}
 	r.setSSZHeaders(isFinalized)
 	r.writeBody(http.StatusOK, mediaSSZ, encoding)
 	return nil

@@ -111,29 +111,6 @@ func (s *Server) getAccount(r *request) error {
 	}, source.Core.Slot == view.Finalized.Header.Slot)
 }
 
-// readBlock tells a block that was just pruned from a damaged one.
-func (s *Server) readBlock(entry *store.Entry) (*types.Block, error) {
-	block, err := s.Core.Chain.Store.ReadBlock(entry)
-	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
-		return nil, newHistoryError(entry.Header.Slot)
-	} else if err != nil {
-		s.Logger.Error("a stored block is damaged", "rule", "NODE-STORE-3", "error", err)
-	}
-	return block, err
-}
-
-func (s *Server) getBlock(r *request) error {
-	resolved, err := s.resolveBlock(r, false)
-	if err != nil {
-		return err
-	}
-	block, err := s.readBlock(resolved.Entry)
-	if err != nil {
-		return err
-	}
-	return r.writeSSZ(block.GetEncoding(), resolved.isFinalized)
-}
-
 // listChainFrom returns up to count consecutive blocks of the head's chain in fromSlot..lastSlot,
 // where lastSlot is a block's. It fails rather than skip history that the node lacks.
 func (s *Server) listChainFrom(fromSlot, lastSlot uint64, count int) ([]*store.Entry, error) {
@@ -164,7 +141,7 @@ func (s *Server) getHeaders(r *request) error {
 		return err
 	}
 	var response wire.Headers
-	notReady, isFinalized := s.checkReady(), true
+	notReady, isFinalized := s.checkReady(), false
 	s.Core.Chain.Read(func(view *chain.View) {
 		last := view.Finalized
 		if notReady == nil {
@@ -210,8 +187,11 @@ func (s *Server) withState(r *request, use func(source state.Source, isFinalized
 
 func (s *Server) getState(r *request) error {
 	return s.withState(r, func(source state.Source, isFinalized bool) error {
+		if err := r.reserveResponseBytes(2 * state.MaxChunkBytes); err != nil {
+			return err
+		}
 		r.setSSZHeaders(isFinalized)
-		if state.WriteEncoding(r, source) != nil {
+		if err := state.WriteEncoding(r, source); err != nil {
 			panic(http.ErrAbortHandler) // A truncated state must not look complete.
 		}
 		return nil
@@ -248,7 +228,8 @@ func (s *Server) getFinalityProof(r *request) error {
 		slot, parseErr := parseNumber("slot", id)
 		s.Core.Chain.Read(func(*chain.View) { record, err = s.Core.Chain.Store.FindRecord(slot), cmp.Or(parseErr, err) })
 	}
-	if err == nil && record == nil {
+	// A record above the view's horizon is written but not durable yet (FC-FINAL-3).
+	if err == nil && (record == nil || s.Core.Chain.GetHorizon(record) > s.Core.Chain.GetView().Horizon) {
 		err = newError(rule.CodeNotFound, "this node has no finality proof for %s", id)
 	}
 	if err != nil {
@@ -272,4 +253,16 @@ func (s *Server) getAnchor(r *request) error {
 		return newError(rule.CodeNotFound, "this node has no anchor: its finalized epoch is 0, or it has just joined")
 	}
 	return r.writeSSZ(ssz.Marshal(anchor), true)
+}
+
+func (s *Server) getAccountQueue(r *request) error {
+	index, indexErr := parseNumber("index", r.PathValue("index"))
+	firstNonce, nonceErr := r.parseQueryNumber("from_nonce", 0, 0, math.MaxUint64)
+	if err := cmp.Or(indexErr, nonceErr, s.checkReady()); err != nil {
+		return err
+	}
+	if head := s.Core.Chain.GetView().HeadState; !head.HasAccount(index) {
+		return newError(rule.CodeNotFound, "index=%d, expected below %d", index, head.Accounts.Len())
+	}
+	return r.writeSSZ(ssz.AsBytes(s.Core.Pool.ListQueue(index, firstNonce, maxBatchItems)), false)
 }

@@ -10,31 +10,32 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
 )
 
 const (
 	maxQueuedEvents   = 1024
-	maxSubscribers    = 1024
+	maxSubscribers    = maxConnections / 2
 	keepAliveInterval = 10 * time.Second
 )
 
 var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint", "finalized_block"}
 
-// EventHub turns changes of the chain into server-sent events.
-type EventHub struct {
-	*service.Context
-	mutex sync.Mutex
+// eventHub turns changes of the chain into server-sent events.
+type eventHub struct {
+	Core        *core.Core
+	connections *connectionTable
+	mutex       sync.Mutex
 	// subscribers maps each subscriber's queue to its topics. The hub closes a full queue.
 	subscribers map[chan *[]byte][]string
 }
 
-func newEventHub(shared *service.Context) *EventHub {
-	return &EventHub{Context: shared, subscribers: map[chan *[]byte][]string{}}
+func newEventHub(c *core.Core, connections *connectionTable) *eventHub {
+	return &eventHub{Core: c, connections: connections, subscribers: map[chan *[]byte][]string{}}
 }
 
-func (h *EventHub) publish(topic string, fields object) {
+func (h *eventHub) publish(topic string, fields object) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	var event []byte
@@ -54,8 +55,8 @@ func (h *EventHub) publish(topic string, fields object) {
 	}
 }
 
-// PublishChange emits the events of one change. It does not block.
-func (h *EventHub) PublishChange(previous, current *chain.View, imported *chain.Import) {
+// publishChange emits the events of one change. It does not block.
+func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.Import) {
 	if h.Core.IsReady() {
 		if imported != nil {
 			h.publish("block", object{"slot": formatNumber(imported.Block.Header.Slot), "block": imported.Block.Root, "execution_optimistic": false})
@@ -78,7 +79,7 @@ func (h *EventHub) PublishChange(previous, current *chain.View, imported *chain.
 	}
 }
 
-func (h *EventHub) publishHead(previous, current *chain.View) {
+func (h *eventHub) publishHead(previous, current *chain.View) {
 	head, config, genesisRoot := current.Head, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
 	if current.ReorgCount != previous.ReorgCount {
 		h.publish("chain_reorg", object{
@@ -95,24 +96,25 @@ func (h *EventHub) publishHead(previous, current *chain.View) {
 	})
 }
 
-func (h *EventHub) addSubscriber(topics []string) (chan *[]byte, error) {
+func (h *eventHub) addSubscriber(remoteAddress string, topics []string) (chan *[]byte, error) {
 	for _, topic := range topics {
 		if !slices.Contains(eventTopics, topic) {
 			return nil, newError(rule.CodeMalformedRequest, "topic=%.80q, expected one of %s", topic, strings.Join(eventTopics, ", "))
 		}
 	}
+	hasRoom := h.connections.startStream(remoteAddress)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if len(h.subscribers) >= maxSubscribers {
-		return nil, newError(rule.CodeRateLimited, "the node has %d event subscribers", maxSubscribers)
+	if !hasRoom {
+		return nil, newError(rule.CodeRateLimited, "the node has %d event subscribers", len(h.subscribers))
 	}
 	queue := make(chan *[]byte, maxQueuedEvents)
 	h.subscribers[queue] = slices.Compact(slices.Sorted(slices.Values(topics)))
 	return queue, nil
 }
 
-func (h *EventHub) subscribe(r *request) error {
-	queue, err := h.addSubscriber(strings.Split(strings.Join(r.URL.Query()["topics"], ","), ","))
+func (h *eventHub) subscribe(r *request) error {
+	queue, err := h.addSubscriber(r.RemoteAddr, strings.Split(strings.Join(slices.DeleteFunc(r.URL.Query()["topics"], func(value string) bool { return value == "" }), ","), ","))
 	if err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (h *EventHub) subscribe(r *request) error {
 	return nil
 }
 
-func (h *EventHub) getUsage() bounded.Usage {
+func (h *eventHub) getUsage() bounded.Usage {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return bounded.NewUsage("event_queues", len(h.subscribers), maxSubscribers, 8*maxQueuedEvents)

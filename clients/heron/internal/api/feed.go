@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -42,15 +43,25 @@ func isInFeed(finalized *state.State, member uint64, transfer *types.Transfer, r
 
 // feedPage is a page in the making. next is the position after the last transfer examined.
 type feedPage struct {
-	member     uint64
-	limit      int
-	transfers  []types.SignedTransfer
-	inclusions []store.Inclusion
-	next       cursor
+	member    uint64
+	limit     int
+	transfers []types.SignedTransfer
+	locations []feedLocation
+	next      cursor
 }
 
+// feedLocation is the part of an item that is not in its transfer.
+type feedLocation struct {
+	block    *store.Entry
+	position uint32
+	result   uint8
+}
+
+// feedItemBytes is the memory of an item while its page is written: transfer, location and hash.
+const feedItemBytes = types.SignedTransferBytes + 16 + 32
+
 // addBlock reports whether it reached the block's end.
-func (p *feedPage) addBlock(finalized *state.State, block *types.Block) bool {
+func (p *feedPage) addBlock(finalized *state.State, entry *store.Entry, block *types.Block) bool {
 	if p.next.slot != block.Header.Slot {
 		p.next = cursor{slot: block.Header.Slot}
 	}
@@ -60,7 +71,7 @@ func (p *feedPage) addBlock(finalized *state.State, block *types.Block) bool {
 		}
 		if index := p.next.index; isInFeed(finalized, p.member, &body.Transfers[index].Transfer, body.Results[index]) {
 			p.transfers = append(p.transfers, body.Transfers[index])
-			p.inclusions = append(p.inclusions, store.Inclusion{BlockSlot: block.Header.Slot, BlockRoot: block.Root, Position: uint32(index), Result: body.Results[index]})
+			p.locations = append(p.locations, feedLocation{entry, uint32(index), body.Results[index]})
 		}
 	}
 	return true
@@ -83,13 +94,28 @@ func (s *Server) getFeed(r *request) error {
 	if err != nil {
 		return err
 	}
-	page, readBytes := &feedPage{member: member, limit: int(limit), next: start}, uint64(0)
+	page := &feedPage{member: member, limit: int(limit), next: start}
+	if err := s.fillFeedPage(page, view, entries); err != nil {
+		return err
+	}
+	if err := r.reserveResponseBytes(feedItemBytes * cap(page.transfers)); err != nil {
+		return err
+	}
+	return r.writeFeed(page, page.next.slot > lastSlot)
+}
+
+// fillFeedPage holds one of s.blockReads throughout, which also bounds the pages that are being filled.
+func (s *Server) fillFeedPage(page *feedPage, view *chain.View, entries []*store.Entry) error {
+	s.blockReads <- struct{}{}
+	defer func() { <-s.blockReads }()
+	var readBytes uint64
 	for _, entry := range entries {
-		block, err := s.readBlock(entry)
+		block, err := s.Core.Chain.Store.ReadBlock(entry)
 		if err != nil {
-			return err
+			return s.describeReadError(entry, err)
 		}
-		if !page.addBlock(view.FinalizedState, block) || len(page.transfers) == page.limit && entry.Header.Slot < lastSlot {
+		isAtEnd := page.addBlock(view.FinalizedState, entry, block)
+		if !isAtEnd || len(page.transfers) == page.limit && entry.Root != view.Finalized.Root {
 			break
 		}
 		page.next = cursor{slot: entry.Header.Slot + 1}
@@ -98,19 +124,21 @@ func (s *Server) getFeed(r *request) error {
 			break
 		}
 	}
-	return r.writeFeed(page, page.next.slot > lastSlot)
+	return nil
 }
 
 func (r *request) writeFeed(page *feedPage, isComplete bool) error {
 	list := r.startList()
+	var inclusion store.Inclusion
 	for i, hash := range types.HashTransfers(page.transfers) {
-		transfer := &page.transfers[i].Transfer
+		transfer, location := &page.transfers[i].Transfer, page.locations[i]
+		inclusion = store.Inclusion{BlockSlot: location.block.Header.Slot, BlockRoot: location.block.Root, Position: location.position, Result: location.result}
 		list.addObject(func(output []byte) []byte {
 			output = appendNumber(appendNumber(output, "sender", transfer.Sender), "recipient", transfer.Recipient)
 			output = appendNumber(appendNumber(output, "amount", transfer.Amount), "nonce", transfer.Nonce)
 			output = appendNumber(appendHex(output, "previous_hash", transfer.PreviousHash[:]), "expiry_slot", transfer.ExpirySlot)
 			return appendStatusFields(appendHex(output, "reference", transfer.Reference[:]), &pool.Status{
-				ID: types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, Stage: pool.StageFinalized, Inclusion: &page.inclusions[i],
+				ID: types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, Stage: pool.StageFinalized, Inclusion: &inclusion,
 			})
 		})
 	}

@@ -13,7 +13,9 @@ func (s *Server) getHealth(r *request) error {
 	if err != nil {
 		return err
 	}
-	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable}[s.Core.Sync.GetState()]
+	status := [...]int{
+		syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable,
+	}[s.Core.Sync.GetState()]
 	if status == http.StatusServiceUnavailable {
 		r.writer.Header().Set("Retry-After", "1")
 	}
@@ -36,7 +38,7 @@ func (s *Server) getSyncing(r *request) error {
 		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.Slot)))),
 		"is_syncing": state != syncer.Ready, "is_optimistic": false, "el_offline": false, "state": state.String(),
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
-		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(s.Core.Sync.GetPeerClockMs())),
+		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(s.Core.Sync.SurveyClocks().PeerClockMs)),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
 	})
 }
@@ -50,21 +52,21 @@ func (s *Server) getIdentity(r *request) error {
 	return r.writeData(object{
 		"peer_id": id, "enr": "", "p2p_addresses": []string{address.String() + "/p2p/" + id}, "discovery_addresses": []string{},
 		"metadata":   object{"seq_number": "0", "attnets": "0x0000000000000000"},
-		"public_key": types.FormatHex(s.Identity.PublicKey[:]), "member": formatNumber(s.Identity.GetMember()),
+		"public_key": types.FormatHex(s.Identity.PublicKey[:]), "member": formatNumber(s.Identity.Member),
 		"peer_address": s.Identity.PeerAddress, "direct_address": s.Identity.DirectAddress,
 	})
 }
 
 func (s *Server) getPeers(r *request) error {
 	peers := []object{}
-	for _, peer := range s.network.ListPeers() {
+	for _, peer := range s.ListPeers() {
 		id, direction := p2p.ToPeerID(peer.Key).String(), "inbound"
 		if peer.IsOutbound {
 			direction = "outbound"
 		}
 		peers = append(peers, object{
 			"peer_id": id, "enr": "", "last_seen_p2p_address": peer.Address + "/p2p/" + id, "state": "connected",
-			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member),
+			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member), "highest_version": formatNumber(peer.HighestVersion),
 		})
 	}
 	r.writeJSON(http.StatusOK, object{"data": peers, "meta": object{"count": len(peers)}})
@@ -72,7 +74,7 @@ func (s *Server) getPeers(r *request) error {
 }
 
 func (s *Server) getPeerCount(r *request) error {
-	return r.writeData(object{"connected": formatNumber(uint64(len(s.network.ListPeers()))), "connecting": "0", "disconnected": "0", "disconnecting": "0"})
+	return r.writeData(object{"connected": formatNumber(uint64(len(s.ListPeers()))), "connecting": "0", "disconnected": "0", "disconnecting": "0"})
 }
 
 func (s *Server) getGenesis(r *request) error {
@@ -90,4 +92,24 @@ func (s *Server) getConfig(r *request) error {
 		"currency": string(config.Currency[:]), "currency_decimals": formatNumber(uint64(config.CurrencyDecimals)),
 		"is_development": config.IsDevelopment, "genesis_root": s.Core.Chain.Rules.GenesisRoot,
 	})
+}
+
+func (s *Server) getProtocol(r *request) error {
+	parameters := s.Core.Chain.GetView().HeadState.GetParameters()
+	return r.writeData(object{
+		"version": formatNumber(uint64(s.Core.Chain.GetCurrentVersion())), "highest_version": formatNumber(uint64(types.HighestVersion)),
+		"upgrade_version": formatNumber(max(parameters.UpgradeVersion, 1)), "upgrade_epoch": formatNumber(s.Core.Config.Epoch(parameters.UpgradeSlot)),
+		"block_limit": formatNumber(uint64(parameters.GetBlockLimit(s.Core.Config))),
+	})
+}
+
+func (s *Server) getParticipation(r *request) error {
+	if err := s.checkReady(); err != nil {
+		return err
+	}
+	participation, absentGroups := s.Core.Votes.GetParticipation(), []object{}
+	for _, entry := range participation.AbsentGroups {
+		absentGroups = append(absentGroups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
+	}
+	return r.writeData(object{"total_stake": formatNumber(participation.TotalStake), "absent_stake": formatNumber(participation.AbsentStake), "absent_groups": absentGroups})
 }

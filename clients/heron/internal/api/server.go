@@ -2,14 +2,12 @@
 package api
 
 import (
-	"crypto/sha256"
 	"crypto/tls"
-	"encoding/json"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"strconv"
+	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -17,12 +15,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
-	"puddlewick.example/puddlewick/clients/heron/internal/config"
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -34,20 +33,40 @@ const (
 	maxBodyBytes  = 8 << 20
 	headerTimeout = 10 * time.Second
 	bodyTimeout   = 30 * time.Second
-	// writeTimeout applies to each write of a response, not to the whole.
-	writeTimeout    = 30 * time.Second
+	// writeTimeout applies to each writeChunkBytes of a response, not to the whole.
+	writeTimeout    = 10 * time.Second
+	writeChunkBytes = 64 << 10
 	maxCachedTokens = 256
 	healthPath      = "/eth/v1/node/health"
 )
 
+// Options configures New.
+type Options struct {
+	Core           *core.Core
+	Identity       *identity.Identity
+	Logger         *slog.Logger
+	MetricsHandler http.Handler
+	ListPeers      func() []p2p.PeerInfo
+	// ListenAddress is host:port.
+	ListenAddress string
+	// CertificatePath and KeyPath switch on TLS and tokens.
+	CertificatePath, KeyPath string
+	// TokenMembers lists the foreign members whose tokens are accepted.
+	TokenMembers       []uint
+	TransfersPerSecond int
+}
+
 // Server serves the API and /metrics.
 type Server struct {
-	*service.Context
-	Events    *EventHub
-	network   *p2p.Network
-	mux       *http.ServeMux
-	bodies    byteBudget
-	submitter submitter
+	Options
+	events      *eventHub
+	manifests   *manifestCache
+	mux         *http.ServeMux
+	connections *connectionTable
+	budgets     budgets
+	// blockReads limits the requests that have a whole block in memory. None waits for a client meanwhile.
+	blockReads chan struct{}
+	submitter  submitter
 
 	mutex sync.Mutex
 	// tokens holds the checkers of recently accepted tokens, which saves their signature checks.
@@ -60,24 +79,29 @@ type request struct {
 	*http.Request
 	writer http.ResponseWriter
 	// member is the token's member; nil without TLS.
-	member *uint64
+	member  *uint64
+	budgets *budgets
+	// reservedBytes of the response budget are held until the request ends.
+	reservedBytes int
 }
 
 // handler returns an error, whose rejection code selects the status, only before it has written.
 type handler func(r *request) error
 
 // New returns a server that is not listening yet.
-func New(shared *service.Context, network *p2p.Network) *Server {
+func New(options Options) *Server {
+	connections := newConnectionTable(socket.FitDescriptorLimit(maxConnections))
 	s := &Server{
-		Context: shared, Events: newEventHub(shared), network: network, mux: http.NewServeMux(),
+		Options: options, events: newEventHub(options.Core, connections), manifests: newManifestCache(), mux: http.NewServeMux(),
+		connections: connections, blockReads: make(chan struct{}, maxBlockReads),
 		tokens: bounded.NewMap[wire.SignedCredential, *wire.CredentialChecker](maxCachedTokens), limiters: map[uint64]*rate.Limiter{},
 	}
 	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status { return s.Core.Pool.Submit(transfers) }
-	s.submitter.window = min(shared.Identity.Chain.Rules.Config.Slots(1)/100, maxGroupWindow)
-	metricsHandler := shared.Metrics.NewHandler()
+	s.submitter.window = min(s.Core.Config.Slots(1)/100, maxGroupWindow)
+
 	routes := map[string]handler{
 		"GET /metrics": func(r *request) error {
-			metricsHandler.ServeHTTP(r.writer, r.Request)
+			s.MetricsHandler.ServeHTTP(r.writer, r.Request)
 			return nil
 		},
 		"GET " + healthPath:                                   s.getHealth,
@@ -90,11 +114,16 @@ func New(shared *service.Context, network *p2p.Network) *Server {
 		"GET /eth/v1/beacon/headers/{id}":                     s.getHeader,
 		"GET /eth/v1/beacon/states/{id}/root":                 s.getStateRoot,
 		"GET /eth/v1/beacon/states/{id}/finality_checkpoints": s.getFinalityCheckpoints,
-		"GET /eth/v1/events":                                  s.Events.subscribe,
+		"GET /eth/v1/events":                                  s.events.subscribe,
+		"GET /puddlewick/v1/protocol":                         s.getProtocol,
+		"GET /puddlewick/v1/participation":                    s.getParticipation,
 		"GET /puddlewick/v1/config":                           s.getConfig,
 		"GET /puddlewick/v1/checkpoints/{id}":                 s.getCheckpoint,
 		"GET /puddlewick/v1/accounts/{index}":                 s.getAccount,
 		"GET /puddlewick/v1/blocks/{id}":                      requireSSZ(s.getBlock),
+		"GET /puddlewick/v1/blocks/{id}/manifest":             requireSSZ(s.getBlockManifest),
+		"GET /puddlewick/v1/blocks/{id}/parts/{index}":        requireSSZ(s.getBlockPart),
+		"GET /puddlewick/v1/accounts/{index}/queue":           requireSSZ(s.getAccountQueue),
 		"GET /puddlewick/v1/headers":                          requireSSZ(s.getHeaders),
 		"GET /puddlewick/v1/states/{id}":                      requireSSZ(s.getState),
 		"GET /puddlewick/v1/states/{id}/manifest":             requireSSZ(s.getManifest),
@@ -115,6 +144,9 @@ func New(shared *service.Context, network *p2p.Network) *Server {
 				r.writer.Header().Set("Allow", method)
 				return newError(rule.CodeMethodNotAllowed, "method=%s, expected %s", r.Method, method)
 			}
+			if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
+				return newError(rule.CodeMalformedRequest, "the query string does not parse: %v", err)
+			}
 			return handle(r)
 		}))
 	}
@@ -126,21 +158,22 @@ func New(shared *service.Context, network *p2p.Network) *Server {
 
 // Start listens, and serves in the background until the process ends.
 func (s *Server) Start(onError func(error)) error {
-	listener, err := net.Listen("tcp", config.JoinAddress(s.Flags.HTTPAddress, s.Flags.HTTPPort))
+	listener, err := net.Listen("tcp", s.ListenAddress)
 	if err != nil {
-		return fmt.Errorf("listen on --http-port=%d: %w", s.Flags.HTTPPort, err)
+		return fmt.Errorf("--http-port: %w", err)
 	}
 	s.Logger.Info("serving the API", "address", listener.Addr().String())
-	if s.Flags.HTTPCertPath != "" {
-		certificate, err := tls.LoadX509KeyPair(s.Flags.HTTPCertPath, s.Flags.HTTPKeyPath)
+	if s.CertificatePath != "" {
+		certificate, err := tls.LoadX509KeyPair(s.CertificatePath, s.KeyPath)
 		if err != nil {
 			return fmt.Errorf("--http-tls-cert and --http-tls-key: %w", err)
 		}
 		listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12})
 	}
 	server := &http.Server{
-		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 64 << 10,
-		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
+		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: 2 * time.Minute, MaxHeaderBytes: 16 << 10,
+		ConnState: s.connections.updateState,
+		ErrorLog:  slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 	go func() { onError(fmt.Errorf("serve the API: %w", server.Serve(listener))) }()
 	return nil
@@ -148,73 +181,20 @@ func (s *Server) Start(onError func(error)) error {
 
 func (s *Server) adapt(handle handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
-		r := &request{Request: httpRequest, writer: writer}
+		r := &request{Request: httpRequest, writer: writer, budgets: &s.budgets}
+		defer r.releaseResponseBytes()
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
 		r.extendWriteDeadline()
 		err := s.authenticate(r)
 		if err == nil {
-			err = handle(r)
+			err = r.handleWithinBudget(handle)
 		}
 		if err != nil {
 			r.writeError(getErrorStatus(err), err)
 		}
 	}
-}
-
-// authenticate implements API-AUTH-1.
-func (s *Server) authenticate(r *request) error {
-	if s.Flags.HTTPCertPath == "" {
-		host, _, err := net.SplitHostPort(r.Host)
-		if err != nil {
-			host = strings.Trim(r.Host, "[]")
-		}
-		if !config.IsLoopback(host) {
-			return newError(rule.CodeUnauthorized, "Host=%.100q, expected localhost or a loopback address", r.Host)
-		}
-		return nil
-	}
-	if r.URL.Path == healthPath {
-		return nil
-	}
-	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	token, err := config.DecodeHex(text, wire.SignedCredentialBytes+32)
-	if err != nil || !strings.EqualFold(scheme, "Bearer") {
-		return newError(rule.CodeUnauthorized, "expected the header Authorization: Bearer and a token of 306 hex digits")
-	}
-	return ssz.DecodeThen(token[:wire.SignedCredentialBytes], func(signed *wire.SignedCredential) error {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		checker, isCached := s.tokens.Get(*signed)
-		if !isCached {
-			checker = &wire.CredentialChecker{Signed: *signed, Role: wire.RoleToken}
-		}
-		checker.Subject = sha256.Sum256(token[wire.SignedCredentialBytes:])
-		if err := s.Identity.Check(checker); err != nil {
-			return newError(rule.CodeUnauthorized, "the token fails with %s", rule.GetCode(err))
-		}
-		s.tokens.Put(*signed, checker)
-		r.member = &signed.Credential.Member
-		return nil
-	})
-}
-
-// limitRate applies --http-rate-limit to a token's member.
-func (s *Server) limitRate(r *request, transferCount int) error {
-	if r.member == nil {
-		return nil
-	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	limit := int(s.Flags.HTTPRateLimit)
-	if s.limiters[*r.member] == nil {
-		s.limiters[*r.member] = rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))
-	}
-	if !s.limiters[*r.member].AllowN(time.Now(), transferCount) {
-		return newError(rule.CodeRateLimited, "member=%d exceeds %d transfers a second", *r.member, limit)
-	}
-	return nil
 }
 
 // checkReady implements API-READY-1. Call it before reading the view that the answer uses.
@@ -227,101 +207,13 @@ func (s *Server) checkReady() error {
 
 // GetUsage reports the API's buffers.
 func (s *Server) GetUsage() []bounded.Usage {
-	return []bounded.Usage{s.bodies.getUsage(), s.Events.getUsage()}
+	return append(s.budgets.getUsage(1+len(s.TokenMembers)), s.events.getUsage())
 }
 
-func newError(code rule.Code, format string, arguments ...any) error {
-	return rule.NewError("API-ERROR-1", code, format, arguments...)
-}
-
-var errorStatuses = map[rule.Code]int{
-	rule.CodeMalformedRequest: 400, rule.CodeUnauthorized: 401, rule.CodeNotFound: 404, rule.CodeTransferNotFound: 404, rule.CodeMethodNotAllowed: 405,
-	rule.CodeNotAcceptable: 406, rule.CodeHistoryUnavailable: 410, rule.CodeBatchTooLarge: 413, rule.CodeUnsupportedMediaType: 415,
-	rule.CodeRateLimited: 429, rule.CodeSyncing: 503, rule.CodeDiverged: 503,
-}
-
-func getErrorStatus(err error) int {
-	if status, isKnown := errorStatuses[rule.GetCode(err)]; isKnown {
-		return status
+// HandleChainChange follows each change of the chain. It does not block.
+func (s *Server) HandleChainChange(previous, current *chain.View, imported *chain.Import) {
+	if imported != nil {
+		s.manifests.addPartRoots(imported.Block)
 	}
-	return http.StatusInternalServerError
-}
-
-// writeError implements API-ERROR-1.
-func (r *request) writeError(status int, err error) {
-	body := object{"code": status, "error": "internal_error", "message": err.Error()}
-	if rejection := rule.GetError(err); status != http.StatusInternalServerError {
-		body["error"], body["message"] = rejection.Code, rejection.Detail
-	}
-	switch status {
-	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
-		r.writer.Header().Set("Retry-After", "1")
-	case http.StatusUnauthorized:
-		r.writer.Header().Set("WWW-Authenticate", "Bearer")
-	}
-	r.writeJSON(status, body)
-}
-
-// object is a JSON object of a response.
-type object = map[string]any
-
-func formatNumber(value uint64) string { return strconv.FormatUint(value, 10) }
-
-func parseNumber(name, text string) (uint64, error) {
-	value, err := strconv.ParseUint(text, 10, 64)
-	if err != nil {
-		return 0, newError(rule.CodeMalformedRequest, "%s=%.80q, expected a decimal integer below 2^64", name, text)
-	}
-	return value, nil
-}
-
-// parseQueryNumber returns a query parameter in low..high, or defaultValue if it is absent.
-func (r *request) parseQueryNumber(name string, defaultValue, low, high uint64) (uint64, error) {
-	query := r.URL.Query()
-	if !query.Has(name) {
-		return defaultValue, nil
-	}
-	value, err := parseNumber(name, query.Get(name))
-	if err == nil && (value < low || value > high) {
-		err = newError(rule.CodeMalformedRequest, "%s=%d, expected %d..%d", name, value, low, high)
-	}
-	return value, err
-}
-
-func (r *request) extendWriteDeadline() {
-	_ = http.NewResponseController(r.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-}
-
-// Write writes a part of the body.
-func (r *request) Write(data []byte) (int, error) {
-	r.extendWriteDeadline()
-	return r.writer.Write(data)
-}
-
-func (r *request) writeBody(status int, contentType string, body []byte) {
-	r.writer.Header().Set("Content-Type", contentType)
-	r.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
-	r.writer.WriteHeader(status)
-	_, _ = r.Write(body) // Nothing can be done for a client that has gone.
-}
-
-func encodeJSON(value any) []byte {
-	data, err := json.Marshal(value)
-	if err != nil {
-		panic("api: encode a response: " + err.Error())
-	}
-	return data
-}
-
-func (r *request) writeJSON(status int, body any) { r.writeBody(status, mediaJSON, encodeJSON(body)) }
-
-func (r *request) writeData(data any) error {
-	r.writeJSON(http.StatusOK, object{"data": data})
-	return nil
-}
-
-// writeFinalizable writes a response that api.md marks with a dagger.
-func (r *request) writeFinalizable(data any, isFinalized bool) error {
-	r.writeJSON(http.StatusOK, object{"data": data, "finalized": isFinalized, "execution_optimistic": false})
-	return nil
+	s.events.publishChange(previous, current, imported)
 }

@@ -22,6 +22,11 @@ var resultFields = [...]string{
 	types.ResultInactiveMember:    `"status":"rejected","reason":"inactive_member",`,
 }
 
+// retryableCodes lists the item errors after which the same submission or query may succeed.
+var retryableCodes = []rule.Code{
+	rule.CodePoolFull, rule.CodeNonceGap, rule.CodeRecipientNotFinalized, rule.CodeHistoryUnavailable, rule.CodeSyncing, rule.CodeDiverged, rule.CodeUpgradeRequired,
+}
+
 func appendName(output []byte, name string) []byte {
 	return append(append(append(output, '"'), name...), `":`...)
 }
@@ -54,7 +59,7 @@ func appendStatusFields(output []byte, status *pool.Status) []byte {
 		output = appendHex(output, "id", id[:])
 	}
 	if rejection != nil {
-		isRetryable := slices.Contains([]rule.Code{rule.CodePoolFull, rule.CodeNonceGap, rule.CodeHistoryUnavailable, rule.CodeSyncing, rule.CodeDiverged}, rejection.Code)
+		isRetryable := slices.Contains(retryableCodes, rejection.Code)
 		output = appendValue(appendValue(appendValue(output, "error", rejection.Code), "message", rejection.Detail), "retryable", isRetryable)
 		if rejection.Code == rule.CodeNonceGap {
 			output = appendNumber(output, "expected_nonce", status.ExpectedNonce)

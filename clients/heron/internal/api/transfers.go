@@ -59,7 +59,9 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 // struct's fields regardless of case.
 func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error) {
 	var fields map[string]any
-	if json.Unmarshal(text, &fields) != nil {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber() // An unknown field may have a number that no float64 holds.
+	if err := decoder.Decode(&fields); err != nil {
 		return signed, rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	var overflowErr error
@@ -134,8 +136,16 @@ func (s *Server) postTransfers(r *request) error {
 		if err != nil {
 			return err
 		}
+		// A short body of malformed items takes as much memory as a long one of transfers.
+		const itemBytes = 384
+		expansionBytes := max(0, itemBytes*len(transfers)-3*len(body))
+		hasRoom := r.getBodyBudget().reserve(expansionBytes, maxBodyBudgetBytes)
+		if !hasRoom {
+			return newError(rule.CodeRateLimited, "the requests in progress exceed %d bytes", maxBodyBudgetBytes)
+		}
+		defer r.getBodyBudget().release(expansionBytes)
 		statuses := processValid(transfers, itemErrors, s.submitter.submit)
-		s.Signals.Transfers.Notify()
+		s.Core.Signals.Transfers.Notify()
 		return r.writeStatuses(statuses)
 	})
 }
@@ -196,7 +206,11 @@ func (s *Server) postOperation(r *request) error {
 		if err != nil {
 			return newError(rule.CodeMalformedRequest, "the body is not a SignedOperation: %v", err)
 		}
-		if err := s.Core.Submit(gossip.TopicOperation, body, nil); err != nil && rule.GetCode(err) != rule.CodeDuplicate {
+		err = s.Core.Submit(gossip.TopicOperation, body)
+		if rule.GetCode(err) == rule.CodeRateLimited {
+			return err
+		}
+		if err != nil && rule.GetCode(err) != rule.CodeDuplicate {
 			r.writeError(http.StatusBadRequest, err)
 			return nil
 		}

@@ -38,10 +38,23 @@ func NewMap[K comparable, V any](capacity int) *Map[K, V] {
 // Put makes key the newest entry.
 func (m *Map[K, V]) Put(key K, value V) {
 	m.Delete(key)
-	if len(m.elements) == m.capacity {
-		m.Delete(m.order.Front().Value.(entry[K, V]).key)
+	if m.IsFull() {
+		m.TakeOldest()
 	}
 	m.elements[key] = m.order.PushBack(entry[K, V]{key, value})
+}
+
+// Len returns the number of entries.
+func (m *Map[K, V]) Len() int { return len(m.elements) }
+
+// IsFull reports whether a new key would evict an entry.
+func (m *Map[K, V]) IsFull() bool { return len(m.elements) == m.capacity }
+
+// TakeOldest removes and returns the oldest entry of a map that is not empty.
+func (m *Map[K, V]) TakeOldest() (K, V) {
+	oldest := m.order.Front().Value.(entry[K, V])
+	m.Delete(oldest.key)
+	return oldest.key, oldest.value
 }
 
 // Get returns the value of key.

@@ -212,3 +212,8 @@ func (r *Reader) appendEntries(entries []*store.Entry, roots []types.Root, count
 	}
 	return entries
 }
+
+// GetCurrentVersion returns the version of the clock's slot, by the head state.
+func (r *Reader) GetCurrentVersion() types.Version {
+	return r.GetView().HeadState.GetParameters().GetVersion(uint64(max(r.GetClockSlot(), 0)))
+}

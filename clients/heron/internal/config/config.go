@@ -19,6 +19,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // Config holds the flags of node.md.
@@ -34,6 +35,7 @@ type Config struct {
 	HTTPPort                          uint16
 	HTTPCertPath, HTTPKeyPath         string
 	HTTPRateLimit                     uint32
+	DeniedMembers, HTTPMembers        []uint
 	PoolTransfers                     uint32
 	ServeRate, RetainEpochs           uint64
 	Pin                               *store.Pin
@@ -58,7 +60,7 @@ func Register(flags *pflag.FlagSet) *Config {
 	flags.StringVar(&c.CredentialPath, "credential", "", "file with the node's credentials in hex, one on each line (required)")
 	flags.StringVar(&c.ListenAddress, "listen-address", "127.0.0.1", "IP address of the peer port and the direct port")
 	flags.Uint16Var(&c.Port, "port", 9000, "peer port")
-	flags.Uint16Var(&c.DirectPort, "direct-port", 9001, "port for signers and forwarded transfers")
+	flags.Uint16Var(&c.DirectPort, "direct-port", 9001, "port for signers, votes and forwarded transfers")
 	flags.StringVar(&c.AdvertiseAddress, "advertise-address", "", "host that peers dial (default: the listen address)")
 	flags.StringSliceVar(&c.BootNodes, "boot-nodes", nil, "0x<public key>@host:port of each boot node (default: those of network.yaml)")
 	flags.Uint16Var(&c.TargetPeers, "target-peers", 10, "outbound peers")
@@ -68,7 +70,9 @@ func Register(flags *pflag.FlagSet) *Config {
 	flags.StringVar(&c.HTTPCertPath, "http-tls-cert", "", "PEM certificate; switches on TLS and tokens")
 	flags.StringVar(&c.HTTPKeyPath, "http-tls-key", "", "PEM private key of --http-tls-cert")
 	flags.Uint32Var(&c.HTTPRateLimit, "http-rate-limit", 50_000, "transfers a second for each token's member")
-	flags.Uint32Var(&c.PoolTransfers, "pool-transfers", 0, "queued transfers (default: max(200000, 4 * max_transfers_per_block))")
+	flags.Var((*memberList)(&c.HTTPMembers), "http-members", "other members whose API tokens the node accepts")
+	flags.Var((*memberList)(&c.DeniedMembers), "deny-members", "members whose credentials the node refuses")
+	flags.Uint32Var(&c.PoolTransfers, "pool-transfers", 0, "queued transfers (default: max(200000, 4 * the block limit))")
 	flags.Uint64Var(&c.ServeRate, "serve-rate", 100<<20, "bytes a second for all responses to peers")
 	flags.Uint64Var(&c.RetainEpochs, "retain-epochs", 0, "finalized epochs of history to keep, at least 2; 0 keeps everything")
 	flags.StringVar(&c.pinText, "wss-checkpoint", "", "trusted checkpoint as 0x<block root>:<epoch>")
@@ -125,7 +129,7 @@ func applyFile(flags *pflag.FlagSet, data []byte, directory string) error {
 		}
 		var text string
 		var err error
-		if node.Kind == yaml.SequenceNode && name == "boot-nodes" {
+		if node.Kind == yaml.SequenceNode && slices.Contains([]string{"boot-nodes", "http-members", "deny-members"}, name) {
 			var items []string
 			err = node.Decode(&items)
 			text = strings.Join(items, ",")
@@ -227,4 +231,24 @@ func (c *Config) NewLogger() *slog.Logger {
 // JoinAddress returns host:port.
 func JoinAddress(host string, port uint16) string {
 	return net.JoinHostPort(host, strconv.Itoa(int(port)))
+}
+
+// memberList is a flag with comma-separated member indices. Unlike pflag's slices, it may be empty.
+type memberList []uint
+
+func (*memberList) Type() string { return "indices" }
+
+func (l *memberList) String() string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(*l), "[]"), " ", ",")
+}
+
+func (l *memberList) Set(text string) error {
+	for item := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
+		member, err := strconv.ParseUint(item, 10, 64)
+		if err != nil || member >= types.MaxMembers {
+			return fmt.Errorf("member=%q, expected an index below %d", item, types.MaxMembers)
+		}
+		*l = append(*l, uint(member))
+	}
+	return nil
 }

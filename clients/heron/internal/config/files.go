@@ -34,8 +34,8 @@ func ReadNetwork(directory string) (*Network, error) {
 	if err := yaml.Unmarshal(data, network); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if network.FormatVersion != 1 {
-		return nil, fmt.Errorf("NODE-GENESIS-1: %s has format_version=%d, expected 1", path, network.FormatVersion)
+	if network.FormatVersion != 1 && network.FormatVersion != 2 {
+		return nil, fmt.Errorf("NODE-GENESIS-1: %s has format_version=%d, expected 1 or 2", path, network.FormatVersion)
 	}
 	return network, nil
 }
@@ -116,8 +116,8 @@ func parseCredentials(text string) ([]wire.SignedCredential, error) {
 }
 
 // ParseBootNodes parses entries of the form 0x<public key>@host:port.
-func ParseBootNodes(entries []string) ([]wire.PeerRecord, error) {
-	records := make([]wire.PeerRecord, len(entries))
+func ParseBootNodes(entries []string) ([]wire.PeerEntry, error) {
+	records := make([]wire.PeerEntry, len(entries))
 	for i, entry := range entries {
 		keyText, address, _ := strings.Cut(strings.TrimSpace(entry), "@")
 		key, keyErr := DecodeHex(keyText, len(types.EdKey{}))
@@ -125,7 +125,7 @@ func ParseBootNodes(entries []string) ([]wire.PeerRecord, error) {
 		if _, portErr := strconv.ParseUint(port, 10, 16); keyErr != nil || portErr != nil || host == "" || len(address) > 128 {
 			return nil, fmt.Errorf("boot node %q, expected 0x<public key>@host:port", entry)
 		}
-		records[i] = wire.PeerRecord{PublicKey: types.EdKey(key), PeerAddress: []byte(address)}
+		records[i] = wire.PeerEntry{PublicKey: types.EdKey(key), PeerAddress: []byte(address)}
 	}
 	return records, nil
 }

@@ -1,8 +1,10 @@
 package core
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"io"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -17,7 +19,12 @@ import (
 const maxBlockResponseBytes = 4 << 20
 
 // SendFunc writes one data frame of a response.
-type SendFunc func(data []byte) error
+type SendFunc func(length int, payload io.Reader) error
+
+func (send SendFunc) sendValue(value any) error {
+	data := ssz.Marshal(value)
+	return send(len(data), bytes.NewReader(data))
+}
 
 func newInvalidRequestError(format string, arguments ...any) error {
 	return rule.NewError("REQ-LIMIT-1", rule.CodeInvalidRequest, format, arguments...)
@@ -35,7 +42,7 @@ func sendIfPresent[T any](value *T, send SendFunc) error {
 	if value == nil {
 		return wire.ErrUnavailable
 	}
-	return send(ssz.Marshal(value))
+	return send.sendValue(value)
 }
 
 // ServeRequest answers every request but "peers". It returns wire.ErrUnavailable, an error with
@@ -52,7 +59,7 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 		return serveDecoded(payload, send, c.serveChunks)
 	case wire.RequestHandoffs:
 		return serveDecoded(payload, send, func(request *wire.HandoffsRequest, send SendFunc) error {
-			return send(ssz.Marshal(c.Chain.Sets.ListHandoffs(request.FirstSetNumber)))
+			return send.sendValue(c.Chain.Sets.ListHandoffs(request.FirstSetNumber))
 		})
 	}
 	switch view := c.Chain.GetView(); {
@@ -66,7 +73,7 @@ func (c *Core) ServeRequest(kind byte, payload []byte, send SendFunc) error {
 	case kind == wire.RequestRoutes:
 		routes := c.Gossip.Routes.List()
 		for _, route := range routes[:min(len(routes), wire.MaxRoutesPerRequest)] {
-			if err := send(ssz.Marshal(route)); err != nil {
+			if err := send.sendValue(route); err != nil {
 				return err
 			}
 		}
@@ -86,15 +93,15 @@ func checkBlockCount(count uint64) error {
 func (c *Core) sendBlocks(entries []*store.Entry, send SendFunc) error {
 	sentBytes := 0
 	for _, entry := range entries {
-		block, err := c.Chain.Store.ReadBlock(entry)
+		block, err := c.Chain.Store.OpenBlock(entry)
 		if err != nil {
 			c.Chain.Logger.Warn("cannot read a requested block", "error", err)
 			break
 		}
-		if err := send(block.GetEncoding()); err != nil {
+		if err := errors.Join(send(int(entry.Length), block), block.Close()); err != nil {
 			return err
 		}
-		sentBytes += len(block.GetEncoding())
+		sentBytes += int(entry.Length)
 		if sentBytes >= maxBlockResponseBytes {
 			break
 		}

@@ -180,6 +180,15 @@ func (p *Participation) GetVotingRatio() float64 {
 	return 1 - float64(p.AbsentStake)/float64(p.TotalStake)
 }
 
+// CountAbsentByMember counts the absent groups of each member that has one.
+func (p *Participation) CountAbsentByMember() map[uint64]int {
+	counts := map[uint64]int{}
+	for _, entry := range p.AbsentGroups {
+		counts[entry.Member]++
+	}
+	return counts
+}
+
 // GetParticipation describes the head's active set.
 func (v *VoteService) GetParticipation() *Participation {
 	head := v.core.Chain.GetView().HeadState

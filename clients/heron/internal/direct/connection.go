@@ -1,177 +1,209 @@
-// Package direct is the direct port: it serves signers (signer.md), and sends and receives
-// forwarded transfers (transfers.md).
 package direct
 
 import (
-	"bufio"
-	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/tls"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
-	"math/big"
+	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	alpnProtocol     = "puddlewick/1/direct"
-	handshakeTimeout = 5 * time.Second
-	writeTimeout     = 10 * time.Second
-	goodbyeTimeout   = time.Second
+	writeTimeout   = 10 * time.Second
+	goodbyeTimeout = time.Second
 )
 
-// newTLSConfig implements DIRECT-1 for both sides. Certificates only carry keys, which
-// connection.handshake reads and its callers check; no certificate chain applies.
-func newTLSConfig(key ed25519.PrivateKey) (*tls.Config, error) {
-	template := &x509.Certificate{SerialNumber: big.NewInt(1), NotBefore: time.Unix(0, 0), NotAfter: time.Date(9999, 1, 1, 0, 0, 0, 0, time.UTC)}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	return &tls.Config{
-		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: key}},
-		MinVersion:   tls.VersionTLS13, NextProtos: []string{alpnProtocol}, ClientAuth: tls.RequireAnyClientCert,
-		InsecureSkipVerify: true, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-	}, err
-}
-
-// connection is one TLS connection of the direct port.
+// connection is one TLS connection of the direct port. One goroutine reads it; any may write.
 type connection struct {
-	*service.Context
-	stream *tls.Conn
-	reader *bufio.Reader
-	key    types.EdKey
-	hello  *wire.Hello
-	// batchPermits is set on an inbound forwarding connection.
-	batchPermits permitPool
-	// writeMutex keeps the parts of a frame together.
-	writeMutex sync.Mutex
+	server     *Server
+	socket     *socket.QueuedConn
+	stream     *tls.Conn
+	isOutbound bool
+	// sentPeriod is the collector period in a dialler's first LinkState, and otherwise 0.
+	sentPeriod uint64
+
+	// The handshake sets key and hello, and authenticate sets member and credential.
+	key        types.EdKey
+	hello      *wire.Hello
+	member     uint64
+	credential *wire.CredentialChecker
+
+	// idleTimeout, unless 0, limits the wait for each frame. activeAt is the monotonic time of the latest.
+	idleTimeout time.Duration
+	activeAt    atomic.Int64
+	// isClosing is set once this node has sent a Goodbye.
+	isClosing atomic.Bool
+
+	// writeMutex keeps the parts of a frame together, and guards the counts of frames behind the socket's backlog.
+	writeMutex                        sync.Mutex
+	queuedFrameCount, maxQueuedFrames int
 }
 
-func newConnection(shared *service.Context, stream *tls.Conn) *connection {
-	return &connection{Context: shared, stream: stream, reader: bufio.NewReaderSize(stream, 512)}
+// goodbyeError is a Goodbye from the other side.
+type goodbyeError wire.Goodbye
+
+func (e *goodbyeError) Error() string {
+	return fmt.Sprintf("Goodbye with reason=%d: %q", e.Reason, e.Message)
 }
 
-// handshake authenticates the remote key, which checkKey may refuse, and exchanges Hello (NET-SESSION-2).
-func (c *connection) handshake(checkKey func(types.EdKey) error) error {
-	if err := errors.Join(c.stream.SetDeadline(time.Now().Add(handshakeTimeout)), c.stream.Handshake()); err != nil {
-		return err
+type frameHeader struct {
+	kind   byte
+	length int
+}
+
+func (s *Server) newConnection(tcp net.Conn, newStream func(net.Conn, *tls.Config) *tls.Conn) *connection {
+	c := &connection{server: s, socket: socket.NewQueuedConn(tcp.(*net.TCPConn))}
+	c.stream = newStream(c.socket, s.tlsConfig)
+	return c
+}
+
+// write calls writeFrames, which may block for writeTimeout unless the queue is enabled.
+func (c *connection) write(writeFrames func() error) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.maxQueuedFrames == 0 {
+		if err := c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+			return err
+		}
 	}
-	session := c.stream.ConnectionState()
-	key, isEd25519 := session.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !isEd25519 || session.NegotiatedProtocol != alpnProtocol {
-		return fmt.Errorf("DIRECT-1: ALPN=%q, expected %q and an Ed25519 certificate", session.NegotiatedProtocol, alpnProtocol)
-	}
-	c.key = types.EdKey(key)
-	if c.Faults.IsBlocked(c.key) {
-		return errors.New("the key is blocked")
-	}
-	if err := checkKey(c.key); err != nil {
-		return err
-	}
-	ownHello := c.Identity.BuildHello()
-	if err := c.write(wire.KindHello, ssz.Marshal(ownHello)); err != nil {
-		return err
-	}
-	kind, payload, err := wire.ReadFrame(c.reader, wire.GetDefaultLimit)
-	if err != nil || kind != wire.KindHello {
-		return errors.Join(fmt.Errorf("DIRECT-1: first frame has kind=%d, expected Hello", kind), err)
-	}
-	c.hello, err = ssz.Decode[wire.Hello](payload)
-	if err != nil {
-		return err
-	}
-	if err := ownHello.CheckSameNetwork(c.hello); err != nil {
-		return c.refuse(err)
-	}
+	return writeFrames()
+}
+
+// enableQueue makes Send return at once, and close the connection when more than maxFrames are waiting.
+func (c *connection) enableQueue(maxFrames int) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.maxQueuedFrames, c.idleTimeout = maxFrames, 0
+	c.socket.EnableQueue()
 	return c.stream.SetDeadline(time.Time{})
 }
 
-func (c *connection) write(kind byte, payload []byte) error {
-	return c.writeWithTimeout(func() error { return wire.WriteFrame(c.stream, kind, payload) })
-}
-
-func (c *connection) writeWithTimeout(writeFrame func() error) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if err := c.stream.SetWriteDeadline(time.Now().Add(writeTimeout)); err != nil {
+// Send writes frames in one call. A failure closes the connection, which its reader then reports.
+func (c *connection) Send(frames ...wire.Frame) {
+	err := c.write(func() error {
+		_, err := c.stream.Write(wire.EncodeFrames(frames...))
+		c.queuedFrameCount += len(frames)
+		if !c.socket.HasBacklog() {
+			c.queuedFrameCount = 0
+		}
+		if c.queuedFrameCount > c.maxQueuedFrames {
+			return errors.New("the other side is not reading")
+		}
 		return err
+	})
+	if err != nil {
+		c.close()
 	}
-	return writeFrame()
 }
 
-// writeLast writes a frame and closes the connection.
-func (c *connection) writeLast(kind byte, payload []byte) {
-	_ = c.write(kind, payload) // The connection ends either way.
-	c.close()
-}
-
-// refuse logs cause, sends a Goodbye and returns cause. Nothing else may be using the connection.
-func (c *connection) refuse(cause error) error {
-	c.Logger.Warn("refusing a direct connection", "key", types.FormatHex(c.key[:]), "error", cause)
+// Refuse ends the connection for a wrong network or a bad credential.
+func (c *connection) Refuse(cause error) {
+	if !c.isClosing.Load() {
+		c.server.Logger.Warn("refusing a direct connection", "key", types.FormatHex(c.key[:]), "error", cause)
+	}
 	c.sendGoodbye(wire.NewGoodbye(cause))
-	return cause
 }
 
-// sendGoodbye drains the connection, because closing it with unread data could discard the Goodbye.
+// sendGoodbye does not block. The connection stays open for goodbyeTimeout, because closing it with
+// unread data could discard the Goodbye.
 func (c *connection) sendGoodbye(goodbye *wire.Goodbye) {
-	if c.write(wire.KindGoodbye, ssz.Marshal(goodbye)) == nil && c.stream.SetReadDeadline(time.Now().Add(goodbyeTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.reader)
+	wasClosing := c.isClosing.Swap(true)
+	if wasClosing {
+		return
 	}
+	time.AfterFunc(goodbyeTimeout, c.close)
+	go func() {
+		c.Send(wire.NewFrame(wire.KindGoodbye, goodbye))
+		_ = c.stream.CloseWrite() // The timer closes the connection either way.
+	}()
 }
 
 // close never blocks, unlike tls.Conn.Close, which first writes an alert.
-func (c *connection) close() { _ = c.stream.NetConn().Close() }
+func (c *connection) close() { _ = c.socket.Close() }
 
-func isKnownKind(kind byte) bool {
-	return kind <= wire.KindGoodbye || kind == wire.KindTransferBatch || kind >= wire.KindAttach && kind <= wire.KindPublishBlock
+// finish is the reader's last call.
+func (c *connection) finish() {
+	if c.isClosing.Load() {
+		_, _ = io.Copy(io.Discard, c.stream)
+	}
+	c.close()
 }
 
-// readFrames passes each frame of a known kind to handle, until an error or a Goodbye (DIRECT-2).
-// An idleTimeout of 0 means none.
-func (c *connection) readFrames(idleTimeout time.Duration, handle func(kind byte, payload []byte) error) error {
-	for {
-		if idleTimeout > 0 {
-			_ = c.stream.SetReadDeadline(time.Now().Add(idleTimeout)) // The read reports a closed connection.
+// frameLimits has the limit of every kind that the direct port knows.
+var frameLimits = func() map[byte]int {
+	limits := map[byte]int{
+		wire.KindLinkState: wire.PeerListFrameLimit, wire.KindTransferBatch: wire.BatchFrameLimit, wire.KindBuilderPart: wire.PartFrameLimit,
+		wire.KindBuildResponse: wire.ProposalFrameLimit, wire.KindConfirmRequest: wire.ProposalFrameLimit, wire.KindPublishBlock: wire.ProposalFrameLimit,
+		wire.KindBuilderPartRequest: wire.DefaultFrameLimit,
+	}
+	for _, kinds := range [][2]byte{{wire.KindHello, wire.KindGoodbye}, {wire.KindVote, wire.KindSumRequest}, {wire.KindAttach, wire.KindCertified}} {
+		for kind := kinds[0]; kind <= kinds[1]; kind++ {
+			limits[kind] = max(limits[kind], wire.DefaultFrameLimit)
 		}
-		if err := c.readFrame(handle); err != nil {
+	}
+	return limits
+}()
+
+// readHeader returns the header of the next frame of a known kind. A Goodbye is an error (DIRECT-2).
+func (c *connection) readHeader() (header frameHeader, err error) {
+	for {
+		if c.idleTimeout > 0 {
+			_ = c.stream.SetReadDeadline(time.Now().Add(c.idleTimeout)) // The read reports a closed connection.
+		}
+		header.kind, header.length, err = wire.ReadFrameHeader(c.stream, func(kind byte) int { return max(frameLimits[kind], wire.DefaultFrameLimit) })
+		if err != nil {
+			return header, err
+		}
+		if c.isClosing.Load() {
+			return header, net.ErrClosed
+		}
+		c.activeAt.Store(int64(c.server.Core.Chain.Clock.Monotonic()))
+		if frameLimits[header.kind] > 0 && header.kind != wire.KindGoodbye {
+			return header, nil
+		}
+		payload, err := wire.ReadNewPayload(c.stream, header.length)
+		if err == nil && header.kind == wire.KindGoodbye {
+			err = ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error { return (*goodbyeError)(goodbye) })
+		}
+		if err != nil {
+			return header, err
+		}
+	}
+}
+
+// readFrames passes each frame to handle, until an error.
+func (c *connection) readFrames(handle func(wire.Frame) error) error {
+	for {
+		header, err := c.readHeader()
+		if err != nil {
+			return err
+		}
+		payload, err := wire.ReadNewPayload(c.stream, header.length)
+		if err == nil {
+			err = handle(wire.Frame{Kind: header.kind, Payload: payload})
+		}
+		if err != nil {
 			return err
 		}
 	}
 }
 
-func (c *connection) getFrameLimit(kind byte) int {
-	if kind == wire.KindTransferBatch || kind == wire.KindConfirmRequest || kind == wire.KindPublishBlock {
-		return wire.GetBlockFrameLimit(c.Core.Config)
+// readMessage reads the payload of a frame that has to be of expectedKind.
+func readMessage[T any](c *connection, header frameHeader, expectedKind byte) (*T, error) {
+	if header.kind != expectedKind {
+		return nil, wire.NewWrongKindError(header.kind)
 	}
-	return wire.DefaultFrameLimit
-}
-
-func (c *connection) readFrame(handle func(kind byte, payload []byte) error) error {
-	kind, length, err := wire.ReadFrameHeader(c.reader, c.getFrameLimit)
+	payload, err := wire.ReadNewPayload(c.stream, header.length)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var payload []byte
-	readPayload := func() error {
-		payload = make([]byte, length)
-		return wire.ReadPayload(c.reader, payload)
-	}
-	if kind == wire.KindTransferBatch && length > smallBatchBytes && c.batchPermits != nil {
-		return c.batchPermits.runWithPermit(c.Core.Config.Slots(1)/permitLeasesPerSlot, readPayload, func() error { return handle(kind, payload) })
-	}
-	if err := readPayload(); err != nil || !isKnownKind(kind) {
-		return err
-	}
-	if kind == wire.KindGoodbye {
-		return ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
-			return fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
-		})
-	}
-	return handle(kind, payload)
+	return ssz.Decode[T](payload)
 }

@@ -1,10 +1,13 @@
+// Package direct is the direct port: the grid's links (grid.md), signers (signer.md) and forwarded
+// transfers (transfers.md).
 package direct
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"slices"
@@ -12,142 +15,173 @@ import (
 	"sync"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/config"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/faults"
+	"puddlewick.example/puddlewick/clients/heron/internal/identity"
+	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// Limits of DIRECT-2.
+// Limits of DIRECT-2. The own member has a limit of its own, so that others cannot lock its signers out.
 const (
-	maxConnections          = 1024
+	maxOwnConnections       = 1024
+	maxForeignConnections   = 1024
 	maxConnectionsPerMember = 256
-	forwardingIdleSlots     = 8
-	// maxHandshakes bounds the connections that have shown no credential yet.
-	maxHandshakes = 1024
 )
 
-// Server accepts direct connections.
+// Options configures Listen.
+type Options struct {
+	Core     *core.Core
+	Identity *identity.Identity
+	Book     *addressbook.Book
+	Logger   *slog.Logger
+	Faults   *faults.Injector
+	Metrics  *metrics.Metrics
+	// ListenAddress is host:port.
+	ListenAddress string
+	// RequestRoutes asks a peer for its routes (FORWARD-1).
+	RequestRoutes func(context.Context)
+	// OnLinkRecovered follows a link to a node whose dial had failed, which may mean that a partition has healed (NET-PEERS-4).
+	OnLinkRecovered func(types.EdKey)
+}
+
+// Server is the direct port. It is safe for concurrent use.
 type Server struct {
-	*service.Context
+	Options
+	Links     *LinkTable
+	Forwarder *Forwarder
+
 	tlsConfig    *tls.Config
 	listener     net.Listener
+	pending      *socket.PendingTable
 	batchPermits permitPool
 
 	mutex sync.Mutex
-	// admitted holds the credential of each authenticated connection.
-	admitted map[*connection]*wire.CredentialChecker
+	// admitted holds the inbound connections that are authenticated and are not links.
+	admitted map[*connection]bool
+	// bannedSigners holds the end of each signer key's ban.
+	bannedSigners map[types.EdKey]time.Time
 }
 
 // Listen opens the direct port and sets Identity.DirectAddress.
-func Listen(shared *service.Context) (*Server, error) {
-	s := &Server{Context: shared, batchPermits: make(permitPool, maxBatchPermits), admitted: map[*connection]*wire.CredentialChecker{}}
-	var err error
-	s.tlsConfig, err = newTLSConfig(shared.Identity.PrivateKey)
+func Listen(options Options) (_ *Server, err error) {
+	s := &Server{
+		Options: options, pending: socket.NewPendingTable(), batchPermits: make(permitPool, maxBatchPermits),
+		admitted: map[*connection]bool{}, bannedSigners: map[types.EdKey]time.Time{},
+	}
+	s.Links, s.Forwarder = newLinkTable(s), &Forwarder{server: s, targets: map[targetAddress]*target{}}
+	s.tlsConfig, err = newTLSConfig(s.Identity.PrivateKey)
 	if err != nil {
 		return nil, err
 	}
-	s.listener, err = net.Listen("tcp", config.JoinAddress(shared.Flags.ListenAddress, shared.Flags.DirectPort))
+	s.listener, err = net.Listen("tcp", s.ListenAddress)
 	if err != nil {
-		return nil, fmt.Errorf("listen on --direct-port=%d: %w", shared.Flags.DirectPort, err)
+		return nil, fmt.Errorf("--direct-port: %w", err)
 	}
-	shared.Identity.DirectAddress = net.JoinHostPort(shared.Flags.AdvertiseAddress, strconv.Itoa(s.listener.Addr().(*net.TCPAddr).Port))
+	s.Identity.DirectAddress = net.JoinHostPort(s.Identity.AdvertiseHost, strconv.Itoa(s.listener.Addr().(*net.TCPAddr).Port))
 	return s, nil
 }
 
-// Run serves connections until ctx ends.
+// Run serves and dials connections until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	go wake.RunOnSignals(ctx, s.checkConnections, &s.Signals.Tick)
+	go wake.RunOnSignals(ctx, s.checkConnections, &s.Core.Signals.Slot)
+	go s.Links.run(ctx)
+	go s.Forwarder.run(ctx)
 	context.AfterFunc(ctx, func() { _ = s.listener.Close() })
-	handshakes := make(chan struct{}, maxHandshakes)
 	for ctx.Err() == nil {
-		handshakes <- struct{}{}
-		socket, err := s.listener.Accept()
+		accepted, err := s.listener.Accept()
 		if err != nil { // Out of file descriptors, or closed.
-			<-handshakes
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
+		s.pending.Add(accepted.RemoteAddr().String(), accepted)
 		go func() {
-			c := newConnection(s.Context, tls.Server(socket, s.tlsConfig))
-			defer c.close()
-			err := s.admit(c)
-			<-handshakes
-			if err == nil {
-				err = s.serve(ctx, c)
-			}
-			s.Logger.Debug("a direct connection ended", "address", socket.RemoteAddr().String(), "error", err)
+			c := s.newConnection(accepted, tls.Server)
+			err := s.serve(c)
+			c.finish()
+			s.Logger.Debug("a direct connection ended", "address", accepted.RemoteAddr().String(), "error", err)
 		}()
 	}
 }
 
-// admit implements DIRECT-1 and the limits of DIRECT-2.
-func (s *Server) admit(c *connection) error {
-	if err := c.handshake(func(types.EdKey) error { return nil }); err != nil {
+// serve authenticates an inbound connection, and serves the kind that its role and first frame select (DIRECT-1).
+func (s *Server) serve(c *connection) error {
+	err := c.handshake(nil)
+	if err == nil {
+		err = c.authenticate()
+	}
+	if err != nil {
+		c.finish()
+	}
+	s.pending.Remove(c.socket.RemoteAddr().String())
+	if err != nil {
 		return err
 	}
-	credential := &c.hello.Credential.Credential
-	checker := &wire.CredentialChecker{Signed: c.hello.Credential, Role: wire.RoleNode, Subject: c.key}
-	if credential.Role == wire.RoleSigner {
-		checker.Role = wire.RoleSigner
+	s.admit(c)
+	defer s.release(c)
+	if c.credential.Role == wire.RoleSigner {
+		return s.serveSigner(c)
 	}
-	if err := s.Identity.Check(checker); err != nil {
-		return c.refuse(err)
+	c.idleTimeout = s.Core.Config.Slots(forwardingIdleSlots)
+	header, err := c.readHeader()
+	if err != nil {
+		return err
 	}
-	s.mutex.Lock()
-	memberCount := 0
-	for _, other := range s.admitted {
-		if other.Signed.Credential.Member == credential.Member {
-			memberCount++
-		}
+	if header.kind != wire.KindLinkState {
+		return s.serveForwarding(c, header)
 	}
-	isFull := len(s.admitted) >= maxConnections || memberCount >= maxConnectionsPerMember
-	if !isFull {
-		s.admitted[c] = checker
+	s.release(c)
+	if err := s.Links.open(c, header); err != nil {
+		return err
 	}
-	s.mutex.Unlock()
-	if isFull {
-		c.sendGoodbye(&wire.Goodbye{Reason: wire.ReasonTooManyPeers})
-		return errors.New("DIRECT-2: too many connections")
-	}
-	return nil
+	return s.Links.serve(c)
 }
 
-func (s *Server) serve(ctx context.Context, c *connection) error {
-	defer func() {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		delete(s.admitted, c)
-	}()
-	if c.hello.Credential.Credential.Role == wire.RoleSigner {
-		return c.serveSigner(ctx)
+// admit counts a connection. Past a limit it closes the longest idle one of the member that has the most (DIRECT-2).
+func (s *Server) admit(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.admitted[c] = true
+	var counts [types.MaxMembers]int
+	for other := range s.admitted {
+		counts[other.member]++
 	}
-	c.batchPermits = s.batchPermits
-	return c.readFrames(s.Core.Config.Slots(forwardingIdleSlots), func(kind byte, payload []byte) error {
-		if kind != wire.KindTransferBatch {
-			return wire.NewWrongKindError(kind)
-		}
-		return ssz.DecodeThen(payload, func(batch *wire.TransferBatch) error {
-			s.Core.Pool.ReceiveBatch(c.key, batch)
-			return nil
-		})
-	})
+	member, ownCount := c.member, counts[s.Identity.Member]
+	isFull := ownCount > maxOwnConnections
+	if member != s.Identity.Member {
+		counts[s.Identity.Member] = 0
+		member = uint64(slices.Index(counts[:], slices.Max(counts[:])))
+		isFull = counts[member] > maxConnectionsPerMember || len(s.admitted)-ownCount > maxForeignConnections
+	}
+	if isFull {
+		candidates := slices.DeleteFunc(slices.Collect(maps.Keys(s.admitted)), func(other *connection) bool { return other.member != member })
+		idlest := slices.MinFunc(candidates, func(a, b *connection) int { return cmp.Compare(a.activeAt.Load(), b.activeAt.Load()) })
+		delete(s.admitted, idlest)
+		idlest.sendGoodbye(&wire.Goodbye{Reason: wire.ReasonTooManyPeers})
+	}
+}
+
+func (s *Server) release(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.admitted, c)
 }
 
 // checkConnections closes the connections whose credential no longer passes, or that a fault blocks.
 func (s *Server) checkConnections() time.Duration {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, c := range slices.Collect(maps.Keys(s.admitted)) {
+	admitted := slices.Collect(maps.Keys(s.admitted))
+	maps.DeleteFunc(s.bannedSigners, func(_ types.EdKey, until time.Time) bool { return time.Now().After(until) })
+	s.mutex.Unlock()
+	for _, c := range append(admitted, s.Links.listConnections()...) {
 		if s.Faults.IsBlocked(c.key) {
 			c.close()
-		} else if err := s.Identity.Check(s.admitted[c]); err != nil {
-			s.Logger.Warn("closing a direct connection", "key", types.FormatHex(c.key[:]), "error", err)
-			delete(s.admitted, c)
-			time.AfterFunc(goodbyeTimeout, c.close)
-			go c.writeLast(wire.KindGoodbye, ssz.Marshal(wire.NewGoodbye(err)))
+		} else if err := s.Identity.Check(c.credential); err != nil {
+			c.Refuse(err)
 		}
 	}
 	return 0

@@ -1,69 +1,85 @@
 package direct
 
 import (
-	"context"
+	"errors"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	// maxQueuedFrames is the limit of SERVE-8.
-	maxQueuedFrames = 64
-	maxQueuedJobs   = 4
+	// maxQueuedSignerFrames is the limit of SERVE-8.
+	maxQueuedSignerFrames = 64
+	// maxQueuedJobs exceeds the requests that one slot admits, so that votes are read behind any of them.
+	maxQueuedJobs  = 16
+	signerBanSlots = 8
 )
 
-type frame struct {
-	kind    byte
-	payload []byte
+// signerConnection implements core.SignerConnection.
+type signerConnection struct{ *connection }
+
+func (c signerConnection) Send(frames ...wire.Frame) {
+	c.connection.Send(c.server.Faults.DistortSignerFrames(frames)...)
 }
 
-// serveSigner runs a signer's connection with one goroutine each for reading, writing and jobs.
-func (c *connection) serveSigner(ctx context.Context) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	output, jobs := make(chan frame, maxQueuedFrames), make(chan *core.Job, maxQueuedJobs)
-	defer close(jobs)
-	signer := c.Core.Signers.Connect(func(kind byte, payload []byte) {
-		select {
-		case output <- frame{kind, payload}:
-		default:
-			c.close()
-		}
-	})
+// serveSigner runs a signer's connection, with a second goroutine for its jobs.
+func (s *Server) serveSigner(c *connection) error {
+	if s.isSignerBanned(c.key) {
+		c.sendGoodbye(&wire.Goodbye{Reason: wire.ReasonViolation})
+		return errors.New("GRID-BAN-1: the signer is banned")
+	}
+	if err := c.enableQueue(maxQueuedSignerFrames); err != nil {
+		return err
+	}
+	signer, err := s.Core.Signers.Connect(c.key, c.member, signerConnection{c})
+	if err != nil {
+		c.Refuse(err)
+		return err
+	}
 	defer signer.Disconnect()
-	go c.writeFrames(ctx, output)
+	jobs := make(chan *core.Job, maxQueuedJobs)
+	defer close(jobs)
 	go func() {
 		for job := range jobs {
-			wake.WaitUntil(&c.Signals.Chain, job.GetWait(), func() bool { return job.GetWait() <= 0 })
+			wake.WaitUntilDue(&s.Core.Signals.Jobs, job.GetWait)
 			job.Run()
 		}
 	}()
-	return c.readFrames(0, func(kind byte, payload []byte) error {
-		job, err := signer.HandleFrame(kind, payload)
-		switch {
-		case job != nil:
+	return c.readFrames(func(frame wire.Frame) error {
+		s.Faults.InspectVote(s.Core, frame)
+		job, err := signer.HandleFrame(frame.Kind, frame.Payload)
+		if job != nil {
 			jobs <- job
-		case kind == wire.KindAttach:
-			c.Signals.Signers.Notify()
-		case kind == wire.KindSubmitVote: // It may have lowered the node's turn.
-			c.Signals.Votes.Notify()
 		}
 		return err
 	})
 }
 
-func (c *connection) writeFrames(ctx context.Context, output <-chan frame) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case queued := <-output:
-			if c.write(queued.kind, queued.payload) != nil {
-				c.close()
-				return
-			}
+func (s *Server) isSignerBanned(key types.EdKey) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return time.Now().Before(s.bannedSigners[key])
+}
+
+// BanOrigin closes the connections of a link or a signer, and refuses its key for a while (GRID-BAN-1).
+func (s *Server) BanOrigin(origin grid.Origin, cause error) {
+	s.Logger.Warn("banning an origin of votes", "rule", "GRID-BAN-1", "key", types.FormatHex(origin.Key[:]), "member", origin.Member, "is_signer", origin.IsSigner(), "error", cause)
+	s.Metrics.BannedLinks.Inc()
+	goodbye := &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(cause.Error())}
+	if !origin.IsSigner() {
+		s.Links.ban(origin, goodbye)
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.bannedSigners[origin.Key] = time.Now().Add(s.Core.Config.Slots(signerBanSlots))
+	for c := range s.admitted {
+		if c.key == origin.Key && c.credential.Role == wire.RoleSigner {
+			c.sendGoodbye(goodbye)
 		}
 	}
 }

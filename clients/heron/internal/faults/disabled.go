@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // Injector injects nothing.
@@ -41,8 +42,17 @@ func (*Injector) IsCensored(uint64) bool { return false }
 // DistortStateRoot returns stateRoot.
 func (*Injector) DistortStateRoot(_ *state.State, stateRoot types.Root) types.Root { return stateRoot }
 
-// IsAggregationSuppressed returns false.
-func (*Injector) IsAggregationSuppressed() bool { return false }
+// DistortStatus returns status.
+func (*Injector) DistortStatus(status *wire.Status) *wire.Status { return status }
 
-// OnVote does nothing.
-func (*Injector) OnVote(*core.Core, *types.SignedVote) {}
+// IgnoresRequests returns false.
+func (*Injector) IgnoresRequests() bool { return false }
+
+// DistortSignerFrames returns frames.
+func (*Injector) DistortSignerFrames(frames []wire.Frame) []wire.Frame { return frames }
+
+// DistortLinkFrame returns frame and true.
+func (*Injector) DistortLinkFrame(frame wire.Frame, _ bool) (wire.Frame, bool) { return frame, true }
+
+// InspectVote does nothing.
+func (*Injector) InspectVote(*core.Core, wire.Frame) {}

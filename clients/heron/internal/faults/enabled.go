@@ -19,13 +19,9 @@ import (
 
 	"github.com/spf13/pflag"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
-	"puddlewick.example/puddlewick/clients/heron/internal/core"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/votes"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -35,6 +31,8 @@ type settings struct {
 	Diverge       bool         `json:"diverge"`
 	Aggregator    string       `json:"aggregator"`
 	CensorMember  *uint64      `json:"censor_member"`
+	LiesToPeers   bool         `json:"lie_to_peers"`
+	LiesToSigners bool         `json:"lie_to_signers"`
 	text          string
 }
 
@@ -43,13 +41,13 @@ type Injector struct {
 	path    string
 	current atomic.Pointer[settings]
 	mutex   sync.Mutex
-	// aggregated holds the vote data for which a dishonest aggregate was published.
-	aggregated *bounded.Map[types.VoteData, bool]
+	// dishonestSums holds the sum of each round's first vote.
+	dishonestSums *bounded.Map[types.VoteData, wire.Frame]
 }
 
 // Register defines --fault-file.
 func Register(flags *pflag.FlagSet) *Injector {
-	injector := &Injector{aggregated: bounded.NewMap[types.VoteData, bool](256)}
+	injector := &Injector{dishonestSums: bounded.NewMap[types.VoteData, wire.Frame](256)}
 	injector.current.Store(new(settings))
 	flags.StringVar(&injector.path, "fault-file", "", "JSON file with the faults to inject")
 	return injector
@@ -117,33 +115,4 @@ func (i *Injector) DistortStateRoot(postState *state.State, stateRoot types.Root
 	distorted := postState.Clone()
 	distorted.Core.TotalSupply = bits.ReverseBytes64(distorted.Core.TotalSupply)
 	return distorted.Commit()
-}
-
-// IsAggregationSuppressed reports whether the node withholds its candidates.
-func (i *Injector) IsAggregationSuppressed() bool {
-	return slices.Contains([]string{"silent", "dishonest"}, i.current.Load().Aggregator)
-}
-
-// OnVote implements the dishonest aggregator for an accepted vote.
-func (i *Injector) OnVote(c *core.Core, vote *types.SignedVote) {
-	committee := c.Chain.States.FindCommittee(vote.Vote.Data.SetsRoot)
-	if i.current.Load().Aggregator != "dishonest" || committee == nil {
-		return
-	}
-	i.mutex.Lock()
-	isFirst := !i.aggregated.Has(vote.Vote.Data)
-	i.aggregated.Put(vote.Vote.Data, true)
-	i.mutex.Unlock()
-	if !isFirst {
-		return
-	}
-	index, _ := committee.FindGroup(vote.GroupID)
-	single := types.Aggregate{Bits: ssz.NewBitlist(len(committee.Entries)), Signature: vote.Signature}
-	single.Bits.Set(index)
-	empty := types.Aggregate{Bits: ssz.NewBitlist(len(committee.Entries)), Signature: bls.InfinitySignature()}
-	certificate := types.Certificate{Data: vote.Vote.Data, Commit: single, Plain: empty}
-	if !vote.Vote.Commit {
-		certificate.Commit, certificate.Plain = empty, single
-	}
-	c.PublishAggregate(&wire.SubnetAggregate{Subnet: votes.GetSubnet(c.Config, committee.Entries[index].Member), Certificate: certificate})
 }

@@ -61,7 +61,14 @@ func (p *Pool) isCollector(blockSlot uint64) bool {
 // SetCollectorPeriod records the period that this node has announced.
 func (p *Pool) SetCollectorPeriod(period uint64) { p.collectorPeriod = period }
 
-// OpenLink adds a link, or updates its valid collector period. Nothing is ever sent again, so the
+// SetLinkPeriod records a valid period that a link has announced.
+func (p *Pool) SetLinkPeriod(key types.EdKey, period uint64) {
+	if l := p.linksByKey[key]; l != nil {
+		l.collectorPeriod = period
+	}
+}
+
+// OpenLink follows each new connection of a link. Nothing is ever sent again, so the
 // link gets what it has missed in the rounds that still need it (GRID-LINK-4).
 func (p *Pool) OpenLink(origin Origin, collectorPeriod uint64) {
 	l, clockSlot := p.linksByKey[origin.Key], p.getClockSlot()

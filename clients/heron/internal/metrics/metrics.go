@@ -11,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
 )
 
 // Results of puddlewick_gossip_messages_total.
@@ -26,10 +27,13 @@ const (
 type Metrics struct {
 	Reorgs, ImportedBlocks, ImportedTransfers, FailedBlocks prometheus.Counter
 	ReceivedBlockBytes, ImportedBlockBytes, BannedPeers     prometheus.Counter
+	SentGridFrames, ReceivedGridFrames, BannedLinks         prometheus.Counter
 	ImportSeconds                                           prometheus.Histogram
 
-	registry       *prometheus.Registry
-	gossipMessages *prometheus.CounterVec
+	registry                                *prometheus.Registry
+	gridVerifications                       prometheus.Counter
+	blockRoundSeconds, finalizeRoundSeconds prometheus.Observer
+	gossipMessages                          *prometheus.CounterVec
 }
 
 // New returns the metrics of one node, in a registry of their own.
@@ -40,21 +44,32 @@ func New() *Metrics {
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	gridFrames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Votes, sums, certificates and requests on links."}, []string{"direction"})
+	roundSeconds := factory.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "puddlewick_certificate_seconds", Help: "Time from a round's first own vote to its first certificate.",
+		Buckets: []float64{0.05, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2, 4, 8},
+	}, []string{"round"})
 	m := &Metrics{
-		registry:           registry,
-		Reorgs:             newCounter("beacon_reorgs_total", "Head changes to a non-descendant."),
-		ImportedBlocks:     newCounter("puddlewick_imported_blocks_total", "Imported blocks."),
-		ImportedTransfers:  newCounter("puddlewick_imported_transfers_total", "Transfers in imported blocks."),
-		FailedBlocks:       newCounter("puddlewick_failed_blocks_total", "Correctly signed blocks that failed the transition."),
-		ReceivedBlockBytes: newCounter("puddlewick_received_block_bytes_total", "Block bytes received, duplicates included."),
-		ImportedBlockBytes: newCounter("puddlewick_imported_block_bytes_total", "Block bytes imported."),
-		BannedPeers:        newCounter("puddlewick_banned_peers_total", "Peers whose penalty reached 100."),
+		SentGridFrames:       gridFrames.WithLabelValues("sent"),
+		ReceivedGridFrames:   gridFrames.WithLabelValues("received"),
+		BannedLinks:          newCounter("puddlewick_banned_links_total", "Links and signers that broke a rule of the grid."),
+		gridVerifications:    newCounter("puddlewick_grid_verifications_total", "The grid's pairing checks."),
+		blockRoundSeconds:    roundSeconds.WithLabelValues("block"),
+		finalizeRoundSeconds: roundSeconds.WithLabelValues("finalize"),
+		registry:             registry,
+		Reorgs:               newCounter("beacon_reorgs_total", "Head changes to a non-descendant."),
+		ImportedBlocks:       newCounter("puddlewick_imported_blocks_total", "Imported blocks."),
+		ImportedTransfers:    newCounter("puddlewick_imported_transfers_total", "Transfers in imported blocks."),
+		FailedBlocks:         newCounter("puddlewick_failed_blocks_total", "Correctly signed blocks that failed the transition."),
+		ReceivedBlockBytes:   newCounter("puddlewick_received_block_bytes_total", "Block bytes received, duplicates included."),
+		ImportedBlockBytes:   newCounter("puddlewick_imported_block_bytes_total", "Block bytes imported."),
+		BannedPeers:          newCounter("puddlewick_banned_peers_total", "Peers whose penalty reached 100."),
 		ImportSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "puddlewick_block_import_seconds", Help: "Time of the transition and its signature checks.", Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 		}),
 		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages."}, []string{"topic", "result"}),
 	}
-	for _, topic := range append(gossip.ListGlobalTopics(), "vote") {
+	for _, topic := range gossip.ListTopics() {
 		for _, result := range []string{ResultAccept, ResultIgnore, ResultReject, ResultDuplicate, ResultDropped} {
 			m.gossipMessages.WithLabelValues(topic, result)
 		}
@@ -64,9 +79,6 @@ func New() *Metrics {
 
 // CountGossip counts one message on the topic with that name.
 func (m *Metrics) CountGossip(topic, result string) {
-	if _, isVoteTopic := gossip.ParseVoteTopic(topic); isVoteTopic {
-		topic = "vote"
-	}
 	m.gossipMessages.WithLabelValues(topic, result).Inc()
 }
 
@@ -90,4 +102,26 @@ func (m *Metrics) AddUsage(getUsage func() []bounded.Usage) {
 // NewHandler serves /metrics. It does not compress, because a gzip writer takes a megabyte.
 func (m *Metrics) NewHandler() http.Handler {
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
+}
+
+// CountVoteActions counts the grid's pairing checks and times its certificates.
+func (m *Metrics) CountVoteActions(actions *grid.Actions) {
+	m.gridVerifications.Add(float64(actions.PairingCount))
+	for _, result := range actions.Results {
+		if result.HasLatency && result.Certificate.Data.IsFinalize() {
+			m.finalizeRoundSeconds.Observe(result.Latency.Seconds())
+		} else if result.HasLatency {
+			m.blockRoundSeconds.Observe(result.Latency.Seconds())
+		}
+	}
+}
+
+// AddLabelledGauge exports the values that collect reports at each scrape.
+func (m *Metrics) AddLabelledGauge(name, help string, labels []string, collect func(report func(value float64, labelValues ...string))) {
+	description := prometheus.NewDesc(name, help, labels, nil)
+	m.registry.MustRegister(prometheus.CollectorFunc(func(output chan<- prometheus.Metric) {
+		collect(func(value float64, labelValues ...string) {
+			output <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labelValues...)
+		})
+	}))
 }

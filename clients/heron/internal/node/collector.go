@@ -5,8 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-
-	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"sync/atomic"
 )
 
 // The garbage collector gets a soft memory limit: a small heap collects rarely, and a backlog or a
@@ -14,14 +13,14 @@ import (
 // fit it, so the collector never runs continuously (journal/heron-memory.md).
 const (
 	minBudgetBytes = 72 << 20
-	// budgetBytesPerTransfer applies to max_transfers_per_block; it exceeds the minimum from 50,000.
+	// budgetBytesPerTransfer applies to the size of recent blocks; it exceeds the minimum from 50,000.
 	budgetBytesPerTransfer = 1536
 	minHeadroomPercent     = 15
 )
 
 // chooseMemoryLimit returns the limit for the runtime's memory, of which overheadBytes holds no object and is not free.
-func chooseMemoryLimit(maxTransfersPerBlock, liveBytes, overheadBytes uint64) uint64 {
-	return max(minBudgetBytes, budgetBytesPerTransfer*maxTransfersPerBlock, overheadBytes+liveBytes*(100+minHeadroomPercent)/100)
+func chooseMemoryLimit(blockTransferCount, liveBytes, overheadBytes uint64) uint64 {
+	return max(minBudgetBytes, budgetBytesPerTransfer*blockTransferCount, overheadBytes+liveBytes*(100+minHeadroomPercent)/100)
 }
 
 // runAfterEachCollection calls step now and after each garbage collection, until it returns false.
@@ -31,10 +30,19 @@ func runAfterEachCollection(step func() bool) {
 	}
 }
 
-// tuneCollector makes the memory limit follow the live heap, unless GOGC or GOMEMLIMIT is set.
-func tuneCollector(config *types.Config) {
+// collectorTuner makes the memory limit follow the live heap and the size of recent blocks.
+type collectorTuner struct{ blockTransferCount atomic.Uint64 }
+
+// recordBlock follows each import. The remembered size falls by a quarter with each smaller block.
+func (t *collectorTuner) recordBlock(transferCount int) {
+	t.blockTransferCount.Store(max(uint64(transferCount), t.blockTransferCount.Load()*3/4))
+}
+
+// startCollectorTuner leaves the collector alone if GOGC or GOMEMLIMIT is set.
+func startCollectorTuner() *collectorTuner {
+	tuner := new(collectorTuner)
 	if os.Getenv("GOGC") != "" || os.Getenv("GOMEMLIMIT") != "" {
-		return
+		return tuner
 	}
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
@@ -46,7 +54,8 @@ func tuneCollector(config *types.Config) {
 		for _, sample := range samples[2:] {
 			overheadBytes -= sample.Value.Uint64()
 		}
-		debug.SetMemoryLimit(int64(chooseMemoryLimit(config.MaxTransfersPerBlock, samples[0].Value.Uint64(), overheadBytes)))
+		debug.SetMemoryLimit(int64(chooseMemoryLimit(tuner.blockTransferCount.Load(), samples[0].Value.Uint64(), overheadBytes)))
 		return true
 	})
+	return tuner
 }

@@ -10,6 +10,8 @@ import (
 )
 
 const (
+	// ticksPerSlot ticks are aligned to the slot, so that they hit its start, half, two thirds and five sixths.
+	ticksPerSlot        = 6
 	progressLogInterval = 2 * time.Second
 	// backfillDelaySlots leaves the servers to nodes that started together with this one and are still joining.
 	backfillDelaySlots = 3
@@ -17,106 +19,100 @@ const (
 
 // startLoops starts the goroutines that drive the core.
 func (n *node) startLoops(ctx context.Context) {
-	signals := &n.Signals
-	// Each tick also makes the ports drop the connections that a fault blocks.
-	go n.Faults.Watch(ctx, n.tick)
+	c, signals := n.core, &n.core.Signals
+	// A changed fault may have moved the clock or blocked a connection, which the slot's duties notice.
+	go n.faults.Watch(ctx, func() { n.sendTick(true) })
 	go n.direct.Run(ctx)
-	go n.direct.RunForwarder(ctx, n.RequestRoutes)
-	go wake.RunOnSignals(ctx, n.runClock)
-	go wake.RunOnSignals(ctx, n.logProgress)
-	go wake.RunOnSignals(ctx, n.publishAggregates, &signals.Votes)
-	go wake.RunOnSignals(ctx, n.updateSigners, &signals.Tick, &signals.State, &signals.Chain, &signals.Signers)
-	go wake.RunOnSignals(ctx, n.newSlotDuties(), &signals.Tick)
-	go wake.RunOnSignals(ctx, n.followChain, &signals.Chain)
-	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Chain)
-	go wake.RunOnSignals(ctx, func() time.Duration { return n.runSyncTasks(ctx) }, &signals.Status, &signals.State)
-	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Tick)
-}
-
-func (n *node) tick() {
-	n.Core.Sync.Tick()
-	n.Signals.Tick.Notify()
+	go wake.RunOnSignals(ctx, n.newClock())
+	go wake.RunOnSignals(ctx, n.followSyncState, &signals.State)
+	go wake.CallOnSignals(ctx, c.Votes.ApplyResults, &signals.Results)
+	go wake.CallOnSignals(ctx, c.Signers.Update, &signals.Slot, &signals.State, &signals.Chain, &signals.Signers)
+	go wake.CallOnSignals(ctx, c.FollowHead, &signals.Head)
+	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
+	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Head, &signals.Routes)
+	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)
+	go wake.RunOnSignals(ctx, func() time.Duration { return n.startSyncTasks(ctx) }, &signals.SyncTasks, &signals.State)
+	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Slot)
 }
 
 // runClock ticks and returns the time until the next tick.
 func (n *node) runClock() time.Duration {
 	slot, tick := n.GetTick()
 	n.tick()
-	durationMs := int64(n.Core.Config.SlotDurationMs)
-	nextMs := n.Core.Config.SlotStartMs(slot) + (int64(tick+1)*durationMs+service.TicksPerSlot-1)/service.TicksPerSlot
-	return time.Duration(min(max(nextMs-n.Core.Chain.Clock.NowMs(), 1), durationMs/service.TicksPerSlot+1)) * time.Millisecond
+	durationMs := int64(n.core.Config.SlotDurationMs)
+	nextMs := n.core.Config.SlotStartMs(slot) + (int64(tick+1)*durationMs+service.TicksPerSlot-1)/service.TicksPerSlot
+	return time.Duration(min(max(nextMs-n.core.Chain.Clock.NowMs(), 1), durationMs/service.TicksPerSlot+1)) * time.Millisecond
 }
 
-// logProgress implements the log of SYNC-STATE-1.
-func (n *node) logProgress() time.Duration {
-	if n.Core.Sync.GetState() == syncer.Syncing {
-		logSyncProgress(n.Logger, n.Core.Chain, n.Core.Fetcher.GetProgress(), len(n.ListPeers()))
-	}
-	return progressLogInterval
-}
-
-func (n *node) updateSigners() time.Duration {
-	n.Core.Signers.Update()
-	return 0
-}
-
-func (n *node) publishAggregates() time.Duration {
-	due, wait := n.Core.Gossip.Votes.TakeDueAggregates()
-	for _, aggregate := range due {
-		if !n.Faults.IsAggregationSuppressed() && n.Core.Sync.GetState() != syncer.Syncing {
-			n.Core.PublishAggregate(aggregate)
-		}
-	}
-	return wait
-}
-
-func (n *node) newSlotDuties() func() time.Duration {
-	lastSlot := n.Core.Chain.GetClockSlot()
-	return func() time.Duration {
-		// The second tick leaves the start of the slot to the proposal.
-		if slot, tick := n.GetTick(); slot != lastSlot && tick > 0 {
-			lastSlot = slot
-			n.Core.RunSlotDuties()
-		}
+// followSyncState logs a syncing node's progress (SYNC-STATE-1), and ends its rotation of credentials afterwards.
+func (n *node) followSyncState() time.Duration {
+	if n.core.Sync.GetState() != syncer.Syncing {
+		n.identity.EndRotation()
 		return 0
 	}
-}
-
-func (n *node) followChain() time.Duration {
-	n.Core.ImportOrphans()
-	n.Core.Pool.Update()
-	return 0
-}
-
-func (n *node) runSyncTasks(ctx context.Context) time.Duration {
-	task, wait := n.Core.Sync.NextTask()
-	for ; task != nil && ctx.Err() == nil; task, wait = n.Core.Sync.NextTask() {
-		n.Core.Sync.CompleteTask(task, n.Core.Fetcher.Run(ctx, task))
-	}
-	return wait
+	logSyncProgress(n.logger, n.core.Chain, n.core.Fetcher.GetProgress(), len(n.ListPeers()))
+	return progressLogInterval
 }
 
 // newBackfill rests three times as long as it works, which keeps it behind the node's other work.
 func (n *node) newBackfill(ctx context.Context) func() time.Duration {
-	attempt := int(n.Identity.PublicKey[0])
+	attempt := int(n.identity.PublicKey[0])
 	var readyAt time.Time
 	return func() time.Duration {
-		if n.Core.IsReady() && readyAt.IsZero() {
+		if n.core.IsReady() && readyAt.IsZero() {
 			readyAt = time.Now()
 		}
-		if time.Since(readyAt) < n.Core.Config.Slots(backfillDelaySlots) {
+		if time.Since(readyAt) < n.core.Config.Slots(backfillDelaySlots) {
 			return 0
 		}
 		for ctx.Err() == nil {
 			startedAt := time.Now()
 			attempt++
-			if !n.Core.Fetcher.RunBackfill(ctx, attempt) {
+			if !n.core.Fetcher.RunBackfill(ctx, attempt) {
 				break
 			}
-			if n.Core.IsReady() {
-				time.Sleep(min(3*time.Since(startedAt), n.Core.Config.Slots(1)))
+			if n.core.IsReady() {
+				time.Sleep(min(3*time.Since(startedAt), n.core.Config.Slots(1)))
 			}
 		}
 		return 0
+	}
+}
+
+func (n *node) sendTick(isNewSlot bool) {
+	n.core.Sync.Tick()
+	if isNewSlot {
+		n.core.Signals.Slot.Notify()
+	}
+	n.core.Signals.Tick.Notify()
+	n.core.Votes.Update()
+	n.ScheduleParts()
+}
+
+// newClock returns a step that ticks and returns the time until the next tick.
+func (n *node) newClock() func() time.Duration {
+	config, clock, lastSlot := n.core.Config, n.core.Chain.Clock, n.core.Chain.GetClockSlot()
+	return func() time.Duration {
+		nowMs, durationMs := clock.NowMs(), int64(config.SlotDurationMs)
+		slot := config.SlotAt(nowMs)
+		n.sendTick(slot != lastSlot)
+		lastSlot = slot
+		nextTick := (nowMs-config.SlotStartMs(slot))*ticksPerSlot/durationMs + 1
+		nextMs := config.SlotStartMs(slot) + (nextTick*durationMs+ticksPerSlot-1)/ticksPerSlot
+		return time.Duration(min(max(nextMs-clock.NowMs(), 1), durationMs/ticksPerSlot+1)) * time.Millisecond
+	}
+}
+
+// startSyncTasks gives each task a goroutine, so that the next can start when one stalls.
+func (n *node) startSyncTasks(ctx context.Context) time.Duration {
+	for {
+		task, wait := n.core.Sync.NextTask()
+		if task == nil {
+			return wait
+		}
+		go func() {
+			n.core.Sync.CompleteTask(task, n.core.Fetcher.Run(ctx, task))
+			n.core.Signals.SyncTasks.Notify()
+		}()
 	}
 }

@@ -1,47 +1,46 @@
 package node
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// maintenanceSchedule keeps storage maintenance out of the time between a block and its votes.
+// maintenanceSchedule runs background work once a slot, outside the time between a block and its proof.
 type maintenanceSchedule struct {
 	config *types.Config
-	// offset is the time within the head's slot at which maintenance is due.
-	offset time.Duration
-	// deferredSlot is the head slot whose maintenance is waiting, or 0.
-	deferredSlot uint64
+	// offset is the time within each slot at which the work is due. It differs between nodes, which may share a host.
+	offset   time.Duration
+	lastSlot int64
 }
 
-// takeWait returns 0 if maintenance is due. A later head never postpones it further.
-func (s *maintenanceSchedule) takeWait(headSlot uint64, nowMs int64) time.Duration {
-	wait := time.Duration(s.config.SlotStartMs(int64(headSlot))-nowMs)*time.Millisecond + s.offset
-	if wait <= 0 || wait > s.config.Slots(1) || s.deferredSlot != 0 && s.deferredSlot != headSlot {
-		wait, headSlot = 0, 0
-	}
-	s.deferredSlot = headSlot
-	return wait
+// takeDue reports whether the current slot's work is due, counts it as done, and returns the time until the next.
+func (s *maintenanceSchedule) takeDue(nowMs int64) (isDue bool, wait time.Duration) {
+	shiftedMs := nowMs - s.offset.Milliseconds()
+	slot := s.config.SlotAt(shiftedMs)
+	isDue, s.lastSlot = slot != s.lastSlot, slot
+	return isDue, s.config.Slots(1) - s.config.GetSlotOffset(shiftedMs)
 }
 
-// newMaintenance writes snapshots and deletes what finality has released, behind the node's duties.
+// newMaintenance writes snapshots, deletes what finality has released and runs the other duties of each slot.
 func (n *node) newMaintenance() func() time.Duration {
-	var head, finalized types.Root
-	schedule := maintenanceSchedule{config: n.Core.Config, offset: (n.Core.Config.Slots(1) + rand.N(n.Core.Config.Slots(1))) / 3}
+	c := n.core
+	schedule := maintenanceSchedule{config: c.Config, offset: (c.Config.Slots(1) + rand.N(c.Config.Slots(1))) / 3, lastSlot: math.MinInt64}
+	warnings := &warner{core: c, logger: n.logger, warnedSlots: map[string]int64{}}
 	return func() time.Duration {
-		view := n.Core.Chain.GetView()
-		if wait := schedule.takeWait(view.Head.Header.Slot, n.Core.Chain.Clock.NowMs()); wait > 0 {
-			return wait
+		startedAt := time.Now()
+		isDue, wait := schedule.takeDue(c.Chain.Clock.NowMs())
+		warnings.checkConditions(n.getCredentialExpiry())
+		// A node that is catching up passes many epochs in one slot, and needs their snapshots (NODE-STORE-4).
+		if isDue || types.IsOlder(c.Chain.GetView().Head.Header.Slot, c.Chain.GetClockSlot(), 1) {
+			c.Chain.Archive.MaintainStorage()
 		}
-		if view.Head.Root != head || view.Finalized.Root != finalized {
-			n.Core.Chain.Archive.MaintainStorage()
+		if isDue {
+			c.Pool.ReleaseFinalized()
+			c.RunSlotDuties()
 		}
-		if view.Finalized.Root != finalized {
-			n.Core.Pool.ReleaseFinalized()
-		}
-		head, finalized = view.Head.Root, view.Finalized.Root
-		return 0
+		return max(wait-time.Since(startedAt), time.Millisecond)
 	}
 }

@@ -7,15 +7,14 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// NODE-STORE-4
-func TestMaintenanceIsDeferredForAtMostOneHead(t *testing.T) {
-	schedule := maintenanceSchedule{config: &types.Config{SlotDurationMs: 1000}, offset: 500 * time.Millisecond}
+func TestMaintenanceIsDueOnceInEachSlotAtItsOffset(t *testing.T) {
+	schedule := maintenanceSchedule{config: &types.Config{SlotDurationMs: 6000}, offset: 2 * time.Second}
 	for _, step := range []struct {
-		headSlot              uint64
 		nowMs, expectedWaitMs int64
-	}{{1, 1100, 400}, {1, 1200, 300}, {1, 1500, 0}, {2, 2100, 400}, {3, 3100, 0}, {4, 9000, 0}, {9, 1000, 0}} {
-		if wait := schedule.takeWait(step.headSlot, step.nowMs); wait.Milliseconds() != step.expectedWaitMs {
-			t.Fatalf("step=%+v gave wait=%s", step, wait)
+		isExpected            bool
+	}{{6100, 1900, false}, {8000, 6000, true}, {9000, 5000, false}, {60_000, 2000, true}, {8500, 5500, true}} {
+		if isDue, wait := schedule.takeDue(step.nowMs); isDue != step.isExpected || wait.Milliseconds() != step.expectedWaitMs {
+			t.Errorf("step=%+v: isDue=%t and wait=%s", step, isDue, wait)
 		}
 	}
 }

@@ -4,22 +4,26 @@ package node
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/heron/internal/api"
-	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/direct"
 	"puddlewick.example/puddlewick/clients/heron/internal/faults"
-	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
 	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // Options configures Run.
@@ -32,37 +36,65 @@ type Options struct {
 	Fatal func(error)
 }
 
-// node implements core.Environment; the peer port supplies the methods that use the network.
+// node connects a core to its ports, and implements core.Environment.
 type node struct {
+	core     *core.Core
+	identity *identity.Identity
+	logger   *slog.Logger
+	faults   *faults.Injector
+	metrics  *metrics.Metrics
+
 	*p2p.Network
 	direct *direct.Server
 	api    *api.Server
+
+	// voteTimer is created stopped. The vote pool's lock serializes its changes.
+	voteTimer *time.Timer
+	collector *collectorTuner
 }
 
 // Run runs a node until ctx ends. The store is durable when it returns, and the caller then ends
 // the process, which is what releases the store and the ports.
 func Run(ctx context.Context, options Options) error {
-	n, err := assemble(ctx, options)
+	flags := options.Flags
+	network, err := config.ReadNetwork(flags.NetworkDirectory)
 	if err != nil {
 		return err
 	}
-	if err := n.Listen(ctx); err != nil {
+	if flags.BootNodes != nil {
+		network.BootNodes = flags.BootNodes
+	}
+	bootNodes, err := config.ParseBootNodes(network.BootNodes)
+	if err != nil {
+		return err
+	}
+	if err := serveProfiles(flags.PprofPort); err != nil {
+		return err
+	}
+	n, err := openNode(options, network)
+	if err == nil {
+		err = n.createPorts(flags, bootNodes)
+	}
+	if err == nil && flags.CheckpointBundle != "" {
+		err = applyBundle(ctx, n.core, flags.CheckpointBundle)
+	}
+	if err == nil {
+		err = n.Listen(ctx)
+	}
+	if err != nil {
 		return err
 	}
 	n.registerGauges()
 	if err := n.api.Start(options.Fatal); err != nil {
 		return err
 	}
-	view := n.Core.Chain.GetView()
-	n.Logger.Info("started", "client", options.Client, "public_key", fmt.Sprintf("%#x", n.Identity.PublicKey), "peer_address", n.Identity.PeerAddress,
-		"direct_address", n.Identity.DirectAddress, "head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
-	if _, err := n.Identity.ChooseCredential(); err != nil {
-		n.Logger.Warn("the node's own credential fails on its head state", "error", err)
-	}
+	view := n.core.Chain.GetView()
+	n.logger.Info("started", "client", options.Client, "public_key", fmt.Sprintf("%#x", n.identity.PublicKey), "peer_address", n.identity.PeerAddress,
+		"direct_address", n.identity.DirectAddress, "head_slot", view.Head.Header.Slot, "finalized_slot", view.Finalized.Header.Slot)
 	n.startLoops(ctx)
 	n.Run(ctx)
-	n.Core.Chain.Store.Sync()
-	n.Logger.Info("stopped")
+	n.core.Chain.Store.Sync()
+	n.logger.Info("stopped")
 	return nil
 }
 
@@ -130,44 +162,51 @@ func serveProfiles(port uint16) error {
 	return nil
 }
 
-// OnChainChange implements core.Environment.
-func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Import) {
-	if imported != nil {
-		block := imported.Block
-		n.Metrics.ImportedBlocks.Inc()
-		n.Metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
-		n.Metrics.ImportedBlockBytes.Add(float64(len(block.GetEncoding())))
-		n.Metrics.ImportSeconds.Observe(imported.Duration.Seconds())
-		log := n.Logger.Debug
-		if n.Core.IsReady() {
-			log = n.Logger.Info
-		}
-		log("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfers", len(block.Body.Transfers),
-			"duration", imported.Duration.Round(10*time.Microsecond), "justified_slot", block.Header.JustifiedSlot, "finalized_slot", current.Finalized.Header.Slot)
+// openNode returns a node without ports.
+func openNode(options Options, network *config.Network) (*node, error) {
+	flags := options.Flags
+	key, err := config.ReadNodeKey(flags.NodeKeyPath)
+	if err != nil {
+		return nil, err
 	}
-	if current.ReorgCount != previous.ReorgCount && current.ForkSlot < previous.Head.Header.Slot {
-		n.Metrics.Reorgs.Inc()
-		n.Logger.Info("the head moved to another branch", "old_slot", previous.Head.Header.Slot, "new_slot", current.Head.Header.Slot, "fork_slot", current.ForkSlot)
+	n := &node{logger: flags.NewLogger(), faults: options.Faults, metrics: metrics.New(), collector: startCollectorTuner()}
+	c, err := openChain(options, network, n.logger)
+	if err != nil {
+		return nil, err
 	}
-	n.api.Events.PublishChange(previous, current, imported)
-	n.Signals.Chain.Notify()
+	n.identity, err = identity.New(identity.Options{
+		Chain: c.Reader, PrivateKey: key, CredentialPath: flags.CredentialPath, Client: options.Client, AdvertiseHost: flags.AdvertiseAddress, DeniedMembers: flags.DeniedMembers,
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.core = core.New(core.Options{
+		Chain: c, Environment: n, PublicKey: n.identity.PublicKey, Member: n.identity.Member, Sign: n.identity.Sign,
+		PoolTransfers: int(flags.PoolTransfers), IsSyncAssumed: flags.IsSyncAssumed, Seed: rand.Uint64(), IsCensored: n.faults.IsCensored,
+	})
+	n.voteTimer = time.AfterFunc(math.MaxInt64, n.core.Votes.RunTimers)
+	n.voteTimer.Stop()
+	return n, nil
 }
 
-// OnFailedBlock implements core.Environment.
-func (n *node) OnFailedBlock() { n.Metrics.FailedBlocks.Inc() }
-
-// OnStateChange implements core.Environment.
-func (n *node) OnStateChange() { n.Signals.State.Notify() }
-
-// OnMessage implements core.Environment.
-func (n *node) OnMessage(topic string, message *gossip.Message) {
-	switch {
-	case message.Vote != nil:
-		n.Faults.OnVote(n.Core, message.Vote)
-		n.Signals.Votes.Notify()
-	case topic == gossip.TopicManifest:
-		n.ScheduleParts()
-	case topic == gossip.TopicRoute:
-		n.Signals.Routes.Notify()
+func (n *node) createPorts(flags *config.Config, bootNodes []wire.PeerEntry) (err error) {
+	book := addressbook.New(n.identity.PublicKey, n.identity.Member, n.core.Chain.Store.GetAddressBook())
+	n.Network, err = p2p.New(p2p.Options{
+		Core: n.core, Identity: n.identity, Book: book, Logger: n.logger, Faults: n.faults, Metrics: n.metrics,
+		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.Port), TargetPeers: int(flags.TargetPeers), MaxPeers: int(flags.MaxPeers), ServeRate: flags.ServeRate,
+		BootNodes: slices.DeleteFunc(bootNodes, func(entry wire.PeerEntry) bool { return entry.PublicKey == n.identity.PublicKey }),
+	})
+	if err != nil {
+		return err
 	}
+	n.api = api.New(api.Options{
+		Core: n.core, Identity: n.identity, Logger: n.logger, MetricsHandler: n.metrics.NewHandler(), ListPeers: n.ListPeers,
+		ListenAddress: config.JoinAddress(flags.HTTPAddress, flags.HTTPPort), CertificatePath: flags.HTTPCertPath, KeyPath: flags.HTTPKeyPath,
+		TokenMembers: flags.HTTPMembers, TransfersPerSecond: int(flags.HTTPRateLimit),
+	})
+	n.direct, err = direct.Listen(direct.Options{
+		Core: n.core, Identity: n.identity, Book: book, Logger: n.logger, Faults: n.faults, Metrics: n.metrics,
+		ListenAddress: config.JoinAddress(flags.ListenAddress, flags.DirectPort), RequestRoutes: n.RequestRoutes, OnLinkRecovered: n.HandleLinkRecovery,
+	})
+	return err
 }

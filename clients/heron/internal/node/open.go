@@ -1,12 +1,8 @@
 package node
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"log/slog"
-	"net/http"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,15 +12,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/faults"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-)
-
-const (
-	// maxBundleBytes is the most that SSZ's 32-bit offsets can address.
-	maxBundleBytes = 1 << 32
-	bundleTimeout  = 30 * time.Minute
 )
 
 // systemClock implements types.Clock.
@@ -98,44 +87,10 @@ func openChain(options Options, network *config.Network, logger *slog.Logger) (*
 	if stored.Config.IsDevelopment {
 		logger.Warn("this is a development network: its keys are public")
 	}
-	if flags.IsSyncAssumed {
-		database.MarkSynced()
-	}
-	tuneCollector(&stored.Config)
+
 	rules := transition.NewRules(stored.Config, network.GenesisRoot)
 	rules.DistortStateRoot = options.Faults.DistortStateRoot
 	return chain.Open(chain.Options{
 		Rules: rules, Store: database, Clock: systemClock{time.Now(), options.Faults}, Logger: logger, RetainEpochs: flags.RetainEpochs, Pin: flags.Pin,
 	}, genesisState)
-}
-
-// applyBundle implements SYNC-BUNDLE-1.
-func applyBundle(ctx context.Context, c *chain.Chain, location string) error {
-	encoding, err := readBundle(ctx, location)
-	if err == nil {
-		err = syncer.ApplyBundle(c, encoding)
-	}
-	if err != nil {
-		return fmt.Errorf("--checkpoint-bundle: %w", err)
-	}
-	return nil
-}
-
-func readBundle(ctx context.Context, location string) ([]byte, error) {
-	if !config.IsURL(location) {
-		return os.ReadFile(location)
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
-	}
-	return io.ReadAll(io.LimitReader(response.Body, maxBundleBytes))
 }

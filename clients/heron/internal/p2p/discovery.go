@@ -2,215 +2,257 @@ package p2p
 
 import (
 	"context"
-	"maps"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
-	"sync"
+	"sort"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peerstore"
-
-	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/votes"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	maxBootDials         = 8
-	peersPerSignerSubnet = 2
-	dialTimeout          = 5 * time.Second
+	maxBootDials = 8
 	// discoveryDebounce batches the changes that wake discovery.
 	discoveryDebounce = 20 * time.Millisecond
+	// A node is stalled after stallSlots without a certificate, and then dials every stallSlots (NET-PEERS-4).
+	stallSlots = 4
+	// maxPeersRequestDelaySlots ends the doubling intervals of requests by a node that is short of peers (NET-PEERS-2).
+	maxPeersRequestDelaySlots = 16
 )
 
-// discovery implements NET-PEERS-2 to NET-PEERS-5. One goroutine runs it.
+// discovery implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6. One goroutine runs it.
 type discovery struct {
 	*Network
+	ctx      context.Context
 	lastSlot int64
-	// dialing maps the keys that are being dialled to their members; dialMutex guards it.
-	dialMutex sync.Mutex
-	dialing   map[types.EdKey]uint64
+	// shortSlotCount counts the slots for which the node has been short of peers or addresses.
+	shortSlotCount int
+	// nextSurveyAt and nextRecoveryAt pace the dials of NET-PEERS-6 and of step 2 of NET-PEERS-4.
+	nextSurveyAt, nextRecoveryAt time.Time
 }
 
-// peerCounts counts the peers that are useful or may soon be.
+// peerCounts describes the peers that are useful or may soon be.
 type peerCounts struct {
-	isTaken map[types.EdKey]bool
-	live    []types.EdKey
-	// outbound lists the live outbound sessions; outboundCount also counts dials and handshakes.
-	outbound      []*session
-	outboundCount int
-	// subnetCounts counts both directions, and outboundSubnetCounts one.
-	subnetCounts, outboundSubnetCounts map[uint64]int
+	live []*session
+	// outbound and extra list the live outbound sessions within and beyond the target, oldest first.
+	outbound, extra []*session
+	// outboundCount also counts dials and handshakes.
+	outboundCount      int
+	hasPeer, isSampled map[uint64]bool
 }
-
-func (n *Network) getSubnet(member uint64) uint64 { return votes.GetSubnet(n.Core.Config, member) }
 
 func (n *Network) runDiscovery(ctx context.Context) {
-	d := &discovery{Network: n, dialing: map[types.EdKey]uint64{}, lastSlot: n.Core.Chain.GetClockSlot()}
+	d := &discovery{Network: n, ctx: ctx, lastSlot: n.Core.Chain.GetClockSlot()}
+	var lastStepAt time.Time
 	wake.RunOnSignals(ctx, func() time.Duration {
-		d.adjustPeers(ctx)
-		time.Sleep(discoveryDebounce)
-		return 0
-	}, &n.Signals.Tick, &n.Signals.Signers, &n.peersChanged)
+		time.Sleep(discoveryDebounce - time.Since(lastStepAt))
+		lastStepAt = time.Now()
+		return d.adjustPeers()
+	}, &n.Core.Signals.Slot, &n.Core.Signals.Discovery, &n.Book.Changed, &n.peersChanged)
 }
 
-func (c *peerCounts) count(key types.EdKey, subnet uint64, isOutbound bool) {
-	c.isTaken[key] = true
-	c.subnetCounts[subnet]++
-	if isOutbound {
-		c.outboundCount++
-		c.outboundSubnetCounts[subnet]++
+// HandleLinkRecovery takes the key of a node to which a grid link has opened after a failure.
+func (n *Network) HandleLinkRecovery(key types.EdKey) {
+	if n.findSession(key) == nil {
+		n.recoveredKey.Store(&key)
+		n.peersChanged.Notify()
 	}
 }
 
 func (d *discovery) countPeers() *peerCounts {
-	c := &peerCounts{isTaken: map[types.EdKey]bool{}, subnetCounts: map[uint64]int{}, outboundSubnetCounts: map[uint64]int{}}
-	d.dialMutex.Lock()
-	dialing := maps.Clone(d.dialing)
-	d.dialMutex.Unlock()
-	for key, member := range dialing {
-		c.count(key, d.getSubnet(member), true)
-	}
-	for _, s := range d.listSessions() {
-		info, isLive := s.getInfo(), d.Core.Sync.IsLive(s.key)
-		if isLive {
-			c.live = append(c.live, s.key)
+	c, dials := &peerCounts{hasPeer: map[uint64]bool{}, isSampled: map[uint64]bool{}}, d.dialer.listDials()
+	for _, dial := range dials {
+		c.hasPeer[dial.entry.Member] = true
+		if !dial.isExtra {
+			c.outboundCount++
 		}
-		if isLive && info.isOutbound {
+	}
+	sessions := d.listSessions()
+	slices.SortFunc(sessions, func(a, b *session) int { return a.startedAt.Compare(b.startedAt) })
+	for _, s := range sessions {
+		info, isLive, isExtra := s.getInfo(), d.Core.Sync.IsLive(s.key), s.isExtra.Load()
+		_, isDialing := dials[s.key]
+		isStarting := info.trust != trustClosing && time.Since(s.startedAt) < helloTimeout
+		if info.isOutbound && !isExtra && !isDialing && (isLive || isStarting || info.trust == trustUnverified) {
+			c.outboundCount++
+		}
+		if !isLive {
+			continue
+		}
+		c.live, c.hasPeer[info.member], c.isSampled[info.member] = append(c.live, s), true, true
+		if isExtra {
+			c.extra = append(c.extra, s)
+		} else if info.isOutbound {
 			c.outbound = append(c.outbound, s)
 		}
-		isStarting := info.trust != trustClosing && time.Since(s.startedAt) < helloTimeout
-		if !c.isTaken[s.key] && (isLive || isStarting || info.trust == trustSource) {
-			c.count(s.key, d.getSubnet(info.member), info.isOutbound)
-		}
-		c.isTaken[s.key] = true
 	}
 	return c
 }
 
-func (d *discovery) adjustPeers(ctx context.Context) {
-	c, target := d.countPeers(), int(d.Flags.TargetPeers)
-	ownSubnet, signerSubnets := d.getSubnet(d.Identity.GetMember()), d.Core.Signers.ListSubnets()
-	isInSubnet := func(subnet uint64) func(*bookEntry) bool {
-		return func(entry *bookEntry) bool { return entry.isMemberKnown && d.getSubnet(entry.Member) == subnet }
-	}
-	isAny := func(*bookEntry) bool { return true }
+// adjustPeers returns the time until it is due without a signal, or 0.
+func (d *discovery) adjustPeers() time.Duration {
+	c, slot, survey := d.countPeers(), d.Core.Chain.GetClockSlot(), d.Core.Sync.SurveyClocks()
 	if len(c.live) == 0 {
-		d.dialSome(ctx, c, maxBootDials-c.outboundCount, func(entry *bookEntry) bool { return entry.isBootNode })
+		d.dialBootNodes(c)
 	}
-	d.dialSome(ctx, c, target/2-c.outboundSubnetCounts[ownSubnet], isInSubnet(ownSubnet))
-	isShort := c.subnetCounts[ownSubnet] < target/2
-	for _, subnet := range signerSubnets {
-		d.dialSome(ctx, c, peersPerSignerSubnet-c.subnetCounts[subnet], isInSubnet(subnet))
-		isShort = isShort || c.subnetCounts[subnet] < peersPerSignerSubnet
+	d.dialRandomEntries(c, d.TargetPeers-c.outboundCount)
+	if survey.NeedsMoreMembers && time.Now().After(d.nextSurveyAt) {
+		d.dialUnsampledMembers(c)
 	}
-	d.dialSome(ctx, c, target-c.outboundCount, isAny)
-	slot := d.Core.Chain.GetClockSlot()
-	if slot == d.lastSlot {
-		return
+	isStalled := d.Core.IsReady() && types.IsOlder(d.Core.Chain.GetView().Head.Header.JustifiedSlot, slot, stallSlots)
+	recoveredKey := d.recoveredKey.Swap(nil)
+	if recoveredKey != nil && isStalled && time.Now().After(d.nextRecoveryAt) {
+		d.nextRecoveryAt = time.Now().Add(d.Core.Config.Slots(1))
+		d.dialer.startDial(d.ctx, dialRequest{entry: wire.PeerEntry{PublicKey: *recoveredKey}})
 	}
-	d.lastSlot = slot
-	if (isShort || c.outboundCount < target) && len(c.live) > 0 {
-		go d.requestPeers(ctx, c.live[rand.IntN(len(c.live))])
+	if slot != d.lastSlot {
+		d.lastSlot = slot
+		d.runSlotDuties(c, isStalled, survey)
 	}
-	d.dropSurplusOutbound(c, ownSubnet, signerSubnets)
-	epochSlots := int64(d.Core.Config.SlotsPerEpoch)
-	if isReady := d.Core.IsReady(); isReady && types.IsOlder(d.Core.Chain.GetView().Head.Header.JustifiedSlot, slot, 3) {
-		d.dialSome(ctx, c, 2, isAny)
-	} else if isReady && (slot+int64(d.Identity.PublicKey[1]))%epochSlots == 0 {
-		d.dialSome(ctx, c, 1, isAny)
+	if len(c.live) == 0 { // Each delayed address is tried as soon as its delay ends.
+		return d.Core.Config.Slots(1) / 6
+	}
+	return 0
+}
+
+func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.ClockSurvey) {
+	// The key spreads the nodes' periodic work over the slots.
+	phase, epochSlots := d.lastSlot+int64(d.Identity.PublicKey[1]), int64(d.Core.Config.SlotsPerEpoch)
+	d.shortSlotCount++
+	if len(c.live) >= d.TargetPeers && !slices.ContainsFunc(d.listStakedMembers(), func(member uint64) bool { return member != d.Identity.Member && len(d.Book.ListMember(member)) == 0 }) {
+		d.shortSlotCount = 0
+	}
+	isRetryDue := d.shortSlotCount <= maxPeersRequestDelaySlots && bits.OnesCount(uint(d.shortSlotCount)) == 1
+	if (isRetryDue || phase%epochSlots == 0) && len(c.live) > 0 {
+		go d.requestPeers(d.ctx, c.live[rand.IntN(len(c.live))])
+	}
+	unneeded := c.outbound[:max(0, len(c.outbound)-d.TargetPeers)]
+	if d.Core.IsReady() && survey.IsUnanimous && len(c.extra) > 0 {
+		unneeded = append(slices.Clip(unneeded), c.extra[0])
+	}
+	for _, s := range unneeded {
+		go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
+	}
+	// Without new peers, the two sides of a healed partition would never meet.
+	if d.Core.IsReady() && (phase%epochSlots == 0 || isStalled && phase%stallSlots == 0) {
+		d.dialRandomEntries(c, 1)
 	}
 	d.saveAddressBook()
 }
 
-// dropSurplusOutbound disconnects the oldest outbound peers past the target, but keeps the subnet shares.
-func (d *discovery) dropSurplusOutbound(c *peerCounts, ownSubnet uint64, signerSubnets []uint64) {
-	surplusCount := len(c.outbound) - int(d.Flags.TargetPeers)
-	slices.SortFunc(c.outbound, func(a, b *session) int { return a.startedAt.Compare(b.startedAt) })
-	for _, s := range c.outbound {
-		subnet := d.getSubnet(s.getInfo().member)
-		isNeeded := subnet == ownSubnet && c.outboundSubnetCounts[subnet] <= int(d.Flags.TargetPeers)/2 ||
-			slices.Contains(signerSubnets, subnet) && c.subnetCounts[subnet] <= peersPerSignerSubnet
-		if surplusCount > 0 && !isNeeded {
-			surplusCount--
-			c.outboundSubnetCounts[subnet]--
-			c.subnetCounts[subnet]--
-			go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers})
+func (d *discovery) listStakedMembers() (members []uint64) {
+	head := d.Core.Chain.GetView().HeadState
+	for member := range uint64(len(head.Core.Members)) {
+		if len(head.Committee.ListMemberIndices(member)) > 0 {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+func (d *discovery) dialBootNodes(c *peerCounts) {
+	busyCount := 0
+	for key := range d.dialer.listDials() {
+		if d.findBootNode(key) != nil {
+			busyCount++
+		}
+	}
+	for _, index := range rand.Perm(len(d.BootNodes)) {
+		if entry := d.BootNodes[index]; busyCount < maxBootDials && d.dialer.canDial(entry.PublicKey, true) {
+			busyCount++
+			c.outboundCount++
+			d.dialer.startDial(d.ctx, dialRequest{entry: entry})
 		}
 	}
 }
 
-func (d *discovery) dialSome(ctx context.Context, c *peerCounts, count int, isSuitable func(*bookEntry) bool) {
-	now := time.Now()
-	for _, record := range d.book.sample(count, func(entry *bookEntry) bool {
-		return isSuitable(entry) && !c.isTaken[entry.PublicKey] && now.After(entry.retryAt) && (now.After(entry.fullUntil) || len(c.live) == 0)
-	}) {
-		c.count(record.PublicKey, d.getSubnet(record.Member), true)
-		d.dialMutex.Lock()
-		d.dialing[record.PublicKey] = record.Member
-		d.dialMutex.Unlock()
-		go d.dial(ctx, record)
+// chooseEntry returns a random entry of member that can be dialled, a confirmed one if possible, or nil.
+func (d *discovery) chooseEntry(member uint64, isUrgent bool) *wire.PeerEntry {
+	entries := slices.DeleteFunc(d.Book.ListMember(member), func(saved *addressbook.SavedEntry) bool { return !d.dialer.canDial(saved.Entry.PublicKey, isUrgent) })
+	if len(entries) == 0 {
+		return nil
+	}
+	preferredCount := sort.Search(len(entries), func(i int) bool { return entries[i].IsConfirmed != entries[0].IsConfirmed })
+	return &entries[rand.IntN(preferredCount)].Entry
+}
+
+// dialRandomEntries picks members rather than entries, so that one with many keys gets no more peers.
+func (d *discovery) dialRandomEntries(c *peerCounts, count int) {
+	for hasDialed := true; hasDialed && count > 0; {
+		var withoutPeer, withPeer []uint64
+		for _, member := range rand.Perm(types.MaxMembers) {
+			// An index that the head state lacks may be a newer member, or invented.
+			if c.hasPeer[uint64(member)] || member >= len(d.Core.Chain.GetView().HeadState.Core.Members) {
+				withPeer = append(withPeer, uint64(member))
+			} else {
+				withoutPeer = append(withoutPeer, uint64(member))
+			}
+		}
+		hasDialed = false
+		for _, member := range append(withoutPeer, withPeer...) {
+			if entry := d.chooseEntry(member, len(c.live) == 0); entry != nil {
+				d.dialer.startDial(d.ctx, dialRequest{entry: *entry})
+				c.hasPeer[member], hasDialed = true, true
+				count--
+			}
+			if count == 0 {
+				return
+			}
+		}
+	}
+	if count > 0 { // A boot node that has never answered is not in the book.
+		d.dialUnknownBootNodes(count)
 	}
 }
 
-func (d *discovery) dial(ctx context.Context, record wire.PeerRecord) {
-	key, id := record.PublicKey, ToPeerID(record.PublicKey)
-	address, err := ToMultiaddr(string(record.PeerAddress))
-	if err == nil {
-		d.host.Peerstore().ClearAddrs(id)
-		d.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
-		dialContext, cancel := context.WithTimeout(network.WithForceDirectDial(ctx, "NET-PEERS-2 replaces the dial backoff"), dialTimeout)
-		var connection network.Conn
-		connection, err = d.host.Network().DialPeer(dialContext, id)
-		if err == nil {
-			d.getSession(connection)
+func (d *discovery) dialUnknownBootNodes(count int) {
+	for _, entry := range d.BootNodes {
+		if _, isKnown := d.Book.Find(entry.PublicKey); !isKnown && count > 0 && d.dialer.canDial(entry.PublicKey, false) {
+			count--
+			d.dialer.startDial(d.ctx, dialRequest{entry: entry})
 		}
-		cancel()
-	}
-	// The wait also follows a success, which paces a peer that closes the connection at once.
-	d.book.edit(key, func(entry *bookEntry) {
-		entry.hasFailed, entry.retryAt = err != nil, time.Now().Add(d.Core.Config.Slots(1))
-	})
-	d.dialMutex.Lock()
-	delete(d.dialing, key)
-	d.dialMutex.Unlock()
-	if err != nil {
-		d.Logger.Debug("cannot dial a peer", "address", string(record.PeerAddress), "error", err)
-		d.peersChanged.Notify()
-	} else {
-		d.requestPeers(ctx, key)
 	}
 }
 
-func (n *Network) requestPeers(ctx context.Context, key types.EdKey) {
-	err := n.Request(ctx, key, wire.RequestPeers, nil, func(data []byte) error {
-		response, err := ssz.Decode[wire.PeerRecords](data)
-		if err != nil {
-			return rule.Reject(err)
+// dialUnsampledMembers keeps a few members from outweighing the others among the peers (NET-PEERS-6).
+func (d *discovery) dialUnsampledMembers(c *peerCounts) {
+	for _, member := range d.listStakedMembers() {
+		if entry := d.chooseEntry(member, true); entry != nil && !c.isSampled[member] {
+			d.nextSurveyAt = time.Now().Add(d.Core.Config.Slots(2))
+			d.dialer.startDial(d.ctx, dialRequest{*entry, true})
 		}
-		for _, record := range response.Records {
-			n.book.add(record, false)
-		}
-		n.peersChanged.Notify()
-		return errResponseComplete
-	})
-	n.banIfRejected(key, err)
+	}
 }
 
-// buildPeerRecords implements REQ-PEERS-1.
-func (n *Network) buildPeerRecords(requester *session) *wire.PeerRecords {
-	subnet := n.getSubnet(requester.getInfo().member)
-	sample := func(count int, isInSubnet bool) []wire.PeerRecord {
-		return n.book.sample(count, func(entry *bookEntry) bool {
-			return entry.isMemberKnown && entry.PublicKey != requester.key && (n.getSubnet(entry.Member) == subnet) == isInSubnet
+func (n *Network) requestPeers(ctx context.Context, s *session) {
+	err := n.Request(ctx, s.key, wire.Frame{Kind: wire.RequestPeers}, nil, func(data []byte) error {
+		return wire.DecodeOrReject(data, func(response *wire.PeerEntries) error {
+			// The response may have overtaken the Hello that names its reporter.
+			select {
+			case <-s.hasHello:
+			case <-s.ctx.Done():
+			}
+			if info := s.getInfo(); info.trust == trustAuthenticated || info.trust == trustUnverified {
+				for _, entry := range response.Entries {
+					n.Book.AddUnconfirmed(entry, info.member)
+				}
+			}
+			return errResponseComplete
 		})
+	})
+	n.banIfRejected(s.key, err)
+}
+
+func (n *Network) saveAddressBook() {
+	entries := n.Book.TakeChanges()
+	if entries != nil {
+		n.Core.Chain.Store.SaveAddressBook(entries)
 	}
-	records := sample(wire.MaxPeerRecords/2, true)
-	return &wire.PeerRecords{Records: append(records, sample(wire.MaxPeerRecords-len(records), false)...)}
 }
 
 // RequestRoutes asks one random live peer for its routes (FORWARD-1).
@@ -219,8 +261,8 @@ func (n *Network) RequestRoutes(ctx context.Context) {
 	if len(peers) == 0 {
 		return
 	}
-	key, frameCount := peers[rand.IntN(len(peers))], 0
-	err := n.Request(ctx, key, wire.RequestRoutes, nil, func(data []byte) error {
+	key, frameCount := peers[rand.IntN(len(peers))].Key, 0
+	err := n.Request(ctx, key, wire.Frame{Kind: wire.RequestRoutes}, nil, func(data []byte) error {
 		frameCount++
 		if frameCount > wire.MaxRoutesPerRequest {
 			return errResponseComplete
@@ -228,5 +270,4 @@ func (n *Network) RequestRoutes(ctx context.Context) {
 		return n.Core.AddFetchedRoute(data)
 	})
 	n.banIfRejected(key, err)
-	n.Signals.Routes.Notify()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -16,23 +15,24 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/protocol"
+	"google.golang.org/protobuf/proto"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bls"
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	gossipQueueLength = 1024
-	// batchWindowsPerSlot makes the window of the batcher a fifth of an aggregation step.
-	batchWindowsPerSlot = 120
+	gossipQueueLength     = 1024
+	maxGossipMessageBytes = 2 << 20
 	// maxDelayedMessages bounds the messages that wait for an import.
 	maxDelayedMessages = 256
-	// smallMessageBytes is the size up to which a message never counts as too much for validation.
-	smallMessageBytes = 16 << 10
+	// maxUnvalidatedBytes is the limit for each member (GOSSIP-5).
+	maxUnvalidatedBytes = 4 << 20
 	// importDelay lets the node forward or announce a block before its import takes the CPU.
 	importDelay = 3 * flushDelay
 )
@@ -45,10 +45,10 @@ type gossipRouter struct {
 	topicIDs    []string
 	recent      *recentMessages
 	topics      map[string]*pubsub.Topic
-	batcher     batcher
-	delayed     chan struct{}
-	// validatingBytes counts the messages in validation and the blocks that wait for their import.
-	validatingBytes   atomic.Int64
+
+	delayed chan struct{}
+	// unvalidatedBytes counts each member's messages in validation.
+	unvalidatedBytes  [types.MaxMembers]atomic.Int64
 	subscriptionCount atomic.Int64
 	// subscriptions belongs to the goroutine that calls updateSubscriptions.
 	subscriptions map[string]pubsub.RelayCancelFunc
@@ -91,7 +91,7 @@ func formatMessageID(message *pubsubpb.Message) string {
 func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
 	parameters := pubsub.DefaultGossipSubParams()
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
-	parameters.HeartbeatInterval = min(700*time.Millisecond, slotDuration/4)
+	parameters.HeartbeatInterval = min(2*time.Second, slotDuration/3)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slotDuration, time.Second), max(slotDuration, time.Second)
 	parameters.Connectors = 1
 	// A message is announced in one heartbeat instead of three, which still reaches D_lazy peers outside the mesh.
@@ -102,25 +102,25 @@ func getGossipParameters(slotDuration time.Duration) pubsub.GossipSubParams {
 func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 	config, genesisRoot := n.Core.Config, n.Core.Chain.Rules.GenesisRoot
 	g := &gossipRouter{
-		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/puddlewick/1/%x/", genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
+		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/%s%x/", wire.Namespace, genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
 		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{},
-		recent:  &recentMessages{lifetime: config.Slots(1)},
-		batcher: batcher{verifier: n.Core.Chain.Rules.BLS, window: config.Slots(1) / batchWindowsPerSlot},
+		recent: &recentMessages{lifetime: config.Slots(1)},
 	}
-	for _, name := range gossip.ListGlobalTopics() {
+	for _, name := range gossip.ListTopics() {
 		g.topicIDs = append(g.topicIDs, g.topicPrefix+name)
 	}
-	for subnet := range config.VoteSubnetCount {
-		g.topicIDs = append(g.topicIDs, g.topicPrefix+gossip.GetVoteTopic(subnet))
-	}
+
 	router, err := pubsub.NewGossipSub(ctx, gatedHost{n.host, g},
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(formatMessageID),
 		pubsub.WithGossipSubParams(getGossipParameters(config.Slots(1))), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
-		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(config.MaxBlockBytes()+1024),
+		pubsub.WithSeenMessagesTTL(config.Slots(8)), pubsub.WithMaxMessageSize(maxGossipMessageBytes),
 		pubsub.WithPeerOutboundQueueSize(gossipQueueLength), pubsub.WithValidateQueueSize(gossipQueueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(g.topicIDs...)), pubsub.WithDefaultValidator(g.validate, pubsub.WithValidatorConcurrency(8*gossipQueueLength)),
-		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool { return g.isGossipPeer(id) }), pubsub.WithRawTracer(metricsTracer{g}),
+		pubsub.WithPeerFilter(func(id peer.ID, _ string) bool {
+			_, isGossipPeer := g.findGossipMember(id)
+			return isGossipPeer
+		}), pubsub.WithRawTracer(metricsTracer{g}),
 		pubsub.WithAppSpecificRpcInspector(g.filterMessages))
 	for index := 0; err == nil && index < len(g.topicIDs); index++ {
 		g.topics[g.getName(g.topicIDs[index])], err = router.Join(g.topicIDs[index])
@@ -132,28 +132,16 @@ func (g *gossipRouter) getName(topicID string) string {
 	return strings.TrimPrefix(topicID, g.topicPrefix)
 }
 
-func (g *gossipRouter) isGossipPeer(id peer.ID) bool {
-	key, _ := toNodeKey(id)
-	s := g.findSession(key)
-	if s == nil {
-		return false
-	}
-	info := s.getInfo()
-	return info.trust == trustAuthenticated && !info.isSurplus
-}
-
 // updateSubscriptions implements GOSSIP-3.
 func (g *gossipRouter) updateSubscriptions() time.Duration {
-	names := g.Core.ListTopics(g.Identity.GetMember(), slices.Collect(maps.Keys(g.subscriptions)))
-	maps.DeleteFunc(g.subscriptions, func(name string, cancel pubsub.RelayCancelFunc) bool {
-		if !slices.Contains(names, name) {
+	shouldSubscribe := g.Core.ShouldSubscribe(len(g.subscriptions) > 0)
+	for _, name := range gossip.ListTopics() {
+		if cancel := g.subscriptions[name]; cancel != nil && !shouldSubscribe {
 			cancel()
+			delete(g.subscriptions, name)
 		}
-		return !slices.Contains(names, name)
-	})
-	for _, name := range names {
 		// A relay subscribes without a delivery queue: the validator acts on each message.
-		if g.subscriptions[name] == nil {
+		if g.subscriptions[name] == nil && shouldSubscribe {
 			if cancel, err := g.topics[name].Relay(); err == nil {
 				g.subscriptions[name] = cancel
 			}
@@ -166,9 +154,6 @@ func (g *gossipRouter) updateSubscriptions() time.Duration {
 // GetSubscriptionCount returns the number of subscribed topics.
 func (n *Network) GetSubscriptionCount() int { return int(n.gossip.subscriptionCount.Load()) }
 
-// VerifyVotes implements core.Environment.
-func (n *Network) VerifyVotes(checks []bls.Check) []bool { return n.gossip.batcher.verify(checks) }
-
 // Publish implements core.Environment.
 func (n *Network) Publish(topic string, data []byte) {
 	n.Metrics.CountGossip(topic, metrics.ResultAccept)
@@ -177,25 +162,22 @@ func (n *Network) Publish(topic string, data []byte) {
 	}
 }
 
-func (g *gossipRouter) getValidationLimitBytes() int {
-	return max(32<<20, 8*g.Core.Config.MaxBlockBytes())
-}
-
-// filterMessages drops messages before the seen cache, so that another peer's copy still counts:
-// all those of a peer that is not authenticated, and the large ones of a peer that already has
-// messages in validation while validation is full.
+// filterMessages implements GOSSIP-5. It runs before the seen cache, so that another peer's copy still counts.
 func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
-	key, _ := toNodeKey(id)
-	if s := g.findSession(key); s == nil || !g.isGossipPeer(id) {
-		rpc.Publish = nil
-	} else if g.validatingBytes.Load() > int64(g.getValidationLimitBytes()) && s.validatingBytes.Load() > smallMessageBytes {
-		rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pubsubpb.Message) bool {
-			isLarge, topic := len(message.Data) > smallMessageBytes, g.getName(message.GetTopic())
-			if isLarge && g.topics[topic] != nil {
-				g.Metrics.CountGossip(topic, metrics.ResultDropped)
-			}
-			return isLarge
-		})
+	member, isGossipPeer := g.findGossipMember(id)
+	received := rpc.Publish
+	rpc.Publish = nil
+	if !isGossipPeer {
+		return nil
+	}
+	availableBytes := maxUnvalidatedBytes - int(g.unvalidatedBytes[member].Load())
+	for _, message := range received {
+		if hasOnlyDataAndTopic(message) && len(message.Data) <= availableBytes {
+			rpc.Publish = append(rpc.Publish, message)
+			availableBytes -= len(message.Data)
+		} else if slices.Contains(g.topicIDs, message.GetTopic()) {
+			g.Metrics.CountGossip(g.getName(message.GetTopic()), metrics.ResultDropped)
+		}
 	}
 	return nil
 }
@@ -208,12 +190,10 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 	key, _ := toNodeKey(id)
 	topic, size := g.getName(received.GetTopic()), int64(len(received.Data))
 	g.countReceived(topic, len(received.Data))
-	if s := g.findSession(key); s != nil {
-		s.validatingBytes.Add(size)
-		defer s.validatingBytes.Add(-size)
+	if member, isGossipPeer := g.findGossipMember(id); isGossipPeer {
+		g.unvalidatedBytes[member].Add(size)
+		defer g.unvalidatedBytes[member].Add(-size)
 	}
-	g.validatingBytes.Add(size)
-	defer g.validatingBytes.Add(-size)
 	var message gossip.Message
 	var err error
 	g.retryAfterImports(func() (isFinal bool) {
@@ -228,25 +208,13 @@ func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.
 		return pubsub.ValidationReject
 	case err != nil:
 		g.Metrics.CountGossip(topic, metrics.ResultIgnore)
-		if message.Block != nil {
-			g.Signals.Status.Notify()
-		}
+
 		return pubsub.ValidationIgnore
 	case topic == gossip.TopicBlock:
 		g.scheduleImport(message.Block)
 	}
 	g.Metrics.CountGossip(topic, metrics.ResultAccept)
 	return pubsub.ValidationAccept
-}
-
-// scheduleImport imports an accepted or assembled block after importDelay.
-func (g *gossipRouter) scheduleImport(block *types.Block) {
-	size := int64(len(block.GetEncoding()))
-	g.validatingBytes.Add(size)
-	time.AfterFunc(importDelay, func() {
-		g.Core.ImportAccepted(block)
-		g.validatingBytes.Add(-size)
-	})
 }
 
 // retryAfterImports repeats attempt after each import for up to a third of a slot, until its result is final.
@@ -256,8 +224,41 @@ func (g *gossipRouter) retryAfterImports(attempt func() (isFinal bool)) {
 	}
 	select {
 	case g.delayed <- struct{}{}:
-		wake.WaitUntil(&g.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
+		wake.WaitUntil(&g.Core.Signals.Chain, g.Core.Config.Slots(1)/3, attempt)
 		<-g.delayed
 	default:
 	}
+}
+
+// findGossipMember returns the member of a peer that is authenticated and not dismissed.
+func (g *gossipRouter) findGossipMember(id peer.ID) (member uint64, isGossipPeer bool) {
+	key, _ := toNodeKey(id)
+	s := g.findSession(key)
+	if s == nil {
+		return 0, false
+	}
+	info := s.getInfo()
+	return info.member, info.trust == trustAuthenticated && !info.isDismissed
+}
+
+// hasOnlyDataAndTopic is false for a message with fields that its id does not cover, which gossipsub would relay.
+func hasOnlyDataAndTopic(message *pubsubpb.Message) bool {
+	return proto.Size(message) == proto.Size(&pubsubpb.Message{Data: message.Data, Topic: message.Topic})
+}
+
+func (g *gossipRouter) getUsage() bounded.Usage {
+	usage := bounded.Usage{Name: "gossip_validation", LimitBytes: maxUnvalidatedBytes * len(g.Core.Chain.GetView().HeadState.Core.Members)}
+	for member := range g.unvalidatedBytes {
+		usage.Bytes += int(g.unvalidatedBytes[member].Load())
+	}
+	return usage
+}
+
+// scheduleImport imports an accepted or assembled block after importDelay.
+func (n *Network) scheduleImport(block *types.Block) {
+	removeFromQueue := n.Core.Chain.Queue.Add(block)
+	time.AfterFunc(importDelay, func() {
+		defer removeFromQueue()
+		n.Core.ImportAccepted(block)
+	})
 }

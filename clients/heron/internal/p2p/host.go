@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"io"
 	"net"
 	"time"
 
@@ -22,17 +23,14 @@ import (
 	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
-	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 const (
 	handshakeTimeout = 10 * time.Second
-	// A burst of 2,048 handshakes is admitted (NET-TRANSPORT-1). With the timeout, the rate
-	// bounds how many can be pending.
-	handshakeBurst      = 2048
-	handshakesPerSecond = 200
+
 	// maxStreamsPerConnection exceeds the 16 request streams of REQ-LIMIT-2 and the long-lived ones.
 	maxStreamsPerConnection = 48
 	// maxStreamWindowBytes fills 400 Mbit/s at a round trip of 80 ms.
@@ -41,12 +39,12 @@ const (
 
 // newHost assembles libp2p from its parts, which leaves the other transports, the relay and the
 // resource manager's limits for each IP address out of the program (NET-TRANSPORT-1).
-func newHost(nodeKey ed25519.PrivateKey, client string, isRefused func(types.EdKey) bool) (host.Host, error) {
+func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, error) {
 	key, err := crypto.UnmarshalEd25519PrivateKey(nodeKey)
 	if err != nil {
 		return nil, err
 	}
-	id, gate := ToPeerID(types.EdKey(nodeKey[ed25519.SeedSize:])), &gater{isRefused, rate.NewLimiter(handshakesPerSecond, handshakeBurst)}
+	id := ToPeerID(types.EdKey(nodeKey[ed25519.SeedSize:]))
 	peerstore, err := pstoremem.NewPeerstore()
 	if err == nil {
 		err = peerstore.AddPrivKey(id, key)
@@ -88,34 +86,42 @@ func newHost(nodeKey ed25519.PrivateKey, client string, isRefused func(types.EdK
 	return basicHost, nil
 }
 
-// wrappingTransport applies wrapSocket below TLS.
+// wrappingTransport applies socket.Wrap below TLS.
 type wrappingTransport struct{ sec.SecureTransport }
 
-func (t wrappingTransport) SecureInbound(ctx context.Context, socket net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return t.SecureTransport.SecureInbound(ctx, wrapSocket(socket), id)
+func (t wrappingTransport) SecureInbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
+	return t.SecureTransport.SecureInbound(ctx, socket.Wrap(connection), id)
 }
 
-func (t wrappingTransport) SecureOutbound(ctx context.Context, socket net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return t.SecureTransport.SecureOutbound(ctx, wrapSocket(socket), id)
+func (t wrappingTransport) SecureOutbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
+	return t.SecureTransport.SecureOutbound(ctx, socket.Wrap(connection), id)
 }
 
-// gater refuses banned keys and keys that are not Ed25519, and paces inbound handshakes.
-type gater struct {
-	isRefused  func(types.EdKey) bool
-	handshakes *rate.Limiter
-}
+// gater refuses banned keys, keys that are not Ed25519 and forbidden addresses, and bounds the handshakes.
+type gater struct{ *Network }
 
-func (g *gater) InterceptPeerDial(id peer.ID) bool {
+func (g gater) InterceptPeerDial(id peer.ID) bool {
 	key, isEd25519 := toNodeKey(id)
 	return isEd25519 && !g.isRefused(key)
 }
 
-func (g *gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnMultiaddrs) bool {
+func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnMultiaddrs) bool {
 	return g.InterceptPeerDial(id)
 }
-func (g *gater) InterceptAccept(network.ConnMultiaddrs) bool                   { return g.handshakes.Allow() }
-func (*gater) InterceptAddrDial(peer.ID, multiaddr.Multiaddr) bool             { return true }
-func (*gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
+func (g gater) InterceptAccept(connection network.ConnMultiaddrs) bool {
+	closer, isCloser := connection.(io.Closer)
+	if isCloser {
+		g.pending.Add(connection.RemoteMultiaddr().String(), closer)
+	}
+	return isCloser
+}
+
+// InterceptAddrDial sees resolved addresses. Those of boot nodes come from the operator.
+func (g gater) InterceptAddrDial(id peer.ID, address multiaddr.Multiaddr) bool {
+	key, _ := toNodeKey(id)
+	return g.findBootNode(key) != nil || g.Identity.CheckDialTarget(net.JoinHostPort(address[0].Value(), "0")) == nil
+}
+func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }
 
 // ed25519IDPrefix starts the identity multihash of a protobuf Ed25519 public key.
 const ed25519IDPrefix = "\x00\x24\x08\x01\x12\x20"

@@ -4,6 +4,7 @@ package p2p
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -13,47 +14,71 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/multiformats/go-multiaddr"
 
+	"puddlewick.example/puddlewick/clients/heron/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
-	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
+	"puddlewick.example/puddlewick/clients/heron/internal/faults"
+	"puddlewick.example/puddlewick/clients/heron/internal/identity"
+	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
+	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 const (
-	sessionProtocol = "/puddlewick/1/session"
-	requestProtocol = "/puddlewick/1/request"
-	partsProtocol   = "/puddlewick/1/parts"
+	sessionProtocol = "/" + wire.Namespace + "session"
+	requestProtocol = "/" + wire.Namespace + "request"
+	partsProtocol   = "/" + wire.Namespace + "parts"
 )
+
+// Options configures New.
+type Options struct {
+	Core     *core.Core
+	Identity *identity.Identity
+	Book     *addressbook.Book
+	Logger   *slog.Logger
+	Faults   *faults.Injector
+	Metrics  *metrics.Metrics
+	// ListenAddress is host:port.
+	ListenAddress string
+	// BootNodes does not include this node.
+	BootNodes             []wire.PeerEntry
+	TargetPeers, MaxPeers int
+	ServeRate             uint64
+}
 
 // Network is the peer port. It is safe for concurrent use.
 type Network struct {
-	*service.Context
+	Options
 
-	host   host.Host
-	book   *addressBook
-	scores scoreTable
-	server requestServer
-	gossip *gossipRouter
-	parts  partScheduler
-	// peersChanged follows a change of the sessions or of the address book.
+	host    host.Host
+	pending *socket.PendingTable
+	dialer  dialer
+	scores  scoreTable
+	server  requestServer
+	gossip  *gossipRouter
+	parts   partScheduler
+	// recoveredKey is the latest node to which a link has opened after a failure, until discovery takes it.
+	recoveredKey atomic.Pointer[types.EdKey]
+	// peersChanged follows a change of the sessions or the end of a dial.
 	peersChanged       wake.Signal
 	waitingStreamCount atomic.Int64
 
-	mutex    sync.Mutex
-	sessions map[types.EdKey]*session
+	// admissionMutex lets each of several simultaneous newcomers dismiss a different peer. It is taken before mutex.
+	admissionMutex sync.Mutex
+	mutex          sync.Mutex
+	sessions       map[types.EdKey]*session
 }
 
-// New prepares the peer port. Context.Core is needed only from Listen on.
-func New(shared *service.Context, bootNodes []wire.PeerRecord) (*Network, error) {
-	chain := shared.Identity.Chain
-	n := &Network{Context: shared, sessions: map[types.EdKey]*session{}, book: newAddressBook(shared.Identity.PublicKey, bootNodes, chain.Store.GetAddressBook())}
-	n.scores = scoreTable{slotDuration: chain.Rules.Config.Slots(1), entries: map[types.EdKey]*score{}}
-	n.server = newRequestServer(shared.Flags.ServeRate)
+// New prepares the peer port.
+func New(options Options) (*Network, error) {
+	n := &Network{Options: options, sessions: map[types.EdKey]*session{}, pending: socket.NewPendingTable()}
+	n.dialer = dialer{Network: n, dialing: map[types.EdKey]dialRequest{}, delays: map[types.EdKey]dialDelay{}}
+	n.scores = scoreTable{slotDuration: n.Core.Config.Slots(1), entries: map[types.EdKey]*score{}}
+	n.server = newRequestServer(n.ServeRate)
 	var err error
-	n.host, err = newHost(shared.Identity.PrivateKey, shared.Identity.Client, n.isRefused)
+	n.host, err = newHost(n.Identity.PrivateKey, n.Identity.Client, gater{n})
 	return n, err
 }
 
@@ -77,15 +102,15 @@ func (n *Network) Listen(ctx context.Context) (err error) {
 		},
 		DisconnectedF: func(_ network.Network, connection network.Conn) { go n.dropIfDisconnected(connection.RemotePeer()) },
 	})
-	address, err := ToMultiaddr(config.JoinAddress(n.Flags.ListenAddress, n.Flags.Port))
+	address, err := ToMultiaddr(n.ListenAddress)
 	if err == nil {
 		err = n.host.Network().Listen(address)
 	}
 	if err != nil {
-		return fmt.Errorf("listen on --port=%d: %w", n.Flags.Port, err)
+		return fmt.Errorf("--port: listen on %s: %w", n.ListenAddress, err)
 	}
 	port, err := n.host.Network().ListenAddresses()[0].ValueForProtocol(multiaddr.P_TCP)
-	n.Identity.PeerAddress = net.JoinHostPort(n.Flags.AdvertiseAddress, port)
+	n.Identity.PeerAddress = net.JoinHostPort(n.Identity.AdvertiseHost, port)
 	return err
 }
 
@@ -93,8 +118,8 @@ func (n *Network) Listen(ctx context.Context) (err error) {
 func (n *Network) Run(ctx context.Context) {
 	go n.runDiscovery(ctx)
 	go n.runStatusBroadcast(ctx)
-	go wake.RunOnSignals(ctx, n.gossip.updateSubscriptions, &n.Signals.State, &n.Signals.Signers, &n.Signals.Tick)
-	wake.RunOnSignals(ctx, n.checkSessions, &n.Signals.Tick, &n.Signals.State)
+	go wake.RunOnSignals(ctx, n.gossip.updateSubscriptions, &n.Core.Signals.State)
+	wake.RunOnSignals(ctx, n.checkSessions, &n.Core.Signals.Slot, &n.Core.Signals.Head, &n.Core.Signals.State)
 	var goodbyes sync.WaitGroup
 	for _, s := range n.listSessions() {
 		goodbyes.Go(func() { n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonShutdown}) })
@@ -114,38 +139,38 @@ func (n *Network) runStatusBroadcast(ctx context.Context) {
 			}
 		}
 		return wait
-	}, &n.Signals.Tick, &n.Signals.Chain, &n.Signals.State)
+	}, &n.Core.Signals.Tick, &n.Core.Signals.Head, &n.Core.Signals.State)
 }
 
-// ArePeersConfigured implements the definition in SYNC-ROUND-2.
-func (n *Network) ArePeersConfigured() bool { return n.book.getLength() > 0 }
+// ArePeersConfigured implements the definition in SYNC-ROUND-1.
+func (n *Network) ArePeersConfigured() bool { return len(n.BootNodes)+n.Book.GetLength() > 0 }
 
 // PeerInfo describes an authenticated peer.
 type PeerInfo struct {
-	Key        types.EdKey
-	Member     uint64
-	Client     string
-	Address    string
-	IsOutbound bool
+	Key            types.EdKey
+	Member         uint64
+	Client         string
+	Address        string
+	IsOutbound     bool
+	HighestVersion uint64
 }
 
 // ListPeers returns the authenticated peers.
 func (n *Network) ListPeers() (peers []PeerInfo) {
 	for _, s := range n.listSessions() {
 		if info := s.getInfo(); info.trust == trustAuthenticated {
-			peers = append(peers, PeerInfo{s.key, info.member, info.client, info.remoteAddress, info.isOutbound})
+			peers = append(peers, PeerInfo{s.key, info.member, info.client, info.remoteAddress, info.isOutbound, info.highestVersion})
 		}
 	}
 	return peers
 }
 
-// GetUsage reports the memory of the peer port's tables and queues. A queued message is counted
-// at the size of a block, which is the largest.
+// GetUsage reports the memory of the peer port's tables and queues.
 func (n *Network) GetUsage() []bounded.Usage {
 	return []bounded.Usage{
-		bounded.NewUsage("address_book", n.book.getLength(), maxBookRecords+len(n.book.bootKeys), 320),
+		n.Book.GetUsage(len(n.Core.Chain.GetView().HeadState.Core.Members)),
 		bounded.NewUsage("waiting_streams", int(n.waitingStreamCount.Load()), maxWaitingStreams, 256<<10),
-		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), n.Core.Config.MaxBlockBytes()),
-		{Name: "gossip_validation", Bytes: int(n.gossip.validatingBytes.Load()), LimitBytes: n.gossip.getValidationLimitBytes()},
+		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), wire.ChunkFrameLimit+throttleBytes),
+		n.gossip.getUsage(),
 	}
 }

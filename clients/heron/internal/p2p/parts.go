@@ -28,6 +28,9 @@ type partScheduler struct {
 
 // ScheduleParts wakes the writers that the exchange has work for. It follows each event of the exchange.
 func (n *Network) ScheduleParts() {
+	for _, block := range n.Core.Parts.TakeCompleted() {
+		n.scheduleImport(block)
+	}
 	n.parts.mutex.Lock()
 	work := n.Core.Parts.Schedule()
 	if work.Wait > 0 && n.parts.timer == nil {
@@ -36,6 +39,9 @@ func (n *Network) ScheduleParts() {
 		n.parts.timer.Reset(work.Wait)
 	}
 	n.parts.mutex.Unlock()
+	if work.HasPreview {
+		n.Core.Signals.Previews.Notify()
+	}
 	for _, key := range work.FramePeers {
 		if s := n.findSession(key); s != nil {
 			wakeWriter(s.framesDue)
@@ -52,13 +58,13 @@ func (n *Network) ScheduleParts() {
 func (n *Network) handlePartSet(s *session, kind byte, set *wire.PartSet) {
 	if kind == wire.KindHave {
 		n.Core.Parts.HandleHave(s.key, set)
-	} else {
+	} else if !n.Faults.IgnoresRequests() {
 		n.Core.Parts.HandleRequest(s.key, set)
 	}
 	n.ScheduleParts()
 	clockSlot := n.Core.Chain.GetClockSlot()
 	s.mutex.Lock()
-	isFlood := s.partSets.increment(clockSlot) == maxReceivedPartSets+1
+	isFlood := s.partSets.Increment(clockSlot) == maxReceivedPartSets+1
 	s.mutex.Unlock()
 	if isFlood {
 		n.penalize(s.key, minorPenalty, rule.NewError("PART-VERIFY-1", rule.CodeTooManyPartSets, "more than %d PartSet frames in slot=%d", maxReceivedPartSets, clockSlot))
@@ -76,7 +82,7 @@ func (n *Network) writeParts(s *session) {
 				stream, err = n.openStream(s.ctx, s.key, partsProtocol, writeTimeout)
 			}
 			if err == nil {
-				err = writeOrReset(stream, func() error { return wire.WritePart(stream, part) })
+				err = writeOrReset(stream, func() error { return wire.WritePart(stream, wire.KindPart, part) })
 			}
 			if err != nil {
 				n.Logger.Debug("cannot send a part", "peer", types.FormatHex(s.key[:]), "error", err)
@@ -112,12 +118,10 @@ func (n *Network) readPart(s *session, stream network.Stream) error {
 	}
 	n.Metrics.ReceivedBlockBytes.Add(float64(length))
 	return ssz.DecodeThen(buffer[:length], func(part *wire.BlockPart) error {
-		block, err := n.Core.Parts.HandlePart(s.key, part)
+		err := n.Core.Parts.HandlePart(s.key, part)
 		n.ScheduleParts()
 		if err != nil {
 			n.Ban(s.key, err)
-		} else if block != nil {
-			n.gossip.scheduleImport(block)
 		}
 		return err
 	})

@@ -22,9 +22,10 @@ import (
 
 // Limits of REQ-LIMIT-2.
 const (
-	maxActivePerPeer = 4
-	maxQueuedPerPeer = 16
-	maxActiveTotal   = 16
+	maxActivePerPeer   = 4
+	maxQueuedPerPeer   = 16
+	maxActivePerMember = 4
+	maxActiveTotal     = 64
 	// throttleBytes is the unit in which responses take turns at the serve rate.
 	throttleBytes = 64 << 10
 )
@@ -47,10 +48,12 @@ func (n *Network) banIfRejected(key types.EdKey, err error) {
 	}
 }
 
-func (n *Network) getResponseLimit(requestKind byte) int {
+func getResponseLimit(requestKind byte) int {
 	switch requestKind {
-	case wire.RequestBlocksAfter, wire.RequestAncestors:
-		return wire.GetBlockFrameLimit(n.Core.Config)
+	case wire.RequestPeers:
+		return wire.PeerListFrameLimit
+	case wire.RequestBlocksAfter, wire.RequestAncestors, wire.RequestCertifiedBlocksAfter:
+		return wire.GetBlockFrameLimit()
 	case wire.RequestRecord, wire.RequestHandoffs, wire.RequestAnchor:
 		return wire.ProofFrameLimit
 	case wire.RequestChunks:
@@ -69,15 +72,15 @@ func (*Network) RunParallel(workers []func()) {
 }
 
 // Request implements syncer.Network.
-func (n *Network) Request(ctx context.Context, key types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
-	err := n.request(ctx, key, kind, payload, handle)
+func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Frame, onBytes func(), handle func([]byte) error) error {
+	err := n.request(ctx, key, request, onBytes, handle)
 	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
 		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", kind, os.ErrDeadlineExceeded)
 	}
 	return err
 }
 
-func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
+func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Frame, onBytes func(), handle func([]byte) error) error {
 	s := n.findSession(key)
 	if s == nil {
 		return errors.New("the peer is disconnected")
@@ -94,16 +97,16 @@ func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, paylo
 	}
 	// Close discards what is unread, so it also ends a response early.
 	defer stream.Close()
-	if err := errors.Join(writeMessage(stream, kind, payload), stream.CloseWrite()); err != nil {
+	if err := errors.Join(writeMessage(stream, request.Kind, request.Payload), stream.CloseWrite()); err != nil {
 		return err
 	}
 	for err == nil {
 		var data []byte
-		data, err = readResponseFrame(stream, n.getResponseLimit(kind), timeout)
+		data, err = readResponseFrame(observedStream{stream, onBytes}, getResponseLimit(request.Kind), timeout)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
-			if kind == wire.RequestBlocksAfter || kind == wire.RequestAncestors {
+			if getResponseLimit(request.Kind) == wire.GetBlockFrameLimit() {
 				n.Metrics.ReceivedBlockBytes.Add(float64(len(data)))
 			}
 			err = handle(data)
@@ -111,6 +114,20 @@ func (n *Network) request(ctx context.Context, key types.EdKey, kind byte, paylo
 	}
 	_ = stream.Reset()
 	return err
+}
+
+// observedStream calls onBytes, if set, after each read that returns some.
+type observedStream struct {
+	network.Stream
+	onBytes func()
+}
+
+func (s observedStream) Read(output []byte) (int, error) {
+	count, err := s.Stream.Read(output)
+	if count > 0 && s.onBytes != nil {
+		s.onBytes()
+	}
+	return count, err
 }
 
 func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {
@@ -136,16 +153,22 @@ func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Durati
 	return nil, fmt.Errorf("the peer answered with kind=%d: %.256q", kind, data)
 }
 
-// requestServer holds the limits that all responses share. Waiters are served in order, and a peer
-// has at most maxActivePerPeer of them, so peers take turns.
+// requestServer holds the limits that all responses share. Waiters are served in order, and each peer
+// and each member has few of them, so members alternate, and so do a member's peers.
 type requestServer struct {
-	workers   chan struct{}
-	bandwidth *rate.Limiter
+	workers       chan struct{}
+	memberWorkers [types.MaxMembers]chan struct{}
+	bandwidth     *rate.Limiter
 }
 
 func newRequestServer(bytesPerSecond uint64) requestServer {
 	// The burst covers the timer's granularity at high rates.
-	return requestServer{make(chan struct{}, maxActiveTotal), rate.NewLimiter(rate.Limit(bytesPerSecond), max(throttleBytes, int(min(bytesPerSecond/100, 1<<30))))}
+	burstBytes := max(throttleBytes, int(min(bytesPerSecond/100, 1<<30)))
+	server := requestServer{workers: make(chan struct{}, maxActiveTotal), bandwidth: rate.NewLimiter(rate.Limit(bytesPerSecond), burstBytes)}
+	for member := range server.memberWorkers {
+		server.memberWorkers[member] = make(chan struct{}, maxActivePerMember)
+	}
+	return server
 }
 
 // throttledWriter writes at the serve rate, and gives up on a reader that takes no bytes.
@@ -195,7 +218,12 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 		n.handleReadError(s, err)
 		return err
 	}
-	for _, semaphore := range []chan struct{}{s.activeResponses, n.server.workers} {
+	if n.Faults.IgnoresRequests() {
+		<-s.ctx.Done()
+		return s.ctx.Err()
+	}
+	member := s.getInfo().member
+	for _, semaphore := range []chan struct{}{s.activeResponses, n.server.memberWorkers[member], n.server.workers} {
 		release, err := acquire(s.ctx, semaphore)
 		if err != nil {
 			return err
@@ -204,18 +232,18 @@ func (n *Network) answerRequest(s *session, stream network.Stream) error {
 	}
 	writer := throttledWriter{s.ctx, stream, n.server.bandwidth}
 	if kind == wire.RequestPeers && len(payload) == 0 {
-		return wire.WriteFrame(writer, wire.ResponseData, ssz.Marshal(n.buildPeerRecords(s)))
+		return wire.WriteFrame(writer, wire.ResponseData, ssz.Marshal(n.Book.BuildResponse(s.key, member)))
 	}
 	var writeErr error
-	err = n.Core.ServeRequest(kind, payload, func(data []byte) error {
+	err = n.Core.ServeRequest(kind, payload, func(length int, data io.Reader) error {
 		// The node's own import comes first, but a busy node must not run the requester into its timeout.
-		if changed := n.Signals.Chain.Next(); len(data) > throttleBytes && n.Core.Chain.IsImporting() {
+		if changed := n.Core.Signals.Chain.Next(); length > throttleBytes && n.Core.Chain.IsImporting() {
 			select {
 			case <-changed:
 			case <-time.After(n.Core.Config.Slots(1) / 6):
 			}
 		}
-		writeErr = wire.WriteFrame(writer, wire.ResponseData, data)
+		writeErr = wire.CopyFrame(writer, wire.ResponseData, length, data)
 		return writeErr
 	})
 	if err == nil || writeErr != nil {

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"maps"
+	"math"
 	"sync"
 	"time"
 
@@ -14,9 +15,14 @@ const (
 	minorPenalty = 10
 	banPenalty   = 100
 	banSlots     = 32
+	// A member with maxBannedKeys gets no new peer, since it can issue any number of keys.
+	maxBannedKeys = 4
+	// unknownMember stands for a peer that is not authenticated.
+	unknownMember = math.MaxUint64
 )
 
 type score struct {
+	member  uint64
 	penalty int
 	// decayedAt is the time up to which the penalty has been lowered.
 	decayedAt   time.Time
@@ -31,7 +37,7 @@ type scoreTable struct {
 }
 
 // add reports whether the penalty starts a ban.
-func (t *scoreTable) add(key types.EdKey, penalty int, now time.Time) bool {
+func (t *scoreTable) add(key types.EdKey, member uint64, penalty int, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.entries, func(_ types.EdKey, entry *score) bool {
@@ -41,7 +47,7 @@ func (t *scoreTable) add(key types.EdKey, penalty int, now time.Time) bool {
 	})
 	entry := t.entries[key]
 	if entry == nil {
-		entry = &score{decayedAt: now}
+		entry = &score{member: member, decayedAt: now}
 		t.entries[key] = entry
 	}
 	if now.Before(entry.bannedUntil) {
@@ -61,13 +67,30 @@ func (t *scoreTable) isBanned(key types.EdKey, now time.Time) bool {
 	return entry != nil && now.Before(entry.bannedUntil)
 }
 
+func (t *scoreTable) isMemberRefused(member uint64, now time.Time) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	bannedCount := 0
+	for _, entry := range t.entries {
+		if entry.member == member && now.Before(entry.bannedUntil) {
+			bannedCount++
+		}
+	}
+	return bannedCount >= maxBannedKeys
+}
+
 func (n *Network) isRefused(key types.EdKey) bool {
 	return n.scores.isBanned(key, time.Now()) || n.Faults.IsBlocked(key)
 }
 
 func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
 	n.Logger.Debug("penalizing a peer", "peer", types.FormatHex(key[:]), "penalty", penalty, "error", cause)
-	if !n.scores.add(key, penalty, time.Now()) {
+	member := uint64(unknownMember)
+	if s := n.findSession(key); s != nil && s.getInfo().trust == trustAuthenticated {
+		member = s.getInfo().member
+	}
+	isNewlyBanned := n.scores.add(key, member, penalty, time.Now())
+	if !isNewlyBanned {
 		return
 	}
 	n.Logger.Warn("banning a peer", "rule", "NET-SCORE-1", "peer", types.FormatHex(key[:]), "error", cause)

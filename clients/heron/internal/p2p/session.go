@@ -1,10 +1,10 @@
 package p2p
 
 import (
-	"bufio"
 	"context"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,9 +14,8 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/multiformats/go-multistream"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -25,8 +24,8 @@ const (
 	helloTimeout   = 5 * time.Second
 	goodbyeTimeout = time.Second
 	writeTimeout   = 10 * time.Second
-	// surplusDuration is how long a peer past --max-peers is answered (NET-PEERS-3).
-	surplusDuration = 2 * time.Second
+	// dismissalDelay is how long a peer past --max-peers is answered (NET-PEERS-3).
+	dismissalDelay = 2 * time.Second
 	// maxReceivedStatuses is the limit for one slot (NET-SCORE-1).
 	maxReceivedStatuses = 64
 	// maxConnectionsPerPeer allows for simultaneous dials and for connections that a restart left behind.
@@ -39,20 +38,21 @@ const (
 type trust uint8
 
 const (
-	// trustSource is the exception of NET-SESSION-4. The zero trust is that of a peer without a Hello.
-	trustSource trust = iota + 1
+	// trustUnverified is the exception of NET-SESSION-4. The zero trust is that of a peer without a Hello.
+	trustUnverified trust = iota + 1
 	trustAuthenticated
 	trustClosing
 )
 
 // sessionInfo is the part of a session that other goroutines read.
 type sessionInfo struct {
-	trust         trust
-	member        uint64
-	client        string
-	remoteAddress string
-	isOutbound    bool
-	isSurplus     bool
+	trust          trust
+	member         uint64
+	client         string
+	highestVersion uint64
+	remoteAddress  string
+	isOutbound     bool
+	isDismissed    bool
 }
 
 // session is one peer, over all its connections.
@@ -62,8 +62,10 @@ type session struct {
 	// ctx ends when the peer is disconnected.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isAuthenticated is closed when the peer is first authenticated.
-	isAuthenticated chan struct{}
+	// isAuthenticated is closed when the peer is first authenticated, and hasHello when its first Hello has been checked.
+	isAuthenticated, hasHello chan struct{}
+	// isExtra is dialRequest.isExtra.
+	isExtra atomic.Bool
 	// framesDue wakes writeSessionFrames, and partsDue wakes writeParts, which partWriter starts.
 	framesDue, partsDue chan struct{}
 	partWriter          sync.Once
@@ -72,16 +74,16 @@ type session struct {
 	receivedMessages *recentMessages
 	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
 	requests, queuedResponses, activeResponses chan struct{}
-	waitingStreamCount, validatingBytes        atomic.Int64
+	waitingStreamCount                         atomic.Int64
 
-	mutex       sync.Mutex
-	info        sessionInfo
-	credential  *wire.CredentialChecker
-	peerAddress []byte
+	mutex      sync.Mutex
+	info       sessionInfo
+	credential *wire.CredentialChecker
+	entry      wire.PeerEntry
 	// readerCount counts the open session streams that had a Hello; helloTimer runs while it is 0.
-	readerCount        int
-	helloTimer         *time.Timer
-	statuses, partSets slotCounter
+	readerCount                      int
+	helloTimer                       *time.Timer
+	statuses, certificates, partSets bounded.SlotCounter
 
 	writeMutex sync.Mutex
 	writers    []network.Stream
@@ -91,20 +93,6 @@ func (s *session) getInfo() sessionInfo {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.info
-}
-
-// slotCounter counts frames in one clock slot.
-type slotCounter struct {
-	slot  int64
-	count int
-}
-
-func (c *slotCounter) increment(slot int64) int {
-	if c.slot != slot {
-		*c = slotCounter{slot: slot}
-	}
-	c.count++
-	return c.count
 }
 
 // waitForAuthentication holds a stream that has overtaken its peer's Hello. It reports false if the
@@ -146,7 +134,7 @@ func (n *Network) getSession(connection network.Conn) *session {
 	s := n.sessions[key]
 	if s == nil {
 		s = &session{
-			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
+			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), hasHello: make(chan struct{}), framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
 			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer), queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
 		s.receivedMessages = &recentMessages{lifetime: n.Core.Config.Slots(1)}
@@ -233,6 +221,9 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	if err == nil {
 		err = errors.Join(stream.SetReadDeadline(time.Now().Add(helloTimeout)), multistream.SelectProtoOrFail(sessionProtocol, stream))
 	}
+	if errors.Is(err, multistream.ErrNotSupported[string]{}) {
+		n.Identity.WarnOfWireVersion(formatRemoteAddress(connection))
+	}
 	if err == nil {
 		err = writeMessage(stream, wire.KindHello, ssz.Marshal(n.Identity.BuildHello()))
 	}
@@ -247,170 +238,11 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	s.requestStatus()
 }
 
-// readSession reads one of a peer's session streams to its end.
-func (n *Network) readSession(stream network.Stream) {
-	defer stream.Close()
-	s, reader, hasHello := n.getSession(stream.Conn()), bufio.NewReaderSize(stream, 512), false
-	for {
-		kind, payload, err := wire.ReadFrame(reader, wire.GetDefaultLimit)
-		switch {
-		case err != nil:
-		case kind == wire.KindHello && !hasHello:
-			hasHello = true
-			s.addReader(1)
-			defer s.addReader(-1)
-			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
-				n.handleHello(s, hello)
-				return nil
-			})
-		case kind == wire.KindStatus && hasHello:
-			err = ssz.DecodeThen(payload, func(status *wire.Status) error {
-				n.handleStatus(s, status)
-				return nil
-			})
-		case (kind == wire.KindHave || kind == wire.KindPartRequest) && hasHello:
-			err = ssz.DecodeThen(payload, func(set *wire.PartSet) error {
-				n.handlePartSet(s, kind, set)
-				return nil
-			})
-		case kind == wire.KindGoodbye:
-			err = ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
-				n.handleGoodbye(s, goodbye)
-				return nil
-			})
-		}
-		if err != nil {
-			n.handleReadError(s, err)
-			return
-		}
+// formatRemoteAddress returns host:port, or only the host of an inbound connection, whose port differs with each attempt.
+func formatRemoteAddress(connection network.Conn) string {
+	address := connection.RemoteMultiaddr()
+	if connection.Stat().Direction == network.DirInbound {
+		return address[0].Value()
 	}
-}
-
-// handleReadError bans an authenticated peer for a malformed frame, and disconnects any other.
-func (n *Network) handleReadError(s *session, err error) {
-	if rule.GetCode(err) != rule.CodeMalformed {
-		return
-	}
-	if s.getInfo().trust == trustAuthenticated {
-		n.Ban(s.key, err)
-	} else {
-		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(err.Error())})
-	}
-}
-
-func (s *session) addReader(count int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.readerCount += count
-	if s.readerCount == 0 {
-		s.helloTimer.Reset(helloTimeout)
-	} else {
-		s.helloTimer.Stop()
-	}
-}
-
-// handleHello implements NET-SESSION-2.
-func (n *Network) handleHello(s *session, hello *wire.Hello) {
-	if err := n.Identity.BuildHello().CheckSameNetwork(hello); err != nil {
-		n.refuse(s, err)
-		return
-	}
-	s.mutex.Lock()
-	s.credential = &wire.CredentialChecker{Signed: hello.Credential, Role: wire.RoleNode, Subject: s.key}
-	s.info.member, s.info.client, s.peerAddress = hello.Credential.Credential.Member, string(hello.Client), hello.PeerAddress
-	s.mutex.Unlock()
-	n.checkCredential(s)
-}
-
-func (n *Network) refuse(s *session, cause error) {
-	n.Logger.Warn("refusing a peer", "peer", types.FormatHex(s.key[:]), "error", cause)
-	n.book.delayDial(s.key, n.Core.Config.Slots(1), false)
-	go n.sendGoodbye(s, wire.NewGoodbye(cause))
-}
-
-// checkCredential sets a peer's trust from its credential and the head state.
-func (n *Network) checkCredential(s *session) {
-	isSyncing := n.Core.Sync.GetState() == syncer.Syncing
-	s.mutex.Lock()
-	if s.credential == nil || s.info.trust == trustClosing {
-		s.mutex.Unlock()
-		return
-	}
-	err := n.Identity.Check(s.credential)
-	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
-	isSource := isSyncing && s.info.isOutbound && !wasAuthenticated && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
-	if err == nil && !wasAuthenticated {
-		s.info.trust = trustAuthenticated
-		n.Core.Parts.AddPeer(s.key)
-		close(s.isAuthenticated)
-	} else if isSource {
-		s.info.trust = trustSource
-	}
-	record := wire.PeerRecord{PublicKey: s.key, Member: s.info.member, PeerAddress: s.peerAddress}
-	s.mutex.Unlock()
-	switch {
-	case err != nil && !isSource:
-		n.refuse(s, err)
-	case err == nil && !wasAuthenticated:
-		n.admit(s, record)
-	}
-}
-
-// admit starts to serve a newly authenticated peer.
-func (n *Network) admit(s *session, record wire.PeerRecord) {
-	inboundCount := 0
-	for _, other := range n.listSessions() {
-		if info := other.getInfo(); info.trust == trustAuthenticated && !info.isOutbound && !info.isSurplus {
-			inboundCount++
-		}
-	}
-	s.mutex.Lock()
-	s.info.isSurplus = !s.info.isOutbound && inboundCount > int(n.Flags.MaxPeers)
-	if s.info.isSurplus {
-		time.AfterFunc(surplusDuration, func() { n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
-	}
-	s.mutex.Unlock()
-	s.requestStatus()
-	n.book.add(record, true)
-	n.peersChanged.Notify()
-}
-
-func (n *Network) handleStatus(s *session, status *wire.Status) {
-	clockSlot := n.Core.Chain.GetClockSlot()
-	s.mutex.Lock()
-	isFlood := s.statuses.increment(clockSlot) == maxReceivedStatuses+1
-	if s.info.trust == trustAuthenticated || s.info.trust == trustSource {
-		n.Core.Sync.RecordStatus(s.key, status, s.info.trust == trustSource)
-	}
-	s.mutex.Unlock()
-	n.Core.Parts.RecordStatus(s.key, status)
-	n.Signals.Status.Notify()
-	if isFlood {
-		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", rule.CodeTooManyStatuses, "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
-	}
-}
-
-func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
-	log := n.Logger.Warn
-	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers {
-		log = n.Logger.Debug
-	}
-	log("a peer sent a Goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
-	if goodbye.Reason == wire.ReasonTooManyPeers {
-		n.book.delayDial(s.key, n.Core.Config.Slots(32), true)
-	}
-	n.book.delayDial(s.key, n.Core.Config.Slots(1), false)
-	n.disconnect(s)
-}
-
-// checkSessions checks every peer's credential again, and drops the peers that a fault blocks.
-func (n *Network) checkSessions() time.Duration {
-	for _, s := range n.listSessions() {
-		if n.Faults.IsBlocked(s.key) {
-			n.disconnect(s)
-		} else {
-			n.checkCredential(s)
-		}
-	}
-	return 0
+	return net.JoinHostPort(address[0].Value(), address[1].Value())
 }

@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
@@ -9,7 +8,6 @@ import (
 	"github.com/libp2p/go-libp2p/core/network"
 	"github.com/libp2p/go-libp2p/core/protocol"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -37,9 +35,7 @@ func writeMessage(stream network.Stream, kind byte, payload []byte) error {
 }
 
 func appendFrame(frames []byte, kind byte, message any) []byte {
-	buffer := bytes.NewBuffer(frames)
-	_ = wire.WriteFrame(buffer, kind, ssz.Marshal(message)) // A bytes.Buffer never fails.
-	return buffer.Bytes()
+	return append(frames, wire.EncodeFrames(wire.NewFrame(kind, message))...)
 }
 
 // broadcast writes encoded frames to all of this node's session streams.
@@ -86,7 +82,10 @@ func (n *Network) writeSessionFrames(s *session) {
 			frames = appendFrame(frames, frame.Kind, &frame.Set)
 		}
 		if s.isStatusDue.Swap(false) && s.getInfo().trust == trustAuthenticated {
-			frames = appendFrame(frames, wire.KindStatus, n.Core.BuildStatus())
+			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(n.Core.BuildStatus()))
+			if certificate := n.Core.FindStatusCertificate(); certificate != nil {
+				frames = appendFrame(frames, wire.KindLooseCertificate, certificate)
+			}
 		}
 		if len(frames) > 0 {
 			s.broadcast(frames)

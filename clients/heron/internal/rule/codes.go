@@ -85,6 +85,7 @@ const (
 	CodeUnknownTopic            Code = "unknown_topic"
 	CodeUnsupportedMediaType    Code = "unsupported_media_type"
 	CodeUnsupportedVersion      Code = "unsupported_version"
+	CodeUpgradeRequired         Code = "upgrade_required"
 	CodeWeakKey                 Code = "weak_key"
 	CodeWrongAnchorBlock        Code = "wrong_anchor_block"
 	CodeWrongAnchorHeaders      Code = "wrong_anchor_headers"

@@ -1,11 +1,15 @@
 package socket
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
 	"syscall"
+	"time"
 	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 // rawSocket reads and writes a non-blocking socket without notifying the Go scheduler. An
@@ -59,4 +63,35 @@ func (s *rawSocket) Write(data []byte) (writtenCount int, err error) {
 		writtenCount += count
 	}
 	return writtenCount, err
+}
+
+// writeAvailable writes as much of data as the kernel takes without waiting.
+func writeAvailable(connection net.Conn, data []byte) (int, error) {
+	s, isRaw := connection.(*rawSocket)
+	if !isRaw {
+		return 0, nil
+	}
+	pollOnce := func(attempt func(uintptr) bool) error {
+		return s.raw.Write(func(descriptor uintptr) bool {
+			attempt(descriptor)
+			return true
+		})
+	}
+	count, err := transferBytes(pollOnce, syscall.SYS_WRITE, "write", data)
+	if errors.Is(err, syscall.EAGAIN) {
+		return 0, nil
+	}
+	return count, err
+}
+
+// setUserTimeout makes the kernel end a connection whose data stays unacknowledged.
+func setUserTimeout(connection *net.TCPConn, timeout time.Duration) error {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) {
+		err = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+	})
+	return errors.Join(controlErr, err)
 }

@@ -151,9 +151,8 @@ func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 		r.store.check("open a segment", err)
 		r.segments[slot/slotsPerSegment] = file
 	}
-	// The transfers and their one-byte results end the block's encoding.
-	firstOffset := entry.Offset + entry.Length - entry.TransferCount*(types.SignedTransferBytes+1)
-	data, err := readRange(file, firstOffset+uint64(inclusion.Position)*types.SignedTransferBytes, types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
+
+	data, err := readRange(file, entry.getTransferOffset(uint64(inclusion.Position)), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
 	if err != nil {
 		r.store.check(fmt.Sprintf("block %s is damaged", entry.Root), err)
 	}

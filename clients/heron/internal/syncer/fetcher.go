@@ -11,9 +11,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// maxDescendantsPerFetch is how far a fetch reads past a failed block (SYNC-FETCH-3).
-const maxDescendantsPerFetch = 64
-
 // Network sends requests to peers.
 type Network interface {
 	// Request calls handle for each data frame and stops at its first error. It returns

@@ -1,11 +1,18 @@
 package types
 
+import "strings"
+
 // Member is a bank of the consortium.
 type Member struct {
 	PublicKey EdKey
 	Name      [32]byte
 	Nonce     uint64
 	IsActive  bool
+}
+
+// FormatName returns the name as valid UTF-8, without its padding.
+func (m *Member) FormatName() string {
+	return strings.ToValidUTF8(strings.TrimRight(string(m.Name[:]), "\x00"), "?")
 }
 
 // Group is the registry record of a key group.

@@ -31,6 +31,14 @@ func RunOnSignals(ctx context.Context, step func() time.Duration, signals ...*Si
 	}
 }
 
+// CallOnSignals is RunOnSignals for a step that needs no timer.
+func CallOnSignals(ctx context.Context, step func(), signals ...*Signal) {
+	RunOnSignals(ctx, func() time.Duration {
+		step()
+		return 0
+	}, signals...)
+}
+
 // WaitUntil tests isDone after each signal, for at most timeout, and returns its last result.
 func WaitUntil(signal *Signal, timeout time.Duration, isDone func() bool) bool {
 	timer := time.NewTimer(timeout)

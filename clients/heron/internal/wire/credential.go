@@ -41,10 +41,12 @@ type SignedCredential struct {
 // CredentialChecker checks one credential repeatedly, and verifies its signature again only
 // after the member's key has changed. It is not safe for concurrent use.
 type CredentialChecker struct {
-	Signed      SignedCredential
-	Role        uint8
-	Subject     [32]byte
-	verifiedKey *types.EdKey
+	Signed  SignedCredential
+	Role    uint8
+	Subject [32]byte
+	// IsDenied is set for a member of --deny-members. With MayBeInactive, a removed member passes (API-AUTH-1).
+	IsDenied, MayBeInactive bool
+	verifiedKey             *types.EdKey
 }
 
 // Check implements CRED-1 to CRED-5 on the head state.
@@ -55,7 +57,9 @@ func (c *CredentialChecker) Check(domains *types.Domains, head *state.State, now
 		return rule.NewError("CRED-1", rule.CodeWrongSubject, "role=%d and subject=%#x, expected %d and %#x", credential.Role, credential.Subject, c.Role, c.Subject)
 	case uint64(max(nowMs, 0)/1000) > credential.ExpiryTime:
 		return rule.NewError("CRED-2", rule.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, nowMs/1000)
-	case !head.IsActiveMember(credential.Member):
+	case c.IsDenied:
+		return rule.NewError("CRED-3", rule.CodeUnknownMember, "member=%d is in --deny-members", credential.Member)
+	case credential.Member >= uint64(len(head.Core.Members)) || !c.MayBeInactive && !head.IsActiveMember(credential.Member):
 		return rule.NewError("CRED-3", rule.CodeUnknownMember, "member=%d, expected an existing, active member", credential.Member)
 	}
 	if key := head.Core.Members[credential.Member].PublicKey; c.verifiedKey == nil || *c.verifiedKey != key {

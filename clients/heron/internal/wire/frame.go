@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bufio"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -169,4 +170,14 @@ func DecodeOrReject[T any](payload []byte, handle func(*T) error) error {
 		return rule.Reject(err)
 	}
 	return handle(value)
+}
+
+// CopyFrame writes a frame whose payload of length bytes comes from a reader.
+func CopyFrame(writer io.Writer, kind byte, length int, payload io.Reader) error {
+	buffered := bufio.NewWriterSize(writer, min(headerBytes+length, 64<<10))
+	_, _ = buffered.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(1+length)), kind)) // Flush reports any error.
+	if _, err := io.Copy(buffered, payload); err != nil {
+		return err
+	}
+	return buffered.Flush()
 }

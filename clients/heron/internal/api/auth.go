@@ -1,0 +1,77 @@
+package api
+
+import (
+	"crypto/sha256"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/config"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// authenticate implements API-AUTH-1.
+func (s *Server) authenticate(r *request) error {
+	if s.CertificatePath == "" {
+		host, _, err := net.SplitHostPort(r.Host)
+		if err != nil {
+			host = strings.Trim(r.Host, "[]")
+		}
+		if !config.IsLoopback(host) {
+			return newError(rule.CodeUnauthorized, "Host=%.100q, expected localhost or a loopback address", r.Host)
+		}
+		return nil
+	}
+	if r.URL.Path == healthPath {
+		return nil
+	}
+	scheme, text, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	token, err := config.DecodeHex(text, wire.SignedCredentialBytes+32)
+	if err != nil || !strings.EqualFold(scheme, "Bearer") {
+		return newError(rule.CodeUnauthorized, "expected the header Authorization: Bearer and a token of 306 hex digits")
+	}
+	return ssz.DecodeThen(token[:wire.SignedCredentialBytes], func(signed *wire.SignedCredential) error {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		checker, isCached := s.tokens.Get(*signed)
+		if !isCached {
+			checker = &wire.CredentialChecker{Signed: *signed, Role: wire.RoleToken}
+		}
+		checker.Subject = sha256.Sum256(token[wire.SignedCredentialBytes:])
+		// A removed member can still fetch its closing statement from its own node.
+		member := signed.Credential.Member
+		checker.MayBeInactive = member == s.Identity.Member
+		// A node that receives a token could replay it elsewhere.
+		if member != s.Identity.Member && !s.Core.Config.IsDevelopment && !slices.Contains(s.TokenMembers, uint(member)) {
+			return newError(rule.CodeUnauthorized, "the token has member=%d, expected this node's %d or one of --http-members", member, s.Identity.Member)
+		}
+		if err := s.Identity.Check(checker); err != nil {
+			return newError(rule.CodeUnauthorized, "the token fails with %s", rule.GetCode(err))
+		}
+		s.tokens.Put(*signed, checker)
+		r.member = &signed.Credential.Member
+		return nil
+	})
+}
+
+// limitRate applies --http-rate-limit to a token's member.
+func (s *Server) limitRate(r *request, transferCount int) error {
+	if r.member == nil {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	limit := s.TransfersPerSecond
+	if s.limiters[*r.member] == nil {
+		s.limiters[*r.member] = rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems))
+	}
+	if !s.limiters[*r.member].AllowN(time.Now(), transferCount) {
+		return newError(rule.CodeRateLimited, "member=%d exceeds %d transfers a second", *r.member, limit)
+	}
+	return nil
+}

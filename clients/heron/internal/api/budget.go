@@ -1,0 +1,118 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
+)
+
+// Limits of API-LIMIT-2.
+const (
+	// maxBodyBudgetBytes bounds the bodies of one member's requests in progress. Large bodies leave a
+	// fifth of it to those of up to smallBodyBytes.
+	maxBodyBudgetBytes   = 5 * maxBodyBytes
+	largeBodyBudgetBytes = 4 * maxBodyBytes
+	smallBodyBytes       = 64 << 10
+
+	// maxResponseBytes bounds the responses in progress, and one member has at most half of it. A
+	// response of up to smallResponseBytes fits the socket's buffer and does not count.
+	maxResponseBytes   = 24 << 20
+	smallResponseBytes = 16 << 10
+	// responseWaitTimeout is how long a request waits for room before it gets 429.
+	responseWaitTimeout = 15 * time.Second
+
+	maxBlockReads = 2
+)
+
+// byteBudget counts bytes in use.
+type byteBudget struct{ usedBytes atomic.Int64 }
+
+// reserve reports whether byteCount more bytes stay within limitBytes, and then counts them.
+func (b *byteBudget) reserve(byteCount, limitBytes int) bool {
+	for used := b.usedBytes.Load(); used+int64(byteCount) <= int64(limitBytes); used = b.usedBytes.Load() {
+		if b.usedBytes.CompareAndSwap(used, used+int64(byteCount)) {
+			return true
+		}
+	}
+	return false
+}
+
+func (b *byteBudget) release(byteCount int) { b.usedBytes.Add(-int64(byteCount)) }
+
+// budgets bounds the memory of the requests in progress. Without tokens, all count as member 0.
+type budgets struct {
+	bodies, memberResponses [types.MaxMembers]byteBudget
+	responses               byteBudget
+	released                wake.Signal
+}
+
+func (b *budgets) getUsage(memberCount int) []bounded.Usage {
+	bodies := bounded.Usage{Name: "request_bodies", LimitBytes: memberCount * maxBodyBudgetBytes}
+	for member := range b.bodies {
+		bodies.Bytes += int(b.bodies[member].usedBytes.Load())
+	}
+	return []bounded.Usage{bodies, {Name: "api_responses", Bytes: int(b.responses.usedBytes.Load()), LimitBytes: maxResponseBytes}}
+}
+
+func (r *request) getMember() uint64 { return *cmp.Or(r.member, new(uint64)) }
+
+func (r *request) getBodyBudget() *byteBudget { return &r.budgets.bodies[r.getMember()] }
+
+// responseBudgetError is the size of a response for which there is no room.
+type responseBudgetError int
+
+func (e responseBudgetError) Error() string {
+	return fmt.Sprintf("the responses in progress leave no room for %d bytes", int(e))
+}
+
+// reserveResponseBytes is called by a handler without side effects, before it writes.
+func (r *request) reserveResponseBytes(byteCount int) error {
+	const memberLimitBytes = maxResponseBytes / 2
+	addedBytes, memberBudget := min(byteCount, memberLimitBytes)-r.reservedBytes, &r.budgets.memberResponses[r.getMember()]
+	if byteCount <= smallResponseBytes || addedBytes <= 0 {
+		return nil
+	}
+	hasMemberRoom := memberBudget.reserve(addedBytes, memberLimitBytes)
+	if !hasMemberRoom {
+		return responseBudgetError(byteCount)
+	}
+	hasRoom := r.budgets.responses.reserve(addedBytes, maxResponseBytes)
+	if !hasRoom {
+		memberBudget.release(addedBytes)
+		return responseBudgetError(byteCount)
+	}
+	r.reservedBytes += addedBytes
+	return nil
+}
+
+func (r *request) releaseResponseBytes() {
+	if r.reservedBytes > 0 {
+		r.budgets.memberResponses[r.getMember()].release(r.reservedBytes)
+		r.budgets.responses.release(r.reservedBytes)
+		r.budgets.released.Notify()
+	}
+}
+
+// handleWithinBudget discards a response that finds no room, waits for room and builds it again,
+// so that a waiting request holds no memory.
+func (r *request) handleWithinBudget(handle handler) error {
+	err := handle(r)
+	if byteCount, isFull := errors.AsType[responseBudgetError](err); isFull {
+		hasRoom := wake.WaitUntil(&r.budgets.released, responseWaitTimeout, func() bool { return r.reserveResponseBytes(int(byteCount)) == nil })
+		r.extendWriteDeadline()
+		if hasRoom && r.Context().Err() == nil {
+			err = handle(r)
+		}
+	}
+	if _, isFull := errors.AsType[responseBudgetError](err); isFull {
+		return newError(rule.CodeRateLimited, "%v", err)
+	}
+	return err
+}

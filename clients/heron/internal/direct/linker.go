@@ -1,0 +1,191 @@
+package direct
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wake"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// linkerDebounce batches the changes that wake the link table's loop.
+const linkerDebounce = 20 * time.Millisecond
+
+func (t *LinkTable) run(ctx context.Context) {
+	signals := &t.server.Core.Signals
+	var lastStepAt time.Time
+	wake.RunOnSignals(ctx, func() time.Duration {
+		time.Sleep(linkerDebounce - time.Since(lastStepAt))
+		lastStepAt = time.Now()
+		t.adjustLinks(ctx)
+		return 0
+	}, &signals.Slot, &signals.State, &t.server.Book.Changed, &t.changed)
+}
+
+// adjustLinks dials the selected nodes and closes the links that are no longer needed.
+func (t *LinkTable) adjustLinks(ctx context.Context) {
+	c := t.server.Core
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !c.IsReady() {
+		for key := range t.links {
+			t.closeConnections(key, &wire.Goodbye{Reason: wire.ReasonNotReady}, isAnyConnection)
+		}
+		return
+	}
+	clockSlot, head := c.Chain.GetClockSlot(), c.Chain.GetView().HeadState
+	isNewSlot := clockSlot != t.lastSlot
+	t.lastSlot = clockSlot
+	if isNewSlot {
+		t.policy.dropExpired(time.Now())
+		t.replaceSilentLinks()
+	}
+	linkedKeys := map[uint64][]types.EdKey{}
+	for key, l := range t.links {
+		linkedKeys[l.member] = append(linkedKeys[l.member], key)
+	}
+	linkedMemberCount := 0
+	for member := range uint64(len(head.Core.Members)) {
+		isOwn, isStaked := member == c.Member, len(head.Committee.ListMemberIndices(member)) > 0
+		var entries []*wire.PeerEntry
+		if isOwn || isStaked {
+			entries = t.listDialableEntries(member)
+		}
+		t.adjustMember(ctx, entries, linkedKeys[member])
+		if isNewSlot && isStaked && len(linkedKeys[member]) == 0 && len(entries) > 0 {
+			t.startDial(ctx, entries[uint64(clockSlot)%uint64(len(entries))]) // Backoff must not delay the end of a partition.
+		}
+		if isStaked && !isOwn && len(linkedKeys[member]) > 0 {
+			linkedMemberCount++
+		}
+	}
+	t.announceIfChanged(linkedKeys[c.Member], linkedMemberCount, clockSlot)
+}
+
+func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntry) {
+	now := time.Now()
+	for _, saved := range t.server.Book.ListMember(member) {
+		if len(saved.Entry.DirectAddress) > 0 && !t.policy.isBanned(saved.Entry.PublicKey, now) {
+			entries = append(entries, &saved.Entry)
+		}
+	}
+	return entries
+}
+
+func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry, linkedKeys []types.EdKey) {
+	selected, areAllLinked := t.policy.selectNodes(entries, time.Now()), true
+	for _, entry := range selected {
+		if t.links[entry.PublicKey] == nil {
+			areAllLinked = false
+			t.startDial(ctx, entry)
+		}
+	}
+	for _, key := range linkedKeys {
+		if areAllLinked && !slices.ContainsFunc(selected, func(entry *wire.PeerEntry) bool { return entry.PublicKey == key }) {
+			t.closeConnections(key, &wire.Goodbye{Reason: wire.ReasonNotNeeded}, func(c *connection) bool { return c.isOutbound })
+		}
+	}
+}
+
+// replaceSilentLinks makes a selected node that withholds its sums back off, if its member has a node
+// to take its place (GRID-LINK-2). The link stays open until that one is linked.
+func (t *LinkTable) replaceSilentLinks() {
+	var silentKeys []types.EdKey
+	t.server.Core.Votes.Access(func(pool *grid.Pool) { silentKeys = pool.ListSilentLinks() })
+	now := time.Now()
+	for _, key := range silentKeys {
+		if t.links[key] == nil {
+			continue
+		}
+		member := t.links[key].member
+		available := slices.DeleteFunc(t.listDialableEntries(member), func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry.PublicKey, now) })
+		selected := t.policy.selectNodes(available, now)
+		if len(available) > len(selected) && slices.ContainsFunc(selected, func(entry *wire.PeerEntry) bool { return entry.PublicKey == key }) {
+			t.policy.recordFailure(grid.Origin{Key: key, Member: member}, true, now)
+		}
+	}
+}
+
+// startDial runs under t.mutex.
+func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
+	if t.dialing[entry.PublicKey] || t.policy.isThrottled(entry.Member, time.Now()) {
+		return
+	}
+	t.dialing[entry.PublicKey] = true
+	go func() {
+		c, err := t.dialLink(ctx, entry)
+		t.mutex.Lock()
+		delete(t.dialing, entry.PublicKey)
+		if err != nil && t.links[entry.PublicKey] == nil {
+
+			t.policy.recordFailure(grid.Origin{Key: entry.PublicKey, Member: entry.Member}, getGoodbyeReason(err) == wire.ReasonTooManyPeers, time.Now())
+		}
+		t.mutex.Unlock()
+		t.changed.Notify()
+		if err == nil {
+			err = t.serve(c)
+		}
+		if c != nil {
+			c.finish()
+		}
+		t.server.Logger.Debug("a dialled link ended", "address", string(entry.DirectAddress), "member", entry.Member, "error", err)
+	}()
+}
+
+// dialLink may return a connection with an error; the caller finishes it.
+func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*connection, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(t.server.Core.Config.Slots(1)/2, 2*time.Second))
+	defer cancel()
+	c, err := t.server.dial(ctx, entry.PublicKey, string(entry.DirectAddress))
+	if err != nil {
+		return nil, err
+	}
+	stopClosing := context.AfterFunc(ctx, c.close)
+	defer stopClosing()
+	if err := c.authenticate(); err != nil {
+		return c, err
+	}
+	t.mutex.Lock()
+	state := t.buildLinkState()
+	c.sentPeriod = t.announcedPeriod
+	t.mutex.Unlock()
+	c.Send(state)
+	header, err := c.readHeader()
+	if err != nil {
+		return c, err
+	}
+	return c, t.open(c, header)
+}
+
+// buildLinkState runs under t.mutex.
+func (t *LinkTable) buildLinkState() wire.Frame {
+	self := t.server.Identity
+	state := &wire.LinkState{CollectorPeriod: t.announcedPeriod, Nodes: []wire.PeerEntry{self.BuildHello().ToEntry(self.PublicKey)}}
+	for key, l := range t.links {
+		if l.member == self.Member && len(state.Nodes) < wire.MaxPeerEntries {
+			state.Nodes = append(state.Nodes, l.connections[len(l.connections)-1].hello.ToEntry(key))
+		}
+	}
+	return wire.NewFrame(wire.KindLinkState, state)
+}
+
+// announceIfChanged sends every link a new LinkState, at most once a slot (GRID-LINK-3).
+func (t *LinkTable) announceIfChanged(ownKeys []types.EdKey, linkedMemberCount int, clockSlot int64) {
+	period := grid.ComputeCollectorPeriod(1+len(ownKeys), linkedMemberCount)
+	hasNewNode := slices.ContainsFunc(ownKeys, func(key types.EdKey) bool { return !t.listedKeys.Has(key) })
+	if clockSlot == t.announcedSlot || period == t.announcedPeriod && !hasNewNode {
+		return
+	}
+	t.announcedPeriod, t.announcedSlot = period, clockSlot
+	for _, key := range ownKeys {
+		t.listedKeys.Put(key, struct{}{})
+	}
+	t.server.Core.Votes.Access(func(pool *grid.Pool) { pool.SetCollectorPeriod(period) })
+	state := t.buildLinkState()
+	for _, l := range t.links {
+		l.connections[len(l.connections)-1].Send(state)
+	}
+}

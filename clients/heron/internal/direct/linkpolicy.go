@@ -1,0 +1,110 @@
+package direct
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Limits of GRID-LINK-1, GRID-LINK-2 and GRID-BAN-1.
+const (
+	maxOwnLinks            = 256
+	maxOwnBackoffSlots     = 8
+	maxForeignBackoffSlots = 32
+	linkBanSlots           = 256
+	// A member with throttlingBanCount banned keys gets one new link in each epoch.
+	throttlingBanCount = 2
+)
+
+type backoff struct {
+	slotCount int
+	until     time.Time
+	isActive  bool
+}
+
+type linkBan struct {
+	member uint64
+	until  time.Time
+}
+
+// linkPolicy decides which nodes may get links. It does no I/O and is not safe for concurrent use.
+type linkPolicy struct {
+	config     *types.Config
+	ownMember  uint64
+	backoffs   map[types.EdKey]backoff
+	bans       map[types.EdKey]linkBan
+	lastLinkAt [types.MaxMembers]time.Time
+}
+
+func newLinkPolicy(config *types.Config, ownMember uint64) *linkPolicy {
+	return &linkPolicy{config: config, ownMember: ownMember, backoffs: map[types.EdKey]backoff{}, bans: map[types.EdKey]linkBan{}}
+}
+
+// recordFailure follows a failed dial or a lost link. With isPersistent, the longest backoff applies at once.
+func (p *linkPolicy) recordFailure(node grid.Origin, isPersistent bool, now time.Time) {
+	slotCount := min(max(2*p.backoffs[node.Key].slotCount, 1), maxForeignBackoffSlots)
+	switch {
+	case isPersistent:
+		slotCount = maxForeignBackoffSlots
+	case node.Member == p.ownMember:
+		slotCount = min(slotCount, maxOwnBackoffSlots)
+	}
+	p.backoffs[node.Key] = backoff{slotCount, now.Add(p.config.Slots(slotCount)), true}
+}
+
+// recordLink ends a node's backoff, but not its doubling. It reports whether the node had failed since its last link.
+func (p *linkPolicy) recordLink(node grid.Origin, now time.Time) (hadFailed bool) {
+	p.lastLinkAt[node.Member] = now
+	previous, hasBackoff := p.backoffs[node.Key]
+	if hasBackoff {
+		p.backoffs[node.Key] = backoff{previous.slotCount, now, false}
+	}
+	return previous.isActive
+}
+
+func (p *linkPolicy) resetBackoff(key types.EdKey) { delete(p.backoffs, key) }
+
+func (p *linkPolicy) isBackingOff(key types.EdKey, now time.Time) bool {
+	return now.Before(p.backoffs[key].until)
+}
+
+func (p *linkPolicy) ban(node grid.Origin, now time.Time) {
+	p.bans[node.Key] = linkBan{node.Member, now.Add(p.config.Slots(linkBanSlots))}
+}
+
+func (p *linkPolicy) isBanned(key types.EdKey, now time.Time) bool {
+	return now.Before(p.bans[key].until)
+}
+
+// isThrottled keeps a member from replacing each banned key with a new one at once.
+func (p *linkPolicy) isThrottled(member uint64, now time.Time) bool {
+	bannedCount := 0
+	for _, ban := range p.bans {
+		if ban.member == member && now.Before(ban.until) {
+			bannedCount++
+		}
+	}
+	return member != p.ownMember && bannedCount >= throttlingBanCount && now.Sub(p.lastLinkAt[member]) < p.config.Slots(int(p.config.SlotsPerEpoch))
+}
+
+// dropExpired forgets the nodes that have not been tried for a long time.
+func (p *linkPolicy) dropExpired(now time.Time) {
+	maps.DeleteFunc(p.backoffs, func(_ types.EdKey, b backoff) bool { return now.Sub(b.until) > p.config.Slots(maxForeignBackoffSlots) })
+	maps.DeleteFunc(p.bans, func(_ types.EdKey, ban linkBan) bool { return now.After(ban.until) })
+}
+
+// selectNodes implements GRID-LINK-1 for one member's entries in their order. Two nodes of
+// different clients keep a foreign member reachable when one client has a bug.
+func (p *linkPolicy) selectNodes(entries []*wire.PeerEntry, now time.Time) []*wire.PeerEntry {
+	available := slices.DeleteFunc(slices.Clone(entries), func(entry *wire.PeerEntry) bool { return p.isBackingOff(entry.PublicKey, now) })
+	if len(available) <= 2 || available[0].Member == p.ownMember {
+		return available[:min(len(available), maxOwnLinks)]
+	}
+	otherClientIndex := slices.IndexFunc(available, func(entry *wire.PeerEntry) bool { return !bytes.Equal(entry.Client, available[0].Client) })
+	return []*wire.PeerEntry{available[0], available[max(otherClientIndex, 1)]}
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/config"
+	"puddlewick.example/puddlewick/clients/heron/internal/core"
+)
+
+const (
+	// maxBundleBytes is the most that SSZ's 32-bit offsets can address.
+	maxBundleBytes = 1 << 32
+	bundleTimeout  = 30 * time.Minute
+)
+
+// applyBundle implements SYNC-BUNDLE-1. A node that has a chain of its own starts although the bundle is gone.
+func applyBundle(ctx context.Context, c *core.Core, location string) error {
+	encoding, err := readBundle(ctx, location)
+	if headSlot := c.Chain.GetView().Head.Header.Slot; err != nil && headSlot > 0 {
+		c.Chain.Logger.Warn("cannot read --checkpoint-bundle; continuing from the store", "head_slot", headSlot, "error", err)
+		return nil
+	}
+	if err == nil {
+		err = c.Fetcher.ApplyBundle(encoding)
+	}
+	if err != nil {
+		return fmt.Errorf("--checkpoint-bundle: %w", err)
+	}
+	return nil
+}
+
+func readBundle(ctx context.Context, location string) ([]byte, error) {
+	if !config.IsURL(location) {
+		return os.ReadFile(location)
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
+	if err != nil {
+		return nil, errors.New("the URL does not parse") // The parser's error may quote a password.
+	}
+	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
+	if err != nil {
+		// The outer error quotes the URL, whose user information and query string may be secrets.
+		return nil, fmt.Errorf("get %s: %w", &url.URL{Scheme: request.URL.Scheme, Host: request.URL.Host, Path: request.URL.Path}, errors.Unwrap(err))
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
+	}
+	return io.ReadAll(io.LimitReader(response.Body, maxBundleBytes))
+}

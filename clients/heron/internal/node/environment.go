@@ -1,0 +1,65 @@
+package node
+
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// SendOnLink implements core.Environment.
+func (n *node) SendOnLink(key types.EdKey, frame wire.Frame) { n.direct.Links.Send(key, frame) }
+
+// BanOrigin implements core.Environment.
+func (n *node) BanOrigin(origin grid.Origin, cause error) { n.direct.BanOrigin(origin, cause) }
+
+// SetVoteTimer implements core.Environment.
+func (n *node) SetVoteTimer(wait time.Duration) {
+	if wait < 0 {
+		n.voteTimer.Stop()
+	} else {
+		n.voteTimer.Reset(wait)
+	}
+}
+
+// RequestBuilderParts implements core.Environment.
+func (n *node) RequestBuilderParts(builder wire.RouteNode, parts *wire.PartSet) {
+	n.direct.Forwarder.RequestBuilderParts(builder, parts)
+}
+
+// OnAssemblyStarted implements core.Environment.
+func (n *node) OnAssemblyStarted() { n.ScheduleParts() }
+
+// OnVoteActions implements core.Environment.
+func (n *node) OnVoteActions(actions *grid.Actions) { n.metrics.CountVoteActions(actions) }
+
+// OnChainChange implements core.Environment.
+func (n *node) OnChainChange(previous, current *chain.View, imported *chain.Import) {
+	if imported != nil {
+		block := imported.Block
+		n.collector.recordBlock(len(block.Body.Transfers))
+		n.metrics.ImportedBlocks.Inc()
+		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
+		n.metrics.ImportedBlockBytes.Add(float64(len(block.GetEncoding())))
+		n.metrics.ImportSeconds.Observe(imported.Duration.Seconds())
+		log := n.logger.Debug
+		if n.core.IsReady() {
+			log = n.logger.Info
+		}
+		log("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfers", len(block.Body.Transfers),
+			"duration", imported.Duration.Round(10*time.Microsecond), "justified_slot", block.Header.JustifiedSlot, "finalized_slot", current.Finalized.Header.Slot)
+	}
+	if slot := current.Finalized.Header.Slot; slot != previous.Finalized.Header.Slot {
+		n.logger.Debug("finalized a block", "slot", slot, "slot_offset_ms", n.core.Chain.Clock.NowMs()-n.core.Config.SlotStartMs(int64(slot)))
+	}
+	if current.ReorgCount != previous.ReorgCount && current.ForkSlot < previous.Head.Header.Slot {
+		n.metrics.Reorgs.Inc()
+		n.logger.Info("the head moved to another branch", "old_slot", previous.Head.Header.Slot, "new_slot", current.Head.Header.Slot, "fork_slot", current.ForkSlot)
+	}
+	n.api.HandleChainChange(previous, current, imported)
+}
+
+// OnFailedBlock implements core.Environment.
+func (n *node) OnFailedBlock() { n.metrics.FailedBlocks.Inc() }

@@ -1,0 +1,118 @@
+package p2p
+
+import (
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// handleHello implements NET-SESSION-2.
+func (n *Network) handleHello(s *session, hello *wire.Hello) {
+	if err := n.Identity.BuildHello().CheckSameNetwork(hello); err != nil {
+		n.refuse(s, err)
+		return
+	}
+	s.mutex.Lock()
+	if s.credential == nil {
+		defer close(s.hasHello)
+	} else if s.info.member != hello.Credential.Credential.Member {
+		s.mutex.Unlock()
+		n.refuse(s, rule.NewError("CRED-1", rule.CodeWrongSubject, "the key already has a session for another member than %d", hello.Credential.Credential.Member))
+		return
+	}
+	s.credential = &wire.CredentialChecker{Signed: hello.Credential, Role: wire.RoleNode, Subject: s.key}
+	s.entry = hello.ToEntry(s.key)
+	s.info.member, s.info.client, s.info.highestVersion = s.entry.Member, string(hello.Client), hello.HighestVersion
+	s.mutex.Unlock()
+	n.checkCredential(s)
+}
+
+func (n *Network) refuse(s *session, cause error) {
+	n.Logger.Warn("refusing a peer", "peer", types.FormatHex(s.key[:]), "error", cause)
+	n.dialer.delayDial(s.key, false)
+	go n.sendGoodbye(s, wire.NewGoodbye(cause))
+}
+
+// checkCredential sets a peer's trust from its credential and the head state.
+func (n *Network) checkCredential(s *session) {
+	isSyncing := n.Core.Sync.GetState() == syncer.Syncing
+	s.mutex.Lock()
+	if s.credential == nil || s.info.trust == trustClosing {
+		s.mutex.Unlock()
+		return
+	}
+	err := n.Identity.Check(s.credential)
+	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
+	if err == nil && !wasAuthenticated && s.info.member != n.Identity.Member && n.scores.isMemberRefused(s.info.member, time.Now()) {
+		s.mutex.Unlock()
+		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: []byte("four keys of this member are banned")})
+		return
+	}
+	isUnverified := isSyncing && s.info.isOutbound && !s.credential.IsDenied && !wasAuthenticated && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
+	if err == nil && !wasAuthenticated {
+		s.info.trust = trustAuthenticated
+		n.Core.Parts.AddPeer(s.key, s.info.member)
+		close(s.isAuthenticated)
+	} else if isUnverified {
+		s.info.trust = trustUnverified
+	}
+	entry := s.entry
+	s.mutex.Unlock()
+	switch {
+	case err != nil && !isUnverified:
+		n.refuse(s, err)
+	case err == nil && !wasAuthenticated:
+		n.admit(s, entry)
+	}
+}
+
+// admit starts to serve a newly authenticated peer.
+func (n *Network) admit(s *session, entry wire.PeerEntry) {
+	n.admissionMutex.Lock()
+	if dismissed := n.chooseDismissal(entry.Member); dismissed != nil {
+		dismissed.mutex.Lock()
+		dismissed.info.isDismissed = true
+		dismissed.mutex.Unlock()
+		time.AfterFunc(dismissalDelay, func() { n.sendGoodbye(dismissed, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
+	}
+	n.admissionMutex.Unlock()
+	s.requestStatus()
+	n.Book.AddFromHello(entry)
+	n.peersChanged.Notify()
+}
+
+// chooseDismissal returns, past --max-peers, the newest inbound peer of the member that has the most (NET-PEERS-3).
+func (n *Network) chooseDismissal(newMember uint64) *session {
+	inbound, inboundCount, largestMember := map[uint64][]*session{}, 0, newMember
+	for _, s := range n.listSessions() {
+		if info := s.getInfo(); info.trust == trustAuthenticated && !info.isOutbound && !info.isDismissed {
+			inbound[info.member] = append(inbound[info.member], s)
+			inboundCount++
+		}
+	}
+	if inboundCount <= n.MaxPeers {
+		return nil
+	}
+	for member, sessions := range inbound {
+		if len(sessions) > len(inbound[largestMember]) {
+			largestMember = member
+		}
+	}
+	return slices.MaxFunc(inbound[largestMember], func(a, b *session) int { return a.startedAt.Compare(b.startedAt) })
+}
+
+// checkSessions checks every peer's credential again, and drops the peers that a fault blocks.
+func (n *Network) checkSessions() time.Duration {
+	for _, s := range n.listSessions() {
+		if n.Faults.IsBlocked(s.key) {
+			n.disconnect(s)
+		} else {
+			n.checkCredential(s)
+		}
+	}
+	return 0
+}

@@ -1,0 +1,130 @@
+package p2p
+
+import (
+	"bufio"
+
+	"github.com/libp2p/go-libp2p/core/network"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// readSession reads one of a peer's session streams to its end.
+func (n *Network) readSession(stream network.Stream) {
+	defer stream.Close()
+	s, reader, hasHello := n.getSession(stream.Conn()), bufio.NewReaderSize(stream, 512), false
+	for {
+		kind, payload, err := wire.ReadFrame(reader, wire.GetDefaultLimit)
+		switch {
+		case err != nil:
+		case kind == wire.KindHello && !hasHello:
+			hasHello = true
+			s.addReader(1)
+			defer s.addReader(-1)
+			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
+				n.handleHello(s, hello)
+				if s.getInfo().trust == trustAuthenticated {
+					n.pending.Remove(stream.Conn().RemoteMultiaddr().String())
+				}
+				return nil
+			})
+		case kind == wire.KindStatus && hasHello:
+			err = ssz.DecodeThen(payload, func(status *wire.Status) error {
+				n.handleStatus(s, status)
+				return nil
+			})
+		case kind == wire.KindLooseCertificate && hasHello:
+			err = ssz.DecodeThen(payload, func(certificate *types.Certificate) error {
+				n.handleCertificate(s, certificate)
+				return nil
+			})
+		case (kind == wire.KindHave || kind == wire.KindPartRequest) && hasHello:
+			err = ssz.DecodeThen(payload, func(set *wire.PartSet) error {
+				n.handlePartSet(s, kind, set)
+				return nil
+			})
+		case kind == wire.KindGoodbye:
+			err = ssz.DecodeThen(payload, func(goodbye *wire.Goodbye) error {
+				n.handleGoodbye(s, goodbye)
+				return nil
+			})
+		}
+		if err != nil {
+			n.handleReadError(s, err)
+			return
+		}
+	}
+}
+
+// handleReadError bans an authenticated peer for a malformed frame, and disconnects any other.
+func (n *Network) handleReadError(s *session, err error) {
+	if rule.GetCode(err) != rule.CodeMalformed {
+		return
+	}
+	if s.getInfo().trust == trustAuthenticated {
+		n.Ban(s.key, err)
+	} else {
+		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: wire.TruncateText(err.Error())})
+	}
+}
+
+func (s *session) addReader(count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.readerCount += count
+	if s.readerCount == 0 {
+		s.helloTimer.Reset(helloTimeout)
+	} else {
+		s.helloTimer.Stop()
+	}
+}
+
+func (n *Network) handleStatus(s *session, status *wire.Status) {
+	clockSlot := n.Core.Chain.GetClockSlot()
+	s.mutex.Lock()
+	isFlood := s.statuses.Increment(clockSlot) == maxReceivedStatuses+1
+	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
+		hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, IsUnverified: s.info.trust == trustUnverified}, status)
+		if hasWork {
+			n.Core.Signals.SyncTasks.Notify()
+		}
+	}
+	s.mutex.Unlock()
+	n.Core.Parts.RecordStatus(s.key, status)
+	if offsetMs := int64(status.ClockMs) - n.Core.Chain.Clock.NowMs(); max(offsetMs, -offsetMs) > int64(n.Core.Config.SlotDurationMs) {
+		n.Core.Signals.Discovery.Notify()
+	}
+	if isFlood {
+		n.penalize(s.key, minorPenalty, rule.NewError("NET-SCORE-1", rule.CodeTooManyStatuses, "more than %d statuses in slot=%d", maxReceivedStatuses, clockSlot))
+	}
+}
+
+// handleCertificate takes at most as many certificates as statuses, since each may cost pairings (NET-STATUS-3).
+func (n *Network) handleCertificate(s *session, certificate *types.Certificate) {
+	s.mutex.Lock()
+	count, peerTrust := s.certificates.Increment(n.Core.Chain.GetClockSlot()), s.info.trust
+	s.mutex.Unlock()
+	if count > maxReceivedStatuses || peerTrust != trustAuthenticated && peerTrust != trustUnverified {
+		return
+	}
+	if err := n.Core.Sync.RecordCertificate(s.key, certificate); err != nil {
+		n.Ban(s.key, err)
+	}
+	n.Core.Signals.SyncTasks.Notify()
+}
+
+func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
+	log := n.Logger.Warn
+	if goodbye.Reason == wire.ReasonShutdown || goodbye.Reason == wire.ReasonTooManyPeers || goodbye.Reason == wire.ReasonNotNeeded {
+		log = n.Logger.Debug
+	}
+	log("a peer sent a Goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
+	if goodbye.Reason == wire.ReasonBadCredential && n.Core.Sync.GetState() == syncer.Syncing {
+		n.Identity.RotateCredential(s.startedAt)
+	}
+	n.dialer.delayDial(s.key, goodbye.Reason == wire.ReasonTooManyPeers)
+	n.disconnect(s)
+}

@@ -1,0 +1,75 @@
+// Package socket adapts TCP connections to a node that has hundreds of mostly idle ones.
+package socket
+
+import (
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// QueuedConn is a connection whose writes, after EnableQueue, never block. The caller's goroutine
+// writes what the kernel takes at once, which is nearly always everything; a goroutine exists only
+// while there is a backlog. So a link needs no writer of its own, and sending wakes nobody.
+type QueuedConn struct {
+	net.Conn
+	tcp      *net.TCPConn
+	isQueued atomic.Bool
+
+	mutex      sync.Mutex
+	backlog    []byte
+	isFlushing bool
+}
+
+// NewQueuedConn returns a connection whose writes still block.
+func NewQueuedConn(tcp *net.TCPConn) *QueuedConn { return &QueuedConn{Conn: Wrap(tcp), tcp: tcp} }
+
+// EnableQueue makes later writes return at once. The caller bounds the backlog with HasBacklog.
+func (c *QueuedConn) EnableQueue() { c.isQueued.Store(true) }
+
+// HasBacklog reports whether written bytes are waiting for the kernel.
+func (c *QueuedConn) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isFlushing
+}
+
+func (c *QueuedConn) Write(data []byte) (writtenCount int, err error) {
+	if !c.isQueued.Load() {
+		return c.Conn.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isFlushing {
+		writtenCount, err = writeAvailable(c.Conn, data)
+		if err != nil || writtenCount == len(data) {
+			return writtenCount, err
+		}
+		c.isFlushing = true
+		go c.flush()
+	}
+	c.backlog = append(c.backlog, data[writtenCount:]...)
+	return len(data), nil
+}
+
+func (c *QueuedConn) flush() {
+	for {
+		c.mutex.Lock()
+		data := c.backlog
+		c.backlog, c.isFlushing = nil, len(data) > 0
+		c.mutex.Unlock()
+		if len(data) == 0 {
+			return
+		}
+		if _, err := c.Conn.Write(data); err != nil {
+			_ = c.Close() // The reader then ends the connection.
+		}
+	}
+}
+
+// DetectDeadPeer makes the connection fail when data or a keepalive stays unacknowledged for timeout.
+func (c *QueuedConn) DetectDeadPeer(timeout time.Duration) error {
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: timeout / 2, Interval: timeout / 6, Count: 3}
+	return errors.Join(c.tcp.SetKeepAliveConfig(keepAlive), setUserTimeout(c.tcp, timeout))
+}
