@@ -34,6 +34,13 @@ type SavedEntry struct {
 	Reporter    uint64
 }
 
+type entryID struct {
+	member uint64
+	key    types.EdKey
+}
+
+func getID(entry *wire.PeerEntry) entryID { return entryID{entry.Member, entry.PublicKey} }
+
 type record struct {
 	SavedEntry
 	// rank orders a member's nodes differently for each node, which spreads the links (GRID-LINK-1).
@@ -51,7 +58,8 @@ type Book struct {
 	ownMember uint64
 
 	mutex sync.Mutex
-	byKey map[types.EdKey]*record
+	// byID is keyed by member too, so that one member cannot overwrite another's entry.
+	byID map[entryID]*record
 	// byMember lists the confirmed records first, and then by rank.
 	byMember   [types.MaxMembers][]*record
 	byReporter [types.MaxMembers][]*record
@@ -61,7 +69,7 @@ type Book struct {
 
 // New returns a book with the entries that TakeChanges returned in an earlier process.
 func New(ownKey types.EdKey, ownMember uint64, saved []SavedEntry) *Book {
-	b := &Book{ownKey: ownKey, ownMember: ownMember, byKey: map[types.EdKey]*record{}}
+	b := &Book{ownKey: ownKey, ownMember: ownMember, byID: map[entryID]*record{}}
 	for _, entry := range saved {
 		b.add(entry, func(*record) bool { return false })
 	}
@@ -69,14 +77,21 @@ func New(ownKey types.EdKey, ownMember uint64, saved []SavedEntry) *Book {
 	return b
 }
 
-// AddFromHello adds the entry of an authenticated node, which replaces any other for its key.
+// AddFromHello adds the entry of an authenticated node, which replaces every other with its key.
 func (b *Book) AddFromHello(entry wire.PeerEntry) {
-	b.add(SavedEntry{Entry: entry, IsConfirmed: true}, func(*record) bool { return true })
+	b.mutex.Lock()
+	for member := range uint64(types.MaxMembers) {
+		if other := b.byID[entryID{member, entry.PublicKey}]; other != nil && member != entry.Member {
+			b.remove(other)
+		}
+	}
+	b.mutex.Unlock()
+	b.AddFromMember(entry)
 }
 
-// AddFromMember adds an entry that its own member has listed. It cannot take over another member's node.
+// AddFromMember adds an entry that its own member has listed.
 func (b *Book) AddFromMember(entry wire.PeerEntry) {
-	b.add(SavedEntry{Entry: entry, IsConfirmed: true}, func(old *record) bool { return !old.IsConfirmed || old.Entry.Member == entry.Member })
+	b.add(SavedEntry{Entry: entry, IsConfirmed: true}, func(*record) bool { return true })
 }
 
 // AddUnconfirmed adds an entry of a peers response from a node of reporter.
@@ -94,7 +109,7 @@ func (b *Book) add(added SavedEntry, canReplace func(old *record) bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.sequence++
-	switch old := b.byKey[entry.PublicKey]; {
+	switch old := b.byID[getID(entry)]; {
 	case old == nil:
 	case !canReplace(old):
 		return
@@ -151,7 +166,7 @@ func (b *Book) insert(added *record) {
 		}
 		return bytes.Compare(added.rank[:], records[i].rank[:]) < 0
 	})
-	b.byKey[added.Entry.PublicKey], b.byMember[added.Entry.Member] = added, slices.Insert(records, index, added)
+	b.byID[getID(&added.Entry)], b.byMember[added.Entry.Member] = added, slices.Insert(records, index, added)
 	if !added.IsConfirmed {
 		b.byReporter[added.Reporter] = append(b.byReporter[added.Reporter], added)
 	}
@@ -159,7 +174,7 @@ func (b *Book) insert(added *record) {
 
 func (b *Book) remove(removed *record) {
 	isRemoved := func(other *record) bool { return other == removed }
-	delete(b.byKey, removed.Entry.PublicKey)
+	delete(b.byID, getID(&removed.Entry))
 	b.byMember[removed.Entry.Member] = slices.DeleteFunc(b.byMember[removed.Entry.Member], isRemoved)
 	b.byReporter[removed.Reporter] = slices.DeleteFunc(b.byReporter[removed.Reporter], isRemoved)
 }
@@ -168,17 +183,7 @@ func (b *Book) remove(removed *record) {
 func (b *Book) GetLength() int {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	return len(b.byKey)
-}
-
-// Find returns the entry with key.
-func (b *Book) Find(key types.EdKey) (entry wire.PeerEntry, isFound bool) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if found := b.byKey[key]; found != nil {
-		return found.Entry, true
-	}
-	return entry, false
+	return len(b.byID)
 }
 
 // ListMember returns a member's entries in the order in which links are selected. The caller must not modify them.
@@ -232,7 +237,7 @@ func (b *Book) TakeChanges() (entries []SavedEntry) {
 		return nil
 	}
 	b.isDirty = false
-	for _, r := range slices.SortedFunc(maps.Values(b.byKey), func(a, b *record) int { return cmp.Compare(a.sequence, b.sequence) }) {
+	for _, r := range slices.SortedFunc(maps.Values(b.byID), func(a, b *record) int { return cmp.Compare(a.sequence, b.sequence) }) {
 		entries = append(entries, r.SavedEntry)
 	}
 	return entries
@@ -241,4 +246,16 @@ func (b *Book) TakeChanges() (entries []SavedEntry) {
 // GetUsage reports the book's memory for a consortium of memberCount members.
 func (b *Book) GetUsage(memberCount int) bounded.Usage {
 	return bounded.NewUsage("address_book", b.GetLength(), maxOwnConfirmed+memberCount*maxConfirmedPerMember+maxUnconfirmed, 512)
+}
+
+// FindConfirmed returns a confirmed entry with key, or nil.
+func (b *Book) FindConfirmed(key types.EdKey) *wire.PeerEntry {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for member := range uint64(types.MaxMembers) {
+		if found := b.byID[entryID{member, key}]; found != nil && found.IsConfirmed {
+			return &found.Entry
+		}
+	}
+	return nil
 }

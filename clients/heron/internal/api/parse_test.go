@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 )
 
-var validItem = `{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x00000000000000AB","expiry_slot":"5","other":[1],` +
+var validItem = `{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x00000000000000AB","expiry_slot":"5","other":[1e999],` +
 	`"reference":"0x` + strings.Repeat("00", 16) + `","signature":"0x` + strings.Repeat("00", 64) + `"}`
 
 // SUBMIT-1 and API-LIMIT-1

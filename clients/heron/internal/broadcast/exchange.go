@@ -53,7 +53,7 @@ type assembly struct {
 	// block has valid transfers and transfer hashes only in the verified parts.
 	block    *types.Block
 	verified bitset
-	// isPreview is set if block only holds the parts of a preview; isTaken once TakePreview has returned it.
+	// isPreview is set if block only holds the parts of a preview; isTaken once this node has no further use for them.
 	isPreview, isTaken bool
 	// partIndices maps each part's root to its index.
 	partIndices map[ssz.Hash]int

@@ -2,6 +2,7 @@ package broadcast
 
 import (
 	"bytes"
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -28,12 +29,19 @@ func newTestExchange(seed uint64, peers ...types.EdKey) *testExchange {
 	e.Exchange = NewExchange(Options{
 		Config: &types.Config{SlotDurationMs: 6000, MaxTransfersPerBlock: 30_000}, Clock: e.clock,
 		Random: rand.New(rand.NewPCG(seed, 0)), IsKnown: func(root types.Root) bool { return root == e.knownRoot },
+		IsQueued: func(types.Root) bool { return false },
 	})
 	for _, key := range peers {
-		e.AddPeer(key)
+		e.AddPeer(key, uint64(key[0]))
 		e.RecordStatus(key, &wire.Status{IsReady: true})
 	}
 	return e
+}
+
+// deliverPart returns the block that the part completes, if any.
+func (e *testExchange) deliverPart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
+	err := e.HandlePart(key, part)
+	return cmp.Or(e.TakeCompleted()...), err
 }
 
 // makeBlock returns a block whose last part has 7 transfers. Blocks of one slot differ by variant.
@@ -88,7 +96,7 @@ func (e *testExchange) expectWait(t *testing.T, expected time.Duration) {
 
 func (e *testExchange) deliverPart(t *testing.T, key types.EdKey, part *wire.BlockPart) *types.Block {
 	t.Helper()
-	block, err := e.HandlePart(key, part)
+	block, err := e.deliverPart(key, part)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -236,7 +244,7 @@ func TestWrongPartIsRequestedElsewhere(t *testing.T) {
 		corrupt(part)
 		e.deliverPart(t, secondPeer, part) // An unrequested part is dropped unchecked.
 		e.deliverPart(t, firstPeer, &wire.BlockPart{BlockRoot: block.Root, Index: 1 << 63})
-		if _, err := e.HandlePart(firstPeer, part); rule.GetCode(err) != rule.CodeWrongPart {
+		if _, err := e.deliverPart(firstPeer, part); rule.GetCode(err) != rule.CodeWrongPart {
 			t.Fatalf("a wrong %s gave error=%v, expected wrong_part", name, err)
 		}
 		e.expectFrames(t, secondPeer, wire.KindPartRequest, 2)
@@ -313,7 +321,7 @@ func FuzzFrames(f *testing.F) {
 			e.Schedule()
 		}
 		if part, err := ssz.Decode[wire.BlockPart](partPayload); err == nil {
-			if assembled, _ := e.HandlePart(firstPeer, part); assembled != nil && !bytes.Equal(assembled.GetEncoding(), block.GetEncoding()) {
+			if assembled, _ := e.deliverPart(firstPeer, part); assembled != nil && !bytes.Equal(assembled.GetEncoding(), block.GetEncoding()) {
 				t.Fatalf("part=%x completed another block", partPayload)
 			}
 		}

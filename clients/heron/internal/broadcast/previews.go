@@ -1,7 +1,6 @@
 package broadcast
 
 import (
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -38,13 +37,6 @@ func (e *Exchange) TakePreview() *types.Block {
 }
 
 func (a *assembly) isPreviewReady() bool { return a.isPreview && !a.isTaken && a.isComplete() }
-
-// DropPreviews drops the previews of lastSlot and earlier.
-func (e *Exchange) DropPreviews(lastSlot uint64) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.assemblies = slices.DeleteFunc(e.assemblies, func(a *assembly) bool { return a.isPreview && a.block.Header.Slot <= lastSlot })
-}
 
 // CopyKnownParts fills in the parts of an allocated block that some assembly has, and returns their indices.
 func (e *Exchange) CopyKnownParts(block *types.Block) []int {
@@ -87,4 +79,13 @@ func (e *Exchange) listRequestedParts(target *assembly, now time.Duration) (requ
 		}
 	}
 	return requested
+}
+
+// AbandonPreviews stops requesting and verifying the previews of lastSlot and earlier. Their parts are still served.
+func (e *Exchange) AbandonPreviews(lastSlot uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	for _, a := range e.assemblies {
+		a.isTaken = a.isTaken || a.isPreview && a.block.Header.Slot <= lastSlot
+	}
 }

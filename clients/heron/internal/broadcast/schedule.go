@@ -49,7 +49,7 @@ func (e *Exchange) Schedule() (work Work) {
 			a.announcedCount = count
 		}
 		work.HasPreview = work.HasPreview || a.isPreviewReady()
-		if !a.isComplete() && !e.IsKnown(a.block.Root) {
+		if !a.isComplete() && !a.isTaken && !e.IsKnown(a.block.Root) {
 			e.expireRequests(a, now)
 			e.assignParts(a, now)
 			e.limitWait(a, now, &work)
@@ -162,7 +162,7 @@ func (e *Exchange) isObsolete(a *assembly, now time.Duration) bool {
 	lifetime := e.Config.Slots(maxAssemblySlots)
 	switch {
 	case a.isPreview:
-		return types.IsOlder(a.block.Header.Slot, e.Config.SlotAt(e.Clock.NowMs()), 1)
+		return types.IsOlder(a.block.Header.Slot, e.Config.SlotAt(e.Clock.NowMs()), 0)
 	case !a.isComplete():
 		return now >= a.progressAt+lifetime
 	}

@@ -200,3 +200,15 @@ func (f *FailureTracker) clearFailures() {
 		f.Hooks.OnDivergence()
 	}
 }
+
+// CountFailedAt returns the number of remembered failed blocks of slot.
+func (f *FailureTracker) CountFailedAt(slot uint64) (count int) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, failure := range f.failed.All() {
+		if failure.entry.Header.Slot == slot {
+			count++
+		}
+	}
+	return count
+}

@@ -115,7 +115,21 @@ func (e *SetExtension) VerifyRecord(record *types.FinalizedRecord) error {
 	if err := e.SetHistory.VerifyRecord(record); err != nil {
 		return err
 	}
-	return proof.NewKnownPoint(e.registry.GetView().FinalizedState).CheckNotRetired(&e.registry.Rules.Config, &record.Proof.Data, record.SetNumber)
+	finalized := e.registry.GetView().FinalizedState
+	err := proof.NewKnownPoint(finalized).CheckNotRetired(&e.registry.Rules.Config, &record.Proof.Data, record.SetNumber)
+	if err != nil || e.registry.GetHorizon(record) <= finalized.Core.Slot {
+		return err
+	}
+	return e.checkLeadsTo(&finalized.Core.Sets, record.SetNumber)
+}
+
+// checkLeadsTo requires the handoffs up to set setNumber to pass through the finalized sets.
+func (e *SetExtension) checkLeadsTo(known *types.Sets, setNumber uint64) error {
+	if setNumber < known.SetNumber || !slices.Equal(e.GetActiveSet(known.SetNumber), known.Active) ||
+		setNumber > known.SetNumber && len(known.Pending) > 0 && !slices.Equal(e.GetActiveSet(known.SetNumber+1), known.Pending) {
+		return rule.NewError("PROOF-8", rule.CodeRetiredSet, "the handoffs do not lead to the finalized sets with set_number=%d", known.SetNumber)
+	}
+	return nil
 }
 
 // Commit stores the added handoffs if they lead to the finalized state's set (PROOF-HANDOFF-2).
@@ -123,9 +137,8 @@ func (e *SetExtension) Commit() error {
 	if len(e.added) == 0 {
 		return nil
 	}
-	known := &e.registry.GetView().FinalizedState.Core.Sets
-	if e.GetHandoffCount() < known.SetNumber || !slices.Equal(e.GetActiveSet(known.SetNumber), known.Active) {
-		return rule.NewError("PROOF-HANDOFF-2", rule.CodeRetiredSet, "the handoffs do not lead to the finalized set with set_number=%d", known.SetNumber)
+	if err := e.checkLeadsTo(&e.registry.GetView().FinalizedState.Core.Sets, e.GetHandoffCount()); err != nil {
+		return err
 	}
 	for i := range e.added {
 		e.registry.saveHandoff(&e.added[i])

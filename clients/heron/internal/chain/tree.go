@@ -1,6 +1,7 @@
 package chain
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -75,10 +76,7 @@ func (t *tree) chooseHead(imported *Import) {
 		t.discardUnreadable(err)
 	}
 	for len(t.tips) > minTipsForPruning {
-		worst := t.tips[len(t.tips)-1]
-		if t.isOnlyTipOfHighestCertificate(worst) {
-			worst = t.tips[len(t.tips)-2]
-		}
+		worst := t.findWorstTip()
 		if len(t.tips) <= maxTips && worst.Header.Slot+staleBranchSlots >= t.next.Head.Header.Slot {
 			break
 		}
@@ -187,4 +185,13 @@ func (t *tree) discardIfUnreadable(root types.Root) {
 			t.discardUnreadable(err)
 		}
 	}
+}
+
+// findWorstTip spares the highest certificate's branch, and the one that grew last, which a fetch may be extending.
+func (t *tree) findWorstTip() *store.Entry {
+	newest, index := slices.MaxFunc(t.tips, func(a, b *store.Entry) int { return cmp.Compare(a.ImportOrder, b.ImportOrder) }), len(t.tips)-1
+	for t.tips[index] == newest || t.isOnlyTipOfHighestCertificate(t.tips[index]) {
+		index--
+	}
+	return t.tips[index]
 }

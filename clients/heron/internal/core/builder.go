@@ -88,10 +88,13 @@ func (b *Builder) isPreviewer() bool {
 func (b *Builder) publishPreview() {
 	c, view := b.core, b.core.Chain.GetView()
 	// A block that is on its way would invalidate most of the preview.
-	if view.Head.Header.Slot >= b.slot || b.getParentWait(b.slot) > 0 {
+	if view.Head.Header.Slot >= b.slot || b.getParentWait(b.slot, func(types.Root) bool { return true }) > 0 {
 		return
 	}
 	prefix := cmp.Or(b.prefix, pool.NewPrefix(view.HeadState)).Rebase(view.HeadState)
+	if b.prefix != nil && prefix.CountTransfers() < b.prefix.CountTransfers() {
+		return
+	}
 	elapsed := min(c.Config.Slots(1)-c.getTimeUntilSlot(b.slot), c.Config.Slots(1))
 	limit := min(int(time.Duration(c.Chain.GetBlockLimit())*elapsed/c.Config.Slots(1)), c.Pool.CountAvailable()) - prefix.CountTransfers()
 	if limit < minPreviewParts*types.PartTransfers {
@@ -118,16 +121,16 @@ func (b *Builder) publishPreview() {
 	b.previewCount++
 }
 
-// getParentWait returns how long a build for slot still waits for a block that is about to arrive.
-// Building beside it would orphan it, and under load that repeats in every slot (FC-BUILD-4).
-func (b *Builder) getParentWait(slot uint64) time.Duration {
+// getParentWait returns how long a build for slot still waits for a block that is about to arrive
+// and satisfies isAwaited. Building beside it would orphan it, and under load that repeats in every slot (FC-BUILD-4).
+func (b *Builder) getParentWait(slot uint64, isAwaited func(types.Root) bool) time.Duration {
 	c, view := b.core, b.core.Chain.GetView()
 	isBetter := func(block *types.Block) bool {
-		return block.Header.Slot < slot && block.Header.Outranks(&view.Head.Header)
+		return block.Header.Slot < slot && block.Header.Outranks(&view.Head.Header) && c.Chain.Failures.CountFailedAt(block.Header.Slot) == 0 && isAwaited(block.Root)
 	}
 	isMissing := func(certificate *types.Certificate) bool {
 		data := &certificate.Data
-		return data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot && c.Chain.IsMissing(data.BlockRoot)
+		return data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot && c.Chain.IsMissing(data.BlockRoot) && isAwaited(data.BlockRoot)
 	}
 	switch {
 	case c.Chain.Queue.ContainsFunc(isBetter) || slices.ContainsFunc(c.Chain.Certificates.List(), isMissing):
@@ -165,4 +168,15 @@ func (b *Builder) listCertificates(parent *store.Entry, parentState *state.State
 	var collected *types.Certificate
 	b.core.Votes.Access(func(pool *grid.Pool) { collected = pool.CollectAgain(new(parentState.GetVoteData(parent.Root))) })
 	return slices.DeleteFunc([]*types.Certificate{collected, cached}, func(certificate *types.Certificate) bool { return certificate == nil })
+}
+
+// newParentWait returns Job.GetWait for a build. Blocks that become known later do not count, or a
+// faulty proposer could keep the builder waiting with one after another.
+func (b *Builder) newParentWait(slot uint64) func() time.Duration {
+	known := map[types.Root]bool{}
+	b.getParentWait(slot, func(root types.Root) bool {
+		known[root] = true
+		return false
+	})
+	return func() time.Duration { return b.getParentWait(slot, func(root types.Root) bool { return known[root] }) }
 }

@@ -26,8 +26,8 @@ type Environment interface {
 	syncer.Network
 	// Publish gossips a message that has passed validation.
 	Publish(topic string, data []byte)
-	// ArePeersConfigured implements the definition in SYNC-ROUND-1.
-	ArePeersConfigured() bool
+	// GetPeerSources reports whether there is a boot node other than this one, and an entry in the address book.
+	GetPeerSources() (hasBootNode, hasBookEntry bool)
 
 	// SendOnLink sends a frame of the grid.
 	SendOnLink(key types.EdKey, frame wire.Frame)
@@ -114,7 +114,7 @@ func New(options Options) *Core {
 		IsKnown: func(root types.Root) bool { return !c.Chain.IsMissing(root) }, IsQueued: c.Chain.Queue.Contains,
 	})
 	c.Sync = syncer.NewMachine(syncer.Options{
-		Chain: c.Chain, Member: c.Member, IsSyncAssumed: c.IsSyncAssumed, ArePeersConfigured: c.Environment.ArePeersConfigured,
+		Chain: c.Chain, Member: c.Member, IsSyncAssumed: c.IsSyncAssumed, ArePeersConfigured: c.arePeersConfigured,
 		OnStateChange: c.Signals.State.Notify, OnStakeUnmet: c.Signals.Discovery.Notify, GetFetchDelay: c.Parts.GetFetchDelay,
 	})
 	c.Fetcher = syncer.NewFetcher(c.Sync, c.Environment)
@@ -142,6 +142,12 @@ func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.
 	}
 	c.Environment.OnChainChange(previous, current, imported)
 	c.Signals.Chain.Notify()
+}
+
+// arePeersConfigured implements SYNC-ROUND-1: a node that can finalize alone does not wait for those that once joined it.
+func (c *Core) arePeersConfigured() bool {
+	hasBootNode, hasBookEntry := c.Environment.GetPeerSources()
+	return hasBootNode || hasBookEntry && !c.Signers.isQuorum()
 }
 
 // IsReady reports whether the node may serve signers, head queries and submissions.

@@ -2,16 +2,17 @@ package core
 
 import (
 	"context"
+	"crypto/ed25519"
+	"io"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
-	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -32,24 +33,33 @@ type testNode struct {
 	// onRequest, if set, runs before this node answers, and may replace the request.
 	onRequest func(kind byte, payload []byte) []byte
 	banned    []types.EdKey
-	// stateChangeCount counts the calls of OnStateChange.
-	stateChangeCount int
+	// published holds the latest message of each topic, and partRequest the latest request to a builder.
+	published   map[string][]byte
+	partRequest *wire.PartSet
 }
 
 func newTestNode(t *testing.T, network *fixture.Network, options chain.Options, blocks []*fixture.Node, peers ...*testNode) *testNode {
-	n := &testNode{network: network, peers: peers}
-	n.Core = New(Options{Chain: network.OpenChain(t, vfs.NewMem(), options), Environment: n, PoolTransfers: 100})
+	n := &testNode{network: network, peers: peers, published: map[string][]byte{}}
+	n.Core = New(Options{
+		Chain: network.OpenChain(t, vfs.NewMem(), options), Environment: n, PublicKey: network.GetPublicKey("node", 0),
+		Sign: func(message []byte) types.EdSignature {
+			return types.EdSignature(ed25519.Sign(network.GetKey("node", 0), message))
+		},
+	})
 	fixture.Import(t, n.Chain, blocks...)
 	return n
 }
 
-func (n *testNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) error {
-	server := n.peers[peer[0]]
+func (n *testNode) Request(_ context.Context, peer types.EdKey, request wire.Frame, handle func([]byte) error) error {
+	server, kind, payload := n.peers[peer[0]], request.Kind, request.Payload
 	if server.onRequest != nil {
 		payload = server.onRequest(kind, payload)
 	}
-	return server.ServeRequest(kind, payload, func(data []byte) error {
-		data = slices.Clone(data)
+	return server.ServeRequest(kind, payload, func(_ int, payload io.Reader) error {
+		data, err := io.ReadAll(payload)
+		if err != nil {
+			return err
+		}
 		if kind == server.corruptedKind {
 			data[len(data)/2]++
 		}
@@ -63,20 +73,20 @@ func (*testNode) RunParallel(workers []func()) {
 	}
 }
 
-func (n *testNode) VerifyVotes(checks []bls.Check) []bool {
-	return n.Chain.Rules.BLS.VerifyChecks(checks)
-}
-
 func (n *testNode) Ban(peer types.EdKey, _ error) {
 	n.banned = append(n.banned, peer)
 }
 
-func (n *testNode) ArePeersConfigured() bool                      { return len(n.peers) > 0 }
-func (*testNode) Publish(string, []byte)                          {}
-func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
-func (*testNode) OnFailedBlock()                                  {}
-func (n *testNode) OnStateChange()                                { n.stateChangeCount++ }
-func (*testNode) OnMessage(string, *gossip.Message)               {}
+func (n *testNode) GetPeerSources() (hasBootNode, hasBookEntry bool)          { return len(n.peers) > 0, false }
+func (n *testNode) Publish(topic string, data []byte)                         { n.published[topic] = data }
+func (n *testNode) BanOrigin(origin grid.Origin, cause error)                 { n.Ban(origin.Key, cause) }
+func (n *testNode) RequestBuilderParts(_ wire.RouteNode, parts *wire.PartSet) { n.partRequest = parts }
+func (*testNode) SendOnLink(types.EdKey, wire.Frame)                          {}
+func (*testNode) SetVoteTimer(time.Duration)                                  {}
+func (*testNode) OnAssemblyStarted()                                          {}
+func (*testNode) OnVoteActions(*grid.Actions)                                 {}
+func (*testNode) OnChainChange(_, _ *chain.View, _ *chain.Import)             {}
+func (*testNode) OnFailedBlock()                                              {}
 
 // runSlots receives the peers' statuses and runs all tasks, for slotCount slots.
 func (n *testNode) runSlots(slotCount int) {
@@ -85,7 +95,7 @@ func (n *testNode) runSlots(slotCount int) {
 			n.network.Clock.Advance(n.Config.Slots(1))
 		}
 		for index, peer := range n.peers {
-			n.Sync.RecordStatus(types.EdKey{byte(index)}, peer.BuildStatus(), false)
+			n.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{byte(index)}, Member: uint64(index % fixture.MemberCount)}, peer.BuildStatus())
 		}
 		n.Sync.Tick()
 		n.RunSlotDuties()
@@ -123,7 +133,7 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 		joiner.runSlots(1)
 		joiner.check(t, syncer.Ready, blocks[20])
 		ids := []types.TransferID{fixture.GetID(&transfers[0])}
-		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != "history_unavailable" || !slices.Equal(joiner.banned, []types.EdKey{{0}}) {
+		if status := joiner.Pool.GetStatuses(ids, nil)[0]; rule.GetCode(status.Err) != rule.CodeHistoryUnavailable || !slices.Equal(joiner.banned, []types.EdKey{{0}}) {
 			t.Fatalf("kind=%d: status error=%v with %d bans, expected history_unavailable and a ban of the liar", kind, status.Err, len(joiner.banned))
 		}
 		joiner.backfill()
@@ -207,67 +217,6 @@ func TestDivergenceAndRecovery(t *testing.T) {
 	n.check(t, syncer.Ready, blocks[5])
 }
 
-// GOSSIP-3: discovery and the subscriptions both use ListSubnets.
-func TestSignerAttachedWhileDivergedAddsNoSubnetUntilReady(t *testing.T) {
-	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 6, true)
-	n := newTestNode(t, network, chain.Options{}, blocks[:2], newTestNode(t, network, chain.Options{}, blocks))
-	attachSigner := func(groupID uint64) {
-		_, err := n.Signers.Connect(func(byte, []byte) {}).HandleFrame(wire.KindAttach, ssz.Marshal(&wire.Attach{GroupID: groupID}))
-		fixture.Check(t, err)
-	}
-	checkSubnets := func(expected ...uint64) {
-		t.Helper()
-		if actual := n.Signers.ListSubnets(); !slices.Equal(actual, expected) {
-			t.Fatalf("subnets=%v in state=%s, expected %v", actual, n.Sync.GetState(), expected)
-		}
-	}
-	attachSigner(0)
-	n.Chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
-	n.runSlots(2)
-	n.check(t, syncer.Diverged, blocks[1])
-	attachSigner(1)
-	checkSubnets(0)
-	n.Chain.Rules.DistortStateRoot = nil
-	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[5])
-	checkSubnets(0, 1)
-}
-
-// SYNC-HOLD-1, then AGG-1 to AGG-4
-func TestHeldBlockIsImportedAndVotesFinalize(t *testing.T) {
-	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
-	blocks := network.Extend(network.Genesis, 2, true)
-	n := newTestNode(t, network, chain.Options{}, nil)
-	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != rule.CodeUnknownParent {
-		t.Fatalf("error=%v, expected unknown_parent", err)
-	}
-	n.ImportAccepted(blocks[0].Block)
-	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[1])
-	// For slot 2, group 0 has turn 0 in subnet 0. So has group 3 in subnet 1, because group 1 is absent.
-	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 0), nil))
-	fixture.Check(t, n.SubmitVote(network.MakeVote(blocks[1], 3), nil))
-	_, err := n.ValidateGossip(types.EdKey{}, "vote_0", ssz.Marshal(network.MakeVote(blocks[1], 2)))
-	fixture.Check(t, err)
-	due, wait := n.Gossip.Votes.TakeDueAggregates()
-	if len(due) != 1 || due[0].Subnet != 0 || wait != n.Config.Slots(1)/6 || n.Chain.GetView().Finalized.Root != blocks[0].Root {
-		t.Fatalf("%d aggregates are due and the next in %s, expected subnet 0's, four steps, and slot 1 finalized", len(due), wait)
-	}
-	network.Clock.Advance(wait)
-	due, _ = n.Gossip.Votes.TakeDueAggregates()
-	if len(due) != 1 || due[0].Certificate.Commit.Bits.Count() != 1 {
-		t.Fatalf("%d aggregates are due, expected subnet 1's with one signer", len(due))
-	}
-	// In the next slot, the absent group costs no wait.
-	next := network.Extend(blocks[1], 1, true)[0]
-	fixture.Check(t, n.SubmitVote(network.MakeVote(next, 3), nil))
-	due, _ = n.Gossip.Votes.TakeDueAggregates()
-	if len(due) != 1 {
-		t.Fatalf("%d aggregates are due, expected subnet 1's at once", len(due))
-	}
-}
-
 // SYNC-ROUND-3: a peer that sends known blocks, each just in time, does not keep the fetch task.
 func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
@@ -300,7 +249,7 @@ func FuzzServeRequest(f *testing.F) {
 		f.Add(kind, append(network.Genesis.Header.StateRoot[:], 36, 0, 0, 0, 9, 0, 0, 0, 0, 0, 0, 0))
 	}
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
-		if err := n.ServeRequest(kind, payload, func([]byte) error { return nil }); err != nil && GetResponseKind(err) == 3 {
+		if err := n.ServeRequest(kind, payload, func(int, io.Reader) error { return nil }); err != nil && GetResponseKind(err) == 3 {
 			t.Fatalf("kind=%d gave the server error %v", kind, err)
 		}
 	})

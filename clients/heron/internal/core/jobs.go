@@ -50,7 +50,7 @@ func (s *Signer) newBuildJob(request *wire.BuildRequest) *Job {
 		return nil
 	}
 	return &Job{
-		GetWait: func() time.Duration { return builder.getParentWait(request.Slot) },
+		GetWait: builder.newParentWait(request.Slot),
 		Run: func() {
 			if block := builder.buildBlock(request.Slot, s.groupID); block != nil && s.core.IsReady() {
 				s.keepBlock(block)

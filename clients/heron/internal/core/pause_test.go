@@ -28,7 +28,7 @@ func TestStatusBufferedDuringAPauseDoesNotEndSyncing(t *testing.T) {
 			if isTickFirst {
 				n.Sync.Tick()
 			}
-			n.Sync.RecordStatus(types.EdKey{}, bufferedStatus, false)
+			n.Sync.RecordStatus(syncer.Peer{}, bufferedStatus)
 			n.runTasks()
 			n.check(t, syncer.Syncing, blocks[2])
 			n.runSlots(2)
@@ -55,11 +55,11 @@ func TestRoundInterruptedByAPauseDoesNotEndSyncing(t *testing.T) {
 			n.runSlots(1)
 			network.Clock.Advance(n.Config.Slots(1))
 			n.Sync.Tick()
-			// The fetch from a source keeps the round running.
-			n.Sync.RecordStatus(types.EdKey{1}, newTestNode(t, network, chain.Options{}, blocks).BuildStatus(), true)
+			// The fetch from an unverified peer keeps the round running.
+			n.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{1}, IsUnverified: true}, newTestNode(t, network, chain.Options{}, blocks).BuildStatus())
 			task, _ := n.Sync.NextTask()
 			if task == nil {
-				t.Fatal("task=nil, expected a fetch from the source")
+				t.Fatal("task=nil, expected a fetch from the unverified peer")
 			}
 			if test.isPaused {
 				network.Clock.Advance(n.Config.Slots(5))
@@ -80,7 +80,7 @@ func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	blocks := network.Extend(network.Genesis, 3, true)
 	network.Clock.Advance(network.Rules.Config.Slots(5))
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
-	n.Sync.RecordStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+	n.Sync.RecordStatus(syncer.Peer{}, n.peers[0].BuildStatus())
 	network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 	n.runTasks()
 	n.check(t, syncer.Syncing, blocks[2])
@@ -107,7 +107,7 @@ func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 	for stepIndex := 0; ; stepIndex++ {
 		network.Clock.Advance(network.Rules.Config.Slots(5))
 		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
-		n.Sync.RecordStatus(types.EdKey{}, n.peers[0].BuildStatus(), false)
+		n.Sync.RecordStatus(syncer.Peer{}, n.peers[0].BuildStatus())
 		readCount := 0
 		n.Chain.Clock = hookedClock{network.Clock, func() {
 			if readCount == stepIndex {
@@ -130,7 +130,7 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 3, true)
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
-	hasPaused := false
+	hasPaused, stateChange := false, n.Signals.State.Next()
 	n.Chain.Clock = hookedClock{network.Clock, func() {
 		if !hasPaused && n.Chain.Store.WasSynced() {
 			hasPaused = true
@@ -139,8 +139,8 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 	}}
 	n.runSlots(1)
 	n.check(t, syncer.Syncing, blocks[2])
-	if !hasPaused || n.stateChangeCount != 0 {
-		t.Fatalf("hasPaused=%t and stateChangeCount=%d, expected true and 0", hasPaused, n.stateChangeCount)
+	if !hasPaused || n.Signals.State.Next() != stateChange {
+		t.Fatalf("hasPaused=%t, expected true and no change of the state", hasPaused)
 	}
 	n.runSlots(2)
 	n.check(t, syncer.Ready, blocks[2])

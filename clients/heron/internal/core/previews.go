@@ -81,10 +81,10 @@ func haveSameKeys(a, b *state.State, transfers []types.SignedTransfer) bool {
 	return true
 }
 
-// dropObsolete ends the lifetime of PART-PREVIEW-3.
+// dropObsolete forgets the previews of slots that have a block or have ended (PART-PREVIEW-3).
 func (v *PreviewVerifier) dropObsolete() {
-	lastSlot := max(v.core.Chain.GetView().Head.Header.Slot, uint64(max(v.core.Chain.GetClockSlot()-2, 0)))
-	v.core.Parts.DropPreviews(lastSlot)
+	lastSlot := max(v.core.Chain.GetView().Head.Header.Slot, uint64(max(v.core.Chain.GetClockSlot()-1, 0)))
+	v.core.Parts.AbandonPreviews(lastSlot)
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
 	maps.DeleteFunc(v.verified, func(_ ssz.Hash, part verifiedPart) bool { return part.slot <= lastSlot })

@@ -173,7 +173,7 @@ func (c *Core) serveChunks(request *wire.ChunksRequest, send SendFunc) error {
 		if err != nil {
 			return fmt.Errorf("%w: %w", wire.ErrUnavailable, err)
 		}
-		if err := send(data); err != nil {
+		if err := send(len(data), bytes.NewReader(data)); err != nil {
 			return err
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -51,6 +52,17 @@ func (h *SignerHub) GetCount() int { return len(h.listSigners()) }
 
 func (h *SignerHub) isAttached(groupID uint64) bool {
 	return slices.ContainsFunc(h.listSigners(), func(signer *Signer) bool { return signer.groupID == groupID })
+}
+
+func (h *SignerHub) isQuorum() bool {
+	committee := h.core.Chain.GetView().HeadState.Committee
+	attached := ssz.NewBitlist(len(committee.Entries))
+	for _, signer := range h.listSigners() {
+		if index, isInCommittee := committee.FindGroup(signer.groupID); isInCommittee {
+			attached.Set(index)
+		}
+	}
+	return committee.IsQuorum(attached)
 }
 
 func (h *SignerHub) sendIfReady(origin grid.Origin, frame wire.Frame) {

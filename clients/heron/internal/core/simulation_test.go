@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"math/rand/v2"
 	"os"
@@ -14,14 +15,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bls"
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
+	"puddlewick.example/puddlewick/clients/heron/internal/grid"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -49,26 +51,38 @@ type coroutine struct {
 
 type simulatedSigner struct {
 	*Signer
-	connection int
-	jobs       []*Job
+	host         *simulation.Host
+	connectionID int
+	jobs         []*Job
+}
+
+func (s *simulatedSigner) Refuse(cause error) { s.host.Fail(cause) }
+
+func (s *simulatedSigner) Send(frames ...wire.Frame) {
+	for _, frame := range frames {
+		s.host.SendSignerFrame(s.connectionID, simulation.Frame(frame))
+	}
 }
 
 // simulatedNode does for a Core what the packages node, p2p and direct do.
 type simulatedNode struct {
 	*Core
 	simulation.Environment
-	peers      []int
-	signers    []*simulatedSigner
-	pacer      StatusPacer
-	topics     []string
-	coroutines []*coroutine
-	running    *coroutine
-	isClosed   bool
+	peers        []int
+	signers      []*simulatedSigner
+	pacer        StatusPacer
+	isSubscribed bool
+	// voteTimerID identifies the latest timer, since the simulator cannot stop one.
+	voteTimerID int
+	coroutines  []*coroutine
+	running     *coroutine
+	isClosed    bool
 	// lastSlot is the slot of the last slot duties, and view the chain of the last maintenance.
-	lastSlot    int64
-	view        *chain.View
-	forwardSlot uint64
-	forwarded   []types.SignedTransfer
+	lastSlot int64
+	view     *chain.View
+	plan     ForwardPlan
+	// sentCounts holds the number of plan.Transfers that each node has been sent.
+	sentCounts map[types.EdKey]int
 }
 
 func newSimulatedNode(environment simulation.Environment) (simulation.Node, error) {
@@ -92,12 +106,14 @@ func newSimulatedNode(environment simulation.Environment) (simulation.Node, erro
 	if err != nil {
 		return nil, err
 	}
-	n.Core = New(Options{Chain: opened, Environment: n, PoolTransfers: 256})
-	n.addCoroutine(func() {
-		for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {
-			n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
-		}
-	})
+	n.Core = New(Options{Chain: opened, Environment: n, PublicKey: n.Peers[n.Index].PublicKey, Member: n.Peers[n.Index].Member, PoolTransfers: 256, Seed: environment.Seed})
+	for range n.Peers { // Each may hold a slow fetch.
+		n.addCoroutine(func() {
+			for task, _ := n.Sync.NextTask(); task != nil && !n.isClosed; task, _ = n.Sync.NextTask() {
+				n.Sync.CompleteTask(task, n.Fetcher.Run(context.Background(), task))
+			}
+		})
+	}
 	attempt := 0
 	n.addCoroutine(func() {
 		attempt++
@@ -130,22 +146,18 @@ func (n *simulatedNode) runLoops() {
 			signer.jobs[0].Run()
 		}
 	}
-	due, _ := n.Gossip.Votes.TakeDueAggregates()
-	for _, aggregate := range due {
-		n.PublishAggregate(aggregate)
-	}
+	n.Votes.ApplyResults()
+	n.Builder.Prepare()
 	if view := n.Chain.GetView(); view != n.view {
-		n.ImportOrphans()
+		n.FollowHead()
 		n.Chain.Archive.MaintainStorage()
-		if view.Finalized != n.view.Finalized {
-			n.Pool.ReleaseFinalized()
-		}
+
 		n.view = view
 	}
 	n.Signers.Update()
 	if isDue, _ := n.pacer.TakeDue(n.Core); isDue {
 		for _, peer := range n.peers {
-			n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+			n.sendStatus(peer)
 		}
 	}
 }
@@ -155,44 +167,34 @@ func (n *simulatedNode) findPeer(key types.EdKey) int {
 }
 
 func (n *simulatedNode) forwardTransfers() {
-	slot := uint64(max(n.Chain.GetClockSlot(), 0)) + 1
-	if slot != n.forwardSlot {
-		n.forwardSlot, n.forwarded = slot, nil
+	previousSlot := n.plan.Slot
+	n.plan = n.PlanForwarding(n.plan)
+	if n.plan.Slot != previousSlot {
+		n.sentCounts = map[types.EdKey]int{}
 	}
-	for _, signed := range n.Gossip.Routes.List() {
-		if signed.Route.Slot != slot || n.Chain.GetView().Head.Header.Slot+1 < slot || !n.IsReady() {
-			continue
-		}
-		sentCount := len(n.forwarded)
-		n.forwarded = n.Pool.AppendUnsent(n.forwarded, slot)
-		for _, node := range signed.Route.Nodes {
-			if peer := n.findPeer(node.PublicKey); peer != n.Index && sentCount < len(n.forwarded) {
-				n.Host.SendTransferBatch(peer, ssz.Marshal(&wire.TransferBatch{Slot: slot, Transfers: n.forwarded[sentCount:]}))
-			}
+	for _, node := range n.plan.Targets {
+		if unsent := n.plan.Transfers[n.sentCounts[node.PublicKey]:]; len(unsent) > 0 {
+			n.Host.SendTransferBatch(n.findPeer(node.PublicKey), ssz.Marshal(&wire.TransferBatch{Slot: n.plan.Slot, Transfers: unsent}))
+			n.sentCounts[node.PublicKey] = len(n.plan.Transfers)
 		}
 	}
 }
 
-func (n *simulatedNode) NowMs() int64                                  { return n.Host.GetUnixMs() }
-func (n *simulatedNode) Monotonic() time.Duration                      { return n.Host.GetMonotonicTime() }
-func (n *simulatedNode) Publish(topic string, data []byte)             { n.Host.Publish(topic, data) }
-func (n *simulatedNode) Ban(peer types.EdKey, cause error)             { n.Host.BanPeer(n.findPeer(peer), cause) }
-func (n *simulatedNode) OnFailedBlock()                                { n.Host.Fail(errors.New("a block failed")) }
-func (*simulatedNode) ArePeersConfigured() bool                        { return true }
+func (n *simulatedNode) NowMs() int64                      { return n.Host.GetUnixMs() }
+func (n *simulatedNode) Monotonic() time.Duration          { return n.Host.GetMonotonicTime() }
+func (n *simulatedNode) Publish(topic string, data []byte) { n.Host.Publish(topic, data) }
+func (n *simulatedNode) Ban(peer types.EdKey, cause error) { n.Host.BanPeer(n.findPeer(peer), cause) }
+func (n *simulatedNode) OnFailedBlock()                    { n.Host.Fail(errors.New("a block failed")) }
+
 func (*simulatedNode) OnChainChange(_, _ *chain.View, _ *chain.Import) {}
-func (*simulatedNode) OnStateChange()                                  {}
-func (*simulatedNode) OnMessage(string, *gossip.Message)               {}
-func (*simulatedNode) RunParallel(workers []func())                    { new(testNode).RunParallel(workers) }
 
-func (n *simulatedNode) VerifyVotes(checks []bls.Check) []bool {
-	return n.Chain.Rules.BLS.VerifyChecks(checks)
-}
+func (*simulatedNode) RunParallel(workers []func()) { new(testNode).RunParallel(workers) }
 
-func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, kind byte, payload []byte, handle func([]byte) error) (err error) {
+func (n *simulatedNode) Request(_ context.Context, peer types.EdKey, request wire.Frame, handle func([]byte) error) (err error) {
 	c := n.running
 	var frames []simulation.Frame
 	c.isBlocked = true
-	n.Host.SendRequest(n.findPeer(peer), simulation.Frame{Kind: kind, Payload: payload}, func(response []simulation.Frame, responseErr error) {
+	n.Host.SendRequest(n.findPeer(peer), simulation.Frame(request), func(response []simulation.Frame, responseErr error) {
 		frames, err, c.isBlocked = response, responseErr, false
 		n.runLoops()
 	})
@@ -215,15 +217,17 @@ func (n *simulatedNode) Tick() {
 	n.Sync.Tick()
 	if slot := n.Chain.GetClockSlot(); slot != n.lastSlot {
 		n.lastSlot = slot
+		n.Pool.ReleaseFinalized()
 		n.RunSlotDuties()
 	}
+	n.Votes.Update()
 	n.runLoops()
 	n.forwardTransfers()
 }
 
 func (n *simulatedNode) HandlePeerConnected(peer int) {
 	n.peers = append(n.peers, peer)
-	n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+	n.sendStatus(peer)
 }
 
 func (n *simulatedNode) HandlePeerDisconnected(peer int) {
@@ -239,7 +243,7 @@ func (n *simulatedNode) failOn(err error) {
 
 func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
 	n.failOn(ssz.DecodeThen(encoding, func(status *wire.Status) error {
-		n.Sync.RecordStatus(n.Peers[peer].PublicKey, status, false)
+		n.Sync.RecordStatus(syncer.Peer{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}, status)
 		return nil
 	}))
 	n.runLoops()
@@ -262,9 +266,10 @@ func (n *simulatedNode) HandleGossip(peer int, topic string, data []byte, report
 
 func (n *simulatedNode) HandleRequest(_ int, request simulation.Frame, respond func([]simulation.Frame)) {
 	var frames []simulation.Frame
-	if err := n.ServeRequest(request.Kind, request.Payload, func(data []byte) error {
+	if err := n.ServeRequest(request.Kind, request.Payload, func(_ int, payload io.Reader) error {
+		data, err := io.ReadAll(payload)
 		frames = append(frames, simulation.Frame{Kind: wire.ResponseData, Payload: data})
-		return nil
+		return err
 	}); err != nil {
 		frames = append(frames, simulation.Frame{Kind: GetResponseKind(err), Payload: wire.TruncateText(err.Error())})
 	}
@@ -273,21 +278,16 @@ func (n *simulatedNode) HandleRequest(_ int, request simulation.Frame, respond f
 
 func (n *simulatedNode) HandleTransferBatch(peer int, encoding []byte) {
 	n.failOn(ssz.DecodeThen(encoding, func(batch *wire.TransferBatch) error {
-		n.Pool.ReceiveBatch(n.Peers[peer].PublicKey, batch)
+		n.Pool.ReceiveBatch(n.Peers[peer].Member, batch)
 		return nil
 	}))
 }
 
 func (n *simulatedNode) findSigner(connection int) int {
-	return slices.IndexFunc(n.signers, func(signer *simulatedSigner) bool { return signer.connection == connection })
+	return slices.IndexFunc(n.signers, func(signer *simulatedSigner) bool { return signer.connectionID == connection })
 }
 
 func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame) {
-	if n.findSigner(connection) < 0 {
-		n.signers = append(n.signers, &simulatedSigner{connection: connection, Signer: n.Signers.Connect(func(kind byte, payload []byte) {
-			n.Host.SendSignerFrame(connection, simulation.Frame{Kind: kind, Payload: payload})
-		})})
-	}
 	signer := n.signers[n.findSigner(connection)]
 	job, err := signer.HandleFrame(frame.Kind, frame.Payload)
 	n.failOn(err)
@@ -311,10 +311,14 @@ func (n *simulatedNode) SubmitTransfer(transfer []byte, acknowledge func()) {
 
 func (n *simulatedNode) Observe() simulation.Observation {
 	syncState, view := n.Sync.GetState(), n.Chain.GetView()
-	n.topics = n.ListTopics(n.Peers[n.Index].Member, n.topics)
+	var topics []string
+	n.isSubscribed = n.ShouldSubscribe(n.isSubscribed)
+	if n.isSubscribed {
+		topics = gossip.ListTopics()
+	}
 	return simulation.Observation{
 		State: simulation.SyncState(syncState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
-		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon, Topics: n.topics,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: view.Horizon, Topics: topics,
 	}
 }
 
@@ -328,7 +332,7 @@ func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 		case "accepted_headers":
 			n.failOn(checkWindow(usage, listSlots(n.Gossip.Blocks, "accepted"), maxHeaderBytesPerSlot))
 		case "votes":
-			n.failOn(checkWindow(usage, listSlots(n.Gossip.Votes, "slots"), maxVoteBytesPerSlot))
+			n.failOn(checkWindow(usage, listSlots(n.Votes.pool, "slots"), maxVoteBytesPerSlot))
 		default:
 			byteCount += uint64(usage.Bytes)
 		}
@@ -338,7 +342,7 @@ func (n *simulatedNode) GetMemoryBytes() (byteCount uint64) {
 
 const (
 	// maxWindowSlots covers clock_slot - 32 to clock_slot + 1 (GOSSIP-BLOCK-1, GOSSIP-BLOCK-2,
-	// GOSSIP-VOTE-1, GOSSIP-VOTE-2).
+	// GRID-ROUND-1).
 	maxWindowSlots        = 34
 	maxHeaderBytesPerSlot = 1 << 10
 	maxVoteBytesPerSlot   = 5 << 10
@@ -348,9 +352,10 @@ const (
 // reflection because another package's export_test.go is not compiled into this package's tests.
 func listSlots(owner any, fieldName string) (slots []uint64) {
 	for _, key := range reflect.ValueOf(owner).Elem().FieldByName(fieldName).MapKeys() {
-		slots = append(slots, key.Uint())
+		slots = append(slots, key.Uint()%types.MaxSlot) // A finalize round counts with its block's slot.
 	}
-	return slots
+	slices.Sort(slots)
+	return slices.Compact(slots)
 }
 
 // checkWindow checks the span of a window's retained slots, and its size for that slot count.
@@ -373,4 +378,74 @@ func (n *simulatedNode) Close() {
 		c.stop()
 	}
 	_ = n.Chain.Store.Close()
+}
+
+func (n *simulatedNode) sendStatus(peer int) {
+	n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+	if certificate := n.FindStatusCertificate(); certificate != nil {
+		n.Host.SendCertificate(peer, ssz.Marshal(certificate))
+	}
+}
+
+func (*simulatedNode) GetPeerSources() (hasBootNode, hasBookEntry bool) { return true, true }
+
+func (*simulatedNode) OnVoteActions(*grid.Actions) {}
+
+func (n *simulatedNode) OnAssemblyStarted() { n.Host.Fail(errors.New("a simulated block has parts")) }
+
+func (n *simulatedNode) RequestBuilderParts(wire.RouteNode, *wire.PartSet) { n.OnAssemblyStarted() }
+
+func (n *simulatedNode) SendOnLink(key types.EdKey, frame wire.Frame) {
+	n.Host.SendLinkFrame(n.findPeer(key), simulation.Frame(frame))
+}
+
+func (n *simulatedNode) BanOrigin(origin grid.Origin, cause error) {
+	if origin.IsSigner() {
+		n.Host.Fail(cause)
+	} else {
+		n.Host.BanLink(n.findPeer(origin.Key), cause)
+	}
+}
+
+func (n *simulatedNode) SetVoteTimer(wait time.Duration) {
+	n.voteTimerID++
+	if timerID := n.voteTimerID; wait >= 0 {
+		n.Host.AfterFunc(wait, func() {
+			if timerID == n.voteTimerID {
+				n.Votes.RunTimers()
+				n.runLoops()
+			}
+		})
+	}
+}
+
+func (n *simulatedNode) HandleCertificate(peer int, encoding []byte) {
+	n.failOn(ssz.DecodeThen(encoding, func(certificate *types.Certificate) error {
+		return n.Sync.RecordCertificate(n.Peers[peer].PublicKey, certificate)
+	}))
+	n.runLoops()
+}
+
+func (n *simulatedNode) HandleLinkOpened(peer int) {
+	n.Votes.Access(func(pool *grid.Pool) {
+		pool.OpenLink(grid.Origin{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}, 1)
+	})
+}
+
+func (n *simulatedNode) HandleLinkClosed(peer int) {
+	n.Votes.Access(func(pool *grid.Pool) { pool.CloseLink(n.Peers[peer].PublicKey) })
+}
+
+func (n *simulatedNode) HandleLinkFrame(peer int, frame simulation.Frame) {
+	// A violation reaches BanOrigin.
+	n.Votes.Access(func(pool *grid.Pool) { _ = pool.HandleFrame(n.Peers[peer].PublicKey, wire.Frame(frame)) })
+	n.runLoops()
+}
+
+func (n *simulatedNode) HandleSignerConnected(connection int, credential simulation.Signer) {
+	signer := &simulatedSigner{host: n.Host, connectionID: connection}
+	var err error
+	signer.Signer, err = n.Signers.Connect(credential.PublicKey, credential.Member, signer)
+	n.failOn(err)
+	n.signers = append(n.signers, signer)
 }

@@ -2,6 +2,7 @@ package direct
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -65,11 +66,16 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 	t.announceIfChanged(linkedKeys[c.Member], linkedMemberCount, clockSlot)
 }
 
+// listDialableEntries limits the unconfirmed own entries, all of which would otherwise be dialled on another member's word.
 func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntry) {
-	now := time.Now()
+	now, unconfirmedOwnCount := time.Now(), 0
 	for _, saved := range t.server.Book.ListMember(member) {
-		if len(saved.Entry.DirectAddress) > 0 && !t.policy.isBanned(saved.Entry.PublicKey, now) {
-			entries = append(entries, &saved.Entry)
+		if len(saved.Entry.DirectAddress) == 0 || t.policy.isBanned(saved.Entry.PublicKey, now) || unconfirmedOwnCount == maxUnconfirmedOwnDials {
+			continue
+		}
+		entries = append(entries, &saved.Entry)
+		if member == t.server.Identity.Member && !saved.IsConfirmed {
+			unconfirmedOwnCount++
 		}
 	}
 	return entries
@@ -101,7 +107,7 @@ func (t *LinkTable) replaceSilentLinks() {
 			continue
 		}
 		member := t.links[key].member
-		available := slices.DeleteFunc(t.listDialableEntries(member), func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry.PublicKey, now) })
+		available := slices.DeleteFunc(t.listDialableEntries(member), func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry, now) })
 		selected := t.policy.selectNodes(available, now)
 		if len(available) > len(selected) && slices.ContainsFunc(selected, func(entry *wire.PeerEntry) bool { return entry.PublicKey == key }) {
 			t.policy.recordFailure(grid.Origin{Key: key, Member: member}, true, now)
@@ -111,17 +117,17 @@ func (t *LinkTable) replaceSilentLinks() {
 
 // startDial runs under t.mutex.
 func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
-	if t.dialing[entry.PublicKey] || t.policy.isThrottled(entry.Member, time.Now()) {
+	if t.dialing[getEntryOrigin(entry)] || t.policy.isThrottled(entry.Member, time.Now()) {
 		return
 	}
-	t.dialing[entry.PublicKey] = true
+	t.dialing[getEntryOrigin(entry)] = true
 	go func() {
 		c, err := t.dialLink(ctx, entry)
 		t.mutex.Lock()
-		delete(t.dialing, entry.PublicKey)
+		delete(t.dialing, getEntryOrigin(entry))
 		if err != nil && t.links[entry.PublicKey] == nil {
 
-			t.policy.recordFailure(grid.Origin{Key: entry.PublicKey, Member: entry.Member}, getGoodbyeReason(err) == wire.ReasonTooManyPeers, time.Now())
+			t.policy.recordFailure(getEntryOrigin(entry), getGoodbyeReason(err) == wire.ReasonTooManyPeers, time.Now())
 		}
 		t.mutex.Unlock()
 		t.changed.Notify()
@@ -147,6 +153,9 @@ func (t *LinkTable) dialLink(ctx context.Context, entry *wire.PeerEntry) (*conne
 	defer stopClosing()
 	if err := c.authenticate(); err != nil {
 		return c, err
+	}
+	if c.member != entry.Member {
+		return c, fmt.Errorf("NET-PEERS-1: the node has member=%d, expected %d", c.member, entry.Member)
 	}
 	t.mutex.Lock()
 	state := t.buildLinkState()

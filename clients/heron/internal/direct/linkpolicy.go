@@ -18,7 +18,11 @@ const (
 	maxForeignBackoffSlots = 32
 	linkBanSlots           = 256
 	// A member with throttlingBanCount banned keys gets one new link in each epoch.
-	throttlingBanCount = 2
+	throttlingBanCount     = 2
+	maxUnconfirmedOwnDials = 8
+	// A foreign member may open maxNewLinks links in newLinkWindowSlots, since each link has quotas of its own.
+	maxNewLinks        = 32
+	newLinkWindowSlots = 8
 )
 
 type backoff struct {
@@ -36,41 +40,42 @@ type linkBan struct {
 type linkPolicy struct {
 	config     *types.Config
 	ownMember  uint64
-	backoffs   map[types.EdKey]backoff
+	backoffs   map[grid.Origin]backoff
 	bans       map[types.EdKey]linkBan
 	lastLinkAt [types.MaxMembers]time.Time
+	acceptedAt [types.MaxMembers][]time.Time
 }
 
 func newLinkPolicy(config *types.Config, ownMember uint64) *linkPolicy {
-	return &linkPolicy{config: config, ownMember: ownMember, backoffs: map[types.EdKey]backoff{}, bans: map[types.EdKey]linkBan{}}
+	return &linkPolicy{config: config, ownMember: ownMember, backoffs: map[grid.Origin]backoff{}, bans: map[types.EdKey]linkBan{}}
 }
 
 // recordFailure follows a failed dial or a lost link. With isPersistent, the longest backoff applies at once.
 func (p *linkPolicy) recordFailure(node grid.Origin, isPersistent bool, now time.Time) {
-	slotCount := min(max(2*p.backoffs[node.Key].slotCount, 1), maxForeignBackoffSlots)
+	slotCount := min(max(2*p.backoffs[node].slotCount, 1), maxForeignBackoffSlots)
 	switch {
 	case isPersistent:
 		slotCount = maxForeignBackoffSlots
 	case node.Member == p.ownMember:
 		slotCount = min(slotCount, maxOwnBackoffSlots)
 	}
-	p.backoffs[node.Key] = backoff{slotCount, now.Add(p.config.Slots(slotCount)), true}
+	p.backoffs[node] = backoff{slotCount, now.Add(p.config.Slots(slotCount)), true}
 }
 
 // recordLink ends a node's backoff, but not its doubling. It reports whether the node had failed since its last link.
 func (p *linkPolicy) recordLink(node grid.Origin, now time.Time) (hadFailed bool) {
 	p.lastLinkAt[node.Member] = now
-	previous, hasBackoff := p.backoffs[node.Key]
+	previous, hasBackoff := p.backoffs[node]
 	if hasBackoff {
-		p.backoffs[node.Key] = backoff{previous.slotCount, now, false}
+		p.backoffs[node] = backoff{previous.slotCount, now, false}
 	}
 	return previous.isActive
 }
 
-func (p *linkPolicy) resetBackoff(key types.EdKey) { delete(p.backoffs, key) }
+func (p *linkPolicy) resetBackoff(node grid.Origin) { delete(p.backoffs, node) }
 
-func (p *linkPolicy) isBackingOff(key types.EdKey, now time.Time) bool {
-	return now.Before(p.backoffs[key].until)
+func (p *linkPolicy) isBackingOff(entry *wire.PeerEntry, now time.Time) bool {
+	return now.Before(p.backoffs[getEntryOrigin(entry)].until)
 }
 
 func (p *linkPolicy) ban(node grid.Origin, now time.Time) {
@@ -94,17 +99,32 @@ func (p *linkPolicy) isThrottled(member uint64, now time.Time) bool {
 
 // dropExpired forgets the nodes that have not been tried for a long time.
 func (p *linkPolicy) dropExpired(now time.Time) {
-	maps.DeleteFunc(p.backoffs, func(_ types.EdKey, b backoff) bool { return now.Sub(b.until) > p.config.Slots(maxForeignBackoffSlots) })
+	maps.DeleteFunc(p.backoffs, func(_ grid.Origin, b backoff) bool { return now.Sub(b.until) > p.config.Slots(maxForeignBackoffSlots) })
 	maps.DeleteFunc(p.bans, func(_ types.EdKey, ban linkBan) bool { return now.After(ban.until) })
 }
 
 // selectNodes implements GRID-LINK-1 for one member's entries in their order. Two nodes of
 // different clients keep a foreign member reachable when one client has a bug.
 func (p *linkPolicy) selectNodes(entries []*wire.PeerEntry, now time.Time) []*wire.PeerEntry {
-	available := slices.DeleteFunc(slices.Clone(entries), func(entry *wire.PeerEntry) bool { return p.isBackingOff(entry.PublicKey, now) })
+	available := slices.DeleteFunc(slices.Clone(entries), func(entry *wire.PeerEntry) bool { return p.isBackingOff(entry, now) })
 	if len(available) <= 2 || available[0].Member == p.ownMember {
 		return available[:min(len(available), maxOwnLinks)]
 	}
 	otherClientIndex := slices.IndexFunc(available, func(entry *wire.PeerEntry) bool { return !bytes.Equal(entry.Client, available[0].Client) })
 	return []*wire.PeerEntry{available[0], available[max(otherClientIndex, 1)]}
+}
+
+func getEntryOrigin(entry *wire.PeerEntry) grid.Origin {
+	return grid.Origin{Key: entry.PublicKey, Member: entry.Member}
+}
+
+// admitNewLink reports whether a foreign member may open a further link now, and then counts it.
+func (p *linkPolicy) admitNewLink(member uint64, now time.Time) bool {
+	recent := slices.DeleteFunc(p.acceptedAt[member], func(at time.Time) bool { return now.Sub(at) >= p.config.Slots(newLinkWindowSlots) })
+	p.acceptedAt[member] = recent
+	if len(recent) == maxNewLinks {
+		return false
+	}
+	p.acceptedAt[member] = append(recent, now)
+	return true
 }

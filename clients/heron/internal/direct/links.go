@@ -42,7 +42,7 @@ type LinkTable struct {
 	// mutex guards the fields below. It is taken before the lock of the vote pool.
 	mutex   sync.Mutex
 	links   map[types.EdKey]*link
-	dialing map[types.EdKey]bool
+	dialing map[grid.Origin]bool
 	policy  *linkPolicy
 	// lastSlot is the latest slot whose duties have run.
 	lastSlot int64
@@ -54,7 +54,7 @@ type LinkTable struct {
 
 func newLinkTable(server *Server) *LinkTable {
 	return &LinkTable{
-		server: server, links: map[types.EdKey]*link{}, dialing: map[types.EdKey]bool{}, policy: newLinkPolicy(server.Core.Config, server.Identity.Member),
+		server: server, links: map[types.EdKey]*link{}, dialing: map[grid.Origin]bool{}, policy: newLinkPolicy(server.Core.Config, server.Identity.Member),
 		announcedPeriod: 1, announcedSlot: math.MinInt64, listedKeys: bounded.NewMap[types.EdKey, struct{}](4 * maxOwnLinks),
 	}
 }
@@ -104,7 +104,8 @@ func (t *LinkTable) open(c *connection, header frameHeader) error {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if reason := t.findRefusalReason(c); reason != 0 {
+	reason := t.admitLink(c)
+	if reason != 0 {
 		c.sendGoodbye(&wire.Goodbye{Reason: reason})
 		return fmt.Errorf("GRID-LINK-1: refused the link with reason=%d", reason)
 	}
@@ -134,8 +135,8 @@ func (t *LinkTable) checkLinkState(c *connection, state *wire.LinkState) error {
 	return nil
 }
 
-// findRefusalReason returns the reason of a Goodbye, or 0 if the link is accepted.
-func (t *LinkTable) findRefusalReason(c *connection) uint8 {
+// admitLink returns the reason of a Goodbye, or 0 if the link is accepted.
+func (t *LinkTable) admitLink(c *connection) uint8 {
 	acceptedCount := 0
 	for _, l := range t.links {
 		if l.member == c.member && slices.ContainsFunc(l.connections, func(other *connection) bool { return !other.isOutbound }) {
@@ -152,6 +153,11 @@ func (t *LinkTable) findRefusalReason(c *connection) uint8 {
 	case t.links[c.key] != nil || c.member == t.server.Identity.Member:
 	case !c.isOutbound && acceptedCount >= grid.MaxLinksPerMember || t.policy.isThrottled(c.member, now):
 		return wire.ReasonTooManyPeers
+	case !c.isOutbound:
+		isAdmitted := t.policy.admitNewLink(c.member, now)
+		if !isAdmitted {
+			return wire.ReasonTooManyPeers
+		}
 	}
 	return 0
 }
@@ -230,7 +236,7 @@ func (t *LinkTable) removeConnection(c *connection) (wasLast bool) {
 		return false
 	}
 	if time.Since(l.openedAt) >= t.server.Core.Config.Slots(stableLinkSlots) {
-		t.policy.resetBackoff(c.key)
+		t.policy.resetBackoff(c.getOrigin())
 	}
 	delete(t.links, c.key)
 	t.writers.Delete(c.key)

@@ -40,13 +40,12 @@ func (s *Server) receiveBatch(c *connection, header frameHeader) error {
 		s.Core.Pool.ReceiveBatch(c.member, batch)
 		return nil
 	}
-	if header.length > smallBatchBytes {
-		return s.batchPermits.runWithPermit(s.Core.Config.Slots(1)/permitLeasesPerSlot, read, handle)
+	lease := s.Core.Config.Slots(1) / permitLeasesPerSlot
+	if header.length <= smallBatchBytes {
+		return s.memberPermits[c.member].runWithPermit(lease, read, handle)
 	}
-	if err := read(); err != nil {
-		return err
-	}
-	return handle()
+	receiveLarge := func() error { return s.batchPermits.runWithPermit(lease, read, handle) }
+	return s.memberPermits[c.member].runWithPermit(lease, receiveLarge, func() error { return nil })
 }
 
 // serveBuilderParts gives a confirming node the parts of an unsigned block, each at most once (PART-CONFIRM-1).

@@ -55,10 +55,12 @@ type Server struct {
 	Links     *LinkTable
 	Forwarder *Forwarder
 
-	tlsConfig    *tls.Config
-	listener     net.Listener
-	pending      *socket.PendingTable
-	batchPermits permitPool
+	tlsConfig *tls.Config
+	listener  net.Listener
+	pending   *socket.PendingTable
+	// A batch takes its member's one permit first, so that members alternate in the queue for batchPermits (FORWARD-4).
+	memberPermits [types.MaxMembers]permitPool
+	batchPermits  permitPool
 
 	mutex sync.Mutex
 	// admitted holds the inbound connections that are authenticated and are not links.
@@ -74,6 +76,9 @@ func Listen(options Options) (_ *Server, err error) {
 		admitted: map[*connection]bool{}, bannedSigners: map[types.EdKey]time.Time{},
 	}
 	s.Links, s.Forwarder = newLinkTable(s), &Forwarder{server: s, targets: map[targetAddress]*target{}}
+	for member := range s.memberPermits {
+		s.memberPermits[member] = make(permitPool, 1)
+	}
 	s.tlsConfig, err = newTLSConfig(s.Identity.PrivateKey)
 	if err != nil {
 		return nil, err

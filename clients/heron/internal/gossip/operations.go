@@ -179,12 +179,16 @@ func (p *OperationPool) List(slot uint64) (operations []*types.SignedOperation) 
 	p.Prune()
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, pooled := range listOperations(p.pooled) {
+	for _, pooled := range p.pooled[0] {
 		operations = append(operations, pooled.signed)
 	}
-	if members := operations[len(p.pooled[0]):]; len(members) > 0 {
-		start := slot % uint64(len(members))
-		copy(members, slices.Concat(members[start:], members[:start]))
+	memberCount := uint64(len(p.chain.GetView().HeadState.Core.Members))
+	for index := range maxPooledPerAuthority {
+		for offset := range memberCount {
+			if pooled := p.pooled[1+(slot+offset)%memberCount]; index < len(pooled) {
+				operations = append(operations, pooled[index].signed)
+			}
+		}
 	}
 	return operations
 }

@@ -31,7 +31,7 @@ func (p *Pool) addSum(r *round, l *link, sum *wire.MemberSum) error {
 	r.replaceClaim(l.Origin, claim)
 	if isForeign {
 		p.recordSum(l, r.blockSlot)
-		r.limitClaims(l.Member)
+
 		p.relayRepairSum(r, claim)
 	}
 	p.collect(r)
@@ -55,21 +55,6 @@ func (r *round) replaceClaim(origin Origin, sum *term) {
 	})
 	sum.origins = []Origin{origin}
 	r.insertClaim(sum)
-}
-
-// limitClaims bounds the claims of a foreign member that keeps opening links with new keys.
-func (r *round) limitClaims(member uint64) {
-	const maxClaimsPerMember = 2 * MaxLinksPerMember
-	count := 0
-	for index, claim := range r.claims {
-		if claim.vote == nil && len(claim.origins) > 0 && claim.origins[0].Member == member {
-			count++
-		}
-		if count > maxClaimsPerMember {
-			r.claims = slices.Delete(r.claims, index, index+1)
-			return
-		}
-	}
 }
 
 // combineClaims returns the verified sum of the best disjoint claims, or nil if they are no quorum (GRID-COLLECT-1).

@@ -106,7 +106,9 @@ func (p *Pool) getFlushTime(r *round) time.Duration {
 
 func (p *Pool) flushIfDue(r *round) {
 	hasNewVotes := len(r.votes) > 0 && (r.ownSum == nil || r.ownSum != r.flushed)
-	if r.isComplete || !hasNewVotes || !p.isDue(r, p.getFlushTime(r)) {
+	// Without its first flush, a slow member's links would seem silent (GRID-FLUSH-1).
+	isNeeded := !r.isComplete || r.flushCount == 0 && !r.data.IsFinalize()
+	if !isNeeded || !hasNewVotes || !p.isDue(r, p.getFlushTime(r)) {
 		return
 	}
 	sum := p.sumOwnVotes(r)
@@ -144,7 +146,7 @@ func (p *Pool) repairIfDue(r *round) {
 
 // relayRepairSum passes a sum that was not meant for a collector to the own member's collectors.
 func (p *Pool) relayRepairSum(r *round, claim *term) {
-	if r.certificate != nil || r.hasRequestedSums || p.isCollector(r.blockSlot) || len(r.relayedMembers) == maxRelayedSums || slices.Contains(r.relayedMembers, claim.member) {
+	if r.certificate != nil || len(r.votes) == 0 || r.hasRequestedSums || p.isCollector(r.blockSlot) || len(r.relayedMembers) == maxRelayedSums || slices.Contains(r.relayedMembers, claim.member) {
 		return
 	}
 	collectors := p.listLinks(func(l *link) bool { return p.isOwn(l.Origin) && l.isCollector(r.blockSlot) })

@@ -40,25 +40,26 @@ func (p *Pool) banIfViolation(origin Origin, err error) {
 }
 
 func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
-	receive := func(data *types.VoteData, hasPlainVote bool, apply func(*round) error) error {
-		return p.receive(data, hasPlainVote, deferredFrame{l.Origin, len(frame.Payload), apply})
+	receive := func(subject frameSubject, apply func(*round) error) error {
+		return p.receive(subject, deferredFrame{l.Origin, len(frame.Payload), apply})
 	}
 	switch frame.Kind {
 	case wire.KindVote:
 		return wire.DecodeOrReject(frame.Payload, func(vote *wire.PointVote) error {
-			return receive(&vote.Vote.Data, !vote.Vote.Commit, func(r *round) error { return p.addVote(r, l.Origin, vote, false) })
+			return receive(getVoteSubject(vote), func(r *round) error { return p.addVote(r, l.Origin, vote, false) })
 		})
 	case wire.KindSum:
 		return wire.DecodeOrReject(frame.Payload, func(sum *wire.MemberSum) error {
-			return receive(&sum.Votes.Data, sum.Votes.Plain.Bits.Count() > 0, func(r *round) error { return p.addSum(r, l, sum) })
+			subject := frameSubject{data: &sum.Votes.Data, hasPlainVote: sum.Votes.Plain.Bits.Count() > 0, isRelayed: p.isOwn(l.Origin) && sum.Member != l.Member}
+			return receive(subject, func(r *round) error { return p.addSum(r, l, sum) })
 		})
 	case wire.KindCertificate:
 		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {
-			return receive(&votes.Data, votes.Plain.Bits.Count() > 0, func(r *round) error { return p.addCertificate(r, l, votes) })
+			return receive(frameSubject{data: &votes.Data, hasPlainVote: votes.Plain.Bits.Count() > 0}, func(r *round) error { return p.addCertificate(r, l, votes) })
 		})
 	case wire.KindCertificateRequest, wire.KindSumRequest:
 		return wire.DecodeOrReject(frame.Payload, func(data *types.VoteData) error {
-			return receive(data, false, func(r *round) error {
+			return receive(frameSubject{data: data}, func(r *round) error {
 				p.answerRequest(r, l, frame.Kind)
 				return nil
 			})
@@ -67,12 +68,25 @@ func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 	return rule.Reject(wire.NewWrongKindError(frame.Kind))
 }
 
+// frameSubject is what GRID-FRAME-1 to GRID-FRAME-3 read of a frame.
+type frameSubject struct {
+	data         *types.VoteData
+	hasPlainVote bool
+	// isRelayed is set for an own link's sum of a foreign member, whose data that link has not chosen.
+	isRelayed bool
+}
+
+func getVoteSubject(vote *wire.PointVote) frameSubject {
+	return frameSubject{data: &vote.Vote.Data, hasPlainVote: !vote.Vote.Commit}
+}
+
 // receive applies a decoded frame to its round, now or as soon as the round is active.
-func (p *Pool) receive(data *types.VoteData, hasPlainVote bool, frame deferredFrame) error {
-	if data.IsFinalize() && (hasPlainVote || *data != types.NewFinalizeData(data.GetBlockSlot(), data.BlockRoot, data.SetsRoot)) {
+func (p *Pool) receive(subject frameSubject, frame deferredFrame) error {
+	data := subject.data
+	if data.IsFinalize() && (subject.hasPlainVote || *data != types.NewFinalizeData(data.GetBlockSlot(), data.BlockRoot, data.SetsRoot)) {
 		return newViolation("GRID-FRAME-1", rule.CodeMalformed, "finalize data of slot=%d, expected its own block as the source and only commit votes", data.GetBlockSlot())
 	}
-	r, err := p.admitData(frame.origin, data)
+	r, err := p.admitData(frame.origin, data, subject.isRelayed)
 	if err != nil {
 		return err
 	}

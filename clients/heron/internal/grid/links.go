@@ -92,13 +92,16 @@ func (p *Pool) OpenLink(origin Origin, collectorPeriod uint64) {
 	}
 }
 
-// CloseLink removes a link. What it has sent stays.
+// CloseLink removes a link. A foreign link's unverified frames go with it, so that reconnecting does not renew its quota.
 func (p *Pool) CloseLink(key types.EdKey) {
 	l := p.linksByKey[key]
 	delete(p.linksByKey, key)
 	p.links = slices.DeleteFunc(p.links, func(other *link) bool { return other == l })
 	for _, r := range p.rounds {
 		delete(r.exchanges, l)
+	}
+	if l != nil && !p.isOwn(l.Origin) {
+		p.dropUnverifiedFrames(l.Origin)
 	}
 }
 
@@ -166,6 +169,10 @@ func (p *Pool) ban(origin Origin, cause error) {
 	} else {
 		p.CloseLink(origin.Key)
 	}
+	p.dropUnverifiedFrames(origin)
+}
+
+func (p *Pool) dropUnverifiedFrames(origin Origin) {
 	for _, r := range p.rounds {
 		p.dropDeferred(r, func(frame deferredFrame) bool { return frame.origin == origin })
 		for _, t := range slices.Concat(r.votes, r.claims) {

@@ -71,6 +71,8 @@ type Actions struct {
 	Results  []Result
 	Evidence []*types.VoteEvidence
 	Bans     []Ban
+	// InvalidVotes lists the votes from own links that were dropped without a ban.
+	InvalidVotes []*wire.PointVote
 	// PairingCount is the number of pairing checks that were made.
 	PairingCount int
 }

@@ -38,7 +38,7 @@ type slotVotes struct {
 
 type namedRound struct {
 	origin Origin
-	round  *round
+	data   *types.VoteData
 }
 
 // round is everything that the pool has for one vote data.
@@ -53,6 +53,8 @@ type round struct {
 
 	// votes holds the counted votes of own groups, in the order of arrival.
 	votes []*term
+	// hasKeptVote is set once slotVotes.copies may refer to this round.
+	hasKeptVote bool
 	// submitted holds the votes that came from an attached signer.
 	submitted []submittedVote
 	// ownSum is the verified sum of votes, or nil if they have changed since. flushed is the latest one sent to collectors.
@@ -108,15 +110,20 @@ func (p *Pool) isInWindow(blockSlot uint64) bool {
 }
 
 // admitData returns the round for a frame of origin, unless GRID-FRAME-2 or GRID-FRAME-3 drops the frame.
-func (p *Pool) admitData(origin Origin, data *types.VoteData) (*round, error) {
+func (p *Pool) admitData(origin Origin, data *types.VoteData, isRelayed bool) (*round, error) {
 	if !p.isInWindow(data.GetBlockSlot()) {
 		return nil, rule.NewError("GRID-FRAME-2", rule.CodeWrongSlot, "block slot=%d, expected -%d..+%d from clock_slot=%d", data.GetBlockSlot(), types.MaxCertificateAge, maxLeadSlots, p.getClockSlot())
 	}
 	slot, r, limit := p.getSlot(data.Slot), p.findRound(data), p.getQuota(origin)
+	if isRelayed && r == nil {
+		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "a relayed sum cannot start a round with slot=%d", data.Slot)
+	} else if isRelayed {
+		return r, nil
+	}
 	namedCount, createdCount := 0, 0
 	for index := range slot.named {
-		if named := &slot.named[index]; named.origin == origin && named.round == r {
-			return r, nil
+		if named := &slot.named[index]; named.origin == origin && *named.data == *data {
+			return p.getRound(data, origin.Member), nil
 		} else if named.origin == origin {
 			namedCount++
 		}
@@ -132,7 +139,7 @@ func (p *Pool) admitData(origin Origin, data *types.VoteData) (*round, error) {
 	r = p.getRound(data, origin.Member)
 	// Only a member that keeps changing its keys reaches this limit, and its own quota still applies.
 	const maxNamedRounds = 1024
-	slot.named = append(slot.named[max(0, len(slot.named)+1-maxNamedRounds):], namedRound{origin, r})
+	slot.named = append(slot.named[max(0, len(slot.named)+1-maxNamedRounds):], namedRound{origin, &r.data})
 	return r, nil
 }
 
@@ -188,15 +195,22 @@ func (p *Pool) dropDeferred(r *round, isDropped func(deferredFrame) bool) {
 	r.deferred = slices.DeleteFunc(r.deferred, isDropped)
 }
 
-// dropExpiredRounds also drops the rounds that a backward clock step has put far ahead.
+func (r *round) isEmpty() bool {
+	return len(r.deferred)+len(r.claims)+len(r.exchanges) == 0 && !r.hasKeptVote && !r.hasRequestedSums && r.certificate == nil && r.requestsStartAt == never
+}
+
+// dropExpiredRounds also drops empty rounds, and those that a backward clock step has put far ahead.
 func (p *Pool) dropExpiredRounds() {
 	var kept []*round
 	for _, r := range p.rounds {
-		if p.isInWindow(r.blockSlot) {
-			kept = append(kept, r)
-		} else {
+		switch slot := p.slots[r.data.Slot]; {
+		case !p.isInWindow(r.blockSlot):
 			p.dropDeferred(r, func(deferredFrame) bool { return true })
 			delete(p.slots, r.data.Slot)
+		case r.creator != p.Self.Member && r.isEmpty():
+			slot.rounds = slices.DeleteFunc(slot.rounds, func(other *round) bool { return other == r })
+		default:
+			kept = append(kept, r)
 		}
 	}
 	p.rounds = kept

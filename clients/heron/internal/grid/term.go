@@ -145,6 +145,16 @@ func (p *Pool) findInvalidTerms(r *round, terms []*term) []*term {
 func (p *Pool) rejectTerm(r *round, invalid *term) {
 	p.dropTerm(r, invalid)
 	for _, origin := range invalid.origins {
+		p.penalizeInvalid(r, origin, invalid.vote)
+	}
+}
+
+// penalizeInvalid bans the origin of an invalid signature, except an own link for a vote: it has
+// forwarded that unverified (GRID-BAN-1). vote is nil for a sum.
+func (p *Pool) penalizeInvalid(r *round, origin Origin, vote *wire.PointVote) {
+	if vote != nil && p.isOwn(origin) && !origin.IsSigner() {
+		p.actions.InvalidVotes = append(p.actions.InvalidVotes, vote)
+	} else {
 		p.ban(origin, newSignatureViolation(r))
 	}
 }

@@ -25,6 +25,8 @@ const maxVotesPerOrigin = 2
 type attachedSigner struct {
 	origin  Origin
 	groupID uint64
+	// hasValidVote is set once a vote of this connection has verified singly, which rules out a wrong keystore.
+	hasValidVote bool
 }
 
 // submittedVote is a signer's vote, which this node sends on at relayAt unless that is never.
@@ -43,7 +45,7 @@ type voteReport struct {
 
 // AttachSigner makes a signer's connection an origin.
 func (p *Pool) AttachSigner(origin Origin, groupID uint64) {
-	p.signers = append(p.signers, attachedSigner{origin, groupID})
+	p.signers = append(p.signers, attachedSigner{origin: origin, groupID: groupID})
 }
 
 // DetachSigner reverses AttachSigner. The signer's votes stay.
@@ -52,13 +54,20 @@ func (p *Pool) DetachSigner(origin Origin) {
 	p.reports = slices.DeleteFunc(p.reports, func(report voteReport) bool { return report.signer == origin })
 }
 
+func (p *Pool) findSigner(origin Origin) *attachedSigner {
+	if index := slices.IndexFunc(p.signers, func(signer attachedSigner) bool { return signer.origin == origin }); index >= 0 {
+		return &p.signers[index]
+	}
+	return nil
+}
+
 // SubmitVote takes a signer's vote. The error is as for HandleFrame.
 func (p *Pool) SubmitVote(origin Origin, submitted *wire.SubmittedVote) error {
 	vote := &submitted.Vote
 	var err error
-	if slices.Contains(p.signers, attachedSigner{origin, vote.GroupID}) {
+	if signer := p.findSigner(origin); signer != nil && signer.groupID == vote.GroupID {
 		apply := func(r *round) error { return p.addVote(r, origin, vote, submitted.IsCarrier) }
-		err = p.receive(&vote.Vote.Data, !vote.Vote.Commit, deferredFrame{origin, ssz.GetSize(vote), apply})
+		err = p.receive(getVoteSubject(vote), deferredFrame{origin, ssz.GetSize(vote), apply})
 	} else {
 		err = newViolation("SERVE-10", rule.CodeWrongMember, "the vote is by group=%d, expected the attached group", vote.GroupID)
 	}
@@ -76,9 +85,16 @@ func (p *Pool) addVote(r *round, origin Origin, vote *wire.PointVote, isCarrier 
 	if !isOwnVote && !p.Rules.Config.IsDevelopment {
 		return newViolation("GRID-FRAME-5", rule.CodeWrongMember, "a vote of member=%d came from member=%d, expected %d for both", member, origin.Member, p.Self.Member)
 	}
-	t, err := p.keepVote(r, origin, vote, index)
+	t := p.keepVote(r, origin, vote, index)
 	if t == nil {
-		return err
+		return nil
+	}
+	if signer := p.findSigner(origin); signer != nil && !signer.hasValidVote {
+		signer.hasValidVote = p.verifyTerm(r, t)
+		if !signer.hasValidVote {
+			p.rejectTerm(r, t)
+			return nil
+		}
 	}
 	if isOwnVote && !hasGroupVote(r.votes, vote.GroupID) {
 		r.votes, r.ownSum = append(r.votes, t), nil
@@ -96,7 +112,7 @@ func hasGroupVote(terms []*term, groupID uint64) bool {
 }
 
 // keepVote implements GRID-VOTE-2. It returns nil if the vote is not kept.
-func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committeeIndex int) (*term, error) {
+func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committeeIndex int) *term {
 	copies, sentCount := p.slots[r.data.Slot].copies, 0
 	var t *term
 	for _, other := range copies[vote.GroupID] {
@@ -107,21 +123,22 @@ func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committee
 		}
 	}
 	if sentCount >= maxVotesPerOrigin {
-		return nil, nil
+		return nil
 	}
 	if t != nil {
 		p.addOrigin(t, origin)
-		return t, nil
+		return t
 	}
 	t, err := parseVote(r, vote, committeeIndex)
 	if err != nil {
-		return nil, err
+		p.penalizeInvalid(r, origin, vote)
+		return nil
 	}
-	t.arrivedAt = p.getNow()
+	t.arrivedAt, r.hasKeptVote = p.getNow(), true
 	p.addOrigin(t, origin)
 	copies[vote.GroupID] = append(copies[vote.GroupID], t)
 	if len(copies[vote.GroupID]) == 1 {
-		return t, nil
+		return t
 	}
 	// Copies differ, so one is forged or the group has signed twice.
 	for _, other := range slices.Clone(copies[vote.GroupID]) {
@@ -131,12 +148,12 @@ func (p *Pool) keepVote(r *round, origin Origin, vote *wire.PointVote, committee
 	}
 	valid := copies[vote.GroupID]
 	if !slices.Contains(valid, t) {
-		return nil, newSignatureViolation(r)
+		return nil
 	}
 	if len(valid) == 2 {
 		p.actions.Evidence = append(p.actions.Evidence, &types.VoteEvidence{First: valid[0].toSignedVote(), Second: t.toSignedVote()})
 	}
-	return t, nil
+	return t
 }
 
 // addOrigin records who sent a vote, and schedules its report to the group's other signers (SERVE-7).

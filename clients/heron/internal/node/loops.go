@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/wake"
 )
@@ -31,17 +30,8 @@ func (n *node) startLoops(ctx context.Context) {
 	go wake.CallOnSignals(ctx, c.Previews.VerifyCompleted, &signals.Previews)
 	go wake.RunOnSignals(ctx, c.Builder.Prepare, &signals.Tick, &signals.Head, &signals.Routes)
 	go wake.RunOnSignals(ctx, n.newMaintenance(), &signals.Head)
-	go wake.RunOnSignals(ctx, func() time.Duration { return n.startSyncTasks(ctx) }, &signals.SyncTasks, &signals.State)
+	go wake.RunOnSignals(ctx, func() time.Duration { return n.startSyncTasks(ctx) }, &signals.SyncTasks, &signals.State, &signals.Signers)
 	go wake.RunOnSignals(ctx, n.newBackfill(ctx), &signals.State, &signals.Slot)
-}
-
-// runClock ticks and returns the time until the next tick.
-func (n *node) runClock() time.Duration {
-	slot, tick := n.GetTick()
-	n.tick()
-	durationMs := int64(n.core.Config.SlotDurationMs)
-	nextMs := n.core.Config.SlotStartMs(slot) + (int64(tick+1)*durationMs+service.TicksPerSlot-1)/service.TicksPerSlot
-	return time.Duration(min(max(nextMs-n.core.Chain.Clock.NowMs(), 1), durationMs/service.TicksPerSlot+1)) * time.Millisecond
 }
 
 // followSyncState logs a syncing node's progress (SYNC-STATE-1), and ends its rotation of credentials afterwards.
@@ -103,7 +93,7 @@ func (n *node) newClock() func() time.Duration {
 	}
 }
 
-// startSyncTasks gives each task a goroutine, so that the next can start when one stalls.
+// startSyncTasks gives each task a goroutine, so that the next can start when one is slow.
 func (n *node) startSyncTasks(ctx context.Context) time.Duration {
 	for {
 		task, wait := n.core.Sync.NextTask()

@@ -22,7 +22,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/metrics"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
-	"puddlewick.example/puddlewick/clients/heron/internal/service"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -96,54 +95,6 @@ func Run(ctx context.Context, options Options) error {
 	n.core.Chain.Store.Sync()
 	n.logger.Info("stopped")
 	return nil
-}
-
-func assemble(ctx context.Context, options Options) (*node, error) {
-	flags := options.Flags
-	shared := &service.Context{Flags: flags, Logger: flags.NewLogger(), Faults: options.Faults, Metrics: metrics.New()}
-	network, err := config.ReadNetwork(flags.NetworkDirectory)
-	if err != nil {
-		return nil, err
-	}
-	if flags.BootNodes != nil {
-		network.BootNodes = flags.BootNodes
-	}
-	bootNodes, err := config.ParseBootNodes(network.BootNodes)
-	if err != nil {
-		return nil, err
-	}
-	shared.Identity, err = service.ReadIdentity(flags, options.Client)
-	if err != nil {
-		return nil, err
-	}
-	if err := serveProfiles(flags.PprofPort); err != nil {
-		return nil, err
-	}
-	shared.Identity.Chain, err = openChain(options, network, shared.Logger)
-	if err != nil {
-		return nil, err
-	}
-	c, n := shared.Identity.Chain, new(node)
-	if flags.CheckpointBundle != "" {
-		if err := applyBundle(ctx, c, flags.CheckpointBundle); err != nil {
-			return nil, err
-		}
-	}
-	n.Network, err = p2p.New(shared, bootNodes)
-	if err != nil {
-		return nil, err
-	}
-	n.direct, err = direct.Listen(shared)
-	if err != nil {
-		return nil, err
-	}
-	n.api = api.New(shared, n.Network)
-	poolTransfers := int(flags.PoolTransfers)
-	if poolTransfers == 0 {
-		poolTransfers = max(200_000, 4*int(c.Rules.Config.MaxTransfersPerBlock))
-	}
-	shared.Core = core.New(core.Options{Chain: c, Environment: n, PoolTransfers: poolTransfers, Seed: rand.Uint64(), IsCensored: options.Faults.IsCensored})
-	return n, nil
 }
 
 func serveProfiles(port uint16) error {

@@ -18,6 +18,8 @@ const (
 	dialTimeout = 5 * time.Second
 	// dismissalSlots is how long a node that has dismissed this one is left alone (NET-PEERS-3).
 	dismissalSlots = 32
+	// maxDialDelays bounds the entries that strangers with ever new keys can cause.
+	maxDialDelays = 8192
 )
 
 type dialRequest struct {
@@ -58,7 +60,7 @@ func (d *dialer) delayDial(key types.EdKey, isDismissed bool) {
 	if isDismissed {
 		delay.dismissedUntil = now.Add(d.Core.Config.Slots(dismissalSlots))
 	}
-	if _, isKnown := d.Book.Find(key); isKnown || d.findBootNode(key) != nil {
+	if _, isPresent := d.delays[key]; isPresent || len(d.delays) < maxDialDelays {
 		d.delays[key] = delay
 	}
 }
@@ -105,8 +107,10 @@ func (d *dialer) startDial(ctx context.Context, request dialRequest) {
 func (d *dialer) connect(ctx context.Context, entry *wire.PeerEntry) (*session, error) {
 	id := ToPeerID(entry.PublicKey)
 	var addresses []string
-	if known, isKnown := d.Book.Find(entry.PublicKey); isKnown && d.Identity.CheckDialTarget(string(known.PeerAddress)) == nil {
-		addresses = append(addresses, string(known.PeerAddress))
+	for _, known := range []*wire.PeerEntry{entry, d.Book.FindConfirmed(entry.PublicKey)} {
+		if known != nil && d.Identity.CheckDialTarget(string(known.PeerAddress)) == nil {
+			addresses = append(addresses, string(known.PeerAddress))
+		}
 	}
 	if bootNode := d.findBootNode(entry.PublicKey); bootNode != nil {
 		addresses = append(addresses, string(bootNode.PeerAddress))

@@ -212,7 +212,7 @@ func (d *discovery) dialRandomEntries(c *peerCounts, count int) {
 
 func (d *discovery) dialUnknownBootNodes(count int) {
 	for _, entry := range d.BootNodes {
-		if _, isKnown := d.Book.Find(entry.PublicKey); !isKnown && count > 0 && d.dialer.canDial(entry.PublicKey, false) {
+		if d.Book.FindConfirmed(entry.PublicKey) == nil && count > 0 && d.dialer.canDial(entry.PublicKey, false) {
 			count--
 			d.dialer.startDial(d.ctx, dialRequest{entry: entry})
 		}

@@ -142,9 +142,6 @@ func (n *Network) runStatusBroadcast(ctx context.Context) {
 	}, &n.Core.Signals.Tick, &n.Core.Signals.Head, &n.Core.Signals.State)
 }
 
-// ArePeersConfigured implements the definition in SYNC-ROUND-1.
-func (n *Network) ArePeersConfigured() bool { return len(n.BootNodes)+n.Book.GetLength() > 0 }
-
 // PeerInfo describes an authenticated peer.
 type PeerInfo struct {
 	Key            types.EdKey
@@ -173,4 +170,9 @@ func (n *Network) GetUsage() []bounded.Usage {
 		bounded.NewUsage("responses", len(n.server.workers), cap(n.server.workers), wire.ChunkFrameLimit+throttleBytes),
 		n.gossip.getUsage(),
 	}
+}
+
+// GetPeerSources implements core.Environment.
+func (n *Network) GetPeerSources() (hasBootNode, hasBookEntry bool) {
+	return len(n.BootNodes) > 0, n.Book.GetLength() > 0
 }

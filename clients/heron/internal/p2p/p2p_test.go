@@ -1,35 +1,21 @@
 package p2p
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
-	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // NET-SCORE-1
 func TestPenaltyDecaysAndBanExpires(t *testing.T) {
 	table, key, start := scoreTable{slotDuration: time.Second, entries: map[types.EdKey]*score{}}, types.EdKey{1}, time.Unix(0, 0)
 	later := start.Add(time.Second)
-	if table.add(key, 90, start) || table.add(key, 10, later) || !table.add(key, 10, later) {
+	if table.add(key, 0, 90, start) || table.add(key, 0, 10, later) || !table.add(key, 0, 10, later) {
 		t.Fatal("expected a ban at 109 and none at 90 or 99")
 	}
 	if !table.isBanned(key, later.Add(31*time.Second)) || table.isBanned(key, later.Add(32*time.Second)) {
 		t.Fatal("expected the ban to last 32 slots")
-	}
-}
-
-// NET-PEERS-1
-func TestFullAddressBookKeepsBootNodes(t *testing.T) {
-	boot := wire.PeerRecord{PublicKey: types.EdKey{0, 0, 1}, PeerAddress: []byte("127.0.0.1:1")}
-	book := newAddressBook(types.EdKey{}, []wire.PeerRecord{boot}, nil)
-	for index := range 3 * maxBookRecords {
-		book.add(wire.PeerRecord{PublicKey: types.EdKey{byte(index), byte(index >> 8)}, PeerAddress: fmt.Appendf(nil, "127.0.0.1:%d", index)}, false)
-	}
-	if book.getLength() != maxBookRecords+1 || len(book.byKey) != book.getLength() || book.byKey[boot.PublicKey] == nil || book.byKey[types.EdKey{}] != nil {
-		t.Fatalf("the book has %d entries, expected %d with the boot node and without the own key", book.getLength(), maxBookRecords+1)
 	}
 }
 

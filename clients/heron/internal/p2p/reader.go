@@ -125,6 +125,6 @@ func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
 	if goodbye.Reason == wire.ReasonBadCredential && n.Core.Sync.GetState() == syncer.Syncing {
 		n.Identity.RotateCredential(s.startedAt)
 	}
-	n.dialer.delayDial(s.key, goodbye.Reason == wire.ReasonTooManyPeers)
+	n.dialer.delayDial(s.key, s.getInfo().isOutbound && goodbye.Reason == wire.ReasonTooManyPeers)
 	n.disconnect(s)
 }

@@ -72,15 +72,15 @@ func (*Network) RunParallel(workers []func()) {
 }
 
 // Request implements syncer.Network.
-func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Frame, onBytes func(), handle func([]byte) error) error {
-	err := n.request(ctx, key, request, onBytes, handle)
+func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
+	err := n.request(ctx, key, request, handle)
 	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
 		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", kind, os.ErrDeadlineExceeded)
 	}
 	return err
 }
 
-func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Frame, onBytes func(), handle func([]byte) error) error {
+func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
 	s := n.findSession(key)
 	if s == nil {
 		return errors.New("the peer is disconnected")
@@ -102,7 +102,7 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 	}
 	for err == nil {
 		var data []byte
-		data, err = readResponseFrame(observedStream{stream, onBytes}, getResponseLimit(request.Kind), timeout)
+		data, err = readResponseFrame(stream, getResponseLimit(request.Kind), timeout)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
@@ -114,20 +114,6 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 	}
 	_ = stream.Reset()
 	return err
-}
-
-// observedStream calls onBytes, if set, after each read that returns some.
-type observedStream struct {
-	network.Stream
-	onBytes func()
-}
-
-func (s observedStream) Read(output []byte) (int, error) {
-	count, err := s.Stream.Read(output)
-	if count > 0 && s.onBytes != nil {
-		s.onBytes()
-	}
-	return count, err
 }
 
 func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {

@@ -56,13 +56,18 @@ const maxCompetitors = 16
 
 // candidateSet holds forwarded transfers (FORWARD-4).
 type candidateSet struct {
-	lists                   map[uint64]*candidateList
-	count                   int
-	usages                  map[quotaKey]*quotaUsage
-	blockLimit, minCapacity int
+	lists       map[uint64]*candidateList
+	count       int
+	usages      map[quotaKey]*quotaUsage
+	blockLimit  int
+	getCapacity func() int
 }
 
-func (s *candidateSet) getCapacity() int { return max(capacityBlocks*s.blockLimit, s.minCapacity) }
+func newCandidateSet() *candidateSet {
+	s := &candidateSet{lists: map[uint64]*candidateList{}, usages: map[quotaKey]*quotaUsage{}}
+	s.getCapacity = func() int { return max(capacityBlocks*s.blockLimit, minCandidateCapacity) }
+	return s
+}
 
 func (s *candidateSet) getUsage(key quotaKey) *quotaUsage {
 	if s.usages[key] == nil {

@@ -67,13 +67,13 @@ type Pool struct {
 	forwardSlot uint64
 	// unsent holds the queues that may have entries to forward.
 	unsent     map[uint64]*queue
-	candidates candidateSet
+	candidates *candidateSet
 }
 
 // New returns the pool of the transfers in the chain's store.
 func New(c *chain.Chain, capacity int) *Pool {
 	p := &Pool{chain: c, capacity: capacity, queues: map[uint64]*queue{}, unsent: map[uint64]*queue{}}
-	p.candidates = candidateSet{lists: map[uint64]*candidateList{}, usages: map[quotaKey]*quotaUsage{}, minCapacity: minCandidateCapacity}
+	p.candidates = newCandidateSet()
 	return p
 }
 

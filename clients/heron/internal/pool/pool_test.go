@@ -68,10 +68,9 @@ func (p *testPool) query(transfers ...types.SignedTransfer) []Status {
 
 func (p *testPool) checkSelected(expected []types.SignedTransfer) {
 	p.t.Helper()
-	var proposal transition.Proposal
-	p.SelectTransfers(p.chain.GetView().HeadState, 0, nil, &proposal)
-	if !slices.Equal(proposal.Transfers, expected) {
-		p.t.Fatalf("selected %d transfers, expected %d others", len(proposal.Transfers), len(expected))
+	selected, _ := p.SelectTransfers(NewPrefix(p.chain.GetView().HeadState), 0, p.chain.GetBlockLimit(), nil)
+	if !slices.Equal(selected, expected) {
+		p.t.Fatalf("selected %d transfers, expected %d others", len(selected), len(expected))
 	}
 }
 
@@ -111,6 +110,7 @@ func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
 	p.losePower()
 	p.ReleaseFinalized()
 	p.checkStatuses(append(p.query(own[2]), p.Submit([]types.SignedTransfer{own[0], p.MakeTransfers(1, nil, 1, 6)[0]})...), "finalized", "finalized", "nonce_reused")
+	p.chain.Store.HeldLog.Index()
 	cursor := p.chain.Store.NewHeldCursor()
 	defer cursor.Close()
 	if held := cursor.Seek(types.TransferID{}); held != nil {
@@ -174,16 +174,16 @@ func TestForwardingIsIncrementalVerifiedAndFair(t *testing.T) {
 	p := newTestPool(t, 100)
 	bulk, other := p.MakeTransfers(1, nil, 30, 5), p.MakeTransfers(2, nil, 3, 5)
 	p.Submit(bulk[:2])
-	sent := p.AppendUnsent(nil, 1)
+	sent := p.AppendUnsent(nil, getLateRequest(1))
 	p.Submit(bulk[2:])
-	sent = p.AppendUnsent(sent, 1)
-	if !slices.Equal(sent, bulk[:16]) || !slices.Equal(p.AppendUnsent(nil, 2), sent) {
+	sent = p.AppendUnsent(sent, getLateRequest(1))
+	if !slices.Equal(sent, bulk[:16]) || !slices.Equal(p.AppendUnsent(nil, getLateRequest(2)), sent) {
 		t.Fatalf("sent %d transfers, expected the first 16 once for each slot", len(sent))
 	}
 	other[2].Signature[0]++
-	p.ReceiveBatch(types.EdKey{}, &wire.TransferBatch{Slot: 3, Transfers: other})
+	p.ReceiveBatch(0, &wire.TransferBatch{Slot: 3, Transfers: other})
 	p.checkSelected(bulk[:16])
-	p.ReceiveBatch(types.EdKey{}, &wire.TransferBatch{Slot: 1, Transfers: other})
+	p.ReceiveBatch(0, &wire.TransferBatch{Slot: 1, Transfers: other})
 	p.checkSelected(slices.Concat(other[:2], bulk[:14]))
 	if unverified := p.ListUnverified(p.Genesis.State, slices.Concat(other, bulk)); !slices.Equal(unverified, []int{2}) {
 		t.Fatalf("unverified=%v, expected only the forged transfer", unverified)
@@ -222,8 +222,8 @@ func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
 		for _, index := range indices {
 			batch.Transfers = append(batch.Transfers, transfers[index])
 		}
-		p.ReceiveBatch(types.EdKey{}, batch)
-		p.SelectTransfers(p.Genesis.State, 1, nil, new(transition.Proposal))
+		p.ReceiveBatch(0, batch)
+		p.SelectTransfers(NewPrefix(p.Genesis.State), 1, 0, nil)
 	}
 	p.checkSelected(transfers)
 	if p.candidates.count != len(transfers) {
@@ -253,7 +253,7 @@ func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 	p.checkStatuses(p.Submit(own[len(own)-2:]), "pending", "pending")
 	for part := range slices.Chunk(own, blockLength) {
 		p.checkSelected(part)
-		if sent := p.AppendUnsent(nil, parent.Header.Slot+1); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
+		if sent := p.AppendUnsent(nil, getLateRequest(parent.Header.Slot+1)); !slices.Equal(sent, part) || p.countTransfersInMemory() != blockLength {
 			t.Fatalf("sent %d transfers with %d in memory, expected the next %d for both", len(sent), p.countTransfersInMemory(), blockLength)
 		}
 		parent = p.Extend(parent, 1, true, part...)[0]
@@ -265,7 +265,7 @@ func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 // FORWARD-4
 func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
 	p := newTestPool(t, 100)
-	p.candidates.capacity = 8
+	p.candidates.getCapacity = func() int { return 8 }
 	bulk, other := p.MakeTransfers(1, nil, 12, 5), p.MakeTransfers(2, nil, 6, 5)
 	forged := slices.Clone(other)
 	for i := range forged {
@@ -274,7 +274,9 @@ func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
 	for _, step := range []struct{ received, expected []types.SignedTransfer }{
 		{bulk[4:], nil}, {bulk[:4], bulk[:8]}, {forged, bulk[:8]}, {other, slices.Concat(other[:4], bulk[:4])},
 	} {
-		p.ReceiveBatch(types.EdKey{byte(len(step.received))}, &wire.TransferBatch{Slot: 1, Transfers: step.received})
+		p.ReceiveBatch(uint64(len(step.received)), &wire.TransferBatch{Slot: 1, Transfers: step.received})
 		p.checkSelected(step.expected)
 	}
 }
+
+func getLateRequest(slot uint64) ForwardRequest { return ForwardRequest{Slot: slot, IsResendDue: true} }

@@ -53,16 +53,17 @@ func (p *Prefix) appendPart(part prefixPart) {
 	}
 }
 
-// Rebase returns the prefix of the parts that are also valid on parent.
+// Rebase returns the parts before the first that is invalid on parent.
 func (p *Prefix) Rebase(parent *state.State) *Prefix {
 	if parent == p.parent {
 		return p
 	}
 	rebased := NewPrefix(parent)
 	for _, part := range p.parts {
-		if rebased.isContinuedBy(part, p.parent) {
-			rebased.appendPart(part)
+		if !rebased.isContinuedBy(part, p.parent) {
+			break
 		}
+		rebased.appendPart(part)
 	}
 	return rebased
 }

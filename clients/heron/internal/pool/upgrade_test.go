@@ -35,10 +35,9 @@ func TestStoreOfFormatVersion1OpensWithItsHeldTransfers(t *testing.T) {
 		if account := opened.GetView().FinalizedState.GetAccount(2); account.Balance != 100_000_000_007 {
 			t.Fatalf("finalized balance=%d, expected 100000000007", account.Balance)
 		}
-		var proposal transition.Proposal
-		New(opened, 100).SelectTransfers(opened.GetView().HeadState, 100, nil, &proposal)
+		transfers, _ := New(opened, 100).SelectTransfers(NewPrefix(opened.GetView().HeadState), 100, 100, nil)
 		var actual [][2]uint64
-		for _, signed := range proposal.Transfers {
+		for _, signed := range transfers {
 			actual = append(actual, [2]uint64{signed.Transfer.Sender, signed.Transfer.Nonce})
 		}
 		if expected := [][2]uint64{{1, 1}, {1, 2}, {3, 0}}; !slices.Equal(actual, expected) {

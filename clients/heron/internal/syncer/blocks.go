@@ -52,14 +52,15 @@ func (s *server) fetchCertifiedChain(result *Result) {
 
 func (s *server) importFetched(block *types.Block, result *Result) error {
 	if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
-		isSurplus := len(s.chain.Store.ListEntriesAt(block.Header.Slot)) >= maxBlocksPerSlot && s.chain.Store.GetEntry(block.Root) == nil
+		isSurplus := s.isSurplus(block)
 		if isSurplus && s.task.isSurplusLimited {
 			return errStop
 		}
+		result.hasSurplusBlock = result.hasSurplusBlock || isSurplus
 		err := s.chain.Import(block)
 		if err == nil {
 			result.hasImported, result.progressAt = true, s.chain.Clock.Monotonic()
-			result.hasSurplusBlock = result.hasSurplusBlock || isSurplus
+			s.task.hasImported.Store(true)
 			return nil
 		}
 		if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
@@ -89,4 +90,30 @@ func (s *server) classifyImportError(block *types.Block, result *Result, err err
 		return errStop
 	}
 	return rule.Reject(err)
+}
+
+// isSurplus limits the work that an equivocating proposer causes. A chain that a quorum has voted for is always fetched.
+func (s *server) isSurplus(block *types.Block) bool {
+	c, slot := s.chain, block.Header.Slot
+	if len(c.Store.ListEntriesAt(slot))+c.Failures.CountFailedAt(slot) < maxBlocksPerSlot || c.Store.GetEntry(block.Root) != nil {
+		return false
+	}
+	if horizon, isWaiting := getWaitingHorizon(c); isWaiting && s.task.status.FinalizedHorizon >= horizon {
+		return false
+	}
+	targets := []types.Root{block.Root, s.task.headRoot, s.task.status.Head.ParentRoot}
+
+	return !slices.ContainsFunc(c.Certificates.List(), func(certificate *types.Certificate) bool {
+		return certificate.Data.Slot >= slot && slices.Contains(targets, certificate.Data.BlockRoot) && c.IsMissing(certificate.Data.BlockRoot)
+	}) && !s.hasVerifiedLooseCertificate()
+}
+
+// hasVerifiedLooseCertificate also covers a certificate that is too old for the cache.
+func (s *server) hasVerifiedLooseCertificate() bool {
+	certificate := s.task.certificate
+	if !needsCertifiedBlock(s.chain, certificate) {
+		return false
+	}
+	committee := s.chain.States.FindVotingCommittee(&certificate.Data)
+	return committee != nil && s.chain.Rules.VerifyCertificate(committee, certificate) == nil
 }

@@ -16,8 +16,7 @@ type Network interface {
 	// Request calls handle for each data frame and stops at its first error. It returns
 	// wire.ErrUnavailable, os.ErrDeadlineExceeded for a timeout, and an error with rule.ErrReject
 	// for a malformed frame.
-	// It calls onBytes, if set, whenever bytes of the response arrive.
-	Request(ctx context.Context, peer types.EdKey, request wire.Frame, onBytes func(), handle func(data []byte) error) error
+	Request(ctx context.Context, peer types.EdKey, request wire.Frame, handle func(data []byte) error) error
 	// RunParallel runs workers, which make requests, and returns when all have. A simulation runs them in turn.
 	RunParallel(workers []func())
 	// Ban adds the penalty of NET-SCORE-1 for an invalid response.

@@ -93,9 +93,11 @@ func (s *server) jumpToAnchor() error {
 	chunks.Reuse(view.HeadState)
 	isOnlyDownload := s.download.CompareAndSwap(nil, &download{header.StateRoot, chunks})
 	if !isOnlyDownload {
-		return errors.New("another task started a download while this one was stalled")
+		return errors.New("another task started a download while this one was slow")
 	}
 	defer s.download.Store(nil)
+	s.task.isDownloading.Store(true)
+	defer s.task.isDownloading.Store(false)
 	if err := s.downloadChunks(s.ctx, header, chunks); err != nil {
 		return err
 	}

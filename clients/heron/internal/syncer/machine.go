@@ -71,10 +71,12 @@ type Machine struct {
 	exclusions map[types.EdKey]exclusion
 	// failedHead is the latest announced head whose chain had a failed block.
 	failedHead types.Root
-	// running lists the tasks that have not ended. All but one have stalled (SYNC-FETCH-3).
+	// running lists the tasks that have not ended. All but one are slow (SYNC-FETCH-3).
 	running []*Task
 	// surplusLimitedUntil is when each member's fetches may import surplus blocks again (SYNC-FETCH-6).
 	surplusLimitedUntil map[Peer]time.Duration
+	// slowUntil is when each member that had a slow fetch stops being asked last.
+	slowUntil map[Peer]time.Duration
 	// unsupportedRetryAt limits fetches of a version that this program lacks to one a slot (FC-UPGRADE-1).
 	unsupportedRetryAt time.Duration
 	lastTickSlot       int64
@@ -87,7 +89,7 @@ type Machine struct {
 func NewMachine(options Options) *Machine {
 	return &Machine{
 		Options: options, config: &options.Chain.Rules.Config, lastTickSlot: options.Chain.GetClockSlot(),
-		peers: map[types.EdKey]*peerState{}, exclusions: map[types.EdKey]exclusion{}, surplusLimitedUntil: map[Peer]time.Duration{},
+		peers: map[types.EdKey]*peerState{}, exclusions: map[types.EdKey]exclusion{}, surplusLimitedUntil: map[Peer]time.Duration{}, slowUntil: map[Peer]time.Duration{},
 	}
 }
 
@@ -151,6 +153,7 @@ func (m *Machine) Tick() {
 		m.setState(Syncing, "SYNC-RETURN-1: no peer is live")
 	}
 	maps.DeleteFunc(m.exclusions, func(_ types.EdKey, excluded exclusion) bool { return now >= excluded.until })
+	maps.DeleteFunc(m.slowUntil, func(_ Peer, until time.Duration) bool { return now >= until })
 	maps.DeleteFunc(m.surplusLimitedUntil, func(_ Peer, until time.Duration) bool { return now >= until })
 }
 

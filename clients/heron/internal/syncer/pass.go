@@ -103,8 +103,10 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	// No recent certificate vouches for the head, so members must.
 	wasSynced := m.Chain.Store.WasSynced()
 	switch {
-	case !isRecent && (!wasSynced || finished.hasImported || m.isBetterHeadAnnounced(live)):
+	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, func(task *Task) bool { return task.hasImported.Load() })):
 		return "", false
+	case !isRecent && m.isBetterHeadAnnounced(live):
+		return "", true
 	case hasPeers && !m.IsSyncAssumed && !m.hasQuarterCompleted(finished, wasSynced):
 		return "", true
 	case hasPeers && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
@@ -137,7 +139,7 @@ func (m *Machine) nextPassTask() (*Task, time.Duration) {
 	return nil, 0
 }
 
-// addToPass counts a task's result. A task that stalled may end after its pass.
+// addToPass counts a task's result. A slow task may end after its pass.
 func (m *Machine) addToPass(task *Task, result Result) {
 	m.period.isPassDue = m.period.isPassDue || result.hasImported
 	current := m.period.pass
@@ -167,9 +169,8 @@ func (m *Machine) hasQuarterCompleted(finished *pass, wasSynced bool) bool {
 	return 4*m.sumMemberStakes(completed, func(*peerState) bool { return true }) >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
 }
 
-// isBetterHeadAnnounced disregards excluded peers, unless they have too much stake to be all faulty (SYNC-ROUND-3).
+// isBetterHeadAnnounced reports whether the members that claim to be ahead have too much stake to be all faulty.
 func (m *Machine) isBetterHeadAnnounced(live []*peerState) bool {
-	ahead := slices.DeleteFunc(slices.Clone(live), func(peer *peerState) bool { return !m.requiresFetch(&peer.announcement) })
-	return slices.ContainsFunc(ahead, func(peer *peerState) bool { return !m.isExcluded(peer) }) ||
-		3*m.sumMemberStakes(ahead, m.isExcluded) >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
+	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
+	return 3*aheadStake >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
 }

@@ -48,8 +48,8 @@ type peerState struct {
 	isAttempted bool
 	// lastEmptyFetchAt is when the peer's latest task ended, if it delivered nothing; otherwise 0.
 	lastEmptyFetchAt time.Duration
-	// emptyPassCount counts the passes in a row in which it delivered nothing toward this head and horizon.
-	emptyPassCount int
+	// emptyPassExpiry is when the latest pass in which it delivered nothing stops counting.
+	emptyPassExpiry time.Duration
 }
 
 type exclusion struct {
@@ -73,7 +73,6 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 		m.peers[sender.Key] = peer
 	}
 	if peer.headRoot != headRoot || peer.status.FinalizedHorizon != status.FinalizedHorizon {
-		peer.emptyPassCount = 0
 		// A peer whose announcements keep changing does not delay the fetch for ever.
 		if peer.isAttempted || !m.requiresFetch(&peer.announcement) {
 			peer.announcedAt = now
@@ -176,7 +175,9 @@ func (m *Machine) listUsablePeers() []*peerState {
 		usable = append(usable, reusable...)
 	}
 	slices.SortFunc(usable, func(a, b *peerState) int {
-		switch {
+		switch slowness := m.compareSlowness(a, b); {
+		case slowness != 0:
+			return slowness
 		case a.status.Head.Outranks(&b.status.Head):
 			return -1
 		case b.status.Head.Outranks(&a.status.Head):
@@ -188,12 +189,12 @@ func (m *Machine) listUsablePeers() []*peerState {
 	return usable
 }
 
-// ListPeers returns the usable peers whose status satisfies isSuitable and whose member has no stalled fetch, best head first.
+// ListPeers returns the usable peers whose status satisfies isSuitable and whose member is not keeping a slow fetch waiting, best head first.
 func (m *Machine) ListPeers(isSuitable func(*wire.Status) bool) (peers []Peer) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, peer := range m.listUsablePeers() {
-		if task := m.findRunningTask(peer.Peer); isSuitable(&peer.status) && (task == nil || m.getTimeUntilStall(task) > 0) {
+		if task := m.findRunningTask(peer.Peer); isSuitable(&peer.status) && (task == nil || !task.isSlow || !task.isWaiting) {
 			peers = append(peers, peer.Peer)
 		}
 	}

@@ -15,16 +15,18 @@ type server struct {
 	*Fetcher
 	ctx  context.Context
 	peer Peer
-	// task, if set, stalls while this server is silent.
+	// task, if set, becomes slow if this server is.
 	task *Task
 }
 
 func (s *server) setWaiting(isWaiting bool) {
-	if s.task != nil && isWaiting {
-		s.task.silentSince.Store(int64(s.chain.Clock.Monotonic()))
-	} else if s.task != nil {
-		s.task.silentSince.Store(notWaiting)
+	if s.task == nil {
+		return
 	}
+	s.machine.mutex.Lock()
+	defer s.machine.mutex.Unlock()
+	s.machine.updateSlowness(s.task)
+	s.task.isWaiting, s.task.waitingSince = isWaiting, s.machine.getNow()
 }
 
 // request sends one request of at most maxFrames frames, and applies SYNC-ROUND-3 to its outcome.
@@ -35,7 +37,7 @@ func (s *server) request(kind byte, payload any, maxFrames int, handle func([]by
 	}
 	s.setWaiting(true)
 	defer s.setWaiting(false)
-	err := s.network.Request(s.ctx, s.peer.Key, frame, func() { s.setWaiting(true) }, func(data []byte) error {
+	err := s.network.Request(s.ctx, s.peer.Key, frame, func(data []byte) error {
 		s.setWaiting(false)
 		defer s.setWaiting(true)
 		frameCount++

@@ -21,8 +21,11 @@ type Task struct {
 	pass             *pass
 	// canCompletePass is false for an unverified peer and for a stale status.
 	canCompletePass bool
-	// silentSince is the monotonic time since which the task has been waiting for bytes, or notWaiting.
-	silentSince atomic.Int64
+	// Machine.mutex guards isSlow, and the wait for a frame that began at waitingSince.
+	isSlow, isWaiting bool
+	waitingSince      time.Duration
+	// A task that isDownloading a state delays all others even if its own server is slow.
+	isDownloading, hasImported atomic.Bool
 }
 
 // Result is the outcome of a Task.
@@ -48,13 +51,14 @@ func (m *Machine) requiresFetch(a *announcement) bool {
 	return needsRecord(m.Chain, &a.status) || a.headRoot != m.failedHead && m.getNow() >= m.unsupportedRetryAt && needsBlocks(m.Chain, &a.status)
 }
 
-// NextTask returns a task to run, concurrently with those that have stalled. Without one, it returns
+// NextTask returns a task to run, concurrently with those that are slow. Without one, it returns
 // how long to wait at most before asking again; a status, a state change or the end of a task should end the wait.
 func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	for _, running := range m.running {
-		if wait := m.getTimeUntilStall(running); wait > 0 {
+		wait := m.updateSlowness(running)
+		if !running.isSlow || running.isDownloading.Load() {
 			return nil, wait
 		}
 	}
@@ -65,7 +69,7 @@ func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 		task, wait = m.nextReadyTask()
 	}
 	if task != nil {
-		task.silentSince.Store(notWaiting)
+		task.isSlow = m.state == Ready && m.wasSlow(task.peer)
 		task.isSurplusLimited = m.getNow() < m.surplusLimitedUntil[task.peer.getQuotaID()]
 		m.running = append(m.running, task)
 	}
@@ -77,7 +81,9 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 	wait := m.config.Slots(1)
 	// A peer that announces much and delivers nothing waits behind the others.
 	peers := m.listUsablePeers()
-	slices.SortStableFunc(peers, func(a, b *peerState) int { return cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt) })
+	slices.SortStableFunc(peers, func(a, b *peerState) int {
+		return cmp.Or(m.compareSlowness(a, b), cmp.Compare(a.lastEmptyFetchAt, b.lastEmptyFetchAt))
+	})
 	for _, peer := range peers {
 		var remaining time.Duration
 		switch {
@@ -124,15 +130,23 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 	}
 }
 
-const notWaiting = -1
-
-// getTimeUntilStall is at most 0 for a task that no longer delays others (SYNC-FETCH-3).
-func (m *Machine) getTimeUntilStall(task *Task) time.Duration {
-	timeout := max(m.config.Slots(1)/6, 500*time.Millisecond)
-	if silentSince := task.silentSince.Load(); silentSince != notWaiting {
-		return time.Duration(silentSince) + timeout - m.getNow()
+// updateSlowness marks a task that has waited too long for a frame, so that it delays no other
+// member's (SYNC-FETCH-3). It returns the time until that can next happen.
+func (m *Machine) updateSlowness(task *Task) time.Duration {
+	timeout, now := max(m.config.Slots(1)/6, 500*time.Millisecond), m.getNow()
+	if remaining := task.waitingSince + timeout - now; task.isWaiting && remaining > 0 {
+		return remaining
+	} else if task.isWaiting {
+		task.isSlow, m.slowUntil[task.peer.getQuotaID()] = true, now+m.config.Slots(exclusionSlots)
 	}
 	return timeout
+}
+
+func (m *Machine) wasSlow(peer Peer) bool { return m.getNow() < m.slowUntil[peer.getQuotaID()] }
+
+// compareSlowness orders the peers of members that were slow last.
+func (m *Machine) compareSlowness(a, b *peerState) int {
+	return cmp.Compare(min(m.slowUntil[a.getQuotaID()], 1), min(m.slowUntil[b.getQuotaID()], 1))
 }
 
 // findRunningTask returns the task of the peer's member, or nil.
@@ -148,14 +162,16 @@ func (m *Machine) findRunningTask(peer Peer) *Task {
 // recordDelivery excludes a peer that keeps announcing what it does not deliver (SYNC-ROUND-3).
 func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
 	if result.hasImported || result.hasRecord || !m.requiresFetch(&task.announcement) {
-		peer.lastEmptyFetchAt, peer.emptyPassCount = 0, 0
+		peer.lastEmptyFetchAt = 0
 		return
 	}
-	peer.lastEmptyFetchAt = m.getNow()
-	if task.pass != nil {
-		peer.emptyPassCount++
+	now := m.getNow()
+	peer.lastEmptyFetchAt = now
+	if task.pass == nil {
+		return
 	}
-	if duration := m.getNow() - result.startedAt; peer.emptyPassCount >= 2 || duration > m.config.Slots(1)/2 {
-		m.excludePeer(peer.Peer, fmt.Errorf("it delivered nothing toward head slot=%d and horizon=%d, in %d passes and a fetch of %s", task.status.Head.Slot, task.status.FinalizedHorizon, peer.emptyPassCount, duration))
+	if now < peer.emptyPassExpiry {
+		m.excludePeer(peer.Peer, fmt.Errorf("in two passes it delivered nothing, last toward head slot=%d and horizon=%d", task.status.Head.Slot, task.status.FinalizedHorizon))
 	}
+	peer.emptyPassExpiry = now + m.config.Slots(exclusionSlots)
 }

@@ -29,8 +29,8 @@ type execution struct {
 	isPolicyApplied bool
 	// signerIDs holds the group ids of the certificate's signers.
 	signerIDs map[uint64]bool
-	// isSignerCheckSkipped omits the signer condition of GOV-SET-7 (GOSSIP-OPERATION-3).
-	isSignerCheckSkipped bool
+	// isPoolCheck relaxes GOV-SET-1 and GOV-SET-7, which depend on the block's certificate (GOSSIP-OPERATION-3).
+	isPoolCheck bool
 }
 
 // CheckHeader implements STF-HEADER-2 to STF-HEADER-5 and STF-VERSION-2, which need only the parent's schedule.

@@ -23,10 +23,15 @@ func (e *execution) processCertificate(certificate *types.Certificate, isReplay 
 	core.Justified = types.Justified{Slot: data.Slot, Root: e.findCheckpointRoot(data)}
 	e.countSigners(certificate.Commit.Bits.Union(certificate.Plain.Bits))
 	if len(core.Sets.Pending) > 0 && committee.IsProof(&certificate.Commit) && e.rules.Config.Boundary(data.Source.Slot) >= core.PendingSlot {
-		e.state.SetSets(types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending})
-		core.PendingSlot = 0
+		e.promotePendingSet()
 	}
 	return nil
+}
+
+func (e *execution) promotePendingSet() {
+	core := &e.state.Core
+	e.state.SetSets(types.Sets{SetNumber: core.Sets.SetNumber + 1, Active: core.Sets.Pending})
+	core.PendingSlot = 0
 }
 
 // haveSignersTwoThirds reports whether this block's signers hold two thirds of set (SET-2).

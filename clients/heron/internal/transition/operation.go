@@ -60,7 +60,7 @@ func CheckOperationForm(operation *types.Operation) error {
 
 // CheckOperation implements GOSSIP-OPERATION-3 on s, which it does not change.
 func (r *Rules) CheckOperation(s *state.State, slot uint64, operation *types.SignedOperation) error {
-	e := &execution{rules: r, state: s.Clone(), version: s.GetParameters().GetVersion(slot), isSignerCheckSkipped: true, isPolicyApplied: true}
+	e := &execution{rules: r, state: s.Clone(), version: s.GetParameters().GetVersion(slot), isPoolCheck: true, isPolicyApplied: true}
 	e.state.Core.Slot = slot
 	return e.processOperation(operation)
 }

@@ -14,6 +14,9 @@ import (
 // changeSet implements GOV-SET-1 to GOV-SET-8.
 func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	sets := &e.state.Core.Sets
+	if e.isPoolCheck && change.SetNumber == sets.SetNumber+1 && len(sets.Pending) > 0 {
+		e.promotePendingSet()
+	}
 	if change.SetNumber != sets.SetNumber {
 		return rule.NewError("GOV-SET-1", rule.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, sets.SetNumber)
 	}
@@ -38,7 +41,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		}
 		newSet = append(newSet, e.state.RegisterGroup(group.Member, groupKeys[index], validators))
 	}
-	if len(newSet) == 0 || !e.isSignerCheckSkipped && !e.haveSignersTwoThirds(newSet) {
+	if len(newSet) == 0 || !e.isPoolCheck && !e.haveSignersTwoThirds(newSet) {
 		return rule.NewError("GOV-SET-7", rule.CodeNewSetNotLive, "the new set has %d groups, expected this block's %d signers to hold two thirds of it", len(newSet), len(e.signerIDs))
 	}
 	e.setPending(newSet)
