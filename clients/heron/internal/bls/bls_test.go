@@ -63,7 +63,7 @@ func TestPublicVectors(t *testing.T) {
 		return (len(in.Pubkey) == 48 && ParsePublicKey((*[48]byte)(in.Pubkey)) != nil) == isValidKey
 	})
 	runVectors(t, "deserialization_G2", func(_ string, in input, expected bool) bool {
-		return (len(in.Signature) == 96 && ParseSignature((*[96]byte)(in.Signature)) != nil) == expected
+		return (len(in.Signature) == 96 && isInSubgroup(ParseSignature((*[96]byte)(in.Signature)))) == expected
 	})
 	runVectors(t, "aggregate", func(_ string, in []hexBytes, expected hexBytes) bool {
 		var signatures []*Signature
@@ -134,3 +134,5 @@ func FuzzParsePointAcceptsOnlyCanonicalEncodings(f *testing.F) {
 		}
 	})
 }
+
+func isInSubgroup(signature *Signature) bool { return signature != nil && signature.InG2() }

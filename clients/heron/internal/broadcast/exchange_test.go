@@ -38,8 +38,8 @@ func newTestExchange(seed uint64, peers ...types.EdKey) *testExchange {
 	return e
 }
 
-// deliverPart returns the block that the part completes, if any.
-func (e *testExchange) deliverPart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
+// submitPart returns the block that the part completes, if any.
+func (e *testExchange) submitPart(key types.EdKey, part *wire.BlockPart) (*types.Block, error) {
 	err := e.HandlePart(key, part)
 	return cmp.Or(e.TakeCompleted()...), err
 }
@@ -96,7 +96,7 @@ func (e *testExchange) expectWait(t *testing.T, expected time.Duration) {
 
 func (e *testExchange) deliverPart(t *testing.T, key types.EdKey, part *wire.BlockPart) *types.Block {
 	t.Helper()
-	block, err := e.deliverPart(key, part)
+	block, err := e.submitPart(key, part)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -244,7 +244,7 @@ func TestWrongPartIsRequestedElsewhere(t *testing.T) {
 		corrupt(part)
 		e.deliverPart(t, secondPeer, part) // An unrequested part is dropped unchecked.
 		e.deliverPart(t, firstPeer, &wire.BlockPart{BlockRoot: block.Root, Index: 1 << 63})
-		if _, err := e.deliverPart(firstPeer, part); rule.GetCode(err) != rule.CodeWrongPart {
+		if _, err := e.submitPart(firstPeer, part); rule.GetCode(err) != rule.CodeWrongPart {
 			t.Fatalf("a wrong %s gave error=%v, expected wrong_part", name, err)
 		}
 		e.expectFrames(t, secondPeer, wire.KindPartRequest, 2)
@@ -262,7 +262,7 @@ func TestOnlyVerifiedPartsAreServedAndOnlyOnce(t *testing.T) {
 		t.Fatal("expected part 1 alone, for the authenticated peer alone")
 	}
 	e.RemovePeer(secondPeer)
-	e.AddPeer(secondPeer)
+	e.AddPeer(secondPeer, uint64(secondPeer[0]))
 	e.HandleRequest(secondPeer, makeSet(block))
 	if e.TakePart(secondPeer) != nil {
 		t.Fatal("a part was served again after a reconnection")
@@ -298,15 +298,15 @@ func TestAssembliesAreLimitedAndExpire(t *testing.T) {
 			t.Fatalf("block %d has is_kept=%t, expected %t", index, isKept, isExpected)
 		}
 	}
-	assemblyBytes := e.GetUsage().Bytes / maxAssemblies
+	assemblyBytes := e.GetUsage(30_000).Bytes / maxAssemblies
 	e.expectWait(t, slotDuration/2)
 	e.expectWait(t, 3*slotDuration/2)
-	if usage := e.GetUsage(); assemblyBytes == 0 || usage.Bytes != 3*assemblyBytes {
+	if usage := e.GetUsage(30_000); assemblyBytes == 0 || usage.Bytes != 3*assemblyBytes {
 		t.Fatalf("bytes=%d, expected three incomplete assemblies of %d", usage.Bytes, assemblyBytes)
 	}
 	e.expectWait(t, 0)
-	if e.GetUsage().Bytes != 0 {
-		t.Fatalf("bytes=%d after two slots, expected 0", e.GetUsage().Bytes)
+	if e.GetUsage(30_000).Bytes != 0 {
+		t.Fatalf("bytes=%d after two slots, expected 0", e.GetUsage(30_000).Bytes)
 	}
 }
 
@@ -321,7 +321,7 @@ func FuzzFrames(f *testing.F) {
 			e.Schedule()
 		}
 		if part, err := ssz.Decode[wire.BlockPart](partPayload); err == nil {
-			if assembled, _ := e.deliverPart(firstPeer, part); assembled != nil && !bytes.Equal(assembled.GetEncoding(), block.GetEncoding()) {
+			if assembled, _ := e.submitPart(firstPeer, part); assembled != nil && !bytes.Equal(assembled.GetEncoding(), block.GetEncoding()) {
 				t.Fatalf("part=%x completed another block", partPayload)
 			}
 		}

@@ -145,7 +145,7 @@ func (c *Chain) change(imported *Import, edit func()) {
 	edit()
 	c.tree.adoptWaitingProofs()
 	c.tree.chooseHead(imported)
-	c.tree.updateHighestCertificate()
+	c.tree.dropPrunedCertificate()
 	c.tree.checkPin()
 	current := new(c.tree.next)
 	// Finality is reported only once it is durable (FC-FINAL-3). During that fsync, readers get the

@@ -49,16 +49,6 @@ func (t *tree) raiseHighestCertificate(certificate *types.Certificate) {
 	t.Store.Write(func(batch *store.Batch) { batch.PutHighestCertificate(certificate) })
 }
 
-// updateHighestCertificate drops one whose block has left the tree, and tests the cached certificates.
-func (t *tree) updateHighestCertificate() {
-	if highest := t.next.Highest; highest != nil && t.findInTree(&t.next, highest.Data.BlockRoot) == nil {
-		t.next.Highest = nil
-	}
-	for _, certificate := range t.certificates.List() {
-		t.raiseHighestCertificate(certificate)
-	}
-}
-
 // isOnlyTipOfHighestCertificate reports whether deleting tip's branch could delete the highest certificate's block.
 func (t *tree) isOnlyTipOfHighestCertificate(tip *store.Entry) bool {
 	hasBlock := func(tip *store.Entry) bool {
@@ -66,4 +56,24 @@ func (t *tree) isOnlyTipOfHighestCertificate(tip *store.Entry) bool {
 		return slices.Contains(roots, t.next.Highest.Data.BlockRoot)
 	}
 	return t.next.Highest != nil && hasBlock(tip) && !slices.ContainsFunc(t.tips, func(other *store.Entry) bool { return other != tip && hasBlock(other) })
+}
+
+// dropPrunedCertificate forgets a highest certificate whose block has left the tree.
+func (t *tree) dropPrunedCertificate() {
+	if highest := t.next.Highest; highest != nil && t.findInTree(&t.next, highest.Data.BlockRoot) == nil {
+		t.next.Highest = nil
+	}
+}
+
+// testCertificatesOf tests the certificate in an imported block, and those that arrived before the block itself.
+func (t *tree) testCertificatesOf(block *types.Block) {
+	t.dropPrunedCertificate()
+	for _, certificate := range block.Body.Certificates {
+		t.raiseHighestCertificate(&certificate)
+	}
+	for _, certificate := range t.certificates.List() {
+		if certificate.Data.BlockRoot == block.Root {
+			t.raiseHighestCertificate(certificate)
+		}
+	}
 }

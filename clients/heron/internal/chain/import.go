@@ -104,9 +104,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 		for _, record := range records {
 			c.tree.handleProof(record)
 		}
-		for _, certificate := range block.Body.Certificates {
-			c.tree.raiseHighestCertificate(&certificate)
-		}
+		c.tree.testCertificatesOf(block)
 	})
 	c.Failures.forgetFailure(block.Root)
 	return nil

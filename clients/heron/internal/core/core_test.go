@@ -233,7 +233,7 @@ func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
 	}
 	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
 	n.runSlots(1)
-	n.check(t, syncer.Ready, blocks[19])
+	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
 	if requestCount > 3 || len(n.banned) != 0 {
 		t.Fatalf("the slow peer got %d requests and %d bans, expected at most 3 and none", requestCount, len(n.banned))
 	}

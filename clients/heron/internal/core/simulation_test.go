@@ -345,7 +345,8 @@ const (
 	// GRID-ROUND-1).
 	maxWindowSlots        = 34
 	maxHeaderBytesPerSlot = 1 << 10
-	maxVoteBytesPerSlot   = 5 << 10
+	// A slot has two rounds. Each has at most its own overhead, 4 votes and a claim for each of 8 nodes, at 641 bytes each.
+	maxVoteBytesPerSlot = 2 * (1 + 4 + 8) * 641
 )
 
 // listSlots returns the keys of the map fieldName in the struct that owner points to. It uses

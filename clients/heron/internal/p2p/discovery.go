@@ -230,7 +230,7 @@ func (d *discovery) dialUnsampledMembers(c *peerCounts) {
 }
 
 func (n *Network) requestPeers(ctx context.Context, s *session) {
-	err := n.Request(ctx, s.key, wire.Frame{Kind: wire.RequestPeers}, nil, func(data []byte) error {
+	err := n.Request(ctx, s.key, wire.Frame{Kind: wire.RequestPeers}, func(data []byte) error {
 		return wire.DecodeOrReject(data, func(response *wire.PeerEntries) error {
 			// The response may have overtaken the Hello that names its reporter.
 			select {
@@ -262,7 +262,7 @@ func (n *Network) RequestRoutes(ctx context.Context) {
 		return
 	}
 	key, frameCount := peers[rand.IntN(len(peers))].Key, 0
-	err := n.Request(ctx, key, wire.Frame{Kind: wire.RequestRoutes}, nil, func(data []byte) error {
+	err := n.Request(ctx, key, wire.Frame{Kind: wire.RequestRoutes}, func(data []byte) error {
 		frameCount++
 		if frameCount > wire.MaxRoutesPerRequest {
 			return errResponseComplete

@@ -75,7 +75,7 @@ func (*Network) RunParallel(workers []func()) {
 func (n *Network) Request(ctx context.Context, key types.EdKey, request wire.Frame, handle func([]byte) error) error {
 	err := n.request(ctx, key, request, handle)
 	if networkErr, isNetworkErr := errors.AsType[net.Error](err); isNetworkErr && networkErr.Timeout() {
-		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", kind, os.ErrDeadlineExceeded)
+		return fmt.Errorf("REQ-LIMIT-3: request kind=%d: %w", request.Kind, os.ErrDeadlineExceeded)
 	}
 	return err
 }

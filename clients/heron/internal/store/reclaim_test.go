@@ -34,7 +34,7 @@ func TestPowerLossRestoresNoEntryOfFreedBlock(t *testing.T) {
 			entry := s.AppendBlock(types.NewBlock(&types.SignedBlock{Header: types.BlockHeader{Slot: 1}}, nil))
 			s.Write(func(batch *Batch) { batch.PutEntry(entry) })
 			s.Sync()
-			s.Write(func(batch *Batch) { batch.DeleteEntry(entry.Root) })
+			s.Write(func(batch *Batch) { batch.DeleteEntry(entry) })
 			fileSystem.path = s.getSegmentPath(entry.Header.Slot)
 			freeBlock(s, entry)
 			if fileSystem.crashed == nil {
