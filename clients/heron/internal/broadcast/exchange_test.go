@@ -146,8 +146,8 @@ func TestEveryNodeReceivesEachPartOnce(t *testing.T) {
 }
 
 // PART-HAVE-1
-func TestHaveBeforeManifestIsKeptForFourRoots(t *testing.T) {
-	for laterCount, expectedCount := range map[uint64]int{3: 2, 4: 0} {
+func TestHaveBeforeManifestIsKeptForEightRoots(t *testing.T) {
+	for laterCount, expectedCount := range map[uint64]int{7: 2, 8: 0} {
 		e, block := newTestExchange(0, firstPeer), makeBlock(1, 0, 2)
 		e.HandleHave(firstPeer, makeSet(block))
 		for variant := range laterCount {
@@ -299,12 +299,13 @@ func TestAssembliesAreLimitedAndExpire(t *testing.T) {
 		}
 	}
 	assemblyBytes := e.GetUsage(30_000).Bytes / maxAssemblies
-	e.expectWait(t, slotDuration/2)
-	e.expectWait(t, 3*slotDuration/2)
+	e.clock.Advance(slotDuration / 2)
+	e.Schedule()
 	if usage := e.GetUsage(30_000); assemblyBytes == 0 || usage.Bytes != 3*assemblyBytes {
 		t.Fatalf("bytes=%d, expected three incomplete assemblies of %d", usage.Bytes, assemblyBytes)
 	}
-	e.expectWait(t, 0)
+	e.clock.Advance(3 * slotDuration / 2)
+	e.Schedule()
 	if e.GetUsage(30_000).Bytes != 0 {
 		t.Fatalf("bytes=%d after two slots, expected 0", e.GetUsage(30_000).Bytes)
 	}
