@@ -74,6 +74,14 @@ func TestFindGroupKey(t *testing.T) {
 	}
 }
 
+func TestFindGroupKeyInAVersion2Genesis(t *testing.T) {
+	genesis := testGenesis
+	genesis.SetProtocolVersion(types.Version2)
+	if key, err := findGroupKey(bytes.NewReader(ssz.MarshalUnchecked(&genesis)), 1); err != nil || *key != (types.BLSKey{2}) {
+		t.Fatalf("key=%v err=%v, expected the key of group 1", key, err)
+	}
+}
+
 func FuzzParseFile(f *testing.F) {
 	f.Add([]byte(validYAML))
 	f.Fuzz(func(t *testing.T, content []byte) {

@@ -40,8 +40,10 @@ func findGroupKey(genesis io.ReaderAt, groupID uint64) (*types.BLSKey, error) {
 	if err := readValueAt(genesis, 0, &prefix); err != nil {
 		return nil, err
 	}
-	if int(prefix.MembersOffset) != getEncodedSize(&prefix) {
-		return nil, fmt.Errorf("SSZ-2: first offset=%d, expected %d", prefix.MembersOffset, getEncodedSize(&prefix))
+	// The extended shape has further fields between the prefix and the first list (SSZ-4).
+	baseSize, firstOffset := getEncodedSize(&prefix), int(prefix.MembersOffset)
+	if extendedSize := baseSize + getEncodedSize(new(uint64)); firstOffset != baseSize && firstOffset != extendedSize {
+		return nil, fmt.Errorf("SSZ-2: first offset=%d, expected %d or %d", firstOffset, baseSize, extendedSize)
 	}
 	var group types.GenesisGroup
 	offset := uint64(prefix.GroupsOffset) + groupID*uint64(getEncodedSize(&group))
