@@ -53,6 +53,42 @@ type Peer struct {
 	Direction string `json:"direction"`
 	Client    string `json:"client"`
 	Member    uint64 `json:"member,string"`
+	// HighestVersion is the highest protocol version that the peer implements.
+	HighestVersion uint64 `json:"highest_version,string"`
+}
+
+// Protocol is the chain's protocol version by a node's head state, and the highest that the node implements.
+// An upgrade is scheduled if UpgradeVersion is above Version.
+type Protocol struct {
+	Version        uint64 `json:"version,string"`
+	HighestVersion uint64 `json:"highest_version,string"`
+	UpgradeVersion uint64 `json:"upgrade_version,string"`
+	UpgradeEpoch   uint64 `json:"upgrade_epoch,string"`
+	BlockLimit     uint64 `json:"block_limit,string"`
+}
+
+// Participation is the part of the active set that a node has not seen voting lately. It is not proved.
+type Participation struct {
+	TotalStake   uint64                   `json:"total_stake,string"`
+	AbsentStake  uint64                   `json:"absent_stake,string"`
+	AbsentGroups boundedList[AbsentGroup] `json:"absent_groups"`
+}
+
+// AbsentGroup is a key group that does not vote.
+type AbsentGroup struct {
+	GroupID uint64 `json:"group_id,string"`
+	Member  uint64 `json:"member,string"`
+	Stake   uint64 `json:"stake,string"`
+}
+
+// GetProtocol returns the protocol versions, in every state of the node.
+func (c *Client) GetProtocol(ctx context.Context) (Protocol, error) {
+	return getData[Protocol](ctx, c, "/puddlewick/v1/protocol")
+}
+
+// GetParticipation returns the absent groups. It fails unless the node is ready.
+func (c *Client) GetParticipation(ctx context.Context) (Participation, error) {
+	return getData[Participation](ctx, c, "/puddlewick/v1/participation")
 }
 
 // GetHealth returns the node's state. It needs no token.
