@@ -9,7 +9,7 @@ import (
 )
 
 func newAccountCommand() *cobra.Command {
-	return newCommandGroup("account", "Query accounts", newAccountShowCommand())
+	return newCommandGroup("account", "Query accounts", newAccountShowCommand(), newAccountListCommand())
 }
 
 func newAccountShowCommand() *cobra.Command {

@@ -1,10 +1,8 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -18,22 +16,17 @@ func newCheckpointCommand() *cobra.Command {
 	return newCommandGroup("checkpoint", "Export and verify a finalized state from which a node can start", newCheckpointExportCommand(), newCheckpointVerifyCommand())
 }
 
-func (f *connectionFlags) openCheckpointVerifier() (*connection, *checkpoint.Verifier, error) {
-	c, err := f.openConnection()
-	if err != nil {
-		return nil, nil, err
-	}
-	verifier, err := checkpoint.NewVerifier(c.network)
-	return c, verifier, err
-}
-
 func newCheckpointExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Download and verify the latest epoch checkpoint, for a node's --checkpoint-bundle", Args: cobra.NoArgs}
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
 	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		c, verifier, err := flags.openCheckpointVerifier()
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		verifier, err := checkpoint.NewVerifier(c.network)
 		if err != nil {
 			return err
 		}
@@ -65,18 +58,13 @@ func newCheckpointVerifyCommand() *cobra.Command {
 	command := &cobra.Command{Use: "verify FILE", Short: "Verify a bundle offline, from the genesis alone", Args: cobra.ExactArgs(1)}
 	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		content, readErr := os.ReadFile(arguments[0])
-		_, verifier, err := flags.openCheckpointVerifier()
-		if err := errors.Join(readErr, err); err != nil {
+		c, err := flags.openConnection()
+		if err != nil {
 			return err
 		}
-		var bundle types.CheckpointBundle
-		if err := ssz.Unmarshal(content, &bundle); err != nil {
-			return fmt.Errorf("%s is not a checkpoint bundle: %w", arguments[0], err)
-		}
-		summary, err := verifier.Verify(&bundle)
+		_, summary, err := checkpoint.ReadFile(arguments[0], c.network)
 		if err != nil {
-			return fmt.Errorf("%s: %w", arguments[0], err)
+			return err
 		}
 		return printCheckpoint(command.OutOrStdout(), *isJSON, summary)
 	}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -36,4 +37,9 @@ func printJSON(output io.Writer, value any) error {
 	encoder := json.NewEncoder(output)
 	encoder.SetIndent("", "  ")
 	return encoder.Encode(value)
+}
+
+// printWarning writes one line to standard error, so that it never mixes with JSON output.
+func printWarning(command *cobra.Command, format string, arguments ...any) {
+	fmt.Fprintf(command.ErrOrStderr(), "Warning: "+format+"\n", arguments...)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -12,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -34,27 +34,25 @@ The same files and flags give the same genesis root on any machine, in any order
 	addProtocolFlags(command.Flags(), &options)
 	outputPath := command.Flags().String("output", "", "the network `directory` to create")
 	genesisTime := command.Flags().Time("genesis-time", time.Time{}, []string{time.RFC3339}, "the start of slot 0, such as 2030-01-02T09:00:00Z")
-	currency := command.Flags().String("currency", "", "the ISO 4217 `code`")
-	decimals := command.Flags().Uint8("currency-decimals", 2, "decimal places of the currency")
-	var subnetCount uint64
-	addDecimalFlag(command, &subnetCount, "vote-subnets", "vote subnets (default: one for 30 nodes, from 1 to 20)")
+	currencyCode := command.Flags().String("currency", "", "the ISO 4217 `code`")
+	decimals := command.Flags().Uint8("currency-decimals", 0, "decimal places of the currency, which must be those of ISO 4217 (default: those)")
 	requireFlags(command, "output", "genesis-time", "currency")
 	command.RunE = func(command *cobra.Command, paths []string) error {
 		contributions, err := genesis.ReadContributions(paths)
 		if err != nil {
 			return err
 		}
-		options.NodeCount = 0
-		for _, contribution := range contributions {
-			options.NodeCount += len(contribution.Nodes)
+		currency, err := paymentfile.LookupCurrency(strings.ToUpper(*currencyCode))
+		if err != nil {
+			return err
+		}
+		if command.Flags().Changed("currency-decimals") && *decimals != currency.Decimals {
+			return fmt.Errorf("currency-decimals=%d, expected %d, which ISO 4217 gives for %s", *decimals, currency.Decimals, currency.Code)
 		}
 		config := options.GetConfig()
-		if len(*currency) != len(config.Currency) {
-			return fmt.Errorf("currency=%q, expected three letters", *currency)
-		}
-		copy(config.Currency[:], strings.ToUpper(*currency))
-		config.GenesisTime, config.CurrencyDecimals, config.VoteSubnetCount = uint64(genesisTime.Unix()), *decimals, cmp.Or(subnetCount, config.VoteSubnetCount)
-		assembly, err := genesis.Assemble(config, contributions)
+		config.GenesisTime = uint64(genesisTime.Unix())
+		config.Currency, config.CurrencyDecimals = [3]byte([]byte(currency.Code)), currency.Decimals
+		assembly, err := genesis.Assemble(config, types.LatestVersion, contributions)
 		if err != nil {
 			return err
 		}
@@ -114,33 +112,28 @@ func printGenesis(output io.Writer, isJSON bool, network *networkdir.Network, as
 	summary, config := assembly.Summarize(), network.Config
 	if isJSON {
 		return printJSON(output, struct {
-			GenesisRoot types.Root             `json:"genesis_root"`
-			Config      ssz.JSON[types.Config] `json:"config"`
+			GenesisRoot     types.Root             `json:"genesis_root"`
+			ProtocolVersion uint64                 `json:"protocol_version"`
+			Config          ssz.JSON[types.Config] `json:"config"`
 			genesis.Summary
 			AgreeingClients []string `json:"agreeing_clients,omitempty"`
-		}{network.GenesisRoot, ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
+		}{network.GenesisRoot, assembly.Genesis.GetProtocolVersion(), ssz.JSON[types.Config]{Value: config}, summary, agreeingClients})
 	}
 	c, table := connection{network: network}, tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "MEMBER\tNAME\tNODES\tSTAKE\tACCOUNTS\tBALANCE")
-	var warnings []string
+	fmt.Fprintln(table, "MEMBER\tNAME\tNODES\tCLIENTS\tSTAKE\tACCOUNTS\tBALANCE")
 	for _, member := range summary.Members {
 		accounts := "none"
 		if member.AccountCount > 0 {
 			accounts = fmt.Sprintf("%d-%d", member.FirstAccount, member.FirstAccount+member.AccountCount-1)
 		}
-		fmt.Fprintf(table, "%d\t%q\t%d\t%.1f%%\t%s\t%s\n", member.Index, member.Name, member.NodeCount, 100*float64(member.Stake)/float64(summary.TotalStake), accounts, c.formatMoney(member.Balance))
-		if 3*member.Stake >= summary.TotalStake {
-			warnings = append(warnings, fmt.Sprintf("%q holds a third of the stake or more, so finality is safe only while it is honest.", member.Name))
-		}
+		fmt.Fprintf(table, "%d\t%q\t%d\t%d\t%.1f%%\t%s\t%s\n",
+			member.Index, member.Name, member.NodeCount, len(member.Clients), 100*float64(member.Stake)/float64(summary.TotalStake), accounts, c.formatMoney(member.Balance))
 	}
-	if len(summary.StakeByClient) < 3 {
-		warnings = append(warnings, fmt.Sprintf("The nodes with stake run only %d of the 3 clients that are needed to tolerate a bug in one.", len(summary.StakeByClient)))
-	}
-	for _, warning := range warnings {
+	for _, warning := range summary.ListWarnings() {
 		fmt.Fprintln(table, "Warning:", warning)
 	}
-	fmt.Fprintf(table, "Starts at %s, with slots of %d ms, a checkpoint every %d slots and up to %d transfers a block.\nGenesis root: %s\n",
-		time.Unix(int64(config.GenesisTime), 0).UTC().Format(time.RFC3339), config.SlotDurationMs, config.SlotsPerCheckpoint, config.MaxTransfersPerBlock, network.GenesisRoot)
+	fmt.Fprintf(table, "Starts at %s with protocol version %d, slots of %d ms and up to %d transfers a block.\nGenesis root: %s\n",
+		time.Unix(int64(config.GenesisTime), 0).UTC().Format(time.RFC3339), assembly.Genesis.GetProtocolVersion(), config.SlotDurationMs, config.MaxTransfersPerBlock, network.GenesisRoot)
 	if len(agreeingClients) > 0 {
 		fmt.Fprintf(table, "The same root was computed by: %s\n", strings.Join(agreeingClients, ", "))
 	}

@@ -26,20 +26,29 @@ func newGovernanceCommand() *cobra.Command {
 	)
 }
 
-// openOperation opens the network and reads an operation file for it.
-func (f *connectionFlags) openOperation(path string) (*connection, *governance.File, error) {
-	c, err := f.openConnection()
-	if err != nil {
-		return nil, nil, err
-	}
-	file, err := governance.ReadFile(path, c.network.GenesisRoot)
-	return c, file, err
+// openedOperation is an operation file with the state that names its members and accounts.
+type openedOperation struct {
+	*connection
+	file  *governance.File
+	state *types.State
 }
 
-func (c *connection) printOperation(output io.Writer, file *governance.File) error {
-	description, err := file.Describe(c.network.Config)
+func (f *registryFlags) openOperation(ctx context.Context, path string) (openedOperation, error) {
+	c, state, err := f.openRegistry(ctx)
+	if err != nil {
+		return openedOperation{}, err
+	}
+	file, err := governance.ReadFile(path, c.network.GenesisRoot)
+	return openedOperation{c, file, state}, err
+}
+
+func (c *connection) printOperation(output io.Writer, isJSON bool, file *governance.File, state *types.State) error {
+	description, err := file.Describe(c.network.Config, state)
 	if err != nil {
 		return err
+	}
+	if isJSON {
+		return printJSON(output, description)
 	}
 	expiry := fmt.Sprintf("after slot %d", description.ExpirySlot)
 	if !description.ExpiryTime.IsZero() {
@@ -50,26 +59,16 @@ func (c *connection) printOperation(output io.Writer, file *governance.File) err
 	return err
 }
 
-func (c *connection) printOperationJSON(output io.Writer, file *governance.File) error {
-	description, err := file.Describe(c.network.Config)
-	if err != nil {
-		return err
-	}
-	return printJSON(output, description)
-}
-
 func newGovernanceShowCommand() *cobra.Command {
 	command := &cobra.Command{Use: "show FILE", Short: "Explain an operation and check its approvals, offline", Args: cobra.ExactArgs(1)}
-	flags, isJSON := addNetworkFlags(command), addJSONFlag(command)
+	command.Long = "Explain an operation and check its approvals.\n" + registrySourceHelp
+	flags, isJSON := addRegistryFlags(command), addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		c, file, err := flags.openOperation(arguments[0])
+		opened, err := flags.openOperation(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		if *isJSON {
-			return c.printOperationJSON(command.OutOrStdout(), file)
-		}
-		return c.printOperation(command.OutOrStdout(), file)
+		return opened.printOperation(command.OutOrStdout(), *isJSON, opened.file, opened.state)
 	}
 	return command
 }
@@ -79,20 +78,25 @@ func newGovernanceSignCommand() *cobra.Command {
 		Use:   "sign FILE",
 		Short: "Show an operation and add a member's approval to its file, offline",
 		Long: `Show an operation and add a member's approval to its file. On a terminal it asks first.
-With --devnet and no member, it approves as every member of the devnet.`,
+With --devnet and no member, it approves as every member of the devnet.
+` + registrySourceHelp,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, signer := addNetworkFlags(command), addMemberKeyFlags(command)
+	flags, signer := addRegistryFlags(command), addMemberKeyFlags(command)
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		c, file, err := flags.openOperation(arguments[0])
+		opened, err := flags.openOperation(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(c.printOperation(command.OutOrStdout(), file), file.CheckKeys(c.network.Config)); err != nil {
+		file := opened.file
+		if err := opened.printOperation(command.OutOrStdout(), false, file, opened.state); err != nil {
 			return err
 		}
-		if err := signer.approveOperation(c, nil, file); err != nil {
+		if err := file.CheckKeys(opened.network.Config); err != nil {
+			return err
+		}
+		if err := signer.approveOperation(opened.connection, &opened.state.Core, file); err != nil {
 			return err
 		}
 		if !*isConfirmed && !confirmOnTerminal(command, "Sign this operation?") {
@@ -107,7 +111,7 @@ With --devnet and no member, it approves as every member of the devnet.`,
 	return command
 }
 
-// approveOperation signs in memory. core may be nil.
+// approveOperation signs in memory.
 func (f *memberKeyFlags) approveOperation(c *connection, core *types.StateCore, file *governance.File) error {
 	if c.devnet != nil && f.keyPath == "" && !f.hasIndex() {
 		return devnet.ApproveOperation(c.devnet, file)
@@ -141,16 +145,17 @@ func confirmOnTerminal(command *cobra.Command, question string) bool {
 
 func newGovernanceMergeCommand() *cobra.Command {
 	command := &cobra.Command{Use: "merge FILE...", Short: "Combine the approvals in several copies of one operation", Args: cobra.MinimumNArgs(1)}
-	flags := addNetworkFlags(command)
+	flags := addRegistryFlags(command)
 	outputPath := command.Flags().String("output", "", "the `file` to write; it may be one of the inputs")
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		c, merged, err := flags.openOperation(arguments[0])
+		opened, err := flags.openOperation(command.Context(), arguments[0])
 		if err != nil {
 			return err
 		}
+		merged := opened.file
 		for _, path := range arguments[1:] {
-			file, err := governance.ReadFile(path, c.network.GenesisRoot)
+			file, err := governance.ReadFile(path, merged.GenesisRoot)
 			if err != nil {
 				return err
 			}
@@ -161,7 +166,7 @@ func newGovernanceMergeCommand() *cobra.Command {
 		if err := merged.Write(*outputPath); err != nil {
 			return err
 		}
-		return c.printOperation(command.OutOrStdout(), merged)
+		return opened.printOperation(command.OutOrStdout(), false, merged, opened.state)
 	}
 	return command
 }
@@ -194,6 +199,12 @@ func (f submitFlags) submitOperation(command *cobra.Command, c *connection, pool
 	if *f.isJSON {
 		return printJSON(command.OutOrStdout(), result)
 	}
+	for _, account := range result.OpenedAccounts {
+		fmt.Fprintf(command.OutOrStdout(), "Account %d has the key %s.\n", account.Index, account.PublicKey)
+	}
+	if file.Operation.Kind == types.KindOpenAccounts && !result.Finalized {
+		printWarning(command, "the accounts' indices can change until the operation is finalized; `account list` then shows them.")
+	}
 	_, err = fmt.Fprintf(command.OutOrStdout(), "Operation %s is %s in slot %d.\n", result.Root, *f.waitFor, result.BlockSlot)
 	return err
 }
@@ -202,7 +213,11 @@ func newGovernanceSubmitCommand() *cobra.Command {
 	command := &cobra.Command{Use: "submit FILE", Short: "Submit an approved operation and wait for it", Args: cobra.ExactArgs(1)}
 	flags, submission := addConnectionFlags(command), addSubmitFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		c, file, err := flags.openOperation(arguments[0])
+		c, err := flags.openConnection()
+		if err != nil {
+			return err
+		}
+		file, err := governance.ReadFile(arguments[0], c.network.GenesisRoot)
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ current one. A later operation can move the date until that slot.`,
 	addDecimalFlag(command, &payload.Version, "protocol-version", "the new `version`, one above the current one")
 	addDecimalFlag(command, &payload.Epoch, "epoch", "the first `epoch` of the new version")
 	requireFlags(command, "protocol-version", "epoch")
-	return newDraftCommand(command, func([]string, *types.StateCore) (types.Payload, error) { return payload, nil })
+	return newDraftCommand(command, consortiumAuthority, func(draftInput) (types.Payload, error) { return payload, nil })
 }
 
 func newSetAccountAllowanceCommand() *cobra.Command {
@@ -27,8 +27,8 @@ func newSetAccountAllowanceCommand() *cobra.Command {
 	var allowance uint64
 	addDecimalFlag(command, &allowance, "allowance", "the `count` of accounts; it replaces the member's remaining allowance")
 	requireFlags(command, "allowance")
-	return newDraftCommand(command, func(arguments []string, _ *types.StateCore) (types.Payload, error) {
-		member, err := parseDecimalArgument("member", arguments[0])
+	return newDraftCommand(command, consortiumAuthority, func(input draftInput) (types.Payload, error) {
+		member, err := parseDecimalArgument("member", input.arguments[0])
 		return types.SetAccountAllowance{Member: member, Allowance: allowance}, err
 	})
 }
@@ -38,5 +38,5 @@ func newSetBlockLimitCommand() *cobra.Command {
 	var payload types.SetBlockLimit
 	addDecimalFlag(command, &payload.BlockLimit, "max-transfers-per-block", "the new `limit`")
 	requireFlags(command, "max-transfers-per-block")
-	return newDraftCommand(command, func([]string, *types.StateCore) (types.Payload, error) { return payload, nil })
+	return newDraftCommand(command, consortiumAuthority, func(draftInput) (types.Payload, error) { return payload, nil })
 }

@@ -1,6 +1,6 @@
 // Command puddlewick is the command-line tool for banks, operators and the consortium.
 //
-// Each top-level command has its own file and one line in newRootCommand. A command writes to
+// Each top-level command has its own file and one entry in newRootCommand. A command writes to
 // command.OutOrStdout, and command.Context is cancelled by SIGINT, SIGTERM and SIGHUP.
 package main
 
@@ -25,33 +25,24 @@ func newRootCommand() *cobra.Command {
 		SilenceUsage:  true,
 		SilenceErrors: true,
 	}
-	root.AddCommand(
-		// One line for each top-level command.
-		newDevnetCommand(),
-		newScenarioCommand(),
-		newDeploymentCommand(),
-		newMemberCommand(),
-		newKeysCommand(),
-		newGenesisCommand(),
-		newCredentialCommand(),
-		newGovernanceCommand(),
-		newCheckpointCommand(),
-		newDoctorCommand(),
-		newDashboardCommand(),
-		newTransferCommand(),
-		newGatewayCommand(),
-		newOutboxCommand(),
-		newAccountCommand(),
-		newStatementCommand(),
-		newFeedCommand(),
-		newReceiptCommand(),
-		newAuditCommand(),
-		newLoadCommand(),
-		newStateCommand(),
-		newFuzzCommand(),
-		newConformanceCommand(),
-	)
+	addHelpGroup(root, "For banks:",
+		newTransferCommand(), newGatewayCommand(), newOutboxCommand(), newAccountCommand(), newStatementCommand(), newFeedCommand(), newReceiptCommand())
+	addHelpGroup(root, "For node operators:",
+		newMemberCommand(), newKeysCommand(), newCredentialCommand(), newCheckpointCommand(), newDoctorCommand(), newDashboardCommand(), newStateCommand())
+	addHelpGroup(root, "For the consortium:",
+		newGenesisCommand(), newGovernanceCommand(), newAuditCommand())
+	addHelpGroup(root, "For development and testing:",
+		newDevnetCommand(), newDeploymentCommand(), newScenarioCommand(), newLoadCommand(), newConformanceCommand(), newFuzzCommand())
 	return root
+}
+
+// addHelpGroup adds commands, which root's help lists under title.
+func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command) {
+	root.AddGroup(&cobra.Group{ID: title, Title: title})
+	for _, command := range commands {
+		command.GroupID = title
+	}
+	root.AddCommand(commands...)
 }
 
 func main() {

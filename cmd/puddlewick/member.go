@@ -1,16 +1,18 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/member"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
-	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
@@ -29,6 +31,7 @@ func addNewNodeFlags(command *cobra.Command) func(arguments []string) (member.No
 	options := member.NodeOptions{Stake: 32}
 	command.Flags().IntVar(&options.ValidatorCount, "validators", 32, "validators in each node's key group; 0 for nodes without stake")
 	addDecimalFlag(command, &options.Stake, "stake", "the stake of each validator")
+	command.Flags().BoolVar(&options.AllowsFewerClients, "allow-fewer-clients", false, "allow key groups although the member runs fewer than three clients")
 	return func(arguments []string) (member.NodeOptions, error) {
 		for _, argument := range arguments {
 			spec, err := member.ParseNodeSpec(argument)
@@ -47,8 +50,10 @@ func newMemberInitCommand() *cobra.Command {
 		Short: "Generate a member's keys and its public contribution file",
 		Long: `Generate the member key, account keys, and for each node a node key, a signer key and a key group.
 HOST:PORT is where other members reach the node. It also uses PORT+1 (signers and forwarded
-transfers) and PORT+2 (the API, on loopback). Only contribution.json leaves this machine.`,
-		Example: `  puddlewick member init --dir alder --name "Alder Bank" --accounts 2 heron@n1.alder.example:9000 coot@n2.alder.example:9000`,
+transfers) and PORT+2 (the API, on loopback). A member with stake runs all three clients.
+Only contribution.json leaves this machine.`,
+		Example: `  puddlewick member init --dir alder --name "Alder Bank" --accounts 2 \
+      heron@n1.alder.example:9000 coot@n2.alder.example:9000 teal@n3.alder.example:9000`,
 	}
 	path, parseNodes := addMemberDirectoryFlag(command), addNewNodeFlags(command)
 	var options member.Options
@@ -96,27 +101,30 @@ func newMemberConfigureCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "configure",
 		Short: "Write credentials and configuration files for the member's nodes and signers",
-		Long: `Make each directory under DIR/nodes self-contained and runnable. Existing configuration files stay.
-It works offline from the genesis. With --node it uses that node's finalized state instead, which
-a member or a key group that was added later needs.`,
+		Long: `Make each directory under DIR/nodes self-contained and runnable. Existing configuration files stay,
+except a signer.yaml that lists other members' nodes. Credentials that expire within 30 days are renewed.
+` + registrySourceHelp,
 		Args: cobra.NoArgs,
 	}
-	path, flags, isJSON := addMemberDirectoryFlag(command), addConnectionFlags(command), addJSONFlag(command)
-	lifetime := addLifetimeFlag(command, defaultCredentialLifetime)
+	path, flags, isJSON := addMemberDirectoryFlag(command), addRegistryFlags(command), addJSONFlag(command)
+	lifetime := addCredentialLifetimeFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		directory, openErr := member.Open(*path)
-		expiryTime, expiryErr := getExpiryTime(*lifetime)
-		c, err := flags.openConnection()
-		if err := errors.Join(openErr, expiryErr, err); err != nil {
-			return err
-		}
-		core, err := c.getRegistryState(command)
+		directory, err := member.Open(*path)
 		if err != nil {
 			return err
 		}
-		configuration, err := directory.Configure(c.network, core, uint64(expiryTime.Unix()))
+		options, err := readConfigureOptions(command, flags, lifetime)
 		if err != nil {
 			return err
+		}
+		configuration, err := directory.Configure(options)
+		if err != nil {
+			return err
+		}
+		clients := directory.Contribution.ListClients()
+		hasSigner := slices.ContainsFunc(configuration.Nodes, func(node member.ConfiguredNode) bool { return node.GroupID != nil })
+		if hasSigner && len(clients) < genesis.ExpectedClientCount {
+			printWarning(command, "this member runs only %s, so a bug in one client can stop or mislead its signers. `member add-node --validators 0` adds nodes without a set change.", strings.Join(clients, " and "))
 		}
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), configuration)
@@ -127,30 +135,49 @@ a member or a key group that was added later needs.`,
 	return command
 }
 
-// getRegistryState returns the finalized state of --node, or else the genesis state.
-func (c *connection) getRegistryState(command *cobra.Command) (*types.StateCore, error) {
-	if len(c.nodeURLs) == 0 {
-		_, snapshot, err := c.network.BuildGenesis()
-		if err != nil {
-			return nil, err
-		}
-		return &snapshot.State.Core, nil
-	}
-	manifest, err := c.fetchManifest(command, sdk.Finalized)
+func readConfigureOptions(command *cobra.Command, flags *registryFlags, lifetime lifetimeFlag) (member.ConfigureOptions, error) {
+	expiryTime, err := lifetime.getExpiryTime()
 	if err != nil {
-		return nil, err
+		return member.ConfigureOptions{}, err
 	}
-	return &manifest.Core, nil
+	c, finalized, err := flags.openRegistry(command.Context())
+	if err != nil {
+		return member.ConfigureOptions{}, err
+	}
+	options := member.ConfigureOptions{
+		Network: c.network, Finalized: &finalized.Core, Head: &finalized.Core,
+		Now: time.Now(), ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: lifetime.getJitterSeconds(),
+	}
+	if len(flags.nodeURLs) == 0 {
+		return options, nil
+	}
+	head, err := c.fetchState(command.Context(), sdk.Head)
+	if err != nil {
+		printWarning(command, "only finalized key groups are configured, because the head state is unavailable: %v", err)
+		return options, nil
+	}
+	options.Head = &head.Core
+	return options, nil
 }
 
 func printMemberConfiguration(output io.Writer, configuration member.Configuration) {
-	fmt.Fprintf(output, "This is member %d. Move each node's directory to its host, and run there:\n", configuration.Member)
+	fmt.Fprintf(output, "This is member %d. Copy each node's directory to its host, and run there:\n", configuration.Member)
 	for _, node := range configuration.Nodes {
-		fmt.Fprintf(output, "  %s --config-file %s\n", node.Client, quoteForShell(filepath.Join(node.Path, nodeconfig.NodeFileName)))
-		if node.GroupID != nil {
+		if node.IsNodeKeyMissing {
+			fmt.Fprintf(output, "  # %s has no %s, so its node was not configured.\n", node.Path, nodeconfig.NodeKeyFileName)
+		} else {
+			fmt.Fprintf(output, "  %s --config-file %s\n", node.Client, quoteForShell(filepath.Join(node.Path, nodeconfig.NodeFileName)))
+		}
+		switch {
+		case node.IsGroupUnregistered:
+			fmt.Fprintln(output, "  # Its key group is not registered. Once a block has the set change, run this command again with --node.")
+		case node.IsSignerKeyMissing:
+			fmt.Fprintf(output, "  # %s has no %s, so the signer of group %d cannot run from it.\n", node.Path, nodeconfig.SignerKeyFileName, *node.GroupID)
+		case node.GroupID != nil:
 			fmt.Fprintf(output, "  puddlewick-signer --config-file %s    # group %d\n", quoteForShell(filepath.Join(node.Path, nodeconfig.SignerFileName)), *node.GroupID)
-		} else if node.IsGroupUnregistered {
-			fmt.Fprintln(output, "  # Its key group is not registered. After the set change, run this command again with --node.")
+		}
+		for _, warning := range node.Warnings {
+			fmt.Fprintf(output, "  # Warning: %s.\n", warning)
 		}
 	}
 }

@@ -1,27 +1,25 @@
 package main
 
 import (
+	"crypto"
 	"errors"
 	"fmt"
-	"slices"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/governance"
-	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 )
-
-const defaultCredentialLifetime = 365 * 24 * time.Hour
 
 // memberKeyFlags select the member that signs.
 type memberKeyFlags struct {
 	command *cobra.Command
 	keyPath string
 	index   uint64
+	// key caches the content of keyPath, because opening it may derive a key or log in to a device.
+	key crypto.Signer
 }
 
 func addMemberKeyFlags(command *cobra.Command) *memberKeyFlags {
@@ -33,59 +31,26 @@ func addMemberKeyFlags(command *cobra.Command) *memberKeyFlags {
 
 func (f *memberKeyFlags) hasIndex() bool { return f.command.Flags().Changed("member") }
 
-// readMemberKey returns the member and its key. Without --member it looks the key up in core or,
-// if that is nil, in the genesis.
-func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (member uint64, key ed25519.PrivateKey, err error) {
+// readMemberKey returns the member and its key. Without --member it looks the key up in core.
+func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (member uint64, key crypto.Signer, err error) {
 	if f.keyPath == "" {
 		if c.devnet == nil || !f.hasIndex() {
 			return 0, nil, errors.New("expected --member-key FILE, or --devnet DIR with --member INDEX")
 		}
 		return f.index, c.devnet.Seed.DeriveMemberKey(f.index), nil
 	}
-	if key, err = genesis.ReadKeyFile(f.keyPath, c.network.Config); err != nil {
-		return 0, nil, err
+	if f.key == nil {
+		f.key, err = genesis.OpenMemberKey(f.keyPath, c.network.Config)
 	}
-	publicKey := ed25519.GetPublicKey(key)
-	if f.hasIndex() {
-		return f.index, key, nil
+	if err != nil || f.hasIndex() {
+		return f.index, f.key, err
 	}
-	if core != nil {
-		member, isFound := governance.FindMember(core, publicKey)
-		if !isFound {
-			return 0, nil, fmt.Errorf("no active member has the key in %s, %s", f.keyPath, publicKey)
-		}
-		return member, key, nil
+	publicKey := keys.GetPublicKey(f.key)
+	member, isFound := governance.FindMember(core, publicKey)
+	if !isFound {
+		return 0, nil, fmt.Errorf("at slot %d no active member has the key in %s, %s; for a later member or key, add --member INDEX, which `governance status` shows", core.Slot, f.keyPath, publicKey)
 	}
-	genesisInput, err := c.network.ReadGenesis()
-	if err != nil {
-		return 0, nil, err
-	}
-	index := slices.IndexFunc(genesisInput.Members, func(member types.GenesisMember) bool { return member.PublicKey == publicKey })
-	if index < 0 {
-		return 0, nil, fmt.Errorf("no founding member has the key in %s, %s; for a later member or key, add --member INDEX, which `governance status` shows", f.keyPath, publicKey)
-	}
-	return uint64(index), key, nil
-}
-
-// newIssuer returns the member as an issuer of credentials that last for lifetime.
-func (f *memberKeyFlags) newIssuer(c *connection, lifetime time.Duration) (credential.Issuer, error) {
-	member, key, err := f.readMemberKey(c, nil)
-	if err != nil {
-		return credential.Issuer{}, err
-	}
-	expiryTime, err := getExpiryTime(lifetime)
-	return credential.Issuer{Member: member, Key: key, GenesisRoot: c.network.GenesisRoot, ExpiryTime: uint64(expiryTime.Unix())}, err
-}
-
-func addLifetimeFlag(command *cobra.Command, defaultValue time.Duration) *time.Duration {
-	return command.Flags().Duration("valid-for", defaultValue, "the time until it expires")
-}
-
-func getExpiryTime(lifetime time.Duration) (time.Time, error) {
-	if lifetime <= 0 {
-		return time.Time{}, fmt.Errorf("valid-for=%s, expected a positive duration", lifetime)
-	}
-	return time.Now().Add(lifetime), nil
+	return member, f.key, nil
 }
 
 // publicKeyValue is a flag with an Ed25519 public key.

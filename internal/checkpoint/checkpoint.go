@@ -5,11 +5,13 @@ package checkpoint
 import (
 	"context"
 	"fmt"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/proofs"
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -42,13 +44,35 @@ func NewVerifier(network *networkdir.Network) (*Verifier, error) {
 	return &Verifier{network.Config, proofs.NewVerifier(chain, genesis.State.Core.Sets.Active), sdk.NewVerifierFromGenesis(chain, genesis.State)}, nil
 }
 
-// Verify applies every PROOF and CHECKPOINT rule to bundle.
-func (v *Verifier) Verify(bundle *types.CheckpointBundle) (Summary, error) {
-	if _, err := v.proofs.VerifyCheckpoint(bundle); err != nil {
-		return Summary{}, err
+// ReadFile verifies the bundle at path from the genesis of network, and returns its state.
+func ReadFile(path string, network *networkdir.Network) (*types.State, Summary, error) {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return nil, Summary{}, err
+	}
+	var bundle types.CheckpointBundle
+	if err := ssz.Unmarshal(content, &bundle); err != nil {
+		return nil, Summary{}, fmt.Errorf("%s is not a checkpoint bundle: %w", path, err)
+	}
+	verifier, err := NewVerifier(network)
+	if err != nil {
+		return nil, Summary{}, err
+	}
+	state, summary, err := verifier.Verify(&bundle)
+	if err != nil {
+		return nil, Summary{}, fmt.Errorf("%s: %w", path, err)
+	}
+	return state, summary, nil
+}
+
+// Verify applies every PROOF and CHECKPOINT rule to bundle, and returns its state.
+func (v *Verifier) Verify(bundle *types.CheckpointBundle) (*types.State, Summary, error) {
+	snapshot, err := v.proofs.VerifyCheckpoint(bundle)
+	if err != nil {
+		return nil, Summary{}, err
 	}
 	header := bundle.Block.Header
-	return Summary{
+	return snapshot.State, Summary{
 		Epoch: v.config.Epoch(bundle.Anchor.Record.Proof.Data.Source.Slot), Slot: header.Slot,
 		BlockRoot: header.Root(), StateRoot: header.StateRoot, AccountCount: bundle.Anchor.Manifest.AccountCount,
 	}, nil
@@ -60,7 +84,7 @@ func (v *Verifier) Download(ctx context.Context, client *sdk.Client) (*types.Che
 	if err != nil {
 		return nil, Summary{}, err
 	}
-	summary, err := v.Verify(bundle)
+	_, summary, err := v.Verify(bundle)
 	if err != nil {
 		return nil, Summary{}, fmt.Errorf("%s served an invalid checkpoint: %w", client.URL(), err)
 	}

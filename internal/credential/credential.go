@@ -3,59 +3,91 @@
 package credential
 
 import (
+	"crypto"
 	"crypto/rand"
 	"crypto/sha256"
-	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	mathrand "math/rand/v2"
+	"time"
 
-	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-const tokenSecretBytes = 32
+const (
+	// RenewalPeriod is the time before its expiry in which a credential is due for renewal.
+	RenewalPeriod = 30 * 24 * time.Hour
+
+	tokenSecretBytes = 32
+)
 
 // Issuer signs one member's credentials for one chain.
 type Issuer struct {
 	Member      uint64
-	Key         ed25519.PrivateKey
+	Key         crypto.Signer
 	GenesisRoot types.Root
 	// ExpiryTime is in Unix seconds.
 	ExpiryTime uint64
+	// ExpiryJitterSeconds bounds a random time by which each node or signer credential expires
+	// earlier, so that a missed renewal stops one process at a time and not the network.
+	ExpiryJitterSeconds uint64
 }
 
-// Issue signs a credential for subject.
-func (i Issuer) Issue(role uint8, subject [32]byte, serial uint64) types.SignedCredential {
+func (i Issuer) signCredential(role uint8, subject [32]byte, serial uint64) (types.SignedCredential, error) {
 	credential := types.Credential{Member: i.Member, Role: role, Subject: subject, Serial: serial, ExpiryTime: i.ExpiryTime}
-	return types.SignedCredential{Credential: credential, Signature: types.SignEd(i.Key, credential, i.GenesisRoot)}
+	// A token has no expiry metric. With the full lifetime, the nodes' alert precedes its expiry.
+	if role != types.RoleAPIToken {
+		credential.ExpiryTime -= mathrand.Uint64N(i.ExpiryJitterSeconds + 1)
+	}
+	signature, err := keys.SignMessage(i.Key, credential, i.GenesisRoot)
+	return types.SignedCredential{Credential: credential, Signature: signature}, err
 }
 
-// IssueToken returns a new API token (API-AUTH-1), which is a secret.
-func (i Issuer) IssueToken(serial uint64) string {
+// signToken returns a new API token (API-AUTH-1), which is a secret.
+func (i Issuer) signToken(serial uint64) (string, error) {
 	var secret [tokenSecretBytes]byte
 	_, _ = rand.Read(secret[:]) // crypto/rand.Read never returns an error.
-	signed := i.Issue(types.RoleAPIToken, sha256.Sum256(secret[:]), serial)
-	return hex.EncodeToString(append(ssz.MarshalUnchecked(signed), secret[:]...))
+	signed, err := i.signCredential(types.RoleAPIToken, sha256.Sum256(secret[:]), serial)
+	return hex.EncodeToString(append(ssz.MarshalUnchecked(signed), secret[:]...)), err
+}
+
+// Issue returns a credential with a chosen serial, for development networks. It panics if Key
+// fails to sign, which a key in memory never does.
+func (i Issuer) Issue(role uint8, subject [32]byte, serial uint64) types.SignedCredential {
+	return panicOnError(i.signCredential(role, subject, serial))
+}
+
+// IssueToken is Issue for an API token.
+func (i Issuer) IssueToken(serial uint64) string { return panicOnError(i.signToken(serial)) }
+
+func panicOnError[T any](value T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return value
 }
 
 // HasSigned reports whether signed is by the issuer's key.
 func (i Issuer) HasSigned(signed types.SignedCredential) bool {
-	return types.VerifyEd(ed25519.GetPublicKey(i.Key), signed.Credential, i.GenesisRoot, signed.Signature)
+	return types.VerifyEd(keys.GetPublicKey(i.Key), signed.Credential, i.GenesisRoot, signed.Signature)
 }
 
-// newSerial returns a random serial, so that an issuer needs no counter. It has 53 bits, which any
-// JSON reader keeps exact.
-func newSerial() uint64 {
-	var random [8]byte
-	_, _ = rand.Read(random[:]) // crypto/rand.Read never returns an error.
-	return binary.LittleEndian.Uint64(random[:]) >> 11
+// GetExpiryTime returns a credential's expiry time in UTC, limited to what time.Time represents.
+func GetExpiryTime(credential types.Credential) time.Time {
+	return time.Unix(int64(min(credential.ExpiryTime, types.MaxSlot)), 0).UTC()
 }
 
 // GetRoleName returns node, signer or token.
 func GetRoleName(role uint8) string {
-	if name, isKnown := map[uint8]string{types.RoleNode: "node", types.RoleSigner: "signer", types.RoleAPIToken: "token"}[role]; isKnown {
-		return name
+	switch role {
+	case types.RoleNode:
+		return "node"
+	case types.RoleSigner:
+		return "signer"
+	case types.RoleAPIToken:
+		return "token"
 	}
 	return fmt.Sprintf("role %d", role)
 }

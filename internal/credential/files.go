@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -26,14 +27,21 @@ func writeSecret(path string, content []byte) error {
 
 // WriteToken writes a new API token to path, which must not exist.
 func (i Issuer) WriteToken(path string) error {
-	return writeSecret(path, []byte(i.IssueToken(newSerial())+"\n"))
+	token, err := i.signToken(i.generateSerial())
+	if err != nil {
+		return err
+	}
+	return writeSecret(path, []byte(token+"\n"))
 }
 
 // Install issues a credential with a new serial into a node's or signer's credential file, which it
 // creates if need be. It replaces the issuer's earlier credentials there and keeps those signed by
 // another key, so that one under the member's next key can be installed before the rotation.
 func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
-	signed := i.Issue(role, subject, newSerial())
+	signed, err := i.signCredential(role, subject, i.generateSerial())
+	if err != nil {
+		return err
+	}
 	existing, err := keys.ReadCredentialFile(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -63,8 +71,27 @@ func ReadFile(path string) ([]types.SignedCredential, error) {
 	return keys.ReadCredentialFile(path)
 }
 
+// ReadVerified returns the first credential in a file that one of memberKeys has signed for member.
+func ReadVerified(path string, member uint64, genesisRoot types.Root, memberKeys ...types.EdKey) (types.Credential, error) {
+	credentials, err := ReadFile(path)
+	if err != nil {
+		return types.Credential{}, err
+	}
+	for _, signed := range credentials {
+		if signed.Credential.Member != member {
+			return types.Credential{}, fmt.Errorf("%s has a credential of member=%d, expected member=%d", path, signed.Credential.Member, member)
+		}
+		if slices.ContainsFunc(memberKeys, func(key types.EdKey) bool {
+			return types.VerifyEd(key, signed.Credential, genesisRoot, signed.Signature)
+		}) {
+			return signed.Credential, nil
+		}
+	}
+	return types.Credential{}, fmt.Errorf("%s has no credential for this network with a signature by %s", path, slices.Compact(memberKeys))
+}
+
 func parseToken(text string) (signed types.SignedCredential, isToken bool) {
-	token, err := hex.DecodeString(strings.TrimSpace(text))
+	token, err := hex.DecodeString(strings.TrimPrefix(strings.TrimSpace(text), "0x"))
 	if err != nil || len(token) < tokenSecretBytes {
 		return signed, false
 	}

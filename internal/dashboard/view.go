@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/doctor"
+	"puddlewick.example/puddlewick/internal/health"
 )
 
 const (
@@ -63,7 +63,7 @@ func buildView(o *observation) *view {
 }
 
 func (o *observation) isStalled() bool {
-	return o.finalized != nil && o.getDelaySlots() > doctor.GetMaxFinalityDelaySlots(o.network.Config)
+	return o.finalized != nil && o.getDelaySlots() > health.GetMaxFinalityDelaySlots(o.network.Config)
 }
 
 func (o *observation) formatSlots(slotCount int64) string {
@@ -95,7 +95,7 @@ func buildFinalityFigures(o *observation) []figure {
 	if o.finalized != nil {
 		slot.Value, slot.Detail = formatCount(o.finalized.FinalizedSlot), fmt.Sprintf("epoch %d", o.finalized.FinalizedEpoch)
 		delay.Value, delay.Unit, delay.Detail = formatCount(o.getDelaySlots()), pluralize(o.getDelaySlots(), "slot"), o.formatSlots(o.getDelaySlots())
-		delay.Points = plotHistory(o.delayHistory, doctor.GetMaxFinalityDelaySlots(o.network.Config))
+		delay.Points = plotHistory(o.delayHistory, health.GetMaxFinalityDelaySlots(o.network.Config))
 	}
 	if o.head != nil {
 		slot.Detail += " · head at " + formatCount(o.head.HeadSlot)

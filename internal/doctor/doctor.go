@@ -1,11 +1,14 @@
-// Package doctor examines a node and its files, and says what to do about each problem.
+// Package doctor examines a node, its signer and their files, and says what to do about each problem.
 package doctor
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -14,7 +17,7 @@ import (
 // Severity is the outcome of a check.
 type Severity string
 
-// A warning needs attention soon. A failure means that the node does not do its job.
+// A warning needs attention soon. A failure means that the node, a signer or the network does not do its job.
 const (
 	Passed  Severity = "ok"
 	Warning Severity = "warning"
@@ -33,58 +36,116 @@ func newFinding(check string, severity Severity, advice, format string, argument
 	return Finding{Check: check, Severity: severity, Message: fmt.Sprintf(format, arguments...), Advice: advice}
 }
 
+// Options select what to examine.
+type Options struct {
+	Network *networkdir.Network
+	// Client may be nil on a host that has only a signer.
+	Client *sdk.Client
+	// NodePath, unless it is empty, is a directory with node.yaml, signer.yaml or both.
+	NodePath string
+	// TokenPath, unless it is empty, is the file of Client's token.
+	TokenPath string
+	// Contributions name the members' clients.
+	Contributions []*genesis.Contribution
+}
+
 // observation is what a running node reported.
 type observation struct {
+	health.Observation
 	status sdk.SyncStatus
 	// localClockMs is this machine's clock in the middle of the request for status.
 	localClockMs int64
-	peers        []sdk.Peer
+	node         health.NodeVersion
+	peers        health.Survey
 	// core is the head state, or the finalized state of a node that is not ready.
 	core *types.StateCore
+	// votingErr says why a ready node did not report Voting.
+	votingErr error
 }
 
-// Examine checks the node behind client and, unless nodePath is empty, its directory on this machine.
-func Examine(ctx context.Context, network *networkdir.Network, client *sdk.Client, nodePath string) []Finding {
-	var findings []Finding
-	observed, err := observeNode(ctx, network, client)
-	if err != nil {
-		findings = append(findings, newFinding("api", Failure, "Start the node, or read its log. With TLS, pass --token-file and --ca-file.", "%v", err))
-	} else {
-		findings = append(findings, checkSync(network.Config, observed), checkFinality(network.Config, observed), checkClock(observed), checkPeers(observed))
-		if len(observed.peers) > 0 {
-			findings = append(findings, checkConcentration(observed.peers))
+// Examine runs every check that options allow.
+func Examine(ctx context.Context, options Options) (findings []Finding) {
+	files := fileExaminer{network: options.Network, now: time.Now()}
+	if options.Client != nil {
+		observed, err := observeNode(ctx, options.Network, options.Client)
+		if err != nil {
+			findings = append(findings, describeAPIError(err))
+		} else {
+			files.core, files.voting = observed.Head, observed.Voting
+			findings = examineNode(observed, options.Contributions)
 		}
 	}
-	if nodePath != "" {
-		findings = append(findings, examineFiles(network, observed.core, nodePath, time.Now())...)
+	if options.TokenPath != "" {
+		findings = append(findings, files.checkToken(options.TokenPath))
+	}
+	if options.NodePath != "" {
+		findings = append(findings, files.examineDirectory(ctx, options.NodePath)...)
 	}
 	return findings
 }
 
-func observeNode(ctx context.Context, network *networkdir.Network, client *sdk.Client) (observed observation, err error) {
-	genesis, err := client.GetGenesis(ctx)
-	if err != nil {
-		return observed, err
+func describeAPIError(err error) Finding {
+	if errors.Is(err, sdk.ErrUnauthorized) {
+		return newFinding("api", Failure, "Pass --token-file with a valid token of the node's member. A syncing node may not know a rotated member key yet: see its log.", "%v", err)
 	}
-	if genesis.Root != network.GenesisRoot {
-		return observed, fmt.Errorf("%s has genesis_root=%s, expected %s", client.URL(), genesis.Root, network.GenesisRoot)
+	return newFinding("api", Failure, "Start the node, or read its log. With TLS, pass --token-file and --ca-file.", "%v", err)
+}
+
+func examineNode(observed observation, contributions []*genesis.Contribution) []Finding {
+	member := observed.node.Member
+	if member < uint64(len(observed.core.Members)) && !observed.core.Members[member].IsActive {
+		return []Finding{newFinding("membership", Failure, "Fetch the closing statements from this node, and stop it. No peer accepts it any more.",
+			"the consortium has removed member %d (%s)", member, health.FormatMembers(observed.core, member))}
+	}
+	findings := []Finding{checkSync(observed), checkFinality(observed)}
+	if observed.Head != nil {
+		findings = append(findings, checkVotes(observed))
+	}
+	findings = append(findings, checkProtocol(observed), checkClock(observed), checkPeers(observed))
+	if len(observed.peers) > 0 {
+		findings = append(findings, checkConcentration(observed.peers))
+	}
+	if len(contributions) > 0 {
+		findings = append(findings, checkMemberClients(observed, contributions))
+	}
+	return findings
+}
+
+func observeNode(ctx context.Context, network *networkdir.Network, client *sdk.Client) (observation, error) {
+	nodeGenesis, err := client.GetGenesis(ctx)
+	if err != nil {
+		return observation{}, err
+	}
+	if nodeGenesis.Root != network.GenesisRoot {
+		return observation{}, fmt.Errorf("%s has genesis_root=%s, expected %s", client.URL(), nodeGenesis.Root, network.GenesisRoot)
 	}
 	start := time.Now()
-	if observed.status, err = client.GetSyncStatus(ctx); err != nil {
-		return observed, err
+	status, err := client.GetSyncStatus(ctx)
+	if err != nil {
+		return observation{}, err
 	}
-	observed.localClockMs = start.Add(time.Since(start) / 2).UnixMilli()
-	if observed.peers, err = client.GetPeers(ctx); err != nil {
-		return observed, err
+	observed := observation{
+		Observation: health.Observation{Chain: network.GetChain(), ClockSlot: network.Config.SlotAt(status.ClockMs), FinalizedSlot: status.FinalizedSlot},
+		status:      status, localClockMs: start.Add(time.Since(start) / 2).UnixMilli(),
 	}
+	survey, err := health.SurveyNode(ctx, client)
+	if err != nil {
+		return observation{}, err
+	}
+	observed.node, observed.peers = survey[0], survey[1:]
 	state := sdk.Finalized
-	if observed.status.State == sdk.NodeReady {
+	if status.State == sdk.NodeReady {
 		state = sdk.Head
 	}
 	manifest, err := client.GetManifest(ctx, state)
 	if err != nil {
-		return observed, err
+		return observation{}, err
 	}
 	observed.core = &manifest.Core
+	if state == sdk.Head {
+		participation, err := client.GetParticipation(ctx)
+		observed.Head = observed.core
+		observed.Voting, observed.votingErr = health.Voting(participation), err
+	}
 	return observed, nil
 }

@@ -1,14 +1,19 @@
 package doctor
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -26,28 +31,76 @@ func listProblems(t *testing.T, findings ...Finding) (problems []string) {
 	return problems
 }
 
+// newObservation returns a healthy node of member 0 in slot 100. Each of 12 members, named A to L, has one group.
+func newObservation() observation {
+	core := &types.StateCore{Slot: 100, Justified: types.Justified{Slot: 99}, IsExtended: true, UpgradeVersion: types.Version2, Missed: make([]uint8, 12)}
+	for index := range uint64(12) {
+		core.Members = append(core.Members, types.Member{Name: [32]byte{'A' + byte(index)}, IsActive: true})
+		core.Sets.Active = append(core.Sets.Active, types.SetEntry{GroupID: index, Member: index, Stake: 1})
+	}
+	chain := consensus.Chain{Config: types.Config{SlotDurationMs: 1000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 32}}
+	return observation{
+		Observation: health.Observation{Chain: chain, ClockSlot: 100, FinalizedSlot: 99, Head: core, Voting: health.Voting{TotalStake: 12}},
+		status:      sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: 100, ClockMs: 100_000, PeerClockMs: 100_010}, localClockMs: 100_001, core: core,
+		node:  health.NodeVersion{Client: "heron/1", HighestVersion: 3},
+		peers: health.Survey{{Member: 1, Client: "heron/1", HighestVersion: 3}, {Member: 1, Client: "coot/1", HighestVersion: 3}, {Member: 2, Client: "teal/1", HighestVersion: 2}},
+	}
+}
+
+func (o *observation) stopGroups(groupIDs ...uint64) {
+	for _, groupID := range groupIDs {
+		o.Voting.AbsentStake++
+		o.Voting.AbsentGroups = append(o.Voting.AbsentGroups, sdk.AbsentGroup{GroupID: groupID, Member: groupID, Stake: 1})
+	}
+}
+
+func (o *observation) scheduleUpgrade() { o.core.UpgradeVersion, o.core.UpgradeSlot = 3, 320 }
+
 func TestNodeChecks(t *testing.T) {
-	config := types.Config{SlotDurationMs: 1000, SlotsPerCheckpoint: 32}
-	for expected, change := range map[string]func(*observation){
-		"":                 func(*observation) {},
-		"sync:warning":     func(o *observation) { o.status.State = sdk.NodeSyncing },
-		"sync:failure":     func(o *observation) { o.status.State = sdk.NodeDiverged },
-		"finality:failure": func(o *observation) { o.status.FinalizedSlot = 0 },
-		"clock:failure":    func(o *observation) { o.status.PeerClockMs += 600 },
-		"clock:warning":    func(o *observation) { o.localClockMs -= 600 },
-		"peers:warning":    func(o *observation) { o.peers = o.peers[:2] },
-		"clients:warning":  func(o *observation) { o.peers[1].Client, o.peers[2].Client = "heron/2", "heron/3" },
+	for _, testCase := range []struct {
+		expectedProblems, expectedText string
+		change                         func(*observation)
+	}{
+		{"", "none of the 12 groups is absent", func(*observation) {}},
+		{"sync:warning", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
+		{"sync:failure", "diverged", func(o *observation) { o.status.State = sdk.NodeDiverged }},
+		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
+		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
+		{"finality:warning", `no block came from "`, func(o *observation) { o.FinalizedSlot, o.core.Slot = 97, 97 }},
+		{"", "33 slots ago", func(o *observation) { o.FinalizedSlot, o.core.UpgradeSlot = 67, 320 }},
+		{"votes:warning", `83.3% of the stake votes, 16.7 points above two thirds; 2 of 12 groups are absent, of "C", "D"`, func(o *observation) { o.stopGroups(2, 3) }},
+		{"votes:warning", "only 0.0 points above", func(o *observation) { o.stopGroups(1, 2, 3, 4) }},
+		{"votes:failure", "Your own groups [0]", func(o *observation) { o.stopGroups(0, 5) }},
+		{"finality:failure votes:failure", `less than two thirds; 5 of 12 groups are absent, of "B"`, func(o *observation) { o.stopGroups(1, 2, 3, 4, 5) }},
+		{"protocol:warning", `version 3 is scheduled for epoch 10 (1970-01-01T00:05:20Z); 1 of 3 peers lack version 3, of "C"`, (*observation).scheduleUpgrade},
+		{"protocol:failure", "this node implements only version 2", func(o *observation) {
+			o.scheduleUpgrade()
+			o.node.HighestVersion = 2
+		}},
+		{"membership:failure", "removed member 0", func(o *observation) { o.core.Members[0].IsActive, o.peers = false, nil }},
+		{"clock:failure", "-610 ms", func(o *observation) { o.status.PeerClockMs += 600 }},
+		{"clock:warning", "+599 ms", func(o *observation) { o.localClockMs -= 600 }},
+		{"peers:warning", "2 peers", func(o *observation) { o.peers = o.peers[:2] }},
+		{"clients:warning", `3 "heron"`, func(o *observation) { o.peers[1].Client, o.peers[2].Client = "heron/2", "heron/3" }},
 	} {
-		observed := observation{
-			status: sdk.SyncStatus{State: sdk.NodeReady, HeadSlot: 100, FinalizedSlot: 96, ClockMs: 100_000, PeerClockMs: 100_010}, localClockMs: 100_001,
-			peers: []sdk.Peer{{Client: "heron/1"}, {Client: "coot/1"}, {Client: "teal/1"}}, core: &types.StateCore{Sets: types.Sets{Active: make([]types.SetEntry, 9)}},
-		}
-		change(&observed)
-		problems := listProblems(t, checkSync(config, observed), checkFinality(config, observed), checkClock(observed), checkPeers(observed), checkConcentration(observed.peers))
-		if expected == "" && len(problems) > 0 || expected != "" && !slices.Equal(problems, []string{expected}) {
-			t.Errorf("problems=%v, expected %q", problems, expected)
+		observed := newObservation()
+		testCase.change(&observed)
+		findings := examineNode(observed, nil)
+		if strings.Join(listProblems(t, findings...), " ") != testCase.expectedProblems || !strings.Contains(fmt.Sprint(findings), testCase.expectedText) {
+			t.Errorf("findings=%v, expected the problems %q and the text %q", findings, testCase.expectedProblems, testCase.expectedText)
 		}
 	}
+}
+
+func TestMemberClientsCombineContributionsAndPeers(t *testing.T) {
+	contributions := []*genesis.Contribution{{Name: "B", Nodes: []genesis.Node{{Client: "teal"}}}, {Name: "C", Nodes: []genesis.Node{{Client: "teal"}, {Client: "coot"}}}}
+	finding := checkMemberClients(newObservation(), contributions)
+	if expected := `8.3% of the stake has fewer than three clients: "C"`; finding.Severity != Warning || finding.Message != expected {
+		t.Errorf("finding=%+v, expected the warning %q", finding, expected)
+	}
+}
+
+func TestFreeSpaceThresholds(t *testing.T) {
 	for freeBytes, expected := range map[uint64]Severity{1 << 20: Failure, 5 << 30: Warning, 1 << 40: Passed} {
 		if finding := evaluateFreeSpace("", freeBytes); finding.Severity != expected {
 			t.Errorf("finding=%+v, expected %s", finding, expected)
@@ -73,9 +126,11 @@ func TestFileChecks(t *testing.T) {
 		t.Fatal(err)
 	}
 	core := &origin.State.Core
+	var voting health.Voting
 	expectProblems := func(index int, expected ...string) {
 		t.Helper()
-		if problems := listProblems(t, examineFiles(directory.Network, core, directory.GetNodePath(index), now)...); !slices.Equal(problems, expected) {
+		findings := fileExaminer{directory.Network, core, voting, now}.examineDirectory(t.Context(), directory.GetNodePath(index))
+		if problems := listProblems(t, findings...); !slices.Equal(problems, expected) {
 			t.Errorf("node %d: problems=%v, expected %v", index, problems, expected)
 		}
 	}
@@ -88,4 +143,11 @@ func TestFileChecks(t *testing.T) {
 	expectProblems(1, "node credential:failure")
 	now = time.Unix(1<<32-3600, 0)
 	expectProblems(2, "node credential:warning", "signer credential:warning")
+
+	// A host that has only a signer.
+	if err := os.Remove(filepath.Join(directory.GetNodePath(2), nodeconfig.NodeFileName)); err != nil {
+		t.Fatal(err)
+	}
+	voting.AbsentGroups = []sdk.AbsentGroup{{GroupID: 2}}
+	expectProblems(2, "signer credential:warning", "key group:failure")
 }

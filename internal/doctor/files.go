@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -10,11 +11,12 @@ import (
 	"syscall"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
-	"puddlewick.example/puddlewick/protocol/consensus"
-	"puddlewick.example/puddlewick/protocol/credential"
+	credentialrules "puddlewick.example/puddlewick/protocol/credential"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/networkdir"
@@ -22,7 +24,7 @@ import (
 )
 
 const (
-	expiryWarning    = 30 * 24 * time.Hour
+	renewalAdvice    = "Run `puddlewick credential renew` where the member key is, and copy the new file here."
 	diskWarningBytes = 10 << 30
 	diskFailureBytes = 1 << 30
 )
@@ -30,32 +32,44 @@ const (
 // fileExaminer checks one node directory against the state core.
 type fileExaminer struct {
 	network *networkdir.Network
-	// core is nil if the node did not answer; then nothing is checked against the state.
-	core *types.StateCore
-	now  time.Time
+	// core is the head state. Without a ready node it is nil, because an old state would reject valid keys.
+	core   *types.StateCore
+	voting health.Voting
+	now    time.Time
 }
 
-func examineFiles(network *networkdir.Network, core *types.StateCore, nodePath string, now time.Time) []Finding {
-	examiner := fileExaminer{network, core, now}
-	config, err := nodeconfig.ReadNode(nodePath)
-	if err != nil {
-		return []Finding{newFinding("configuration", Failure, "Correct the file; `puddlewick member configure` writes one that is missing.", "%v", err)}
+func (e fileExaminer) examineDirectory(ctx context.Context, path string) (findings []Finding) {
+	const advice = "Correct the file; `puddlewick member configure` writes one that is missing."
+	node, nodeErr := nodeconfig.ReadNode(path)
+	signer, signerErr := signerconfig.ReadFile(filepath.Join(path, nodeconfig.SignerFileName))
+	hasNode, hasSigner := !errors.Is(nodeErr, fs.ErrNotExist), !errors.Is(signerErr, fs.ErrNotExist)
+	if nodeErr == nil {
+		findings = e.examineNodeFiles(node)
+	} else if hasNode || !hasSigner {
+		findings = append(findings, newFinding("configuration", Failure, advice, "%v", nodeErr))
 	}
-	findings := []Finding{examiner.checkIdentity("node credential", types.RoleNode, config.NodeKey, config.Credential), checkDisk(config.DataDirectory)}
+	if signerErr == nil {
+		findings = append(findings, e.examineSigner(ctx, signer)...)
+	} else if hasSigner {
+		findings = append(findings, newFinding("configuration", Failure, advice, "%v", signerErr))
+	}
+	return findings
+}
+
+func (e fileExaminer) examineNodeFiles(config nodeconfig.Node) []Finding {
+	findings := []Finding{e.checkIdentity("node credential", types.RoleNode, config.NodeKey, config.Credential), checkDisk(config.DataDirectory)}
 	if config.TLSCertificate != "" {
-		findings = append(findings, examiner.checkCertificate(config))
+		findings = append(findings, e.checkCertificate(config))
 	}
-	signer, err := signerconfig.ReadFile(filepath.Join(nodePath, nodeconfig.SignerFileName))
-	if errors.Is(err, fs.ErrNotExist) {
-		return findings
-	}
-	if err == nil {
-		err = signer.Validate()
-	}
+	return findings
+}
+
+func (e fileExaminer) checkToken(path string) Finding {
+	tokens, err := credential.ReadFile(path)
 	if err != nil {
-		return append(findings, newFinding("configuration", Failure, "Correct the signer's file.", "%v", err))
+		return newFinding("token", Failure, "Issue one with `puddlewick credential issue token`.", "%v", err)
 	}
-	return append(findings, examiner.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), examiner.checkGroup(signer), checkFailover(signer))
+	return e.checkExpiry("token", renewalAdvice, credential.GetExpiryTime(tokens[0].Credential))
 }
 
 func checkSecretMode(paths ...string) error {
@@ -86,12 +100,12 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 	}
 	for _, signed := range credentials {
 		if e.core != nil {
-			err = credential.Verify(signed, credential.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
+			err = credentialrules.Verify(signed, credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
 		}
 		if err == nil {
-			finding := e.checkExpiry(check, advice, time.Unix(int64(min(signed.Credential.ExpiryTime, types.MaxSlot)), 0))
+			finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
 			if e.core == nil {
-				finding.Message += "; without the node, nothing else was checked"
+				finding.Message += "; without a ready node, nothing else was checked"
 			}
 			return finding
 		}
@@ -104,7 +118,7 @@ func (e fileExaminer) checkExpiry(check, advice string, expiryTime time.Time) Fi
 	switch remaining := expiryTime.Sub(e.now); {
 	case remaining < 0:
 		return newFinding(check, Failure, advice, "expired at %s", date)
-	case remaining < expiryWarning:
+	case remaining < credential.RenewalPeriod:
 		return newFinding(check, Warning, advice, "expires soon, at %s", date)
 	}
 	return newFinding(check, Passed, "", "expires at %s", date)
@@ -117,40 +131,6 @@ func (e fileExaminer) checkCertificate(config nodeconfig.Node) Finding {
 		return newFinding("certificate", Failure, advice, "%v", err)
 	}
 	return e.checkExpiry("certificate", advice, pair.Leaf.NotAfter)
-}
-
-func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
-	const check = "key group"
-	key, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
-	if err := errors.Join(err, checkSecretMode(signer.PasswordFile)); err != nil {
-		return newFinding(check, Failure, "Restore the keystore and its password file, with mode 0600.", "%v", err)
-	}
-	groupID := *signer.GroupID
-	if e.core == nil {
-		return newFinding(check, Passed, "", "the keystore opens; without the node, its key was not compared with group %d", groupID)
-	}
-	if groupID >= uint64(len(e.core.Groups)) || e.core.Groups[groupID].PublicKey != key.PublicKey() {
-		return newFinding(check, Failure, "Correct group-id; `puddlewick governance status` lists the member's groups.", "the keystore does not hold the key of group %d", groupID)
-	}
-	if e.core.Groups[groupID].IsConvicted {
-		return newFinding(check, Failure, "Stop every copy of this signer, and register a new key group.", "group %d is convicted of double signing", groupID)
-	}
-	if _, isInCommittee := consensus.FindEntry(consensus.GetCommittee(e.core.Sets), groupID); !isInCommittee {
-		return newFinding(check, Warning, "Stop this signer; a removed group never returns.", "group %d has left the validator set", groupID)
-	}
-	return newFinding(check, Passed, "", "group %d has voted in %d certificates; the chain has %d blocks", groupID, e.core.Participation[groupID], e.core.Height)
-}
-
-func checkFailover(signer *signerconfig.File) Finding {
-	clients := map[string]bool{}
-	for _, node := range signer.Nodes {
-		clients[node.Client] = true
-	}
-	if signer.RequiredClients < 2 || len(clients) <= signer.RequiredClients {
-		return newFinding("failover", Warning, "List nodes of all three clients in signer.yaml, with required-clients: 2.",
-			"the signer requires %d of %d clients, so a bug in one can stop or mislead it", signer.RequiredClients, len(clients))
-	}
-	return newFinding("failover", Passed, "", "the signer requires %d of %d clients, on %d nodes", signer.RequiredClients, len(clients), len(signer.Nodes))
 }
 
 // checkDisk examines the file system that has, or will have, the data directory.

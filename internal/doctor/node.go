@@ -2,49 +2,33 @@ package doctor
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
 const (
-	// With 30% of the proposers down, 8 empty slots in a row have a probability of 0.007%.
-	maxSlotsWithoutProgress = 8
-	clockWarningMs          = types.ClockToleranceMs / 2
-	minPeerCount            = 3
+	clockWarningMs = types.ClockToleranceMs / 2
+	minPeerCount   = 3
 )
 
-func checkSync(config types.Config, observed observation) Finding {
-	status := observed.status
+func checkSync(observed observation) Finding {
+	status, config := observed.status, observed.Chain.Config
 	switch {
 	case status.State == sdk.NodeDiverged:
 		return newFinding("sync", Failure, "Run `puddlewick state diff` on the files that its log names, and install a fixed client or switch to another.",
 			"diverged: the node rejects a block that the network certified")
+	case status.State == sdk.NodeUpgradeRequired:
+		return newFinding("sync", Failure, "Install a newer client, and restart the node on the same store.", "upgrade required: the network has moved to a protocol version that this node lacks")
 	case status.State != sdk.NodeReady:
 		return newFinding("sync", Warning, "Wait. If the phase stays \"connecting\", fix the peers first.", "syncing: phase %s, %d%% done, about %d s left", status.Phase, status.ProgressPercent, status.SecondsLeft)
-	case status.SyncDistance > maxSlotsWithoutProgress:
+	case status.SyncDistance > health.MaxEmptySlots:
 		return newFinding("sync", Failure, "Compare with another member's node: either this node is cut off, or no signer is proposing.", "the head is at slot %d, %d slots behind the clock", status.HeadSlot, status.SyncDistance)
 	case config.SlotAt(status.ClockMs) < 0:
 		return newFinding("sync", Passed, "", "ready, %d slots before genesis", -config.SlotAt(status.ClockMs))
 	}
 	return newFinding("sync", Passed, "", "ready, head at slot %d", status.HeadSlot)
-}
-
-// GetMaxFinalityDelaySlots returns the age of the finalized block above which finality has stalled.
-func GetMaxFinalityDelaySlots(config types.Config) int64 {
-	return int64(2*config.SlotsPerCheckpoint + maxSlotsWithoutProgress)
-}
-
-func checkFinality(config types.Config, observed observation) Finding {
-	lagSlots := max(config.SlotAt(observed.status.ClockMs)-int64(observed.status.FinalizedSlot), 0)
-	if lagSlots > GetMaxFinalityDelaySlots(config) {
-		return newFinding("finality", Failure, "If the node is ready, a third of the stake or more is not voting: ask the members to check their signers. Transfers wait until then.",
-			"the finalized block is at slot %d, %d slots ago", observed.status.FinalizedSlot, lagSlots)
-	}
-	return newFinding("finality", Passed, "", "the finalized block is at slot %d, %d slots ago", observed.status.FinalizedSlot, lagSlots)
 }
 
 func checkClock(observed observation) Finding {
@@ -74,22 +58,4 @@ func checkPeers(observed observation) Finding {
 	default:
 		return newFinding("peers", Passed, "", "%d peers", count)
 	}
-}
-
-// checkConcentration takes the peers as a sample of the network, because the chain does not record clients.
-func checkConcentration(peers []sdk.Peer) Finding {
-	countByClient, highestCount := map[string]int{}, 0
-	for _, peer := range peers {
-		name, _, _ := strings.Cut(peer.Client, "/")
-		countByClient[name]++
-		highestCount = max(highestCount, countByClient[name])
-	}
-	var shares []string
-	for _, name := range slices.Sorted(maps.Keys(countByClient)) {
-		shares = append(shares, fmt.Sprintf("%d %q", countByClient[name], name))
-	}
-	if 3*highestCount > 2*len(peers) {
-		return newFinding("clients", Warning, "Run all three clients in similar numbers, so that a bug in one stops nothing.", "one client runs over two thirds of the peers: %s", strings.Join(shares, ", "))
-	}
-	return newFinding("clients", Passed, "", "the peers run %s", strings.Join(shares, ", "))
 }

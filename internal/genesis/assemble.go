@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -31,18 +32,19 @@ type Assembly struct {
 
 // Assemble builds a real network's genesis and applies GEN-KEYS-1. Members are numbered in the
 // byte order of their names, so the result does not depend on the order of contributions.
-func Assemble(config types.Config, contributions []*Contribution) (*Assembly, error) {
+func Assemble(config types.Config, protocolVersion uint64, contributions []*Contribution) (*Assembly, error) {
 	if err := (paymentfile.Currency{Code: string(config.Currency[:]), Decimals: config.CurrencyDecimals}).Validate(); err != nil {
 		return nil, err
 	}
 	config.IsDevelopment = false
 	assembly := &Assembly{Genesis: &types.Genesis{Config: config}, Contributions: slices.Clone(contributions)}
+	assembly.Genesis.SetProtocolVersion(protocolVersion)
 	slices.SortFunc(assembly.Contributions, func(first, second *Contribution) int { return cmp.Compare(first.Name, second.Name) })
 
 	var proofs []types.BLSSignature
 	owners := map[string]string{}
 	for member, contribution := range assembly.Contributions {
-		err := errors.Join(claimIdentifiers(owners, contribution), refuseDevelopmentContribution(contribution), assembly.addMember(uint64(member), contribution))
+		err := errors.Join(claimIdentifiers(owners, contribution), checkContributionKeys(config, contribution), assembly.addMember(uint64(member), contribution))
 		if err != nil {
 			return nil, fmt.Errorf("member %q: %w", contribution.Name, err)
 		}
@@ -70,7 +72,7 @@ func claimIdentifiers(owners map[string]string, contribution *Contribution) erro
 	return nil
 }
 
-func refuseDevelopmentContribution(contribution *Contribution) error {
+func checkContributionKeys(config types.Config, contribution *Contribution) error {
 	publicKeys := []types.EdKey{contribution.PublicKey}
 	for _, account := range contribution.Accounts {
 		publicKeys = append(publicKeys, account.PublicKey)
@@ -81,7 +83,7 @@ func refuseDevelopmentContribution(contribution *Contribution) error {
 		}
 		publicKeys = append(publicKeys, node.PublicKey)
 	}
-	return RefuseDevelopmentKeys(publicKeys...)
+	return CheckPublicKeys(config, publicKeys...)
 }
 
 func (a *Assembly) addMember(member uint64, contribution *Contribution) error {
@@ -116,19 +118,42 @@ func (a *Assembly) Write(path string) (*networkdir.Network, error) {
 	if err := os.Mkdir(path, 0o755); err != nil {
 		return nil, fmt.Errorf("create the network directory: %w", err)
 	}
-	if err := os.Mkdir(filepath.Join(path, contributionsDirectoryName), 0o755); err != nil {
+	if err := writeContributions(path, a.Contributions); err != nil {
 		return nil, err
 	}
 	var bootNodes []networkdir.NodeAddress
-	for member, contribution := range a.Contributions {
-		if err := contribution.Write(filepath.Join(path, contributionsDirectoryName, fmt.Sprintf("%03d.json", member))); err != nil {
-			return nil, err
-		}
+	for _, contribution := range a.Contributions {
 		if len(contribution.Nodes) > 0 {
 			bootNodes = append(bootNodes, networkdir.NodeAddress{PublicKey: contribution.Nodes[0].PublicKey, Address: contribution.Nodes[0].PeerAddress})
 		}
 	}
 	return networkdir.Create(path, a.Genesis, bootNodes)
+}
+
+func writeContributions(networkPath string, contributions []*Contribution) error {
+	directory := filepath.Join(networkPath, contributionsDirectoryName)
+	if err := os.Mkdir(directory, 0o755); err != nil {
+		return err
+	}
+	for member, contribution := range contributions {
+		if err := contribution.Write(filepath.Join(directory, fmt.Sprintf("%03d.json", member))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CopyNetwork copies a network directory to path. It includes the contributions, which are the only
+// record of the clients that each member runs.
+func CopyNetwork(network *networkdir.Network, path string) error {
+	if err := network.CopyTo(path); err != nil {
+		return err
+	}
+	err := os.CopyFS(filepath.Join(path, contributionsDirectoryName), os.DirFS(filepath.Join(network.Path, contributionsDirectoryName)))
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) { // They were copied before, or the source has none.
+		return nil
+	}
+	return err
 }
 
 // ReadContributions reads the files at paths.
@@ -143,12 +168,12 @@ func ReadContributions(paths []string) (contributions []*Contribution, err error
 	return contributions, nil
 }
 
-// ReadFoundingContributions reads the contributions in a network directory. A devnet has none.
+// ReadFoundingContributions reads the contributions in a network directory, if it has any.
 func ReadFoundingContributions(network *networkdir.Network) ([]*Contribution, error) {
 	directory := filepath.Join(network.Path, contributionsDirectoryName)
 	entries, err := os.ReadDir(directory)
-	if err != nil && !network.Config.IsDevelopment {
-		return nil, fmt.Errorf("expected the network directory that `genesis assemble` wrote: %w", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
 	}
 	var paths []string
 	for _, entry := range entries {
@@ -173,7 +198,10 @@ func Verify(network *networkdir.Network) (*Assembly, error) {
 	if err != nil {
 		return nil, err
 	}
-	assembly, err := Assemble(stored.Config, contributions)
+	if len(contributions) == 0 {
+		return nil, fmt.Errorf("%s has no contributions, expected the network directory that `genesis assemble` wrote", network.Path)
+	}
+	assembly, err := Assemble(stored.Config, stored.GetProtocolVersion(), contributions)
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,15 @@ package genesis
 import (
 	"bytes"
 	"context"
+	"crypto"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -23,6 +26,10 @@ import (
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
 )
+
+// ExpectedClientCount is the number of clients that a staked member runs. Its signers use only its
+// own nodes and need two clients to agree, so with fewer a bug in one client stops or misleads them.
+const ExpectedClientCount = 3
 
 const (
 	formatVersion   = 1
@@ -69,9 +76,21 @@ func (c Contribution) getSigningRoot() []byte {
 }
 
 // Sign sets the version, the member's public key and the signature.
-func (c *Contribution) Sign(memberKey ed25519.PrivateKey) {
-	c.FormatVersion, c.PublicKey = formatVersion, ed25519.GetPublicKey(memberKey)
-	c.Signature = ed25519.Sign(memberKey, c.getSigningRoot())
+func (c *Contribution) Sign(memberKey crypto.Signer) error {
+	c.FormatVersion, c.PublicKey = formatVersion, keys.GetPublicKey(memberKey)
+	signature, err := memberKey.Sign(rand.Reader, c.getSigningRoot(), crypto.Hash(0))
+	copy(c.Signature[:], signature)
+	return err
+}
+
+// ListClients returns the different clients of the member's nodes, in ascending order.
+func (c *Contribution) ListClients() []string {
+	clients := []string{}
+	for _, node := range c.Nodes {
+		clients = append(clients, node.Client)
+	}
+	slices.Sort(clients)
+	return slices.Compact(clients)
 }
 
 // Write atomically replaces the file at path.

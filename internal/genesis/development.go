@@ -2,12 +2,14 @@ package genesis
 
 import (
 	"context"
+	"crypto"
 	"fmt"
 	"sync"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/keys/keyloader"
 	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -53,27 +55,52 @@ var getDevelopmentValidators = sync.OnceValues(func() (map[types.BLSKey]bool, er
 	return publicKeys, nil
 })
 
-// RefuseDevelopmentKeys fails if one of publicKeys belongs to the default devnet.
-func RefuseDevelopmentKeys(publicKeys ...types.EdKey) error {
+// CheckPublicKeys fails if anyone can sign for one of publicKeys: it is weak (CRYPTO-ED-2), or the
+// network is real and the key belongs to the default devnet.
+func CheckPublicKeys(config types.Config, publicKeys ...types.EdKey) error {
 	for _, publicKey := range publicKeys {
-		if getDevelopmentKeys()[publicKey] {
+		if !ed25519.IsStrongKey(publicKey) {
+			return fmt.Errorf("public_key=%s is a weak key, for which anyone or nobody can sign; expected one from `keys generate` or `keys show`", publicKey)
+		}
+		if !config.IsDevelopment && getDevelopmentKeys()[publicKey] {
 			return newDevelopmentKeyError(publicKey)
 		}
 	}
 	return nil
 }
 
-// ReadKeyFile reads a secret key for a network. On a real one it refuses the key file of any devnet,
-// whatever its seed or size, and the keys of RefuseDevelopmentKeys.
+// ReadKeyFile reads a node's or a signer's secret key. On a real network it refuses a devnet's.
 func ReadKeyFile(path string, config types.Config) (ed25519.PrivateKey, error) {
 	key, err := keys.ReadEd25519File(path)
-	if err != nil || config.IsDevelopment {
-		return key, err
+	if err != nil {
+		return nil, err
 	}
-	if publicKey := ed25519.GetPublicKey(key); devnetdir.IsProcessKey(key) || getDevelopmentKeys()[publicKey] {
-		return nil, fmt.Errorf("%s: %w", path, newDevelopmentKeyError(publicKey))
+	return key, refuseDevelopmentSecret(path, key, config)
+}
+
+// OpenMemberKey is ReadKeyFile for a member key, which may also be encrypted or in a device.
+func OpenMemberKey(path string, config types.Config) (crypto.Signer, error) {
+	key, err := keyloader.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	if err := refuseDevelopmentSecret(path, key, config); err != nil {
+		return nil, err
 	}
 	return key, nil
+}
+
+// refuseDevelopmentSecret also recognizes the key files of a devnet with another seed or size.
+func refuseDevelopmentSecret(path string, key crypto.Signer, config types.Config) error {
+	if config.IsDevelopment {
+		return nil
+	}
+	publicKey := keys.GetPublicKey(key)
+	fileKey, isInFile := key.(ed25519.PrivateKey)
+	if isInFile && devnetdir.IsProcessKey(fileKey) || getDevelopmentKeys()[publicKey] {
+		return fmt.Errorf("%s: %w", path, newDevelopmentKeyError(publicKey))
+	}
+	return nil
 }
 
 // RefuseDevelopmentValidators fails if validators include a key group of the default devnet.

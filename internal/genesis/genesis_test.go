@@ -32,13 +32,13 @@ func newValidators(t testing.TB, seed devnetdir.Seed, index int) []types.NewVali
 
 func newContribution(t testing.TB, index int, name string) *Contribution {
 	contribution := &Contribution{
-		Name: name, Accounts: []Account{{PublicKey: types.EdKey{byte(index)}, Balance: 100}},
+		Name: name, Accounts: []Account{{PublicKey: ed25519.GetPublicKey(testSeed.DeriveAccountKey(uint64(index))), Balance: 100}},
 		Nodes: []Node{{
-			Client: "heron", PublicKey: types.EdKey{1, byte(index)}, Validators: newValidators(t, testSeed, index),
+			Client: "heron", PublicKey: ed25519.GetPublicKey(testSeed.DeriveProcessKey(index, devnetdir.NodeProcess)), Validators: newValidators(t, testSeed, index),
 			PeerAddress: fmt.Sprintf("n%d.example:9000", index), DirectAddress: fmt.Sprintf("n%d.example:9001", index),
 		}},
 	}
-	contribution.Sign(testSeed.DeriveMemberKey(uint64(index)))
+	must(t, contribution.Sign(testSeed.DeriveMemberKey(uint64(index))))
 	return contribution
 }
 
@@ -49,7 +49,7 @@ func newConfig() types.Config {
 }
 
 func writeNetwork(t *testing.T, contributions ...*Contribution) *networkdir.Network {
-	assembly, err := Assemble(newConfig(), contributions)
+	assembly, err := Assemble(newConfig(), types.LatestVersion, contributions)
 	must(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
 	must(t, err)
@@ -78,6 +78,30 @@ func TestAssemblyIgnoresTheOrderOfContributions(t *testing.T) {
 	}
 }
 
+func TestVerifyAcceptsEachProtocolVersion(t *testing.T) {
+	for _, version := range []uint64{types.Version1, types.Version2} {
+		assembly, err := Assemble(newConfig(), version, []*Contribution{newContribution(t, 0, "Alder")})
+		must(t, err)
+		network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
+		must(t, err)
+		verified, err := Verify(network)
+		must(t, err)
+		if actual := verified.Genesis.GetProtocolVersion(); actual != version {
+			t.Errorf("protocol version=%d, expected %d", actual, version)
+		}
+	}
+}
+
+func TestSummaryShowsStakeThatLacksClients(t *testing.T) {
+	alder, birch, unstaked := newContribution(t, 0, "Alder"), newContribution(t, 1, "Birch"), &Contribution{Name: "Cedar"}
+	alder.Nodes = append(alder.Nodes, Node{Client: "coot"}, Node{Client: "teal"})
+	birch.Nodes = append(birch.Nodes, Node{Client: "coot"}, Node{Client: "heron"})
+	warnings := (&Assembly{Contributions: []*Contribution{alder, birch, unstaked}}).Summarize().ListWarnings()
+	if last := warnings[len(warnings)-1]; !strings.HasPrefix(last, "50.0% of the stake") || !strings.HasSuffix(last, `: "Birch".`) {
+		t.Errorf("warnings=%q, expected only Birch's half of the stake to lack clients", warnings)
+	}
+}
+
 func TestAssembleRefusesBadContributions(t *testing.T) {
 	for _, testCase := range []struct {
 		expected string
@@ -90,7 +114,10 @@ func TestAssembleRefusesBadContributions(t *testing.T) {
 		{"name=alder", func(c, _ *Contribution) { c.Name = "ALDER" }},
 		{"address=n0.example:9000", func(c, other *Contribution) { c.Nodes[0].DirectAddress = other.Nodes[0].PeerAddress }},
 		{"GEN-SUPPLY-1", func(c, _ *Contribution) { c.Accounts[0].Balance = 1<<64 - 1 }},
-		{"devnet key", func(c, _ *Contribution) { c.Sign(devnetdir.DefaultSeed.DeriveMemberKey(39)) }},
+		{"devnet key", func(c, _ *Contribution) { must(t, c.Sign(devnetdir.DefaultSeed.DeriveMemberKey(39))) }},
+		{"weak key", func(c, _ *Contribution) { c.PublicKey = types.EdKey{} }},
+		{"weak key", func(c, _ *Contribution) { c.Nodes[0].PublicKey = types.EdKey{1} }},
+		{"weak key", func(c, _ *Contribution) { c.Accounts[0].PublicKey = types.EdKey{2} }}, // It does not decode.
 		{"devnet key", func(c, _ *Contribution) {
 			c.Accounts[0].PublicKey = ed25519.GetPublicKey(devnetdir.DefaultSeed.DeriveAccountKey(99_999))
 		}},
@@ -98,7 +125,7 @@ func TestAssembleRefusesBadContributions(t *testing.T) {
 	} {
 		other, changed := newContribution(t, 0, "Alder"), newContribution(t, 1, "Birch")
 		testCase.change(changed, other)
-		_, err := Assemble(newConfig(), []*Contribution{other, changed})
+		_, err := Assemble(newConfig(), types.LatestVersion, []*Contribution{other, changed})
 		expectError(t, err, testCase.expected)
 	}
 }

@@ -2,6 +2,8 @@ package genesis
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -12,6 +14,7 @@ type MemberSummary struct {
 	Name         string      `json:"name"`
 	PublicKey    types.EdKey `json:"public_key"`
 	NodeCount    int         `json:"node_count"`
+	Clients      []string    `json:"clients"`
 	Stake        uint64      `json:"stake,string"`
 	FirstAccount int         `json:"first_account"`
 	AccountCount int         `json:"account_count"`
@@ -23,6 +26,8 @@ type Summary struct {
 	Members       []MemberSummary   `json:"members"`
 	TotalStake    uint64            `json:"total_stake,string"`
 	StakeByClient map[string]uint64 `json:"stake_by_client"`
+	// StakeLackingClients is that of the members with fewer than ExpectedClientCount clients.
+	StakeLackingClients uint64 `json:"stake_lacking_clients,string"`
 }
 
 // Summarize adds up each member's stake and money.
@@ -30,7 +35,7 @@ func (a *Assembly) Summarize() Summary {
 	summary, accountCount := Summary{StakeByClient: map[string]uint64{}}, 0
 	for index, contribution := range a.Contributions {
 		member := MemberSummary{
-			Index: index, Name: contribution.Name, PublicKey: contribution.PublicKey,
+			Index: index, Name: contribution.Name, PublicKey: contribution.PublicKey, Clients: contribution.ListClients(),
 			NodeCount: len(contribution.Nodes), FirstAccount: accountCount, AccountCount: len(contribution.Accounts),
 		}
 		for _, account := range contribution.Accounts {
@@ -43,9 +48,35 @@ func (a *Assembly) Summarize() Summary {
 			}
 		}
 		accountCount += member.AccountCount
-		summary.TotalStake, summary.Members = summary.TotalStake+member.Stake, append(summary.Members, member)
+		if member.lacksClients() {
+			summary.StakeLackingClients += member.Stake
+		}
+		summary.TotalStake += member.Stake
+		summary.Members = append(summary.Members, member)
 	}
 	return summary
+}
+
+func (m MemberSummary) lacksClients() bool {
+	return m.Stake > 0 && len(m.Clients) < ExpectedClientCount
+}
+
+// ListWarnings returns one sentence for each concentration that weakens the network's promises.
+func (s Summary) ListWarnings() (warnings []string) {
+	var namesLackingClients []string
+	for _, member := range s.Members {
+		if 3*member.Stake >= s.TotalStake {
+			warnings = append(warnings, fmt.Sprintf("%q holds a third of the stake or more, so finality is safe only while it is honest.", member.Name))
+		}
+		if member.lacksClients() {
+			namesLackingClients = append(namesLackingClients, strconv.Quote(member.Name))
+		}
+	}
+	if len(namesLackingClients) > 0 {
+		warnings = append(warnings, fmt.Sprintf("%.1f%% of the stake belongs to members that run fewer than %d clients, whose signers a bug in one client can stop or mislead: %s.",
+			100*float64(s.StakeLackingClients)/float64(s.TotalStake), ExpectedClientCount, strings.Join(namesLackingClients, ", ")))
+	}
+	return warnings
 }
 
 // CheckIncluded fails unless the genesis was assembled from exactly this contribution.

@@ -11,7 +11,7 @@ import (
 
 // NewChangeSet drafts a change that removes the ascending groups in removed and adds the
 // contributions' key groups that core has not registered. It refuses a change that no block could
-// include, because the members would otherwise sign it and wait in vain.
+// include, because the members would otherwise sign it to no effect.
 func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*genesis.Contribution) (types.ChangeSet, error) {
 	change := types.ChangeSet{SetNumber: core.Sets.SetNumber, Removed: removed}
 	if len(core.Sets.Pending) > 0 {
@@ -30,7 +30,8 @@ func NewChangeSet(core *types.StateCore, removed []uint64, contributions []*gene
 		if err != nil {
 			return change, fmt.Errorf("member %q: %w", contribution.Name, err)
 		}
-		change.Added, addedStake = append(change.Added, groups...), addedStake+stake
+		change.Added = append(change.Added, groups...)
+		addedStake += stake
 	}
 	validatorCount := 0
 	for _, group := range change.Added {
@@ -62,7 +63,8 @@ func listUnregisteredGroups(core *types.StateCore, contribution *genesis.Contrib
 			return nil, 0, err
 		}
 		if _, isRegistered := FindGroup(core, publicKey); !isRegistered {
-			groups, totalStake = append(groups, types.NewGroup{Member: member, Validators: node.Validators}), totalStake+stake
+			groups = append(groups, types.NewGroup{Member: member, Validators: node.Validators})
+			totalStake += stake
 		}
 	}
 	if len(groups) == 0 {

@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// Description is an operation in plain terms. It is computed from the signed bytes alone.
+// Description is an operation in plain terms.
 type Description struct {
 	Root types.Root `json:"root"`
 	// Effects has one sentence for each thing that the operation does.
@@ -22,100 +22,120 @@ type Description struct {
 	ApprovedBy []uint64  `json:"approved_by"`
 }
 
-// Describe explains the operation. config gives the currency and the slot clock.
-func (f *File) Describe(config types.Config) (Description, error) {
+// Describe explains the signed bytes of the operation. It takes the members' names and the accounts'
+// owners from state and never from the file, whose author could forge them. Neither ever changes,
+// so the genesis state is sufficient for those that it has.
+func (f *File) Describe(config types.Config, state *types.State) (Description, error) {
 	operation := f.Operation
 	payload, err := consensus.DecodePayload(operation)
 	if err != nil {
 		return Description{}, err
 	}
+	formatter := formatter{config, state}
 	description := Description{
-		Root: f.GetRoot(), Authority: fmt.Sprintf("member %d", operation.Member),
-		Nonce: operation.Nonce, ExpirySlot: operation.ExpirySlot, ApprovedBy: []uint64{},
+		Root: f.GetRoot(), Authority: formatter.formatMember(operation.Member), Nonce: operation.Nonce,
+		ExpirySlot: operation.ExpirySlot, ExpiryTime: getSlotTime(config, min(operation.ExpirySlot, types.MaxSlot)+1), ApprovedBy: []uint64{},
 	}
 	if types.IsConsortiumKind(operation.Kind) {
-		description.Authority = "two thirds of the active members"
-	}
-	// A slot past the year 9999 has no RFC 3339 form; such an operation never expires in practice.
-	if operation.ExpirySlot < types.MaxSlot {
-		if expiryTime := time.UnixMilli(config.SlotStartMs(operation.ExpirySlot + 1)).UTC(); expiryTime.Year() <= 9999 {
-			description.ExpiryTime = expiryTime
-		}
+		description.Authority = "two thirds of the active members (in protocol version 2, also of the stake)"
 	}
 	for _, approval := range f.Approvals {
 		description.ApprovedBy = append(description.ApprovedBy, approval.Member)
 	}
-	description.Effects, err = describePayload(payload, operation.Member, config)
+	description.Effects, err = formatter.describePayload(payload, operation.Member)
 	return description, err
 }
 
-func describePayload(payload types.Payload, member uint64, config types.Config) (effects []string, err error) {
-	addEffect := func(format string, arguments ...any) { effects = append(effects, fmt.Sprintf(format, arguments...)) }
-	formatMoney := func(amount uint64) string {
-		return fmt.Sprintf("%s %s (%d minor units)", paymentfile.FormatAmount(amount, config.CurrencyDecimals), config.Currency[:], amount)
+// getSlotTime returns the start of a slot, or the zero time if that is past the year 9999 and so has no RFC 3339 form.
+func getSlotTime(config types.Config, slot uint64) time.Time {
+	if slot > types.MaxSlot {
+		return time.Time{}
 	}
+	startTime := time.UnixMilli(config.SlotStartMs(slot)).UTC()
+	if startTime.Year() > 9999 {
+		return time.Time{}
+	}
+	return startTime
+}
+
+// FormatEpoch returns an epoch's number with its start time.
+func FormatEpoch(config types.Config, epoch uint64) string {
+	startTime := getSlotTime(config, min(epoch, types.MaxSlot+1)*config.SlotsPerEpoch)
+	if startTime.IsZero() {
+		return fmt.Sprintf("epoch %d (never in practice)", epoch)
+	}
+	return fmt.Sprintf("epoch %d (%s)", epoch, startTime.Format(time.RFC3339))
+}
+
+type formatter struct {
+	config types.Config
+	state  *types.State
+}
+
+func (f formatter) formatMoney(amount uint64) string {
+	return fmt.Sprintf("%s %s (%d minor units)", paymentfile.FormatAmount(amount, f.config.CurrencyDecimals), f.config.Currency[:], amount)
+}
+
+func (f formatter) formatMember(member uint64) string {
+	if member >= uint64(len(f.state.Core.Members)) {
+		return fmt.Sprintf("member %d (unknown at slot %d)", member, f.state.Core.Slot)
+	}
+	return fmt.Sprintf("member %d (%q)", member, GetMemberName(&f.state.Core, member))
+}
+
+func (f formatter) formatAccount(account uint64) string {
+	if account >= uint64(len(f.state.Accounts)) {
+		return fmt.Sprintf("account %d (owner unknown at slot %d)", account, f.state.Core.Slot)
+	}
+	return fmt.Sprintf("account %d of %s", account, f.formatMember(f.state.Accounts[account].Member))
+}
+
+func (f formatter) describePayload(payload types.Payload, member uint64) (effects []string, err error) {
+	addEffect := func(format string, arguments ...any) { effects = append(effects, fmt.Sprintf(format, arguments...)) }
 	switch payload := payload.(type) {
 	case *types.Issue:
-		addEffect("Issue %s of new money to account %d.", formatMoney(payload.Amount), payload.Account)
+		addEffect("Issue %s of new money to %s.", f.formatMoney(payload.Amount), f.formatAccount(payload.Account))
 	case *types.Redeem:
-		addEffect("Redeem %s from account %d, and destroy that money.", formatMoney(payload.Amount), payload.Account)
+		addEffect("Redeem %s from %s, and destroy that money.", f.formatMoney(payload.Amount), f.formatAccount(payload.Account))
 	case *types.AdmitMember:
 		addEffect("Admit the member %q with the key %s.", genesis.DecodeName(payload.Name), payload.PublicKey)
 	case *types.RemoveMember:
-		addEffect("Remove member %d for good. Its credentials stop working, and transfers from or to its accounts are rejected.", payload.Member)
+		addEffect("Remove %s for good. Its credentials stop working, and transfers from or to its accounts are rejected.", f.formatMember(payload.Member))
 	case *types.ChangeSet:
 		addEffect("Change validator set %d. The change cannot be cancelled.", payload.SetNumber)
 		for _, groupID := range payload.Removed {
-			addEffect("Remove key group %d for good.", groupID)
+			addEffect("Remove %s for good.", f.formatGroup(groupID))
 		}
 		for index, group := range payload.Added {
 			publicKey, stake, err := genesis.SumValidators(group.Validators)
 			if err != nil {
 				return nil, fmt.Errorf("added[%d]: %w", index, err)
 			}
-			addEffect("Add a key group of member %d with %d validators, a stake of %d and the key %s.", group.Member, len(group.Validators), stake, publicKey)
+			addEffect("Add a key group of %s with %d validators, a stake of %d and the key %s.", f.formatMember(group.Member), len(group.Validators), stake, publicKey)
 		}
 	case *types.RotateMemberKey:
-		addEffect("Replace the key of member %d by %s. Credentials signed by its old key stop working.", payload.Member, payload.PublicKey)
+		addEffect("Replace the key of %s by %s. Credentials signed by its old key stop working.", f.formatMember(payload.Member), payload.PublicKey)
 	case *types.OpenAccounts:
 		for _, publicKey := range payload.PublicKeys {
-			addEffect("Open an account of member %d with the key %s.", member, publicKey)
+			addEffect("Open an account of %s with the key %s.", f.formatMember(member), publicKey)
 		}
 	case *types.RotateAccountKey:
-		addEffect("Replace the key of account %d by %s.", payload.Account, payload.PublicKey)
+		addEffect("Replace the key of %s by %s.", f.formatAccount(payload.Account), payload.PublicKey)
 	case *types.RevokeCredential:
-		addEffect("Revoke the credential of member %d with serial %d.", member, payload.Serial)
+		addEffect("Revoke the credential of %s with serial %d.", f.formatMember(member), payload.Serial)
 	case *types.ScheduleUpgrade:
-		addEffect("Move to protocol version %d at epoch %d. Nodes and signers that lack that version stop there.", payload.Version, payload.Epoch)
+		addEffect("Move to protocol version %d at %s. Nodes that lack that version stop there.", payload.Version, FormatEpoch(f.config, payload.Epoch))
 	case *types.SetAccountAllowance:
-		addEffect("Allow member %d to open %d more accounts.", payload.Member, payload.Allowance)
+		addEffect("Allow %s to open %d more accounts.", f.formatMember(payload.Member), payload.Allowance)
 	case *types.SetBlockLimit:
 		addEffect("Limit each later block to %d transfers.", payload.BlockLimit)
 	}
 	return effects, nil
 }
 
-// CheckKeys fails if the operation would register a development key on a real network.
-func (f *File) CheckKeys(config types.Config) error {
-	payload, err := consensus.DecodePayload(f.Operation)
-	if err != nil || config.IsDevelopment {
-		return err
+func (f formatter) formatGroup(groupID uint64) string {
+	if groupID >= uint64(len(f.state.Core.Groups)) {
+		return fmt.Sprintf("key group %d (owner unknown at slot %d)", groupID, f.state.Core.Slot)
 	}
-	switch payload := payload.(type) {
-	case *types.AdmitMember:
-		return genesis.RefuseDevelopmentKeys(payload.PublicKey)
-	case *types.RotateMemberKey:
-		return genesis.RefuseDevelopmentKeys(payload.PublicKey)
-	case *types.RotateAccountKey:
-		return genesis.RefuseDevelopmentKeys(payload.PublicKey)
-	case *types.OpenAccounts:
-		return genesis.RefuseDevelopmentKeys(payload.PublicKeys...)
-	case *types.ChangeSet:
-		for _, group := range payload.Added {
-			if err := genesis.RefuseDevelopmentValidators(group.Validators); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
+	return fmt.Sprintf("key group %d of %s", groupID, f.formatMember(f.state.Core.Groups[groupID].Member))
 }

@@ -5,6 +5,7 @@ package governance
 import (
 	"bytes"
 	"cmp"
+	"crypto"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -13,7 +14,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
-	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -41,7 +42,7 @@ func NewFile(genesisRoot types.Root, core *types.StateCore, payload types.Payloa
 	nonce := core.GovernanceNonce
 	if types.IsConsortiumKind(payload.Kind()) {
 		member = 0
-	} else if err := checkActiveMember(core, member); err != nil {
+	} else if err := CheckActiveMember(core, member); err != nil {
 		return nil, err
 	} else {
 		nonce = core.Members[member].Nonce
@@ -112,14 +113,18 @@ func (f *File) Write(path string) error {
 func (f *File) GetRoot() types.Root { return ssz.HashTreeRoot(f.Operation) }
 
 // Approve adds or replaces member's approval.
-func (f *File) Approve(member uint64, key ed25519.PrivateKey) error {
+func (f *File) Approve(member uint64, key crypto.Signer) error {
 	if member >= types.MaxMembers {
 		return fmt.Errorf("member=%d, expected below %d", member, types.MaxMembers)
 	}
 	if !types.IsConsortiumKind(f.Operation.Kind) && member != f.Operation.Member {
 		return fmt.Errorf("GOV-5: member=%d cannot approve this operation, expected member=%d alone", member, f.Operation.Member)
 	}
-	f.addApproval(Approval{Member: member, PublicKey: ed25519.GetPublicKey(key), Signature: types.SignEd(key, f.Operation, f.GenesisRoot)})
+	signature, err := keys.SignMessage(key, f.Operation, f.GenesisRoot)
+	if err != nil {
+		return err
+	}
+	f.addApproval(Approval{Member: member, PublicKey: keys.GetPublicKey(key), Signature: signature})
 	return nil
 }
 
@@ -144,26 +149,41 @@ func (f *File) Merge(other *File) error {
 }
 
 // SelectApprovals returns the operation with the approvals that count in core: those under the
-// current key of an active member. It fails if they are too few (GOV-5).
+// current key of an active member. It fails if they are too few, or hold too little stake (GOV-5).
 func (f *File) SelectApprovals(core *types.StateCore) (types.SignedOperation, error) {
 	signed := types.SignedOperation{Operation: f.Operation}
 	var staleMembers []uint64
 	for _, approval := range f.Approvals {
-		if checkActiveMember(core, approval.Member) == nil && core.Members[approval.Member].PublicKey == approval.PublicKey {
+		if CheckActiveMember(core, approval.Member) == nil && core.Members[approval.Member].PublicKey == approval.PublicKey {
 			signed.Approvals = append(signed.Approvals, types.Approval{Member: approval.Member, Signature: approval.Signature})
 		} else {
 			staleMembers = append(staleMembers, approval.Member)
 		}
 	}
-	requiredCount := GetRequiredApprovals(core, f.Operation.Kind)
-	if len(signed.Approvals) >= requiredCount {
-		return signed, nil
-	}
-	err := fmt.Errorf("GOV-5: approval count=%d, expected %d", len(signed.Approvals), requiredCount)
-	if len(staleMembers) > 0 {
+	err := checkApprovers(core, signed)
+	if err != nil && len(staleMembers) > 0 {
 		err = fmt.Errorf("%w; members %v are not active or did not sign with their current key", err, staleMembers)
 	}
 	return signed, err
+}
+
+func checkApprovers(core *types.StateCore, signed types.SignedOperation) error {
+	requiredCount := GetRequiredApprovals(core, signed.Operation.Kind)
+	if len(signed.Approvals) < requiredCount {
+		return fmt.Errorf("GOV-5: approval count=%d, expected %d", len(signed.Approvals), requiredCount)
+	}
+	if !types.IsConsortiumKind(signed.Operation.Kind) || core.GetVersion(core.Slot+1) < types.Version2 {
+		return nil
+	}
+	stakeByMember, totalStake := SumStakeByMember(core)
+	var approvingStake uint64
+	for _, approval := range signed.Approvals {
+		approvingStake += stakeByMember[approval.Member]
+	}
+	if 3*approvingStake < 2*totalStake {
+		return fmt.Errorf("GOV-5: the approving members hold stake=%d, expected two thirds of %d", approvingStake, totalStake)
+	}
+	return nil
 }
 
 // GetRequiredApprovals returns how many approvals an operation of this kind needs (GOV-5).
@@ -178,23 +198,4 @@ func GetRequiredApprovals(core *types.StateCore, kind uint8) int {
 		}
 	}
 	return (2*activeCount + 2) / 3
-}
-
-func checkActiveMember(core *types.StateCore, member uint64) error {
-	if member >= uint64(len(core.Members)) || !core.Members[member].IsActive {
-		return fmt.Errorf("member=%d, expected one of the %d members that is active", member, len(core.Members))
-	}
-	return nil
-}
-
-// FindMember returns the index of the active member that has publicKey.
-func FindMember(core *types.StateCore, publicKey types.EdKey) (member uint64, isFound bool) {
-	index := slices.IndexFunc(core.Members, func(member types.Member) bool { return member.IsActive && member.PublicKey == publicKey })
-	return uint64(index), index >= 0
-}
-
-// FindGroup returns the id of the registered group that has publicKey.
-func FindGroup(core *types.StateCore, publicKey types.BLSKey) (groupID uint64, isFound bool) {
-	index := slices.IndexFunc(core.Groups, func(group types.Group) bool { return group.PublicKey == publicKey })
-	return uint64(index), index >= 0
 }

@@ -46,7 +46,7 @@ func (c testChain) draftFile(t testing.TB, payload types.Payload, expirySlot uin
 	for _, member := range approvers {
 		key, err := c.GetKey(0, c.state.Core.Members[member].PublicKey)
 		must(t, err)
-		must(t, file.Approve(member, key.(ed25519.PrivateKey)))
+		must(t, file.Approve(member, key))
 	}
 	return file
 }
@@ -84,19 +84,27 @@ func TestChangedOrForeignFileIsRefused(t *testing.T) {
 
 func TestEveryKindIsDescribed(t *testing.T) {
 	chain := newTestChain()
-	config := types.Config{SlotDurationMs: 1000, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2}
+	config := types.Config{SlotDurationMs: 1000, SlotsPerEpoch: 8, Currency: [3]byte{'E', 'U', 'R'}, CurrencyDecimals: 2}
+	state := &types.State{
+		Core:     types.StateCore{Members: []types.Member{{}, {Name: [32]byte{'B'}}, {Name: [32]byte{'C'}}}, Groups: []types.Group{{Member: 1}}},
+		Accounts: []types.Account{{Member: 2}},
+	}
 	for expected, payload := range map[string]types.Payload{
-		"Issue 12.05 EUR (1205 minor units) of new money to account 3": types.Issue{Account: 3, Amount: 1205},
-		"Redeem 0.07 EUR (7 minor units) from account 4":               types.Redeem{Account: 4, Amount: 7},
-		`Admit the member "A\x1b\n"`:                                   types.AdmitMember{Name: [32]byte{'A', 0x1b, '\n'}},
-		"Remove member 3":                                              types.RemoveMember{Member: 3},
-		"Remove key group 6":                                           types.ChangeSet{Removed: []uint64{6}},
-		"key of member 1 by 0x05":                                      types.RotateMemberKey{Member: 1, PublicKey: types.EdKey{5}},
-		"account of member 2 with the key 0x06":                        types.OpenAccounts{PublicKeys: []types.EdKey{{5}, {6}}},
-		"key of account 8 by 0x05":                                     types.RotateAccountKey{Account: 8, PublicKey: types.EdKey{5}},
-		"credential of member 2 with serial 77":                        types.RevokeCredential{Serial: 77},
+		`Issue 12.05 EUR (1205 minor units) of new money to account 0 of member 2 ("C")`: types.Issue{Account: 0, Amount: 1205},
+		"Redeem 0.07 EUR (7 minor units) from account 4 (owner unknown":                  types.Redeem{Account: 4, Amount: 7},
+		`Admit the member "A\x1b\n"`: types.AdmitMember{Name: [32]byte{'A', 0x1b, '\n'}},
+		`Remove member 1 ("B")`:      types.RemoveMember{Member: 1},
+		`Remove key group 0 of member 1 ("B") for good.|Remove key group 6 (owner unknown`: types.ChangeSet{Removed: []uint64{0, 6}},
+		"key of member 3 (unknown at slot 0) by 0x05":                                      types.RotateMemberKey{Member: 3, PublicKey: types.EdKey{5}},
+		`account of member 2 ("C") with the key 0x06`:                                      types.OpenAccounts{PublicKeys: []types.EdKey{{5}, {6}}},
+		`key of account 0 of member 2 ("C") by 0x05`:                                       types.RotateAccountKey{Account: 0, PublicKey: types.EdKey{5}},
+		`credential of member 2 ("C") with serial 77`:                                      types.RevokeCredential{Serial: 77},
+		"protocol version 2 at epoch 15 (1970-01-01T00:02:00Z)":                            types.ScheduleUpgrade{Version: 2, Epoch: 15},
+		"(never in practice)":                                                              types.ScheduleUpgrade{Version: 2, Epoch: 1 << 61},
+		`Allow member 1 ("B") to open 9 more`:                                              types.SetAccountAllowance{Member: 1, Allowance: 9},
+		"block to 70 transfers":                                                            types.SetBlockLimit{BlockLimit: 70},
 	} {
-		description, err := chain.draftFile(t, payload, 59).Describe(config)
+		description, err := chain.draftFile(t, payload, 59).Describe(config, state)
 		if err != nil || !strings.Contains(strings.Join(description.Effects, "|"), expected) || description.ExpiryTime.Unix() != 60 {
 			t.Errorf("description=%+v and error=%v, expected %q and an expiry at 60 s", description, err, expected)
 		}
@@ -107,6 +115,50 @@ func TestDevelopmentKeyIsRefusedOnlyOnARealNetwork(t *testing.T) {
 	file := newTestChain().draftFile(t, types.RotateMemberKey{PublicKey: ed25519.GetPublicKey(devnetdir.DefaultSeed.DeriveMemberKey(0))}, 9)
 	must(t, file.CheckKeys(types.Config{IsDevelopment: true}))
 	expectError(t, file.CheckKeys(types.Config{}), "devnet key")
+}
+
+func TestWeakKeyIsRefusedOnEveryNetwork(t *testing.T) {
+	chain := newTestChain()
+	for _, key := range []types.EdKey{{}, {1}, {2}} {
+		for _, payload := range []types.Payload{
+			types.AdmitMember{PublicKey: key}, types.RotateMemberKey{PublicKey: key}, types.RotateAccountKey{PublicKey: key},
+			types.OpenAccounts{PublicKeys: []types.EdKey{chain.state.Accounts[0].PublicKey, key}},
+		} {
+			expectError(t, chain.draftFile(t, payload, 9).CheckKeys(types.Config{IsDevelopment: true}), "weak key")
+		}
+	}
+}
+
+func TestImpossibleDraftIsRefused(t *testing.T) {
+	chain := newTestChain()
+	checkDraft := func(payload types.Payload) error {
+		return chain.draftFile(t, payload, 9).CheckDraft(chain.Chain, chain.state, sdktest.AccountCount-1)
+	}
+	must(t, checkDraft(types.Redeem{Account: 1, Amount: sdktest.InitialBalance}))
+	for expected, payload := range map[string]types.Payload{
+		"unknown_account":    types.Issue{Account: 999, Amount: 1},
+		"not finalized":      types.Issue{Account: sdktest.AccountCount - 1, Amount: 1},
+		"insufficient_funds": types.Redeem{Account: 1, Amount: sdktest.InitialBalance + 1},
+		"member_has_stake":   types.RemoveMember{Member: 1},
+		"duplicate_key":      types.AdmitMember{PublicKey: chain.state.Core.Members[0].PublicKey},
+		"wrong_version":      types.ScheduleUpgrade{Version: 9, Epoch: 9},
+	} {
+		expectError(t, checkDraft(payload), expected)
+	}
+}
+
+func TestVersion2ApprovalsNeedTwoThirdsOfTheStake(t *testing.T) {
+	chain := newTestChain()
+	file := chain.draftFile(t, types.Issue{}, 9, 0, 1, 2)
+	core := types.StateCore{Members: chain.state.Core.Members, Sets: types.Sets{Active: []types.SetEntry{{Member: 0, Stake: 20}, {Member: 3, Stake: 11}}}}
+	_, err := file.SelectApprovals(&core)
+	must(t, err)
+	core.IsExtended, core.UpgradeVersion = true, types.Version2
+	_, err = file.SelectApprovals(&core)
+	expectError(t, err, "stake=20, expected two thirds of 31")
+	core.Sets.Active[1].Stake = 10
+	_, err = file.SelectApprovals(&core)
+	must(t, err)
 }
 
 func TestNewChangeSetAddsOnlyGroupsThatCanBeIncluded(t *testing.T) {
@@ -136,7 +188,7 @@ func FuzzParseFile(f *testing.F) {
 	f.Add(ssz.MarshalJSON(chain.draftFile(f, types.ChangeSet{Added: make([]types.NewGroup, 1)}, 9)))
 	f.Fuzz(func(t *testing.T, content []byte) {
 		if file, err := parseFile(content, chain.GenesisRoot); err == nil {
-			if description, err := file.Describe(chain.Config); err == nil && description.Root != file.GetRoot() {
+			if description, err := file.Describe(chain.Config, chain.state); err == nil && description.Root != file.GetRoot() {
 				t.Errorf("described root=%s, expected %s", description.Root, file.GetRoot())
 			}
 		}

@@ -16,6 +16,7 @@ type Registry struct {
 	TotalSupply       uint64          `json:"total_supply,string"`
 	TotalStake        uint64          `json:"total_stake,string"`
 	AccountCount      uint64          `json:"account_count"`
+	BlockLimit        uint64          `json:"max_transfers_per_block"`
 	Members           []MemberSummary `json:"members"`
 }
 
@@ -30,19 +31,23 @@ type MemberSummary struct {
 	ActiveGroups   []uint64    `json:"active_groups"`
 	JoiningGroups  []uint64    `json:"joining_groups,omitempty"`
 	RevokedSerials []uint64    `json:"revoked_serials,omitempty"`
+	// AccountAllowance is the number of accounts that the member may still open, or nil before version 2 is scheduled.
+	AccountAllowance *uint64 `json:"account_allowance,omitempty"`
 }
 
 // SummarizeRegistry lists the members of core.
-func SummarizeRegistry(core *types.StateCore, accountCount uint64) Registry {
+func SummarizeRegistry(config types.Config, core *types.StateCore, accountCount uint64) Registry {
 	registry := Registry{
 		Slot: core.Slot, Nonce: core.GovernanceNonce, RequiredApprovals: GetRequiredApprovals(core, types.KindIssue),
 		SetNumber: core.Sets.SetNumber, IsChangePending: len(core.Sets.Pending) > 0, TotalSupply: core.TotalSupply, AccountCount: accountCount,
+		BlockLimit: core.GetBlockLimit(config),
 	}
 	for index, member := range core.Members {
 		summary := MemberSummary{Index: uint64(index), Name: genesis.DecodeName(member.Name), PublicKey: member.PublicKey, IsActive: member.IsActive, Nonce: member.Nonce, ActiveGroups: []uint64{}}
 		for _, entry := range core.Sets.Active {
 			if entry.Member == summary.Index {
-				summary.Stake, summary.ActiveGroups = summary.Stake+entry.Stake, append(summary.ActiveGroups, entry.GroupID)
+				summary.Stake += entry.Stake
+				summary.ActiveGroups = append(summary.ActiveGroups, entry.GroupID)
 			}
 		}
 		for _, entry := range core.Sets.Pending {
@@ -55,7 +60,11 @@ func SummarizeRegistry(core *types.StateCore, accountCount uint64) Registry {
 				summary.RevokedSerials = append(summary.RevokedSerials, revocation.Serial)
 			}
 		}
-		registry.TotalStake, registry.Members = registry.TotalStake+summary.Stake, append(registry.Members, summary)
+		if index < len(core.AccountAllowances) {
+			summary.AccountAllowance = &core.AccountAllowances[index]
+		}
+		registry.TotalStake += summary.Stake
+		registry.Members = append(registry.Members, summary)
 	}
 	return registry
 }

@@ -22,11 +22,21 @@ type Result struct {
 	BlockSlot uint64     `json:"block_slot"`
 	BlockRoot types.Root `json:"block_root"`
 	Finalized bool       `json:"finalized"`
+	// OpenedAccounts is set only once the operation is finalized, because a reorg changes the indices.
+	OpenedAccounts []OpenedAccount `json:"opened_accounts,omitempty"`
 }
 
 // GetManifest returns a state without its validators and accounts, from the first node that has it.
 func GetManifest(ctx context.Context, pool *sdk.Pool, state sdk.ID) (*types.StateManifest, error) {
 	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.StateManifest, error) { return client.GetManifest(ctx, state) })
+}
+
+// GetState returns a whole state from the first node that has it.
+func GetState(ctx context.Context, pool *sdk.Pool, id sdk.ID) (*types.State, error) {
+	return sdk.Call(ctx, pool, func(client *sdk.Client) (*types.State, error) {
+		state, _, err := client.GetState(ctx, id)
+		return state, err
+	})
 }
 
 // WaitForState polls a state until isReached accepts it. It retries after failures of the nodes.
@@ -63,6 +73,9 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
 	for lastSubmission := time.Now(); ; {
 		outcome, err := sdk.Call(ctx, pool, func(client *sdk.Client) (searchOutcome, error) { return search.examineChain(ctx, client, tip) })
+		if err == nil && outcome.isDecided && outcome.failure == nil && tip == sdk.Finalized {
+			outcome.result.OpenedAccounts, err = listOpenedAccounts(ctx, pool, file.Operation, outcome.result.BlockRoot, finalized)
+		}
 		if err == nil && outcome.isDecided {
 			outcome.result.Finalized = tip == sdk.Finalized
 			return outcome.result, outcome.failure
@@ -71,7 +84,8 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 			return Result{}, fmt.Errorf("operation %s was submitted and may have taken effect; check `governance status` with a valid token: %w", file.GetRoot(), err)
 		}
 		if time.Since(lastSubmission) >= resubmitInterval {
-			_, lastSubmission = submitUnlessIncluded(ctx, pool, file), time.Now() // The search reports the outcome.
+			_ = submitUnlessIncluded(ctx, pool, file) // The search reports the outcome.
+			lastSubmission = time.Now()
 		}
 		if sleepErr := sdk.Sleep(ctx, sdk.PollInterval); sleepErr != nil {
 			return Result{}, fmt.Errorf("operation %s was submitted, and can take effect until slot %d: %w", file.GetRoot(), file.Operation.ExpirySlot, errors.Join(sleepErr, err))
@@ -135,7 +149,7 @@ func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip 
 func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 	for _, signed := range block.Body.Operations {
 		included := signed.Operation
-		if types.IsConsortiumKind(included.Kind) != types.IsConsortiumKind(s.operation.Kind) || included.Member != s.operation.Member || included.Nonce != s.operation.Nonce {
+		if !hasSameNonce(included, s.operation) {
 			continue
 		}
 		root := ssz.HashTreeRoot(included)
@@ -145,4 +159,9 @@ func (s *chainSearch) examineBlock(block *types.SignedBlock) searchOutcome {
 		return searchOutcome{isDecided: true, result: Result{Root: root, BlockSlot: block.Header.Slot, BlockRoot: block.Root()}}
 	}
 	return searchOutcome{}
+}
+
+// hasSameNonce reports whether two operations use one nonce of one authority, so that a chain has at most one of them.
+func hasSameNonce(first, second types.Operation) bool {
+	return types.IsConsortiumKind(first.Kind) == types.IsConsortiumKind(second.Kind) && first.Member == second.Member && first.Nonce == second.Nonce
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -42,7 +43,7 @@ func (c testChain) submitFile(t *testing.T, file *File, tip sdk.ID, onSubmission
 	return result, err
 }
 
-func TestSubmitOutlastsAReorg(t *testing.T) {
+func TestSubmitResubmitsAfterAReorg(t *testing.T) {
 	chain := newTestChain()
 	file := chain.newIssueFile(t)
 	result, err := chain.submitFile(t, file, sdk.Finalized, func(count int) {
@@ -59,6 +60,26 @@ func TestSubmitOutlastsAReorg(t *testing.T) {
 	}
 	_, err = chain.submitFile(t, file, sdk.Finalized, func(int) { t.Error("submitted an operation whose nonce is used") })
 	expectError(t, err, "already used")
+}
+
+func TestSubmitReturnsTheIndicesOfOpenedAccounts(t *testing.T) {
+	chain := newTestChain()
+	key := chain.state.Accounts[0].PublicKey
+	payload := types.OpenAccounts{PublicKeys: []types.EdKey{key, key}}
+	file := chain.draftFile(t, payload, builder.NewOperation(chain.state, 2, payload).ExpirySlot, 2)
+	result, err := chain.submitFile(t, file, sdk.Finalized, func(int) {
+		// After the reorg, another member's accounts with the same keys come first.
+		chain.ApplyOperation(2, payload)
+		chain.Reorganize()
+		chain.ApplyOperation(1, payload)
+		chain.ApplyOperation(2, payload)
+		chain.ApplyOperation(3, payload)
+		chain.Advance()
+	})
+	must(t, err)
+	if expected := []OpenedAccount{{sdktest.AccountCount + 2, key}, {sdktest.AccountCount + 3, key}}; !slices.Equal(result.OpenedAccounts, expected) {
+		t.Errorf("opened accounts=%v, expected %v", result.OpenedAccounts, expected)
+	}
 }
 
 func TestIncludedIsNotFinalized(t *testing.T) {

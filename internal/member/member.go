@@ -7,12 +7,15 @@
 package member
 
 import (
+	"crypto"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,6 +23,7 @@ import (
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/keys/keyloader"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -55,6 +59,8 @@ type NodeOptions struct {
 	Specs          []NodeSpec
 	ValidatorCount int
 	Stake          uint64
+	// AllowsFewerClients permits key groups in a member with fewer than genesis.ExpectedClientCount clients.
+	AllowsFewerClients bool
 }
 
 // Options describes a new member. Each account starts with InitialBalance minor units.
@@ -68,7 +74,7 @@ type Options struct {
 // Directory is an opened member directory.
 type Directory struct {
 	Path         string
-	Key          ed25519.PrivateKey
+	Key          crypto.Signer
 	Contribution *genesis.Contribution
 }
 
@@ -104,8 +110,8 @@ func Create(path string, options Options) (directory *Directory, err error) {
 	if directory.Key, err = GenerateKeyFile(filepath.Join(path, KeyFileName)); err != nil {
 		return nil, err
 	}
-	for position := range options.AccountCount {
-		key, err := GenerateKeyFile(directory.GetAccountKeyPath(position))
+	for index := range options.AccountCount {
+		key, err := GenerateKeyFile(directory.GetAccountKeyPath(index))
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +124,7 @@ func Create(path string, options Options) (directory *Directory, err error) {
 func Open(path string) (*Directory, error) {
 	directory := &Directory{Path: path}
 	var err error
-	if directory.Key, err = keys.ReadEd25519File(filepath.Join(path, KeyFileName)); err != nil {
+	if directory.Key, err = keyloader.Open(filepath.Join(path, KeyFileName)); err != nil {
 		return nil, err
 	}
 	directory.Contribution, err = genesis.ReadContribution(directory.GetContributionPath())
@@ -128,14 +134,14 @@ func Open(path string) (*Directory, error) {
 // GetContributionPath returns the path of the public file.
 func (d *Directory) GetContributionPath() string { return filepath.Join(d.Path, ContributionFileName) }
 
-// GetNodePath returns the directory of the contribution's node at position.
-func (d *Directory) GetNodePath(position int) string {
-	return filepath.Join(d.Path, "nodes", strconv.Itoa(position))
+// GetNodePath returns the directory of the contribution's node at index.
+func (d *Directory) GetNodePath(index int) string {
+	return filepath.Join(d.Path, "nodes", strconv.Itoa(index))
 }
 
-// GetAccountKeyPath returns the key file of the contribution's account at position.
-func (d *Directory) GetAccountKeyPath(position int) string {
-	return filepath.Join(d.Path, "accounts", fmt.Sprintf("%d.key", position))
+// GetAccountKeyPath returns the key file of the contribution's account at index.
+func (d *Directory) GetAccountKeyPath(index int) string {
+	return filepath.Join(d.Path, "accounts", fmt.Sprintf("%d.key", index))
 }
 
 func (d *Directory) checkNewNodes(options NodeOptions) error {
@@ -156,6 +162,21 @@ func (d *Directory) checkNewNodes(options NodeOptions) error {
 			}
 		}
 		specs = append(specs, spec)
+	}
+	if len(options.Specs) == 0 || options.ValidatorCount == 0 || options.AllowsFewerClients {
+		return nil
+	}
+	return checkClientCount(specs)
+}
+
+func checkClientCount(specs []NodeSpec) error {
+	clients := map[string]bool{}
+	for _, spec := range specs {
+		clients[spec.Client] = true
+	}
+	if len(clients) < genesis.ExpectedClientCount {
+		return fmt.Errorf("clients=%v, expected %d different ones: a signer uses only its member's nodes, so a bug in one client could stop or mislead it; add nodes, or --allow-fewer-clients",
+			slices.Sorted(maps.Keys(clients)), genesis.ExpectedClientCount)
 	}
 	return nil
 }
@@ -183,7 +204,9 @@ func (d *Directory) AddNodes(options NodeOptions) error {
 		}
 		d.Contribution.Nodes = append(d.Contribution.Nodes, node)
 	}
-	d.Contribution.Sign(d.Key)
+	if err := d.Contribution.Sign(d.Key); err != nil {
+		return err
+	}
 	return d.Contribution.Write(d.GetContributionPath())
 }
 
@@ -197,7 +220,8 @@ func generateNode(nodePath string, spec NodeSpec, options NodeOptions) (genesis.
 		return node, err
 	}
 	nodeKey, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.NodeKeyFileName))
-	if node.PublicKey = ed25519.GetPublicKey(nodeKey); err != nil || options.ValidatorCount == 0 {
+	node.PublicKey = ed25519.GetPublicKey(nodeKey)
+	if err != nil || options.ValidatorCount == 0 {
 		return node, err
 	}
 	if _, err := GenerateKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName)); err != nil {

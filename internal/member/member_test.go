@@ -4,7 +4,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
@@ -24,7 +27,13 @@ func must(t *testing.T, err error) {
 }
 
 func newNodeOptions(client, host string, port int) NodeOptions {
-	return NodeOptions{Specs: []NodeSpec{{client, host, port}}, ValidatorCount: 2, Stake: 32}
+	return NodeOptions{Specs: []NodeSpec{{client, host, port}}, ValidatorCount: 2, Stake: 32, AllowsFewerClients: true}
+}
+
+// newConfigureOptions returns options for credentials that last a year from dayCount days after the Unix epoch.
+func newConfigureOptions(network *networkdir.Network, core *types.StateCore, dayCount int) ConfigureOptions {
+	now := time.Unix(0, 0).AddDate(0, 0, dayCount)
+	return ConfigureOptions{Network: network, Finalized: core, Head: core, Now: now, ExpiryTime: uint64(now.AddDate(1, 0, 0).Unix())}
 }
 
 func createMember(t *testing.T, name, client string) *Directory {
@@ -42,7 +51,7 @@ func assembleNetwork(t *testing.T, members ...*Directory) (*networkdir.Network, 
 	must(t, err)
 	config, _ := types.LoadPreset("small")
 	config.Currency = [3]byte{'E', 'U', 'R'}
-	assembly, err := genesis.Assemble(config, contributions)
+	assembly, err := genesis.Assemble(config, types.LatestVersion, contributions)
 	must(t, err)
 	network, err := assembly.Write(filepath.Join(t.TempDir(), "network"))
 	must(t, err)
@@ -55,7 +64,7 @@ func TestConfigureWritesARunnableNode(t *testing.T) {
 	alder, birch := createMember(t, "alder", "heron"), createMember(t, "birch", "coot")
 	network, core := assembleNetwork(t, alder, birch)
 	must(t, birch.AddNodes(newNodeOptions("teal", "birch.example", 9003)))
-	configuration, err := birch.Configure(network, core, 1000)
+	configuration, err := birch.Configure(newConfigureOptions(network, core, 0))
 	must(t, err)
 	if configuration.Member != 1 || *configuration.Nodes[0].GroupID != 1 || !configuration.Nodes[1].IsGroupUnregistered {
 		t.Fatalf("configuration=%+v, expected member 1 with group 1 and an unregistered group", configuration)
@@ -81,7 +90,7 @@ func TestConfigureWritesARunnableNode(t *testing.T) {
 	// A second run keeps the operator's edits and the credentials, whose serials were noted.
 	nodeFile := filepath.Join(birch.GetNodePath(0), nodeconfig.NodeFileName)
 	must(t, os.WriteFile(nodeFile, []byte("edited"), 0o644))
-	_, err = birch.Configure(network, core, 2000)
+	_, err = birch.Configure(newConfigureOptions(network, core, 1))
 	must(t, err)
 	content, _ := os.ReadFile(nodeFile)
 	if later, _ := keys.ReadCredentialFile(signer.Credential); string(content) != "edited" || len(later) != 1 || later[0] != credentials[0] {
@@ -89,10 +98,10 @@ func TestConfigureWritesARunnableNode(t *testing.T) {
 	}
 
 	otherNetwork, otherCore := assembleNetwork(t, birch)
-	if _, err := birch.Configure(otherNetwork, otherCore, 1000); err == nil {
+	if _, err := birch.Configure(newConfigureOptions(otherNetwork, otherCore, 0)); err == nil {
 		t.Error("Configure switched a node to another genesis, expected an error")
 	}
-	if _, err := alder.Configure(otherNetwork, otherCore, 1000); err == nil {
+	if _, err := alder.Configure(newConfigureOptions(otherNetwork, otherCore, 0)); err == nil {
 		t.Error("Configure accepted a key that no member has, expected an error")
 	}
 }
@@ -106,14 +115,76 @@ func TestConfigureRemovesForeignNodesFromAnOldSignerFile(t *testing.T) {
 	})
 	old.FormatVersion = 0
 	must(t, nodeconfig.WriteSigner(birch.GetNodePath(0), old))
-	_, err := birch.Configure(network, core, 1000)
+	_, err := birch.Configure(newConfigureOptions(network, core, 0))
 	must(t, err)
 	signer, err := signerconfig.ReadFile(filepath.Join(birch.GetNodePath(0), nodeconfig.SignerFileName))
 	must(t, err)
 	must(t, signer.Validate())
 	must(t, signer.CheckMembership(false))
-	if len(signer.Nodes) != 1 || *signer.Member != 1 || filepath.Base(signer.DataDirectory) != "moved-data" {
-		t.Errorf("signer=%+v, expected only member 1's node and the same datadir", signer)
+	if len(signer.Nodes) != 1 || *signer.Member != 1 || filepath.Base(signer.DataDirectory) != "moved-data" || signer.MetricsPort != 19000 {
+		t.Errorf("signer=%+v, expected only member 1's node with the same datadir, and metrics", signer)
+	}
+}
+
+func TestStakeNeedsThreeClients(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "alder")
+	options := Options{Name: "alder", Nodes: NodeOptions{Specs: []NodeSpec{{"heron", "a.example", 9000}, {"coot", "b.example", 9000}, {"coot", "c.example", 9000}}, ValidatorCount: 1, Stake: 1}}
+	if _, err := Create(path, options); err == nil || isPresent(path) {
+		t.Fatalf("error=%v, expected a refusal of two clients that writes nothing", err)
+	}
+	options.Nodes.ValidatorCount = 0
+	directory, err := Create(path, options)
+	must(t, err)
+	must(t, directory.AddNodes(NodeOptions{Specs: []NodeSpec{{"teal", "d.example", 9000}}, ValidatorCount: 1, Stake: 1}))
+}
+
+func TestConfigureUsesAGroupThatOnlyTheHeadHas(t *testing.T) {
+	alder, birch := createMember(t, "alder", "heron"), createMember(t, "birch", "coot")
+	network, head := assembleNetwork(t, alder, birch)
+	options := newConfigureOptions(network, head, 0)
+	options.Finalized = &types.StateCore{Members: head.Members, Groups: head.Groups[:1]}
+	configuration, err := birch.Configure(options)
+	must(t, err)
+	if node := configuration.Nodes[0]; len(node.Warnings) != 1 || !isPresent(filepath.Join(node.Path, nodeconfig.SignerFileName)) {
+		t.Errorf("node=%+v, expected signer.yaml and a warning", node)
+	}
+	slices.Reverse(head.Groups) // A reorg has given the group another id.
+	if _, err := birch.Configure(options); err == nil || !strings.Contains(err.Error(), "group-id=1, expected 0") {
+		t.Errorf("error=%v, expected the outdated group-id to be named", err)
+	}
+}
+
+func TestConfigureSkipsMovedProcesses(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	must(t, alder.AddNodes(newNodeOptions("coot", "alder.example", 9003)))
+	network, core := assembleNetwork(t, alder)
+	must(t, os.RemoveAll(alder.GetNodePath(0)))
+	must(t, os.Remove(filepath.Join(alder.GetNodePath(1), nodeconfig.SignerKeyFileName)))
+	configuration, err := alder.Configure(newConfigureOptions(network, core, 0))
+	must(t, err)
+	moved, remaining := configuration.Nodes[0], configuration.Nodes[1]
+	if !moved.IsNodeKeyMissing || isPresent(moved.Path) {
+		t.Errorf("node=%+v, expected its directory not to be recreated", moved)
+	}
+	if remaining.IsNodeKeyMissing || !remaining.IsSignerKeyMissing || isPresent(filepath.Join(remaining.Path, nodeconfig.SignerFileName)) {
+		t.Errorf("node=%+v, expected a node without signer.yaml", remaining)
+	}
+}
+
+func TestConfigureRenewsExpiringCredentialsUnlessRevoked(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	configureAndRead := func(dayCount int) types.Credential {
+		_, err := alder.Configure(newConfigureOptions(network, core, dayCount))
+		must(t, err)
+		credentials, err := keys.ReadCredentialFile(filepath.Join(alder.GetNodePath(0), nodeconfig.NodeCredentialFileName))
+		must(t, err)
+		return credentials[0].Credential
+	}
+	first, renewed := configureAndRead(0), configureAndRead(340)
+	core.Revocations = []types.Revocation{{Serial: renewed.Serial}}
+	if last := configureAndRead(800); renewed.ExpiryTime <= first.ExpiryTime || last != renewed {
+		t.Errorf("credentials=%+v, %+v and %+v, expected exactly one renewal", first, renewed, last)
 	}
 }
 
@@ -131,7 +202,7 @@ func TestKeysArePrivateAndNeverReplaced(t *testing.T) {
 	if directory.AddNodes(newNodeOptions("coot", "alder.example", 9002)) == nil {
 		t.Error("AddNodes accepted overlapping ports, expected an error")
 	}
-	if reopened, err := Open(directory.Path); err != nil || !reopened.Key.Equal(directory.Key) || len(reopened.Contribution.Nodes) != 1 {
+	if reopened, err := Open(directory.Path); err != nil || keys.GetPublicKey(reopened.Key) != keys.GetPublicKey(directory.Key) || len(reopened.Contribution.Nodes) != 1 {
 		t.Errorf("error=%v, expected the original key and node", err)
 	}
 }

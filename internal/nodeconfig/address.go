@@ -44,12 +44,18 @@ func (n Node) GetHost() string { return cmp.Or(n.AdvertiseAddress, n.ListenAddre
 
 // GetLocalAPIURL returns the URL at which the node's own machine reaches its API.
 func (n Node) GetLocalAPIURL() string {
-	scheme, host := "http://", cmp.Or(n.HTTPAddress, "127.0.0.1")
+	scheme := "http://"
 	if n.TLSCertificate != "" {
 		scheme = "https://"
 	}
+	return scheme + GetLocalAddress(n.HTTPAddress, n.HTTPPort)
+}
+
+// GetLocalAddress returns the host:port at which a machine reaches its own listener. An empty listenAddress means loopback.
+func GetLocalAddress(listenAddress string, port int) string {
+	host := cmp.Or(listenAddress, "127.0.0.1")
 	if address, err := netip.ParseAddr(host); err == nil && address.IsUnspecified() {
 		host = "localhost"
 	}
-	return scheme + net.JoinHostPort(host, strconv.Itoa(n.HTTPPort))
+	return net.JoinHostPort(host, strconv.Itoa(port))
 }

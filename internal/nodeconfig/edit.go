@@ -1,9 +1,16 @@
 package nodeconfig
 
 import (
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
@@ -24,47 +31,90 @@ func ReadNode(nodePath string) (Node, error) {
 	return config, nil
 }
 
-func readNodeYAML(nodePath string, target any) error {
+func readNodeYAML(nodePath string, config *Node) error {
 	path := filepath.Join(nodePath, NodeFileName)
 	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	if err := yaml.Unmarshal(content, target); err != nil {
+	document, err := parseDocument(content)
+	if err == nil {
+		err = document.Decode(config)
+	}
+	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
 }
 
-// EnableTLS makes node.yaml serve the API on httpAddress with the certificate in nodePath. Its
-// other keys and its comments stay.
+// EnableTLS makes node.yaml serve the API on httpAddress with the certificate in nodePath.
 func EnableTLS(nodePath, httpAddress string) error {
-	var document yaml.Node
-	if err := readNodeYAML(nodePath, &document); err != nil {
-		return err
-	}
-	if len(document.Content) != 1 || document.Content[0].Kind != yaml.MappingNode {
-		return fmt.Errorf("%s: expected a YAML mapping", filepath.Join(nodePath, NodeFileName))
-	}
-	setKey(document.Content[0], "http-address", httpAddress)
-	setKey(document.Content[0], "http-tls-cert", CertificateFileName)
-	setKey(document.Content[0], "http-tls-key", CertificateKeyFileName)
-	content, err := yaml.Marshal(&document)
+	path := filepath.Join(nodePath, NodeFileName)
+	content, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(nodePath, NodeFileName), content, 0o644)
+	content, err = SetKeys(content, map[string]any{"http-address": httpAddress, "http-tls-cert": CertificateFileName, "http-tls-key": CertificateKeyFileName})
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return renameio.WriteFile(path, content, 0o644)
 }
 
-func setKey(mapping *yaml.Node, key, value string) {
-	for index := 0; index < len(mapping.Content); index += 2 {
-		if mapping.Content[index].Value == key {
-			mapping.Content[index+1].SetString(value)
-			return
+// SetKeys sets top-level keys in the content of a YAML file. Its other keys and its comments stay.
+func SetKeys(content []byte, values map[string]any) ([]byte, error) {
+	document, err := parseDocument(content)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		valueNode := findOrAppendKey(document.Content[0], key)
+		comment := valueNode.LineComment
+		if err := valueNode.Encode(values[key]); err != nil {
+			return nil, err
+		}
+		valueNode.LineComment = comment
+	}
+	return yaml.Marshal(document)
+}
+
+func findOrAppendKey(mapping *yaml.Node, key string) (valueNode *yaml.Node) {
+	for pair := range slices.Chunk(mapping.Content, 2) {
+		if pair[0].Value == key {
+			return pair[1]
 		}
 	}
-	var keyNode, valueNode yaml.Node
-	keyNode.SetString(key)
-	valueNode.SetString(value)
-	mapping.Content = append(mapping.Content, &keyNode, &valueNode)
+	valueNode = &yaml.Node{}
+	mapping.Content = append(mapping.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key}, valueNode)
+	return valueNode
+}
+
+// parseDocument refuses what YAML allows and a node does not (NODE-FLAGS-1): a second document,
+// which an edit would drop, and a number with a leading zero, which YAML reads as octal.
+func parseDocument(content []byte) (*yaml.Node, error) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	var document yaml.Node
+	err := decoder.Decode(&document)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	if len(document.Content) != 1 || document.Content[0].Kind != yaml.MappingNode {
+		return nil, errors.New("expected a YAML mapping")
+	}
+	for pair := range slices.Chunk(document.Content[0].Content, 2) {
+		key, value := pair[0].Value, pair[1].Value
+		if len(value) > 1 && value[0] == '0' && strings.Trim(value, "0123456789") == "" && pair[1].Tag != "!!str" {
+			return nil, fmt.Errorf("%s=%s, expected a number without a leading zero", key, value)
+		}
+	}
+	for {
+		var laterDocument any
+		err := decoder.Decode(&laterDocument)
+		if errors.Is(err, io.EOF) {
+			return &document, nil
+		}
+		if err != nil || laterDocument != nil {
+			return nil, cmp.Or(err, errors.New("the file has a second YAML document, expected one"))
+		}
+	}
 }

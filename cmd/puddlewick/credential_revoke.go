@@ -1,0 +1,33 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/credential"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func newRevokeCredentialCommand(name string) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name + " FILE|SERIAL",
+		Short: "Revoke one of a member's credentials or API tokens",
+		Long: `Revoke the credential or token in FILE, or the one with SERIAL. The chain accepts any serial, so
+this command first checks that the member issued it: by the file's signature, or the serial's checksum.`,
+		Args: cobra.ExactArgs(1),
+	}
+	shouldSkipChecksum := command.Flags().Bool("skip-checksum", false, "accept a serial without a checksum, such as one that version 0.1.0 or a devnet issued")
+	return newDraftCommand(command, memberAuthority, func(input draftInput) (types.Payload, error) {
+		serial, err := strconv.ParseUint(input.arguments[0], 10, 64)
+		if err != nil {
+			revoked, err := credential.ReadVerified(input.arguments[0], input.member, input.genesisRoot, input.head.Core.Members[input.member].PublicKey)
+			return types.RevokeCredential{Serial: revoked.Serial}, err
+		}
+		if !*shouldSkipChecksum && !credential.HasValidChecksum(serial, input.member, input.genesisRoot) {
+			return nil, fmt.Errorf("serial=%d fails the checksum of member %d's serials, so it may be mistyped or another member's; give the credential's file, or add --skip-checksum", serial, input.member)
+		}
+		return types.RevokeCredential{Serial: serial}, nil
+	})
+}

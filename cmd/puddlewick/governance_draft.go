@@ -1,0 +1,143 @@
+package main
+
+import (
+	"context"
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// draftInput is what an operation is drafted from.
+type draftInput struct {
+	arguments             []string
+	genesisRoot           types.Root
+	head                  *types.State
+	finalizedAccountCount uint64
+	// member is the active member whose operation it is, or 0 for one of the consortium.
+	member uint64
+}
+
+type payloadBuilder func(draftInput) (types.Payload, error)
+
+// authority is who approves a kind of operation.
+type authority int
+
+const (
+	consortiumAuthority authority = iota
+	memberAuthority
+)
+
+// draftFlags are what every kind of operation has.
+type draftFlags struct {
+	*connectionFlags
+	authority    authority
+	signer       *memberKeyFlags
+	submission   submitFlags
+	lifetime     lifetimeFlag
+	nonce        uint64
+	outputPath   string
+	shouldSubmit bool
+}
+
+// newDraftCommand completes a command that drafts one kind of operation.
+func newDraftCommand(command *cobra.Command, authority authority, buildPayload payloadBuilder) *cobra.Command {
+	flags := &draftFlags{
+		connectionFlags: addConnectionFlags(command), authority: authority, signer: addMemberKeyFlags(command),
+		submission: addSubmitFlags(command), lifetime: addLifetimeFlag(command, defaultOperationLifetime),
+	}
+	addDecimalFlag(command, &flags.nonce, "nonce", "to draft several operations ahead (default: the authority's next nonce)")
+	command.Flags().StringVar(&flags.outputPath, "output", "", "the operation `file` to create, for the members to sign")
+	command.Flags().BoolVar(&flags.shouldSubmit, "submit", false, "sign with --member-key or the devnet's keys, submit and wait")
+	command.MarkFlagsOneRequired("output", "submit")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return flags.runDraft(command, arguments, buildPayload)
+	}
+	return command
+}
+
+func (f *draftFlags) runDraft(command *cobra.Command, arguments []string, buildPayload payloadBuilder) error {
+	c, err := f.openConnection()
+	if err != nil {
+		return err
+	}
+	pool, err := c.openPool(f.signer.index)
+	if err != nil {
+		return err
+	}
+	defer pool.Close()
+	input, err := f.fetchInput(command.Context(), c, pool, arguments)
+	if err != nil {
+		return err
+	}
+	payload, err := buildPayload(input)
+	if err != nil {
+		return err
+	}
+	file, err := f.draftOperation(command, c, input, payload)
+	if err == nil && f.shouldSubmit {
+		err = f.signer.approveOperation(c, &input.head.Core, file)
+	}
+	if err == nil && f.outputPath != "" {
+		err = file.Write(f.outputPath)
+	}
+	// With --json the output is one object, which is the result if there is one.
+	if err == nil && (!*f.submission.isJSON || !f.shouldSubmit) {
+		err = c.printOperation(command.OutOrStdout(), *f.submission.isJSON, file, input.head)
+	}
+	if err != nil || !f.shouldSubmit {
+		return err
+	}
+	return f.submission.submitOperation(command, c, pool, file)
+}
+
+func (f *draftFlags) fetchInput(ctx context.Context, c *connection, pool *sdk.Pool, arguments []string) (draftInput, error) {
+	finalized, err := governance.GetManifest(ctx, pool, sdk.Finalized)
+	if err != nil {
+		return draftInput{}, err
+	}
+	head, err := governance.GetState(ctx, pool, sdk.Head)
+	input := draftInput{arguments: arguments, genesisRoot: c.network.GenesisRoot, head: head, finalizedAccountCount: finalized.AccountCount}
+	switch {
+	case err != nil || f.authority == consortiumAuthority:
+		return input, err
+	case f.signer.hasIndex():
+		input.member = f.signer.index
+		return input, governance.CheckActiveMember(&head.Core, input.member)
+	case f.signer.keyPath == "":
+		return input, errors.New("this operation belongs to one member, expected --member INDEX or --member-key FILE")
+	}
+	input.member, _, err = f.signer.readMemberKey(c, &head.Core)
+	return input, err
+}
+
+func (f *draftFlags) draftOperation(command *cobra.Command, c *connection, input draftInput, payload types.Payload) (*governance.File, error) {
+	expiryTime, err := f.lifetime.getExpiryTime()
+	if err != nil {
+		return nil, err
+	}
+	expirySlot := uint64(max(c.network.Config.SlotAt(expiryTime.UnixMilli()), 0))
+	file, err := governance.NewFile(input.genesisRoot, &input.head.Core, payload, input.member, expirySlot)
+	if err != nil {
+		return nil, err
+	}
+	if err := file.CheckKeys(c.network.Config); err != nil {
+		return nil, err
+	}
+	nextNonce := file.Operation.Nonce
+	if command.Flags().Changed("nonce") {
+		file.Operation.Nonce = min(f.nonce, nextNonce)
+	}
+	err = file.CheckDraft(c.network.GetChain(), input.head, input.finalizedAccountCount)
+	if f.nonce <= nextNonce {
+		return file, err
+	}
+	if err != nil {
+		printWarning(command, "unless an operation with a lower nonce changes that, %v", err)
+	}
+	file.Operation.Nonce = f.nonce
+	return file, nil
+}

@@ -1,0 +1,96 @@
+package credential
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// FindFiles returns each of paths that is a file, and the *.credential and *.token files under each that is a directory.
+func FindFiles(paths []string) (files []string, err error) {
+	for _, root := range paths {
+		info, err := os.Stat(root)
+		if err != nil {
+			return nil, err
+		}
+		if !info.IsDir() {
+			files = append(files, filepath.Clean(root))
+			continue
+		}
+		err = fs.WalkDir(os.DirFS(root), ".", func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && !entry.IsDir() && slices.Contains([]string{".credential", ".token"}, filepath.Ext(path)) {
+				files = append(files, filepath.Join(root, path))
+			}
+			return err
+		})
+		if err != nil {
+			return nil, fmt.Errorf("search %s: %w", root, err)
+		}
+	}
+	if len(files) == 0 {
+		return nil, fmt.Errorf("paths=%q, expected *.credential or *.token files in them", paths)
+	}
+	slices.Sort(files)
+	return slices.Compact(files), nil
+}
+
+// nextTokenSuffix names the file of a token that works only after a key rotation.
+const nextTokenSuffix = ".next"
+
+// Renew issues a new credential into each file, for the same role and subject, and returns the files
+// that it wrote. A token gets a new secret. It changes no file unless each has a credential that is
+// signed by the issuer's key or the member's key in core, and that core has not revoked: the files
+// may come from the hosts, and a compromised host must not choose what the member key signs.
+func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []string, err error) {
+	memberKeys := []types.EdKey{keys.GetPublicKey(i.Key)}
+	if i.Member < uint64(len(core.Members)) {
+		memberKeys = append(memberKeys, core.Members[i.Member].PublicKey)
+	}
+	credentials := make([]types.Credential, len(paths))
+	for index, path := range paths {
+		credential, err := ReadVerified(path, i.Member, i.GenesisRoot, memberKeys...)
+		if err != nil {
+			return nil, err
+		}
+		if slices.Contains(core.Revocations, types.Revocation{Member: i.Member, Serial: credential.Serial}) {
+			return nil, fmt.Errorf("%s: serial=%d is revoked, expected a valid credential; remove the file, or replace its key", path, credential.Serial)
+		}
+		credentials[index] = credential
+	}
+	for index, previous := range credentials {
+		path := paths[index]
+		if previous.Role == types.RoleAPIToken {
+			path, err = i.renewToken(path)
+		} else {
+			err = i.Install(path, previous.Role, previous.Subject)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("renew %s: %w", paths[index], err)
+		}
+		writtenPaths = append(writtenPaths, path)
+	}
+	return writtenPaths, nil
+}
+
+// renewToken keeps a token by another key, which is the one that works until the rotation.
+func (i Issuer) renewToken(path string) (writtenPath string, err error) {
+	previous, err := ReadFile(path)
+	if err != nil {
+		return "", err
+	}
+	if !i.HasSigned(previous[0]) {
+		path += nextTokenSuffix
+	}
+	token, err := i.signToken(i.generateSerial())
+	if err != nil {
+		return "", err
+	}
+	return path, renameio.WriteFile(path, []byte(token+"\n"), 0o600)
+}

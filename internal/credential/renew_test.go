@@ -1,0 +1,116 @@
+package credential
+
+import (
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func readCredentials(t *testing.T, paths ...string) (all []types.SignedCredential) {
+	for _, path := range paths {
+		credentials, err := ReadFile(path)
+		must(t, err)
+		all = append(all, credentials...)
+	}
+	return all
+}
+
+// writeMemberFiles returns a token's and a node credential's path, with a state in which issuer's key is registered.
+func writeMemberFiles(t *testing.T, issuer Issuer) ([]string, *types.StateCore) {
+	directory := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(directory, "nodes"), 0o700))
+	must(t, issuer.WriteToken(filepath.Join(directory, "api.token")))
+	must(t, issuer.Install(filepath.Join(directory, "nodes", "node.credential"), types.RoleNode, [32]byte{7}))
+	paths, err := FindFiles([]string{directory, filepath.Join(directory, "api.token")})
+	must(t, err)
+	core := &types.StateCore{Members: make([]types.Member, issuer.Member+1)}
+	core.Members[issuer.Member].PublicKey = keys.GetPublicKey(issuer.Key)
+	return paths, core
+}
+
+func TestRenewReplacesEveryCredential(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	previousToken := readCredentials(t, paths...)[0].Credential
+	issuer.ExpiryTime = 200
+	_, err := issuer.Renew(paths, core)
+	must(t, err)
+	renewed := readCredentials(t, paths...)
+	token, node := renewed[0].Credential, renewed[1].Credential
+	if len(renewed) != 2 || token.ExpiryTime != 200 || token.Subject == previousToken.Subject || node.ExpiryTime != 200 || node.Subject != [32]byte{7} {
+		t.Errorf("credentials=%+v, expected a new token secret and the same node key, both until 200", renewed)
+	}
+}
+
+func TestRenewWithTheNextKeyKeepsWhatWorksNow(t *testing.T) {
+	current, next := newTestIssuer(1), newTestIssuer(2)
+	paths, core := writeMemberFiles(t, current)
+	writtenPaths, err := next.Renew(paths, core)
+	must(t, err)
+	for index, path := range paths {
+		if !current.HasSigned(readCredentials(t, path)[0]) || !slices.ContainsFunc(readCredentials(t, writtenPaths[index]), next.HasSigned) {
+			t.Errorf("expected the current key's credential in %s, and the next key's in %s", path, writtenPaths[index])
+		}
+	}
+}
+
+func TestRenewChangesNothingIfAFileIsNotValid(t *testing.T) {
+	issuer := newTestIssuer(1)
+	otherMember := issuer
+	otherMember.Member = 2
+	for expected, author := range map[string]Issuer{"is revoked": issuer, "with a signature by": newTestIssuer(2), "member=2": otherMember} {
+		paths, core := writeMemberFiles(t, issuer)
+		must(t, os.Remove(paths[1]))
+		must(t, author.Install(paths[1], types.RoleNode, [32]byte{8}))
+		before := readCredentials(t, paths...)
+		core.Revocations = []types.Revocation{{Member: issuer.Member, Serial: before[1].Credential.Serial}}
+		_, err := issuer.Renew(paths, core)
+		if err == nil || !strings.Contains(err.Error(), expected) || !slices.Equal(before, readCredentials(t, paths...)) {
+			t.Errorf("error=%v, expected %q and unchanged files", err, expected)
+		}
+	}
+}
+
+func TestJitterSpreadsOnlyProcessCredentials(t *testing.T) {
+	issuer := newTestIssuer(1)
+	issuer.ExpiryJitterSeconds = 3
+	expiryTimes := map[uint64]bool{}
+	for range 200 {
+		expiryTimes[issuer.Issue(types.RoleSigner, [32]byte{}, 1).Credential.ExpiryTime] = true
+		if token, _ := parseToken(issuer.IssueToken(1)); token.Credential.ExpiryTime != issuer.ExpiryTime {
+			t.Fatalf("token expiry=%d, expected %d", token.Credential.ExpiryTime, issuer.ExpiryTime)
+		}
+	}
+	if actual := slices.Sorted(maps.Keys(expiryTimes)); !slices.Equal(actual, []uint64{97, 98, 99, 100}) {
+		t.Errorf("expiry times=%v, expected 97 to 100", actual)
+	}
+}
+
+func TestSerialChecksumDetectsMistakes(t *testing.T) {
+	root := types.Root{9}
+	if serial := newTestIssuer(1).generateSerial(); !HasValidChecksum(serial, 3, root) || serial >= 1<<53 {
+		t.Errorf("serial=%d, expected 53 bits with a valid checksum", serial)
+	}
+	serial := appendChecksum(123_456_789_012, 3, root)
+	if HasValidChecksum(serial, 2, root) || HasValidChecksum(serial, 3, types.Root{}) {
+		t.Error("the serial passes for another member or chain, expected a checksum failure")
+	}
+	for digitValue := uint64(1); digitValue < serial; digitValue *= 10 {
+		if HasValidChecksum(serial+digitValue, 3, root) {
+			t.Errorf("serial=%d passes, expected a checksum failure", serial+digitValue)
+		}
+	}
+}

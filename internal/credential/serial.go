@@ -1,0 +1,32 @@
+package credential
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// A serial has 53 bits, which any JSON reader keeps exact. The random ones spare the issuer a
+// counter. The checksum exists because the chain revokes any number, issued or not.
+const (
+	serialRandomBits   = 37
+	serialChecksumBits = 16
+)
+
+func (i Issuer) generateSerial() uint64 {
+	return appendChecksum(rand.Uint64N(1<<serialRandomBits), i.Member, i.GenesisRoot)
+}
+
+// HasValidChecksum reports whether serial can have been generated for member on this chain. A
+// mistyped serial, or another member's, passes with a probability of 2^-16.
+func HasValidChecksum(serial, member uint64, genesisRoot types.Root) bool {
+	return serial == appendChecksum(serial>>serialChecksumBits, member, genesisRoot)
+}
+
+func appendChecksum(randomBits, member uint64, genesisRoot types.Root) uint64 {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s/%d/%d", genesisRoot, member, randomBits))
+	return randomBits<<serialChecksumBits | uint64(binary.BigEndian.Uint16(digest[:]))
+}

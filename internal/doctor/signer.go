@@ -1,0 +1,107 @@
+package doctor
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	signerHealthTimeout  = 3 * time.Second
+	maxSignerHealthBytes = 64 << 10
+)
+
+func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.File) []Finding {
+	if err := cmp.Or(signer.Validate(), signer.CheckMembership(e.network.Config.IsDevelopment)); err != nil {
+		return []Finding{newFinding("configuration", Failure, "Correct the signer's file.", "%v", err)}
+	}
+	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer), checkFailover(signer)}
+	switch {
+	case signer.MetricsPort != 0:
+		return append(findings, checkSignerHealth(ctx, signer))
+	case e.network.Config.IsDevelopment:
+		return findings
+	}
+	return append(findings, newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
+}
+
+func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
+	const check = "key group"
+	key, err := keys.ReadKeystore(signer.Keystore, signer.PasswordFile)
+	if err := errors.Join(err, checkSecretMode(signer.PasswordFile)); err != nil {
+		return newFinding(check, Failure, "Restore the keystore and its password file, with mode 0600.", "%v", err)
+	}
+	groupID := *signer.GroupID
+	if e.core == nil {
+		return newFinding(check, Passed, "", "the keystore opens; without a ready node, its key was not compared with group %d", groupID)
+	}
+	if groupID >= uint64(len(e.core.Groups)) || e.core.Groups[groupID].PublicKey != key.PublicKey() {
+		return newFinding(check, Failure, "Correct group-id; `puddlewick governance status` lists the member's groups.", "the keystore does not hold the key of group %d", groupID)
+	}
+	_, isInCommittee := consensus.FindEntry(consensus.GetCommittee(e.core.Sets), groupID)
+	switch {
+	case e.core.Groups[groupID].IsConvicted:
+		return newFinding(check, Failure, "Stop every copy of this signer, and register a new key group.", "group %d is convicted of double signing", groupID)
+	case !isInCommittee:
+		return newFinding(check, Warning, "Stop this signer; a removed group never returns.", "group %d has left the validator set", groupID)
+	case e.voting.IsGroupAbsent(groupID):
+		return newFinding(check, Failure, "Start the signer, or look for the reason in its log.", "group %d is not voting", groupID)
+	}
+	return newFinding(check, Passed, "", "group %d is in the validator set, and the keystore holds its key", groupID)
+}
+
+func checkFailover(signer *signerconfig.File) Finding {
+	clientCount := signerconfig.CountClients(signer.Nodes)
+	if signer.RequiredClients < 2 || clientCount <= signer.RequiredClients {
+		return newFinding("failover", Warning, "Run nodes of all three clients, and list them in signer.yaml with required-clients: 2.",
+			"the signer requires %d of %d clients, so a bug in one can stop or mislead it", signer.RequiredClients, clientCount)
+	}
+	return newFinding("failover", Passed, "", "the signer requires %d of %d clients, on %d nodes", signer.RequiredClients, clientCount, len(signer.Nodes))
+}
+
+// signerHealth is the body of a signer's /health.
+type signerHealth struct {
+	Status string `json:"status"`
+	Reason string `json:"reason"`
+}
+
+func checkSignerHealth(ctx context.Context, signer *signerconfig.File) Finding {
+	reported, err := fetchSignerHealth(ctx, "http://"+nodeconfig.GetLocalAddress(signer.MetricsAddress, signer.MetricsPort)+"/health")
+	switch {
+	case err != nil:
+		return newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
+	case reported.Status != "ok":
+		return newFinding("signer", Failure, "Look the reason up in the signer's manual.", "it is not voting: %.300s", reported.Reason)
+	}
+	return newFinding("signer", Passed, "", "it runs and reports no problem")
+}
+
+func fetchSignerHealth(ctx context.Context, url string) (reported signerHealth, err error) {
+	ctx, cancel := context.WithTimeout(ctx, signerHealthTimeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return reported, err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return reported, err
+	}
+	defer response.Body.Close()
+	err = json.NewDecoder(io.LimitReader(response.Body, maxSignerHealthBytes)).Decode(&reported)
+	if err != nil || reported.Status == "" {
+		return reported, fmt.Errorf("%s answers with status=%d and an unknown body, expected a signer's health", url, response.StatusCode)
+	}
+	return reported, nil
+}

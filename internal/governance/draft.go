@@ -1,0 +1,73 @@
+package governance
+
+import (
+	"fmt"
+	"slices"
+
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/reference/transition"
+)
+
+// CheckKeys fails if the operation would register a weak key, or a development key on a real network.
+func (f *File) CheckKeys(config types.Config) error {
+	payload, err := consensus.DecodePayload(f.Operation)
+	if err != nil {
+		return err
+	}
+	err = genesis.CheckPublicKeys(config, types.GetEdKeys(payload)...)
+	change, isSetChange := payload.(*types.ChangeSet)
+	if err != nil || !isSetChange || config.IsDevelopment {
+		return err
+	}
+	for _, group := range change.Added {
+		if err := genesis.RefuseDevelopmentValidators(group.Validators); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// CheckDraft fails if the block after head could not include the operation, whatever its approvals.
+// It also refuses an account that is not finalized, because a reorg can give its index to another member.
+func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalizedAccountCount uint64) error {
+	if err := transition.CheckDraftedOperation(chain, head, head.Core.Slot+1, f.Operation); err != nil {
+		return fmt.Errorf("no block could include this operation: %w", err)
+	}
+	payload, err := consensus.DecodePayload(f.Operation)
+	if err != nil {
+		return err
+	}
+	var account uint64
+	switch payload := payload.(type) {
+	case *types.Issue:
+		account = payload.Account
+	case *types.Redeem:
+		account = payload.Account
+	case *types.RotateAccountKey:
+		account = payload.Account
+	default:
+		return nil
+	}
+	if account >= finalizedAccountCount {
+		return fmt.Errorf("account=%d is not finalized yet, expected an index below %d", account, finalizedAccountCount)
+	}
+	return nil
+}
+
+// CheckUnusedKeys fails if publicKeys repeats a key, or has the key of one of member's accounts in state.
+func CheckUnusedKeys(state *types.State, member uint64, publicKeys []types.EdKey) error {
+	isListed := map[types.EdKey]bool{}
+	for _, publicKey := range publicKeys {
+		if isListed[publicKey] {
+			return fmt.Errorf("public_key=%s is given twice", publicKey)
+		}
+		isListed[publicKey] = true
+	}
+	index := slices.IndexFunc(state.Accounts, func(account types.Account) bool { return account.Member == member && isListed[account.PublicKey] })
+	if index >= 0 {
+		return fmt.Errorf("member %d already has an account with public_key=%s; `account list` shows its index once it is finalized", member, state.Accounts[index].PublicKey)
+	}
+	return nil
+}

@@ -1,0 +1,127 @@
+package member
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+
+	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+const (
+	// metricsPortOffset separates a signer's metrics port from its node's peer port. The next
+	// port is not free, because nodes on one host may be nodeconfig.PortsPerNode apart.
+	metricsPortOffset = 10_000
+	// firstEphemeralPort starts the range from which Linux takes the ports of outgoing connections.
+	firstEphemeralPort = 32_768
+)
+
+func chooseMetricsPort(peerPort int) int {
+	if peerPort+metricsPortOffset < firstEphemeralPort {
+		return peerPort + metricsPortOffset
+	}
+	return peerPort - metricsPortOffset
+}
+
+// configureSigner sets the signer's fields of result, which describes the node at nodeIndex.
+func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, validators []types.NewValidator) error {
+	groupKey, _, err := genesis.SumValidators(validators)
+	if err != nil {
+		return err
+	}
+	groupID, isRegistered := governance.FindGroup(c.Head, groupKey)
+	if !isRegistered {
+		result.IsGroupUnregistered = true
+		return nil
+	}
+	result.GroupID = &groupID
+	if groupID >= uint64(len(c.Finalized.Groups)) {
+		result.addWarning("group %d is not finalized yet. Start its signer now, and run this command again once the set change is finalized", groupID)
+	}
+	result.IsSignerKeyMissing = !isPresent(filepath.Join(result.Path, nodeconfig.SignerKeyFileName))
+	if !result.IsSignerKeyMissing {
+		err := c.ensureSignerCredential(result.Path)
+		if err != nil {
+			return err
+		}
+	}
+
+	config := nodeconfig.NewSigner(networkDirectoryName, "signer-data", groupID, nodeconfig.OrderFailover(c.candidates, nodeIndex, nodeconfig.OwnNodes))
+	config.MetricsPort = chooseMetricsPort(c.specs[nodeIndex].PeerPort)
+	path := filepath.Join(result.Path, nodeconfig.SignerFileName)
+	switch {
+	case isPresent(path):
+		return updateSignerFile(result, path, config)
+	case result.IsSignerKeyMissing:
+		return nil
+	}
+	return nodeconfig.WriteSigner(result.Path, config)
+}
+
+func (c *configurator) ensureSignerCredential(nodePath string) error {
+	signerKey, err := genesis.ReadKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName), c.Network.Config)
+	if err != nil {
+		return err
+	}
+	return c.ensureCredential(filepath.Join(nodePath, nodeconfig.SignerCredentialFileName), types.RoleSigner, keys.GetPublicKey(signerKey))
+}
+
+// updateSignerFile compares the existing file at path with the one that would be written now.
+func updateSignerFile(result *ConfiguredNode, path string, expected signerconfig.File) error {
+	err := restrictSignerFile(result, path, expected)
+	if err != nil {
+		return err
+	}
+	existing, err := signerconfig.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if existing.GroupID != nil && *existing.GroupID != *expected.GroupID {
+		return fmt.Errorf("%s has group-id=%d, expected %d; correct it and restart the signer", path, *existing.GroupID, *expected.GroupID)
+	}
+	clientCount, expectedCount := signerconfig.CountClients(existing.Nodes), signerconfig.CountClients(expected.Nodes)
+	if clientCount < expectedCount || existing.RequiredClients < expected.RequiredClients {
+		result.addWarning("%s requires %d of %d clients, but could require %d of %d. Delete it and run this command again",
+			nodeconfig.SignerFileName, existing.RequiredClients, clientCount, expected.RequiredClients, expectedCount)
+	}
+	return nil
+}
+
+// restrictSignerFile rewrites a signer.yaml that may list other members' nodes, and keeps the
+// previous content in signer.yaml.old.
+func restrictSignerFile(result *ConfiguredNode, path string, expected signerconfig.File) error {
+	previous, err := signerconfig.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	restricted, err := signerconfig.RestrictToMember(content, *expected.Member, expected.Nodes)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if restricted == nil {
+		return nil
+	}
+	if previous.FormatVersion < signerconfig.FormatVersion && previous.MetricsPort == 0 {
+		restricted, err = nodeconfig.SetKeys(restricted, map[string]any{"metrics-port": expected.MetricsPort})
+		if err != nil {
+			return fmt.Errorf("%s: %w", path, err)
+		}
+	}
+	err = renameio.WriteFile(path+".old", content, 0o644)
+	if err != nil {
+		return err
+	}
+	result.addWarning("%s now lists only this member's nodes; %[1]s.old has its previous content", nodeconfig.SignerFileName)
+	return renameio.WriteFile(path, restricted, 0o644)
+}
