@@ -80,7 +80,7 @@ var statusByCode = map[types.Code]int{
 // call is one request with the node's snapshot of that moment.
 type call struct {
 	*Server
-	writer   http.ResponseWriter
+	writer   pacedWriter
 	request  *http.Request
 	snapshot *node.Snapshot
 	// member is the member of the request's token, if tokens are on.

@@ -114,7 +114,7 @@ func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaT
 		return err
 	}
 	body := bytes.NewBuffer(make([]byte, 0, max(size, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(c.writer, c.request.Body, maxBodyBytes))
+	_, err := body.ReadFrom(http.MaxBytesReader(c.writer.Unwrap(), c.request.Body, maxBodyBytes))
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return tooLarge
 	} else if err != nil {

@@ -121,6 +121,7 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 		return
 	}
 	if _, err := stream.Write(wire.EncodeFrame(wire.KindHello, current.sentHello)); err != nil {
+		h.checkWireVersion(current, stream)
 		return
 	}
 	go h.checkWireVersion(current, stream)
@@ -158,6 +159,17 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 // checkWireVersion waits for the answer to the protocol id of an outbound stream.
 func (h *Host) checkWireVersion(current *peer, stream network.Stream) {
 	_, err := stream.Read(nil)
+	if err == nil {
+		return
+	}
+	// A peer that lacks the protocol may reset the stream for the Hello that follows, which discards its answer.
+	probe, err := stream.Conn().NewStream(h.ctx)
+	if err != nil {
+		return
+	}
+	_ = probe.SetDeadline(time.Now().Add(helloTimeout))
+	err = multistream.SelectProtoOrFail(sessionProtocol, probe)
+	_ = probe.Reset()
 	if !errors.Is(err, multistream.ErrNotSupported[string]{}) {
 		return
 	}

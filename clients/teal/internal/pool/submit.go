@@ -10,6 +10,9 @@ import (
 // bulkQueueTransfers is the length from which a queue must leave an eighth of the pool to others.
 const bulkQueueTransfers = 1024
 
+// maxHeldCopies bounds how often key rotations let one transfer into a full pool's log.
+const maxHeldCopies = 4
+
 // submission is the processing of one batch.
 type submission struct {
 	*Pool
@@ -54,7 +57,7 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	ids := batch.GetIDs()
 	var unqueued []types.TransferID
 	for index, id := range ids {
-		if position := id.GetPosition(); !IsUsed(current.Finalized, position) && batch.checks[index].isChecked && (p.hasOverflow || current.Inclusions[position] != nil) {
+		if position := id.GetPosition(); !IsUsed(current.Finalized, position) && batch.checks[index].isChecked && (p.hasOverflow || p.detached[position.Sender].staleCount > 0 || current.Inclusions[position] != nil) {
 			unqueued = append(unqueued, id)
 		}
 	}
@@ -124,12 +127,19 @@ func (s *submission) submitTransfer(index int, id types.TransferID) Answer {
 	case transfer.GetPreviousHash() != expectedHash:
 		return refuse("SUBMIT-8", types.CodeWrongPreviousHash, "previous_hash=%#x, expected %#x", transfer.GetPreviousHash(), expectedHash)
 	}
-	if err := s.checkRoom(account.GetMember(), expectedNonce-account.GetNonce()); err != nil {
+	// A stale transfer that is signed again keeps its room.
+	isRenewal := len(s.held[id]) > 0 && len(s.held[id]) < maxHeldCopies
+	if err := s.checkRoom(account.GetMember(), expectedNonce-account.GetNonce()); err != nil && !isRenewal {
 		return Answer{Err: err}
 	}
 	s.log.Append(transfer, account.GetKey())
 	s.enqueue(account, transfer, id.GetHash(), true)
-	if _, isDetached := s.detached[position.Sender]; isDetached {
+	if detached, isDetached := s.detached[position.Sender]; isDetached {
+		renewedCount := min(len(s.held[id]), detached.staleCount)
+		detached.staleCount -= renewedCount
+		s.staleCount -= renewedCount
+		s.memberStaleCounts[account.GetMember()] -= renewedCount
+		s.detached[position.Sender] = detached
 		s.extended[position.Sender] = position.Nonce + 1
 	}
 	return Answer{Status: StatusPending}
