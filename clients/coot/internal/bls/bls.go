@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
 )
 
 const (
@@ -96,12 +97,34 @@ func hashToCurve(message []byte, tag string) *Message {
 
 // Verify checks one signature. The key at infinity never verifies.
 func Verify(key *PublicKey, message *Message, signature *Signature) bool {
-	return !key.point.IsInfinity() && checkPairings([]curve.G1Affine{key.point}, []curve.G2Affine{message.point}, &signature.point)
+	_, _, generator, _ := curve.Generators()
+	isValid, err := curve.PairingCheck([]curve.G1Affine{key.point, *generator.Neg(&generator)}, []curve.G2Affine{message.point, signature.point})
+	return err == nil && isValid && !key.IsInfinity()
 }
 
-// checkPairings reports whether the product of e(keys[i], messages[i]) equals e(generator, signature).
-func checkPairings(keys []curve.G1Affine, messages []curve.G2Affine, signature *curve.G2Affine) bool {
-	_, _, generator, _ := curve.Generators()
-	isValid, err := curve.PairingCheck(append(keys, *generator.Neg(&generator)), append(messages, *signature))
-	return err == nil && isValid
+// ParsePoint decodes an uncompressed signature (CRYPTO-BLS-3). It does not check the subgroup, so that a sum can be checked once.
+func ParsePoint(encoded *[192]byte) (signature Signature, isOnCurve bool) {
+	if *encoded == [192]byte{0x40} {
+		return signature, true
+	}
+	point := &signature.point
+	for index, coordinate := range []*fp.Element{&point.X.A1, &point.X.A0, &point.Y.A1, &point.Y.A0} {
+		if coordinate.SetBytesCanonical(encoded[index*fp.Bytes:][:fp.Bytes]) != nil {
+			return Signature{}, false
+		}
+	}
+	// The library takes (0, 0) for infinity.
+	return signature, !point.IsInfinity() && point.IsOnCurve()
+}
+
+// EncodePoint returns the uncompressed encoding.
+func (s *Signature) EncodePoint() [192]byte { return s.point.RawBytes() }
+
+// VerifyAggregate is Verify for a sum of keys and a signature that may be outside the subgroup.
+// Keys that cancel verify exactly the signature at infinity, so that a sum of valid aggregates is valid (SET-4).
+func VerifyAggregate(key *PublicKey, getMessage func() *Message, signature *Signature) bool {
+	if key.IsInfinity() {
+		return signature.point.IsInfinity()
+	}
+	return signature.point.IsInSubGroup() && Verify(key, getMessage(), signature)
 }

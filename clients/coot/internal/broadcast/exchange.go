@@ -26,22 +26,25 @@ const (
 
 // Exchange is safe for concurrent use. It hashes parts outside its lock.
 type Exchange struct {
-	// Signal is notified when Step must run.
-	Signal limits.Signal
-	config *types.Config
-	clock  clock.Clock
+	// Signal is notified when Step must run, and PreviewSignal when TakePreviewParts has something to return.
+	Signal, PreviewSignal limits.Signal
+	config                *types.Config
+	clock                 clock.Clock
 
 	mutex      sync.Mutex
 	random     *rand.Rand
 	assemblies []*assembly
 	peers      []*Peer
-	// slowUntil has the peers that have timed out (PART-REQUEST-2), with a monotonic time.
-	slowUntil map[types.EdKey]time.Duration
+	// slowUntil has the members of which a peer has timed out (PART-REQUEST-2), with a monotonic time.
+	slowUntil map[uint64]time.Duration
 }
 
 // New returns an exchange without peers. It takes ownership of random.
 func New(config *types.Config, timeSource clock.Clock, random *rand.Rand) *Exchange {
-	return &Exchange{Signal: limits.NewSignal(), config: config, clock: timeSource, random: random, slowUntil: map[types.EdKey]time.Duration{}}
+	return &Exchange{
+		Signal: limits.NewSignal(), PreviewSignal: limits.NewSignal(),
+		config: config, clock: timeSource, random: random, slowUntil: map[uint64]time.Duration{},
+	}
 }
 
 func (e *Exchange) lock() (unlock func()) {
@@ -58,45 +61,83 @@ func (e *Exchange) findAssembly(root types.Root) *assembly {
 	return nil
 }
 
-// StartAssembly starts to request the parts of an accepted manifest, whose block has that root.
-func (e *Exchange) StartAssembly(root types.Root, manifest *types.BlockManifest) {
-	defer e.lock()()
-	if e.findAssembly(root) != nil {
-		return
-	}
-	if len(e.assemblies) == maxAssemblies {
-		if manifest.Block.Header.Slot <= e.assemblies[0].manifest.Block.Header.Slot {
-			return
-		}
-		e.assemblies = slices.Delete(e.assemblies, 0, 1)
-	}
-	now, partCount := e.clock.Elapsed(), len(manifest.PartRoots)
-	started := &assembly{
-		root: root, manifest: manifest, verified: types.NewBits(partCount), requests: make([]partRequest, partCount),
-		links: map[*Peer]*link{}, granted: map[types.EdKey]types.Bits{}, acceptedAt: now, progressAt: now,
-	}
-	e.assemblies = append(e.assemblies, started)
-	slices.SortStableFunc(e.assemblies, func(left, right *assembly) int {
-		return cmp.Compare(left.manifest.Block.Header.Slot, right.manifest.Block.Header.Slot)
-	})
-	e.requestParts(started)
-	e.Signal.Notify()
+// StartAssembly starts to request the parts of an accepted manifest. It returns the block if previews already have all of them.
+func (e *Exchange) StartAssembly(manifest *types.BlockManifest) (completed []*types.Block) {
+	return e.startBlockAssembly(NewDraft(manifest))
 }
 
-// CompleteAssembly takes all parts from a block that the node has by other means. It reports whether any were missing.
-func (e *Exchange) CompleteAssembly(block *types.Block) bool {
+func (e *Exchange) startBlockAssembly(draft *Draft) (completed []*types.Block) {
 	defer e.lock()()
-	current := e.findAssembly(block.Root)
-	if current == nil || current.isComplete() || block.ActualBodyRoot != block.Header.BodyRoot || block.Signature != current.manifest.Block.Signature {
-		return false
+	if e.findAssembly(draft.root) != nil {
+		return nil
 	}
-	current.encoded, current.hashes = block.Encoded, nil
-	for index := range current.countParts() {
-		current.verified.Set(index)
+	if blocks := slices.DeleteFunc(slices.Clone(e.assemblies), (*assembly).isPreview); len(blocks) == maxAssemblies {
+		if draft.slot <= blocks[0].slot {
+			return nil
+		}
+		e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return current == blocks[0] })
 	}
-	clear(current.requests)
-	e.noteProgress(current)
-	return true
+	started := e.addAssembly(draft)
+	if draft.IsComplete() || e.fillDraft(draft) {
+		completed = e.noteProgress(started)
+	}
+	e.requestParts(started)
+	return completed
+}
+
+func (e *Exchange) addAssembly(draft *Draft) *assembly {
+	now := e.clock.Elapsed()
+	added := &assembly{
+		Draft: draft, requests: make([]partRequest, draft.countParts()),
+		links: map[*Peer]*link{}, granted: map[types.EdKey]types.Bits{}, acceptedAt: now, progressAt: now,
+	}
+	e.assemblies = append(e.assemblies, added)
+	slices.SortStableFunc(e.assemblies, func(left, right *assembly) int { return cmp.Compare(left.slot, right.slot) })
+	e.Signal.Notify()
+	return added
+}
+
+// FillDraft gives a draft the parts that assemblies have (PART-PREVIEW-4).
+func (e *Exchange) FillDraft(draft *Draft) {
+	defer e.lock()()
+	e.fillDraft(draft)
+}
+
+func (e *Exchange) fillDraft(draft *Draft) (hasCopied bool) {
+	for _, source := range e.assemblies {
+		if source.Draft != draft && draft.copyParts(source.Draft) {
+			hasCopied = true
+		}
+	}
+	return hasCopied
+}
+
+// ServeBlock starts a complete assembly for a block that this node publishes (PART-PUBLISH-1).
+func (e *Exchange) ServeBlock(block *types.Block) {
+	draft := NewDraft(types.NewManifest(block))
+	draft.adoptBlock(block)
+	e.startBlockAssembly(draft)
+}
+
+// HandleImport completes an imported block's assembly, if it has one, and drops the previews that it makes obsolete.
+func (e *Exchange) HandleImport(block *types.Block) {
+	defer e.lock()()
+	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return current.isPreview() && current.slot <= block.Header.Slot })
+	if current := e.findAssembly(block.Root); current != nil && !current.IsComplete() {
+		current.adoptBlock(block)
+		e.noteProgress(current)
+	}
+}
+
+// ListIncomplete returns the headers of the blocks that are being assembled.
+func (e *Exchange) ListIncomplete() (headers []*types.BlockHeader) {
+	defer e.lock()()
+	for _, current := range e.assemblies {
+		if !current.isPreview() && !current.IsComplete() {
+			headers = append(headers, &current.manifest.Block.Header)
+		}
+	}
+	return headers
 }
 
 // StopRequests is called for a failed block. Its verified parts are still served.
@@ -129,9 +170,9 @@ func (e *Exchange) noteDelivery(peer *Peer, part *types.EncodedPart) *assembly {
 	return current
 }
 
-// HandlePart implements PART-VERIFY-1 and returns the block if this part completes it. It does not retain part.
+// HandlePart verifies a requested part and returns the blocks that it completes. It does not retain part.
 // An error means that the part is invalid.
-func (e *Exchange) HandlePart(peer *Peer, part *types.EncodedPart) (completed *types.Block, err error) {
+func (e *Exchange) HandlePart(peer *Peer, part *types.EncodedPart) (completed []*types.Block, err error) {
 	current := e.noteDelivery(peer, part)
 	if current == nil {
 		return nil, nil
@@ -145,35 +186,56 @@ func (e *Exchange) HandlePart(peer *Peer, part *types.EncodedPart) (completed *t
 	if current.verified.Has(int(part.Index)) {
 		return nil, nil
 	}
-	current.addPart(int(part.Index), part.Transfers, hashes)
-	if e.noteProgress(current); current.isComplete() {
-		return current.getBlock(), nil
+	current.storePart(int(part.Index), part.Transfers, hashes)
+	if current.isPreview() {
+		current.unchecked = append(current.unchecked, int(part.Index))
+		e.PreviewSignal.Notify()
 	}
-	e.requestParts(current)
-	return nil, nil
+	for _, other := range e.assemblies {
+		if other == current || other.copyParts(current.Draft) {
+			completed = append(completed, e.noteProgress(other)...)
+			e.requestParts(other)
+		}
+	}
+	return completed, nil
 }
 
-func (e *Exchange) noteProgress(current *assembly) {
+// noteProgress is called after an assembly has gained parts. It returns its block if that is now complete.
+func (e *Exchange) noteProgress(current *assembly) (completed []*types.Block) {
+	for index := range current.verified.All {
+		current.requests[index] = partRequest{}
+	}
+	wasAnnounced := !current.hasUnannouncedParts
 	current.progressAt, current.hasUnannouncedParts = e.clock.Elapsed(), true
-	if current.isComplete() || current.progressAt >= current.nextHaveAt {
+	if current.IsComplete() || current.progressAt >= current.nextHaveAt {
 		e.announceParts(current)
 	}
-	e.Signal.Notify()
+	if current.IsComplete() || wasAnnounced && current.hasUnannouncedParts {
+		e.Signal.Notify()
+	}
+	if current.IsComplete() && !current.isPreview() {
+		return []*types.Block{current.GetBlock()}
+	}
+	return nil
 }
 
 func (e *Exchange) getExpiry(current *assembly) time.Duration {
-	expiry := current.acceptedAt + e.config.GetDuration(lifetimeSlots)
-	if !current.isComplete() {
-		return expiry
+	lifetime := e.config.GetDuration(lifetimeSlots)
+	switch {
+	case current.isPreview():
+		untilEnd := e.config.GetSlotStart(int64(current.slot) + 2).Sub(e.clock.Now())
+		return min(e.clock.Elapsed()+untilEnd, current.acceptedAt+2*lifetime) // The second bound is for a clock step.
+	case !current.IsComplete():
+		return current.progressAt + lifetime
 	}
-	return min(expiry, max(current.progressAt, current.servedAt)+e.config.GetDuration(idleLifetimeSlots))
+	return min(current.acceptedAt+lifetime, max(current.progressAt, current.servedAt)+e.config.GetDuration(idleLifetimeSlots))
 }
 
 // Step does the timed work that is due, and returns the time after which to call it again.
 func (e *Exchange) Step() time.Duration {
 	defer e.lock()()
 	now, nextAt := e.clock.Elapsed(), time.Duration(math.MaxInt64)
-	maps.DeleteFunc(e.slowUntil, func(_ types.EdKey, until time.Duration) bool { return until <= now })
+	maps.DeleteFunc(e.slowUntil, func(_ uint64, until time.Duration) bool { return until <= now })
 	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return e.getExpiry(current) <= now })
 	for _, current := range e.assemblies {
 		if current.hasUnannouncedParts && current.nextHaveAt <= now {
@@ -186,14 +248,14 @@ func (e *Exchange) Step() time.Duration {
 	return nextAt - now
 }
 
-// GetUsage reports the assemblies.
-func (e *Exchange) GetUsage() limits.Usage {
+// GetUsage reports the assemblies under a block limit.
+func (e *Exchange) GetUsage(blockLimit int) limits.Usage {
 	defer e.lock()()
-	// Besides the encoding, an assembly has each transfer's hash and the manifest's copy of its result.
-	const extraTransferBytes = len(types.Root{}) + 1
-	usage := limits.Usage{Name: "block_assemblies", LimitBytes: maxAssemblies * (e.config.GetMaxBlockBytes() + extraTransferBytes*int(e.config.MaxTransfersPerBlock))}
+	// An assembly has each transfer with its hash and two copies of its result. Previews exist for up to three slots.
+	const transferBytes, previewSlotCount = types.SignedTransferBytes + len(types.Root{}) + 2, 3
+	transferCount := 0
 	for _, current := range e.assemblies {
-		usage.Bytes += len(current.encoded) + extraTransferBytes*int(current.manifest.TransferCount)
+		transferCount += len(current.hashes)
 	}
-	return usage
+	return limits.CountUsage("block_assemblies", transferCount, (maxAssemblies+previewSlotCount)*blockLimit, transferBytes)
 }

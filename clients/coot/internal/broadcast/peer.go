@@ -14,7 +14,8 @@ type Peer struct {
 	// PartSetSignal and PartSignal are notified when TakePartSets and TakePart have something to return.
 	PartSetSignal, PartSignal limits.Signal
 
-	key types.EdKey
+	key    types.EdKey
+	member uint64
 	// haves has the latest have for each of the latest block roots, oldest first.
 	haves []*types.PartSet
 	head  types.BlockHeader
@@ -28,8 +29,9 @@ func NewPeer(key types.EdKey) *Peer {
 }
 
 // AddPeer lets a peer take part.
-func (e *Exchange) AddPeer(peer *Peer) {
+func (e *Exchange) AddPeer(peer *Peer, member uint64) {
 	defer e.lock()()
+	peer.member = member
 	e.peers = append(e.peers, peer)
 }
 
@@ -51,7 +53,7 @@ func (e *Exchange) HandleStatus(peer *Peer, status *types.Status) {
 		peer.readyUntil = e.clock.Elapsed() + e.config.GetDuration(wire.LivenessSlots)
 	}
 	for _, current := range e.assemblies {
-		if current.isComplete() && status.Head.Slot < current.manifest.Block.Header.Slot && slices.Contains(e.peers, peer) {
+		if current.IsComplete() && status.Head.Slot < current.slot && slices.Contains(e.peers, peer) {
 			e.announceToPeer(current, peer)
 		}
 	}
@@ -65,7 +67,7 @@ func (e *Exchange) TakePartSets(peer *Peer) (requests, haves []types.PartSet) {
 		if own == nil {
 			continue
 		}
-		if own.unsent != nil && !current.isComplete() {
+		if own.unsent != nil && !current.IsComplete() {
 			requests = append(requests, types.PartSet{BlockRoot: current.root, Parts: own.unsent})
 		}
 		if own.isHaveDue {

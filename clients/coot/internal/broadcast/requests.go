@@ -10,7 +10,7 @@ import (
 
 // The values of PART-HAVE-1, PART-REQUEST-1 and PART-REQUEST-2.
 const (
-	maxHavesPerPeer      = 4
+	maxHavesPerPeer      = 24 // Above the required 8, because a slot can have 16 previews.
 	maxOutstandingParts  = 8
 	deliveryTimeoutSlots = 1.0 / 6
 	partTimeoutSlots     = 1.0 / 3
@@ -55,7 +55,7 @@ func (e *Exchange) listSources(current *assembly) (sources []source) {
 	for _, peer := range e.peers {
 		if announced := peer.getAnnounced(current); announced != nil && !current.verified.Contains(announced) {
 			own := current.getLink(peer)
-			sources = append(sources, source{own, peer, announced, own.requested.Count() - own.requested.CountCommon(current.verified), now < e.slowUntil[peer.key]})
+			sources = append(sources, source{own, peer, announced, own.requested.Count() - own.requested.CountCommon(current.verified), now < e.slowUntil[peer.member]})
 		}
 	}
 	e.random.Shuffle(len(sources), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
@@ -87,13 +87,24 @@ func (e *Exchange) requestParts(current *assembly) {
 		return
 	}
 	for _, index := range e.random.Perm(current.countParts()) {
-		if current.verified.Has(index) || current.requests[index].peer != nil {
+		if current.verified.Has(index) || e.isOutstanding(current.partRoots[index]) || current.requests[index].peer != nil {
 			continue
 		}
 		if chosen := selectSource(sources, index); chosen != nil {
 			e.requestPart(current, chosen, index)
 		}
 	}
+}
+
+// isOutstanding reports whether a preview is about to get a part, which every other assembly will then copy.
+func (e *Exchange) isOutstanding(partRoot types.Root) bool {
+	return slices.ContainsFunc(e.assemblies, func(other *assembly) bool {
+		if !other.isPreview() || other.IsComplete() {
+			return false
+		}
+		index := other.findPart(partRoot)
+		return index >= 0 && other.requests[index].peer != nil
+	})
 }
 
 func (e *Exchange) requestPart(current *assembly, chosen *source, index int) {
@@ -144,7 +155,7 @@ func (e *Exchange) expireRequests(current *assembly) time.Duration {
 		case request.wasSlow:
 			current.requests[index] = partRequest{}
 		default:
-			e.slowUntil[request.peer.key] = now + e.config.GetDuration(slowPeerSlots)
+			e.slowUntil[request.peer.member] = now + e.config.GetDuration(slowPeerSlots)
 			current.cancelRequests(request.peer)
 		}
 	}

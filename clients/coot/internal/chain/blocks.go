@@ -10,6 +10,8 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
+const partRootsCacheLength = 256
+
 func (t *Tree) useEncodedBlock(entry *Entry, use func(*io.SectionReader) error) error {
 	if entry.Header.Height == 0 {
 		encoded := types.Encode(&types.SignedBlock{Header: entry.Header})
@@ -27,18 +29,15 @@ func (t *Tree) useEncodedBlock(entry *Entry, use func(*io.SectionReader) error) 
 	})
 }
 
-// makeFullRead returns a function that sets *encoded to all bytes of a reader.
-func makeFullRead(encoded *[]byte) func(*io.SectionReader) error {
-	return func(reader *io.SectionReader) error {
-		*encoded = make([]byte, reader.Size())
-		_, err := reader.ReadAt(*encoded, 0)
-		return err
-	}
-}
-
 func (t *Tree) readBlock(entry *Entry) (*types.Block, error) {
 	var encoded []byte
-	if err := t.useEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
+	err := t.useEncodedBlock(entry, func(reader *io.SectionReader) error {
+		encoded = make([]byte, reader.Size())
+		_, err := reader.ReadAt(encoded, 0)
+		return err
+	})
+
+	if err != nil {
 		return nil, err
 	}
 	return types.DecodeBlock(encoded)
@@ -55,11 +54,49 @@ func (t *Tree) UseEncodedBlock(entry *Entry, use func(*io.SectionReader) error) 
 	return err
 }
 
-// ReadEncodedBlock returns the bytes that UseEncodedBlock provides.
-func (t *Tree) ReadEncodedBlock(entry *Entry) ([]byte, error) {
-	var encoded []byte
-	if err := t.UseEncodedBlock(entry, makeFullRead(&encoded)); err != nil {
-		return nil, err
+// readPart returns nil for an index past the last part.
+func readPart(transfers *io.SectionReader, index uint64) ([]byte, error) {
+	transferCount := int(transfers.Size()) / types.SignedTransferBytes
+	if index >= uint64(types.CountParts(transferCount)) {
+		return nil, nil
 	}
-	return encoded, nil
+	start, end := types.GetPartRange(transferCount, int(index))
+	encoded := make([]byte, (end-start)*types.SignedTransferBytes)
+	_, err := transfers.ReadAt(encoded, int64(start)*types.SignedTransferBytes)
+	return encoded, err
+}
+
+// ReadPart returns the encoded transfers of one part of a block, or nil if it has no such part.
+func (t *Tree) ReadPart(entry *Entry, index uint64) (encoded []byte, err error) {
+	err = t.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+		transfers, _, err := types.OpenTransfers(block)
+		if err == nil {
+			encoded, err = readPart(transfers, index)
+		}
+		return err
+	})
+	return encoded, err
+}
+
+// ReadManifest returns a block's manifest. It hashes an old block one part at a time.
+func (t *Tree) ReadManifest(entry *Entry) (manifest *types.BlockManifest, err error) {
+	err = t.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+		signed, transfers, err := types.DecodeWithoutTransfers(block)
+		if err != nil {
+			return err
+		}
+		partRoots, _ := t.partRoots.Get(entry.Root)
+		for len(partRoots) < types.CountParts(len(signed.Body.Results)) {
+			encoded, err := readPart(transfers, uint64(len(partRoots)))
+			if err != nil {
+				return err
+			}
+			part := types.ViewTransfers(encoded)
+			partRoots = append(partRoots, types.ComputePartRoots(part, types.HashTransfers(part))[0])
+		}
+		t.partRoots.Add(entry.Root, partRoots)
+		manifest = &types.BlockManifest{Block: *signed, TransferCount: uint64(len(signed.Body.Results)), PartRoots: partRoots}
+		return nil
+	})
+	return manifest, err
 }

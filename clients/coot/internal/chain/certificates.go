@@ -4,51 +4,104 @@ import (
 	"slices"
 	"sync"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// maxHeldCertificates is far above the one for each slot and set that fewer than one third of faulty stake allows.
-const maxHeldCertificates = 256
+const (
+	// maxCachedCertificates is far above the one for each slot and set that fewer than one third of faulty stake allows.
+	maxCachedCertificates = 256
+	// A certificate that arrived n slots late is due min(dueDelayFactor * n, maxDueDelaySlots) slots after its own (FC-CERT-3).
+	dueDelayFactor   = 5
+	maxDueDelaySlots = 64
+)
 
-// certificatePool holds certificates in the order in which their vote data was first held (FC-CERT-1).
-type certificatePool struct {
-	mutex sync.Mutex
-	held  []heldCertificate
+var highestCertificateKey = makeNamedKey("highest_certificate")
+
+// HighestCertificate is the certificate on which signers may be locked, and which the node therefore keeps at any age (FC-CERT-2).
+type HighestCertificate struct {
+	*types.Certificate
+	// Schedule is that of its block.
+	Schedule *state.Schedule
+	dueSlot  uint64
 }
 
-type heldCertificate struct {
+// GetLooseCertificate returns the highest certificate if the head's chain does not include it or a later one, and otherwise nil.
+func (v *View) GetLooseCertificate() *HighestCertificate {
+	if v.Highest == nil || v.Highest.Data.Slot <= v.Head.Header.JustifiedSlot {
+		return nil
+	}
+	return v.Highest
+}
+
+// GetCertifiedSlot returns the highest slot that the head or the highest certificate justifies.
+func (v *View) GetCertifiedSlot() uint64 {
+	if loose := v.GetLooseCertificate(); loose != nil {
+		return loose.Data.Slot
+	}
+	return v.Head.Header.JustifiedSlot
+}
+
+// certificateCache has recent certificates in the order in which their vote data was first cached (FC-CERT-1). It is safe for concurrent use.
+type certificateCache struct {
+	config *types.Config
+	clock  clock.Clock
+
+	mutex  sync.Mutex
+	cached []cachedCertificate
+}
+
+type cachedCertificate struct {
 	*types.Certificate
 	hasProof    bool
 	signerCount int
 }
 
-func (p *certificatePool) count() int {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.held)
+func (c cachedCertificate) isBetterThan(other cachedCertificate) bool {
+	if c.hasProof != other.hasProof {
+		return c.hasProof
+	}
+	return c.signerCount > other.signerCount
 }
 
-func (c *Chain) expireCertificates() {
+func (c *certificateCache) removeExpired() {
 	now := c.clock.Now()
-	c.certificates.held = slices.DeleteFunc(c.certificates.held, func(held heldCertificate) bool {
-		return c.Network.IsOlderThan(held.Data.Slot, types.MaxCertificateAge, now)
+	c.cached = slices.DeleteFunc(c.cached, func(cached cachedCertificate) bool {
+		return c.config.IsOlderThan(cached.Data.Slot, types.MaxCertificateAge, now)
 	})
+	c.cached = c.cached[max(0, len(c.cached)-maxCachedCertificates):]
 }
 
-func (c *Chain) listCertificates() (certificates []*types.Certificate) {
-	c.certificates.mutex.Lock()
-	defer c.certificates.mutex.Unlock()
-	c.expireCertificates()
-	for _, held := range c.certificates.held {
-		certificates = append(certificates, held.Certificate)
+func (c *certificateCache) listCertificates() (certificates []*types.Certificate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.removeExpired()
+	for _, cached := range c.cached {
+		certificates = append(certificates, cached.Certificate)
 	}
 	return certificates
 }
 
+func (c *certificateCache) addCertificate(certificate *types.Certificate, hasProof bool) {
+	added := cachedCertificate{certificate, hasProof, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.cached, func(cached cachedCertificate) bool { return cached.Data == certificate.Data })
+	if index < 0 {
+		c.cached = append(c.cached, added)
+	} else if added.isBetterThan(c.cached[index]) {
+		c.cached[index] = added
+	}
+	c.removeExpired()
+}
+
+// ListCertificates returns the cached certificates, whose blocks the node may lack.
+func (c *Chain) ListCertificates() []*types.Certificate { return c.certificates.listCertificates() }
+
 // extractProof returns the finality proof in a certificate, as a record without its source header, or nil.
 func extractProof(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {
-	if !committee.IsQuorum(certificate.Commit.Bits) {
+	if !committee.IsFinalityProof(&certificate.Commit) {
 		return nil
 	}
 	return &types.FinalizedRecord{
@@ -56,29 +109,81 @@ func extractProof(certificate *types.Certificate, committee *state.Committee) *t
 	}
 }
 
-// holdCertificate implements FC-CERT-1 and returns extractProof's result.
-func (c *Chain) holdCertificate(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {
-	record := extractProof(certificate, committee)
-	candidate := heldCertificate{certificate, record != nil, certificate.Commit.Bits.Count() + certificate.Plain.Bits.Count()}
-	pool := &c.certificates
-	pool.mutex.Lock()
-	index := slices.IndexFunc(pool.held, func(held heldCertificate) bool { return held.Data == certificate.Data })
-	if index < 0 {
-		pool.held = append(pool.held, candidate)
-		c.expireCertificates()
-		pool.held = pool.held[max(0, len(pool.held)-maxHeldCertificates):]
-	} else if held := pool.held[index]; candidate.hasProof && !held.hasProof || candidate.hasProof == held.hasProof && candidate.signerCount > held.signerCount {
-		pool.held[index] = candidate
-	}
-	pool.mutex.Unlock()
-	c.testDivergence(&certificate.Data)
-	return record
-}
-
-// HandleCertificate holds a verified certificate and passes its finality proof, if it has one, to FC-FINAL-2.
+// HandleCertificate takes a verified certificate or block proof that came outside a block (GRID-CERT-1). It does not wait for an import.
 func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *state.Committee) {
-	c.Processor.NoteCertificate(certificate)
-	if record := c.holdCertificate(certificate, committee); record != nil {
+	data, view := &certificate.Data, c.GetView()
+	if point := view.getKnownPoint(); max(data.GetBlockSlot(), data.Source.Slot) > point.Slot && point.IsRetired(committee.SetNumber, committee.Root) {
+		return
+	}
+	record := extractProof(certificate, committee)
+	if !data.IsFinalize() {
+		c.certificates.addCertificate(certificate, record != nil)
+	}
+	c.testDivergence(data)
+	if !data.IsFinalize() && (view.Highest == nil || data.Slot > view.Highest.Data.Slot) {
+		c.lockAndChange(func(edit *edit) { edit.testHighest(certificate) })
+	}
+	if record != nil {
 		c.handleVerifiedProof(record, false)
 	}
+}
+
+// applyCertificates handles the certificate in an imported block, and cached ones that arrived before that block.
+func (e *edit) applyCertificates(block *types.Block, parentCommittee *state.Committee) {
+	for _, certificate := range block.Body.Certificates { // A copy, so that the cache does not retain the body.
+		record := extractProof(&certificate, parentCommittee)
+		if record != nil {
+			e.handleProof(record, false)
+		}
+		e.chain.certificates.addCertificate(&certificate, record != nil)
+		e.chain.testDivergence(&certificate.Data)
+		e.testHighest(&certificate)
+	}
+	for _, certificate := range e.chain.ListCertificates() {
+		if certificate.Data.BlockRoot == block.Root {
+			e.testHighest(certificate)
+		}
+	}
+}
+
+// testHighest makes a verified certificate the highest if it qualifies.
+func (e *edit) testHighest(certificate *types.Certificate) {
+	c, data := e.chain, &certificate.Data
+	if e.Highest != nil && data.Slot <= e.Highest.Data.Slot {
+		return
+	}
+	entry := c.index.getTreeEntry(data.BlockRoot, e.Finalized)
+	if entry == nil || entry.Header.Height == 0 || entry.Header.Slot != data.Slot || entry.Header.SetsRoot != data.SetsRoot {
+		return
+	}
+	schedule := c.States.GetSchedule(entry.Root)
+	if schedule == nil && e.getState(entry) != nil {
+		schedule = c.States.GetSchedule(entry.Root)
+	}
+	if schedule == nil || schedule.Upgrade.GetVersion(data.Slot) < types.Version2 {
+		return
+	}
+	delay := max(c.Network.GetNonNegativeSlot(c.clock.Now()), data.Slot) - data.Slot
+	e.Highest = &HighestCertificate{certificate, schedule, data.Slot + min(dueDelayFactor*delay, maxDueDelaySlots)}
+	c.index.Put(highestCertificateKey, types.Encode(certificate))
+}
+
+// restoreHighest reads the highest certificate of the previous run, which is due at once.
+func (e *edit) restoreHighest() {
+	if stored := decodeValue[types.Certificate](e.chain.store, e.chain.index.Get(highestCertificateKey)); stored != nil {
+		e.testHighest(stored)
+	}
+	if e.Highest != nil {
+		e.Highest.dueSlot = e.Highest.Data.Slot
+	}
+}
+
+// SyncHighestCertificate makes the highest certificate and its block's chain durable and returns it, or nil (SERVE-9).
+func (c *Chain) SyncHighestCertificate() *HighestCertificate {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if _, isUncommitted := c.index.searchKey(highestCertificateKey); isUncommitted {
+		c.index.commit() // Queries already see these rows.
+	}
+	return c.GetView().Highest
 }

@@ -23,6 +23,10 @@ type View struct {
 	HeadState, FinalizedState *state.State
 	// SourceSlot is source.slot of the finalized record, or the anchor's epoch start after a jump.
 	SourceSlot uint64
+	// Horizon is the slot up to which the chain is final, empty slots included.
+	Horizon uint64
+	// Highest may be nil.
+	Highest *HighestCertificate
 	// Record is nil at genesis and after a jump until its source is imported.
 	Record *types.FinalizedRecord
 	// Waiting is the waiting proof (FC-FINAL-2). Its SourceHeader may be unset.
@@ -83,8 +87,8 @@ type Chain struct {
 	store            Store
 	clock            clock.Clock
 	observer         Observer
-	certificates     certificatePool
-	highestProofSlot atomic.Uint64
+	certificates     *certificateCache
+	highestProof     atomic.Pointer[types.VoteData]
 	isPinEstablished atomic.Bool
 	// lastSweep belongs to the caller of PruneDeadBranches.
 	lastSweep branchSweep
@@ -134,10 +138,11 @@ func Initialize(store Store, config types.Config, header *types.BlockHeader, gen
 // Open restores the chain of an initialized store.
 func Open(options Options) (*Chain, error) {
 	network := options.Processor.Network
-	tree := &Tree{store: options.Store, config: &network.Config}
+	tree := &Tree{store: options.Store, config: &network.Config, partRoots: limits.NewCache[types.Root, []types.Root](partRootsCacheLength)}
 	c := &Chain{
 		Network: network, Processor: options.Processor, Tree: tree, States: newStates(tree, &options), Failures: newFailures(),
-		options: options, store: options.Store, clock: options.Clock, index: newBlockIndex(options.Store, &network.Config),
+		certificates: &certificateCache{config: &network.Config, clock: options.Clock},
+		options:      options, store: options.Store, clock: options.Clock, index: newBlockIndex(options.Store, &network.Config),
 	}
 	mark := decodeValue[finalityMark](options.Store, c.index.Get(finalityKey))
 	if mark == nil {
@@ -151,6 +156,7 @@ func Open(options Options) (*Chain, error) {
 		view.Sets = view.Sets.Append(decodeValue[types.FinalizedRecord](options.Store, value))
 	}
 	view.Head, view.Checkpoint = view.Finalized, c.index.findCheckpoint(view, c.Network.GetEpoch(view.SourceSlot))
+	view.Horizon = c.getHorizon(view.SourceSlot, view.Record)
 	tree.publish(c.index.clone(), view)
 	c.restoreCheckpointSnapshot(view.Checkpoint)
 	finalizedState, _, err := c.States.computeState(c.index, view.Finalized)
@@ -158,7 +164,7 @@ func Open(options Options) (*Chain, error) {
 		return nil, fmt.Errorf("restore the finalized state at slot=%d: %w", view.Finalized.Header.Slot, err)
 	}
 	view.HeadState, view.FinalizedState = finalizedState, finalizedState
-	c.highestProofSlot.Store(view.SourceSlot)
+	c.highestProof.Store(&types.VoteData{Source: types.Justified{Slot: view.SourceSlot}})
 	c.isPinEstablished.Store(options.Pin == nil || c.HasFlag(options.Pin.String()))
 	c.store.VisitUncommittedBlocks(func(signed *types.SignedBlockHeader, location uint64) {
 		root := types.ComputeRoot(&signed.Header)
@@ -169,6 +175,7 @@ func Open(options Options) (*Chain, error) {
 	c.change(func(edit *edit) {
 		edit.chooseHead()
 		edit.retryWaiting()
+		edit.restoreHighest()
 		edit.needsCommit = true
 	})
 	c.observer = options.Observer
@@ -192,8 +199,13 @@ func makeOptional[T any](value *T) []T {
 // GetView never blocks.
 func (c *Chain) GetView() *View { return c.Tree.GetView() }
 
-// GetBoundaryOf returns the finalized boundary of a view.
-func (c *Chain) GetBoundaryOf(view *View) uint64 { return c.Network.GetBoundary(view.SourceSlot) }
+// GetBlockLimit returns the head state's limit on a block's transfers.
+func (c *Chain) GetBlockLimit() int { return c.Network.GetBlockLimit(&c.GetView().HeadState.StateCore) }
+
+// GetHeadSchedule returns the schedule of the head's children.
+func (c *Chain) GetHeadSchedule() *state.Schedule {
+	return c.GetView().HeadState.GetSchedule(c.Network)
+}
 
 // SyncBlocks makes every imported block durable (SERVE-2).
 func (c *Chain) SyncBlocks() { c.store.SyncBlocks() }
@@ -219,13 +231,15 @@ func (c *Chain) GetUsage() []limits.Usage {
 	view := c.GetView()
 	stateBytes := view.HeadState.EstimateBytes()
 	// A transfer copies at most two pages and about four nodes.
-	deltaBytes := min(stateBytes, int(c.Network.MaxTransfersPerBlock)*1280)
+	deltaBytes := min(stateBytes, c.GetBlockLimit()*1280)
 	groupCount := len(view.HeadState.Groups)
 	return []limits.Usage{
 		limits.CountUsage("head_and_finalized_states", 2, 2, stateBytes),
 		limits.CountUsage("recent_states", c.States.recent.Len()+c.States.prepared.Len(), stateCacheLength+preparedCacheLength, deltaBytes),
 		limits.CountUsage("known_sets", c.States.committees.Len(), committeeCacheLength, 224*groupCount),
-		limits.CountUsage("certificates", c.certificates.count(), maxHeldCertificates, 400+groupCount/4),
-		limits.CountUsage("failed_blocks", c.Failures.failed.Len()+c.Failures.followers.Len(), maxFailedBlocks+maxFollowers, 512),
+		limits.CountUsage("part_roots", c.Tree.partRoots.Len(), partRootsCacheLength, 128+32*types.CountParts(c.GetBlockLimit())),
+		limits.CountUsage("schedules", c.States.schedules.Len(), scheduleCacheLength, 256+groupCount),
+		limits.CountUsage("certificates", len(c.ListCertificates()), maxCachedCertificates, 400+groupCount/4),
+		limits.CountUsage("failed_blocks", c.Failures.failed.Len()+c.Failures.descendants.Len(), maxFailedBlocks+maxFailedDescendants, 512),
 	}
 }

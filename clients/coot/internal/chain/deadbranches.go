@@ -25,7 +25,7 @@ func (c *Chain) PruneDeadBranches() {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.lastSweep = branchSweep{clockSlot, c.lastImportLocation}
-	if dead := c.index.listDeadBlocks(previous.location); len(dead) > 0 {
+	if dead := c.index.listDeadBlocks(previous.location, c.GetView().Highest); len(dead) > 0 {
 		c.change(func(edit *edit) {
 			for _, root := range dead {
 				edit.removeBlock(c.index.requireEntry(root))
@@ -34,15 +34,15 @@ func (c *Chain) PruneDeadBranches() {
 	}
 }
 
-// listDeadBlocks returns the side blocks that are, with all their descendants, at or below lastLocation.
-func (t *blockIndex) listDeadBlocks(lastLocation uint64) (dead []types.Root) {
+// listDeadBlocks returns the side blocks that are, with all their descendants, at or below lastLocation and not certified by highest.
+func (t *blockIndex) listDeadBlocks(lastLocation uint64, highest *HighestCertificate) (dead []types.Root) {
 	var roots []types.Root
 	for _, root := range t.scan([]byte{prefixSide}) {
 		roots = append(roots, types.Root(root))
 	}
 	hasLiveChild := map[types.Root]bool{}
 	for _, root := range slices.Backward(roots) { // Children come first, because keys start with the slot.
-		if entry := t.requireEntry(root); entry.Location > lastLocation || hasLiveChild[root] {
+		if entry := t.requireEntry(root); entry.Location > lastLocation || hasLiveChild[root] || highest != nil && highest.Data.BlockRoot == root {
 			hasLiveChild[entry.Header.ParentRoot] = true
 		} else {
 			dead = append(dead, root)

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	maxFailedBlocks = 64
-	maxFollowers    = 1024
+	maxFailedBlocks      = 64
+	maxFailedDescendants = 1024
 )
 
 // Failure is a correctly signed block that the rest of the transition rejects. Its body is on disk.
@@ -28,28 +28,28 @@ func (f *Failure) Error() string {
 
 func (f *Failure) Unwrap() error { return f.Cause }
 
-// Failures maps failed blocks and followers to their failed ancestor (FC-DIVERGE-1). It is safe for concurrent use.
+// Failures maps failed blocks and failed descendants to their failed ancestor (FC-DIVERGE-1). It is safe for concurrent use.
 type Failures struct {
-	failed, followers *lru.Cache[types.Root, *Failure]
-	diverged          atomic.Pointer[Failure]
+	failed, descendants *lru.Cache[types.Root, *Failure]
+	diverged            atomic.Pointer[Failure]
 }
 
 func newFailures() *Failures {
-	return &Failures{failed: limits.NewCache[types.Root, *Failure](maxFailedBlocks), followers: limits.NewCache[types.Root, *Failure](maxFollowers)}
+	return &Failures{failed: limits.NewCache[types.Root, *Failure](maxFailedBlocks), descendants: limits.NewCache[types.Root, *Failure](maxFailedDescendants)}
 }
 
-// FindFailure returns the failure of a failed block or a follower, and otherwise nil.
+// FindFailure returns the failure of a failed block or a failed descendant, and otherwise nil.
 func (f *Failures) FindFailure(root types.Root) *Failure {
 	failure, isFailed := f.failed.Peek(root)
 	if !isFailed {
-		failure, _ = f.followers.Peek(root)
+		failure, _ = f.descendants.Peek(root)
 	}
 	return failure
 }
 
-// GetLatestFollowers returns the roots of the latest follower and the latest failed block, as far as there are any.
-func (f *Failures) GetLatestFollowers() (roots []types.Root) {
-	for _, keys := range [][]types.Root{f.followers.Keys(), f.failed.Keys()} {
+// GetLatestFailedDescendants returns the roots of the latest failed descendant and the latest failed block, as far as there are any.
+func (f *Failures) GetLatestFailedDescendants() (roots []types.Root) {
+	for _, keys := range [][]types.Root{f.descendants.Keys(), f.failed.Keys()} {
 		roots = append(roots, keys[max(0, len(keys)-1):]...)
 	}
 	return roots
@@ -67,7 +67,7 @@ func (c *Chain) testDivergence(data *types.VoteData) {
 }
 
 func (c *Chain) testHeldCertificates() {
-	for _, certificate := range c.listCertificates() {
+	for _, certificate := range c.ListCertificates() {
 		c.testDivergence(&certificate.Data)
 	}
 	if waiting := c.GetView().Waiting; waiting != nil {
@@ -88,22 +88,22 @@ func (c *Chain) noteFailure(block *types.Block, cause error) *Failure {
 	return failure
 }
 
-// TestFollower notes a block with an unknown parent if it is a follower, and reports whether it is one.
-func (c *Chain) TestFollower(block *types.SignedBlock, root types.Root) bool {
+// TestFailedDescendant notes a block with an unknown parent if it is a failed descendant, and reports whether it is one.
+func (c *Chain) TestFailedDescendant(block *types.SignedBlock, root types.Root) bool {
 	if c.Failures.FindFailure(block.Header.ParentRoot) == nil {
 		return false
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	return c.testFollower(block, root)
+	return c.testFailedDescendant(block, root)
 }
 
-func (c *Chain) testFollower(block *types.SignedBlock, root types.Root) bool {
+func (c *Chain) testFailedDescendant(block *types.SignedBlock, root types.Root) bool {
 	failure := c.Failures.FindFailure(block.Header.ParentRoot)
 	if failure == nil || !c.Processor.VerifyProposerSignature(c.GetView().HeadState.Groups, &block.Header, block.Signature) {
 		return false
 	}
-	c.Failures.followers.Add(root, failure)
+	c.Failures.descendants.Add(root, failure)
 	c.testHeldCertificates()
 	for _, certificate := range block.Body.Certificates {
 		committee := c.States.GetCommittee(certificate.Data.SetsRoot)
@@ -111,7 +111,7 @@ func (c *Chain) testFollower(block *types.SignedBlock, root types.Root) bool {
 			continue
 		}
 		c.testDivergence(&certificate.Data)
-		if record := extractProof(&certificate, committee); record != nil {
+		if record := extractProof(&certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record) == nil {
 			c.change(func(edit *edit) { edit.handleProof(record, false) })
 		}
 	}
@@ -131,7 +131,7 @@ func (c *Chain) RetryDivergence() {
 		}
 	}
 	c.Failures.failed.Purge()
-	c.Failures.followers.Purge()
+	c.Failures.descendants.Purge()
 	c.Failures.diverged.Store(nil)
 }
 
@@ -146,3 +146,11 @@ func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, pos
 	post, _ = c.Processor.ApplyBody(pre, block)
 	return block, pre, post, nil
 }
+
+// IsUpgradeRequired reports whether a version that this program lacks has begun (FC-UPGRADE-1).
+func (c *Chain) IsUpgradeRequired() bool {
+	return c.GetView().HeadState.GetUpgrade().GetVersion(c.Network.GetNonNegativeSlot(c.clock.Now())) > types.HighestVersion
+}
+
+// IsHalted reports whether the node cannot follow the network's chain, because it has diverged or lacks its version.
+func (c *Chain) IsHalted() bool { return c.Failures.GetDivergence() != nil || c.IsUpgradeRequired() }

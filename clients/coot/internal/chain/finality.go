@@ -2,17 +2,16 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// GetHighestProofSlot returns the highest source.slot of any verified finality proof (SYNC-RETURN-1).
-func (c *Chain) GetHighestProofSlot() uint64 { return c.highestProofSlot.Load() }
-
-// HandleRecord verifies a peer's record and passes it to FC-FINAL-2.
+// HandleRecord verifies a peer's record, whose handoffs the chain has, and finalizes its source or waits for it (FC-FINAL-2).
 func (c *Chain) HandleRecord(record *types.FinalizedRecord) error {
-	committee, err := c.GetView().Sets.VerifyRecord(c.Processor.Verifier, record)
+	committee, err := c.VerifyRecord(c.GetView().Sets, record)
 	if err != nil {
 		return err
 	}
@@ -22,18 +21,45 @@ func (c *Chain) HandleRecord(record *types.FinalizedRecord) error {
 	return nil
 }
 
-// HandleHandoffs verifies and stores the handoffs that the chain lacks.
+// VerifyRecord verifies a record under sets, which may extend the chain's, and stores nothing (FC-FINAL-5).
+func (c *Chain) VerifyRecord(sets *proof.SetHistory, record *types.FinalizedRecord) (*state.Committee, error) {
+	committee, err := sets.VerifyRecord(c.Processor.Verifier, record)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record); err != nil {
+		return nil, err
+	}
+	if slot := record.Proof.Data.Source.Slot; c.Network.IsFuture(slot, c.clock.Now()) {
+		return nil, types.Reject("FC-FINAL-5", "future_slot", "source.slot=%d is in the future", slot)
+	}
+	return committee, nil
+}
+
+func (v *View) getKnownPoint() proof.KnownPoint {
+	return proof.NewKnownPoint(v.Finalized.Header.Slot, v.FinalizedState.Committee)
+}
+
+// HandleHandoffs verifies and stores the handoffs that the chain lacks. Retired sets may have forged them,
+// so it stores those below the finalized state's set only if they lead to that set (PROOF-HANDOFF-2).
 func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	sets := c.GetView().Sets
-	for len(records) > 0 && records[0].SetNumber < sets.CountHandoffs() {
+	view := c.GetView()
+	for len(records) > 0 && records[0].SetNumber < view.Sets.CountHandoffs() {
 		records = records[1:]
 	}
-	if _, err := sets.AppendHandoffs(c.Processor.Verifier, records); err != nil || len(records) == 0 {
+	sets, err := view.Sets.AppendHandoffs(c.Processor.Verifier, records)
+	if err != nil || len(records) == 0 {
 		return err
 	}
-	c.change(func(edit *edit) {
+	known := &view.FinalizedState.Sets
+	if sets.CountHandoffs() < known.SetNumber || !slices.Equal(sets.GetActiveSet(known.SetNumber), known.Active) ||
+		len(known.Pending) > 0 && sets.CountHandoffs() > known.SetNumber && !slices.Equal(sets.GetActiveSet(known.SetNumber+1), known.Pending) {
+		return types.Reject("PROOF-HANDOFF-2", "retired_set", "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
+	}
+	c.lockAndChange(func(edit *edit) {
+		if edit.Sets != view.Sets {
+			return // They were verified against an earlier history. The caller finds the set unknown, and asks again.
+		}
 		for index := range records {
 			edit.storeHandoff(&records[index])
 		}
@@ -41,20 +67,32 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 	return nil
 }
 
-func (c *Chain) noteProofSlot(slot uint64) {
-	for highest := c.highestProofSlot.Load(); slot > highest && !c.highestProofSlot.CompareAndSwap(highest, slot); {
-		highest = c.highestProofSlot.Load()
+// GetHighestProof returns the data of the verified finality proof with the highest source.slot (SYNC-RETURN-1).
+func (c *Chain) GetHighestProof() *types.VoteData { return c.highestProof.Load() }
+
+func (c *Chain) noteProof(data types.VoteData) {
+	for {
+		highest := c.highestProof.Load()
+		if data.Source.Slot <= highest.Source.Slot || c.highestProof.CompareAndSwap(highest, &data) {
+			return
+		}
 	}
+}
+
+// getHorizon returns the finalized horizon. Without a record, sourceSlot is the start of an epoch.
+func (c *Chain) getHorizon(sourceSlot uint64, record *types.FinalizedRecord) uint64 {
+	if record == nil {
+		return sourceSlot
+	}
+	return c.Network.GetHorizon(&record.Proof.Data)
 }
 
 // handleVerifiedProof takes writeMutex only if the proof can change something.
 func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader bool) {
-	sourceSlot, view := record.Proof.Data.Source.Slot, c.GetView()
-	c.noteProofSlot(sourceSlot)
-	if c.Network.GetBoundary(sourceSlot) > c.GetBoundaryOf(view) || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
-		c.writeMutex.Lock()
-		defer c.writeMutex.Unlock()
-		c.change(func(edit *edit) { edit.handleProof(record, hasHeader) })
+	view := c.GetView()
+	c.noteProof(record.Proof.Data)
+	if c.Network.GetHorizon(&record.Proof.Data) > view.Horizon || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
+		c.lockAndChange(func(edit *edit) { edit.handleProof(record, hasHeader) })
 	}
 }
 
@@ -72,10 +110,10 @@ func (e *edit) retryWaiting() {
 	}
 }
 
-// handleProof implements FC-FINAL-2.
+// handleProof finalizes the source of a verified proof, or keeps the proof until that block arrives (FC-FINAL-2).
 func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 	c, record := e.chain, *verified
-	c.noteProofSlot(record.Proof.Data.Source.Slot)
+	c.noteProof(record.Proof.Data)
 	source := c.index.getTreeEntry(record.Proof.Data.Source.Root, e.Finalized)
 	if source != nil {
 		record.SourceHeader = source.Header
@@ -83,8 +121,8 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 	if source != nil || hasHeader {
 		e.storeHandoff(&record)
 	}
-	boundary := c.Network.GetBoundary(record.Proof.Data.Source.Slot)
-	if boundary <= c.GetBoundaryOf(e.View) {
+	horizon := c.Network.GetHorizon(&record.Proof.Data)
+	if horizon <= e.Horizon {
 		return
 	}
 	var sourceState *state.State
@@ -96,7 +134,7 @@ func (e *edit) handleProof(verified *types.FinalizedRecord, hasHeader bool) {
 			e.setHead(source)
 		}
 		e.finalize(source, sourceState, record.Proof.Data.Source.Slot, &record)
-	} else if e.Waiting == nil || boundary > c.Network.GetBoundary(e.Waiting.Proof.Data.Source.Slot) {
+	} else if e.Waiting == nil || horizon > c.Network.GetHorizon(&e.Waiting.Proof.Data) {
 		e.Waiting = &record
 	}
 }
@@ -109,18 +147,19 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 	if record != nil {
 		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
-	if e.Waiting != nil && c.Network.GetBoundary(e.Waiting.Proof.Data.Source.Slot) <= c.Network.GetBoundary(sourceSlot) {
+	e.Horizon = c.getHorizon(sourceSlot, record)
+	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {
 		e.Waiting = nil
 	}
 	e.chooseHead()
 }
 
-// Jump implements SYNC-JUMP-3 for a verified anchor and anchor block. It does nothing unless the block is above the head.
+// Jump replaces the tree with a verified anchor block (SYNC-JUMP-3). It does nothing if that block is in the tree or not above the finalized one.
 func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks state.Source) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	view := c.GetView()
-	if block.Header.Slot <= view.Head.Header.Slot {
+	if block.Header.Slot <= view.Horizon || c.index.getEntry(block.Root) != nil {
 		return nil
 	}
 	post, err := state.Load(chunks, block.Header.StateRoot, view.HeadState)
@@ -134,7 +173,6 @@ func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks 
 	c.States.addState(entry.Root, post)
 	c.change(func(edit *edit) {
 		edit.setHead(edit.Finalized)
-		c.index.removeSide(entry) // The anchor block may have been imported on a branch that ranks lower than the head.
 		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.
 		if record.Proof.Data.Source.Root == entry.Root {

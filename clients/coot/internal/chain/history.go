@@ -146,11 +146,11 @@ func (c *Chain) GetReportedFinality(view *View) (blockSlot, sourceSlot uint64) {
 // GetStatus returns the chain's part of a Status.
 func (c *Chain) GetStatus() *types.Status {
 	view := c.GetView()
-	_, sourceSlot := c.GetReportedFinality(view)
-	return &types.Status{
-		ClockMs: uint64(c.clock.Now().UnixMilli()), Head: view.Head.Header,
-		FinalizedBoundary: c.Network.GetBoundary(sourceSlot), EarliestSlot: view.Earliest.Header.Slot,
+	status := &types.Status{ClockMs: uint64(c.clock.Now().UnixMilli()), Head: view.Head.Header, EarliestSlot: view.Earliest.Header.Slot}
+	if c.IsPinEstablished() {
+		status.FinalizedHorizon = view.Horizon
 	}
+	return status
 }
 
 // GetAnchor returns what a new node needs to jump to the finalized epoch's checkpoint (REQ-ANCHOR-1), or nil if the node has none.

@@ -2,7 +2,6 @@ package chain
 
 import (
 	"cmp"
-	"errors"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
@@ -35,6 +34,7 @@ func (c *Chain) Import(block *types.Block) error {
 		return c.noteFailure(block, err)
 	}
 	entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindImported)}
+	c.Tree.partRoots.Add(block.Root, block.PartRoots)
 	c.uncommittedCount++
 	c.lastImportLocation = entry.Location
 	c.States.addState(block.Root, post)
@@ -45,12 +45,7 @@ func (c *Chain) Import(block *types.Block) error {
 			edit.setHead(entry)
 		}
 		edit.retryWaiting()
-		if len(block.Body.Certificates) > 0 {
-			certificate := block.Body.Certificates[0] // A copy, so that the pool does not retain the body.
-			if record := c.holdCertificate(&certificate, parent.Committee); record != nil {
-				edit.handleProof(record, false)
-			}
-		}
+		edit.applyCertificates(block, parent.Committee)
 	})
 	c.retainSideTip(entry)
 	return nil
@@ -72,80 +67,30 @@ func (c *Chain) checkImport(block *types.Block) (*state.State, error) {
 	if c.Tree.GetEntry(block.Root) != nil {
 		return nil, types.Reject("FC-IMPORT-3", "duplicate", "root=%s is in the tree", block.Root)
 	}
-	// Only a correctly signed block may cost a replay.
-	if entry := c.Tree.GetTreeEntry(header.ParentRoot); entry != nil {
-		if committee := c.States.GetCommittee(entry.Header.SetsRoot); committee != nil {
-			if err := cmp.Or(c.Processor.CheckSignedHeader(entry.Header.Slot, committee, &block.SignedBlock), transition.CheckBodyRoot(block)); err != nil {
-				return nil, err
-			}
-		}
+	if err := c.checkBeforeReplay(block); err != nil {
+		return nil, err
 	}
+
 	parent := c.GetTreeState(header.ParentRoot)
 	if parent == nil {
-		c.TestFollower(&block.SignedBlock, block.Root)
+		c.TestFailedDescendant(&block.SignedBlock, block.Root)
 		return nil, rejectUnknownParent(block)
 	}
 	return parent, c.Processor.CheckCorrectlySigned(header.ParentRoot, parent, block)
 }
 
-// ErrNoProposal reports that FC-BUILD-1 gives no parent.
-var ErrNoProposal = errors.New("no proposal")
-
-// Proposal is the parent and the certificate that FC-BUILD-1 and FC-BUILD-2 choose.
-type Proposal struct {
-	Slot         uint64
-	ParentRoot   types.Root
-	Parent       *state.State
-	Certificates []types.Certificate
-}
-
-// PrepareProposal implements FC-BUILD-1 and FC-BUILD-2.
-func (c *Chain) PrepareProposal(slot uint64) (*Proposal, error) {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	view, held := c.GetView(), c.listCertificates()
-	proposal := &Proposal{Slot: slot, ParentRoot: view.Head.Root, Parent: view.HeadState}
-	for _, certificate := range held {
-		if certificate.Data.Slot+1 == slot {
-			if parent := c.getTreeState(certificate.Data.BlockRoot); parent != nil {
-				proposal.ParentRoot, proposal.Parent = certificate.Data.BlockRoot, parent
-				break
-			}
-		}
+// checkBeforeReplay runs the header checks that need no state, because only a block that a proposer has signed may cost a replay.
+func (c *Chain) checkBeforeReplay(block *types.Block) error {
+	parent := c.Tree.GetTreeEntry(block.Header.ParentRoot)
+	if parent == nil {
+		return nil
 	}
-	if proposal.Parent.Slot >= slot {
-		return nil, ErrNoProposal
+	if schedule := c.States.GetSchedule(parent.Root); schedule != nil {
+		return cmp.Or(c.Processor.CheckSignedHeader(schedule, &block.SignedBlock), transition.CheckBodyRoot(block))
 	}
-	proposal.Certificates = makeOptional(c.Processor.SelectCertificate(proposal.ParentRoot, proposal.Parent, slot, held))
-	return proposal, nil
-}
-
-// BuildBlock returns an unsigned block with the valid items of candidates, and keeps its post-state for the import.
-func (c *Chain) BuildBlock(proposal *Proposal, candidates *types.BlockBody) *types.Block {
-	candidates.Certificates = proposal.Certificates
-	c.States.evictOldestIfFull()
-	block, post := c.Processor.Build(proposal.ParentRoot, proposal.Parent, proposal.Slot, candidates)
-	c.States.prepared.Add(block.Root, post)
-	return block
-}
-
-// Confirm runs the transition without STF-HEADER-4 (SERVE-5), and keeps the post-state for the import.
-// The block is unsigned, so it never causes a replay.
-func (c *Chain) Confirm(block *types.Block) error {
-	parent := c.States.findStateInMemory(block.Header.ParentRoot)
-	if parent == nil || c.Tree.GetTreeEntry(block.Header.ParentRoot) == nil {
-		return types.Reject("SERVE-5", "unknown_parent", "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
+	// A later version may draw its proposers differently.
+	if committee := c.States.GetCommittee(parent.Header.SetsRoot); committee != nil && c.GetView().HeadState.UpgradeVersion <= types.HighestVersion {
+		return cmp.Or(transition.CheckSlot(parent.Header.Slot, &block.Header), c.Processor.CheckDrawnSigner(committee, &block.SignedBlock), transition.CheckBodyRoot(block))
 	}
-	if _, err := c.Processor.CheckProposer(parent.Slot, parent.Committee, &block.Header); err != nil {
-		return err
-	}
-	if err := transition.CheckBodyRoot(block); err != nil {
-		return err
-	}
-	c.States.evictOldestIfFull()
-	post, err := c.Processor.ApplyBody(parent, block)
-	if err == nil {
-		c.States.prepared.Add(block.Root, post)
-	}
-	return err
+	return nil
 }

@@ -20,6 +20,7 @@ const (
 	// preparedCacheLength post-states of built or confirmed blocks wait for their signatures.
 	preparedCacheLength  = 2
 	committeeCacheLength = 16
+	scheduleCacheLength  = 128
 )
 
 // States provides the post-states of blocks, from memory, snapshots or a replay. Its exported methods are safe for concurrent use and never replay.
@@ -31,6 +32,7 @@ type States struct {
 
 	recent, prepared *lru.Cache[types.Root, *state.State]
 	committees       *lru.Cache[types.Root, *state.Committee]
+	schedules        *lru.Cache[types.Root, *state.Schedule]
 }
 
 func newStates(tree *Tree, options *Options) *States {
@@ -39,6 +41,7 @@ func newStates(tree *Tree, options *Options) *States {
 		recent:     limits.NewCache[types.Root, *state.State](stateCacheLength),
 		prepared:   limits.NewCache[types.Root, *state.State](preparedCacheLength),
 		committees: limits.NewCache[types.Root, *state.Committee](committeeCacheLength),
+		schedules:  limits.NewCache[types.Root, *state.Schedule](scheduleCacheLength),
 	}
 
 }
@@ -54,6 +57,20 @@ func (s *States) GetCommittee(setsRoot types.Root) *state.Committee {
 	}
 	committee, _ := s.committees.Get(setsRoot)
 	return committee
+}
+
+// GetSchedule returns the schedule of a block's children, or nil if that would need a replay.
+func (s *States) GetSchedule(root types.Root) *state.Schedule {
+	if schedule, isCached := s.schedules.Get(root); isCached {
+		return schedule
+	}
+	if highest := s.tree.GetView().Highest; highest != nil && highest.Data.BlockRoot == root {
+		return highest.Schedule
+	}
+	if post := s.findStateInMemory(root); post != nil {
+		return post.GetSchedule(s.processor.Network)
+	}
+	return nil
 }
 
 func (s *States) findStateInMemory(root types.Root) *state.State {
@@ -155,6 +172,7 @@ func (s *States) evictOldestIfFull() {
 
 func (s *States) addState(root types.Root, post *state.State) {
 	s.recent.Add(root, post)
+	s.schedules.Add(root, post.GetSchedule(s.processor.Network))
 	s.committees.Add(post.Committee.Root, post.Committee)
 }
 

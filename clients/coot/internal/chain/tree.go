@@ -1,10 +1,13 @@
 package chain
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -15,6 +18,8 @@ type Tree struct {
 	store  Store
 	config *types.Config
 	view   atomic.Pointer[View]
+	// partRoots has those of recent blocks, so that a manifest costs no hashing.
+	partRoots *lru.Cache[types.Root, []types.Root]
 
 	// mutex guards index. A writer holds it only to replace index and view together.
 	mutex sync.RWMutex
@@ -215,21 +220,71 @@ func (t *Tree) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs
 	})
 }
 
-// IsTreeVoteData reports whether data is the vote data of a block in the tree (STF-VOTE-1), without a replay.
-func (t *Tree) IsTreeVoteData(data *types.VoteData) bool {
-	return readTree(t, func(view *View) bool {
-		entry := t.index.getTreeEntry(data.BlockRoot, view.Finalized)
-		if entry == nil || entry.Header.Height == 0 || entry.Header.Slot != data.Slot ||
-			entry.Header.SetsRoot != data.SetsRoot || entry.Header.JustifiedSlot != data.Source.Slot {
-			return false
+// GetVoteData returns the vote data of a block of the tree other than the genesis block (STF-VOTE-1), or nil. It needs no state.
+func (t *Tree) GetVoteData(root types.Root) *types.VoteData {
+	return readTree(t, func(view *View) *types.VoteData {
+		entry := t.index.getTreeEntry(root, view.Finalized)
+		if entry == nil || entry.Header.Height == 0 {
+			return nil
 		}
-		boundary := t.config.GetBoundary(data.Source.Slot)
+		header, boundary := &entry.Header, t.config.GetBoundary(entry.Header.JustifiedSlot)
 		for entry.Header.Slot > boundary && !t.index.isCanonical(entry) {
 			entry = t.index.requireEntry(entry.Header.ParentRoot)
 		}
 		if entry.Header.Slot > boundary {
 			entry = t.index.findAtOrBefore(boundary)
 		}
-		return entry.Root == data.Source.Root
+		return &types.VoteData{Slot: header.Slot, BlockRoot: root, Source: types.Justified{Slot: header.JustifiedSlot, Root: entry.Root}, SetsRoot: header.SetsRoot}
 	})
+}
+
+// ListEntriesAt returns the blocks of a slot, on any branch.
+func (t *Tree) ListEntriesAt(slot uint64) []*Entry {
+	return readTree(t, func(*View) (entries []*Entry) {
+		for _, prefix := range [][]byte{makeKey(prefixCanonical, slot), makeKey(prefixSide, slot)} {
+			for key, root := range t.index.scan(prefix) {
+				if !bytes.HasPrefix(key, prefix) {
+					break
+				}
+				entries = append(entries, t.index.requireEntry(types.Root(root)))
+			}
+		}
+		return entries
+	})
+}
+
+// ListCertifiedBlocksAfter is ListBlocksAfter along the chain of the highest certificate's block (REQ-BLOCKS-3).
+func (t *Tree) ListCertifiedBlocksAfter(locator []types.Root, limit int) ([]*Entry, error) {
+	var fork *Entry
+	branch := readTree(t, func(view *View) (newestFirst []*Entry) {
+		if view.Highest == nil {
+			return nil
+		}
+		for fork = t.index.requireEntry(view.Highest.Data.BlockRoot); !t.index.isCanonical(fork); fork = t.index.requireEntry(fork.Header.ParentRoot) {
+			newestFirst = append(newestFirst, fork)
+		}
+		return newestFirst
+	})
+	if fork == nil {
+		return nil, fmt.Errorf("no highest certificate: %w", ErrHistoryUnavailable)
+	}
+	slices.Reverse(branch)
+	for _, root := range locator {
+		if index := slices.IndexFunc(branch, func(entry *Entry) bool { return entry.Root == root }); index >= 0 {
+			return branch[index+1 : min(len(branch), index+1+limit)], nil
+		}
+		if start := t.GetEntry(root); start == nil || start.Header.Slot > fork.Header.Slot {
+			continue
+		}
+		entries, err := t.ListBlocksAfter([]types.Root{root}, limit)
+		if err != nil {
+			continue
+		}
+		entries = slices.DeleteFunc(entries, func(entry *Entry) bool { return entry.Header.Slot > fork.Header.Slot })
+		if root == fork.Root || len(entries) > 0 && entries[len(entries)-1].Root == fork.Root {
+			entries = append(entries, branch...)
+		}
+		return entries[:min(len(entries), limit)], nil
+	}
+	return nil, fmt.Errorf("no successor of a locator root: %w", ErrHistoryUnavailable)
 }

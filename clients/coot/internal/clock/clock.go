@@ -11,8 +11,8 @@ type Clock interface {
 	Now() time.Time
 	// Elapsed returns the monotonic time since an arbitrary origin. It is positive.
 	Elapsed() time.Duration
-	// After returns a channel that delivers once a duration has passed, for a wait that is only an optimization.
-	After(time.Duration) <-chan time.Time
+	// Wait receives from signal, which may be nil, and returns false if the timeout passes first.
+	Wait(signal <-chan struct{}, timeout time.Duration) bool
 }
 
 // System is the clock of the operating system.
@@ -27,8 +27,15 @@ func (System) Now() time.Time { return time.Now().Round(0) }
 // Elapsed implements Clock.
 func (s System) Elapsed() time.Duration { return time.Since(s.start) }
 
-// After implements Clock.
-func (System) After(duration time.Duration) <-chan time.Time { return time.After(duration) }
+// Wait implements Clock.
+func (System) Wait(signal <-chan struct{}, timeout time.Duration) bool {
+	select {
+	case <-signal:
+		return true
+	case <-time.After(timeout):
+		return false
+	}
+}
 
 // Manual is a clock that moves only when it is set, and never makes its user wait.
 type Manual struct{ unixMs, elapsedMs atomic.Int64 }
@@ -52,5 +59,12 @@ func (m *Manual) Now() time.Time { return time.UnixMilli(m.unixMs.Load()) }
 // Elapsed implements Clock.
 func (m *Manual) Elapsed() time.Duration { return time.Duration(m.elapsedMs.Load()) * time.Millisecond }
 
-// After implements Clock and delivers at once.
-func (m *Manual) After(time.Duration) <-chan time.Time { return time.After(0) }
+// Wait implements Clock and times out at once.
+func (*Manual) Wait(signal <-chan struct{}, _ time.Duration) bool {
+	select {
+	case <-signal:
+		return true
+	default:
+		return false
+	}
+}

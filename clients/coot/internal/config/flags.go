@@ -197,7 +197,7 @@ func ParsePin(text string) (pin *chain.Pin, err error) {
 }
 
 // GetBootNodes parses --boot-nodes if it is set, and otherwise the network's.
-func (s *Settings) GetBootNodes(network *NetworkFile) (records []types.PeerRecord, err error) {
+func (s *Settings) GetBootNodes(network *NetworkFile) (records []types.PeerEntry, err error) {
 	entries := network.BootNodes
 	if s.flags.Changed("boot-nodes") {
 		entries = s.BootNodes
@@ -212,9 +212,9 @@ func (s *Settings) GetBootNodes(network *NetworkFile) (records []types.PeerRecor
 	return records, nil
 }
 
-func parseBootNode(text string) (types.PeerRecord, error) {
+func parseBootNode(text string) (types.PeerEntry, error) {
 	key, address, _ := strings.Cut(strings.TrimSpace(text), "@")
-	record := types.PeerRecord{PeerAddress: []byte(address)}
+	record := types.PeerEntry{PeerAddress: []byte(address)}
 	host, port, _ := net.SplitHostPort(address)
 	if _, err := strconv.ParseUint(port, 10, 16); err != nil || host == "" || len(address) > 128 || parseLooseHex(record.PublicKey[:], key) != nil {
 		return record, fmt.Errorf("boot node %q, expected 0x<public key>@host:port", text)

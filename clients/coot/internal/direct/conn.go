@@ -9,37 +9,30 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"io"
 	"math/big"
 	"net"
+	"net/netip"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
-	applicationProtocol = "puddlewick/1/direct"
+	applicationProtocol = wire.Prefix + "direct"
 	writeTimeout        = 30 * time.Second
 	goodbyeTimeout      = time.Second
-)
-
-// The kinds of frames after Hello.
-const (
-	KindTransferBatch uint8 = 16
-
-	KindAttach uint8 = 32 + iota - 1
-	KindNodeStatus
-	KindOffer
-	KindVote
-	KindRoute
-	KindBuildRequest
-	KindBuildResponse
-	KindConfirmRequest
-	KindConfirmResponse
-	KindPublishHeader
-	KindSeenVote
-	KindPublishBlock
+	// A connection is closed when more than this waits behind a full kernel buffer.
+	maxQueuedFrames = 64
+	maxQueuedBytes  = 8 << 20
+	// ConnectionBytes estimates an idle connection's buffers and goroutine.
+	ConnectionBytes = 24 << 10
 )
 
 // Endpoint makes and accepts direct connections.
@@ -58,89 +51,165 @@ func NewEndpoint(identity *wire.Identity) (*Endpoint, error) {
 	return &Endpoint{identity, &tls.Config{
 		Certificates: []tls.Certificate{{Certificate: [][]byte{certificate}, PrivateKey: identity.PrivateKey}},
 		MinVersion:   tls.VersionTLS13, NextProtos: []string{applicationProtocol}, SessionTicketsDisabled: true,
+		CurvePreferences: []tls.CurveID{tls.X25519}, DynamicRecordSizingDisabled: true,
 		// There is no certificate chain: the handshake proves possession of the key, and handshake checks which key it is.
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 	}}, nil
 }
 
-// Conn is a connection whose Hello exchange has succeeded. One goroutine may read while others write.
+// Conn is a connection whose Hello exchange has succeeded. One goroutine may read while others send.
 type Conn struct {
 	Key   types.EdKey
 	Hello *types.Hello
 
-	raw        net.Conn
-	secured    *tls.Conn
-	config     *types.Config
-	writeMutex sync.Mutex
+	identity  *wire.Identity
+	socket    *socket
+	secured   *tls.Conn
+	isClosing atomic.Bool
+	// lastReadAt is the monotonic time of the latest frame.
+	lastReadAt atomic.Int64
+
+	// mutex orders the frames, and guards the fields below.
+	mutex            sync.Mutex
+	queuedFrameCount int
+	holder           verify.CredentialHolder
 }
 
-// handshake takes ownership of raw. expectedKey is nil on the accepting side.
-func (e *Endpoint) handshake(raw net.Conn, secured *tls.Conn, expectedKey *types.EdKey) (_ *Conn, err error) {
-	c := &Conn{raw: raw, secured: secured, config: &e.identity.Chain.Network.Config}
-	defer func() {
-		if err != nil {
-			c.Close()
-		}
-	}()
-	_ = raw.SetDeadline(time.Now().Add(wire.HelloTimeout))
-	if err := secured.Handshake(); err != nil {
+// GoodbyeError is a Goodbye from the other side.
+type GoodbyeError types.Goodbye
+
+func (e *GoodbyeError) Error() string {
+	return fmt.Sprintf("goodbye with reason=%d: %q", e.Reason, e.Message)
+}
+
+// GetMember returns the member that the other side's credential names.
+func (c *Conn) GetMember() uint64 { return c.Hello.Credential.Credential.Member }
+
+// CheckCredential checks the other side's credential for a role against the head state.
+func (c *Conn) CheckCredential(role uint8) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.holder.Signed, c.holder.Role, c.holder.Subject = c.Hello.Credential, role, c.Key
+	return c.identity.CheckCredential(&c.holder)
+}
+
+// CloseUnlessAuthorized closes the connection if its key is blocked or its credential no longer passes.
+func (c *Conn) CloseUnlessAuthorized() {
+	if c.identity.IsBlocked(c.Key) {
+		c.Close()
+	} else if err := c.CheckCredential(c.Hello.Credential.Credential.Role); err != nil {
+		c.identity.Logger.Warn("a direct connection's credential failed", "key", c.Key, "error", err)
+		c.CloseWithGoodbye(wire.NewCredentialGoodbye(err))
+	}
+}
+
+// handshake takes ownership of raw. dialled is nil on the accepting side.
+func (e *Endpoint) handshake(raw net.Conn, dialled *types.RouteNode) (*Conn, error) {
+	transport, err := newSocket(raw)
+	if err != nil {
 		return nil, err
 	}
-	negotiated := secured.ConnectionState()
+	c := &Conn{identity: e.identity, socket: transport, secured: tls.Server(transport, e.tlsConfig)}
+	address, _, _ := net.SplitHostPort(raw.RemoteAddr().String())
+	if dialled != nil {
+		c.secured, address = tls.Client(transport, e.tlsConfig), string(dialled.DirectAddress)
+	}
+	c.SetReadTimeout(wire.HelloTimeout)
+	err = c.authenticateKey(dialled)
+	// crypto/tls has no error value for a failed ALPN negotiation, on either side.
+	if err != nil && strings.Contains(err.Error(), "application protocol") {
+		e.identity.WarnOfWireVersion(address)
+	}
+	if err == nil {
+		err = c.exchangeHello()
+	}
+	if err != nil {
+		c.Release()
+		return nil, err
+	}
+	c.ClearReadTimeout()
+	return c, nil
+}
+
+func (c *Conn) authenticateKey(dialled *types.RouteNode) error {
+	if err := c.secured.Handshake(); err != nil {
+		return err
+	}
+	negotiated := c.secured.ConnectionState()
+	if negotiated.NegotiatedProtocol != applicationProtocol {
+		return fmt.Errorf("application protocol=%q, expected %q", negotiated.NegotiatedProtocol, applicationProtocol)
+	}
 	key, isEd25519 := negotiated.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	if !isEd25519 || negotiated.NegotiatedProtocol != applicationProtocol {
-		return nil, fmt.Errorf("key type=%T and ALPN=%q, expected Ed25519 and %q", negotiated.PeerCertificates[0].PublicKey, negotiated.NegotiatedProtocol, applicationProtocol)
+	if !isEd25519 {
+		return fmt.Errorf("key type=%T, expected Ed25519", negotiated.PeerCertificates[0].PublicKey)
 	}
-	if c.Key = types.EdKey(key); expectedKey != nil && c.Key != *expectedKey || e.identity.IsBlocked(c.Key) {
-		return nil, fmt.Errorf("key=%s is not the expected one", c.Key)
+	c.Key = types.EdKey(key)
+	if dialled != nil && c.Key != dialled.PublicKey || c.identity.IsBlocked(c.Key) {
+		return fmt.Errorf("key=%s is not the expected one", c.Key)
 	}
-	if err := c.Write(wire.KindHello, e.identity.EncodeHello()); err != nil {
-		return nil, err
-	}
+	return nil
+}
+
+func (c *Conn) exchangeHello() error {
+	c.Send(wire.NewFrame(wire.KindHello, c.identity.NewHello()))
 	_, payload, err := c.Read(func(kind uint8) bool { return kind == wire.KindHello })
 	if err == nil {
 		c.Hello, err = wire.Decode[types.Hello](payload)
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	if goodbye := e.identity.CheckNetwork(c.Hello); goodbye != nil {
-		c.SayGoodbye(goodbye)
-		return nil, fmt.Errorf("%w: %s", errRefused, goodbye.Message)
+	if goodbye := c.identity.CheckNetwork(c.Hello); goodbye != nil {
+		c.CloseWithGoodbye(goodbye)
+		return fmt.Errorf("%w: %s", errRefused, goodbye.Message)
 	}
-	return c, raw.SetDeadline(time.Time{})
+	return nil
 }
 
 // errRefused marks a Hello that fails NET-SESSION-2.
 var errRefused = errors.New("refused")
 
-// Dial connects to a node's direct port.
+// Dial connects to a node's direct port. ctx limits the dial and the handshake only.
 func (e *Endpoint) Dial(ctx context.Context, node *types.RouteNode) (*Conn, error) {
-	raw, err := (&net.Dialer{Timeout: wire.HelloTimeout}).DialContext(ctx, "tcp", string(node.DirectAddress))
+	dialer := net.Dialer{Timeout: wire.HelloTimeout, Control: func(_, address string, _ syscall.RawConn) error {
+		resolved, err := netip.ParseAddrPort(address)
+		if err != nil || !e.identity.IsDialable(resolved.Addr()) || e.identity.IsBlocked(node.PublicKey) {
+			return fmt.Errorf("address=%s of key=%s may not be dialled", address, node.PublicKey)
+		}
+		return nil
+	}}
+	raw, err := dialer.DialContext(ctx, "tcp", string(node.DirectAddress))
 	if err != nil {
 		return nil, err
 	}
-	return e.handshake(raw, tls.Client(raw, e.tlsConfig), &node.PublicKey)
-}
-
-func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind == KindTransferBatch || kind >= KindAttach && kind <= KindPublishBlock
+	defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
+	return e.handshake(raw, node)
 }
 
 // Read returns the next frame that isExpected accepts. It skips unknown kinds; Goodbye and other known kinds are errors.
 func (c *Conn) Read(isExpected func(kind uint8) bool) (kind uint8, payload []byte, err error) {
 	kind, payloadLength, err := c.readPrefix(isExpected)
 	if err == nil {
-		payload, err = wire.ReadPayload(c.secured, payloadLength)
+		payload, err = c.readPayload(payloadLength)
 	}
 	return kind, payload, err
+}
+
+// readPayload reads the rest of a frame after readPrefix. No frame is delivered after CloseWithGoodbye.
+func (c *Conn) readPayload(payloadLength int) ([]byte, error) {
+	payload, err := wire.ReadPayload(c.secured, payloadLength)
+	if c.isClosing.Load() {
+		return nil, net.ErrClosed
+	}
+	c.lastReadAt.Store(int64(c.identity.Clock.Elapsed()))
+	return payload, err
 }
 
 // readPrefix is Read up to the payload.
 func (c *Conn) readPrefix(isExpected func(kind uint8) bool) (kind uint8, payloadLength int, err error) {
 	getLimit := func(kind uint8) int {
-		if isExpected(kind) && (kind == KindTransferBatch || kind == KindConfirmRequest || kind == KindPublishBlock) {
-			return wire.GetBlockFrameLimit(c.config)
+		if isExpected(kind) {
+			return getFrameLimit(kind)
 		}
 		return wire.DefaultFrameLimit
 	}
@@ -148,7 +217,8 @@ func (c *Conn) readPrefix(isExpected func(kind uint8) bool) (kind uint8, payload
 		if kind, payloadLength, err = wire.ReadFramePrefix(c.secured, getLimit); err != nil || isExpected(kind) {
 			return kind, payloadLength, err
 		}
-		switch payload, err := wire.ReadPayload(c.secured, payloadLength); {
+		payload, err := wire.ReadPayload(c.secured, payloadLength)
+		switch {
 		case err != nil:
 			return 0, 0, err
 		case kind == wire.KindGoodbye:
@@ -156,38 +226,73 @@ func (c *Conn) readPrefix(isExpected func(kind uint8) bool) (kind uint8, payload
 			if err != nil {
 				return 0, 0, err
 			}
-			return 0, 0, fmt.Errorf("goodbye with reason=%d: %q", goodbye.Reason, goodbye.Message)
+			return 0, 0, (*GoodbyeError)(goodbye)
 		case isKnownKind(kind):
 			return 0, 0, fmt.Errorf("%w: frame kind=%d is not expected on this connection", wire.ErrInvalid, kind)
 		}
 	}
 }
 
-// SetReadTimeout limits the next Read.
+// SetReadTimeout limits all reads from now on.
 func (c *Conn) SetReadTimeout(timeout time.Duration) {
-	_ = c.raw.SetReadDeadline(time.Now().Add(timeout))
+	_ = c.socket.SetReadDeadline(time.Now().Add(timeout))
 }
 
-// Write writes one frame.
-func (c *Conn) Write(kind uint8, parts ...[]byte) error {
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	_ = c.raw.SetWriteDeadline(time.Now().Add(writeTimeout))
-	return wire.WriteFrame(c.secured, kind, parts...)
+// ClearReadTimeout undoes SetReadTimeout.
+func (c *Conn) ClearReadTimeout() { _ = c.socket.SetReadDeadline(time.Time{}) }
+
+// SetAcknowledgementTimeout makes the kernel close the connection when data or a keepalive stays unacknowledged (GRID-LINK-2).
+func (c *Conn) SetAcknowledgementTimeout(timeout time.Duration) {
+	_ = c.socket.raw.Control(func(descriptor uintptr) { setAcknowledgementTimeout(descriptor, timeout) })
 }
 
-// SayGoodbye writes a Goodbye and closes the connection. It blocks for at most goodbyeTimeout.
-func (c *Conn) SayGoodbye(goodbye *types.Goodbye) {
-	timer := time.AfterFunc(goodbyeTimeout, c.Close)
-	defer timer.Stop()
-	if c.Write(wire.KindGoodbye, types.Encode(goodbye)) == nil && c.secured.CloseWrite() == nil {
-		// Closing with unread data would reset the connection and could discard the Goodbye.
-		for buffer, err := make([]byte, 4096), error(nil); err == nil; {
-			_, err = c.raw.Read(buffer)
-		}
+// Send writes frames in one write and never blocks. A reader that falls behind is disconnected (SERVE-8); Read then reports the failure.
+func (c *Conn) Send(frames ...wire.Frame) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	queuedBytes, drained := c.socket.getBacklog()
+	if drained == nil {
+		c.queuedFrameCount = 0
+	}
+	c.queuedFrameCount += len(frames)
+	if c.isClosing.Load() {
+		return
+	}
+	if c.queuedFrameCount > maxQueuedFrames || queuedBytes > maxQueuedBytes {
+		c.Close()
+	} else if _, err := c.secured.Write(wire.EncodeFrames(frames...)); err != nil {
+		c.Close()
+	}
+}
+
+// SendAndWait is Send that returns once the kernel has the frame or the connection has failed.
+func (c *Conn) SendAndWait(frame wire.Frame) {
+	c.Send(frame)
+	if _, drained := c.socket.getBacklog(); drained != nil {
+		<-drained
+	}
+}
+
+// CloseWithGoodbye sends a last frame and never blocks. The socket stays open until the other side closes it or
+// goodbyeTimeout passes, because closing with unread data would reset the connection and could discard the Goodbye.
+func (c *Conn) CloseWithGoodbye(goodbye *types.Goodbye) {
+	c.Send(wire.NewFrame(wire.KindGoodbye, goodbye))
+	if c.isClosing.CompareAndSwap(false, true) {
+		_ = c.secured.CloseWrite()
+		time.AfterFunc(goodbyeTimeout, c.Close)
+	}
+}
+
+// Release is the last call of the reading goroutine. It closes the connection, after the wait of CloseWithGoodbye if there is one.
+func (c *Conn) Release() {
+	if c.isClosing.Load() {
+		_, _ = io.Copy(io.Discard, c.socket)
 	}
 	c.Close()
 }
 
 // Close never blocks.
-func (c *Conn) Close() { _ = c.raw.Close() }
+func (c *Conn) Close() { _ = c.socket.Close() }
+
+// HasSentGoodbye reports whether this side has ended the connection.
+func (c *Conn) HasSentGoodbye() bool { return c.isClosing.Load() }

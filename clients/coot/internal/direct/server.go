@@ -1,61 +1,82 @@
 package direct
 
 import (
-	"crypto/tls"
+	"cmp"
 	"errors"
 	"fmt"
-	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// The limits of DIRECT-2.
+// The limits of NET-TRANSPORT-1 and DIRECT-2.
 const (
-	maxConnections          = 1024
-	maxConnectionsPerMember = 256
-	maxHandshakes           = 1024
-	maxSilentSlots          = 8
+	maxUnauthenticated             = 1024
+	maxOwnConnections              = 1024
+	maxForeignConnections          = 1024
+	maxConnectionsPerForeignMember = 256
+	maxSilentSlots                 = 8
 )
 
-// Server accepts signers and forwarding nodes.
+// Handler serves authenticated connections. Each Serve method returns when its connection has failed.
+type Handler interface {
+	ServeSigner(connection *Conn) error
+	// ServeLink gets the payload of the LinkState that has made the connection a link.
+	ServeLink(connection *Conn, linkState []byte) error
+	HandleBatch(member uint64, batch *types.TransferBatch)
+	// FindBuiltBlock returns a block that this node has built and still keeps, or nil.
+	FindBuiltBlock(root types.Root) *types.Block
+}
+
+// Server accepts signers, links and forwarding nodes.
 type Server struct {
-	*Endpoint
-	Logger *slog.Logger
-	// ServeSigner returns when the connection has failed.
-	ServeSigner func(*Conn) error
-	HandleBatch func(sender types.EdKey, batch *types.TransferBatch)
+	endpoint        *Endpoint
+	identity        *wire.Identity
+	book            *addressbook.Book
+	handler         Handler
+	gate            *batchGate
+	unauthenticated *limits.IdleSet[net.Conn]
 
-	gate *batchGate
+	mutex sync.Mutex
+	// byMember has the connections that are not links.
+	byMember map[uint64][]*Conn
+}
 
-	mutex   sync.Mutex
-	holders map[*Conn]*verify.CredentialHolder
+// NewServer returns a server that does not listen yet.
+func NewServer(endpoint *Endpoint, book *addressbook.Book, handler Handler) *Server {
+	return &Server{
+		endpoint: endpoint, identity: endpoint.identity, book: book, handler: handler, byMember: map[uint64][]*Conn{},
+		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(batchReadSlots)), unauthenticated: limits.NewIdleSet[net.Conn](maxUnauthenticated),
+	}
 }
 
 // Serve accepts connections until the listener is closed.
 func (s *Server) Serve(listener net.Listener) {
-	s.gate = newBatchGate(s.identity.Chain.Network.GetDuration(batchReadSlots))
-	listener = netutil.LimitListener(listener, maxConnections+maxHandshakes)
+	logger := s.identity.Logger
 	for {
 		raw, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		} else if err != nil {
-			s.Logger.Warn("cannot accept on the direct port", "error", err)
+			logger.Warn("cannot accept on the direct port", "error", err)
 			time.Sleep(100 * time.Millisecond)
 			continue
 		}
+		s.unauthenticated.Add(raw, raw)
 		go func() {
-			log, err := s.Logger.Debug, s.serveConnection(raw)
+			err := s.serveConnection(raw)
+			s.unauthenticated.Remove(raw)
+			log := logger.Debug
 			if errors.Is(err, errRefused) || errors.Is(err, wire.ErrInvalid) {
-				log = s.Logger.Warn
+				log = logger.Warn
 			}
 			log("a direct connection ended", "address", raw.RemoteAddr().String(), "error", err)
 		}()
@@ -63,50 +84,115 @@ func (s *Server) Serve(listener net.Listener) {
 }
 
 func (s *Server) serveConnection(raw net.Conn) error {
-	connection, err := s.handshake(raw, tls.Server(raw, s.tlsConfig), nil)
+	connection, err := s.endpoint.handshake(raw, nil)
 	if err != nil {
 		return err
 	}
-	defer connection.Close()
-	holder := &verify.CredentialHolder{Signed: connection.Hello.Credential, Role: types.RoleNode, Subject: connection.Key}
-	isSigner := holder.Signed.Credential.Role == types.RoleSigner
-	if isSigner {
-		holder.Role = types.RoleSigner
+	defer connection.Release()
+	role := types.RoleNode
+	if connection.Hello.Credential.Credential.Role == types.RoleSigner {
+		role = types.RoleSigner
 	}
-	if goodbye := s.admit(connection, holder); goodbye != nil {
-		connection.SayGoodbye(goodbye)
-		return fmt.Errorf("%w: key=%s: %s", errRefused, connection.Key, goodbye.Message)
+	if err := connection.CheckCredential(role); err != nil {
+		connection.CloseWithGoodbye(wire.NewCredentialGoodbye(err))
+		return fmt.Errorf("%w: key=%s: %w", errRefused, connection.Key, err)
 	}
-	defer s.remove(connection)
-	if isSigner {
-		return s.ServeSigner(connection)
+	if role == types.RoleSigner && !s.isTrusted(connection) {
+		connection.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeBadCredential, "SERVE-10: a signer must use its own member's nodes"))
+		return fmt.Errorf("%w: a signer has member=%d, expected %d", errRefused, connection.GetMember(), s.identity.GetMember())
 	}
-	for err == nil {
-		err = s.receiveBatch(connection)
+	s.unauthenticated.Remove(raw)
+	s.addConnection(connection)
+	defer s.removeConnection(connection)
+	if role == types.RoleSigner {
+		return s.handler.ServeSigner(connection)
 	}
-	return err
+	s.book.AddHello(connection.Hello)
+	return s.serveNode(connection)
 }
 
-func (s *Server) receiveBatch(connection *Conn) error {
-	connection.SetReadTimeout(connection.config.GetDuration(maxSilentSlots))
-	_, payloadLength, err := connection.readPrefix(func(kind uint8) bool { return kind == KindTransferBatch })
+// isTrusted reports whether the other side may attach as a signer or read unpublished blocks.
+func (s *Server) isTrusted(connection *Conn) bool {
+	return connection.GetMember() == s.identity.GetMember() || s.identity.Chain.Network.IsDevelopment
+}
+
+// serveNode serves a link or a forwarding connection, as the first frame selects (DIRECT-1).
+func (s *Server) serveNode(connection *Conn) error {
+	servedParts := map[types.Root]types.Bits{}
+	for isFirst := true; ; isFirst = false {
+		connection.SetReadTimeout(s.identity.Chain.Network.GetDuration(maxSilentSlots))
+		kind, payloadLength, err := connection.readPrefix(func(kind uint8) bool {
+			return kind == KindTransferBatch || kind == KindPartRequest || kind == grid.KindLinkState && isFirst
+		})
+		if err != nil {
+			return err
+		}
+		switch kind {
+		case grid.KindLinkState:
+			return s.serveLink(connection, payloadLength)
+		case KindPartRequest:
+			err = s.serveParts(connection, payloadLength, servedParts)
+		default:
+			err = s.receiveBatch(connection, payloadLength)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *Server) serveLink(connection *Conn, payloadLength int) error {
+	payload, err := connection.readPayload(payloadLength)
 	if err != nil {
 		return err
 	}
+	s.removeConnection(connection)
+	return s.handler.ServeLink(connection, payload)
+}
+
+// serveParts sends a confirming node each part at most once (PART-CONFIRM-1).
+func (s *Server) serveParts(connection *Conn, payloadLength int, served map[types.Root]types.Bits) error {
+	payload, err := connection.readPayload(payloadLength)
+	if err != nil {
+		return err
+	}
+	request, err := wire.Decode[types.PartSet](payload)
+	if err != nil {
+		return err
+	}
+	block := s.handler.FindBuiltBlock(request.BlockRoot)
+	if block == nil || !s.isTrusted(connection) || request.Parts.Len() != len(block.PartRoots) {
+		return nil
+	}
+	if served[block.Root] == nil {
+		maps.DeleteFunc(served, func(root types.Root, _ types.Bits) bool { return s.handler.FindBuiltBlock(root) == nil })
+		served[block.Root] = types.NewBits(len(block.PartRoots))
+	}
+	for index := range request.Parts.All {
+		if !served[block.Root].Has(index) {
+			served[block.Root].Set(index)
+			part := block.GetPart(index)
+			connection.SendAndWait(wire.Frame{Kind: KindPart, Payload: append(part.EncodePrefix(), part.Transfers...)})
+		}
+	}
+	return nil
+}
+
+func (s *Server) receiveBatch(connection *Conn, payloadLength int) error {
 	var payload []byte
 	read := func() (err error) {
-		payload, err = wire.ReadPayload(connection.secured, payloadLength)
+		payload, err = connection.readPayload(payloadLength)
 		return err
 	}
 	handle := func() error {
 		batch, err := types.ViewTransferBatch(payload)
 		if err == nil {
-			s.HandleBatch(connection.Key, batch)
+			s.handler.HandleBatch(connection.GetMember(), batch)
 		}
 		return wire.MarkInvalid(err)
 	}
 	if payloadLength > wire.DefaultFrameLimit {
-		return s.gate.runBatch(connection.Hello.Credential.Credential.Member, read, handle)
+		return s.gate.runBatch(connection.GetMember(), read, handle)
 	}
 	if err := read(); err != nil {
 		return err
@@ -114,56 +200,57 @@ func (s *Server) receiveBatch(connection *Conn) error {
 	return handle()
 }
 
-func (s *Server) admit(connection *Conn, holder *verify.CredentialHolder) *types.Goodbye {
-	if err := s.identity.CheckCredential(holder); err != nil {
-		return wire.NewCredentialGoodbye(err)
-	}
+// addConnection makes room at the expense of the member that has the most, so that no other member can displace the own one's signers.
+func (s *Server) addConnection(connection *Conn) {
+	member, ownMember := connection.GetMember(), s.identity.GetMember()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	memberCount := 0
-	for _, other := range s.holders {
-		if other.Signed.Credential.Member == holder.Signed.Credential.Member {
-			memberCount++
+	largest, isFull := member, len(s.byMember[member]) >= maxOwnConnections
+	if member != ownMember {
+		foreignCount := 0
+		for other, connections := range s.byMember {
+			if other == ownMember {
+				continue
+			}
+			foreignCount += len(connections)
+			if len(connections) > len(s.byMember[largest]) {
+				largest = other
+			}
 		}
+		isFull = foreignCount >= maxForeignConnections || len(s.byMember[member]) >= maxConnectionsPerForeignMember
 	}
-	if len(s.holders) >= maxConnections || memberCount >= maxConnectionsPerMember {
-		return wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("%d direct connections, %d of this member", len(s.holders), memberCount))
+	if isFull {
+		idlest := slices.MinFunc(s.byMember[largest], func(left, right *Conn) int { return cmp.Compare(left.lastReadAt.Load(), right.lastReadAt.Load()) })
+		idlest.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeTooManyPeers, "DIRECT-2: this was the member's longest idle connection"))
+		s.byMember[largest] = slices.DeleteFunc(s.byMember[largest], func(other *Conn) bool { return other == idlest })
 	}
-	if s.holders == nil {
-		s.holders = map[*Conn]*verify.CredentialHolder{}
-	}
-	s.holders[connection] = holder
-	return nil
+	s.byMember[member] = append(s.byMember[member], connection)
 }
 
-func (s *Server) remove(connection *Conn) {
+func (s *Server) removeConnection(connection *Conn) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delete(s.holders, connection)
+	member := connection.GetMember()
+	s.byMember[member] = slices.DeleteFunc(s.byMember[member], func(other *Conn) bool { return other == connection })
+}
+
+func (s *Server) listConnections() []*Conn {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return slices.Concat(slices.Collect(maps.Values(s.byMember))...)
 }
 
 // CheckConnections closes the connections whose credential no longer passes, or whose key is blocked.
 func (s *Server) CheckConnections() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for connection, holder := range s.holders {
-		if s.identity.IsBlocked(connection.Key) {
-			connection.Close()
-		} else if err := s.identity.CheckCredential(holder); err != nil {
-			s.Logger.Warn("a direct connection's credential failed", "key", connection.Key, "error", err)
-			delete(s.holders, connection)
-			go connection.SayGoodbye(wire.NewCredentialGoodbye(err))
-		}
+	for _, connection := range s.listConnections() {
+		connection.CloseUnlessAuthorized()
 	}
 }
 
-// GetUsage reports the connections, each of which may be reading one frame.
-func (s *Server) GetUsage() limits.Usage {
-	const connectionBytes = 48 << 10
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return limits.Usage{
-		Name: "direct_connections", Bytes: len(s.holders) * connectionBytes,
-		LimitBytes: maxConnections * (connectionBytes + wire.GetBlockFrameLimit(&s.identity.Chain.Network.Config)),
-	}
+// GetUsage reports the connections, each of which may be reading one batch.
+func (s *Server) GetUsage() []limits.Usage {
+	return []limits.Usage{s.unauthenticated.GetUsage("direct_handshakes", ConnectionBytes), {
+		Name: "direct_connections", Bytes: len(s.listConnections()) * ConnectionBytes,
+		LimitBytes: (maxOwnConnections + maxForeignConnections) * (ConnectionBytes + getFrameLimit(KindTransferBatch)),
+	}}
 }

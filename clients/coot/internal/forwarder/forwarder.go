@@ -1,13 +1,15 @@
-// Package forwarder sends queued transfers to the next proposers' nodes (FORWARD-1 to FORWARD-3).
+// Package forwarder sends queued transfers to the next proposers' nodes (FORWARD-1 to FORWARD-3). Only connection.go does I/O.
 package forwarder
 
 import (
-	"context"
-	"log/slog"
+	"math"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -17,196 +19,207 @@ import (
 )
 
 const (
-	maxBatchTransfers = 4096
-	// New transfers are collected for earlyIntervalSlots until lateOffsetSlots into the slot, and then for lateIntervalSlots (FORWARD-3).
-	earlyIntervalSlots = 1.0 / 8
-	lateOffsetSlots    = 0.8
-	lateIntervalSlots  = 1.0 / 80
+	// Transfers are collected until flushTransferCount are waiting. From lateOffsetSlots into the slot, a little before
+	// FORWARD-3 requires it, they are collected for lateIntervalSlots only.
+	flushTransferCount = 1024
+	lateOffsetSlots    = 0.82
+	lateIntervalSlots  = 1.0 / 240
+	// The reserve for small senders shrinks at reserveOffsetSlots, and resendOffsetSlots ends the wait for the slot's block.
+	reserveOffsetSlots = 5.0 / 6
+	resendOffsetSlots  = 0.5
 	// recentAcceptanceSlots is how long a node dials ahead after its last acceptance (FORWARD-2).
 	recentAcceptanceSlots = 32
 	redialSlots           = 1.0 / 6
-	// linkQueueLength frames wait for one connection. They are shared with the outbox, or from the slot before.
-	linkQueueLength = 32
+	never                 = time.Duration(math.MaxInt64)
 )
 
-// Forwarder runs in one goroutine. Its other methods are safe for concurrent use.
-type Forwarder struct {
-	Identity  *wire.Identity
-	Endpoint  *direct.Endpoint
+// Connection is a forwarding connection that is being dialled, is open or has failed. No method blocks.
+type Connection interface {
+	// TrySend reports whether the frame was queued. After a refusal, the connection notifies the forwarder's signal once it has room.
+	TrySend(frame wire.Frame) bool
+	IsClosed() bool
+	Close()
+}
+
+// Options are the dependencies of a Forwarder.
+type Options struct {
+	Chain     *chain.Chain
+	Clock     clock.Clock
 	Pool      *pool.Pool
 	Validator *gossip.Validator
-	Logger    *slog.Logger
-	// RequestRoutes asks a peer for routes. It must not block.
+	OwnKey    types.EdKey
+	// Dial and RequestRoutes must not block.
+	Dial          func(node types.RouteNode) Connection
 	RequestRoutes func()
-	Signal        limits.Signal
+	// Signal is notified when Step must run. The owner also notifies it on a new route and a new head.
+	Signal limits.Signal
+}
 
+// Forwarder is safe for concurrent use, except that calls of Step must not overlap.
+type Forwarder struct {
+	options     Options
+	config      *types.Config
 	acceptedAt  atomic.Int64
 	outboxBytes atomic.Int64
 
-	links         map[linkKey]*link
-	routesAskedAt time.Duration
-	// outbox has the encoded batches for outboxSlot. Every connection of the route gets all of them.
-	outbox      [][]byte
-	outboxSlot  uint64
-	outboxCount int
+	// These belong to Step. outbox has the batches for window.Slot; every node of the route gets all of them.
+	window                          pool.ForwardingWindow
+	outbox                          []wire.Frame
+	nextFlushAt, nextRouteRequestAt time.Duration
+
+	mutex   sync.Mutex
+	targets map[targetKey]*target
 }
 
-type linkKey struct {
+type targetKey struct {
 	key     types.EdKey
 	address string
 }
 
-// link is a connection that is being dialled, is open or has failed.
-type link struct {
-	frames   chan []byte
-	ctx      context.Context
-	close    context.CancelFunc
+type target struct {
+	Connection
 	openedAt time.Duration
-	// sentCount frames of the outbox of sentSlot have been queued.
+	// lastSlot is the latest slot for which the connection is needed.
+	lastSlot uint64
+	// sentCount frames of the outbox of sentSlot have been queued. Both belong to Step.
 	sentSlot  uint64
 	sentCount int
 }
 
+// New returns a forwarder without connections.
+func New(options Options) *Forwarder {
+	return &Forwarder{options: options, config: &options.Chain.Network.Config, targets: map[targetKey]*target{}}
+}
+
 // NoteAcceptance is called after transfers were accepted.
 func (f *Forwarder) NoteAcceptance() {
-	f.acceptedAt.Store(int64(f.Identity.Clock.Elapsed()))
-	f.Signal.Notify()
+	f.acceptedAt.Store(int64(f.options.Clock.Elapsed()))
+	f.options.Signal.Notify()
 }
 
 // GetUsage reports the outbox.
 func (f *Forwarder) GetUsage() limits.Usage {
-	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 2 * int(f.Identity.Chain.Network.MaxTransfersPerBlock) * (types.SignedTransferBytes + 12)}
+	return limits.Usage{Name: "forwarding_outbox", Bytes: int(f.outboxBytes.Load()), LimitBytes: 2 * f.options.Chain.GetBlockLimit() * (types.SignedTransferBytes + 12)}
 }
 
-// Run forwards until ctx ends. Signal must be notified on new routes, head changes and at least at the start and half of each slot.
-func (f *Forwarder) Run(ctx context.Context) {
-	f.links = map[linkKey]*link{}
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-f.Signal:
-		}
-		if hasSent := f.forward(ctx); hasSent {
-			config, now := &f.Identity.Chain.Network.Config, f.Identity.Clock.Now()
-			untilLate := config.GetSlotStart(config.GetSlotAt(now)).Add(config.GetDuration(lateOffsetSlots)).Sub(now)
-			time.Sleep(max(min(untilLate, config.GetDuration(earlyIntervalSlots)), config.GetDuration(lateIntervalSlots)))
-		}
-	}
-}
-
-func (f *Forwarder) forward(ctx context.Context) (hasTaken bool) {
-	blockChain, now, elapsed := f.Identity.Chain, f.Identity.Clock.Now(), f.Identity.Clock.Elapsed()
-	slot := max(blockChain.Network.GetSlotAt(now), 0)
-	nextSlot, hasQueue := uint64(slot)+1, f.Pool.CountQueued() > 0
+// Step sends what is due, and returns the time after which to call it again.
+func (f *Forwarder) Step() time.Duration {
+	now, elapsed := f.options.Clock.Now(), f.options.Clock.Elapsed()
+	slot, hasQueue := f.config.GetNonNegativeSlot(now), f.options.Pool.CountQueued() > 0
 	acceptedAt := time.Duration(f.acceptedAt.Load())
-	isActive := hasQueue || acceptedAt > 0 && elapsed < acceptedAt+blockChain.Network.GetDuration(recentAcceptanceSlots)
-	if !isActive && len(f.links) == 0 {
-		return false
-	}
-	targets, hasRoute := f.updateLinks(ctx, nextSlot, isActive)
-	if f.outboxSlot != nextSlot {
-		f.outbox, f.outboxSlot, f.outboxCount = nil, nextSlot, 0
+	f.updateTargets(slot, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(recentAcceptanceSlots))
+	if f.window.Slot != slot+1 {
+		f.outbox = nil
 		f.outboxBytes.Store(0)
 	}
-	isDue := blockChain.GetView().Head.Header.Slot >= uint64(slot) || now.Sub(blockChain.Network.GetSlotStart(slot)) >= blockChain.Network.GetDuration(0.5)
-	if !hasQueue || !isDue {
-		return false
+	if !hasQueue {
+		return never
 	}
-	if !hasRoute && (f.routesAskedAt == 0 || elapsed >= f.routesAskedAt+blockChain.Network.GetDuration(0.5)) {
-		f.routesAskedAt = elapsed
-		f.RequestRoutes()
+
+	offset := now.Sub(f.config.GetSlotStart(int64(slot)))
+	window := pool.ForwardingWindow{
+		Slot: slot + 1, IsLate: offset >= f.config.GetDuration(reserveOffsetSlots), IsHalted: f.options.Chain.IsHalted(),
+		IsResendDue: f.options.Chain.GetView().Head.Header.Slot >= slot || offset >= f.config.GetDuration(resendOffsetSlots),
 	}
-	if len(targets) == 0 {
-		return false
-	}
-	transfers := f.Pool.TakeUnsent(nextSlot, int(blockChain.Network.MaxTransfersPerBlock)-f.outboxCount, blockChain.Failures.GetDivergence() != nil)
-	f.outboxCount += len(transfers)
-	for batch := range slices.Chunk(transfers, maxBatchTransfers) {
-		f.outbox = append(f.outbox, (&types.TransferBatch{Slot: nextSlot, Transfers: batch}).Encode())
-	}
-	f.outboxBytes.Store(int64(f.outboxCount * types.SignedTransferBytes))
-	for _, target := range targets {
-		if target.sentSlot != nextSlot {
-			target.sentSlot, target.sentCount = nextSlot, 0
-		}
-		for ; target.sentCount < len(f.outbox) && len(target.frames) < cap(target.frames); target.sentCount++ {
-			target.frames <- f.outbox[target.sentCount]
+	wait := f.config.GetDuration(redialSlots)
+	for _, offsetSlots := range []float64{resendOffsetSlots, lateOffsetSlots, reserveOffsetSlots, 1} {
+		if remaining := f.config.GetDuration(offsetSlots) - offset; remaining > 0 {
+			wait = min(wait, remaining)
 		}
 	}
-	return len(transfers) > 0
+	receivers := f.listReceivers(window)
+	isUrgent := offset >= f.config.GetDuration(lateOffsetSlots)
+	switch {
+	case len(receivers) == 0:
+	case window != f.window || isUrgent && elapsed >= f.nextFlushAt || f.options.Pool.CountNewlyQueued() >= flushTransferCount:
+		f.fillOutbox(window)
+	case isUrgent:
+		wait = min(wait, f.nextFlushAt-elapsed)
+	}
+	for _, receiver := range receivers {
+		receiver.sendOutbox(window.Slot, f.outbox)
+	}
+	return wait
 }
 
-// updateLinks implements FORWARD-2 and returns the links of the next slot's routes.
-// The node's own queues need no link: its proposals read them directly.
-func (f *Forwarder) updateLinks(ctx context.Context, nextSlot uint64, isActive bool) (targets []*link, hasRoute bool) {
-	isNamed, now := map[linkKey]bool{}, f.Identity.Clock.Elapsed()
-	for _, signed := range f.Validator.ListRoutes(nextSlot-1, types.MaxSlot) {
-		route := &signed.Route
-		hasRoute = hasRoute || route.Slot == nextSlot
-		for _, node := range route.Nodes {
-			key := linkKey{node.PublicKey, string(node.DirectAddress)}
-			if node.PublicKey == f.Identity.GetPublicKey() || f.Identity.IsBlocked(node.PublicKey) {
-				continue
-			}
-			if isNamed[key] = true; !isActive || route.Slot != nextSlot && route.Slot != nextSlot+1 {
-				continue
-			}
-			if current := f.links[key]; current == nil || current.ctx.Err() != nil && now >= current.openedAt+f.Identity.Chain.Network.GetDuration(redialSlots) {
-				f.links[key] = f.openLink(ctx, node)
-			}
-			if route.Slot == nextSlot {
-				targets = append(targets, f.links[key])
-			}
-		}
+func (f *Forwarder) fillOutbox(window pool.ForwardingWindow) {
+	f.window = window
+	for batch := range slices.Chunk(f.options.Pool.TakeUnsent(window), types.MaxBatchTransfers) {
+		payload := (&types.TransferBatch{Slot: window.Slot, Transfers: batch}).Encode()
+		f.outbox = append(f.outbox, wire.Frame{Kind: direct.KindTransferBatch, Payload: payload})
+		f.outboxBytes.Add(int64(len(payload)))
+		f.nextFlushAt = f.options.Clock.Elapsed() + f.config.GetDuration(lateIntervalSlots)
 	}
-	for key, current := range f.links {
-		if !isNamed[key] {
-			current.close()
-			delete(f.links, key)
-		}
-	}
-	return targets, hasRoute
 }
 
-func (f *Forwarder) openLink(ctx context.Context, node types.RouteNode) *link {
-	opened := &link{frames: make(chan []byte, linkQueueLength), openedAt: f.Identity.Clock.Elapsed()}
-	opened.ctx, opened.close = context.WithCancel(ctx)
-	go func() {
-		if err := f.runLink(opened, &node); err != nil {
-			f.Logger.Debug("forwarding to a node failed", "node", node.PublicKey, "error", err)
-		}
-		opened.close()
-		f.Signal.Notify()
-	}()
-	return opened
+func (t *target) sendOutbox(slot uint64, outbox []wire.Frame) {
+	if t.sentSlot != slot {
+		t.sentSlot, t.sentCount = slot, 0
+	}
+	for t.sentCount < len(outbox) && t.TrySend(outbox[t.sentCount]) {
+		t.sentCount++
+	}
 }
 
-func (f *Forwarder) runLink(current *link, node *types.RouteNode) error {
-	connection, err := f.Endpoint.Dial(current.ctx, node)
-	if err != nil {
-		return err
+// listReceivers returns the connections to the next proposer's nodes, and asks a peer for the route if there is none.
+// The node's own queues need no connection: its proposals read them directly.
+func (f *Forwarder) listReceivers(window pool.ForwardingWindow) (receivers []*target) {
+	nodes := f.options.Validator.ListProposerNodes(window.Slot)
+	if window.IsHalted {
+		for _, signed := range f.options.Validator.ListRoutes(window.Slot, window.Slot) {
+			nodes = slices.Concat(nodes, signed.Route.Nodes)
+		}
 	}
-	context.AfterFunc(current.ctx, connection.Close)
-	readErrors := make(chan error, 1)
-	go func() {
-		_, _, err := connection.Read(func(uint8) bool { return false })
-		readErrors <- err
-	}()
-	for {
-		select {
-		case <-current.ctx.Done():
-			return nil
-		case err := <-readErrors:
-			return err
-		case frame := <-current.frames:
-			isBacklogged := len(current.frames) >= linkQueueLength-1
-			if err := connection.Write(direct.KindTransferBatch, frame); err != nil {
-				return err
-			}
-			if isBacklogged {
-				f.Signal.Notify()
+	if now := f.options.Clock.Elapsed(); len(nodes) == 0 && now >= f.nextRouteRequestAt {
+		f.nextRouteRequestAt = now + f.config.GetDuration(0.5)
+		f.options.RequestRoutes()
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, node := range nodes {
+		if node.PublicKey != f.options.OwnKey {
+			receivers = append(receivers, f.openTarget(node, window.Slot))
+		}
+	}
+	return receivers
+}
+
+// updateTargets dials ahead of time, and closes the connections that no current route names (FORWARD-2).
+func (f *Forwarder) updateTargets(slot uint64, isForwarding bool) {
+	routes := f.options.Validator.ListRoutes(slot+1, slot+2)
+	isOwn := func(node types.RouteNode) bool { return node.PublicKey == f.options.OwnKey }
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, signed := range routes {
+		for _, node := range signed.Route.Nodes {
+			if !isOwn(node) && (isForwarding || slices.ContainsFunc(signed.Route.Nodes, isOwn)) {
+				f.openTarget(node, signed.Route.Slot)
 			}
 		}
 	}
+	for key, current := range f.targets {
+		if current.lastSlot < slot || current.lastSlot > slot+2 {
+			current.Close()
+			delete(f.targets, key)
+		}
+	}
+}
+
+// openTarget returns the connection to a node, dialling if need be, and keeps it through a slot. The caller holds mutex.
+func (f *Forwarder) openTarget(node types.RouteNode, slot uint64) *target {
+	key, now := targetKey{node.PublicKey, string(node.DirectAddress)}, f.options.Clock.Elapsed()
+	current := f.targets[key]
+	if current == nil || current.IsClosed() && now >= current.openedAt+f.config.GetDuration(redialSlots) {
+		current = &target{Connection: f.options.Dial(node), openedAt: now}
+		f.targets[key] = current
+	}
+	current.lastSlot = max(current.lastSlot, slot)
+	return current
+}
+
+// RequestParts asks a builder for parts of its unsigned block of a slot (PART-CONFIRM-1).
+func (f *Forwarder) RequestParts(builder types.RouteNode, slot uint64, missing *types.PartSet) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.openTarget(builder, max(slot, f.config.GetNonNegativeSlot(f.options.Clock.Now()))).TrySend(wire.NewFrame(direct.KindPartRequest, missing))
 }

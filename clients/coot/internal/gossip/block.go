@@ -7,28 +7,38 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// committeesPerSlot bounds the proposers of one slot: each known set has one.
+// committeesPerSlot bounds the schedules of one slot: each known set has its own.
 const committeesPerSlot = 18
 
-type acceptedBlock struct {
+type acceptedHeader struct {
 	types.SignedBlockHeader
 	root  types.Root
 	topic string
 }
 
-// ValidateBlock is Validate for a block that is already hashed.
-func (v *Validator) ValidateBlock(block *types.Block) Result {
-	return v.validateBlock(&block.SignedBlock, func() *types.Block { return block })
+type headerPool = lockedList[acceptedHeader]
+
+// ValidateOwnBlock validates a signer's block for the topic that its size selects (PART-PUBLISH-1). It neither imports nor assembles it.
+func (v *Validator) ValidateOwnBlock(block *types.Block) (topic string, result Result) {
+	topic = TopicBlock
+	if len(block.Body.Transfers) > types.PartTransfers {
+		topic = TopicManifest
+	}
+	return topic, v.acceptHeader(topic, &block.SignedBlock, func() types.Root { return block.ActualBodyRoot })
 }
 
 // validateBlock calls hashBlock only after the cheap checks and the signature.
 func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *types.Block) Result {
+	if len(signed.Body.Transfers) > types.PartTransfers {
+		return reject(types.Reject("GOSSIP-BLOCK-6", "too_many_transfers", "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), types.PartTransfers))
+	}
 	getBlock := sync.OnceValue(hashBlock)
-	result := v.acceptHeader(TopicBlock, signed, types.ComputeRoot(&signed.Header), func() types.Root { return getBlock().ActualBodyRoot })
+	result := v.acceptHeader(TopicBlock, signed, func() types.Root { return getBlock().ActualBodyRoot })
 	if result.Verdict == Accept {
-		importBlock, submitEvidence := v.host.ImportBlock(getBlock()), result.Effect
+		importBlock, submitEvidence := v.host.QueueImport(getBlock()), result.Effect
 		result.Effect = func() {
-			if importBlock(); submitEvidence != nil {
+			importBlock()
+			if submitEvidence != nil {
 				submitEvidence()
 			}
 		}
@@ -37,86 +47,96 @@ func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *t
 }
 
 func (v *Validator) validateManifest(manifest *types.BlockManifest) Result {
-	transferCount, partCount := manifest.TransferCount, uint64(len(manifest.PartRoots))
-	if len(manifest.Block.Body.Transfers) > 0 || transferCount == 0 || transferCount > v.chain.Network.MaxTransfersPerBlock ||
-		uint64(len(manifest.Block.Body.Results)) != transferCount || partCount != (transferCount+types.PartTransfers-1)/types.PartTransfers {
-		return reject(types.Reject("GOSSIP-MANIFEST-1", "malformed_manifest", "transfer_count=%d with %d results, %d part roots and %d listed transfers, expected 1..%d, a result for each transfer, a root for each part and an empty list",
-			transferCount, len(manifest.Block.Body.Results), partCount, len(manifest.Block.Body.Transfers), v.chain.Network.MaxTransfersPerBlock))
+	if manifest.TransferCount == 0 {
+		return reject(types.Reject("GOSSIP-MANIFEST-1", "malformed_manifest", "transfer_count=0, expected at least 1"))
 	}
-	root := types.ComputeRoot(&manifest.Block.Header)
-	result := v.acceptHeader(TopicManifest, &manifest.Block, root, manifest.ComputeBodyRoot) // GOSSIP-MANIFEST-2
+	if err := manifest.CheckForm(); err != nil {
+		return reject(err)
+	}
+	result := v.acceptHeader(TopicManifest, &manifest.Block, manifest.ComputeBodyRoot)
 	if result.Verdict == Accept {
-		v.host.AssembleBlock(root, manifest)
+		v.host.HandleManifest(manifest)
 	}
 	return result
 }
 
-// findRival implements GOSSIP-BLOCK-3 and returns the first other header of that slot and proposer that either topic has accepted, if any.
-func (v *Validator) findRival(topic string, header *types.BlockHeader, root types.Root) (rival *types.SignedBlockHeader, err error) {
+// findConflictingHeader applies GOSSIP-BLOCK-3 and returns the first other header of that slot and proposer that either topic has accepted, if any.
+func (h *acceptedHeader) findConflictingHeader(earlier []acceptedHeader) (conflicting *types.SignedBlockHeader, err error) {
 	acceptedCount := 0
-	for _, accepted := range v.blocks[header.Slot] {
-		if accepted.Header.Proposer != header.Proposer {
+	for _, accepted := range earlier {
+		if accepted.Header.Slot != h.Header.Slot || accepted.Header.Proposer != h.Header.Proposer {
 			continue
 		}
-		if accepted.topic == topic {
-			if acceptedCount++; accepted.root == root || acceptedCount == 2 {
-				return nil, types.Reject("GOSSIP-BLOCK-3", "duplicate", "root=%s or two others were accepted for slot=%d", root, header.Slot)
-			}
+		if accepted.topic == h.topic {
+			acceptedCount++
 		}
-		if rival == nil && accepted.root != root {
-			rival = &accepted.SignedBlockHeader
+		if accepted.topic == h.topic && accepted.root == h.root || acceptedCount == 2 {
+			return nil, types.Reject("GOSSIP-BLOCK-3", "duplicate", "root=%s or two others were accepted for slot=%d", h.root, h.Header.Slot)
+		}
+		if conflicting == nil && accepted.root != h.root {
+			conflicting = new(accepted.SignedBlockHeader)
 		}
 	}
-	return rival, nil
+	return conflicting, nil
 }
 
-// acceptHeader implements GOSSIP-BLOCK-1 to GOSSIP-BLOCK-5. The effect of its result submits the evidence, if there is any.
-func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, root types.Root, computeBodyRoot func() types.Root) Result {
+// acceptHeader runs the checks that blocks and manifests share. The effect of its result submits the evidence, if there is any.
+func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
 	header := &signed.Header
-	if err := v.checkSlot("GOSSIP-BLOCK", header.Slot); err != nil {
+	if err := v.checkBlockSlot(header.Slot); err != nil {
 		return ignore(err)
 	}
 	if finalizedSlot := v.chain.GetView().Finalized.Header.Slot; header.Slot <= finalizedSlot {
 		return ignore(types.Reject("GOSSIP-BLOCK-2", "old_slot", "slot=%d, expected above the finalized %d", header.Slot, finalizedSlot))
 	}
-	unlock := v.lock()
-	_, err := v.findRival(topic, header, root)
-	unlock()
-	if err != nil {
+	accepted := acceptedHeader{signed.GetSignedHeader(), types.ComputeRoot(header), topic}
+	var conflicting *types.SignedBlockHeader
+	checkNew := func(earlier []acceptedHeader) (err error) {
+		conflicting, err = accepted.findConflictingHeader(earlier)
+		return err
+	}
+	if err := checkNew(v.headers.listItems()); err != nil {
 		return ignore(err)
 	}
-	v.host.WaitForImport(header.ParentRoot)
-	parent := v.chain.Tree.GetTreeEntry(header.ParentRoot)
-	if parent == nil {
-		result := ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", header.ParentRoot))
-		if !v.chain.TestFollower(signed, root) {
-			result.MissingParent = &header.ParentRoot
+	if result := v.checkAgainstParent(&accepted, signed, computeBodyRoot); result.Verdict != Accept {
+		return result
+	}
+	if err := v.headers.appendIf(accepted, checkNew); err != nil {
+		return ignore(err)
+	}
+	if conflicting == nil {
+		return Result{Verdict: Accept}
+	}
+	evidence := types.Encode(&types.BlockEvidence{First: *conflicting, Second: accepted.SignedBlockHeader})
+	return Result{Verdict: Accept, Effect: func() { v.host.Submit(TopicBlockEvidence, evidence) }}
+}
+
+func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.SignedBlock, computeBodyRoot func() types.Root) Result {
+	parentRoot := signed.Header.ParentRoot
+	v.host.WaitForImport(parentRoot)
+	if v.chain.Tree.GetTreeEntry(parentRoot) == nil {
+		result := ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", parentRoot))
+		if !v.chain.TestFailedDescendant(signed, accepted.root) {
+			result.MissingParent = &parentRoot
 		}
 		return result
 	}
-	committee := v.chain.States.GetCommittee(parent.Header.SetsRoot)
-	if committee == nil {
-		return ignore(types.Reject("GOSSIP-BLOCK-5", "unknown_sets", "sets_root=%s is not known", parent.Header.SetsRoot))
+	schedule := v.chain.States.GetSchedule(parentRoot)
+	if schedule == nil {
+		return ignore(types.Reject("GOSSIP-BLOCK-5", "unknown_sets", "the schedule of parent_root=%s is not in memory", parentRoot))
 	}
-	if err := v.chain.Processor.CheckSignedHeader(parent.Header.Slot, committee, signed); err != nil {
-		return reject(err)
-	}
-	if err := transition.CheckBodyRoot(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()}); err != nil {
-		return reject(err)
-	}
-
-	unlock = v.lock()
-	rival, err := v.findRival(topic, header, root)
-	if err == nil {
-		v.blocks[header.Slot] = append(v.blocks[header.Slot], acceptedBlock{signed.GetSignedHeader(), root, topic})
-	}
-	unlock()
-	if err != nil {
+	err := v.chain.Processor.CheckSignedHeader(schedule, signed)
+	if types.GetCode(err) == "unsupported_version" {
 		return ignore(err)
 	}
-	if rival == nil {
-		return Result{Verdict: Accept}
+	if err == nil {
+		err = transition.CheckBodyRoot(&types.Block{SignedBlock: *signed, ActualBodyRoot: computeBodyRoot()})
 	}
-	evidence := types.Encode(&types.BlockEvidence{First: *rival, Second: signed.GetSignedHeader()})
-	return Result{Verdict: Accept, Effect: func() { v.host.Submit(TopicBlockEvidence, evidence) }}
+	if err != nil {
+		return reject(err)
+	}
+	if transferCount := len(signed.Body.Results); accepted.topic == TopicManifest && transferCount > schedule.BlockLimit {
+		return reject(types.Reject("GOSSIP-MANIFEST-3", "too_many_transfers", "transfer_count=%d, expected at most %d", transferCount, schedule.BlockLimit))
+	}
+	return Result{Verdict: Accept}
 }

@@ -1,7 +1,9 @@
 package gossip
 
 import (
+	"cmp"
 	"slices"
+	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -11,34 +13,35 @@ import (
 
 const (
 	maxOperationsPerAuthority = 4
+	maxAcceptedPerSlot        = 2
 	republishIntervalSlots    = 16
 	maxSignedOperationBytes   = 1<<18 + types.MaxMembers*72 + 64
 )
 
-type heldOperation struct {
+type pooledOperation struct {
 	*types.SignedOperation
 	root          types.Root
 	publishedSlot uint64
 }
 
 // operationList is in the order of arrival.
-type operationList []*heldOperation
+type operationList []*pooledOperation
 
-func (l operationList) find(root types.Root) *heldOperation {
-	if index := slices.IndexFunc(l, func(held *heldOperation) bool { return held.root == root }); index >= 0 {
+func (l operationList) find(root types.Root) *pooledOperation {
+	if index := slices.IndexFunc(l, func(pooled *pooledOperation) bool { return pooled.root == root }); index >= 0 {
 		return l[index]
 	}
 	return nil
 }
 
 // add replaces the authority's oldest operation if it has too many.
-func (l operationList) add(added *heldOperation) operationList {
+func (l operationList) add(added *pooledOperation) operationList {
 	if l.find(added.root) != nil {
 		return l
 	}
 	var sameAuthority []int
-	for index, held := range l {
-		if held.Operation.IsConsortiumKind() == added.Operation.IsConsortiumKind() && held.Operation.Member == added.Operation.Member {
+	for index, pooled := range l {
+		if getAuthority(&pooled.Operation) == getAuthority(&added.Operation) {
 			sameAuthority = append(sameAuthority, index)
 		}
 	}
@@ -49,24 +52,63 @@ func (l operationList) add(added *heldOperation) operationList {
 }
 
 func (l operationList) removePassed(core *types.StateCore, nextSlot uint64) operationList {
-	return slices.DeleteFunc(l, func(held *heldOperation) bool {
-		return nextSlot > held.Operation.ExpirySlot || transition.GetOperationNonce(core, &held.Operation) > held.Operation.Nonce
+	return slices.DeleteFunc(l, func(pooled *pooledOperation) bool {
+		return nextSlot > pooled.Operation.ExpirySlot || transition.GetOperationNonce(core, &pooled.Operation) > pooled.Operation.Nonce
 	})
 }
 
 type operationPool struct {
-	// held lasts until the head passes an operation; submitted, which came over the API, until finality does.
-	held, submitted operationList
+	mutex sync.Mutex
+	// pooled lasts until the head passes an operation; submitted, which came over the API, until finality does.
+	pooled, submitted operationList
+	// acceptedCounts is for the clock slot countedSlot.
+	countedSlot    int64
+	acceptedCounts map[authority]int
 }
 
-func (p *operationPool) expire(view *chain.View, nextSlot uint64) {
-	p.held, p.submitted = p.held.removePassed(&view.HeadState.StateCore, nextSlot), p.submitted.removePassed(&view.FinalizedState.StateCore, nextSlot)
+// authority is the consortium or one member.
+type authority struct {
+	isConsortium bool
+	member       uint64
+}
+
+func getAuthority(operation *types.Operation) authority {
+	if operation.IsConsortiumKind() {
+		return authority{isConsortium: true}
+	}
+	return authority{member: operation.Member}
+}
+
+func (p *operationPool) lock() (unlock func()) {
+	p.mutex.Lock()
+	return p.mutex.Unlock
+}
+
+func (p *operationPool) removePassed(view *chain.View, nextSlot uint64) {
+	defer p.lock()()
+	p.pooled = p.pooled.removePassed(&view.HeadState.StateCore, nextSlot)
+	p.submitted = p.submitted.removePassed(&view.FinalizedState.StateCore, nextSlot)
+}
+
+// checkNew refuses a duplicate, and more operations than an authority may send in a slot. The caller holds the lock.
+func (p *operationPool) checkNew(added *pooledOperation, clockSlot int64) error {
+	if p.pooled.find(added.root) != nil {
+		return types.Reject("GOSSIP-OPERATION-2", "duplicate", "operation root=%s is pooled", added.root)
+	}
+	if p.countedSlot != clockSlot || p.acceptedCounts == nil {
+		p.countedSlot, p.acceptedCounts = clockSlot, map[authority]int{}
+	}
+	if p.acceptedCounts[getAuthority(&added.Operation)] >= maxAcceptedPerSlot {
+		return types.Reject("GOSSIP-OPERATION-4", "rate_limited", "%d operations of this authority were accepted in clock_slot=%d", maxAcceptedPerSlot, clockSlot)
+	}
+	return nil
 }
 
 func (p *operationPool) getUsage(memberCount int) limits.Usage {
+	defer p.lock()()
 	usage := limits.Usage{Name: "operations", LimitBytes: 2 * (memberCount + 1) * maxOperationsPerAuthority * maxSignedOperationBytes}
-	for _, held := range slices.Concat(p.held, p.submitted) {
-		usage.Bytes += len(held.Operation.Payload) + 72*len(held.Approvals) + 64
+	for _, pooled := range slices.Concat(p.pooled, p.submitted) {
+		usage.Bytes += len(pooled.Operation.Payload) + 72*len(pooled.Approvals) + 64
 	}
 	return usage
 }
@@ -75,27 +117,28 @@ func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 	if err := transition.CheckOperationForm(&signed.Operation); err != nil {
 		return reject(err)
 	}
-	root := types.ComputeRoot(&signed.Operation)
-	unlock := v.lock()
-	isHeld := v.operations.held.find(root) != nil
+	pool, clockSlot := &v.operations, v.chain.Network.GetSlotAt(v.clock.Now())
+	added := &pooledOperation{signed, types.ComputeRoot(&signed.Operation), v.getNonNegativeSlot()}
+	unlock := pool.lock()
+	err := pool.checkNew(added, clockSlot)
 	unlock()
-	if isHeld {
-		return ignore(types.Reject("GOSSIP-OPERATION-2", "duplicate", "operation root=%s is held", root))
+	if err == nil {
+		err = v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, added.publishedSlot+1, signed)
 	}
-	slot := v.getNonNegativeSlot()
-	if err := v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, signed); err != nil {
+	defer pool.lock()()
+	if err := cmp.Or(err, pool.checkNew(added, clockSlot)); err != nil {
 		return ignore(err)
 	}
-	defer v.lock()()
-	v.operations.held = v.operations.held.add(&heldOperation{signed, root, slot})
+	pool.pooled = pool.pooled.add(added)
+	pool.acceptedCounts[getAuthority(&signed.Operation)]++
 	return Result{Verdict: Accept}
 }
 
-// KeepOperation keeps a held operation until it is finalized, because it came over the API.
+// KeepOperation keeps a pooled operation until it is finalized, because it came over the API.
 func (v *Validator) KeepOperation(root types.Root) {
-	defer v.lock()()
-	if held := v.operations.held.find(root); held != nil {
-		v.operations.submitted = v.operations.submitted.add(held)
+	defer v.operations.lock()()
+	if pooled := v.operations.pooled.find(root); pooled != nil {
+		v.operations.submitted = v.operations.submitted.add(pooled)
 	}
 }
 
@@ -103,18 +146,18 @@ func (v *Validator) KeepOperation(root types.Root) {
 func (v *Validator) TakeDueOperations() (valid []*types.SignedOperation) {
 	slot := v.getNonNegativeSlot()
 	var due operationList
-	unlock := v.lock()
-	for _, held := range slices.Concat(v.operations.held, v.operations.submitted) {
-		if slot >= held.publishedSlot+republishIntervalSlots {
-			held.publishedSlot, due = slot, append(due, held)
+	unlock := v.operations.lock()
+	for _, pooled := range slices.Concat(v.operations.pooled, v.operations.submitted) {
+		if slot >= pooled.publishedSlot+republishIntervalSlots {
+			pooled.publishedSlot, due = slot, append(due, pooled)
 		}
 	}
 	unlock()
-	for _, held := range due {
-		if v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, held.SignedOperation) == nil {
-			valid = append(valid, held.SignedOperation)
-			unlock := v.lock()
-			v.operations.held = v.operations.held.add(held)
+	for _, pooled := range due {
+		if v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, slot+1, pooled.SignedOperation) == nil {
+			valid = append(valid, pooled.SignedOperation)
+			unlock := v.operations.lock()
+			v.operations.pooled = v.operations.pooled.add(pooled)
 			unlock()
 		}
 	}

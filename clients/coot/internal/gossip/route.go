@@ -1,10 +1,9 @@
 package gossip
 
 import (
-	"maps"
+	"cmp"
 	"slices"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -15,10 +14,47 @@ const (
 	maxRouteGroupsPerSlot = 16
 )
 
-// heldRoute is the latest route of one slot and group (FORWARD-1).
-type heldRoute struct {
+// pooledRoute is the latest route of one slot and group (FORWARD-1).
+type pooledRoute struct {
 	*types.SignedRoute
 	acceptedCount int
+}
+
+type routePool struct{ lockedList[pooledRoute] }
+
+// findReplaced applies GOSSIP-ROUTE-3 and returns the index of the route that this one would replace, or -1.
+func findReplaced(earlier []pooledRoute, route *types.Route) (int, error) {
+	index := slices.IndexFunc(earlier, func(pooled pooledRoute) bool {
+		return pooled.Route.Slot == route.Slot && pooled.Route.GroupID == route.GroupID
+	})
+	if index >= 0 && (earlier[index].acceptedCount >= maxRoutesPerGroup || earlier[index].Route.Sequence >= route.Sequence) {
+		return index, types.Reject("GOSSIP-ROUTE-3", "duplicate", "sequence=%d after %d routes up to sequence=%d", route.Sequence, earlier[index].acceptedCount, earlier[index].Route.Sequence)
+	}
+	return index, nil
+}
+
+func (p *routePool) addRoute(signed *types.SignedRoute) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	index, err := findReplaced(p.items, &signed.Route)
+	if err != nil {
+		return err
+	}
+	if index >= 0 {
+		p.items[index] = pooledRoute{signed, p.items[index].acceptedCount + 1}
+		return nil
+	}
+	var sameSlot []int
+	for index, pooled := range p.items {
+		if pooled.Route.Slot == signed.Route.Slot {
+			sameSlot = append(sameSlot, index)
+		}
+	}
+	if len(sameSlot) == maxRouteGroupsPerSlot {
+		p.items = slices.Delete(p.items, sameSlot[0], sameSlot[0]+1)
+	}
+	p.items = append(p.items, pooledRoute{signed, 1})
+	return nil
 }
 
 // checkRouteSlot implements GOSSIP-ROUTE-1.
@@ -29,76 +65,60 @@ func (v *Validator) checkRouteSlot(slot uint64) error {
 	return nil
 }
 
-// findRoute implements GOSSIP-ROUTE-3 and returns the route that this one would replace, if any.
-func (v *Validator) findRoute(route *types.Route) (*heldRoute, error) {
-	for _, held := range v.routes[route.Slot] {
-		if held.Route.GroupID != route.GroupID {
-			continue
-		}
-		if held.acceptedCount >= maxRoutesPerGroup || held.Route.Sequence >= route.Sequence {
-			return nil, types.Reject("GOSSIP-ROUTE-3", "duplicate", "sequence=%d after %d routes up to sequence=%d", route.Sequence, held.acceptedCount, held.Route.Sequence)
-		}
-		return held, nil
-	}
-	return nil, nil
-}
-
 // ValidateRoute validates a route from gossip, a signer or a response.
 func (v *Validator) ValidateRoute(signed *types.SignedRoute) Result {
-	route := &signed.Route
+	route, head := &signed.Route, v.chain.GetView().HeadState
 	if err := v.checkRouteSlot(route.Slot); err != nil {
 		return ignore(err)
 	}
-	head := v.chain.GetView().HeadState
-	if proposer := head.Committee.GetProposer(v.chain.Network.GenesisRoot, route.Slot); proposer.GroupID != route.GroupID {
-		result := ignore(types.Reject("GOSSIP-ROUTE-2", "wrong_proposer", "group=%d at slot=%d, expected %d", route.GroupID, route.Slot, proposer.GroupID))
-		if v.chain.Failures.GetDivergence() != nil && route.GroupID < uint64(len(head.Groups)) {
-			result.Effect = v.holdRoute(signed, head.Groups[route.GroupID].PublicKey).Effect
+	if !head.GetSchedule(v.chain.Network).IsPossibleProposer(route.Slot, route.GroupID) {
+		result := ignore(types.Reject("GOSSIP-ROUTE-2", "wrong_proposer", "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot))
+		// The head of a node that cannot follow the chain may be too old to know the proposer (FORWARD-1).
+		if v.chain.IsHalted() && route.GroupID < uint64(len(head.Groups)) {
+			v.keepRoute(signed, head.Groups[route.GroupID].PublicKey)
 		}
 		return result
 	}
-	return v.holdRoute(signed, head.Groups[route.GroupID].PublicKey)
+	return v.keepRoute(signed, head.Groups[route.GroupID].PublicKey)
 }
 
-func (v *Validator) holdRoute(signed *types.SignedRoute, key types.BLSKey) Result {
+func (v *Validator) keepRoute(signed *types.SignedRoute, key types.BLSKey) Result {
 	route := &signed.Route
-	unlock := v.lock()
-	_, err := v.findRoute(route)
-	unlock()
-	if err != nil {
+	if _, err := findReplaced(v.routes.listItems(), route); err != nil {
 		return ignore(err)
 	}
-	item, isValid := v.chain.Processor.Prepare([]types.BLSKey{key}, v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route)), signed.Signature)
-	if len(route.Nodes) == 0 || !isValid || !v.host.VerifyBatched([]bls.Item{item}) {
+	signingRoot := v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route))
+	if len(route.Nodes) == 0 || !v.chain.Processor.VerifyGroupSignature(key, signingRoot, signed.Signature) {
 		err := types.Reject("GOSSIP-ROUTE-4", "bad_route", "the route of group=%d has %d nodes, expected a node and a valid signature", route.GroupID, len(route.Nodes))
 		if len(route.Nodes) > 0 && route.GroupID >= uint64(len(v.chain.GetView().FinalizedState.Groups)) {
 			return ignore(err)
 		}
 		return reject(err)
 	}
-	defer v.lock()()
-	held, err := v.findRoute(route)
-	if err != nil {
+	if err := v.routes.addRoute(signed); err != nil {
 		return ignore(err)
 	}
-	if held == nil {
-		held = new(heldRoute)
-		routes := append(v.routes[route.Slot], held)
-		v.routes[route.Slot] = routes[max(0, len(routes)-maxRouteGroupsPerSlot):]
-	}
-	*held = heldRoute{signed, held.acceptedCount + 1}
-	return Result{Verdict: Accept, Effect: v.host.HandleRoute}
+	v.host.HandleRoute()
+	return Result{Verdict: Accept}
 }
 
-// ListRoutes returns the held routes for firstSlot..lastSlot, in slot order.
+// ListRoutes returns the pooled routes for firstSlot..lastSlot, in slot order.
 func (v *Validator) ListRoutes(firstSlot, lastSlot uint64) (routes []*types.SignedRoute) {
-	defer v.lock()()
-	for _, slot := range slices.Sorted(maps.Keys(v.routes)) {
-		for _, held := range v.routes[slot] {
-			if slot >= firstSlot && slot <= lastSlot {
-				routes = append(routes, held.SignedRoute)
-			}
+	for _, pooled := range v.routes.listItems() {
+		if pooled.Route.Slot >= firstSlot && pooled.Route.Slot <= lastSlot {
+			routes = append(routes, pooled.SignedRoute)
 		}
 	}
+	slices.SortStableFunc(routes, func(left, right *types.SignedRoute) int { return cmp.Compare(left.Route.Slot, right.Route.Slot) })
 	return routes
+}
+
+// ListProposerNodes returns the nodes in the route of a slot's proposer by the head state.
+func (v *Validator) ListProposerNodes(slot uint64) []types.RouteNode {
+	for _, signed := range v.ListRoutes(slot, slot) {
+		if signed.Route.GroupID == v.chain.GetHeadSchedule().GetProposer(slot).GroupID {
+			return signed.Route.Nodes
+		}
+	}
+	return nil
 }

@@ -22,7 +22,7 @@ func (n *core) SubmitBlock(block *types.Block) {
 	}
 }
 
-// isKnown reports whether a block is in the tree, failed or a follower.
+// isKnown reports whether a block is in the tree, failed or a failed descendant.
 func (n *core) isKnown(root types.Root) bool {
 	return n.chain.Tree.GetEntry(root) != nil || n.chain.Failures.FindFailure(root) != nil
 }

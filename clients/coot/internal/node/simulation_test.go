@@ -256,7 +256,7 @@ func (n *simulatedNode) Observe() simulation.Observation {
 	view := n.chain.GetView()
 	return simulation.Observation{
 		State: simulation.SyncState(n.appliedState), HeadRoot: view.Head.Root, FinalizedRoot: view.Finalized.Root,
-		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedBoundary: n.chain.GetBoundaryOf(view), Topics: n.topics,
+		FinalizedStateRoot: view.Finalized.Header.StateRoot, FinalizedHorizon: n.chain.GetBoundaryOf(view), Topics: n.topics,
 	}
 }
 

@@ -1,226 +1,159 @@
 package p2p
 
 import (
-	"context"
+	"math"
+	"math/bits"
+	"slices"
 	"time"
 
-	"github.com/libp2p/go-libp2p/core/network"
-	"github.com/libp2p/go-libp2p/core/peerstore"
-
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
-	maxBootDials = 8
-	dialTimeout  = 10 * time.Second
-	// fullPeerSlots is how long an address is left alone after it had too many peers (NET-PEERS-3).
-	fullPeerSlots = 32
-	// signerSubnetPeers is that of NET-PEERS-5.
-	signerSubnetPeers = 2
-	// stallSlots and stallDials are those of NET-PEERS-4.
-	stallSlots = 3
-	stallDials = 2
+	// A ready node is stalled past stallSlots, and then dials every stallDialSlots (NET-PEERS-4).
+	stallSlots     = 4
+	stallDialSlots = 4
+	// Clocks disagree past maxClockDistanceSlots. Unsampled members are then dialled every sampleDialSlots (NET-PEERS-6).
+	maxClockDistanceSlots       = 2
+	sampleDialSlots             = 2
+	maxPeerRequestIntervalSlots = 16
 	// bookSaveSlots limits the fsyncs of a book that keeps changing.
 	bookSaveSlots = 4
+	// firstStatusTimeout is how long the first entry of an empty book waits to count, so that its status can arrive.
+	firstStatusTimeout = time.Second
 )
 
-// discoveryState is guarded by Network.mutex.
+// discoveryState is guarded by Network.mutex. Its times are monotonic.
 type discoveryState struct {
-	dialing       map[types.EdKey]*bookEntry
-	signerSubnets map[uint64]bool
-	// extraDials are due under NET-PEERS-4.
-	extraDials int
-	nextSaveAt time.Duration
-	isStopped  bool
+	dialing map[types.EdKey]dialTarget
+	// extraDialCount entries are due beyond the target (NET-PEERS-4).
+	extraDialCount                 int
+	isStalled, hasDialledRecovered bool
+	// shortSlotCount is the number of consecutive slots in which the node has lacked peers or entries.
+	shortSlotCount                         int
+	nextSampleAt, nextSaveAt, configuredAt time.Duration
+	isStopped                              bool
 }
 
-// SetSubnets subscribes to the global topics and the vote topics of subnets, or to nothing if that is nil (GOSSIP-3).
-func (n *Network) SetSubnets(subnets map[uint64]bool) error {
-	unlock := n.lock()
-	n.discovery.signerSubnets = subnets
-	unlock()
-	n.dialSignal.Notify()
-	return n.router.subscribe(subnets)
+// IsConfigured reports whether the node has anyone to sync from (SYNC-ROUND-1).
+func (n *Network) IsConfigured() bool {
+	defer n.lock()()
+	if len(n.BootNodes) == 0 && n.Book.CountEntries() == 0 {
+		n.discovery.configuredAt = math.MaxInt64
+		return false
+	}
+	n.discovery.configuredAt = min(n.discovery.configuredAt, n.getElapsed()+firstStatusTimeout)
+	return n.getElapsed() >= n.discovery.configuredAt
 }
 
 // HandleSlot does the discovery work that is due once in each slot.
 func (n *Network) HandleSlot(isReady bool) {
-	slot, justifiedSlot := n.getClockSlot(), n.Identity.Chain.GetView().Head.Header.JustifiedSlot
-	unlock := n.lock()
-	// The key spreads the nodes' dials over the epoch.
-	if isReady && int64(justifiedSlot) < slot-stallSlots {
-		n.discovery.extraDials = stallDials
-	} else if (slot+int64(n.Identity.GetPublicKey()[1]))%int64(n.config.SlotsPerEpoch) == 0 {
-		n.discovery.extraDials = 1
+	slot, view := n.getClockSlot(), n.Identity.Chain.GetView()
+	// The key spreads the nodes' work over the epoch.
+	isEpochTurn := (slot+int64(n.Identity.GetPublicKey()[1]))%int64(n.config.SlotsPerEpoch) == 0
+	lacksMember := slices.ContainsFunc(view.HeadState.Committee.ListStakedMembers(), func(member uint64) bool {
+		return member != n.Identity.GetMember() && len(n.Book.ListMember(member)) == 0
+	})
+	statuses := n.ListStatuses()
+	n.router.admission.releaseAbandoned(n.getElapsed() - abandonedTimeout)
+
+	defer n.lock()()
+	discovery := &n.discovery
+	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedSlot) < slot-stallSlots, false
+	if isEpochTurn || discovery.isStalled && slot%stallDialSlots == 0 {
+		discovery.extraDialCount = 1
 	}
-	isShort := n.countOutbound(matchAnyMember) < n.TargetPeers
-	mustSave := n.book.isDirty && n.getElapsed() >= n.discovery.nextSaveAt
-	if mustSave {
-		n.discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(bookSaveSlots)
+	discovery.shortSlotCount++
+	if !lacksMember && n.countPeers(n.hasRecentStatus) >= n.TargetPeers {
+		discovery.shortSlotCount = 0
 	}
-	unlock()
-	n.dialSignal.Notify()
-	if statuses := n.ListStatuses(); isShort && len(statuses) > 0 {
-		go n.requestPeers(statuses[0].Key)
+	isRetryDue := bits.OnesCount(uint(discovery.shortSlotCount)) == 1 && discovery.shortSlotCount <= maxPeerRequestIntervalSlots
+	if len(statuses) > 0 && (isEpochTurn || isRetryDue) {
+		go n.requestPeers(statuses[0].Key, statuses[0].Member)
 	}
-	if mustSave {
+	if n.getElapsed() >= discovery.nextSaveAt {
+		discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(bookSaveSlots)
 		go n.saveBook()
+	}
+	if isReady && !n.hasDistantClock(statuses) {
+		n.releaseSamplePeer()
+	}
+	n.DialSignal.Notify()
+}
+
+// saveBook only logs a failure, because the book is a hint.
+func (n *Network) saveBook() {
+	if err := n.Book.Save(n.DataDirectory); err != nil {
+		n.Logger.Warn("cannot save the address book", "error", err)
 	}
 }
 
-func (n *Network) requestPeers(key types.EdKey) {
-	_ = n.Request(n.ctx, key, wire.RequestPeers, nil, func(payload []byte) error {
-		sample, err := wire.Decode[types.PeerRecords](payload)
+func (n *Network) requestPeers(key types.EdKey, member uint64) {
+	_ = n.Request(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestPeers}, Peer: key, HandleData: func(payload []byte) error {
+		sample, err := wire.Decode[types.PeerEntries](payload)
 		if err != nil {
 			return err
 		}
-		defer n.lock()()
-		for _, record := range sample.Records {
-			if record.Member < types.MaxMembers {
-				n.book.add(record, false, n.getElapsed())
-			}
-		}
-		n.dialSignal.Notify()
+		n.Book.AddReported(member, sample.Entries)
 		return wire.ErrStop
-	})
+	}})
 }
 
-func (n *Network) runDiscovery() {
-	for {
-		wait := n.maintainPeers()
-		select {
-		case <-n.ctx.Done():
-			return
-		case <-n.dialSignal:
-		case <-time.After(wait):
+func (n *Network) isDistantClock(clockMs uint64) bool {
+	return time.UnixMilli(int64(clockMs)).Sub(n.Identity.Clock.Now()).Abs() > n.config.GetDuration(maxClockDistanceSlots)
+}
+
+func (n *Network) hasDistantClock(statuses []wire.PeerStatus) bool {
+	for _, sample := range wire.SampleMemberClocks(statuses, n.getCommittee(), n.Identity.Clock) {
+		if n.isDistantClock(sample.ClockMs) {
+			return true
 		}
 	}
+	return false
 }
 
-func matchAnyMember(uint64) bool { return true }
-
-// isUseful reports whether a peer is live or may be about to be.
-func (n *Network) isUseful(current *remote) bool {
-	return current.standing != standingClosing && (n.hasRecentStatus(current) || n.getElapsed() < current.connectedAt+n.config.GetDuration(wire.LivenessSlots))
+func (n *Network) getCommittee() *state.Committee {
+	return n.Identity.Chain.GetView().HeadState.Committee
 }
 
-func (n *Network) getMember(current *remote) uint64 {
-	if current.hello != nil {
-		return current.hello.Credential.Credential.Member
+// SampleMembers dials every unsampled member if too little stake stands behind a distant clock or behind the sync's verdict (NET-PEERS-6).
+func (n *Network) SampleMembers(isSyncLackingStake bool) {
+	statuses, committee, isSampled := n.ListStatuses(), n.getCommittee(), map[uint64]bool{}
+	for _, status := range statuses {
+		isSampled[status.Member] = true
 	}
-	if entry := n.book.byKey[current.key]; entry != nil {
-		return entry.Member
-	}
-	return unknownMember
-}
-
-// countLinks counts the useful peers and the running dials whose member matches.
-func (n *Network) countLinks(includesInbound bool, matches func(member uint64) bool) (count int) {
-	for _, current := range n.peers {
-		if (current.isOutbound || includesInbound) && n.isUseful(current) && n.discovery.dialing[current.key] == nil && matches(n.getMember(current)) {
-			count++
-		}
-	}
-	for _, entry := range n.discovery.dialing {
-		if matches(entry.Member) {
-			count++
-		}
-	}
-	return count
-}
-
-func (n *Network) countOutbound(matches func(member uint64) bool) int {
-	return n.countLinks(false, matches)
-}
-
-func (n *Network) matchSubnet(subnet uint64) func(member uint64) bool {
-	return func(member uint64) bool { return n.isInSubnet(member, subnet) }
-}
-
-// maintainPeers implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-5, and returns the time until an address may become eligible.
-func (n *Network) maintainPeers() (wait time.Duration) {
-	ownSubnet := n.Identity.GetSubnet()
-	defer n.lock()()
-	now, hasLivePeer := n.getElapsed(), n.countPeers(n.hasRecentStatus) > 0
-	if wait = n.config.GetDuration(1); n.discovery.isStopped {
-		return wait
-	}
-	isConnected := map[types.EdKey]bool{}
-	for _, current := range n.peers {
-		isConnected[current.key] = true
-	}
-	dialSome := func(count int, matches func(*bookEntry) bool) {
-		for _, entry := range n.book.sample(count, func(entry *bookEntry) bool {
-			if !matches(entry) || isConnected[entry.PublicKey] || n.discovery.dialing[entry.PublicKey] != nil || hasLivePeer && now < entry.fullUntil {
-				return false
-			}
-			if now < entry.retryAt {
-				wait = min(wait, entry.retryAt-now+n.config.GetDuration(0.1))
-			}
-			return now >= entry.retryAt
-		}) {
-			n.discovery.dialing[entry.PublicKey] = entry
-			go n.dial(entry, entry.PeerRecord)
-		}
-	}
-	dialMembers := func(count int, matches func(member uint64) bool) {
-		dialSome(count, func(entry *bookEntry) bool { return matches(entry.Member) })
-	}
-	if !hasLivePeer {
-		dialSome(maxBootDials-len(n.discovery.dialing), func(entry *bookEntry) bool { return entry.isBootNode })
-	}
-	dialMembers(n.getOwnSubnetShare()-n.countOutbound(n.matchSubnet(ownSubnet)), n.matchSubnet(ownSubnet))
-	for subnet := range n.discovery.signerSubnets {
-		dialMembers(signerSubnetPeers-n.countLinks(true, n.matchSubnet(subnet)), n.matchSubnet(subnet))
-	}
-	dialMembers(max(0, n.TargetPeers-n.countOutbound(matchAnyMember))+n.discovery.extraDials, matchAnyMember)
-	n.discovery.extraDials = 0
-	n.trimOutbound(ownSubnet)
-	return wait
-}
-
-func (n *Network) getOwnSubnetShare() int { return n.TargetPeers / 2 }
-
-// trimOutbound disconnects the oldest outbound peers past the target, except those that a subnet needs.
-func (n *Network) trimOutbound(ownSubnet uint64) {
-	isEstablished := func(current *remote) bool { return current.isOutbound && n.hasRecentStatus(current) }
-	for range n.countPeers(isEstablished) - n.TargetPeers {
-		var oldest *remote
-		for _, current := range n.peers {
-			if current.standing != standingAuthenticated || !isEstablished(current) || oldest != nil && oldest.connectedAt < current.connectedAt {
-				continue
-			}
-			subnet := n.config.GetSubnet(n.getMember(current))
-			isNeeded := subnet == ownSubnet && n.countOutbound(n.matchSubnet(subnet)) <= n.getOwnSubnetShare() ||
-				n.discovery.signerSubnets[subnet] && n.countLinks(true, n.matchSubnet(subnet)) <= signerSubnetPeers
-			if !isNeeded && n.getElapsed() > current.connectedAt+surplusPeerTime {
-				oldest = current
-			}
-		}
-		if oldest == nil {
-			return
-		}
-		n.sayGoodbye(oldest, wire.NewGoodbye(types.GoodbyeTooManyPeers, "outbound peers are above the target"))
-	}
-}
-
-func (n *Network) dial(entry *bookEntry, record types.PeerRecord) {
-	id := toPeerID(record.PublicKey)
-	address, _ := ToMultiaddr(string(record.PeerAddress)) // The book takes valid addresses only.
-	n.host.Peerstore().ClearAddrs(id)
-	n.host.Peerstore().AddAddr(id, address, peerstore.TempAddrTTL)
-	ctx, cancel := context.WithTimeout(n.ctx, dialTimeout)
-	defer cancel()
-	// A forced direct dial bypasses libp2p's backoff.
-	connection, err := n.host.Network().DialPeer(network.WithForceDirectDial(ctx, "NET-PEERS-2"), id)
-	if err == nil {
-		n.attach(connection)
-	} else {
-		n.Logger.Debug("a dial failed", "peer", record.PublicKey, "address", string(record.PeerAddress), "error", err)
+	if committee.CanBeQuorum(committee.SumMemberStakes(isSampled)) || !isSyncLackingStake && !n.isDistantClock(n.GetPeerClockMs()) {
+		return
 	}
 	defer n.lock()()
-	entry.retryAt, entry.isConfirmed = n.getElapsed()+n.config.GetDuration(1), entry.isConfirmed && err == nil
-	delete(n.discovery.dialing, record.PublicKey)
-	n.dialSignal.Notify()
+	if n.getElapsed() < n.discovery.nextSampleAt {
+		return
+	}
+	n.discovery.nextSampleAt = n.getElapsed() + n.config.GetDuration(sampleDialSlots)
+	for _, member := range committee.ListStakedMembers() {
+		if entry := n.sampleEntry(member, true); entry != nil && !isSampled[member] {
+			n.startDial(dialTarget{PeerEntry: entry.PeerEntry, isSample: true})
+		}
+	}
+}
+
+// releaseSamplePeer lets one peer of NET-PEERS-6 count toward the target again, which disconnects the oldest if there are too many.
+func (n *Network) releaseSamplePeer() {
+	for _, current := range n.peers {
+		if current.isSample {
+			current.isSample = false
+			return
+		}
+	}
+}
+
+// DialRecoveredNode joins the two sides of a healed partition, which the grid notices first (NET-PEERS-4).
+func (n *Network) DialRecoveredNode(entry types.PeerEntry) {
+	defer n.lock()()
+	if n.discovery.isStalled && !n.discovery.hasDialledRecovered && !n.isConnected(entry.PublicKey) {
+		n.discovery.hasDialledRecovered = true
+		n.startDial(dialTarget{PeerEntry: entry})
+	}
 }

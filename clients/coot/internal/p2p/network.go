@@ -4,12 +4,15 @@ package p2p
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/libp2p/go-libp2p"
 	"github.com/libp2p/go-libp2p/core/connmgr"
 	"github.com/libp2p/go-libp2p/core/control"
@@ -23,8 +26,10 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	libp2prate "github.com/libp2p/go-libp2p/x/rate"
 	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -34,7 +39,7 @@ import (
 
 const (
 	// maxPendingPeers bounds the peers that have connected and are not authenticated yet.
-	maxPendingPeers = 2048
+	maxPendingPeers = 1024
 	// streamWindowBytes bounds what one stream buffers. Half of it, which is always in flight, sustains 100 Mbit/s over an 80 ms round trip.
 	streamWindowBytes = 2 << 20
 	// maxStreamsPerConnection leaves room for the 16 requests of REQ-LIMIT-2, the session, parts, gossip and libp2p's identify.
@@ -53,6 +58,12 @@ type Node interface {
 	IsSyncing() bool
 	// HandleStatus is called after a status has arrived. It must not block.
 	HandleStatus(status *types.Status)
+	// HandleLooseCertificate takes session frame 6. Its error wraps wire.ErrInvalid.
+	HandleLooseCertificate(sender types.EdKey, payload []byte) error
+	// EncodeLooseCertificate returns the payload of session frame 6, or nil if none is due.
+	EncodeLooseCertificate() []byte
+	// IsWithholding is true only under fault injection.
+	IsWithholding() bool
 	// Serve answers a request other than peers.
 	Serve(kind uint8, payload []byte, send wire.Send) error
 	// ValidateGossip may block for the validation's delay.
@@ -67,12 +78,17 @@ type Node interface {
 
 // Options are the settings and dependencies of a Network.
 type Options struct {
-	Identity              *wire.Identity
-	Node                  Node
-	Logger                *slog.Logger
-	ListenAddress         string
-	BootNodes             []types.PeerRecord
-	BookPath              string
+	Identity      *wire.Identity
+	Node          Node
+	Logger        *slog.Logger
+	ListenAddress string
+	BootNodes     []types.PeerEntry
+	Book          *addressbook.Book
+	// DialSignal is notified when there may be a peer to dial.
+	DialSignal limits.Signal
+	// Exchange's lock is taken after the network's.
+	Exchange              *broadcast.Exchange
+	DataDirectory         string
 	TargetPeers, MaxPeers int
 	ServeBytesPerSecond   float64
 }
@@ -80,8 +96,6 @@ type Options struct {
 // Network is safe for concurrent use.
 type Network struct {
 	Options
-	// Exchange must be set before Start. Its lock is taken after mutex.
-	Exchange *broadcast.Exchange
 
 	config *types.Config
 	ctx    context.Context
@@ -90,18 +104,19 @@ type Network struct {
 	router *router
 	scores *scoreBoard
 
-	serveSlots   chan struct{}
-	serveLimiter *rate.Limiter
-	statusSignal limits.Signal
-	dialSignal   limits.Signal
+	serveSlots       chan struct{}
+	serveLimiter     *rate.Limiter
+	statusSignal     limits.Signal
+	memberServeSlots [types.MaxMembers]chan struct{}
+	// unauthenticated is keyed by the remote address.
+	unauthenticated *limits.IdleSet[string]
+	backoffs        *lru.Cache[backoffKey, time.Duration]
 
-	saveMutex sync.Mutex
-
-	mutex          sync.Mutex
-	peers          map[peer.ID]*remote
-	book           *addressBook
-	discovery      discoveryState
-	lastStatusSlot int64
+	mutex             sync.Mutex
+	peers             map[peer.ID]*remote
+	nextBootWarningAt map[types.EdKey]time.Duration
+	discovery         discoveryState
+	lastStatusSlot    int64
 }
 
 // New creates the host. It neither listens nor dials before Start.
@@ -109,10 +124,15 @@ func New(options Options) (*Network, error) {
 	n := &Network{
 		Options: options, config: &options.Identity.Chain.Network.Config, peers: map[peer.ID]*remote{},
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(options.ServeBytesPerSecond), writePieceBytes),
-		statusSignal: limits.NewSignal(), dialSignal: limits.NewSignal(), discovery: discoveryState{dialing: map[types.EdKey]*bookEntry{}},
+		statusSignal: limits.NewSignal(), discovery: discoveryState{dialing: map[types.EdKey]dialTarget{}}, nextBootWarningAt: map[types.EdKey]time.Duration{},
+		unauthenticated: limits.NewIdleSet[string](maxPendingPeers), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
 	}
 	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
-	n.book = loadAddressBook(options, n.Identity.GetPublicKey())
+	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })
+	for member := range n.memberServeSlots {
+		n.memberServeSlots[member] = make(chan struct{}, maxServedPerMember)
+	}
+
 	key, err := crypto.UnmarshalEd25519PrivateKey(options.Identity.PrivateKey)
 	if err != nil {
 		return nil, err
@@ -137,15 +157,16 @@ func New(options Options) (*Network, error) {
 	return n, err
 }
 
-func (n *Network) getMaxPeerCount() int { return maxPendingPeers + n.MaxPeers + n.TargetPeers }
+func (n *Network) getMaxPeerCount() int { return 2*maxPendingPeers + n.MaxPeers + n.TargetPeers }
 
 // newResourceManager returns fixed limits. libp2p's defaults scale with the host's memory and count IP addresses (NET-TRANSPORT-1).
 func newResourceManager(maxPeerCount int) (network.ResourceManager, error) {
 	connectionCount := rcmgr.LimitVal(maxPeerCount)
 	configured := rcmgr.PartialLimitConfig{
 		// Outbound connections are left room when the inbound ones are exhausted.
-		System:      rcmgr.ResourceLimits{ConnsInbound: connectionCount, Memory: maxStreamMemoryBytes},
-		Transient:   rcmgr.ResourceLimits{ConnsInbound: maxPendingPeers},
+		System: rcmgr.ResourceLimits{ConnsInbound: connectionCount, Memory: maxStreamMemoryBytes},
+		// A connection that is closed for a newer one takes a moment to be released.
+		Transient:   rcmgr.ResourceLimits{ConnsInbound: 2 * maxPendingPeers},
 		PeerDefault: rcmgr.ResourceLimits{Conns: maxConnectionsPerPeer, Memory: maxPeerMemoryBytes},
 	}
 	return rcmgr.NewResourceManager(rcmgr.NewFixedLimiter(configured.Build(rcmgr.InfiniteLimits)), rcmgr.WithMetricsDisabled(),
@@ -178,7 +199,7 @@ func (n *Network) Close() error {
 	unlock := n.lock()
 	n.discovery.isStopped = true
 	for _, current := range n.peers {
-		n.sayGoodbye(current, wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
+		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
 	}
 	unlock()
 	for deadline := time.Now().Add(goodbyeTimeout); len(n.host.Network().Conns()) > 0 && time.Now().Before(deadline); {
@@ -195,7 +216,8 @@ func (n *Network) lock() (unlock func()) {
 }
 
 func (n *Network) getElapsed() time.Duration { return n.Identity.Clock.Elapsed() }
-func (n *Network) getClockSlot() int64       { return n.config.GetSlotAt(n.Identity.Clock.Now()) }
+
+func (n *Network) getClockSlot() int64 { return n.config.GetSlotAt(n.Identity.Clock.Now()) }
 
 // GetPeerID returns this node's libp2p id.
 func (n *Network) GetPeerID() string { return n.host.ID().String() }
@@ -204,11 +226,11 @@ func (n *Network) GetPeerID() string { return n.host.ID().String() }
 func (n *Network) GetUsage() []limits.Usage {
 	defer n.lock()()
 	return []limits.Usage{
-		limits.CountUsage("address_book", len(n.book.entries), maxBookEntries+len(n.BootNodes), 320),
+		n.Book.GetUsage(len(n.Identity.Chain.GetView().HeadState.Members)),
 		limits.CountUsage("peers", len(n.peers), n.getMaxPeerCount(), peerBytes),
 		limits.CountUsage("peer_scores", n.scores.scores.Len(), maxScores, 160),
-		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, writePieceBytes+wire.GetResponseLimit(n.config, wire.RequestChunks)),
-		n.router.getUsage(),
+		limits.CountUsage("served_responses", len(n.serveSlots), maxServedRequests, writePieceBytes+wire.GetResponseLimit(wire.RequestChunks)),
+		n.router.admission.budget.GetUsage("gossip_validation", 1),
 	}
 }
 
@@ -264,10 +286,21 @@ func (g gater) InterceptSecured(_ network.Direction, id peer.ID, _ network.ConnM
 	return g.InterceptPeerDial(id)
 }
 
-func (g gater) InterceptAccept(network.ConnMultiaddrs) bool {
+func (g gater) InterceptAccept(connection network.ConnMultiaddrs) bool {
+	if closer, isCloser := connection.(io.Closer); isCloser {
+		g.unauthenticated.Add(connection.RemoteMultiaddr().String(), closer)
+	}
 	defer g.lock()()
 	return !g.discovery.isStopped
 }
 
-func (gater) InterceptAddrDial(peer.ID, multiaddr.Multiaddr) bool             { return true }
+// InterceptAddrDial gets resolved addresses. Only the operator may name a local one, as a boot node.
+func (g gater) InterceptAddrDial(id peer.ID, address multiaddr.Multiaddr) bool {
+	key, _ := toNodeKey(id)
+	ip, _ := manet.ToIP(address)
+	resolved, _ := netip.AddrFromSlice(ip)
+	defer g.lock()()
+	return g.discovery.dialing[key].isBootNode || g.Identity.IsDialable(resolved)
+}
+
 func (gater) InterceptUpgraded(network.Conn) (bool, control.DisconnectReason) { return true, 0 }

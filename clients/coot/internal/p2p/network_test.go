@@ -75,7 +75,7 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 	for _, bootNode := range bootNodes {
 		address, err := manet.ToNetAddr(bootNode.network.host.Network().ListenAddresses()[0])
 		check(err)
-		options.BootNodes = append(options.BootNodes, types.PeerRecord{PublicKey: bootNode.network.Identity.GetPublicKey(), PeerAddress: []byte(address.String())})
+		options.BootNodes = append(options.BootNodes, types.PeerEntry{PublicKey: bootNode.network.Identity.GetPublicKey(), PeerAddress: []byte(address.String())})
 	}
 	check(options.Identity.RefreshCredential())
 	var err error

@@ -15,15 +15,14 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const partsProtocol protocol.ID = "/puddlewick/1/parts"
+const partsProtocol protocol.ID = "/" + wire.Prefix + "parts"
 
 // The values of PART-STREAM-1 and PART-VERIFY-1.
 const (
-	partFrameLimit     = 131_200
 	maxPartSetsPerSlot = 2048
 )
 
-var partBuffers = sync.Pool{New: func() any { return new([partFrameLimit]byte) }}
+var partBuffers = sync.Pool{New: func() any { return new([wire.PartFrameLimit]byte) }}
 
 // writePartSets sends a peer's due requests and haves in one write.
 func (n *Network) writePartSets(current *remote, stream io.Writer) error {
@@ -48,11 +47,11 @@ func (n *Network) handlePartSet(current *remote, kind uint8, payload []byte) err
 	frameCount := current.partSetCounter.increment(n.getClockSlot())
 	unlock()
 	if frameCount == maxPartSetsPerSlot+1 {
-		n.penalize(current.key, minorPenalty, fmt.Errorf("PART-VERIFY-1: more than %d PartSet frames in one slot", maxPartSetsPerSlot))
+		n.penalize(current, minorPenalty, fmt.Errorf("PART-VERIFY-1: more than %d PartSet frames in one slot", maxPartSetsPerSlot))
 	}
 	if kind == wire.KindPartHave {
 		n.Exchange.HandleHave(current.parts, set)
-	} else {
+	} else if !n.Node.IsWithholding() {
 		n.Exchange.HandleRequest(current.parts, set)
 	}
 	return nil
@@ -98,25 +97,26 @@ func (n *Network) readParts(stream network.Stream) {
 		return
 	}
 	var err error
-	for <-current.settled; err == nil && n.isAuthenticated(current.id); {
+	<-current.settled
+	for err == nil && n.isAuthenticated(current.id) {
 		err = n.readPart(current, stream)
 	}
 	if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(current.key, banPenalty, err)
+		n.penalize(current, banPenalty, err)
 	}
 }
 
 func (n *Network) readPart(current *remote, stream io.Reader) error {
 	kind, payloadLength, err := wire.ReadFramePrefix(stream, func(kind uint8) int {
 		if kind == wire.KindPart {
-			return partFrameLimit
+			return wire.PartFrameLimit
 		}
 		return wire.DefaultFrameLimit
 	})
 	if err != nil {
 		return err
 	}
-	buffer := partBuffers.Get().(*[partFrameLimit]byte)
+	buffer := partBuffers.Get().(*[wire.PartFrameLimit]byte)
 	defer partBuffers.Put(buffer)
 	if _, err := io.ReadFull(stream, buffer[:payloadLength]); err != nil || kind != wire.KindPart {
 		return err
@@ -126,8 +126,8 @@ func (n *Network) readPart(current *remote, stream io.Reader) error {
 	if err != nil {
 		return wire.MarkInvalid(err)
 	}
-	block, err := n.Exchange.HandlePart(current.parts, part)
-	if block != nil {
+	completed, err := n.Exchange.HandlePart(current.parts, part)
+	for _, block := range completed {
 		n.Node.HandleAssembledBlock(block)
 	}
 	return wire.MarkInvalid(err)

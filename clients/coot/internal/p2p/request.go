@@ -18,19 +18,21 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const requestProtocol protocol.ID = "/puddlewick/1/request"
+const requestProtocol protocol.ID = "/" + wire.Prefix + "request"
 
 // The limits of REQ-LIMIT-2.
 const (
 	maxRequestsPerPeer = 4
 	maxStreamsPerPeer  = 16
-	maxServedRequests  = 16
+	maxServedPerMember = 4
+	maxServedRequests  = 64
 	idleReaderTimeout  = 10 * time.Second
 	writePieceBytes    = 64 << 10
 )
 
 // Request implements syncer.Network and REQ-LIMIT-3.
-func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payload []byte, handle func([]byte) error) error {
+func (n *Network) Request(ctx context.Context, request *wire.Request) error {
+	key := request.Peer
 	unlock := n.lock()
 	current := n.peers[toPeerID(key)]
 	unlock()
@@ -42,13 +44,13 @@ func (n *Network) Request(ctx context.Context, key types.EdKey, kind uint8, payl
 		return err
 	}
 	defer release()
-	err = n.runRequest(ctx, current, kind, payload, handle)
+	err = n.runRequest(ctx, current, request)
 	if timeout, isNetworkError := errors.AsType[net.Error](err); isNetworkError && timeout.Timeout() {
 		return fmt.Errorf("%w: %w", wire.ErrTimeout, err)
 	} else if errors.Is(err, wire.ErrStop) {
 		return nil
 	} else if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(key, banPenalty, err)
+		n.penalize(current, banPenalty, err)
 	}
 	return err
 }
@@ -59,7 +61,7 @@ func (n *Network) openStream(ctx context.Context, current *remote, name protocol
 	return n.host.NewStream(ctx, current.id, name)
 }
 
-func (n *Network) runRequest(ctx context.Context, current *remote, requestKind uint8, payload []byte, handle func([]byte) error) error {
+func (n *Network) runRequest(ctx context.Context, current *remote, request *wire.Request) error {
 	timeout := wire.GetRequestTimeout(n.config)
 	stream, err := n.openStream(ctx, current, requestProtocol, timeout)
 	if err != nil {
@@ -69,18 +71,18 @@ func (n *Network) runRequest(ctx context.Context, current *remote, requestKind u
 	defer reset() // It has no effect once both sides have closed.
 	defer context.AfterFunc(ctx, reset)()
 	_ = stream.SetDeadline(time.Now().Add(timeout))
-	if err := errors.Join(wire.WriteFrame(stream, requestKind, payload), stream.CloseWrite()); err != nil {
+	if err := errors.Join(wire.WriteFrame(stream, request.Kind, request.Payload), stream.CloseWrite()); err != nil {
 		return err
 	}
 	getLimit := func(kind uint8) int {
 		if kind == wire.ResponseData {
-			return wire.GetResponseLimit(n.config, requestKind)
+			return wire.GetResponseLimit(request.Kind)
 		}
 		return wire.DefaultFrameLimit
 	}
 	for {
 		_ = stream.SetReadDeadline(time.Now().Add(timeout))
-		kind, frame, err := wire.ReadFrame(stream, getLimit)
+		kind, frame, err := wire.ReadFrame(progressReader{stream, request.NoteBytes}, getLimit)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
@@ -89,16 +91,30 @@ func (n *Network) runRequest(ctx context.Context, current *remote, requestKind u
 		if err != nil {
 			return err
 		}
-		if requestKind == wire.RequestBlocksAfter {
+		if request.Kind == wire.RequestBlocksAfter || request.Kind == wire.RequestCertifiedBlocksAfter {
 			n.Node.CountReceivedBlockBytes(len(frame))
 		}
-		if err := handle(frame); err != nil {
+		if err := request.HandleData(frame); err != nil {
 			return err
 		}
 	}
 }
 
-// serveRequest implements REQ-LIMIT-2.
+// progressReader calls noteBytes, if that is not nil, after each read that gets bytes.
+type progressReader struct {
+	io.Reader
+	noteBytes func()
+}
+
+func (r progressReader) Read(buffer []byte) (int, error) {
+	count, err := r.Reader.Read(buffer)
+	if count > 0 && r.noteBytes != nil {
+		r.noteBytes()
+	}
+	return count, err
+}
+
+// serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so neither can starve the others (REQ-LIMIT-2).
 func (n *Network) serveRequest(stream network.Stream) {
 	err := errors.New("the connection is closed")
 	if current := n.attach(stream.Conn()); current != nil {
@@ -121,18 +137,24 @@ func (n *Network) serveRequest(stream network.Stream) {
 }
 
 func (n *Network) answerRequest(current *remote, stream network.Stream) error {
-	if <-current.settled; !n.isAuthenticated(current.id) {
+	<-current.settled
+	member, isAuthenticated := n.findMember(current.id)
+	if !isAuthenticated {
 		return errors.New("the peer is not authenticated")
 	}
 	_ = stream.SetReadDeadline(time.Now().Add(idleReaderTimeout))
 	kind, payload, err := wire.ReadFrame(stream, wire.GetDefaultLimit)
 	if errors.Is(err, wire.ErrInvalid) {
-		n.penalize(current.key, banPenalty, err)
+		n.penalize(current, banPenalty, err)
 	}
 	if err != nil {
 		return err
 	}
-	for _, semaphore := range []chan struct{}{current.serveSlots, n.serveSlots} {
+	if n.Node.IsWithholding() {
+		time.Sleep(2 * wire.GetRequestTimeout(n.config))
+		return errors.New("the response is withheld")
+	}
+	for _, semaphore := range []chan struct{}{current.serveSlots, n.memberServeSlots[member], n.serveSlots} {
 		release, err := limits.Acquire(n.ctx, semaphore)
 		if err != nil {
 			return err
@@ -141,7 +163,7 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 	}
 	writer := &throttledWriter{network: n, stream: stream}
 	if kind == wire.RequestPeers && len(payload) == 0 {
-		return wire.WriteFrame(writer, wire.ResponseData, types.Encode(n.sampleRecords(current)))
+		return wire.WriteFrame(writer, wire.ResponseData, types.Encode(n.Book.SampleEntries(member, current.key)))
 	}
 	if err = n.Node.Serve(kind, payload, writer.sendData); err == nil || writer.err != nil {
 		return writer.err

@@ -3,7 +3,6 @@ package p2p
 import (
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,15 +16,14 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
-	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const (
-	queueLength = 1024
-	// validationBlocks of the largest size may be in validation at once.
-	validationBlocks = 16
-	// maxSmallMessageBytes is above any vote, aggregate, route or evidence. Such messages are limited by their number.
-	maxSmallMessageBytes = 16 << 10
+	queueLength     = 1024
+	maxMessageBytes = 2 << 20
+	// abandonedTimeout is far above the time that a message spends in gossipsub's queue.
+	abandonedTimeout = 10 * time.Second
 	// maxPeerTopics is above the number of topics of a network.
 	maxPeerTopics = 128
 )
@@ -36,9 +34,9 @@ type router struct {
 	pubsub  *pubsub.PubSub
 	prefix  string
 	// topics has every topic of the network, by name. It never changes.
-	topics map[string]*pubsub.Topic
-	// validatingBytes counts the large messages in validation.
-	validatingBytes atomic.Int64
+	topics       map[string]*pubsub.Topic
+	admission    *admission
+	isSubscribed atomic.Bool
 
 	mutex  sync.Mutex
 	relays map[string]pubsub.RelayCancelFunc
@@ -54,27 +52,24 @@ func computeMessageID(message *pb.Message) string {
 
 func newRouter(n *Network) (r *router, err error) {
 	r = &router{
-		network: n, prefix: fmt.Sprintf("/puddlewick/1/%x/", n.Identity.Chain.Network.GenesisRoot[:8]),
+		network: n, prefix: fmt.Sprintf("/%s%x/", wire.Prefix, n.Identity.Chain.Network.GenesisRoot[:8]), admission: newAdmission(),
 		topics: map[string]*pubsub.Topic{}, relays: map[string]pubsub.RelayCancelFunc{},
 	}
-	names := gossip.ListGlobalTopics()
-	for subnet := range n.config.VoteSubnetCount {
-		names = append(names, gossip.GetVoteTopic(subnet))
-	}
+	names := gossip.ListTopics()
 	var fullNames []string
 	for _, name := range names {
 		fullNames = append(fullNames, r.prefix+name)
 	}
 	parameters, slot := pubsub.DefaultGossipSubParams(), n.config.GetDuration(1)
 	parameters.D, parameters.Dlo, parameters.Dhi, parameters.Dout, parameters.Dlazy = 6, 4, 8, 2, 6
-	parameters.HeartbeatInterval = min(700*time.Millisecond, slot/4)
+	parameters.HeartbeatInterval = min(2*time.Second, slot/3)
 	parameters.PruneBackoff, parameters.UnsubscribeBackoff = max(slot, time.Second), max(slot, time.Second)
 	parameters.GraftFloodThreshold = parameters.PruneBackoff / 2
-	r.pubsub, err = pubsub.NewGossipSub(n.ctx, coalescingHost{n.host, n.config.GetDuration(flushDelaySlots)},
+	r.pubsub, err = pubsub.NewGossipSub(n.ctx, n.host,
 		pubsub.WithGossipSubProtocols([]protocol.ID{pubsub.GossipSubID_v12}, pubsub.GossipSubDefaultFeatures),
 		pubsub.WithGossipSubParams(parameters), pubsub.WithFloodPublish(false), pubsub.WithPeerExchange(false),
 		pubsub.WithMessageSignaturePolicy(pubsub.StrictNoSign), pubsub.WithNoAuthor(), pubsub.WithMessageIdFn(computeMessageID),
-		pubsub.WithSeenMessagesTTL(8*slot), pubsub.WithMaxMessageSize(n.config.GetMaxBlockBytes()+1024),
+		pubsub.WithSeenMessagesTTL(8*slot), pubsub.WithMaxMessageSize(maxMessageBytes), pubsub.WithValidateThrottle(maxUnvalidatedMessages),
 		pubsub.WithPeerOutboundQueueSize(queueLength), pubsub.WithValidateQueueSize(queueLength), pubsub.WithValidateWorkers(1),
 		pubsub.WithSubscriptionFilter(pubsub.WrapLimitSubscriptionFilter(pubsub.NewAllowlistSubscriptionFilter(fullNames...), maxPeerTopics)),
 		pubsub.WithPeerScore(
@@ -90,7 +85,7 @@ func newRouter(n *Network) (r *router, err error) {
 		if r.topics[name], err = r.pubsub.Join(r.prefix + name); err != nil {
 			return nil, err
 		}
-		if err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(queueLength)); err != nil {
+		if err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages)); err != nil {
 			return nil, err
 		}
 	}
@@ -109,92 +104,63 @@ func (r *router) computeScore(id peer.ID) float64 {
 	return -2
 }
 
-// inspectRPC counts every copy of a block or manifest. It also drops an unauthenticated peer's messages, because
-// gossipsub has no score for a peer that has refused this node's stream.
+// inspectRPC counts every copy of a block or manifest, and admits messages. It drops an unauthenticated peer's,
+// because gossipsub has no score for a peer that has refused this node's stream.
 func (r *router) inspectRPC(id peer.ID, rpc *pubsub.RPC) error {
-	if !r.network.isAuthenticated(id) {
+	sender, member := r.network.findAuthenticated(id)
+	if sender == nil {
 		rpc.Publish, rpc.Control = nil, nil
 	}
-	for _, message := range rpc.Publish {
-		if name := r.getName(message); name == gossip.TopicBlock || name == gossip.TopicManifest {
+	rpc.Publish = slices.DeleteFunc(rpc.Publish, func(message *pb.Message) bool {
+		name := r.getName(message)
+		if !r.isSubscribed.Load() || r.topics[name] == nil || name == message.GetTopic() {
+			return true
+		}
+		if name == gossip.TopicBlock || name == gossip.TopicManifest {
 			r.network.Node.CountReceivedBlockBytes(len(message.Data))
 		}
-	}
-	markUnwanted(rpc)
-	return nil
-}
-
-// markUnwanted treats each small message as an IDONTWANT from its sender. Gossipsub would otherwise forward a message
-// to the peers whose duplicates arrived while it waited for its signature batch.
-func markUnwanted(rpc *pubsub.RPC) {
-	unwanted := new(pb.ControlIDontWant)
-	for _, message := range rpc.Publish {
-		if len(message.Data) <= maxSmallMessageBytes {
-			unwanted.MessageIDs = append(unwanted.MessageIDs, computeMessageID(message))
+		isAdmitted := r.admission.admitMessage(message, sender, member, r.network.getElapsed())
+		if !isAdmitted {
+			r.network.Node.CountGossip(name, "dropped")
 		}
-	}
-	if len(unwanted.MessageIDs) == 0 {
-		return
-	}
-	if rpc.Control == nil {
-		rpc.Control = new(pb.ControlMessage)
-	}
-	rpc.Control.Idontwant = append(rpc.Control.Idontwant, unwanted)
-}
-
-func (r *router) getValidationLimit() int {
-	return validationBlocks * r.network.config.GetMaxBlockBytes()
+		return !isAdmitted
+	})
+	return nil
 }
 
 func (r *router) validate(_ context.Context, id peer.ID, message *pubsub.Message) pubsub.ValidationResult {
 	if id == r.network.host.ID() {
 		return pubsub.ValidationAccept // The publisher has validated it.
 	}
-	name := r.getName(message.Message)
-	if size := int64(len(message.Data)); size > maxSmallMessageBytes {
-		defer r.validatingBytes.Add(-size)
-		if r.validatingBytes.Add(size) > int64(r.getValidationLimit()) {
-			r.network.Node.CountGossip(name, "dropped")
-			return pubsub.ValidationIgnore
-		}
-	}
+	reserved := r.admission.takeReservation(message.Message)
+	defer r.admission.releaseReservation(reserved)
 	key, _ := toNodeKey(id)
-	switch result := r.network.Node.ValidateGossip(key, name, message.Data); result.Verdict {
-	case gossip.Accept:
-		return pubsub.ValidationAccept
-	case gossip.Ignore:
-		return pubsub.ValidationIgnore
-	default:
-		r.network.penalize(key, minorPenalty, result.Cause)
-		return pubsub.ValidationReject
+	result := r.network.Node.ValidateGossip(key, r.getName(message.Message), message.Data)
+	if result.Verdict == gossip.Reject && reserved.sender != nil {
+		r.network.penalize(reserved.sender, minorPenalty, result.Cause)
 	}
+	return [...]pubsub.ValidationResult{gossip.Accept: pubsub.ValidationAccept, gossip.Ignore: pubsub.ValidationIgnore, gossip.Reject: pubsub.ValidationReject}[result.Verdict]
 }
 
-// subscribe relays exactly the topics of subnets. A relay is a subscription without a queue: validation has all the effects.
-func (r *router) subscribe(subnets map[uint64]bool) (err error) {
-	names := gossip.ListTopics(subnets)
+// SetSubscribed relays all topics or none (GOSSIP-3). A relay is a subscription without a queue: validation has all the effects.
+func (n *Network) SetSubscribed(isSubscribed bool) error {
+	r := n.router
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for name, cancel := range r.relays {
-		if !slices.Contains(names, name) {
-			cancel()
+	r.isSubscribed.Store(isSubscribed)
+	for name, topic := range r.topics {
+		if !isSubscribed && r.relays[name] != nil {
+			r.relays[name]()
 			delete(r.relays, name)
-		}
-	}
-	for _, name := range names {
-		if r.relays[name] != nil {
-			continue
-		}
-		cancel, relayErr := r.topics[name].Relay()
-		if err = errors.Join(err, relayErr); relayErr == nil {
+		} else if isSubscribed && r.relays[name] == nil {
+			cancel, err := topic.Relay()
+			if err != nil {
+				return err
+			}
 			r.relays[name] = cancel
 		}
 	}
-	return err
-}
-
-func (r *router) getUsage() limits.Usage {
-	return limits.Usage{Name: "gossip_validation", Bytes: int(r.validatingBytes.Load()), LimitBytes: r.getValidationLimit()}
+	return nil
 }
 
 // CountSubscriptions returns the number of topics that the node subscribes to.
@@ -213,10 +179,12 @@ func (n *Network) Publish(topic string, data []byte) error {
 type tracer struct{ *router }
 
 func (t tracer) DuplicateMessage(message *pubsub.Message) {
+	t.admission.releaseReservation(t.admission.takeReservation(message.Message))
 	t.network.Node.CountGossip(t.getName(message.Message), "duplicate")
 }
 
 func (t tracer) RejectMessage(message *pubsub.Message, reason string) {
+	t.admission.releaseReservation(t.admission.takeReservation(message.Message))
 	if reason == pubsub.RejectValidationQueueFull || reason == pubsub.RejectValidationThrottled {
 		t.network.Node.CountGossip(t.getName(message.Message), "dropped")
 	}
@@ -228,16 +196,28 @@ func (t tracer) DropRPC(rpc *pubsub.RPC, _ peer.ID) {
 	}
 }
 
-func (tracer) OnNewOutboundStream(peer.ID, protocol.ID)             {}
-func (tracer) OnClosedOutboundStream(peer.ID)                       {}
-func (tracer) Join(string)                                          {}
-func (tracer) Leave(string)                                         {}
-func (tracer) Graft(peer.ID, string)                                {}
-func (tracer) Prune(peer.ID, string)                                {}
-func (tracer) ValidateMessage(*pubsub.Message)                      {}
-func (tracer) DeliverMessage(*pubsub.Message)                       {}
-func (tracer) ThrottlePeer(peer.ID)                                 {}
-func (tracer) RecvRPC(*pubsub.RPC)                                  {}
-func (tracer) SendRPC(*pubsub.RPC, peer.ID)                         {}
+func (tracer) OnNewOutboundStream(peer.ID, protocol.ID) {}
+
+func (tracer) OnClosedOutboundStream(peer.ID) {}
+
+func (tracer) Join(string) {}
+
+func (tracer) Leave(string) {}
+
+func (tracer) Graft(peer.ID, string) {}
+
+func (tracer) Prune(peer.ID, string) {}
+
+func (tracer) ValidateMessage(*pubsub.Message) {}
+
+func (tracer) DeliverMessage(*pubsub.Message) {}
+
+func (tracer) ThrottlePeer(peer.ID) {}
+
+func (tracer) RecvRPC(*pubsub.RPC) {}
+
+func (tracer) SendRPC(*pubsub.RPC, peer.ID) {}
+
 func (tracer) SendRPCCompleted(*pubsub.RPC, peer.ID, time.Duration) {}
-func (tracer) UndeliverableMessage(*pubsub.Message)                 {}
+
+func (tracer) UndeliverableMessage(*pubsub.Message) {}

@@ -1,6 +1,7 @@
 package p2p
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -17,7 +18,9 @@ const (
 	minorPenalty = 10
 	banPenalty   = 100
 	banSlots     = 32
-	maxScores    = 4096
+	// maxBannedKeys of a foreign member stop its new peers.
+	maxBannedKeys = 4
+	maxScores     = 4096
 )
 
 // slotCounter counts a peer's frames of one kind in the current slot.
@@ -35,6 +38,7 @@ func (c *slotCounter) increment(slot int64) int {
 }
 
 type score struct {
+	member  uint64
 	penalty int
 	// decayedAt and bannedUntil are monotonic times.
 	decayedAt, bannedUntil time.Duration
@@ -53,11 +57,12 @@ func newScoreBoard(timeSource clock.Clock, slot time.Duration) *scoreBoard {
 }
 
 // add reports whether the penalty starts a ban.
-func (b *scoreBoard) add(key types.EdKey, points int) (isNewBan bool) {
+func (b *scoreBoard) add(key types.EdKey, member uint64, points int) (isNewBan bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := b.clock.Elapsed()
 	current, _ := b.scores.Get(key)
+	current.member = member
 	slotCount := (now - current.decayedAt) / b.slot
 	current.penalty, current.decayedAt = current.penalty-int(slotCount), current.decayedAt+slotCount*b.slot
 	if current.penalty <= 0 {
@@ -76,16 +81,25 @@ func (b *scoreBoard) isBanned(key types.EdKey) bool {
 	return current.bannedUntil > b.clock.Elapsed()
 }
 
-// penalize adds to a peer's penalty. The caller does not hold the lock.
-func (n *Network) penalize(key types.EdKey, points int, cause error) {
-	n.Logger.Debug("penalizing a peer", "peer", key, "points", points, "error", cause)
-	if !n.scores.add(key, points) {
-		return
+// refusesMember reports whether a foreign member has too many banned keys to be given a new peer.
+func (n *Network) refusesMember(member uint64) bool {
+	bannedCount, now := 0, n.getElapsed()
+	for _, current := range n.scores.scores.Values() {
+		if current.member == member && current.bannedUntil > now {
+			bannedCount++
+		}
+
 	}
-	n.Logger.Warn("banning a peer (NET-SCORE-1)", "peer", key, "error", cause)
-	n.Node.CountBan()
+	return bannedCount >= maxBannedKeys && member != n.Identity.GetMember()
+}
+
+// penalize adds to a peer's penalty. The caller does not hold the lock.
+func (n *Network) penalize(current *remote, points int, cause error) {
+	n.Logger.Debug("penalizing a peer", "peer", current.key, "points", points, "error", cause)
 	defer n.lock()()
-	if current := n.peers[toPeerID(key)]; current != nil {
-		n.sayGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
+	if n.scores.add(current.key, current.member, points) {
+		n.Logger.Warn("banning a peer (NET-SCORE-1)", "peer", current.key, "error", cause)
+		n.Node.CountBan()
+		n.closeWithGoodbye(cmp.Or(n.peers[current.id], current), wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
 	}
 }

@@ -54,7 +54,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 	current.status, current.statusAt = status, n.getElapsed()
 	unlock()
 	if isExcessive {
-		n.penalize(current.key, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
+		n.penalize(current, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
 	}
 	n.Exchange.HandleStatus(current.parts, status)
 	n.Node.HandleStatus(status)
@@ -65,13 +65,13 @@ func (n *Network) hasRecentStatus(current *remote) bool {
 	return current.status != nil && n.getElapsed() <= current.statusAt+n.config.GetDuration(wire.LivenessSlots)
 }
 
-// ListStatuses returns the live peers and the sources, in random order.
+// ListStatuses returns the live and the unverified peers, in random order.
 func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 	defer n.lock()()
 	statuses = make([]wire.PeerStatus, 0, len(n.peers))
 	for _, current := range n.peers {
-		if isSource := current.standing == standingSource; (isSource || current.standing == standingAuthenticated) && n.hasRecentStatus(current) {
-			statuses = append(statuses, wire.PeerStatus{Status: *current.status, Key: current.key, ReceivedAt: current.statusAt, IsSource: isSource})
+		if (current.state == sessionUnverified || current.state == sessionAuthenticated) && n.hasRecentStatus(current) {
+			statuses = append(statuses, wire.PeerStatus{Status: *current.status, Key: current.key, ReceivedAt: current.statusAt, Member: current.member})
 		}
 	}
 	rand.Shuffle(len(statuses), func(i, j int) { statuses[i], statuses[j] = statuses[j], statuses[i] })
@@ -80,5 +80,5 @@ func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 
 // GetPeerClockMs implements NET-STATUS-2.
 func (n *Network) GetPeerClockMs() uint64 {
-	return wire.ComputePeerClockMs(n.ListStatuses(), n.Identity.Clock)
+	return wire.ComputePeerClockMs(n.ListStatuses(), n.getCommittee(), n.Identity.Clock)
 }

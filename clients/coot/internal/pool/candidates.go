@@ -18,56 +18,63 @@ const (
 	minSerialPartLength = 512
 	// maxCompetingCandidates share one sender and nonce.
 	maxCompetingCandidates = 4
+	// maxInvalidSignatures end a member's quota for a slot.
+	maxInvalidSignatures = 256
 )
 
 type quotaKey struct {
-	nodeKey types.EdKey
-	slot    uint64
+	member, slot uint64
 }
 
-// getCandidateLimit has room for the next block and for a parent that is still on its way, within the range of FORWARD-4.
-// Under a backlog every node sends a full block's worth, and verifying four blocks' worth in the slot before a proposal would delay the parent's import.
-func (p *Pool) getCandidateLimit() int { return max(2*int(p.chain.Network.MaxTransfersPerBlock), 4096) }
+// quota counts what one member's nodes have forwarded for one slot.
+type quota struct{ admittedCount, invalidCount int }
 
-// AddCandidates implements FORWARD-4 for a batch from the node with nodeKey.
-func (p *Pool) AddCandidates(nodeKey types.EdKey, batch *types.TransferBatch) {
+// getCandidateLimit is the least that FORWARD-4 allows. Under a backlog every node sends a full block's worth,
+// and verifying more in the slot before a proposal would delay the parent's import.
+func (p *Pool) getCandidateLimit() int { return max(3*p.queues.blockLength, 4096) }
+
+// AddCandidates verifies and keeps a batch that a member's node has forwarded (FORWARD-4).
+func (p *Pool) AddCandidates(member uint64, batch *types.TransferBatch) {
 	clockSlot := uint64(max(p.chain.Network.GetSlotAt(p.clock.Now()), 0))
 	if batch.Slot >= clockSlot && batch.Slot <= clockSlot+2 {
 		for part := range slices.Chunk(batch.Transfers, maxPartLength) {
-			p.addCandidatePart(quotaKey{nodeKey, batch.Slot}, part)
+			p.addCandidatePart(quotaKey{member, batch.Slot}, part)
 		}
 	}
 }
 
-func (p *Pool) addCandidatePart(quota quotaKey, transfers []types.SignedTransfer) {
+func (p *Pool) addCandidatePart(origin quotaKey, transfers []types.SignedTransfer) {
 	if len(transfers) >= minSerialPartLength {
 		p.admissionMutex.Lock()
 		defer p.admissionMutex.Unlock()
 	}
 	hashes := types.HashTransfers(transfers)
-	p.withLock(func() { p.admitCandidates(quota, transfers, hashes) })
+	p.withLock(func() { p.admitCandidates(origin, transfers, hashes) })
 	p.verifyCandidates(minVerificationBatch)
 }
 
 // admitCandidates adds to unverified the transfers that are worth a verification.
-func (p *Pool) admitCandidates(quota quotaKey, transfers []types.SignedTransfer, hashes []types.Root) {
-	counts, admittedCount := p.candidates.memberCounts, p.quotas[quota]
+func (p *Pool) admitCandidates(origin quotaKey, transfers []types.SignedTransfer, hashes []types.Root) {
+	counts, used := p.candidates.memberCounts, p.quotas[origin]
 	highestCount := slices.Max(counts[:])
 	p.unverified = slices.Grow(p.unverified, len(transfers))
 	for index := range transfers {
 		transfer := &transfers[index].Transfer
 		account := p.view.HeadState.Accounts.Get(transfer.Sender)
-		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], quota.slot) || admittedCount >= int(p.chain.Network.MaxTransfersPerBlock) {
+		if account == nil || transfer.Nonce < account.Nonce || p.renewCandidate(transfer, hashes[index], origin.slot) {
+			continue
+		}
+		if used.admittedCount >= 2*p.queues.blockLength || used.invalidCount >= maxInvalidSignatures {
 			continue
 		}
 		if counts[account.Member] >= highestCount && p.candidates.totalCount+len(p.unverified) >= p.getCandidateLimit() {
 			continue // It would be evicted at once.
 		}
 		counts[account.Member]++
-		admittedCount++
-		p.unverified = append(p.unverified, submission{LogEntry: LogEntry{Signed: transfers[index], Hash: hashes[index]}, slot: quota.slot})
+		used.admittedCount++
+		p.unverified = append(p.unverified, submission{LogEntry: LogEntry{Signed: transfers[index], Hash: hashes[index]}, origin: origin})
 	}
-	p.quotas[quota] = admittedCount
+	p.quotas[origin] = used
 }
 
 // verifyCandidates verifies and keeps the unverified candidates, if there are at least minCount.
@@ -92,6 +99,13 @@ func (p *Pool) verifyCandidates(minCount int) {
 		return cmp.Or(cmp.Compare(left.Signed.Transfer.Sender, right.Signed.Transfer.Sender), cmp.Compare(left.Signed.Transfer.Nonce, right.Signed.Transfer.Nonce))
 	})
 	defer p.lock()()
+	for index := range batch {
+		if failed := &batch[index]; !failed.isValid && failed.checkedKey != nil {
+			used := p.quotas[failed.origin]
+			used.invalidCount++
+			p.quotas[failed.origin] = used
+		}
+	}
 	for len(sorted) > 0 {
 		count := 1
 		for count < len(sorted) && sorted[count].Signed.Transfer.Sender == sorted[0].Signed.Transfer.Sender {
@@ -121,9 +135,9 @@ func (p *Pool) mergeCandidates(sender uint64, verified []*submission) {
 			merged.items = append(merged.items, later[0])
 		}
 		if existing := merged.findHash(nonce, current.Hash); existing != nil {
-			existing.mark = max(existing.mark, current.slot)
+			existing.mark = max(existing.mark, current.origin.slot)
 		} else if *current.checkedKey == list.key && nonce >= account.Nonce && len(merged.items)-merged.findNonce(nonce) < maxCompetingCandidates {
-			merged.items = append(merged.items, item{current.Signed, current.Hash, current.slot})
+			merged.items = append(merged.items, item{current.Signed, current.Hash, current.origin.slot})
 		}
 	}
 	p.candidates.setItems(sender, list, append(merged.items, later...))
@@ -159,9 +173,9 @@ func (p *Pool) evictCandidates() {
 func (p *Pool) expireCandidates() {
 	clockSlot := uint64(max(p.chain.Network.GetSlotAt(p.clock.Now()), 0))
 	isObsolete := func(slot uint64) bool { return clockSlot > slot+1 || slot > clockSlot+2 }
-	maps.DeleteFunc(p.quotas, func(key quotaKey, _ int) bool { return isObsolete(key.slot) })
+	maps.DeleteFunc(p.quotas, func(key quotaKey, _ quota) bool { return isObsolete(key.slot) })
 	p.unverified = slices.DeleteFunc(p.unverified, func(current submission) bool {
-		return isObsolete(current.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.Sender, current.Signed.Transfer.Nonce)
+		return isObsolete(current.origin.slot) || isPassed(p.view.HeadState, current.Signed.Transfer.Sender, current.Signed.Transfer.Nonce)
 	})
 	if len(p.unverified) == 0 {
 		p.unverified = nil // Only a proposer's node needs the buffer.

@@ -3,6 +3,7 @@
 package pool
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"slices"
 	"sort"
@@ -15,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
@@ -24,7 +26,7 @@ import (
 type item struct {
 	types.SignedTransfer
 	hash types.Root
-	// mark is the forwarding pass in which a queued transfer was last sent, or a candidate's slot.
+	// mark is the slot for which a queued transfer was last sent, or a candidate's slot.
 	mark uint64
 }
 
@@ -102,14 +104,15 @@ const heldAgainLength = 8192
 
 // Pool is safe for concurrent use.
 type Pool struct {
-	// FindInvalid verifies what arrives, without the lock. It may be replaced before the pool is shared.
-	FindInvalid func([]verify.TransferCheck) []int
-
 	chain *chain.Chain
 	clock clock.Clock
 	log   *segmentedLog
-	// limit is --pool-transfers.
-	limit int
+	// configuredLimit is --pool-transfers, or 0 for the default.
+	configuredLimit int
+	// batcher verifies one batch at a time, without the lock, so that on one core an import gets at least half of it.
+	batcher parallel.Batcher[verify.TransferCheck]
+	// verifiedParts has the digests of previewed parts, each with its senders' keys, whose signatures are all valid.
+	verifiedParts *lru.Cache[[sha256.Size]byte, struct{}]
 
 	// searchMutex makes status queries take turns at reading the whole log.
 	searchMutex sync.Mutex
@@ -123,30 +126,52 @@ type Pool struct {
 	view   *chain.View
 	queues queueSet
 	// irregular has the senders with held transfers that are neither queued nor passed by the head.
-	irregular  map[uint64]irregularSender
-	forwarding forwardingPass
-	candidates senderLists
+	irregular map[uint64]irregularSender
+	// staleCounts has each member's stale transfers, as of the current submission.
+	staleCounts map[uint64]int
+	forwarding  forwardingPass
+	candidates  senderLists
 	// unverified candidates wait for enough others to fill a batch.
 	unverified []submission
 	// heldAgain has the digests of the included transfers that were recently written for SUBMIT-5, so that a retry writes nothing.
 	heldAgain *lru.Cache[[sha256.Size]byte, struct{}]
-	quotas    map[quotaKey]int
+	quotas    map[quotaKey]quota
 }
 
-// New loads the queues from the log.
+// New loads the queues from the log. limit is --pool-transfers, or 0 for the default.
 func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *Pool {
 	p := &Pool{
-		FindInvalid: blockChain.Processor.FindInvalidTransfers, chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}},
-		heldAgain: limits.NewCache[[sha256.Size]byte, struct{}](heldAgainLength), limit: limit, view: blockChain.GetView(),
-		queues: queueSet{
-			senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{},
-			blockLength: int(blockChain.Network.MaxTransfersPerBlock), maxItemCount: limit,
-		},
-		candidates: senderLists{lists: map[uint64]*senderList{}},
-		irregular:  map[uint64]irregularSender{}, quotas: map[quotaKey]int{}, forwarding: forwardingPass{unsent: map[uint64]bool{}},
+		chain: blockChain, clock: timeSource, log: &segmentedLog{Log: log, passedBy: map[uint32]*chain.Entry{}}, configuredLimit: limit,
+		batcher:       parallel.Batcher[verify.TransferCheck]{Verify: blockChain.Processor.FindRefusedTransfers},
+		verifiedParts: limits.NewCache[[sha256.Size]byte, struct{}](maxVerifiedParts),
+		heldAgain:     limits.NewCache[[sha256.Size]byte, struct{}](heldAgainLength),
+		queues:        queueSet{senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{}},
+		candidates:    senderLists{lists: map[uint64]*senderList{}},
+		irregular:     map[uint64]irregularSender{}, staleCounts: map[uint64]int{}, quotas: map[quotaKey]quota{},
+		forwarding: forwardingPass{unsent: map[uint64]uint64{}},
 	}
+	p.setView(blockChain.GetView())
 	p.reload(nil)
 	return p
+}
+
+// setView also follows the block limit, which the consortium can change.
+func (p *Pool) setView(view *chain.View) {
+	p.view = view
+	p.queues.blockLength = p.chain.Network.GetBlockLimit(&view.HeadState.StateCore)
+	p.queues.maxItemCount = cmp.Or(p.configuredLimit, max(200_000, 4*p.queues.blockLength))
+}
+
+// ListQueue returns the part of a sender's queue that is in memory, from a nonce on.
+func (p *Pool) ListQueue(sender, firstNonce uint64, maxCount int) (transfers []types.SignedTransfer) {
+	defer p.lock()()
+	if queue := p.queues.lists[sender]; queue != nil {
+		items := queue.items[queue.findNonce(firstNonce):]
+		for index := range min(len(items), maxCount) {
+			transfers = append(transfers, items[index].SignedTransfer)
+		}
+	}
+	return transfers
 }
 
 // lock locks the pool and brings it up to date with the chain.
@@ -159,7 +184,8 @@ func (p *Pool) lock() (unlock func()) {
 		}
 	}()
 	old := p.view
-	if p.view = p.chain.GetView(); p.view.ReorgCount != old.ReorgCount {
+	p.setView(p.chain.GetView())
+	if p.view.ReorgCount != old.ReorgCount {
 		p.log.forgetOrphanedMarks(p.chain)
 		p.reload(nil)
 		p.expireCandidates()
@@ -198,31 +224,10 @@ func (p *Pool) CountQueued() int {
 func (p *Pool) GetUsage() []limits.Usage {
 	defer p.lock()()
 	return []limits.Usage{
-		limits.CountUsage("transfer_queues", p.queues.totalCount, p.limit, itemBytes),
+		limits.CountUsage("transfer_queues", p.queues.totalCount, p.queues.maxItemCount, itemBytes),
 		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+minVerificationBatch, itemBytes),
+		limits.CountUsage("verified_parts", p.verifiedParts.Len(), maxVerifiedParts, 160),
 		limits.CountUsage("resubmitted_transfers", p.heldAgain.Len(), heldAgainLength, 160),
 		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
-}
-
-// DropVerified is transition.Processor.DropVerified: a signature that the pool has verified under the same key is not verified again.
-// During a reload it drops nothing, because verifying takes less time than waiting.
-func (p *Pool) DropVerified(transfers []types.SignedTransfer, checks []verify.TransferCheck) []verify.TransferCheck {
-	if p.isReloading.Load() {
-		return checks
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	remaining := checks[:0]
-	for index, check := range checks {
-		if !p.hasVerified(&transfers[index], check.Key) {
-			remaining = append(remaining, check)
-		}
-	}
-	return remaining
-}
-
-func (p *Pool) hasVerified(signed *types.SignedTransfer, key *types.EdKey) bool {
-	sender := signed.Transfer.Sender
-	return p.candidates.lists[sender].hasVerified(signed, key) || p.queues.lists[sender].hasVerified(signed, key)
 }

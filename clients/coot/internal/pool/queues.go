@@ -38,7 +38,7 @@ type queueSet struct {
 	overflows            map[uint64]*overflow
 	overflowCount        int
 	memberOverflowCounts [types.MaxMembers]int
-	// blockLength is max_transfers_per_block, and maxItemCount is --pool-transfers.
+	// blockLength is the block limit, and maxItemCount is --pool-transfers.
 	blockLength, maxItemCount int
 	// memberShare is the result of computeMemberShare at the last reload.
 	memberShare int
@@ -123,6 +123,8 @@ type irregularSender struct {
 	key  types.EdKey
 	// hasUnlinked says that a validly signed transfer is not queued.
 	hasUnlinked bool
+	// staleEnd follows the highest nonce of a stale transfer (HOLD-4), or is zero.
+	staleEnd uint64
 }
 
 func describeSender(account *types.Account) irregularSender {
@@ -151,7 +153,7 @@ func (p *Pool) followHead(previous *state.State) {
 		}
 	}
 	for sender, last := range p.irregular {
-		if last.hasUnlinked = false; last != describeSender(accounts.Get(sender)) {
+		if current := describeSender(accounts.Get(sender)); last.link != current.link || last.key != current.key {
 			changed[sender] = true
 		}
 	}

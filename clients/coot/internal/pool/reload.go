@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
@@ -73,7 +74,7 @@ func (p *Pool) readQueues(senders map[uint64]bool) {
 }
 
 func (e *LogEntry) isVerifiedBy(account *types.Account) bool {
-	return e.Key == account.PublicKey && e.Key != types.EdKey{}
+	return e.Key == account.PublicKey && !edbatch.HasSmallOrder(e.Key) // That includes the zero key.
 }
 
 func (r reloading) makeItem(entry *LogEntry) item {
@@ -81,14 +82,21 @@ func (r reloading) makeItem(entry *LogEntry) item {
 	if old := r.previous[transfer.Sender].findHash(transfer.Nonce, entry.Hash); old != nil {
 		made.mark = old.mark
 	}
-	r.forwarding.unsent[transfer.Sender] = true
+	r.forwarding.unsent[transfer.Sender] = 0
 	return made
 }
 
 func (r reloading) markIrregular(sender uint64, hasUnlinked bool) {
 	marked := describeSender(r.view.HeadState.Accounts.Get(sender))
-	marked.hasUnlinked = hasUnlinked || r.irregular[sender].hasUnlinked
+	marked.hasUnlinked, marked.staleEnd = hasUnlinked || r.irregular[sender].hasUnlinked, r.irregular[sender].staleEnd
 	r.irregular[sender] = marked
+}
+
+func (r reloading) markStale(transfer *types.Transfer) {
+	r.markIrregular(transfer.Sender, false)
+	marked := r.irregular[transfer.Sender]
+	marked.staleEnd = max(marked.staleEnd, transfer.Nonce+1)
+	r.irregular[transfer.Sender] = marked
 }
 
 // scanUnpassed visits the entries that could still be included, with their position in the log. It marks the senders of superseded ones.
@@ -154,7 +162,7 @@ func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 	edges, isLeftOut, edgeCount := map[uint64][]edge{}, map[uint64]bool{}, 0
 	add := func(position int, entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
-		if edgeCount++; edgeCount > 2*r.limit+minWindowItems || isLeftOut[transfer.Sender] {
+		if edgeCount++; edgeCount > 2*r.queues.maxItemCount+minWindowItems || isLeftOut[transfer.Sender] {
 			edgeCount -= 1 + len(edges[transfer.Sender])
 			isLeftOut[transfer.Sender] = true
 			delete(edges, transfer.Sender)
@@ -167,8 +175,8 @@ func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 	var positions []int
 	var checks []verify.TransferCheck
 	runChecks := func() {
-		for _, index := range r.chain.Processor.FindInvalidTransfers(checks) {
-			r.markIrregular(unverified[index].Signed.Transfer.Sender, false)
+		for _, index := range r.chain.Processor.FindRefusedTransfers(checks) {
+			r.markStale(&unverified[index].Signed.Transfer)
 			unverified[index] = nil
 		}
 		for index, entry := range unverified {

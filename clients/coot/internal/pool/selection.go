@@ -3,6 +3,7 @@ package pool
 import (
 	"maps"
 	"slices"
+	"sort"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -17,62 +18,147 @@ func (m memberChains) add(member uint64, chain []*item) {
 	}
 }
 
-// selectFairly implements the order of FORWARD-5.
+// selectFairly takes up to limit items, one from each member in rotation, and within a member from each sender (FORWARD-5).
+// It lists each sender's items together, so that in any batch of signatures they share one term.
 func (m memberChains) selectFairly(slot uint64, limit int) (selected []*item) {
+	itemCount := 0
+	for _, chains := range m {
+		for _, chain := range chains {
+			itemCount += len(chain)
+		}
+	}
+	selected = make([]*item, 0, max(0, min(itemCount, limit)))
+	if itemCount <= limit {
+		for _, chains := range m {
+			for _, chain := range chains {
+				selected = append(selected, chain...)
+			}
+		}
+		return selected
+	}
 	first := slot % uint64(len(m))
 	members := slices.Concat(m[first:], m[:first])
-	for {
-		if members = slices.DeleteFunc(members, func(chains [][]*item) bool { return len(chains) == 0 }); len(members) == 0 {
-			return selected
+	memberCounts := make([]int, len(members))
+	for index, chains := range members {
+		for _, chain := range chains {
+			memberCounts[index] += len(chain)
 		}
-		for index, chains := range members {
-			if len(selected) == limit {
-				return selected
-			}
-			chain := chains[0]
-			if selected, members[index] = append(selected, chain[0]), chains[1:]; len(chain) > 1 {
-				members[index] = append(members[index], chain[1:])
-			}
+	}
+	for index, memberShare := range shareFairly(memberCounts, limit) {
+		senderCounts := make([]int, len(members[index]))
+		for senderIndex, chain := range members[index] {
+			senderCounts[senderIndex] = len(chain)
 		}
+		for senderIndex, senderShare := range shareFairly(senderCounts, memberShare) {
+			selected = append(selected, members[index][senderIndex][:senderShare]...)
+		}
+	}
+	return selected
+}
+
+// shareFairly lowers counts to what a rotation from index 0 takes from each until it has limit, and returns them.
+func shareFairly(counts []int, limit int) []int {
+	sumUpTo := func(level int) (sum int) {
+		for _, count := range counts {
+			sum += min(count, level)
+		}
+		return sum
+	}
+	level := sort.Search(limit, func(level int) bool { return sumUpTo(level+1) > limit })
+	remainder := limit - sumUpTo(level)
+	for index, count := range counts {
+		counts[index] = min(count, level)
+		if count > level && remainder > 0 {
+			counts[index]++
+			remainder--
+		}
+	}
+	return counts
+}
+
+// Selection is the transfers that a builder has chosen so far, in block order. The zero value is empty.
+type Selection struct {
+	Batches []types.HashedTransfers
+	Count   int
+
+	// parent is the state that Batches continue, and tails has the link that follows each of their senders' last transfer.
+	parent *state.State
+	tails  map[uint64]link
+}
+
+func (s *Selection) getNextLink(sender uint64, account *types.Account) link {
+	if tail, isSelected := s.tails[sender]; isSelected {
+		return tail
+	}
+	return getAccountLink(account)
+}
+
+// Append adds a prefix of the last result of SelectForBlock.
+func (s *Selection) Append(batch types.HashedTransfers) {
+	for index := range batch.Transfers {
+		transfer := &batch.Transfers[index].Transfer
+		if index+1 == len(batch.Transfers) || batch.Transfers[index+1].Transfer.Sender != transfer.Sender {
+			s.tails[transfer.Sender] = getSuccessorLink(transfer, batch.Hashes[index])
+		}
+	}
+	s.Batches = append(s.Batches, batch)
+	s.Count += len(batch.Transfers)
+}
+
+// rebase keeps the longest prefix that is valid on another parent (PART-PREVIEW-2).
+func (s *Selection) rebase(parent *state.State) {
+	previous := *s
+	*s = Selection{parent: parent, tails: map[uint64]link{}}
+	for _, batch := range previous.Batches {
+		for index := range batch.Transfers {
+			transfer := &batch.Transfers[index].Transfer
+			account := parent.Accounts.Get(transfer.Sender)
+			if account == nil || account.PublicKey != previous.parent.Accounts.Get(transfer.Sender).PublicKey || getLink(transfer) != s.getNextLink(transfer.Sender, account) {
+				s.Append(batch.Slice(0, index))
+				return
+			}
+			s.tails[transfer.Sender] = getSuccessorLink(transfer, batch.Hashes[index])
+		}
+		s.Append(batch)
 	}
 }
 
-func copyTransfers(items []*item) []types.SignedTransfer {
-	transfers := make([]types.SignedTransfer, len(items))
-	for index, current := range items {
-		transfers[index] = current.SignedTransfer
+// SelectForBlock returns the transfers that continue selection on parent, until both together have limit (FORWARD-5).
+// Every returned signature has verified under the parent state's key. isExcluded, if not nil, names members to leave out.
+func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot uint64, limit int, isExcluded func(member uint64) bool) types.HashedTransfers {
+	if selection.parent != parent {
+		selection.rebase(parent)
 	}
-	return transfers
-}
-
-// SelectForBlock implements FORWARD-5. Every returned signature has verified under the parent state's key.
-// isExcluded, if not nil, names members to leave out.
-func (p *Pool) SelectForBlock(parent *state.State, slot uint64, isExcluded func(member uint64) bool) []types.SignedTransfer {
+	limit -= selection.Count
 	p.verifyCandidates(1)
 	defer p.lock()()
-	limit, chains := int(p.chain.Network.MaxTransfersPerBlock), make(memberChains, len(parent.Members))
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
-	// The order of senders rotates, so that a member with more senders than room starves none of them.
 	senders = slices.Compact(senders)
+	// The order of senders rotates, so that a member with more senders than room starves none of them.
 	first := int(slot * 7919 % uint64(max(1, len(senders))))
+	chains, items := make(memberChains, len(parent.Members)), make([]*item, 0, max(0, p.queues.totalCount+p.candidates.totalCount-selection.Count))
 	for _, sender := range slices.Concat(senders[first:], senders[:first]) {
 		account := parent.Accounts.Get(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
 			continue
 		}
-		lists := [2]*senderList{p.queues.lists[sender], p.candidates.lists[sender]}
-		var chain []*item
-		for next := getAccountLink(account); len(chain) < limit; {
+		lists, start := [2]*senderList{p.queues.lists[sender], p.candidates.lists[sender]}, len(items)
+		for next := selection.getNextLink(sender, account); len(items)-start < limit; {
 			successor := findSuccessor(lists, account.PublicKey, next)
 			if successor == nil {
 				break
 			}
-			chain, next = append(chain, successor), getSuccessorLink(&successor.Transfer, successor.hash)
+			items, next = append(items, successor), getSuccessorLink(&successor.Transfer, successor.hash)
 		}
-		chains.add(account.Member, chain)
+		chains.add(account.Member, items[start:])
 	}
-	return copyTransfers(chains.selectFairly(slot, limit))
+	selected := chains.selectFairly(slot, limit)
+	batch := types.HashedTransfers{Transfers: make([]types.SignedTransfer, len(selected)), Hashes: make([]types.Root, len(selected))}
+	for index, current := range selected {
+		batch.Transfers[index], batch.Hashes[index] = current.SignedTransfer, current.hash
+	}
+	return batch
 }
 
 func findSuccessor(lists [2]*senderList, key types.EdKey, next link) *item {
@@ -84,50 +170,4 @@ func findSuccessor(lists [2]*senderList, key types.EdKey, next link) *item {
 		}
 	}
 	return nil
-}
-
-// forwardingPass tracks which queued transfers have been sent for the current slot.
-type forwardingPass struct {
-	slot, number uint64
-	// unsent has every sender that may have a transfer whose mark is not number.
-	unsent map[uint64]bool
-}
-
-// TakeUnsent returns up to limit queued transfers that it has not yet returned for this slot (FORWARD-3).
-// With isDiverged, a new slot continues where the last one stopped.
-func (p *Pool) TakeUnsent(slot uint64, limit int, isDiverged bool) []types.SignedTransfer {
-	defer p.lock()()
-	pass := &p.forwarding
-	if slot != pass.slot && (!isDiverged || len(pass.unsent) == 0 || pass.number == 0) {
-		pass.number++
-		for sender := range p.queues.lists {
-			pass.unsent[sender] = true
-		}
-	}
-	pass.slot = slot
-	if limit == 0 {
-		return nil
-	}
-	chains := make(memberChains, len(p.view.HeadState.Members))
-	unsentCount := 0
-	for _, sender := range slices.Sorted(maps.Keys(pass.unsent)) {
-		if queue := p.queues.lists[sender]; queue != nil {
-			var chain []*item
-			for index := range queue.items {
-				if queue.items[index].mark != pass.number {
-					chain = append(chain, &queue.items[index])
-				}
-			}
-			chains.add(queue.member, chain)
-			unsentCount += len(chain)
-		}
-	}
-	selected := chains.selectFairly(slot, limit)
-	for _, current := range selected {
-		current.mark = pass.number
-	}
-	if len(selected) == unsentCount {
-		clear(pass.unsent)
-	}
-	return copyTransfers(selected)
 }

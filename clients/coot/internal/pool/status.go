@@ -134,7 +134,7 @@ func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer)
 			checked = append(checked, answer)
 		}
 	})
-	for _, index := range p.chain.Processor.FindInvalidTransfers(checks) {
+	for _, index := range p.chain.Processor.FindRefusedTransfers(checks) {
 		checked[index] = nil
 	}
 	for _, answer := range checked {

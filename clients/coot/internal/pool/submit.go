@@ -2,6 +2,8 @@ package pool
 
 import (
 	"crypto/sha256"
+	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
@@ -13,8 +15,8 @@ type submission struct {
 	// checkedKey is the key against which the signature was checked, or nil.
 	checkedKey *types.EdKey
 	isValid    bool
-	// slot is a candidate's.
-	slot uint64
+	// origin is a candidate's.
+	origin quotaKey
 }
 
 // Submit implements SUBMIT-2 to SUBMIT-9, and returns once what it acknowledges is durable (HOLD-1).
@@ -39,7 +41,7 @@ func (p *Pool) submitPart(transfers []types.SignedTransfer, answers []Answer) (e
 	p.verifyWithoutLock(submissions)
 	p.withLock(func() {
 		checks, checked := p.listChecks(submissions)
-		markInvalid(checked, p.chain.Processor.FindInvalidTransfers(checks))
+		markInvalid(checked, p.chain.Processor.FindRefusedTransfers(checks))
 		err = p.acceptBatch(submissions, answers)
 	})
 	return err
@@ -49,7 +51,7 @@ func (p *Pool) verifyWithoutLock(submissions []submission) {
 	var checks []verify.TransferCheck
 	var checked []*submission
 	p.withLock(func() { checks, checked = p.listChecks(submissions) })
-	markInvalid(checked, p.FindInvalid(checks))
+	markInvalid(checked, p.batcher.FindInvalid(checks))
 }
 
 // listChecks returns the signatures that SUBMIT-4 needs and that have not been checked under the head's key.
@@ -63,8 +65,8 @@ func (p *Pool) listChecks(submissions []submission) (checks []verify.TransferChe
 		}
 		current.checkedKey, current.isValid = &account.PublicKey, true
 		if !p.hasVerified(&current.Signed, current.checkedKey) {
-			checks = append(checks, current.makeCheck(current.checkedKey))
-			checked = append(checked, current)
+			checks = append(slices.Grow(checks, len(submissions)-index), current.makeCheck(current.checkedKey))
+			checked = append(slices.Grow(checked, len(submissions)-index), current)
 		}
 	}
 	return checks, checked
@@ -106,7 +108,8 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 		return err
 	}
 	p.queues.memberShare = p.queues.computeMemberShare()
-	var held []LogEntry
+	p.countStale()
+	held := make([]LogEntry, 0, len(submissions))
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
 		current, mustHold := &submissions[index], false
@@ -165,19 +168,51 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 		return refuse("nonce_conflict", "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
 	case transfer.Recipient >= accounts.Len():
 		return refuse("unknown_recipient", "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
+	case transfer.Recipient >= p.view.FinalizedState.Accounts.Len():
+		return refuse("recipient_not_finalized", "SUBMIT-10: recipient=%d, expected below the finalized account count %d", transfer.Recipient, p.view.FinalizedState.Accounts.Len())
 	case id.Nonce > expected.nonce:
 		answer = newItemError(id, "nonce_gap", "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce
 		return answer, false
 	case transfer.PreviousHash != expected.previousHash:
 		return refuse("wrong_previous_hash", "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
-	case p.queues.countAll() >= p.limit || p.queues.countMember(account.Member) >= p.limit/2:
-		return refuse("pool_full", "SUBMIT-9: %d transfers are queued, %d of them of member=%d; the limits are %d and %d",
-			p.queues.countAll(), p.queues.countMember(account.Member), account.Member, p.limit, p.limit/2)
+	}
+	if err := p.reserveRoom(id, account); err != nil {
+		return refuse("pool_full", "%v", err)
 	}
 	if p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash}); p.queues.overflows[id.Sender] != nil {
 		isOnDisk[id.Hash] = true
 	}
-	p.forwarding.unsent[id.Sender] = true
+	p.forwarding.noteQueued(id)
 	return Answer{ID: id, Status: "pending"}, true
+}
+
+// countStale counts the stale transfers that no new signature has replaced.
+func (p *Pool) countStale() {
+	clear(p.staleCounts)
+	for sender, marked := range p.irregular {
+		if account := p.view.HeadState.Accounts.Get(sender); account != nil && marked.staleEnd > 0 {
+			p.staleCounts[account.Member] += int(marked.staleEnd - min(marked.staleEnd, p.queues.getTail(sender, account).nonce))
+		}
+	}
+}
+
+// reserveRoom applies SUBMIT-9 to the transfer that follows its sender's queue.
+func (p *Pool) reserveRoom(id types.TransferID, account *types.Account) error {
+	if id.Nonce < p.irregular[id.Sender].staleEnd {
+		p.staleCounts[account.Member]-- // It takes the place of a stale one.
+		return nil
+	}
+	totalLimit, memberLimit := p.queues.maxItemCount, p.queues.maxItemCount/2
+	if id.Nonce-account.Nonce >= bulkQueueLength {
+		totalLimit, memberLimit = totalLimit-totalLimit/8, memberLimit-memberLimit/8
+	}
+	totalCount, memberCount := p.queues.countAll(), p.queues.countMember(account.Member)+p.staleCounts[account.Member]
+	for _, staleCount := range p.staleCounts {
+		totalCount += staleCount
+	}
+	if totalCount >= totalLimit || memberCount >= memberLimit {
+		return fmt.Errorf("SUBMIT-9: %d transfers are held, %d of them of member=%d; the limits for this sender are %d and %d", totalCount, memberCount, account.Member, totalLimit, memberLimit)
+	}
+	return nil
 }

@@ -6,12 +6,9 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
-// VerifyAnchor verifies the record, then CHECKPOINT-1 and CHECKPOINT-2.
-func (h *SetHistory) VerifyAnchor(verifier *verify.Verifier, anchor *types.CheckpointAnchor) error {
-	if _, err := h.VerifyRecord(verifier, &anchor.Record); err != nil {
-		return err
-	}
-	epochStart := verifier.GetEpochStart(anchor.Record.Proof.Data.Source.Slot)
+// VerifyAnchorHeaders checks that an anchor's headers and manifest follow from its record (CHECKPOINT-1, CHECKPOINT-2).
+func VerifyAnchorHeaders(config *types.Config, anchor *types.CheckpointAnchor) error {
+	epochStart := config.GetEpochStart(anchor.Record.Proof.Data.Source.Slot)
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
 		if current.Slot <= epochStart || types.ComputeRoot(&anchor.Headers[index]) != current.ParentRoot {
@@ -38,6 +35,7 @@ func VerifyAnchorBlock(verifier *verify.Verifier, anchor *types.CheckpointAnchor
 type Bundle struct {
 	*types.CheckpointBundle
 	AnchorBlock *types.Block
+	Sets        *SetHistory
 }
 
 // VerifyBundle decodes and verifies a bundle, starting from the genesis set of h.
@@ -53,7 +51,10 @@ func (h *SetHistory) VerifyBundle(verifier *verify.Verifier, encoded []byte) (*B
 	if err != nil {
 		return nil, err
 	}
-	if err := history.VerifyAnchor(verifier, &bundle.Anchor); err != nil {
+	if _, err := history.VerifyRecord(verifier, &bundle.Anchor.Record); err != nil {
+		return nil, err
+	}
+	if err := VerifyAnchorHeaders(&verifier.Config, &bundle.Anchor); err != nil {
 		return nil, err
 	}
 	if expected := state.CountManifestChunks(&bundle.Anchor.Manifest); len(bundle.Chunks) != expected {
@@ -68,7 +69,7 @@ func (h *SetHistory) VerifyBundle(verifier *verify.Verifier, encoded []byte) (*B
 	if err := VerifyAnchorBlock(verifier, &bundle.Anchor, block); err != nil {
 		return nil, err
 	}
-	return &Bundle{bundle, block}, nil
+	return &Bundle{bundle, block, history}, nil
 }
 
 // GetManifest implements state.Source.

@@ -33,7 +33,19 @@ func (h *SetHistory) Append(handoff *types.FinalizedRecord) *SetHistory {
 	return &SetHistory{h.genesis, pending, append(slices.Clip(h.deltas), handoff.Delta)}
 }
 
-// applyDelta implements PROOF-2.
+// GetActiveSet returns the set with a number of at most CountHandoffs.
+func (h *SetHistory) GetActiveSet(setNumber uint64) []types.SetEntry {
+	if setNumber == h.CountHandoffs() {
+		return h.latest
+	}
+	active := h.genesis
+	for index := range setNumber {
+		active, _ = applyDelta(active, &h.deltas[index])
+	}
+	return active
+}
+
+// applyDelta returns the pending set that a delta describes (PROOF-2).
 func applyDelta(active []types.SetEntry, delta *types.SetDelta) (pending []types.SetEntry, isValid bool) {
 	if delta.IsEmpty() {
 		return nil, true
@@ -52,13 +64,7 @@ func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.Final
 	if record.SetNumber > h.CountHandoffs() {
 		return nil, types.Reject("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, h.CountHandoffs())
 	}
-	active := h.latest
-	if record.SetNumber < h.CountHandoffs() {
-		active = h.genesis
-		for index := range record.SetNumber {
-			active, _ = applyDelta(active, &h.deltas[index])
-		}
-	}
+	active := h.GetActiveSet(record.SetNumber)
 	pending, isValid := applyDelta(active, &record.Delta)
 	if !isValid {
 		return nil, types.Reject("PROOF-2", "invalid_delta", "%d removed and %d added groups do not give a valid successor of set %d",
@@ -77,6 +83,9 @@ func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.Final
 	if rejection, isRejected := errors.AsType[*types.RuleError](verifier.VerifyCertificate(committee, certificate)); isRejected {
 		rejection.Rule = map[string]string{"STF-CERT-4": "PROOF-5", "STF-CERT-5": "PROOF-6", "STF-CERT-6": "PROOF-7"}[rejection.Rule]
 		return nil, rejection
+	}
+	if !committee.IsFinalityProof(&record.Proof.Commit) {
+		return nil, types.Reject("PROOF-7", "bad_certificate_signature", "the signature for slot=%d is infinity", data.Slot)
 	}
 	return committee, nil
 }

@@ -279,3 +279,17 @@ func (l *Log) DeleteSegment(segment uint32) error {
 
 // Close closes the log without an fsync.
 func (l *Log) Close() error { return l.active.Close() }
+
+// DeallocateRecord frees the disk space of a durable record, except its first page, if the file system can. The rest then reads as damaged.
+func (l *Log) DeallocateRecord(position Position, payloadBytes int64) error {
+	file, err := os.OpenFile(l.getPath(position.GetSegment()), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	start, end := (position.getPage()+1)*pagefile.PageBytes, position.Advance(payloadBytes).getPage()*pagefile.PageBytes
+	err = punchHole(file, start, end-start)
+	if errors.Is(err, errors.ErrUnsupported) {
+		err = nil
+	}
+	return errors.Join(err, file.Close())
+}

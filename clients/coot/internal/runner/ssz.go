@@ -25,7 +25,7 @@ var containers = func() map[string]reflect.Type {
 		types.FinalizedRecord{}, types.Genesis{}, types.GenesisAccount{}, types.GenesisGroup{}, types.GenesisMember{},
 		types.GenesisValidator{}, types.Goodbye{}, types.Group{}, types.Handoffs{}, types.HandoffsRequest{}, types.Headers{},
 		types.Hello{}, types.Justified{}, types.Member{}, types.NewGroup{}, types.NewValidator{}, types.NodeStatus{}, types.Offer{},
-		types.OpenAccounts{}, types.Operation{}, types.PeerRecord{}, types.PeerRecords{}, types.RemoveMember{}, types.Revocation{},
+		types.OpenAccounts{}, types.Operation{}, types.PeerEntry{}, types.PeerEntries{}, types.RemoveMember{}, types.Revocation{},
 		types.RevokeCredential{}, types.Route{}, types.RouteNode{}, types.SetDelta{}, types.SetEntry{}, types.Sets{},
 		types.SignedBlock{}, types.SignedBlockHeader{}, types.SignedCredential{}, types.SignedOperation{}, types.SignedRoute{},
 		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{}, types.SubnetAggregate{},

@@ -45,7 +45,9 @@ func serveDecoded[Request any](payload []byte, send wire.Send, serve func(*Reque
 func (s *Server) Serve(kind uint8, payload []byte, send wire.Send) (err error) {
 	switch {
 	case kind == wire.RequestBlocksAfter:
-		err = serveDecoded(payload, send, s.serveBlocksAfter)
+		err = serveDecoded(payload, send, s.makeBlockServer(s.Chain.Tree.ListBlocksAfter))
+	case kind == wire.RequestCertifiedBlocksAfter:
+		err = serveDecoded(payload, send, s.makeBlockServer(s.Chain.Tree.ListCertifiedBlocksAfter))
 	case kind == wire.RequestAncestors:
 		err = serveDecoded(payload, send, s.serveAncestors)
 	case kind == wire.RequestHandoffs:
@@ -88,16 +90,18 @@ func (s *Server) sendBlocks(entries []*chain.Entry, send wire.Send) error {
 	return nil
 }
 
-// serveBlocksAfter implements REQ-BLOCKS-1.
-func (s *Server) serveBlocksAfter(request *types.BlocksAfterRequest, send wire.Send) error {
-	if err := checkCount(request.Count); err != nil {
-		return err
+// makeBlockServer serves the blocks that follow a locator on one chain (REQ-BLOCKS-1, REQ-BLOCKS-3).
+func (s *Server) makeBlockServer(listBlocks func(locator []types.Root, limit int) ([]*chain.Entry, error)) func(*types.BlocksAfterRequest, wire.Send) error {
+	return func(request *types.BlocksAfterRequest, send wire.Send) error {
+		if err := checkCount(request.Count); err != nil {
+			return err
+		}
+		entries, err := listBlocks(request.Locator, int(request.Count))
+		if err != nil {
+			return err
+		}
+		return s.sendBlocks(entries, send)
 	}
-	entries, err := s.Chain.Tree.ListBlocksAfter(request.Locator, int(request.Count))
-	if err != nil {
-		return err
-	}
-	return s.sendBlocks(entries, send)
 }
 
 // serveAncestors implements REQ-BLOCKS-2.

@@ -1,44 +1,15 @@
 package signerport
 
 import (
-	"sync"
+	"errors"
+
+	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 )
 
-const (
-	maxQueuedFrames = 64 // SERVE-8
-	// maxRunningTasks frames of one signer are handled at once. Past that, reading waits.
-	maxRunningTasks = 8
-)
-
-// frameQueue writes to a connection without blocking its callers.
-type frameQueue struct {
-	connection *direct.Conn
-	frames     chan frame
-}
-
-type frame struct {
-	kind  uint8
-	parts [][]byte
-}
-
-// send implements SERVE-8.
-func (q frameQueue) send(kind uint8, parts ...[]byte) {
-	select {
-	case q.frames <- frame{kind, parts}:
-	default:
-		q.connection.Close()
-	}
-}
-
-func (q frameQueue) writeFrames() {
-	for next := range q.frames {
-		if q.connection.Write(next.kind, next.parts...) != nil {
-			q.connection.Close()
-		}
-	}
-}
+// maxRunningTasks frames of one signer are handled at once. Past that, reading waits.
+const maxRunningTasks = 16
 
 func isSignerKind(kind uint8) bool {
 	switch kind {
@@ -54,29 +25,26 @@ func (p *Port) Serve(connection *direct.Conn) error {
 	if err != nil {
 		return err
 	}
-	queue := frameQueue{connection, make(chan frame, maxQueuedFrames)}
-	go queue.writeFrames()
-	defer close(queue.frames)
-	session, err := p.Attach(payload, queue.send)
+	session, err := p.Attach(connection, connection.Key, connection.GetMember(), payload)
 	if err != nil {
 		return err
 	}
 	defer session.Detach()
-	var tasks sync.WaitGroup
-	defer tasks.Wait()
-	for taskSlots := make(chan struct{}, maxRunningTasks); ; {
-		kind, payload, err := connection.Read(isSignerKind)
-		if err != nil {
-			return err
+	var tasks errgroup.Group
+	tasks.SetLimit(maxRunningTasks)
+	for err == nil {
+		var kind uint8
+		var task func()
+		kind, payload, err = connection.Read(isSignerKind)
+		if err == nil {
+			task, err = session.HandleFrame(kind, payload)
 		}
-		task, err := session.DecodeTask(kind, payload)
-		if err != nil {
-			return err
+		if task != nil {
+			tasks.Go(func() error {
+				task()
+				return nil
+			})
 		}
-		taskSlots <- struct{}{}
-		tasks.Go(func() {
-			task()
-			<-taskSlots
-		})
 	}
+	return errors.Join(err, tasks.Wait())
 }

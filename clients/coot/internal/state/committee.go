@@ -2,9 +2,7 @@ package state
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"math/bits"
+	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -19,6 +17,9 @@ type Committee struct {
 	isActive, isPending types.Bits
 	// activeStakeSums[i] is the stake of Active[:i+1].
 	activeStakeSums []uint64
+	// memberEntries has the indices of each member's entries, and memberStakes its stake in Active.
+	memberEntries map[uint64][]int
+	memberStakes  map[uint64]uint64
 }
 
 // NewCommittee derives the committee of sets, which it retains.
@@ -30,9 +31,16 @@ func NewCommittee(sets types.Sets) *Committee {
 		committee.Entries = slices.CompactFunc(entries, func(left, right types.SetEntry) bool { return left.GroupID == right.GroupID })
 	}
 	committee.isActive, committee.isPending = committee.markEntries(sets.Active), committee.markEntries(sets.Pending)
+	committee.memberEntries, committee.memberStakes = map[uint64][]int{}, map[uint64]uint64{}
+	for index, entry := range committee.Entries {
+		committee.memberEntries[entry.Member] = append(committee.memberEntries[entry.Member], index)
+	}
+
 	var sum uint64
+
 	for _, entry := range sets.Active {
 		sum += entry.Stake
+		committee.memberStakes[entry.Member] += entry.Stake
 		committee.activeStakeSums = append(committee.activeStakeSums, sum)
 	}
 	return committee
@@ -84,25 +92,9 @@ func (c *Committee) IsQuorum(signers types.Bits) bool {
 	return true
 }
 
-// IsWellFormed reports whether an aggregate has one bit for each entry (SET-4).
-func (c *Committee) IsWellFormed(aggregate *types.Aggregate) bool {
-	return aggregate.Bits.Len() == len(c.Entries)
-}
-
 // NewEmptyAggregate returns the aggregate with no signer.
 func (c *Committee) NewEmptyAggregate() types.Aggregate {
 	return types.Aggregate{Bits: types.NewBits(len(c.Entries)), Signature: types.EmptyAggregateSignature}
-}
-
-// GetProposer implements SET-3.
-func (c *Committee) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
-	seed := sha256.Sum256(binary.LittleEndian.AppendUint64(genesisRoot[:], slot))
-	var draw uint64
-	for word := range slices.Chunk(seed[:], 8) {
-		draw = bits.Rem64(draw, binary.BigEndian.Uint64(word), c.activeStakeSums[len(c.Active)-1])
-	}
-	index, _ := slices.BinarySearch(c.activeStakeSums, draw+1)
-	return &c.Active[index]
 }
 
 // GetDelta describes Pending relative to Active.
@@ -134,6 +126,34 @@ func RemoveEntries(set []types.SetEntry, removed []uint64) (remaining []types.Se
 
 // CanBeQuorum reports whether groups with this total stake may hold two thirds of the active set.
 func (c *Committee) CanBeQuorum(stake uint64) bool {
-	total := c.activeStakeSums[len(c.Active)-1]
+	total := c.GetTotalStake()
 	return isTwoThirds(min(stake, total), total)
+}
+
+// GetTotalStake returns the stake of the active set.
+func (c *Committee) GetTotalStake() uint64 { return c.activeStakeSums[len(c.Active)-1] }
+
+// GetMemberStake returns a member's stake in the active set.
+func (c *Committee) GetMemberStake(member uint64) uint64 { return c.memberStakes[member] }
+
+// SumMemberStakes returns the stake in the active set of the members that map to true.
+func (c *Committee) SumMemberStakes(members map[uint64]bool) (sum uint64) {
+	for member, isCounted := range members {
+		if isCounted {
+			sum += c.memberStakes[member]
+		}
+	}
+	return sum
+}
+
+// ListMemberEntries returns the ascending indices of a member's entries. The result is read-only.
+func (c *Committee) ListMemberEntries(member uint64) []int { return c.memberEntries[member] }
+
+// ListStakedMembers returns the ascending members that have an entry.
+func (c *Committee) ListStakedMembers() []uint64 { return slices.Sorted(maps.Keys(c.memberEntries)) }
+
+// IsFinalityProof reports whether a verified commit aggregate finalizes its source (SET-6).
+// The signature at infinity verifies for any message, so it proves nothing.
+func (c *Committee) IsFinalityProof(commit *types.Aggregate) bool {
+	return commit.Signature != types.EmptyAggregateSignature && c.IsQuorum(commit.Bits)
 }

@@ -3,12 +3,13 @@ package state
 import (
 	"math/bits"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 // NewGenesis checks a genesis and returns its state and block (GEN-STATE-1, GEN-BLOCK-1).
 func NewGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
-	for _, check := range []func(*types.Genesis) error{checkConfig, checkMembers, checkGroups, checkAccounts} {
+	for _, check := range []func(*types.Genesis) error{checkConfig, checkMembers, checkGroups, checkAccounts, checkExtendedShape} {
 		if err := check(genesis); err != nil {
 			return nil, nil, err
 		}
@@ -27,6 +28,10 @@ func NewGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 		draft.Accounts.Append(types.Account{PublicKey: account.PublicKey, Balance: account.Balance, Member: account.Member})
 		draft.TotalSupply += account.Balance
 	}
+	if genesis.IsExtended {
+		draft.ScheduleUpgrade(&genesis.Config, types.Upgrade{Version: genesis.ProtocolVersion})
+	}
+
 	genesisState := draft.Commit()
 	var block types.SignedBlock
 	block.Header.BodyRoot = types.ComputeBodyRoot(&block.Body, nil)
@@ -34,7 +39,7 @@ func NewGenesis(genesis *types.Genesis) (*State, *types.Block, error) {
 	return genesisState, types.NewBlock(&block, nil), nil
 }
 
-// AppendGroup registers a group and its validators. The draft must own Groups and Participation.
+// AppendGroup registers a group and its validators. The draft must own Groups, Participation and Missed.
 func (d *Draft) AppendGroup(member uint64, publicKey types.BLSKey, validators []types.GenesisValidator) types.SetEntry {
 	groupID := uint64(len(d.Groups))
 	group := types.Group{Member: member, PublicKey: publicKey, FirstValidator: d.Validators.Len(), ValidatorCount: uint64(len(validators))}
@@ -43,6 +48,10 @@ func (d *Draft) AppendGroup(member uint64, publicKey types.BLSKey, validators []
 		group.Stake += validator.Stake
 	}
 	d.Groups, d.Participation = append(d.Groups, group), append(d.Participation, 0)
+	if d.IsExtended {
+		d.Missed = append(d.Missed, 0)
+	}
+
 	return types.SetEntry{GroupID: groupID, Member: member, PublicKey: publicKey, Stake: group.Stake}
 }
 
@@ -114,6 +123,26 @@ func checkAccounts(genesis *types.Genesis) error {
 	}
 	if overflowCount > 0 {
 		return types.Reject("GEN-SUPPLY-1", "supply_overflow", "the balances add up to 2^64 or more")
+	}
+	return nil
+}
+
+func checkExtendedShape(genesis *types.Genesis) error {
+	if !genesis.IsExtended {
+		return nil
+	}
+	if genesis.ProtocolVersion != types.Version2 {
+		return types.Reject("GEN-VERSION-1", "unsupported_version", "protocol_version=%d, expected %d", genesis.ProtocolVersion, types.Version2)
+	}
+	for index, member := range genesis.Members {
+		if edbatch.IsWeak(member.PublicKey) {
+			return types.Reject("GEN-WEAK-1", "weak_key", "member %d has public_key=%s, which has small order or does not decode", index, member.PublicKey)
+		}
+	}
+	for index, account := range genesis.Accounts {
+		if edbatch.HasSmallOrder(account.PublicKey) {
+			return types.Reject("GEN-WEAK-1", "weak_key", "account %d has public_key=%s, which has small order", index, account.PublicKey)
+		}
 	}
 	return nil
 }

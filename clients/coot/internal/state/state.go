@@ -3,6 +3,7 @@ package state
 
 import (
 	"encoding/binary"
+	"math/bits"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -68,20 +69,30 @@ func (s *State) ShareWith(base *State) *State {
 
 // ComputeRoot returns root(state).
 func (s *State) ComputeRoot() types.Root {
-	const participationHeight = 13
-	participation := make([]byte, 0, 8*len(s.Participation))
-	for _, count := range s.Participation {
-		participation = binary.LittleEndian.AppendUint64(participation, count)
-	}
-	coreRoot := merkle.Merkleize([]merkle.Chunk{
+	const participationHeight, missedHeight, allowancesHeight = 13, 10, 6
+	fields := []merkle.Chunk{
 		s.ConfigRoot, merkle.EncodeUint64(s.Slot), merkle.EncodeUint64(s.Height),
 		merkle.HashPair(merkle.EncodeUint64(s.Justified.Slot), s.Justified.Root), s.ComputeRecentRootsRoot(), s.Committee.Root,
 		merkle.EncodeUint64(s.PendingSlot), merkle.EncodeUint64(s.TotalSupply), merkle.EncodeUint64(s.GovernanceNonce),
-		s.membersRoot, s.groupsRoot,
-		merkle.MixLength(merkle.MerkleizeBytes(participation, participationHeight), uint64(len(s.Participation))),
-		s.revocationsRoot,
-	}, 0, 4)
+		s.membersRoot, s.groupsRoot, computeNumbersRoot(s.Participation, participationHeight), s.revocationsRoot,
+	}
+	if s.IsExtended {
+		fields = append(fields,
+			merkle.EncodeUint64(s.UpgradeVersion), merkle.EncodeUint64(s.UpgradeSlot), merkle.EncodeUint64(s.BlockLimit),
+			merkle.MixLength(merkle.MerkleizeBytes(s.Missed, missedHeight), uint64(len(s.Missed))),
+			computeNumbersRoot(s.AccountAllowances, allowancesHeight),
+		)
+	}
+	coreRoot := merkle.Merkleize(fields, 0, bits.Len(uint(len(fields)-1)))
 	return combineRoots(coreRoot, s.Validators.ComputeRoot(), s.Accounts.ComputeRoot())
+}
+
+func computeNumbersRoot(numbers []uint64, height int) merkle.Chunk {
+	packed := make([]byte, 0, 8*len(numbers))
+	for _, number := range numbers {
+		packed = binary.LittleEndian.AppendUint64(packed, number)
+	}
+	return merkle.MixLength(merkle.MerkleizeBytes(packed, height), uint64(len(numbers)))
 }
 
 func combineRoots(core, validators, accounts types.Root) types.Root {

@@ -29,11 +29,16 @@ const (
 // Keys of the table that the chain does not use.
 var (
 	committedEndKey  = []byte("#end")
+	freedKeyPrefix   = []byte("#freed")   // Followed by the location of a dead block whose body may be a hole.
 	segmentKeyPrefix = []byte("#segment") // Followed by the segment number; the value is its highest slot.
 )
 
 func makeSegmentKey(segment uint32) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clip(segmentKeyPrefix), segment)
+}
+
+func makeFreedKey(position recordlog.Position) []byte {
+	return binary.BigEndian.AppendUint64(slices.Clip(freedKeyPrefix), uint64(position))
 }
 
 func (s *Store) getNumber(key []byte) uint64 {
@@ -107,10 +112,13 @@ func (s *Store) openBlocks() (err error) {
 		return err
 	}
 	return s.scanBlocks(recordlog.Position(s.index.GetEnd()), func(position recordlog.Position, record *blockRecord) error {
+		if s.getNumber(makeFreedKey(position)) != 0 {
+			return s.indexBlock(position, record.Size(), nil, nil)
+		}
 		var block *types.SignedBlock
 		encoded, err := record.readBlock()
 		if err == nil {
-			block, err = types.Decode[types.SignedBlock](encoded)
+			block, err = types.ViewBlock(encoded)
 		}
 		if err != nil {
 			return err
@@ -150,15 +158,15 @@ func (s *Store) AppendBlock(block *types.Block, kind chain.BlockKind) uint64 {
 		transfers = nil
 	}
 	positions := transferindex.SortPositions(transfers)
-	prefix := binary.LittleEndian.AppendUint32([]byte{byte(kind)}, uint32(len(block.Encoded)))
+	prefix := binary.LittleEndian.AppendUint32([]byte{byte(kind)}, uint32(block.CountBytes()))
 	prefix = binary.LittleEndian.AppendUint32(prefix, uint32(len(transfers)))
 	table := make([]byte, 0, 4*len(positions))
 	for _, position := range positions {
 		table = binary.LittleEndian.AppendUint32(table, position)
 	}
-	position, err := s.blocks.Append(prefix, block.Encoded, table)
+	position, err := s.blocks.Append(prefix, block.EncodePrefix(), block.EncodedBody, table)
 	s.check(err)
-	s.check(s.indexBlock(position, int64(len(prefix)+len(block.Encoded)+len(table)), transfers, positions))
+	s.check(s.indexBlock(position, int64(len(prefix)+block.CountBytes()+len(table)), transfers, positions))
 	s.noteSlot(position, block.Header.Slot)
 	return uint64(position)
 }

@@ -16,12 +16,38 @@ func (s *Store) PruneBlocks(slot uint64) {
 	s.deleteSegments(func(segment uint32) bool { return s.getNumber(makeSegmentKey(segment)) < slot })
 }
 
-// FreeBlocks implements chain.Store. It deletes the segments of locations in which no block is needed.
+// FreeBlocks implements chain.Store. It deletes the segments of locations in which no block is needed, and makes holes in the others.
 func (s *Store) FreeBlocks(locations []uint64, isReferenced func(types.Root, uint64) bool) {
 	s.deleteSegments(func(segment uint32) bool {
 		isInSegment := func(location uint64) bool { return recordlog.Position(location).GetSegment() == segment }
 		return slices.ContainsFunc(locations, isInSegment) && !s.isSegmentNeeded(segment, isReferenced)
 	})
+	s.deallocateBlocks(locations)
+}
+
+// minDeallocatedBytes is the size of a dead block from which its space is worth a commit.
+const minDeallocatedBytes = 16 << 10
+
+// deallocateBlocks returns the space of dead blocks in shared segments to the file system. Their headers stay, so that
+// scans can pass them. The marks are durable first, so that a rebuild of the index never takes a hole for damage.
+func (s *Store) deallocateBlocks(locations []uint64) {
+	sizes := map[recordlog.Position]int64{}
+	for _, location := range locations {
+		// An error means that the segment is deleted, or that the record's size is unknown.
+		_ = s.useBlockRecord(location, func(record *blockRecord) error {
+			if record.Size() >= minDeallocatedBytes {
+				sizes[recordlog.Position(location)] = record.Size()
+				s.putNumber(makeFreedKey(recordlog.Position(location)), 1)
+			}
+			return nil
+		})
+	}
+	if len(sizes) > 0 {
+		s.Commit(nil)
+	}
+	for position, size := range sizes {
+		s.check(s.blocks.DeallocateRecord(position, size))
+	}
 }
 
 // isSegmentNeeded reports whether a segment has a referenced or failed block, or damage that may hide one.

@@ -23,7 +23,8 @@ import (
 )
 
 // formatVersion covers every file in the data directory (NODE-STORE-1).
-const formatVersion = 1
+// Version 2 adds states of the extended shape, the highest certificate and holes in block files, so a store of version 1 is also one of version 2.
+const formatVersion = 2
 
 const clientName = "coot"
 
@@ -94,18 +95,23 @@ func checkClient(path string) error {
 	return err
 }
 
+// checkFormat refuses a newer store, and marks an older one so that the program which wrote it no longer opens it.
 func checkFormat(path string) error {
-	var version [8]byte
-	err := pagefile.ReadPath(path, version[:], 0)
-	if errors.Is(err, os.ErrNotExist) {
-		return errors.Join(pagefile.Create(path, func(writer io.Writer) error {
-			return binary.Write(writer, binary.LittleEndian, uint64(formatVersion))
-		}), pagefile.SyncDirectory(filepath.Dir(filepath.Dir(path))))
+	var encoded [8]byte
+	err := pagefile.ReadPath(path, encoded[:], 0)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
-	if stored := binary.LittleEndian.Uint64(version[:]); err == nil && stored != formatVersion {
-		return fmt.Errorf("NODE-STORE-1: %s has format_version=%d, expected %d", path, stored, formatVersion)
+	stored := binary.LittleEndian.Uint64(encoded[:])
+	if stored > formatVersion {
+		return fmt.Errorf("NODE-STORE-1: %s has format_version=%d, expected at most %d", path, stored, formatVersion)
 	}
-	return err
+	if stored == formatVersion {
+		return nil
+	}
+	return errors.Join(pagefile.Create(path, func(writer io.Writer) error {
+		return binary.Write(writer, binary.LittleEndian, uint64(formatVersion))
+	}), pagefile.SyncDirectory(filepath.Dir(filepath.Dir(path))))
 }
 
 func (s *Store) openChain() (err error) {

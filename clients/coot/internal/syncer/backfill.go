@@ -21,7 +21,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		if err := s.Chain.CheckPin(); err != nil {
 			return 0, err
 		}
-		s.NotifyChange()
+		s.Signal.Notify()
 	}
 	root, isMissing := s.Chain.GetMissingAncestor()
 	idle := s.Chain.Network.GetDuration(1)
@@ -42,7 +42,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	}
 	s.backfill.requestCount++
 	request := &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}
-	_ = s.request(ctx, peers[s.backfill.requestCount%len(peers)].Key, wire.RequestAncestors, request, func(frame []byte) error {
+	_ = s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).sendRequest(wire.RequestAncestors, request, func(frame []byte) error {
 		block, err := types.DecodeBlock(frame)
 		if err == nil && block.Root != root {
 			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)

@@ -1,8 +1,6 @@
 package syncer
 
 import (
-	"context"
-	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -11,63 +9,61 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const exclusionSlots = 32
+const (
+	exclusionSlots = 32
+	// maxExcludedPeers of a member exclude all its others.
+	maxExcludedPeers = 2
+)
 
-// exclusion leaves a peer out of rounds (SYNC-ROUND-3).
+// exclusion keeps a peer out of passes (SYNC-ROUND-3).
 type exclusion struct {
-	until     time.Duration
-	isTimeout bool
+	member             uint64
+	until              time.Duration
+	hasSentInvalidData bool
 }
 
-// listPeers returns the live peers and sources that are not left out, best head first.
-func (s *Syncer) listPeers() []wire.PeerStatus {
+// classifyPeers splits the live and unverified peers, best head first. With isLenient, it excludes only for invalid data.
+func (s *Syncer) classifyPeers(isLenient bool) (usable, excluded []wire.PeerStatus) {
 	all := s.Network.ListStatuses()
 	slices.SortStableFunc(all, func(left, right wire.PeerStatus) int { return types.CompareRank(&right.Head, &left.Head) })
 	defer s.lock()()
-	now := s.Clock.Elapsed()
-	maps.DeleteFunc(s.leftOut, func(_ types.EdKey, excluded exclusion) bool { return excluded.until <= now })
-	usable := slices.DeleteFunc(slices.Clone(all), func(peer wire.PeerStatus) bool { return s.leftOut[peer.Key].until > 0 })
-	if len(usable) > 0 {
-		return usable
+	now, counts := s.Clock.Elapsed(), map[uint64]int{}
+	maps.DeleteFunc(s.exclusions, func(_ types.EdKey, current exclusion) bool { return current.until <= now })
+	applies := func(current exclusion) bool { return current.hasSentInvalidData || current.until > 0 && !isLenient }
+	for _, current := range s.exclusions {
+		if applies(current) {
+			counts[current.member]++
+		}
 	}
-	return slices.DeleteFunc(all, func(peer wire.PeerStatus) bool { return !s.leftOut[peer.Key].isTimeout })
+	for _, peer := range all {
+		if applies(s.exclusions[peer.Key]) || counts[peer.Member] >= maxExcludedPeers {
+			excluded = append(excluded, peer)
+		} else {
+			usable = append(usable, peer)
+		}
+	}
+	return usable, excluded
 }
 
-// request makes a request, and leaves the peer out if it times out or sends invalid data. The payload may be nil.
-func (s *Syncer) request(ctx context.Context, peer types.EdKey, kind uint8, payload any, handle func([]byte) error) error {
-	var encoded []byte
-	if payload != nil {
-		encoded = types.Encode(payload)
+// listPeers returns the peers to fetch from, best head first.
+func (s *Syncer) listPeers() []wire.PeerStatus {
+	usable, excluded := s.classifyPeers(s.lacksStake.Load())
+	if len(usable) == 0 && len(excluded) > 0 {
+		usable, _ = s.classifyPeers(true)
 	}
-	started := s.Clock.Elapsed()
-	err := s.Network.Request(ctx, peer, kind, encoded, handle)
+	return usable
+}
+
+func (s *Syncer) excludePeer(peer *wire.PeerStatus, hasSentInvalidData bool, cause error) {
+	s.Logger.Warn("excluding a peer from sync (SYNC-ROUND-3)", "peer", peer.Key, "error", cause)
+	defer s.lock()()
+	hasSentInvalidData = hasSentInvalidData || s.exclusions[peer.Key].hasSentInvalidData
+	s.exclusions[peer.Key] = exclusion{peer.Member, s.Clock.Elapsed() + s.getDuration(exclusionSlots), hasSentInvalidData}
+}
+
+// getPeriodStart returns the start of the current or last period of syncing, as of now.
+func (s *Syncer) getPeriodStart() time.Duration {
 	defer s.lock()()
 	s.refreshState()
-	// A timeout that spans this node's own pause is not the peer's.
-	if isTimeout := errors.Is(err, wire.ErrTimeout) && started >= s.periodStart; isTimeout || errors.Is(err, wire.ErrInvalid) {
-		s.Logger.Warn("leaving a peer out of sync (SYNC-ROUND-3)", "peer", peer, "request_kind", kind, "error", err)
-		s.leftOut[peer] = exclusion{s.Clock.Elapsed() + s.Chain.Network.GetDuration(exclusionSlots), isTimeout}
-	} else if err != nil {
-		s.Logger.Debug("a request failed", "peer", peer, "request_kind", kind, "error", err)
-	}
-	return err
-}
-
-// requestOne makes a request whose response is one value, and passes that to handle. An empty response is wire.ErrUnavailable.
-func requestOne[T any](ctx context.Context, s *Syncer, peer types.EdKey, kind uint8, payload any, handle func(*T) error) error {
-	result := wire.ErrUnavailable
-	err := s.request(ctx, peer, kind, payload, func(frame []byte) error {
-		value, err := wire.Decode[T](frame)
-		if err == nil {
-			err = handle(value)
-		}
-		if result = nil; err == nil {
-			return wire.ErrStop
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	return result
+	return s.periodStart
 }

@@ -45,7 +45,7 @@ func getGroupKey(groupID uint64) bls.SecretKey { return bls.NewSecretKey([]byte{
 
 // New returns a network with 8-slot epochs that finalizes every block.
 func New(t testing.TB, accountCount, maxTransfersPerBlock uint64) *Network {
-	genesis := &types.Genesis{Config: types.Config{
+	genesis := &types.Genesis{IsExtended: true, ProtocolVersion: types.Version2, Config: types.Config{
 		GenesisTime: 1_800_000_000, SlotDurationMs: 6000, SlotsPerEpoch: 8, SlotsPerCheckpoint: 1, MaxTransfersPerBlock: maxTransfersPerBlock, VoteSubnetCount: 2,
 	}}
 	for member := range uint64(MemberCount) {
@@ -87,8 +87,8 @@ func (n *Network) Extend(parent *Tip, slot uint64, body types.BlockBody) *Tip {
 	if start := n.GetSlotStart(int64(slot)); start.After(n.Clock.Now()) {
 		n.Clock.Set(start)
 	}
-	body.Transfers = append([]types.SignedTransfer(nil), body.Transfers...)
-	block, post := n.Build(parent.Root, parent.State, slot, &body)
+	transfers := types.HashedTransfers{Transfers: body.Transfers, Hashes: types.HashTransfers(body.Transfers)}
+	block, post := n.Build(parent.Root, parent.State, slot, &transition.Candidates{Body: body, Transfers: []types.HashedTransfers{transfers}})
 	return &Tip{block.WithSignature(n.signAsGroup(block.Header.Proposer, n.GetHeaderSigningRoot(&block.Header)).Bytes()), post}
 }
 

@@ -63,30 +63,30 @@ func (p *Processor) VerifyOffence(offence *Offence, groups []types.Group) error 
 	return nil
 }
 
-func (r *run) applyBlockEvidence(evidence *types.BlockEvidence) error {
-	return r.convict(r.processor.GetBlockOffence(evidence))
+func (e *execution) applyBlockEvidence(evidence *types.BlockEvidence) error {
+	return e.convict(e.processor.GetBlockOffence(evidence))
 }
 
-func (r *run) applyVoteEvidence(evidence *types.VoteEvidence) error {
-	return r.convict(r.processor.GetVoteOffence(evidence))
+func (e *execution) applyVoteEvidence(evidence *types.VoteEvidence) error {
+	return e.convict(e.processor.GetVoteOffence(evidence))
 }
 
 // convict takes the result of STF-EVIDENCE-1 and implements the remaining rules.
-func (r *run) convict(offence *Offence, err error) error {
+func (e *execution) convict(offence *Offence, err error) error {
 	if err == nil {
-		err = offence.CheckOffender(r.Groups)
+		err = offence.CheckOffender(e.Groups)
 	}
-	if err == nil && !r.isTrusted {
-		err = r.processor.VerifyOffence(offence, r.Groups)
+	if err == nil && !e.isTrusted {
+		err = e.processor.VerifyOffence(offence, e.Groups)
 	}
 	if err != nil {
 		return err
 	}
-	r.Groups = slices.Clone(r.Groups)
-	group := &r.Groups[offence.GroupID]
+	e.Groups = slices.Clone(e.Groups)
+	group := &e.Groups[offence.GroupID]
 	group.IsConvicted, group.Stake = true, 0
 	for offset := range group.ValidatorCount {
-		r.Validators.GetMutable(group.FirstValidator + offset).Stake = 0
+		e.Validators.GetMutable(group.FirstValidator + offset).Stake = 0
 	}
 	return nil
 }

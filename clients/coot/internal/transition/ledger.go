@@ -1,13 +1,16 @@
 package transition
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
 // applyTransfers implements STF-TRANSFER-1 to STF-TRANSFER-7.
-func (r *run) applyTransfers(body *types.BlockBody, hashes []types.Root) error {
-	if limit := r.processor.MaxTransfersPerBlock; uint64(len(body.Transfers)) > limit {
+func (e *execution) applyTransfers(block *types.Block) error {
+	body, hashes := &block.Body, block.TransferHashes
+	if limit := e.processor.GetBlockLimit(&e.StateCore); len(body.Transfers) > limit {
 		return types.Reject("STF-TRANSFER-1", "too_many_transfers", "transfer_count=%d, expected at most %d", len(body.Transfers), limit)
 	}
 	if len(body.Results) != len(body.Transfers) {
@@ -16,7 +19,7 @@ func (r *run) applyTransfers(body *types.BlockBody, hashes []types.Root) error {
 	checks := make([]verify.TransferCheck, len(body.Transfers))
 	for index := range body.Transfers {
 		signed := &body.Transfers[index]
-		sender, result, err := r.applyTransfer(&signed.Transfer, &hashes[index])
+		sender, result, err := e.applyTransfer(&signed.Transfer, &hashes[index])
 		if err != nil {
 			return err
 		}
@@ -25,24 +28,27 @@ func (r *run) applyTransfers(body *types.BlockBody, hashes []types.Root) error {
 		}
 		checks[index] = verify.TransferCheck{Key: &sender.PublicKey, Hash: &hashes[index], Signature: &signed.Signature}
 	}
-	if r.isTrusted {
+	if e.isTrusted {
 		return nil
 	}
-	if r.processor.DropVerified != nil {
-		checks = r.processor.DropVerified(body.Transfers, checks)
+	if index := slices.IndexFunc(checks, verify.TransferCheck.HasWeakKey); index >= 0 && e.refusesWeakKeys() {
+		return types.Reject("STF-TRANSFER-7", "bad_transfer_signature", "the sender of transfer %d has a key of small order", index)
 	}
-	if invalid := r.processor.FindInvalidTransfers(checks); invalid != nil {
+	if e.processor.DropVerified != nil {
+		checks = e.processor.DropVerified(block, checks)
+	}
+	if invalid := e.processor.FindInvalidTransfers(checks); invalid != nil {
 		return types.Reject("STF-TRANSFER-7", "bad_transfer_signature", "the signature of transfer hash=%s does not verify", checks[invalid[0]].Hash)
 	}
 	return nil
 }
 
 // applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. An error leaves the state unchanged.
-func (r *run) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender *types.Account, result uint8, err error) {
-	if transfer.Sender >= r.Accounts.Len() {
-		return nil, 0, types.Reject("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.Sender, r.Accounts.Len())
+func (e *execution) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender *types.Account, result uint8, err error) {
+	if transfer.Sender >= e.Accounts.Len() {
+		return nil, 0, types.Reject("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.Sender, e.Accounts.Len())
 	}
-	sender = r.Accounts.GetMutable(transfer.Sender)
+	sender = e.Accounts.GetMutable(transfer.Sender)
 	if transfer.Nonce != sender.Nonce {
 		return nil, 0, types.Reject("STF-TRANSFER-4", "wrong_nonce", "sender=%d nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
 	}
@@ -52,14 +58,14 @@ func (r *run) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender 
 	}
 	sender.Nonce++
 	sender.PreviousHash = hash.GetPrefix()
-	if r.Slot > transfer.ExpirySlot {
+	if e.Slot > transfer.ExpirySlot {
 		return sender, types.ResultExpired, nil
 	}
-	if transfer.Recipient >= r.Accounts.Len() {
+	if transfer.Recipient >= e.Accounts.Len() {
 		return sender, types.ResultUnknownRecipient, nil
 	}
-	recipient := r.Accounts.GetMutable(transfer.Recipient)
-	if !r.IsActiveMember(sender.Member) || !r.IsActiveMember(recipient.Member) {
+	recipient := e.Accounts.GetMutable(transfer.Recipient)
+	if !e.IsActiveMember(sender.Member) || !e.IsActiveMember(recipient.Member) {
 		return sender, types.ResultInactiveMember, nil
 	}
 	if transfer.Amount > sender.Balance {

@@ -9,40 +9,63 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// operationEffect runs a kind's checks and then applies its effect. An error leaves the state unchanged.
-type operationEffect func(*run) error
+// decodedOperation is a payload with its kind's handler.
+type decodedOperation struct {
+	payload any
+	// apply runs the kind's checks and then its effect. An error leaves the state unchanged.
+	apply func(*execution) error
+}
 
-func decodePayload[Payload any](operation *types.Operation, apply func(r *run, member uint64, payload *Payload) error) (operationEffect, error) {
+// listKeys returns the Ed25519 keys that the operation would store.
+func (d *decodedOperation) listKeys() []types.EdKey {
+	switch payload := d.payload.(type) {
+	case *types.AdmitMember:
+		return []types.EdKey{payload.PublicKey}
+	case *types.KeyRotation:
+		return []types.EdKey{payload.PublicKey}
+	case *types.OpenAccounts:
+		return payload.PublicKeys
+	}
+	return nil
+}
+
+func decodePayload[Payload any](operation *types.Operation, apply func(e *execution, member uint64, payload *Payload) error) (*decodedOperation, error) {
 	payload, err := types.Decode[Payload](operation.Payload)
 	if err != nil {
 		return nil, types.Reject("GOV-1", "malformed_operation", "payload of kind=%d: %v", operation.Kind, err)
 	}
-	return func(r *run) error { return apply(r, operation.Member, payload) }, nil
+	return &decodedOperation{payload, func(e *execution) error { return apply(e, operation.Member, payload) }}, nil
 }
 
 // decodeOperation implements GOV-1.
-func decodeOperation(operation *types.Operation) (operationEffect, error) {
+func decodeOperation(operation *types.Operation) (*decodedOperation, error) {
 	switch operation.Kind {
 	case types.KindIssue:
-		return decodePayload(operation, (*run).issueMoney)
+		return decodePayload(operation, (*execution).issueMoney)
 	case types.KindRedeem:
-		return decodePayload(operation, (*run).redeemMoney)
+		return decodePayload(operation, (*execution).redeemMoney)
 	case types.KindAdmitMember:
-		return decodePayload(operation, (*run).admitMember)
+		return decodePayload(operation, (*execution).admitMember)
 	case types.KindRemoveMember:
-		return decodePayload(operation, (*run).removeMember)
+		return decodePayload(operation, (*execution).removeMember)
 	case types.KindChangeSet:
-		return decodePayload(operation, (*run).changeSet)
+		return decodePayload(operation, (*execution).changeSet)
 	case types.KindRotateMemberKey:
-		return decodePayload(operation, (*run).rotateMemberKey)
+		return decodePayload(operation, (*execution).rotateMemberKey)
 	case types.KindOpenAccounts:
-		return decodePayload(operation, (*run).openAccounts)
+		return decodePayload(operation, (*execution).openAccounts)
 	case types.KindRotateAccountKey:
-		return decodePayload(operation, (*run).rotateAccountKey)
+		return decodePayload(operation, (*execution).rotateAccountKey)
 	case types.KindRevokeCredential:
-		return decodePayload(operation, (*run).revokeCredential)
+		return decodePayload(operation, (*execution).revokeCredential)
+	case types.KindScheduleUpgrade:
+		return decodePayload(operation, (*execution).scheduleUpgrade)
+	case types.KindSetAccountAllowance:
+		return decodePayload(operation, (*execution).setAccountAllowance)
+	case types.KindSetBlockLimit:
+		return decodePayload(operation, (*execution).setBlockLimit)
 	}
-	return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d, expected 1..9", operation.Kind)
+	return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d, expected 1..12", operation.Kind)
 }
 
 // CheckOperationForm implements GOV-1.
@@ -53,7 +76,7 @@ func CheckOperationForm(operation *types.Operation) error {
 
 // CheckOperation implements GOSSIP-OPERATION-3: it runs the checks on head as if in a block at slot, with every group as a signer.
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
-	current := &run{Draft: head.Edit(), processor: p, isAnySetLive: true}
+	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}
 	current.Slot = slot
 	return current.applyOperation(signed)
 }
@@ -70,45 +93,55 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) uint64
 }
 
 // applyOperation leaves the state unchanged on an error. No kind reads a nonce, so the increment comes last.
-func (r *run) applyOperation(signed *types.SignedOperation) error {
+func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	operation := &signed.Operation
-	effect, err := decodeOperation(operation)
+	decoded, err := decodeOperation(operation)
 	if err != nil {
 		return err
 	}
-	if isConsortium := operation.IsConsortiumKind(); isConsortium && operation.Member != 0 || !isConsortium && !r.IsActiveMember(operation.Member) {
+	if operation.Kind > types.KindScheduleUpgrade && e.version < types.Version2 {
+		return types.Reject("GOV-7", "wrong_version", "kind=%d in version=%d, expected version 2 or later", operation.Kind, e.version)
+	}
+	if isConsortium := operation.IsConsortiumKind(); isConsortium && operation.Member != 0 || !isConsortium && !e.IsActiveMember(operation.Member) {
 		return types.Reject("GOV-2", "wrong_authority", "member=%d for kind=%d, expected 0 for a consortium kind and otherwise an active member", operation.Member, operation.Kind)
 	}
-	if expected := GetOperationNonce(&r.StateCore, operation); operation.Nonce != expected {
+	if expected := GetOperationNonce(&e.StateCore, operation); operation.Nonce != expected {
 		return types.Reject("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, expected)
 	}
-	if r.Slot > operation.ExpirySlot {
-		return types.Reject("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, r.Slot)
+	if e.Slot > operation.ExpirySlot {
+		return types.Reject("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.Slot)
 	}
-	if err := r.checkApprovals(signed); err != nil {
+	if err := e.checkApprovals(signed); err != nil {
 		return err
 	}
-	if err := effect(r); err != nil {
+	for _, key := range decoded.listKeys() {
+		if e.refusesWeakKeys() && !e.isTrusted && edbatch.IsWeak(key) {
+			return types.Reject("GOV-8", "weak_key", "public_key=%s has small order or does not decode", key)
+		}
+	}
+	if err := decoded.apply(e); err != nil {
 		return err
 	}
 	if operation.IsConsortiumKind() {
-		r.GovernanceNonce++
+		e.GovernanceNonce++
 	} else {
-		r.getMutableMember(operation.Member).Nonce++
+		e.getMutableMember(operation.Member).Nonce++
 	}
 	return nil
 }
 
 // checkApprovals implements GOV-5 and GOV-6.
-func (r *run) checkApprovals(signed *types.SignedOperation) error {
+func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	operation, approvals := &signed.Operation, signed.Approvals
+	var stake uint64
 	for index, approval := range approvals {
-		if !r.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
+		stake += e.Committee.GetMemberStake(approval.Member)
+		if !e.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
 			return types.Reject("GOV-5", "wrong_approvals", "approval %d has member=%d, expected active members in ascending order", index, approval.Member)
 		}
 	}
 	activeCount := 0
-	for _, member := range r.Members {
+	for _, member := range e.Members {
 		if member.IsActive {
 			activeCount++
 		}
@@ -116,59 +149,63 @@ func (r *run) checkApprovals(signed *types.SignedOperation) error {
 	if operation.IsConsortiumKind() && 3*len(approvals) < 2*activeCount {
 		return types.Reject("GOV-5", "wrong_approvals", "approval_count=%d, expected two thirds of %d active members", len(approvals), activeCount)
 	}
+	if operation.IsConsortiumKind() && e.version >= types.Version2 && !e.Committee.CanBeQuorum(stake) {
+		return types.Reject("GOV-5", "wrong_approvals", "the approving members have stake=%d, expected two thirds of %d", stake, e.Committee.GetTotalStake())
+	}
 	if !operation.IsConsortiumKind() && (len(approvals) != 1 || approvals[0].Member != operation.Member) {
 		return types.Reject("GOV-5", "wrong_approvals", "approval_count=%d, expected one approval by member=%d", len(approvals), operation.Member)
 	}
-	signingRoot := r.processor.Domains.Operation.GetSigningRoot(types.ComputeRoot(operation))
+	signingRoot := e.processor.Domains.Operation.GetSigningRoot(types.ComputeRoot(operation))
 	for _, approval := range approvals {
-		if !r.isTrusted && !edbatch.Verify(r.Members[approval.Member].PublicKey, signingRoot[:], approval.Signature) {
+		key := e.Members[approval.Member].PublicKey
+		if e.refusesWeakKeys() && edbatch.HasSmallOrder(key) || !e.isTrusted && !edbatch.Verify(key, signingRoot[:], approval.Signature) {
 			return types.Reject("GOV-6", "bad_approval_signature", "the approval of member=%d does not verify", approval.Member)
 		}
 	}
 	return nil
 }
 
-func (r *run) getMutableMember(member uint64) *types.Member {
-	r.Members = slices.Clone(r.Members)
-	return &r.Members[member]
+func (e *execution) getMutableMember(member uint64) *types.Member {
+	e.Members = slices.Clone(e.Members)
+	return &e.Members[member]
 }
 
-func (r *run) getAccount(rule string, index uint64) (*types.Account, error) {
-	if index >= r.Accounts.Len() {
-		return nil, types.Reject(rule, "unknown_account", "account=%d, expected below %d", index, r.Accounts.Len())
+func (e *execution) getAccount(rule string, index uint64) (*types.Account, error) {
+	if index >= e.Accounts.Len() {
+		return nil, types.Reject(rule, "unknown_account", "account=%d, expected below %d", index, e.Accounts.Len())
 	}
-	return r.Accounts.GetMutable(index), nil
+	return e.Accounts.GetMutable(index), nil
 }
 
-func (r *run) checkActiveMember(rule string, member uint64) error {
-	if !r.IsActiveMember(member) {
+func (e *execution) checkActiveMember(rule string, member uint64) error {
+	if !e.IsActiveMember(member) {
 		return types.Reject(rule, "unknown_member", "member=%d is not an active member", member)
 	}
 	return nil
 }
 
-func (r *run) checkNewMemberKey(rule string, key types.EdKey) error {
-	if index := slices.IndexFunc(r.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
+func (e *execution) checkNewMemberKey(rule string, key types.EdKey) error {
+	if index := slices.IndexFunc(e.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
 		return types.Reject(rule, "duplicate_key", "member=%d has public_key=%#x", index, key)
 	}
 	return nil
 }
 
-func (r *run) issueMoney(_ uint64, payload *types.SupplyChange) error {
-	account, err := r.getAccount("GOV-ISSUE-1", payload.Account)
+func (e *execution) issueMoney(_ uint64, payload *types.SupplyChange) error {
+	account, err := e.getAccount("GOV-ISSUE-1", payload.Account)
 	if err != nil {
 		return err
 	}
-	if limit := math.MaxUint64 - r.TotalSupply; payload.Amount > limit {
+	if limit := math.MaxUint64 - e.TotalSupply; payload.Amount > limit {
 		return types.Reject("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", payload.Amount, limit)
 	}
 	account.Balance += payload.Amount
-	r.TotalSupply += payload.Amount
+	e.TotalSupply += payload.Amount
 	return nil
 }
 
-func (r *run) redeemMoney(_ uint64, payload *types.SupplyChange) error {
-	account, err := r.getAccount("GOV-REDEEM-1", payload.Account)
+func (e *execution) redeemMoney(_ uint64, payload *types.SupplyChange) error {
+	account, err := e.getAccount("GOV-REDEEM-1", payload.Account)
 	if err != nil {
 		return err
 	}
@@ -176,60 +213,71 @@ func (r *run) redeemMoney(_ uint64, payload *types.SupplyChange) error {
 		return types.Reject("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
 	}
 	account.Balance -= payload.Amount
-	r.TotalSupply -= payload.Amount
+	e.TotalSupply -= payload.Amount
 	return nil
 }
 
-func (r *run) admitMember(_ uint64, payload *types.AdmitMember) error {
-	if len(r.Members) >= types.MaxMembers {
-		return types.Reject("GOV-ADMIT-1", "registry_full", "member_count=%d, expected below %d", len(r.Members), types.MaxMembers)
+func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
+	if len(e.Members) >= types.MaxMembers {
+		return types.Reject("GOV-ADMIT-1", "registry_full", "member_count=%d, expected below %d", len(e.Members), types.MaxMembers)
 	}
-	if err := r.checkNewMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
+	if err := e.checkNewMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
 		return err
 	}
-	r.Members = append(slices.Clip(r.Members), types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
+	e.Members = append(slices.Clip(e.Members), types.Member{PublicKey: payload.PublicKey, Name: payload.Name, IsActive: true})
+	if e.IsExtended {
+		e.AccountAllowances = append(slices.Clip(e.AccountAllowances), types.DefaultAccountAllowance)
+	}
 	return nil
 }
 
-func (r *run) removeMember(_ uint64, payload *types.RemoveMember) error {
-	if err := r.checkActiveMember("GOV-REMOVE-1", payload.Member); err != nil {
+func (e *execution) removeMember(_ uint64, payload *types.RemoveMember) error {
+	if err := e.checkActiveMember("GOV-REMOVE-1", payload.Member); err != nil {
 		return err
 	}
-	for _, entry := range r.Committee.Entries {
+	for _, entry := range e.Committee.Entries {
 		if entry.Member == payload.Member {
 			return types.Reject("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a set", payload.Member, entry.GroupID)
 		}
 	}
-	r.getMutableMember(payload.Member).IsActive = false
+	e.getMutableMember(payload.Member).IsActive = false
 	return nil
 }
 
-func (r *run) rotateMemberKey(_ uint64, payload *types.KeyRotation) error {
-	if err := r.checkActiveMember("GOV-MEMBERKEY-1", payload.Index); err != nil {
+func (e *execution) rotateMemberKey(_ uint64, payload *types.KeyRotation) error {
+	if err := e.checkActiveMember("GOV-MEMBERKEY-1", payload.Index); err != nil {
 		return err
 	}
-	if err := r.checkNewMemberKey("GOV-MEMBERKEY-2", payload.PublicKey); err != nil {
+	if err := e.checkNewMemberKey("GOV-MEMBERKEY-2", payload.PublicKey); err != nil {
 		return err
 	}
-	r.getMutableMember(payload.Index).PublicKey = payload.PublicKey
+	e.getMutableMember(payload.Index).PublicKey = payload.PublicKey
 	return nil
 }
 
-func (r *run) openAccounts(member uint64, payload *types.OpenAccounts) error {
+func (e *execution) openAccounts(member uint64, payload *types.OpenAccounts) error {
 	if len(payload.PublicKeys) == 0 {
 		return types.Reject("GOV-OPEN-1", "empty_operation", "public_keys is empty")
 	}
-	if count := r.Accounts.Len() + uint64(len(payload.PublicKeys)); count > types.MaxAccounts {
+	openedCount, allowance := uint64(len(payload.PublicKeys)), e.getAccountAllowance(member)
+	if openedCount > allowance {
+		return types.Reject("GOV-OPEN-3", "allowance_exceeded", "member=%d opens %d accounts, expected at most %d", member, openedCount, allowance)
+	}
+	if count := e.Accounts.Len() + openedCount; count > types.MaxAccounts {
 		return types.Reject("GOV-OPEN-2", "registry_full", "account_count=%d, expected at most %d", count, types.MaxAccounts)
 	}
+	if e.version >= types.Version2 {
+		e.AccountAllowances = slices.Clone(e.AccountAllowances)
+		e.AccountAllowances[member] -= openedCount
+	}
 	for _, key := range payload.PublicKeys {
-		r.Accounts.Append(types.Account{PublicKey: key, Member: member})
+		e.Accounts.Append(types.Account{PublicKey: key, Member: member})
 	}
 	return nil
 }
 
-func (r *run) rotateAccountKey(member uint64, payload *types.KeyRotation) error {
-	account, err := r.getAccount("GOV-ACCOUNTKEY-1", payload.Index)
+func (e *execution) rotateAccountKey(member uint64, payload *types.KeyRotation) error {
+	account, err := e.getAccount("GOV-ACCOUNTKEY-1", payload.Index)
 	if err != nil {
 		return err
 	}
@@ -240,9 +288,9 @@ func (r *run) rotateAccountKey(member uint64, payload *types.KeyRotation) error 
 	return nil
 }
 
-func (r *run) revokeCredential(member uint64, payload *types.RevokeCredential) error {
+func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredential) error {
 	revokedCount := 0
-	for _, revocation := range r.Revocations {
+	for _, revocation := range e.Revocations {
 		if revocation.Member != member {
 			continue
 		}
@@ -253,6 +301,6 @@ func (r *run) revokeCredential(member uint64, payload *types.RevokeCredential) e
 	if revokedCount >= types.MaxRevocationsPerMember {
 		return types.Reject("GOV-REVOKE-2", "registry_full", "member=%d has %d revocations, the limit", member, revokedCount)
 	}
-	r.Revocations = append(slices.Clip(r.Revocations), types.Revocation{Member: member, Serial: payload.Serial})
+	e.Revocations = append(slices.Clip(e.Revocations), types.Revocation{Member: member, Serial: payload.Serial})
 	return nil
 }

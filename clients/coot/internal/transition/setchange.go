@@ -11,50 +11,50 @@ import (
 )
 
 // changeSet implements GOV-SET-1 to GOV-SET-8.
-func (r *run) changeSet(_ uint64, change *types.ChangeSet) error {
-	if change.SetNumber != r.Sets.SetNumber {
-		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, r.Sets.SetNumber)
+func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
+	if change.SetNumber != e.Sets.SetNumber {
+		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, e.Sets.SetNumber)
 	}
-	if len(r.Sets.Pending) > 0 {
-		return types.Reject("GOV-SET-2", "set_change_pending", "the change of slot=%d is pending", r.PendingSlot)
+	if len(e.Sets.Pending) > 0 {
+		return types.Reject("GOV-SET-2", "set_change_pending", "the change of slot=%d is pending", e.PendingSlot)
 	}
-	newSet, isValid := state.RemoveEntries(r.Sets.Active, change.Removed)
+	newSet, isValid := state.RemoveEntries(e.Sets.Active, change.Removed)
 	if !isValid || len(change.Removed)+len(change.Added) == 0 {
 		return types.Reject("GOV-SET-3", "invalid_set_change", "%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
 			len(change.Removed), len(change.Added))
 	}
-	validators, err := r.checkAddedGroups(change.Added)
+	validators, err := e.checkAddedGroups(change.Added)
 	if err != nil {
 		return err
 	}
-	groupKeys, err := r.sumGroupKeys(change.Added, validators)
+	groupKeys, err := e.sumGroupKeys(change.Added, validators)
 	if err != nil {
 		return err
 	}
 	registrations := make([][]types.GenesisValidator, len(change.Added))
 	for index, group := range change.Added {
-		entry := types.SetEntry{GroupID: uint64(len(r.Groups) + index), Member: group.Member, PublicKey: groupKeys[index]}
+		entry := types.SetEntry{GroupID: uint64(len(e.Groups) + index), Member: group.Member, PublicKey: groupKeys[index]}
 		for _, validator := range group.Validators {
 			entry.Stake += validator.Stake
 			registrations[index] = append(registrations[index], types.GenesisValidator{PublicKey: validator.PublicKey, Stake: validator.Stake})
 		}
 		newSet = append(newSet, entry)
 	}
-	if len(newSet) == 0 || !r.isAnySetLive && !r.isLiveSet(newSet) {
+	if len(newSet) == 0 || !e.isAnySetLive && !e.isLiveSet(newSet) {
 		return types.Reject("GOV-SET-7", "new_set_not_live", "the block's signers hold less than two thirds of the new set of %d groups", len(newSet))
 	}
-	r.Groups, r.Participation = slices.Clip(r.Groups), slices.Clip(r.Participation)
+	e.Groups, e.Participation, e.Missed = slices.Clip(e.Groups), slices.Clip(e.Participation), slices.Clip(e.Missed)
 	for index, group := range change.Added {
-		r.AppendGroup(group.Member, groupKeys[index], registrations[index])
+		e.AppendGroup(group.Member, groupKeys[index], registrations[index])
 	}
-	r.setPending(newSet)
+	e.setPending(newSet)
 	return nil
 }
 
 // checkAddedGroups implements the rest of GOV-SET-3, GOV-SET-4 and GOV-SET-5, and returns all new validators.
-func (r *run) checkAddedGroups(added []types.NewGroup) (validators []types.NewValidator, err error) {
+func (e *execution) checkAddedGroups(added []types.NewGroup) (validators []types.NewValidator, err error) {
 	for index, group := range added {
-		if !r.IsActiveMember(group.Member) || len(group.Validators) == 0 {
+		if !e.IsActiveMember(group.Member) || len(group.Validators) == 0 {
 			return nil, types.Reject("GOV-SET-3", "invalid_set_change", "added group %d has member=%d and %d validators, expected an active member and a validator",
 				index, group.Member, len(group.Validators))
 		}
@@ -68,13 +68,13 @@ func (r *run) checkAddedGroups(added []types.NewGroup) (validators []types.NewVa
 		}
 		keys[validator.PublicKey] = true
 	}
-	groupCount, validatorCount := len(r.Groups)+len(added), int(r.Validators.Len())+len(validators)
+	groupCount, validatorCount := len(e.Groups)+len(added), int(e.Validators.Len())+len(validators)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
 		return nil, types.Reject("GOV-SET-4", "registry_full", "group_count=%d validator_count=%d, expected at most %d and %d",
 			groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
-	for index := range r.Validators.Len() {
-		delete(keys, r.Validators.Get(index).PublicKey)
+	for index := range e.Validators.Len() {
+		delete(keys, e.Validators.Get(index).PublicKey)
 	}
 	if len(keys) != len(validators) {
 		return nil, types.Reject("GOV-SET-5", "duplicate_key", "%d new validators have %d distinct unregistered keys", len(validators), len(keys))
@@ -83,13 +83,13 @@ func (r *run) checkAddedGroups(added []types.NewGroup) (validators []types.NewVa
 }
 
 // sumGroupKeys implements GOV-SET-6 and returns the key of each added group.
-func (r *run) sumGroupKeys(added []types.NewGroup, validators []types.NewValidator) (groupKeys []types.BLSKey, err error) {
+func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewValidator) (groupKeys []types.BLSKey, err error) {
 	keys := make([]bls.PublicKey, len(validators))
 	var invalidCount atomic.Int64
 	parallel.Run(len(validators), func(index int) {
 		var err error
 		keys[index], err = bls.ParsePublicKey(validators[index].PublicKey)
-		if err != nil || !r.isTrusted && !verifyPossession(&keys[index], &validators[index]) {
+		if err != nil || !e.isTrusted && !verifyPossession(&keys[index], &validators[index]) {
 			invalidCount.Add(1)
 		}
 	})

@@ -9,13 +9,13 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
-// Processor applies blocks of one network. It is safe for concurrent use once its fields are set.
+// Processor applies blocks of one network. It is safe for concurrent use.
 type Processor struct {
 	*verify.Verifier
 	// ComputeStateRoot is state.State.ComputeRoot, except in a build with fault injection.
 	ComputeStateRoot func(*state.State) types.Root
-	// DropVerified, if set, removes the checks that this node has already seen succeed. checks[i] belongs to transfers[i].
-	DropVerified func(transfers []types.SignedTransfer, checks []verify.TransferCheck) []verify.TransferCheck
+	// DropVerified, if set, removes the checks that this node has already seen succeed. checks[i] belongs to the block's transfer i.
+	DropVerified func(block *types.Block, checks []verify.TransferCheck) []verify.TransferCheck
 }
 
 // NewProcessor returns a processor that verifies every signature.
@@ -23,10 +23,16 @@ func NewProcessor(network *types.Network) *Processor {
 	return &Processor{Verifier: verify.New(network), ComputeStateRoot: (*state.State).ComputeRoot}
 }
 
-// run is one transition in progress.
-type run struct {
+// execution is one transition in progress.
+type execution struct {
 	*state.Draft
-	processor *Processor
+	processor  *Processor
+	version    uint64
+	parentRoot types.Root
+	// parentCheckpoint is what a certificate of the parent justifies. A long gap overwrites its entry of recent_roots.
+	parentCheckpoint types.Justified
+	// appliesPolicy adds version 2's restrictions to what this node pools and proposes in version 1 (FC-POLICY-1).
+	appliesPolicy bool
 	// isTrusted skips the signature checks, for content that this node has verified before.
 	isTrusted bool
 	// signers has the certificate's signers, as entries of signerCommittee; it is nil without a certificate.
@@ -36,25 +42,30 @@ type run struct {
 	isAnySetLive bool
 }
 
-// CheckProposer implements STF-HEADER-2 and STF-HEADER-3.
-func (p *Processor) CheckProposer(parentSlot uint64, committee *state.Committee, header *types.BlockHeader) (*types.SetEntry, error) {
-	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return nil, types.Reject("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
+// CheckSignedHeader is CheckProposer followed by the check of the proposer's signature.
+func (p *Processor) CheckSignedHeader(parent *state.Schedule, block *types.SignedBlock) error {
+	proposer, err := CheckProposer(parent, &block.Header)
+	if err != nil {
+		return err
 	}
-	proposer := committee.GetProposer(p.GenesisRoot, header.Slot)
-	if header.Proposer != proposer.GroupID {
-		return nil, types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d at slot=%d, expected %d", header.Proposer, header.Slot, proposer.GroupID)
-	}
-	return proposer, nil
+	return p.checkHeaderSignature(proposer, block)
 }
 
-// CheckSignedHeader implements STF-HEADER-2 to STF-HEADER-4.
-func (p *Processor) CheckSignedHeader(parentSlot uint64, committee *state.Committee, block *types.SignedBlock) error {
-	proposer, err := p.CheckProposer(parentSlot, committee, &block.Header)
-	if err == nil && !p.VerifyGroupSignature(proposer.PublicKey, p.GetHeaderSigningRoot(&block.Header), block.Signature) {
+// CheckDrawnSigner is the part of CheckSignedHeader that needs only the parent's committee: some draw of the slot has signed.
+func (p *Processor) CheckDrawnSigner(committee *state.Committee, block *types.SignedBlock) error {
+	for entry := range committee.DrawGroups(p.GenesisRoot, block.Header.Slot) {
+		if entry.GroupID == block.Header.Proposer {
+			return p.checkHeaderSignature(entry, block)
+		}
+	}
+	return types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d is no draw of slot=%d", block.Header.Proposer, block.Header.Slot)
+}
+
+func (p *Processor) checkHeaderSignature(proposer *types.SetEntry, block *types.SignedBlock) error {
+	if !p.VerifyGroupSignature(proposer.PublicKey, p.GetHeaderSigningRoot(&block.Header), block.Signature) {
 		return types.Reject("STF-HEADER-4", "bad_block_signature", "the signature at slot=%d does not verify for group=%d", block.Header.Slot, proposer.GroupID)
 	}
-	return err
+	return nil
 }
 
 // CheckBodyRoot implements STF-HEADER-5.
@@ -70,7 +81,7 @@ func (p *Processor) CheckCorrectlySigned(parentRoot types.Root, parent *state.St
 	if block.Header.ParentRoot != parentRoot {
 		return types.Reject("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
 	}
-	if err := p.CheckSignedHeader(parent.Slot, parent.Committee, &block.SignedBlock); err != nil {
+	if err := p.CheckSignedHeader(parent.GetSchedule(p.Network), &block.SignedBlock); err != nil {
 		return err
 	}
 	return CheckBodyRoot(block)
@@ -94,7 +105,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	for index := range blockCount {
 		block, err := readBlock(index)
 		if err == nil {
-			err = p.startRun(draft, block.Header.ParentRoot, block.Header.Slot, true).applyBody(block)
+			err = p.startExecution(draft, block.Header.ParentRoot, block.Header.Slot, true).applyBody(block)
 		}
 		if err != nil {
 			return nil, err
@@ -109,7 +120,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 }
 
 func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted bool) (*state.State, error) {
-	current := p.startRun(parent.Edit(), block.Header.ParentRoot, block.Header.Slot, isTrusted)
+	current := p.startExecution(parent.Edit(), block.Header.ParentRoot, block.Header.Slot, isTrusted)
 	err := current.applyBody(block)
 	post := current.Commit()
 	if err != nil {
@@ -130,37 +141,46 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 	return post, nil
 }
 
-// startRun implements STF-SLOT-1.
-func (p *Processor) startRun(draft *state.Draft, parentRoot types.Root, slot uint64, isTrusted bool) *run {
+// startExecution advances a draft of the parent's state to slot (STF-SLOT-1).
+func (p *Processor) startExecution(draft *state.Draft, parentRoot types.Root, slot uint64, isTrusted bool) *execution {
+	started := &execution{
+		Draft: draft, processor: p, isTrusted: isTrusted, version: draft.GetUpgrade().GetVersion(slot),
+		parentRoot: parentRoot, parentCheckpoint: types.Justified{Slot: draft.Slot, Root: parentRoot},
+	}
+	if boundary := p.GetBoundary(draft.Slot); boundary != draft.Slot {
+		started.parentCheckpoint.Root = draft.RecentRoots.GetAt(boundary)
+	}
 	if draft.Height == 0 {
 		draft.Justified.Root = parentRoot
 	}
-	for earlier := slot - min(slot-draft.Slot, types.RecentRootCount); earlier < slot; earlier++ {
+	for earlier := max(draft.Slot, slot-min(slot, types.RecentRootCount)); earlier < slot; earlier++ {
 		draft.RecentRoots[earlier%types.RecentRootCount] = parentRoot
 	}
 	draft.Slot = slot
 	draft.Height++
-	return &run{Draft: draft, processor: p, isTrusted: isTrusted}
+	return started
 }
 
-func (r *run) applyBody(block *types.Block) error {
+func (e *execution) refusesWeakKeys() bool { return e.version >= types.Version2 || e.appliesPolicy }
+
+func (e *execution) applyBody(block *types.Block) error {
 	body := &block.Body
-	if err := applyEach(body.Certificates, r.applyCertificate); err != nil {
+	if err := applyEach(body.Certificates, e.applyCertificate); err != nil {
 		return err
 	}
-	if err := applyEach(body.BlockEvidence, r.applyBlockEvidence); err != nil {
+	if err := applyEach(body.BlockEvidence, e.applyBlockEvidence); err != nil {
 		return err
 	}
-	if err := applyEach(body.VoteEvidence, r.applyVoteEvidence); err != nil {
+	if err := applyEach(body.VoteEvidence, e.applyVoteEvidence); err != nil {
 		return err
 	}
-	if err := r.applyTransfers(body, block.TransferHashes); err != nil {
+	if err := e.applyTransfers(block); err != nil {
 		return err
 	}
-	if err := applyEach(body.Operations, r.applyOperation); err != nil {
+	if err := applyEach(body.Operations, e.applyOperation); err != nil {
 		return err
 	}
-	r.removeConvicted()
+	e.removeConvicted()
 	return nil
 }
 
@@ -174,24 +194,47 @@ func applyEach[T any](items []T, apply func(*T) error) error {
 }
 
 // removeConvicted implements STF-REMOVE-1.
-func (r *run) removeConvicted() {
-	isConvicted := func(entry types.SetEntry) bool { return r.Groups[entry.GroupID].IsConvicted }
-	if len(r.Sets.Pending) > 0 || !slices.ContainsFunc(r.Sets.Active, isConvicted) {
+func (e *execution) removeConvicted() {
+	isConvicted := func(entry types.SetEntry) bool { return e.Groups[entry.GroupID].IsConvicted }
+	if len(e.Sets.Pending) > 0 || !slices.ContainsFunc(e.Sets.Active, isConvicted) {
 		return
 	}
-	if remaining := slices.DeleteFunc(slices.Clone(r.Sets.Active), isConvicted); r.isLiveSet(remaining) {
-		r.setPending(remaining)
+	if remaining := slices.DeleteFunc(slices.Clone(e.Sets.Active), isConvicted); e.isLiveSet(remaining) {
+		e.setPending(remaining)
 	}
 }
 
 // isLiveSet reports whether set is not empty and this block's signers hold two thirds of it.
-func (r *run) isLiveSet(set []types.SetEntry) bool {
-	return len(set) > 0 && r.signers != nil && state.HoldsTwoThirds(set, func(index int) bool {
-		position, isFound := state.FindEntry(r.signerCommittee.Entries, set[index].GroupID)
-		return isFound && r.signers.Has(position)
+func (e *execution) isLiveSet(set []types.SetEntry) bool {
+	return len(set) > 0 && e.signers != nil && state.HoldsTwoThirds(set, func(index int) bool {
+		position, isFound := state.FindEntry(e.signerCommittee.Entries, set[index].GroupID)
+		return isFound && e.signers.Has(position)
 	})
 }
 
-func (r *run) setPending(pending []types.SetEntry) {
-	r.SetSets(types.Sets{SetNumber: r.Sets.SetNumber, Active: r.Sets.Active, Pending: pending}, r.Slot)
+func (e *execution) setPending(pending []types.SetEntry) {
+	e.SetSets(types.Sets{SetNumber: e.Sets.SetNumber, Active: e.Sets.Active, Pending: pending}, e.Slot)
+}
+
+// CheckProposer checks a header's slot, version and proposer against its parent's schedule, and returns the proposer.
+func CheckProposer(parent *state.Schedule, header *types.BlockHeader) (*types.SetEntry, error) {
+	if err := CheckSlot(parent.Slot, header); err != nil {
+		return nil, err
+	}
+	if version := parent.Upgrade.GetVersion(header.Slot); version > types.HighestVersion {
+		return nil, types.Reject("STF-VERSION-2", "unsupported_version", "version=%d at slot=%d, expected at most %d", version, header.Slot, types.HighestVersion)
+	}
+	proposer := parent.GetProposer(header.Slot)
+	if header.Proposer != proposer.GroupID {
+		return nil, types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d at slot=%d, expected %d", header.Proposer, header.Slot, proposer.GroupID)
+	}
+	return proposer, nil
+}
+
+// CheckSlot checks that a header's slot follows its parent's.
+func CheckSlot(parentSlot uint64, header *types.BlockHeader) error {
+	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
+		return types.Reject("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
+	}
+	return nil
 }

@@ -72,12 +72,15 @@ func CompareRank(left, right *BlockHeader) int {
 // Block is a SignedBlock with the hashes that every user needs. It is immutable.
 type Block struct {
 	SignedBlock
-	Root           Root
-	TransferHashes []Root
+	Root                      Root
+	TransferHashes, PartRoots []Root
 	// ActualBodyRoot is root(body), whatever the header claims.
 	ActualBodyRoot Root
-	Encoded        []byte
+	EncodedBody    []byte
 }
+
+// MaxBlockBytes is the size of the largest valid block.
+const MaxBlockBytes = 129*MaxTransfers + 1_310_720
 
 // NewBlock hashes a block. It encodes the block if encoded is nil.
 func NewBlock(signed *SignedBlock, encoded []byte) *Block {
@@ -85,19 +88,31 @@ func NewBlock(signed *SignedBlock, encoded []byte) *Block {
 		encoded = Encode(signed)
 	}
 	hashes := HashTransfers(signed.Body.Transfers)
-	return &Block{*signed, ComputeRoot(&signed.Header), hashes, ComputeBodyRoot(&signed.Body, hashes), encoded}
+	partRoots := ComputePartRoots(signed.Body.Transfers, hashes)
+	bodyRoot := combineBodyRoot(&signed.Body, computeTransfersRoot(partRoots, uint64(len(hashes))))
+	return &Block{*signed, ComputeRoot(&signed.Header), hashes, partRoots, bodyRoot, encoded[BodyOffset:]}
 }
 
 // BlockHeaderBytes is the encoded size of a BlockHeader, with which an encoded SignedBlock starts.
 const BlockHeaderBytes = 192
 
-// WithSignature returns a copy of the block with another signature.
+// WithSignature returns a block with another signature that shares the body.
 func (b *Block) WithSignature(signature BLSSignature) *Block {
 	signed := *b
-	signed.Signature, signed.Encoded = signature, slices.Clone(b.Encoded)
-	copy(signed.Encoded[BlockHeaderBytes:], signature[:])
+	signed.Signature = signature
 	return &signed
 }
+
+// EncodePrefix returns the bytes of the encoding that precede EncodedBody.
+func (b *Block) EncodePrefix() []byte {
+	return Encode(&SignedBlock{Header: b.Header, Signature: b.Signature})[:BodyOffset]
+}
+
+// Encode returns a copy of the whole encoding.
+func (b *Block) Encode() []byte { return slices.Concat(b.EncodePrefix(), b.EncodedBody) }
+
+// CountBytes returns the length of the encoding.
+func (b *Block) CountBytes() int { return BodyOffset + len(b.EncodedBody) }
 
 // DecodeBlock decodes and hashes a SignedBlock. The block aliases encoded.
 func DecodeBlock(encoded []byte) (*Block, error) {

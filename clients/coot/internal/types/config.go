@@ -52,13 +52,21 @@ func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 // GetBoundary implements CLOCK-3.
 func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
+// GetHorizon returns the slot up to which a finality proof with this data fixes the chain (PROOF-KIND-1).
+func (c *Config) GetHorizon(data *VoteData) uint64 {
+	if data.IsFinalize() {
+		return data.Source.Slot
+	}
+	return c.GetBoundary(data.Source.Slot)
+}
+
+// GetNonNegativeSlot returns the slot at a time, or 0 before genesis.
+func (c *Config) GetNonNegativeSlot(now time.Time) uint64 { return uint64(max(c.GetSlotAt(now), 0)) }
+
 // GetDuration converts a number of slots to a duration.
 func (c *Config) GetDuration(slots float64) time.Duration {
 	return time.Duration(slots * float64(c.SlotDurationMs) * float64(time.Millisecond))
 }
-
-// GetMaxBlockBytes returns max_block_bytes.
-func (c *Config) GetMaxBlockBytes() int { return 129*int(c.MaxTransfersPerBlock) + 1_310_720 }
 
 // Domain separates the signatures of one object type on one chain (SIGN-1).
 type Domain Root
@@ -67,7 +75,7 @@ type Domain Root
 func (d Domain) GetSigningRoot(objectRoot Root) Root { return merkle.HashPair(objectRoot, d) }
 
 // Domains has the domain of each signed type.
-type Domains struct{ Block, Vote, Route, Transfer, Operation, Credential Domain }
+type Domains struct{ Block, Vote, Route, Preview, Transfer, Operation, Credential Domain }
 
 // Network identifies a chain.
 type Network struct {
@@ -82,7 +90,7 @@ func NewNetwork(config Config, genesisRoot Root) *Network {
 		return sha256.Sum256(append([]byte("puddlewick/1/"+name), genesisRoot[:]...))
 	}
 	return &Network{config, genesisRoot, Domains{
-		derive("block"), derive("vote"), derive("route"), derive("transfer"), derive("operation"), derive("credential"),
+		derive("block"), derive("vote"), derive("route"), derive("preview"), derive("transfer"), derive("operation"), derive("credential"),
 	}}
 }
 

@@ -1,6 +1,6 @@
 package types
 
-// Operation kinds. Kinds below KindOpenAccounts need the consortium's authority.
+// Operation kinds.
 const (
 	KindIssue = iota + 1
 	KindRedeem
@@ -11,6 +11,9 @@ const (
 	KindOpenAccounts
 	KindRotateAccountKey
 	KindRevokeCredential
+	KindScheduleUpgrade
+	KindSetAccountAllowance
+	KindSetBlockLimit
 )
 
 // Operations and their payloads.
@@ -54,8 +57,13 @@ type (
 	OpenAccounts struct {
 		PublicKeys []EdKey `ssz-max:"4096"`
 	}
-	RevokeCredential struct{ Serial uint64 }
+	RevokeCredential    struct{ Serial uint64 }
+	ScheduleUpgrade     struct{ Version, Epoch uint64 }
+	SetAccountAllowance struct{ Member, Allowance uint64 }
+	SetBlockLimit       struct{ BlockLimit uint64 }
 )
 
 // IsConsortiumKind reports whether the operation uses the governance nonce.
-func (o *Operation) IsConsortiumKind() bool { return o.Kind < KindOpenAccounts }
+func (o *Operation) IsConsortiumKind() bool {
+	return o.Kind < KindOpenAccounts || o.Kind > KindRevokeCredential
+}

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/bits"
+	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/merkle"
@@ -25,6 +26,9 @@ const (
 	MaxNewValidators        = 1024
 	RecentRootCount         = 64
 	MaxCertificateAge       = 32
+	MaxMissed               = 4
+	MaxProposerDraws        = 16
+	DefaultAccountAllowance = 16_384
 	ChunkElements           = 4096
 	ClockToleranceMs        = 500
 )
@@ -34,6 +38,7 @@ type (
 	Root         [32]byte
 	BLSKey       [48]byte
 	BLSSignature [96]byte
+	BLSPoint     [192]byte
 	EdKey        [32]byte
 	EdSignature  [64]byte
 	HashPrefix   [8]byte
@@ -57,19 +62,30 @@ func ParseHex(target, text []byte) error {
 
 func (r Root) String() string { return merkle.FormatHex(r[:]) }
 
-func (r Root) MarshalText() ([]byte, error)         { return formatHex(r[:]) }
-func (k BLSKey) MarshalText() ([]byte, error)       { return formatHex(k[:]) }
-func (s BLSSignature) MarshalText() ([]byte, error) { return formatHex(s[:]) }
-func (k EdKey) MarshalText() ([]byte, error)        { return formatHex(k[:]) }
-func (s EdSignature) MarshalText() ([]byte, error)  { return formatHex(s[:]) }
-func (p HashPrefix) MarshalText() ([]byte, error)   { return formatHex(p[:]) }
-func (r Reference) MarshalText() ([]byte, error)    { return formatHex(r[:]) }
-func (b Bytes) MarshalText() ([]byte, error)        { return formatHex(b) }
+func (r Root) MarshalText() ([]byte, error) { return formatHex(r[:]) }
 
-func (r *Root) UnmarshalText(text []byte) error        { return ParseHex(r[:], text) }
+func (k BLSKey) MarshalText() ([]byte, error) { return formatHex(k[:]) }
+
+func (s BLSSignature) MarshalText() ([]byte, error) { return formatHex(s[:]) }
+
+func (k EdKey) MarshalText() ([]byte, error) { return formatHex(k[:]) }
+
+func (s EdSignature) MarshalText() ([]byte, error) { return formatHex(s[:]) }
+
+func (p HashPrefix) MarshalText() ([]byte, error) { return formatHex(p[:]) }
+
+func (r Reference) MarshalText() ([]byte, error) { return formatHex(r[:]) }
+
+func (b Bytes) MarshalText() ([]byte, error) { return formatHex(b) }
+
+func (r *Root) UnmarshalText(text []byte) error { return ParseHex(r[:], text) }
+
 func (s *EdSignature) UnmarshalText(text []byte) error { return ParseHex(s[:], text) }
-func (p *HashPrefix) UnmarshalText(text []byte) error  { return ParseHex(p[:], text) }
-func (r *Reference) UnmarshalText(text []byte) error   { return ParseHex(r[:], text) }
+
+func (p *HashPrefix) UnmarshalText(text []byte) error { return ParseHex(p[:], text) }
+
+func (r *Reference) UnmarshalText(text []byte) error { return ParseHex(r[:], text) }
+
 func (b *Bytes) UnmarshalText(text []byte) error {
 	*b = make(Bytes, max(0, len(text)-2)/2)
 	return ParseHex(*b, text)
@@ -114,10 +130,8 @@ func (b Bits) Contains(other Bits) bool { return b.CountCommon(other) == other.C
 
 // Union returns the bits set in either of two lists of equal length.
 func (b Bits) Union(other Bits) Bits {
-	union := make(Bits, len(b))
-	for index := range b {
-		union[index] = b[index] | other[index]
-	}
+	union := slices.Clone(b)
+	union.SetAll(other)
 	return union
 }
 
@@ -133,3 +147,10 @@ func (b Bits) All(yield func(index int) bool) {
 func (b Bits) MarshalText() ([]byte, error) { return formatHex(b) }
 
 func (k EdKey) String() string { return merkle.FormatHex(k[:]) }
+
+// SetAll sets the bits that are set in other, a list of equal length.
+func (b Bits) SetAll(other Bits) {
+	for index := range b {
+		b[index] |= other[index]
+	}
+}

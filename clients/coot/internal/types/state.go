@@ -25,6 +25,10 @@ type (
 		Groups     []GenesisGroup     `ssz-max:"32768"`
 		Validators []GenesisValidator `ssz-max:"1048576"`
 		Accounts   []GenesisAccount   `ssz-max:"268435456"`
+
+		// ProtocolVersion is encoded only if IsExtended.
+		ProtocolVersion uint64
+		IsExtended      bool
 	}
 	Member struct {
 		PublicKey EdKey
@@ -76,6 +80,12 @@ type (
 		Groups                                    []Group      `ssz-max:"32768"`
 		Participation                             []uint64     `ssz-max:"32768"`
 		Revocations                               []Revocation `ssz-max:"65536"`
+
+		// These are encoded only if IsExtended.
+		UpgradeVersion, UpgradeSlot, BlockLimit uint64
+		Missed                                  []uint8  `ssz-max:"32768"`
+		AccountAllowances                       []uint64 `ssz-max:"256"`
+		IsExtended                              bool
 	}
 	// FlatState is the State container. The node works on state.State.
 	FlatState struct {

@@ -40,6 +40,17 @@ type SignedTransfer struct {
 // GetPrefix returns the part of a transfer's hash that its successor repeats.
 func (r Root) GetPrefix() HashPrefix { return HashPrefix(r[:8]) }
 
+// HashedTransfers is transfers with HashTransfers of them.
+type HashedTransfers struct {
+	Transfers []SignedTransfer
+	Hashes    []Root
+}
+
+// Slice returns a range that shares memory with h.
+func (h HashedTransfers) Slice(start, end int) HashedTransfers {
+	return HashedTransfers{h.Transfers[start:end], h.Hashes[start:end]}
+}
+
 // TransferID identifies a transfer (SIGN-ID-1).
 type TransferID struct {
 	Sender, Nonce uint64

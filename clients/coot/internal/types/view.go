@@ -1,24 +1,34 @@
 package types
 
 import (
+	"bytes"
 	"encoding/binary"
+	"io"
 	"runtime"
-	"slices"
 	"unsafe"
 )
 
-// The offsets of an encoded SignedBlock's body, and within it of the offsets of its last two fields.
-const (
-	bodyOffset           = BlockHeaderBytes + len(BLSSignature{}) + 4
-	transfersFieldOffset = 16
-	resultsFieldOffset   = 20
+const offsetBytes = 4
+
+const isLayoutEncoding = runtime.GOARCH == "amd64" || runtime.GOARCH == "arm64"
+
+// MaxBatchTransfers is the limit of a TransferBatch.
+const MaxBatchTransfers = 4096
+
+// The sizes of fixed parts are those of empty values.
+var (
+	bodyFixedBytes  = len(Encode(new(BlockBody)))
+	batchFixedBytes = len(Encode(new(TransferBatch)))
+	partFixedBytes  = len(Encode(new(BlockPart)))
+	// BodyOffset is the position of the body in an encoded SignedBlock.
+	BodyOffset = len(Encode(new(SignedBlock))) - bodyFixedBytes
 )
 
 // ViewTransfers returns encoded transfers as a read-only slice. On little-endian processors with unaligned loads,
 // where a SignedTransfer in memory equals its encoding, the slice aliases encoded.
 func ViewTransfers(encoded []byte) []SignedTransfer {
 	transferCount := len(encoded) / SignedTransferBytes
-	if transferCount > 0 && (runtime.GOARCH == "amd64" || runtime.GOARCH == "arm64") {
+	if transferCount > 0 && isLayoutEncoding {
 		return unsafe.Slice((*SignedTransfer)(unsafe.Pointer(&encoded[0])), transferCount)
 	}
 	transfers := make([]SignedTransfer, transferCount)
@@ -32,69 +42,74 @@ func isTransferList(byteCount, maxTransferCount int) bool {
 	return byteCount >= 0 && byteCount%SignedTransferBytes == 0 && byteCount <= maxTransferCount*SignedTransferBytes
 }
 
-// findTransfers returns the range of the transfers that an encoded SignedBlock's offsets claim.
-func findTransfers(encoded []byte) (start, end int) {
-	body := encoded[bodyOffset:]
-	return bodyOffset + int(binary.LittleEndian.Uint32(body[transfersFieldOffset:])), bodyOffset + int(binary.LittleEndian.Uint32(body[resultsFieldOffset:]))
+func setTransfersEnd(body []byte, end int) {
+	binary.LittleEndian.PutUint32(body[bodyFixedBytes-offsetBytes:], uint32(end))
 }
 
-func setTransfersEnd(encoded []byte, end int) {
-	binary.LittleEndian.PutUint32(encoded[bodyOffset+resultsFieldOffset:], uint32(end-bodyOffset))
+// findTransfers returns the range that an encoded body's offsets claim for its transfers, which are its last field but one.
+func findTransfers(body []byte) (start, end int) {
+	offsets := body[bodyFixedBytes-2*offsetBytes:]
+	return int(binary.LittleEndian.Uint32(offsets)), int(binary.LittleEndian.Uint32(offsets[offsetBytes:]))
 }
 
-// SliceTransfers returns the encoded transfers and the results of a valid encoded SignedBlock, without decoding it.
-func SliceTransfers(encoded []byte) (transfers, results []byte) {
-	start, end := findTransfers(encoded)
-	return encoded[start:end], encoded[end:]
+// SliceTransfers returns the encoded transfers of a valid encoded body, without decoding it.
+func SliceTransfers(body []byte) []byte {
+	start, end := findTransfers(body)
+	return body[start:end]
+}
+
+// OpenTransfers returns the encoded transfers and the results of an encoded SignedBlock, without reading them.
+func OpenTransfers(block *io.SectionReader) (transfers, results *io.SectionReader, err error) {
+	fixed, bodyBytes := make([]byte, bodyFixedBytes), int(block.Size())-BodyOffset
+	if bodyBytes < bodyFixedBytes {
+		return nil, nil, Reject("SSZ-2", "malformed", "SignedBlock has %d bytes, expected at least %d", block.Size(), BodyOffset+bodyFixedBytes)
+	}
+	if _, err := block.ReadAt(fixed, int64(BodyOffset)); err != nil {
+		return nil, nil, err
+	}
+	start, end := findTransfers(fixed)
+	if start < bodyFixedBytes || end > bodyBytes || !isTransferList(end-start, MaxTransfers) {
+		return nil, nil, Reject("SSZ-2", "malformed", "bytes %d..%d of a body of %d bytes are not a list of transfers", start, end, bodyBytes)
+	}
+	return io.NewSectionReader(block, int64(BodyOffset+start), int64(end-start)), io.NewSectionReader(block, int64(BodyOffset+end), int64(bodyBytes-end)), nil
+}
+
+// DecodeWithoutTransfers decodes all of a SignedBlock but its transfers, of which it returns a reader.
+func DecodeWithoutTransfers(block *io.SectionReader) (*SignedBlock, *io.SectionReader, error) {
+	transfers, results, err := OpenTransfers(block)
+	if err != nil {
+		return nil, nil, err
+	}
+	_, start, _ := transfers.Outer()
+	encoded := make([]byte, start+results.Size())
+	if _, err := io.ReadFull(io.MultiReader(io.NewSectionReader(block, 0, start), results), encoded); err != nil {
+		return nil, nil, err
+	}
+	setTransfersEnd(encoded[BodyOffset:], int(start)-BodyOffset)
+	signed, err := Decode[SignedBlock](encoded)
+	return signed, transfers, err
 }
 
 // ViewBlock is Decode for a SignedBlock, with ViewTransfers for its transfers.
 func ViewBlock(encoded []byte) (*SignedBlock, error) {
-	const fixedBytes = bodyOffset + resultsFieldOffset + 4
-	if len(encoded) < fixedBytes {
-		return nil, Reject("SSZ-2", "malformed", "SignedBlock has %d bytes, expected at least %d", len(encoded), fixedBytes)
-	}
-	start, end := findTransfers(encoded)
-	if start < fixedBytes || end > len(encoded) || !isTransferList(end-start, MaxTransfers) {
-		return nil, Reject("SSZ-2", "malformed", "bytes %d..%d of a SignedBlock of %d bytes are not a list of transfers", start, end, len(encoded))
-	}
-	withoutTransfers := slices.Concat(encoded[:start], encoded[end:])
-	setTransfersEnd(withoutTransfers, start)
-	signed, err := Decode[SignedBlock](withoutTransfers)
+	signed, _, err := DecodeWithoutTransfers(io.NewSectionReader(bytes.NewReader(encoded), 0, int64(len(encoded))))
 	if err == nil {
-		signed.Body.Transfers = ViewTransfers(encoded[start:end])
+		signed.Body.Transfers = ViewTransfers(SliceTransfers(encoded[BodyOffset:]))
 	}
 	return signed, err
 }
 
-// ConfirmRequestFixedBytes precede the block in an encoded ConfirmRequest: the offset of its only field.
-const ConfirmRequestFixedBytes = 4
-
-// ViewConfirmRequest is Decode for a ConfirmRequest, with ViewBlock for its block.
-func ViewConfirmRequest(encoded []byte) (*ConfirmRequest, error) {
-	if len(encoded) < ConfirmRequestFixedBytes || binary.LittleEndian.Uint32(encoded) != ConfirmRequestFixedBytes {
-		return nil, Reject("SSZ-2", "malformed", "ConfirmRequest of %d bytes does not start with offset=%d", len(encoded), ConfirmRequestFixedBytes)
-	}
-	signed, err := ViewBlock(encoded[ConfirmRequestFixedBytes:])
-	if err != nil {
-		return nil, err
-	}
-	return &ConfirmRequest{*signed}, nil
-}
-
 // sliceFinalTransfers checks a container whose only variable field is a final list of transfers, and returns that list's encoding.
 func sliceFinalTransfers(encoded []byte, fixedBytes, maxTransferCount int) ([]byte, error) {
-	if !isTransferList(len(encoded)-fixedBytes, maxTransferCount) || int(binary.LittleEndian.Uint32(encoded[fixedBytes-4:])) != fixedBytes {
+	if !isTransferList(len(encoded)-fixedBytes, maxTransferCount) || int(binary.LittleEndian.Uint32(encoded[fixedBytes-offsetBytes:])) != fixedBytes {
 		return nil, Reject("SSZ-2", "malformed", "container has %d bytes, expected offset=%d and at most %d whole transfers", len(encoded), fixedBytes, maxTransferCount)
 	}
 	return encoded[fixedBytes:], nil
 }
 
-const batchFixedBytes = 12
-
 // ViewTransferBatch is Decode for a TransferBatch, with ViewTransfers for its transfers.
 func ViewTransferBatch(encoded []byte) (*TransferBatch, error) {
-	transfers, err := sliceFinalTransfers(encoded, batchFixedBytes, MaxTransfers)
+	transfers, err := sliceFinalTransfers(encoded, batchFixedBytes, MaxBatchTransfers)
 	if err != nil {
 		return nil, err
 	}
@@ -103,10 +118,17 @@ func ViewTransferBatch(encoded []byte) (*TransferBatch, error) {
 
 // Encode returns the SSZ encoding, without reflection.
 func (b *TransferBatch) Encode() []byte {
-	encoded := make([]byte, 0, batchFixedBytes+len(b.Transfers)*SignedTransferBytes)
-	encoded = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(encoded, b.Slot), batchFixedBytes)
-	for index := range b.Transfers {
-		encoded = b.Transfers[index].AppendTo(encoded)
+	return append(Encode(&TransferBatch{Slot: b.Slot}), ViewEncoding(b.Transfers)...)
+}
+
+// ViewEncoding is the inverse of ViewTransfers, and aliases in the same case.
+func ViewEncoding(transfers []SignedTransfer) []byte {
+	if len(transfers) > 0 && isLayoutEncoding {
+		return unsafe.Slice((*byte)(unsafe.Pointer(&transfers[0])), len(transfers)*SignedTransferBytes)
+	}
+	encoded := make([]byte, 0, len(transfers)*SignedTransferBytes)
+	for index := range transfers {
+		encoded = transfers[index].AppendTo(encoded)
 	}
 	return encoded
 }

@@ -1,5 +1,7 @@
 package types
 
+import "bytes"
+
 // The roles of a credential.
 const (
 	RoleNode uint8 = iota + 1
@@ -14,6 +16,8 @@ const (
 	GoodbyeBadCredential
 	GoodbyeTooManyPeers
 	GoodbyeProtocolViolation
+	GoodbyeNotReady
+	GoodbyeNotNeeded
 )
 
 // The containers of network.md, gossip.md, transfers.md, signer.md and api.md.
@@ -29,30 +33,33 @@ type (
 		Signature  EdSignature
 	}
 	Hello struct {
-		GenesisRoot   Root
-		Config        Config
-		Credential    SignedCredential
-		Client        []byte `ssz-max:"64"`
-		PeerAddress   []byte `ssz-max:"128"`
-		DirectAddress []byte `ssz-max:"128"`
+		GenesisRoot    Root
+		Config         Config
+		Credential     SignedCredential
+		Client         []byte `ssz-max:"64"`
+		PeerAddress    []byte `ssz-max:"128"`
+		DirectAddress  []byte `ssz-max:"128"`
+		HighestVersion uint64
 	}
 	Status struct {
-		ClockMs                         uint64
-		Head                            BlockHeader
-		FinalizedBoundary, EarliestSlot uint64
-		IsReady                         bool
+		ClockMs                        uint64
+		Head                           BlockHeader
+		FinalizedHorizon, EarliestSlot uint64
+		IsReady                        bool
 	}
 	Goodbye struct {
 		Reason  uint8
 		Message []byte `ssz-max:"256"`
 	}
-	PeerRecord struct {
-		PublicKey   EdKey
-		Member      uint64
-		PeerAddress []byte `ssz-max:"128"`
+	PeerEntry struct {
+		PublicKey     EdKey
+		Member        uint64
+		Client        []byte `ssz-max:"64"`
+		PeerAddress   []byte `ssz-max:"128"`
+		DirectAddress []byte `ssz-max:"128"`
 	}
-	PeerRecords struct {
-		Records []PeerRecord `ssz-max:"128"`
+	PeerEntries struct {
+		Entries []PeerEntry `ssz-max:"256"`
 	}
 	BlocksAfterRequest struct {
 		Count   uint64
@@ -66,10 +73,6 @@ type (
 	ChunksRequest   struct {
 		StateRoot Root
 		Indices   []uint64 `ssz-max:"16"`
-	}
-	SubnetAggregate struct {
-		Subnet      uint64
-		Certificate Certificate
 	}
 	RouteNode struct {
 		PublicKey     EdKey
@@ -85,7 +88,7 @@ type (
 	}
 	TransferBatch struct {
 		Slot      uint64
-		Transfers []SignedTransfer `ssz-max:"524288"`
+		Transfers []SignedTransfer `ssz-max:"4096"`
 	}
 	Attach     struct{ GroupID uint64 }
 	NodeStatus struct {
@@ -101,10 +104,26 @@ type (
 	}
 	BuildRequest  struct{ Slot uint64 }
 	BuildResponse struct {
-		Slot   uint64
-		Blocks []SignedBlock `ssz-max:"1"`
+		Slot      uint64
+		Proposals []Proposal `ssz-max:"1"`
 	}
-	ConfirmRequest  struct{ Block SignedBlock }
+	Proposal struct {
+		Manifest BlockManifest
+		Parts    []BlockPart `ssz-max:"4"`
+	}
+
+	SubmittedVote struct {
+		Vote      PointVote
+		IsCarrier bool
+	}
+	Certified struct {
+		Slot      uint64
+		BlockRoot Root
+	}
+	ConfirmRequest struct {
+		Proposal Proposal
+		Builder  RouteNode
+	}
 	ConfirmResponse struct {
 		BlockRoot Root
 		Verdict   uint8
@@ -114,5 +133,9 @@ type (
 	}
 )
 
-// GetSubnet returns the vote subnet of a member's nodes and groups.
-func (c *Config) GetSubnet(member uint64) uint64 { return member % c.VoteSubnetCount }
+// GetPeerEntry returns the address book entry of the node that sent a Hello.
+func (h *Hello) GetPeerEntry() PeerEntry {
+	name, _, _ := bytes.Cut(h.Client, []byte("/"))
+	credential := &h.Credential.Credential
+	return PeerEntry{credential.Subject, credential.Member, name, h.PeerAddress, h.DirectAddress}
+}

@@ -9,47 +9,35 @@ import (
 )
 
 // GetSigners returns the union of a certificate's aggregates, or nil if STF-CERT-4 fails.
-func GetSigners(committee *state.Committee, certificate *types.Certificate) types.Bits {
-	commit, plain := &certificate.Commit, &certificate.Plain
-	if !committee.IsWellFormed(commit) || !committee.IsWellFormed(plain) || commit.Bits.CountCommon(plain.Bits) > 0 {
+func GetSigners(committee *state.Committee, commit, plain types.Bits) types.Bits {
+	if commit.Len() != len(committee.Entries) || plain.Len() != len(committee.Entries) || commit.CountCommon(plain) > 0 {
 		return nil
 	}
-	return commit.Bits.Union(plain.Bits)
+	return commit.Union(plain)
 }
 
-// PrepareCertificate returns one item for each non-empty aggregate of a well-formed certificate, commit first.
-// It returns false where SET-4 fails without a pairing.
-func (v *Verifier) PrepareCertificate(committee *state.Committee, certificate *types.Certificate) (items []bls.Item, isValid bool) {
-	for part, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
-		var keys []types.BLSKey
-		for index := range aggregate.Bits.All {
-			keys = append(keys, committee.Entries[index].PublicKey)
+// VerifyAggregate verifies the sum of some groups' signatures of a vote (SET-4). signers must be well formed.
+func (v *Verifier) VerifyAggregate(committee *state.Committee, vote *types.Vote, signers types.Bits, signature *bls.Signature) bool {
+	var sum bls.KeySum
+	for index := range signers.All {
+		key := v.getKey(committee.Entries[index].PublicKey)
+		if key == nil {
+			return false
 		}
-		if len(keys) == 0 && aggregate.Signature == types.EmptyAggregateSignature {
-			continue
-		}
-		item, isValid := v.Prepare(keys, v.GetVoteSigningRoot(&types.Vote{Data: certificate.Data, Commit: part == 0}), aggregate.Signature)
-		if !isValid {
-			return nil, false
-		}
-		items = append(items, item)
+		sum.Add(key)
 	}
-	return items, true
+	key := sum.GetKey()
+	return bls.VerifyAggregate(&key, func() *bls.Message { return v.getMessage(v.GetVoteSigningRoot(vote)) }, signature)
 }
 
-// NoteCertificate remembers a certificate that is the sum of verified aggregates, because a block often has the same one.
+// NoteCertificate remembers a certificate of which both aggregates have passed VerifyAggregate, because a block often has the same one.
 func (v *Verifier) NoteCertificate(certificate *types.Certificate) {
-	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
-		if aggregate.Signature == types.EmptyAggregateSignature && aggregate.Bits.Count() > 0 {
-			return // The keys sum to infinity (CRYPTO-BLS-1).
-		}
-	}
 	v.certificates.Add(sha256.Sum256(types.Encode(certificate)), struct{}{})
 }
 
 // VerifyCertificate implements STF-CERT-4 to STF-CERT-6 for the committee that the certificate's sets_root names. Its error is a RuleError.
 func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
-	signers := GetSigners(committee, certificate)
+	signers := GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits)
 	if signers == nil {
 		return types.Reject("STF-CERT-4", "wrong_certificate_bits", "the aggregates have %d and %d bits, expected %d each and disjoint",
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
@@ -60,8 +48,13 @@ func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *ty
 	if v.certificates.Contains(sha256.Sum256(types.Encode(certificate))) {
 		return nil
 	}
-	if items, isValid := v.PrepareCertificate(committee, certificate); !isValid || bls.FindInvalid(items) != nil {
-		return types.Reject("STF-CERT-6", "bad_certificate_signature", "an aggregate for slot=%d does not verify", certificate.Data.Slot)
+	for _, aggregate := range []*types.Aggregate{&certificate.Commit, &certificate.Plain} {
+		vote := &types.Vote{Data: certificate.Data, Commit: aggregate == &certificate.Commit}
+		signature, err := bls.ParseSignature(aggregate.Signature)
+		if err != nil || !v.VerifyAggregate(committee, vote, aggregate.Bits, &signature) {
+			return types.Reject("STF-CERT-6", "bad_certificate_signature", "the aggregate with commit=%t for slot=%d does not verify", vote.Commit, vote.Data.Slot)
+		}
 	}
+	v.NoteCertificate(certificate)
 	return nil
 }

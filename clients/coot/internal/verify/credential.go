@@ -14,6 +14,8 @@ type CredentialHolder struct {
 	Signed  types.SignedCredential
 	Role    uint8
 	Subject [32]byte
+	// AllowsInactive lets the node's own member fetch a closing statement after its removal (API-AUTH-1).
+	AllowsInactive bool
 	// verifiedVersion is the state's credentials version at the last success, so that a repeated check is cheap.
 	verifiedVersion [2]types.Root
 }
@@ -30,11 +32,12 @@ func (h *CredentialHolder) Check(network *types.Network, head *state.State, now 
 	if h.verifiedVersion == head.GetCredentialsVersion() {
 		return nil
 	}
-	if !head.IsActiveMember(credential.Member) {
+	if credential.Member >= uint64(len(head.Members)) || !h.AllowsInactive && !head.IsActiveMember(credential.Member) {
 		return types.Reject("CRED-3", "unknown_member", "member=%d is not an active member", credential.Member)
 	}
 	signingRoot := network.Domains.Credential.GetSigningRoot(types.ComputeRoot(credential))
-	if !edbatch.Verify(head.Members[credential.Member].PublicKey, signingRoot[:], h.Signed.Signature) {
+	key := head.Members[credential.Member].PublicKey
+	if edbatch.HasSmallOrder(key) || !edbatch.Verify(key, signingRoot[:], h.Signed.Signature) {
 		return types.Reject("CRED-4", "bad_credential_signature", "the signature does not verify under the key of member=%d", credential.Member)
 	}
 	if slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {

@@ -2,6 +2,7 @@
 package verify
 
 import (
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -85,35 +86,29 @@ func (v *Verifier) getMessage(signingRoot types.Root) *bls.Message {
 	return message
 }
 
-// Prepare decodes a signature under the sum of keys. It returns false where CRYPTO-BLS-1 fails without a pairing.
-func (v *Verifier) Prepare(keys []types.BLSKey, signingRoot types.Root, encoded types.BLSSignature) (bls.Item, bool) {
+// VerifyGroupSignature verifies one group's signature, and remembers recent successes.
+func (v *Verifier) VerifyGroupSignature(key types.BLSKey, signingRoot types.Root, signature types.BLSSignature) bool {
+	signed := signedMessage{key, signingRoot, signature}
+	isValid := v.verified.Contains(signed) || v.VerifyUnderKeys([]types.BLSKey{key}, signingRoot, signature)
+	if isValid {
+		v.verified.Add(signed, struct{}{})
+	}
+	return isValid
+}
+
+// VerifyUnderKeys verifies a signature under the sum of keys (CRYPTO-BLS-1).
+func (v *Verifier) VerifyUnderKeys(keys []types.BLSKey, signingRoot types.Root, encoded types.BLSSignature) bool {
 	var sum bls.KeySum
 	for _, encodedKey := range keys {
 		key := v.getKey(encodedKey)
 		if key == nil {
-			return bls.Item{}, false
+			return false
 		}
 		sum.Add(key)
 	}
 	key := sum.GetKey()
 	signature, err := bls.ParseSignature(encoded)
-	if err != nil || key.IsInfinity() {
-		return bls.Item{}, false
-	}
-	return bls.Item{Key: &key, Message: v.getMessage(signingRoot), Signature: &signature}, true
-}
-
-// VerifyGroupSignature verifies one group's signature, and remembers recent successes.
-func (v *Verifier) VerifyGroupSignature(key types.BLSKey, signingRoot types.Root, signature types.BLSSignature) bool {
-	signed := signedMessage{key, signingRoot, signature}
-	if v.verified.Contains(signed) {
-		return true
-	}
-	item, isValid := v.Prepare([]types.BLSKey{key}, signingRoot, signature)
-	if isValid = isValid && bls.Verify(item.Key, item.Message, item.Signature); isValid {
-		v.verified.Add(signed, struct{}{})
-	}
-	return isValid
+	return err == nil && bls.Verify(&key, v.getMessage(signingRoot), &signature)
 }
 
 // GetHeaderSigningRoot implements SIGN-1.
@@ -151,4 +146,19 @@ func (v *Verifier) FindInvalidTransfers(checks []TransferCheck) []int {
 		items[index] = edbatch.Item{PublicKey: (*[32]byte)(check.Key), Message: signingRoots[index][:], Signature: (*[64]byte)(check.Signature)}
 	}
 	return v.transfers.FindInvalid(items)
+}
+
+// HasWeakKey reports whether the check fails in version 2 whatever its signature. A key that does not decode fails in any version.
+func (c TransferCheck) HasWeakKey() bool { return edbatch.HasSmallOrder(*c.Key) }
+
+// FindRefusedTransfers is FindInvalidTransfers that also refuses weak keys, as a node does in every version (SUBMIT-4).
+func (v *Verifier) FindRefusedTransfers(checks []TransferCheck) []int {
+	refused := v.FindInvalidTransfers(checks)
+	for index, check := range checks {
+		if check.HasWeakKey() {
+			refused = append(refused, index)
+		}
+	}
+	slices.Sort(refused)
+	return slices.Compact(refused)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -15,6 +16,10 @@ import (
 const (
 	DefaultFrameLimit = 64 << 10
 	LargeFrameLimit   = 16 << 20
+	BlockFrameLimit   = types.MaxBlockBytes + 64
+	PartFrameLimit    = 131_200
+	// maxEagerBytes of a payload are allocated before they arrive.
+	maxEagerBytes = 2 << 20
 )
 
 // The kinds of frames on the session and parts streams.
@@ -25,7 +30,29 @@ const (
 	KindPartHave
 	KindPartRequest
 	KindPart
+	KindCertificate
 )
+
+// Prefix starts every protocol id, topic and ALPN name. It has the wire version.
+const Prefix = "puddlewick/2/"
+
+// Frame is a kind with its payload.
+type Frame struct {
+	Kind    uint8
+	Payload []byte
+}
+
+// NewFrame encodes a message.
+func NewFrame(kind uint8, message any) Frame { return Frame{kind, types.Encode(message)} }
+
+// EncodeFrames returns consecutive frames, for one write.
+func EncodeFrames(frames ...Frame) (encoded []byte) {
+	for _, frame := range frames {
+		encoded = append(AppendFramePrefix(slices.Grow(encoded, 5+len(frame.Payload)), frame.Kind, len(frame.Payload)), frame.Payload...)
+	}
+
+	return encoded
+}
 
 // ErrInvalid marks data that costs its sender 100 points (NET-SCORE-1).
 var ErrInvalid = errors.New("invalid data")
@@ -43,9 +70,6 @@ func Decode[T any](payload []byte) (*T, error) {
 	value, err := types.Decode[T](payload)
 	return value, MarkInvalid(err)
 }
-
-// GetBlockFrameLimit returns the limit of a frame with a block or transfers.
-func GetBlockFrameLimit(config *types.Config) int { return config.GetMaxBlockBytes() + 64 }
 
 // GetDefaultLimit is the limit function of a stream without large frames.
 func GetDefaultLimit(uint8) int { return DefaultFrameLimit }
@@ -86,10 +110,16 @@ func ReadFrame(reader io.Reader, getLimit func(kind uint8) int) (kind uint8, pay
 	return kind, payload, err
 }
 
-// ReadPayload reads the rest of a frame after ReadFramePrefix.
+// ReadPayload reads the rest of a frame after ReadFramePrefix. A large buffer grows with the bytes that have arrived, not with the claimed length.
 func ReadPayload(reader io.Reader, payloadLength int) ([]byte, error) {
-	payload := make([]byte, payloadLength)
-	return payload, readWithinFrame(reader, payload)
+	payload := make([]byte, min(payloadLength, maxEagerBytes))
+	err := readWithinFrame(reader, payload)
+	for err == nil && len(payload) < payloadLength {
+		grown := make([]byte, min(payloadLength, 4*len(payload)))
+		err = readWithinFrame(reader, grown[copy(grown, payload):])
+		payload = grown
+	}
+	return payload, err
 }
 
 // AppendFramePrefix appends the bytes of a frame that precede its payload.

@@ -3,14 +3,21 @@ package wire
 import (
 	"crypto/ed25519"
 	"fmt"
+	"log/slog"
+	"net"
+	"net/netip"
 	"reflect"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
@@ -18,20 +25,26 @@ import (
 // HelloTimeout is the time that the other side has to send its Hello.
 const HelloTimeout = 5 * time.Second
 
-// Identity is this node as other programs see it. It is safe for concurrent use once its fields are set.
+// Identity is this node as other programs see it. It is safe for concurrent use.
 type Identity struct {
-	Chain                              *chain.Chain
-	Clock                              clock.Clock
-	PrivateKey                         ed25519.PrivateKey
-	Client, PeerAddress, DirectAddress string
-	// ReadCredentials returns the non-empty content of the credential file.
-	ReadCredentials func() ([]types.SignedCredential, error)
-	// IsBlocked reports the keys that fault injection cuts off.
-	IsBlocked func(types.EdKey) bool
+	IdentityOptions
+	// versionWarnings has the monotonic time of the last warning about each address.
+	versionWarnings *lru.Cache[string, time.Duration]
 
-	mutex              sync.Mutex
-	holder             verify.CredentialHolder
+	mutex       sync.Mutex
+	credentials []types.SignedCredential
+	// presented is an index into credentials. isRotating says that a peer's refusal has chosen it.
+	presented          int
+	isRotating         bool
 	credentialsVersion [2]types.Root
+	nextReadAt         time.Duration
+}
+
+// NewIdentity reads the credential file.
+func NewIdentity(options IdentityOptions) (*Identity, error) {
+	const maxWarnedAddresses = 1024
+	identity := &Identity{IdentityOptions: options, versionWarnings: limits.NewCache[string, time.Duration](maxWarnedAddresses)}
+	return identity, identity.RefreshCredential(false)
 }
 
 // GetPublicKey returns the node key.
@@ -39,46 +52,92 @@ func (i *Identity) GetPublicKey() types.EdKey { return types.EdKey(i.PrivateKey[
 
 // CheckCredential checks a credential against the head state.
 func (i *Identity) CheckCredential(holder *verify.CredentialHolder) error {
+	if member := holder.Signed.Credential.Member; i.IsDenied(member) {
+		return types.Reject("CRED-3", "unknown_member", "member=%d is in --deny-members", member)
+	}
 	return holder.Check(i.Chain.Network, i.Chain.GetView().HeadState, i.Clock.Now())
 }
 
-// RefreshCredential selects the first credential of the file that passes, or else the last.
-// It reads the file only if the members have changed or the current credential fails.
-func (i *Identity) RefreshCredential() error {
+// IsDenied reports whether the operator refuses a member's credentials.
+func (i *Identity) IsDenied(member uint64) bool { return slices.Contains(i.DeniedMembers, member) }
+
+// RefreshCredential selects the file's last credential that passes, or else its last. It reads the file once an epoch,
+// and sooner if the members have changed or the credential has expired. After an error it chooses among the earlier content.
+func (i *Identity) RefreshCredential(isReady bool) error {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	version := i.Chain.GetView().HeadState.GetCredentialsVersion()
-	if version == i.credentialsVersion && i.CheckCredential(&i.holder) == nil {
+	version, now := i.Chain.GetView().HeadState.GetCredentialsVersion(), i.Clock.Elapsed()
+	if i.isRotating && isReady {
+		i.isRotating, i.nextReadAt = false, 0
+	}
+	if now < i.nextReadAt && version == i.credentialsVersion && uint64(i.Clock.Now().Unix()) <= i.credentials[i.presented].Credential.ExpiryTime {
 		return nil
 	}
 	credentials, err := i.ReadCredentials()
-	for _, signed := range credentials {
-		i.holder, i.credentialsVersion = verify.CredentialHolder{Signed: signed, Role: types.RoleNode, Subject: i.GetPublicKey()}, version
-		if i.CheckCredential(&i.holder) == nil {
-			break
+	if err == nil {
+		i.credentials, i.presented = credentials, i.presented%len(credentials)
+	}
+	i.credentialsVersion, i.nextReadAt = version, now+i.Chain.Network.GetDuration(float64(i.Chain.Network.SlotsPerEpoch)-0.5)
+	if i.isRotating {
+		return err
+	}
+	i.presented = len(i.credentials) - 1
+	for index, signed := range i.credentials {
+		if i.CheckCredential(&verify.CredentialHolder{Signed: signed, Role: types.RoleNode, Subject: i.GetPublicKey()}) == nil {
+			i.presented = index
 		}
 	}
 	return err
+}
+
+// RotateCredential presents the file's next credential after a peer has refused one. A syncing node's state may be older than a key rotation.
+func (i *Identity) RotateCredential(refused types.SignedCredential) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if i.credentials[i.presented] == refused {
+		i.presented, i.isRotating = (i.presented+1)%len(i.credentials), true
+	}
 }
 
 // GetCredential returns the credential that the node presents.
 func (i *Identity) GetCredential() types.SignedCredential {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
-	return i.holder.Signed
+	return i.credentials[i.presented]
 }
 
-// GetSubnet returns the node's own subnet (NET-PEERS-1).
-func (i *Identity) GetSubnet() uint64 {
-	return i.Chain.Network.GetSubnet(i.GetCredential().Credential.Member)
+// GetMember returns the node's own member.
+func (i *Identity) GetMember() uint64 { return i.GetCredential().Credential.Member }
+
+// WarnOfWireVersion logs, at most once an epoch for each address, that a program speaks another wire version (NET-VERSION-1).
+func (i *Identity) WarnOfWireVersion(address string) {
+	now, epoch := i.Clock.Elapsed(), i.Chain.Network.GetDuration(float64(i.Chain.Network.SlotsPerEpoch))
+	if warnedAt, hasWarned := i.versionWarnings.Get(address); !hasWarned || now >= warnedAt+epoch {
+		i.versionWarnings.Add(address, now)
+		i.Logger.Warn("a peer does not support wire version 2", "address", address)
+	}
 }
 
-// EncodeHello returns the payload of this node's Hello.
-func (i *Identity) EncodeHello() []byte {
-	return types.Encode(&types.Hello{
-		GenesisRoot: i.Chain.Network.GenesisRoot, Config: i.Chain.Network.Config, Credential: i.GetCredential(),
+// IsDialable reports whether the node may dial an address that another member has named.
+// A node on a real network must not be made to connect to its own host's services (FORWARD-2).
+func (i *Identity) IsDialable(address netip.Addr) bool {
+	ownHost, _, _ := net.SplitHostPort(i.DirectAddress)
+	address = address.Unmap()
+	return IsLoopbackHost(ownHost) || !address.IsLoopback() && !address.IsLinkLocalUnicast() && !address.IsUnspecified()
+}
+
+// IsLoopbackHost reports whether a host is localhost or a loopback address.
+func IsLoopbackHost(host string) bool {
+	ip, err := netip.ParseAddr(host)
+	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
+}
+
+// NewHello returns this node's Hello.
+func (i *Identity) NewHello() *types.Hello {
+	return &types.Hello{
+		GenesisRoot: i.Chain.Network.GenesisRoot, Config: i.Chain.Network.Config, Credential: i.GetCredential(), HighestVersion: types.HighestVersion,
 		Client: []byte(i.Client), PeerAddress: []byte(i.PeerAddress), DirectAddress: []byte(i.DirectAddress),
-	})
+	}
 }
 
 // NewGoodbye returns a Goodbye with a message within the limit.
@@ -112,4 +171,19 @@ func (i *Identity) CheckNetwork(hello *types.Hello) *types.Goodbye {
 		return describe("genesis_root", hello.GenesisRoot, i.Chain.Network.GenesisRoot)
 	}
 	return nil
+}
+
+// IdentityOptions are the settings and dependencies of an Identity.
+type IdentityOptions struct {
+	Chain                              *chain.Chain
+	Clock                              clock.Clock
+	Logger                             *slog.Logger
+	PrivateKey                         ed25519.PrivateKey
+	Client, PeerAddress, DirectAddress string
+	// DeniedMembers is --deny-members.
+	DeniedMembers []uint64
+	// ReadCredentials returns the non-empty content of the credential file.
+	ReadCredentials func() ([]types.SignedCredential, error)
+	// IsBlocked reports the keys that fault injection cuts off.
+	IsBlocked func(types.EdKey) bool
 }

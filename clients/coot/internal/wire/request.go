@@ -4,11 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
-	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -23,7 +20,18 @@ const (
 	RequestAnchor
 	RequestChunks
 	RequestRoutes
+	RequestCertifiedBlocksAfter
 )
+
+// Request is a request to a peer with the handlers of its response.
+type Request struct {
+	Frame
+	Peer types.EdKey
+	// HandleData gets each data frame. Its error ends the request, and ErrInvalid penalizes the peer.
+	HandleData func(payload []byte) error
+	// NoteBytes, if not nil, is called whenever bytes of the response arrive.
+	NoteBytes func()
+}
 
 // MaxRequestCount is the largest count of a block request (REQ-LIMIT-1).
 const MaxRequestCount = 64
@@ -84,41 +92,16 @@ func GetRequestTimeout(config *types.Config) time.Duration {
 }
 
 // GetResponseLimit returns the frame limit of a request's data frames.
-func GetResponseLimit(config *types.Config, requestKind uint8) int {
+func GetResponseLimit(requestKind uint8) int {
 	switch requestKind {
-	case RequestBlocksAfter, RequestAncestors:
-		return GetBlockFrameLimit(config)
+	case RequestBlocksAfter, RequestCertifiedBlocksAfter, RequestAncestors:
+		return BlockFrameLimit
+	case RequestPeers:
+		return 128 << 10
 	case RequestRecord, RequestHandoffs, RequestAnchor:
 		return LargeFrameLimit
 	case RequestChunks:
 		return state.MaxChunkBytes + 1
 	}
 	return DefaultFrameLimit
-}
-
-// PeerStatus is the latest status of a live peer or a source.
-type PeerStatus struct {
-	types.Status
-	Key types.EdKey
-	// ReceivedAt is a monotonic time.
-	ReceivedAt time.Duration
-	IsSource   bool
-}
-
-// LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
-const LivenessSlots = 4
-
-// ComputePeerClockMs implements NET-STATUS-2.
-func ComputePeerClockMs(statuses []PeerStatus, own clock.Clock) uint64 {
-	var clocks []uint64
-	for _, status := range statuses {
-		if !status.IsSource {
-			clocks = append(clocks, min(status.ClockMs, math.MaxInt64/2)+uint64((own.Elapsed()-status.ReceivedAt).Milliseconds()))
-		}
-	}
-	if len(clocks)%2 == 0 {
-		clocks = append(clocks, uint64(own.Now().UnixMilli()))
-	}
-	slices.Sort(clocks)
-	return clocks[len(clocks)/2]
 }

@@ -1,0 +1,50 @@
+package direct
+
+import (
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// The kinds of frames on a forwarding connection.
+const (
+	KindTransferBatch uint8 = 16
+	KindPartRequest   uint8 = 24
+	KindPart          uint8 = 25
+)
+
+// The kinds of frames on a signer's connection.
+const (
+	KindAttach uint8 = iota + 32
+	KindNodeStatus
+	KindOffer
+	KindVote
+	KindRoute
+	KindBuildRequest
+	KindBuildResponse
+	KindConfirmRequest
+	KindConfirmResponse
+	KindPublishHeader
+	KindSeenVote
+	KindPublishBlock
+	KindCertified
+)
+
+func isKnownKind(kind uint8) bool {
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindSumRequest ||
+		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindCertified
+}
+
+// getFrameLimit returns the limit of a frame that the connection expects.
+func getFrameLimit(kind uint8) int {
+	switch kind {
+	case KindTransferBatch:
+		return 524_352
+	case grid.KindLinkState:
+		return 128 << 10
+	case KindPart:
+		return wire.PartFrameLimit
+	case KindConfirmRequest, KindPublishBlock:
+		return 3 << 20
+	}
+	return wire.DefaultFrameLimit
+}

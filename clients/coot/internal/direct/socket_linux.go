@@ -1,0 +1,29 @@
+package direct
+
+import (
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// callNonBlocking bypasses the scheduler, which would wake its monitor thread for a call that cannot block.
+func callNonBlocking(number, descriptor uintptr, buffer []byte) (int, error) {
+	count, _, errno := unix.RawSyscall(number, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), nil
+}
+
+func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
+	return callNonBlocking(unix.SYS_READ, descriptor, buffer)
+}
+
+func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
+	return callNonBlocking(unix.SYS_WRITE, descriptor, data)
+}
+
+func setAcknowledgementTimeout(descriptor uintptr, timeout time.Duration) {
+	_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
+}

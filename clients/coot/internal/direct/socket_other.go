@@ -1,0 +1,19 @@
+//go:build !linux
+
+package direct
+
+import (
+	"syscall"
+	"time"
+)
+
+func readNonBlocking(descriptor uintptr, buffer []byte) (int, error) {
+	return syscall.Read(int(descriptor), buffer)
+}
+
+func writeNonBlocking(descriptor uintptr, data []byte) (int, error) {
+	return syscall.Write(int(descriptor), data)
+}
+
+// setAcknowledgementTimeout needs Linux. Elsewhere, TCP keepalive and writeTimeout close a dead link.
+func setAcknowledgementTimeout(uintptr, time.Duration) {}

@@ -1,0 +1,233 @@
+package grid
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// An origin may name this many vote data with one data.slot (GRID-FRAME-3).
+	maxForeignRounds        = 2
+	maxOwnRounds            = 8
+	maxForeignFramesPerSlot = 1024
+)
+
+// message is a decoded frame. A vote has vote, a sum has member and votes, a certificate has votes, and a request has only data.
+type message struct {
+	origin     Origin
+	kind       uint8
+	receivedAt time.Duration
+	data       *types.VoteData
+	vote       *types.PointVote
+	isCarrier  bool
+	member     uint64
+	votes      *types.PointCertificate
+}
+
+func (m *message) decode(payload []byte) error {
+	switch m.kind {
+	case KindVote:
+		m.vote = new(types.PointVote)
+		m.data = &m.vote.Vote.Data
+		return types.DecodeInto(m.vote, payload)
+	case KindSum:
+		var sum types.MemberSum
+		err := types.DecodeInto(&sum, payload)
+		m.member, m.votes, m.data = sum.Member, &sum.Votes, &sum.Votes.Data
+		return err
+	case KindCertificate:
+		m.votes = new(types.PointCertificate)
+		m.data = &m.votes.Data
+		return types.DecodeInto(m.votes, payload)
+	}
+	m.data = new(types.VoteData)
+	return types.DecodeInto(m.data, payload)
+}
+
+// HandleFrame takes a frame of kind 18 to 22 from a link. An error says why it was dropped, and wraps wire.ErrInvalid if the link is banned for it.
+func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
+	index, isOpen := p.searchLink(key)
+	if !isOpen {
+		return fmt.Errorf("the link to key=%s is closed", key)
+	}
+	sender := p.links[index]
+	sender.frameCount++
+	sender.hasSentSum = sender.hasSentSum || kind == KindSum
+	if sender.frameCount > maxForeignFramesPerSlot && !p.isOwn(sender.Origin) && !p.config.IsDevelopment {
+		return p.reportViolation(sender.Origin, fmt.Errorf("GRID-BAN-1: more than %d frames in one slot", maxForeignFramesPerSlot))
+	}
+	received := message{origin: sender.Origin, kind: kind}
+	if err := received.decode(payload); err != nil {
+		return p.reportViolation(sender.Origin, err)
+	}
+	return p.admitMessage(received)
+}
+
+// HandleSubmittedVote is HandleFrame for a signer's vote. It retains submitted.
+func (p *Pool) HandleSubmittedVote(origin Origin, submitted *types.SubmittedVote) error {
+	return p.admitMessage(message{origin: origin, kind: KindVote, data: &submitted.Vote.Vote.Data, vote: &submitted.Vote, isCarrier: submitted.IsCarrier})
+}
+
+func (p *Pool) reportViolation(origin Origin, cause error) error {
+	p.banOrigin(origin, cause)
+	return wire.MarkInvalid(cause)
+}
+
+func (p *Pool) admitMessage(received message) error {
+	data, origin := received.data, received.origin
+	hasPlainVote := received.vote != nil && !received.vote.Vote.Commit || received.votes != nil && received.votes.Plain.Bits.Count() > 0
+	if data.IsFinalize() && (*data != data.GetFinalizeData() || hasPlainVote) {
+		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", "malformed", "finalize data for slot=%d has another source or a vote without commit", data.GetBlockSlot()))
+	}
+	if !p.isInWindow(data) {
+		return types.Reject("GRID-FRAME-2", "wrong_slot", "slot=%d, expected at most %d before and %d after clock_slot=%d", data.GetBlockSlot(), maxAgeSlots, maxLeadSlots, p.getClockSlot())
+	}
+	current := p.nameRound(origin, data)
+	if current == nil {
+		return types.Reject("GRID-FRAME-3", "too_many_rounds", "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Slot)
+	}
+	received.receivedAt = p.getTime()
+	if err := p.checkMessage(current, &received); err != nil {
+		return p.reportViolation(origin, err)
+	}
+	if p.isActive(current) && len(current.deferred) == 0 {
+		p.applyMessage(current, &received)
+	} else if p.reserveBytes(current.slot, origin.Member, p.getEntryBytes()+received.countBitBytes()) {
+		current.deferred = append(current.deferred, received)
+	}
+	p.advanceRound(current)
+	return nil
+}
+
+func (m *message) countBitBytes() int {
+	if m.votes == nil {
+		return 0
+	}
+	return len(m.votes.Commit.Bits) + len(m.votes.Plain.Bits)
+}
+
+// nameRound is openRound within the origin's limit, and otherwise returns nil.
+func (p *Pool) nameRound(origin Origin, data *types.VoteData) *round {
+	slot := p.openSlot(data.Slot)
+	named := slot.namedRounds[origin]
+	if index := slices.IndexFunc(named, func(current *round) bool { return current.data == *data }); index >= 0 {
+		return named[index]
+	}
+	limit := maxForeignRounds
+	if p.isOwn(origin) || p.config.IsDevelopment {
+		limit = maxOwnRounds
+	}
+	if len(named) == limit || !p.reserveBytes(slot, origin.Member, p.getEntryBytes()) {
+		return nil
+	}
+	current := p.openRound(data)
+	slot.namedRounds[origin] = append(named, current)
+	return current
+}
+
+// resolveCommittee looks up a round's sets, and reports whether they are known.
+func (p *Pool) resolveCommittee(current *round) bool {
+	if current.committee == nil {
+		current.committee = p.options.Chain.GetCommittee(current.data.SetsRoot)
+	}
+	return current.committee != nil
+}
+
+func (p *Pool) isActive(current *round) bool {
+	return current.committee != nil && !p.config.IsFuture(current.data.GetBlockSlot(), p.options.Clock.Now())
+}
+
+// checkMessage runs GRID-FRAME-4 and GRID-FRAME-5 if the sets are known.
+func (p *Pool) checkMessage(current *round, received *message) error {
+	switch {
+	case !p.resolveCommittee(current):
+		return nil
+	case received.vote != nil:
+		return p.checkVote(current.committee, received)
+	case received.votes != nil:
+		return p.checkAggregates(current.committee, received)
+	}
+	return nil
+}
+
+func (p *Pool) checkVote(committee *state.Committee, received *message) error {
+	index, isFound := state.FindEntry(committee.Entries, received.vote.GroupID)
+	if !isFound {
+		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "group=%d is not in the committee", received.vote.GroupID)
+	}
+	if member := committee.Entries[index].Member; !p.config.IsDevelopment && (member != p.options.Member || !p.isOwn(received.origin)) {
+		return types.Reject("GRID-FRAME-5", "wrong_member", "a vote of member=%d came from member=%d, expected both to be %d", member, received.origin.Member, p.options.Member)
+	}
+	return nil
+}
+
+func (p *Pool) checkAggregates(committee *state.Committee, received *message) error {
+	signers := verify.GetSigners(committee, received.votes.Commit.Bits, received.votes.Plain.Bits)
+	if signers == nil || signers.Count() == 0 {
+		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "expected two disjoint aggregates of %d bits with a signer", len(committee.Entries))
+	}
+	if received.kind == KindCertificate {
+		if !committee.IsQuorum(signers) {
+			return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "%d signers of %d are no quorum", signers.Count(), len(committee.Entries))
+		}
+		return nil
+	}
+	otherCount := signers.Count()
+	for _, index := range committee.ListMemberEntries(received.member) {
+		if signers.Has(index) {
+			otherCount--
+		}
+	}
+	if otherCount > 0 {
+		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "a sum of member=%d has %d groups of other members", received.member, otherCount)
+	}
+	if !p.isOwn(received.origin) && received.member != received.origin.Member {
+		return types.Reject("GRID-FRAME-5", "wrong_member", "a sum has member=%d, expected the link's %d", received.member, received.origin.Member)
+	}
+	return nil
+}
+
+// applyDeferred applies the messages that preceded their sets or their slot, and returns the time at which that slot comes.
+func (p *Pool) applyDeferred(current *round) (deadline time.Duration) {
+	if len(current.deferred) == 0 || !p.resolveCommittee(current) {
+		return Never
+	}
+	for index := 0; index < len(current.deferred); index++ {
+		if err := p.checkMessage(current, &current.deferred[index]); err != nil {
+			p.banOrigin(current.deferred[index].origin, err)
+			index = -1 // The ban has also removed earlier messages.
+		}
+	}
+	if !p.isActive(current) {
+		untilStart := p.config.GetSlotStart(int64(current.data.GetBlockSlot())).Sub(p.options.Clock.Now())
+		return p.getTime() + untilStart - types.ClockToleranceMs*time.Millisecond
+	}
+	for len(current.deferred) > 0 {
+		next := current.deferred[0]
+		current.deferred = current.deferred[1:]
+		p.applyMessage(current, &next)
+	}
+	current.deferred = nil
+	return Never
+}
+
+func (p *Pool) applyMessage(current *round, received *message) {
+	switch received.kind {
+	case KindVote:
+		p.addVote(current, received)
+	case KindSum:
+		p.addSum(current, received)
+	case KindCertificate:
+		p.addCertificate(current, received)
+	case KindCertificateRequest:
+		p.answerCertificateRequest(current, received.origin.Key)
+	case KindSumRequest:
+		p.answerSumRequest(current, received.origin.Key)
+	}
+}

@@ -1,0 +1,98 @@
+package grid
+
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// While the head has no certificate, the node polls in the first eagerPollCount slots and then every pollIntervalSlots.
+	eagerPollCount    = 2
+	pollIntervalSlots = 4
+)
+
+// participation tells operators who has stopped voting (GRID-ABSENT-1). No consensus rule reads it.
+type participation struct {
+	// observations has the group ids of the two latest observations, or nil, older first.
+	observations [2]map[uint64]bool
+	// polled is the round of the running poll, or nil.
+	polled     *round
+	pollEndsAt time.Duration
+	pollCount  int
+	pollSlot   int64
+}
+
+func (p *participation) addObservation(committee *state.Committee, signers types.Bits) {
+	groups := make(map[uint64]bool, signers.Count())
+	for index := range signers.All {
+		groups[committee.Entries[index].GroupID] = true
+	}
+	p.observations = [2]map[uint64]bool{p.observations[1], groups}
+}
+
+// HandleHeadCertificate is called with the certificate in a new head.
+func (p *Pool) HandleHeadCertificate(certificate *types.Certificate) {
+	if committee := p.options.Chain.GetCommittee(certificate.Data.SetsRoot); committee != nil {
+		p.participation.addObservation(committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
+	}
+}
+
+func (p *Pool) startPoll() {
+	view, clockSlot, polls := p.options.Chain.GetView(), p.getClockSlot(), &p.participation
+	data := view.HeadState.GetVoteData(view.Head.Root)
+	if view.Head.Header.Height == 0 || int64(data.Slot) >= clockSlot || !p.isInWindow(&data) {
+		return
+	}
+	current := p.openRound(&data)
+	if current.certificate != nil || view.GetCertifiedSlot() >= data.Slot || view.Horizon >= data.Slot {
+		polls.pollCount = 0
+		return
+	}
+	if polls.pollCount >= eagerPollCount && clockSlot >= polls.pollSlot && clockSlot < polls.pollSlot+pollIntervalSlots {
+		return
+	}
+	polls.pollCount++
+	polls.polled, polls.pollSlot, polls.pollEndsAt = current, clockSlot, p.getTime()+p.config.GetDuration(0.5)
+	current.committee = view.HeadState.Committee
+	isAsked := map[uint64]bool{p.options.Member: true}
+	p.sendFrame(p.sampleLinks(len(p.links), func(receiver *link) bool {
+		isNeeded := !isAsked[receiver.Member] && len(current.committee.ListMemberEntries(receiver.Member)) > 0
+		isAsked[receiver.Member] = true
+		return isNeeded
+	}), KindSumRequest, &current.data)
+}
+
+// finishPoll records the running poll if it has ended, and otherwise returns its end.
+func (p *Pool) finishPoll() (deadline time.Duration) {
+	current := p.participation.polled
+	if current == nil {
+		return Never
+	}
+	if p.participation.pollEndsAt > p.getTime() {
+		return p.participation.pollEndsAt
+	}
+	signers := types.NewBits(len(current.committee.Entries))
+	for _, kept := range current.claims {
+		signers.SetAll(kept.signers)
+	}
+	for _, kept := range current.votes {
+		signers.SetAll(kept.getSigners())
+	}
+	p.participation.polled = nil
+	p.participation.addObservation(current.committee, signers)
+	return Never
+}
+
+// ListAbsentGroups returns the entries of the head's active set that are in neither of two observations.
+func (p *Pool) ListAbsentGroups() []types.SetEntry {
+	older, newer := p.participation.observations[0], p.participation.observations[1]
+	var absent []types.SetEntry
+	for _, entry := range p.options.Chain.GetView().HeadState.Sets.Active {
+		if older != nil && !older[entry.GroupID] && !newer[entry.GroupID] {
+			absent = append(absent, entry)
+		}
+	}
+	return absent
+}

@@ -1,0 +1,113 @@
+package grid
+
+import (
+	"bytes"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/bls"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// part is an aggregate with its signature decoded.
+type part struct {
+	bits      types.Bits
+	signature bls.Signature
+}
+
+// term is a vote, a sum or a certificate, in the form in which it is added.
+type term struct {
+	commit, plain part
+	// isOffCurve marks a signature that does not decode, and so fails in any sum.
+	isOffCurve bool
+	// isVerified says that the term has verified by itself. A valid sum says nothing about its terms, because errors can cancel.
+	isVerified bool
+	origins    []Origin
+}
+
+func decodeTerm(votes *types.PointCertificate, origin Origin) *term {
+	commit, isCommitOnCurve := bls.ParsePoint((*[192]byte)(&votes.Commit.Signature))
+	plain, isPlainOnCurve := bls.ParsePoint((*[192]byte)(&votes.Plain.Signature))
+	return &term{
+		commit: part{votes.Commit.Bits, commit}, plain: part{votes.Plain.Bits, plain},
+		isOffCurve: !isCommitOnCurve || !isPlainOnCurve, origins: []Origin{origin},
+	}
+}
+
+func (t *term) encode(data *types.VoteData) *types.PointCertificate {
+	return &types.PointCertificate{
+		Data:   *data,
+		Commit: types.PointAggregate{Bits: t.commit.bits, Signature: t.commit.signature.EncodePoint()},
+		Plain:  types.PointAggregate{Bits: t.plain.bits, Signature: t.plain.signature.EncodePoint()},
+	}
+}
+
+func (t *term) compress(data *types.VoteData) *types.Certificate {
+	return &types.Certificate{
+		Data:   *data,
+		Commit: types.Aggregate{Bits: t.commit.bits, Signature: t.commit.signature.Bytes()},
+		Plain:  types.Aggregate{Bits: t.plain.bits, Signature: t.plain.signature.Bytes()},
+	}
+}
+
+func (t *term) getSigners() types.Bits { return t.commit.bits.Union(t.plain.bits) }
+
+// hasSameVotes accepts a nil other.
+func (t *term) hasSameVotes(other *term) bool {
+	return other != nil && bytes.Equal(t.commit.bits, other.commit.bits) && bytes.Equal(t.plain.bits, other.plain.bits)
+}
+
+// removeOrigin reports whether nothing vouches for the term any more.
+func (t *term) removeOrigin(origin Origin) bool {
+	t.origins = slices.DeleteFunc(t.origins, func(other Origin) bool { return other == origin })
+	return len(t.origins) == 0 && !t.isVerified
+}
+
+// addTerms returns the sum of one or more disjoint terms.
+func addTerms(terms []*term) *term {
+	if len(terms) == 1 {
+		return terms[0]
+	}
+	var commit, plain bls.SignatureSum
+	sum := &term{commit: part{bits: slices.Clone(terms[0].commit.bits)}, plain: part{bits: slices.Clone(terms[0].plain.bits)}}
+	for _, added := range terms {
+		sum.commit.bits.SetAll(added.commit.bits)
+		sum.plain.bits.SetAll(added.plain.bits)
+		commit.Add(&added.commit.signature)
+		plain.Add(&added.plain.signature)
+		sum.isOffCurve = sum.isOffCurve || added.isOffCurve
+	}
+	sum.commit.signature, sum.plain.signature = commit.GetSignature(), plain.GetSignature()
+	return sum
+}
+
+func (p *Pool) verifyTerm(current *round, checked *term) bool {
+	if !checked.isVerified && !checked.isOffCurve {
+		checked.isVerified = p.verifyPart(current, &checked.commit, true) && p.verifyPart(current, &checked.plain, false)
+	}
+	return checked.isVerified
+}
+
+func (p *Pool) verifyPart(current *round, checked *part, isCommit bool) bool {
+	if checked.bits.Count() > 0 {
+		p.verificationCount++
+	}
+	return p.options.Verifier.VerifyAggregate(current.committee, &types.Vote{Data: current.data, Commit: isCommit}, checked.bits, &checked.signature)
+}
+
+// verifySum returns the sum of terms if it is valid. Otherwise it bisects, bans the origins of at least one invalid term,
+// which removes that term from the round, and returns nil (GRID-VERIFY-1).
+func (p *Pool) verifySum(current *round, terms []*term) *term {
+	sum := addTerms(terms)
+	if p.verifyTerm(current, sum) {
+		return sum
+	}
+	if len(terms) > 1 {
+		p.verifySum(current, terms[:len(terms)/2])
+		p.verifySum(current, terms[len(terms)/2:])
+		return nil
+	}
+	for _, origin := range slices.Clone(sum.origins) {
+		p.banOrigin(origin, types.Reject("GRID-VERIFY-1", "bad_certificate_signature", "a signature for slot=%d does not verify", current.data.GetBlockSlot()))
+	}
+	return nil
+}

@@ -1,0 +1,211 @@
+package links
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	foreignSelectionCount = 2
+	maxConcurrentDials    = 32
+	// The values of GRID-LINK-2.
+	maxOwnBackoffSlots     = 8
+	maxForeignBackoffSlots = 32
+	stableLinkSlots        = 4
+)
+
+// dialKey includes the member, so that a false entry under one member cannot delay the dials of another's node.
+type dialKey struct {
+	key    types.EdKey
+	member uint64
+}
+
+type backoff struct {
+	until         time.Duration
+	failureCount  int
+	hasFailedDial bool
+}
+
+// Step dials the selected nodes and closes what is no longer needed. It returns the time after which to call it again.
+func (m *Manager) Step(ctx context.Context) time.Duration {
+	if !m.handler.IsReady() {
+		m.CloseAll(wire.NewGoodbye(types.GoodbyeNotReady, "the node is no longer ready"))
+		return grid.Never
+	}
+	deadline, ownMember := m.announceLinkState(), m.identity.GetMember()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	now := m.getTime()
+	maps.DeleteFunc(m.bans, func(_ types.EdKey, banned ban) bool { return banned.until <= now })
+	linksByMember := map[uint64][]*link{}
+	for _, current := range m.links {
+		linksByMember[current.entry.Member] = append(linksByMember[current.entry.Member], current)
+	}
+	foreignMembers := slices.DeleteFunc(m.identity.Chain.GetView().HeadState.Committee.ListStakedMembers(), func(member uint64) bool {
+		return member == ownMember || m.identity.IsDenied(member)
+	})
+	for _, member := range slices.Insert(foreignMembers, 0, ownMember) {
+		selected, backoffEndsAt := m.selectNodes(member, member == ownMember)
+		deadline = min(deadline, backoffEndsAt)
+		m.connectMember(ctx, member, selected, linksByMember[member])
+	}
+	return deadline - now
+}
+
+// selectNodes returns all own nodes, or two of a foreign member with different clients if it has such. It also returns the earliest end of a backoff.
+func (m *Manager) selectNodes(member uint64, isOwn bool) (selected []*addressbook.Entry, backoffEndsAt time.Duration) {
+	now, backoffEndsAt := m.getTime(), grid.Never
+	for _, entry := range m.book.ListMember(member) {
+		failed, _ := m.backoffs.Peek(dialKey{entry.PublicKey, member})
+		switch {
+		case now < failed.until:
+			backoffEndsAt = min(backoffEndsAt, failed.until)
+		case now < m.bans[entry.PublicKey].until || len(entry.DirectAddress) == 0:
+		case !isOwn && len(selected) > 0 && !bytes.Equal(entry.Client, selected[0].Client):
+			return append(selected[:1], entry), backoffEndsAt
+		case len(selected) < foreignSelectionCount || isOwn && len(selected) < maxOwnLinks:
+			selected = append(selected, entry)
+		}
+	}
+	return selected, backoffEndsAt
+}
+
+func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*addressbook.Entry, linked []*link) {
+	isSatisfied := len(selected) > 0
+	for _, entry := range selected {
+		if m.links[entry.PublicKey] == nil {
+			isSatisfied = false
+			m.startDial(ctx, entry)
+		}
+	}
+	// A healed partition must not wait for the backoffs to end.
+	entries, pacing := m.book.ListMember(member), &m.members[member]
+	if len(linked) == 0 && len(entries) > 0 && m.getTime() >= pacing.nextForcedDialAt {
+		pacing.forcedDialCount++
+		m.startDial(ctx, entries[pacing.forcedDialCount%len(entries)])
+	}
+	for _, current := range linked {
+		isSelected := slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == current.entry.PublicKey })
+		for _, open := range current.connections {
+			if isSatisfied && !isSelected && open.isDialled {
+				open.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeNotNeeded, "other nodes of this member are selected"))
+			}
+		}
+	}
+}
+
+func (m *Manager) startDial(ctx context.Context, entry *addressbook.Entry) {
+	if m.dialing[entry.PublicKey] || len(m.dialing) == maxConcurrentDials || !m.isAdmissible(entry.PublicKey, entry.Member) {
+		return
+	}
+	m.dialing[entry.PublicKey] = true
+	now := m.identity.Clock.Now()
+	m.members[entry.Member].nextForcedDialAt = m.getTime() + m.config.GetSlotStart(m.config.GetSlotAt(now)+1).Sub(now)
+	go func() {
+		dialled, linkState, err := m.dialNode(ctx, entry)
+		if err == nil {
+			err = m.runConnection(dialled, linkState)
+			dialled.Release()
+		} else {
+			m.finishDial(dialKey{entry.PublicKey, entry.Member}, err)
+		}
+		m.identity.Logger.Debug("a dialled link ended", "key", entry.PublicKey, "member", entry.Member, "error", err)
+	}()
+}
+
+// dialNode returns a connection that the other side has accepted as a link, and its LinkState.
+func (m *Manager) dialNode(ctx context.Context, entry *addressbook.Entry) (dialled connection, linkState []byte, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(m.config.GetDuration(0.5), 2*time.Second))
+	defer cancel()
+	opened, err := m.endpoint.Dial(ctx, &types.RouteNode{PublicKey: entry.PublicKey, DirectAddress: entry.DirectAddress})
+	if err != nil {
+		return dialled, nil, err
+	}
+	defer context.AfterFunc(ctx, opened.Close)()
+	if err := opened.CheckCredential(types.RoleNode); err != nil {
+		opened.CloseWithGoodbye(wire.NewCredentialGoodbye(err))
+		return dialled, nil, err
+	}
+	m.book.AddHello(opened.Hello)
+	m.changeMutex.Lock()
+	own := m.updateLinkState(nil)
+	m.changeMutex.Unlock()
+	opened.Send(wire.NewFrame(grid.KindLinkState, own))
+	_, linkState, err = opened.Read(func(kind uint8) bool { return kind == grid.KindLinkState })
+	if err != nil {
+		opened.Close()
+	}
+	return connection{Conn: opened, isDialled: true, openedAt: m.getTime(), announcedPeriod: own.CollectorPeriod}, linkState, err
+}
+
+func (m *Manager) finishDial(dialled dialKey, failure error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	delete(m.dialing, dialled.key)
+	if failure != nil {
+		m.startBackoff(dialled, getGoodbyeReason(failure) == types.GoodbyeTooManyPeers, true)
+	}
+	m.signal.Notify()
+}
+
+func getGoodbyeReason(err error) uint8 {
+	if goodbye, isGoodbye := errors.AsType[*direct.GoodbyeError](err); isGoodbye {
+		return goodbye.Reason
+	}
+	return 0
+}
+
+// noteClosedLink starts a backoff unless one side has closed the link as unneeded or this node has refused it. The caller holds mutex.
+func (m *Manager) noteClosedLink(closed connection, cause error) {
+	key := dialKey{closed.Key, closed.GetMember()}
+	if m.getTime() >= closed.openedAt+m.config.GetDuration(stableLinkSlots) {
+		m.backoffs.Remove(key)
+	}
+	if reason := getGoodbyeReason(cause); reason != types.GoodbyeNotNeeded && !closed.HasSentGoodbye() {
+		m.startBackoff(key, reason == types.GoodbyeTooManyPeers, false)
+	}
+}
+
+func (m *Manager) startBackoff(key dialKey, isLongest, hasFailedDial bool) {
+	previous, _ := m.backoffs.Peek(key)
+	slotCount := min(math.Ldexp(1, previous.failureCount), maxForeignBackoffSlots)
+	if key.member == m.identity.GetMember() {
+		slotCount = min(slotCount, maxOwnBackoffSlots)
+	}
+	if isLongest {
+		slotCount = maxForeignBackoffSlots
+	}
+	m.backoffs.Add(key, backoff{m.getTime() + m.config.GetDuration(slotCount), previous.failureCount + 1, hasFailedDial})
+}
+
+// ReportSilence deselects a foreign link that sends no sums. It stays open until another node of its member has a link.
+func (m *Manager) ReportSilence(key types.EdKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	current := m.links[key]
+	if current == nil {
+		return
+	}
+	member := current.entry.Member
+	selected, _ := m.selectNodes(member, false)
+	if !slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == key }) {
+		return
+	}
+	m.startBackoff(dialKey{key, member}, true, false)
+	// A slow member is silent too, because it does not flush a complete round. It must keep its links.
+	if replacements, _ := m.selectNodes(member, false); len(replacements) < len(selected) {
+		m.backoffs.Remove(dialKey{key, member})
+	}
+	m.signal.Notify()
+}

@@ -1,0 +1,119 @@
+package pool
+
+import (
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// bulkQueueLength is the number of one sender's transfers past which the rest leave room for other senders (SUBMIT-9, FORWARD-3).
+const bulkQueueLength = 1024
+
+// ForwardingWindow says what FORWARD-3 allows now.
+type ForwardingWindow struct {
+	// Slot is the one for which transfers are sent.
+	Slot uint64
+	// IsResendDue includes the transfers that were sent for the slot before.
+	IsResendDue bool
+	// IsLate lowers the part of the limit that bulk senders leave to others.
+	IsLate bool
+	// IsHalted says that the head shows no inclusions, so each slot continues where the last one stopped.
+	IsHalted bool
+}
+
+// forwardingPass tracks which queued transfers have been sent for the current slot.
+type forwardingPass struct {
+	slot uint64
+	// A transfer counts as sent if its mark is in firstSlot..slot.
+	firstSlot uint64
+	// unsent has, for every sender that may have an unsent transfer, a nonce below which it has none.
+	unsent     map[uint64]uint64
+	sentCounts map[uint64]int
+	sentCount  int
+	// acceptedCount counts the transfers that were queued since the last TakeUnsent.
+	acceptedCount int
+}
+
+func (f *forwardingPass) noteQueued(id types.TransferID) {
+	f.acceptedCount++
+	if nonce, isListed := f.unsent[id.Sender]; !isListed || id.Nonce < nonce {
+		f.unsent[id.Sender] = id.Nonce
+	}
+}
+
+// CountNewlyQueued returns the number of transfers that were accepted since the last TakeUnsent.
+func (p *Pool) CountNewlyQueued() int {
+	defer p.lock()()
+	return p.forwarding.acceptedCount
+}
+
+func (p *Pool) advancePass(window ForwardingWindow) {
+	pass, firstSlot := &p.forwarding, window.Slot
+	if !window.IsResendDue && !window.IsHalted {
+		firstSlot = max(1, window.Slot-1)
+	}
+	if window.IsHalted && pass.firstSlot > 0 && pass.firstSlot <= window.Slot && (len(pass.unsent) > 0 || pass.slot == window.Slot) {
+		firstSlot = pass.firstSlot
+	}
+	if firstSlot != pass.firstSlot || window.Slot < pass.slot {
+		for sender := range p.queues.lists {
+			pass.unsent[sender] = 0
+		}
+	}
+	if window.Slot != pass.slot {
+		pass.sentCounts, pass.sentCount = map[uint64]int{}, 0
+	}
+	pass.slot, pass.firstSlot, pass.acceptedCount = window.Slot, firstSlot, 0
+}
+
+// TakeUnsent returns the queued transfers to forward now, and notes them as sent (FORWARD-3).
+func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
+	defer p.lock()()
+	p.advancePass(window)
+	limit := p.queues.blockLength
+	reserved := limit / 4
+	if window.IsLate {
+		reserved = limit / 32
+	}
+	transfers := p.appendUnsent(nil, limit-reserved, limit)
+	return p.appendUnsent(transfers, limit, bulkQueueLength)
+}
+
+// appendUnsent takes transfers until the slot has totalLimit, or each sender has senderLimit.
+func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, senderLimit int) []types.SignedTransfer {
+	pass := &p.forwarding
+	if pass.sentCount >= totalLimit {
+		return transfers
+	}
+	chains := make(memberChains, len(p.view.HeadState.Members))
+	var items []*item
+	isTruncated := false
+	for _, sender := range slices.Sorted(maps.Keys(pass.unsent)) {
+		queue, start := p.queues.lists[sender], len(items)
+		if queue == nil {
+			continue
+		}
+		room := senderLimit - pass.sentCounts[sender]
+		index := queue.findNonce(pass.unsent[sender])
+		for ; index < len(queue.items) && len(items)-start < room; index++ {
+			if current := &queue.items[index]; current.mark < pass.firstSlot || current.mark > pass.slot {
+				items = append(items, current)
+			}
+		}
+		isTruncated = isTruncated || index < len(queue.items)
+		chains.add(queue.member, items[start:])
+	}
+	selected := chains.selectFairly(pass.slot, totalLimit-pass.sentCount)
+	transfers = slices.Grow(transfers, len(selected))
+	for _, current := range selected {
+		current.mark = pass.slot
+		pass.sentCounts[current.Transfer.Sender]++
+		transfers = append(transfers, current.SignedTransfer)
+	}
+	pass.sentCount += len(selected)
+	if len(selected) == len(items) && !isTruncated {
+		pass.unsent = map[uint64]uint64{}
+	}
+	return transfers
+}

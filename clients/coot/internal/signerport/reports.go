@@ -1,0 +1,129 @@
+package signerport
+
+import (
+	"cmp"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	maxOfferAgeSlots  = 4
+	proposalLeadSlots = 4
+	// maxPendingOffers wait for one fsync. More arrive only while the node catches up, and then the latest matter.
+	maxPendingOffers = 16
+)
+
+type pendingOffer struct {
+	*types.Offer
+	committee *state.Committee
+}
+
+func newOffer(header *types.BlockHeader, root types.Root, post *state.State) pendingOffer {
+	return pendingOffer{&types.Offer{Header: *header, Data: post.GetVoteData(root), RecentRoots: post.RecentRoots}, post.Committee}
+}
+
+// reported is what a signer has been told. It belongs to Step.
+type reported struct {
+	hasStatus                            bool
+	state                                syncer.State
+	clockSlot                            int64
+	headRoot, offeredRoot, certifiedRoot types.Root
+}
+
+// HandleUpdate is called for each change of the chain. It leaves the fsyncs to Step, so the chain never waits for them.
+func (p *Port) HandleUpdate(update *chain.Update) {
+	defer p.lock()()
+	if len(p.sessions) == 0 {
+		return
+	}
+	if block := update.Imported; block != nil {
+		p.offers = append(p.offers[max(0, len(p.offers)+1-maxPendingOffers):], newOffer(&block.Header, block.Root, update.ImportedState))
+	}
+	p.Signal.Notify()
+}
+
+// Step sends statuses, offers and Certified frames (SERVE-1, SERVE-2, SERVE-9). Run it at the start of each slot and after a change of the sync state.
+func (p *Port) Step() {
+	p.removeExpired()
+	unlock := p.lock()
+	sessions, offers := slices.Clone(p.sessions), p.offers
+	p.offers = nil
+	unlock()
+	if len(sessions) == 0 {
+		return
+	}
+	// Whatever a signer learns from a ready node must be durable first. The state is read again
+	// after the fsyncs, because the process may have been paused during them.
+	syncState, view := p.node.GetState(), p.chain.GetView()
+	var highest *chain.HighestCertificate
+	if syncState == syncer.Ready {
+		p.chain.SyncBlocks()
+		if slices.ContainsFunc(sessions, func(current *Session) bool { return current.lacksCertified(view.Highest) }) {
+			highest = p.chain.SyncHighestCertificate()
+		}
+		syncState = p.node.GetState()
+	}
+	for _, current := range sessions {
+		if current.checkGroup() != nil {
+			continue
+		}
+		if frames := current.listReports(syncState, view, highest, offers); len(frames) > 0 {
+			current.connection.Send(p.node.DistortSignerFrames(frames)...)
+		}
+	}
+}
+
+func (s *Session) lacksCertified(highest *chain.HighestCertificate) bool {
+	return highest != nil && s.reported.certifiedRoot != highest.Data.BlockRoot
+}
+
+// listReports returns the frames that are due, and notes them as sent. highest is nil or durable.
+func (s *Session) listReports(syncState syncer.State, view *chain.View, highest *chain.HighestCertificate, offers []pendingOffer) (frames []wire.Frame) {
+	p, last := s.port, &s.reported
+	isReady, clockSlot := syncState == syncer.Ready, p.getClockSlot()
+	isStatusDue := !last.hasStatus || last.state != syncState || last.clockSlot != clockSlot || isReady && last.headRoot != view.Head.Root
+	if isReady && last.state != syncer.Ready {
+		offers = []pendingOffer{newOffer(&view.Head.Header, view.Head.Root, view.HeadState)}
+	}
+	last.hasStatus, last.state, last.clockSlot, last.headRoot = true, syncState, clockSlot, view.Head.Root
+	if !isReady {
+		last.offeredRoot, last.certifiedRoot, offers = types.Root{}, types.Root{}, nil
+	} else if s.lacksCertified(highest) {
+		last.certifiedRoot = highest.Data.BlockRoot
+		frames = append(frames, wire.NewFrame(direct.KindCertified, &types.Certified{Slot: highest.Data.Slot, BlockRoot: highest.Data.BlockRoot}))
+	}
+	if isStatusDue {
+		status := &types.NodeStatus{State: uint8(syncState), PeerClockMs: p.node.GetPeerClockMs(), Head: view.Head.Header}
+		if isReady {
+			status.ProposalSlots = s.listProposalSlots(view, uint64(max(clockSlot, 0)))
+		}
+		frames = append(frames, wire.NewFrame(direct.KindNodeStatus, status))
+	}
+	for _, offer := range offers {
+		_, isVoter := state.FindEntry(offer.committee.Entries, s.groupID)
+		isRecent := !p.chain.Network.IsOlderThan(offer.Header.Slot, maxOfferAgeSlots, p.clock.Now())
+		if isVoter && isRecent && offer.Header.Height > 0 && last.offeredRoot != offer.Data.BlockRoot {
+			last.offeredRoot = offer.Data.BlockRoot
+			frames = append(frames, wire.NewFrame(direct.KindOffer, offer.Offer))
+		}
+	}
+	return frames
+}
+
+func (s *Session) listProposalSlots(view *chain.View, clockSlot uint64) (slots []uint64) {
+	blockChain := s.port.chain
+	head := view.HeadState.GetSchedule(blockChain.Network)
+	for slot := max(clockSlot, 1); slot <= clockSlot+proposalLeadSlots; slot++ {
+		parent := cmp.Or(blockChain.States.GetSchedule(blockChain.GetBuildParent(slot)), head)
+		if head.IsPossibleProposer(slot, s.groupID) || parent.IsPossibleProposer(slot, s.groupID) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}

@@ -1,0 +1,169 @@
+package syncer
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	maxFailedDescendantReads = 64
+	maxLocatorLength         = 64
+	// A block is surplus if the tree has maxBlocksPerSlot others of its slot (SYNC-FETCH-6).
+	maxBlocksPerSlot = 2
+	surplusSlots     = 32
+)
+
+// chainFetch follows one of a peer's chains.
+type chainFetch struct {
+	*fetch
+	// parents has the roots that the next block may have as its parent.
+	parents  []types.Root
+	last     []types.Root
+	lastSlot uint64
+	// frameCount counts the current response's blocks.
+	frameCount, failedCount int
+	// deadline is the monotonic time by which the peer must send a new block. This node's own processing postpones it.
+	deadline time.Duration
+	// initialHeadSlot is the head's slot at the start. A later block is new, even if gossip has delivered it meanwhile.
+	initialHeadSlot             uint64
+	canContinue, refusesSurplus bool
+}
+
+// fetchChains imports the chains of the peer's head and of its loose certificate, as far as they are needed.
+func (f *fetch) fetchChains() {
+	hinted := f.takeHint(f.peer.Key)
+	err := f.fetchChain(wire.RequestBlocksAfter, func() bool { return f.needsParent(hinted) || f.needsBlocks(&f.peer) })
+	f.lacksHistory = errors.Is(err, wire.ErrUnavailable)
+	if !f.needsCertifiedBlock(hinted) {
+		return
+	}
+	_ = f.fetchChain(wire.RequestCertifiedBlocksAfter, func() bool { return f.needsCertifiedBlock(hinted) })
+	if !f.needsCertifiedBlock(hinted) {
+		// If it is invalid, its repetition after the next status costs the peer its score.
+		_ = f.HandleLooseCertificate(f.peer.Key, hinted.certificate)
+	}
+}
+
+// fetchChain imports blocks while isNeeded holds and the peer makes progress.
+func (f *fetch) fetchChain(requestKind uint8, isNeeded func() bool) error {
+	head := f.Chain.GetView().HeadState
+	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil || head.GetUpgrade().GetVersion(f.peer.Head.Slot) > types.HighestVersion
+	if isUnusable && int64(f.Clock.Elapsed()) < f.nextUnusableFetchAt.Load() {
+		return nil
+	}
+	current := &chainFetch{fetch: f, canContinue: true, initialHeadSlot: head.Slot, refusesSurplus: f.hasServedSurplus(f.peer.Member)}
+	current.restartTimeout()
+	for current.canContinue && isNeeded() {
+		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator())
+		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
+		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
+		if err := f.sendRequest(requestKind, request, current.handleBlock); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *chainFetch) restartTimeout() {
+	f.deadline = f.Clock.Elapsed() + wire.GetRequestTimeout(&f.Chain.Network.Config)
+}
+
+func (f *chainFetch) handleBlock(payload []byte) error {
+	receivedAt := f.Clock.Elapsed()
+	block, err := types.DecodeBlock(payload)
+	if err != nil {
+		return wire.MarkInvalid(err)
+	}
+	if !slices.Contains(f.parents, block.Header.ParentRoot) {
+		return fmt.Errorf("%w: block at slot=%d has parent_root=%s, which was not asked for", wire.ErrInvalid, block.Header.Slot, block.Header.ParentRoot)
+	}
+	f.frameCount++
+	if f.frameCount > wire.MaxRequestCount {
+		return fmt.Errorf("%w: more than the %d blocks that were asked for", wire.ErrInvalid, wire.MaxRequestCount)
+	}
+	f.canContinue = false
+	// Slots must rise, or a peer could repeat known blocks for ever. An honest peer goes back only after a reorg.
+	if block.Header.Slot <= f.lastSlot {
+		return wire.ErrStop
+	}
+	f.parents, f.last, f.lastSlot = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Slot
+	isImported, err := f.importBlock(block)
+	if err != nil {
+		return err
+	}
+	f.canContinue = true
+	if isImported || block.Header.Slot > f.initialHeadSlot {
+		f.restartTimeout()
+	} else if receivedAt > f.deadline {
+		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, wire.GetRequestTimeout(&f.Chain.Network.Config))
+	} else {
+		f.deadline += f.Clock.Elapsed() - receivedAt
+	}
+	return nil
+}
+
+// importBlock returns wire.ErrStop if the rest of the chain is of no use.
+func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error) {
+	isSurplus := f.lacksBlock(block.Root) && len(f.Chain.Tree.ListEntriesAt(block.Header.Slot)) >= maxBlocksPerSlot
+	if isSurplus && f.refusesSurplus {
+		return false, wire.ErrStop
+	}
+	if f.Chain.Failures.FindFailure(block.Root) == nil {
+		err = f.Host.ImportBlock(block)
+	}
+	code, hasFailed := types.GetCode(err), f.Chain.Failures.FindFailure(block.Root) != nil
+	if hasFailed || code == "unsupported_version" {
+		f.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(1)))
+		f.failedCount++
+	}
+	switch {
+	case hasFailed && f.failedCount <= maxFailedDescendantReads:
+		return false, nil // A descendant may have a certificate (SYNC-FETCH-5).
+	case hasFailed:
+		return false, wire.ErrStop
+	case err == nil:
+		f.noteImport(block, isSurplus)
+		return true, nil
+	case (code == "duplicate" || code == "finalized_slot") && !f.lacksBlock(block.Root):
+		return false, nil
+	case code == "duplicate" || code == "finalized_slot" || code == "future_slot" || code == "unknown_parent" || code == "unsupported_version":
+		return false, wire.ErrStop
+	}
+	return false, wire.MarkInvalid(err)
+}
+
+func (f *chainFetch) noteImport(block *types.Block, isSurplus bool) {
+	f.hasImported = true
+	f.lastImported.Store(new(block.Root))
+	f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
+	if isSurplus {
+		defer f.lock()()
+		f.surplusUntil[f.peer.Member] = f.Clock.Elapsed() + f.getDuration(surplusSlots)
+	}
+}
+
+func (s *Syncer) hasServedSurplus(member uint64) bool {
+	defer s.lock()()
+	maps.DeleteFunc(s.surplusUntil, func(_ uint64, until time.Duration) bool { return until <= s.Clock.Elapsed() })
+	return s.surplusUntil[member] > 0
+}
+
+// listSideTip returns lastImported if it is on a side branch.
+func (s *Syncer) listSideTip() []types.Root {
+	root := s.lastImported.Load()
+	if root == nil {
+		return nil
+	}
+	if entry := s.Chain.Tree.GetTreeEntry(*root); entry != nil {
+		if isCanonical, _ := s.Chain.Tree.ClassifyEntry(entry); !isCanonical {
+			return []types.Root{*root}
+		}
+	}
+	return nil
+}

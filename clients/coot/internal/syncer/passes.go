@@ -1,0 +1,244 @@
+package syncer
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// The head is recent within maxHeadAgeSlots, and its justified slot within maxJustifiedAgeSlots (SYNC-ROUND-2).
+	maxHeadAgeSlots      = 2
+	maxJustifiedAgeSlots = 4
+)
+
+// passState describes the passes of one period of syncing (SYNC-ROUND-1). Its times are monotonic, or zero.
+type passState struct {
+	periodStart               time.Duration
+	firstStatusAt, nextPassAt time.Duration
+	// latest is nil before the first pass.
+	latest   *pass
+	nextMode jumpMode
+	// fruitless has the statuses toward which the last pass got nothing.
+	fruitless map[types.EdKey]types.Status
+}
+
+type pass struct {
+	startedAt         time.Duration
+	peers             []wire.PeerStatus
+	mode              jumpMode
+	wasPinEstablished bool
+	visitedCount      int
+	fetches           []*fetch
+	isFinished        bool
+}
+
+// LacksStake reports whether only a condition on stake keeps the node syncing, so that it should dial more members (NET-PEERS-6).
+func (s *Syncer) LacksStake() bool { return s.lacksStake.Load() }
+
+func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
+	if periodStart := s.getPeriodStart(); s.passes.periodStart != periodStart {
+		s.passes = passState{periodStart: periodStart}
+	}
+	if s.passes.latest == nil || s.passes.latest.isFinished {
+		if wait := s.startPass(); wait > 0 {
+			return wait
+		}
+	}
+	current := s.passes.latest
+	// A jump ends the pass, so that new nodes fetch blocks from the peers found meanwhile and not all from a boot node.
+	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.summarize().hasJumped {
+		s.visitPeer(ctx, current, &current.peers[current.visitedCount])
+		current.visitedCount++
+	}
+	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.summarize().hasJumped {
+		return wait
+	}
+	s.finishPass(current)
+	return 0
+}
+
+// startPass returns zero if it has started one, and otherwise the time to wait.
+func (s *Syncer) startPass() (wait time.Duration) {
+	passes, peers := &s.passes, s.listPeers()
+	isUrgent := passes.latest == nil || passes.latest.wasPinEstablished != s.Chain.IsPinEstablished()
+	for _, peer := range peers {
+		if peer.ReceivedAt >= passes.periodStart && (passes.firstStatusAt == 0 || peer.ReceivedAt < passes.firstStatusAt) {
+			passes.firstStatusAt = peer.ReceivedAt
+		}
+		isUrgent = isUrgent || !slices.ContainsFunc(passes.latest.peers, func(other wire.PeerStatus) bool { return other.Key == peer.Key && other.Member == peer.Member })
+	}
+	if s.Network.IsConfigured() && (len(peers) == 0 || passes.firstStatusAt == 0) {
+		s.setProgress("connecting", 0, 0)
+		return s.getDuration(1)
+	}
+	now := s.Clock.Elapsed()
+	if now < passes.nextPassAt && !isUrgent {
+		return passes.nextPassAt - now
+	}
+	passes.latest = &pass{startedAt: now, peers: peers, mode: passes.nextMode, wasPinEstablished: s.Chain.IsPinEstablished()}
+	return 0
+}
+
+// visitPeer updates a peer's status, and starts the fetch that it calls for.
+func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerStatus) {
+	usable := s.listPeers()
+	index := slices.IndexFunc(usable, func(other wire.PeerStatus) bool { return other.Key == peer.Key })
+	if index < 0 {
+		return
+	}
+	*peer = usable[index]
+	if !s.needsFetch(peer) && !s.needsCertifiedBlock(s.listHints(usable)[peer.Key]) {
+		return
+	}
+	started := s.startFetch(ctx, *peer, func(f *fetch) {
+		f.fetchRecord()
+		f.applyDeferredBundle()
+		f.jumpIfDue(current.mode)
+		if !f.hasJumped && !f.hasDeferred {
+			f.fetchChains()
+		}
+	})
+	if started != nil {
+		current.fetches = append(current.fetches, started)
+	}
+}
+
+// summarize returns the union of the outcomes of the fetches that have ended.
+func (p *pass) summarize() (union outcome) {
+	for _, ended := range p.fetches {
+		if ended.isDone.Load() {
+			union.hasImported = union.hasImported || ended.hasImported
+			union.hasJumped = union.hasJumped || ended.hasJumped
+			union.hasDeferred = union.hasDeferred || ended.hasDeferred
+			union.lacksHistory = union.lacksHistory || ended.lacksHistory
+		}
+	}
+	return union
+}
+
+func (s *Syncer) finishPass(finished *pass) {
+	passes, result := &s.passes, finished.summarize()
+	finished.isFinished = true
+	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(1), jumpIfFar
+	switch {
+	case result.hasImported:
+		passes.nextPassAt = 0
+	case finished.mode == jumpIfFar && result.hasDeferred:
+		passes.nextPassAt, passes.nextMode = 0, jumpNever
+	case finished.mode == jumpIfFar && result.lacksHistory && s.Chain.GetView().Waiting != nil:
+		passes.nextPassAt, passes.nextMode = 0, jumpAlways
+	}
+	s.excludeFruitlessPeers(finished)
+	cause, lacksStake := s.findExit(finished, result.hasImported)
+	if s.lacksStake.Swap(lacksStake) != lacksStake {
+		s.Host.HandleStateChange()
+	}
+	if cause != "" {
+		s.endSyncing(cause)
+	}
+}
+
+func (s *Syncer) excludeFruitlessPeers(finished *pass) {
+	previous := s.passes.fruitless
+	s.passes.fruitless = map[types.EdKey]types.Status{}
+	for _, ended := range finished.fetches {
+		peer := &ended.peer
+		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || !s.needsFetch(peer) {
+			continue
+		}
+		s.passes.fruitless[peer.Key] = peer.Status
+		earlier, wasFruitless := previous[peer.Key]
+		if wasFruitless && (earlier.Head == peer.Head || s.needsRecord(peer) && earlier.FinalizedHorizon == peer.FinalizedHorizon) {
+			s.excludePeer(peer, false, fmt.Errorf("two passes got nothing toward head_slot=%d and finalized_horizon=%d", peer.Head.Slot, peer.FinalizedHorizon))
+		}
+	}
+}
+
+// findExit evaluates SYNC-ROUND-2. It returns the cause for becoming ready, or else whether only a condition on stake is unmet.
+func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacksStake bool) {
+	completed := map[uint64]bool{}
+	for _, peer := range finished.peers {
+		// A status from before a pause or a clock step says nothing about the present (SYNC-ROUND-4).
+		if peer.IsLive() && peer.ReceivedAt >= s.passes.periodStart && !s.needsFetch(&peer) && !s.isUnusableHead(&peer.Head) {
+			completed[peer.Member] = true
+		}
+	}
+	usable, excluded := s.classifyPeers(false)
+	live := slices.DeleteFunc(slices.Concat(usable, excluded), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
+	view, now, isConfigured := s.Chain.GetView(), s.Clock.Now(), s.Network.IsConfigured()
+	committee := view.HeadState.Committee
+	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && (len(completed) == 0 || len(live) == 0) {
+		return "", false
+	}
+	if s.isMostStakeUnusable(live, committee) {
+		return "", true
+	}
+	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
+	if isRecent && !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxJustifiedAgeSlots, now) {
+		return "the head is recent and certified", false
+	}
+
+	// No recent certificate vouches for the head, so members must.
+	hasMarker := s.Chain.HasFlag(syncedFlag)
+	completed[s.OwnMember] = completed[s.OwnMember] || hasMarker
+	if isConfigured && 4*committee.SumMemberStakes(completed) < committee.GetTotalStake() && !s.isQuarterWaived() {
+		return "", true
+	}
+	if isConfigured && finished.startedAt < s.passes.firstStatusAt+s.getDuration(1) {
+		return "", false
+	}
+	if isRecent {
+		return "the head is recent", false
+	}
+	if hasMarker && !hasImported && len(s.listMembersAhead(usable)) == 0 && 3*committee.SumMemberStakes(s.listMembersAhead(excluded)) < committee.GetTotalStake() {
+		return "no peer has a better head", false
+	}
+	return "", false
+}
+
+func (s *Syncer) isQuarterWaived() bool {
+	defer s.lock()()
+	return s.AssumeSynced && !s.wasReady
+}
+
+// isMostStakeUnusable reports whether members with most of the sampled stake announce only heads that this node cannot import.
+func (s *Syncer) isMostStakeUnusable(live []wire.PeerStatus, committee *state.Committee) bool {
+	sampled, usable := map[uint64]bool{}, map[uint64]bool{}
+	for _, peer := range live {
+		sampled[peer.Member] = true
+		usable[peer.Member] = usable[peer.Member] || !s.isUnusableHead(&peer.Head)
+	}
+	return 2*committee.SumMemberStakes(usable) < committee.SumMemberStakes(sampled)
+}
+
+// listMembersAhead returns the members with a live peer whose status calls for a fetch.
+func (s *Syncer) listMembersAhead(peers []wire.PeerStatus) map[uint64]bool {
+	members := map[uint64]bool{}
+	for _, peer := range peers {
+		if peer.IsLive() && s.needsFetch(&peer) {
+			members[peer.Member] = true
+		}
+	}
+	return members
+}
+
+// endSyncing writes syncedFlag and makes the node ready, unless the pass's period has ended (SYNC-ROUND-4).
+// The write may wait for the disk, so it runs without the mutex and the check is repeated after it.
+func (s *Syncer) endSyncing(cause string) {
+	if s.getPeriodStart() != s.passes.periodStart {
+		return
+	}
+	s.Chain.SetFlag(syncedFlag)
+	defer s.lock()()
+	s.refreshState()
+	if s.state == Syncing && s.periodStart == s.passes.periodStart {
+		s.wasReady = true
+		s.setState(Ready, cause)
+	}
+}

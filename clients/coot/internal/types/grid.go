@@ -1,0 +1,43 @@
+package types
+
+// The containers of grid.md.
+type (
+	PointVote struct {
+		Vote      Vote
+		GroupID   uint64
+		Signature BLSPoint
+	}
+	PointAggregate struct {
+		Bits      Bits `ssz-type:"bitlist" ssz-max:"32768"`
+		Signature BLSPoint
+	}
+	PointCertificate struct {
+		Data          VoteData
+		Commit, Plain PointAggregate
+	}
+	MemberSum struct {
+		Member uint64
+		Votes  PointCertificate
+	}
+	LinkState struct {
+		CollectorPeriod uint64
+		Nodes           []PeerEntry `ssz-max:"256"`
+	}
+)
+
+// IsFinalize reports whether the data is that of a finalize vote (SIGN-FINALIZE-1).
+func (d *VoteData) IsFinalize() bool { return d.Slot >= MaxSlot }
+
+// GetBlockSlot returns the slot to compare with the clock.
+func (d *VoteData) GetBlockSlot() uint64 {
+	if d.IsFinalize() {
+		return d.Slot - MaxSlot
+	}
+	return d.Slot
+}
+
+// GetFinalizeData returns the data of the finalize vote for the same block.
+func (d *VoteData) GetFinalizeData() VoteData {
+	slot := d.GetBlockSlot()
+	return VoteData{MaxSlot + slot, d.BlockRoot, Justified{slot, d.BlockRoot}, d.SetsRoot}
+}

@@ -1,0 +1,76 @@
+package wire
+
+import (
+	"cmp"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
+const LivenessSlots = 4
+
+// PeerStatus is the latest status of a live or an unverified peer.
+type PeerStatus struct {
+	types.Status
+	Key types.EdKey
+	// Member is GetUnverifiedMember(Key) for an unverified peer.
+	Member uint64
+	// ReceivedAt is a monotonic time.
+	ReceivedAt time.Duration
+}
+
+// GetUnverifiedMember returns an index that no member has, so that an unverified peer has its own quotas and no stake (NET-SESSION-4).
+func GetUnverifiedMember(key types.EdKey) uint64 { return 1<<63 | binary.LittleEndian.Uint64(key[:]) }
+
+// IsLive reports whether the peer is authenticated.
+func (p PeerStatus) IsLive() bool { return p.Member < types.MaxMembers }
+
+// ClockSample is a clock in Unix milliseconds with its weight in a median.
+type ClockSample struct{ ClockMs, Weight uint64 }
+
+// computeMedian returns the weighted median that is nearest to ownMs.
+func computeMedian(samples []ClockSample, ownMs uint64) uint64 {
+	slices.SortFunc(samples, func(left, right ClockSample) int { return cmp.Compare(left.ClockMs, right.ClockMs) })
+	var total, before uint64
+	for _, sample := range samples {
+		total += sample.Weight
+	}
+	for _, sample := range samples {
+		if 2*before < total {
+			ownMs = max(ownMs, sample.ClockMs)
+		}
+		before += sample.Weight
+		if 2*before > total {
+			return min(ownMs, sample.ClockMs)
+		}
+	}
+	return ownMs
+}
+
+// SampleMemberClocks returns the clock and the stake of each member with a live peer (NET-STATUS-2).
+func SampleMemberClocks(statuses []PeerStatus, committee *state.Committee, own clock.Clock) map[uint64]ClockSample {
+	peerClocks, now := map[uint64][]ClockSample{}, own.Elapsed()
+	for _, status := range statuses {
+		if status.IsLive() {
+			clockMs := min(status.ClockMs, math.MaxInt64/2) + uint64((now - status.ReceivedAt).Milliseconds())
+			peerClocks[status.Member] = append(peerClocks[status.Member], ClockSample{clockMs, 1})
+		}
+	}
+	samples := make(map[uint64]ClockSample, len(peerClocks))
+	for member, clocks := range peerClocks {
+		samples[member] = ClockSample{computeMedian(clocks, uint64(own.Now().UnixMilli())), committee.GetMemberStake(member)}
+	}
+	return samples
+}
+
+// ComputePeerClockMs returns the median of the members' clocks by stake, so that a member gains nothing from many nodes.
+func ComputePeerClockMs(statuses []PeerStatus, committee *state.Committee, own clock.Clock) uint64 {
+	return computeMedian(slices.Collect(maps.Values(SampleMemberClocks(statuses, committee, own))), uint64(own.Now().UnixMilli()))
+}
