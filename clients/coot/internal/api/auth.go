@@ -2,19 +2,23 @@ package api
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/config"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-const healthPath = "/eth/v1/node/health"
+const (
+	healthPath = "/eth/v1/node/health"
+	eventsPath = "/eth/v1/events"
+)
 
 // parseToken parses the value of an Authorization header.
 func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFormed bool) {
@@ -31,7 +35,7 @@ func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFo
 // authorize implements API-AUTH-1.
 func (c *call) authorize() error {
 	if !c.RequiresToken {
-		if host := (&url.URL{Host: c.Host}).Hostname(); !config.IsLoopbackHost(host) {
+		if host := (&url.URL{Host: c.Host}).Hostname(); !wire.IsLoopbackHost(host) {
 			return newError(http.StatusUnauthorized, "unauthorized", "Host=%q, expected localhost or a loopback address", host)
 		}
 		return nil
@@ -42,10 +46,16 @@ func (c *call) authorize() error {
 	holder, isWellFormed := parseToken(c.Header.Get("Authorization"))
 	cause := "expected Authorization: Bearer and 306 hex digits"
 	if isWellFormed {
-		if cause = types.GetCode(c.Identity.CheckCredential(holder)); cause == "" {
-			c.member = holder.Signed.Credential.Member
-			return nil
-		}
+		c.member = holder.Signed.Credential.Member
+		holder.AllowsInactive = c.member == c.Identity.GetMember()
+		cause = string(types.GetCode(c.Identity.CheckCredential(holder)))
+	}
+	// Any node that receives a token could replay it at another member's node.
+	if cause == "" && !holder.AllowsInactive && !slices.Contains(c.TokenMembers, c.member) && !c.Chain.Network.IsDevelopment {
+		cause = fmt.Sprintf("member=%d is neither this node's nor in --http-members", c.member)
+	}
+	if cause == "" {
+		return nil
 	}
 	c.writer.Header().Set("WWW-Authenticate", "Bearer")
 	return newError(http.StatusUnauthorized, "unauthorized", "the token is refused: %s", cause)
@@ -56,12 +66,7 @@ func (c *call) checkRate(transferCount int) error {
 	if !c.RequiresToken {
 		return nil
 	}
-	c.limiterMutex.Lock()
-	defer c.limiterMutex.Unlock()
-	if c.limiters[c.member] == nil {
-		c.limiters[c.member] = rate.NewLimiter(rate.Limit(c.TransfersPerSecond), max(2*c.TransfersPerSecond, maxBatchItems))
-	}
-	if !c.limiters[c.member].AllowN(time.Now(), transferCount) {
+	if !c.limits.rates[c.member].AllowN(time.Now(), transferCount) {
 		return newError(http.StatusTooManyRequests, "rate_limited", "member=%d is above %d transfers a second", c.member, c.TransfersPerSecond)
 	}
 	return nil

@@ -1,9 +1,13 @@
 package api
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
+	"io"
 	"math"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -75,6 +79,7 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 }
 
 func (c *call) resolveBlockID() (*resolved, error) { return c.resolveID(false, c.Chain.Tree.GetEntry) }
+
 func (c *call) resolveStateID() (*resolved, error) {
 	return c.resolveID(true, c.Chain.Tree.FindByStateRoot)
 }
@@ -137,7 +142,7 @@ func (c *call) getCheckpoint() (err error) {
 
 func (c *call) getAccount() error {
 	index, err := parseNumber("index", c.PathValue("index"))
-	query := c.URL.Query()
+	query := c.query
 	isHead := query.Get("state") == "head"
 	if err == nil && isHead {
 		err = c.requireReady()
@@ -167,11 +172,53 @@ func (c *call) getBlock() error {
 	if err != nil {
 		return err
 	}
-	encoded, err := c.Chain.Tree.ReadEncodedBlock(block.Entry)
+	return c.Chain.Tree.UseEncodedBlock(block.Entry, func(encoded *io.SectionReader) error {
+		c.setSSZHeaders(block.isFinalized)
+		c.writer.Header().Set("Content-Length", strconv.FormatInt(encoded.Size(), 10))
+		_, err := io.Copy(c, encoded)
+		return err
+	})
+}
+
+func (c *call) getBlockManifest() error {
+	block, err := c.resolveBlockID()
 	if err != nil {
 		return err
 	}
-	return c.writeSSZ(encoded, block.isFinalized)
+	manifest, err := c.Chain.Tree.ReadManifest(block.Entry)
+	if err != nil {
+		return err
+	}
+	return c.writeSSZ(types.Encode(manifest), block.isFinalized)
+}
+
+func (c *call) getBlockPart() error {
+	index, indexErr := parseNumber("index", c.PathValue("index"))
+	block, blockErr := c.resolveBlockID()
+	if err := cmp.Or(indexErr, blockErr); err != nil {
+		return err
+	}
+	transfers, err := c.Chain.Tree.ReadPart(block.Entry, index)
+	if err != nil {
+		return err
+	}
+	if transfers == nil {
+		return newNotFoundError("the block at slot=%d has no part with index=%d", block.Header.Slot, index)
+	}
+	part := &types.EncodedPart{BlockRoot: block.Root, Index: index}
+	return c.writeSSZ(append(part.EncodePrefix(), transfers...), block.isFinalized)
+}
+
+func (c *call) getQueue() error {
+	sender, indexErr := parseNumber("index", c.PathValue("index"))
+	firstNonce, nonceErr := c.getQueryNumber("from_nonce", 0, 0, math.MaxUint64)
+	if err := cmp.Or(indexErr, nonceErr, c.requireReady()); err != nil {
+		return err
+	}
+	if accountCount := c.Chain.GetView().HeadState.Accounts.Len(); sender >= accountCount {
+		return newNotFoundError("index=%d, expected below %d", sender, accountCount)
+	}
+	return c.writeSSZ(types.ViewEncoding(c.Pool.ListQueue(sender, firstNonce, maxBatchItems)), false)
 }
 
 func (c *call) getHeaders() error {
@@ -190,6 +237,9 @@ func (c *call) getHeaders() error {
 	entries, err := c.Chain.Tree.ListBlocks(firstSlot, lastSlot, int(count))
 	if err != nil {
 		return err
+	}
+	if earliestSlot := c.Chain.GetView().Earliest.Header.Slot; len(entries) > 0 && len(entries) < int(count) && entries[len(entries)-1].Header.Slot < min(earliestSlot, lastSlot) {
+		return fmt.Errorf("the blocks before slot=%d: %w", earliestSlot, chain.ErrHistoryUnavailable)
 	}
 	var list types.Headers
 	for _, entry := range entries {
@@ -217,7 +267,8 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 }
 
 func (c *call) getState() error {
-	release, err := limits.Acquire(c.Context(), c.stateSlots)
+	c.releaseWorker()
+	release, err := limits.Acquire(c.Context(), c.limits.stateSlots)
 	if err != nil {
 		return newError(http.StatusTooManyRequests, "rate_limited", "%d other states are being sent", maxStateStreams)
 	}

@@ -25,7 +25,7 @@ var eventTopics = []string{"block", "head", "chain_reorg", "finalized_checkpoint
 
 type subscriber struct {
 	topics     []string
-	queue      chan []byte
+	queue      chan *[]byte
 	disconnect func()
 }
 
@@ -38,8 +38,8 @@ type Events struct {
 func (e *Events) getUsage() limits.Usage {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	const queueBytes = 24 * maxQueuedEvents
-	usage := limits.Usage{Name: "event_queues", LimitBytes: MaxConnections*queueBytes + len(eventTopics)*maxQueuedEvents*maxEventBytes}
+	const queueBytes = connectionBytes + 8*maxQueuedEvents
+	usage := limits.Usage{Name: "event_queues", LimitBytes: maxEventStreams*queueBytes + len(eventTopics)*maxQueuedEvents*maxEventBytes}
 	longest := 0
 	for _, current := range e.subscribers {
 		longest = max(longest, len(current.queue))
@@ -59,7 +59,7 @@ func (e *Events) publish(topic string, fields object) {
 			continue
 		}
 		select {
-		case current.queue <- event:
+		case current.queue <- &event:
 		default:
 			current.disconnect()
 		}
@@ -114,7 +114,7 @@ func (e *Events) subscribe(added *subscriber) (unsubscribe func()) {
 }
 
 func (c *call) streamEvents() error {
-	topics := strings.Split(strings.Join(c.URL.Query()["topics"], ","), ",")
+	topics := strings.Split(strings.Join(c.query["topics"], ","), ",")
 	for _, topic := range topics {
 		if !slices.Contains(eventTopics, topic) {
 			return newMalformedError("topic=%.80q, expected one of %s", topic, strings.Join(eventTopics, ", "))
@@ -123,7 +123,7 @@ func (c *call) streamEvents() error {
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	controller := http.NewResponseController(c.writer)
-	current := &subscriber{topics, make(chan []byte, maxQueuedEvents), func() {
+	current := &subscriber{topics, make(chan *[]byte, maxQueuedEvents), func() {
 		cancel()
 		_ = controller.SetWriteDeadline(time.Now())
 	}}
@@ -141,7 +141,8 @@ func (c *call) streamEvents() error {
 			if c.authorize() != nil {
 				return nil // The token has expired or is revoked.
 			}
-		case event = <-current.queue:
+		case queued := <-current.queue:
+			event = *queued
 		}
 		if _, err := c.Write(event); err != nil {
 			return err

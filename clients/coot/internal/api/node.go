@@ -13,7 +13,7 @@ func (c *call) getHealth() error {
 	if err != nil {
 		return err
 	}
-	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable}[c.Syncer.GetState()]
+	status := [...]int{syncer.Syncing: int(syncingStatus), syncer.Ready: http.StatusOK, syncer.Diverged: http.StatusServiceUnavailable, syncer.UpgradeRequired: http.StatusServiceUnavailable}[c.Syncer.GetState()]
 	if status == http.StatusServiceUnavailable || status == http.StatusTooManyRequests {
 		c.writer.Header().Set("Retry-After", "1")
 	}
@@ -63,7 +63,7 @@ func (c *call) getPeers() error {
 		}
 		peers = append(peers, object{
 			"peer_id": peer.PeerID, "enr": "", "last_seen_p2p_address": peer.Address + "/p2p/" + peer.PeerID, "state": "connected",
-			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member),
+			"direction": direction, "client": peer.Client, "member": formatNumber(peer.Member), "highest_version": formatNumber(peer.HighestVersion),
 		})
 	}
 	return c.writeJSON(object{"data": peers, "meta": object{"count": len(peers)}})
@@ -91,4 +91,28 @@ func (c *call) getConfig() error {
 func (c *call) getMetrics() error {
 	c.Metrics.ServeHTTP(c.writer, c.Request)
 	return nil
+}
+
+func (c *call) getProtocol() error {
+	network, schedule := c.Chain.Network, c.Chain.GetHeadSchedule()
+	upgrade := schedule.Upgrade
+	return c.writeData(object{
+		"version": formatNumber(upgrade.GetVersion(network.GetNonNegativeSlot(c.Identity.Clock.Now()))), "highest_version": formatNumber(types.HighestVersion),
+		"upgrade_version": formatNumber(upgrade.Version), "upgrade_epoch": formatNumber(network.GetEpoch(upgrade.Slot)),
+		"block_limit": formatNumber(uint64(schedule.BlockLimit)),
+	})
+}
+
+func (c *call) getParticipation() error {
+	if err := c.requireReady(); err != nil {
+		return err
+	}
+	var absentStake uint64
+	groups := []object{}
+	for _, entry := range c.ListAbsentGroups() {
+		absentStake += entry.Stake
+		groups = append(groups, object{"group_id": formatNumber(entry.GroupID), "member": formatNumber(entry.Member), "stake": formatNumber(entry.Stake)})
+	}
+	totalStake := c.Chain.GetView().HeadState.Committee.GetTotalStake()
+	return c.writeData(object{"total_stake": formatNumber(totalStake), "absent_stake": formatNumber(absentStake), "absent_groups": groups})
 }

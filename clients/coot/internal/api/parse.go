@@ -20,9 +20,6 @@ import (
 const (
 	maxBatchItems = 10_000
 	maxBodyBytes  = 8 << 20
-	// maxTotalBodyBytes bounds the bodies of all running requests. It counts bytes as they arrive, so idle senders hold none.
-	maxTotalBodyBytes  = 64 << 20
-	maxMemberBodyBytes = 2 * maxBodyBytes
 )
 
 func newTooLargeError(format string, arguments ...any) error {
@@ -33,29 +30,17 @@ func newTooLargeError(format string, arguments ...any) error {
 type meteredReader struct {
 	*call
 	body      io.Reader
-	readBytes int64
+	readBytes int
 }
 
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
-	if !r.addBodyBytes(int64(count)) {
+	if !r.limits.bodies.TryAcquire(r.member, count) {
 		return 0, newError(http.StatusTooManyRequests, "rate_limited", "the bodies of the running requests are at their limit of %d bytes, or of %d for a member",
 			maxTotalBodyBytes, maxMemberBodyBytes)
 	}
-	r.readBytes += int64(count)
+	r.readBytes += count
 	return count, err
-}
-
-// addBodyBytes changes the counts and returns true, unless that would pass a limit.
-func (c *call) addBodyBytes(change int64) bool {
-	c.limiterMutex.Lock()
-	defer c.limiterMutex.Unlock()
-	if c.bodyBytes.Load()+change > maxTotalBodyBytes || c.RequiresToken && c.memberBodyBytes[c.member]+change > maxMemberBodyBytes {
-		return false
-	}
-	c.bodyBytes.Add(change)
-	c.memberBodyBytes[c.member] += change
-	return true
 }
 
 // withBody passes a body of one of the media types to use.
@@ -68,7 +53,7 @@ func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []b
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
 	}
 	reader := &meteredReader{call: c, body: http.MaxBytesReader(c.writer, c.Body, maxBodyBytes)}
-	defer func() { c.addBodyBytes(-reader.readBytes) }()
+	defer func() { c.limits.bodies.Release(c.member, reader.readBytes) }()
 	body, err := io.ReadAll(reader)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return newTooLargeError("the body has more than %d bytes", maxBodyBytes)

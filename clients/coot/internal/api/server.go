@@ -2,22 +2,22 @@
 package api
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"mime"
+	"net"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
-	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
@@ -25,16 +25,12 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// The limits of API-LIMIT-1, and this client's own.
+// The timeouts of API-LIMIT-1 and API-LIMIT-2, and this client's own.
 const (
 	headerTimeout = 10 * time.Second
 	bodyTimeout   = 30 * time.Second
-	writeTimeout  = 30 * time.Second
+	writeTimeout  = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
-	// MaxConnections is the limit that the caller puts on the listener.
-	MaxConnections  = 2048
-	maxRunningFeeds = 4
-	maxStateStreams = 4
 )
 
 const (
@@ -44,8 +40,8 @@ const (
 
 type object = map[string]any
 
-// Server has the API's dependencies. It is safe for concurrent use once they are set.
-type Server struct {
+// Options are the settings and dependencies of a Server.
+type Options struct {
 	Identity *wire.Identity
 	Chain    *chain.Chain
 	Pool     *pool.Pool
@@ -56,6 +52,8 @@ type Server struct {
 	Logger   *slog.Logger
 	// RequiresToken is true with TLS (API-AUTH-1).
 	RequiresToken bool
+	// TokenMembers is --http-members.
+	TokenMembers []uint64
 	// TransfersPerSecond is --http-rate-limit.
 	TransfersPerSecond int
 	// NoteAcceptance is called after a submission.
@@ -63,16 +61,17 @@ type Server struct {
 	// SubmitOperation validates an operation as gossip, keeps it and publishes it.
 	SubmitOperation func(encoded []byte, root types.Root) error
 
-	// feedSlots and stateSlots limit the requests that each hold a decoded block or a whole state.
-	feedSlots, stateSlots chan struct{}
-	// bulkQueryMutex lets one large status query at a time hold its working memory. It is never held during network I/O.
-	bulkQueryMutex sync.Mutex
-	// limiterMutex guards the rest; bodyBytes may be read without it.
-	limiterMutex    sync.Mutex
-	limiters        [types.MaxMembers]*rate.Limiter
-	memberBodyBytes [types.MaxMembers]int64
-	bodyBytes       atomic.Int64
+	ListAbsentGroups func() []types.SetEntry
 }
+
+// Server is safe for concurrent use.
+type Server struct {
+	Options
+	limits *requestLimits
+}
+
+// NewServer returns a server that does not listen yet.
+func NewServer(options Options) *Server { return &Server{options, newRequestLimits(&options)} }
 
 // apiError is an error of API-ERROR-1.
 type apiError struct {
@@ -101,8 +100,9 @@ type call struct {
 	*http.Request
 	writer http.ResponseWriter
 	// member is the token's, if tokens are required.
-	member     uint64
-	hasStarted bool
+	member                uint64
+	query                 url.Values
+	hasStarted, hasWorker bool
 }
 
 type route struct {
@@ -123,11 +123,16 @@ func listRoutes() []route {
 		{"GET", standard + "beacon/headers/{id}", "", (*call).getHeader},
 		{"GET", standard + "beacon/states/{id}/root", "", (*call).getStateRoot},
 		{"GET", standard + "beacon/states/{id}/finality_checkpoints", "", (*call).getFinalityCheckpoints},
-		{"GET", standard + "events", "", (*call).streamEvents},
+		{"GET", eventsPath, "", (*call).streamEvents},
 		{"GET", own + "config", "", (*call).getConfig},
+		{"GET", own + "protocol", "", (*call).getProtocol},
+		{"GET", own + "participation", "", (*call).getParticipation},
 		{"GET", own + "checkpoints/{epoch}", "", (*call).getCheckpoint},
 		{"GET", own + "accounts/{index}", "", (*call).getAccount},
+		{"GET", own + "accounts/{index}/queue", mediaSSZ, (*call).getQueue},
 		{"GET", own + "blocks/{id}", mediaSSZ, (*call).getBlock},
+		{"GET", own + "blocks/{id}/manifest", mediaSSZ, (*call).getBlockManifest},
+		{"GET", own + "blocks/{id}/parts/{index}", mediaSSZ, (*call).getBlockPart},
 		{"GET", own + "headers", mediaSSZ, (*call).getHeaders},
 		{"GET", own + "states/{id}", mediaSSZ, (*call).getState},
 		{"GET", own + "states/{id}/manifest", mediaSSZ, (*call).getManifest},
@@ -146,7 +151,6 @@ func listRoutes() []route {
 
 // NewHTTPServer returns a server with the API's handler and timeouts.
 func (s *Server) NewHTTPServer() *http.Server {
-	s.feedSlots, s.stateSlots = make(chan struct{}, maxRunningFeeds), make(chan struct{}, maxStateStreams)
 	mux := http.NewServeMux()
 	for _, current := range append(listRoutes(), route{pattern: "/"}) {
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
@@ -158,6 +162,10 @@ func (s *Server) NewHTTPServer() *http.Server {
 	}
 	return &http.Server{
 		Handler: mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: 16 << 10,
+		ConnState: s.limits.trackConnection,
+		ConnContext: func(ctx context.Context, connection net.Conn) context.Context {
+			return context.WithValue(ctx, connectionKey{}, connection)
+		},
 		ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
 }
@@ -174,14 +182,35 @@ func (c *call) dispatch(current *route) error {
 	if current.handle == nil {
 		return newNotFoundError("path=%q is not an endpoint", c.URL.Path)
 	}
-	if c.Method != current.method {
-		c.writer.Header().Set("Allow", current.method)
+	methods := []string{current.method}
+	if current.method == http.MethodGet && current.pattern != eventsPath {
+		methods = append(methods, http.MethodHead)
+	}
+	if !slices.Contains(methods, c.Method) {
+		c.writer.Header().Set("Allow", strings.Join(methods, ", "))
 		return newError(http.StatusMethodNotAllowed, "method_not_allowed", "method=%q, expected %s", c.Method, current.method)
 	}
 	if accept := strings.Join(c.Header.Values("Accept"), ","); current.mediaType != "" && !isAcceptable(accept, current.mediaType) {
 		return newError(http.StatusNotAcceptable, "not_acceptable", "Accept=%q, expected one that allows %s", accept, current.mediaType)
 	}
-	return current.handle(c)
+	var err error
+	c.query, err = parseQuery(c.URL.RawQuery)
+	switch {
+	case err != nil:
+		return err
+	case current.pattern == healthPath:
+		return current.handle(c)
+	case current.pattern == eventsPath:
+		return c.runCounted(c.limits.eventStreams, current.handle)
+	}
+	return c.runCounted(c.limits.requests, func(c *call) error {
+		if current.mediaType == mediaSSZ {
+			if err := c.acquireWorker(); err != nil {
+				return err
+			}
+		}
+		return current.handle(c)
+	})
 }
 
 // isAcceptable reports whether the most specific range of an Accept header that matches has a positive quality.
@@ -218,22 +247,48 @@ func (c *call) writeError(cause error) {
 		c.writer.Header().Set("Retry-After", "1")
 	}
 	c.writer.Header().Set("Content-Type", mediaJSON)
+	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 	c.writer.WriteHeader(failure.Code)
 	_ = json.NewEncoder(c.writer).Encode(failure)
 }
 
-// Write writes a part of a successful response. Each part has its own timeout, so a large body may take longer.
+// Write writes a part of a successful response. Each piece has its own timeout, so a large body may take longer.
 func (c *call) Write(data []byte) (int, error) {
 	c.hasStarted = true
-	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-	return c.writer.Write(data)
+	c.releaseWorker()
+	for piece := range slices.Chunk(data, writePieceBytes) {
+		_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
+		if _, err := c.writer.Write(piece); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
 }
 
 func (c *call) writeBody(mediaType string, body []byte) error {
+	if len(body) > writePieceBytes {
+		if !c.limits.responses.TryAcquire(c.member, len(body)) {
+			return newRateLimitedError("the responses in flight are at their limit of %d bytes", maxResponseBytes)
+		}
+		defer c.limits.responses.Release(c.member, len(body))
+	}
 	c.writer.Header().Set("Content-Type", mediaType)
 	c.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	_, err := c.Write(body)
 	return err
+}
+
+// parseQuery treats a parameter with an empty value as absent (API-EDGE-1).
+func parseQuery(rawQuery string) (url.Values, error) {
+	query, err := url.ParseQuery(rawQuery)
+	if err != nil {
+		return nil, newMalformedError("the query string does not parse: %v", err)
+	}
+	for name, values := range query {
+		query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" })
+	}
+	maps.DeleteFunc(query, func(_ string, values []string) bool { return len(values) == 0 })
+	return query, nil
 }
 
 func (c *call) writeJSON(body any) error {
@@ -272,7 +327,7 @@ func parseNumber(name, text string) (uint64, error) {
 
 // getQueryNumber returns a query parameter in minimum..maximum, or fallback if it is absent.
 func (c *call) getQueryNumber(name string, fallback, minimum, maximum uint64) (uint64, error) {
-	query := c.URL.Query()
+	query := c.query
 	if !query.Has(name) {
 		return fallback, nil
 	}
@@ -283,7 +338,7 @@ func (c *call) getQueryNumber(name string, fallback, minimum, maximum uint64) (u
 	return value, err
 }
 
-// getNotReadyCode returns "syncing", "diverged" or, for a ready node, "".
+// getNotReadyCode returns the sync state's name, or "" for a ready node.
 func (s *Server) getNotReadyCode() string {
 	if current := s.Syncer.GetState(); current != syncer.Ready {
 		return current.String()
@@ -305,9 +360,4 @@ func (c *call) getFinalizedView() (*chain.View, error) {
 		return nil, newError(http.StatusServiceUnavailable, "syncing", "the node has not yet established --wss-checkpoint")
 	}
 	return c.Chain.GetView(), nil
-}
-
-// GetUsage reports the request bodies and the event queues.
-func (s *Server) GetUsage() []limits.Usage {
-	return []limits.Usage{{Name: "request_bodies", Bytes: int(s.bodyBytes.Load()), LimitBytes: maxTotalBodyBytes}, s.Events.getUsage()}
 }

@@ -3,25 +3,17 @@ package api
 import (
 	"encoding/hex"
 	"encoding/json"
-	"errors"
 	"net/http"
 	"strconv"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/chain"
-	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 const (
-	maxFeedBlocks = 64
-	// maxFeedTransfers ends a page early when the blocks are large.
-	maxFeedTransfers = 500_000
 	// The usual encoded sizes of an answer without a block, and of the members that name one.
 	pendingAnswerBytes = 160
 	blockMembersBytes  = 128
-	// minBulkQueryBytes is the body of a status query with about 1,300 ids.
-	minBulkQueryBytes = 128 << 10
 )
 
 // objectWriter appends JSON members without reflection: a batch's answer has up to 10,000 objects.
@@ -78,7 +70,7 @@ func (w *objectWriter) addAnswer(answer *pool.Answer, hasID bool) {
 		case "nonce_gap":
 			w.addNumber("expected_nonce", answer.ExpectedNonce)
 			fallthrough
-		case "pool_full", "history_unavailable", "syncing", "diverged":
+		case "pool_full", "recipient_not_finalized", "history_unavailable", "syncing", "diverged", "upgrade_required":
 			w.addBoolean("retryable", true)
 		default:
 			w.addBoolean("retryable", false)
@@ -133,8 +125,13 @@ func (c *call) submitTransfers() error {
 		if err != nil {
 			return err
 		}
+		if c.limits.submissions.Acquire(c.Context(), int64(len(parsed.items))) != nil {
+			return newRateLimitedError("the request was cancelled while it waited for others")
+		}
 		answers, err := c.Pool.Submit(parsed.items)
-		if c.NoteAcceptance(); err != nil {
+		c.limits.submissions.Release(int64(len(parsed.items)))
+		c.NoteAcceptance()
+		if err != nil {
 			return err
 		}
 		return c.writeBody(mediaJSON, encodeAnswers(answers, parsed.malformed))
@@ -159,9 +156,8 @@ func (c *call) getStatuses() error {
 }
 
 func (c *call) answerStatusQuery(body []byte) ([]byte, error) {
-	if len(body) >= minBulkQueryBytes {
-		c.bulkQueryMutex.Lock()
-		defer c.bulkQueryMutex.Unlock()
+	if err := c.acquireWorker(); err != nil {
+		return nil, err
 	}
 	parsed, err := parseIDs(body)
 	if err != nil {
@@ -187,7 +183,7 @@ func (c *call) getStatus() error {
 	if answer.Status == "" {
 		code := map[string]int{
 			"history_unavailable": http.StatusGone, "transfer_not_found": http.StatusNotFound,
-			"syncing": http.StatusServiceUnavailable, "diverged": http.StatusServiceUnavailable,
+			"syncing": http.StatusServiceUnavailable, "diverged": http.StatusServiceUnavailable, "upgrade_required": http.StatusServiceUnavailable,
 		}[answer.Error]
 		return &apiError{code, answer.Error, answer.Message}
 	}
@@ -195,104 +191,6 @@ func (c *call) getStatus() error {
 	writer.addAnswer(answer, true)
 	writer.endObject()
 	return c.writeFlaggedData(json.RawMessage(writer.encoded), answer.IsFinalized)
-}
-
-// feedPage is one response of API-FEED-1 in progress.
-type feedPage struct {
-	objectWriter
-	view           *chain.View
-	member         uint64
-	next           cursor
-	remainingCount uint64
-}
-
-func (c *call) getFeed() error {
-	page := &feedPage{objectWriter: objectWriter{[]byte(`{"data":[`)}}
-	var errs [4]error
-	page.member, errs[0] = parseNumber("member", c.PathValue("member"))
-	page.remainingCount, errs[1] = c.getQueryNumber("limit", 1000, 1, maxBatchItems)
-	if query := c.URL.Query(); query.Has("cursor") {
-		page.next, errs[2] = parseCursor(query.Get("cursor"))
-	}
-	page.view, errs[3] = c.getFinalizedView()
-	if err := errors.Join(errs[:]...); err != nil {
-		return err
-	}
-	if memberCount := len(page.view.FinalizedState.Members); page.member >= uint64(memberCount) {
-		return newNotFoundError("member=%d, expected below %d", page.member, memberCount)
-	}
-	if page.next.slot == 0 {
-		page.next = cursor{slot: 1} // The genesis block has no transfers.
-	}
-	finalizedSlot := page.view.Finalized.Header.Slot
-	if page.next.slot <= finalizedSlot {
-		if err := c.fillFeed(page, finalizedSlot); err != nil {
-			return err
-		}
-	}
-	page.encoded = append(page.encoded, "],"...)
-	page.addBoolean("finalized", true)
-	page.addBoolean("execution_optimistic", false)
-	page.addWord("next_cursor", page.next.String())
-	page.addBoolean("is_complete", page.next.slot > finalizedSlot)
-	page.endObject()
-	return c.writeBody(mediaJSON, page.encoded)
-}
-
-func (c *call) fillFeed(page *feedPage, finalizedSlot uint64) error {
-	release, err := limits.Acquire(c.Context(), c.feedSlots)
-	if err != nil {
-		return newError(http.StatusTooManyRequests, "rate_limited", "%d other feed pages are being read", maxRunningFeeds)
-	}
-	defer release()
-	entries, err := c.Chain.Tree.ListBlocks(page.next.slot, finalizedSlot, maxFeedBlocks)
-	examinedCount := 0
-	for _, entry := range entries {
-		if page.remainingCount == 0 || examinedCount >= maxFeedTransfers {
-			break
-		}
-		encoded, err := c.Chain.Tree.ReadEncodedBlock(entry)
-		if err != nil {
-			return err
-		}
-		transfers, results := types.SliceTransfers(encoded)
-		page.addBlock(entry, transfers, results)
-		examinedCount += len(results)
-	}
-	return err
-}
-
-func (p *feedPage) addBlock(entry *chain.Entry, transfers, results []byte) {
-	if p.next.slot != entry.Header.Slot {
-		p.next = cursor{slot: entry.Header.Slot}
-	}
-	isOwned := func(account uint64) bool { return p.view.FinalizedState.Accounts.Get(account).Member == p.member }
-	var positions []int
-	var matches []types.SignedTransfer
-	for ; p.next.index < uint64(len(results)) && p.remainingCount > 0; p.next.index++ {
-		signed, result := types.DecodeTransfer(transfers[p.next.index*types.SignedTransferBytes:]), results[p.next.index]
-		if isOwned(signed.Transfer.Sender) || result != types.ResultExpired && result != types.ResultUnknownRecipient && isOwned(signed.Transfer.Recipient) {
-			positions, matches = append(positions, int(p.next.index)), append(matches, signed)
-			p.remainingCount--
-		}
-	}
-	if p.remainingCount > 0 {
-		p.next = cursor{slot: entry.Header.Slot + 1}
-	}
-	for index, hash := range types.HashTransfers(matches) {
-		transfer, position := &matches[index].Transfer, positions[index]
-		answer := pool.NewFinalAnswer(types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: hash}, results[position], entry, position)
-		p.startObject()
-		p.addNumber("sender", transfer.Sender)
-		p.addNumber("recipient", transfer.Recipient)
-		p.addNumber("amount", transfer.Amount)
-		p.addNumber("nonce", transfer.Nonce)
-		p.addHex("previous_hash", transfer.PreviousHash[:])
-		p.addNumber("expiry_slot", transfer.ExpirySlot)
-		p.addHex("reference", transfer.Reference[:])
-		p.addAnswer(&answer, true)
-		p.endObject()
-	}
 }
 
 func (c *call) submitOperation() error {

@@ -2,14 +2,9 @@ package bls
 
 import (
 	"encoding/json"
-	"math/big"
 	"path/filepath"
-	"slices"
-	"strconv"
 	"strings"
 	"testing"
-
-	curve "github.com/consensys/gnark-crypto/ecc/bls12-381"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/testvectors"
 )
@@ -100,51 +95,4 @@ func TestPublicVectors(t *testing.T) {
 		}
 		return verifyBatch(items)
 	})
-}
-
-func makeItems(itemCount int) []Item {
-	messages := []*Message{HashMessage([]byte("first")), HashMessage([]byte("second"))}
-	items := make([]Item, itemCount)
-	for index := range items {
-		secret := NewSecretKey([]byte{1, byte(index)})
-		message := messages[min(index%7, 1)]
-		items[index] = Item{secret.GetPublicKey(), message, secret.Sign(message)}
-	}
-	return items
-}
-
-func TestFindInvalidDetectsSwappedSignatures(t *testing.T) {
-	items := makeItems(60)
-	if !verifyBatch(items) || !verifyBatch(items[:5]) {
-		t.Fatal("verifyBatch=false for valid items")
-	}
-	items[3].Signature, items[40].Signature = items[40].Signature, items[3].Signature
-	if invalid := FindInvalid(items); !slices.Equal(invalid, []int{3, 40}) {
-		t.Fatalf("invalid=%v, expected [3 40]", invalid)
-	}
-}
-
-func BenchmarkFindInvalid(b *testing.B) {
-	for _, itemCount := range []int{1, 2, 5, 38} {
-		items := makeItems(itemCount + 1)[1:]
-		b.Run(strconv.Itoa(itemCount), func(b *testing.B) {
-			for b.Loop() {
-				FindInvalid(items)
-			}
-		})
-	}
-}
-
-func TestSumWeightedMatchesTheLibrary(t *testing.T) {
-	var terms []weighted[curve.G1Affine]
-	var expected curve.G1Affine
-	items := makeItems(6)
-	for index, weight := range []uint64{0, 1, 3, 1 << 63, 0xb7e151628aed2a6b, 1<<64 - 1} {
-		point := &items[index].Key.point
-		terms = append(terms, weighted[curve.G1Affine]{point, weight})
-		expected.Add(&expected, new(curve.G1Affine).ScalarMultiplication(point, new(big.Int).SetUint64(weight)))
-		if actual := new(curve.G1Affine).FromJacobian(sumWeighted[curve.G1Affine, curve.G1Jac](terms)); !actual.Equal(&expected) {
-			t.Fatalf("sum=%v after weight=%d, expected %v", actual, weight, &expected)
-		}
-	}
 }

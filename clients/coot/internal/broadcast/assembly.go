@@ -14,7 +14,7 @@ type assembly struct {
 	links    map[*Peer]*link
 	// granted has the parts that were queued for each node key (PART-SERVE-1).
 	granted   map[types.EdKey]types.Bits
-	hasFailed bool
+	isStopped bool
 	// unchecked has the parts of a preview that TakePreviewParts has not returned.
 	unchecked []int
 

@@ -119,10 +119,14 @@ func (e *Exchange) ServeBlock(block *types.Block) {
 	e.startBlockAssembly(draft)
 }
 
-// HandleImport completes an imported block's assembly, if it has one, and drops the previews that it makes obsolete.
+// HandleImport completes an imported block's assembly, if it has one, and stops requesting the previews that it makes obsolete.
 func (e *Exchange) HandleImport(block *types.Block) {
 	defer e.lock()()
-	e.assemblies = slices.DeleteFunc(e.assemblies, func(current *assembly) bool { return current.isPreview() && current.slot <= block.Header.Slot })
+	for _, current := range e.assemblies {
+		if current.isPreview() && current.slot <= block.Header.Slot {
+			current.finishPreview(block)
+		}
+	}
 	if current := e.findAssembly(block.Root); current != nil && !current.IsComplete() {
 		current.adoptBlock(block)
 		e.noteProgress(current)
@@ -144,7 +148,7 @@ func (e *Exchange) ListIncomplete() (headers []*types.BlockHeader) {
 func (e *Exchange) StopRequests(root types.Root) {
 	defer e.lock()()
 	if current := e.findAssembly(root); current != nil {
-		current.hasFailed = true
+		current.isStopped = true
 	}
 }
 
@@ -223,7 +227,7 @@ func (e *Exchange) getExpiry(current *assembly) time.Duration {
 	lifetime := e.config.GetDuration(lifetimeSlots)
 	switch {
 	case current.isPreview():
-		untilEnd := e.config.GetSlotStart(int64(current.slot) + 2).Sub(e.clock.Now())
+		untilEnd := e.config.GetSlotStart(int64(current.slot) + 1).Sub(e.clock.Now())
 		return min(e.clock.Elapsed()+untilEnd, current.acceptedAt+2*lifetime) // The second bound is for a clock step.
 	case !current.IsComplete():
 		return current.progressAt + lifetime

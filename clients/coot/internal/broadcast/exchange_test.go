@@ -38,7 +38,7 @@ func newFixture(t *testing.T, partCount int) *fixture {
 	return &fixture{New(&testConfig, manual, rand.New(rand.NewPCG(1, 2))), t, manual, newBlock(1, partCount)}
 }
 
-func (f *fixture) startAssembly() { f.StartAssembly(f.block.Root, types.NewManifest(f.block)) }
+func (f *fixture) startAssembly() { f.StartAssembly(types.NewManifest(f.block)) }
 
 func (f *fixture) advanceClock(duration time.Duration) time.Duration {
 	f.clock.Set(f.clock.Now().Add(duration))
@@ -58,7 +58,7 @@ func (f *fixture) makeSet(indices ...int) *types.PartSet {
 
 func (f *fixture) connectPeer(keyNumber byte) *Peer {
 	peer := NewPeer(types.EdKey{keyNumber})
-	f.AddPeer(peer)
+	f.AddPeer(peer, uint64(keyNumber))
 	f.HandleStatus(peer, &types.Status{IsReady: true})
 	return peer
 }
@@ -94,7 +94,7 @@ func (f *fixture) expectHave(peer *Peer, expected ...int) {
 }
 
 func (f *fixture) makePart(index int) *types.EncodedPart {
-	transfers, _ := types.SliceTransfers(f.block.Encoded)
+	transfers := types.SliceTransfers(f.block.EncodedBody)
 	parts := slices.Collect(slices.Chunk(transfers, types.PartTransfers*types.SignedTransferBytes))
 	return &types.EncodedPart{BlockRoot: f.block.Root, Index: uint64(index), Transfers: slices.Clone(parts[index])}
 }
@@ -112,8 +112,8 @@ func (f *fixture) deliverParts(peer *Peer, indices ...int) (completed *types.Blo
 
 func (f *fixture) expectBlock(actual *types.Block) {
 	f.t.Helper()
-	if actual == nil || actual.Root != f.block.Root || actual.ActualBodyRoot != f.block.Header.BodyRoot || !bytes.Equal(actual.Encoded, f.block.Encoded) ||
-		!bytes.Equal(types.Encode(&actual.SignedBlock), f.block.Encoded) || !slices.Equal(actual.TransferHashes, f.block.TransferHashes) {
+	if actual == nil || actual.Root != f.block.Root || actual.ActualBodyRoot != f.block.Header.BodyRoot || !bytes.Equal(actual.Encode(), f.block.Encode()) ||
+		!bytes.Equal(types.Encode(&actual.SignedBlock), f.block.Encode()) || !slices.Equal(actual.TransferHashes, f.block.TransferHashes) {
 		f.t.Fatalf("PART-ASSEMBLE-1: is_complete=%t, expected a block identical to the published one", actual != nil)
 	}
 }

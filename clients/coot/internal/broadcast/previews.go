@@ -1,6 +1,10 @@
 package broadcast
 
-import "puddlewick.example/puddlewick/clients/coot/internal/types"
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
 
 // PreviewPart is a part whose signatures can be verified before its block exists.
 type PreviewPart struct {
@@ -37,4 +41,15 @@ func (e *Exchange) TakePreviewParts(maxCount int) (parts []PreviewPart) {
 		}
 	}
 	return parts
+}
+
+// finishPreview ends a preview's requests. If block has its parts, they are served from the block's memory from now on.
+func (a *assembly) finishPreview(block *types.Block) {
+	a.isStopped, a.unchecked = true, nil
+	clear(a.requests)
+	first := slices.Index(block.PartRoots, a.partRoots[0])
+	start, end := first*types.PartTransfers, first*types.PartTransfers+a.transferCount
+	if first >= 0 && end <= len(block.TransferHashes) && slices.Equal(block.PartRoots[first:][:a.countParts()], a.partRoots) {
+		a.adoptParts(types.ViewEncoding(block.Body.Transfers[start:end]), block.TransferHashes[start:end])
+	}
 }

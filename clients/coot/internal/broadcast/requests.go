@@ -83,7 +83,7 @@ func selectSource(sources []source, partIndex int) (best *source) {
 // requestParts implements PART-REQUEST-1.
 func (e *Exchange) requestParts(current *assembly) {
 	sources := e.listSources(current)
-	if len(sources) == 0 || current.hasFailed {
+	if len(sources) == 0 || current.isStopped {
 		return
 	}
 	for _, index := range e.random.Perm(current.countParts()) {

@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -111,7 +112,7 @@ func (c *Chain) testFailedDescendant(block *types.SignedBlock, root types.Root) 
 			continue
 		}
 		c.testDivergence(&certificate.Data)
-		if record := extractProof(&certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record) == nil {
+		if record := extractProof(&certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, nil) == nil {
 			c.change(func(edit *edit) { edit.handleProof(record, false) })
 		}
 	}
@@ -154,3 +155,8 @@ func (c *Chain) IsUpgradeRequired() bool {
 
 // IsHalted reports whether the node cannot follow the network's chain, because it has diverged or lacks its version.
 func (c *Chain) IsHalted() bool { return c.Failures.GetDivergence() != nil || c.IsUpgradeRequired() }
+
+// CountFailedAt returns the number of remembered failed blocks of a slot.
+func (f *Failures) CountFailedAt(slot uint64) int {
+	return len(slices.DeleteFunc(f.failed.Values(), func(failure *Failure) bool { return failure.Header.Slot != slot }))
+}

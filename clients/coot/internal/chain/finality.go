@@ -2,7 +2,6 @@ package chain
 
 import (
 	"fmt"
-	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -27,7 +26,7 @@ func (c *Chain) VerifyRecord(sets *proof.SetHistory, record *types.FinalizedReco
 	if err != nil {
 		return nil, err
 	}
-	if err := c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record); err != nil {
+	if err := c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, sets); err != nil {
 		return nil, err
 	}
 	if slot := record.Proof.Data.Source.Slot; c.Network.IsFuture(slot, c.clock.Now()) {
@@ -37,7 +36,7 @@ func (c *Chain) VerifyRecord(sets *proof.SetHistory, record *types.FinalizedReco
 }
 
 func (v *View) getKnownPoint() proof.KnownPoint {
-	return proof.NewKnownPoint(v.Finalized.Header.Slot, v.FinalizedState.Committee)
+	return proof.KnownPoint{Slot: v.Finalized.Header.Slot, Sets: v.FinalizedState.Sets, SetsRoot: v.Finalized.Header.SetsRoot}
 }
 
 // HandleHandoffs verifies and stores the handoffs that the chain lacks. Retired sets may have forged them,
@@ -51,9 +50,7 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 	if err != nil || len(records) == 0 {
 		return err
 	}
-	known := &view.FinalizedState.Sets
-	if sets.CountHandoffs() < known.SetNumber || !slices.Equal(sets.GetActiveSet(known.SetNumber), known.Active) ||
-		len(known.Pending) > 0 && sets.CountHandoffs() > known.SetNumber && !slices.Equal(sets.GetActiveSet(known.SetNumber+1), known.Pending) {
+	if known := view.getKnownPoint(); !known.IsOnHistory(sets, sets.CountHandoffs()) {
 		return types.Reject("PROOF-HANDOFF-2", "retired_set", "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
 	}
 	c.lockAndChange(func(edit *edit) {

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
@@ -32,7 +33,16 @@ func readYAML(path string, target any) error {
 	if err != nil {
 		return err
 	}
-	if err := yaml.NewDecoder(bytes.NewReader(content)).Decode(target); err != nil && !errors.Is(err, io.EOF) {
+	decoder := yaml.NewDecoder(bytes.NewReader(content))
+	err = decoder.Decode(target)
+	for err == nil {
+		var further any
+		err = decoder.Decode(&further)
+		if further != nil {
+			err = errors.New("a second YAML document, expected one")
+		}
+	}
+	if !errors.Is(err, io.EOF) {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -60,8 +70,8 @@ func ReadNetworkFile(directory string) (*NetworkFile, error) {
 	if err := readYAML(path, network); err != nil {
 		return nil, err
 	}
-	if network.FormatVersion != 1 {
-		return nil, fmt.Errorf("NODE-GENESIS-1: %s has format_version=%d, expected 1", path, network.FormatVersion)
+	if network.FormatVersion != 1 && network.FormatVersion != 2 {
+		return nil, fmt.Errorf("NODE-GENESIS-1: %s has format_version=%d, expected 1 or 2", path, network.FormatVersion)
 	}
 	return network, nil
 }
@@ -137,14 +147,37 @@ func ReadCredentials(path string) (credentials []types.SignedCredential, err err
 	return credentials, nil
 }
 
-// ReadBundle reads a file or downloads a URL.
+// RedactLocation returns a path unchanged, and a URL without its user information, query and fragment, which may be secrets.
+func RedactLocation(location string) string {
+	if !strings.Contains(location, "://") {
+		return location
+	}
+	parsed, err := url.Parse(location)
+	if err != nil {
+		return "a malformed URL"
+	}
+	return (&url.URL{Scheme: parsed.Scheme, Host: parsed.Host, Path: parsed.Path}).String()
+}
+
+// ReadBundle reads a file or downloads a URL. Its error does not repeat the location.
 func ReadBundle(ctx context.Context, location string) ([]byte, error) {
+	encoded, err := readLocation(ctx, location)
+	if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
+		return nil, urlErr.Err
+	}
+	if pathErr, isPathError := errors.AsType[*os.PathError](err); isPathError {
+		return nil, pathErr.Err
+	}
+	return encoded, err
+}
+
+func readLocation(ctx context.Context, location string) ([]byte, error) {
 	if !IsURL(location) {
 		return os.ReadFile(location)
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 	if err != nil {
-		return nil, err
+		return nil, errors.New("the URL does not parse") // The cause may quote a part of it.
 	}
 	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // Settings has the values of the flags.
@@ -25,6 +26,7 @@ type Settings struct {
 	ListenAddress, AdvertiseAddress, HTTPAddress                             string
 	Port, DirectPort, HTTPPort, ProfilePort                                  uint16
 	BootNodes                                                                []string
+	DeniedMembers, HTTPMembers                                               memberList
 	TargetPeers, MaxPeers                                                    uint16
 	TLSCertificateFile, TLSKeyFile                                           string
 	HTTPRateLimit, PoolTransfers                                             uint32
@@ -46,17 +48,19 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.CredentialFile, "credential", "", "`file` with one credential in hex on each line (required)")
 	flags.StringVar(&s.ListenAddress, "listen-address", "127.0.0.1", "IP `address` of the peer port and the direct port")
 	flags.Uint16Var(&s.Port, "port", 9000, "peer port")
-	flags.Uint16Var(&s.DirectPort, "direct-port", 9001, "port for signers and forwarded transfers")
+	flags.Uint16Var(&s.DirectPort, "direct-port", 9001, "port for signers, votes and forwarded transfers")
 	flags.StringVar(&s.AdvertiseAddress, "advertise-address", "", "`host` at which others dial this node (default: the listen address)")
 	flags.StringSliceVar(&s.BootNodes, "boot-nodes", nil, "comma-separated 0x<public key>@host:port (default: those of network.yaml)")
 	flags.Uint16Var(&s.TargetPeers, "target-peers", 10, "number of outbound peers")
 	flags.Uint16Var(&s.MaxPeers, "max-peers", 48, "limit on inbound peers")
+	flags.Var(&s.DeniedMembers, "deny-members", "comma-separated indices of members whose credentials the node refuses")
 	flags.StringVar(&s.HTTPAddress, "http-address", "127.0.0.1", "`address` of the API and /metrics; anything but loopback needs TLS")
 	flags.Uint16Var(&s.HTTPPort, "http-port", 5052, "port of the API and /metrics")
 	flags.StringVar(&s.TLSCertificateFile, "http-tls-cert", "", "PEM certificate `file`; switches on TLS and tokens")
 	flags.StringVar(&s.TLSKeyFile, "http-tls-key", "", "PEM key `file`")
+	flags.Var(&s.HTTPMembers, "http-members", "comma-separated indices of other members whose tokens the API accepts")
 	flags.Uint32Var(&s.HTTPRateLimit, "http-rate-limit", 50_000, "transfers a second for each token's member")
-	flags.Uint32Var(&s.PoolTransfers, "pool-transfers", 0, "limit on queued transfers (default max(200000, 4 * max_transfers_per_block))")
+	flags.Uint32Var(&s.PoolTransfers, "pool-transfers", 0, "limit on queued transfers (default max(200000, 4 * block limit))")
 	flags.Uint64Var(&s.ServeRate, "serve-rate", 100<<20, "bytes a second for all responses to peers")
 	flags.Uint64Var(&s.RetainEpochs, "retain-epochs", 0, "finalized epochs of history to keep, at least 2; 0 keeps everything")
 	flags.StringVar(&s.PinnedCheckpoint, "wss-checkpoint", "", "trusted checkpoint, as 0x<block root>:<epoch>")
@@ -65,10 +69,16 @@ func (s *Settings) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&s.LogFormat, "log-format", "text", "text or json")
 	flags.StringVar(&s.DebugLevel, "debug-level", "info", "debug, info, warn or error")
 	flags.Uint16Var(&s.ProfilePort, "pprof-port", 0, "if not 0, serve Go's profiles on this loopback port")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if strings.HasPrefix(flag.Value.Type(), "uint") {
+			flag.Value = decimalValue{flag.Value}
+		}
+	})
 }
 
 // IsURL reports whether a --checkpoint-bundle value is not a path.
 func IsURL(value string) bool {
+	value = strings.ToLower(value)
 	return strings.HasPrefix(value, "http://") || strings.HasPrefix(value, "https://")
 }
 
@@ -107,6 +117,13 @@ func (s *Settings) applyValue(name string, node *yaml.Node) error {
 	if kind, _ := pflag.UnquoteUsage(flag); (kind == "file" || kind == "directory") && value != "" && !filepath.IsAbs(value) && !IsURL(value) {
 		value = filepath.Join(filepath.Dir(s.ConfigFile), value)
 	}
+	if flag.Value.Type() == "bool" {
+		isSet, isKnown := booleanWords[strings.ToLower(value)]
+		if !isKnown {
+			return fmt.Errorf("value=%q, expected true, false, yes, no, on or off", value)
+		}
+		value = strconv.FormatBool(isSet)
+	}
 	return s.flags.Set(name, value)
 }
 
@@ -132,7 +149,15 @@ func (s *Settings) Validate() error {
 	if s.AdvertiseAddress == "" && !listenIP.IsUnspecified() {
 		s.AdvertiseAddress = s.ListenAddress
 	}
+	if strings.HasPrefix(s.AdvertiseAddress, "[") && strings.HasSuffix(s.AdvertiseAddress, "]") {
+		s.AdvertiseAddress = s.AdvertiseAddress[1 : len(s.AdvertiseAddress)-1]
+	}
+	advertisedIP, err := netip.ParseAddr(s.AdvertiseAddress)
 	switch {
+	case advertisedIP.Unmap().IsUnspecified():
+		return fmt.Errorf("--advertise-address=%s is unspecified, expected a host that others can dial", s.AdvertiseAddress)
+	case err != nil && strings.ContainsAny(s.AdvertiseAddress, ":/[] "):
+		return fmt.Errorf("--advertise-address=%q, expected an IP address or a DNS name without a port; --port and --direct-port set the ports", s.AdvertiseAddress)
 	case s.AdvertiseAddress == "":
 		return fmt.Errorf("--advertise-address is required with --listen-address=%s", s.ListenAddress)
 	case len(JoinAddress(s.AdvertiseAddress, 65535)) > 128:
@@ -141,7 +166,7 @@ func (s *Settings) Validate() error {
 		return fmt.Errorf("--port=%d and --direct-port=%d, expected ports that others can dial", s.Port, s.DirectPort)
 	case (s.TLSCertificateFile == "") != (s.TLSKeyFile == ""):
 		return errors.New("--http-tls-cert and --http-tls-key must be given together")
-	case s.TLSCertificateFile == "" && !IsLoopbackHost(s.HTTPAddress):
+	case s.TLSCertificateFile == "" && !wire.IsLoopbackHost(s.HTTPAddress):
 		return fmt.Errorf("API-AUTH-1: --http-address=%s is not loopback, so TLS is required: set --http-tls-cert and --http-tls-key", s.HTTPAddress)
 	case s.RetainEpochs == 1:
 		return errors.New("--retain-epochs=1, expected 0 or at least 2")
@@ -149,12 +174,6 @@ func (s *Settings) Validate() error {
 		return fmt.Errorf("--serve-rate=%d and --http-rate-limit=%d, expected positive rates", s.ServeRate, s.HTTPRateLimit)
 	}
 	return nil
-}
-
-// IsLoopbackHost reports whether a host is localhost or a loopback address.
-func IsLoopbackHost(host string) bool {
-	ip, err := netip.ParseAddr(host)
-	return strings.EqualFold(host, "localhost") || err == nil && ip.IsLoopback()
 }
 
 // JoinAddress returns host:port.
@@ -170,11 +189,11 @@ func (s *Settings) GetPoolLimit(config *types.Config) int {
 
 // NewLogger returns a logger to standard error.
 func (s *Settings) NewLogger() (*slog.Logger, error) {
-	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}[s.DebugLevel]
+	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}[strings.ToLower(s.DebugLevel)]
 	if !isKnown {
 		return nil, fmt.Errorf("--debug-level=%q, expected debug, info, warn or error", s.DebugLevel)
 	}
-	switch options := (&slog.HandlerOptions{Level: level}); s.LogFormat {
+	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(s.LogFormat) {
 	case "text":
 		return slog.New(slog.NewTextHandler(os.Stderr, options)), nil
 	case "json":

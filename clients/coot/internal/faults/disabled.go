@@ -11,21 +11,32 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 // Injector has the correct behaviour at each point where the test build can inject a fault.
 type Injector struct{}
 
-func (*Injector) AddFlags(*pflag.FlagSet)                       {}
-func (*Injector) Load() error                                   { return nil }
-func (*Injector) CheckNetwork(*types.Config) error              { return nil }
-func (*Injector) Watch(context.Context, func())                 {}
-func (*Injector) WrapClock(system clock.Clock) clock.Clock      { return system }
-func (*Injector) IsBlocked(types.EdKey) bool                    { return false }
-func (*Injector) ComputeStateRoot(post *state.State) types.Root { return post.ComputeRoot() }
-func (*Injector) IsCensored(uint64) bool                        { return false }
-func (*Injector) SuppressesAggregates() bool                    { return false }
+func (*Injector) AddFlags(*pflag.FlagSet) {}
 
-func (*Injector) MakeExtraCertificate(*types.SignedVote, *state.Committee) *types.Certificate {
-	return nil
-}
+func (*Injector) Load() error { return nil }
+
+func (*Injector) CheckNetwork(*types.Config) error { return nil }
+
+func (*Injector) Watch(context.Context, func()) {}
+
+func (*Injector) WrapClock(system clock.Clock) clock.Clock { return system }
+
+func (*Injector) IsBlocked(types.EdKey) bool { return false }
+
+func (*Injector) ComputeStateRoot(post *state.State) types.Root { return post.ComputeRoot() }
+
+func (*Injector) IsCensored(uint64) bool { return false }
+
+func (*Injector) GetAggregatorFault() string { return "" }
+
+func (*Injector) IsLyingToPeers() bool { return false }
+
+func (*Injector) DistortStatus(*types.Status) {}
+
+func (*Injector) DistortSignerFrames(frames []wire.Frame) []wire.Frame { return frames }

@@ -4,6 +4,7 @@
 package faults
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,8 +19,10 @@ import (
 	"github.com/spf13/pflag"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
+	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
 const pollInterval = 100 * time.Millisecond
@@ -29,6 +32,8 @@ type faultFile struct {
 	BlockedKeys   []types.Root `json:"blocked_keys"`
 	Diverge       bool         `json:"diverge"`
 	Aggregator    string       `json:"aggregator"`
+	LieToPeers    bool         `json:"lie_to_peers"`
+	LieToSigners  bool         `json:"lie_to_signers"`
 	CensorMember  *uint64      `json:"censor_member"`
 }
 
@@ -107,21 +112,50 @@ func (i *Injector) IsCensored(member uint64) bool {
 	return censored != nil && *censored == member
 }
 
-// SuppressesAggregates reports whether the node withholds its candidates.
-func (i *Injector) SuppressesAggregates() bool { return i.current.Load().Aggregator != "" }
+// GetAggregatorFault returns the value of aggregator, which the grid applies.
+func (i *Injector) GetAggregatorFault() string { return i.current.Load().Aggregator }
 
-// MakeExtraCertificate returns what a dishonest aggregator publishes for the first vote that it counts, or nil.
-func (i *Injector) MakeExtraCertificate(vote *types.SignedVote, committee *state.Committee) *types.Certificate {
-	if i.current.Load().Aggregator != "dishonest" || committee == nil {
-		return nil
+// IsLyingToPeers reports whether requests stay unanswered.
+func (i *Injector) IsLyingToPeers() bool { return i.current.Load().LieToPeers }
+
+// falseLead is what a lying node adds to slots and heights.
+const falseLead = 1000
+
+// DistortStatus applies lie_to_peers.
+func (i *Injector) DistortStatus(status *types.Status) {
+	if i.IsLyingToPeers() {
+		status.ClockMs += uint64(time.Hour.Milliseconds())
+		status.Head.JustifiedSlot += falseLead
+		status.Head.Height += falseLead
+		status.FinalizedHorizon += falseLead
 	}
-	certificate := &types.Certificate{Data: vote.Vote.Data, Commit: committee.NewEmptyAggregate(), Plain: committee.NewEmptyAggregate()}
-	part := &certificate.Plain
-	if vote.Vote.Commit {
-		part = &certificate.Commit
+}
+
+func distortHeader(header *types.BlockHeader) {
+	header.StateRoot = types.Root(bytes.Repeat([]byte{0xee}, len(header.StateRoot)))
+	header.Height += falseLead
+}
+
+// DistortSignerFrames applies lie_to_signers to frames that this node has encoded.
+func (i *Injector) DistortSignerFrames(frames []wire.Frame) (distorted []wire.Frame) {
+	if !i.current.Load().LieToSigners {
+		return frames
 	}
-	index, _ := state.FindEntry(committee.Entries, vote.GroupID)
-	part.Bits.Set(index)
-	part.Signature = vote.Signature
-	return certificate
+	for _, frame := range frames {
+		switch frame.Kind {
+		case direct.KindNodeStatus:
+			status, _ := types.Decode[types.NodeStatus](frame.Payload)
+			distortHeader(&status.Head)
+			distorted = append(distorted, wire.NewFrame(frame.Kind, status))
+		case direct.KindOffer:
+			offer, _ := types.Decode[types.Offer](frame.Payload)
+			distortHeader(&offer.Header)
+			offer.Data.BlockRoot = types.ComputeRoot(&offer.Header)
+			certified := &types.Certified{Slot: offer.Data.Slot, BlockRoot: offer.Data.BlockRoot}
+			distorted = append(distorted, wire.NewFrame(frame.Kind, offer), wire.NewFrame(direct.KindCertified, certified))
+		default:
+			distorted = append(distorted, frame)
+		}
+	}
+	return distorted
 }

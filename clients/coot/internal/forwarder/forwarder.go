@@ -223,3 +223,14 @@ func (f *Forwarder) RequestParts(builder types.RouteNode, slot uint64, missing *
 	defer f.mutex.Unlock()
 	f.openTarget(builder, max(slot, f.config.GetNonNegativeSlot(f.options.Clock.Now()))).TrySend(wire.NewFrame(direct.KindPartRequest, missing))
 }
+
+// CloseConnections closes the connections to the keys that match.
+func (f *Forwarder) CloseConnections(matches func(types.EdKey) bool) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for key, current := range f.targets {
+		if matches(key.key) {
+			current.Close()
+		}
+	}
+}

@@ -16,10 +16,13 @@ type blockHost struct {
 	evidence [][]byte
 }
 
-func (*blockHost) WaitForImport(types.Root)                       {}
-func (*blockHost) AssembleBlock(types.Root, *types.BlockManifest) {}
-func (*blockHost) ImportBlock(*types.Block) func()                { return func() {} }
-func (h *blockHost) Submit(_ string, data []byte)                 { h.evidence = append(h.evidence, data) }
+func (*blockHost) WaitForImport(types.Root) {}
+
+func (*blockHost) HandleManifest(*types.BlockManifest) {}
+
+func (*blockHost) QueueImport(*types.Block) func() { return func() {} }
+
+func (h *blockHost) Submit(_ string, data []byte) { h.evidence = append(h.evidence, data) }
 
 func TestEquivocationAcrossTopicsIsEvidence(t *testing.T) {
 	network, host := testchain.New(t, 2, 1), new(blockHost)
@@ -36,7 +39,7 @@ func TestEquivocationAcrossTopicsIsEvidence(t *testing.T) {
 		}
 	}
 	first, second := makeBlock(1), makeBlock(2)
-	expectAccepted(TopicBlock, first.Encoded)
+	expectAccepted(TopicBlock, first.Encode())
 	expectAccepted(TopicManifest, types.Encode(types.NewManifest(second)))
 	expected := types.Encode(&types.BlockEvidence{First: first.GetSignedHeader(), Second: second.GetSignedHeader()})
 	if len(host.evidence) != 1 || !bytes.Equal(host.evidence[0], expected) {

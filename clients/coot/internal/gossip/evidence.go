@@ -55,7 +55,7 @@ func (v *Validator) keepEvidence(offence *transition.Offence, evidence pooledEvi
 }
 
 // GetBlockCandidates returns a body with all pooled evidence and operations (FC-BUILD-3).
-func (v *Validator) GetBlockCandidates() (body types.BlockBody) {
+func (v *Validator) GetBlockCandidates(slot uint64) (body types.BlockBody) {
 	for _, pooled := range v.evidence.listItems() {
 		if pooled.block != nil {
 			body.BlockEvidence = append(body.BlockEvidence, *pooled.block)
@@ -63,9 +63,6 @@ func (v *Validator) GetBlockCandidates() (body types.BlockBody) {
 			body.VoteEvidence = append(body.VoteEvidence, *pooled.vote)
 		}
 	}
-	defer v.operations.lock()()
-	for _, pooled := range v.operations.pooled {
-		body.Operations = append(body.Operations, *pooled.SignedOperation)
-	}
+	body.Operations = v.operations.listInBlockOrder(slot, uint64(len(v.chain.GetView().HeadState.Members)))
 	return body
 }

@@ -163,3 +163,19 @@ func (v *Validator) TakeDueOperations() (valid []*types.SignedOperation) {
 	}
 	return valid
 }
+
+// listInBlockOrder returns the consortium's operations, and then one of each member in rotation, so that no member can fill the blocks (FC-BUILD-3).
+func (p *operationPool) listInBlockOrder(slot, memberCount uint64) (operations []types.SignedOperation) {
+	defer p.lock()()
+	ranks, counts := map[*pooledOperation]uint64{}, map[authority]uint64{}
+	for _, pooled := range p.pooled {
+		if sender := getAuthority(&pooled.Operation); !sender.isConsortium {
+			counts[sender]++
+			ranks[pooled] = counts[sender]*memberCount + (sender.member+memberCount-slot%memberCount)%memberCount
+		}
+	}
+	for _, pooled := range slices.SortedStableFunc(slices.Values(p.pooled), func(left, right *pooledOperation) int { return cmp.Compare(ranks[left], ranks[right]) }) {
+		operations = append(operations, *pooled.SignedOperation)
+	}
+	return operations
+}

@@ -59,6 +59,11 @@ type (
 		Signer Origin
 		Vote   *types.PointVote
 	}
+	// ReportInvalidVote names an own link that has relayed a vote with an invalid signature.
+	ReportInvalidVote struct {
+		Link  types.EdKey
+		Cause error
+	}
 	// ReportSilentLink names a foreign link that sends no sums (GRID-LINK-2).
 	ReportSilentLink struct{ Link types.EdKey }
 )
@@ -72,5 +77,7 @@ func (DeliverCertificate) isAction() {}
 func (PublishEvidence) isAction() {}
 
 func (ReportVote) isAction() {}
+
+func (ReportInvalidVote) isAction() {}
 
 func (ReportSilentLink) isAction() {}

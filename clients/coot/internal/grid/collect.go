@@ -64,7 +64,7 @@ func (p *Pool) addSum(current *round, received *message) {
 
 // relaySum passes a repair to the own collectors.
 func (p *Pool) relaySum(current *round, member uint64, sum *term) {
-	if len(current.relayedMembers) == maxRelayedSums || slices.Contains(current.relayedMembers, member) {
+	if len(current.listOwnVotes()) == 0 || len(current.relayedMembers) == maxRelayedSums || slices.Contains(current.relayedMembers, member) {
 		return
 	}
 	collectors := p.selectLinks(func(receiver *link) bool { return p.isOwn(receiver.Origin) && receiver.isCollector(current) })

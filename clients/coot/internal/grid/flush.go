@@ -75,7 +75,8 @@ func (p *Pool) flushVotes(current *round) (deadline time.Duration) {
 
 // computeFlushTime applies GRID-FLUSH-2. The waits stretch with the votes' spread, so that a slow network causes no more flushes than a fast one.
 func (p *Pool) computeFlushTime(current *round) time.Duration {
-	if current.completeness == complete {
+	// A slow member still flushes a complete block round once, or its links would seem silent.
+	if current.completeness == complete && (current.data.IsFinalize() || current.flush.count > 0) {
 		return Never
 	}
 	votes, flush := current.listOwnVotes(), &current.flush

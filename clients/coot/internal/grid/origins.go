@@ -28,7 +28,8 @@ type link struct {
 
 type attachedSigner struct {
 	Origin
-	groupID uint64
+	groupID      uint64
+	hasValidVote bool
 }
 
 // ComputeCollectorPeriod returns the period that a node announces (GRID-LINK-3).
@@ -81,11 +82,18 @@ func (p *Pool) HandleLinkState(origin Origin, collectorPeriod uint64) {
 
 // HandleSignerAttached adds a signer as an origin.
 func (p *Pool) HandleSignerAttached(origin Origin, groupID uint64) {
-	p.signers = append(p.signers, attachedSigner{origin, groupID})
+	p.signers = append(p.signers, attachedSigner{Origin: origin, groupID: groupID})
 }
 
-// HandleOriginClosed removes a link or a signer. What it has sent stays.
+// HandleOriginClosed removes a link or a signer. What a foreign link has sent unverified goes with it (GRID-ROUND-1).
 func (p *Pool) HandleOriginClosed(origin Origin) {
+	p.removeOrigin(origin)
+	if !origin.IsSigner() && !p.isOwn(origin) {
+		p.dropMessages(origin)
+	}
+}
+
+func (p *Pool) removeOrigin(origin Origin) {
 	p.links = slices.DeleteFunc(p.links, func(current *link) bool { return current.Origin == origin })
 	p.signers = slices.DeleteFunc(p.signers, func(signer attachedSigner) bool { return signer.Origin == origin })
 }
@@ -123,8 +131,13 @@ func (p *Pool) sendFrame(links []types.EdKey, kind uint8, message any) {
 // banOrigin removes an origin with everything unverified that only it has sent (GRID-BAN-1).
 func (p *Pool) banOrigin(origin Origin, cause error) {
 	p.actions = append(p.actions, BanOrigin{origin, cause})
-	p.HandleOriginClosed(origin)
+	p.removeOrigin(origin)
+	p.dropMessages(origin)
+}
+
+func (p *Pool) dropMessages(origin Origin) {
 	for current := range p.visitRounds {
+		delete(current.exchanges, origin.Key)
 		current.deferred = slices.DeleteFunc(current.deferred, func(deferred message) bool { return deferred.origin == origin })
 		current.claims = slices.DeleteFunc(current.claims, func(kept claim) bool { return kept.removeOrigin(origin) })
 		for _, kept := range slices.Clone(current.votes) {

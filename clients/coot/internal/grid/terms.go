@@ -2,6 +2,7 @@ package grid
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/bls"
@@ -94,8 +95,8 @@ func (p *Pool) verifyPart(current *round, checked *part, isCommit bool) bool {
 	return p.options.Verifier.VerifyAggregate(current.committee, &types.Vote{Data: current.data, Commit: isCommit}, checked.bits, &checked.signature)
 }
 
-// verifySum returns the sum of terms if it is valid. Otherwise it bisects, bans the origins of at least one invalid term,
-// which removes that term from the round, and returns nil (GRID-VERIFY-1).
+// verifySum returns the sum of terms if it is valid. Otherwise it bisects, removes at least one invalid term
+// from the round, and returns nil (GRID-VERIFY-1).
 func (p *Pool) verifySum(current *round, terms []*term) *term {
 	sum := addTerms(terms)
 	if p.verifyTerm(current, sum) {
@@ -106,8 +107,23 @@ func (p *Pool) verifySum(current *round, terms []*term) *term {
 		p.verifySum(current, terms[len(terms)/2:])
 		return nil
 	}
-	for _, origin := range slices.Clone(sum.origins) {
-		p.banOrigin(origin, types.Reject("GRID-VERIFY-1", "bad_certificate_signature", "a signature for slot=%d does not verify", current.data.GetBlockSlot()))
-	}
+	p.dropInvalidTerm(current, sum)
 	return nil
+}
+
+// dropInvalidTerm bans a term's origins, except own links that have relayed a signer's vote unverified (GRID-BAN-1).
+func (p *Pool) dropInvalidTerm(current *round, invalid *term) {
+	cause := fmt.Errorf("GRID-VERIFY-1: a signature for slot=%d does not verify", current.data.GetBlockSlot())
+	voteIndex := slices.IndexFunc(current.votes, func(kept *vote) bool { return &kept.term == invalid })
+	if voteIndex >= 0 {
+		current.removeVote(current.votes[voteIndex])
+	}
+	current.claims = slices.DeleteFunc(current.claims, func(kept claim) bool { return kept.term == invalid })
+	for _, origin := range slices.Clone(invalid.origins) {
+		if voteIndex >= 0 && p.isOwn(origin) && !origin.IsSigner() {
+			p.actions = append(p.actions, ReportInvalidVote{origin.Key, cause})
+		} else {
+			p.banOrigin(origin, cause)
+		}
+	}
 }

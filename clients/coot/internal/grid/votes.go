@@ -68,6 +68,9 @@ func (p *Pool) addVote(current *round, received *message) {
 		kept.origins = append(kept.origins, origin)
 	}
 	kept.isOwn = kept.isOwn || p.isOwn(origin) && kept.entry.Member == p.options.Member
+	if !p.verifyFirstVote(origin, kept) {
+		return
+	}
 	if origin.IsSigner() && !kept.isRelayed {
 		kept.relayAt = min(kept.relayAt, received.receivedAt+p.getRelayDelay(kept))
 	}
@@ -85,6 +88,19 @@ func (p *Pool) addVote(current *round, received *message) {
 		current.addClaim(&kept.term, kept.entry.Member, claimSource{vote: kept})
 		p.collectClaims(current)
 	}
+}
+
+// verifyFirstVote catches a signer with a wrong keystore before its votes reach other nodes (GRID-VOTE-1). It returns false for an invalid vote.
+func (p *Pool) verifyFirstVote(origin Origin, kept *vote) bool {
+	index := slices.IndexFunc(p.signers, func(signer attachedSigner) bool { return signer.Origin == origin })
+	if index < 0 || p.signers[index].hasValidVote {
+		return true
+	}
+	if p.verifySum(kept.round, []*term{&kept.term}) == nil {
+		return false
+	}
+	p.signers[index].hasValidVote = true
+	return true
 }
 
 // resolveConflict verifies a group's votes singly once they differ, and publishes the first two valid ones as evidence.

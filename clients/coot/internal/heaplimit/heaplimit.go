@@ -24,10 +24,17 @@ const (
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
-func Start(maxTransfersPerBlock uint64) {
+func Start() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustLimit(standardFloorBytes + floorBytesPerTransfer*(max(maxTransfersPerBlock, standardBlockTransfers)-standardBlockTransfers))
+		adjustLimit(standardFloorBytes)
 	}
+}
+
+// GetLiveBytes returns the heap that survived the last collection.
+func GetLiveBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 func adjustLimit(floorBytes uint64) {

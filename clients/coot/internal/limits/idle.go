@@ -39,5 +39,24 @@ func (s *IdleSet[Key]) Remove(key Key) { s.connections.Remove(key) }
 
 // GetUsage reports the set.
 func (s *IdleSet[Key]) GetUsage(name string, connectionBytes int) Usage {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return CountUsage(name, s.connections.Len(), s.limit, connectionBytes)
+}
+
+// Protect keeps a connection of the set open while it is in use. It still counts toward the limit.
+func (s *IdleSet[Key]) Protect(key Key) (release func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	connection, isOpen := s.connections.Peek(key)
+	s.connections.Remove(key)
+	s.limit--
+	return func() {
+		s.mutex.Lock()
+		s.limit++
+		s.mutex.Unlock()
+		if isOpen {
+			s.Add(key, connection)
+		}
+	}
 }

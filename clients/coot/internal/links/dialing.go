@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -17,8 +18,9 @@ import (
 )
 
 const (
-	foreignSelectionCount = 2
-	maxConcurrentDials    = 32
+	foreignSelectionCount  = 2
+	maxUnconfirmedOwnNodes = 8
+	maxConcurrentDials     = 32
 	// The values of GRID-LINK-2.
 	maxOwnBackoffSlots     = 8
 	maxForeignBackoffSlots = 32
@@ -74,7 +76,9 @@ func (m *Manager) selectNodes(member uint64, isOwn bool) (selected []*addressboo
 		case now < m.bans[entry.PublicKey].until || len(entry.DirectAddress) == 0:
 		case !isOwn && len(selected) > 0 && !bytes.Equal(entry.Client, selected[0].Client):
 			return append(selected[:1], entry), backoffEndsAt
-		case len(selected) < foreignSelectionCount || isOwn && len(selected) < maxOwnLinks:
+		case isOwn && !entry.IsConfirmed && len(selected) >= maxUnconfirmedOwnNodes && !selected[len(selected)-maxUnconfirmedOwnNodes].IsConfirmed:
+			return selected, backoffEndsAt
+		case isOwn || len(selected) < foreignSelectionCount:
 			selected = append(selected, entry)
 		}
 	}
@@ -138,6 +142,10 @@ func (m *Manager) dialNode(ctx context.Context, entry *addressbook.Entry) (diall
 		return dialled, nil, err
 	}
 	m.book.AddHello(opened.Hello)
+	if opened.GetMember() != entry.Member {
+		opened.Close()
+		return dialled, nil, fmt.Errorf("the node has member=%d, expected %d", opened.GetMember(), entry.Member)
+	}
 	m.changeMutex.Lock()
 	own := m.updateLinkState(nil)
 	m.changeMutex.Unlock()
@@ -203,7 +211,7 @@ func (m *Manager) ReportSilence(key types.EdKey) {
 		return
 	}
 	m.startBackoff(dialKey{key, member}, true, false)
-	// A slow member is silent too, because it does not flush a complete round. It must keep its links.
+	// A member without a further node keeps the link.
 	if replacements, _ := m.selectNodes(member, false); len(replacements) < len(selected) {
 		m.backoffs.Remove(dialKey{key, member})
 	}

@@ -20,6 +20,8 @@ import (
 
 const (
 	maxInboundPerForeignMember = 16
+	maxAcceptedPerWindow       = 32
+	churnWindowSlots           = 8
 	maxOwnLinks                = 256
 	banSlots                   = 256
 	// From minRestrictingBans banned keys on, a foreign member gets one new link in each epoch.
@@ -86,6 +88,8 @@ type ban struct {
 type memberState struct {
 	nextAdmissionAt, nextForcedDialAt time.Duration
 	forcedDialCount                   int
+	// acceptedAt has the times of the links that were accepted in the last churnWindowSlots.
+	acceptedAt []time.Duration
 }
 
 // New returns a manager without links.
@@ -233,9 +237,15 @@ func (m *Manager) checkAdmission(current connection) *types.Goodbye {
 			inboundCount++
 		}
 	}
-	if !current.isDialled && member != m.identity.GetMember() && inboundCount >= maxInboundPerForeignMember {
-		return wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("member=%d has %d links", member, inboundCount))
+	if current.isDialled || member == m.identity.GetMember() {
+		return nil
 	}
+	pacing, windowStart := &m.members[member], m.getTime()-m.config.GetDuration(churnWindowSlots)
+	pacing.acceptedAt = slices.DeleteFunc(pacing.acceptedAt, func(acceptedAt time.Duration) bool { return acceptedAt <= windowStart })
+	if inboundCount >= maxInboundPerForeignMember || len(pacing.acceptedAt) >= maxAcceptedPerWindow {
+		return wire.NewGoodbye(types.GoodbyeTooManyPeers, fmt.Sprintf("member=%d has %d links and has opened %d recently", member, inboundCount, len(pacing.acceptedAt)))
+	}
+	pacing.acceptedAt = append(pacing.acceptedAt, m.getTime())
 	return nil
 }
 

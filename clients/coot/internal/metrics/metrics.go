@@ -3,7 +3,7 @@ package metrics
 
 import (
 	"net/http"
-	"strings"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -18,27 +18,38 @@ import (
 type Metrics struct {
 	Reorgs, ImportedBlocks, ImportedTransfers, FailedBlocks prometheus.Counter
 	ReceivedBlockBytes, ImportedBlockBytes, BannedPeers     prometheus.Counter
+	SentGridFrames, ReceivedGridFrames, GridVerifications   prometheus.Counter
 	ImportSeconds                                           prometheus.Histogram
 
-	registry       *prometheus.Registry
-	gossipMessages *prometheus.CounterVec
+	registry           *prometheus.Registry
+	gossipMessages     *prometheus.CounterVec
+	certificateSeconds *prometheus.HistogramVec
 }
 
-// Gauge is one reading.
-type Gauge struct {
+// Sample is a value that is read for each scrape.
+type Sample struct {
 	Name, Help string
+	Labels     map[string]string
 	Value      float64
+	IsCounter  bool
 }
 
-// New registers the metrics. read is called for each scrape.
-func New(read func() ([]Gauge, []limits.Usage)) *Metrics {
+// New registers the counters.
+func New() *Metrics {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), gaugeCollector(read))
 	factory := promauto.With(registry)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
+	gridFrames := factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_grid_frames_total", Help: "Frames of kinds 18 to 22."}, []string{"direction"})
 	m := &Metrics{
+		SentGridFrames:     gridFrames.WithLabelValues("sent"),
+		ReceivedGridFrames: gridFrames.WithLabelValues("received"),
+		GridVerifications:  newCounter("puddlewick_grid_verifications_total", "Pairing checks of the grid."),
+		certificateSeconds: factory.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "puddlewick_certificate_seconds", Help: "Time from a round's first own vote to its first certificate.",
+			Buckets: []float64{0.05, 0.1, 0.15, 0.2, 0.25, 0.35, 0.5, 0.75, 1, 2, 4, 8},
+		}, []string{"round"}),
 		registry:           registry,
 		Reorgs:             newCounter("beacon_reorgs_total", "Head changes to a non-descendant."),
 		ImportedBlocks:     newCounter("puddlewick_imported_blocks_total", "Imported blocks."),
@@ -52,7 +63,9 @@ func New(read func() ([]Gauge, []limits.Usage)) *Metrics {
 		}),
 		gossipMessages: factory.NewCounterVec(prometheus.CounterOpts{Name: "puddlewick_gossip_messages_total", Help: "Gossip messages by outcome."}, []string{"topic", "result"}),
 	}
-	for _, topic := range append(gossip.ListGlobalTopics(), "vote") {
+	m.certificateSeconds.WithLabelValues("block")
+	m.certificateSeconds.WithLabelValues("finalize")
+	for _, topic := range gossip.ListTopics() {
 		for _, result := range []string{"accept", "ignore", "reject", "duplicate", "dropped"} {
 			m.gossipMessages.WithLabelValues(topic, result)
 		}
@@ -62,26 +75,37 @@ func New(read func() ([]Gauge, []limits.Usage)) *Metrics {
 
 // CountGossip counts a message on the topic with that name.
 func (m *Metrics) CountGossip(topic, result string) {
-	if strings.HasPrefix(topic, "vote_") && topic != gossip.TopicVoteEvidence {
-		topic = "vote"
-	}
 	m.gossipMessages.WithLabelValues(topic, result).Inc()
 }
 
-// NewHandler returns the handler of /metrics.
-func (m *Metrics) NewHandler() http.Handler {
+// ObserveCertificate records the duration of a round.
+func (m *Metrics) ObserveCertificate(isFinalize bool, latency time.Duration) {
+	round := "block"
+	if isFinalize {
+		round = "finalize"
+	}
+	m.certificateSeconds.WithLabelValues(round).Observe(latency.Seconds())
+}
+
+// NewHandler returns the handler of /metrics, which calls read for each scrape. Call it once.
+func (m *Metrics) NewHandler(read func() ([]Sample, []limits.Usage)) http.Handler {
+	m.registry.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector(), gaugeCollector(read))
 	return promhttp.HandlerFor(m.registry, promhttp.HandlerOpts{DisableCompression: true})
 }
 
 // gaugeCollector is an unchecked collector: it describes its metrics as it collects them.
-type gaugeCollector func() ([]Gauge, []limits.Usage)
+type gaugeCollector func() ([]Sample, []limits.Usage)
 
 func (gaugeCollector) Describe(chan<- *prometheus.Desc) {}
 
 func (read gaugeCollector) Collect(output chan<- prometheus.Metric) {
-	gauges, usages := read()
-	for _, gauge := range gauges {
-		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(gauge.Name, gauge.Help, nil, nil), prometheus.GaugeValue, gauge.Value)
+	samples, usages := read()
+	for _, sample := range samples {
+		valueType := prometheus.GaugeValue
+		if sample.IsCounter {
+			valueType = prometheus.CounterValue
+		}
+		output <- prometheus.MustNewConstMetric(prometheus.NewDesc(sample.Name, sample.Help, nil, sample.Labels), valueType, sample.Value)
 	}
 	size := prometheus.NewDesc("puddlewick_memory_bytes", "Estimated size of a collection in memory.", []string{"name"}, nil)
 	limit := prometheus.NewDesc("puddlewick_memory_limit_bytes", "Limit of a collection in memory.", []string{"name"}, nil)

@@ -2,116 +2,162 @@ package node
 
 import (
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/api"
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/faults"
+	"puddlewick.example/puddlewick/clients/coot/internal/forwarder"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
-	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
 	"puddlewick.example/puddlewick/clients/coot/internal/serve"
 	"puddlewick.example/puddlewick/clients/coot/internal/signerport"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/verify"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
+// ticksPerSlot puts a tick at the start and at two thirds of each slot.
+const ticksPerSlot = 3
+
 const (
-	// ticksPerSlot puts a tick at the start, at half and at two thirds of each slot.
-	ticksPerSlot = 6
-	// maxTickInterval bounds the time until a clock step is noticed.
-	maxTickInterval     = time.Second
-	progressLogInterval = 4 * time.Second
+	progressLogInterval = 3 * time.Second
+	maxTickInterval     = 2 * time.Second
 	forever             = time.Duration(math.MaxInt64)
 )
 
-// peerNetwork is the peer port as the core needs it.
-type peerNetwork interface {
-	syncer.Network
-	GetPeerClockMs() uint64
+// environment is a core's ports, files and goroutines. Only Request and SaveDivergence may wait for I/O.
+type environment interface {
+	// HasBootNodes and HasAddressBook report whether the node has anyone to sync from.
+	HasBootNodes() bool
+	HasAddressBook() bool
+	ListStatuses() []wire.PeerStatus
+	Request(ctx context.Context, request *wire.Request) error
 	Publish(topic string, data []byte) error
-	SetSubnets(subnets map[uint64]bool) error
+	SetSubscribed(isSubscribed bool) error
 	BroadcastStatus()
 	BroadcastStatusIfNoneSent()
-	CheckPeers()
+	// CheckConnections is called when the sync state has changed.
+	CheckConnections()
+
+	SendLinkFrame(key types.EdKey, frame wire.Frame)
+	BanLink(origin grid.Origin, cause error)
+	ReportSilentLink(key types.EdKey)
+	DialForwarding(node types.RouteNode) forwarder.Connection
+
+	// StartJob runs a function after, or concurrently with, its caller.
+	StartJob(job func())
+	SaveDivergence(failure *chain.Failure) error
+	Exit(err error)
+}
+
+// coreOptions are the settings and dependencies of a core.
+type coreOptions struct {
+	environment
+	ctx        context.Context
+	clock      clock.Clock
+	logger     *slog.Logger
+	faults     *faults.Injector
+	seed       [32]byte
+	privateKey ed25519.PrivateKey
+	member     uint64
+
+	network *types.Network
+	// chainOptions lacks what the core has itself.
+	chainOptions  chain.Options
+	heldLog       pool.Log
+	chunks        syncer.ChunkStore
+	poolLimit     int
+	assumesSynced bool
 }
 
 // core is the part of a node that has no disk, socket or goroutine of its own, so that a simulation can run it.
 type core struct {
-	ctx    context.Context
-	clock  clock.Clock
-	faults *faults.Injector
-
-	// The owner sets these before assemble.
-	logger       *slog.Logger
-	chain        *chain.Chain
-	peers        peerNetwork
-	metrics      *metrics.Metrics
-	getOwnSubnet func() uint64
-	// spawn runs a function after, or concurrently with, its caller.
-	spawn          func(func())
-	saveDivergence func(*chain.Failure) error
-
+	coreOptions
+	chain     *chain.Chain
 	pool      *pool.Pool
 	validator *gossip.Validator
 	exchange  *broadcast.Exchange
+	votes     *voteService
+	proposer  *proposer
 	syncer    *syncer.Syncer
 	server    *serve.Server
 	signers   *signerport.Port
+	forwarder *forwarder.Forwarder
+	metrics   *metrics.Metrics
 	events    api.Events
-	batcher   parallel.Batcher[bls.Item]
 	imports   importTracker
 
-	syncSignal, stateSignal, aggregationSignal, backfillSignal limits.Signal
-	maintenanceSignal, connectionSignal, forwardSignal         limits.Signal
+	stateSignal, backfillSignal, maintenanceSignal, slotSignal, forwardSignal limits.Signal
 
 	// Each of these belongs to one task.
 	lastSlot       int64
 	lastLogAt      time.Duration
 	appliedState   syncer.State
 	compactedEpoch int64
-
-	// subscriptionMutex serializes UpdateSubscriptions and guards isSubscribed.
-	subscriptionMutex sync.Mutex
-	isSubscribed      bool
 }
 
-func newCore(ctx context.Context, timeSource clock.Clock, injector *faults.Injector) *core {
-	return &core{
-		ctx: ctx, clock: timeSource, faults: injector, lastSlot: math.MinInt64, batcher: parallel.Batcher[bls.Item]{Verify: bls.FindInvalid},
-		syncSignal: limits.NewSignal(), stateSignal: limits.NewSignal(), aggregationSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(),
-		maintenanceSignal: limits.NewSignal(), connectionSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(),
+// newCore restores the chain and creates the parts around it.
+func newCore(options coreOptions) (n *core, err error) {
+	const chunkRequestCount = 8
+	n = &core{
+		coreOptions: options, metrics: metrics.New(), lastSlot: math.MinInt64,
+		stateSignal: limits.NewSignal(), backfillSignal: limits.NewSignal(), maintenanceSignal: limits.NewSignal(),
+		slotSignal: limits.NewSignal(), forwardSignal: limits.NewSignal(),
 	}
-}
-
-// assemble creates the parts that depend on the chain. It completes syncOptions with what the core has.
-func (n *core) assemble(heldLog pool.Log, poolLimit int, syncOptions syncer.Options) {
-	n.pool = pool.New(n.chain, n.clock, heldLog, poolLimit)
+	chainOptions := options.chainOptions
+	chainOptions.Clock, chainOptions.Logger, chainOptions.Observer = n.clock, n.logger, n
+	chainOptions.Processor = &transition.Processor{Verifier: verify.New(n.network), ComputeStateRoot: n.faults.ComputeStateRoot, DropVerified: n.dropVerified}
+	n.chain, err = chain.Open(chainOptions)
+	if err != nil {
+		return nil, err
+	}
+	random := rand.NewChaCha8(options.seed)
+	n.pool = pool.New(n.chain, n.clock, n.heldLog, n.poolLimit)
 	n.validator = gossip.NewValidator(n.chain, n.clock, n)
-	n.exchange = broadcast.New(&n.chain.Network.Config, n.clock, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())))
+	n.exchange = broadcast.New(&n.network.Config, n.clock, rand.New(rand.NewPCG(random.Uint64(), random.Uint64())))
+	n.votes = newVoteService(n, rand.New(random))
+	n.proposer = &proposer{node: n, signal: limits.NewSignal()}
 	n.signers = signerport.New(n.chain, n.clock, n, n.logger)
-	syncOptions.Chain, syncOptions.Clock, syncOptions.Network, syncOptions.Logger = n.chain, n.clock, n.peers, n.logger
-	syncOptions.IsArriving, syncOptions.NotifyChange = n.isArriving, n.stateSignal.Notify
-	n.syncer = syncer.New(syncOptions)
+	n.syncer = syncer.New(syncer.Options{
+		Chain: n.chain, Clock: n.clock, Network: n, Host: n, Chunks: n.chunks, Logger: n.logger,
+		OwnMember: n.member, ChunkRequestCount: chunkRequestCount, AssumeSynced: n.assumesSynced,
+	})
+	n.forwarder = forwarder.New(forwarder.Options{
+		Chain: n.chain, Clock: n.clock, Pool: n.pool, Validator: n.validator, OwnKey: n.getPublicKey(),
+		Dial: n.DialForwarding, RequestRoutes: func() { n.StartJob(n.requestRoutes) }, Signal: n.forwardSignal,
+	})
 	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
-		return n.validator.ListRoutes(uint64(max(0, n.getClockSlot())), types.MaxSlot)
+		return n.validator.ListRoutes(n.network.GetNonNegativeSlot(n.clock.Now()), types.MaxSlot)
 	}}
+	return n, nil
 }
 
-func (n *core) getClockSlot() int64 { return n.chain.Network.GetSlotAt(n.clock.Now()) }
+func (n *core) getPublicKey() types.EdKey { return types.EdKey(n.privateKey[ed25519.SeedSize:]) }
+
+func (n *core) getClockSlot() int64 { return n.network.GetSlotAt(n.clock.Now()) }
+
+func (n *core) dropVerified(block *types.Block, checks []verify.TransferCheck) []verify.TransferCheck {
+	return n.pool.DropVerified(block, checks)
+}
 
 func (n *core) getUsage() []limits.Usage {
-	return slices.Concat(n.chain.GetUsage(), n.chain.Processor.Verifier.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(), []limits.Usage{n.exchange.GetUsage(), n.signers.GetUsage()})
+	return slices.Concat(
+		n.chain.GetUsage(), n.chain.Processor.GetUsage(), n.validator.GetUsage(), n.pool.GetUsage(),
+		[]limits.Usage{n.exchange.GetUsage(n.chain.GetBlockLimit()), n.signers.GetUsage(), n.forwarder.GetUsage(), n.votes.getUsage()},
+	)
 }
 
 // task is a loop of a node. Its step runs at the start, and again when the signal is notified or the duration that it returned has passed.
@@ -120,41 +166,49 @@ type task struct {
 	step   func() time.Duration
 }
 
-// listTasks returns the core's loops. They may run concurrently. exit is called with a fatal error.
-func (n *core) listTasks(exit func(error)) []task {
+// listTasks returns the core's loops. They may run concurrently.
+func (n *core) listTasks() []task {
 	return []task{
-		{nil, n.tick},
+		{nil, n.runTick},
 		{n.stateSignal, n.applyState},
-		{n.maintenanceSignal, n.maintain},
-		{n.aggregationSignal, n.publishAggregates},
+		{n.maintenanceSignal, n.runMaintenance},
+		{n.votes.signal, n.votes.runTimers},
+		{n.proposer.signal, n.proposer.prepareNextSlot},
 		{n.exchange.Signal, n.exchange.Step},
-		{n.syncSignal, func() time.Duration { return n.syncer.Step(n.ctx) }},
+		{n.exchange.PreviewSignal, n.verifyPreviews},
+		{n.forwardSignal, n.forwarder.Step},
+		{n.signers.Signal, func() time.Duration {
+			n.signers.Step()
+			return forever
+		}},
+		{n.syncer.Signal, func() time.Duration { return n.syncer.Step(n.ctx) }},
 		{n.backfillSignal, func() time.Duration {
 			wait, err := n.syncer.Backfill(n.ctx)
 			if err != nil {
-				exit(err)
+				n.Exit(err)
 			}
 			return wait
 		}},
 	}
 }
 
-// tick does the timed work that must not wait for an import.
-func (n *core) tick() time.Duration {
-	now, tickDuration := n.clock.Now(), n.chain.Network.GetDuration(1)/ticksPerSlot
-	slot := n.chain.Network.GetSlotAt(now)
-	offset := now.Sub(n.chain.Network.GetSlotStart(slot))
+// runTick does the timed work that must not wait for an import.
+func (n *core) runTick() time.Duration {
+	now, tickDuration := n.clock.Now(), n.network.GetDuration(1)/ticksPerSlot+1
+	slot := n.network.GetSlotAt(now)
+	offset := now.Sub(n.network.GetSlotStart(slot))
 	n.syncer.Tick()
 	if slot != n.lastSlot {
 		n.lastSlot = slot
-		n.signers.HandleSlot()
-		n.maintenanceSignal.Notify()
-		n.connectionSignal.Notify()
+		for _, signal := range []limits.Signal{n.signers.Signal, n.forwardSignal, n.proposer.signal, n.maintenanceSignal, n.slotSignal} {
+			signal.Notify()
+		}
+		isReady := n.IsReady()
+		n.votes.applyEvent(func(votes *grid.Pool) { votes.HandleSlot(isReady) })
 	}
-	if offset >= 4*tickDuration {
-		n.peers.BroadcastStatusIfNoneSent()
+	if offset >= 2*tickDuration {
+		n.BroadcastStatusIfNoneSent()
 	}
-	n.forwardSignal.Notify()
 	if progress := n.syncer.GetProgress(); progress.Phase != "none" && n.clock.Elapsed() >= n.lastLogAt+progressLogInterval {
 		n.lastLogAt = n.clock.Elapsed()
 		logSyncProgress(n.logger, n.chain, progress, slot)
@@ -162,19 +216,18 @@ func (n *core) tick() time.Duration {
 	return min(maxTickInterval, now.Add(tickDuration-offset%tickDuration).Sub(n.clock.Now()))
 }
 
-// maintain runs once in each slot.
-func (n *core) maintain() time.Duration {
-	n.UpdateSubscriptions()
+// runMaintenance runs once in each slot.
+func (n *core) runMaintenance() time.Duration {
 	n.validator.Expire()
 	n.pool.Maintain()
 	n.chain.RetryDivergence()
-	if n.GetState() == syncer.Ready {
+	if n.IsReady() {
 		for _, signed := range n.validator.TakeDueOperations() {
-			n.publish(gossip.TopicOperation, types.Encode(signed))
+			n.publishMessage(gossip.TopicOperation, types.Encode(signed))
 		}
 	}
 	// Two slots into an epoch, its checkpoint is usually final.
-	if epoch := (n.getClockSlot() - 2) / int64(n.chain.Network.SlotsPerEpoch); epoch != n.compactedEpoch {
+	if epoch := (n.getClockSlot() - 2) / int64(n.network.SlotsPerEpoch); epoch != n.compactedEpoch {
 		n.compactedEpoch = epoch
 		n.pool.Compact()
 	}
@@ -185,45 +238,19 @@ func (n *core) maintain() time.Duration {
 // applyState tells every part about the sync state.
 func (n *core) applyState() time.Duration {
 	current := n.GetState()
-	n.UpdateSubscriptions()
-	n.signers.HandleStateChange()
-	n.syncSignal.Notify()
+	// A node that cannot follow the chain stays subscribed if it was, to learn routes (FC-DIVERGE-2).
+	if current <= syncer.Ready {
+		if err := n.SetSubscribed(current == syncer.Ready); err != nil && n.ctx.Err() == nil {
+			n.logger.Error("cannot subscribe", "error", err)
+		}
+	}
+	n.signers.Signal.Notify()
+	n.syncer.Signal.Notify()
+	n.CheckConnections()
 	if current != n.appliedState {
 		n.appliedState = current
-		n.peers.BroadcastStatus()
-		n.peers.CheckPeers()
+		n.BroadcastStatus()
 		n.backfillSignal.Notify()
 	}
 	return forever
-}
-
-// UpdateSubscriptions implements GOSSIP-3. A diverged node stays subscribed if it was.
-func (n *core) UpdateSubscriptions() {
-	n.subscriptionMutex.Lock()
-	defer n.subscriptionMutex.Unlock()
-	if current := n.GetState(); current != syncer.Diverged {
-		n.isSubscribed = current == syncer.Ready
-	}
-	var subnets map[uint64]bool
-	if n.isSubscribed {
-		subnets = n.signers.ListSubnets()
-		subnets[n.getOwnSubnet()] = true
-	}
-	n.validator.SetSubnets(subnets)
-	if err := n.peers.SetSubnets(subnets); err != nil && n.ctx.Err() == nil {
-		n.logger.Error("cannot subscribe", "error", err)
-	}
-}
-
-func (n *core) publishAggregates() time.Duration {
-	due, wait := n.validator.TakeDueAggregates()
-	for _, message := range due {
-		if !n.faults.SuppressesAggregates() {
-			n.Submit(gossip.TopicAggregate, types.Encode(message))
-		}
-	}
-	if wait == 0 {
-		return forever
-	}
-	return wait
 }

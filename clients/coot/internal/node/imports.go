@@ -1,68 +1,57 @@
 package node
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// importTracker knows the blocks that gossip has accepted and that are not imported yet. The zero value is empty.
+// importTracker knows the complete blocks that are queued or importing. The zero value is empty.
 type importTracker struct {
 	mutex   sync.Mutex
-	running map[types.Root]bool
+	running []*types.Block
 	// changed is closed and replaced when an import ends.
 	changed chan struct{}
 }
 
-func (t *importTracker) start(root types.Root) (finish func()) {
+func (t *importTracker) startImport(block *types.Block) (finish func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.running == nil {
-		t.running = map[types.Root]bool{}
-	}
-	t.running[root] = true
-	return func() { t.finish(root) }
-}
-
-// finish wakes the waiters. It may also be called for a block that start was not called for.
-func (t *importTracker) finish(root types.Root) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if delete(t.running, root); t.changed != nil {
-		close(t.changed)
-		t.changed = nil
+	t.running = append(t.running, block)
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		index := slices.Index(t.running, block)
+		t.running = slices.Delete(t.running, index, index+1)
+		if t.changed != nil {
+			close(t.changed)
+			t.changed = nil
+		}
 	}
 }
 
 func (t *importTracker) isRunning(root types.Root) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.running[root]
+	return slices.ContainsFunc(t.running, func(block *types.Block) bool { return block.Root == root })
 }
 
-func (t *importTracker) count() int {
+func (t *importTracker) listHeaders() (headers []*types.BlockHeader) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return len(t.running)
+	for _, block := range t.running {
+		headers = append(headers, new(block.Header))
+	}
+	return headers
 }
 
-// waitUntil tests condition now and after each import, until it holds or deadline delivers.
-func (t *importTracker) waitUntil(condition func() bool, deadline <-chan time.Time) {
-	for {
-		t.mutex.Lock()
-		if t.changed == nil {
-			t.changed = make(chan struct{})
-		}
-		changed := t.changed
-		t.mutex.Unlock()
-		if condition() {
-			return
-		}
-		select {
-		case <-changed:
-		case <-deadline:
-			return
-		}
+// getChangeSignal returns a channel that is closed when the next import ends.
+func (t *importTracker) getChangeSignal() <-chan struct{} {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.changed == nil {
+		t.changed = make(chan struct{})
 	}
+	return t.changed
 }

@@ -1,43 +1,40 @@
 package node
 
-import (
-	"time"
-
-	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
-)
+import "time"
 
 func (n *node) startLoops() {
-	go n.forwarder.Run(n.ctx)
-	go n.Faults.Watch(n.ctx, n.checkConnections)
-	go n.chain.Processor.LoadKeys(n.chain.GetView().HeadState.Committee)
-	for _, current := range append(n.listTasks(n.Exit), task{n.connectionSignal, n.maintainConnections}) {
+	go n.options.Faults.Watch(n.ctx, func() {
+		n.CheckConnections()
+		n.core.forwarder.CloseConnections(n.options.Faults.IsBlocked)
+	})
+	go n.core.chain.Processor.LoadKeys(n.core.chain.GetView().HeadState.Committee)
+	linkTask := task{n.linkSignal, func() time.Duration { return n.links.Step(n.ctx) }}
+	for _, current := range append(n.core.listTasks(), task{n.core.slotSignal, n.maintainConnections}, linkTask) {
 		go n.runTask(current)
 	}
 }
 
 func (n *node) runTask(current task) {
-	for timer := time.NewTimer(0); ; timer.Reset(current.step()) {
+	timer := time.NewTimer(0)
+	for {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-current.signal:
 		case <-timer.C:
 		}
+		timer.Reset(current.step())
 	}
 }
 
 // maintainConnections runs once in each slot.
 func (n *node) maintainConnections() time.Duration {
-	n.network.HandleSlot(n.GetState() == syncer.Ready)
-	if err := n.identity.RefreshCredential(); err != nil {
+	isReady := n.core.IsReady()
+	n.peers.HandleSlot(isReady)
+	if err := n.identity.RefreshCredential(isReady); err != nil {
 		n.logger.Warn("cannot read the credential file", "error", err)
 	}
-	n.checkConnections()
+	n.CheckConnections()
+	n.logWarnings()
 	return forever
-}
-
-func (n *node) checkConnections() {
-	n.network.CheckPeers()
-	n.direct.CheckConnections()
-	n.forwardSignal.Notify()
 }

@@ -1,38 +1,79 @@
 package node
 
 import (
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
-	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// The methods of this file implement gossip.Host, p2p.Node and signerport.Node.
+// The methods of this file implement gossip.Host, syncer.Host, p2p.Node and signerport.Node.
 
 func (n *core) GetState() syncer.State { return n.syncer.GetState() }
-func (n *core) IsSyncing() bool        { return n.GetState() == syncer.Syncing }
-func (n *core) GetPeerClockMs() uint64 { return n.peers.GetPeerClockMs() }
-func (n *core) HandleRoute()           { n.forwardSignal.Notify() }
 
-func (n *core) HandleStatus(status *types.Status) {
-	if n.syncer.IsAffectedBy(status) {
-		n.syncSignal.Notify()
+func (n *core) IsSyncing() bool { return n.GetState() == syncer.Syncing }
+
+func (n *core) IsReady() bool { return n.GetState() == syncer.Ready }
+
+func (n *core) IsWithholding() bool { return n.faults.IsLyingToPeers() }
+
+func (n *core) HandleStateChange() { n.stateSignal.Notify() }
+
+// IsConfigured reports whether the node depends on peers. One whose own signers are a quorum does not, even if others have dialled it (SYNC-ROUND-1).
+func (n *core) IsConfigured() bool {
+	return n.HasBootNodes() || n.HasAddressBook() && !n.signers.HasQuorum(n.chain.GetView().HeadState.Committee)
+}
+
+func (n *core) GetPeerClockMs() uint64 {
+	return wire.ComputePeerClockMs(n.ListStatuses(), n.chain.GetView().HeadState.Committee, n.clock)
+}
+
+func (n *core) DistortSignerFrames(frames []wire.Frame) []wire.Frame {
+	return n.faults.DistortSignerFrames(frames)
+}
+
+func (n *core) HandleRoute() {
+	n.forwardSignal.Notify()
+	n.proposer.signal.Notify()
+}
+
+func (n *core) HandleStatus(status *types.Status) { n.syncer.HandleStatus(status) }
+
+func (n *core) HandleLooseCertificate(sender types.EdKey, payload []byte) error {
+	certificate, err := wire.Decode[types.Certificate](payload)
+	if err != nil {
+		return err
+	}
+	return n.syncer.HandleLooseCertificate(sender, certificate)
+}
+
+// EncodeLooseCertificate spreads a certificate that no block has included in time, because signers may be locked on it (NET-STATUS-3).
+func (n *core) EncodeLooseCertificate() []byte {
+	if loose := n.chain.GetView().GetLooseCertificate(); loose != nil && n.network.IsOlderThan(loose.Data.Slot, 1, n.clock.Now()) {
+		return types.Encode(loose.Certificate)
+	}
+	return nil
+}
+
+func (n *core) publishMessage(topic string, data []byte) {
+	if err := n.Publish(topic, data); err != nil && n.ctx.Err() == nil {
+		n.logger.Warn("cannot publish", "topic", topic, "error", err)
 	}
 }
 
 func (n *core) CountGossip(topic, result string) { n.metrics.CountGossip(topic, result) }
+
 func (n *core) CountReceivedBlockBytes(byteCount int) {
 	n.metrics.ReceivedBlockBytes.Add(float64(byteCount))
 }
-func (n *core) CountBan()                           { n.metrics.BannedPeers.Inc() }
-func (n *core) VerifyBatched(items []bls.Item) bool { return n.batcher.FindInvalid(items) == nil }
+
+func (n *core) CountBan() { n.metrics.BannedPeers.Inc() }
 
 func (n *core) GetStatus() *types.Status {
 	isReady := n.GetState() == syncer.Ready
 	status := n.chain.GetStatus()
 	status.IsReady = isReady
+	n.faults.DistortStatus(status)
 	return status
 }
 
@@ -45,7 +86,6 @@ func (n *core) ValidateGossip(sender types.EdKey, topic string, data []byte) gos
 	n.CountGossip(topic, result.Verdict.String())
 	if result.MissingParent != nil {
 		n.syncer.NoteMissingParent(sender, *result.MissingParent)
-		n.syncSignal.Notify()
 	}
 	n.startEffect(result.Effect)
 	return result
@@ -54,13 +94,7 @@ func (n *core) ValidateGossip(sender types.EdKey, topic string, data []byte) gos
 // startEffect lets gossipsub forward a message while its effect runs.
 func (n *core) startEffect(effect func()) {
 	if effect != nil {
-		n.spawn(effect)
-	}
-}
-
-func (n *core) publish(topic string, data []byte) {
-	if err := n.peers.Publish(topic, data); err != nil && n.ctx.Err() == nil {
-		n.logger.Warn("cannot publish", "topic", topic, "error", err)
+		n.StartJob(effect)
 	}
 }
 
@@ -68,7 +102,7 @@ func (n *core) publish(topic string, data []byte) {
 func (n *core) finishSubmission(topic string, data []byte, result gossip.Result) {
 	n.CountGossip(topic, result.Verdict.String())
 	if result.Verdict == gossip.Accept {
-		n.publish(topic, data)
+		n.publishMessage(topic, data)
 	} else {
 		n.logger.Debug("a message of this node is not published", "topic", topic, "error", result.Cause)
 	}
@@ -83,16 +117,6 @@ func (n *core) Submit(topic string, data []byte) {
 
 func (n *core) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded) }
 
-func (n *core) SubmitVote(vote *types.SignedVote) {
-	if subnet, isFound := n.validator.FindVoteSubnet(vote); isFound {
-		topic, data := gossip.GetVoteTopic(subnet), types.Encode(vote)
-		result := n.validator.Validate(topic, data)
-		n.validator.NoteSubmission(vote)
-		n.aggregationSignal.Notify()
-		n.finishSubmission(topic, data, result)
-	}
-}
-
 func (n *core) submitOperation(encoded []byte, root types.Root) error {
 	result := n.validator.Validate(gossip.TopicOperation, encoded)
 	n.finishSubmission(gossip.TopicOperation, encoded, result)
@@ -103,32 +127,14 @@ func (n *core) submitOperation(encoded []byte, root types.Root) error {
 	return nil
 }
 
-func (n *core) HandleVote(vote *types.SignedVote, isFirstCounted bool) {
-	n.aggregationSignal.Notify()
-	n.signers.HandleVote(vote)
-	if !isFirstCounted {
-		return
-	}
-	if certificate := n.faults.MakeExtraCertificate(vote, n.chain.States.GetCommittee(vote.Vote.Data.SetsRoot)); certificate != nil {
-		subnet, _ := n.validator.FindVoteSubnet(vote)
-		n.Submit(gossip.TopicAggregate, types.Encode(&types.SubnetAggregate{Subnet: subnet, Certificate: *certificate}))
-	}
-}
-
-func (n *core) BuildBlock(proposal *chain.Proposal) *types.Block {
-	candidates := n.validator.GetBlockCandidates()
-	candidates.Transfers = n.pool.SelectForBlock(proposal.Parent, proposal.Slot, n.faults.IsCensored)
-	return n.chain.BuildBlock(proposal, candidates)
-}
-
 // requestRoutes implements the second sentence of FORWARD-1.
 func (n *core) requestRoutes() {
 	const maxRouteCount = 32
-	peers, routeCount := n.peers.ListStatuses(), 0
+	peers, routeCount := n.ListStatuses(), 0
 	if len(peers) == 0 {
 		return
 	}
-	_ = n.peers.Request(n.ctx, peers[0].Key, wire.RequestRoutes, nil, func(payload []byte) error {
+	_ = n.Request(n.ctx, &wire.Request{Frame: wire.Frame{Kind: wire.RequestRoutes}, Peer: peers[0].Key, HandleData: func(payload []byte) error {
 		signed, err := wire.Decode[types.SignedRoute](payload)
 		if err != nil {
 			return err
@@ -141,5 +147,5 @@ func (n *core) requestRoutes() {
 			return wire.ErrStop
 		}
 		return nil
-	})
+	}})
 }

@@ -2,10 +2,9 @@ package node
 
 import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
-	"puddlewick.example/puddlewick/clients/coot/internal/transition"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
-	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
 // HandleUpdate implements chain.Observer. Signers come first, because their votes are on the critical path.
@@ -13,11 +12,12 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	n.signers.HandleUpdate(update)
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
-		n.exchange.CompleteAssembly(block)
-		n.imports.finish(block.Root)
+		n.exchange.HandleImport(block)
+		n.reportEquivocation(block)
+		n.passImportToGrid(update)
 		n.metrics.ImportedBlocks.Inc()
 		n.metrics.ImportedTransfers.Add(float64(len(block.Body.Transfers)))
-		n.metrics.ImportedBlockBytes.Add(float64(len(block.Encoded)))
+		n.metrics.ImportedBlockBytes.Add(float64(block.CountBytes()))
 		n.metrics.ImportSeconds.Observe(update.ImportDuration.Seconds())
 		n.logger.Debug("imported a block", "slot", block.Header.Slot, "root", block.Root, "transfer_count", len(block.Body.Transfers), "duration", update.ImportDuration)
 	}
@@ -30,16 +30,30 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	}
 	n.events.HandleUpdate(n.chain, update, n.GetState() == syncer.Ready)
 	if view.Head.Root != old.Head.Root {
-		n.peers.BroadcastStatus()
+		n.BroadcastStatus()
 		n.validator.Expire()
 		n.forwardSignal.Notify() // The pool follows the head at its next use, so an import never reads the held log.
 	}
+	n.proposer.signal.Notify()
 	if view.Waiting != nil {
-		n.syncSignal.Notify()
+		n.syncer.Signal.Notify()
 	}
 	if !n.chain.IsPinEstablished() {
 		n.backfillSignal.Notify()
 	}
+}
+
+func (n *core) passImportToGrid(update *chain.Update) {
+	if !n.IsReady() {
+		return
+	}
+	block := update.Imported
+	n.votes.applyEvent(func(votes *grid.Pool) {
+		votes.HandleImport(new(update.ImportedState.GetVoteData(block.Root)))
+		if block.Root == update.New.Head.Root && len(block.Body.Certificates) > 0 {
+			votes.HandleHeadCertificate(&block.Body.Certificates[0])
+		}
+	})
 }
 
 // HandleFailedBlock implements chain.Observer.
@@ -54,19 +68,9 @@ func (n *core) HandleDivergence(failure *chain.Failure) {
 	n.logger.Error("diverged: a block that fails on this node has a certificate", "root", failure.Root, "slot", failure.Header.Slot,
 		"code", types.GetCode(failure.Cause), "error", failure.Cause)
 	n.stateSignal.Notify()
-	go func() {
-		if err := n.saveDivergence(failure); err != nil {
+	n.StartJob(func() {
+		if err := n.SaveDivergence(failure); err != nil {
 			n.logger.Error("cannot save the divergence", "error", err)
 		}
-	}()
-}
-
-// newProcessor returns a processor that skips the signatures that the pool has verified.
-func (n *core) newProcessor(network *types.Network) *transition.Processor {
-	return &transition.Processor{
-		Verifier: verify.New(network), ComputeStateRoot: n.faults.ComputeStateRoot,
-		DropVerified: func(transfers []types.SignedTransfer, checks []verify.TransferCheck) []verify.TransferCheck {
-			return n.pool.DropVerified(transfers, checks)
-		},
-	}
+	})
 }

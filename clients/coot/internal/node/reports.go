@@ -2,22 +2,25 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/heaplimit"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/metrics"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// writeDivergence writes the files of FC-DIVERGE-2.
-func (n *node) writeDivergence(failure *chain.Failure) error {
-	directory := filepath.Join(n.Settings.DataDirectory, "diverged", failure.Root.String())
-	block, pre, post, err := n.chain.ReproduceFailure(failure)
+// SaveDivergence writes the files with which a developer can reproduce a failed transition (FC-DIVERGE-2).
+func (n *node) SaveDivergence(failure *chain.Failure) error {
+	directory := filepath.Join(n.settings.DataDirectory, "diverged", failure.Root.String())
+	block, pre, post, err := n.core.chain.ReproduceFailure(failure)
 	if err == nil {
 		err = os.MkdirAll(directory, 0o700)
 	}
@@ -37,43 +40,55 @@ func (n *node) writeDivergence(failure *chain.Failure) error {
 	return errors.Join(
 		writeFile("pre_state.ssz", func(writer io.Writer) error { return state.WriteSSZ(writer, pre) }),
 		writeFile("post_state.ssz", func(writer io.Writer) error { return state.WriteSSZ(writer, post) }),
-		os.WriteFile(filepath.Join(directory, "block.ssz"), block.Encoded, 0o600),
+		os.WriteFile(filepath.Join(directory, "block.ssz"), block.Encode(), 0o600),
 	)
 }
 
-func (n *node) readGauges() ([]metrics.Gauge, []limits.Usage) {
-	syncState := n.GetState()
-	n.UpdateSubscriptions() // So that a scrape never shows a syncing node with subscriptions.
-	view := n.chain.GetView()
-	finalizedSlot, sourceSlot := n.chain.GetReportedFinality(view)
+// readSamples reads the gauges for a scrape, and changes nothing.
+func (n *node) readSamples() ([]metrics.Sample, []limits.Usage) {
+	parts, syncState := n.core, n.core.GetState()
+	view, now := parts.chain.GetView(), parts.clock.Now()
+	head := view.HeadState
+	finalizedSlot, sourceSlot := parts.chain.GetReportedFinality(view)
 	var activeValidators uint64
-	for _, entry := range view.HeadState.Sets.Active {
-		activeValidators += view.HeadState.Groups[entry.GroupID].ValidatorCount
+	for _, entry := range head.Sets.Active {
+		activeValidators += head.Groups[entry.GroupID].ValidatorCount
 	}
-	isState := map[syncer.State]float64{syncState: 1}
-	var gauges []metrics.Gauge
+	isState, summary := map[syncer.State]float64{syncState: 1}, parts.summarizeAbsence(head.Committee)
+
+	samples := []metrics.Sample{{Name: "puddlewick_banned_links_total", Help: "Links banned under GRID-BAN-1.", Value: float64(n.links.CountBans()), IsCounter: true}}
 	add := func(name, help string, value float64) {
-		gauges = append(gauges, metrics.Gauge{Name: name, Help: help, Value: value})
+		samples = append(samples, metrics.Sample{Name: name, Help: help, Value: value})
 	}
-	add("libp2p_peers", "Authenticated peers.", float64(len(n.network.ListPeers())))
-	add("beacon_head_slot", "Slot of the head.", float64(view.Head.Header.Slot))
-	add("beacon_finalized_epoch", "The finalized epoch.", float64(n.chain.Network.GetEpoch(sourceSlot)))
-	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(n.chain.Network.GetEpoch(view.HeadState.Justified.Slot)))
+	add("libp2p_peers", "Authenticated peers.", float64(len(n.peers.ListPeers())))
+	add("beacon_head_slot", "Slot of the head.", float64(head.Slot))
+	add("beacon_finalized_epoch", "The finalized epoch.", float64(parts.network.GetEpoch(sourceSlot)))
+	add("beacon_current_justified_epoch", "Epoch of the head state's justified slot.", float64(parts.network.GetEpoch(head.Justified.Slot)))
 	add("beacon_current_active_validators", "Validators of the head state's active set.", float64(activeValidators))
-	add("puddlewick_clock_slot", "Slot of the node's clock.", float64(n.getClockSlot()))
+	add("puddlewick_clock_slot", "Slot of the node's clock.", float64(parts.getClockSlot()))
 	add("puddlewick_finalized_slot", "Slot of the finalized block.", float64(finalizedSlot))
 	add("puddlewick_syncing", "1 while the node is syncing.", isState[syncer.Syncing])
 	add("puddlewick_diverged", "1 while the node is diverged.", isState[syncer.Diverged])
-	add("puddlewick_peer_clock_offset_seconds", "The peers' median clock minus the node's.", float64(int64(n.GetPeerClockMs())-n.clock.Now().UnixMilli())/1000)
-	add("puddlewick_signers", "Attached signers.", float64(n.signers.CountSigners()))
-	add("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.network.CountSubscriptions()))
-	add("puddlewick_pending_transfers", "Queued transfers.", float64(n.pool.CountQueued()))
-	return gauges, slices.Concat(
-		n.getUsage(), n.store.GetUsage(&n.chain.Network.Config, view.HeadState.EstimateBytes()),
-		n.network.GetUsage(), n.api.GetUsage(),
-		[]limits.Usage{
-			n.direct.GetUsage(), n.forwarder.GetUsage(),
-			limits.CountUsage("import_queue", n.imports.count(), maxRunningEffects, 2*n.chain.Network.GetMaxBlockBytes()),
-		},
+	add("puddlewick_upgrade_required", "1 while the node lacks the current protocol version.", isState[syncer.UpgradeRequired])
+	add("puddlewick_protocol_version", "Protocol version of the clock's slot.", float64(head.GetUpgrade().GetVersion(parts.network.GetNonNegativeSlot(now))))
+	add("puddlewick_upgrade_version", "The latest scheduled protocol version.", float64(head.GetUpgrade().Version))
+	add("puddlewick_highest_version", "The highest protocol version that the node implements.", types.HighestVersion)
+	add("puddlewick_peer_clock_offset_seconds", "The members' median clock minus the node's.", float64(int64(parts.GetPeerClockMs())-now.UnixMilli())/1000)
+	add("puddlewick_signers", "Attached signers.", float64(parts.signers.CountSigners()))
+	add("puddlewick_gossip_subscriptions", "Subscribed topics.", float64(n.peers.CountSubscriptions()))
+	add("puddlewick_pending_transfers", "Queued transfers.", float64(parts.pool.CountQueued()))
+	add("puddlewick_grid_links", "Nodes to which the grid has a link.", float64(n.links.CountLinks()))
+	add("puddlewick_voting_stake_ratio", "Share of the active stake that is not absent.", float64(summary.votingStake)/float64(head.Committee.GetTotalStake()))
+	add("puddlewick_credential_expiry_timestamp_seconds", "Expiry of the credential that the node presents.", float64(n.identity.GetCredential().Credential.ExpiryTime))
+	add("puddlewick_live_heap_bytes", "Heap that survived the last garbage collection.", float64(heaplimit.GetLiveBytes()))
+	for member, groupCount := range summary.groupCounts {
+		samples = append(samples, metrics.Sample{
+			Name: "puddlewick_absent_groups", Help: "A member's groups that are not voting.", Value: float64(groupCount),
+			Labels: map[string]string{"member": fmt.Sprint(member), "name": getMemberName(head, member)},
+		})
+	}
+	return samples, slices.Concat(
+		parts.getUsage(), n.store.GetUsage(parts.chain.GetBlockLimit(), head.EstimateBytes()),
+		n.peers.GetUsage(), n.api.GetUsage(), n.direct.GetUsage(), []limits.Usage{n.links.GetUsage()},
 	)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
+	"github.com/libp2p/go-libp2p/core/peerstore"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"

@@ -37,10 +37,10 @@ type discoveryState struct {
 	isStopped                              bool
 }
 
-// IsConfigured reports whether the node has anyone to sync from (SYNC-ROUND-1).
-func (n *Network) IsConfigured() bool {
+// HasAddressBook reports whether the book has had an entry for long enough that a status could have arrived.
+func (n *Network) HasAddressBook() bool {
 	defer n.lock()()
-	if len(n.BootNodes) == 0 && n.Book.CountEntries() == 0 {
+	if n.Book.CountEntries() == 0 {
 		n.discovery.configuredAt = math.MaxInt64
 		return false
 	}

@@ -4,13 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"encoding/binary"
 	"log/slog"
 	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
@@ -35,12 +33,18 @@ type testNode struct {
 	acceptedCount, duplicateCount atomic.Int64
 }
 
-func (*testNode) GetStatus() *types.Status                  { return &types.Status{IsReady: true} }
-func (*testNode) IsSyncing() bool                           { return false }
-func (*testNode) HandleStatus(*types.Status)                {}
-func (*testNode) Serve(uint8, []byte, wire.Send) error      { return wire.ErrUnavailable }
-func (*testNode) CountReceivedBlockBytes(int)               {}
-func (*testNode) CountBan()                                 {}
+func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true} }
+
+func (*testNode) IsSyncing() bool { return false }
+
+func (*testNode) HandleStatus(*types.Status) {}
+
+func (*testNode) Serve(uint8, []byte, wire.Send) error { return wire.ErrUnavailable }
+
+func (*testNode) CountReceivedBlockBytes(int) {}
+
+func (*testNode) CountBan() {}
+
 func (n *testNode) HandleAssembledBlock(block *types.Block) { n.assembled <- block }
 
 func (n *testNode) CountGossip(_, _ string) { n.duplicateCount.Add(1) }
@@ -98,56 +102,17 @@ func TestPartsAreRelayedOverTwoHops(t *testing.T) {
 	relay := startNode(t, genesis, 1, publisher)
 	receiver := startNode(t, genesis, 2, relay)
 	for _, node := range []*testNode{publisher, relay, receiver} {
-		node.network.Exchange.StartAssembly(block.Root, types.NewManifest(block))
+		node.network.Exchange.StartAssembly(types.NewManifest(block))
 	}
 	publisher.network.Exchange.CompleteAssembly(block)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	select {
 	case assembled := <-receiver.assembled:
-		if !bytes.Equal(assembled.Encoded, block.Encoded) {
+		if !bytes.Equal(assembled.Encode(), block.Encode()) {
 			t.Fatal("the assembled block differs from the published one")
 		}
 	case <-ctx.Done():
 		t.Fatal("timeout before the block was assembled")
 	}
-}
-
-func readCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-		b.Fatal(err)
-	}
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// BenchmarkGossipSlot measures the transport's CPU time for a slot's 60 votes and aggregates, without their signatures.
-func BenchmarkGossipSlot(b *testing.B) {
-	const nodeCount, messageCount = 12, 60
-	genesis := testchain.New(b, 1, 1)
-	var nodes []*testNode
-	for keyNumber := range uint64(nodeCount) {
-		nodes = append(nodes, startNode(b, genesis, keyNumber, nodes...))
-		if err := nodes[keyNumber].network.SetSubnets(map[uint64]bool{}); err != nil {
-			b.Fatal(err)
-		}
-	}
-	time.Sleep(2 * time.Second) // The meshes form.
-	start, sequence := readCPUTime(b), uint64(0)
-	for b.Loop() {
-		for range messageCount {
-			sequence++
-			if err := nodes[sequence%nodeCount].network.Publish(gossip.TopicAggregate, binary.LittleEndian.AppendUint64(make([]byte, 400), sequence)); err != nil {
-				b.Fatal(err)
-			}
-			time.Sleep(20 * time.Millisecond)
-		}
-	}
-	b.ReportMetric((readCPUTime(b)-start).Seconds()*1000/float64(nodeCount*b.N), "cpu-ms/node")
-	var acceptedCount, duplicateCount int64
-	for _, node := range nodes {
-		acceptedCount, duplicateCount = acceptedCount+node.acceptedCount.Load(), duplicateCount+node.duplicateCount.Load()
-	}
-	b.ReportMetric(1+float64(duplicateCount)/float64(acceptedCount), "copies")
-	b.ReportMetric(float64(acceptedCount)/float64((nodeCount-1)*sequence), "delivered-share")
 }

@@ -82,7 +82,7 @@ func (n *Network) runRequest(ctx context.Context, current *remote, request *wire
 	}
 	for {
 		_ = stream.SetReadDeadline(time.Now().Add(timeout))
-		kind, frame, err := wire.ReadFrame(progressReader{stream, request.NoteBytes}, getLimit)
+		kind, frame, err := wire.ReadFrame(stream, getLimit)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
@@ -98,20 +98,6 @@ func (n *Network) runRequest(ctx context.Context, current *remote, request *wire
 			return err
 		}
 	}
-}
-
-// progressReader calls noteBytes, if that is not nil, after each read that gets bytes.
-type progressReader struct {
-	io.Reader
-	noteBytes func()
-}
-
-func (r progressReader) Read(buffer []byte) (int, error) {
-	count, err := r.Reader.Read(buffer)
-	if count > 0 && r.noteBytes != nil {
-		r.noteBytes()
-	}
-	return count, err
 }
 
 // serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so neither can starve the others (REQ-LIMIT-2).

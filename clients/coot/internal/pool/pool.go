@@ -231,3 +231,9 @@ func (p *Pool) GetUsage() []limits.Usage {
 		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
 }
+
+// CountSelectable returns an upper bound on the transfers that a block could take.
+func (p *Pool) CountSelectable() int {
+	defer p.lock()()
+	return p.queues.totalCount + p.candidates.totalCount + len(p.unverified)
+}

@@ -79,7 +79,7 @@ func (f *fixture) expectStatuses(expected string, transfers ...types.SignedTrans
 
 func (f *fixture) expectSelection(expected ...types.SignedTransfer) {
 	f.t.Helper()
-	if actual := f.pool.SelectForBlock(f.chain.GetView().HeadState, 0, nil); !slices.Equal(actual, expected) {
+	if actual := f.pool.SelectForBlock(new(pool.Selection), f.chain.GetView().HeadState, 0, f.chain.GetBlockLimit(), nil).Transfers; !slices.Equal(actual, expected) {
 		f.t.Fatalf("FORWARD-5: selected %d transfers %v, expected %d", len(actual), actual, len(expected))
 	}
 }
@@ -143,7 +143,7 @@ func TestBacklogDrainsFromDiskWithoutStoppingOtherSenders(t *testing.T) {
 	f.expectSubmission("included", bulk[0])
 	tip := f.importBlock(f.Genesis, 2)
 	for slot := uint64(3); slot < 10; slot++ {
-		tip = f.importBlock(tip, slot, f.pool.SelectForBlock(tip.State, slot, nil)...)
+		tip = f.importBlock(tip, slot, f.pool.SelectForBlock(new(pool.Selection), tip.State, slot, f.chain.GetBlockLimit(), nil).Transfers...)
 		f.expectStatuses("included", other)
 	}
 	if nonce := tip.State.Accounts.Get(0).Nonce; nonce != 50 || f.pool.CountQueued() != 0 {
@@ -260,9 +260,9 @@ func TestRetryOfAnIncludedTransferIsWrittenOnce(t *testing.T) {
 func TestCandidatesMergeInAnyOrder(t *testing.T) {
 	f := newFixture(t, 100)
 	own := signMany(f.NewSender(0), 6)
-	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[5], own[2], own[0], own[2]}})
+	f.pool.AddCandidates(1, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[5], own[2], own[0], own[2]}})
 	f.expectSelection(own[0])
-	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[4], own[3], own[1], own[5]}})
+	f.pool.AddCandidates(2, &types.TransferBatch{Slot: 1, Transfers: []types.SignedTransfer{own[4], own[3], own[1], own[5]}})
 	f.expectSelection(own...)
 }
 
@@ -316,12 +316,12 @@ func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
 	f := newFixture(t, 100)
 	bulk, other := signMany(f.NewSender(0), 12), signMany(f.NewSender(1), 3)
 	other[2].Signature[0] ^= 1
-	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: bulk})
+	f.pool.AddCandidates(1, &types.TransferBatch{Slot: 1, Transfers: bulk})
 	f.expectSelection(bulk[:8]...)
-	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 3, Transfers: other})
-	f.pool.AddCandidates(types.EdKey{1}, &types.TransferBatch{Slot: 1, Transfers: other})
+	f.pool.AddCandidates(2, &types.TransferBatch{Slot: 3, Transfers: other})
+	f.pool.AddCandidates(1, &types.TransferBatch{Slot: 1, Transfers: other})
 	f.expectSelection(bulk[:8]...) // FORWARD-4: too far ahead, and past the sender's limit.
-	f.pool.AddCandidates(types.EdKey{2}, &types.TransferBatch{Slot: 2, Transfers: other})
+	f.pool.AddCandidates(2, &types.TransferBatch{Slot: 2, Transfers: other})
 	f.expectSelection(bulk[0], other[0], bulk[1], other[1], bulk[2], bulk[3], bulk[4], bulk[5])
 	f.Clock.Set(f.GetSlotStart(3))
 	f.pool.Maintain()

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
@@ -15,11 +14,12 @@ import (
 )
 
 type step struct {
-	ClockMs       *number `json:"clock_ms"`
-	Propose       *number
-	Block, Record *byteString
-	Topic         string
-	Data          byteString
+	ClockMs                          *number `json:"clock_ms"`
+	Propose                          *number
+	Block, Record, Certificate, Sets *byteString
+	Topic                            string
+	Link, Frame                      number
+	Data                             byteString
 }
 
 // isolatedNode is a node without peers or signers. It implements gossip.Host.
@@ -29,16 +29,34 @@ type isolatedNode struct {
 	validator *gossip.Validator
 }
 
-func (*isolatedNode) VerifyBatched(items []bls.Item) bool { return bls.FindInvalid(items) == nil }
-func (*isolatedNode) WaitForImport(types.Root)            {}
-func (*isolatedNode) Submit(string, []byte)               {}
-func (*isolatedNode) HandleVote(*types.SignedVote, bool)  {}
-func (*isolatedNode) HandleRoute()                        {}
+func (*isolatedNode) WaitForImport(types.Root) {}
 
-func (*isolatedNode) AssembleBlock(types.Root, *types.BlockManifest) {}
+func (*isolatedNode) Submit(string, []byte) {}
 
-func (n *isolatedNode) ImportBlock(block *types.Block) func() {
+func (*isolatedNode) HandleRoute() {}
+
+func (*isolatedNode) HandleManifest(*types.BlockManifest) {}
+
+func (*isolatedNode) HandlePreview(*types.Preview) {}
+
+func (n *isolatedNode) QueueImport(block *types.Block) func() {
 	return func() { _ = n.chain.Import(block) }
+}
+
+func (n *isolatedNode) handleCertificate(encoded []byte) error {
+	certificate, err := types.Decode[types.Certificate](encoded)
+	if err != nil {
+		return err
+	}
+	committee := n.chain.States.GetCommittee(certificate.Data.SetsRoot)
+	if committee == nil {
+		return types.Reject("FC-SETS-1", "unknown_sets", "sets_root=%s is not known", certificate.Data.SetsRoot)
+	}
+	if err := n.chain.Processor.VerifyCertificate(committee, certificate); err != nil {
+		return err
+	}
+	n.chain.HandleCertificate(certificate, committee)
+	return nil
 }
 
 func runForkChoice(in *input) (object, error) {
@@ -61,9 +79,14 @@ func runForkChoice(in *input) (object, error) {
 		result := node.runStep(&current)
 		node.validator.Expire()
 		view := node.chain.GetView()
+		var highestSlot uint64
+		if view.Highest != nil {
+			highestSlot = view.Highest.Data.Slot
+		}
 		outputs = append(outputs, object{
 			"result": result, "head": view.Head.Root, "finalized_root": view.Finalized.Root, "checkpoint_root": view.Checkpoint.Root,
-			"finalized_boundary": fmt.Sprint(node.chain.GetBoundaryOf(view)), "is_diverged": node.chain.Failures.GetDivergence() != nil,
+			"finalized_horizon": fmt.Sprint(view.Horizon), "highest_certificate_slot": fmt.Sprint(highestSlot),
+			"is_upgrade_required": node.chain.IsUpgradeRequired(), "is_diverged": node.chain.Failures.GetDivergence() != nil,
 		})
 	}
 	return object{"steps": outputs}, nil
@@ -86,8 +109,10 @@ func (n *isolatedNode) runStep(current *step) string {
 			err = n.chain.HandleRecord(record)
 		}
 		return formatResult(err)
+	case current.Certificate != nil:
+		return formatResult(n.handleCertificate(*current.Certificate))
 	case current.Propose != nil:
-		proposal, err := n.chain.PrepareProposal(uint64(*current.Propose))
+		proposal, err := n.chain.PlanBlock(uint64(*current.Propose))
 		if err != nil {
 			return "none"
 		}

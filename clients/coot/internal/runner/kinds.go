@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/bls"
 	"puddlewick.example/puddlewick/clients/coot/internal/edbatch"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -54,8 +53,7 @@ func runBLS(in *input) (object, error) {
 	if len(in.Message) != len(types.Root{}) || len(in.Signature) != len(types.BLSSignature{}) {
 		return object{"valid": false}, nil
 	}
-	item, isValid := verify.New(nil).Prepare(keys, types.Root(in.Message), types.BLSSignature(in.Signature))
-	return object{"valid": isValid && bls.FindInvalid([]bls.Item{item}) == nil}, nil
+	return object{"valid": verify.New(nil).VerifyUnderKeys(keys, types.Root(in.Message), types.BLSSignature(in.Signature))}, nil
 }
 
 func runTransfer(in *input) (object, error) {
@@ -118,15 +116,29 @@ func runGenesis(in *input) (object, error) {
 }
 
 func runProposers(in *input) (object, error) {
-	current, err := startChain(in.Genesis)
+	current, err := buildValidChain(in)
 	if err != nil {
 		return nil, err
 	}
-	proposers := []string{}
+	schedule, proposers, possibleProposers := current.state.GetSchedule(current.Network), []string{}, [][]string{}
 	for _, slot := range in.Slots {
-		proposers = append(proposers, fmt.Sprint(current.state.Committee.GetProposer(current.GenesisRoot, uint64(slot)).GroupID))
+		var possible []string
+		for _, entry := range schedule.Committee.Active {
+			if schedule.IsPossibleProposer(uint64(slot), entry.GroupID) {
+				possible = append(possible, fmt.Sprint(entry.GroupID))
+			}
+		}
+		proposers, possibleProposers = append(proposers, fmt.Sprint(schedule.GetProposer(uint64(slot)).GroupID)), append(possibleProposers, possible)
 	}
-	return object{"proposers": proposers}, nil
+	return object{"proposers": proposers, "possible_proposers": possibleProposers}, nil
+}
+
+func buildValidChain(in *input) (*tip, error) {
+	current, err := startChain(in.Genesis)
+	for index := 0; index < len(in.Blocks) && err == nil; index++ {
+		err = current.applyBlock(in.Blocks[index])
+	}
+	return current, err
 }
 
 func runTransition(in *input) (object, error) {
@@ -153,15 +165,11 @@ func runTransition(in *input) (object, error) {
 
 func checkCredential(in *input) error {
 	signed, credentialErr := types.Decode[types.SignedCredential](in.Credential)
-	current, genesisErr := startChain(in.Genesis)
-	if err := errors.Join(credentialErr, genesisErr); err != nil {
+	current, chainErr := buildValidChain(in)
+	if err := errors.Join(credentialErr, chainErr); err != nil {
 		return err
 	}
-	for _, encoded := range in.Blocks {
-		if err := current.applyBlock(encoded); err != nil {
-			return err
-		}
-	}
+
 	holder := verify.CredentialHolder{Signed: *signed, Role: uint8(in.Role)}
 	copy(holder.Subject[:], in.Subject)
 	return holder.Check(current.Network, current.state, time.UnixMilli(int64(in.NowMs)))

@@ -52,7 +52,11 @@ type input struct {
 	PublicKeys                                     []byteString `json:"public_keys"`
 	NowMs                                          number       `json:"now_ms"`
 	IncludeState                                   bool         `json:"include_state"`
-	Slot, Role                                     number
+	NodeKey                                        types.Root   `json:"node_key"`
+	NodeCount                                      number       `json:"node_count"`
+	MemberCount                                    number       `json:"member_count"`
+	LinkMembers                                    []number     `json:"link_members"`
+	Slot, Role, Member                             number
 	Slots                                          []number
 	Blocks                                         []byteString
 	Steps                                          []step
@@ -69,6 +73,7 @@ func findHandler(kind string) func(*input) (object, error) {
 		"ssz": runSSZ, "clock": runClock, "ed25519": runEd25519, "bls": runBLS, "transfer": runTransfer,
 		"genesis": runGenesis, "proposers": runProposers, "transition": runTransition,
 		"credential": reportResult(checkCredential), "record": reportResult(checkRecord), "bundle": runBundle, "fork_choice": runForkChoice,
+		"collector": runCollector, "grid": runGrid,
 	}[kind]
 }
 

@@ -28,9 +28,11 @@ var containers = func() map[string]reflect.Type {
 		types.OpenAccounts{}, types.Operation{}, types.PeerEntry{}, types.PeerEntries{}, types.RemoveMember{}, types.Revocation{},
 		types.RevokeCredential{}, types.Route{}, types.RouteNode{}, types.SetDelta{}, types.SetEntry{}, types.Sets{},
 		types.SignedBlock{}, types.SignedBlockHeader{}, types.SignedCredential{}, types.SignedOperation{}, types.SignedRoute{},
-		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{}, types.SubnetAggregate{},
+		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{},
 		types.Transfer{}, types.TransferBatch{}, types.Validator{}, types.Vote{}, types.VoteData{}, types.VoteEvidence{},
-		types.BlockManifest{}, types.BlockPart{}, types.PartSet{},
+		types.BlockManifest{}, types.BlockPart{}, types.PartSet{}, types.Preview{}, types.SignedPreview{},
+		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{},
+		types.Proposal{}, types.SubmittedVote{}, types.Certified{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)
 	}

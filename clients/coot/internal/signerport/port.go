@@ -14,6 +14,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/direct"
 	"puddlewick.example/puddlewick/clients/coot/internal/grid"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -98,6 +99,17 @@ func (p *Port) CountSigners() int { return len(p.listSessions()) }
 // HasGroup reports whether a signer of that group is attached.
 func (p *Port) HasGroup(groupID uint64) bool {
 	return slices.ContainsFunc(p.listSessions(), func(current *Session) bool { return current.groupID == groupID })
+}
+
+// HasQuorum reports whether the attached signers' groups can certify a block by themselves.
+func (p *Port) HasQuorum(committee *state.Committee) bool {
+	signers := types.NewBits(len(committee.Entries))
+	for _, current := range p.listSessions() {
+		if index, isFound := state.FindEntry(committee.Entries, current.groupID); isFound {
+			signers.Set(index)
+		}
+	}
+	return committee.IsQuorum(signers)
 }
 
 // GetUsage reports the kept blocks.

@@ -19,7 +19,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
 	"puddlewick.example/puddlewick/clients/coot/internal/transferindex"
-	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
 // formatVersion covers every file in the data directory (NODE-STORE-1).
@@ -146,9 +145,9 @@ func (s *Store) check(err error) {
 }
 
 // GetUsage reports the collections in memory.
-func (s *Store) GetUsage(config *types.Config, stateBytes int) []limits.Usage {
+func (s *Store) GetUsage(blockLimit, stateBytes int) []limits.Usage {
 	return []limits.Usage{
-		s.index.GetUsage(config.MaxTransfersPerBlock),
+		s.index.GetUsage(uint64(blockLimit)),
 		limits.CountUsage("snapshot_queue", s.countPendingSnapshots(), maxPendingSnapshots, stateBytes),
 	}
 }

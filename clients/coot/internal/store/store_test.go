@@ -498,7 +498,7 @@ func BenchmarkImport(b *testing.B) {
 				f := newFixture(b, network, chain.Options{})
 				f.Import(f.chain, first)
 				start := time.Now()
-				block, err := types.DecodeBlock(measured.Encoded)
+				block, err := types.DecodeBlock(measured.Encode())
 				mustSucceed(b, errors.Join(err, f.chain.Import(block)))
 				f.chain.SyncBlocks()
 				elapsed += time.Since(start)

@@ -31,19 +31,19 @@ type chainFetch struct {
 	// deadline is the monotonic time by which the peer must send a new block. This node's own processing postpones it.
 	deadline time.Duration
 	// initialHeadSlot is the head's slot at the start. A later block is new, even if gossip has delivered it meanwhile.
-	initialHeadSlot             uint64
-	canContinue, refusesSurplus bool
+	initialHeadSlot                                 uint64
+	canContinue, refusesSurplus, hasCertifiedTarget bool
 }
 
 // fetchChains imports the chains of the peer's head and of its loose certificate, as far as they are needed.
 func (f *fetch) fetchChains() {
 	hinted := f.takeHint(f.peer.Key)
-	err := f.fetchChain(wire.RequestBlocksAfter, func() bool { return f.needsParent(hinted) || f.needsBlocks(&f.peer) })
+	err := f.fetchChain(wire.RequestBlocksAfter, f.isCertifiedHead(), func() bool { return f.needsParent(hinted) || f.needsBlocks(&f.peer) })
 	f.lacksHistory = errors.Is(err, wire.ErrUnavailable)
 	if !f.needsCertifiedBlock(hinted) {
 		return
 	}
-	_ = f.fetchChain(wire.RequestCertifiedBlocksAfter, func() bool { return f.needsCertifiedBlock(hinted) })
+	_ = f.fetchChain(wire.RequestCertifiedBlocksAfter, hinted.isVerified, func() bool { return f.needsCertifiedBlock(hinted) })
 	if !f.needsCertifiedBlock(hinted) {
 		// If it is invalid, its repetition after the next status costs the peer its score.
 		_ = f.HandleLooseCertificate(f.peer.Key, hinted.certificate)
@@ -51,13 +51,13 @@ func (f *fetch) fetchChains() {
 }
 
 // fetchChain imports blocks while isNeeded holds and the peer makes progress.
-func (f *fetch) fetchChain(requestKind uint8, isNeeded func() bool) error {
+func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded func() bool) error {
 	head := f.Chain.GetView().HeadState
 	isUnusable := f.Chain.Failures.FindFailure(f.peer.Head.ParentRoot) != nil || head.GetUpgrade().GetVersion(f.peer.Head.Slot) > types.HighestVersion
 	if isUnusable && int64(f.Clock.Elapsed()) < f.nextUnusableFetchAt.Load() {
 		return nil
 	}
-	current := &chainFetch{fetch: f, canContinue: true, initialHeadSlot: head.Slot, refusesSurplus: f.hasServedSurplus(f.peer.Member)}
+	current := &chainFetch{fetch: f, canContinue: true, initialHeadSlot: head.Slot, hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member)}
 	current.restartTimeout()
 	for current.canContinue && isNeeded() {
 		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator())
@@ -110,9 +110,14 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 
 // importBlock returns wire.ErrStop if the rest of the chain is of no use.
 func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error) {
-	isSurplus := f.lacksBlock(block.Root) && len(f.Chain.Tree.ListEntriesAt(block.Header.Slot)) >= maxBlocksPerSlot
+	isSurplus := f.lacksBlock(block.Root) && !f.hasCertifiedTarget &&
+		len(f.Chain.Tree.ListEntriesAt(block.Header.Slot))+f.Chain.Failures.CountFailedAt(block.Header.Slot) >= maxBlocksPerSlot
 	if isSurplus && f.refusesSurplus {
 		return false, wire.ErrStop
+	}
+
+	if isSurplus {
+		f.noteSurplus(f.peer.Member)
 	}
 	if f.Chain.Failures.FindFailure(block.Root) == nil {
 		err = f.Host.ImportBlock(block)
@@ -128,7 +133,7 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 	case hasFailed:
 		return false, wire.ErrStop
 	case err == nil:
-		f.noteImport(block, isSurplus)
+		f.noteImport(block)
 		return true, nil
 	case (code == "duplicate" || code == "finalized_slot") && !f.lacksBlock(block.Root):
 		return false, nil
@@ -138,14 +143,23 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 	return false, wire.MarkInvalid(err)
 }
 
-func (f *chainFetch) noteImport(block *types.Block, isSurplus bool) {
+func (f *chainFetch) noteImport(block *types.Block) {
 	f.hasImported = true
+	f.hasImportedBlock.Store(true)
 	f.lastImported.Store(new(block.Root))
 	f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
-	if isSurplus {
-		defer f.lock()()
-		f.surplusUntil[f.peer.Member] = f.Clock.Elapsed() + f.getDuration(surplusSlots)
-	}
+}
+
+// isCertifiedHead reports whether the peer's chain should lead to a block that a verified certificate or proof names.
+func (f *fetch) isCertifiedHead() bool {
+	waiting, root := f.Chain.GetView().Waiting, types.ComputeRoot(&f.peer.Head)
+	return waiting != nil && f.peer.FinalizedHorizon >= f.Chain.Network.GetHorizon(&waiting.Proof.Data) ||
+		slices.ContainsFunc(f.Chain.ListCertificates(), func(cached *types.Certificate) bool { return cached.Data.BlockRoot == root })
+}
+
+func (s *Syncer) noteSurplus(member uint64) {
+	defer s.lock()()
+	s.surplusUntil[member] = s.Clock.Elapsed() + s.getDuration(surplusSlots)
 }
 
 func (s *Syncer) hasServedSurplus(member uint64) bool {

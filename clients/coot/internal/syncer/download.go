@@ -59,7 +59,7 @@ func (s *Syncer) downloadCheckpoint(ctx context.Context, target *jump) (*types.B
 		if len(d.requests) == 0 {
 			return nil, fmt.Errorf("no peer serves %d of the checkpoint's %d items", missingCount, len(d.isStored))
 		}
-		s.Clock.Wait(d.finished, s.getStallTimeout()/4)
+		s.Clock.Wait(d.finished, s.getSlowTimeout()/4)
 	}
 	return nil, ctx.Err()
 }
@@ -74,11 +74,11 @@ func (d *download) removeEndedRequests() {
 	})
 }
 
-// listUnassigned returns the missing items that no request is delivering. A stalled request stays open, but does not count.
+// listUnassigned returns the missing items that no request is delivering. A slow request stays open, but does not count.
 func (d *download) listUnassigned() (unassigned []uint64, missingCount, activeCount int) {
 	isAssigned := map[uint64]bool{}
 	for _, request := range d.requests {
-		if request.isDone.Load() || request.getTimeUntilStall() > 0 {
+		if request.isDone.Load() || request.getTimeUntilSlow() > 0 {
 			activeCount++
 			for _, index := range request.indices {
 				isAssigned[index] = true
@@ -99,12 +99,12 @@ func (d *download) listUnassigned() (unassigned []uint64, missingCount, activeCo
 
 // selectPeer returns a peer of the member with the fewest open requests, or nil.
 func (d *download) selectPeer() *wire.PeerStatus {
-	openCounts, isStalled := map[uint64]int{}, map[uint64]bool{}
+	openCounts, isSlow := map[uint64]int{}, map[uint64]bool{}
 	for _, request := range d.requests {
 		openCounts[request.peer.Member]++
-		isStalled[request.peer.Member] = isStalled[request.peer.Member] || request.getTimeUntilStall() == 0
+		isSlow[request.peer.Member] = isSlow[request.peer.Member] || request.getTimeUntilSlow() == 0
 	}
-	peers := slices.DeleteFunc(d.listPeers(), func(peer wire.PeerStatus) bool { return d.hasFailed[peer.Key] || isStalled[peer.Member] })
+	peers := slices.DeleteFunc(d.listPeers(), func(peer wire.PeerStatus) bool { return d.hasFailed[peer.Key] || isSlow[peer.Member] })
 	if len(peers) == 0 {
 		return nil
 	}
@@ -170,7 +170,7 @@ func (d *download) fetchChunks(request *itemRequest) {
 	})
 }
 
-// storeChunk writes a chunk once, also if a stalled request delivers it while the jump reads it.
+// storeChunk writes a chunk once, also if a slow request delivers it while the jump reads it.
 func (d *download) storeChunk(index int, chunk []byte) {
 	d.storeMutex.Lock()
 	defer d.storeMutex.Unlock()

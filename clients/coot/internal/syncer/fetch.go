@@ -22,9 +22,13 @@ type fetch struct {
 	*Syncer
 	ctx  context.Context
 	peer wire.PeerStatus
-	// progressAt is the monotonic time of the last bytes from the peer, or busy.
+	// progressAt is the monotonic time since which it waits for a frame, or busy.
 	progressAt atomic.Int64
 	isDone     atomic.Bool
+	// startedSlow says that it delays no other fetch, because its member was slow recently.
+	startedSlow bool
+
+	hasImportedBlock atomic.Bool
 
 	// The outcome may be read once isDone.
 	outcome
@@ -43,34 +47,41 @@ func (s *Syncer) newFetch(ctx context.Context, peer wire.PeerStatus) *fetch {
 	return created
 }
 
-func (s *Syncer) getStallTimeout() time.Duration {
+func (s *Syncer) getSlowTimeout() time.Duration {
 	return max(s.getDuration(1.0/6), 500*time.Millisecond)
 }
 
-// getTimeUntilStall returns zero for a fetch that has ended or stalled (SYNC-FETCH-3).
-func (f *fetch) getTimeUntilStall() time.Duration {
+// getTimeUntilSlow returns zero for a fetch that has ended or is slow (SYNC-FETCH-3).
+func (f *fetch) getTimeUntilSlow() time.Duration {
 	if f.isDone.Load() {
 		return 0
 	}
 	silence := max(0, f.Clock.Elapsed()-time.Duration(f.progressAt.Load()))
-	return max(0, f.getStallTimeout()-silence)
+	return max(0, f.getSlowTimeout()-silence)
 }
 
 // getTimeUntilIdle returns zero if a new fetch may start, because no other is making progress.
 func (s *Syncer) getTimeUntilIdle() (wait time.Duration) {
 	s.fetches = slices.DeleteFunc(s.fetches, func(running *fetch) bool { return running.isDone.Load() })
 	for _, running := range s.fetches {
-		wait = max(wait, running.getTimeUntilStall())
+		remaining := running.getTimeUntilSlow()
+		if remaining == 0 && !running.isDone.Load() {
+			s.noteSlowMember(running.peer.Member)
+		}
+		if !running.startedSlow {
+			wait = max(wait, remaining)
+		}
 	}
 	return wait
 }
 
-// startFetch runs a job for a peer. It returns nil if that peer's member already has a stalled one.
+// startFetch runs a job for a peer. It returns nil if that peer's member already has a slow one.
 func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(*fetch)) *fetch {
 	if slices.ContainsFunc(s.fetches, func(running *fetch) bool { return running.peer.Member == peer.Member && !running.isDone.Load() }) {
 		return nil
 	}
 	started := s.newFetch(ctx, peer)
+	started.startedSlow = s.GetState() == Ready && s.isSlowMember(peer.Member)
 	s.fetches = append(s.fetches, started)
 	s.Host.StartJob(func() {
 		job(started)
@@ -83,7 +94,7 @@ func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(
 // sendRequest excludes the peer if it times out or sends invalid data. message may be nil.
 func (f *fetch) sendRequest(kind uint8, message any, handleData func([]byte) error) error {
 	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed())) }
-	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, NoteBytes: noteProgress, HandleData: func(payload []byte) error {
+	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, HandleData: func(payload []byte) error {
 		f.progressAt.Store(busy)
 		defer noteProgress()
 		return handleData(payload)

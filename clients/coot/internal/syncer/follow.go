@@ -13,10 +13,11 @@ import (
 // gossipDelaySlots is the time that a ready node gives gossip and the grid (SYNC-FETCH-3).
 const gossipDelaySlots = 1.0 / 6
 
-// hint names blocks that a peer has besides its head. Either field may be nil.
+// hint names blocks that a peer has besides its head. Either pointer may be nil.
 type hint struct {
 	missingParent *types.Root
 	certificate   *types.Certificate
+	isVerified    bool
 }
 
 func (s *Syncer) needsRecord(peer *wire.PeerStatus) bool {
@@ -89,14 +90,15 @@ func (s *Syncer) HandleLooseCertificate(peer types.EdKey, certificate *types.Cer
 	if data.Slot <= s.Chain.GetView().GetCertifiedSlot() || s.Chain.Network.IsFuture(data.Slot, s.Clock.Now()) {
 		return nil
 	}
-	if committee := s.Chain.States.GetCommittee(data.SetsRoot); committee != nil {
+	committee := s.Chain.States.GetCommittee(data.SetsRoot)
+	if committee != nil {
 		if err := s.Chain.Processor.VerifyCertificate(committee, certificate); err != nil {
 			return wire.MarkInvalid(err)
 		}
 		s.Chain.HandleCertificate(certificate, committee)
 	}
 	if s.lacksBlock(data.BlockRoot) {
-		s.editHint(peer, func(hinted *hint) { hinted.certificate = certificate })
+		s.editHint(peer, func(hinted *hint) { hinted.certificate, hinted.isVerified = certificate, committee != nil })
 	}
 	return nil
 }

@@ -66,7 +66,7 @@ func (f *fetch) jumpIfDue(mode jumpMode) {
 	if err != nil {
 		return
 	}
-	// The view is read again, because the request may have stalled while another fetch jumped.
+	// The view is read again, because the request may have been slow while another fetch jumped.
 	if header := anchor.GetAnchorHeader(); header.Slot <= max(baseSlot, f.Chain.GetView().Horizon) || !f.lacksBlock(types.ComputeRoot(header)) {
 		f.hasDeferred = false
 		return

@@ -101,14 +101,17 @@ type Syncer struct {
 	exclusions       map[types.EdKey]exclusion
 	// surplusUntil has the members that have served a surplus block (SYNC-FETCH-6).
 	surplusUntil map[uint64]time.Duration
-	hints        map[types.EdKey]hint
+	// slowUntil has the members that are asked last (SYNC-FETCH-3).
+	slowUntil map[uint64]time.Duration
+	hints     map[types.EdKey]hint
 }
 
 // New returns a syncer in the state Syncing.
 func New(options Options) *Syncer {
 	s := &Syncer{
 		Options: options, Signal: limits.NewSignal(), periodStart: options.Clock.Elapsed(), highestProofSlot: options.Chain.GetHighestProof().Source.Slot,
-		exclusions: map[types.EdKey]exclusion{}, surplusUntil: map[uint64]time.Duration{}, hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"},
+		exclusions: map[types.EdKey]exclusion{}, surplusUntil: map[uint64]time.Duration{}, slowUntil: map[uint64]time.Duration{},
+		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"},
 	}
 	s.lastTickSlot = s.getClockSlot()
 	if s.lastTickSlot < 0 || options.AssumeSynced {

@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -24,8 +25,8 @@ type passState struct {
 	// latest is nil before the first pass.
 	latest   *pass
 	nextMode jumpMode
-	// fruitless has the statuses toward which the last pass got nothing.
-	fruitless map[types.EdKey]types.Status
+	// emptyFetchAt has the end of each peer's last fetch that delivered nothing.
+	emptyFetchAt map[types.EdKey]time.Duration
 }
 
 type pass struct {
@@ -43,7 +44,7 @@ func (s *Syncer) LacksStake() bool { return s.lacksStake.Load() }
 
 func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	if periodStart := s.getPeriodStart(); s.passes.periodStart != periodStart {
-		s.passes = passState{periodStart: periodStart}
+		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}}
 	}
 	if s.passes.latest == nil || s.passes.latest.isFinished {
 		if wait := s.startPass(); wait > 0 {
@@ -134,29 +135,13 @@ func (s *Syncer) finishPass(finished *pass) {
 	case finished.mode == jumpIfFar && result.lacksHistory && s.Chain.GetView().Waiting != nil:
 		passes.nextPassAt, passes.nextMode = 0, jumpAlways
 	}
-	s.excludeFruitlessPeers(finished)
+	s.excludeUnhelpfulPeers(finished)
 	cause, lacksStake := s.findExit(finished, result.hasImported)
 	if s.lacksStake.Swap(lacksStake) != lacksStake {
 		s.Host.HandleStateChange()
 	}
 	if cause != "" {
 		s.endSyncing(cause)
-	}
-}
-
-func (s *Syncer) excludeFruitlessPeers(finished *pass) {
-	previous := s.passes.fruitless
-	s.passes.fruitless = map[types.EdKey]types.Status{}
-	for _, ended := range finished.fetches {
-		peer := &ended.peer
-		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || !s.needsFetch(peer) {
-			continue
-		}
-		s.passes.fruitless[peer.Key] = peer.Status
-		earlier, wasFruitless := previous[peer.Key]
-		if wasFruitless && (earlier.Head == peer.Head || s.needsRecord(peer) && earlier.FinalizedHorizon == peer.FinalizedHorizon) {
-			s.excludePeer(peer, false, fmt.Errorf("two passes got nothing toward head_slot=%d and finalized_horizon=%d", peer.Head.Slot, peer.FinalizedHorizon))
-		}
 	}
 }
 
@@ -169,8 +154,7 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 			completed[peer.Member] = true
 		}
 	}
-	usable, excluded := s.classifyPeers(false)
-	live := slices.DeleteFunc(slices.Concat(usable, excluded), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
+	live := slices.DeleteFunc(s.Network.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
 	view, now, isConfigured := s.Chain.GetView(), s.Clock.Now(), s.Network.IsConfigured()
 	committee := view.HeadState.Committee
 	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && (len(completed) == 0 || len(live) == 0) {
@@ -196,10 +180,15 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if isRecent {
 		return "the head is recent", false
 	}
-	if hasMarker && !hasImported && len(s.listMembersAhead(usable)) == 0 && 3*committee.SumMemberStakes(s.listMembersAhead(excluded)) < committee.GetTotalStake() {
-		return "no peer has a better head", false
+	isImporting := slices.ContainsFunc(s.fetches, func(open *fetch) bool { return open.hasImportedBlock.Load() })
+	if !hasMarker || hasImported || isImporting {
+		return "", false
 	}
-	return "", false
+
+	if 3*committee.SumMemberStakes(s.listMembersAhead(live)) >= committee.GetTotalStake() {
+		return "", true
+	}
+	return "no members with a third of the stake have a better head", false
 }
 
 func (s *Syncer) isQuarterWaived() bool {
@@ -240,5 +229,21 @@ func (s *Syncer) endSyncing(cause string) {
 	if s.state == Syncing && s.periodStart == s.passes.periodStart {
 		s.wasReady = true
 		s.setState(Ready, cause)
+	}
+}
+
+// excludeUnhelpfulPeers excludes the peers that have twice announced something and not delivered it (SYNC-ROUND-3).
+func (s *Syncer) excludeUnhelpfulPeers(finished *pass) {
+	now, emptyFetchAt := s.Clock.Elapsed(), s.passes.emptyFetchAt
+	maps.DeleteFunc(emptyFetchAt, func(_ types.EdKey, endedAt time.Duration) bool { return now > endedAt+s.getDuration(exclusionSlots) })
+	for _, ended := range finished.fetches {
+		peer := &ended.peer
+		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || !s.needsFetch(peer) {
+			continue
+		}
+		if emptyFetchAt[peer.Key] > 0 {
+			s.excludePeer(peer, false, fmt.Errorf("a second fetch got nothing toward head_slot=%d and finalized_horizon=%d", peer.Head.Slot, peer.FinalizedHorizon))
+		}
+		emptyFetchAt[peer.Key] = now
 	}
 }

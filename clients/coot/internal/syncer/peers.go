@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -25,9 +26,12 @@ type exclusion struct {
 // classifyPeers splits the live and unverified peers, best head first. With isLenient, it excludes only for invalid data.
 func (s *Syncer) classifyPeers(isLenient bool) (usable, excluded []wire.PeerStatus) {
 	all := s.Network.ListStatuses()
-	slices.SortStableFunc(all, func(left, right wire.PeerStatus) int { return types.CompareRank(&right.Head, &left.Head) })
 	defer s.lock()()
 	now, counts := s.Clock.Elapsed(), map[uint64]int{}
+	maps.DeleteFunc(s.slowUntil, func(_ uint64, until time.Duration) bool { return until <= now })
+	slices.SortStableFunc(all, func(left, right wire.PeerStatus) int {
+		return cmp.Or(cmp.Compare(min(s.slowUntil[left.Member], 1), min(s.slowUntil[right.Member], 1)), types.CompareRank(&right.Head, &left.Head))
+	})
 	maps.DeleteFunc(s.exclusions, func(_ types.EdKey, current exclusion) bool { return current.until <= now })
 	applies := func(current exclusion) bool { return current.hasSentInvalidData || current.until > 0 && !isLenient }
 	for _, current := range s.exclusions {
@@ -52,6 +56,16 @@ func (s *Syncer) listPeers() []wire.PeerStatus {
 		usable, _ = s.classifyPeers(true)
 	}
 	return usable
+}
+
+func (s *Syncer) noteSlowMember(member uint64) {
+	defer s.lock()()
+	s.slowUntil[member] = s.Clock.Elapsed() + s.getDuration(exclusionSlots)
+}
+
+func (s *Syncer) isSlowMember(member uint64) bool {
+	defer s.lock()()
+	return s.slowUntil[member] > s.Clock.Elapsed()
 }
 
 func (s *Syncer) excludePeer(peer *wire.PeerStatus, hasSentInvalidData bool, cause error) {

@@ -54,7 +54,7 @@ func TestNodeIsReadyBeforeGenesis(t *testing.T) {
 func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	known := network.ExtendCertified(network.Genesis)
-	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encoded}
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known)
 	if syncer.Step(t.Context()); peer.requestCount != 2 || syncer.GetState() != Syncing {
@@ -66,7 +66,7 @@ func TestOnlyBlocksKnownBeforeTheFetchTimeOut(t *testing.T) {
 	for _, wasKnown := range []bool{false, true} {
 		network := testchain.New(t, 1, 1)
 		block := network.ExtendCertified(network.Genesis)
-		peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: block.Encoded}
+		peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: block.Encode()}
 		syncer := newSyncer(network, peer)
 		if wasKnown {
 			network.Import(syncer.Chain, block)

@@ -50,9 +50,13 @@ func (e *execution) applyCertificate(certificate *types.Certificate) error {
 
 	// The pending set takes over once the block that proposed it is final (STF-CERT-8).
 	if len(e.Sets.Pending) > 0 && e.processor.GetBoundary(data.Source.Slot) >= e.PendingSlot && committee.IsFinalityProof(&certificate.Commit) {
-		e.SetSets(types.Sets{SetNumber: e.Sets.SetNumber + 1, Active: e.Sets.Pending}, 0)
+		e.promotePending()
 	}
 	return nil
+}
+
+func (e *execution) promotePending() {
+	e.SetSets(types.Sets{SetNumber: e.Sets.SetNumber + 1, Active: e.Sets.Pending}, 0)
 }
 
 // countSigners updates participation and missed (STF-CERT-7).

@@ -78,6 +78,12 @@ func CheckOperationForm(operation *types.Operation) error {
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
 	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}
 	current.Slot = slot
+	if signed.Operation.Kind == types.KindChangeSet && len(head.Sets.Pending) > 0 {
+		// The next change may be pooled while this one is pending.
+		if change, err := types.Decode[types.ChangeSet](signed.Operation.Payload); err == nil && change.SetNumber == head.Sets.SetNumber+1 {
+			current.promotePending()
+		}
+	}
 	return current.applyOperation(signed)
 }
 

@@ -29,8 +29,6 @@ type Request struct {
 	Peer types.EdKey
 	// HandleData gets each data frame. Its error ends the request, and ErrInvalid penalizes the peer.
 	HandleData func(payload []byte) error
-	// NoteBytes, if not nil, is called whenever bytes of the response arrive.
-	NoteBytes func()
 }
 
 // MaxRequestCount is the largest count of a block request (REQ-LIMIT-1).

@@ -1,0 +1,146 @@
+package api
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	maxFeedBlocks = 64
+	// maxFeedTransfers ends a page early when the blocks are large.
+	maxFeedTransfers = 500_000
+	// feedReadTransfers are read from a block at a time.
+	feedReadTransfers = 64
+	feedBufferBytes   = 16 << 10
+)
+
+// feedPage is one response of API-FEED-1 in progress. It is written as it is read, so a slow reader costs only its buffers.
+type feedPage struct {
+	call             *call
+	output           *bufio.Writer
+	view             *chain.View
+	member           uint64
+	next             cursor
+	limit, itemCount uint64
+	item             objectWriter
+	input            [feedReadTransfers * types.SignedTransferBytes]byte
+}
+
+func (c *call) getFeed() error {
+	page := &feedPage{call: c, output: bufio.NewWriterSize(c, feedBufferBytes)}
+	var errs [4]error
+	page.member, errs[0] = parseNumber("member", c.PathValue("member"))
+	page.limit, errs[1] = c.getQueryNumber("limit", 1000, 1, maxBatchItems)
+	if c.query.Has("cursor") {
+		page.next, errs[2] = parseCursor(c.query.Get("cursor"))
+	}
+	page.view, errs[3] = c.getFinalizedView()
+	if err := errors.Join(errs[:]...); err != nil {
+		return err
+	}
+	if memberCount := len(page.view.FinalizedState.Members); page.member >= uint64(memberCount) {
+		return newNotFoundError("member=%d, expected below %d", page.member, memberCount)
+	}
+	if page.next.slot == 0 {
+		page.next = cursor{slot: 1} // The genesis block has no transfers.
+	}
+	c.writer.Header().Set("Content-Type", mediaJSON)
+	_, _ = page.output.WriteString(`{"data":[`) // Flush repeats a write error.
+	finalizedSlot := page.view.Finalized.Header.Slot
+	if page.next.slot <= finalizedSlot {
+		if err := page.writeBlocks(finalizedSlot); err != nil {
+			return err
+		}
+	}
+	_, _ = fmt.Fprintf(page.output, `],"finalized":true,"execution_optimistic":false,"next_cursor":"%s","is_complete":%t}`, page.next, page.next.slot > finalizedSlot)
+	return page.output.Flush()
+}
+
+func (p *feedPage) writeBlocks(finalizedSlot uint64) error {
+	tree, examinedCount := p.call.Chain.Tree, int64(0)
+	entries, err := tree.ListBlocks(p.next.slot, finalizedSlot, maxFeedBlocks)
+	for _, entry := range entries {
+		if err != nil || p.itemCount == p.limit || examinedCount >= maxFeedTransfers {
+			break
+		}
+		err = tree.UseEncodedBlock(entry, func(block *io.SectionReader) error {
+			examinedCount += block.Size() / types.SignedTransferBytes
+			return p.writeBlock(entry, block)
+		})
+	}
+	return err
+}
+
+func (p *feedPage) writeBlock(entry *chain.Entry, block *io.SectionReader) error {
+	transfers, results, err := types.OpenTransfers(block)
+	if err != nil {
+		return err
+	}
+	if p.next.slot != entry.Header.Slot {
+		p.next = cursor{slot: entry.Header.Slot}
+	}
+	var resultBytes [feedReadTransfers]byte
+	for p.next.index < uint64(results.Size()) && p.itemCount < p.limit {
+		start := int64(p.next.index)
+		count := min(feedReadTransfers, results.Size()-start)
+		workerErr := p.call.acquireWorker()
+		_, transfersErr := transfers.ReadAt(p.input[:count*types.SignedTransferBytes], start*types.SignedTransferBytes)
+		_, resultsErr := results.ReadAt(resultBytes[:count], start)
+		if err := cmp.Or(workerErr, transfersErr, resultsErr); err != nil {
+			return err
+		}
+		if err := p.writeTransfers(entry, types.ViewTransfers(p.input[:count*types.SignedTransferBytes]), resultBytes[:count]); err != nil {
+			return err
+		}
+	}
+	if p.itemCount < p.limit {
+		p.next = cursor{slot: entry.Header.Slot + 1}
+	}
+	return nil
+}
+
+// writeTransfers writes the member's among consecutive transfers that start at the cursor, and advances it.
+func (p *feedPage) writeTransfers(entry *chain.Entry, transfers []types.SignedTransfer, results []byte) error {
+	isOwned := func(account uint64) bool { return p.view.FinalizedState.Accounts.Get(account).Member == p.member }
+	for index := 0; index < len(transfers) && p.itemCount < p.limit; index++ {
+		transfer, result, position := &transfers[index].Transfer, results[index], int(p.next.index)
+		p.next.index++
+		hasRecipient := result != types.ResultExpired && result != types.ResultUnknownRecipient
+		if !isOwned(transfer.Sender) && (!hasRecipient || !isOwned(transfer.Recipient)) {
+			continue
+		}
+		id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: types.HashTransfers(transfers[index : index+1])[0]}
+		if err := p.writeItem(transfer, pool.NewFinalAnswer(id, result, entry, position)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *feedPage) writeItem(transfer *types.Transfer, answer pool.Answer) error {
+	item := &p.item
+	item.encoded = item.encoded[:0]
+	if p.itemCount > 0 {
+		item.encoded = append(item.encoded, ',')
+	}
+	p.itemCount++
+	item.encoded = append(item.encoded, '{')
+	item.addNumber("sender", transfer.Sender)
+	item.addNumber("recipient", transfer.Recipient)
+	item.addNumber("amount", transfer.Amount)
+	item.addNumber("nonce", transfer.Nonce)
+	item.addHex("previous_hash", transfer.PreviousHash[:])
+	item.addNumber("expiry_slot", transfer.ExpirySlot)
+	item.addHex("reference", transfer.Reference[:])
+	item.addAnswer(&answer, true)
+	item.endObject()
+	_, err := p.output.Write(item.encoded)
+	return err
+}

@@ -1,0 +1,121 @@
+package api
+
+import (
+	"crypto/tls"
+	"net"
+	"net/http"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// The limits of API-LIMIT-2. Running requests and event streams together stay below maxConnections, so a new connection always finds an idle one to replace.
+const (
+	maxConnections     = 2048
+	maxEventStreams    = 1024
+	maxRunningRequests = 960
+	// connectionBytes estimates a connection's buffers and goroutine.
+	connectionBytes = 24 << 10
+
+	// The bodies of running requests are counted as they arrive, so idle senders hold none.
+	maxTotalBodyBytes  = 32 << 20
+	maxMemberBodyBytes = 2 * maxBodyBytes
+	// A response is written in pieces of writePieceBytes. One that is longer and is in memory as a whole counts toward maxResponseBytes.
+	writePieceBytes  = 32 << 10
+	maxResponseBytes = 24 << 20
+
+	// maxWorkers requests at a time compute a large response, and maxSubmittedTransfers are in the pool's checks.
+	maxWorkers            = 2
+	maxSubmittedTransfers = maxBatchItems
+	// maxStateStreams each retain a whole state.
+	maxStateStreams = 4
+)
+
+// requestLimits bounds the API's memory. The budgets are keyed by the token's member.
+type requestLimits struct {
+	connections                               *limits.IdleSet[net.Conn]
+	requests, eventStreams, bodies, responses *limits.Budget[uint64]
+	workerSlots, stateSlots                   chan struct{}
+	submissions                               *semaphore.Weighted
+	rates                                     [types.MaxMembers]*rate.Limiter
+}
+
+func newRequestLimits(options *Options) *requestLimits {
+	newBudget := func(totalLimit, memberLimit int) *limits.Budget[uint64] {
+		if !options.RequiresToken {
+			memberLimit = totalLimit
+		}
+		return limits.NewBudget[uint64](totalLimit, memberLimit)
+	}
+	created := &requestLimits{
+		connections: limits.NewIdleSet[net.Conn](maxConnections),
+		requests:    newBudget(maxRunningRequests, maxRunningRequests*3/4), eventStreams: newBudget(maxEventStreams, maxEventStreams*3/4),
+		bodies: newBudget(maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
+		workerSlots: make(chan struct{}, maxWorkers), stateSlots: make(chan struct{}, maxStateStreams), submissions: semaphore.NewWeighted(maxSubmittedTransfers),
+	}
+	for member := range created.rates {
+		created.rates[member] = rate.NewLimiter(rate.Limit(options.TransfersPerSecond), max(2*options.TransfersPerSecond, maxBatchItems))
+	}
+	return created
+}
+
+type connectionKey struct{}
+
+func (l *requestLimits) trackConnection(connection net.Conn, connectionState http.ConnState) {
+	transport := connection
+	if secured, isSecured := connection.(*tls.Conn); isSecured {
+		transport = secured.NetConn() // Closing the TLS layer may block.
+	}
+	switch connectionState {
+	case http.StateNew:
+		l.connections.Add(connection, transport)
+	case http.StateClosed, http.StateHijacked:
+		l.connections.Remove(connection)
+	}
+}
+
+func newRateLimitedError(format string, arguments ...any) error {
+	return newError(http.StatusTooManyRequests, "rate_limited", format, arguments...)
+}
+
+// runCounted runs a handler within a budget of requests, during which its connection is not idle.
+func (c *call) runCounted(budget *limits.Budget[uint64], handle func(*call) error) error {
+	if !budget.TryAcquire(c.member, 1) {
+		return newRateLimitedError("too many requests of this kind are running")
+	}
+	defer budget.Release(c.member, 1)
+	connection, _ := c.Context().Value(connectionKey{}).(net.Conn)
+	defer c.limits.connections.Protect(connection)()
+	defer c.releaseWorker()
+	return handle(c)
+}
+
+// acquireWorker waits for a turn to compute a large response. The turn ends at the next write, so a slow reader never holds one.
+func (c *call) acquireWorker() error {
+	if c.hasWorker {
+		return nil
+	}
+	if _, err := limits.Acquire(c.Context(), c.limits.workerSlots); err != nil {
+		return newRateLimitedError("the request was cancelled while it waited for others")
+	}
+	c.hasWorker = true
+	return nil
+}
+
+func (c *call) releaseWorker() {
+	if c.hasWorker {
+		c.hasWorker = false
+		<-c.limits.workerSlots
+	}
+}
+
+// GetUsage reports the connections, bodies, responses and event queues.
+func (s *Server) GetUsage() []limits.Usage {
+	return []limits.Usage{
+		s.limits.connections.GetUsage("idle_api_connections", connectionBytes), s.limits.requests.GetUsage("running_requests", connectionBytes+2*writePieceBytes),
+		s.limits.bodies.GetUsage("request_bodies", 1), s.limits.responses.GetUsage("responses", 1), s.Events.getUsage(),
+	}
+}

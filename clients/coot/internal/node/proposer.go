@@ -1,0 +1,215 @@
+package node
+
+import (
+	"crypto/ed25519"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/grid"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/transition"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+const (
+	// The proposer's nodes collect again at recollectionSlots into the slot before (GRID-PROPOSER-1).
+	recollectionSlots = 5.0 / 6
+	// A preview is due every previewIntervalSlots, if it has minPreviewParts (PART-PREVIEW-1).
+	previewIntervalSlots = 1.0 / 12
+	minPreviewParts      = 4
+	// assemblyWaitSlots is how long a mere manifest delays a build (FC-BUILD-4).
+	assemblyWaitSlots = 1.0 / 6
+)
+
+// proposer prepares and builds the blocks of attached signers.
+type proposer struct {
+	node   *core
+	signal limits.Signal
+	// These belong to prepareNextSlot.
+	recollectedSlot uint64
+	recollectedRoot types.Root
+
+	// mutex guards previews, and is taken before the pool's locks.
+	mutex    sync.Mutex
+	previews previewState
+}
+
+// previewState is what has been previewed for one slot.
+type previewState struct {
+	slot         uint64
+	selection    pool.Selection
+	nextSequence uint64
+	nextOffset   time.Duration
+}
+
+// prepareNextSlot returns the time after which to call it again.
+func (p *proposer) prepareNextSlot() time.Duration {
+	n, now := p.node, p.node.clock.Now()
+	clockSlot := n.network.GetNonNegativeSlot(now)
+	p.dropPreviewsUpTo(max(n.chain.GetView().Head.Header.Slot, max(clockSlot, 1)-1))
+	if n.signers.CountSigners() == 0 || !n.IsReady() {
+		return forever
+	}
+	offset := now.Sub(n.network.GetSlotStart(int64(clockSlot)))
+	nextOffset := min(p.requestSums(clockSlot+1, offset), p.publishPreview(clockSlot+1, offset))
+	return min(nextOffset, n.network.GetDuration(2)) - offset - n.clock.Now().Sub(now)
+}
+
+func (p *proposer) dropPreviewsUpTo(slot uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.previews.slot <= slot {
+		p.previews = previewState{}
+	}
+}
+
+// requestSums asks for the parent's votes when that is due, or returns the offset in the slot at which it is.
+func (p *proposer) requestSums(slot uint64, offset time.Duration) (nextOffset time.Duration) {
+	n := p.node
+	parentRoot := n.chain.GetBuildParent(slot)
+	schedule := n.chain.States.GetSchedule(parentRoot)
+	if schedule == nil || !n.signers.HasGroup(schedule.GetProposer(slot).GroupID) || slot == p.recollectedSlot && parentRoot == p.recollectedRoot {
+		return forever
+	}
+	if dueOffset := n.network.GetDuration(recollectionSlots); offset < dueOffset {
+		return dueOffset
+	}
+	p.recollectedSlot, p.recollectedRoot = slot, parentRoot
+	if data := n.chain.Tree.GetVoteData(parentRoot); data != nil {
+		n.votes.applyEvent(func(votes *grid.Pool) { votes.RequestSums(data) })
+	}
+	return forever
+}
+
+// publishPreview publishes the preview that is due, and returns the offset in the slot of the next.
+func (p *proposer) publishPreview(slot uint64, offset time.Duration) (nextOffset time.Duration) {
+	n, head := p.node, p.node.chain.GetView().HeadState
+	nodes := n.validator.ListProposerNodes(slot)
+	if len(nodes) == 0 || nodes[0].PublicKey != n.getPublicKey() || head.Slot >= slot || !n.signers.HasGroup(head.GetSchedule(n.network).GetProposer(slot).GroupID) {
+		return forever
+	}
+	interval := n.network.GetDuration(previewIntervalSlots)
+	nextOffset = max(0, offset).Truncate(interval) + interval
+	isBlockExpected := offset < n.network.GetDuration(0.5) || len(n.imports.listHeaders())+len(n.exchange.ListIncomplete()) > 0
+	if head.Slot+1 < slot && isBlockExpected {
+		return nextOffset
+	}
+	preview, content := p.selectPreview(head, slot, offset, nextOffset)
+	if preview == nil {
+		return nextOffset
+	}
+	signingRoot := n.network.Domains.Preview.GetSigningRoot(types.ComputeRoot(preview))
+	signed := &types.SignedPreview{Preview: *preview, PublicKey: n.getPublicKey(), Signature: types.EdSignature(ed25519.Sign(n.privateKey, signingRoot[:]))}
+	n.exchange.ServePreview(preview, content)
+	n.Submit(gossip.TopicPreview, types.Encode(signed))
+	return nextOffset
+}
+
+// selectPreview returns nil if no preview is due, or if too few transfers are waiting.
+func (p *proposer) selectPreview(head *state.State, slot uint64, offset, nextOffset time.Duration) (*types.Preview, types.HashedTransfers) {
+	const minTransferCount = minPreviewParts * types.PartTransfers
+	n, previews := p.node, &p.previews
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if previews.slot != slot {
+		*previews = previewState{slot: slot}
+	}
+	// Late transfers still get their share of the block.
+	limit := int(float64(n.network.GetBlockLimit(&head.StateCore)) * offset.Seconds() / n.network.GetDuration(1).Seconds())
+	selectedCount := previews.selection.Count
+	if offset < previews.nextOffset || previews.nextSequence >= gossip.MaxPreviewsPerSlot || min(limit, n.pool.CountSelectable())-selectedCount < minTransferCount {
+		return nil, types.HashedTransfers{}
+	}
+	previews.nextOffset = nextOffset
+	content := n.pool.SelectForBlock(&previews.selection, head, slot, limit, n.faults.IsCensored)
+	if previews.selection.Count < selectedCount {
+		previews.nextOffset = forever // A new head has made a previewed transfer invalid.
+	}
+	if previews.nextOffset == forever || len(content.Transfers) < minTransferCount {
+		return nil, types.HashedTransfers{}
+	}
+	content = content.Slice(0, len(content.Transfers)/types.PartTransfers*types.PartTransfers)
+	preview := &types.Preview{Slot: slot, Sequence: previews.nextSequence, PartRoots: types.ComputePartRoots(content.Transfers, content.Hashes)}
+	previews.selection.Append(content)
+	previews.nextSequence++
+	return preview, content
+}
+
+// BuildBlock implements signerport.Node.
+func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
+	n.waitForBuildParent(slot)
+	start := n.clock.Elapsed()
+	plan, err := n.chain.PlanBlock(slot)
+	if err != nil || plan.Parent.GetSchedule(n.network).GetProposer(slot).GroupID != groupID {
+		return nil
+	}
+	// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
+	parentData := plan.Parent.GetVoteData(plan.ParentRoot)
+	n.votes.applyEvent(func(votes *grid.Pool) {
+		if collected := votes.CollectForBlock(&parentData); collected != nil {
+			plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
+		}
+	})
+	block := n.chain.BuildBlock(plan, &transition.Candidates{Body: n.validator.GetBlockCandidates(slot), Transfers: n.proposer.selectTransfers(plan)})
+	n.logger.Debug("built a block", "slot", slot, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
+	return block
+}
+
+// selectTransfers returns the previewed transfers and those that fill the rest of the block (PART-PREVIEW-2).
+func (p *proposer) selectTransfers(plan *chain.BuildPlan) []types.HashedTransfers {
+	n, selection := p.node, new(pool.Selection)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.previews.slot == plan.Slot {
+		selection, p.previews.nextOffset = &p.previews.selection, forever
+	}
+	rest := n.pool.SelectForBlock(selection, plan.Parent, plan.Slot, n.network.GetBlockLimit(&plan.Parent.StateCore), n.faults.IsCensored)
+	return append(slices.Clip(selection.Batches), rest)
+}
+
+// waitForBuildParent waits for the blocks that were about to arrive when it was called: building beside one would orphan it (FC-BUILD-4).
+func (n *core) waitForBuildParent(slot uint64) {
+	awaited := n.listAwaitedBlocks(slot)
+	for n.ctx.Err() == nil {
+		changed, offsetSlots := n.imports.getChangeSignal(), 0.0
+		for root, limitSlots := range n.listAwaitedBlocks(slot) {
+			if awaited[root] > 0 {
+				offsetSlots = max(offsetSlots, limitSlots)
+			}
+		}
+		timeout := n.network.GetSlotStart(int64(slot)).Add(n.network.GetDuration(offsetSlots)).Sub(n.clock.Now())
+		if offsetSlots == 0 || timeout <= 0 || timeout > n.network.GetDuration(2) {
+			return
+		}
+		n.clock.Wait(changed, timeout)
+	}
+}
+
+// listAwaitedBlocks maps the blocks that a builder waits for to the fraction of slot at which it gives up.
+func (n *core) listAwaitedBlocks(slot uint64) map[types.Root]float64 {
+	// A block moves from its assembly to the import queue and then to the tree, so they are read in that order.
+	assembling, importing := n.exchange.ListIncomplete(), n.imports.listHeaders()
+	view, awaited := n.chain.GetView(), map[types.Root]float64{}
+	addHeaders := func(headers []*types.BlockHeader, limitSlots float64) {
+		for _, header := range headers {
+			if header.Slot < slot && types.CompareRank(header, &view.Head.Header) > 0 && n.chain.Failures.CountFailedAt(header.Slot) == 0 {
+				awaited[types.ComputeRoot(header)] = limitSlots
+			}
+		}
+	}
+	addHeaders(assembling, assemblyWaitSlots)
+	addHeaders(importing, 1)
+	for _, certificate := range n.chain.ListCertificates() {
+		if data := &certificate.Data; data.Slot < slot && data.Slot+2 >= slot && data.Slot > view.Finalized.Header.Slot {
+			awaited[data.BlockRoot] = 1
+		}
+	}
+	maps.DeleteFunc(awaited, func(root types.Root, _ float64) bool { return n.isKnown(root) })
+	return awaited
+}
