@@ -3,6 +3,7 @@ package bls
 import (
 	"encoding/json"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -55,7 +56,13 @@ func parseSignature(t *testing.T, text string) (signature Signature, isValid boo
 	return signature, err == nil
 }
 
-func parseItem(t *testing.T, keys []string, message, signatureText string) (Item, bool) {
+type signedMessage struct {
+	Key       *PublicKey
+	Message   *Message
+	Signature *Signature
+}
+
+func parseItem(t *testing.T, keys []string, message, signatureText string) (signedMessage, bool) {
 	var sum KeySum
 	signature, isValid := parseSignature(t, signatureText)
 	for _, text := range keys {
@@ -64,7 +71,7 @@ func parseItem(t *testing.T, keys []string, message, signatureText string) (Item
 		sum.Add(&key)
 	}
 	key := sum.GetKey()
-	return Item{&key, HashMessage(testvectors.DecodeHex(t, message)), &signature}, isValid
+	return signedMessage{&key, HashMessage(testvectors.DecodeHex(t, message)), &signature}, isValid
 }
 
 func TestPublicVectors(t *testing.T) {
@@ -85,7 +92,7 @@ func TestPublicVectors(t *testing.T) {
 		return isValid && Verify(item.Key, item.Message, item.Signature)
 	})
 	runVectors(t, "batch_verify", func(t *testing.T, input vectorInput) bool {
-		var items []Item
+		var items []signedMessage
 		for index := range input.Pubkeys {
 			item, isValid := parseItem(t, input.Pubkeys[index:index+1], input.Messages[index], input.Signatures[index])
 			if !isValid {
@@ -93,6 +100,6 @@ func TestPublicVectors(t *testing.T) {
 			}
 			items = append(items, item)
 		}
-		return verifyBatch(items)
+		return !slices.ContainsFunc(items, func(item signedMessage) bool { return !Verify(item.Key, item.Message, item.Signature) })
 	})
 }

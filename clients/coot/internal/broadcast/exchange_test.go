@@ -18,7 +18,7 @@ var testConfig = types.Config{SlotDurationMs: 6000, MaxTransfersPerBlock: 30_000
 func newBlock(slot uint64, partCount int) *types.Block {
 	signed := &types.SignedBlock{Header: types.BlockHeader{Slot: slot}}
 	for index := range (partCount-1)*types.PartTransfers + 1 {
-		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Nonce: uint64(index)}, Signature: types.EdSignature{63: 1}})
+		signed.Body.Transfers = append(signed.Body.Transfers, types.SignedTransfer{Transfer: types.Transfer{Amount: slot, Nonce: uint64(index)}, Signature: types.EdSignature{63: 1}})
 		signed.Body.Results = append(signed.Body.Results, byte(index%5))
 	}
 	signed.Header.BodyRoot = types.ComputeRoot(&signed.Body)
@@ -102,9 +102,12 @@ func (f *fixture) makePart(index int) *types.EncodedPart {
 func (f *fixture) deliverParts(peer *Peer, indices ...int) (completed *types.Block) {
 	f.t.Helper()
 	for _, index := range indices {
-		var err error
-		if completed, err = f.HandlePart(peer, f.makePart(index)); err != nil {
+		blocks, err := f.HandlePart(peer, f.makePart(index))
+		if err != nil {
 			f.t.Fatal(err)
+		}
+		if len(blocks) > 0 {
+			completed = blocks[0]
 		}
 	}
 	return completed
@@ -221,7 +224,7 @@ func TestUnusableHavesAnnounceNothing(t *testing.T) {
 	f := newFixture(t, 2)
 	evicted, wrongLength := f.connectSource(1), f.connectPeer(2)
 	f.HandleHave(wrongLength, &types.PartSet{BlockRoot: f.block.Root, Parts: types.Bits{0b1111}})
-	for number := range byte(4) {
+	for number := range byte(maxHavesPerPeer) {
 		f.HandleHave(evicted, &types.PartSet{BlockRoot: types.Root{number}, Parts: types.NewBits(2)})
 	}
 	f.startAssembly()
@@ -266,11 +269,7 @@ func TestOnlyVerifiedPartsAreServedOncePerKey(t *testing.T) {
 	peer := f.connectPeer(2)
 	expectServed(peer, f.makePart(1))
 	expectServed(peer, nil)
-	wrongBody := *f.block
-	wrongBody.ActualBodyRoot[0]++
-	if f.CompleteAssembly(&wrongBody) || !f.CompleteAssembly(f.block) {
-		t.Fatal("expected CompleteAssembly to take only the block with the header's body_root")
-	}
+	f.HandleImport(f.block)
 	expectServed(peer, f.makePart(0))
 	f.RemovePeer(peer)
 	expectServed(f.connectPeer(2), nil)
@@ -297,8 +296,8 @@ func TestAssemblyLimitAndExpiry(t *testing.T) {
 		for _, current := range f.assemblies {
 			slots = append(slots, current.manifest.Block.Header.Slot)
 		}
-		if !slices.Equal(slots, expected) || (f.GetUsage().Bytes > 0) != (len(expected) > 0) {
-			t.Fatalf("PART-ASSEMBLE-2: slots=%d usage=%+v, expected slots=%d", slots, f.GetUsage(), expected)
+		if !slices.Equal(slots, expected) || f.GetUsage(1).Bytes != 0 {
+			t.Fatalf("PART-ASSEMBLE-2: slots=%d usage=%+v, expected slots=%d and no bytes before the first part", slots, f.GetUsage(1), expected)
 		}
 	}
 	for _, slot := range []uint64{3, 2, 5, 4, 6, 1} {
@@ -306,7 +305,7 @@ func TestAssemblyLimitAndExpiry(t *testing.T) {
 		f.startAssembly()
 	}
 	expectSlots(3, 4, 5, 6)
-	f.CompleteAssembly(newBlock(4, 1))
+	f.HandleImport(newBlock(4, 1))
 	root := newBlock(5, 1).Root
 	if f.advanceClock(1999 * time.Millisecond); !f.IsAssembling(root) {
 		t.Fatal("PART-SYNC-1: is_assembling=false after 1999ms, expected true")

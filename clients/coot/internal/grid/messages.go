@@ -88,7 +88,7 @@ func (p *Pool) admitMessage(received message) error {
 	if !p.isInWindow(data) {
 		return types.Reject("GRID-FRAME-2", "wrong_slot", "slot=%d, expected at most %d before and %d after clock_slot=%d", data.GetBlockSlot(), maxAgeSlots, maxLeadSlots, p.getClockSlot())
 	}
-	current := p.nameRound(origin, data)
+	current := p.nameRound(&received)
 	if current == nil {
 		return types.Reject("GRID-FRAME-3", "too_many_rounds", "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Slot)
 	}
@@ -113,7 +113,12 @@ func (m *message) countBitBytes() int {
 }
 
 // nameRound is openRound within the origin's limit, and otherwise returns nil.
-func (p *Pool) nameRound(origin Origin, data *types.VoteData) *round {
+func (p *Pool) nameRound(received *message) *round {
+	data, origin := received.data, received.origin
+	// A relayed sum must not let a foreign member use up an own link's limit.
+	if received.kind == KindSum && p.isOwn(origin) && received.member != origin.Member {
+		return p.findRound(data)
+	}
 	slot := p.openSlot(data.Slot)
 	named := slot.namedRounds[origin]
 	if index := slices.IndexFunc(named, func(current *round) bool { return current.data == *data }); index >= 0 {

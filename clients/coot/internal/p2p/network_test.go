@@ -7,18 +7,17 @@ import (
 	"log/slog"
 	"math"
 	"math/rand/v2"
-	"path/filepath"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	manet "github.com/multiformats/go-multiaddr/net"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/coot/internal/broadcast"
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/gossip"
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
-	"puddlewick.example/puddlewick/clients/coot/internal/parallel"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -27,10 +26,7 @@ import (
 // testNode is a ready node on the loopback interface that accepts all gossip. Its clock stands still, so no part times out.
 type testNode struct {
 	network   *Network
-	batcher   parallel.Batcher[struct{}]
 	assembled chan *types.Block
-
-	acceptedCount, duplicateCount atomic.Int64
 }
 
 func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true} }
@@ -47,11 +43,12 @@ func (*testNode) CountBan() {}
 
 func (n *testNode) HandleAssembledBlock(block *types.Block) { n.assembled <- block }
 
-func (n *testNode) CountGossip(_, _ string) { n.duplicateCount.Add(1) }
+func (n *testNode) CountGossip(_, _ string)                        {}
+func (*testNode) EncodeLooseCertificate() []byte                   { return nil }
+func (*testNode) HandleLooseCertificate(types.EdKey, []byte) error { return nil }
+func (*testNode) IsWithholding() bool                              { return false }
 
 func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
-	n.acceptedCount.Add(1)
-	n.batcher.FindInvalid(make([]struct{}, 1))
 	return gossip.Result{Verdict: gossip.Accept}
 }
 
@@ -61,14 +58,15 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 	signingRoot := genesis.Domains.Credential.GetSigningRoot(types.ComputeRoot(&signed.Credential))
 	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(1<<32)), signingRoot[:]))
 	node := &testNode{assembled: make(chan *types.Block, 1)}
-	node.batcher.Verify = func([]struct{}) []int { return nil }
+	identity, err := wire.NewIdentity(wire.IdentityOptions{
+		Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
+		ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{signed}, nil },
+		IsBlocked:       func(types.EdKey) bool { return false },
+	})
 	options := Options{
-		Identity: &wire.Identity{
-			Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
-			ReadCredentials: func() ([]types.SignedCredential, error) { return []types.SignedCredential{signed}, nil },
-			IsBlocked:       func(types.EdKey) bool { return false },
-		},
-		Node: node, Logger: slog.New(slog.DiscardHandler), ListenAddress: "127.0.0.1:0", BookPath: filepath.Join(t.TempDir(), "peers"), TargetPeers: 10, MaxPeers: 48,
+		Identity: identity, Book: addressbook.New(testchain.GetPublicKey(keyNumber), 0), DialSignal: limits.NewSignal(),
+		Exchange: broadcast.New(&genesis.Config, genesis.Clock, rand.New(rand.NewPCG(keyNumber, 0))),
+		Node:     node, Logger: slog.New(slog.DiscardHandler), ListenAddress: "127.0.0.1:0", DataDirectory: t.TempDir(), TargetPeers: 10, MaxPeers: 48,
 	}
 	check := func(err error) {
 		t.Helper()
@@ -81,11 +79,9 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 		check(err)
 		options.BootNodes = append(options.BootNodes, types.PeerEntry{PublicKey: bootNode.network.Identity.GetPublicKey(), PeerAddress: []byte(address.String())})
 	}
-	check(options.Identity.RefreshCredential())
-	var err error
+	check(err)
 	node.network, err = New(options)
 	check(err)
-	node.network.Exchange = broadcast.New(&genesis.Config, genesis.Clock, rand.New(rand.NewPCG(keyNumber, 0)))
 	check(node.network.Start())
 	t.Cleanup(func() { check(node.network.Close()) })
 	return node
@@ -104,7 +100,7 @@ func TestPartsAreRelayedOverTwoHops(t *testing.T) {
 	for _, node := range []*testNode{publisher, relay, receiver} {
 		node.network.Exchange.StartAssembly(types.NewManifest(block))
 	}
-	publisher.network.Exchange.CompleteAssembly(block)
+	publisher.network.Exchange.HandleImport(block)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	select {

@@ -157,7 +157,7 @@ func TestMembersShareTheQueuesInMemory(t *testing.T) {
 	for member := range testchain.MemberCount {
 		transfers := signMany(f.NewSender(uint64(member)), 50)
 		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", 50)), transfers...)
-		expected[member], expected[testchain.MemberCount+member] = transfers[0], transfers[1]
+		expected[2*member], expected[2*member+1] = transfers[0], transfers[1]
 	}
 	f.restart()
 	if usage := f.pool.GetUsage()[0]; usage.Bytes*1000/usage.LimitBytes > 3*len(expected) || f.pool.CountQueued() != 200 {
@@ -314,7 +314,7 @@ func TestVerifiedCacheIncludesTheSignature(t *testing.T) {
 
 func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
 	f := newFixture(t, 100)
-	bulk, other := signMany(f.NewSender(0), 12), signMany(f.NewSender(1), 3)
+	bulk, other := signMany(f.NewSender(0), 16), signMany(f.NewSender(1), 3)
 	other[2].Signature[0] ^= 1
 	f.pool.AddCandidates(1, &types.TransferBatch{Slot: 1, Transfers: bulk})
 	f.expectSelection(bulk[:8]...)
@@ -322,7 +322,7 @@ func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
 	f.pool.AddCandidates(1, &types.TransferBatch{Slot: 1, Transfers: other})
 	f.expectSelection(bulk[:8]...) // FORWARD-4: too far ahead, and past the sender's limit.
 	f.pool.AddCandidates(2, &types.TransferBatch{Slot: 2, Transfers: other})
-	f.expectSelection(bulk[0], other[0], bulk[1], other[1], bulk[2], bulk[3], bulk[4], bulk[5])
+	f.expectSelection(slices.Concat(bulk[:6], other[:2])...)
 	f.Clock.Set(f.GetSlotStart(3))
 	f.pool.Maintain()
 	f.expectSelection(other[:2]...)
@@ -331,17 +331,18 @@ func TestCandidatesAreSharedFairlyAndExpire(t *testing.T) {
 func TestTakeUnsent(t *testing.T) {
 	f := newFixture(t, 100)
 	own := signMany(f.NewSender(0), 3)
-	f.expectSubmission("pending pending pending", own...)
-	for index, step := range []struct {
-		slot       uint64
-		limit      int
-		isDiverged bool
-		expected   []types.SignedTransfer
-	}{
-		{1, 2, false, own[:2]}, {1, 2, false, own[2:]}, {1, 2, false, nil}, {2, 2, false, own[:2]}, {3, 2, true, own[2:]}, {4, 2, true, own[:2]},
-	} {
-		if actual := f.pool.TakeUnsent(step.slot, step.limit, step.isDiverged); !slices.Equal(actual, step.expected) {
-			t.Fatalf("FORWARD-3: step %d took %v, expected %v", index, actual, step.expected)
+	expectTaken := func(window pool.ForwardingWindow, expected ...types.SignedTransfer) {
+		t.Helper()
+		if actual := f.pool.TakeUnsent(window); !slices.Equal(actual, expected) {
+			t.Fatalf("FORWARD-3: window=%+v took %d transfers, expected %d", window, len(actual), len(expected))
 		}
 	}
+	f.expectSubmission("pending pending", own[:2]...)
+	expectTaken(pool.ForwardingWindow{Slot: 1}, own[:2]...)
+	expectTaken(pool.ForwardingWindow{Slot: 1, IsResendDue: true})
+	f.expectSubmission("pending", own[2])
+	expectTaken(pool.ForwardingWindow{Slot: 2}, own[2])
+	expectTaken(pool.ForwardingWindow{Slot: 2, IsResendDue: true}, own[:2]...)
+	expectTaken(pool.ForwardingWindow{Slot: 3, IsHalted: true}, own...)
+	expectTaken(pool.ForwardingWindow{Slot: 3, IsHalted: true})
 }

@@ -233,7 +233,7 @@ func TestDamagedFinalizedBlockIsNotServed(t *testing.T) {
 			t.Fatalf("NODE-STORE-3: fatal error=%v, expected damaged data", err)
 		}
 	}()
-	_, _ = f.chain.Tree.ReadEncodedBlock(f.chain.Tree.GetEntry(blocks[0].Root))
+	_, _ = f.chain.Tree.ReadPart(f.chain.Tree.GetEntry(blocks[0].Root), 0)
 }
 
 func TestTruncatedTableIsAnError(t *testing.T) {
@@ -395,14 +395,14 @@ func TestReplayReadsEachBlockOnce(t *testing.T) {
 	}
 }
 
-func TestJumpToASideBlockAndBackfill(t *testing.T) {
+func TestJumpToASideBranchAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
 	joiner.extend(network.Genesis, joiner.newSenders(), 3, false, 1)
 	history := server.extend(network.Genesis, server.newSenders(), 1, false, 2)
 	anchorBlock := network.Extend(history[0], 80, types.BlockBody{})
 	network.Import(server.chain, anchorBlock)
-	network.Import(joiner.chain, history[0], anchorBlock)
+	network.Import(joiner.chain, history[0])
 	var later []*testchain.Tip
 	for tip := anchorBlock; len(later) < 4; later = append(later, tip) {
 		tip = network.ExtendCertified(tip)

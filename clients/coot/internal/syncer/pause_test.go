@@ -52,9 +52,10 @@ func newPauseFixture(t *testing.T, wasSynced bool) *pauseFixture {
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(pauseSlots))
 	f := &pauseFixture{t: t, clock: &steppingClock{Manual: network.Clock}}
+	blockChain := network.Open(new(memstore.Store), chain.Options{})
 	f.syncer = New(Options{
-		Chain: network.Open(new(memstore.Store), chain.Options{}), Clock: f.clock, Network: f, Logger: slog.New(slog.DiscardHandler),
-		NotifyChange: func() {}, AssumeSynced: wasSynced,
+		Chain: blockChain, Clock: f.clock, Network: f, Logger: slog.New(slog.DiscardHandler),
+		Host: inlineHost{blockChain}, AssumeSynced: wasSynced,
 	})
 	return f
 }
@@ -68,7 +69,7 @@ func (f *pauseFixture) ListStatuses() []wire.PeerStatus {
 	})
 }
 
-func (f *pauseFixture) Request(context.Context, types.EdKey, uint8, []byte, func([]byte) error) error {
+func (f *pauseFixture) Request(context.Context, *wire.Request) error {
 	return wire.ErrUnavailable
 }
 
@@ -82,7 +83,7 @@ func (f *pauseFixture) advanceClock(slotCount float64) {
 	f.clock.Set(f.clock.Manual.Now().Add(f.syncer.Chain.Network.GetDuration(slotCount)))
 }
 
-// prepareExit delivers a live peer's status and lets exit (b)'s wait of a slot pass, so the next round can end syncing.
+// prepareExit delivers a live peer's status and lets exit (b)'s wait of a slot pass, so the next pass can end syncing.
 func (f *pauseFixture) prepareExit() {
 	f.t.Helper()
 	f.receiveStatus(wire.PeerStatus{})
@@ -106,9 +107,9 @@ func (f *pauseFixture) assertStateAfterStep(expected State) {
 
 func TestPauseWhileSyncingStartsNewPeriod(t *testing.T) {
 	for name, interrupt := range map[string]func(*pauseFixture){
-		"pause between rounds":  (*pauseFixture).simulatePause,
+		"pause between passes":  (*pauseFixture).simulatePause,
 		"pause before a tick":   func(f *pauseFixture) { f.simulatePause(); f.syncer.Tick() },
-		"pause during a round":  func(f *pauseFixture) { f.afterList = f.simulatePause },
+		"pause during a pass":   func(f *pauseFixture) { f.afterList = f.simulatePause },
 		"pause during a tick":   func(f *pauseFixture) { f.clock.afterRead = f.simulatePause; f.syncer.Tick() },
 		"pause before the exit": func(f *pauseFixture) { f.afterList = func() { f.afterList = f.simulatePause } },
 		"forward clock step":    func(f *pauseFixture) { f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots) },
@@ -125,13 +126,13 @@ func TestPauseWhileSyncingStartsNewPeriod(t *testing.T) {
 	}
 }
 
-func TestStatusFromBeforeClockStepCompletesNoRound(t *testing.T) {
+func TestStatusFromBeforeClockStepCompletesNoPass(t *testing.T) {
 	f := newPauseFixture(t, true)
 	f.prepareExit()
 	f.clock.offset = f.syncer.Chain.Network.GetDuration(pauseSlots)
 	f.syncer.Tick()
-	// A source's status starts the rounds, while the other peer is still live by the monotonic clock.
-	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, IsSource: true})
+	// An unverified peer's status starts the passes, while the other peer is still live by the monotonic clock.
+	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, Member: wire.GetUnverifiedMember(types.EdKey{1})})
 	f.assertStateAfterStep(Syncing)
 	f.advanceClock(1)
 	f.assertStateAfterStep(Syncing)
@@ -139,7 +140,7 @@ func TestStatusFromBeforeClockStepCompletesNoRound(t *testing.T) {
 	f.assertStateAfterStep(Ready)
 }
 
-func TestInterruptedRoundDoesNotSetSyncedFlag(t *testing.T) {
+func TestInterruptedPassDoesNotSetSyncedFlag(t *testing.T) {
 	f := newPauseFixture(t, false)
 	f.prepareExit()
 	// After this clock step the head meets exit (a).

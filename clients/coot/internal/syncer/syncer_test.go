@@ -24,21 +24,31 @@ type repeatingPeer struct {
 func (p *repeatingPeer) ListStatuses() []wire.PeerStatus { return []wire.PeerStatus{p.status} }
 func (p *repeatingPeer) IsConfigured() bool              { return true }
 
-func (p *repeatingPeer) Request(_ context.Context, _ types.EdKey, _ uint8, _ []byte, handle func([]byte) error) error {
+func (p *repeatingPeer) Request(_ context.Context, request *wire.Request) error {
 	if p.requestCount++; p.requestCount > 100 {
 		return wire.ErrUnavailable
 	}
 	if p.beforeResponse != nil {
 		p.beforeResponse()
 	}
-	return handle(p.frame)
+	return request.HandleData(p.frame)
 }
+
+// inlineHost runs each job before StartJob returns.
+type inlineHost struct{ chain *chain.Chain }
+
+func (inlineHost) IsArriving(types.Root) bool             { return false }
+func (inlineHost) HandleStateChange()                     {}
+func (inlineHost) StartJob(job func())                    { job() }
+func (inlineHost) Exit(err error)                         { panic(err) }
+func (h inlineHost) ImportBlock(block *types.Block) error { return h.chain.Import(block) }
 
 func newSyncer(network *testchain.Network, peer *repeatingPeer) *Syncer {
 	peer.status.ReceivedAt = network.Clock.Elapsed()
+	blockChain := network.Open(new(memstore.Store), chain.Options{})
 	return New(Options{
-		Chain: network.Open(new(memstore.Store), chain.Options{}), Clock: network.Clock, Network: peer, Logger: slog.New(slog.DiscardHandler),
-		NotifyChange: func() {},
+		Chain: blockChain, Clock: network.Clock, Network: peer, Logger: slog.New(slog.DiscardHandler),
+		Host: inlineHost{blockChain},
 	})
 }
 
@@ -77,7 +87,7 @@ func TestOnlyBlocksKnownBeforeTheFetchTimeOut(t *testing.T) {
 			}
 			network.Clock.Set(network.GetSlotStart(4))
 		}
-		if syncer.Step(t.Context()); syncer.leftOut[peer.status.Key].isTimeout != wasKnown {
+		if syncer.Step(t.Context()); (syncer.exclusions[peer.status.Key].until > 0) != wasKnown {
 			t.Errorf("SYNC-ROUND-3: is_timeout=%t with was_known=%t, expected them to be equal", !wasKnown, wasKnown)
 		}
 	}

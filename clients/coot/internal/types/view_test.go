@@ -10,12 +10,10 @@ func FuzzViews(f *testing.F) {
 	transfers := ViewTransfers(bytes.Repeat([]byte{1, 2, 3, 4, 5, 6, 7}, 40))
 	f.Add(Encode(&SignedBlock{}))
 	f.Add(Encode(&SignedBlock{Body: BlockBody{BlockEvidence: make([]BlockEvidence, 1), Transfers: transfers, Results: []byte{0, 1}}}))
-	f.Add(Encode(&ConfirmRequest{SignedBlock{Body: BlockBody{Transfers: transfers, Results: []byte{0, 1}}}}))
 	f.Add(Encode(&TransferBatch{7, transfers}))
 	f.Add(Encode(&BlockPart{Root{1}, 2, transfers}))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		compareWithLibrary(t, input, ViewBlock)
-		compareWithLibrary(t, input, ViewConfirmRequest)
 		compareWithLibrary(t, input, ViewTransferBatch)
 		compareWithLibrary(t, input, func(encoded []byte) (*BlockPart, error) {
 			part, err := ViewPart(encoded)
