@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -102,14 +103,15 @@ type delivery struct {
 	outbox *Outbox
 	batch  []Payment
 	stage  Stage
-	// entries has one element for each payment, and is nil once the delivery has finished.
+	// entries has one element for each payment, until results replaces it.
 	entries []*entry
 	counts  [StageFinalized + 1]int
 
-	done     chan struct{}
-	results  []Result
-	progress Progress
-	err      error
+	isFinished bool
+	done       chan struct{}
+	results    []Result
+	progress   Progress
+	err        error
 }
 
 func (d *delivery) getProgress() Progress {
@@ -119,20 +121,40 @@ func (d *delivery) getProgress() Progress {
 	return progress
 }
 
-func (d *delivery) isFinished() bool { return d.entries == nil }
-
 func (d *delivery) finish(err error) {
-	if d.isFinished() {
+	if d.isFinished {
+		return
+	}
+	d.isFinished, d.progress, d.err = true, d.getProgress(), err
+	// A finalized entry no longer changes, so the caller can read it. The loop may have thousands more to finish.
+	if d.progress.Finalized < len(d.batch) {
+		d.buildResults()
+	}
+	d.outbox.wakeCaller(d.done)
+}
+
+func (d *delivery) buildResults() {
+	if d.entries == nil {
 		return
 	}
 	d.results = make([]Result, len(d.batch))
 	for index, e := range d.entries {
 		d.results[index] = Result{Payment: d.batch[index], TransferStatus: e.getStatus()}
-		d.entries[index] = nil // A large batch does not have both in memory.
 	}
-	d.entries, d.progress, d.err = nil, d.getProgress(), err
-	delete(d.outbox.deliveries, d)
-	close(d.done)
+	d.entries = nil
+}
+
+// listDeliveries returns those that have not finished.
+func (o *Outbox) listDeliveries() []*delivery {
+	isListed := map[*delivery]bool{}
+	for _, e := range o.store.queue {
+		for _, d := range e.deliveries {
+			if !d.isFinished {
+				isListed[d] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(isListed))
 }
 
 // checkFailures finishes d if every payment has reached its stage or belongs to a sender that has failed.
@@ -179,6 +201,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
+			d.buildResults()
 			return d.results, d.err
 		case <-ticks:
 			var progress Progress
@@ -222,7 +245,7 @@ func (o *Outbox) startDelivery(d *delivery, isReleased bool) (err error) {
 		if e.stage == StageFinalized {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(e.deliveries), (*delivery).isFinished)
+		others := slices.DeleteFunc(slices.Clone(e.deliveries), func(other *delivery) bool { return other.isFinished })
 		e.deliveries = onlyThis
 		if len(others) > 0 {
 			e.deliveries = append(others, d)
@@ -236,7 +259,6 @@ func (o *Outbox) startDelivery(d *delivery, isReleased bool) (err error) {
 			o.releasePayment(e)
 		}
 	}
-	o.deliveries[d] = true
 	if d.getProgress().GetCount(d.stage) == len(d.batch) {
 		d.finish(nil)
 	}
@@ -262,7 +284,7 @@ func (o *Outbox) findEntry(payment Payment) (*entry, error) {
 func (o *Outbox) failDeliveries(cause error) {
 	o.warnings.addWarning("the nodes refuse this outbox", cause)
 	_ = o.update(o.ctx, func() { // If the outbox has stopped, so have the calls.
-		for d := range o.deliveries {
+		for _, d := range o.listDeliveries() {
 			d.finish(cause)
 		}
 	})

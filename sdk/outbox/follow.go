@@ -125,6 +125,7 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 // applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap.
 func (o *Outbox) applyFinalizedView(view *blockView) {
 	writer := recordWriter{store: o.store}
+	o.store.log.reserveBytes(len(view.transfers) * (recordBytes + 2)) // 2 bytes are a record's share of its frame.
 	for position := range view.transfers {
 		transfer := &view.transfers[position].Transfer
 		tip := o.store.findAccount(transfer.Sender)

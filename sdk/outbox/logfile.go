@@ -135,10 +135,12 @@ func (l *logFile) computeChecksum(offset int64, frame []byte) uint32 {
 	return crc32.Update(crc32.Checksum(position, checksumTable), checksumTable, frame[crc32.Size:])
 }
 
+func (l *logFile) reserveBytes(count int) { l.buffer = slices.Grow(l.buffer, count) }
+
 // appendFrame buffers a frame with the payloadBytes bytes that appendPayload appends, and returns its offset.
 func (l *logFile) appendFrame(kind frameKind, payloadBytes int, appendPayload func([]byte) []byte) int64 {
 	offset, start := l.getEnd(), len(l.buffer)
-	l.buffer = slices.Grow(l.buffer, framePrefixBytes+payloadBytes)
+	l.reserveBytes(framePrefixBytes + payloadBytes)
 	l.buffer = appendPayload(l.buffer[:start+framePrefixBytes])
 	frame := l.buffer[start:]
 	binary.LittleEndian.PutUint32(frame[4:], uint32(len(frame)-framePrefixBytes))

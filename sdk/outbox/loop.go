@@ -10,8 +10,14 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// maxGroupedCommands bounds how long the loop holds the file's lock.
-const maxGroupedCommands = 1024
+const (
+	// maxGroupedCommands bounds how long the loop holds the file's lock.
+	maxGroupedCommands = 1024
+	// wakeUpGroupSize callers are woken by one goroutine.
+	wakeUpGroupSize = 512
+	// syncPause follows each fsync, so that a fast disk does not cost one for every payment.
+	syncPause = 2 * time.Millisecond
+)
 
 // loopState is what only the loop may use.
 type loopState struct {
@@ -28,9 +34,10 @@ type loopState struct {
 	branch    []*blockView
 	headRoot  types.Root
 
-	chains     map[uint64]*chain // By sender, for those with queued payments.
-	signers    map[uint64]crypto.Signer
-	deliveries map[*delivery]bool
+	chains  map[uint64]*chain // By sender, for those with queued payments.
+	signers map[uint64]crypto.Signer
+	// wakeUps are the channels of finished deliveries that are not closed yet.
+	wakeUps []chan struct{}
 	// scheduled chains may have transfers to submit, and take turns. blocked ones wait for the next head.
 	scheduled, blocked []*chain
 	// node is the one to which chain.heldCount refers.
@@ -46,7 +53,7 @@ type loopState struct {
 }
 
 func newLoopState() loopState {
-	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, deliveries: map[*delivery]bool{}, batchLimit: maxSubmitBatch}
+	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, batchLimit: maxSubmitBatch}
 }
 
 type command struct {
@@ -113,9 +120,31 @@ func (o *Outbox) runTransaction(first *command) {
 	}
 	o.statistics.QueuedCount, o.statistics.FinalizedSlot = len(o.store.queue), o.finalized.Slot
 	o.publishedStatistics.Store(new(o.statistics))
+	o.flushWakeUps()
 	for _, c := range group {
 		c.done <- err
 	}
+}
+
+// wakeCaller has done closed on another goroutine: waking a caller costs more than finalizing its payment.
+func (o *Outbox) wakeCaller(done chan struct{}) {
+	o.wakeUps = append(o.wakeUps, done)
+	if len(o.wakeUps) == wakeUpGroupSize {
+		o.flushWakeUps()
+	}
+}
+
+func (o *Outbox) flushWakeUps() {
+	wakeUps := o.wakeUps
+	o.wakeUps = nil
+	if len(wakeUps) == 0 {
+		return
+	}
+	o.goroutines.Go(func() {
+		for _, done := range wakeUps {
+			close(done)
+		}
+	})
 }
 
 // requestSync returns a channel that is closed when everything in the file so far is durable.
@@ -151,6 +180,7 @@ func (o *Outbox) syncFile() {
 			return
 		}
 		close(done)
+		_ = sdk.Sleep(o.ctx, syncPause) // The loop tests the context.
 	}
 }
 

@@ -34,7 +34,7 @@ func (o *Outbox) superviseChains() {
 func (o *Outbox) checkFailures() {
 	for _, c := range o.chains {
 		if c.failure != nil {
-			for d := range o.deliveries {
+			for _, d := range o.listDeliveries() {
 				d.checkFailures()
 			}
 			return
