@@ -250,7 +250,8 @@ func (l *boundedList[T]) UnmarshalJSON(encoded []byte) error {
 	if token, err := decoder.Token(); err != nil || token != json.Delim('[') {
 		return fmt.Errorf("data=%.50q, expected an array", encoded)
 	}
-	for *l = (boundedList[T]{}); decoder.More(); {
+	*l = make(boundedList[T], 0, min(bytes.Count(encoded, []byte("{")), MaxBatchSize))
+	for decoder.More() {
 		if len(*l) == MaxBatchSize {
 			return fmt.Errorf("API-LIMIT-1: more than %d items", MaxBatchSize)
 		}

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"os"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,12 @@ import (
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+// Nearly all the heap of a large batch is live until its end, and the collector's default would double it.
+const (
+	minLargeBatch       = 100_000
+	largeBatchGCPercent = 12
 )
 
 // batchFlags are shared by the commands that deliver many payments.
@@ -153,6 +161,9 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		}
 		defer output.discard()
 	}
+	if len(batch.Payments) >= minLargeBatch {
+		debug.SetGCPercent(largeBatchGCPercent)
+	}
 	ctx, cancel := f.applyTimeout()
 	defer cancel()
 	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)
@@ -164,7 +175,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	}
 
 	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch.Payments), "")
-	results, deliveryError := box.Deliver(ctx, batch.Payments, stage, func(progress outbox.Progress) {
+	results, deliveryError := box.DeliverLarge(ctx, batch.Payments, stage, func(progress outbox.Progress) {
 		bar.Describe(fmt.Sprintf("%d acknowledged, %d included, %d finalized", progress.Acknowledged, progress.Included, progress.Finalized))
 		_ = bar.Set(progress.GetCount(stage)) // A failure to draw does not stop the payments.
 	})
@@ -187,7 +198,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	}
 	err = errors.Join(f.printSummary(command, summary), deliveryError, err)
 	if count := summary.Statuses[sdk.StatusRejected] + summary.Statuses[sdk.StatusExpired]; err == nil && count > 0 {
-		return exitError{exitRejected, fmt.Errorf("%d of %d payments are rejected or expired", count, len(results))}
+		return exitError{exitRejected, fmt.Errorf("%d of %d payments are rejected or expired", count, len(batch.Payments))}
 	}
 	return err
 }
@@ -211,7 +222,7 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 	return summary, err
 }
 
-func (f *batchFlags) writeResults(output io.Writer, c *connection, batch *paymentbatch.Batch, results []outbox.Result) error {
+func (f *batchFlags) writeResults(output io.Writer, c *connection, batch *paymentbatch.Batch, results iter.Seq2[int, outbox.Result]) error {
 	if *f.format == "csv" {
 		return paymentfile.WriteResultsCSV(output, c.getCurrency(), batch.ConvertResults(results))
 	}

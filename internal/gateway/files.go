@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -47,7 +48,7 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 		return err
 	}
 	return writeXML(writer, func(output io.Writer) error {
-		return paymentfile.WriteResultsPacs002(output, g.Currency, paymentfile.NewMessageHeader(), file, batch.ConvertResults(results))
+		return paymentfile.WriteResultsPacs002(output, g.Currency, paymentfile.NewMessageHeader(), file, batch.ConvertResults(slices.All(results)))
 	})
 }
 

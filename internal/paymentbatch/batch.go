@@ -75,7 +75,7 @@ func (b *Batch) Check(ctx context.Context, box *outbox.Outbox) (Counts, error) {
 	if len(refusals) > 0 {
 		return Counts{}, refusals
 	}
-	return b.countNewPayments(results), nil
+	return b.countNewPayments(func(index int) bool { return results[index].IsNew }), nil
 }
 
 // Enqueue stores all payments or none. Refusals are returned as paymentfile.ValidationErrors.
@@ -86,8 +86,11 @@ func (b *Batch) Enqueue(ctx context.Context, box *outbox.Outbox) (Counts, error)
 			return Counts{}, err
 		}
 	}
-	results, err := box.Enqueue(ctx, b.Payments)
-	return b.countNewPayments(results), b.addLineNumbers(err)
+	isNew, err := box.EnqueueLarge(ctx, b.Payments)
+	if err != nil {
+		return Counts{}, b.addLineNumbers(err)
+	}
+	return b.countNewPayments(func(index int) bool { return isNew[index] }), nil
 }
 
 // CheckISOAmounts refuses a batch for which no pacs.002 could be written after paying it.
@@ -100,13 +103,13 @@ func (b *Batch) CheckISOAmounts(currency paymentfile.Currency) error {
 	return nil
 }
 
-func (b *Batch) countNewPayments(results []outbox.Result) (counts Counts) {
-	for _, result := range results {
-		if !result.IsNew {
+func (b *Batch) countNewPayments(isNew func(index int) bool) (counts Counts) {
+	for index, payment := range b.Payments {
+		if !isNew(index) {
 			continue
 		}
 		counts.NewCount++
-		if result.ExpirySlot != 0 && int64(result.ExpirySlot) <= b.clockSlot {
+		if payment.ExpirySlot != 0 && int64(payment.ExpirySlot) <= b.clockSlot {
 			counts.LateCount++
 		}
 	}
@@ -126,7 +129,7 @@ func (b *Batch) addLineNumbers(err error) error {
 }
 
 // ConvertResults joins the outbox's results with the file's payments, one at a time.
-func (b *Batch) ConvertResults(results []outbox.Result) iter.Seq[paymentfile.Result] {
+func (b *Batch) ConvertResults(results iter.Seq2[int, outbox.Result]) iter.Seq[paymentfile.Result] {
 	return func(yield func(paymentfile.Result) bool) {
 		for index, result := range results {
 			row := paymentfile.Result{Payment: b.File.Payments[index], Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}

@@ -9,24 +9,26 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// link is an unfinalized transfer of a chain. Its id and uetr are immutable.
+// link is an unfinalized transfer of a chain. Its id is immutable.
 type link struct {
-	id   types.TransferID
-	uetr UETR
+	id types.TransferID
 	// entry is the queued payment with that UETR. Only a foreign link may lack one.
 	entry *entry
+	// foreign, unless nil, has the terms of a transfer that this outbox did not derive from its queue, and must never sign.
+	foreign *Payment
 	// block, unless nil, includes the transfer at index.
-	block *sdk.BlockID
-	index uint32
-	// isForeign marks a transfer that this outbox did not derive from its queue, and must never sign.
-	isForeign                bool
+	block                    *sdk.BlockID
+	index                    uint32
 	isSigned, isAcknowledged bool
 }
 
-// foreignTransfer is a foreign link with its terms.
-type foreignTransfer struct {
-	link    *link
-	payment Payment
+func (l *link) isForeign() bool { return l.foreign != nil }
+
+func (l *link) getUETR() UETR {
+	if l.isForeign() {
+		return l.foreign.UETR
+	}
+	return l.entry.UETR
 }
 
 // chain has one sender's transfers after its tip. No UETR is in two links, unless
@@ -35,7 +37,7 @@ type chain struct {
 	account *accountState
 	// links have consecutive nonces, and continue the tip.
 	links   []*link
-	foreign map[UETR]foreignTransfer
+	foreign map[UETR]*link
 	// waiting has the queued payments without a link, in order. It may also have some that have since got one or are final.
 	waiting     []*entry
 	queuedCount int
@@ -111,16 +113,16 @@ func (c *chain) deriveLinks(linkCount int) {
 		if c.attachToForeign(e) {
 			continue
 		}
-		e.link = &link{id: c.buildTransfer(e, len(c.links)).ID(), uetr: e.UETR, entry: e}
+		e.link = &link{id: c.buildTransfer(e, len(c.links)).ID(), entry: e}
 		c.links = append(c.links, e.link)
 	}
 }
 
 // attachToForeign lets a foreign transfer with the UETR of e stand for it.
 func (c *chain) attachToForeign(e *entry) (isAttached bool) {
-	foreign, exists := c.foreign[e.UETR]
+	l, exists := c.foreign[e.UETR]
 	if exists {
-		e.link, foreign.link.entry, e.isConflict = foreign.link, e, !e.hasSameTerms(foreign.payment)
+		e.link, l.entry, e.isConflict = l, e, !e.hasSameTerms(*l.foreign)
 		e.updateStage()
 	}
 	return exists
@@ -132,8 +134,8 @@ func (c *chain) truncate(position int) {
 		return
 	}
 	for _, l := range c.links[position:] {
-		if c.foreign[l.uetr].link == l {
-			delete(c.foreign, l.uetr)
+		if l.isForeign() && c.foreign[l.foreign.UETR] == l {
+			delete(c.foreign, l.foreign.UETR)
 		}
 		e := l.entry
 		if e == nil || e.stage == StageFinalized {
@@ -198,7 +200,7 @@ func (o *Outbox) handleFinalized(r *record, queued *entry) {
 		o.reportStatus(queued)
 	}
 	if len(c.links) > 0 && c.links[0].id == r.id {
-		if c.foreign[r.UETR].link == c.links[0] {
+		if c.foreign[r.UETR] == c.links[0] {
 			delete(c.foreign, r.UETR)
 		}
 		c.links[0] = nil
@@ -225,7 +227,7 @@ func (o *Outbox) reportStatus(e *entry) {
 
 // replaceLinks is truncate for links that have lost their nonces to another outbox's transfers.
 func (o *Outbox) replaceLinks(c *chain, position int) {
-	if position < c.heldCount && !c.links[position].isForeign {
+	if position < c.heldCount && !c.links[position].isForeign() {
 		o.contestedSender = new(c.account.Index)
 		o.contentionSignal.notify()
 	}
@@ -247,23 +249,25 @@ func (o *Outbox) adoptTransfer(c *chain, signed *types.SignedTransfer, hash type
 	if e != nil && e.link != nil && e.link.id.Nonce() < transfer.Nonce {
 		e = nil // Other software has used its UETR twice.
 	}
-	l := &link{id: types.NewTransferID(transfer.Sender, transfer.Nonce, hash), uetr: transfer.Reference}
-	l.isForeign = e == nil || c.buildTransfer(e, position) != *transfer
+	l := &link{id: types.NewTransferID(transfer.Sender, transfer.Nonce, hash)}
+	if e == nil || c.buildTransfer(e, position) != *transfer {
+		l.foreign = new(newPayment(transfer))
+	}
 	// previous_hash has only 8 bytes. Without a signature, a node could invent a transfer that hides a real one.
-	if l.isForeign && !types.VerifyEd(c.account.PublicKey, *transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
+	if l.isForeign() && !types.VerifyEd(c.account.PublicKey, *transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
 		return -1
 	}
 	o.replaceLinks(c, position)
 	c.links = append(c.links, l)
-	if !l.isForeign {
+	if !l.isForeign() {
 		e.link, l.entry = l, e
 		return position
 	}
 	if c.foreign == nil {
-		c.foreign = map[UETR]foreignTransfer{}
+		c.foreign = map[UETR]*link{}
 	}
-	if _, exists := c.foreign[l.uetr]; !exists {
-		c.foreign[l.uetr] = foreignTransfer{l, newPayment(transfer)}
+	if _, exists := c.foreign[transfer.Reference]; !exists {
+		c.foreign[transfer.Reference] = l
 	}
 	if e != nil {
 		c.attachToForeign(e)

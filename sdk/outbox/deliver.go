@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -103,13 +104,13 @@ type delivery struct {
 	outbox *Outbox
 	batch  []Payment
 	stage  Stage
-	// entries has one element for each payment, until results replaces it.
+	// entries has one element for each payment, or is nil if one is not enqueued.
 	entries []*entry
 	counts  [StageFinalized + 1]int
 
 	isFinished bool
 	done       chan struct{}
-	results    []Result
+	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
 	progress   Progress
 	err        error
 }
@@ -128,20 +129,26 @@ func (d *delivery) finish(err error) {
 	d.isFinished, d.progress, d.err = true, d.getProgress(), err
 	// A finalized entry no longer changes, so the caller can read it. The loop may have thousands more to finish.
 	if d.progress.Finalized < len(d.batch) {
-		d.buildResults()
+		d.statuses = make([]sdk.TransferStatus, len(d.entries))
+		for index, e := range d.entries {
+			d.statuses[index] = e.getStatus()
+		}
 	}
 	d.outbox.wakeCaller(d.done)
 }
 
-func (d *delivery) buildResults() {
-	if d.entries == nil {
-		return
+func (d *delivery) yieldResults(yield func(int, Result) bool) {
+	for index, payment := range d.batch {
+		result := Result{Payment: payment}
+		if d.statuses == nil {
+			result.TransferStatus = d.entries[index].getStatus()
+		} else {
+			result.TransferStatus = d.statuses[index]
+		}
+		if !yield(index, result) {
+			return
+		}
 	}
-	d.results = make([]Result, len(d.batch))
-	for index, e := range d.entries {
-		d.results[index] = Result{Payment: d.batch[index], TransferStatus: e.getStatus()}
-	}
-	d.entries = nil
 }
 
 // listDeliveries returns those that have not finished.
@@ -177,18 +184,37 @@ func (d *delivery) checkFailures() {
 // have reached stage. It retries after failures of the nodes until ctx ends. With an error it still returns
 // the results so far. In either case the outbox goes on delivering them until it is closed. onProgress may be nil.
 func (o *Outbox) Deliver(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) ([]Result, error) {
+	return collectResults(o.waitForStage(ctx, batch, stage, true, onProgress))
+}
+
+// DeliverLarge is Deliver, but builds final results only as they are iterated over, each with its index in batch.
+// The iterator is nil where Deliver returns no results.
+func (o *Outbox) DeliverLarge(ctx context.Context, batch []Payment, stage Stage, onProgress func(Progress)) (iter.Seq2[int, Result], error) {
 	return o.waitForStage(ctx, batch, stage, true, onProgress)
+}
+
+func collectResults(sequence iter.Seq2[int, Result], err error) (results []Result, _ error) {
+	if sequence == nil {
+		return nil, err
+	}
+	for _, result := range sequence {
+		results = append(results, result)
+	}
+	return results, err
 }
 
 // WaitFor is Deliver, but sends nothing that would not be sent without it.
 func (o *Outbox) WaitFor(ctx context.Context, batch []Payment, stage Stage) ([]Result, error) {
-	return o.waitForStage(ctx, batch, stage, false, nil)
+	return collectResults(o.waitForStage(ctx, batch, stage, false, nil))
 }
 
-func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) ([]Result, error) {
+func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage, isReleased bool, onProgress func(Progress)) (iter.Seq2[int, Result], error) {
 	d := &delivery{outbox: o, batch: batch, stage: stage, entries: make([]*entry, len(batch)), done: make(chan struct{})}
 	if err := o.execute(o.ctx, func() error { return o.startDelivery(d, isReleased) }); err != nil {
 		return nil, err
+	}
+	if d.entries == nil {
+		return nil, d.err
 	}
 	var ticks <-chan time.Time
 	if onProgress != nil {
@@ -201,8 +227,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
-			d.buildResults()
-			return d.results, d.err
+			return d.yieldResults, d.err
 		case <-ticks:
 			var progress Progress
 			err = o.update(o.ctx, func() { progress = d.getProgress() })
@@ -235,7 +260,6 @@ func (o *Outbox) startDelivery(d *delivery, isReleased bool) (err error) {
 		}
 		if d.entries[index] == nil {
 			d.entries, d.err = nil, &PaymentError{index, payment.UETR, ErrNotEnqueued}
-			close(d.done)
 			return nil
 		}
 	}

@@ -16,8 +16,7 @@ const maxQueuedPayments = 50_000_000
 
 // Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
-	a := &admission{Outbox: o, batch: batch}
-	return a.admitPayments(ctx)
+	return (&admission{Outbox: o, batch: batch}).collectResults(ctx)
 }
 
 // Enqueue checks the payments and stores them durably, all or none. Without Options.DeliverAll it sends nothing.
@@ -26,8 +25,24 @@ func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 // state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
 // or for an account that it has not seen, and then retries until ctx ends.
 func (o *Outbox) Enqueue(ctx context.Context, batch []Payment) ([]Result, error) {
+	return (&admission{Outbox: o, batch: batch, isStored: true}).collectResults(ctx)
+}
+
+// EnqueueLarge is Enqueue, but returns only each Result.IsNew. Results take more memory than the queue does.
+func (o *Outbox) EnqueueLarge(ctx context.Context, batch []Payment) (isNew []bool, err error) {
 	a := &admission{Outbox: o, batch: batch, isStored: true}
-	return a.admitPayments(ctx)
+	if err := a.admitPayments(ctx); err != nil {
+		return nil, err
+	}
+	return a.isNew, nil
+}
+
+func (a *admission) collectResults(ctx context.Context) ([]Result, error) {
+	a.results = make([]Result, len(a.batch))
+	if err := a.admitPayments(ctx); err != nil {
+		return nil, err
+	}
+	return a.results, nil
 }
 
 // admission is the state of one call of Check, Enqueue or BindDigests.
@@ -45,8 +60,11 @@ type admission struct {
 	checkedMembers map[uint64]bool
 	keys           map[uint64]*accountQuery
 
-	results  []Result
-	refusals PaymentErrors
+	isNew   []bool
+	results []Result // Nil if the caller needs none.
+	// hasQueued is set if a payment has no final result.
+	hasQueued bool
+	refusals  PaymentErrors
 	// digests has the indices of known payments that bring their first digest.
 	digests []int
 	// synced, unless nil, is closed when the payments are durable.
@@ -57,12 +75,12 @@ func (a *admission) hasNeeds() bool {
 	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0
 }
 
-func (a *admission) admitPayments(ctx context.Context) ([]Result, error) {
+func (a *admission) admitPayments(ctx context.Context) error {
 	if len(a.batch) == 0 {
-		return nil, nil
+		return nil
 	}
 	if count := len(a.batch) + a.GetStatistics().QueuedCount; count > maxQueuedPayments {
-		return nil, fmt.Errorf("%d payments would be queued, expected at most %d", count, maxQueuedPayments)
+		return fmt.Errorf("%d payments would be queued, expected at most %d", count, maxQueuedPayments)
 	}
 	err := a.execute(ctx, a.decideBatch)
 	for err == nil && a.hasNeeds() {
@@ -72,27 +90,25 @@ func (a *admission) admitPayments(ctx context.Context) ([]Result, error) {
 		}
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(a.refusals) > 0 {
-		return nil, a.refusals
+		return a.refusals
 	}
 	if a.synced != nil {
 		select { // ctx does not end this wait, so that an error means that nothing was stored or that the outbox has stopped.
 		case <-a.synced:
 		case <-a.ctx.Done():
-			return nil, context.Cause(a.ctx)
+			return context.Cause(a.ctx)
 		}
 	}
-	return a.results, nil
+	return nil
 }
 
 // decideBatch runs on the loop. It either finds needs, or refuses the batch, or accepts it.
 func (a *admission) decideBatch() error {
 	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
-	if a.results == nil {
-		a.results = make([]Result, len(a.batch))
-	}
+	a.isNew, a.hasQueued = make([]bool, len(a.batch)), false
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
 	for index, payment := range a.batch {
 		firstIndex, isRepeated := firstIndexByUETR[payment.UETR]
@@ -106,12 +122,21 @@ func (a *admission) decideBatch() error {
 		if first := a.batch[firstIndex]; !first.hasSameTerms(payment) || first.Digest != payment.Digest {
 			a.refusals.addError(index, payment, describeConflict(payment, first))
 		}
-		a.results[index] = Result{Payment: payment, TransferStatus: a.results[firstIndex].TransferStatus}
+		if a.results != nil {
+			a.setResult(index, a.results[firstIndex].TransferStatus, false)
+		}
 	}
 	if a.hasNeeds() || len(a.refusals) > 0 || !a.isStored {
 		return nil
 	}
 	return a.storeBatch()
+}
+
+func (a *admission) setResult(index int, status sdk.TransferStatus, isNew bool) {
+	a.isNew[index], a.hasQueued = isNew, a.hasQueued || !status.Finalized
+	if a.results != nil {
+		a.results[index] = Result{Payment: a.batch[index], TransferStatus: status, IsNew: isNew}
+	}
 }
 
 func describeConflict(payment, first Payment) error {
@@ -137,14 +162,14 @@ func (a *admission) decidePayment(index int) error {
 	case position >= 0 && payment.conflictsWith(known[position].Payment):
 		refusal = describeConflict(payment, known[position].Payment)
 	case position >= 0:
-		a.results[index] = Result{Payment: payment, TransferStatus: known[position].TransferStatus}
+		a.setResult(index, known[position].TransferStatus, false)
 		if payment.Digest != (Digest{}) && known[position].Digest == (Digest{}) {
 			a.digests = append(a.digests, index)
 		}
 	case a.isKnownOnly:
 		refusal = ErrUnknownUETR
 	default:
-		a.results[index] = Result{Payment: payment, TransferStatus: sdk.TransferStatus{Status: sdk.StatusPending}, IsNew: true}
+		a.setResult(index, sdk.TransferStatus{Status: sdk.StatusPending}, true)
 		refusal = a.checkNewPayment(payment, known)
 	}
 	if refusal != nil {
@@ -209,18 +234,15 @@ func setElement[Value any](elements map[uint64]Value, key uint64, value Value) m
 func (a *admission) storeBatch() error {
 	a.storeSenders()
 	var entries []*entry
-	isFinal := true
-	for index := range a.results {
-		result := &a.results[index]
-		isFinal = isFinal && result.Finalized
-		if result.IsNew {
-			entries = append(entries, a.store.applyPayment(result.Payment))
+	for index, payment := range a.batch {
+		if a.isNew[index] {
+			entries = append(entries, a.store.applyPayment(payment))
 		}
 	}
 	writer := recordWriter{store: a.store}
 	for _, index := range a.digests {
 		payment := a.batch[index]
-		if !a.results[index].Finalized {
+		if a.store.findQueued(payment.UETR, payment.Sender) != nil {
 			entries = append(entries, a.store.applyPayment(payment))
 			continue
 		}
@@ -236,7 +258,7 @@ func (a *admission) storeBatch() error {
 	if len(entries) > 0 {
 		a.store.appendPayments(entries)
 	}
-	if !isFinal || len(a.digests) > 0 { // A concurrent call may have written a payment without an fsync so far.
+	if a.hasQueued || len(a.digests) > 0 { // A concurrent call may have written a payment without an fsync so far.
 		a.synced = a.requestSync()
 	}
 	return nil

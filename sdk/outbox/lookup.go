@@ -44,7 +44,7 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) (results []Result, err e
 	if err := o.execute(o.ctx, readResults); err != nil {
 		return nil, err
 	}
-	// An incoming payment may have been passed on, and an outgoing one may have come back, under the same UETR.
+	// Until the outbox is current, a queued payment may be final, and an incoming one may have been passed on.
 	isSufficient := len(results) > 0 && (isCurrent || results[0].IsOutgoing && results[0].Finalized)
 	if isSufficient {
 		return results, nil
@@ -101,6 +101,5 @@ func (o *Outbox) findResults(uetr UETR) ([]Result, error) {
 // none. A payment keeps its first digest. Refusals are PaymentErrors with ErrConflict or ErrUnknownUETR.
 func (o *Outbox) BindDigests(ctx context.Context, batch []Payment) error {
 	a := &admission{Outbox: o, batch: batch, isStored: true, isKnownOnly: true}
-	_, err := a.admitPayments(ctx)
-	return err
+	return a.admitPayments(ctx)
 }

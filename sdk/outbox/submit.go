@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -27,10 +28,11 @@ const (
 	minSubmitTimeout   = 5 * time.Second
 )
 
-// batchItem is a transfer in a request. Outside the loop, only the immutable fields of link may be read.
+// batchItem is a transfer in a request. Outside the loop, nothing of chain and only the id of link may be read.
 type batchItem struct {
 	chain    *chain
 	link     *link
+	uetr     UETR
 	signer   crypto.Signer
 	isResent bool // It has been signed before.
 }
@@ -182,8 +184,10 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer crypto.Signer) {
 		start = max(start, len(c.links)-1)
 	}
 	c.needsProbe = false
+	count := min(len(c.links)-start+len(c.waiting), o.batchLimit-len(b.items))
+	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for position := start; len(b.items) < o.batchLimit; position++ {
-		if position < len(c.links) && c.links[position].isForeign {
+		if position < len(c.links) && c.links[position].isForeign() {
 			if position < c.includedCount {
 				o.blockChain(c) // The node lacks a block that another node had.
 				return
@@ -195,7 +199,7 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer crypto.Signer) {
 			return
 		}
 		l := c.links[position]
-		b.items = append(b.items, batchItem{c, l, signer, l.isSigned})
+		b.items = append(b.items, batchItem{c, l, l.entry.UETR, signer, l.isSigned})
 		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildTransfer(l.entry, position)})
 	}
 }
@@ -265,7 +269,7 @@ func (o *Outbox) applyRefusal(c *chain, position int, answer *sdk.TransferStatus
 	expectedPosition := c.getPosition(answer.ExpectedNonce)
 	switch {
 	case answer.Code == sdk.ErrPoolFull:
-		o.warnings.addWarning("waiting for room in the node's pool", answer.Err())
+		o.warnings.addWarning("waiting for room in the node's pool", answer.Code)
 		o.blockChain(c)
 	case answer.Code == sdk.ErrNonceReused || answer.Code == sdk.ErrHistoryUnavailable || answer.Reason == sdk.ReasonSuperseded:
 		o.markBehind(c)

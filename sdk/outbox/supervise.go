@@ -48,7 +48,8 @@ func (o *Outbox) listOverdue() (overdue []batchItem) {
 	for _, c := range o.chains {
 		if c.heldCount > c.includedCount && c.checkedAt.Before(deadline) && len(overdue) < sdk.MaxBatchSize {
 			c.checkedAt = time.Now()
-			overdue = append(overdue, batchItem{chain: c, link: c.links[c.heldCount-1]})
+			last := c.links[c.heldCount-1]
+			overdue = append(overdue, batchItem{chain: c, link: last, uetr: last.getUETR()})
 		}
 	}
 	return overdue

@@ -40,7 +40,7 @@ func (o *Outbox) reportExchange(exchange Exchange, items []batchItem) {
 	}
 	exchange.AnswerTime, exchange.UETRs, exchange.IDs = time.Now(), make([]UETR, len(items)), make([]types.TransferID, len(items))
 	for index, item := range items {
-		exchange.UETRs[index], exchange.IDs[index] = item.link.uetr, item.link.id
+		exchange.UETRs[index], exchange.IDs[index] = item.uetr, item.link.id
 	}
 	o.options.Testing.OnExchange(exchange)
 }
