@@ -12,6 +12,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/gossip"
 	"puddlewick.example/puddlewick/clients/heron/internal/grid"
 	"puddlewick.example/puddlewick/clients/heron/internal/pool"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -19,6 +20,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -253,4 +255,32 @@ func FuzzServeRequest(f *testing.F) {
 			t.Fatalf("kind=%d gave the server error %v", kind, err)
 		}
 	})
+}
+
+// SYNC-HOLD-1
+func TestOrphanIsImportedAfterItsParent(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 2, true)
+	n := newTestNode(t, network, chain.Options{}, nil)
+	if _, err := n.ValidateGossip(types.EdKey{}, gossip.TopicBlock, blocks[1].GetEncoding()); rule.GetCode(err) != rule.CodeUnknownParent {
+		t.Fatalf("error=%v, expected unknown_parent", err)
+	}
+	n.ImportAccepted(blocks[0].Block)
+	n.runSlots(1)
+	n.check(t, syncer.Ready, blocks[1])
+}
+
+// The proof arrives on the importing goroutine, in the middle of a transition, so waiting for that would deadlock.
+func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
+	network := newVersion2Network(t, 16)
+	finalized, competitor := network.Propose(network.Genesis, 1, transition.Proposal{}), network.Propose(network.Genesis, 2, transition.Proposal{})
+	n := newTestNode(t, network, chain.Options{}, []*fixture.Node{finalized})
+	n.Chain.Hooks.ListUnverified = func(*state.State, *types.Block) []int {
+		n.Chain.AddCertificate(network.MakeBlockProof(finalized), finalized.State.Committee)
+		return nil
+	}
+	err := n.Chain.Import(competitor.Block)
+	if view := n.Chain.GetView(); rule.GetCode(err) != rule.CodeUnknownParent || view.Finalized.Root != finalized.Root || view.Head.Root != finalized.Root {
+		t.Fatalf("error=%v with head slot=%d, expected unknown_parent and slot 1 finalized", err, view.Head.Header.Slot)
+	}
 }

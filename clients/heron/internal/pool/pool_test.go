@@ -280,3 +280,21 @@ func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
 }
 
 func getLateRequest(slot uint64) ForwardRequest { return ForwardRequest{Slot: slot, IsResendDue: true} }
+
+// FORWARD-3
+func TestTransfersSentForThePreviousSlotWaitForItsBlock(t *testing.T) {
+	p := newTestPool(t, 100)
+	own := p.MakeTransfers(1, nil, 20, 5)
+	p.Submit(own[:10])
+	p.AppendUnsent(nil, getLateRequest(1))
+	p.Submit(own[10:])
+	sent := p.AppendUnsent(nil, ForwardRequest{Slot: 2})
+	if !slices.Equal(sent, own[10:16]) {
+		t.Fatalf("sent %d transfers early, expected the 6 that leave room for the first 10", len(sent))
+	}
+	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:8]...)...)
+	sent = p.AppendUnsent(sent, getLateRequest(2))
+	if !slices.Equal(sent, slices.Concat(own[10:16], own[8:10], own[16:])) {
+		t.Fatalf("sent %d transfers in all, expected each of the 12 that the block left once", len(sent))
+	}
+}

@@ -1,0 +1,91 @@
+package api
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+)
+
+func newMemberRequest(t *testing.T, shared *budgets, member uint64, body io.Reader) *request {
+	r := &request{Request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", body), writer: httptest.NewRecorder(), member: &member, budgets: shared}
+	r.Header.Set("Content-Type", mediaSSZ)
+	return r
+}
+
+func TestOneMembersUploadsDoNotLimitAnothers(t *testing.T) {
+	shared, body := new(budgets), make([]byte, maxBodyBytes)
+	upload := func(member uint64, whileOpen func() error) error {
+		return new(Server).withBody(newMemberRequest(t, shared, member, bytes.NewReader(body)), []string{mediaSSZ}, func(string, []byte) error { return whileOpen() })
+	}
+	var fillBudget func() error
+	fillBudget = func() error {
+		if err := upload(1, fillBudget); rule.GetCode(err) != rule.CodeRateLimited {
+			return err
+		}
+		if err := upload(2, func() error { return nil }); err != nil {
+			t.Errorf("member 2 got error=%v while member 1 was at its limit", err)
+		}
+		return nil
+	}
+	if err := fillBudget(); err != nil || shared.getUsage(1)[0].Bytes != 0 {
+		t.Fatalf("error=%v with usage=%+v, expected none", err, shared.getUsage(1))
+	}
+}
+
+func TestResponsePastTheBudgetWaitsAndThenGets429(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared := new(budgets)
+		respond := func(r *request) error { return r.reserveResponseBytes(maxResponseBytes / 2) }
+		stuck, waiting, other := newMemberRequest(t, shared, 1, nil), newMemberRequest(t, shared, 1, nil), newMemberRequest(t, shared, 2, nil)
+		if err := errors.Join(stuck.handleWithinBudget(respond), other.handleWithinBudget(respond)); err != nil {
+			t.Fatalf("error=%v, expected room for two members", err)
+		}
+		if err := waiting.handleWithinBudget(respond); rule.GetCode(err) != rule.CodeRateLimited {
+			t.Fatalf("error=%v, expected rate_limited", err)
+		}
+		time.AfterFunc(writeTimeout, stuck.releaseResponseBytes)
+		if err := waiting.handleWithinBudget(respond); err != nil {
+			t.Fatalf("error=%v, expected a response once the stuck reader is gone", err)
+		}
+	})
+}
+
+type fakeConnection struct {
+	net.Conn
+	port     int
+	isClosed bool
+}
+
+func (c *fakeConnection) RemoteAddr() net.Addr { return &net.TCPAddr{Port: c.port} }
+
+func (c *fakeConnection) Close() error {
+	c.isClosed = true
+	return nil
+}
+
+func TestFullConnectionTableClosesIdleThenActiveConnectionsButNoStream(t *testing.T) {
+	table := newConnectionTable(3)
+	var connections []*fakeConnection
+	for port, expectedClosed := range [][]int{nil, nil, nil, {2}, {1, 2}} {
+		connections = append(connections, &fakeConnection{port: port})
+		table.updateState(connections[port], http.StateNew)
+		if port != 2 {
+			table.updateState(connections[port], http.StateActive)
+		}
+		isStream := table.startStream(connections[port].RemoteAddr().String())
+		for _, c := range connections {
+			if c.isClosed != slices.Contains(expectedClosed, c.port) || isStream != (port == 0) {
+				t.Fatalf("connection %d has is_stream=%t and connection %d is_closed=%t, expected closed=%v", port, isStream, c.port, c.isClosed, expectedClosed)
+			}
+		}
+	}
+}
