@@ -2,9 +2,11 @@
 package config
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -116,7 +118,7 @@ func IsURL(text string) bool {
 
 func applyFile(flags *pflag.FlagSet, data []byte, directory string) error {
 	var values map[string]yaml.Node
-	if err := yaml.Unmarshal(data, &values); err != nil {
+	if err := decodeOneDocument(data, &values); err != nil {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
@@ -251,4 +253,23 @@ func (l *memberList) Set(text string) error {
 		*l = append(*l, uint(member))
 	}
 	return nil
+}
+
+// decodeOneDocument refuses a second YAML document, whose settings would otherwise be silently ignored.
+func decodeOneDocument(data []byte, value any) error {
+	decoder := yaml.NewDecoder(bytes.NewReader(data))
+	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	for {
+		var extra any
+		switch err := decoder.Decode(&extra); {
+		case errors.Is(err, io.EOF):
+			return nil
+		case err != nil:
+			return err
+		case extra != nil:
+			return errors.New("the file has a second YAML document after ---, expected one")
+		}
+	}
 }

@@ -10,8 +10,6 @@ import (
 	"strconv"
 	"strings"
 
-	"go.yaml.in/yaml/v3"
-
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -31,7 +29,7 @@ func ReadNetwork(directory string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := yaml.Unmarshal(data, network); err != nil {
+	if err := decodeOneDocument(data, network); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if network.FormatVersion != 1 && network.FormatVersion != 2 {

@@ -114,15 +114,19 @@ func (g *testGrid) checkCertified(t *testing.T, index int) {
 
 func TestHealthyRoundCostsEachNodeTwoPairings(t *testing.T) {
 	g := newTestGrid(t)
-	for index := range g.nodes {
-		g.submitVote(t, index)
-	}
-	g.runFor(5 * deliveryDelay)
-	for index, n := range g.nodes {
-		g.checkCertified(t, index)
-		if n.pairingCount != 2 {
-			t.Errorf("node %d has pairing count=%d, expected 2", index, n.pairingCount)
+	for _, expectedCount := range []int{3, 2} { // A signer's first vote is also verified singly.
+		for index := range g.nodes {
+			g.submitVote(t, index)
 		}
+		g.runFor(5 * deliveryDelay)
+		for index, n := range g.nodes {
+			g.checkCertified(t, index)
+			if n.pairingCount != expectedCount {
+				t.Errorf("node %d has pairing count=%d, expected %d", index, n.pairingCount, expectedCount)
+			}
+			n.results, n.pairingCount = nil, 0
+		}
+		g.data = types.NewFinalizeData(g.data.GetBlockSlot(), g.data.BlockRoot, g.data.SetsRoot)
 	}
 }
 
