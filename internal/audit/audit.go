@@ -8,10 +8,14 @@ import (
 	"iter"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/parallel"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
 	"puddlewick.example/puddlewick/sdk"
 )
+
+// downloadConcurrency is the number of blocks that are requested at once.
+const downloadConcurrency = 8
 
 // Summary describes a history in which every signature, result and root is right.
 type Summary struct {
@@ -37,7 +41,7 @@ func Run(ctx context.Context, network *sdk.Network, client *sdk.Client, onBlock 
 	if err != nil {
 		return summary, err
 	}
-	last, err := transition.Replay(genesis, readBlocksAfterGenesis(ctx, client, target.Slot), func(snapshot consensus.Snapshot) error {
+	last, err := transition.Replay(genesis, downloadBlocks(ctx, client, target.Slot), func(snapshot consensus.Snapshot) error {
 		summary.BlockCount = snapshot.Block.Header.Height
 		summary.TransferCount += uint64(len(snapshot.Block.Body.Transfers))
 		summary.OperationCount += uint64(len(snapshot.Block.Body.Operations))
@@ -73,13 +77,35 @@ func fetchFinalizedHeader(ctx context.Context, client *sdk.Client, chain consens
 	return record.SourceHeader, err
 }
 
-func readBlocksAfterGenesis(ctx context.Context, client *sdk.Client, lastSlot uint64) iter.Seq2[*types.SignedBlock, error] {
+// downloadBlocks yields the blocks after the genesis block in order, and requests several ahead.
+func downloadBlocks(ctx context.Context, client *sdk.Client, lastSlot uint64) iter.Seq2[*types.SignedBlock, error] {
+	type download struct {
+		root  types.Root
+		block *types.SignedBlock
+		err   error
+	}
 	return func(yield func(*types.SignedBlock, error) bool) {
-		for block, err := range client.ReadBlocks(ctx, 1, lastSlot) {
-			if errors.Is(err, sdk.ErrHistoryUnavailable) {
-				err = fmt.Errorf("an audit needs a node that has every block since the genesis: %w", err)
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		listRoots := func(yield func(download) bool) {
+			for header, err := range client.ReadHeaders(ctx, 1, lastSlot) {
+				if !yield(download{root: header.Root(), err: err}) {
+					return
+				}
 			}
-			if !yield(block, err) {
+		}
+		fetchBlock := func(d download) download {
+			if d.err == nil {
+				d.block, d.err = client.GetBlockByRoot(ctx, d.root)
+			}
+			if errors.Is(d.err, sdk.ErrHistoryUnavailable) {
+				d.err = fmt.Errorf("an audit needs a node that has every block since the genesis: %w", d.err)
+			}
+			return d
+		}
+		for d := range parallel.Map(listRoots, downloadConcurrency, fetchBlock) {
+			if !yield(d.block, d.err) {
+				cancel()
 				return
 			}
 		}

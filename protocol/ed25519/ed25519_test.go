@@ -57,23 +57,24 @@ func signDigests(count int) []SignedDigest {
 }
 
 func TestFindInvalidReturnsTheLowestIndex(t *testing.T) {
-	items := signDigests(700)
+	var verifier BatchVerifier
+	items := signDigests(1500)
 	items[5] = SignedDigest{} // Valid under ZIP-215 only.
-	for _, count := range []int{0, 1, 700} {
-		if actual := FindInvalid(items[:count]); actual != -1 {
+	for _, count := range []int{0, 1, 1500} {
+		if actual := verifier.FindInvalid(items[:count]); actual != -1 {
 			t.Errorf("count=%d: index=%d, expected -1", count, actual)
 		}
 	}
-	for _, expected := range []int{699, 350, 128, 127, 0} {
+	for _, expected := range []int{1499, 350, 128, 127, 0} {
 		items[expected].Digest[31] ^= 1
-		if actual := FindInvalid(items); actual != expected {
+		if actual := verifier.FindInvalid(items); actual != expected {
 			t.Errorf("index=%d, expected %d", actual, expected)
 		}
 	}
 }
 
 func BenchmarkVerify2048(b *testing.B) {
-	items := signDigests(maxBatchSize)
+	items := signDigests(2048)
 	b.Run("single", func(b *testing.B) {
 		for b.Loop() {
 			for _, item := range items {
@@ -83,7 +84,7 @@ func BenchmarkVerify2048(b *testing.B) {
 	})
 	b.Run("batch", func(b *testing.B) {
 		for b.Loop() {
-			FindInvalidInBatch(items)
+			new(BatchVerifier).FindInvalid(items)
 		}
 	})
 }

@@ -7,15 +7,19 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-func createNetwork(t *testing.T) *Network {
+func createNetwork(t *testing.T) *Network { return createNetworkAt(t, types.Version2) }
+
+func createNetworkAt(t *testing.T, version uint64) *Network {
 	config, _ := types.LoadPreset("small")
 	genesis := &types.Genesis{
-		Config: config, Members: make([]types.GenesisMember, 1),
+		Config: config, Members: []types.GenesisMember{{PublicKey: ed25519.GetPublicKey(ed25519.NewKeyFromSeed([32]byte{}))}},
 		Groups: []types.GenesisGroup{{ValidatorCount: 1}}, Validators: []types.GenesisValidator{{Stake: 1}},
 	}
+	genesis.SetProtocolVersion(version)
 	network, err := Create(t.TempDir(), genesis, []NodeAddress{{types.EdKey{1}, "[2001:db8::1]:9000"}})
 	if err != nil {
 		t.Fatal(err)
@@ -27,6 +31,20 @@ func TestOpenReturnsWhatWasCreated(t *testing.T) {
 	created := createNetwork(t)
 	if opened, err := Open(created.Path); err != nil || !reflect.DeepEqual(opened, created) {
 		t.Errorf("network=%+v and error=%v, expected %+v", opened, err, created)
+	}
+}
+
+func TestFormatVersionFollowsTheShapeOfTheGenesis(t *testing.T) {
+	for version, expected := range map[uint64]string{types.Version1: "format_version: 1\n", types.Version2: "format_version: 2\n"} {
+		network := createNetworkAt(t, version)
+		content, err := os.ReadFile(filepath.Join(network.Path, PinFileName))
+		if err != nil || !strings.HasPrefix(string(content), expected) {
+			t.Errorf("version=%d: content=%q and error=%v, expected %q", version, content, err, expected)
+		}
+		_, origin, err := network.BuildGenesis()
+		if err != nil || origin.State.Core.GetVersion(0) != version {
+			t.Errorf("version=%d: error=%v, expected a genesis state of that version", version, err)
+		}
 	}
 }
 

@@ -66,7 +66,7 @@ func VerifyEd(key EdKey, object Signable, genesisRoot Root, signature EdSignatur
 	return ed25519.Verify(key, signingRoot[:], signature)
 }
 
-// DescribeTransferSignatures returns the signatures of transfers for ed25519.FindInvalid. getKey returns a sender's key.
+// DescribeTransferSignatures returns the signatures of transfers for an ed25519.BatchVerifier. getKey returns a sender's key.
 func DescribeTransferSignatures(transfers []SignedTransfer, getKey func(sender uint64) EdKey, genesisRoot Root) []ed25519.SignedDigest {
 	domain := ComputeDomain(Transfer{}.SigningTag(), genesisRoot)
 	pairs := make([]Root, 0, 2*len(transfers))

@@ -13,7 +13,7 @@ import (
 )
 
 // replayLookahead is the number of blocks in each stage of Replay. Each has its own copy of the state.
-const replayLookahead = 2
+const replayLookahead = 4
 
 // replayStep is one block on its way through the stages of Replay.
 type replayStep struct {
@@ -46,10 +46,11 @@ func Replay(genesis *types.Genesis, blocks iter.Seq2[*types.SignedBlock, error],
 	}
 	chain.KeyCache = new(bls.KeyCache)
 	var hasher types.StateHasher
+	var verifier ed25519.BatchVerifier
 	steps := executeBlocks(chain, head, blocks)
 	steps = addCheck(steps, 1, func(step replayStep) error { return step.checkCommitments(hasher.HashState(step.state)) })
 	steps = addCheck(steps, replayLookahead, replayStep.checkBLSSignatures)
-	steps = addCheck(steps, replayLookahead, replayStep.checkTransferSignatures)
+	steps = addCheck(steps, replayLookahead, func(step replayStep) error { return step.checkTransferSignatures(&verifier) })
 	for step := range steps {
 		if step.readErr != nil {
 			return consensus.Snapshot{}, step.readErr
@@ -107,7 +108,7 @@ func (s replayStep) checkBLSSignatures() error {
 	return CheckCorrectlySigned(s.Chain, s.parent, s.block)
 }
 
-func (s replayStep) checkTransferSignatures() error {
+func (s replayStep) checkTransferSignatures(verifier *ed25519.BatchVerifier) error {
 	transfers := s.block.Body.Transfers
 	getKey := func(sender uint64) types.EdKey { return s.parent.State.Accounts[sender].PublicKey }
 	items := types.DescribeTransferSignatures(transfers, getKey, s.GenesisRoot)
@@ -117,5 +118,5 @@ func (s replayStep) checkTransferSignatures() error {
 			return describeInvalidSignature(transfers, index)
 		}
 	}
-	return describeInvalidSignature(transfers, ed25519.FindInvalid(items))
+	return describeInvalidSignature(transfers, verifier.FindInvalid(items))
 }
