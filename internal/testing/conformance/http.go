@@ -73,7 +73,7 @@ type validatingTransport struct {
 
 func (t *validatingTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.base.RoundTrip(request)
-	if err != nil || (request.URL.Path == eventsPath && response.StatusCode == http.StatusOK) {
+	if err != nil || request.Method == http.MethodHead || (request.URL.Path == eventsPath && response.StatusCode == http.StatusOK) {
 		return response, err
 	}
 	defer response.Body.Close()

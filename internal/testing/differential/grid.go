@@ -66,7 +66,7 @@ func (g *generator) generateGrid() vectors.Case {
 
 func (r *gridRound) sendFrames() {
 	r.passTimers()
-	if r.OneIn(4) {
+	if !r.data.IsFinalize() && r.OneIn(4) {
 		r.sendSum()
 	}
 	// An own link's request keeps the round in existence, whichever links are banned.

@@ -307,11 +307,13 @@ func addFlushCases(s *suite) {
 	n.addGridScript("sum_request/late_votes", "GRID-SUM-1", func(g *gridScript) {
 		g.sendFrame(5, g.data, "")
 		g.sendFrame(1, g.buildCertificate(getForeignGroups(), nil), foreignCertificate)
+		g.sendFrame(2, g.data, "")
 		g.sendVotes(ids{0}, "")
 		g.sendFrame(1, g.data, "sum[0][]")
 		g.sendFrame(3, g.buildVote(3, false), "")
 		g.sendFrame(1, g.data, "")
 		g.sendFrame(6, g.data, "sum[0][3]")
+		g.sendFrame(2, g.data, "sum[0][3]")
 		g.advanceClock(6000, "")
 		g.sendFrame(1, g.data, "sum[0][3]")
 	})
