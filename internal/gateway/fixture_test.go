@@ -41,9 +41,13 @@ func loadOpenAPI(t *testing.T) *openapi3.T {
 
 // runOnNetwork calls test in simulated time, with a network that finalizes a block in each slot.
 func runOnNetwork(t *testing.T, test func(*testing.T, *sdktest.Network)) {
+	runOnNodes(t, 1, test)
+}
+
+func runOnNodes(t *testing.T, nodeCount int, test func(*testing.T, *sdktest.Network)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		network := sdktest.NewNetwork(1, 1)
+		network := sdktest.NewNetwork(1, nodeCount)
 		time.Sleep(time.Until(time.Unix(int64(network.Config.GenesisTime), 0)))
 		t.Cleanup(network.RunSlots(func(int) { network.Advance() }))
 		test(t, network)
@@ -58,7 +62,11 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T, network *sdktest.Network, member uint64, limits Limits) *fixture {
-	nodes, members := network.NewPool(0, network), []uint64{member}
+	return newFixtureOnNode(t, network, 0, member, limits)
+}
+
+func newFixtureOnNode(t *testing.T, network *sdktest.Network, nodeIndex int, member uint64, limits Limits) *fixture {
+	nodes, members := network.NewPool(nodeIndex, network), []uint64{member}
 	box, err := outbox.Open(filepath.Join(t.TempDir(), "outbox.db"), outbox.Options{Config: network.Config, Nodes: nodes, Keys: network, Members: members, DeliverAll: true})
 	requireNoError(t, err)
 	t.Cleanup(func() { box.Close() })
