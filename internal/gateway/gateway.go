@@ -40,6 +40,7 @@ type Gateway struct {
 	router           *http.ServeMux
 	metrics          *metrics
 	monitor          outageMonitor
+	responses        responseQueue
 	errorLogThrottle rate.Sometimes
 
 	requestPermits, largeFilePermits, filePaymentPermits, feedPermits *semaphore.Weighted

@@ -6,6 +6,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/google/uuid"
 
@@ -16,7 +17,7 @@ import (
 )
 
 func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) error {
-	p := newParameters(request)
+	p, receivedAt := newParameters(request), time.Now()
 	uetr, stage := p.parseUETR(), p.parseStage(outbox.StageAcknowledged)
 	if p.err != nil {
 		return p.err
@@ -40,11 +41,7 @@ func (g *Gateway) putPayment(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	if results[0].Reason == outbox.ReasonConflict {
-		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was finalized with other terms, through another gateway or outbox", uetr)
-	}
-	writeData(writer, g.describePayment(results[0]))
-	return nil
+	return g.writePayment(writer, results[0], receivedAt)
 }
 
 // checkQueueLimit lets known payments through, so that a full queue hides no result.
@@ -63,7 +60,7 @@ func (g *Gateway) checkQueueLimit(ctx context.Context, batch []outbox.Payment) e
 // getPayment leaves out incoming payments: a bank that passes one on keeps its UETR, and must
 // not read the incoming transfer's result as that of its own.
 func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) error {
-	p := newParameters(request)
+	p, receivedAt := newParameters(request), time.Now()
 	uetr, stage, sender := p.parseUETR(), p.parseStage(0), p.parseInteger("sender", 0, 0, math.MaxUint64)
 	if p.err != nil {
 		return p.err
@@ -84,8 +81,7 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	writeData(writer, g.describePayment(results[0]))
-	return nil
+	return g.writePayment(writer, results[0], receivedAt)
 }
 
 // findPayments returns at least one result, or gatewayapi.ErrPaymentNotFound.
@@ -109,6 +105,14 @@ func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, isSelected fu
 			"neither this gateway nor the finalized chain has such a payment with uetr=%s; it may still be on its way, so pay it only under the same UETR", uetr)
 	}
 	return results, nil
+}
+
+func (g *Gateway) writePayment(writer http.ResponseWriter, result outbox.Result, receivedAt time.Time) error {
+	if result.Reason == outbox.ReasonConflict {
+		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was finalized with other terms, through another gateway or outbox", result.UETR)
+	}
+	g.responses.runInOrder(receivedAt, func() { writeData(writer, g.describePayment(result)) })
+	return nil
 }
 
 func (g *Gateway) describePayment(result outbox.Result) gatewayapi.Payment {

@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -50,11 +52,17 @@ func writeData[T any](writer http.ResponseWriter, data T) {
 	writeJSON(writer, http.StatusOK, gatewayapi.Response[T]{Data: data})
 }
 
+// writeJSON sends the whole response before it returns, which responseQueue relies on.
 func writeJSON(writer http.ResponseWriter, status int, body any) {
+	var content bytes.Buffer
+	_ = json.NewEncoder(&content).Encode(body) // The API's types always encode.
 	setWriteTimeout(writer, transferTimeout)
 	writer.Header().Set("Content-Type", "application/json")
+	writer.Header().Set("Content-Length", strconv.Itoa(content.Len()))
 	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(body) // It fails only if the caller has disconnected.
+	// These fail only if the caller has disconnected.
+	_, _ = content.WriteTo(writer)
+	_ = http.NewResponseController(writer).Flush()
 }
 
 // writeXML relies on package paymentfile checking all values before it writes the first byte.
