@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"io"
 	"net/http"
+	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -19,31 +21,35 @@ const (
 	maxCachedManifests = 8
 )
 
-// blockSummary lets the API serve a block's manifest and parts without reading the whole block.
+// blockSummary lets the API serve a block's manifest, parts and feed items without reading the whole block for each.
 type blockSummary struct {
+	// manifest is nil until it is requested, if it would take hashing the block.
 	manifest      []byte
+	results       []uint8
 	partChecksums []uint32
+	// feedMembers holds the members in whose feeds each transfer is. It is nil if the block was not finalized yet.
+	feedMembers [][2]uint8
 }
 
-// manifestCache is safe for concurrent use.
-type manifestCache struct {
+// summaryCache is safe for concurrent use.
+type summaryCache struct {
 	mutex sync.Mutex
 	// partRoots holds what recent imports have computed anyway.
 	partRoots *bounded.Map[types.Root, []ssz.Hash]
 	summaries *bounded.Map[types.Root, *blockSummary]
 }
 
-func newManifestCache() *manifestCache {
-	return &manifestCache{partRoots: bounded.NewMap[types.Root, []ssz.Hash](maxCachedPartRoots), summaries: bounded.NewMap[types.Root, *blockSummary](maxCachedManifests)}
+func newSummaryCache() *summaryCache {
+	return &summaryCache{partRoots: bounded.NewMap[types.Root, []ssz.Hash](maxCachedPartRoots), summaries: bounded.NewMap[types.Root, *blockSummary](maxCachedManifests)}
 }
 
-func (c *manifestCache) addPartRoots(block *types.Block) {
+func (c *summaryCache) addPartRoots(block *types.Block) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.partRoots.Put(block.Root, block.GetPartRoots())
 }
 
-func (c *manifestCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
+func (c *summaryCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	summary, _ := c.summaries.Get(root)
@@ -52,7 +58,7 @@ func (c *manifestCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
 }
 
 func (s *Server) getBlockSummary(entry *store.Entry) (*blockSummary, error) {
-	summary, partRoots := s.manifests.find(entry.Root)
+	summary, partRoots := s.blocks.find(entry.Root)
 	if summary != nil {
 		return summary, nil
 	}
@@ -61,22 +67,11 @@ func (s *Server) getBlockSummary(entry *store.Entry) (*blockSummary, error) {
 			block.GetPartRoots = func() []ssz.Hash { return partRoots }
 		}
 		summary = &blockSummary{ssz.Marshal(block.BuildManifest()), store.ComputePartChecksums(block)}
-		s.manifests.mutex.Lock()
-		defer s.manifests.mutex.Unlock()
-		s.manifests.summaries.Put(entry.Root, summary)
+		s.blocks.mutex.Lock()
+		defer s.blocks.mutex.Unlock()
+		s.blocks.summaries.Put(entry.Root, summary)
 	})
 	return summary, err
-}
-
-// withBlock calls use with a whole block, which it must not keep.
-func (s *Server) withBlock(entry *store.Entry, use func(*types.Block)) error {
-	s.blockReads <- struct{}{}
-	defer func() { <-s.blockReads }()
-	block, err := s.Core.Chain.Store.ReadBlock(entry)
-	if err == nil {
-		use(block)
-	}
-	return s.describeReadError(entry, err)
 }
 
 // describeReadError tells a block that was just pruned from a damaged one. nil stays nil.
@@ -115,7 +110,7 @@ func (s *Server) getBlockManifest(r *request) error {
 	if err != nil {
 		return err
 	}
-	summary, err := s.getBlockSummary(block.Entry)
+	summary, err := s.findBlockSummary(block)
 	if err != nil {
 		return err
 	}
@@ -131,13 +126,53 @@ func (s *Server) getBlockPart(r *request) error {
 	if count := types.CountParts(int(block.TransferCount)); index >= uint64(count) {
 		return newError(rule.CodeNotFound, "part index=%d, expected below %d", index, count)
 	}
-	summary, err := s.getBlockSummary(block.Entry)
+	summary, err := s.findBlockSummary(block)
 	if err != nil {
 		return err
 	}
-	transfers, err := s.Core.Chain.Store.ReadPart(block.Entry, index, summary.partChecksums[index])
+	parts := s.Core.Chain.Store.NewPartReader(block.Entry, summary.partChecksums)
+	defer parts.Close()
+	transfers, err := parts.ReadPart(index)
 	if err != nil {
 		return s.describeReadError(block.Entry, err)
 	}
 	return r.writeSSZ(ssz.Marshal(&wire.BlockPart{BlockRoot: block.Root, Index: index, Transfers: transfers}), block.isFinalized)
+}
+
+func (s *Server) findBlockSummary(block resolvedBlock) (*blockSummary, error) {
+	if summary, _ := s.blocks.find(block.Root); summary != nil && summary.manifest != nil {
+		return summary, nil
+	}
+	s.blockReads <- struct{}{}
+	defer func() { <-s.blockReads }()
+	if block.isFinalized {
+		return s.loadBlockSummary(block.Entry, block.view.FinalizedState, true)
+	}
+	return s.loadBlockSummary(block.Entry, nil, true)
+}
+
+// loadBlockSummary runs with one of s.blockReads. finalized is set for a finalized block.
+func (s *Server) loadBlockSummary(entry *store.Entry, finalized *state.State, needsManifest bool) (*blockSummary, error) {
+	summary, partRoots := s.blocks.find(entry.Root)
+	if summary != nil && (finalized == nil || summary.feedMembers != nil) && (!needsManifest || summary.manifest != nil) {
+		return summary, nil
+	}
+	block, err := s.Core.Chain.Store.ReadBlock(entry)
+	if err != nil {
+		return nil, s.describeReadError(entry, err)
+	}
+	summary = &blockSummary{results: slices.Clone(block.Body.Results), partChecksums: store.ComputePartChecksums(block)}
+	if partRoots != nil {
+		block.GetPartRoots = func() []ssz.Hash { return partRoots }
+	}
+	if partRoots != nil || needsManifest {
+		summary.manifest = ssz.Marshal(block.BuildManifest())
+	}
+	if finalized != nil {
+		summary.feedMembers = listFeedMembers(finalized, &block.Body)
+	}
+	s.blocks.mutex.Lock()
+	defer s.blocks.mutex.Unlock()
+	s.blocks.summaries.Put(entry.Root, summary)
+	return summary, nil
 }

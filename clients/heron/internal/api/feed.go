@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -35,12 +36,6 @@ func parseCursor(text string) (parsed cursor, err error) {
 	return parsed, nil
 }
 
-// isInFeed reports whether a finalized transfer concerns member (API-FEED-1).
-func isInFeed(finalized *state.State, member uint64, transfer *types.Transfer, result uint8) bool {
-	return finalized.GetAccount(transfer.Sender).Member == member ||
-		result != types.ResultExpired && result != types.ResultUnknownRecipient && finalized.GetAccount(transfer.Recipient).Member == member
-}
-
 // feedPage is a page in the making. next is the position after the last transfer examined.
 type feedPage struct {
 	member    uint64
@@ -60,21 +55,29 @@ type feedLocation struct {
 // feedItemBytes is the memory of an item while its page is written: transfer, location and hash.
 const feedItemBytes = types.SignedTransferBytes + 16 + 32
 
-// addBlock reports whether it reached the block's end.
-func (p *feedPage) addBlock(finalized *state.State, entry *store.Entry, block *types.Block) bool {
-	if p.next.slot != block.Header.Slot {
-		p.next = cursor{slot: block.Header.Slot}
+// addBlock reads only the parts that have an item. It reports whether it reached the block's end.
+func (p *feedPage) addBlock(database *store.Store, entry *store.Entry, summary *blockSummary) (isAtEnd bool, err error) {
+	if p.next.slot != entry.Header.Slot {
+		p.next = cursor{slot: entry.Header.Slot}
 	}
-	for body := &block.Body; p.next.index < uint64(len(body.Transfers)); p.next.index++ {
+	parts := database.NewPartReader(entry, summary.partChecksums)
+	defer parts.Close()
+	for ; p.next.index < entry.TransferCount; p.next.index++ {
 		if len(p.transfers) == p.limit {
-			return false
+			return false, nil
 		}
-		if index := p.next.index; isInFeed(finalized, p.member, &body.Transfers[index].Transfer, body.Results[index]) {
-			p.transfers = append(p.transfers, body.Transfers[index])
-			p.locations = append(p.locations, feedLocation{entry, uint32(index), body.Results[index]})
+		index := p.next.index
+		if !slices.Contains(summary.feedMembers[index][:], uint8(p.member)) {
+			continue
 		}
+		part, err := parts.ReadPart(index / types.PartTransfers)
+		if err != nil {
+			return false, err
+		}
+		p.transfers = append(p.transfers, part[index%types.PartTransfers])
+		p.locations = append(p.locations, feedLocation{entry, uint32(index), summary.results[index]})
 	}
-	return true
+	return true, nil
 }
 
 func (s *Server) getFeed(r *request) error {
@@ -110,11 +113,14 @@ func (s *Server) fillFeedPage(page *feedPage, view *chain.View, entries []*store
 	defer func() { <-s.blockReads }()
 	var readBytes uint64
 	for _, entry := range entries {
-		block, err := s.Core.Chain.Store.ReadBlock(entry)
+		summary, err := s.loadBlockSummary(entry, view.FinalizedState, false)
+		if err != nil {
+			return err
+		}
+		isAtEnd, err := page.addBlock(s.Core.Chain.Store, entry, summary)
 		if err != nil {
 			return s.describeReadError(entry, err)
 		}
-		isAtEnd := page.addBlock(view.FinalizedState, entry, block)
 		if !isAtEnd || len(page.transfers) == page.limit && entry.Root != view.Finalized.Root {
 			break
 		}
@@ -144,4 +150,17 @@ func (r *request) writeFeed(page *feedPage, isComplete bool) error {
 	}
 	fields := appendValue(appendValue(nil, "next_cursor", page.next.String()), "is_complete", isComplete)
 	return list.finish(appendValue(appendValue(fields, "finalized", true), "execution_optimistic", false))
+}
+
+// listFeedMembers returns the members of each transfer's sender and, if it counts, its recipient (API-FEED-1).
+func listFeedMembers(finalized *state.State, body *types.BlockBody) [][2]uint8 {
+	members := make([][2]uint8, len(body.Transfers))
+	for index := range members {
+		sender, recipient := body.Transfers[index].Transfer.Sender, body.Transfers[index].Transfer.Recipient
+		if result := body.Results[index]; result == types.ResultExpired || result == types.ResultUnknownRecipient {
+			recipient = sender
+		}
+		members[index] = [2]uint8{uint8(finalized.Accounts.GetTail(int(sender)).Member), uint8(finalized.Accounts.GetTail(int(recipient)).Member)}
+	}
+	return members
 }

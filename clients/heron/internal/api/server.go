@@ -60,7 +60,7 @@ type Options struct {
 type Server struct {
 	Options
 	events      *eventHub
-	manifests   *manifestCache
+	blocks      *summaryCache
 	mux         *http.ServeMux
 	connections *connectionTable
 	budgets     budgets
@@ -92,7 +92,7 @@ type handler func(r *request) error
 func New(options Options) *Server {
 	connections := newConnectionTable(socket.FitDescriptorLimit(maxConnections))
 	s := &Server{
-		Options: options, events: newEventHub(options.Core, connections), manifests: newManifestCache(), mux: http.NewServeMux(),
+		Options: options, events: newEventHub(options.Core, connections), blocks: newSummaryCache(), mux: http.NewServeMux(),
 		connections: connections, blockReads: make(chan struct{}, maxBlockReads),
 		tokens: bounded.NewMap[wire.SignedCredential, *wire.CredentialChecker](maxCachedTokens), limiters: map[uint64]*rate.Limiter{},
 	}
@@ -213,7 +213,7 @@ func (s *Server) GetUsage() []bounded.Usage {
 // HandleChainChange follows each change of the chain. It does not block.
 func (s *Server) HandleChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
-		s.manifests.addPartRoots(imported.Block)
+		s.blocks.addPartRoots(imported.Block)
 	}
 	s.events.publishChange(previous, current, imported)
 }

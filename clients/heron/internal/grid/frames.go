@@ -90,6 +90,7 @@ func (p *Pool) receive(subject frameSubject, frame deferredFrame) error {
 	if err != nil {
 		return err
 	}
+	r.hasFrame = true
 	p.activateRound(r)
 	if r.committee != nil {
 		err = frame.apply(r)
@@ -117,17 +118,20 @@ func (p *Pool) answerRequest(r *round, l *link, kind byte) {
 		}
 		return
 	}
-	requestCount := e.sumRequests.Increment(p.getClockSlot())
-	if requestCount > 1 {
+	if e.wasSumAnswered && e.sumAnsweredSlot == p.getClockSlot() {
 		return
+	}
+	answer := func(frame wire.Frame) {
+		e.wasSumAnswered, e.sumAnsweredSlot = true, p.getClockSlot()
+		p.send(l.Origin, frame)
 	}
 	for _, vote := range r.submitted {
 		if vote.term.member != p.Self.Member { // GRID-DEVELOPMENT-1
-			p.send(l.Origin, wire.NewFrame(wire.KindVote, vote.term.vote))
+			answer(wire.NewFrame(wire.KindVote, vote.term.vote))
 		}
 	}
 	if sum := p.sumOwnVotes(r); sum != nil {
-		p.send(l.Origin, sum.toSumFrame(r))
+		answer(sum.toSumFrame(r))
 		p.collect(r)
 	}
 }

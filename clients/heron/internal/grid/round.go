@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -46,6 +45,8 @@ type round struct {
 	data      types.VoteData
 	blockSlot uint64
 	creator   uint64
+	// hasFrame is false while only a timer of this node refers to the round.
+	hasFrame bool
 	// committee is nil, and frames wait in deferred, until the sets are known and the slot has come.
 	committee *state.Committee
 	deferred  []deferredFrame
@@ -83,7 +84,9 @@ type exchange struct {
 	hasCertificate, hasCompleteCertificate bool
 	wasAsked                               bool
 	hasRequested, wasAnswered              bool
-	sumRequests                            bounded.SlotCounter
+	// sumAnsweredSlot is the clock slot of the latest answer to a sum request, if wasSumAnswered.
+	wasSumAnswered  bool
+	sumAnsweredSlot int64
 }
 
 func (r *round) getExchange(l *link) *exchange {
@@ -115,7 +118,7 @@ func (p *Pool) admitData(origin Origin, data *types.VoteData, isRelayed bool) (*
 		return nil, rule.NewError("GRID-FRAME-2", rule.CodeWrongSlot, "block slot=%d, expected -%d..+%d from clock_slot=%d", data.GetBlockSlot(), types.MaxCertificateAge, maxLeadSlots, p.getClockSlot())
 	}
 	slot, r, limit := p.getSlot(data.Slot), p.findRound(data), p.getQuota(origin)
-	if isRelayed && r == nil {
+	if isRelayed && (r == nil || !r.hasFrame) {
 		return nil, rule.NewError("GRID-FRAME-3", rule.CodeTooManyRounds, "a relayed sum cannot start a round with slot=%d", data.Slot)
 	} else if isRelayed {
 		return r, nil

@@ -68,13 +68,7 @@ func (s *Store) listDirectory(name string) []string {
 // readRange reads length bytes at offset, and checks their checksum.
 func readRange(file vfs.File, offset, length uint64, checksum uint32) ([]byte, error) {
 	data := make([]byte, length)
-	if count, err := file.ReadAt(data, int64(offset)); count < len(data) {
-		return nil, fmt.Errorf("read %d bytes at offset=%d: %w", length, offset, errors.Join(io.ErrUnexpectedEOF, err))
-	}
-	if actual := computeChecksum(data); actual != checksum {
-		return nil, fmt.Errorf("%d bytes at offset=%d have checksum=%#x, expected %#x", length, offset, actual, checksum)
-	}
-	return data, nil
+	return data, readInto(data, file, offset, checksum)
 }
 
 // listNumberedFiles returns the file names in a directory that are decimal numbers, in no order.
@@ -85,4 +79,14 @@ func (s *Store) listNumberedFiles(directory string) (numbers []uint64) {
 		}
 	}
 	return numbers
+}
+
+func readInto(data []byte, file vfs.File, offset uint64, checksum uint32) error {
+	if count, err := file.ReadAt(data, int64(offset)); count < len(data) {
+		return fmt.Errorf("read %d bytes at offset=%d: %w", len(data), offset, errors.Join(io.ErrUnexpectedEOF, err))
+	}
+	if actual := computeChecksum(data); actual != checksum {
+		return fmt.Errorf("%d bytes at offset=%d have checksum=%#x, expected %#x", len(data), offset, actual, checksum)
+	}
+	return nil
 }

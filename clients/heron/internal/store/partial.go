@@ -54,7 +54,7 @@ func (r *blockReader) Read(output []byte) (int, error) {
 
 func (r *blockReader) Close() error { return r.file.Close() }
 
-// ComputePartChecksums returns the argument of ReadPart for each part of a block.
+// ComputePartChecksums returns the argument of NewPartReader.
 func ComputePartChecksums(block *types.Block) (checksums []uint32) {
 	for part := range slices.Chunk(block.Body.Transfers, types.PartTransfers) {
 		checksums = append(checksums, computeChecksum(ssz.AsBytes(part)))
@@ -62,19 +62,48 @@ func ComputePartChecksums(block *types.Block) (checksums []uint32) {
 	return checksums
 }
 
-// ReadPart reads one part of a block without the rest.
-func (s *Store) ReadPart(entry *Entry, index uint64, checksum uint32) ([]types.SignedTransfer, error) {
-	file, err := s.FS.Open(s.getSegmentPath(entry.Header.Slot))
-	if err != nil {
-		return nil, fmt.Errorf("read block %s: %w", entry.Root, err)
-	}
-	defer file.Close()
-	first := index * types.PartTransfers
-	data, err := readRange(file, entry.getTransferOffset(first), min(types.PartTransfers, entry.TransferCount-first)*types.SignedTransferBytes, checksum)
-	return ssz.FromBytes[types.SignedTransfer](data), err
-}
-
 // getTransferOffset returns the offset of a transfer in the segment. The transfers and their one-byte results end a block's encoding.
 func (e *Entry) getTransferOffset(position uint64) uint64 {
 	return e.Offset + e.Length - e.TransferCount*(types.SignedTransferBytes+1) + position*types.SignedTransferBytes
+}
+
+// PartReader reads single parts of a block into one buffer. It is not safe for concurrent use.
+type PartReader struct {
+	store     *Store
+	entry     *Entry
+	checksums []uint32
+	file      vfs.File
+	// buffer holds the part with bufferedIndex, unless it is empty.
+	buffer        []byte
+	bufferedIndex uint64
+}
+
+// NewPartReader returns a reader that the caller closes.
+func (s *Store) NewPartReader(entry *Entry, checksums []uint32) *PartReader {
+	return &PartReader{store: s, entry: entry, checksums: checksums}
+}
+
+// ReadPart returns an existing part, which is valid until another is read.
+func (r *PartReader) ReadPart(index uint64) (_ []types.SignedTransfer, err error) {
+	if r.file == nil {
+		r.file, err = r.store.FS.Open(r.store.getSegmentPath(r.entry.Header.Slot))
+	}
+	if err == nil && (len(r.buffer) == 0 || index != r.bufferedIndex) {
+		first := index * types.PartTransfers
+		length := int(min(types.PartTransfers, r.entry.TransferCount-first)) * types.SignedTransferBytes
+		r.buffer, r.bufferedIndex = slices.Grow(r.buffer[:0], length)[:length], index
+		err = readInto(r.buffer, r.file, r.entry.getTransferOffset(first), r.checksums[index])
+	}
+	if err != nil {
+		r.buffer = nil
+		return nil, fmt.Errorf("read part %d of block %s: %w", index, r.entry.Root, err)
+	}
+	return ssz.FromBytes[types.SignedTransfer](r.buffer), nil
+}
+
+// Close releases the reader.
+func (r *PartReader) Close() {
+	if r.file != nil {
+		_ = r.file.Close()
+	}
 }
