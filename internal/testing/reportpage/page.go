@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/testing/checker"
 	"puddlewick.example/puddlewick/internal/testing/recording"
@@ -30,6 +31,7 @@ type page struct {
 	*checker.Result
 	NodeCount, SlotCount int
 	Config               string
+	StartTime            string
 	ClientNames          []string
 	SlotTicks            []tick
 	FaultRows            []faultRow
@@ -85,7 +87,8 @@ func renderPage(recorded *recording.History, result *checker.Result) (html, memo
 	config := recorded.Genesis.Config
 	p := &page{
 		Result: result, NodeCount: len(recorded.Manifest.Nodes), SlotCount: 1, ClientNames: slices.Sorted(maps.Keys(result.Clients)),
-		Config: fmt.Sprintf("%d validators, slots of %d ms, slots_per_checkpoint %d", len(recorded.Genesis.Validators), config.SlotDurationMs, config.SlotsPerCheckpoint),
+		StartTime: time.UnixMilli(config.SlotStartMs(0)).UTC().Format(time.DateTime),
+		Config:    fmt.Sprintf("%d validators, slots of %d ms, slots_per_checkpoint %d", len(recorded.Genesis.Validators), config.SlotDurationMs, config.SlotsPerCheckpoint),
 	}
 	for _, figures := range result.Clients {
 		p.SlotCount = max(p.SlotCount, len(figures.Timeline))
@@ -98,7 +101,7 @@ func renderPage(recorded *recording.History, result *checker.Result) (html, memo
 		p.StallBars = append(p.StallBars, p.newBar(float64(stall.FromSlot), float64(stall.ToSlot), ""))
 	}
 	p.addFaults(recorded)
-	p.addChart("Ready nodes", func(_ checker.Number, s checker.Sample) checker.Number { return s.ReadyCount })
+	p.addChart("Ready nodes of each client", func(_ checker.Number, s checker.Sample) checker.Number { return s.ReadyCount })
 	p.addChart("Head: slots behind the clock (median ready node)", func(slot checker.Number, s checker.Sample) checker.Number { return max(slot-s.HeadSlot, 0) })
 	p.addChart("Finality: slots behind the clock (median node)", func(slot checker.Number, s checker.Sample) checker.Number { return max(slot-s.FinalizedSlot, 0) })
 	p.addChart("Latency: p99 seconds to finality, by slot of submission", func(_ checker.Number, s checker.Sample) checker.Number { return s.FinalityP99Seconds })
