@@ -4,16 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"net"
 	"net/http"
 	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/semaphore"
 
 	"puddlewick.example/puddlewick/internal/dashboard"
-	"puddlewick.example/puddlewick/internal/genesis"
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
 func newDashboardCommand() *cobra.Command {
@@ -21,12 +23,13 @@ func newDashboardCommand() *cobra.Command {
 		Use:   "dashboard",
 		Short: "Serve a web page with the network's finality, forks, stake and nodes",
 		Long: `Serve a web page with the network's finality, forks, stake and nodes, until Ctrl-C.
-It shows every node of --devnet, which may also be a deployment, or each --node.`,
+It shows every node of --devnet, which may also be a deployment, or each --node.
+With --outbox or --gateway, its search also finds UETRs.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addConnectionFlags(command)
+	flags := addLookupFlags(command)
 	address := command.Flags().String("listen", "127.0.0.1:8080", "`HOST:PORT` of the page, which has no login; port 0 selects a free one")
-	contributionPaths := command.Flags().StringArray("contribution", nil, "contribution `file` that names the clients of key groups added after genesis; may be repeated")
+	contributionPaths := addContributionFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()
 		if err != nil {
@@ -41,11 +44,11 @@ It shows every node of --devnet, which may also be a deployment, or each --node.
 			return fmt.Errorf("%w; choose another address with --listen", err)
 		}
 		if !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
-			fmt.Fprintln(command.ErrOrStderr(), "Warning: anyone who can reach this address can read every balance and transfer.")
+			printWarning(command, "anyone who can reach this address can read every balance and transfer.")
 		}
 		fmt.Fprintf(command.OutOrStdout(), "Dashboard: http://%s/\n", listener.Addr())
 
-		board := dashboard.New(c.network, readInventory)
+		board := dashboard.New(c.network, readInventory, flags.newPaymentFinder(command, c))
 		server := &http.Server{Handler: board, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 		ctx, cancel := context.WithCancel(command.Context())
 		var poller sync.WaitGroup
@@ -68,14 +71,29 @@ func (c *connection) openInventory(contributionPaths []string) (func() (dashboar
 		return dashboard.FollowDevnet(c.devnet.Path), nil
 	}
 	nodeURLs, options, optionsErr := c.selectNodes(0)
-	founders, foundersErr := genesis.ReadFoundingContributions(c.network)
-	if errors.Is(foundersErr, fs.ErrNotExist) { // A node's own copy of the network directory has none.
-		foundersErr = nil
-	}
-	additions, err := genesis.ReadContributions(contributionPaths)
-	if err := errors.Join(optionsErr, foundersErr, err); err != nil {
+	contributions, err := c.readContributions(contributionPaths)
+	if err := errors.Join(optionsErr, err); err != nil {
 		return nil, err
 	}
-	inventory, err := dashboard.NewInventory(nodeURLs, options, append(founders, additions...))
+	inventory, err := dashboard.NewInventory(nodeURLs, options, contributions)
 	return func() (dashboard.Inventory, error) { return inventory, nil }, err
+}
+
+// newPaymentFinder returns nil if the flags select neither an outbox nor a gateway.
+func (f *lookupFlags) newPaymentFinder(command *cobra.Command, c *connection) dashboard.PaymentFinder {
+	if f.gateway.url == "" && c.getOutboxPath() == "" {
+		return nil
+	}
+	lookups := semaphore.NewWeighted(1) // A lookup in an outbox opens it and computes the genesis state.
+	return func(ctx context.Context, uetr sdk.UETR) (outbox.Result, error) {
+		if err := lookups.Acquire(ctx, 1); err != nil {
+			return outbox.Result{}, err
+		}
+		defer lookups.Release(1)
+		result, err := f.findPayment(ctx, command, c, uetr, "")
+		if errors.Is(err, outbox.ErrUnknownUETR) || errors.Is(err, gatewayapi.ErrPaymentNotFound) {
+			err = dashboard.ErrUnknownUETR
+		}
+		return result, err
+	}
 }

@@ -1,14 +1,16 @@
 // Package dashboard polls the nodes of a network and serves what they report as a web page.
 //
-// One goroutine polls, and renders the page once for each poll, so that viewers cost the nodes
-// nothing. Only a search reaches a node. The page has no script and no external asset.
+// One goroutine polls, and renders the overview once for each poll, so that viewers cost the nodes
+// nothing. Only a search reaches a node. The page has no external asset.
 package dashboard
 
 import (
 	"context"
+	"html/template"
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -23,9 +25,10 @@ const (
 	requestTimeout    = 3 * time.Second
 )
 
-// Node is a node to poll. Name is unique. ClientName is shown until the node has answered, and may be empty.
+// Node is a node to poll. Name is unique. ClientName and Member are shown until the node has answered, and may be unset.
 type Node struct {
 	Name, ClientName string
+	Member           *uint64
 	Client           *sdk.Client
 }
 
@@ -47,29 +50,39 @@ type Inventory struct {
 type Dashboard struct {
 	network       *sdk.Network
 	readInventory func() (Inventory, error)
-	// latest is the result of the last poll, and is immutable.
+	findPayment   PaymentFinder
+	// latest is the result of the last poll. It is never nil, and is immutable.
 	latest atomic.Pointer[publication]
 
 	// Only Poll uses these fields.
 	nodes        map[string]nodeState
 	tree         blockTree
 	core         *types.StateCore
+	survey       health.Survey
 	finality     finalityWatcher
 	delayHistory []int64
 	pollCount    int
 }
 
-// publication is a view with its rendered page.
+// publication is what viewers get from the last successful poll.
 type publication struct {
-	view *view
-	page []byte
+	// overview is empty before that poll, and core may be nil.
+	overview template.HTML
+	core     *types.StateCore
+	// startTime and endTime are those of the poll.
+	startTime, endTime time.Time
 	// searchClients are the nodes that a search asks, in order.
 	searchClients []*sdk.Client
+	pollInterval  time.Duration
+	// pollErr is the failure of a later poll.
+	pollErr error
 }
 
-// New returns a dashboard that calls readInventory before each poll.
-func New(network *sdk.Network, readInventory func() (Inventory, error)) *Dashboard {
-	return &Dashboard{network: network, readInventory: readInventory, tree: blockTree{}}
+// New returns a dashboard that calls readInventory before each poll. findPayment may be nil.
+func New(network *sdk.Network, readInventory func() (Inventory, error), findPayment PaymentFinder) *Dashboard {
+	d := &Dashboard{network: network, readInventory: readInventory, findPayment: findPayment, tree: blockTree{}}
+	d.latest.Store(&publication{startTime: time.Now(), endTime: time.Now()})
+	return d
 }
 
 // Run polls until ctx ends. It passes a failed poll's error to onError, and carries on.
@@ -97,30 +110,41 @@ func (d *Dashboard) getPollSlots() int64 {
 
 // Poll queries every node once and publishes the page. It must not run concurrently with itself.
 func (d *Dashboard) Poll(ctx context.Context, getTime func() time.Time) error {
+	next, err := d.buildPublication(ctx, getTime)
+	if err != nil {
+		next = *d.latest.Load()
+		next.pollErr = err
+	}
+	d.latest.Store(&next)
+	return err
+}
+
+func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Time) (publication, error) {
 	inventory, err := d.readInventory()
 	if err != nil {
-		return err
+		return publication{}, err
 	}
 	d.pollCount++
-	// The time precedes the answers, so that waiting for a dead node does not look like a stall.
+	// The time precedes the answers, so that waiting for an unreachable node does not look like a stall.
 	o := &observation{network: d.network, inventory: inventory, time: getTime(), tree: d.tree}
 	o.clockSlot = d.network.Config.SlotAt(o.time.UnixMilli())
 	o.nodes = d.pollNodes(ctx, inventory.Nodes)
 	o.selectTips(d.pollCount)
 	d.readChain(ctx, o)
+	o.core = d.core
+	o.voting = o.fetchVoting(ctx, d.pollCount)
+	d.updateSurvey(ctx, o)
 	d.finality.follow(ctx, o)
 	if o.finalized != nil {
 		d.delayHistory = keepLast(append(d.delayHistory, o.getDelaySlots()), maxDelayHistory)
 	}
-	o.core, o.delayHistory, o.latencies = d.core, d.delayHistory, d.finality.getLatencies()
+	o.survey, o.delayHistory, o.latencies = d.survey, d.delayHistory, d.finality.getLatencies()
 
-	current := buildView(o)
-	current.RefreshSeconds = max(d.getPollSlots()*int64(d.network.Config.SlotDurationMs)/1000, 2)
-	page, err := render("overview", current)
-	if err == nil {
-		d.latest.Store(&publication{view: current, page: page, searchClients: o.selectSearchClients()})
-	}
-	return err
+	overview, err := renderTemplate("overview", buildView(o))
+	return publication{
+		overview: template.HTML(overview), core: o.core, startTime: o.time, endTime: time.Now(), searchClients: o.selectSearchClients(),
+		pollInterval: time.Duration(d.getPollSlots()*int64(d.network.Config.SlotDurationMs)) * time.Millisecond,
+	}, err
 }
 
 func keepLast[T any](values []T, count int) []T { return values[max(len(values)-count, 0):] }

@@ -12,9 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/networkdir"
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/sdktest"
@@ -25,7 +24,7 @@ const markup = `<script>"x"</script>`
 var clientNames = []string{"heron", "coot", "teal"}
 
 // fixture is an observation at slot 100 of a chain with a block of 60 transfers in each slot but 95,
-// finalized to slot 99. Each node has one group of stake 1. Group 0 never votes.
+// finalized to slot 99. Each node has one group of stake 1.
 type fixture struct {
 	*observation
 	headers map[uint64]sdk.Header
@@ -35,18 +34,20 @@ func newFixture(nodeCount int) fixture {
 	network := &networkdir.Network{Config: types.Config{SlotDurationMs: 6000, SlotsPerEpoch: 32, SlotsPerCheckpoint: 1}}
 	f := fixture{&observation{network: network, clockSlot: 100, tree: blockTree{}, core: &types.StateCore{}, delayHistory: []int64{1}}, map[uint64]sdk.Header{}}
 	f.inventory.HostsByGroupID = map[uint64]Host{}
-	certificate := types.Certificate{Commit: consensus.NewEmptyAggregate(nodeCount), Plain: consensus.NewEmptyAggregate(nodeCount)}
+	f.voting = &health.Voting{TotalStake: uint64(nodeCount)}
 	for index := range uint64(nodeCount) {
 		f.core.Sets.Active = append(f.core.Sets.Active, types.SetEntry{GroupID: index, Member: index % 40, Stake: 1})
 		f.inventory.HostsByGroupID[index] = Host{ClientName: clientNames[index%3]}
-		certificate.Commit.Bits[index] = index > 0
 	}
 	f.core.Members = make([]types.Member, 40)
-	certificate.Data.SetsRoot = ssz.HashTreeRoot(&f.core.Sets)
+	for index := range f.core.Members {
+		copy(f.core.Members[index].Name[:], fmt.Sprint("Bank ", index))
+	}
+	f.core.Slot, f.core.Justified.Slot = 100, 99
 	var parent sdk.Header
 	for slot := range uint64(101) {
 		if slot != 95 {
-			parent = f.addBlock(parent, slot, 60, certificate)
+			parent = f.addBlock(parent, slot, 60)
 			f.headers[slot] = parent
 		}
 	}
@@ -57,10 +58,10 @@ func newFixture(nodeCount int) fixture {
 	return f
 }
 
-func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int, certificates ...types.Certificate) (header sdk.Header) {
-	header.Header = types.BlockHeader{Slot: slot, ParentRoot: parent.Root, Height: parent.Header.Height + 1, SetsRoot: ssz.HashTreeRoot(&f.core.Sets)}
+func (f fixture) addBlock(parent sdk.Header, slot uint64, transferCount int) (header sdk.Header) {
+	header.Header = types.BlockHeader{Slot: slot, ParentRoot: parent.Root, Height: parent.Header.Height + 1}
 	header.Root = header.Header.Root()
-	f.tree[header.Root] = &block{header.Header, header.Root, transferCount, certificates}
+	f.tree[header.Root] = &block{BlockHeader: header.Header, root: header.Root, transferCount: transferCount}
 	return header
 }
 
@@ -99,11 +100,44 @@ func TestViewOfHealthyNetwork(t *testing.T) {
 	expectEqual(t, "cells", countCells(v), "map[finalized:62 missed:1 unfinalized:1]")
 	expectEqual(t, "delay", getFigure(v, "delay"), "1")
 	expectEqual(t, "throughput", getFigure(v, "throughput"), "9.4") // 15 blocks of 60 in 96 s.
-	expectEqual(t, "participation", getFigure(v, "participation"), "75%")
+	expectEqual(t, "participation", getFigure(v, "participation"), "100.0%")
 	heron, teal := v.StakeByClient[1], v.StakeByClient[2]
-	expectEqual(t, "heron", fmt.Sprintf("%.1f %t %s", heron.GetMargin(), heron.IsBlocking(), heron.FormatVotes()), "-16.7 true 50%")
+	expectEqual(t, "heron", fmt.Sprintf("%.1f %t %s", heron.GetMargin(), heron.IsBlocking(), heron.FormatVotes()), "-16.7 true 100%")
 	expectEqual(t, "teal", fmt.Sprintf("%.1f %t %s", teal.GetMargin(), teal.IsBlocking(), teal.FormatVotes()), "8.3 false 100%")
 	expectEqual(t, "exactly one third blocks finality", newFixture(3).buildView().StakeByClient[0].IsBlocking(), false)
+}
+
+func TestViewNamesAbsentMembersBeforeTheDelayGrows(t *testing.T) {
+	f := newFixture(6)
+	for index, expectedTitle := range []string{"Groups are not voting", "Finality is at risk", "Finality has stalled"} {
+		f.voting.AbsentStake++
+		f.voting.AbsentGroups = append(f.voting.AbsentGroups, sdk.AbsentGroup{GroupID: uint64(index), Member: uint64(index), Stake: 1})
+		v := f.buildView()
+		expectEqual(t, "verdict", v.Verdict.Title, expectedTitle)
+		expectEqual(t, "the verdict names the member", strings.Contains(v.Verdict.Detail, fmt.Sprintf(`"Bank %d".`, index)), true)
+		expectEqual(t, "votes", v.StakeByMember[index].FormatVotes()+" "+v.StakeByMember[index+1].FormatVotes(), "0% 100%")
+	}
+}
+
+func TestViewAttributesAnEmptySlotByItsParentsSchedule(t *testing.T) {
+	f := newFixture(3)
+	expectEqual(t, "assigned slots without that schedule", f.buildView().StakeByMember[2].AssignedCount, 0)
+	f.tree[f.headers[94].Root].nextProposers = []uint64{2, 1}
+	expectEqual(t, "assigned slots", f.buildView().StakeByMember[2].AssignedCount, 1)
+}
+
+func TestPageSaysWhenItIsStale(t *testing.T) {
+	var inventoryErr error
+	d := New(newFixture(1).network, func() (Inventory, error) { return Inventory{}, inventoryErr }, nil)
+	pollAndGetCause := func(age time.Duration) string {
+		expectEqual(t, "poll error", d.Poll(t.Context(), time.Now), inventoryErr)
+		return d.buildPage(t.Context(), nil, time.Now().Add(age)).StaleCause
+	}
+	inventoryErr = errors.New("no manifest")
+	expectEqual(t, "cause", pollAndGetCause(0), "The dashboard cannot poll the nodes: no manifest")
+	inventoryErr = nil
+	expectEqual(t, "cause", pollAndGetCause(0), "")
+	expectEqual(t, "cause", pollAndGetCause(time.Minute), "The dashboard's polls have stopped.")
 }
 
 func TestViewShowsForkAndStall(t *testing.T) {
@@ -159,7 +193,7 @@ func TestPageOf600NodesIsSmallAndEscapesText(t *testing.T) {
 	v := f.buildView()
 	expectEqual(t, "first problem", v.Problems[0].Name, "node 599")
 	expectEqual(t, "hidden problem count", v.HiddenProblemCount, 51-maxNodeRows)
-	page, err := render("overview", v)
+	page, err := renderTemplate("overview", v)
 	if err != nil || len(page) > 128<<10 || strings.Contains(string(page), "<script") || !strings.Contains(string(page), template.HTMLEscapeString(markup)) {
 		t.Errorf("error=%v and size=%d, expected at most 128 KiB with escaped markup", err, len(page))
 	}
@@ -177,7 +211,7 @@ func TestLatencyCoversEachNewlyFinalizedSlot(t *testing.T) {
 func newSearchableDashboard() *Dashboard {
 	network := sdktest.NewNetwork(1, 1)
 	network.Advance()
-	d := New(&networkdir.Network{Config: network.Config}, nil)
+	d := New(&networkdir.Network{Config: network.Config}, nil, nil)
 	d.latest.Store(&publication{searchClients: []*sdk.Client{network.Nodes[0].NewClient()}})
 	return d
 }
@@ -191,8 +225,9 @@ func fetchPage(d *Dashboard, host, query string) *httptest.ResponseRecorder {
 func TestSearch(t *testing.T) {
 	d := newSearchableDashboard()
 	for query, expected := range map[string]string{
-		" Account  3 ": "10000.00", "slot 1": "Block at slot 1", "account 99": "Not found.", "-1": "expected a slot",
-		strings.Repeat("AB", 32): "Not found.", "0x" + strings.Repeat("00", 48): "does not permit paying again",
+		" Account  3 ": "10,000.00 EUR", "slot 1": "Block at slot 1", "account 99": "No finalized account", "-1": "Search for", "acount 1": "Search for",
+		"1,024": "Account 1024", "1,02": "Search for", "00000000-0000-4000-8000-000000000001": "--outbox or --gateway",
+		strings.Repeat("AB", 32): "no such block", "0x" + strings.Repeat("00", 48): "Do not pay again",
 	} {
 		if page := fetchPage(d, "localhost:8080", query).Body.String(); !strings.Contains(page, expected) {
 			t.Errorf("query=%q gives %s, expected %q", query, page, expected)
@@ -206,8 +241,8 @@ func FuzzSearch(f *testing.F) {
 	f.Add("slot 18446744073709551615")
 	d := newSearchableDashboard()
 	f.Fuzz(func(t *testing.T, query string) {
-		if response := fetchPage(d, "[::1]:8080", query); response.Code != http.StatusOK || strings.Contains(response.Body.String(), "<script") {
-			t.Errorf("status=%d and body=%s, expected 200 without a script", response.Code, response.Body)
+		if response := fetchPage(d, "[::1]:8080", query); response.Code != http.StatusOK || strings.Count(response.Body.String(), "<script") != 1 {
+			t.Errorf("status=%d and body=%s, expected 200 with only the page's own script", response.Code, response.Body)
 		}
 	})
 }

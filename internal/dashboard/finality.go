@@ -63,7 +63,8 @@ func (w *finalityWatcher) readEvents(ctx context.Context, client *sdk.Client, co
 	status, err := client.GetSyncStatus(ctx)
 	for finalizedSlot := status.FinalizedSlot; err == nil; {
 		var event sdk.Event
-		if event, err = stream.Next(); err == nil && event.Slot > finalizedSlot {
+		event, err = stream.Next()
+		if err == nil && event.Slot > finalizedSlot {
 			w.addSamples(config, finalizedSlot, event.Slot, time.Now())
 			finalizedSlot = event.Slot
 		}

@@ -2,11 +2,14 @@ package dashboard
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"golang.org/x/text/language"
 	"golang.org/x/text/message"
 
+	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -36,5 +39,26 @@ func formatDuration(duration time.Duration) string {
 
 func abbreviateRoot(root types.Root) string { return root.String()[:12] }
 
-// getPercent returns 0 if total is 0.
-func getPercent(part, total uint64) float64 { return 100 * float64(part) / float64(max(total, 1)) }
+func formatTime(value time.Time) string { return value.UTC().Format(time.DateTime) + " UTC" }
+
+func formatSlotTime(config types.Config, slot uint64) string {
+	return formatTime(time.UnixMilli(config.SlotStartMs(slot)))
+}
+
+// formatMoney returns minor units as major units with grouped digits, and the currency's code.
+func formatMoney(config types.Config, minorUnits uint64) string {
+	amount := paymentfile.FormatAmount(minorUnits, config.CurrencyDecimals)
+	majorUnits, _, _ := strings.Cut(amount, ".")
+	for index := len(majorUnits) - 3; index > 0; index -= 3 {
+		amount = amount[:index] + "," + amount[index:]
+	}
+	return amount + " " + string(config.Currency[:])
+}
+
+// formatMember accepts a nil core.
+func formatMember(core *types.StateCore, member uint64) string {
+	if core == nil || member >= uint64(len(core.Members)) {
+		return fmt.Sprintf("member %d", member)
+	}
+	return fmt.Sprintf("%s (%d)", governance.GetMemberName(core, member), member)
+}

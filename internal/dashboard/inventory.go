@@ -21,11 +21,12 @@ func FollowDevnet(path string) func() (Inventory, error) {
 		}
 		for _, node := range directory.Nodes {
 			if clientsByURL[node.APIURL] == nil {
-				if clientsByURL[node.APIURL], err = directory.NewClient(node); err != nil {
+				clientsByURL[node.APIURL], err = directory.NewClient(node)
+				if err != nil {
 					return inventory, fmt.Errorf("node %d: %w", node.Index, err)
 				}
 			}
-			inventory.Nodes = append(inventory.Nodes, Node{fmt.Sprintf("node %d", node.Index), node.Client, clientsByURL[node.APIURL]})
+			inventory.Nodes = append(inventory.Nodes, Node{fmt.Sprintf("node %d", node.Index), node.Client, &node.Member, clientsByURL[node.APIURL]})
 			if node.GroupID != nil {
 				inventory.HostsByGroupID[*node.GroupID] = Host{node.PublicKey, node.Client}
 			}

@@ -10,12 +10,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
 const (
-	// concurrentPolls lets 600 dead nodes cost one timeout.
+	// concurrentPolls lets 600 unreachable nodes cost one timeout.
 	concurrentPolls  = 1024
 	maxSearchClients = 3
 	unknownClient    = "unknown"
@@ -44,7 +45,10 @@ type observation struct {
 	head, finalized *nodeState
 	tree            blockTree
 	// core is from the latest head state that a node has served, or nil.
-	core         *types.StateCore
+	core *types.StateCore
+	// voting is nil if no node has reported it. survey is empty unless an upgrade is scheduled.
+	voting       *health.Voting
+	survey       health.Survey
 	delayHistory []int64
 	latencies    []time.Duration
 }
@@ -72,9 +76,10 @@ func pollNode(ctx context.Context, node Node, previous nodeState, genesisRoot ty
 	defer cancel()
 	state := nodeState{Node: node, publicKey: previous.publicKey}
 	state.ClientName = cmp.Or(previous.ClientName, node.ClientName, unknownClient)
+	state.Member = cmp.Or(previous.Member, node.Member)
 	// A node that has restarted may be another client.
 	if previous.State != sdk.NodeReady {
-		state.err = state.identify(ctx, genesisRoot)
+		state.err = state.fetchIdentity(ctx, genesisRoot)
 	}
 	if state.err == nil {
 		state.Position, state.err = node.Client.GetPosition(ctx)
@@ -82,7 +87,7 @@ func pollNode(ctx context.Context, node Node, previous nodeState, genesisRoot ty
 	return state
 }
 
-func (n *nodeState) identify(ctx context.Context, genesisRoot types.Root) error {
+func (n *nodeState) fetchIdentity(ctx context.Context, genesisRoot types.Root) error {
 	genesis, err := n.Client.GetGenesis(ctx)
 	if err != nil {
 		return err
@@ -100,6 +105,7 @@ func (n *nodeState) identify(ctx context.Context, genesisRoot types.Root) error 
 	}
 	name, _, _ := strings.Cut(version, "/")
 	n.ClientName, n.publicKey = fmt.Sprintf("%.24s", cmp.Or(name, unknownClient)), identity.PublicKey
+	n.Member = &identity.Member
 	return nil
 }
 
@@ -118,7 +124,7 @@ func (o *observation) selectTips(rotation int) {
 
 // getDelaySlots returns the age of the finalized block, which must be known.
 func (o *observation) getDelaySlots() int64 {
-	return max(o.clockSlot-int64(o.finalized.FinalizedSlot), 0)
+	return o.getHealth().GetDelaySlots()
 }
 
 // getWindow returns the timeline's slots.

@@ -4,166 +4,115 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
-	"time"
 
-	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
 
-const maxTransferRows = 50
+// numberQueryPattern accepts digits in groups of three, as the page prints them.
+var numberQueryPattern = regexp.MustCompile(`^(account|slot|block)? ?(\d+|\d{1,3}(?:,\d{3})+)$`)
 
-// card is one search result. Either Problem or Fields is set.
+// card is one search result.
 type card struct {
-	Title, Problem string
-	Fields         []field
-	Transfers      []transferRow
+	Title string
+	// Notice explains why there is no result, or what the result does not mean.
+	Notice    string
+	Fields    []field
+	Transfers *transferPage
+	// canChange makes the page refresh itself.
+	canChange bool
 }
 
 // field links to a search for Query, unless that is empty.
 type field struct{ Name, Value, Query string }
 
-type transferRow struct {
-	ID, UETR, Amount, Result string
-	Sender, Recipient        uint64
-}
-
 // searcher answers one query.
 type searcher struct {
-	ctx     context.Context
-	config  types.Config
-	clients []*sdk.Client
+	ctx    context.Context
+	config types.Config
+	// core names the members, and may be nil.
+	core        *types.StateCore
+	clients     []*sdk.Client
+	findPayment PaymentFinder
+	// pageNumber selects among a block's transfers, from 1.
+	pageNumber int
 }
 
 // search takes a number as both a slot and an account index, unless "slot" or "account" precedes it.
 func (s searcher) search(query string) []card {
 	query = strings.ToLower(strings.Join(strings.Fields(query), " "))
-	kind, numberText, hasKind := strings.Cut(query, " ")
-	if !hasKind {
-		kind, numberText = "", query
-	}
-	number, numberErr := strconv.ParseUint(numberText, 10, 64)
+	kind, number, isNumber := parseNumberQuery(query)
+	uetr, uetrErr := sdk.ParseUETR(query)
 	hexText := []byte("0x" + strings.TrimPrefix(query, "0x"))
 	var root types.Root
 	var id types.TransferID
+	rootErr, idErr := root.UnmarshalText(hexText), id.UnmarshalText(hexText)
 	switch {
-	case root.UnmarshalText(hexText) == nil:
+	case rootErr == nil:
 		return []card{s.findBlock(sdk.AtRoot(root))}
-	case id.UnmarshalText(hexText) == nil:
+	case idErr == nil:
 		return []card{s.findTransfer(id)}
+	case uetrErr == nil:
+		return []card{s.findUETR(uetr)}
 	case query == string(sdk.Head) || query == string(sdk.Finalized):
 		return []card{s.findBlock(sdk.ID(query))}
-	case numberErr == nil && kind == "":
+	case isNumber && kind == "":
 		return []card{s.findAccount(number), s.findBlock(sdk.AtSlot(number))}
-	case numberErr == nil && kind == "account":
+	case isNumber && kind == "account":
 		return []card{s.findAccount(number)}
-	case numberErr == nil && (kind == "slot" || kind == "block"):
+	case isNumber:
 		return []card{s.findBlock(sdk.AtSlot(number))}
 	}
-	return []card{{Title: "No result", Problem: fmt.Sprintf("query=%.120q, expected a slot, an account index, a block root (64 hex digits) or a transfer id (96 hex digits). Nodes do not index UETRs.", query)}}
+	return []card{{Title: "No result", Notice: "Search for “account 7”, “slot 1,024”, a UETR, a whole block root (64 hex digits) or a whole transfer id (96 hex digits)."}}
 }
 
-// query returns the card of the first node that has one.
-func (s searcher) query(title string, fill func(context.Context, *sdk.Client, *card) error) card {
-	err := errors.New("no node answers")
+func parseNumberQuery(query string) (kind string, number uint64, isNumber bool) {
+	match := numberQueryPattern.FindStringSubmatch(query)
+	if match == nil {
+		return "", 0, false
+	}
+	number, err := strconv.ParseUint(strings.ReplaceAll(match[2], ",", ""), 10, 64)
+	return match[1], number, err == nil
+}
+
+// queryNodes returns the card of the first node that has one, or else one with title and the cause.
+func (s searcher) queryNodes(title, notFoundNotice string, fetchCard func(context.Context, *sdk.Client) (card, error)) card {
+	var failures error
 	for _, client := range s.clients {
-		result := card{Title: title}
 		ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
-		err = fill(ctx, client, &result)
+		result, err := fetchCard(ctx, client)
 		cancel()
 		if err == nil {
 			return result
 		}
+		failures = errors.Join(failures, err)
 	}
 	switch {
-	case errors.Is(err, sdk.ErrTransferNotFound):
-		return card{Title: title, Problem: "Not found. Another node may still hold it, so this does not permit paying again."}
-	case errors.Is(err, sdk.ErrNotFound):
-		return card{Title: title, Problem: "Not found."}
+	case errors.Is(failures, sdk.ErrHistoryUnavailable):
+		return card{Title: title, Notice: "The nodes do not have that part of the history, so they cannot say what happened in it. Ask a node that keeps all history."}
+	case errors.Is(failures, sdk.ErrNotFound) || errors.Is(failures, sdk.ErrTransferNotFound):
+		return card{Title: title, Notice: notFoundNotice}
 	}
-	return card{Title: title, Problem: fmt.Sprintf("%.240s", err)}
+	return card{Title: title, Notice: "No node can answer at the moment. The overview shows each node's problem.", canChange: true}
 }
 
 func (s searcher) findAccount(index uint64) card {
-	return s.query(fmt.Sprintf("Account %d", index), func(ctx context.Context, client *sdk.Client, result *card) error {
+	title := fmt.Sprintf("Account %d", index)
+	return s.queryNodes(title, "No finalized account has this index.", func(ctx context.Context, client *sdk.Client) (card, error) {
 		account, err := client.GetAccount(ctx, index)
-		result.Fields = []field{
-			{"Finalized balance", s.formatMoney(account.Balance), ""}, newSlotField("As of slot", account.Slot), {"Member", fmt.Sprint(account.Member), ""},
-			{"Nonce", fmt.Sprint(account.Nonce), ""}, {"Public key", account.PublicKey.String(), ""},
-		}
-		return err
+		return card{Title: title, Fields: []field{
+			{Name: "Finalized balance", Value: formatMoney(s.config, account.Balance)},
+			newSlotField("As of slot", account.Slot),
+			{Name: "Member", Value: formatMember(s.core, account.Member)},
+			{Name: "Nonce", Value: fmt.Sprint(account.Nonce)},
+			{Name: "Public key", Value: account.PublicKey.String()},
+		}}, err
 	})
-}
-
-func (s searcher) findBlock(id sdk.ID) card {
-	return s.query("Block "+string(id), func(ctx context.Context, client *sdk.Client, result *card) error {
-		signed, isFinalized, err := client.GetBlock(ctx, id)
-		if err != nil {
-			return err
-		}
-		header, body, status := signed.Header, signed.Body, "not finalized; it may be reverted"
-		if isFinalized {
-			status = "finalized"
-		}
-		result.Title = fmt.Sprintf("Block at slot %d", header.Slot)
-		result.Fields = []field{
-			{"Status", status, ""}, {"Time", time.UnixMilli(s.config.SlotStartMs(header.Slot)).UTC().Format(time.DateTime) + " UTC", ""},
-			{"Root", signed.Root().String(), ""}, {"Parent", header.ParentRoot.String(), header.ParentRoot.String()}, {"State root", header.StateRoot.String(), ""},
-			{"Height", fmt.Sprint(header.Height), ""}, {"Proposer", fmt.Sprintf("group %d", header.Proposer), ""}, newSlotField("Justified slot", header.JustifiedSlot),
-			{"Content", fmt.Sprintf("transfers: %d, operations: %d, evidence: %d", len(body.Transfers), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence)), ""},
-		}
-		for index := range min(len(body.Transfers), len(body.Results), maxTransferRows) {
-			row := s.describeTransfer(body.Transfers[index].Transfer)
-			// P5: a result is shown only once it is final.
-			if row.Result = string(sdk.StatusIncluded); isFinalized {
-				status, reason := types.DescribeResult(body.Results[index])
-				row.Result = status + " " + reason
-			}
-			result.Transfers = append(result.Transfers, row)
-		}
-		return nil
-	})
-}
-
-func (s searcher) findTransfer(id types.TransferID) card {
-	return s.query("Transfer", func(ctx context.Context, client *sdk.Client, result *card) error {
-		status, err := client.GetTransferStatus(ctx, id)
-		if err != nil {
-			return err
-		}
-		result.Fields = []field{
-			{"Status", strings.TrimSpace(string(status.Status) + " " + status.Reason), ""}, {"Id", id.String(), ""},
-			newAccountField("Sender", id.Sender()), {"Nonce", fmt.Sprint(id.Nonce()), ""},
-		}
-		if status.Index == nil {
-			return nil
-		}
-		result.Fields = append(result.Fields, field{"Block", fmt.Sprintf("slot %d", status.BlockSlot), status.BlockRoot.String()})
-		if signed, err := client.GetBlockByRoot(ctx, status.BlockRoot); err == nil && *status.Index < uint64(len(signed.Body.Transfers)) {
-			row := s.describeTransfer(signed.Body.Transfers[*status.Index].Transfer)
-			result.Fields = append(result.Fields, newAccountField("Recipient", row.Recipient), field{"Amount", row.Amount, ""}, field{"UETR", row.UETR, ""})
-		}
-		return nil
-	})
-}
-
-func (s searcher) describeTransfer(transfer types.Transfer) transferRow {
-	return transferRow{
-		ID: transfer.ID().String(), UETR: paymentfile.UETR(transfer.Reference).String(), Amount: s.formatMoney(transfer.Amount),
-		Sender: transfer.Sender, Recipient: transfer.Recipient,
-	}
-}
-
-func (s searcher) formatMoney(minorUnits uint64) string {
-	return paymentfile.FormatAmount(minorUnits, s.config.CurrencyDecimals) + " " + string(s.config.Currency[:])
 }
 
 func newSlotField(name string, slot uint64) field {
 	return field{name, fmt.Sprint(slot), fmt.Sprintf("slot %d", slot)}
-}
-
-func newAccountField(name string, account uint64) field {
-	return field{name, fmt.Sprint(account), fmt.Sprintf("account %d", account)}
 }

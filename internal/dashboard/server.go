@@ -2,38 +2,55 @@ package dashboard
 
 import (
 	"bytes"
-	_ "embed" // For the templates and the style sheet.
+	"context"
+	_ "embed" // For the templates, the style sheet and the script.
 	"html/template"
 	"net"
 	"net/http"
 	"net/url"
+	"strconv"
 	"strings"
+	"time"
 
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// contentPolicy has the browser refuse every script and every other origin.
-const contentPolicy = "default-src 'none'; style-src 'self'; img-src data:; frame-src 'self'; frame-ancestors 'self'; form-action 'self'; base-uri 'none'"
+// contentPolicy has the browser refuse every inline script and every other origin.
+const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; connect-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'self'; base-uri 'none'"
+
+const (
+	overviewRefreshMs = 1000
+	searchRefreshMs   = 2000
+	// maxPollDuration covers a poll in which each of its steps times out.
+	maxPollDuration = 4 * requestTimeout
+)
 
 var (
 	//go:embed page.html
 	templateText string
 	//go:embed style.css
 	styleSheet []byte
-	templates  = template.Must(template.New("").Parse(templateText))
+	//go:embed refresh.js
+	refreshScript []byte
+	templates     = template.Must(template.New("").Parse(templateText))
 )
 
-// frame is the input of the page template. The overview reloads in an iframe, so that the search field keeps its text.
-type frame struct {
-	Query, GenesisRoot string
-	IsDevelopment      bool
-	Cards              []card
+// page is the input of the page template. It has either Cards or Overview.
+type page struct {
+	Query, GenesisRoot, Time string
+	IsDevelopment            bool
+	// RefreshMs is 0 for content that cannot change.
+	RefreshMs int
+	// StaleCause is empty if the content is current.
+	StaleCause string
+	Cards      []card
+	Overview   template.HTML
 }
 
-func render(name string, input any) ([]byte, error) {
-	var page bytes.Buffer
-	err := templates.ExecuteTemplate(&page, name, input)
-	return page.Bytes(), err
+func renderTemplate(name string, input any) ([]byte, error) {
+	var output bytes.Buffer
+	err := templates.ExecuteTemplate(&output, name, input)
+	return output.Bytes(), err
 }
 
 // ServeHTTP implements http.Handler.
@@ -41,7 +58,6 @@ func (d *Dashboard) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	header := writer.Header()
 	header.Set("Content-Security-Policy", contentPolicy)
 	header.Set("X-Content-Type-Options", "nosniff")
-	header.Set("Content-Type", "text/html; charset=utf-8")
 	header.Set("Cache-Control", "no-store")
 	if !isHostAllowed(request) {
 		http.Error(writer, "expected localhost or a loopback address in the Host header", http.StatusForbidden)
@@ -49,27 +65,16 @@ func (d *Dashboard) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 	}
 	var body []byte
 	var err error
-	switch latest := d.latest.Load(); request.URL.Path {
+	switch request.URL.Path {
 	case "/":
-		input := frame{Query: strings.TrimSpace(request.URL.Query().Get("q")), GenesisRoot: abbreviateRoot(d.network.GenesisRoot), IsDevelopment: d.network.Config.IsDevelopment}
-		if input.Query != "" {
-			s := searcher{ctx: request.Context(), config: d.network.Config}
-			if latest != nil {
-				s.clients = latest.searchClients
-			}
-			input.Cards = s.search(input.Query)
-		}
-		body, err = render("page", input)
-	case "/overview":
-		if latest == nil {
-			body, err = render("loading", nil)
-		} else {
-			body = latest.page
-		}
+		header.Set("Content-Type", "text/html; charset=utf-8")
+		body, err = renderTemplate("page", d.buildPage(request.Context(), request.URL.Query(), time.Now()))
 	case "/style.css":
 		header.Set("Content-Type", "text/css; charset=utf-8")
-		header.Set("Cache-Control", "max-age=600")
 		body = styleSheet
+	case "/refresh.js":
+		header.Set("Content-Type", "text/javascript; charset=utf-8")
+		body = refreshScript
 	default:
 		http.NotFound(writer, request)
 		return
@@ -78,7 +83,39 @@ func (d *Dashboard) ServeHTTP(writer http.ResponseWriter, request *http.Request)
 		http.Error(writer, err.Error(), http.StatusInternalServerError)
 		return
 	}
-	_, _ = writer.Write(body) // The browser may have left.
+	_, _ = writer.Write(body) // The browser may have disconnected.
+}
+
+func (d *Dashboard) buildPage(ctx context.Context, parameters url.Values, now time.Time) page {
+	latest := d.latest.Load()
+	result := page{
+		Query: strings.TrimSpace(parameters.Get("q")), GenesisRoot: abbreviateRoot(d.network.GenesisRoot),
+		IsDevelopment: d.network.Config.IsDevelopment, Time: formatTime(now),
+	}
+	if result.Query == "" {
+		result.Overview, result.Time, result.RefreshMs = latest.overview, formatTime(latest.startTime), overviewRefreshMs
+		result.StaleCause = latest.explainStaleness(now)
+		return result
+	}
+	pageNumber, _ := strconv.Atoi(parameters.Get("page")) // An invalid number selects the nearest page.
+	s := searcher{ctx: ctx, config: d.network.Config, core: latest.core, clients: latest.searchClients, findPayment: d.findPayment, pageNumber: pageNumber}
+	result.Cards = s.search(result.Query)
+	for _, found := range result.Cards {
+		if found.canChange {
+			result.RefreshMs = searchRefreshMs
+		}
+	}
+	return result
+}
+
+func (p *publication) explainStaleness(now time.Time) string {
+	switch {
+	case p.pollErr != nil:
+		return "The dashboard cannot poll the nodes: " + p.pollErr.Error()
+	case now.Sub(p.endTime) > 2*p.pollInterval+maxPollDuration:
+		return "The dashboard's polls have stopped."
+	}
+	return ""
 }
 
 // isHostAllowed keeps other web sites from reading a dashboard on loopback through DNS rebinding, as API-AUTH-1 does.

@@ -14,14 +14,16 @@ type block struct {
 	types.BlockHeader
 	root          types.Root
 	transferCount int
-	certificates  []types.Certificate
+	// nextProposers has the groups that were to propose a child in the following slots. It is set only
+	// if a poll read this block's state, on which the schedule depends (SET-3).
+	nextProposers []uint64
 }
 
 // blockTree holds the blocks of the window from every branch that a node has had as its head, and
 // the last block before the window.
 type blockTree map[types.Root]*block
 
-// readChain downloads each new block once, from one node, and the registry from one node.
+// readChain downloads each new block's manifest once, from one node, and the registry from one node.
 func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	source := cmp.Or(o.head, o.finalized)
 	if source == nil {
@@ -53,17 +55,23 @@ func (d *Dashboard) readChain(ctx context.Context, o *observation) {
 	for _, node := range o.nodes {
 		visit(node.Client, node.Head)
 	}
+	head := d.tree[source.Head.Root]
+	if head != nil && head.nextProposers == nil && d.core != nil && d.core.Slot == head.Slot {
+		for offset := range uint64(windowSlots) {
+			head.nextProposers = append(head.nextProposers, d.network.GetChain().GetProposer(d.core, head.Slot+1+offset))
+		}
+	}
 }
 
 // addBranch adds a block and its ancestors down to firstSlot, as far as the node serves them.
 func (t blockTree) addBranch(ctx context.Context, client *sdk.Client, root types.Root, firstSlot uint64) {
 	for range 2 * windowSlots {
 		if t[root] == nil {
-			signed, err := client.GetBlockByRoot(ctx, root)
-			if err != nil {
+			manifest, err := client.GetBlockManifest(ctx, sdk.AtRoot(root))
+			if err != nil || manifest.Block.Root() != root {
 				return
 			}
-			t[root] = &block{signed.Header, root, len(signed.Body.Transfers), signed.Body.Certificates}
+			t[root] = &block{BlockHeader: manifest.Block.Header, root: root, transferCount: int(min(manifest.TransferCount, types.MaxTransfers))}
 		}
 		if t[root].Slot <= firstSlot {
 			return

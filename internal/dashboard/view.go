@@ -27,19 +27,15 @@ const (
 
 // view is the input of the overview template.
 type view struct {
-	RefreshSeconds int64
-	Time           string
-	ClockSlot      int64
-	Verdict        verdict
-	Figures        []figure
-	Timeline       timeline
+	ProtocolVersion uint64
+	Upgrade         *upgradeView
+	Time            string
+	ClockSlot       int64
+	Verdict         verdict
+	Figures         []figure
+	Timeline        timeline
 	nodesView
 	stakeView
-}
-
-type verdict struct {
-	Level         level
-	Title, Detail string
 }
 
 // figure is a headline number. Points is an optional polyline in a 100 by 24 box.
@@ -51,42 +47,37 @@ type figure struct {
 func buildView(o *observation) *view {
 	canonical, finalized := o.getBranches()
 	v := &view{
-		Time: o.time.UTC().Format(time.DateTime), ClockSlot: o.clockSlot, Timeline: buildTimeline(o, canonical, finalized),
+		Time: formatTime(o.time), ClockSlot: o.clockSlot, Timeline: buildTimeline(o, canonical, finalized),
 		nodesView: buildNodesView(o, finalized), stakeView: buildStakeView(o, canonical),
+		ProtocolVersion: o.getProtocol().Version, Upgrade: buildUpgradeView(o),
 	}
 	v.Verdict = evaluateNetwork(o, v)
-	v.Figures = append(buildFinalityFigures(o), buildThroughputFigure(o, canonical), buildLatencyFigure(o), v.Participation, figure{
+	v.Figures = append(buildFinalityFigures(o), buildThroughputFigure(o, canonical), buildLatencyFigure(o), buildVotingFigure(o), figure{
 		ID: "ready", Label: "Nodes ready", Value: formatCount(v.ReadyCount), Unit: "of " + formatCount(len(o.nodes)),
 		Detail: v.describeUnready(),
 	})
 	return v
 }
 
-func (o *observation) isStalled() bool {
-	return o.finalized != nil && o.getDelaySlots() > health.GetMaxFinalityDelaySlots(o.network.Config)
-}
-
 func (o *observation) formatSlots(slotCount int64) string {
 	return formatDuration(time.Duration(slotCount*int64(o.network.Config.SlotDurationMs)) * time.Millisecond)
 }
 
-// evaluateNetwork returns the most serious finding.
-func evaluateNetwork(o *observation, v *view) verdict {
-	switch {
-	case o.finalized == nil:
-		return verdict{levelBad, "No node answers", "The list of nodes below has each error."}
-	case v.ConflictCount > 0:
-		return verdict{levelBad, "Finalized roots conflict", "Nodes have finalized different chains. Stop booking payments, and follow the root mismatch runbook."}
-	case o.isStalled():
-		return verdict{levelBad, "Finality has stalled", fmt.Sprintf("The finalized block is %s old. Transfers wait until two thirds of the stake vote; see the stall runbook.", o.formatSlots(o.getDelaySlots()))}
-	case v.DivergedCount > 0:
-		return verdict{levelWarning, "Nodes have diverged", "They reject a block that the network has certified; see the root mismatch runbook."}
-	case o.clockSlot < 0:
-		return verdict{levelGood, "Waiting for genesis", "The chain starts in " + o.formatSlots(-o.clockSlot) + "."}
-	case o.finalized.FinalizedSlot == 0:
-		return verdict{levelGood, "Starting", "The first checkpoint is not due yet."}
+func buildVotingFigure(o *observation) figure {
+	result := figure{ID: "participation", Label: "Voting", Value: missingValue, Detail: "no recent vote observed"}
+	voting := o.voting
+	if voting == nil || o.isStalled() && len(voting.AbsentGroups) == 0 {
+		return result
 	}
-	return verdict{levelGood, "Finalizing", "No node reports a conflicting root."}
+	result.Value, result.Unit = fmt.Sprintf("%.1f%%", voting.GetPercent()), "of stake"
+	result.Detail = fmt.Sprintf("%.1f points above two thirds", voting.GetMarginPercent())
+	switch {
+	case !voting.HasQuorum():
+		result.Level, result.Detail = levelBad, fmt.Sprintf("%.1f points below two thirds", -voting.GetMarginPercent())
+	case len(voting.AbsentGroups) > 0:
+		result.Level = levelWarning
+	}
+	return result
 }
 
 func buildFinalityFigures(o *observation) []figure {
@@ -140,7 +131,8 @@ func buildThroughputFigure(o *observation, canonical branch) figure {
 		}
 	}
 	rate := 1000 * float64(transferCount) / float64(slotCount*o.network.Config.SlotDurationMs)
-	if result.Value = fmt.Sprintf("%.1f", rate); rate >= 100 {
+	result.Value = fmt.Sprintf("%.1f", rate)
+	if rate >= 100 {
 		result.Value = formatCount(int(rate + 0.5))
 	}
 	result.Unit, result.Detail = "transfers/s", "included in the last "+formatQuantity(slotCount, "slot")

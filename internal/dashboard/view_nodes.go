@@ -2,9 +2,13 @@ package dashboard
 
 import (
 	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
+	"syscall"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -17,18 +21,20 @@ const maxNodeRows = 8
 const (
 	conditionConflict    = "conflict"
 	conditionDiverged    = "diverged"
+	conditionOutdated    = "outdated"
 	conditionUnreachable = "unreachable"
 	conditionBehind      = "behind"
 	conditionSyncing     = "syncing"
 	conditionReady       = "ready"
 )
 
-var conditionOrder = []string{conditionConflict, conditionDiverged, conditionUnreachable, conditionBehind}
+var conditionOrder = []string{conditionConflict, conditionDiverged, conditionOutdated, conditionUnreachable, conditionBehind}
 
 type nodesView struct {
 	Clients                                                                  []*clientRow
 	Joining, Problems                                                        []nodeRow
 	ReadyCount, SyncingCount, UnreachableCount, DivergedCount, ConflictCount int
+	OutdatedCount                                                            int
 	HiddenJoiningCount, HiddenProblemCount                                   int
 }
 
@@ -46,8 +52,8 @@ type clientRow struct {
 func (r *clientRow) GetUncomparedCount() int { return len(r.Nodes) - r.MatchCount - r.MismatchCount }
 
 type nodeRow struct {
-	Name, ClientName, Condition, Detail string
-	ProgressPercent                     uint64
+	Name, MemberName, ClientName, Condition, Detail string
+	ProgressPercent                                 uint64
 }
 
 func buildNodesView(o *observation, finalized branch) (v nodesView) {
@@ -101,6 +107,8 @@ func (v *nodesView) describeUnready() string {
 	switch {
 	case v.DivergedCount+v.ConflictCount > 0:
 		return fmt.Sprintf("%d disagreeing", v.DivergedCount+v.ConflictCount)
+	case v.OutdatedCount > 0:
+		return fmt.Sprintf("%d outdated", v.OutdatedCount)
 	case v.SyncingCount+v.UnreachableCount > 0:
 		return fmt.Sprintf("%d syncing · %d unreachable", v.SyncingCount, v.UnreachableCount)
 	}
@@ -117,12 +125,15 @@ func (v *nodesView) addNode(row nodeRow) {
 		v.ReadyCount++
 		return
 	case conditionSyncing:
-		v.SyncingCount, v.Joining = v.SyncingCount+1, append(v.Joining, row)
+		v.SyncingCount++
+		v.Joining = append(v.Joining, row)
 		return
 	case conditionBehind:
 		v.ReadyCount++
 	case conditionUnreachable:
 		v.UnreachableCount++
+	case conditionOutdated:
+		v.OutdatedCount++
 	case conditionDiverged:
 		v.DivergedCount++
 	case conditionConflict:
@@ -133,9 +144,14 @@ func (v *nodesView) addNode(row nodeRow) {
 
 func describeNode(o *observation, node *nodeState) nodeRow {
 	row := nodeRow{Name: node.Name, ClientName: node.ClientName, Condition: conditionReady, Detail: fmt.Sprintf("head at slot %d, finalized %d", node.HeadSlot, node.FinalizedSlot)}
+	if node.Member != nil {
+		row.MemberName = formatMember(o.core, *node.Member)
+	}
 	switch {
 	case node.err != nil:
-		row.Condition, row.Detail = conditionUnreachable, fmt.Sprintf("%.240s", node.err)
+		row.Condition, row.Detail = conditionUnreachable, describeNodeError(node.err)
+	case node.State == sdk.NodeUpgradeRequired:
+		row.Condition, row.Detail = conditionOutdated, "it lacks the network's protocol version"
 	case node.State == sdk.NodeDiverged:
 		row.Condition = conditionDiverged
 	case node.State != sdk.NodeReady:
@@ -145,4 +161,19 @@ func describeNode(o *observation, node *nodeState) nodeRow {
 		row.Condition = conditionBehind
 	}
 	return row
+}
+
+func describeNodeError(err error) string {
+	_, isCertificateError := errors.AsType[*tls.CertificateVerificationError](err)
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "connection refused: it is not running, or not on this port"
+	case errors.Is(err, context.DeadlineExceeded):
+		return "no answer in " + formatDuration(requestTimeout)
+	case errors.Is(err, sdk.ErrUnauthorized):
+		return "it refuses the token: check --token-file"
+	case isCertificateError:
+		return fmt.Sprintf("its certificate is not trusted: check --ca-file (%.240s)", err)
+	}
+	return fmt.Sprintf("%.240s", err)
 }

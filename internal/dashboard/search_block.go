@@ -1,0 +1,89 @@
+package dashboard
+
+import (
+	"context"
+	"fmt"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+const transfersPerPage = 100
+
+// transferPage is one page of a block's transfers. Number counts from 1.
+type transferPage struct {
+	BlockRoot     string
+	Number, Count int
+	Rows          []transferRow
+}
+
+// GetPreviousNumber returns 0 on the first page.
+func (p *transferPage) GetPreviousNumber() int { return p.Number - 1 }
+
+// GetNextNumber returns 0 on the last page.
+func (p *transferPage) GetNextNumber() int { return (p.Number + 1) % (p.Count + 1) }
+
+type transferRow struct {
+	ID, UETR, Amount, Result string
+	Index                    int
+	Sender, Recipient        uint64
+}
+
+func (s searcher) findBlock(id sdk.ID) card {
+	return s.queryNodes("Block "+string(id), "The chain has no such block.", func(ctx context.Context, client *sdk.Client) (card, error) {
+		signed, isFinalized, err := client.GetBlock(ctx, id)
+		if err != nil {
+			return card{}, err
+		}
+		return card{
+			Title: fmt.Sprintf("Block at slot %d", signed.Header.Slot), Fields: s.describeBlock(signed, isFinalized),
+			Transfers: s.selectTransferPage(signed, isFinalized), canChange: !isFinalized,
+		}, nil
+	})
+}
+
+func (s searcher) describeBlock(signed *types.SignedBlock, isFinalized bool) []field {
+	header, body := signed.Header, signed.Body
+	status, proposer := "not finalized; it may be reverted", fmt.Sprintf("group %d", header.Proposer)
+	if isFinalized {
+		status = "finalized"
+	}
+	if s.core != nil && header.Proposer < uint64(len(s.core.Groups)) {
+		proposer += " of " + formatMember(s.core, s.core.Groups[header.Proposer].Member)
+	}
+	return []field{
+		{Name: "Status", Value: status},
+		{Name: "Time", Value: formatSlotTime(s.config, header.Slot)},
+		{Name: "Root", Value: signed.Root().String()},
+		{Name: "Parent", Value: header.ParentRoot.String(), Query: header.ParentRoot.String()},
+		{Name: "State root", Value: header.StateRoot.String()},
+		{Name: "Height", Value: fmt.Sprint(header.Height)},
+		{Name: "Proposer", Value: proposer},
+		newSlotField("Justified slot", header.JustifiedSlot),
+		{Name: "Content", Value: fmt.Sprintf("transfers: %s, operations: %d, evidence: %d", formatCount(len(body.Transfers)), len(body.Operations), len(body.BlockEvidence)+len(body.VoteEvidence))},
+	}
+}
+
+// selectTransferPage returns nil for a block without transfers.
+func (s searcher) selectTransferPage(signed *types.SignedBlock, isFinalized bool) *transferPage {
+	body := signed.Body
+	transferCount := min(len(body.Transfers), len(body.Results))
+	if transferCount == 0 {
+		return nil
+	}
+	result := &transferPage{BlockRoot: signed.Root().String(), Count: (transferCount + transfersPerPage - 1) / transfersPerPage}
+	result.Number = min(max(s.pageNumber, 1), result.Count)
+	for index := (result.Number - 1) * transfersPerPage; index < min(result.Number*transfersPerPage, transferCount); index++ {
+		transfer := body.Transfers[index].Transfer
+		row := transferRow{
+			ID: transfer.ID().String(), UETR: sdk.UETR(transfer.Reference).String(), Amount: formatMoney(s.config, transfer.Amount),
+			Result: "included, not final", Index: index, Sender: transfer.Sender, Recipient: transfer.Recipient,
+		}
+		if isFinalized { // A result that may be reverted must not look like a settlement (P5).
+			status, reason := types.DescribeResult(body.Results[index])
+			row.Result = status + " " + reason
+		}
+		result.Rows = append(result.Rows, row)
+	}
+	return result
+}

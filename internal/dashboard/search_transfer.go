@@ -1,0 +1,127 @@
+package dashboard
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/outbox"
+)
+
+const (
+	// lookupTimeout lets an outbox read the blocks since it was last used.
+	lookupTimeout = 30 * time.Second
+	repeatWarning = "This does not show that the payment was not made. Do not pay again, except with the same UETR."
+)
+
+// ErrUnknownUETR is a PaymentFinder's error for a UETR that its source does not have.
+var ErrUnknownUETR = errors.New("unknown UETR")
+
+// PaymentFinder looks a UETR up in an outbox or a gateway, because nodes do not index UETRs. It never pays.
+type PaymentFinder func(context.Context, sdk.UETR) (outbox.Result, error)
+
+func (s searcher) findTransfer(id types.TransferID) card {
+	return s.queryNodes("Transfer", "These nodes know no transfer with this id. "+repeatWarning, func(ctx context.Context, client *sdk.Client) (card, error) {
+		status, err := client.GetTransferStatus(ctx, id)
+		if err != nil {
+			return card{}, err
+		}
+		// A node gives this "rejected" for any id whose sender and nonce a finalized transfer has, so also for a mistyped one.
+		if status.Reason == sdk.ReasonSuperseded {
+			notice := fmt.Sprintf("No finalized transfer has this id: account %d used nonce %d for one with another id. The id may be mistyped, so search for the UETR. ", id.Sender(), id.Nonce())
+			return card{Title: "Transfer", Notice: notice + repeatWarning}, nil
+		}
+		result := s.describeStatus("Transfer", status)
+		if status.Index == nil {
+			result.Fields = append(result.Fields, s.describeAccount("Sender", id.Sender()))
+			return result, nil
+		}
+		part, err := client.GetBlockPart(ctx, sdk.AtRoot(status.BlockRoot), *status.Index/types.TransfersPerPart)
+		if err != nil {
+			return card{}, err
+		}
+		indexInPart := int(*status.Index % types.TransfersPerPart)
+		if indexInPart >= len(part.Transfers) {
+			return card{}, fmt.Errorf("the part has transfer count=%d, expected more than %d", len(part.Transfers), indexInPart)
+		}
+		transfer := part.Transfers[indexInPart].Transfer
+		payment := outbox.Payment{UETR: transfer.Reference, Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount}
+		result.Fields = append(result.Fields, s.describePayment(payment)...)
+		return result, nil
+	})
+}
+
+func (s searcher) findUETR(uetr sdk.UETR) card {
+	const title = "Payment"
+	if s.findPayment == nil {
+		return card{Title: title, Notice: "Nodes cannot look up a UETR. Start the dashboard with --outbox or --gateway, or search for the transfer id."}
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
+	defer cancel()
+	payment, err := s.findPayment(ctx, uetr)
+	if errors.Is(err, ErrUnknownUETR) {
+		return card{Title: title, Notice: "The dashboard's outbox or gateway knows no payment with this UETR. " + repeatWarning}
+	}
+	if err != nil {
+		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway cannot answer (%.240s). %s", err, repeatWarning)}
+	}
+	result := s.describeStatus(title, payment.TransferStatus)
+	result.Fields = append(result.Fields, s.describePayment(payment.Payment)...)
+	return result
+}
+
+func (s searcher) describeStatus(title string, status sdk.TransferStatus) card {
+	statusText := strings.TrimSpace(string(cmp.Or(status.Status, sdk.StatusPending)) + " " + status.Reason)
+	result := card{Title: title, Notice: explainStatus(status), Fields: []field{{Name: "Status", Value: statusText}}, canChange: !status.Finalized}
+	if status.ID != (types.TransferID{}) {
+		result.Fields = append(result.Fields, field{Name: "Id", Value: status.ID.String()}, field{Name: "Nonce", Value: fmt.Sprint(status.ID.Nonce())})
+	}
+	if status.Index != nil {
+		result.Fields = append(result.Fields, field{"Block", fmt.Sprintf("slot %d, %s", status.BlockSlot, formatSlotTime(s.config, status.BlockSlot)), status.BlockRoot.String()})
+	}
+	return result
+}
+
+func explainStatus(status sdk.TransferStatus) string {
+	switch {
+	case status.Status == sdk.StatusIncluded:
+		return "It is in a block that is not finalized, so it may still be reverted. Do not book it yet, and do not pay again."
+	case !status.Finalized:
+		return "It is in no block yet, and may still settle. Do not pay again."
+	case status.Status == sdk.StatusSettled:
+		return "This is final: the money has moved."
+	case status.Reason == outbox.ReasonConflict:
+		return "A payment with this UETR and another recipient or amount was finalized instead. Check the account's statement."
+	}
+	return "This is final: the transfer moved no money."
+}
+
+func (s searcher) describePayment(payment outbox.Payment) []field {
+	return []field{
+		s.describeAccount("Sender", payment.Sender),
+		s.describeAccount("Recipient", payment.Recipient),
+		{Name: "Amount", Value: formatMoney(s.config, payment.Amount)},
+		{Name: "UETR", Value: payment.UETR.String()},
+	}
+}
+
+// describeAccount omits the owner if the first node does not answer.
+func (s searcher) describeAccount(name string, index uint64) field {
+	query := fmt.Sprintf("account %d", index)
+	result := field{name, query, query}
+	if len(s.clients) == 0 {
+		return result
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, requestTimeout)
+	defer cancel()
+	account, err := s.clients[0].GetAccount(ctx, index)
+	if err == nil {
+		result.Value += " of " + formatMember(s.core, account.Member)
+	}
+	return result
+}
