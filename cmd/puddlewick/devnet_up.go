@@ -62,7 +62,7 @@ func newDevnetUpCommand() *cobra.Command {
 		Short: "Create or resume a devnet and show it until Ctrl-C",
 		Long: `Create a devnet in --dir and start it, or resume the chain that is already there.
 Without --detach it shows a live table, and Ctrl-C stops every process.`,
-		Example: "  puddlewick devnet up --dir devnet --slot-duration 1s --slots-per-checkpoint 1 --load 100",
+		Example: "  puddlewick devnet up --dir devnet --slot-duration 1s --load 100",
 		Args:    cobra.NoArgs,
 	}
 	flags, chain := addDevnetFlags(command), &chainFlags{options: devnet.NewOptions()}

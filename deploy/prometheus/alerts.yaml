@@ -1,6 +1,71 @@
-# Alert rules for Puddlewick nodes, scraped under job="puddlewick".
+# Alert rules for one member's nodes (job="puddlewick") and signers (job="puddlewick-signer").
 # The thresholds assume 6-second slots and 32-slot epochs.
 groups:
+  - name: puddlewick-network
+    # The votes show an absence after about three slots. This interval reports it within the fourth.
+    interval: 1s
+    rules:
+      - record: instance:puddlewick_ready:bool
+        expr: (puddlewick_syncing + puddlewick_diverged + puddlewick_upgrade_required == 0) + 1
+      # Half of the ready nodes decide, because one that is cut off misses everyone, and one that has just started nobody.
+      - record: network:puddlewick_voting_stake_ratio:median
+        expr: quantile(0.5, puddlewick_voting_stake_ratio and instance:puddlewick_ready:bool)
+      - record: member:puddlewick_absent_groups:max
+        expr: |
+          max by (member, name) (puddlewick_absent_groups and on (instance) instance:puddlewick_ready:bool)
+          and count by (member, name) (puddlewick_absent_groups and on (instance) instance:puddlewick_ready:bool)
+            >= scalar(count(instance:puddlewick_ready:bool)) / 2
+      - alert: PuddlewickGroupsNotVoting
+        expr: member:puddlewick_absent_groups:max > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} of the key groups of {{ $labels.name }} are not voting"
+      - alert: PuddlewickMarginLow
+        # Over half of the third that may be absent is.
+        expr: network:puddlewick_voting_stake_ratio:median < 0.83333
+        labels: {severity: critical}
+        annotations:
+          summary: "Only {{ $value | humanizePercentage }} of the stake votes, and finality needs two thirds; postpone restarts"
+          absent_members: &absent_members '{{ range $index, $member := query "member:puddlewick_absent_groups:max" | sortByLabel "name" }}{{ if $index }}, {{ end }}{{ $member.Labels.name }}{{ end }}'
+      - alert: PuddlewickFinalityLate
+        # Version 2 finalizes each block within its slot, so one missed slot gives a distance of 2.
+        expr: min((puddlewick_clock_slot - puddlewick_finalized_slot) and puddlewick_protocol_version >= 2 and instance:puddlewick_ready:bool) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "No block has been finalized for {{ $value }} slots"
+          absent_members: *absent_members
+      - alert: PuddlewickFinalityStalled
+        # Too few votes, no block to vote for, or no epoch finality, whose healthy distance reaches 33 slots.
+        expr: |
+          network:puddlewick_voting_stake_ratio:median < 0.66666
+          or min((puddlewick_clock_slot - beacon_head_slot) and instance:puddlewick_ready:bool) > 16
+          or min(puddlewick_clock_slot - puddlewick_finalized_slot) > 72
+        labels: {severity: critical}
+        annotations:
+          summary: "Finality has stalled; see the stall runbook"
+          absent_members: *absent_members
+
+  - name: puddlewick-signers
+    rules:
+      - alert: PuddlewickSignerDown
+        expr: up{job="puddlewick-signer"} == 0
+        for: 10s # systemd restarts a signer in 2 s.
+        labels: {severity: critical}
+        annotations:
+          summary: "The signer {{ $labels.instance }} does not answer"
+      - alert: PuddlewickSignerNotVoting
+        expr: puddlewick_signer_healthy == 0
+        for: 10s # A signer that has just started has no agreed head.
+        labels: {severity: critical}
+        annotations:
+          summary: "The signer {{ $labels.instance }} of group {{ $labels.group_id }} is not voting; its /health says why"
+      - alert: PuddlewickSignerFailoverLost
+        expr: puddlewick_signer_usable_clients == puddlewick_signer_required_clients > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The signer {{ $labels.instance }} stops voting if one more client fails"
+
   - name: puddlewick
     rules:
       - alert: PuddlewickNodeDown
@@ -14,13 +79,21 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} rejects a certified block; see the root mismatch runbook"
-      - alert: PuddlewickFinalityStalled
-        # A healthy distance reaches 33 slots. The best node of the fleet decides.
-        expr: min(puddlewick_clock_slot - puddlewick_finalized_slot) > 72
-        for: 1m
+      - alert: PuddlewickUpgradeRequired
+        expr: puddlewick_upgrade_required == 1
         labels: {severity: critical}
         annotations:
-          summary: "No node has finalized for over two epochs; see the stall runbook"
+          summary: "{{ $labels.instance }} has stopped, because it lacks the network's protocol version"
+      - alert: PuddlewickUpgradeScheduled
+        expr: puddlewick_upgrade_version > puddlewick_highest_version and puddlewick_upgrade_required == 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the scheduled protocol version {{ $value }}; see the upgrade runbook"
+      - alert: PuddlewickCredentialExpiring
+        expr: (puddlewick_credential_expiry_timestamp_seconds or puddlewick_signer_credential_expiry_timestamp_seconds) < time() + 30 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The credential of {{ $labels.instance }} expires at {{ $value | humanizeTimestamp }}; run puddlewick credential renew"
       - alert: PuddlewickSyncing
         expr: puddlewick_syncing == 1
         for: 5m

@@ -98,4 +98,118 @@ tests:
         alertname: PuddlewickFinalityStalled
         exp_alerts:
           - exp_labels: {severity: critical}
-            exp_annotations: {summary: "No node has finalized for over two epochs; see the stall runbook"}
+            exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: ""}
+  - input_series:
+      - {series: 'up{instance="bad",job="puddlewick-signer"}', values: '0x10'}
+      - {series: 'up{instance="good",job="puddlewick-signer"}', values: '1x10'}
+      - {series: 'puddlewick_signer_healthy{instance="bad",group_id="7"}', values: '0x10'}
+      - {series: 'puddlewick_signer_healthy{instance="good",group_id="7"}', values: '1x10'}
+      - {series: 'puddlewick_signer_usable_clients{instance="bad"}', values: '2x10'}
+      - {series: 'puddlewick_signer_usable_clients{instance="good"}', values: '3x10'}
+      - {series: 'puddlewick_signer_required_clients{instance="bad"}', values: '2x10'}
+      - {series: 'puddlewick_signer_required_clients{instance="good"}', values: '2x10'}
+      - {series: 'puddlewick_signer_credential_expiry_timestamp_seconds{instance="bad"}', values: '86400x10'}
+      - {series: 'puddlewick_signer_credential_expiry_timestamp_seconds{instance="good"}', values: '2600000x10'}
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 10m
+        alertname: PuddlewickSignerDown
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad, job: puddlewick-signer}
+            exp_annotations: {summary: "The signer bad does not answer"}
+      - eval_time: 10m
+        alertname: PuddlewickSignerNotVoting
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad, group_id: "7"}
+            exp_annotations: {summary: "The signer bad of group 7 is not voting; its /health says why"}
+      - eval_time: 10m
+        alertname: PuddlewickSignerFailoverLost
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: "The signer bad stops voting if one more client fails"}
+      - eval_time: 10m
+        alertname: PuddlewickCredentialExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: "The credential of bad expires at 1970-01-02 00:00:00 +0000 UTC; run puddlewick credential renew"}
+  - input_series:
+      - {series: 'puddlewick_upgrade_version{instance="bad"}', values: '3x10'}
+      - {series: 'puddlewick_upgrade_version{instance="good"}', values: '3x10'}
+      - {series: 'puddlewick_highest_version{instance="bad"}', values: '2x10'}
+      - {series: 'puddlewick_highest_version{instance="good"}', values: '3x10'}
+      - {series: 'puddlewick_upgrade_required{instance="bad"}', values: '0x4 1x5'}
+      - {series: 'puddlewick_upgrade_required{instance="good"}', values: '0x10'}
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: PuddlewickUpgradeScheduled
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: "bad lacks the scheduled protocol version 3; see the upgrade runbook"}
+      - eval_time: 10m
+        alertname: PuddlewickUpgradeRequired
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad}
+            exp_annotations: {summary: "bad has stopped, because it lacks the network's protocol version"}
+  # One node that misses Elm is outvoted by two. Then Birch stops, leaving exactly two thirds, and then Cedar.
+  - input_series:
+      - {series: 'puddlewick_syncing{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_diverged{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_upgrade_required{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_syncing{instance="b"}', values: '0x10'}
+      - {series: 'puddlewick_diverged{instance="b"}', values: '0x10'}
+      - {series: 'puddlewick_upgrade_required{instance="b"}', values: '0x10'}
+      - {series: 'puddlewick_syncing{instance="c"}', values: '0x10'}
+      - {series: 'puddlewick_diverged{instance="c"}', values: '0x10'}
+      - {series: 'puddlewick_upgrade_required{instance="c"}', values: '0x10'}
+      - {series: 'puddlewick_voting_stake_ratio{instance="a"}', values: '1 1 0.6666666666666666x1 0.66665x1'}
+      - {series: 'puddlewick_voting_stake_ratio{instance="b"}', values: '1 1 0.6666666666666666x1 0.66665x1'}
+      - {series: 'puddlewick_voting_stake_ratio{instance="c"}', values: '0.1x5'}
+      - {series: 'puddlewick_absent_groups{instance="c",member="4",name="Elm"}', values: '1x5'}
+      - {series: 'puddlewick_absent_groups{instance="a",member="1",name="Birch"}', values: '_ _ 2x3'}
+      - {series: 'puddlewick_absent_groups{instance="b",member="1",name="Birch"}', values: '_ _ 2x3'}
+      - {series: 'puddlewick_absent_groups{instance="a",member="2",name="Cedar"}', values: '_ _ _ _ 1 1'}
+      - {series: 'puddlewick_absent_groups{instance="b",member="2",name="Cedar"}', values: '_ _ _ _ 1 1'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PuddlewickGroupsNotVoting, exp_alerts: []}
+      - {eval_time: 1m, alertname: PuddlewickMarginLow, exp_alerts: []}
+      - eval_time: 3m
+        alertname: PuddlewickGroupsNotVoting
+        exp_alerts:
+          - exp_labels: {severity: warning, member: "1", name: Birch}
+            exp_annotations: {summary: "2 of the key groups of Birch are not voting"}
+      - eval_time: 3m
+        alertname: PuddlewickMarginLow
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Only 66.67% of the stake votes, and finality needs two thirds; postpone restarts", absent_members: Birch}
+      - {eval_time: 3m, alertname: PuddlewickFinalityStalled, exp_alerts: []}
+      - eval_time: 5m
+        alertname: PuddlewickFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: "Birch, Cedar"}
+  # No block after slot 0, so no group is known to be absent.
+  - input_series:
+      - {series: 'puddlewick_syncing{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_diverged{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_upgrade_required{instance="a"}', values: '0x10'}
+      - {series: 'puddlewick_protocol_version{instance="a"}', values: '2 2 1 2 2'}
+      - {series: 'puddlewick_clock_slot{instance="a"}', values: '0 2 3 3 17'}
+      - {series: 'puddlewick_finalized_slot{instance="a"}', values: '0x4'}
+      - {series: 'beacon_head_slot{instance="a"}', values: '0x4'}
+    interval: 1m
+    alert_rule_test:
+      - {eval_time: 1m, alertname: PuddlewickFinalityLate, exp_alerts: []}
+      - {eval_time: 2m, alertname: PuddlewickFinalityLate, exp_alerts: []}
+      - eval_time: 3m
+        alertname: PuddlewickFinalityLate
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "No block has been finalized for 3 slots", absent_members: ""}
+      - eval_time: 4m
+        alertname: PuddlewickFinalityStalled
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: ""}

@@ -94,11 +94,11 @@ func (p pageTest) findTimelineLink(slot int) *rod.Element {
 
 func (p pageTest) checkRefreshKeepsInteraction() {
 	p.page.MustSetViewport(390, 800, 1, false)
-	p.page.MustEval(`() => { getSelection().selectAllChildren(document.querySelector("#agreement code")); document.querySelector("#timeline").scrollLeft = 200 }`)
+	p.page.MustEval(`() => { getSelection().selectAllChildren(document.querySelector("#agreement code")); document.querySelector("#members").scrollLeft = 40 }`)
 	selectedRoot := p.page.MustElement("#agreement code").MustText()
 	p.showNextBlock()
 	p.expectValue(`getSelection().toString()`, selectedRoot)
-	p.expectValue(`document.querySelector("#timeline").scrollLeft`, "200")
+	p.expectValue(`document.querySelector("#members").scrollLeft`, "40")
 	p.expectValue(`document.documentElement.scrollWidth <= innerWidth`, "true")
 	p.saveScreenshot("phone")
 	p.page.MustEval(`() => getSelection().removeAllRanges()`)

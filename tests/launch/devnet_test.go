@@ -18,7 +18,7 @@ import (
 )
 
 func getChainFlags(s *shell.Shell) string {
-	return "--validators 16 --members 4 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --slots-per-checkpoint 1 --clients " + strings.Join(s.Clients, ",")
+	return "--validators 16 --members 4 --accounts 200 --slot-duration 500ms --slots-per-epoch 8 --clients " + strings.Join(s.Clients, ",")
 }
 
 func expectSettlement(s *shell.Shell, devnetPath string) {
