@@ -57,23 +57,6 @@ func (c *summaryCache) find(root types.Root) (*blockSummary, []ssz.Hash) {
 	return summary, partRoots
 }
 
-func (s *Server) getBlockSummary(entry *store.Entry) (*blockSummary, error) {
-	summary, partRoots := s.blocks.find(entry.Root)
-	if summary != nil {
-		return summary, nil
-	}
-	err := s.withBlock(entry, func(block *types.Block) {
-		if partRoots != nil {
-			block.GetPartRoots = func() []ssz.Hash { return partRoots }
-		}
-		summary = &blockSummary{ssz.Marshal(block.BuildManifest()), store.ComputePartChecksums(block)}
-		s.blocks.mutex.Lock()
-		defer s.blocks.mutex.Unlock()
-		s.blocks.summaries.Put(entry.Root, summary)
-	})
-	return summary, err
-}
-
 // describeReadError tells a block that was just pruned from a damaged one. nil stays nil.
 func (s *Server) describeReadError(entry *store.Entry, err error) error {
 	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
