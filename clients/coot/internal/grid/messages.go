@@ -117,7 +117,10 @@ func (p *Pool) nameRound(received *message) *round {
 	data, origin := received.data, received.origin
 	// A relayed sum must not let a foreign member use up an own link's limit.
 	if received.kind == KindSum && p.isOwn(origin) && received.member != origin.Member {
-		return p.findRound(data)
+		if current := p.findRound(data); current != nil && current.hasMessage {
+			return current
+		}
+		return nil
 	}
 	slot := p.openSlot(data.Slot)
 	named := slot.namedRounds[origin]
@@ -132,6 +135,7 @@ func (p *Pool) nameRound(received *message) *round {
 		return nil
 	}
 	current := p.openRound(data)
+	current.hasMessage = true
 	slot.namedRounds[origin] = append(named, current)
 	return current
 }

@@ -78,6 +78,8 @@ type slotRounds struct {
 type round struct {
 	data types.VoteData
 	slot *slotRounds
+	// hasMessage is false for a round that only schedules requests, which does not exist in the sense of GRID-FRAME-3.
+	hasMessage bool
 	// committee is nil while the sets are unknown. Until they are known and the slot has come, messages wait in deferred.
 	committee *state.Committee
 	deferred  []message
