@@ -32,11 +32,12 @@ func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFo
 	return holder, types.DecodeInto(&holder.Signed, token[:config.SignedCredentialBytes]) == nil
 }
 
-// authorize implements API-AUTH-1.
+// authorize checks the token, or without tokens the Host header, which stops DNS rebinding (API-AUTH-1).
 func (c *call) authorize() error {
 	if !c.RequiresToken {
-		if host := (&url.URL{Host: c.Host}).Hostname(); !wire.IsLoopbackHost(host) {
-			return newError(http.StatusUnauthorized, "unauthorized", "Host=%q, expected localhost or a loopback address", host)
+		host := (&url.URL{Host: c.Host}).Hostname()
+		if !wire.IsLoopbackHost(host) {
+			return newError(http.StatusUnauthorized, types.CodeUnauthorized, "Host=%q, expected localhost or a loopback address", host)
 		}
 		return nil
 	}
@@ -58,7 +59,7 @@ func (c *call) authorize() error {
 		return nil
 	}
 	c.writer.Header().Set("WWW-Authenticate", "Bearer")
-	return newError(http.StatusUnauthorized, "unauthorized", "the token is refused: %s", cause)
+	return newError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", cause)
 }
 
 // checkRate applies --http-rate-limit to the token's member.
@@ -67,7 +68,7 @@ func (c *call) checkRate(transferCount int) error {
 		return nil
 	}
 	if !c.limits.rates[c.member].AllowN(time.Now(), transferCount) {
-		return newError(http.StatusTooManyRequests, "rate_limited", "member=%d is above %d transfers a second", c.member, c.TransfersPerSecond)
+		return newError(http.StatusTooManyRequests, types.CodeRateLimited, "member=%d is above %d transfers a second", c.member, c.TransfersPerSecond)
 	}
 	return nil
 }

@@ -27,7 +27,7 @@ type resolved struct {
 	view *chain.View
 }
 
-// resolveID implements API-ID-1 and API-READY-1 for the path's id. findRoot looks up a block root or a state root.
+// resolveID finds the block (API-ID-1, API-READY-1) for the path's id. findRoot looks up a block root or a state root.
 func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.Entry) (*resolved, error) {
 	// Readiness is read before the view, so that a ready answer never comes from an older one.
 	id, notReadyErr := c.PathValue("id"), c.requireReady()
@@ -44,7 +44,8 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	case id == "genesis" || needsReady && view.HeadState.Height == 0:
 		entry = c.Chain.Tree.GetEntry(c.Chain.Network.GenesisRoot)
 	case needsReady:
-		if entry = c.Chain.Tree.GetEntry(view.HeadState.Justified.Root); entry == nil {
+		entry = c.Chain.Tree.GetEntry(view.HeadState.Justified.Root)
+		if entry == nil {
 			err = chain.ErrHistoryUnavailable
 		}
 	case strings.HasPrefix(id, "0x"):
@@ -58,7 +59,8 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 		if parseErr != nil {
 			return nil, parseErr
 		}
-		if entry, err = c.Chain.Tree.GetAncestorAt(slot); err == nil && entry.Header.Slot != slot {
+		entry, err = c.Chain.Tree.GetAncestorAt(slot)
+		if err == nil && entry.Header.Slot != slot {
 			entry = nil
 		}
 		needsReady = slot > view.Finalized.Header.Slot
@@ -123,8 +125,10 @@ func (c *call) getCheckpoint() (err error) {
 	_, sourceSlot := c.Chain.GetReportedFinality(c.Chain.GetView())
 	finalizedEpoch := c.Chain.Network.GetEpoch(sourceSlot)
 	epoch := finalizedEpoch
-	if text := c.PathValue("epoch"); text != "finalized" {
-		if epoch, err = parseNumber("epoch", text); err != nil {
+	text := c.PathValue("epoch")
+	if text != "finalized" {
+		epoch, err = parseNumber("epoch", text)
+		if err != nil {
 			return err
 		}
 	}
@@ -150,7 +154,8 @@ func (c *call) getAccount() error {
 		err = newMalformedError("state=%.80q, expected finalized or head", query.Get("state"))
 	}
 	view, pinErr := c.getFinalizedView()
-	if err = errors.Join(err, pinErr); err != nil {
+	err = errors.Join(err, pinErr)
+	if err != nil {
 		return err
 	}
 	post := view.FinalizedState
@@ -230,7 +235,8 @@ func (c *call) getHeaders() error {
 	notReadyErr, lastSlot := c.requireReady(), uint64(types.MaxSlot)
 	finalizedSlot, _ := c.Chain.GetReportedFinality(c.Chain.GetView())
 	if notReadyErr != nil {
-		if lastSlot = finalizedSlot; firstSlot > finalizedSlot {
+		lastSlot = finalizedSlot
+		if firstSlot > finalizedSlot {
 			return notReadyErr
 		}
 	}
@@ -259,7 +265,8 @@ func (c *call) openState() (source state.Source, isFinalized bool, err error) {
 	case block.view.Finalized.Root:
 		source = block.view.FinalizedState
 	default:
-		if source, err = c.Chain.States.OpenState(block.Entry); err == nil && source == nil {
+		source, err = c.Chain.States.OpenState(block.Entry)
+		if err == nil && source == nil {
 			err = newNotFoundError("the state at slot=%d is not kept", block.Header.Slot)
 		}
 	}
@@ -270,7 +277,7 @@ func (c *call) getState() error {
 	c.releaseWorker()
 	release, err := limits.Acquire(c.Context(), c.limits.stateSlots)
 	if err != nil {
-		return newError(http.StatusTooManyRequests, "rate_limited", "%d other states are being sent", maxStateStreams)
+		return newError(http.StatusTooManyRequests, types.CodeRateLimited, "%d other states are being sent", maxStateStreams)
 	}
 	defer release()
 	source, isFinalized, err := c.openState()
@@ -314,7 +321,8 @@ func (c *call) getFinalityProof() error {
 		return err
 	}
 	var encoded []byte
-	if text := c.PathValue("slot"); text != "latest" {
+	text := c.PathValue("slot")
+	if text != "latest" {
 		slot, err := parseNumber("slot", text)
 		if err != nil {
 			return err
@@ -332,7 +340,8 @@ func (c *call) getFinalityProof() error {
 func (c *call) getHandoffs() error {
 	first, err := c.getQueryNumber("first_set_number", 0, 0, math.MaxUint64)
 	_, pinErr := c.getFinalizedView()
-	if err = errors.Join(err, pinErr); err != nil {
+	err = errors.Join(err, pinErr)
+	if err != nil {
 		return err
 	}
 	return c.writeSSZ(types.Encode(c.Chain.Tree.ListHandoffs(first, serve.MaxHandoffsBytes)), true)

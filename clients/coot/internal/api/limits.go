@@ -78,7 +78,7 @@ func (l *requestLimits) trackConnection(connection net.Conn, connectionState htt
 }
 
 func newRateLimitedError(format string, arguments ...any) error {
-	return newError(http.StatusTooManyRequests, "rate_limited", format, arguments...)
+	return newError(http.StatusTooManyRequests, types.CodeRateLimited, format, arguments...)
 }
 
 // runCounted runs a handler within a budget of requests, during which its connection is not idle.

@@ -23,7 +23,7 @@ const (
 )
 
 func newTooLargeError(format string, arguments ...any) error {
-	return newError(http.StatusRequestEntityTooLarge, "batch_too_large", format, arguments...)
+	return newError(http.StatusRequestEntityTooLarge, types.CodeBatchTooLarge, format, arguments...)
 }
 
 // meteredReader counts a body against maxTotalBodyBytes.
@@ -36,7 +36,7 @@ type meteredReader struct {
 func (r *meteredReader) Read(buffer []byte) (int, error) {
 	count, err := r.body.Read(buffer)
 	if !r.limits.bodies.TryAcquire(r.member, count) {
-		return 0, newError(http.StatusTooManyRequests, "rate_limited", "the bodies of the running requests are at their limit of %d bytes, or of %d for a member",
+		return 0, newError(http.StatusTooManyRequests, types.CodeRateLimited, "the bodies of the running requests are at their limit of %d bytes, or of %d for a member",
 			maxTotalBodyBytes, maxMemberBodyBytes)
 	}
 	r.readBytes += count
@@ -47,7 +47,7 @@ func (r *meteredReader) Read(buffer []byte) (int, error) {
 func (c *call) withBody(mediaTypes []string, use func(mediaType string, body []byte) error) error {
 	mediaType, _, _ := mime.ParseMediaType(c.Header.Get("Content-Type"))
 	if !slices.Contains(mediaTypes, mediaType) {
-		return newError(http.StatusUnsupportedMediaType, "unsupported_media_type", "Content-Type=%.80q, expected %s", c.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
+		return newError(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%.80q, expected %s", c.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
 	}
 	if c.ContentLength > maxBodyBytes {
 		return newTooLargeError("the body has %d bytes, expected at most %d", c.ContentLength, maxBodyBytes)
@@ -78,11 +78,13 @@ func checkBatchLength(itemCount int) error {
 // splitJSONBatch returns the elements of a JSON array. It stops reading past the limit.
 func splitJSONBatch(body []byte) (items []json.RawMessage, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
-	if token, _ := decoder.Token(); token != json.Delim('[') {
+	token, _ := decoder.Token()
+	if token != json.Delim('[') {
 		return nil, newMalformedError("the body is not a JSON array")
 	}
 	for err == nil && decoder.More() {
-		if items = append(items, nil); len(items) > maxBatchItems {
+		items = append(items, nil)
+		if len(items) > maxBatchItems {
 			return nil, checkBatchLength(len(items))
 		}
 		err = decoder.Decode(&items[len(items)-1])
@@ -139,19 +141,20 @@ func (d *decimal) UnmarshalText(text []byte) error {
 		return errors.New("expected decimal digits")
 	}
 	value, err := strconv.ParseUint(string(text), 10, 64)
-	if *d = decimal(value); err != nil {
+	*d = decimal(value)
+	if err != nil {
 		return errOverflow
 	}
 	return nil
 }
 
-// parseTransfer implements SUBMIT-1. It reads a map, because a struct would also match field names in another letter case.
+// parseTransfer decodes one JSON item of a submission (SUBMIT-1). It reads a map, because a struct would also match field names in another letter case.
 func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemError *pool.Answer) {
 	var values map[string]any
 	decoder := json.NewDecoder(bytes.NewReader(element))
 	decoder.UseNumber()
 	if decoder.Decode(&values) != nil {
-		return signed, &pool.Answer{Error: "malformed_transfer", Message: "SUBMIT-1: the item is not an object"}
+		return signed, &pool.Answer{Error: types.CodeMalformedTransfer, Message: "SUBMIT-1: the item is not an object"}
 	}
 	transfer := &signed.Transfer
 	for _, field := range []struct {
@@ -169,7 +172,7 @@ func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemEr
 		if err == nil {
 			continue
 		}
-		itemError = &pool.Answer{Error: "malformed_transfer", Message: fmt.Sprintf("SUBMIT-1: field %s: %v", field.name, err)}
+		itemError = &pool.Answer{Error: types.CodeMalformedTransfer, Message: fmt.Sprintf("SUBMIT-1: field %s: %v", field.name, err)}
 		if field.name == "amount" && errors.Is(err, errOverflow) {
 			itemError.Error = "amount_overflow"
 		}
@@ -194,7 +197,8 @@ func parseIDs(body []byte) (batch[types.TransferID], error) {
 
 // cutDelimiters returns what text has between opening and closing, or nil if more than JSON white space surrounds them.
 func cutDelimiters(text []byte, opening, closing byte) []byte {
-	if text = bytes.Trim(text, " \t\r\n"); len(text) < 2 || text[0] != opening || text[len(text)-1] != closing {
+	text = bytes.Trim(text, " \t\r\n")
+	if len(text) < 2 || text[0] != opening || text[len(text)-1] != closing {
 		return nil
 	}
 	return text[1 : len(text)-1]
@@ -203,7 +207,7 @@ func cutDelimiters(text []byte, opening, closing byte) []byte {
 func parseID(element json.RawMessage) (id types.TransferID, itemError *pool.Answer) {
 	var text string
 	if json.Unmarshal(element, &text) != nil || id.UnmarshalText([]byte(text)) != nil {
-		return id, &pool.Answer{Error: "malformed_request", Message: "expected an id: 0x and 96 hex digits"}
+		return id, &pool.Answer{Error: types.CodeMalformedRequest, Message: "expected an id: 0x and 96 hex digits"}
 	}
 	return id, nil
 }

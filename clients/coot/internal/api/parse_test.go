@@ -22,7 +22,7 @@ func TestParseTransferAmounts(t *testing.T) {
 		`null`: "malformed_transfer", `"99999999999999999999x9"`: "malformed_transfer",
 	} {
 		signed, itemError := parseTransfer(json.RawMessage(formatTransfer(amount)))
-		if itemError == nil && (expected != "" || signed.Transfer.Amount != 3) || itemError != nil && itemError.Error != expected {
+		if itemError == nil && (expected != "" || signed.Transfer.Amount != 3) || itemError != nil && string(itemError.Error) != expected {
 			t.Errorf("SUBMIT-1: amount=%s gives %d and error=%+v, expected %q", amount, signed.Transfer.Amount, itemError, expected)
 		}
 	}

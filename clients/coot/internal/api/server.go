@@ -75,23 +75,23 @@ func NewServer(options Options) *Server { return &Server{options, newRequestLimi
 
 // apiError is an error of API-ERROR-1.
 type apiError struct {
-	Code       int    `json:"code"`
-	Identifier string `json:"error"`
-	Message    string `json:"message"`
+	Status  int        `json:"code"`
+	Code    types.Code `json:"error"`
+	Message string     `json:"message"`
 }
 
 func (e *apiError) Error() string { return e.Message }
 
-func newError(code int, identifier, format string, arguments ...any) error {
-	return &apiError{code, identifier, fmt.Sprintf(format, arguments...)}
+func newError(status int, code types.Code, format string, arguments ...any) error {
+	return &apiError{status, code, fmt.Sprintf(format, arguments...)}
 }
 
 func newMalformedError(format string, arguments ...any) error {
-	return newError(http.StatusBadRequest, "malformed_request", format, arguments...)
+	return newError(http.StatusBadRequest, types.CodeMalformedRequest, format, arguments...)
 }
 
 func newNotFoundError(format string, arguments ...any) error {
-	return newError(http.StatusNotFound, "not_found", format, arguments...)
+	return newError(http.StatusNotFound, types.CodeNotFound, format, arguments...)
 }
 
 // call is one request in progress.
@@ -188,10 +188,11 @@ func (c *call) dispatch(current *route) error {
 	}
 	if !slices.Contains(methods, c.Method) {
 		c.writer.Header().Set("Allow", strings.Join(methods, ", "))
-		return newError(http.StatusMethodNotAllowed, "method_not_allowed", "method=%q, expected %s", c.Method, current.method)
+		return newError(http.StatusMethodNotAllowed, types.CodeMethodNotAllowed, "method=%q, expected %s", c.Method, current.method)
 	}
-	if accept := strings.Join(c.Header.Values("Accept"), ","); current.mediaType != "" && !isAcceptable(accept, current.mediaType) {
-		return newError(http.StatusNotAcceptable, "not_acceptable", "Accept=%q, expected one that allows %s", accept, current.mediaType)
+	accept := strings.Join(c.Header.Values("Accept"), ",")
+	if current.mediaType != "" && !isAcceptable(accept, current.mediaType) {
+		return newError(http.StatusNotAcceptable, types.CodeNotAcceptable, "Accept=%q, expected one that allows %s", accept, current.mediaType)
 	}
 	var err error
 	c.query, err = parseQuery(c.URL.RawQuery)
@@ -219,7 +220,8 @@ func isAcceptable(accept, mediaType string) bool {
 	for element := range strings.SplitSeq(accept, ",") {
 		mediaRange, parameters, _ := mime.ParseMediaType(element)
 		quality, err := strconv.ParseFloat(parameters["q"], 64)
-		if qualities[mediaRange] = quality; err != nil {
+		qualities[mediaRange] = quality
+		if err != nil {
 			qualities[mediaRange] = 1
 		}
 	}
@@ -238,17 +240,17 @@ func (c *call) writeError(cause error) {
 		c.Logger.Debug("a response was cut short", "path", c.URL.Path, "error", cause)
 		panic(http.ErrAbortHandler) // The client must not take a partial body for a complete one.
 	} else if errors.Is(cause, chain.ErrHistoryUnavailable) {
-		failure = &apiError{http.StatusGone, "history_unavailable", cause.Error()}
+		failure = &apiError{http.StatusGone, types.CodeHistoryUnavailable, cause.Error()}
 	} else if !isKnown {
 		c.Logger.Error("a request failed", "path", c.URL.Path, "error", cause)
-		failure = &apiError{http.StatusInternalServerError, "internal_error", "the request failed; the node's log has the cause"}
+		failure = &apiError{http.StatusInternalServerError, types.CodeInternalError, "the request failed; the node's log has the cause"}
 	}
-	if failure.Code == http.StatusTooManyRequests || failure.Code == http.StatusServiceUnavailable {
+	if failure.Status == http.StatusTooManyRequests || failure.Status == http.StatusServiceUnavailable {
 		c.writer.Header().Set("Retry-After", "1")
 	}
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
-	c.writer.WriteHeader(failure.Code)
+	c.writer.WriteHeader(failure.Status)
 	_ = json.NewEncoder(c.writer).Encode(failure)
 }
 
@@ -339,14 +341,14 @@ func (c *call) getQueryNumber(name string, fallback, minimum, maximum uint64) (u
 }
 
 // getNotReadyCode returns the sync state's name, or "" for a ready node.
-func (s *Server) getNotReadyCode() string {
+func (s *Server) getNotReadyCode() types.Code {
 	if current := s.Syncer.GetState(); current != syncer.Ready {
-		return current.String()
+		return types.Code(current.String())
 	}
 	return ""
 }
 
-// requireReady implements API-READY-1.
+// requireReady refuses a request whose answer could be stale on a node that is not ready (API-READY-1).
 func (c *call) requireReady() error {
 	if code := c.getNotReadyCode(); code != "" {
 		return newError(http.StatusServiceUnavailable, code, "the node is %s, and answers for finalized data only", code)
@@ -357,7 +359,7 @@ func (c *call) requireReady() error {
 // getFinalizedView returns the view if the node may report its finalized data (SYNC-PIN-1).
 func (c *call) getFinalizedView() (*chain.View, error) {
 	if !c.Chain.IsPinEstablished() {
-		return nil, newError(http.StatusServiceUnavailable, "syncing", "the node has not yet established --wss-checkpoint")
+		return nil, newError(http.StatusServiceUnavailable, types.CodeSyncing, "the node has not yet established --wss-checkpoint")
 	}
 	return c.Chain.GetView(), nil
 }

@@ -62,23 +62,23 @@ func (w *objectWriter) addAnswer(answer *pool.Answer, hasID bool) {
 		id := answer.ID.Encode()
 		w.addHex("id", id[:])
 	}
-	w.addWord("error", answer.Error)
+	w.addWord("error", string(answer.Error))
 	if answer.Status == "" {
 		message, _ := json.Marshal(answer.Message) // A string always encodes.
 		w.addName("message", string(message)+",")
 		switch answer.Error {
-		case "nonce_gap":
+		case types.CodeNonceGap:
 			w.addNumber("expected_nonce", answer.ExpectedNonce)
 			fallthrough
-		case "pool_full", "recipient_not_finalized", "history_unavailable", "syncing", "diverged", "upgrade_required":
+		case types.CodePoolFull, types.CodeRecipientNotFinalized, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged, types.CodeUpgradeRequired:
 			w.addBoolean("retryable", true)
 		default:
 			w.addBoolean("retryable", false)
 		}
 		return
 	}
-	w.addWord("status", answer.Status)
-	w.addWord("reason", answer.Reason)
+	w.addWord("status", string(answer.Status))
+	w.addWord("reason", string(answer.Reason))
 	w.addBoolean("finalized", answer.IsFinalized)
 	if answer.Block != nil {
 		w.addNumber("block_slot", answer.Block.Header.Slot)
@@ -181,11 +181,14 @@ func (c *call) getStatus() error {
 	}
 	answer := &answers[0]
 	if answer.Status == "" {
-		code := map[string]int{
-			"history_unavailable": http.StatusGone, "transfer_not_found": http.StatusNotFound,
-			"syncing": http.StatusServiceUnavailable, "diverged": http.StatusServiceUnavailable, "upgrade_required": http.StatusServiceUnavailable,
-		}[answer.Error]
-		return &apiError{code, answer.Error, answer.Message}
+		status := http.StatusServiceUnavailable
+		switch answer.Error {
+		case types.CodeHistoryUnavailable:
+			status = http.StatusGone
+		case types.CodeTransferNotFound:
+			status = http.StatusNotFound
+		}
+		return &apiError{status, answer.Error, answer.Message}
 	}
 	writer := objectWriter{[]byte("{")}
 	writer.addAnswer(answer, true)
@@ -203,7 +206,11 @@ func (c *call) submitOperation() error {
 			return newMalformedError("%v", err)
 		}
 		root := types.ComputeRoot(&signed.Operation)
-		if err := c.SubmitOperation(body, root); err != nil {
+		err = c.SubmitOperation(body, root)
+		if types.GetCode(err) == types.CodeRateLimited {
+			return newError(http.StatusTooManyRequests, types.CodeRateLimited, "%v", err)
+		}
+		if err != nil {
 			return newError(http.StatusBadRequest, types.GetCode(err), "%v", err)
 		}
 		return c.writeData(object{"root": root})

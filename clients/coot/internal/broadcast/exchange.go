@@ -71,7 +71,8 @@ func (e *Exchange) startBlockAssembly(draft *Draft) (completed []*types.Block) {
 	if e.findAssembly(draft.root) != nil {
 		return nil
 	}
-	if blocks := slices.DeleteFunc(slices.Clone(e.assemblies), (*assembly).isPreview); len(blocks) == maxAssemblies {
+	blocks := slices.DeleteFunc(slices.Clone(e.assemblies), (*assembly).isPreview)
+	if len(blocks) == maxAssemblies {
 		if draft.slot <= blocks[0].slot {
 			return nil
 		}

@@ -307,10 +307,12 @@ func TestAssemblyLimitAndExpiry(t *testing.T) {
 	expectSlots(3, 4, 5, 6)
 	f.HandleImport(newBlock(4, 1))
 	root := newBlock(5, 1).Root
-	if f.advanceClock(1999 * time.Millisecond); !f.IsAssembling(root) {
+	f.advanceClock(1999 * time.Millisecond)
+	if !f.IsAssembling(root) {
 		t.Fatal("PART-SYNC-1: is_assembling=false after 1999ms, expected true")
 	}
-	if f.advanceClock(time.Millisecond); f.IsAssembling(root) {
+	f.advanceClock(time.Millisecond)
+	if f.IsAssembling(root) {
 		t.Fatal("PART-SYNC-1: is_assembling=true after 2s, expected false")
 	}
 	f.advanceClock(time.Second)

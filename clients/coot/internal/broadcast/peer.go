@@ -49,7 +49,8 @@ func (e *Exchange) RemovePeer(peer *Peer) {
 // HandleStatus notes whether a peer needs announcements. One that has just become ready learns of the complete assemblies.
 func (e *Exchange) HandleStatus(peer *Peer, status *types.Status) {
 	defer e.lock()()
-	if peer.head, peer.readyUntil = status.Head, 0; status.IsReady {
+	peer.head, peer.readyUntil = status.Head, 0
+	if status.IsReady {
 		peer.readyUntil = e.clock.Elapsed() + e.config.GetDuration(wire.LivenessSlots)
 	}
 	for _, current := range e.assemblies {

@@ -80,7 +80,7 @@ func selectSource(sources []source, partIndex int) (best *source) {
 	return best
 }
 
-// requestParts implements PART-REQUEST-1.
+// requestParts requests each missing part that is outstanding nowhere, or overdue everywhere (PART-REQUEST-1).
 func (e *Exchange) requestParts(current *assembly) {
 	sources := e.listSources(current)
 	if len(sources) == 0 || current.isStopped {
@@ -146,7 +146,7 @@ func (a *assembly) getDeadline(request partRequest) time.Duration {
 	return min(request.overdueAt, a.links[request.peer].deadline)
 }
 
-// expireRequests implements PART-REQUEST-2 and returns the monotonic time of the next timeout.
+// expireRequests marks the requests that have timed out as overdue (PART-REQUEST-2) and returns the monotonic time of the next timeout.
 func (e *Exchange) expireRequests(current *assembly) time.Duration {
 	now, nextAt := e.clock.Elapsed(), time.Duration(math.MaxInt64)
 	for index, request := range current.requests {

@@ -9,7 +9,7 @@ import (
 // haveIntervalSlots separates two announcements of an incomplete assembly. It is half the limit of PART-HAVE-1, because timers fire late.
 const haveIntervalSlots = 1.0 / 480
 
-// announceParts implements PART-HAVE-1.
+// announceParts tells each ready peer which parts have been verified (PART-HAVE-1).
 func (e *Exchange) announceParts(current *assembly) {
 	current.hasUnannouncedParts, current.nextHaveAt = false, e.clock.Elapsed()+e.config.GetDuration(haveIntervalSlots)
 	for _, peer := range e.peers {
@@ -28,7 +28,7 @@ func (e *Exchange) announceToPeer(current *assembly, peer *Peer) {
 	}
 }
 
-// HandleRequest implements PART-SERVE-1.
+// HandleRequest queues the requested parts that are verified and not yet served to this peer (PART-SERVE-1).
 func (e *Exchange) HandleRequest(peer *Peer, request *types.PartSet) {
 	defer e.lock()()
 	current := e.findAssembly(request.BlockRoot)

@@ -65,7 +65,7 @@ func (c *Chain) BuildBlock(plan *BuildPlan, candidates *transition.Candidates) *
 func (c *Chain) Confirm(block *types.Block) error {
 	parent := c.States.findStateInMemory(block.Header.ParentRoot)
 	if parent == nil || c.Tree.GetTreeEntry(block.Header.ParentRoot) == nil {
-		return types.Reject("SERVE-5", "unknown_parent", "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
+		return types.Reject("SERVE-5", types.CodeUnknownParent, "parent_root=%s is not a recent block of the tree", block.Header.ParentRoot)
 	}
 	if _, err := transition.CheckProposer(parent.GetSchedule(c.Network), &block.Header); err != nil {
 		return err

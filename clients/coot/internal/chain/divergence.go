@@ -119,7 +119,7 @@ func (c *Chain) testFailedDescendant(block *types.SignedBlock, root types.Root) 
 	return true
 }
 
-// RetryDivergence implements FC-DIVERGE-3.
+// RetryDivergence imports the failed block again, since the cause may have been transient (FC-DIVERGE-3).
 func (c *Chain) RetryDivergence() {
 	failure := c.Failures.GetDivergence()
 	if failure == nil {
@@ -138,10 +138,12 @@ func (c *Chain) RetryDivergence() {
 
 // ReproduceFailure returns a failed block, its pre-state and the state at the point of failure.
 func (c *Chain) ReproduceFailure(failure *Failure) (block *types.Block, pre, post *state.State, err error) {
-	if block, err = c.Tree.readBlock(&failure.Entry); err != nil {
+	block, err = c.Tree.readBlock(&failure.Entry)
+	if err != nil {
 		return nil, nil, nil, err
 	}
-	if pre = c.GetTreeState(failure.Header.ParentRoot); pre == nil {
+	pre = c.GetTreeState(failure.Header.ParentRoot)
+	if pre == nil {
 		return nil, nil, nil, fmt.Errorf("parent_root=%s is not in the tree", failure.Header.ParentRoot)
 	}
 	post, _ = c.Processor.ApplyBody(pre, block)

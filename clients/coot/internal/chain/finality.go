@@ -30,7 +30,7 @@ func (c *Chain) VerifyRecord(sets *proof.SetHistory, record *types.FinalizedReco
 		return nil, err
 	}
 	if slot := record.Proof.Data.Source.Slot; c.Network.IsFuture(slot, c.clock.Now()) {
-		return nil, types.Reject("FC-FINAL-5", "future_slot", "source.slot=%d is in the future", slot)
+		return nil, types.Reject("FC-FINAL-5", types.CodeFutureSlot, "source.slot=%d is in the future", slot)
 	}
 	return committee, nil
 }
@@ -51,7 +51,7 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 		return err
 	}
 	if known := view.getKnownPoint(); !known.IsOnHistory(sets, sets.CountHandoffs()) {
-		return types.Reject("PROOF-HANDOFF-2", "retired_set", "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
+		return types.Reject("PROOF-HANDOFF-2", types.CodeRetiredSet, "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
 	}
 	c.lockAndChange(func(edit *edit) {
 		if edit.Sets != view.Sets {
@@ -93,7 +93,7 @@ func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader boo
 	}
 }
 
-// storeHandoff implements PROOF-HANDOFF-2 for a verified record with its source header.
+// storeHandoff keeps the next missing handoff (PROOF-HANDOFF-2) for a verified record with its source header.
 func (e *edit) storeHandoff(record *types.FinalizedRecord) {
 	if record.SetNumber == e.Sets.CountHandoffs() && record.IsHandoff() {
 		e.chain.index.Put(makeKey(prefixHandoff, record.SetNumber), types.Encode(record))

@@ -41,7 +41,7 @@ func (c *Chain) CheckPin() error {
 		return nil
 	}
 	if checkpoint.Root != pin.Root {
-		return types.Reject("SYNC-PIN-1", "wrong_checkpoint", "the checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", pin.Epoch, checkpoint.Root, pin.Root)
+		return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the checkpoint of epoch=%d is %s, expected %s from --wss-checkpoint", pin.Epoch, checkpoint.Root, pin.Root)
 	}
 	c.SetFlag(pin.String())
 	c.isPinEstablished.Store(true)
@@ -72,7 +72,7 @@ func (c *Chain) AddAncestor(block *types.Block) error {
 		return err
 	}
 	if !c.Processor.VerifyProposerSignature(c.GetView().FinalizedState.Groups, &block.Header, block.Signature) {
-		return types.Reject("SYNC-BACKFILL-1", "bad_block_signature", "the signature at slot=%d does not verify", block.Header.Slot)
+		return types.Reject("SYNC-BACKFILL-1", types.CodeBadBlockSignature, "the signature at slot=%d does not verify", block.Header.Slot)
 	}
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
@@ -165,7 +165,8 @@ func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) {
 	}
 	anchor := &types.CheckpointAnchor{Record: *view.Record, Manifest: *source.GetManifest()}
 	for entry := view.Finalized; entry.Root != view.Checkpoint.Root; {
-		if entry = c.Tree.GetEntry(entry.Header.ParentRoot); entry == nil {
+		entry = c.Tree.GetEntry(entry.Header.ParentRoot)
+		if entry == nil {
 			return nil, nil
 		}
 		anchor.Headers = append(anchor.Headers, entry.Header)

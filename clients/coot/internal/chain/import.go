@@ -52,20 +52,20 @@ func (c *Chain) Import(block *types.Block) error {
 }
 
 func rejectUnknownParent(block *types.Block) error {
-	return types.Reject("FC-IMPORT-4", "unknown_parent", "parent_root=%s is not in the tree", block.Header.ParentRoot)
+	return types.Reject("FC-IMPORT-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", block.Header.ParentRoot)
 }
 
 // checkImport runs the checks that precede the transition, and returns the parent's state.
 func (c *Chain) checkImport(block *types.Block) (*state.State, error) {
 	header, finalized := &block.Header, c.GetView().Finalized
 	if c.Network.IsFuture(header.Slot, c.clock.Now()) {
-		return nil, types.Reject("FC-IMPORT-1", "future_slot", "slot=%d is in the future", header.Slot)
+		return nil, types.Reject("FC-IMPORT-1", types.CodeFutureSlot, "slot=%d is in the future", header.Slot)
 	}
 	if header.Slot <= finalized.Header.Slot {
-		return nil, types.Reject("FC-IMPORT-2", "finalized_slot", "slot=%d, expected above the finalized %d", header.Slot, finalized.Header.Slot)
+		return nil, types.Reject("FC-IMPORT-2", types.CodeFinalizedSlot, "slot=%d, expected above the finalized %d", header.Slot, finalized.Header.Slot)
 	}
 	if c.Tree.GetEntry(block.Root) != nil {
-		return nil, types.Reject("FC-IMPORT-3", "duplicate", "root=%s is in the tree", block.Root)
+		return nil, types.Reject("FC-IMPORT-3", types.CodeDuplicate, "root=%s is in the tree", block.Root)
 	}
 	if err := c.checkBeforeReplay(block); err != nil {
 		return nil, err

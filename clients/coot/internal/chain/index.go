@@ -28,7 +28,7 @@ type Entry struct {
 	Location uint64
 }
 
-// outranks implements FC-HEAD-1.
+// outranks compares by justified slot, then height, then slot (FC-HEAD-1).
 func (e *Entry) outranks(other *Entry) bool {
 	order := types.CompareRank(&e.Header, &other.Header)
 	return order > 0 || order == 0 && e.Location < other.Location

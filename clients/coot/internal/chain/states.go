@@ -112,13 +112,15 @@ func (s *States) loadState(entry *Entry, snapshots map[SnapshotID]bool) (*state.
 // computeState returns a block's post-state, replaying from the nearest ancestor that has one.
 // With an error it also returns the block that could not be replayed. The caller holds writeMutex.
 func (s *States) computeState(index *blockIndex, target *Entry) (post *state.State, failed *Entry, err error) {
-	if post = s.findStateInMemory(target.Root); post != nil {
+	post = s.findStateInMemory(target.Root)
+	if post != nil {
 		return post, nil, nil
 	}
 	snapshots := s.tree.store.ListSnapshots()
 	var path []types.Root
 	for entry := target; ; {
-		if post, err = s.loadState(entry, snapshots); err != nil {
+		post, err = s.loadState(entry, snapshots)
+		if err != nil {
 			return nil, entry, err
 		} else if post != nil {
 			break
@@ -131,7 +133,8 @@ func (s *States) computeState(index *blockIndex, target *Entry) (post *state.Sta
 	}
 	slices.Reverse(path)
 	s.evictOldestIfFull()
-	if post, failed, err = s.replayPath(index, post, path); err != nil {
+	post, failed, err = s.replayPath(index, post, path)
+	if err != nil {
 		return nil, failed, err
 	}
 	// A replay allocates its own copy of every account that it changes, also of those that the head has.
@@ -201,7 +204,8 @@ func (e *edit) discard(failed *Entry, cause error) {
 }
 
 func (e *edit) resolveHeadState() {
-	for e.HeadState = nil; e.HeadState == nil; {
+	e.HeadState = nil
+	for e.HeadState == nil {
 		if e.Head.Root == e.Finalized.Root {
 			e.HeadState = e.FinalizedState
 		} else {

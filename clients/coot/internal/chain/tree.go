@@ -78,7 +78,7 @@ func (t *Tree) GetAncestorAt(slot uint64) (*Entry, error) {
 	return nil, fmt.Errorf("slot=%d: %w", slot, ErrHistoryUnavailable)
 }
 
-// GetCheckpoint implements FC-FINAL-4. It returns nil for an epoch that is not finalized.
+// GetCheckpoint returns the last block at or before an epoch's start (FC-FINAL-4). It returns nil for an epoch that is not finalized.
 func (t *Tree) GetCheckpoint(epoch uint64) (*Entry, error) {
 	if epoch > t.config.GetEpoch(t.GetView().SourceSlot) {
 		return nil, nil
@@ -118,7 +118,7 @@ func (t *Tree) ListBlocks(firstSlot, lastSlot uint64, limit int) (entries []*Ent
 	return entries, err
 }
 
-// ListBlocksAfter implements REQ-BLOCKS-1.
+// ListBlocksAfter returns the canonical blocks after the first canonical root of locator, oldest first (REQ-BLOCKS-1).
 func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error) {
 	for _, root := range locator {
 		start := t.GetEntry(root)
@@ -164,7 +164,8 @@ func (t *Tree) FindByStateRoot(stateRoot types.Root) *Entry {
 		if index := slices.IndexFunc(entries, func(entry *Entry) bool { return entry.Header.StateRoot == stateRoot }); index >= 0 {
 			return entries[index]
 		}
-		if entries, _ = t.ListBlocks(nextSlot, types.MaxSlot, 64); len(entries) > 0 {
+		entries, _ = t.ListBlocks(nextSlot, types.MaxSlot, 64)
+		if len(entries) > 0 {
 			nextSlot = entries[len(entries)-1].Header.Slot + 1
 		}
 	}
@@ -211,7 +212,8 @@ func (t *Tree) ListHandoffs(firstSetNumber uint64, maxBytes int) *types.Handoffs
 	return readTree(t, func(*View) *types.Handoffs {
 		var handoffs types.Handoffs
 		for _, encoded := range t.index.scan(makeKey(prefixHandoff, firstSetNumber)) {
-			if maxBytes -= len(encoded) + 4; maxBytes < 0 {
+			maxBytes -= len(encoded) + 4
+			if maxBytes < 0 {
 				break
 			}
 			handoffs.Records = append(handoffs.Records, *decodeValue[types.FinalizedRecord](t.store, encoded))
@@ -260,8 +262,10 @@ func (t *Tree) ListCertifiedBlocksAfter(locator []types.Root, limit int) ([]*Ent
 		if view.Highest == nil {
 			return nil
 		}
-		for fork = t.index.requireEntry(view.Highest.Data.BlockRoot); !t.index.isCanonical(fork); fork = t.index.requireEntry(fork.Header.ParentRoot) {
+		fork = t.index.requireEntry(view.Highest.Data.BlockRoot)
+		for !t.index.isCanonical(fork) {
 			newestFirst = append(newestFirst, fork)
+			fork = t.index.requireEntry(fork.Header.ParentRoot)
 		}
 		return newestFirst
 	})

@@ -101,7 +101,8 @@ func (n *NetworkFile) ComputeGenesis(computeStateRoot func(*state.State) types.R
 	}
 	genesis := &Genesis{Config: input.Config, Header: block.Header, State: genesisState}
 	genesis.Header.StateRoot = computeStateRoot(genesisState)
-	if genesis.Root = types.ComputeRoot(&genesis.Header); genesis.Root != n.GenesisRoot {
+	genesis.Root = types.ComputeRoot(&genesis.Header)
+	if genesis.Root != n.GenesisRoot {
 		err = fmt.Errorf("NODE-GENESIS-1: %s has genesis_root=%s, expected the pinned %s", path, genesis.Root, n.GenesisRoot)
 	}
 	return genesis, err
@@ -113,7 +114,8 @@ func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode().Perm(); mode&0o044 != 0 {
+	mode := info.Mode().Perm()
+	if mode&0o044 != 0 {
 		return nil, fmt.Errorf("node-key=%s has mode %#o, expected no read permission for its group or others (chmod 600)", path, mode)
 	}
 	seed := make([]byte, ed25519.SeedSize)

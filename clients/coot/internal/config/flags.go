@@ -82,7 +82,7 @@ func IsURL(value string) bool {
 	return strings.HasPrefix(value, "http://") || strings.HasPrefix(value, "https://")
 }
 
-// ApplyFile implements NODE-FLAGS-1 after the flags were parsed.
+// ApplyFile reads the settings that the command line lacks from the configuration file (NODE-FLAGS-1) after the flags were parsed.
 func (s *Settings) ApplyFile() error {
 	if s.ConfigFile == "" {
 		return nil
@@ -114,7 +114,8 @@ func (s *Settings) applyValue(name string, node *yaml.Node) error {
 	if err := node.Decode(&value); err != nil {
 		return err
 	}
-	if kind, _ := pflag.UnquoteUsage(flag); (kind == "file" || kind == "directory") && value != "" && !filepath.IsAbs(value) && !IsURL(value) {
+	kind, _ := pflag.UnquoteUsage(flag)
+	if (kind == "file" || kind == "directory") && value != "" && !filepath.IsAbs(value) && !IsURL(value) {
 		value = filepath.Join(filepath.Dir(s.ConfigFile), value)
 	}
 	if flag.Value.Type() == "bool" {
@@ -209,7 +210,8 @@ func ParsePin(text string) (pin *chain.Pin, err error) {
 	}
 	pin = new(chain.Pin)
 	root, epoch, _ := strings.Cut(text, ":")
-	if pin.Epoch, err = strconv.ParseUint(epoch, 10, 40); err != nil || parseLooseHex(pin.Root[:], root) != nil {
+	pin.Epoch, err = strconv.ParseUint(epoch, 10, 40)
+	if err != nil || parseLooseHex(pin.Root[:], root) != nil {
 		return nil, fmt.Errorf("--wss-checkpoint=%q, expected 0x<block root>:<epoch>", text)
 	}
 	return pin, nil

@@ -214,7 +214,8 @@ func (c *Conn) readPrefix(isExpected func(kind uint8) bool) (kind uint8, payload
 		return wire.DefaultFrameLimit
 	}
 	for {
-		if kind, payloadLength, err = wire.ReadFramePrefix(c.secured, getLimit); err != nil || isExpected(kind) {
+		kind, payloadLength, err = wire.ReadFramePrefix(c.secured, getLimit)
+		if err != nil || isExpected(kind) {
 			return kind, payloadLength, err
 		}
 		payload, err := wire.ReadPayload(c.secured, payloadLength)

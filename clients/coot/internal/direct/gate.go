@@ -41,7 +41,8 @@ func (g *batchGate) runBatch(member uint64, read, handle func() error) error {
 	defer release()
 	timer := time.AfterFunc(g.readTimeout, release)
 	err := read()
-	if timer.Stop(); err != nil {
+	timer.Stop()
+	if err != nil {
 		return err
 	}
 	return handle()

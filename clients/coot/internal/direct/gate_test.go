@@ -23,7 +23,8 @@ func TestGateLimitsBatchesAndSkipsSlowSenders(t *testing.T) {
 		}
 		expectHandled := func(expected int64) {
 			t.Helper()
-			if synctest.Wait(); handledCount.Load() != expected {
+			synctest.Wait()
+			if handledCount.Load() != expected {
 				t.Errorf("handled_count=%d, expected %d", handledCount.Load(), expected)
 			}
 		}

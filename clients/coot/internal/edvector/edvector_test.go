@@ -137,19 +137,22 @@ func FuzzSumAgreesWithLibrary(f *testing.F) {
 		}
 		point, err := curve.NewEdwardsPoint().SetCompressedY((*curve.CompressedEdwardsY)(&encodedPoint))
 		if err != nil {
-			if sum.AddTerm(&encodedPoint, new([32]byte)); sum.IsSmallOrder() {
+			sum.AddTerm(&encodedPoint, new([32]byte))
+			if sum.IsSmallOrder() {
 				t.Fatalf("point=%x is accepted, expected %v", encodedPoint, err)
 			}
 			return
 		}
 		factor, _ := scalar.NewFromBits(encodedScalar[:])
 		product := curve.NewEdwardsPoint().Mul(point, factor)
-		if sum.AddTerm(&encodedPoint, &encodedScalar); sum.IsSmallOrder() != product.IsSmallOrder() {
+		sum.AddTerm(&encodedPoint, &encodedScalar)
+		if sum.IsSmallOrder() != product.IsSmallOrder() {
 			t.Fatalf("point=%x scalar=%x: expected is_small_order=%t", encodedPoint, encodedScalar, product.IsSmallOrder())
 		}
 		minusOne := [ShortDigitCount]byte(bytes.Repeat([]byte{DigitBias}, ShortDigitCount))
 		minusOne[0]--
-		if sum.AddShortTerm(compressPoint(product), &minusOne); !sum.IsSmallOrder() {
+		sum.AddShortTerm(compressPoint(product), &minusOne)
+		if !sum.IsSmallOrder() {
 			t.Fatalf("point=%x scalar=%x: the product differs from the expected %x", encodedPoint, encodedScalar, compressPoint(product))
 		}
 	})

@@ -170,7 +170,8 @@ func (f *Forwarder) listReceivers(window pool.ForwardingWindow) (receivers []*ta
 			nodes = slices.Concat(nodes, signed.Route.Nodes)
 		}
 	}
-	if now := f.options.Clock.Elapsed(); len(nodes) == 0 && now >= f.nextRouteRequestAt {
+	now := f.options.Clock.Elapsed()
+	if len(nodes) == 0 && now >= f.nextRouteRequestAt {
 		f.nextRouteRequestAt = now + f.config.GetDuration(0.5)
 		f.options.RequestRoutes()
 	}

@@ -30,7 +30,7 @@ func (v *Validator) ValidateOwnBlock(block *types.Block) (topic string, result R
 // validateBlock calls hashBlock only after the cheap checks and the signature.
 func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *types.Block) Result {
 	if len(signed.Body.Transfers) > types.PartTransfers {
-		return reject(types.Reject("GOSSIP-BLOCK-6", "too_many_transfers", "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), types.PartTransfers))
+		return reject(types.Reject("GOSSIP-BLOCK-6", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(signed.Body.Transfers), types.PartTransfers))
 	}
 	getBlock := sync.OnceValue(hashBlock)
 	result := v.acceptHeader(TopicBlock, signed, func() types.Root { return getBlock().ActualBodyRoot })
@@ -48,7 +48,7 @@ func (v *Validator) validateBlock(signed *types.SignedBlock, hashBlock func() *t
 
 func (v *Validator) validateManifest(manifest *types.BlockManifest) Result {
 	if manifest.TransferCount == 0 {
-		return reject(types.Reject("GOSSIP-MANIFEST-1", "malformed_manifest", "transfer_count=0, expected at least 1"))
+		return reject(types.Reject("GOSSIP-MANIFEST-1", types.CodeMalformedManifest, "transfer_count=0, expected at least 1"))
 	}
 	if err := manifest.CheckForm(); err != nil {
 		return reject(err)
@@ -71,7 +71,7 @@ func (h *acceptedHeader) findConflictingHeader(earlier []acceptedHeader) (confli
 			acceptedCount++
 		}
 		if accepted.topic == h.topic && accepted.root == h.root || acceptedCount == 2 {
-			return nil, types.Reject("GOSSIP-BLOCK-3", "duplicate", "root=%s or two others were accepted for slot=%d", h.root, h.Header.Slot)
+			return nil, types.Reject("GOSSIP-BLOCK-3", types.CodeDuplicate, "root=%s or two others were accepted for slot=%d", h.root, h.Header.Slot)
 		}
 		if conflicting == nil && accepted.root != h.root {
 			conflicting = new(accepted.SignedBlockHeader)
@@ -87,7 +87,7 @@ func (v *Validator) acceptHeader(topic string, signed *types.SignedBlock, comput
 		return ignore(err)
 	}
 	if finalizedSlot := v.chain.GetView().Finalized.Header.Slot; header.Slot <= finalizedSlot {
-		return ignore(types.Reject("GOSSIP-BLOCK-2", "old_slot", "slot=%d, expected above the finalized %d", header.Slot, finalizedSlot))
+		return ignore(types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "slot=%d, expected above the finalized %d", header.Slot, finalizedSlot))
 	}
 	accepted := acceptedHeader{signed.GetSignedHeader(), types.ComputeRoot(header), topic}
 	var conflicting *types.SignedBlockHeader
@@ -115,7 +115,7 @@ func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.S
 	parentRoot := signed.Header.ParentRoot
 	v.host.WaitForImport(parentRoot)
 	if v.chain.Tree.GetTreeEntry(parentRoot) == nil {
-		result := ignore(types.Reject("GOSSIP-BLOCK-4", "unknown_parent", "parent_root=%s is not in the tree", parentRoot))
+		result := ignore(types.Reject("GOSSIP-BLOCK-4", types.CodeUnknownParent, "parent_root=%s is not in the tree", parentRoot))
 		if !v.chain.TestFailedDescendant(signed, accepted.root) {
 			result.MissingParent = &parentRoot
 		}
@@ -123,10 +123,10 @@ func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.S
 	}
 	schedule := v.chain.States.GetSchedule(parentRoot)
 	if schedule == nil {
-		return ignore(types.Reject("GOSSIP-BLOCK-5", "unknown_sets", "the schedule of parent_root=%s is not in memory", parentRoot))
+		return ignore(types.Reject("GOSSIP-BLOCK-5", types.CodeUnknownSets, "the schedule of parent_root=%s is not in memory", parentRoot))
 	}
 	err := v.chain.Processor.CheckSignedHeader(schedule, signed)
-	if types.GetCode(err) == "unsupported_version" {
+	if types.GetCode(err) == types.CodeUnsupportedVersion {
 		return ignore(err)
 	}
 	if err == nil {
@@ -136,7 +136,7 @@ func (v *Validator) checkAgainstParent(accepted *acceptedHeader, signed *types.S
 		return reject(err)
 	}
 	if transferCount := len(signed.Body.Results); accepted.topic == TopicManifest && transferCount > schedule.BlockLimit {
-		return reject(types.Reject("GOSSIP-MANIFEST-3", "too_many_transfers", "transfer_count=%d, expected at most %d", transferCount, schedule.BlockLimit))
+		return reject(types.Reject("GOSSIP-MANIFEST-3", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", transferCount, schedule.BlockLimit))
 	}
 	return Result{Verdict: Accept}
 }

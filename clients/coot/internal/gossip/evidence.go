@@ -37,7 +37,7 @@ func (v *Validator) keepEvidence(offence *transition.Offence, evidence pooledEvi
 	groups := v.chain.GetView().HeadState.Groups
 	checkNew := func(earlier []pooledEvidence) error {
 		if slices.ContainsFunc(earlier, func(pooled pooledEvidence) bool { return pooled.groupID == offence.GroupID }) {
-			return types.Reject("GOSSIP-EVIDENCE-3", "duplicate", "evidence against group=%d is pooled", offence.GroupID)
+			return types.Reject("GOSSIP-EVIDENCE-3", types.CodeDuplicate, "evidence against group=%d is pooled", offence.GroupID)
 		}
 		return nil
 	}

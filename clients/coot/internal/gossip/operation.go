@@ -93,13 +93,13 @@ func (p *operationPool) removePassed(view *chain.View, nextSlot uint64) {
 // checkNew refuses a duplicate, and more operations than an authority may send in a slot. The caller holds the lock.
 func (p *operationPool) checkNew(added *pooledOperation, clockSlot int64) error {
 	if p.pooled.find(added.root) != nil {
-		return types.Reject("GOSSIP-OPERATION-2", "duplicate", "operation root=%s is pooled", added.root)
+		return types.Reject("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%s is pooled", added.root)
 	}
 	if p.countedSlot != clockSlot || p.acceptedCounts == nil {
 		p.countedSlot, p.acceptedCounts = clockSlot, map[authority]int{}
 	}
 	if p.acceptedCounts[getAuthority(&added.Operation)] >= maxAcceptedPerSlot {
-		return types.Reject("GOSSIP-OPERATION-4", "rate_limited", "%d operations of this authority were accepted in clock_slot=%d", maxAcceptedPerSlot, clockSlot)
+		return types.Reject("GOSSIP-OPERATION-4", types.CodeRateLimited, "%d operations of this authority were accepted in clock_slot=%d", maxAcceptedPerSlot, clockSlot)
 	}
 	return nil
 }

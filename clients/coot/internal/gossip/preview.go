@@ -20,14 +20,14 @@ type previewPool = lockedList[acceptedPreview]
 func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	preview, schedule := &signed.Preview, v.chain.GetHeadSchedule()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {
-		return reject(types.Reject("GOSSIP-PREVIEW-1", "malformed", "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
+		return reject(types.Reject("GOSSIP-PREVIEW-1", types.CodeMalformed, "sequence=%d with %d part roots, expected below %d with at least one", preview.Sequence, len(preview.PartRoots), MaxPreviewsPerSlot))
 	}
 	clockSlot := v.chain.Network.GetSlotAt(v.clock.Now())
 	if slot := int64(min(preview.Slot, types.MaxSlot)); slot != clockSlot && slot != clockSlot+1 || preview.Slot <= schedule.Slot {
-		return ignore(types.Reject("GOSSIP-PREVIEW-2", "wrong_route_slot", "slot=%d, expected clock_slot=%d or the next, and above the head's %d", preview.Slot, clockSlot, schedule.Slot))
+		return ignore(types.Reject("GOSSIP-PREVIEW-2", types.CodeWrongRouteSlot, "slot=%d, expected clock_slot=%d or the next, and above the head's %d", preview.Slot, clockSlot, schedule.Slot))
 	}
 	if !slices.ContainsFunc(v.ListProposerNodes(preview.Slot), func(node types.RouteNode) bool { return node.PublicKey == signed.PublicKey }) {
-		return ignore(types.Reject("GOSSIP-PREVIEW-3", "wrong_proposer", "public_key=%s is not in the route of slot=%d", signed.PublicKey, preview.Slot))
+		return ignore(types.Reject("GOSSIP-PREVIEW-3", types.CodeWrongProposer, "public_key=%s is not in the route of slot=%d", signed.PublicKey, preview.Slot))
 	}
 	checkNew := func(earlier []acceptedPreview) error {
 		partCount, isRepeated := len(preview.PartRoots), false
@@ -38,7 +38,7 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 			}
 		}
 		if isRepeated || partCount*types.PartTransfers > schedule.BlockLimit {
-			return types.Reject("GOSSIP-PREVIEW-4", "duplicate", "sequence=%d was accepted, or %d parts exceed block_limit=%d", preview.Sequence, partCount, schedule.BlockLimit)
+			return types.Reject("GOSSIP-PREVIEW-4", types.CodeDuplicate, "sequence=%d was accepted, or %d parts exceed block_limit=%d", preview.Sequence, partCount, schedule.BlockLimit)
 		}
 		return nil
 	}
@@ -47,7 +47,7 @@ func (v *Validator) validatePreview(signed *types.SignedPreview) Result {
 	}
 	signingRoot := v.chain.Network.Domains.Preview.GetSigningRoot(types.ComputeRoot(preview))
 	if !edbatch.Verify(signed.PublicKey, signingRoot[:], signed.Signature) {
-		return reject(types.Reject("GOSSIP-PREVIEW-5", "bad_preview", "the signature does not verify under public_key=%s", signed.PublicKey))
+		return reject(types.Reject("GOSSIP-PREVIEW-5", types.CodeBadPreview, "the signature does not verify under public_key=%s", signed.PublicKey))
 	}
 	if err := v.previews.appendIf(acceptedPreview{preview.Slot, preview.Sequence, len(preview.PartRoots)}, checkNew); err != nil {
 		return ignore(err)

@@ -28,7 +28,7 @@ func findReplaced(earlier []pooledRoute, route *types.Route) (int, error) {
 		return pooled.Route.Slot == route.Slot && pooled.Route.GroupID == route.GroupID
 	})
 	if index >= 0 && (earlier[index].acceptedCount >= maxRoutesPerGroup || earlier[index].Route.Sequence >= route.Sequence) {
-		return index, types.Reject("GOSSIP-ROUTE-3", "duplicate", "sequence=%d after %d routes up to sequence=%d", route.Sequence, earlier[index].acceptedCount, earlier[index].Route.Sequence)
+		return index, types.Reject("GOSSIP-ROUTE-3", types.CodeDuplicate, "sequence=%d after %d routes up to sequence=%d", route.Sequence, earlier[index].acceptedCount, earlier[index].Route.Sequence)
 	}
 	return index, nil
 }
@@ -57,10 +57,10 @@ func (p *routePool) addRoute(signed *types.SignedRoute) error {
 	return nil
 }
 
-// checkRouteSlot implements GOSSIP-ROUTE-1.
+// checkRouteSlot refuses a slot that has passed or is too far ahead, which bounds the route pool (GOSSIP-ROUTE-1).
 func (v *Validator) checkRouteSlot(slot uint64) error {
 	if first := v.getNonNegativeSlot(); slot < first || slot > first+maxRouteLeadSlots {
-		return types.Reject("GOSSIP-ROUTE-1", "wrong_route_slot", "slot=%d, expected %d..%d", slot, first, first+maxRouteLeadSlots)
+		return types.Reject("GOSSIP-ROUTE-1", types.CodeWrongRouteSlot, "slot=%d, expected %d..%d", slot, first, first+maxRouteLeadSlots)
 	}
 	return nil
 }
@@ -72,7 +72,7 @@ func (v *Validator) ValidateRoute(signed *types.SignedRoute) Result {
 		return ignore(err)
 	}
 	if !head.GetSchedule(v.chain.Network).IsPossibleProposer(route.Slot, route.GroupID) {
-		result := ignore(types.Reject("GOSSIP-ROUTE-2", "wrong_proposer", "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot))
+		result := ignore(types.Reject("GOSSIP-ROUTE-2", types.CodeWrongProposer, "group=%d is no possible proposer of slot=%d", route.GroupID, route.Slot))
 		// The head of a node that cannot follow the chain may be too old to know the proposer (FORWARD-1).
 		if v.chain.IsHalted() && route.GroupID < uint64(len(head.Groups)) {
 			v.keepRoute(signed, head.Groups[route.GroupID].PublicKey)
@@ -89,7 +89,7 @@ func (v *Validator) keepRoute(signed *types.SignedRoute, key types.BLSKey) Resul
 	}
 	signingRoot := v.chain.Network.Domains.Route.GetSigningRoot(types.ComputeRoot(route))
 	if len(route.Nodes) == 0 || !v.chain.Processor.VerifyGroupSignature(key, signingRoot, signed.Signature) {
-		err := types.Reject("GOSSIP-ROUTE-4", "bad_route", "the route of group=%d has %d nodes, expected a node and a valid signature", route.GroupID, len(route.Nodes))
+		err := types.Reject("GOSSIP-ROUTE-4", types.CodeBadRoute, "the route of group=%d has %d nodes, expected a node and a valid signature", route.GroupID, len(route.Nodes))
 		if len(route.Nodes) > 0 && route.GroupID >= uint64(len(v.chain.GetView().FinalizedState.Groups)) {
 			return ignore(err)
 		}

@@ -94,10 +94,10 @@ func NewValidator(blockChain *chain.Chain, timeSource clock.Clock, host Host) *V
 func (v *Validator) checkBlockSlot(slot uint64) error {
 	now := v.clock.Now()
 	if v.chain.Network.IsFuture(slot, now) {
-		return types.Reject("GOSSIP-BLOCK-1", "future_slot", "slot=%d is in the future", slot)
+		return types.Reject("GOSSIP-BLOCK-1", types.CodeFutureSlot, "slot=%d is in the future", slot)
 	}
 	if v.chain.Network.IsOlderThan(slot, maxMessageAgeSlots, now) {
-		return types.Reject("GOSSIP-BLOCK-2", "old_slot", "slot=%d is more than %d slots old", slot, maxMessageAgeSlots)
+		return types.Reject("GOSSIP-BLOCK-2", types.CodeOldSlot, "slot=%d is more than %d slots old", slot, maxMessageAgeSlots)
 	}
 	return nil
 }

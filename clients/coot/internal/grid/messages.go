@@ -83,14 +83,14 @@ func (p *Pool) admitMessage(received message) error {
 	data, origin := received.data, received.origin
 	hasPlainVote := received.vote != nil && !received.vote.Vote.Commit || received.votes != nil && received.votes.Plain.Bits.Count() > 0
 	if data.IsFinalize() && (*data != data.GetFinalizeData() || hasPlainVote) {
-		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", "malformed", "finalize data for slot=%d has another source or a vote without commit", data.GetBlockSlot()))
+		return p.reportViolation(origin, types.Reject("GRID-FRAME-1", types.CodeMalformed, "finalize data for slot=%d has another source or a vote without commit", data.GetBlockSlot()))
 	}
 	if !p.isInWindow(data) {
-		return types.Reject("GRID-FRAME-2", "wrong_slot", "slot=%d, expected at most %d before and %d after clock_slot=%d", data.GetBlockSlot(), maxAgeSlots, maxLeadSlots, p.getClockSlot())
+		return types.Reject("GRID-FRAME-2", types.CodeWrongSlot, "slot=%d, expected at most %d before and %d after clock_slot=%d", data.GetBlockSlot(), maxAgeSlots, maxLeadSlots, p.getClockSlot())
 	}
 	current := p.nameRound(&received)
 	if current == nil {
-		return types.Reject("GRID-FRAME-3", "too_many_rounds", "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Slot)
+		return types.Reject("GRID-FRAME-3", types.CodeTooManyRounds, "the origin or its member=%d has named too many vote data with slot=%d", origin.Member, data.Slot)
 	}
 	received.receivedAt = p.getTime()
 	if err := p.checkMessage(current, &received); err != nil {
@@ -168,10 +168,10 @@ func (p *Pool) checkMessage(current *round, received *message) error {
 func (p *Pool) checkVote(committee *state.Committee, received *message) error {
 	index, isFound := state.FindEntry(committee.Entries, received.vote.GroupID)
 	if !isFound {
-		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "group=%d is not in the committee", received.vote.GroupID)
+		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "group=%d is not in the committee", received.vote.GroupID)
 	}
 	if member := committee.Entries[index].Member; !p.config.IsDevelopment && (member != p.options.Member || !p.isOwn(received.origin)) {
-		return types.Reject("GRID-FRAME-5", "wrong_member", "a vote of member=%d came from member=%d, expected both to be %d", member, received.origin.Member, p.options.Member)
+		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a vote of member=%d came from member=%d, expected both to be %d", member, received.origin.Member, p.options.Member)
 	}
 	return nil
 }
@@ -179,11 +179,11 @@ func (p *Pool) checkVote(committee *state.Committee, received *message) error {
 func (p *Pool) checkAggregates(committee *state.Committee, received *message) error {
 	signers := verify.GetSigners(committee, received.votes.Commit.Bits, received.votes.Plain.Bits)
 	if signers == nil || signers.Count() == 0 {
-		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "expected two disjoint aggregates of %d bits with a signer", len(committee.Entries))
+		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "expected two disjoint aggregates of %d bits with a signer", len(committee.Entries))
 	}
 	if received.kind == KindCertificate {
 		if !committee.IsQuorum(signers) {
-			return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "%d signers of %d are no quorum", signers.Count(), len(committee.Entries))
+			return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "%d signers of %d are no quorum", signers.Count(), len(committee.Entries))
 		}
 		return nil
 	}
@@ -194,10 +194,10 @@ func (p *Pool) checkAggregates(committee *state.Committee, received *message) er
 		}
 	}
 	if otherCount > 0 {
-		return types.Reject("GRID-FRAME-4", "wrong_certificate_bits", "a sum of member=%d has %d groups of other members", received.member, otherCount)
+		return types.Reject("GRID-FRAME-4", types.CodeWrongCertificateBits, "a sum of member=%d has %d groups of other members", received.member, otherCount)
 	}
 	if !p.isOwn(received.origin) && received.member != received.origin.Member {
-		return types.Reject("GRID-FRAME-5", "wrong_member", "a sum has member=%d, expected the link's %d", received.member, received.origin.Member)
+		return types.Reject("GRID-FRAME-5", types.CodeWrongMember, "a sum has member=%d, expected the link's %d", received.member, received.origin.Member)
 	}
 	return nil
 }

@@ -120,7 +120,7 @@ func (n *core) SubmitRoute(encoded []byte) { n.Submit(gossip.TopicRoute, encoded
 func (n *core) submitOperation(encoded []byte, root types.Root) error {
 	result := n.validator.Validate(gossip.TopicOperation, encoded)
 	n.finishSubmission(gossip.TopicOperation, encoded, result)
-	if result.Cause != nil && types.GetCode(result.Cause) != "duplicate" {
+	if result.Cause != nil && types.GetCode(result.Cause) != types.CodeDuplicate {
 		return result.Cause
 	}
 	n.validator.KeepOperation(root)
@@ -140,10 +140,12 @@ func (n *core) requestRoutes() {
 			return err
 		}
 		result := n.validator.ValidateRoute(signed)
-		if n.startEffect(result.Effect); result.Verdict == gossip.Reject {
+		n.startEffect(result.Effect)
+		if result.Verdict == gossip.Reject {
 			return wire.MarkInvalid(result.Cause)
 		}
-		if routeCount++; routeCount == maxRouteCount {
+		routeCount++
+		if routeCount == maxRouteCount {
 			return wire.ErrStop
 		}
 		return nil

@@ -152,7 +152,8 @@ func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
 	// The cached certificate may have been crafted to leave out correct groups, so the node's own collection comes first.
 	parentData := plan.Parent.GetVoteData(plan.ParentRoot)
 	n.votes.applyEvent(func(votes *grid.Pool) {
-		if collected := votes.CollectForBlock(&parentData); collected != nil {
+		collected := votes.CollectForBlock(&parentData)
+		if collected != nil {
 			plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
 		}
 	})

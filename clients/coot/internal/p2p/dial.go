@@ -38,7 +38,8 @@ func (n *Network) runDiscovery() {
 	for {
 		// A node without peers retries as soon as a backoff ends. Any other is woken in each slot.
 		var retry <-chan time.Time
-		if hasLivePeer := n.maintainPeers(); !hasLivePeer {
+		hasLivePeer := n.maintainPeers()
+		if !hasLivePeer {
 			retry = time.After(n.config.GetDuration(1.0 / 8))
 		}
 		select {
@@ -122,7 +123,8 @@ func (n *Network) sampleMemberEntry(hasPeer map[uint64]bool, includesFull bool) 
 			if isFallback != (hasPeer[uint64(member)] || member >= len(n.Identity.Chain.GetView().HeadState.Members)) {
 				continue
 			}
-			if entry := n.sampleEntry(uint64(member), includesFull); entry != nil {
+			entry := n.sampleEntry(uint64(member), includesFull)
+			if entry != nil {
 				return entry
 			}
 		}

@@ -133,7 +133,8 @@ func (n *Network) SampleMembers(isSyncLackingStake bool) {
 	}
 	n.discovery.nextSampleAt = n.getElapsed() + n.config.GetDuration(sampleDialSlots)
 	for _, member := range committee.ListStakedMembers() {
-		if entry := n.sampleEntry(member, true); entry != nil && !isSampled[member] {
+		entry := n.sampleEntry(member, true)
+		if entry != nil && !isSampled[member] {
 			n.startDial(dialTarget{PeerEntry: entry.PeerEntry, isSample: true})
 		}
 	}

@@ -68,7 +68,8 @@ func (n *Network) writeParts(current *remote) {
 		}
 		for part := n.Exchange.TakePart(current.parts); part != nil; part = n.Exchange.TakePart(current.parts) {
 			var err error
-			if stream, err = n.writePart(current, stream, part); err != nil {
+			stream, err = n.writePart(current, stream, part)
+			if err != nil {
 				n.Logger.Debug("cannot send a part", "peer", current.key, "error", err)
 			}
 		}
@@ -78,7 +79,8 @@ func (n *Network) writeParts(current *remote) {
 // writePart opens a stream if stream is nil, and returns the stream for the next part.
 func (n *Network) writePart(current *remote, stream network.Stream, part *types.EncodedPart) (_ network.Stream, err error) {
 	if stream == nil {
-		if stream, err = n.openStream(n.ctx, current, partsProtocol, idleReaderTimeout); err != nil {
+		stream, err = n.openStream(n.ctx, current, partsProtocol, idleReaderTimeout)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -103,7 +103,8 @@ func (n *Network) runRequest(ctx context.Context, current *remote, request *wire
 // serveRequest answers one stream. Waiting requests are served in order, at most four of a peer and of a member at a time, so neither can starve the others (REQ-LIMIT-2).
 func (n *Network) serveRequest(stream network.Stream) {
 	err := errors.New("the connection is closed")
-	if current := n.attach(stream.Conn()); current != nil {
+	current := n.attach(stream.Conn())
+	if current != nil {
 		unlock := n.lock()
 		current.openRequests++
 		isWithinLimit := current.openRequests <= maxStreamsPerPeer
@@ -151,7 +152,8 @@ func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 	if kind == wire.RequestPeers && len(payload) == 0 {
 		return wire.WriteFrame(writer, wire.ResponseData, types.Encode(n.Book.SampleEntries(member, current.key)))
 	}
-	if err = n.Node.Serve(kind, payload, writer.sendData); err == nil || writer.err != nil {
+	err = n.Node.Serve(kind, payload, writer.sendData)
+	if err == nil || writer.err != nil {
 		return writer.err
 	}
 	responseKind, text := wire.EncodeResponseError(err)
@@ -177,7 +179,8 @@ func (w *throttledWriter) sendData(payload wire.Payload) error {
 	}
 	_, _ = w.buffer.Write(wire.AppendFramePrefix(nil, wire.ResponseData, int(payload.Size()))) // Flush repeats a write error.
 	_, err := w.buffer.ReadFrom(payload)
-	if w.err = err; err == nil {
+	w.err = err
+	if err == nil {
 		w.err = w.buffer.Flush()
 	}
 	return w.err
@@ -185,7 +188,8 @@ func (w *throttledWriter) sendData(payload wire.Payload) error {
 
 func (w *throttledWriter) Write(data []byte) (int, error) {
 	for piece := range slices.Chunk(data, writePieceBytes) {
-		if w.err = w.network.serveLimiter.WaitN(w.network.ctx, len(piece)); w.err == nil {
+		w.err = w.network.serveLimiter.WaitN(w.network.ctx, len(piece))
+		if w.err == nil {
 			_ = w.stream.SetWriteDeadline(time.Now().Add(idleReaderTimeout))
 			_, w.err = w.stream.Write(piece)
 		}

@@ -42,7 +42,7 @@ type router struct {
 	relays map[string]pubsub.RelayCancelFunc
 }
 
-// computeMessageID implements GOSSIP-1.
+// computeMessageID hashes the topic and the content, because messages have no author (GOSSIP-1).
 func computeMessageID(message *pb.Message) string {
 	digest := sha256.New()
 	digest.Write(append([]byte(message.GetTopic()), 0))
@@ -82,10 +82,12 @@ func newRouter(n *Network) (r *router, err error) {
 		return nil, fmt.Errorf("create gossipsub: %w", err)
 	}
 	for _, name := range names {
-		if r.topics[name], err = r.pubsub.Join(r.prefix + name); err != nil {
+		r.topics[name], err = r.pubsub.Join(r.prefix + name)
+		if err != nil {
 			return nil, err
 		}
-		if err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages)); err != nil {
+		err = r.pubsub.RegisterTopicValidator(r.prefix+name, r.validate, pubsub.WithValidatorConcurrency(maxUnvalidatedMessages))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -96,7 +98,7 @@ func (r *router) getName(message *pb.Message) string {
 	return strings.TrimPrefix(message.GetTopic(), r.prefix)
 }
 
-// computeScore implements NET-SESSION-3. Gossipsub notes a graylisted peer's subscriptions, drops the rest and sends it nothing.
+// computeScore graylists a peer until it is authenticated (NET-SESSION-3). Gossipsub notes a graylisted peer's subscriptions, drops the rest and sends it nothing.
 func (r *router) computeScore(id peer.ID) float64 {
 	if r.network.isAuthenticated(id) {
 		return 0

@@ -69,7 +69,8 @@ func (b *scoreBoard) add(key types.EdKey, member uint64, points int) (isNewBan b
 		current.penalty, current.decayedAt = 0, now
 	}
 	current.penalty = min(current.penalty+points, banPenalty)
-	if isNewBan = current.penalty == banPenalty && current.bannedUntil <= now; isNewBan {
+	isNewBan = current.penalty == banPenalty && current.bannedUntil <= now
+	if isNewBan {
 		current.bannedUntil = now + banSlots*b.slot
 	}
 	b.scores.Add(key, current)

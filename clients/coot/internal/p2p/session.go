@@ -83,7 +83,8 @@ func (n *Network) setSessionState(current *remote, next sessionState) {
 	case sessionAuthenticated:
 		n.Exchange.RemovePeer(current.parts)
 	}
-	switch current.state = next; next {
+	current.state = next
+	switch next {
 	case sessionAuthenticated:
 		n.Exchange.AddPeer(current.parts, current.member)
 	case sessionClosing:
@@ -149,7 +150,8 @@ func (n *Network) detach(connection network.Conn) {
 		return
 	}
 	current.wakeSessions()
-	if delete(current.sessions, connection); len(current.sessions) == 0 {
+	delete(current.sessions, connection)
+	if len(current.sessions) == 0 {
 		n.Logger.Debug("peer disconnected", "peer", current.key)
 		current.helloTimer.Stop()
 		n.setSessionState(current, sessionClosing)
@@ -274,13 +276,14 @@ func (n *Network) readSession(stream network.Stream) {
 	}
 	defer n.lock()()
 	if hasHello {
-		if current.helloStreams--; current.helloStreams == 0 && current.state != sessionClosing {
+		current.helloStreams--
+		if current.helloStreams == 0 && current.state != sessionClosing {
 			current.helloTimer.Reset(wire.HelloTimeout)
 		}
 	}
 }
 
-// handleHello implements NET-SESSION-2.
+// handleHello checks the peer's network and credential, and admits or refuses it (NET-SESSION-2).
 func (n *Network) handleHello(current *remote, payload []byte) error {
 	hello, err := wire.Decode[types.Hello](payload)
 	if err != nil {
@@ -308,7 +311,7 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 	switch code := types.GetCode(err); {
 	case err == nil && current.state != sessionAuthenticated:
 		n.admit(current)
-	case isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == "unknown_member" || code == "bad_credential_signature"):
+	case isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
 		current.member = wire.GetUnverifiedMember(current.key)
 		if current.state == sessionPending {
 			go n.requestPeers(current.key, current.member)

@@ -78,7 +78,7 @@ func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 	return statuses
 }
 
-// GetPeerClockMs implements NET-STATUS-2.
+// GetPeerClockMs returns the peers' time, estimated from their statuses (NET-STATUS-2).
 func (n *Network) GetPeerClockMs() uint64 {
 	return wire.ComputePeerClockMs(n.ListStatuses(), n.getCommittee(), n.Identity.Clock)
 }

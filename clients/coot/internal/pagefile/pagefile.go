@@ -63,7 +63,8 @@ func (w *Writer) Write(payload []byte) (written int, err error) {
 		pageStart := w.length - w.length%PageBytes
 		count := copy(w.batch[w.length:pageStart+PayloadBytes], payload[written:])
 		written += count
-		if w.length += count; w.length == pageStart+PayloadBytes {
+		w.length += count
+		if w.length == pageStart+PayloadBytes {
 			w.sealPage()
 		}
 		if w.length == len(w.batch) {
@@ -126,7 +127,8 @@ func (r *Reader) ReadAt(target []byte, offset int64) (read int, err error) {
 			if binary.LittleEndian.Uint32(pages[PayloadBytes:]) != computePageChecksum(pages, pageIndex) {
 				return read, fmt.Errorf("%s has a wrong checksum in page %d: %w", r.file.Name(), pageIndex, ErrDamaged)
 			}
-			if read += copy(target[read:], pages[(offset+int64(read))%PayloadBytes:PayloadBytes]); read == len(target) {
+			read += copy(target[read:], pages[(offset+int64(read))%PayloadBytes:PayloadBytes])
+			if read == len(target) {
 				r.cachedPage, r.cached = pageIndex, [PayloadBytes]byte(pages)
 			}
 		}
@@ -157,7 +159,8 @@ func Create(path string, write func(io.Writer) error) error {
 	writer := NewWriter(file, 0)
 	err = write(writer)
 	_, finishErr := writer.Finish()
-	if err = errors.Join(err, finishErr, file.Sync(), file.Close()); err != nil {
+	err = errors.Join(err, finishErr, file.Sync(), file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
 	if err := os.Rename(file.Name(), path); err != nil {

@@ -47,7 +47,7 @@ func (p *Pool) lookUpIDs(ids []types.TransferID, isSelected func(types.TransferI
 // getFinalAnswer implements the first three rows of STATUS-1 for a nonce that the finalized account has passed.
 func (l lookup) getFinalAnswer(id types.TransferID) Answer {
 	if l.Block == nil {
-		return newItemError(id, "history_unavailable", "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)
+		return newItemError(id, types.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)
 	}
 	if !l.isSame {
 		return newSupersededAnswer(id)
@@ -56,5 +56,5 @@ func (l lookup) getFinalAnswer(id types.TransferID) Answer {
 }
 
 func (l lookup) getIncludedAnswer(id types.TransferID) Answer {
-	return Answer{ID: id, Status: "included", Block: l.Block, Index: l.Index}
+	return Answer{ID: id, Status: StatusIncluded, Block: l.Block, Index: l.Index}
 }

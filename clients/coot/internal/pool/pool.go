@@ -95,7 +95,8 @@ func (s *senderLists) setItems(sender uint64, list *senderList, items []item) {
 	if cap(items) > 2*len(items)+1 {
 		items = slices.Clone(items) // Releases the memory of removed items.
 	}
-	if list.items = items; len(items) == 0 {
+	list.items = items
+	if len(items) == 0 {
 		delete(s.lists, sender)
 	}
 }

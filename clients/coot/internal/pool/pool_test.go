@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -54,7 +55,7 @@ func (f *fixture) expectAnswers(answers []pool.Answer, err error, expected strin
 	f.t.Helper()
 	var words []string
 	for _, answer := range answers {
-		words = append(words, strings.Join(strings.Fields(answer.Status+" "+answer.Reason+" "+answer.Error), "/"))
+		words = append(words, strings.Join(strings.Fields(fmt.Sprintln(answer.Status, answer.Reason, answer.Error)), "/"))
 	}
 	if actual := strings.Join(words, " "); err != nil || actual != expected {
 		f.t.Fatalf("answers=%q error=%v, expected %q", actual, err, expected)
@@ -187,7 +188,8 @@ func TestDuplicateRunsNeedNoSearchForTheLongestChain(t *testing.T) {
 	f.importBlock(f.Genesis, 2)
 	scanCount := 0
 	log := &hookedLog{f.log, func() { scanCount++ }}
-	if f.pool = pool.New(f.chain, f.Clock, log, f.limit); scanCount != 2 {
+	f.pool = pool.New(f.chain, f.Clock, log, f.limit)
+	if scanCount != 2 {
 		t.Fatalf("scan_count=%d, expected 2", scanCount)
 	}
 	f.expectSelection(own...)
@@ -287,7 +289,7 @@ func TestKeyRotationMakesTransfersStale(t *testing.T) {
 	tip := f.Extend(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
 	f.Import(f.chain, tip)
 	// HOLD-4: the cache of verified signatures includes the key, even before the pool has seen the new head.
-	if err := f.chain.Import(f.Extend(tip, 2, types.BlockBody{Transfers: own[:1]}).Block); types.GetCode(err) != "bad_transfer_signature" {
+	if err := f.chain.Import(f.Extend(tip, 2, types.BlockBody{Transfers: own[:1]}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
 		t.Fatalf("error=%v, expected bad_transfer_signature", err)
 	}
 	f.expectStatuses("pending/stale_key pending/stale_key", own...)
@@ -307,7 +309,7 @@ func TestVerifiedCacheIncludesTheSignature(t *testing.T) {
 	signed := f.NewSender(0).Sign(1, 1)
 	f.expectSubmission("pending", signed)
 	signed.Signature[40] ^= 1
-	if err := f.chain.Import(f.Extend(f.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != "bad_transfer_signature" {
+	if err := f.chain.Import(f.Extend(f.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{signed}}).Block); types.GetCode(err) != types.CodeBadTransferSignature {
 		t.Fatalf("error=%v, expected bad_transfer_signature", err)
 	}
 }

@@ -33,7 +33,8 @@ func (p *Pool) reload(senders map[uint64]bool) {
 	// After a start or a reorg, the members' shares are unknown until the log has been read once.
 	p.queues.memberShare = 0
 	p.readQueues(nil)
-	if p.queues.memberShare = p.queues.computeMemberShare(); len(p.queues.overflows) > 0 {
+	p.queues.memberShare = p.queues.computeMemberShare()
+	if len(p.queues.overflows) > 0 {
 		p.readQueues(nil)
 	}
 }
@@ -104,7 +105,8 @@ func (r reloading) scanUnpassed(isSelected func(sender uint64) bool, visit func(
 	superseded, position := newSupersededFilter(r.view.FinalizedState), 0
 	r.log.scanUnpassedLocked(func(entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
-		if position++; !isSelected(transfer.Sender) {
+		position++
+		if !isSelected(transfer.Sender) {
 			return
 		}
 		switch isSuperseded, account := superseded.isSuperseded(entry), r.view.HeadState.Accounts.Get(transfer.Sender); {
@@ -162,7 +164,8 @@ func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 	edges, isLeftOut, edgeCount := map[uint64][]edge{}, map[uint64]bool{}, 0
 	add := func(position int, entry *LogEntry) {
 		transfer := &entry.Signed.Transfer
-		if edgeCount++; edgeCount > 2*r.queues.maxItemCount+minWindowItems || isLeftOut[transfer.Sender] {
+		edgeCount++
+		if edgeCount > 2*r.queues.maxItemCount+minWindowItems || isLeftOut[transfer.Sender] {
 			edgeCount -= 1 + len(edges[transfer.Sender])
 			isLeftOut[transfer.Sender] = true
 			delete(edges, transfer.Sender)
@@ -193,7 +196,8 @@ func (r reloading) collectEdges(senders map[uint64]bool) map[uint64][]edge {
 		}
 		copied := *entry
 		unverified, positions = append(unverified, &copied), append(positions, position)
-		if checks = append(checks, copied.makeCheck(&account.PublicKey)); len(checks) == verificationBatchLength {
+		checks = append(checks, copied.makeCheck(&account.PublicKey))
+		if len(checks) == verificationBatchLength {
 			runChecks()
 		}
 	})

@@ -8,49 +8,74 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
+// Status is how far a transfer has come (STATUS-1).
+type Status string
+
+// The values of Status. The last three are final.
+const (
+	StatusPending  Status = "pending"
+	StatusIncluded Status = "included"
+	StatusSettled  Status = "settled"
+	StatusExpired  Status = "expired"
+	StatusRejected Status = "rejected"
+)
+
+// Reason is why a transfer has StatusRejected.
+type Reason string
+
+// The values of Reason.
+const (
+	ReasonInsufficientFunds Reason = "insufficient_funds"
+	ReasonUnknownRecipient  Reason = "unknown_recipient"
+	ReasonInactiveMember    Reason = "inactive_member"
+	ReasonSuperseded        Reason = "superseded"
+)
+
 // Answer is a status or an item error (api.md). An item error has no Status.
 type Answer struct {
-	ID             types.TransferID
-	Status, Reason string
-	IsFinalized    bool
+	ID          types.TransferID
+	Status      Status
+	Reason      Reason
+	IsFinalized bool
 	// Block is nil unless the status names one.
 	Block *chain.Entry
 	Index int
 	// Error is an item error's code, or stale_key beside a status.
-	Error, Message string
-	ExpectedNonce  uint64
+	Error         types.Code
+	Message       string
+	ExpectedNonce uint64
 }
 
 // NewFinalAnswer returns the status of a transfer in a finalized block.
 func NewFinalAnswer(id types.TransferID, result uint8, block *chain.Entry, index int) Answer {
 	return Answer{
 		ID: id, IsFinalized: true, Block: block, Index: index,
-		Status: [...]string{"settled", "expired", "rejected", "rejected", "rejected"}[result],
-		Reason: [...]string{"", "", "insufficient_funds", "unknown_recipient", "inactive_member"}[result],
+		Status: [...]Status{StatusSettled, StatusExpired, StatusRejected, StatusRejected, StatusRejected}[result],
+		Reason: [...]Reason{"", "", ReasonInsufficientFunds, ReasonUnknownRecipient, ReasonInactiveMember}[result],
 	}
 }
 
 func newSupersededAnswer(id types.TransferID) Answer {
-	return Answer{ID: id, Status: "rejected", Reason: "superseded", IsFinalized: true}
+	return Answer{ID: id, Status: StatusRejected, Reason: ReasonSuperseded, IsFinalized: true}
 }
 
-func newItemError(id types.TransferID, code, format string, arguments ...any) Answer {
+func newItemError(id types.TransferID, code types.Code, format string, arguments ...any) Answer {
 	return Answer{ID: id, Error: code, Message: fmt.Sprintf(format, arguments...)}
 }
 
-// GetStatuses implements STATUS-1. notReadyCode is "syncing" or "diverged", or empty for a ready node.
-func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode string) ([]Answer, error) {
+// GetStatuses answers each id from the chain, the queues or the log (STATUS-1). notReadyCode is "syncing" or "diverged", or empty for a ready node.
+func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode types.Code) ([]Answer, error) {
 	answers, err := p.findStatuses(ids)
 	if err != nil {
 		return nil, err
 	}
 	for index, id := range ids {
 		switch answer := &answers[index]; {
-		case answer.IsFinalized || answer.Error == "history_unavailable":
+		case answer.IsFinalized || answer.Error == types.CodeHistoryUnavailable:
 		case notReadyCode != "":
 			*answer = newItemError(id, notReadyCode, "the node is %s, and the transfer is not finalized on it", notReadyCode)
 		case answer.Status == "":
-			*answer = Answer{ID: id, Error: "transfer_not_found", Message: "this node neither holds the transfer nor has it in a block"}
+			*answer = Answer{ID: id, Error: types.CodeTransferNotFound, Message: "this node neither holds the transfer nor has it in a block"}
 		}
 	}
 	return answers, nil
@@ -64,7 +89,7 @@ func (p *Pool) findStatuses(ids []types.TransferID) ([]Answer, error) {
 		view = p.view
 		for index, id := range ids {
 			if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil {
-				answers[index] = Answer{ID: id, Status: "pending"}
+				answers[index] = Answer{ID: id, Status: StatusPending}
 			}
 			_, isIrregular := p.irregular[id.Sender]
 			mayBeOnDisk[index] = isIrregular || p.queues.overflows[id.Sender] != nil
@@ -124,7 +149,7 @@ func (p *Pool) searchLog(view *chain.View, answers map[types.TransferID]*Answer)
 			return
 		}
 		if answer.Status == "" {
-			*answer = Answer{ID: id, Status: "pending", Error: "stale_key"}
+			*answer = Answer{ID: id, Status: StatusPending, Error: types.CodeStaleKey}
 		}
 		if account := view.HeadState.Accounts.Get(id.Sender); account == nil || entry.isVerifiedBy(account) {
 			answer.Error = ""

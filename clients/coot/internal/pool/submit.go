@@ -19,7 +19,7 @@ type submission struct {
 	origin quotaKey
 }
 
-// Submit implements SUBMIT-2 to SUBMIT-9, and returns once what it acknowledges is durable (HOLD-1).
+// Submit checks and holds transfers in order (SUBMIT-2 to SUBMIT-9), and returns once what it acknowledges is durable (HOLD-1).
 func (p *Pool) Submit(transfers []types.SignedTransfer) (answers []Answer, err error) {
 	answers = make([]Answer, len(transfers))
 	// The parts have equal lengths, because FindInvalid may delay a short one.
@@ -113,12 +113,14 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
 		current, mustHold := &submissions[index], false
-		if answers[index], mustHold = p.accept(current, lookups[index], isOnDisk); mustHold {
+		answers[index], mustHold = p.accept(current, lookups[index], isOnDisk)
+		if mustHold {
 			if current.isValid {
 				current.Key = *current.checkedKey
 			}
 			// An included transfer is behind the head, so it cannot link anything to the queue.
-			if held = append(held, current.LogEntry); !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
+			held = append(held, current.LogEntry)
+			if !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
 				relinked[current.Signed.Transfer.Sender] = true
 			}
 		}
@@ -136,24 +138,24 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root]bool) (answer Answer, mustHold bool) {
 	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
 	id := current.getID()
-	refuse := func(code, format string, arguments ...any) (Answer, bool) {
+	refuse := func(code types.Code, format string, arguments ...any) (Answer, bool) {
 		return newItemError(id, code, format, arguments...), false
 	}
 	account := accounts.Get(id.Sender)
 	if account == nil {
-		return refuse("unknown_sender", "SUBMIT-2: sender=%d, expected below %d", id.Sender, accounts.Len())
+		return refuse(types.CodeUnknownSender, "SUBMIT-2: sender=%d, expected below %d", id.Sender, accounts.Len())
 	}
 	if isPassed(p.view.FinalizedState, id.Sender, id.Nonce) {
 		if found.Block != nil && !found.isSame {
-			return refuse("nonce_reused", "SUBMIT-3: another finalized transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
+			return refuse(types.CodeNonceReused, "SUBMIT-3: another finalized transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
 		}
 		return found.getFinalAnswer(id), false
 	}
 	if !current.isValid && (!found.isSame || found.Signed != current.Signed) {
-		return refuse("bad_signature", "SUBMIT-4: the signature does not verify under the key of sender=%d on this chain", id.Sender)
+		return refuse(types.CodeBadSignature, "SUBMIT-4: the signature does not verify under the key of sender=%d on this chain", id.Sender)
 	}
 	if id.Nonce < account.Nonce && found.Block == nil {
-		return refuse("syncing", "the head changed during the submission")
+		return refuse(types.CodeSyncing, "the head changed during the submission")
 	}
 	if found.isSame {
 		wasHeld, _ := p.heldAgain.ContainsOrAdd(sha256.Sum256(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes))), struct{}{})
@@ -161,30 +163,31 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	}
 	expected := p.queues.getTail(id.Sender, account)
 	if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil || isOnDisk[id.Hash] {
-		return Answer{ID: id, Status: "pending"}, false
+		return Answer{ID: id, Status: StatusPending}, false
 	}
 	switch {
 	case id.Nonce < expected.nonce:
-		return refuse("nonce_conflict", "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
+		return refuse(types.CodeNonceConflict, "SUBMIT-5: another transfer of sender=%d has nonce=%d", id.Sender, id.Nonce)
 	case transfer.Recipient >= accounts.Len():
-		return refuse("unknown_recipient", "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
+		return refuse(types.CodeUnknownRecipient, "SUBMIT-6: recipient=%d, expected below %d", transfer.Recipient, accounts.Len())
 	case transfer.Recipient >= p.view.FinalizedState.Accounts.Len():
-		return refuse("recipient_not_finalized", "SUBMIT-10: recipient=%d, expected below the finalized account count %d", transfer.Recipient, p.view.FinalizedState.Accounts.Len())
+		return refuse(types.CodeRecipientNotFinalized, "SUBMIT-10: recipient=%d, expected below the finalized account count %d", transfer.Recipient, p.view.FinalizedState.Accounts.Len())
 	case id.Nonce > expected.nonce:
-		answer = newItemError(id, "nonce_gap", "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
+		answer = newItemError(id, types.CodeNonceGap, "SUBMIT-7: nonce=%d, expected %d", id.Nonce, expected.nonce)
 		answer.ExpectedNonce = expected.nonce
 		return answer, false
 	case transfer.PreviousHash != expected.previousHash:
-		return refuse("wrong_previous_hash", "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
+		return refuse(types.CodeWrongPreviousHash, "SUBMIT-8: previous_hash=%#x, expected %#x", transfer.PreviousHash, expected.previousHash)
 	}
 	if err := p.reserveRoom(id, account); err != nil {
-		return refuse("pool_full", "%v", err)
+		return refuse(types.CodePoolFull, "%v", err)
 	}
-	if p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash}); p.queues.overflows[id.Sender] != nil {
+	p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash})
+	if p.queues.overflows[id.Sender] != nil {
 		isOnDisk[id.Hash] = true
 	}
 	p.forwarding.noteQueued(id)
-	return Answer{ID: id, Status: "pending"}, true
+	return Answer{ID: id, Status: StatusPending}, true
 }
 
 // countStale counts the stale transfers that no new signature has replaced.

@@ -12,21 +12,21 @@ func VerifyAnchorHeaders(config *types.Config, anchor *types.CheckpointAnchor) e
 	current := &anchor.Record.SourceHeader
 	for index := range anchor.Headers {
 		if current.Slot <= epochStart || types.ComputeRoot(&anchor.Headers[index]) != current.ParentRoot {
-			return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "header %d is not the parent of a block after slot=%d", index, epochStart)
+			return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "header %d is not the parent of a block after slot=%d", index, epochStart)
 		}
 		current = &anchor.Headers[index]
 	}
 	if current.Slot > epochStart {
-		return types.Reject("CHECKPOINT-1", "wrong_anchor_headers", "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
+		return types.Reject("CHECKPOINT-1", types.CodeWrongAnchorHeaders, "the last header has slot=%d, expected at most %d", current.Slot, epochStart)
 	}
 	return state.VerifyManifest(&anchor.Manifest, current.StateRoot)
 }
 
-// VerifyAnchorBlock implements CHECKPOINT-4 for a verified anchor.
+// VerifyAnchorBlock checks the downloaded block (CHECKPOINT-4) for a verified anchor.
 func VerifyAnchorBlock(verifier *verify.Verifier, anchor *types.CheckpointAnchor, block *types.Block) error {
 	if block.Header != *anchor.GetAnchorHeader() || block.Header.BodyRoot != block.ActualBodyRoot ||
 		block.Root != verifier.GenesisRoot && !verifier.VerifyProposerSignature(anchor.Manifest.Core.Groups, &block.Header, block.Signature) {
-		return types.Reject("CHECKPOINT-4", "wrong_anchor_block", "block root=%s differs from the anchor in its header, body or signature", block.Root)
+		return types.Reject("CHECKPOINT-4", types.CodeWrongAnchorBlock, "block root=%s differs from the anchor in its header, body or signature", block.Root)
 	}
 	return nil
 }
@@ -45,7 +45,7 @@ func (h *SetHistory) VerifyBundle(verifier *verify.Verifier, encoded []byte) (*B
 		return nil, err
 	}
 	if bundle.Version != 1 {
-		return nil, types.Reject("SSZ-2", "malformed", "bundle version=%d, expected 1", bundle.Version)
+		return nil, types.Reject("SSZ-2", types.CodeMalformed, "bundle version=%d, expected 1", bundle.Version)
 	}
 	history, err := NewSetHistory(h.genesis).AppendHandoffs(verifier, bundle.Handoffs.Records)
 	if err != nil {
@@ -58,7 +58,7 @@ func (h *SetHistory) VerifyBundle(verifier *verify.Verifier, encoded []byte) (*B
 		return nil, err
 	}
 	if expected := state.CountManifestChunks(&bundle.Anchor.Manifest); len(bundle.Chunks) != expected {
-		return nil, types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk_count=%d, expected %d", len(bundle.Chunks), expected)
+		return nil, types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk_count=%d, expected %d", len(bundle.Chunks), expected)
 	}
 	for index, chunk := range bundle.Chunks {
 		if err := state.VerifyChunk(&bundle.Anchor.Manifest, index, chunk); err != nil {

@@ -29,7 +29,7 @@ func (p KnownPoint) IsOnHistory(history *SetHistory, setNumber uint64) bool {
 func (p KnownPoint) CheckRecord(config *types.Config, record *types.FinalizedRecord, history *SetHistory) error {
 	data := &record.Proof.Data
 	if config.GetHorizon(data) > p.Slot && (p.IsRetired(record.SetNumber, data.SetsRoot) || history != nil && !p.IsOnHistory(history, record.SetNumber)) {
-		return types.Reject("PROOF-8", "retired_set", "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d", record.SetNumber, data.SetsRoot, p.SetNumber, p.Slot)
+		return types.Reject("PROOF-8", types.CodeRetiredSet, "set_number=%d with sets_root=%s does not follow set_number=%d of the block at slot=%d", record.SetNumber, data.SetsRoot, p.SetNumber, p.Slot)
 	}
 	return nil
 }
@@ -46,5 +46,5 @@ func (h *SetHistory) CheckPinnedBlock(config *types.Config, pinned *types.BlockH
 		}
 		active = pending
 	}
-	return types.Reject("SYNC-PIN-1", "wrong_checkpoint", "the pinned block has sets_root=%s, which the handoffs up to set_number=%d do not contain", pinned.SetsRoot, record.SetNumber)
+	return types.Reject("SYNC-PIN-1", types.CodeWrongCheckpoint, "the pinned block has sets_root=%s, which the handoffs up to set_number=%d do not contain", pinned.SetsRoot, record.SetNumber)
 }

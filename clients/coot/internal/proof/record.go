@@ -59,24 +59,24 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) (pending []types
 	return pending, isValid && len(pending) > 0 && len(pending) <= types.MaxGroups
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-7 and returns the committee that signed.
+// VerifyRecord checks a finality proof (PROOF-1 to PROOF-7) and returns the committee that signed.
 func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.FinalizedRecord) (*state.Committee, error) {
 	if record.SetNumber > h.CountHandoffs() {
-		return nil, types.Reject("PROOF-1", "unknown_set", "set_number=%d, expected at most %d", record.SetNumber, h.CountHandoffs())
+		return nil, types.Reject("PROOF-1", types.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.CountHandoffs())
 	}
 	active := h.GetActiveSet(record.SetNumber)
 	pending, isValid := applyDelta(active, &record.Delta)
 	if !isValid {
-		return nil, types.Reject("PROOF-2", "invalid_delta", "%d removed and %d added groups do not give a valid successor of set %d",
+		return nil, types.Reject("PROOF-2", types.CodeInvalidDelta, "%d removed and %d added groups do not give a valid successor of set %d",
 			len(record.Delta.Removed), len(record.Delta.Added), record.SetNumber)
 	}
 	committee := state.NewCommittee(types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending})
 	data := &record.Proof.Data
 	if data.SetsRoot != committee.Root {
-		return nil, types.Reject("PROOF-3", "wrong_sets_root", "sets_root=%s, expected %s", data.SetsRoot, committee.Root)
+		return nil, types.Reject("PROOF-3", types.CodeWrongSetsRoot, "sets_root=%s, expected %s", data.SetsRoot, committee.Root)
 	}
 	if root := types.ComputeRoot(&record.SourceHeader); root != data.Source.Root {
-		return nil, types.Reject("PROOF-4", "wrong_source_header", "source_header has root=%s, expected %s", root, data.Source.Root)
+		return nil, types.Reject("PROOF-4", types.CodeWrongSourceHeader, "source_header has root=%s, expected %s", root, data.Source.Root)
 	}
 	// PROOF-5 to PROOF-7 are STF-CERT-4 to STF-CERT-6 with an empty plain aggregate.
 	certificate := &types.Certificate{Data: *data, Commit: record.Proof.Commit, Plain: committee.NewEmptyAggregate()}
@@ -85,15 +85,15 @@ func (h *SetHistory) VerifyRecord(verifier *verify.Verifier, record *types.Final
 		return nil, rejection
 	}
 	if !committee.IsFinalityProof(&record.Proof.Commit) {
-		return nil, types.Reject("PROOF-7", "bad_certificate_signature", "the signature for slot=%d is infinity", data.Slot)
+		return nil, types.Reject("PROOF-7", types.CodeBadCertificateSignature, "the signature for slot=%d is infinity", data.Slot)
 	}
 	return committee, nil
 }
 
-// VerifyHandoff implements PROOF-HANDOFF-1 for the next handoff.
+// VerifyHandoff checks the record (PROOF-HANDOFF-1) for the next handoff.
 func (h *SetHistory) VerifyHandoff(verifier *verify.Verifier, record *types.FinalizedRecord) error {
 	if record.SetNumber != h.CountHandoffs() || !record.IsHandoff() {
-		return types.Reject("PROOF-HANDOFF-1", "not_a_handoff", "set_number=%d, expected %d with a delta and a source that has the proof's sets",
+		return types.Reject("PROOF-HANDOFF-1", types.CodeNotAHandoff, "set_number=%d, expected %d with a delta and a source that has the proof's sets",
 			record.SetNumber, h.CountHandoffs())
 	}
 	_, err := h.VerifyRecord(verifier, record)

@@ -75,7 +75,8 @@ func Open(directory string, segmentBytes int64, durable Position) (*Log, error) 
 	}
 	// Earlier segments were fsynced before their successor was created.
 	last := log.segments[len(log.segments)-1]
-	if log.active, err = os.OpenFile(log.getPath(last), os.O_RDWR, 0); err != nil {
+	log.active, err = os.OpenFile(log.getPath(last), os.O_RDWR, 0)
+	if err != nil {
 		return nil, err
 	}
 	if err := log.recoverTail(max(durable, GetSegmentStart(last))); err != nil {
@@ -108,7 +109,8 @@ func (l *Log) getPath(segment uint32) string {
 }
 
 func (l *Log) createSegment(segment uint32) (err error) {
-	if l.active, err = os.OpenFile(l.getPath(segment), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600); err != nil {
+	l.active, err = os.OpenFile(l.getPath(segment), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
 		return err
 	}
 	l.segments, l.end, l.synced = append(l.segments, segment), GetSegmentStart(segment), GetSegmentStart(segment)
@@ -231,7 +233,8 @@ func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) 
 	reader := pagefile.NewReader(file)
 	for err == nil && start < end && start.getPage()*pagefile.PageBytes < info.Size() {
 		var record *io.SectionReader
-		if record, err = openRecord(reader, start); err == nil {
+		record, err = openRecord(reader, start)
+		if err == nil {
 			err = visit(start, record)
 		}
 		if err == nil {

@@ -50,7 +50,7 @@ func (n *isolatedNode) handleCertificate(encoded []byte) error {
 	}
 	committee := n.chain.States.GetCommittee(certificate.Data.SetsRoot)
 	if committee == nil {
-		return types.Reject("FC-SETS-1", "unknown_sets", "sets_root=%s is not known", certificate.Data.SetsRoot)
+		return types.Reject("FC-SETS-1", types.CodeUnknownSets, "sets_root=%s is not known", certificate.Data.SetsRoot)
 	}
 	if err := n.chain.Processor.VerifyCertificate(committee, certificate); err != nil {
 		return err

@@ -83,7 +83,7 @@ func formatResult(err error) string {
 		return "ok"
 	}
 	if code := types.GetCode(err); code != "" {
-		return code
+		return string(code)
 	}
 	return err.Error()
 }

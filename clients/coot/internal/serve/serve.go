@@ -104,7 +104,7 @@ func (s *Server) makeBlockServer(listBlocks func(locator []types.Root, limit int
 	}
 }
 
-// serveAncestors implements REQ-BLOCKS-2.
+// serveAncestors sends the requested block and then its ancestors, newest first (REQ-BLOCKS-2).
 func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send) error {
 	if err := checkCount(request.Count); err != nil {
 		return err
@@ -119,7 +119,7 @@ func (s *Server) serveAncestors(request *types.AncestorsRequest, send wire.Send)
 	return s.sendBlocks(entries, send)
 }
 
-// serveRecord implements REQ-RECORD-1.
+// serveRecord sends the proof of the finalized block (REQ-RECORD-1).
 func (s *Server) serveRecord(send wire.Send) error {
 	record := s.Chain.GetView().Record
 	if record == nil || !s.Chain.IsPinEstablished() {
@@ -128,12 +128,12 @@ func (s *Server) serveRecord(send wire.Send) error {
 	return sendEncoded(send, record)
 }
 
-// serveHandoffs implements REQ-HANDOFFS-1.
+// serveHandoffs sends the records that lead from one validator set to the next (REQ-HANDOFFS-1).
 func (s *Server) serveHandoffs(request *types.HandoffsRequest, send wire.Send) error {
 	return sendEncoded(send, s.Chain.Tree.ListHandoffs(request.FirstSetNumber, MaxHandoffsBytes))
 }
 
-// serveAnchor implements REQ-ANCHOR-1.
+// serveAnchor sends what a peer needs to verify the checkpoint state's chunks (REQ-ANCHOR-1).
 func (s *Server) serveAnchor(send wire.Send) error {
 	anchor, err := s.Chain.GetAnchor()
 	if anchor == nil {
@@ -142,7 +142,7 @@ func (s *Server) serveAnchor(send wire.Send) error {
 	return sendEncoded(send, anchor)
 }
 
-// serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
+// serveChunks sends chunks of a stored state, or of the one being downloaded (REQ-CHUNKS-1, REQ-CHUNKS-2).
 func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
 	source := s.OpenJump(request.StateRoot)
 	for _, checkpoint := range s.Chain.Tree.GetServedCheckpoints() {
@@ -159,7 +159,8 @@ func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err 
 	}
 	var chunk []byte
 	for _, index := range request.Indices {
-		if chunk, err = source.AppendChunk(chunk[:0], int(index)); err != nil {
+		chunk, err = source.AppendChunk(chunk[:0], int(index))
+		if err != nil {
 			return fmt.Errorf("%w: chunk %d: %w", wire.ErrUnavailable, index, err)
 		}
 		if err := send(bytes.NewReader(chunk)); err != nil {
@@ -169,7 +170,7 @@ func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err 
 	return nil
 }
 
-// serveRoutes implements REQ-ROUTES-1.
+// serveRoutes sends the routes that a new peer has missed in gossip (REQ-ROUTES-1).
 func (s *Server) serveRoutes(send wire.Send) error {
 	routes := s.ListRoutes()
 	for _, route := range routes[:min(len(routes), maxRouteCount)] {

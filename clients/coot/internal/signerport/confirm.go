@@ -51,7 +51,7 @@ func (s *Session) confirmBlock(request *types.ConfirmRequest) {
 	}
 	if err == nil {
 		response.Verdict = verdictConfirmed
-	} else if !errors.Is(err, errCannotTell) && types.GetCode(err) != "unknown_parent" {
+	} else if !errors.Is(err, errCannotTell) && types.GetCode(err) != types.CodeUnknownParent {
 		response.Verdict = verdictMismatch
 		s.port.logger.Warn("a block to confirm fails the transition", "slot", header.Slot, "error", err)
 	}

@@ -18,7 +18,8 @@ func countChunks(elementCount uint64) int {
 // locateChunk returns the list and the element range of a chunk (CHECKPOINT-CHUNK-1).
 func locateChunk(validatorCount, accountCount uint64, index int) (isAccountChunk bool, start, end uint64) {
 	elementCount := validatorCount
-	if isAccountChunk = index >= countChunks(validatorCount); isAccountChunk {
+	isAccountChunk = index >= countChunks(validatorCount)
+	if isAccountChunk {
 		index, elementCount = index-countChunks(validatorCount), accountCount
 	}
 	start = uint64(index) * types.ChunkElements
@@ -50,10 +51,12 @@ func (s *State) AppendChunk(output []byte, index int) ([]byte, error) {
 func VisitChunks(source Source, visit func(index int, chunk []byte) error) (err error) {
 	var chunk []byte
 	for index := range CountManifestChunks(source.GetManifest()) {
-		if chunk, err = source.AppendChunk(chunk[:0], index); err != nil {
+		chunk, err = source.AppendChunk(chunk[:0], index)
+		if err != nil {
 			return err
 		}
-		if err = visit(index, chunk); err != nil {
+		err = visit(index, chunk)
+		if err != nil {
 			return err
 		}
 	}
@@ -100,18 +103,18 @@ func (s *State) GetManifest() *types.StateManifest {
 	}
 }
 
-// VerifyManifest implements CHECKPOINT-2.
+// VerifyManifest checks a manifest against stateRoot, after which each chunk can be verified alone (CHECKPOINT-2).
 func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 	if manifest.ValidatorCount > types.MaxValidators || len(manifest.ValidatorChunkRoots) != countChunks(manifest.ValidatorCount) ||
 		manifest.AccountCount > types.MaxAccounts || len(manifest.AccountChunkRoots) != countChunks(manifest.AccountCount) {
-		return types.Reject("CHECKPOINT-2", "wrong_manifest", "validator_count=%d with %d chunk roots, account_count=%d with %d chunk roots",
+		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "validator_count=%d with %d chunk roots, account_count=%d with %d chunk roots",
 			manifest.ValidatorCount, len(manifest.ValidatorChunkRoots), manifest.AccountCount, len(manifest.AccountChunkRoots))
 	}
 	actual := combineRoots(types.ComputeRoot(&manifest.Core),
 		merkle.MixLength(merkle.Merkleize(slices.Clone(manifest.ValidatorChunkRoots), chunkHeight, validatorsHeight), manifest.ValidatorCount),
 		merkle.MixLength(merkle.Merkleize(slices.Clone(manifest.AccountChunkRoots), chunkHeight, accountsHeight), manifest.AccountCount))
 	if actual != stateRoot {
-		return types.Reject("CHECKPOINT-2", "wrong_manifest", "state_root=%s, expected %s", actual, stateRoot)
+		return types.Reject("CHECKPOINT-2", types.CodeWrongManifest, "state_root=%s, expected %s", actual, stateRoot)
 	}
 	return nil
 }
@@ -146,10 +149,10 @@ func GetChunkRoot(manifest *types.StateManifest, index int) types.Root {
 	return manifest.AccountChunkRoots[index-len(manifest.ValidatorChunkRoots)]
 }
 
-// VerifyChunk implements CHECKPOINT-3 for a verified manifest.
+// VerifyChunk checks a chunk's length and root (CHECKPOINT-3) for a verified manifest.
 func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	if _, length := GetChunkExtent(manifest, index); len(chunk) != length {
-		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk %d has %d bytes, expected %d", index, len(chunk), length)
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk %d has %d bytes, expected %d", index, len(chunk), length)
 	}
 	var actual types.Root
 	if index >= len(manifest.ValidatorChunkRoots) {
@@ -158,7 +161,7 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 		actual = validatorSchema.ComputeElementsRoot(decodeElements(chunk, ValidatorBytes, decodeValidator), chunkHeight)
 	}
 	if expected := GetChunkRoot(manifest, index); actual != expected {
-		return types.Reject("CHECKPOINT-3", "wrong_chunk", "chunk %d has root=%s, expected %s", index, actual, expected)
+		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk %d has root=%s, expected %s", index, actual, expected)
 	}
 	return nil
 }
@@ -188,7 +191,7 @@ func Load(source Source, stateRoot types.Root, base *State) (*State, error) {
 	}
 	loaded := draft.Commit()
 	if actual := loaded.ComputeRoot(); actual != stateRoot {
-		return nil, types.Reject("CHECKPOINT-3", "wrong_chunk", "the chunks give state_root=%s, expected %s", actual, stateRoot)
+		return nil, types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "the chunks give state_root=%s, expected %s", actual, stateRoot)
 	}
 	return loaded, nil
 }

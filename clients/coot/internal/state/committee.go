@@ -75,7 +75,7 @@ func HoldsTwoThirds(set []types.SetEntry, isSigner func(index int) bool) bool {
 // isTwoThirds is 3*part >= 2*total without overflow.
 func isTwoThirds(part, total uint64) bool { return total-part <= part/2 }
 
-// IsQuorum implements SET-2 for a well-formed bitlist.
+// IsQuorum reports whether the signers hold a quorum (SET-2) for a well-formed bitlist.
 func (c *Committee) IsQuorum(signers types.Bits) bool {
 	for _, membership := range []types.Bits{c.isActive, c.isPending} {
 		var signed, total uint64

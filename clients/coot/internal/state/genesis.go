@@ -70,11 +70,11 @@ func checkConfig(genesis *types.Genesis) error {
 		{"currency_decimals", uint64(config.CurrencyDecimals), 0, 18},
 	} {
 		if field.value < field.minimum || field.value > field.maximum {
-			return types.Reject("GEN-CONFIG-1", "invalid_config", "%s=%d, expected %d..%d", field.name, field.value, field.minimum, field.maximum)
+			return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "%s=%d, expected %d..%d", field.name, field.value, field.minimum, field.maximum)
 		}
 	}
 	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return types.Reject("GEN-CONFIG-1", "invalid_config", "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d",
+		return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "slots_per_checkpoint=%d, expected a divisor of slots_per_epoch=%d",
 			config.SlotsPerCheckpoint, config.SlotsPerEpoch)
 	}
 	return nil
@@ -86,7 +86,7 @@ func checkMembers(genesis *types.Genesis) error {
 		keys[member.PublicKey] = true
 	}
 	if len(keys) == 0 || len(keys) != len(genesis.Members) {
-		return types.Reject("GEN-MEMBER-1", "invalid_members", "member_count=%d with %d distinct keys, expected equal and positive", len(genesis.Members), len(keys))
+		return types.Reject("GEN-MEMBER-1", types.CodeInvalidMembers, "member_count=%d with %d distinct keys, expected equal and positive", len(genesis.Members), len(keys))
 	}
 	return nil
 }
@@ -95,17 +95,17 @@ func checkGroups(genesis *types.Genesis) error {
 	var validatorCount uint64
 	for index, group := range genesis.Groups {
 		if group.Member >= uint64(len(genesis.Members)) || group.ValidatorCount == 0 || group.ValidatorCount > types.MaxValidators {
-			return types.Reject("GEN-GROUP-1", "invalid_groups", "group %d has member=%d and validator_count=%d, expected an existing member and 1..%d",
+			return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "group %d has member=%d and validator_count=%d, expected an existing member and 1..%d",
 				index, group.Member, group.ValidatorCount, types.MaxValidators)
 		}
 		validatorCount += group.ValidatorCount
 	}
 	if validatorCount == 0 || validatorCount != uint64(len(genesis.Validators)) {
-		return types.Reject("GEN-GROUP-1", "invalid_groups", "the groups have %d validators, expected %d and at least 1", validatorCount, len(genesis.Validators))
+		return types.Reject("GEN-GROUP-1", types.CodeInvalidGroups, "the groups have %d validators, expected %d and at least 1", validatorCount, len(genesis.Validators))
 	}
 	for index, validator := range genesis.Validators {
 		if validator.Stake == 0 || validator.Stake > types.MaxValidatorStake {
-			return types.Reject("GEN-STAKE-1", "invalid_stake", "validator %d has stake=%d, expected 1..%d", index, validator.Stake, types.MaxValidatorStake)
+			return types.Reject("GEN-STAKE-1", types.CodeInvalidStake, "validator %d has stake=%d, expected 1..%d", index, validator.Stake, types.MaxValidatorStake)
 		}
 	}
 	return nil
@@ -115,14 +115,14 @@ func checkAccounts(genesis *types.Genesis) error {
 	var supply, overflowCount uint64
 	for index, account := range genesis.Accounts {
 		if account.Member >= uint64(len(genesis.Members)) {
-			return types.Reject("GEN-ACCOUNT-1", "invalid_accounts", "account %d has member=%d, expected below %d", index, account.Member, len(genesis.Members))
+			return types.Reject("GEN-ACCOUNT-1", types.CodeInvalidAccounts, "account %d has member=%d, expected below %d", index, account.Member, len(genesis.Members))
 		}
 		var carry uint64
 		supply, carry = bits.Add64(supply, account.Balance, 0)
 		overflowCount += carry
 	}
 	if overflowCount > 0 {
-		return types.Reject("GEN-SUPPLY-1", "supply_overflow", "the balances add up to 2^64 or more")
+		return types.Reject("GEN-SUPPLY-1", types.CodeSupplyOverflow, "the balances add up to 2^64 or more")
 	}
 	return nil
 }
@@ -132,16 +132,16 @@ func checkExtendedShape(genesis *types.Genesis) error {
 		return nil
 	}
 	if genesis.ProtocolVersion != types.Version2 {
-		return types.Reject("GEN-VERSION-1", "unsupported_version", "protocol_version=%d, expected %d", genesis.ProtocolVersion, types.Version2)
+		return types.Reject("GEN-VERSION-1", types.CodeUnsupportedVersion, "protocol_version=%d, expected %d", genesis.ProtocolVersion, types.Version2)
 	}
 	for index, member := range genesis.Members {
 		if edbatch.IsWeak(member.PublicKey) {
-			return types.Reject("GEN-WEAK-1", "weak_key", "member %d has public_key=%s, which has small order or does not decode", index, member.PublicKey)
+			return types.Reject("GEN-WEAK-1", types.CodeWeakKey, "member %d has public_key=%s, which has small order or does not decode", index, member.PublicKey)
 		}
 	}
 	for index, account := range genesis.Accounts {
 		if edbatch.HasSmallOrder(account.PublicKey) {
-			return types.Reject("GEN-WEAK-1", "weak_key", "account %d has public_key=%s, which has small order", index, account.PublicKey)
+			return types.Reject("GEN-WEAK-1", types.CodeWeakKey, "account %d has public_key=%s, which has small order", index, account.PublicKey)
 		}
 	}
 	return nil

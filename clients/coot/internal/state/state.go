@@ -108,7 +108,7 @@ func (s *State) Summarize(header *types.BlockHeader) {
 	header.SetsRoot, header.RecentRootsRoot = s.Committee.Root, s.ComputeRecentRootsRoot()
 }
 
-// GetVoteData implements STF-VOTE-1 for the block whose post-state this is.
+// GetVoteData returns what groups sign (STF-VOTE-1) for the block whose post-state this is.
 func (s *State) GetVoteData(blockRoot types.Root) types.VoteData {
 	return types.VoteData{Slot: s.Slot, BlockRoot: blockRoot, Source: s.Justified, SetsRoot: s.Committee.Root}
 }

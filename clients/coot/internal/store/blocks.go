@@ -105,10 +105,12 @@ func (l indexedLog) GetLiveness() func(uint64) bool {
 
 func (s *Store) openBlocks() (err error) {
 	s.committedEnd = recordlog.Position(s.getNumber(committedEndKey))
-	if s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockSegmentBytes, s.committedEnd); err != nil {
+	s.blocks, err = recordlog.Open(filepath.Join(s.chainDirectory, "blocks"), blockSegmentBytes, s.committedEnd)
+	if err != nil {
 		return err
 	}
-	if s.index, err = transferindex.Open(s.getIndexDirectory(), indexedLog{s.blocks}, uint64(s.blocks.GetEnd())); err != nil {
+	s.index, err = transferindex.Open(s.getIndexDirectory(), indexedLog{s.blocks}, uint64(s.blocks.GetEnd()))
+	if err != nil {
 		return err
 	}
 	return s.scanBlocks(recordlog.Position(s.index.GetEnd()), func(position recordlog.Position, record *blockRecord) error {

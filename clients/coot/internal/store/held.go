@@ -39,14 +39,16 @@ func openHeldLog(directory string, exit func(error)) (held *HeldLog, err error) 
 		return nil, err
 	}
 	held = &HeldLog{exit: exit}
-	if held.watermark, err = os.OpenFile(filepath.Join(directory, "watermark"), os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+	held.watermark, err = os.OpenFile(filepath.Join(directory, "watermark"), os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
 		return nil, err
 	}
 	var encoded [8]byte
 	if _, err := pagefile.NewReader(held.watermark).ReadAt(encoded[:], 0); err == nil {
 		held.watermarkEnd = recordlog.Position(binary.LittleEndian.Uint64(encoded[:]))
 	}
-	if held.log, err = recordlog.Open(directory, heldSegmentBytes, held.watermarkEnd); err != nil {
+	held.log, err = recordlog.Open(directory, heldSegmentBytes, held.watermarkEnd)
+	if err != nil {
 		return nil, errors.Join(explainHeldError(err), held.watermark.Close())
 	}
 	return held, nil

@@ -110,7 +110,8 @@ func (s *snapshots) ListSnapshots() map[chain.SnapshotID]bool {
 }
 
 func (s *snapshots) OpenSnapshot(id chain.SnapshotID) (source state.Source, err error) {
-	if s.editSources(func() { source = s.sources[id] }); source != nil {
+	s.editSources(func() { source = s.sources[id] })
+	if source != nil {
 		return source, nil
 	}
 	file := &snapshotFile{path: s.getPath(id)}

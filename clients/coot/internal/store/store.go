@@ -114,13 +114,16 @@ func checkFormat(path string) error {
 }
 
 func (s *Store) openChain() (err error) {
-	if _, err = pagefile.OpenDirectory(s.chainDirectory); err != nil {
+	_, err = pagefile.OpenDirectory(s.chainDirectory)
+	if err != nil {
 		return err
 	}
-	if s.table, err = openTable(filepath.Join(s.chainDirectory, "table.db"), s.Fail); err != nil {
+	s.table, err = openTable(filepath.Join(s.chainDirectory, "table.db"), s.Fail)
+	if err != nil {
 		return err
 	}
-	if s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check); err != nil {
+	s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check)
+	if err != nil {
 		return err
 	}
 	s.Chunks = &ChunkFiles{filepath.Join(s.chainDirectory, "chunks"), s.check}

@@ -157,7 +157,8 @@ func TestStallKeepsFewSnapshots(t *testing.T) {
 	for id := range f.store.ListSnapshots() {
 		heights = append(heights, id.Height)
 	}
-	if slices.Sort(heights); !slices.Equal(heights, []uint64{192, 256, 320, 328}) {
+	slices.Sort(heights)
+	if !slices.Equal(heights, []uint64{192, 256, 320, 328}) {
 		t.Fatalf("NODE-STORE-4: snapshot heights=%v, expected [192 256 320 328]", heights)
 	}
 }
@@ -282,7 +283,7 @@ func TestUnsignedBlockCausesNoReplay(t *testing.T) {
 	f := &fixture{Network: network, t: t, chain: network.Open(countingStore{new(memstore.Store), &readCount}, chain.Options{})}
 	blocks := f.extend(f.Genesis, f.newSenders(), 30, false, 1)
 	unsigned := f.Extend(blocks[20], 30, types.BlockBody{}).WithSignature(types.BLSSignature{})
-	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != "bad_block_signature" || confirmErr == nil || readCount > 0 {
+	if importErr, confirmErr := f.chain.Import(unsigned), f.chain.Confirm(unsigned); types.GetCode(importErr) != types.CodeBadBlockSignature || confirmErr == nil || readCount > 0 {
 		t.Fatalf("errors=%v and %v after %d blocks were read, expected two refusals and no replay", importErr, confirmErr, readCount)
 	}
 }
@@ -362,7 +363,8 @@ func TestSideBranchIsNotReplayedWhileTheHeadAdvances(t *testing.T) {
 		side = f.Extend(side, side.Header.Slot+2, types.BlockBody{})
 		f.Import(f.chain, side)
 	}
-	if f.expectHead(head); readCount > 0 {
+	f.expectHead(head)
+	if readCount > 0 {
 		t.Fatalf("read_count=%d, expected no replay", readCount)
 	}
 }
@@ -390,7 +392,8 @@ func TestReplayReadsEachBlockOnce(t *testing.T) {
 	for index := range uint64(14) {
 		blocks = append(blocks, f.extend(getLast(blocks), senders, 1, index == 2, index)...)
 	}
-	if f.Import(f.chain, f.Extend(blocks[9], 15, types.BlockBody{})); readCount != 9 {
+	f.Import(f.chain, f.Extend(blocks[9], 15, types.BlockBody{}))
+	if readCount != 9 {
 		t.Fatalf("read_count=%d, expected 9", readCount)
 	}
 }
@@ -451,7 +454,8 @@ func TestHeldLogTellsTornWritesFromDamage(t *testing.T) {
 			mustSucceed(t, held.close())
 			damageFile(t, filepath.Join(directory, "00000001.log"), test.damage)
 			entryCount := 0
-			if held, err = openHeldLog(directory, func(cause error) { err = cause }); err == nil {
+			held, err = openHeldLog(directory, func(cause error) { err = cause })
+			if err == nil {
 				defer held.close()
 				held.Scan(1, func(*pool.LogEntry) bool {
 					entryCount++
@@ -502,7 +506,8 @@ func BenchmarkImport(b *testing.B) {
 				mustSucceed(b, errors.Join(err, f.chain.Import(block)))
 				f.chain.SyncBlocks()
 				elapsed += time.Since(start)
-				if f.expectHead(measured); len(block.Body.Transfers) != len(transfers) {
+				f.expectHead(measured)
+				if len(block.Body.Transfers) != len(transfers) {
 					b.Fatalf("transfer_count=%d, expected %d", len(block.Body.Transfers), len(transfers))
 				}
 				f.close()

@@ -53,7 +53,8 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		if err != nil {
 			return wire.MarkInvalid(err)
 		}
-		if root, isMissing = s.Chain.GetMissingAncestor(); !isMissing || root != block.Header.ParentRoot {
+		root, isMissing = s.Chain.GetMissingAncestor()
+		if !isMissing || root != block.Header.ParentRoot {
 			return wire.ErrStop
 		}
 		return nil

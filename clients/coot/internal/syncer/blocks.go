@@ -123,7 +123,7 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 		err = f.Host.ImportBlock(block)
 	}
 	code, hasFailed := types.GetCode(err), f.Chain.Failures.FindFailure(block.Root) != nil
-	if hasFailed || code == "unsupported_version" {
+	if hasFailed || code == types.CodeUnsupportedVersion {
 		f.nextUnusableFetchAt.Store(int64(f.Clock.Elapsed() + f.getDuration(1)))
 		f.failedCount++
 	}
@@ -135,9 +135,9 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 	case err == nil:
 		f.noteImport(block)
 		return true, nil
-	case (code == "duplicate" || code == "finalized_slot") && !f.lacksBlock(block.Root):
+	case (code == types.CodeDuplicate || code == types.CodeFinalizedSlot) && !f.lacksBlock(block.Root):
 		return false, nil
-	case code == "duplicate" || code == "finalized_slot" || code == "future_slot" || code == "unknown_parent" || code == "unsupported_version":
+	case code == types.CodeDuplicate || code == types.CodeFinalizedSlot || code == types.CodeFutureSlot || code == types.CodeUnknownParent || code == types.CodeUnsupportedVersion:
 		return false, wire.ErrStop
 	}
 	return false, wire.MarkInvalid(err)

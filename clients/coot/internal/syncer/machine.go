@@ -175,7 +175,8 @@ func (s *Syncer) GetProgress() Progress {
 		return Progress{Phase: "none", Percent: 100}
 	}
 	current, reported := s.progress, Progress{Phase: s.progress.phase}
-	if done := float64(current.current - current.first); done > 0 {
+	done := float64(current.current - current.first)
+	if done > 0 {
 		remaining := float64(current.total - current.current)
 		reported.Percent = uint64(100 * done / (done + remaining))
 		reported.SecondsLeft = uint64((s.Clock.Elapsed() - current.startedAt).Seconds() * remaining / done)

@@ -47,7 +47,8 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}}
 	}
 	if s.passes.latest == nil || s.passes.latest.isFinished {
-		if wait := s.startPass(); wait > 0 {
+		wait := s.startPass()
+		if wait > 0 {
 			return wait
 		}
 	}

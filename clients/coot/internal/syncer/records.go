@@ -55,7 +55,7 @@ func (f *fetch) fetchHandoffs(setNumber uint64) (sets *proof.SetHistory, handoff
 func (f *fetch) verifyRecord(record *types.FinalizedRecord, headers []types.BlockHeader) error {
 	sets, handoffs := f.fetchHandoffs(record.SetNumber)
 	_, err := f.Chain.VerifyRecord(sets, record)
-	if code := types.GetCode(err); code == "unknown_set" || code == "retired_set" || code == "future_slot" {
+	if code := types.GetCode(err); code == types.CodeUnknownSet || code == types.CodeRetiredSet || code == types.CodeFutureSlot {
 		return err
 	} else if err != nil {
 		return wire.MarkInvalid(err)
@@ -140,7 +140,8 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 }
 
 func (s *Syncer) applyDeferredBundle() {
-	if bundle := s.deferredBundle.Swap(nil); bundle != nil {
+	bundle := s.deferredBundle.Swap(nil)
+	if bundle != nil {
 		if err := s.ApplyBundle(bundle); err != nil {
 			s.Host.Exit(fmt.Errorf("--checkpoint-bundle: %w", err))
 		}

@@ -25,7 +25,8 @@ func (p *repeatingPeer) ListStatuses() []wire.PeerStatus { return []wire.PeerSta
 func (p *repeatingPeer) IsConfigured() bool              { return true }
 
 func (p *repeatingPeer) Request(_ context.Context, request *wire.Request) error {
-	if p.requestCount++; p.requestCount > 100 {
+	p.requestCount++
+	if p.requestCount > 100 {
 		return wire.ErrUnavailable
 	}
 	if p.beforeResponse != nil {
@@ -56,7 +57,8 @@ func TestNodeIsReadyBeforeGenesis(t *testing.T) {
 	network := testchain.New(t, 1, 1)
 	network.Clock.Set(network.GetSlotStart(-5))
 	syncer := newSyncer(network, &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: network.Genesis.Header}}})
-	if syncer.Step(t.Context()); syncer.GetState() != Ready {
+	syncer.Step(t.Context())
+	if syncer.GetState() != Ready {
 		t.Fatalf("SYNC-ROUND-2: state=%s, expected ready", syncer.GetState())
 	}
 }
@@ -67,7 +69,8 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encode()}
 	syncer := newSyncer(network, peer)
 	network.Import(syncer.Chain, known)
-	if syncer.Step(t.Context()); peer.requestCount != 2 || syncer.GetState() != Syncing {
+	syncer.Step(t.Context())
+	if peer.requestCount != 2 || syncer.GetState() != Syncing {
 		t.Fatalf("SYNC-FETCH-2: request_count=%d state=%s, expected 2 and syncing", peer.requestCount, syncer.GetState())
 	}
 }
@@ -82,12 +85,14 @@ func TestOnlyBlocksKnownBeforeTheFetchTimeOut(t *testing.T) {
 			network.Import(syncer.Chain, block)
 		}
 		peer.beforeResponse = func() {
-			if peer.beforeResponse = nil; !wasKnown {
+			peer.beforeResponse = nil
+			if !wasKnown {
 				network.Import(syncer.Chain, block) // As if gossip had delivered it.
 			}
 			network.Clock.Set(network.GetSlotStart(4))
 		}
-		if syncer.Step(t.Context()); (syncer.exclusions[peer.status.Key].until > 0) != wasKnown {
+		syncer.Step(t.Context())
+		if (syncer.exclusions[peer.status.Key].until > 0) != wasKnown {
 			t.Errorf("SYNC-ROUND-3: is_timeout=%t with was_known=%t, expected them to be equal", !wasKnown, wasKnown)
 		}
 	}

@@ -76,7 +76,8 @@ func (x *Index) getPath(current *run) string {
 }
 
 func (x *Index) openRun(current *run) (err error) {
-	if current.file, err = os.Open(x.getPath(current)); err != nil {
+	current.file, err = os.Open(x.getPath(current))
+	if err != nil {
 		return err
 	}
 	var trailer [trailerBytes]byte

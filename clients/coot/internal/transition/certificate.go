@@ -16,15 +16,15 @@ func (e *execution) isParentCertificate(data *types.VoteData) bool {
 // checkVoteData checks that data names an ancestor that this block may justify, under the current sets.
 func (e *execution) checkVoteData(data *types.VoteData) error {
 	if data.Slot <= e.Justified.Slot || data.Slot >= e.Slot || e.Slot-data.Slot > types.MaxCertificateAge && !e.isParentCertificate(data) {
-		return types.Reject("STF-CERT-1", "wrong_certificate_slot", "data.slot=%d, expected above justified.slot=%d and 1..%d before slot=%d",
+		return types.Reject("STF-CERT-1", types.CodeWrongCertificateSlot, "data.slot=%d, expected above justified.slot=%d and 1..%d before slot=%d",
 			data.Slot, e.Justified.Slot, types.MaxCertificateAge, e.Slot)
 	}
 	isAncestor := e.RecentRoots.GetAt(data.Slot) == data.BlockRoot && e.RecentRoots.GetAt(data.Slot-1) != data.BlockRoot
 	if !isAncestor && !e.isParentCertificate(data) {
-		return types.Reject("STF-CERT-2", "wrong_certificate_block", "block_root=%s is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
+		return types.Reject("STF-CERT-2", types.CodeWrongCertificateBlock, "block_root=%s is not this chain's block at slot=%d", data.BlockRoot, data.Slot)
 	}
 	if data.SetsRoot != e.Committee.Root {
-		return types.Reject("STF-CERT-3", "wrong_certificate_sets", "sets_root=%s, expected %s", data.SetsRoot, e.Committee.Root)
+		return types.Reject("STF-CERT-3", types.CodeWrongCertificateSets, "sets_root=%s, expected %s", data.SetsRoot, e.Committee.Root)
 	}
 	return nil
 }
@@ -78,7 +78,7 @@ func (e *execution) countSigners() {
 	}
 }
 
-// SelectCertificate implements FC-BUILD-2 for verified certificates in the order in which they were first held.
+// SelectCertificate chooses the certificate that a block carries (FC-BUILD-2) for verified certificates in the order in which they were first held.
 func (p *Processor) SelectCertificate(parentRoot types.Root, parent *state.State, slot uint64, held []*types.Certificate) (best *types.Certificate) {
 	current := p.startExecution(parent.Edit(), parentRoot, slot, true)
 	for _, certificate := range held {

@@ -14,11 +14,11 @@ type Offence struct {
 }
 
 func rejectNotConflicting(firstGroup, firstSlot, secondGroup, secondSlot uint64) error {
-	return types.Reject("STF-EVIDENCE-1", "not_conflicting", "messages of group=%d at slot=%d and group=%d at slot=%d, expected two different ones of one group and slot",
+	return types.Reject("STF-EVIDENCE-1", types.CodeNotConflicting, "messages of group=%d at slot=%d and group=%d at slot=%d, expected two different ones of one group and slot",
 		firstGroup, firstSlot, secondGroup, secondSlot)
 }
 
-// GetBlockOffence implements STF-EVIDENCE-1.
+// GetBlockOffence returns the offence of two headers, or an error if they do not conflict (STF-EVIDENCE-1).
 func (p *Processor) GetBlockOffence(evidence *types.BlockEvidence) (*Offence, error) {
 	first, second := &evidence.First.Header, &evidence.Second.Header
 	if first.Proposer != second.Proposer || first.Slot != second.Slot || *first == *second {
@@ -30,7 +30,7 @@ func (p *Processor) GetBlockOffence(evidence *types.BlockEvidence) (*Offence, er
 	}, nil
 }
 
-// GetVoteOffence implements STF-EVIDENCE-1.
+// GetVoteOffence returns the offence of two votes, or an error if they do not conflict (STF-EVIDENCE-1).
 func (p *Processor) GetVoteOffence(evidence *types.VoteEvidence) (*Offence, error) {
 	first, second := &evidence.First, &evidence.Second
 	if first.GroupID != second.GroupID || first.Vote.Data.Slot != second.Vote.Data.Slot || first.Vote == second.Vote {
@@ -42,22 +42,22 @@ func (p *Processor) GetVoteOffence(evidence *types.VoteEvidence) (*Offence, erro
 	}, nil
 }
 
-// CheckOffender implements STF-EVIDENCE-2 and STF-EVIDENCE-3.
+// CheckOffender requires a group that exists and is not yet convicted (STF-EVIDENCE-2, STF-EVIDENCE-3).
 func (o *Offence) CheckOffender(groups []types.Group) error {
 	if o.GroupID >= uint64(len(groups)) {
-		return types.Reject("STF-EVIDENCE-2", "unknown_group", "group=%d, expected below %d", o.GroupID, len(groups))
+		return types.Reject("STF-EVIDENCE-2", types.CodeUnknownGroup, "group=%d, expected below %d", o.GroupID, len(groups))
 	}
 	if groups[o.GroupID].IsConvicted {
-		return types.Reject("STF-EVIDENCE-3", "already_convicted", "group=%d is convicted", o.GroupID)
+		return types.Reject("STF-EVIDENCE-3", types.CodeAlreadyConvicted, "group=%d is convicted", o.GroupID)
 	}
 	return nil
 }
 
-// VerifyOffence implements STF-EVIDENCE-4 for an offender that exists.
+// VerifyOffence verifies both signatures (STF-EVIDENCE-4) for an offender that exists.
 func (p *Processor) VerifyOffence(offence *Offence, groups []types.Group) error {
 	for index, signingRoot := range offence.signingRoots {
 		if !p.VerifyGroupSignature(groups[offence.GroupID].PublicKey, signingRoot, offence.signatures[index]) {
-			return types.Reject("STF-EVIDENCE-4", "bad_evidence_signature", "signature %d does not verify for group=%d", index, offence.GroupID)
+			return types.Reject("STF-EVIDENCE-4", types.CodeBadEvidenceSignature, "signature %d does not verify for group=%d", index, offence.GroupID)
 		}
 	}
 	return nil

@@ -7,14 +7,14 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 )
 
-// applyTransfers implements STF-TRANSFER-1 to STF-TRANSFER-7.
+// applyTransfers checks and executes the block's transfers in order (STF-TRANSFER-1 to STF-TRANSFER-7).
 func (e *execution) applyTransfers(block *types.Block) error {
 	body, hashes := &block.Body, block.TransferHashes
 	if limit := e.processor.GetBlockLimit(&e.StateCore); len(body.Transfers) > limit {
-		return types.Reject("STF-TRANSFER-1", "too_many_transfers", "transfer_count=%d, expected at most %d", len(body.Transfers), limit)
+		return types.Reject("STF-TRANSFER-1", types.CodeTooManyTransfers, "transfer_count=%d, expected at most %d", len(body.Transfers), limit)
 	}
 	if len(body.Results) != len(body.Transfers) {
-		return types.Reject("STF-TRANSFER-2", "wrong_result_count", "result_count=%d, expected %d", len(body.Results), len(body.Transfers))
+		return types.Reject("STF-TRANSFER-2", types.CodeWrongResultCount, "result_count=%d, expected %d", len(body.Results), len(body.Transfers))
 	}
 	checks := make([]verify.TransferCheck, len(body.Transfers))
 	for index := range body.Transfers {
@@ -24,7 +24,7 @@ func (e *execution) applyTransfers(block *types.Block) error {
 			return err
 		}
 		if result != body.Results[index] {
-			return types.Reject("STF-TRANSFER-6", "wrong_result", "transfer %d has result=%d, expected %d", index, body.Results[index], result)
+			return types.Reject("STF-TRANSFER-6", types.CodeWrongResult, "transfer %d has result=%d, expected %d", index, body.Results[index], result)
 		}
 		checks[index] = verify.TransferCheck{Key: &sender.PublicKey, Hash: &hashes[index], Signature: &signed.Signature}
 	}
@@ -32,28 +32,28 @@ func (e *execution) applyTransfers(block *types.Block) error {
 		return nil
 	}
 	if index := slices.IndexFunc(checks, verify.TransferCheck.HasWeakKey); index >= 0 && e.refusesWeakKeys() {
-		return types.Reject("STF-TRANSFER-7", "bad_transfer_signature", "the sender of transfer %d has a key of small order", index)
+		return types.Reject("STF-TRANSFER-7", types.CodeBadTransferSignature, "the sender of transfer %d has a key of small order", index)
 	}
 	if e.processor.DropVerified != nil {
 		checks = e.processor.DropVerified(block, checks)
 	}
 	if invalid := e.processor.FindInvalidTransfers(checks); invalid != nil {
-		return types.Reject("STF-TRANSFER-7", "bad_transfer_signature", "the signature of transfer hash=%s does not verify", checks[invalid[0]].Hash)
+		return types.Reject("STF-TRANSFER-7", types.CodeBadTransferSignature, "the signature of transfer hash=%s does not verify", checks[invalid[0]].Hash)
 	}
 	return nil
 }
 
-// applyTransfer implements STF-TRANSFER-3 to STF-TRANSFER-5 and STF-LEDGER-1. An error leaves the state unchanged.
+// applyTransfer consumes the nonce, moves the amount and returns the result (STF-TRANSFER-3 to STF-TRANSFER-5, STF-LEDGER-1). An error leaves the state unchanged.
 func (e *execution) applyTransfer(transfer *types.Transfer, hash *types.Root) (sender *types.Account, result uint8, err error) {
 	if transfer.Sender >= e.Accounts.Len() {
-		return nil, 0, types.Reject("STF-TRANSFER-3", "unknown_sender", "sender=%d, expected below %d", transfer.Sender, e.Accounts.Len())
+		return nil, 0, types.Reject("STF-TRANSFER-3", types.CodeUnknownSender, "sender=%d, expected below %d", transfer.Sender, e.Accounts.Len())
 	}
 	sender = e.Accounts.GetMutable(transfer.Sender)
 	if transfer.Nonce != sender.Nonce {
-		return nil, 0, types.Reject("STF-TRANSFER-4", "wrong_nonce", "sender=%d nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
+		return nil, 0, types.Reject("STF-TRANSFER-4", types.CodeWrongNonce, "sender=%d nonce=%d, expected %d", transfer.Sender, transfer.Nonce, sender.Nonce)
 	}
 	if transfer.PreviousHash != sender.PreviousHash {
-		return nil, 0, types.Reject("STF-TRANSFER-5", "wrong_previous_hash", "sender=%d previous_hash=%#x, expected %#x",
+		return nil, 0, types.Reject("STF-TRANSFER-5", types.CodeWrongPreviousHash, "sender=%d previous_hash=%#x, expected %#x",
 			transfer.Sender, transfer.PreviousHash, sender.PreviousHash)
 	}
 	sender.Nonce++

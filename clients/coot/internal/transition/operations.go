@@ -32,12 +32,12 @@ func (d *decodedOperation) listKeys() []types.EdKey {
 func decodePayload[Payload any](operation *types.Operation, apply func(e *execution, member uint64, payload *Payload) error) (*decodedOperation, error) {
 	payload, err := types.Decode[Payload](operation.Payload)
 	if err != nil {
-		return nil, types.Reject("GOV-1", "malformed_operation", "payload of kind=%d: %v", operation.Kind, err)
+		return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "payload of kind=%d: %v", operation.Kind, err)
 	}
 	return &decodedOperation{payload, func(e *execution) error { return apply(e, operation.Member, payload) }}, nil
 }
 
-// decodeOperation implements GOV-1.
+// decodeOperation decodes the payload as the type of its kind (GOV-1).
 func decodeOperation(operation *types.Operation) (*decodedOperation, error) {
 	switch operation.Kind {
 	case types.KindIssue:
@@ -65,16 +65,16 @@ func decodeOperation(operation *types.Operation) (*decodedOperation, error) {
 	case types.KindSetBlockLimit:
 		return decodePayload(operation, (*execution).setBlockLimit)
 	}
-	return nil, types.Reject("GOV-1", "malformed_operation", "kind=%d, expected 1..12", operation.Kind)
+	return nil, types.Reject("GOV-1", types.CodeMalformedOperation, "kind=%d, expected 1..12", operation.Kind)
 }
 
-// CheckOperationForm implements GOV-1.
+// CheckOperationForm requires a known kind and a payload of that kind's type, and needs no state (GOV-1).
 func CheckOperationForm(operation *types.Operation) error {
 	_, err := decodeOperation(operation)
 	return err
 }
 
-// CheckOperation implements GOSSIP-OPERATION-3: it runs the checks on head as if in a block at slot, with every group as a signer.
+// CheckOperation decides whether an operation is worth relaying (GOSSIP-OPERATION-3): it runs the checks on head as if in a block at slot, with every group as a signer.
 func (p *Processor) CheckOperation(head *state.State, slot uint64, signed *types.SignedOperation) error {
 	current := &execution{Draft: head.Edit(), processor: p, version: head.GetUpgrade().GetVersion(slot), appliesPolicy: true, isAnySetLive: true}
 	current.Slot = slot
@@ -106,23 +106,23 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 		return err
 	}
 	if operation.Kind > types.KindScheduleUpgrade && e.version < types.Version2 {
-		return types.Reject("GOV-7", "wrong_version", "kind=%d in version=%d, expected version 2 or later", operation.Kind, e.version)
+		return types.Reject("GOV-7", types.CodeWrongVersion, "kind=%d in version=%d, expected version 2 or later", operation.Kind, e.version)
 	}
 	if isConsortium := operation.IsConsortiumKind(); isConsortium && operation.Member != 0 || !isConsortium && !e.IsActiveMember(operation.Member) {
-		return types.Reject("GOV-2", "wrong_authority", "member=%d for kind=%d, expected 0 for a consortium kind and otherwise an active member", operation.Member, operation.Kind)
+		return types.Reject("GOV-2", types.CodeWrongAuthority, "member=%d for kind=%d, expected 0 for a consortium kind and otherwise an active member", operation.Member, operation.Kind)
 	}
 	if expected := GetOperationNonce(&e.StateCore, operation); operation.Nonce != expected {
-		return types.Reject("GOV-3", "wrong_operation_nonce", "nonce=%d, expected %d", operation.Nonce, expected)
+		return types.Reject("GOV-3", types.CodeWrongOperationNonce, "nonce=%d, expected %d", operation.Nonce, expected)
 	}
 	if e.Slot > operation.ExpirySlot {
-		return types.Reject("GOV-4", "operation_expired", "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.Slot)
+		return types.Reject("GOV-4", types.CodeOperationExpired, "expiry_slot=%d, expected at least %d", operation.ExpirySlot, e.Slot)
 	}
 	if err := e.checkApprovals(signed); err != nil {
 		return err
 	}
 	for _, key := range decoded.listKeys() {
 		if e.refusesWeakKeys() && !e.isTrusted && edbatch.IsWeak(key) {
-			return types.Reject("GOV-8", "weak_key", "public_key=%s has small order or does not decode", key)
+			return types.Reject("GOV-8", types.CodeWeakKey, "public_key=%s has small order or does not decode", key)
 		}
 	}
 	if err := decoded.apply(e); err != nil {
@@ -136,14 +136,14 @@ func (e *execution) applyOperation(signed *types.SignedOperation) error {
 	return nil
 }
 
-// checkApprovals implements GOV-5 and GOV-6.
+// checkApprovals requires valid signatures of enough active members for the operation's kind (GOV-5, GOV-6).
 func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	operation, approvals := &signed.Operation, signed.Approvals
 	var stake uint64
 	for index, approval := range approvals {
 		stake += e.Committee.GetMemberStake(approval.Member)
 		if !e.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
-			return types.Reject("GOV-5", "wrong_approvals", "approval %d has member=%d, expected active members in ascending order", index, approval.Member)
+			return types.Reject("GOV-5", types.CodeWrongApprovals, "approval %d has member=%d, expected active members in ascending order", index, approval.Member)
 		}
 	}
 	activeCount := 0
@@ -153,19 +153,19 @@ func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 		}
 	}
 	if operation.IsConsortiumKind() && 3*len(approvals) < 2*activeCount {
-		return types.Reject("GOV-5", "wrong_approvals", "approval_count=%d, expected two thirds of %d active members", len(approvals), activeCount)
+		return types.Reject("GOV-5", types.CodeWrongApprovals, "approval_count=%d, expected two thirds of %d active members", len(approvals), activeCount)
 	}
 	if operation.IsConsortiumKind() && e.version >= types.Version2 && !e.Committee.CanBeQuorum(stake) {
-		return types.Reject("GOV-5", "wrong_approvals", "the approving members have stake=%d, expected two thirds of %d", stake, e.Committee.GetTotalStake())
+		return types.Reject("GOV-5", types.CodeWrongApprovals, "the approving members have stake=%d, expected two thirds of %d", stake, e.Committee.GetTotalStake())
 	}
 	if !operation.IsConsortiumKind() && (len(approvals) != 1 || approvals[0].Member != operation.Member) {
-		return types.Reject("GOV-5", "wrong_approvals", "approval_count=%d, expected one approval by member=%d", len(approvals), operation.Member)
+		return types.Reject("GOV-5", types.CodeWrongApprovals, "approval_count=%d, expected one approval by member=%d", len(approvals), operation.Member)
 	}
 	signingRoot := e.processor.Domains.Operation.GetSigningRoot(types.ComputeRoot(operation))
 	for _, approval := range approvals {
 		key := e.Members[approval.Member].PublicKey
 		if e.refusesWeakKeys() && edbatch.HasSmallOrder(key) || !e.isTrusted && !edbatch.Verify(key, signingRoot[:], approval.Signature) {
-			return types.Reject("GOV-6", "bad_approval_signature", "the approval of member=%d does not verify", approval.Member)
+			return types.Reject("GOV-6", types.CodeBadApprovalSignature, "the approval of member=%d does not verify", approval.Member)
 		}
 	}
 	return nil
@@ -178,21 +178,21 @@ func (e *execution) getMutableMember(member uint64) *types.Member {
 
 func (e *execution) getAccount(rule string, index uint64) (*types.Account, error) {
 	if index >= e.Accounts.Len() {
-		return nil, types.Reject(rule, "unknown_account", "account=%d, expected below %d", index, e.Accounts.Len())
+		return nil, types.Reject(rule, types.CodeUnknownAccount, "account=%d, expected below %d", index, e.Accounts.Len())
 	}
 	return e.Accounts.GetMutable(index), nil
 }
 
 func (e *execution) checkActiveMember(rule string, member uint64) error {
 	if !e.IsActiveMember(member) {
-		return types.Reject(rule, "unknown_member", "member=%d is not an active member", member)
+		return types.Reject(rule, types.CodeUnknownMember, "member=%d is not an active member", member)
 	}
 	return nil
 }
 
 func (e *execution) checkNewMemberKey(rule string, key types.EdKey) error {
 	if index := slices.IndexFunc(e.Members, func(member types.Member) bool { return member.PublicKey == key }); index >= 0 {
-		return types.Reject(rule, "duplicate_key", "member=%d has public_key=%#x", index, key)
+		return types.Reject(rule, types.CodeDuplicateKey, "member=%d has public_key=%#x", index, key)
 	}
 	return nil
 }
@@ -203,7 +203,7 @@ func (e *execution) issueMoney(_ uint64, payload *types.SupplyChange) error {
 		return err
 	}
 	if limit := math.MaxUint64 - e.TotalSupply; payload.Amount > limit {
-		return types.Reject("GOV-ISSUE-2", "supply_overflow", "amount=%d, expected at most %d", payload.Amount, limit)
+		return types.Reject("GOV-ISSUE-2", types.CodeSupplyOverflow, "amount=%d, expected at most %d", payload.Amount, limit)
 	}
 	account.Balance += payload.Amount
 	e.TotalSupply += payload.Amount
@@ -216,7 +216,7 @@ func (e *execution) redeemMoney(_ uint64, payload *types.SupplyChange) error {
 		return err
 	}
 	if payload.Amount > account.Balance {
-		return types.Reject("GOV-REDEEM-2", "insufficient_funds", "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
+		return types.Reject("GOV-REDEEM-2", types.CodeInsufficientFunds, "amount=%d, expected at most balance=%d", payload.Amount, account.Balance)
 	}
 	account.Balance -= payload.Amount
 	e.TotalSupply -= payload.Amount
@@ -225,7 +225,7 @@ func (e *execution) redeemMoney(_ uint64, payload *types.SupplyChange) error {
 
 func (e *execution) admitMember(_ uint64, payload *types.AdmitMember) error {
 	if len(e.Members) >= types.MaxMembers {
-		return types.Reject("GOV-ADMIT-1", "registry_full", "member_count=%d, expected below %d", len(e.Members), types.MaxMembers)
+		return types.Reject("GOV-ADMIT-1", types.CodeRegistryFull, "member_count=%d, expected below %d", len(e.Members), types.MaxMembers)
 	}
 	if err := e.checkNewMemberKey("GOV-ADMIT-2", payload.PublicKey); err != nil {
 		return err
@@ -243,7 +243,7 @@ func (e *execution) removeMember(_ uint64, payload *types.RemoveMember) error {
 	}
 	for _, entry := range e.Committee.Entries {
 		if entry.Member == payload.Member {
-			return types.Reject("GOV-REMOVE-2", "member_has_stake", "member=%d has group=%d in a set", payload.Member, entry.GroupID)
+			return types.Reject("GOV-REMOVE-2", types.CodeMemberHasStake, "member=%d has group=%d in a set", payload.Member, entry.GroupID)
 		}
 	}
 	e.getMutableMember(payload.Member).IsActive = false
@@ -263,14 +263,14 @@ func (e *execution) rotateMemberKey(_ uint64, payload *types.KeyRotation) error 
 
 func (e *execution) openAccounts(member uint64, payload *types.OpenAccounts) error {
 	if len(payload.PublicKeys) == 0 {
-		return types.Reject("GOV-OPEN-1", "empty_operation", "public_keys is empty")
+		return types.Reject("GOV-OPEN-1", types.CodeEmptyOperation, "public_keys is empty")
 	}
 	openedCount, allowance := uint64(len(payload.PublicKeys)), e.getAccountAllowance(member)
 	if openedCount > allowance {
-		return types.Reject("GOV-OPEN-3", "allowance_exceeded", "member=%d opens %d accounts, expected at most %d", member, openedCount, allowance)
+		return types.Reject("GOV-OPEN-3", types.CodeAllowanceExceeded, "member=%d opens %d accounts, expected at most %d", member, openedCount, allowance)
 	}
 	if count := e.Accounts.Len() + openedCount; count > types.MaxAccounts {
-		return types.Reject("GOV-OPEN-2", "registry_full", "account_count=%d, expected at most %d", count, types.MaxAccounts)
+		return types.Reject("GOV-OPEN-2", types.CodeRegistryFull, "account_count=%d, expected at most %d", count, types.MaxAccounts)
 	}
 	if e.version >= types.Version2 {
 		e.AccountAllowances = slices.Clone(e.AccountAllowances)
@@ -288,7 +288,7 @@ func (e *execution) rotateAccountKey(member uint64, payload *types.KeyRotation) 
 		return err
 	}
 	if account.Member != member {
-		return types.Reject("GOV-ACCOUNTKEY-2", "not_account_owner", "account=%d has member=%d, expected %d", payload.Index, account.Member, member)
+		return types.Reject("GOV-ACCOUNTKEY-2", types.CodeNotAccountOwner, "account=%d has member=%d, expected %d", payload.Index, account.Member, member)
 	}
 	account.PublicKey = payload.PublicKey
 	return nil
@@ -300,12 +300,13 @@ func (e *execution) revokeCredential(member uint64, payload *types.RevokeCredent
 		if revocation.Member != member {
 			continue
 		}
-		if revokedCount++; revocation.Serial == payload.Serial {
-			return types.Reject("GOV-REVOKE-1", "already_revoked", "member=%d revoked serial=%d before", member, payload.Serial)
+		revokedCount++
+		if revocation.Serial == payload.Serial {
+			return types.Reject("GOV-REVOKE-1", types.CodeAlreadyRevoked, "member=%d revoked serial=%d before", member, payload.Serial)
 		}
 	}
 	if revokedCount >= types.MaxRevocationsPerMember {
-		return types.Reject("GOV-REVOKE-2", "registry_full", "member=%d has %d revocations, the limit", member, revokedCount)
+		return types.Reject("GOV-REVOKE-2", types.CodeRegistryFull, "member=%d has %d revocations, the limit", member, revokedCount)
 	}
 	e.Revocations = append(slices.Clip(e.Revocations), types.Revocation{Member: member, Serial: payload.Serial})
 	return nil

@@ -29,12 +29,12 @@ func (e *execution) getAccountAllowance(member uint64) uint64 {
 
 func (e *execution) scheduleUpgrade(_ uint64, payload *types.ScheduleUpgrade) error {
 	if payload.Version != e.version+1 {
-		return types.Reject("GOV-UPGRADE-1", "wrong_version", "version=%d, expected %d", payload.Version, e.version+1)
+		return types.Reject("GOV-UPGRADE-1", types.CodeWrongVersion, "version=%d, expected %d", payload.Version, e.version+1)
 	}
 	config := &e.processor.Config
 	firstEpoch, lastEpoch := config.GetEpoch(e.Slot)+2, config.GetEpoch(types.MaxSlot-1)
 	if payload.Epoch < firstEpoch || payload.Epoch > lastEpoch {
-		return types.Reject("GOV-UPGRADE-2", "wrong_upgrade_epoch", "epoch=%d, expected %d..%d", payload.Epoch, firstEpoch, lastEpoch)
+		return types.Reject("GOV-UPGRADE-2", types.CodeWrongUpgradeEpoch, "epoch=%d, expected %d..%d", payload.Epoch, firstEpoch, lastEpoch)
 	}
 	e.ScheduleUpgrade(config, types.Upgrade{Version: payload.Version, Slot: payload.Epoch * config.SlotsPerEpoch})
 	return nil
@@ -45,7 +45,7 @@ func (e *execution) setAccountAllowance(_ uint64, payload *types.SetAccountAllow
 		return err
 	}
 	if payload.Allowance > types.MaxAccounts {
-		return types.Reject("GOV-ALLOWANCE-2", "invalid_limit", "allowance=%d, expected at most %d", payload.Allowance, types.MaxAccounts)
+		return types.Reject("GOV-ALLOWANCE-2", types.CodeInvalidLimit, "allowance=%d, expected at most %d", payload.Allowance, types.MaxAccounts)
 	}
 	e.AccountAllowances = slices.Clone(e.AccountAllowances)
 	e.AccountAllowances[payload.Member] = payload.Allowance
@@ -54,7 +54,7 @@ func (e *execution) setAccountAllowance(_ uint64, payload *types.SetAccountAllow
 
 func (e *execution) setBlockLimit(_ uint64, payload *types.SetBlockLimit) error {
 	if payload.BlockLimit == 0 || payload.BlockLimit > types.MaxTransfers {
-		return types.Reject("GOV-LIMIT-1", "invalid_limit", "block_limit=%d, expected 1..%d", payload.BlockLimit, types.MaxTransfers)
+		return types.Reject("GOV-LIMIT-1", types.CodeInvalidLimit, "block_limit=%d, expected 1..%d", payload.BlockLimit, types.MaxTransfers)
 	}
 	e.BlockLimit = payload.BlockLimit
 	return nil

@@ -10,17 +10,17 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// changeSet implements GOV-SET-1 to GOV-SET-8.
+// changeSet checks a change of the validator set and makes the result the pending set (GOV-SET-1 to GOV-SET-8).
 func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	if change.SetNumber != e.Sets.SetNumber {
-		return types.Reject("GOV-SET-1", "wrong_set_number", "set_number=%d, expected %d", change.SetNumber, e.Sets.SetNumber)
+		return types.Reject("GOV-SET-1", types.CodeWrongSetNumber, "set_number=%d, expected %d", change.SetNumber, e.Sets.SetNumber)
 	}
 	if len(e.Sets.Pending) > 0 {
-		return types.Reject("GOV-SET-2", "set_change_pending", "the change of slot=%d is pending", e.PendingSlot)
+		return types.Reject("GOV-SET-2", types.CodeSetChangePending, "the change of slot=%d is pending", e.PendingSlot)
 	}
 	newSet, isValid := state.RemoveEntries(e.Sets.Active, change.Removed)
 	if !isValid || len(change.Removed)+len(change.Added) == 0 {
-		return types.Reject("GOV-SET-3", "invalid_set_change", "%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
+		return types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "%d removed and %d added groups, expected at least one, and removed ascending and in the active set",
 			len(change.Removed), len(change.Added))
 	}
 	validators, err := e.checkAddedGroups(change.Added)
@@ -41,7 +41,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 		newSet = append(newSet, entry)
 	}
 	if len(newSet) == 0 || !e.isAnySetLive && !e.isLiveSet(newSet) {
-		return types.Reject("GOV-SET-7", "new_set_not_live", "the block's signers hold less than two thirds of the new set of %d groups", len(newSet))
+		return types.Reject("GOV-SET-7", types.CodeNewSetNotLive, "the block's signers hold less than two thirds of the new set of %d groups", len(newSet))
 	}
 	e.Groups, e.Participation, e.Missed = slices.Clip(e.Groups), slices.Clip(e.Participation), slices.Clip(e.Missed)
 	for index, group := range change.Added {
@@ -55,7 +55,7 @@ func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 func (e *execution) checkAddedGroups(added []types.NewGroup) (validators []types.NewValidator, err error) {
 	for index, group := range added {
 		if !e.IsActiveMember(group.Member) || len(group.Validators) == 0 {
-			return nil, types.Reject("GOV-SET-3", "invalid_set_change", "added group %d has member=%d and %d validators, expected an active member and a validator",
+			return nil, types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "added group %d has member=%d and %d validators, expected an active member and a validator",
 				index, group.Member, len(group.Validators))
 		}
 		validators = append(validators, group.Validators...)
@@ -63,26 +63,26 @@ func (e *execution) checkAddedGroups(added []types.NewGroup) (validators []types
 	keys := map[types.BLSKey]bool{}
 	for index, validator := range validators {
 		if index >= types.MaxNewValidators || validator.Stake == 0 || validator.Stake > types.MaxValidatorStake {
-			return nil, types.Reject("GOV-SET-3", "invalid_set_change", "new validator %d has stake=%d, expected at most %d validators with stakes in 1..%d",
+			return nil, types.Reject("GOV-SET-3", types.CodeInvalidSetChange, "new validator %d has stake=%d, expected at most %d validators with stakes in 1..%d",
 				index, validator.Stake, types.MaxNewValidators, types.MaxValidatorStake)
 		}
 		keys[validator.PublicKey] = true
 	}
 	groupCount, validatorCount := len(e.Groups)+len(added), int(e.Validators.Len())+len(validators)
 	if groupCount > types.MaxGroups || validatorCount > types.MaxValidators {
-		return nil, types.Reject("GOV-SET-4", "registry_full", "group_count=%d validator_count=%d, expected at most %d and %d",
+		return nil, types.Reject("GOV-SET-4", types.CodeRegistryFull, "group_count=%d validator_count=%d, expected at most %d and %d",
 			groupCount, validatorCount, types.MaxGroups, types.MaxValidators)
 	}
 	for index := range e.Validators.Len() {
 		delete(keys, e.Validators.Get(index).PublicKey)
 	}
 	if len(keys) != len(validators) {
-		return nil, types.Reject("GOV-SET-5", "duplicate_key", "%d new validators have %d distinct unregistered keys", len(validators), len(keys))
+		return nil, types.Reject("GOV-SET-5", types.CodeDuplicateKey, "%d new validators have %d distinct unregistered keys", len(validators), len(keys))
 	}
 	return validators, nil
 }
 
-// sumGroupKeys implements GOV-SET-6 and returns the key of each added group.
+// sumGroupKeys adds up the validators' keys (GOV-SET-6) and returns the key of each added group.
 func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewValidator) (groupKeys []types.BLSKey, err error) {
 	keys := make([]bls.PublicKey, len(validators))
 	var invalidCount atomic.Int64
@@ -94,7 +94,7 @@ func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewV
 		}
 	})
 	if invalidCount.Load() > 0 {
-		return nil, types.Reject("GOV-SET-6", "bad_possession_proof", "%d new validators have an invalid key or proof of possession", invalidCount.Load())
+		return nil, types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "%d new validators have an invalid key or proof of possession", invalidCount.Load())
 	}
 	for index, group := range added {
 		var sum bls.KeySum
@@ -104,7 +104,7 @@ func (e *execution) sumGroupKeys(added []types.NewGroup, validators []types.NewV
 		}
 		key := sum.GetKey()
 		if key.IsInfinity() {
-			return nil, types.Reject("GOV-SET-6", "bad_possession_proof", "the keys of added group %d sum to infinity", index)
+			return nil, types.Reject("GOV-SET-6", types.CodeBadPossessionProof, "the keys of added group %d sum to infinity", index)
 		}
 		groupKeys = append(groupKeys, key.Bytes())
 	}

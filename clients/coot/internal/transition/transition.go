@@ -58,28 +58,28 @@ func (p *Processor) CheckDrawnSigner(committee *state.Committee, block *types.Si
 			return p.checkHeaderSignature(entry, block)
 		}
 	}
-	return types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d is no draw of slot=%d", block.Header.Proposer, block.Header.Slot)
+	return types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d is no draw of slot=%d", block.Header.Proposer, block.Header.Slot)
 }
 
 func (p *Processor) checkHeaderSignature(proposer *types.SetEntry, block *types.SignedBlock) error {
 	if !p.VerifyGroupSignature(proposer.PublicKey, p.GetHeaderSigningRoot(&block.Header), block.Signature) {
-		return types.Reject("STF-HEADER-4", "bad_block_signature", "the signature at slot=%d does not verify for group=%d", block.Header.Slot, proposer.GroupID)
+		return types.Reject("STF-HEADER-4", types.CodeBadBlockSignature, "the signature at slot=%d does not verify for group=%d", block.Header.Slot, proposer.GroupID)
 	}
 	return nil
 }
 
-// CheckBodyRoot implements STF-HEADER-5.
+// CheckBodyRoot requires the body that the header commits to (STF-HEADER-5).
 func CheckBodyRoot(block *types.Block) error {
 	if block.Header.BodyRoot != block.ActualBodyRoot {
-		return types.Reject("STF-HEADER-5", "wrong_body_root", "body_root=%s, expected %s", block.Header.BodyRoot, block.ActualBodyRoot)
+		return types.Reject("STF-HEADER-5", types.CodeWrongBodyRoot, "body_root=%s, expected %s", block.Header.BodyRoot, block.ActualBodyRoot)
 	}
 	return nil
 }
 
-// CheckCorrectlySigned implements STF-HEADER-1 to STF-HEADER-5.
+// CheckCorrectlySigned runs the checks after which any failure is the proposer's fault and not the sender's (STF-HEADER-1 to STF-HEADER-5).
 func (p *Processor) CheckCorrectlySigned(parentRoot types.Root, parent *state.State, block *types.Block) error {
 	if block.Header.ParentRoot != parentRoot {
-		return types.Reject("STF-HEADER-1", "wrong_parent", "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
+		return types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%s, expected %s", block.Header.ParentRoot, parentRoot)
 	}
 	if err := p.CheckSignedHeader(parent.GetSchedule(p.Network), &block.SignedBlock); err != nil {
 		return err
@@ -114,7 +114,7 @@ func (p *Processor) ReplayChain(parent *state.State, blockCount int, readBlock f
 	}
 	post := draft.Commit()
 	if actual := post.ComputeRoot(); actual != expected {
-		return nil, types.Reject("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", expected, actual)
+		return nil, types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%s, expected %s", expected, actual)
 	}
 	return post, nil
 }
@@ -129,14 +129,15 @@ func (p *Processor) apply(parent *state.State, block *types.Block, isTrusted boo
 	expected := block.Header
 	post.Summarize(&expected)
 	stateRoot := expected.StateRoot
-	if expected.StateRoot = block.Header.StateRoot; expected != block.Header {
-		return post, types.Reject("STF-POST-1", "wrong_header_summary", "header=%+v, expected %+v", block.Header, expected)
+	expected.StateRoot = block.Header.StateRoot
+	if expected != block.Header {
+		return post, types.Reject("STF-POST-1", types.CodeWrongHeaderSummary, "header=%+v, expected %+v", block.Header, expected)
 	}
 	if !isTrusted {
 		stateRoot = p.ComputeStateRoot(post)
 	}
 	if stateRoot != block.Header.StateRoot {
-		return post, types.Reject("STF-POST-2", "wrong_state_root", "state_root=%s, expected %s", block.Header.StateRoot, stateRoot)
+		return post, types.Reject("STF-POST-2", types.CodeWrongStateRoot, "state_root=%s, expected %s", block.Header.StateRoot, stateRoot)
 	}
 	return post, nil
 }
@@ -193,13 +194,14 @@ func applyEach[T any](items []T, apply func(*T) error) error {
 	return nil
 }
 
-// removeConvicted implements STF-REMOVE-1.
+// removeConvicted starts a set change without the convicted groups, if the remaining ones are live (STF-REMOVE-1).
 func (e *execution) removeConvicted() {
 	isConvicted := func(entry types.SetEntry) bool { return e.Groups[entry.GroupID].IsConvicted }
 	if len(e.Sets.Pending) > 0 || !slices.ContainsFunc(e.Sets.Active, isConvicted) {
 		return
 	}
-	if remaining := slices.DeleteFunc(slices.Clone(e.Sets.Active), isConvicted); e.isLiveSet(remaining) {
+	remaining := slices.DeleteFunc(slices.Clone(e.Sets.Active), isConvicted)
+	if e.isLiveSet(remaining) {
 		e.setPending(remaining)
 	}
 }
@@ -222,11 +224,11 @@ func CheckProposer(parent *state.Schedule, header *types.BlockHeader) (*types.Se
 		return nil, err
 	}
 	if version := parent.Upgrade.GetVersion(header.Slot); version > types.HighestVersion {
-		return nil, types.Reject("STF-VERSION-2", "unsupported_version", "version=%d at slot=%d, expected at most %d", version, header.Slot, types.HighestVersion)
+		return nil, types.Reject("STF-VERSION-2", types.CodeUnsupportedVersion, "version=%d at slot=%d, expected at most %d", version, header.Slot, types.HighestVersion)
 	}
 	proposer := parent.GetProposer(header.Slot)
 	if header.Proposer != proposer.GroupID {
-		return nil, types.Reject("STF-HEADER-3", "wrong_proposer", "proposer=%d at slot=%d, expected %d", header.Proposer, header.Slot, proposer.GroupID)
+		return nil, types.Reject("STF-HEADER-3", types.CodeWrongProposer, "proposer=%d at slot=%d, expected %d", header.Proposer, header.Slot, proposer.GroupID)
 	}
 	return proposer, nil
 }
@@ -234,7 +236,7 @@ func CheckProposer(parent *state.Schedule, header *types.BlockHeader) (*types.Se
 // CheckSlot checks that a header's slot follows its parent's.
 func CheckSlot(parentSlot uint64, header *types.BlockHeader) error {
 	if header.Slot <= parentSlot || header.Slot >= types.MaxSlot {
-		return types.Reject("STF-HEADER-2", "wrong_slot", "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
+		return types.Reject("STF-HEADER-2", types.CodeWrongSlot, "slot=%d, expected above the parent's %d and below 2^40", header.Slot, parentSlot)
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ func Decode[T any](encoded []byte) (*T, error) {
 // DecodeInto is Decode for an existing zero value.
 func DecodeInto(target any, encoded []byte) error {
 	if err := codec.UnmarshalSSZ(target, encoded); err != nil {
-		return Reject("SSZ-2", "malformed", "decode %T from %d bytes: %v", target, len(encoded), err)
+		return Reject("SSZ-2", CodeMalformed, "decode %T from %d bytes: %v", target, len(encoded), err)
 	}
 	return nil
 }

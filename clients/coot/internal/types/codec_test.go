@@ -37,7 +37,8 @@ func findGenericField(name string) (field reflect.StructField, isVariable, isUse
 			field.Type, field.Tag = reflect.TypeFor[Bits](), reflect.StructTag(fmt.Sprintf(`ssz-type:"bitlist" ssz-max:"%d"`, length))
 			return field, true, true
 		}
-		if field, _, isUsed = findGenericField(parts[2]); isUsed {
+		field, _, isUsed = findGenericField(parts[2])
+		if isUsed {
 			field.Type = reflect.ArrayOf(length, field.Type)
 		}
 		return field, false, isUsed && length > 0

@@ -20,12 +20,12 @@ type Config struct {
 	IsDevelopment        bool
 }
 
-// GetSlotStart implements CLOCK-1.
+// GetSlotStart returns the wall-clock time at which a slot starts (CLOCK-1).
 func (c *Config) GetSlotStart(slot int64) time.Time {
 	return time.UnixMilli(1000*int64(c.GenesisTime) + slot*int64(c.SlotDurationMs))
 }
 
-// GetSlotAt implements CLOCK-1. The result is negative before genesis.
+// GetSlotAt returns the slot that contains a time (CLOCK-1). The result is negative before genesis.
 func (c *Config) GetSlotAt(now time.Time) int64 {
 	elapsedMs, durationMs := now.UnixMilli()-1000*int64(c.GenesisTime), int64(c.SlotDurationMs)
 	if elapsedMs%durationMs < 0 {
@@ -34,7 +34,7 @@ func (c *Config) GetSlotAt(now time.Time) int64 {
 	return elapsedMs / durationMs
 }
 
-// IsFuture implements CLOCK-2.
+// IsFuture reports whether a slot starts later than now plus the tolerance for clock skew (CLOCK-2).
 func (c *Config) IsFuture(slot uint64, now time.Time) bool {
 	latestSlot := c.GetSlotAt(now.Add(ClockToleranceMs * time.Millisecond))
 	return latestSlot < 0 || slot > uint64(latestSlot)
@@ -46,10 +46,10 @@ func (c *Config) IsOlderThan(slot uint64, ageSlots int64, now time.Time) bool {
 	return oldestSlot > 0 && slot < uint64(oldestSlot)
 }
 
-// GetEpoch implements CLOCK-3.
+// GetEpoch returns the epoch that contains a slot (CLOCK-3).
 func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
-// GetBoundary implements CLOCK-3.
+// GetBoundary returns the latest checkpoint slot at or before slot (CLOCK-3).
 func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
 // GetHorizon returns the slot up to which a finality proof with this data fixes the chain (PROOF-KIND-1).

@@ -62,14 +62,14 @@ func SliceTransfers(body []byte) []byte {
 func OpenTransfers(block *io.SectionReader) (transfers, results *io.SectionReader, err error) {
 	fixed, bodyBytes := make([]byte, bodyFixedBytes), int(block.Size())-BodyOffset
 	if bodyBytes < bodyFixedBytes {
-		return nil, nil, Reject("SSZ-2", "malformed", "SignedBlock has %d bytes, expected at least %d", block.Size(), BodyOffset+bodyFixedBytes)
+		return nil, nil, Reject("SSZ-2", CodeMalformed, "SignedBlock has %d bytes, expected at least %d", block.Size(), BodyOffset+bodyFixedBytes)
 	}
 	if _, err := block.ReadAt(fixed, int64(BodyOffset)); err != nil {
 		return nil, nil, err
 	}
 	start, end := findTransfers(fixed)
 	if start < bodyFixedBytes || end > bodyBytes || !isTransferList(end-start, MaxTransfers) {
-		return nil, nil, Reject("SSZ-2", "malformed", "bytes %d..%d of a body of %d bytes are not a list of transfers", start, end, bodyBytes)
+		return nil, nil, Reject("SSZ-2", CodeMalformed, "bytes %d..%d of a body of %d bytes are not a list of transfers", start, end, bodyBytes)
 	}
 	return io.NewSectionReader(block, int64(BodyOffset+start), int64(end-start)), io.NewSectionReader(block, int64(BodyOffset+end), int64(bodyBytes-end)), nil
 }
@@ -102,7 +102,7 @@ func ViewBlock(encoded []byte) (*SignedBlock, error) {
 // sliceFinalTransfers checks a container whose only variable field is a final list of transfers, and returns that list's encoding.
 func sliceFinalTransfers(encoded []byte, fixedBytes, maxTransferCount int) ([]byte, error) {
 	if !isTransferList(len(encoded)-fixedBytes, maxTransferCount) || int(binary.LittleEndian.Uint32(encoded[fixedBytes-offsetBytes:])) != fixedBytes {
-		return nil, Reject("SSZ-2", "malformed", "container has %d bytes, expected offset=%d and at most %d whole transfers", len(encoded), fixedBytes, maxTransferCount)
+		return nil, Reject("SSZ-2", CodeMalformed, "container has %d bytes, expected offset=%d and at most %d whole transfers", len(encoded), fixedBytes, maxTransferCount)
 	}
 	return encoded[fixedBytes:], nil
 }

@@ -35,15 +35,15 @@ func (v *Verifier) NoteCertificate(certificate *types.Certificate) {
 	v.certificates.Add(sha256.Sum256(types.Encode(certificate)), struct{}{})
 }
 
-// VerifyCertificate implements STF-CERT-4 to STF-CERT-6 for the committee that the certificate's sets_root names. Its error is a RuleError.
+// VerifyCertificate checks the bits, the quorum and the signatures (STF-CERT-4 to STF-CERT-6) for the committee that the certificate's sets_root names. Its error is a RuleError.
 func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	signers := GetSigners(committee, certificate.Commit.Bits, certificate.Plain.Bits)
 	if signers == nil {
-		return types.Reject("STF-CERT-4", "wrong_certificate_bits", "the aggregates have %d and %d bits, expected %d each and disjoint",
+		return types.Reject("STF-CERT-4", types.CodeWrongCertificateBits, "the aggregates have %d and %d bits, expected %d each and disjoint",
 			certificate.Commit.Bits.Len(), certificate.Plain.Bits.Len(), len(committee.Entries))
 	}
 	if !committee.IsQuorum(signers) {
-		return types.Reject("STF-CERT-5", "no_quorum", "%d signers of %d hold less than two thirds of the stake", signers.Count(), len(committee.Entries))
+		return types.Reject("STF-CERT-5", types.CodeNoQuorum, "%d signers of %d hold less than two thirds of the stake", signers.Count(), len(committee.Entries))
 	}
 	if v.certificates.Contains(sha256.Sum256(types.Encode(certificate))) {
 		return nil
@@ -52,7 +52,7 @@ func (v *Verifier) VerifyCertificate(committee *state.Committee, certificate *ty
 		vote := &types.Vote{Data: certificate.Data, Commit: aggregate == &certificate.Commit}
 		signature, err := bls.ParseSignature(aggregate.Signature)
 		if err != nil || !v.VerifyAggregate(committee, vote, aggregate.Bits, &signature) {
-			return types.Reject("STF-CERT-6", "bad_certificate_signature", "the aggregate with commit=%t for slot=%d does not verify", vote.Commit, vote.Data.Slot)
+			return types.Reject("STF-CERT-6", types.CodeBadCertificateSignature, "the aggregate with commit=%t for slot=%d does not verify", vote.Commit, vote.Data.Slot)
 		}
 	}
 	v.NoteCertificate(certificate)

@@ -20,28 +20,28 @@ type CredentialHolder struct {
 	verifiedVersion [2]types.Root
 }
 
-// Check implements CRED-1 to CRED-5.
+// Check verifies a credential against the member registry of head (CRED-1 to CRED-5).
 func (h *CredentialHolder) Check(network *types.Network, head *state.State, now time.Time) error {
 	credential := &h.Signed.Credential
 	if credential.Role != h.Role || credential.Subject != h.Subject {
-		return types.Reject("CRED-1", "wrong_subject", "role=%d subject=%#x, expected role=%d subject=%#x", credential.Role, credential.Subject, h.Role, h.Subject)
+		return types.Reject("CRED-1", types.CodeWrongSubject, "role=%d subject=%#x, expected role=%d subject=%#x", credential.Role, credential.Subject, h.Role, h.Subject)
 	}
 	if uint64(now.Unix()) > credential.ExpiryTime {
-		return types.Reject("CRED-2", "credential_expired", "expiry_time=%d, expected at least %d", credential.ExpiryTime, now.Unix())
+		return types.Reject("CRED-2", types.CodeCredentialExpired, "expiry_time=%d, expected at least %d", credential.ExpiryTime, now.Unix())
 	}
 	if h.verifiedVersion == head.GetCredentialsVersion() {
 		return nil
 	}
 	if credential.Member >= uint64(len(head.Members)) || !h.AllowsInactive && !head.IsActiveMember(credential.Member) {
-		return types.Reject("CRED-3", "unknown_member", "member=%d is not an active member", credential.Member)
+		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d is not an active member", credential.Member)
 	}
 	signingRoot := network.Domains.Credential.GetSigningRoot(types.ComputeRoot(credential))
 	key := head.Members[credential.Member].PublicKey
 	if edbatch.HasSmallOrder(key) || !edbatch.Verify(key, signingRoot[:], h.Signed.Signature) {
-		return types.Reject("CRED-4", "bad_credential_signature", "the signature does not verify under the key of member=%d", credential.Member)
+		return types.Reject("CRED-4", types.CodeBadCredentialSignature, "the signature does not verify under the key of member=%d", credential.Member)
 	}
 	if slices.Contains(head.Revocations, types.Revocation{Member: credential.Member, Serial: credential.Serial}) {
-		return types.Reject("CRED-5", "credential_revoked", "member=%d revoked serial=%d", credential.Member, credential.Serial)
+		return types.Reject("CRED-5", types.CodeCredentialRevoked, "member=%d revoked serial=%d", credential.Member, credential.Serial)
 	}
 	h.verifiedVersion = head.GetCredentialsVersion()
 	return nil

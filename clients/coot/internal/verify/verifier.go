@@ -111,12 +111,12 @@ func (v *Verifier) VerifyUnderKeys(keys []types.BLSKey, signingRoot types.Root, 
 	return err == nil && bls.Verify(&key, v.getMessage(signingRoot), &signature)
 }
 
-// GetHeaderSigningRoot implements SIGN-1.
+// GetHeaderSigningRoot returns the message that a proposer signs, which is bound to this chain (SIGN-1).
 func (v *Verifier) GetHeaderSigningRoot(header *types.BlockHeader) types.Root {
 	return v.Domains.Block.GetSigningRoot(types.ComputeRoot(header))
 }
 
-// GetVoteSigningRoot implements SIGN-1.
+// GetVoteSigningRoot returns the message that a voter signs, which is bound to this chain (SIGN-1).
 func (v *Verifier) GetVoteSigningRoot(vote *types.Vote) types.Root {
 	return v.Domains.Vote.GetSigningRoot(types.ComputeRoot(vote))
 }

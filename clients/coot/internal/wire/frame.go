@@ -87,7 +87,8 @@ func ReadFramePrefix(reader io.Reader, getLimit func(kind uint8) int) (kind uint
 	if err := readWithinFrame(reader, prefix[4:]); err != nil {
 		return 0, 0, err
 	}
-	if kind = prefix[4]; length > getLimit(kind) {
+	kind = prefix[4]
+	if length > getLimit(kind) {
 		return 0, 0, fmt.Errorf("%w: frame of kind=%d has length=%d, expected at most %d", ErrInvalid, kind, length, getLimit(kind))
 	}
 	return kind, length - 1, nil

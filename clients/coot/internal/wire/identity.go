@@ -53,7 +53,7 @@ func (i *Identity) GetPublicKey() types.EdKey { return types.EdKey(i.PrivateKey[
 // CheckCredential checks a credential against the head state.
 func (i *Identity) CheckCredential(holder *verify.CredentialHolder) error {
 	if member := holder.Signed.Credential.Member; i.IsDenied(member) {
-		return types.Reject("CRED-3", "unknown_member", "member=%d is in --deny-members", member)
+		return types.Reject("CRED-3", types.CodeUnknownMember, "member=%d is in --deny-members", member)
 	}
 	return holder.Check(i.Chain.Network, i.Chain.GetView().HeadState, i.Clock.Now())
 }
@@ -147,7 +147,7 @@ func NewGoodbye(reason uint8, message string) *types.Goodbye {
 
 // NewCredentialGoodbye returns the Goodbye for a failed credential check.
 func NewCredentialGoodbye(err error) *types.Goodbye {
-	return NewGoodbye(types.GoodbyeBadCredential, types.GetCode(err))
+	return NewGoodbye(types.GoodbyeBadCredential, string(types.GetCode(err)))
 }
 
 var upperCaseLetter = regexp.MustCompile(`\B[A-Z]`)
