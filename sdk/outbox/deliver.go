@@ -42,7 +42,7 @@ type entry struct {
 	sequence uint64
 	// link is its transfer, or nil if it has none yet.
 	link       *link
-	deliveries []*delivery
+	deliveries *deliveryList
 	stage      Stage
 	result     uint8 // At StageFinalized.
 	// isConflict is set if link is another payment with its UETR.
@@ -80,9 +80,10 @@ func (e *entry) updateStage() {
 }
 
 func (e *entry) setResult(r *record) {
-	if e.link == nil || e.link.id != r.id || e.link.block == nil || *e.link.block != r.block {
-		e.link = &link{id: r.id, block: new(r.block), index: uint32(r.index)}
+	if e.link == nil || e.link.id != r.id {
+		e.link = &link{id: r.id}
 	}
+	e.link.block, e.link.index = r.block, uint32(r.index)
 	e.result, e.isConflict = r.result, !e.hasSameTerms(r.Payment)
 	e.setStage(StageFinalized)
 }
@@ -90,7 +91,8 @@ func (e *entry) setResult(r *record) {
 func (e *entry) setStage(stage Stage) {
 	previous := e.stage
 	e.stage = stage
-	for _, d := range e.deliveries {
+	for list := e.deliveries; list != nil; list = list.next {
+		d := list.delivery
 		d.counts[previous]--
 		d.counts[stage]++
 		if d.getProgress().GetCount(d.stage) == len(d.batch) {
@@ -113,6 +115,22 @@ type delivery struct {
 	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
 	progress   Progress
 	err        error
+}
+
+// deliveryList is immutable, so that the entries of a large batch can share one.
+type deliveryList struct {
+	delivery *delivery
+	next     *deliveryList
+}
+
+// prependUnfinished returns tail with the deliveries of others that have not finished.
+func prependUnfinished(others, tail *deliveryList) *deliveryList {
+	for ; others != nil; others = others.next {
+		if !others.delivery.isFinished {
+			tail = &deliveryList{others.delivery, tail}
+		}
+	}
+	return tail
 }
 
 func (d *delivery) getProgress() Progress {
@@ -155,9 +173,9 @@ func (d *delivery) yieldResults(yield func(int, Result) bool) {
 func (o *Outbox) listDeliveries() []*delivery {
 	isListed := map[*delivery]bool{}
 	for _, e := range o.store.queue {
-		for _, d := range e.deliveries {
-			if !d.isFinished {
-				isListed[d] = true
+		for list := e.deliveries; list != nil; list = list.next {
+			if !list.delivery.isFinished {
+				isListed[list.delivery] = true
 			}
 		}
 	}
@@ -263,17 +281,13 @@ func (o *Outbox) startDelivery(d *delivery, isReleased bool) (err error) {
 			return nil
 		}
 	}
-	onlyThis := []*delivery{d} // Shared by the entries that have no other.
+	onlyThis := &deliveryList{delivery: d} // Shared by the entries that have no other.
 	for _, e := range d.entries {
 		d.counts[e.stage]++
 		if e.stage == StageFinalized {
 			continue
 		}
-		others := slices.DeleteFunc(slices.Clone(e.deliveries), func(other *delivery) bool { return other.isFinished })
-		e.deliveries = onlyThis
-		if len(others) > 0 {
-			e.deliveries = append(others, d)
-		}
+		e.deliveries = prependUnfinished(e.deliveries, onlyThis)
 		c := o.chains[e.Sender]
 		o.followMember(c.account.Member)
 		if isReleased && c.failure != nil {

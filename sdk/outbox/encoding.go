@@ -21,8 +21,8 @@ const (
 type record struct {
 	Payment
 	id     types.TransferID
-	block  sdk.BlockID
-	index  uint64 // In the block.
+	block  *sdk.BlockID // Shared by the records of a block.
+	index  uint64       // In the block.
 	result uint8
 	// movesTip is set if it was its sender's next transfer when it was written. It is not
 	// for an incoming transfer, nor for a copy that adds a digest.
@@ -117,7 +117,7 @@ func (d *decoder) readPayment() Payment {
 func decodeRecords(payload []byte, only *UETR) iter.Seq[record] {
 	return func(yield func(record) bool) {
 		input := decoder(payload)
-		block := sdk.BlockID{Slot: input.readInteger(), Root: types.Root(input.readBytes(32))}
+		block := &sdk.BlockID{Slot: input.readInteger(), Root: types.Root(input.readBytes(32))}
 		for len(input) > 0 {
 			fields := decoder(input.readBytes(recordBytes))
 			if only != nil && UETR(fields) != *only {

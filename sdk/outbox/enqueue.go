@@ -11,8 +11,8 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// maxQueuedPayments keeps the queue, which a snapshot writes as one frame, within a frame's 32-bit length.
-const maxQueuedPayments = 50_000_000
+// maxBatchPayments keeps a batch, which is written as one frame, within a frame's 32-bit length.
+const maxBatchPayments = 50_000_000
 
 // Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
@@ -79,8 +79,8 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	if len(a.batch) == 0 {
 		return nil
 	}
-	if count := len(a.batch) + a.GetStatistics().QueuedCount; count > maxQueuedPayments {
-		return fmt.Errorf("%d payments would be queued, expected at most %d", count, maxQueuedPayments)
+	if len(a.batch) > maxBatchPayments {
+		return fmt.Errorf("the batch has %d payments, expected at most %d", len(a.batch), maxBatchPayments)
 	}
 	err := a.execute(ctx, a.decideBatch)
 	for err == nil && a.hasNeeds() {

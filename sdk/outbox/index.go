@@ -16,8 +16,8 @@ const (
 	maxDepth   = 64 / fanOutBits
 	// maxNodeEntries keeps a node within readAheadBytes.
 	maxNodeEntries = 250
-	// maxCachedNodes take about 2 MiB.
-	maxCachedNodes = 1024
+	// maxCachedNodes take about 8 MiB.
+	maxCachedNodes = 4096
 )
 
 // indexEntry points from the hash of a UETR to a frame with a record that has that UETR.

@@ -43,7 +43,7 @@ const (
 	paymentsFrame frameKind = iota + 1 // Payments that are queued.
 	recordsFrame                       // Finalized transfers of one block.
 	metadataFrame                      // Changes of the metadata.
-	snapshotFrame                      // All the metadata. A paymentsFrame with the whole queue follows.
+	snapshotFrame                      // All the metadata. The whole queue follows, in frames of payments.
 	indexFrame                         // A node of the index.
 )
 
@@ -108,6 +108,8 @@ type logFile struct {
 	// length is the end of the readable frames. buffer has appended frames that are not written yet.
 	length int64
 	buffer []byte
+	// writeError is the first failure to write, which every later flush returns.
+	writeError error
 	// readBuffer has the bytes at readOffset that the last read returned.
 	readBuffer []byte
 	readOffset int64
@@ -139,6 +141,9 @@ func (l *logFile) reserveBytes(count int) { l.buffer = slices.Grow(l.buffer, cou
 
 // appendFrame buffers a frame with the payloadBytes bytes that appendPayload appends, and returns its offset.
 func (l *logFile) appendFrame(kind frameKind, payloadBytes int, appendPayload func([]byte) []byte) int64 {
+	if len(l.buffer) > maxBufferBytes/2 {
+		_ = l.flush() // The flush that ends the transaction returns writeError.
+	}
 	offset, start := l.getEnd(), len(l.buffer)
 	l.reserveBytes(framePrefixBytes + payloadBytes)
 	l.buffer = appendPayload(l.buffer[:start+framePrefixBytes])
@@ -151,11 +156,11 @@ func (l *logFile) appendFrame(kind frameKind, payloadBytes int, appendPayload fu
 
 // flush writes the buffered frames, without an fsync.
 func (l *logFile) flush() error {
-	if len(l.buffer) == 0 {
-		return nil
+	if len(l.buffer) > 0 && l.writeError == nil {
+		_, l.writeError = l.file.WriteAt(l.buffer, l.length)
 	}
-	if _, err := l.file.WriteAt(l.buffer, l.length); err != nil {
-		return err
+	if l.writeError != nil {
+		return l.writeError
 	}
 	l.length, l.buffer = l.getEnd(), l.buffer[:0]
 	if cap(l.buffer) > maxBufferBytes {

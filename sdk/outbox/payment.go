@@ -64,7 +64,7 @@ func newFinalStatus(id types.TransferID, block sdk.BlockID, index uint64, result
 }
 
 func (r *record) getStatus() sdk.TransferStatus {
-	return newFinalStatus(r.id, r.block, r.index, r.result)
+	return newFinalStatus(r.id, *r.block, r.index, r.result)
 }
 
 var conflictStatus = sdk.TransferStatus{Status: sdk.StatusRejected, Reason: ReasonConflict, Finalized: true}

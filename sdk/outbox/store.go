@@ -150,7 +150,9 @@ func (s *store) writeSnapshot() error {
 	}
 	s.replayOffset = s.appendMetadata(snapshotFrame, &snapshot)
 	s.snapshotOffset = s.replayOffset
-	s.appendPayments(s.listQueue())
+	for entries := range slices.Chunk(s.listQueue(), maxBufferBytes/paymentBytes/2) {
+		s.appendPayments(entries)
+	}
 	return nil
 }
 
@@ -311,7 +313,7 @@ type recordWriter struct {
 }
 
 func (w *recordWriter) putRecord(r record) {
-	if len(w.records) == maxFrameRecords || len(w.records) > 0 && w.records[0].block != r.block {
+	if len(w.records) == maxFrameRecords || len(w.records) > 0 && *w.records[0].block != *r.block {
 		w.flush()
 	}
 	w.records = append(w.records, r)

@@ -47,10 +47,10 @@ func newNumberedUETR(number uint64) (uetr UETR) {
 // putBlock finalizes count transfers of account 0, whose UETRs and amounts are their nonces.
 func putBlock(t testing.TB, s *store, count int) {
 	requireNoError(t, s.begin())
-	writer := recordWriter{store: s}
+	writer, block := recordWriter{store: s}, &sdk.BlockID{}
 	for range count {
 		nonce := s.findAccount(0).Nonce
-		writer.putRecord(record{Payment: Payment{UETR: newNumberedUETR(nonce), Amount: nonce}, id: types.NewTransferID(0, nonce, types.Root{}), movesTip: true})
+		writer.putRecord(record{Payment: Payment{UETR: newNumberedUETR(nonce), Amount: nonce}, id: types.NewTransferID(0, nonce, types.Root{}), block: block, movesTip: true})
 	}
 	writer.flush()
 	requireNoError(t, s.commit())
@@ -84,7 +84,7 @@ func TestIndexKeepsThousandsOfUsesOfOneUETR(t *testing.T) {
 	s := openTestStore(t, filepath.Join(t.TempDir(), "outbox"))
 	writer := recordWriter{store: s}
 	for sender := range uint64(3000) {
-		writer.putRecord(record{Payment: Payment{UETR: UETR{1}, Sender: sender}, block: sdk.BlockID{Slot: sender}})
+		writer.putRecord(record{Payment: Payment{UETR: UETR{1}, Sender: sender}, block: &sdk.BlockID{Slot: sender}})
 		if sender%700 == 0 {
 			requireNoError(t, s.writeSnapshot())
 		}

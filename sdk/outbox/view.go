@@ -71,7 +71,7 @@ func (v *blockView) getRecord(position int) record {
 	transfer := &v.transfers[position].Transfer
 	return record{
 		Payment: newPayment(transfer), id: types.NewTransferID(transfer.Sender, transfer.Nonce, v.hashes[position]),
-		block: *v.id, index: uint64(v.indices[position]), result: v.results[position],
+		block: v.id, index: uint64(v.indices[position]), result: v.results[position],
 	}
 }
 
