@@ -14,9 +14,6 @@ import (
 const (
 	// standardFloorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
 	standardFloorBytes = 68 << 20
-	// Larger blocks allocate more in each slot, and would spend a tenth of the CPU on collections under that limit.
-	standardBlockTransfers = 10_000
-	floorBytesPerTransfer  = 1 << 10
 	// Above that, the heap may grow between two collections by a fifth of the live heap beyond baseLiveBytes, and at least minGrowthBytes.
 	growthDivisor  = 5
 	baseLiveBytes  = 40 << 20

@@ -31,6 +31,8 @@ type forwardingPass struct {
 	unsent     map[uint64]uint64
 	sentCounts map[uint64]int
 	sentCount  int
+	// previousSentCount is sentCount of the slot before.
+	previousSentCount int
 	// acceptedCount counts the transfers that were queued since the last TakeUnsent.
 	acceptedCount int
 }
@@ -62,6 +64,10 @@ func (p *Pool) advancePass(window ForwardingWindow) {
 		}
 	}
 	if window.Slot != pass.slot {
+		pass.previousSentCount = 0
+		if window.Slot == pass.slot+1 {
+			pass.previousSentCount = pass.sentCount
+		}
 		pass.sentCounts, pass.sentCount = map[uint64]int{}, 0
 	}
 	pass.slot, pass.firstSlot, pass.acceptedCount = window.Slot, firstSlot, 0
@@ -75,6 +81,10 @@ func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
 	reserved := limit / 4
 	if window.IsLate {
 		reserved = limit / 32
+	}
+	if !window.IsResendDue && !window.IsHalted {
+		// If the awaited block does not come, its transfers need this room, or the proposer would have only nonce gaps.
+		limit -= p.forwarding.previousSentCount
 	}
 	transfers := p.appendUnsent(nil, limit-reserved, limit)
 	return p.appendUnsent(transfers, limit, bulkQueueLength)

@@ -348,3 +348,15 @@ func TestTakeUnsent(t *testing.T) {
 	expectTaken(pool.ForwardingWindow{Slot: 3, IsHalted: true}, own...)
 	expectTaken(pool.ForwardingWindow{Slot: 3, IsHalted: true})
 }
+
+func TestEarlyForwardingLeavesRoomForTheResend(t *testing.T) {
+	f := newFixture(t, 1000)
+	own := signMany(f.NewSender(0), 16)
+	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
+	first := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 1, IsResendDue: true, IsLate: true})
+	early := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2})
+	resent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 2, IsResendDue: true, IsLate: true})
+	if !slices.Equal(first, own[:8]) || len(early) != 0 || !slices.Equal(resent, first) {
+		t.Fatalf("FORWARD-3: first_count=%d early_count=%d resent_count=%d, expected 8, 0 and the first 8", len(first), len(early), len(resent))
+	}
+}
