@@ -30,11 +30,14 @@ func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sd
 	for index, source := range sources {
 		if !strings.Contains(source, "://") {
 			states[index], err = readState(source)
-		} else if clients[index], err = sdk.NewClient(source, options); err == nil {
-			defer clients[index].Close()
+		} else {
+			clients[index], err = sdk.NewClient(source, options)
 		}
 		if err != nil {
 			return states, err
+		}
+		if clients[index] != nil {
+			defer clients[index].Close()
 		}
 	}
 	for index, client := range clients {
@@ -48,7 +51,8 @@ func LoadPair(ctx context.Context, sources [2]string, stateID sdk.ID, options sd
 		default:
 			return loadCommonCheckpoint(ctx, clients)
 		}
-		if states[index], err = downloadState(ctx, client, stateID); err != nil {
+		states[index], err = downloadState(ctx, client, stateID)
+		if err != nil {
 			return states, err
 		}
 	}
@@ -67,7 +71,8 @@ func downloadState(ctx context.Context, client *sdk.Client, stateID sdk.ID) (*ty
 func loadCommonCheckpoint(ctx context.Context, clients [2]*sdk.Client) (states [2]*types.State, err error) {
 	var checkpoints [2]sdk.Checkpoint
 	for index, client := range clients {
-		if checkpoints[index], err = client.GetFinalizedCheckpoint(ctx); err != nil {
+		checkpoints[index], err = client.GetFinalizedCheckpoint(ctx)
+		if err != nil {
 			return states, err
 		}
 	}
@@ -76,7 +81,8 @@ func loadCommonCheckpoint(ctx context.Context, clients [2]*sdk.Client) (states [
 		if err != nil {
 			return states, err
 		}
-		if states[index], err = downloadState(ctx, client, sdk.AtSlot(checkpoint.Slot)); err != nil {
+		states[index], err = downloadState(ctx, client, sdk.AtSlot(checkpoint.Slot))
+		if err != nil {
 			return states, err
 		}
 	}
@@ -104,7 +110,8 @@ func readFile[T any](path string) (*T, error) {
 
 // LoadDivergence returns the post-state in a directory that a diverged node saved, and the executable spec's.
 func LoadDivergence(chain consensus.Chain, directory string) (states [2]*types.State, err error) {
-	if states[0], err = readFile[types.State](filepath.Join(directory, postStateFileName)); err == nil {
+	states[0], err = readFile[types.State](filepath.Join(directory, postStateFileName))
+	if err == nil {
 		states[1], err = replayDivergence(chain, directory)
 	}
 	return states, err

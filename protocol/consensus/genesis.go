@@ -17,12 +17,12 @@ func BuildGenesis(genesis *types.Genesis) (Chain, Snapshot, error) {
 		return Chain{}, Snapshot{}, err
 	}
 	state := buildGenesisState(genesis)
-	block := &types.SignedBlock{} // GEN-BLOCK-1
+	block := &types.SignedBlock{} // GEN-BLOCK-1: nobody signs it, and its body is empty.
 	SetCommitments(block, state)
 	return Chain{Config: genesis.Config, GenesisRoot: block.Root()}, Snapshot{Block: block, State: state}, nil
 }
 
-// CheckConfig implements GEN-CONFIG-1.
+// CheckConfig checks the ranges on which the slot arithmetic relies (GEN-CONFIG-1).
 func CheckConfig(config types.Config) error {
 	for _, parameter := range []struct {
 		name                    string
@@ -131,7 +131,7 @@ func checkGenesisEdKeys(ruleID string, genesis *types.Genesis, isAccountKeyValid
 // IsValidStake reports whether one validator may have this stake.
 func IsValidStake(stake uint64) bool { return stake >= 1 && stake <= types.MaxValidatorStake }
 
-// buildGenesisState implements GEN-STATE-1.
+// buildGenesisState requires a genesis that passed its checks (GEN-STATE-1).
 func buildGenesisState(genesis *types.Genesis) *types.State {
 	state := &types.State{Core: types.StateCore{ConfigRoot: ssz.HashTreeRoot(genesis.Config)}}
 	core := &state.Core

@@ -73,7 +73,8 @@ func Open(path string) (*Network, error) {
 		return nil, fmt.Errorf("%s: genesis_root is missing", pinPath)
 	}
 	network := &Network{Path: path, GenesisRoot: pin.GenesisRoot.Root, BootNodes: pin.BootNodes}
-	if network.Config, err = readConfig(network.getGenesisPath()); err != nil {
+	network.Config, err = readConfig(network.getGenesisPath())
+	if err != nil {
 		return nil, fmt.Errorf("read the configuration in %s: %w", network.getGenesisPath(), err)
 	}
 	return network, nil

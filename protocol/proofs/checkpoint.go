@@ -41,7 +41,8 @@ func BuildCheckpoint(config types.Config, handoffs types.Handoffs, record types.
 	bundle := &types.CheckpointBundle{Version: FormatVersion, Handoffs: handoffs, Anchor: types.CheckpointAnchor{Record: record}}
 	anchor, err := getSnapshot(record.SourceHeader.Root())
 	for err == nil && anchor.Block.Header.Slot > getEpochStart(config, &record) {
-		if anchor, err = getSnapshot(anchor.Block.Header.ParentRoot); err == nil {
+		anchor, err = getSnapshot(anchor.Block.Header.ParentRoot)
+		if err == nil {
 			bundle.Anchor.Headers = append(bundle.Anchor.Headers, anchor.Block.Header)
 		}
 	}
@@ -121,10 +122,12 @@ func assembleState(manifest *types.StateManifest, chunks [][]byte) (state *types
 		return nil, rule.Errorf("CHECKPOINT-3", rule.WrongChunk, "chunk count=%d, expected %d", len(chunks), expected)
 	}
 	state = &types.State{Core: manifest.Core}
-	if state.Validators, err = joinChunks[types.Validator](chunks[:validatorChunkCount], manifest.ValidatorChunkRoots, manifest.ValidatorCount); err != nil {
+	state.Validators, err = joinChunks[types.Validator](chunks[:validatorChunkCount], manifest.ValidatorChunkRoots, manifest.ValidatorCount)
+	if err != nil {
 		return nil, fmt.Errorf("validators: %w", err)
 	}
-	if state.Accounts, err = joinChunks[types.Account](chunks[validatorChunkCount:], manifest.AccountChunkRoots, manifest.AccountCount); err != nil {
+	state.Accounts, err = joinChunks[types.Account](chunks[validatorChunkCount:], manifest.AccountChunkRoots, manifest.AccountCount)
+	if err != nil {
 		return nil, fmt.Errorf("accounts: %w", err)
 	}
 	return state, nil
@@ -142,7 +145,6 @@ func joinChunks[Element any](chunks [][]byte, roots []types.Root, count uint64) 
 	return list, nil
 }
 
-// checkAnchorBlock implements CHECKPOINT-4.
 func (v *Verifier) checkAnchorBlock(header types.BlockHeader, groups []types.Group, block *types.SignedBlock) error {
 	if block.Header != header || ssz.HashTreeRoot(&block.Body) != header.BodyRoot {
 		return rule.Errorf("CHECKPOINT-4", rule.WrongAnchorBlock, "block has root=%s, expected %s and a body with body_root=%s", block.Root(), header.Root(), header.BodyRoot)

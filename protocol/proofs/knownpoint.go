@@ -14,12 +14,6 @@ type KnownPoint struct {
 	Sets types.Sets `json:"sets"`
 }
 
-// GetKnownPoint returns the source of a verified record, given the sets that VerifyRecord returned.
-// ok is false if the source block has other sets than the proof.
-func GetKnownPoint(record *types.FinalizedRecord, sets types.Sets) (point KnownPoint, ok bool) {
-	return KnownPoint{Slot: record.SourceHeader.Slot, Sets: sets}, record.SourceHeader.SetsRoot == record.Proof.Data.SetsRoot
-}
-
 // WithKnownPoint returns a copy of v that applies PROOF-8 to records, bundles and receipts.
 func (v *Verifier) WithKnownPoint(point KnownPoint) *Verifier {
 	return &Verifier{chain: v.chain, activeSets: v.activeSets, knownPoint: &point}

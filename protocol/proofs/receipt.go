@@ -29,7 +29,7 @@ type Outcome struct {
 	Result uint8
 }
 
-// VerifyReceipt implements RECEIPT-1 to RECEIPT-4.
+// VerifyReceipt returns the finalized outcome that receipt proves (RECEIPT-1 to RECEIPT-4).
 func (v *Verifier) VerifyReceipt(receipt *types.Receipt) (Outcome, error) {
 	if receipt.Version != FormatVersion || receipt.GenesisRoot != v.chain.GenesisRoot {
 		return Outcome{}, rule.Errorf("RECEIPT-1", rule.WrongChain, "version=%d and genesis_root=%s, expected %d and %s", receipt.Version, receipt.GenesisRoot, FormatVersion, v.chain.GenesisRoot)
@@ -130,7 +130,8 @@ func BuildLinks(current, target types.BlockHeader, getHeader HeaderLookup) (link
 			slot := current.Slot - age
 			if ancestor.Slot > slot {
 				ancestorRoot = ancestor.ParentRoot
-				if ancestor, err = getHeader(ancestorRoot); err != nil {
+				ancestor, err = getHeader(ancestorRoot)
+				if err != nil {
 					return nil, fmt.Errorf("get header=%s: %w", ancestorRoot, err)
 				}
 				if ancestor.Root() != ancestorRoot {

@@ -46,7 +46,7 @@ func (v *Verifier) VerifyRecord(record *types.FinalizedRecord) (types.Sets, erro
 	return sets, v.checkKnownPoint(record)
 }
 
-// verifyProof applies PROOF-1 to PROOF-7.
+// verifyProof leaves out PROOF-8, which does not apply to handoffs.
 func (v *Verifier) verifyProof(record *types.FinalizedRecord) (types.Sets, error) {
 	if record.SetNumber > v.GetHandoffCount() {
 		return types.Sets{}, rule.Errorf("PROOF-1", rule.UnknownSet, "set_number=%d, expected at most %d", record.SetNumber, v.GetHandoffCount())
@@ -86,7 +86,7 @@ func VerifyFinalityProof(chain consensus.Chain, sets types.Sets, proof types.Fin
 
 func isEmptyDelta(delta types.SetDelta) bool { return len(delta.Removed) == 0 && len(delta.Added) == 0 }
 
-// applyDelta implements PROOF-2.
+// applyDelta returns the pending set that delta describes (PROOF-2).
 func applyDelta(active []types.SetEntry, delta types.SetDelta) ([]types.SetEntry, error) {
 	if isEmptyDelta(delta) {
 		return nil, nil

@@ -253,7 +253,8 @@ func prove(t *Type, value reflect.Value, path []any) (proof Proof, err error) {
 	}
 	h.pushLeaves(t, value)
 	childType, child := t.getChild(value, index)
-	if proof, err = prove(childType, child, path[1:]); err != nil {
+	proof, err = prove(childType, child, path[1:])
+	if err != nil {
 		return Proof{}, err
 	}
 	if t.isPacked() {

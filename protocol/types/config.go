@@ -47,7 +47,7 @@ func (c Config) SlotAt(unixMs int64) int64 {
 	return elapsedMs / durationMs
 }
 
-// IsFutureSlot implements CLOCK-2.
+// IsFutureSlot reports whether slot starts later than nowMs plus the tolerance for clock skew (CLOCK-2).
 func (c Config) IsFutureSlot(slot uint64, nowMs int64) bool {
 	latestSlot := c.SlotAt(nowMs + ClockToleranceMs)
 	return latestSlot < 0 || slot > uint64(latestSlot)

@@ -49,7 +49,7 @@ func (s *Store) SetClock(nowMs int64) {
 // GetClockSlot returns the current slot.
 func (s *Store) GetClockSlot() uint64 { return uint64(s.Config.SlotAt(s.nowMs)) }
 
-// IsFutureSlot implements CLOCK-2.
+// IsFutureSlot reports whether slot is in the future of the store's clock (CLOCK-2).
 func (s *Store) IsFutureSlot(slot uint64) bool { return s.Config.IsFutureSlot(slot, s.nowMs) }
 
 // IsOldSlot reports whether slot < clock_slot - MAX_CERTIFICATE_AGE.
@@ -70,7 +70,7 @@ func (s *Store) FindBlock(root types.Root) (consensus.Snapshot, bool) {
 	return consensus.Snapshot{}, false
 }
 
-// FindSets implements FC-SETS-1.
+// FindSets returns the known sets with a given root, under which votes can be verified (FC-SETS-1).
 func (s *Store) FindSets(setsRoot types.Root) (types.Sets, bool) {
 	for _, snapshot := range s.tree {
 		if snapshot.Block.Header.SetsRoot == setsRoot {
@@ -80,7 +80,7 @@ func (s *Store) FindSets(setsRoot types.Root) (types.Sets, bool) {
 	return types.Sets{}, false
 }
 
-// GetHead implements FC-HEAD-1.
+// GetHead returns the block of the tree that outranks all others (FC-HEAD-1).
 func (s *Store) GetHead() consensus.Snapshot {
 	head := s.tree[0]
 	for _, snapshot := range s.tree {

@@ -74,7 +74,7 @@ func CompleteBlock(chain consensus.Chain, parent consensus.Snapshot, block *type
 	return consensus.Snapshot{Block: block, State: t.state}, err
 }
 
-// CheckCorrectlySigned implements STF-HEADER-1 to STF-HEADER-5.
+// CheckCorrectlySigned checks that the slot's proposer signed this header and body, so that any later failure is the proposer's.
 func CheckCorrectlySigned(chain consensus.Chain, parent consensus.Snapshot, block *types.SignedBlock) error {
 	return CheckSignedHeader(chain, parent, block.SignedHeader(), ssz.HashTreeRoot(&block.Body))
 }
@@ -166,7 +166,7 @@ func advanceSlot(core *types.StateCore, parentRoot types.Root, slot uint64) {
 	core.Height++
 }
 
-// removeConvictedGroups implements STF-REMOVE-1.
+// removeConvictedGroups makes the set without them pending, if this block's signers show that it is live (STF-REMOVE-1).
 func (t *blockTransition) removeConvictedGroups() {
 	sets := &t.core.Sets
 	remaining := slices.DeleteFunc(slices.Clone(sets.Active), func(entry types.SetEntry) bool { return t.core.Groups[entry.GroupID].IsConvicted })

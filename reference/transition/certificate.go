@@ -36,7 +36,7 @@ func getRecentRoot(core *types.StateCore, slot uint64) types.Root {
 	return core.RecentRoots[slot%types.RecentRootCount]
 }
 
-// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+// VerifyCertificate runs the checks that need only the sets: bits, quorum and signatures.
 func VerifyCertificate(chain consensus.Chain, sets types.Sets, certificate types.Certificate) error {
 	if err := checkCertificateSigners(sets, certificate); err != nil {
 		return err
@@ -44,7 +44,7 @@ func VerifyCertificate(chain consensus.Chain, sets types.Sets, certificate types
 	return CheckCertificateSignatures(chain, sets, certificate)
 }
 
-// CheckCertificateBits implements STF-CERT-4.
+// CheckCertificateBits checks that both aggregates have a bit for each committee entry, and share no signer.
 func CheckCertificateBits(committee []types.SetEntry, certificate types.Certificate) error {
 	commit, plain := certificate.Commit, certificate.Plain
 	if len(commit.Bits) != len(committee) || len(plain.Bits) != len(committee) {

@@ -34,7 +34,7 @@ func DescribeVoteEvidence(evidence types.VoteEvidence) (result Evidence) {
 // GetOffender returns the group that the evidence accuses.
 func (e Evidence) GetOffender() uint64 { return e[0].Offender }
 
-// CheckConflict implements STF-EVIDENCE-1.
+// CheckConflict checks that a correct signer would not sign both messages.
 func (e Evidence) CheckConflict() error {
 	first, second := e[0], e[1]
 	if first.Offender != second.Offender || first.Slot != second.Slot || first.Object == second.Object {
@@ -43,7 +43,7 @@ func (e Evidence) CheckConflict() error {
 	return nil
 }
 
-// CheckOffender implements STF-EVIDENCE-2 and STF-EVIDENCE-3.
+// CheckOffender checks that the offender exists and is not yet convicted.
 func (e Evidence) CheckOffender(groups []types.Group) error {
 	if e.GetOffender() >= uint64(len(groups)) {
 		return rule.Errorf("STF-EVIDENCE-2", rule.UnknownGroup, "group=%d, expected below %d", e.GetOffender(), len(groups))
@@ -54,7 +54,7 @@ func (e Evidence) CheckOffender(groups []types.Group) error {
 	return nil
 }
 
-// CheckSignatures implements STF-EVIDENCE-4.
+// CheckSignatures verifies both messages under the key of an offender that passed CheckOffender.
 func (e Evidence) CheckSignatures(groups []types.Group, genesisRoot types.Root) error {
 	for index, message := range e {
 		if !types.VerifyBLS(groups[message.Offender].PublicKey, message.Object, genesisRoot, message.Signature) {
@@ -77,7 +77,6 @@ func (t *blockTransition) processEvidence(evidence Evidence) error {
 		}
 	}
 
-	// STF-EVIDENCE-5
 	group := &t.core.Groups[evidence.GetOffender()]
 	group.IsConvicted, group.Stake = true, 0
 	for index := range group.ValidatorCount {

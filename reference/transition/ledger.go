@@ -55,7 +55,7 @@ func describeInvalidSignature(transfers []types.SignedTransfer, index int) error
 	return rule.Errorf("STF-TRANSFER-7", rule.BadTransferSignature, "transfers[%d].signature does not verify under the key of account=%d", index, transfers[index].Transfer.Sender)
 }
 
-// applyTransfer implements STF-LEDGER-1.
+// applyTransfer advances the sender's nonce whatever the result, so that a transfer has only one (STF-LEDGER-1).
 func applyTransfer(state *types.State, transfer types.Transfer) (result uint8) {
 	sender := &state.Accounts[transfer.Sender]
 	sender.Nonce++

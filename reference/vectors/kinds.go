@@ -180,7 +180,8 @@ func (Ed25519) Kind() string { return "ed25519" }
 func (in Ed25519) Run(failures *Failures) Object {
 	valid := make([]bool, len(in.Items))
 	for index, item := range in.Items {
-		if valid[index] = ed25519.Verify(item.PublicKey, item.Message[:], item.Signature); !valid[index] {
+		valid[index] = ed25519.Verify(item.PublicKey, item.Message[:], item.Signature)
+		if !valid[index] {
 			failures.addRule("CRYPTO-ED-1")
 		}
 	}

@@ -74,7 +74,8 @@ func startProcess(program string) (*runnerProcess, error) {
 func (r *Runner) Run(ctx context.Context, cases []Case) (answers []Answer, err error) {
 	for len(answers) < len(cases) {
 		if r.process == nil {
-			if r.process, err = startProcess(r.program); err != nil {
+			r.process, err = startProcess(r.program)
+			if err != nil {
 				return nil, err
 			}
 		}

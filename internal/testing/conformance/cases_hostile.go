@@ -357,7 +357,8 @@ func checkAPIFlood(h *harness) {
 		_, err := client.GetAccount(h.ctx, uint64(index%signingAccountCount))
 		if err == nil && index%10 == 0 {
 			var statuses []sdk.TransferStatus
-			if statuses, err = client.SubmitTransfers(h.ctx, batch); err == nil {
+			statuses, err = client.SubmitTransfers(h.ctx, batch)
+			if err == nil {
 				err = compare("statuses", describeStatuses(statuses), expected)
 			}
 		}

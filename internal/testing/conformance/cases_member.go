@@ -22,6 +22,8 @@ import (
 func getMemberCases() []testCase {
 	return []testCase{
 		{"member/silent_heads", "SYNC-FETCH-3 SYNC-ROUND-1 SYNC-ROUND-2 SYNC-ROUND-3", checkFalseHeads},
+		{"member/slow_frames", "SYNC-FETCH-3", checkSlowFrames},
+		{"member/overwritten_address", "NET-PEERS-1", checkOverwrittenAddress},
 		{"member/siblings", "SYNC-FETCH-6", checkSiblings},
 		{"member/retired_set", "PROOF-8 FC-FINAL-5 SYNC-RETURN-1", checkRetiredSet},
 		{"member/retired_set_with_pin", "SYNC-PIN-1 PROOF-8", func(h *harness) { checkPinnedJoin(h, false) }},
@@ -77,6 +79,39 @@ func checkFalseHeads(h *harness) {
 	h.peer.Unmute()
 	h.isPlaying = true
 	h.expectJoined()
+}
+
+// checkSlowFrames has the first peer to announce 60 blocks send each just within REQ-LIMIT-3's timeout.
+func checkSlowFrames(h *harness) {
+	const blockCount = 60
+	h.startReadyNode(blockCount)
+	chain, options := buildBlocks(h.chain, blockCount, (*testpeer.Chain).Extend), h.newMemberOptions(unstakedMember)
+	options.FrameDelay = 4 * time.Second
+	slow, start := h.connect(h.startPeer(chain, options)), time.Now()
+	h.waitUntil("the node requests blocks", func() bool {
+		return countRequests(slow, testpeer.RequestBlocksAfter)+countRequests(slow, testpeer.RequestAncestors) > 0
+	})
+	h.setChain(chain)
+	h.waitUntilSynced()
+	limit := blockCount * options.FrameDelay / 2
+	h.expect(time.Since(start) < limit, "the node synced after %s, expected less than %s", time.Since(start), limit)
+}
+
+// checkOverwrittenAddress has a link list another member's node key among its own member's nodes.
+func checkOverwrittenAddress(h *harness) {
+	h.startReadyNode(0)
+	correct, options := h.connect(h.startServer(h.newMemberOptions(1))), h.newMemberOptions(unstakedMember)
+	link := h.openLink(options, 1)
+	state := newLinkState(options.Hello, 1)
+	state.Nodes = append(state.Nodes, state.Nodes[0])
+	state.Nodes[1].PublicKey = correct.Address.PublicKey
+	h.waitSlots(1)
+	h.sendFrame(link, state)
+	h.waitSlots(1)
+	h.node.stop()
+	helloCount := len(correct.Observe().Hellos)
+	h.node.start()
+	h.waitUntil("after a restart the node dials the key's own address", func() bool { return len(correct.Observe().Hellos) > helloCount })
 }
 
 // checkFirstPeer has the first peer serve a block of the current slot on the genesis block.

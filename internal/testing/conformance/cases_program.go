@@ -148,7 +148,6 @@ func (h *harness) waitForMetric(name string, expected float64, labelValues ...st
 	})
 }
 
-// expectWithinDeclaredLimits checks NODE-MEMORY-1.
 func (h *harness) expectWithinDeclaredLimits(reading metrics) {
 	for _, metric := range reading["puddlewick_memory_bytes"].GetMetric() {
 		for _, label := range metric.Label {

@@ -28,6 +28,7 @@ func getSessionCases() []testCase {
 		{"session/revocation", "CRED-2 CRED-5", checkRevocation},
 		{"session/unverified_peer", "NET-SESSION-4", checkUnverifiedPeer},
 		{"session/peer_clock", "NET-STATUS-2 CLOCK-1", checkPeerClock},
+		{"session/rotation", "NET-PEERS-4", checkPeerRotation},
 		{"session/discovery", "NET-PEERS-1 NET-PEERS-2 REQ-PEERS-1", checkDiscovery},
 		{"session/wire_version", "NET-VERSION-1", checkWireVersion},
 		{"session/rotated_member_key", "CRED-4", checkCredentialRotation},
@@ -53,7 +54,6 @@ func (h *harness) expectNotPenalized(description string, peer *testpeer.Peer) {
 	h.expect(err == nil && len(response) == 1 && len(goodbyes) == 0, "NET-SCORE-1: %s: request error=%v goodbyes=%q, expected no penalty", description, err, goodbyes)
 }
 
-// expectNothingReceived checks NET-SESSION-3.
 func (h *harness) expectNothingReceived(description string, peer *testpeer.Peer) {
 	observed := peer.Observe()
 	expectEqual(h, "NET-SESSION-3: "+description+": counts of statuses, requests, messages, announcements, haves and parts",
@@ -229,6 +229,23 @@ func checkDiscovery(h *harness) {
 	helloCount := len(other.Observe().Hellos)
 	h.node.start()
 	h.waitUntil("after a restart the node dials a peer from its saved address book", func() bool { return len(other.Observe().Hellos) > helloCount })
+}
+
+// checkPeerRotation gives a node that has its one outbound peer the address of another.
+func checkPeerRotation(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 20})
+	h.extendBy(3)
+	other := h.startServer(h.newMemberOptions(unstakedMember))
+	address := []byte(other.Address.Address)
+	entry := types.PeerEntry{PublicKey: other.Address.PublicKey, Member: unstakedMember, PeerAddress: address, DirectAddress: address}
+	h.joinThrough(func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		if request.Kind == testpeer.RequestPeers {
+			return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: []types.PeerEntry{entry}})}
+		}
+		return response
+	}, "--assume-synced", "--target-peers", "1")
+	h.waitUntil("the node dials beyond its target", func() bool { return len(other.Observe().Statuses) > 0 })
+	h.waitForGoodbye("the oldest outbound peer", h.peer, types.ReasonNoLongerNeeded)
 }
 
 func checkInboundLimit(h *harness) {

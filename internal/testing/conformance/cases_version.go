@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"regexp"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
@@ -17,6 +18,7 @@ func getVersionCases() []testCase {
 	return []testCase{
 		{"version/upgrade_required", "FC-UPGRADE-1 STF-VERSION-2 API-READY-1 SERVE-1", checkUpgradeRequired},
 		{"version/upgrade", "GOV-UPGRADE-2 STF-VERSION-1 SERVE-9 NODE-STORE-2 SYNC-BACKFILL-1", checkUpgrade},
+		{"version/builder_waits", "FC-BUILD-4", checkBuilderWaits},
 		{"version/highest_certificate", "FC-CERT-2 FC-CERT-3 FC-BUILD-1 SERVE-9 NODE-STORE-2 NET-STATUS-3 REQ-BLOCKS-3", checkHighestCertificate},
 		{"version/certificate_from_a_peer", "NET-STATUS-3 SYNC-FETCH-4 NET-SCORE-1", checkCertificateFromPeer},
 		{"version/restart_after_block_proof", "FC-CERT-1 FC-CERT-2 FC-FINAL-3 NODE-STORE-2", checkRestartAfterBlockProof},
@@ -139,6 +141,27 @@ func checkHighestCertificate(h *harness) {
 	expected := must(certified.BuildResponse(request))(h)
 	request.Kind = testpeer.RequestCertifiedBlocksAfter
 	h.requireNoError(h.checkResponse(peer, request, expected), "REQ-BLOCKS-3")
+}
+
+// checkBuilderWaits delivers a certified block a third of a slot after the request for its child.
+func checkBuilderWaits(h *harness) {
+	const slotDuration = 6 * time.Second
+	h.startReadyNodeOn(networkOptions{clockSlot: 4, slotDuration: slotDuration})
+	signers, source, observer := h.attachAllSigners(), h.dialLink(1), h.dialLink(2)
+	target := h.chain.ExtendCertified(h.getClockSlot(), types.BlockBody{}).GetHead()
+	h.sendFrame(observer, new(direct.CertificateRequest(target.GetVoteData())))
+	h.sendCertificate(source, h.CertifyAll(target))
+	waitForFrame(h, "the node verifies the certificate", observer, func(*direct.LinkCertificate) bool { return true })
+
+	slot := h.getClockSlot() + 1
+	h.waitForSlot(slot)
+	proposer := signers[h.getProposer(slot)]
+	h.sendFrame(proposer, &direct.BuildRequest{Slot: slot})
+	h.requireNoError(sdk.Sleep(h.ctx, slotDuration/3), "delay the block")
+	h.publish(h.peer, "block", target.Block)
+	proposals := waitForFrame(h, "SERVE-5: every request gets an answer", proposer, func(*direct.BuildResponse) bool { return true }).Proposals
+	h.require(len(proposals) == 1, "proposal count=%d, expected 1", len(proposals))
+	expectEqual(h, "parent_root", proposals[0].Manifest.Block.Header.ParentRoot, target.Block.Root())
 }
 
 // checkCertificateFromPeer has a peer return with a certificate of 100 slots ago for a block beside its head.

@@ -128,7 +128,6 @@ func (h *harness) expectStatus(a answer, status int) {
 	h.expect(a.status == status, "%s: status=%d body=%.200q, expected %d", a.request, a.status, a.body, status)
 }
 
-// expectError checks API-ERROR-1.
 func (h *harness) expectError(a answer, status int, code sdk.Code) {
 	var actual sdk.Error
 	err := json.Unmarshal(a.body, &actual)

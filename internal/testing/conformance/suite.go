@@ -81,7 +81,8 @@ func Run(ctx context.Context, options Options) (report Report, err error) {
 	if options.WorkerCount < 1 || options.Timeout <= 0 {
 		return report, fmt.Errorf("workers=%d and timeout=%s, expected both above 0", options.WorkerCount, options.Timeout)
 	}
-	if options.Program, err = exec.LookPath(options.Program); err != nil {
+	options.Program, err = exec.LookPath(options.Program)
+	if err != nil {
 		return report, err
 	}
 	cases, err := selectCases(options.Selectors)

@@ -50,6 +50,8 @@ type Options struct {
 	HasOtherWireVersion bool
 	// ClockOffset is added to the clock in each status.
 	ClockOffset time.Duration
+	// FrameDelay is the time before each frame of a response.
+	FrameDelay time.Duration
 	// Intercept may be nil.
 	Intercept Interceptor
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/libp2p/go-libp2p/core/network"
 
@@ -70,6 +71,11 @@ func (p *Peer) serveRequest(stream network.Stream) {
 		response = p.options.Intercept(p.ctx, request, response)
 	}
 	for _, frame := range response {
+		select {
+		case <-time.After(p.options.FrameDelay):
+		case <-p.ctx.Done():
+			return
+		}
 		if _, err := stream.Write(frame.Encode()); err != nil {
 			return
 		}
