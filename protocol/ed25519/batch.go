@@ -18,7 +18,7 @@ const (
 	minBatchSize = 512
 	maxBatchSize = 8192
 	// A full cache takes about 60 MiB.
-	maxCachedKeys = 1 << 18
+	maxCachedKeys    = 1 << 18
 	coefficientBytes = 16
 )
 
