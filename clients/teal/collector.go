@@ -12,6 +12,8 @@ const (
 	targetBlockCount = 4
 	// minHeadroomBytes is the least allocation between two collections.
 	minHeadroomBytes = 6 << 20
+	// headroomBlockCount keeps the allocation of one block from starting a collection by itself.
+	headroomBlockCount = 2
 	// liveHeadroomDivisor gives the least headroom as a share of the live heap without the state.
 	liveHeadroomDivisor = 8
 	// The allowance for free pages is minFreePageBytes or this share of the heap goal.
@@ -27,7 +29,7 @@ type heapSizes struct{ live, scannable, roots, overhead, state, maxBlock int }
 // what a collection scans, which bounds the collector's work for each allocated byte.
 func computeGCPercent(sizes heapSizes) int {
 	targetBytes := sizes.state + networkBytes + targetBlockCount*sizes.maxBlock
-	headroomBytes := max(targetBytes-sizes.live, minHeadroomBytes, sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
+	headroomBytes := max(targetBytes-sizes.live, minHeadroomBytes, headroomBlockCount*sizes.maxBlock, sizes.scannable, (sizes.live-sizes.state)/liveHeadroomDivisor)
 	return 100*headroomBytes/max(sizes.live, 1) + 1
 }
 

@@ -109,7 +109,7 @@ type feedPage struct {
 func (c *call) fillPage(page *feedPage, headers []types.SignedBlockHeader) error {
 	for _, signed := range headers {
 		root, slot := signed.Header.ComputeRoot(), signed.Header.Slot
-		block, err := c.snapshot.Store.GetBlock(root)
+		block, err := c.feedBlocks.getBlock(c.snapshot.Store, root)
 		if errors.Is(err, chain.ErrNotFound) {
 			return history.ErrUnavailable
 		} else if err != nil {

@@ -1,6 +1,9 @@
 package api
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -60,4 +63,17 @@ func FuzzParseCursor(f *testing.F) {
 			}
 		}
 	})
+}
+
+func TestArrayLimitPrecedesItsSyntax(t *testing.T) {
+	for body, expected := range map[string]types.Code{
+		"[1 ]\n": "", "[1": types.CodeMalformedRequest, "[1]]": types.CodeMalformedRequest, "[1,]": types.CodeMalformedRequest,
+		"[" + strings.Repeat("{},", maxBatchItems+1): types.CodeBatchTooLarge,
+	} {
+		_, err := parseArray([]byte(body), func(json.RawMessage) error { return nil })
+		actual, _ := errors.AsType[*apiError](err)
+		if cmp.Or(actual, new(apiError)).Identifier != expected {
+			t.Errorf("body=%.20q: error=%v, expected code %q", body, err, expected)
+		}
+	}
 }

@@ -98,6 +98,7 @@ type Server struct {
 	metrics     http.Handler
 	hasTLS      bool
 	connections *connlimit.Set[net.Conn]
+	feedBlocks  *blockCache
 	// blockReads has one permit for each core, for reading whole blocks into memory.
 	responseBudget, stateCopies, eventStreams, blockReads *semaphore.Weighted
 
@@ -116,7 +117,7 @@ func Listen(served *node.Node) (*Server, error) {
 		metrics:     promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
 		connections: connlimit.New[net.Conn](maxConnections), responseBudget: semaphore.NewWeighted(responseBudgetBytes),
 		stateCopies: semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(maxEventStreams),
-		blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
+		feedBlocks: newBlockCache(), blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{
 		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,

@@ -71,6 +71,7 @@ func (p *Pool) Handle(event Event, now Instant) []Action {
 			p.advanceRound(current)
 		}
 	}
+	p.runDueTasks() // Those of the messages that a round has just taken up.
 	return p.actions
 }
 

@@ -27,6 +27,7 @@ type simulatedPorts struct {
 	mutex         sync.Mutex
 	peers         map[int]*wire.PeerStatus
 	topics        []string
+	dueStatuses   []int
 	lastBroadcast time.Time
 	plan          *pool.Plan
 	sentCounts    map[int]int
@@ -70,8 +71,18 @@ func (s *simulatedPorts) BroadcastStatus() {
 	defer s.mutex.Unlock()
 	s.lastBroadcast = time.Now()
 	for _, peer := range slices.Sorted(maps.Keys(s.peers)) {
+		s.dueStatuses = append(s.dueStatuses, peer)
+	}
+}
+
+// flushStatuses sends the latest status, as a session's writer does when it gets to run.
+func (s *simulatedPorts) flushStatuses() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, peer := range slices.Compact(slices.Sorted(slices.Values(s.dueStatuses))) {
 		s.sendStatus(peer)
 	}
+	s.dueStatuses = nil
 }
 
 func (s *simulatedPorts) sendStatus(peer int) {

@@ -141,6 +141,7 @@ func (p *process) runBubble(settings *options.Options) (err error) {
 		advanceClock()
 		call()
 		synctest.Wait()
+		p.ports.flushStatuses()
 		p.returned <- struct{}{}
 	}
 	cancel()

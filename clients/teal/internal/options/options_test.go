@@ -36,6 +36,8 @@ func TestWrongSettingsNameTheirCause(t *testing.T) {
 	for config, expected := range map[string]string{
 		"prot: 1": `unknown key "prot"`, "port: 70000": "port", "port: [1]": "single value", "retain-epochs: 1": "at least 2",
 		"http-address: 0.0.0.0": "API-AUTH-1", "listen-address: 0.0.0.0": "advertise-address", "wss-checkpoint: 0x12:3": "wss-checkpoint",
+		"port: 021062": "leading zero", "port: 1\nport: 2": "already defined", "---\nport: 1": "second YAML document", "assume-synced: 1": "true, false",
+		`advertise-address: "[::]"`: "unspecified", "advertise-address: bank.example:9000": "without a port", "deny-members: [256]": "below 256",
 	} {
 		if _, err := parseOptions(t, config); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s: error=%v, expected it to contain %q", config, err, expected)
@@ -67,4 +69,11 @@ func FuzzConfigFile(f *testing.F) {
 			t.Fatalf("records=%d, expected %d", len(records), len(parsed.BootNodes))
 		}
 	})
+}
+
+func TestSpellingsOfASettingAreEquivalent(t *testing.T) {
+	parsed, err := parseOptions(t, "debug-level: INFO\r\nassume-synced: Yes\r\nadvertise-address: '[::1]'\r\ndeny-members: [1, 20]\r\n---\r\n")
+	if err != nil || parsed.DebugLevel != "info" || !parsed.AssumeSynced || parsed.AdvertiseAddress != "::1" || parsed.DeniedMembers.String() != "1,20" {
+		t.Errorf("options=%+v, error=%v", parsed, err)
+	}
 }

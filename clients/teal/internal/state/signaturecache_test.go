@@ -48,3 +48,18 @@ func BenchmarkCompetingBlock(b *testing.B) {
 		})
 	}
 }
+
+func TestVerifiedPartCountsOnlyUnderTheSameKeys(t *testing.T) {
+	builder := testchain.New(t, 2, 1, 8)
+	transfers := builder.SignSequence(rand.New(rand.NewPCG(1, 2)), 0)
+	transfers.Get(0).GetSignature()[0]++
+	block := builder.Fork().Extend(1, state.Candidates{}, transfers)
+	for keyAccount, expected := range []types.Code{"", types.CodeBadTransferSignature} {
+		cache := state.NewSignatureCache()
+		cache.AddVerifiedPart(block.Body.GetPartRoots()[0], builder.State.GetAccount(uint64(keyAccount)).GetKey()[:])
+		_, err := builder.State.Clone().ApplyBlock(builder.Verifier, block, state.Options{SignatureCache: cache})
+		if types.GetCode(err) != expected {
+			t.Errorf("under the key of account=%d: error=%v, expected code %q", keyAccount, err, expected)
+		}
+	}
+}

@@ -16,6 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 // Sizes of every test network. Each member has one group.
@@ -212,4 +213,10 @@ func (b *Builder) ExtendRandomly(random *rand.Rand, gap uint64, transferCount in
 		candidates.Certificates = b.Certify()
 	}
 	return b.Extend(gap, candidates, b.SignSequence(random, b.DrawSenders(random, transferCount)...))
+}
+
+// SignPointVote returns a group's commit vote for data, as the grid carries it.
+func (b *Builder) SignPointVote(groupID uint64, data types.VoteData) wire.PointVote {
+	vote := types.Vote{Data: data, Commit: true}
+	return wire.PointVote{Vote: vote, GroupID: groupID, Signature: wire.BLSPoint(b.signAsGroup(groupID, b.Verifier.VoteDomain, &vote).Serialize())}
 }

@@ -1,0 +1,46 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+)
+
+func TestOrphanedBlocksAreFreedAndOthersSurvive(t *testing.T) {
+	builder := testchain.New(t, 8, 1, 8)
+	f := newFixture(t, builder)
+	blocks := f.extend(builder, 4, true)
+	orphan := &types.SignedBlock{Header: types.BlockHeader{Slot: 99}, Body: types.BlockBody{Transfers: make(types.Transfers, 40_000*types.TransferSize), Results: make([]byte, 40_000)}}
+	testchain.Check(t, f.store.PutBlock(orphan.Header.ComputeRoot(), orphan, new(chain.Effects)))
+	blocks = append(blocks, f.extend(builder, 1, true)...)
+	testchain.Check(t, f.store.DeleteBlocks([]types.Root{orphan.Header.ComputeRoot()}))
+	testchain.Check(t, f.store.CompactSegment())
+	if _, err := os.Stat(durable.GetSegmentPath(filepath.Join(f.directory, "blocks"), 0)); !os.IsNotExist(err) {
+		t.Errorf("the first block file has error=%v, expected it to be deleted", err)
+	}
+	testchain.Check(t, f.crash(func() {}))
+	f.checkHead(blocks[len(blocks)-1])
+	f.checkIndexed(blocks, true)
+}
+
+func TestHighestCertificateOnASideBranchSurvivesARestart(t *testing.T) {
+	builder := testchain.New(t, 8, 1, 8, testchain.UseVersion2)
+	f, side := newFixture(t, builder), builder.Fork()
+	certified := f.extend(side, 1, false)[0].Header.ComputeRoot()
+	f.extend(builder, 3, false)
+	testchain.Check(t, f.AddCertificate(&side.Certify()[0], side.State.GetCommittee(), nowMs))
+	testchain.Check(t, f.store.Sync())
+	testchain.Check(t, f.crash(func() {}))
+	testchain.Check(t, f.PruneBranches(nowMs))
+	block, err := f.BuildBlock(f.SelectParent(500, nowMs), 500, state.Candidates{})
+	testchain.Check(t, err)
+	if block.Header.ParentRoot != certified || len(block.Body.Certificates) != 1 {
+		t.Errorf("parent_root=%x with %d certificates, expected %x with its certificate", block.Header.ParentRoot, len(block.Body.Certificates), certified)
+	}
+}
