@@ -24,7 +24,7 @@ type savedHistory struct {
 }
 
 func (n *network) saveHistory() (saved savedHistory) {
-	saved.transferID = n.submitTransfer(0)
+	saved.transferID = n.submitTransfer(nodeCount)
 	n.waitUntilSettled(saved.transferID)
 	for index := range n.clients {
 		n.WaitUntil(fmt.Sprintf("node=%d has finalized epoch=%d", index, savedEpoch), func() bool { return n.getSyncStatus(index).FinalizedEpoch >= savedEpoch })
@@ -34,8 +34,8 @@ func (n *network) saveHistory() (saved savedHistory) {
 	n.Must(err)
 	saved.checkpoint, err = n.clients[0].GetCheckpoint(n.Ctx, savedEpoch)
 	n.Must(err)
-	saved.receipt, _, err = saved.verifier.GetReceipt(n.Ctx, n.clients[0], saved.transferID)
-	n.Must(err)
+	n.oldShell.Run(fmt.Sprintf("receipt get %s --devnet net --output saved.receipt", saved.transferID))
+	saved.receipt = []byte(n.ReadFile("saved.receipt"))
 	return saved
 }
 

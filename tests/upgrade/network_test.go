@@ -119,12 +119,12 @@ func (n *network) waitForNewSignature(index int, kind string) {
 	n.WaitUntil(fmt.Sprintf("signer=%d signs a %s", index, kind), func() bool { return countSignatures() > count })
 }
 
-// submitTransfer sends the first transfer of the account with a node's index to that node, once.
+// submitTransfer sends the first transfer of the account with this index to node index mod nodeCount, once.
 func (n *network) submitTransfer(index int) types.TransferID {
 	directory := n.upgraded.GetDirectory()
 	transfer := types.Transfer{Sender: uint64(index), Recipient: accountCount - 1, Amount: 2500, ExpirySlot: math.MaxUint64}
 	signed := sdk.SignTransfer(directory.Seed.DeriveAccountKey(transfer.Sender), transfer, directory.GenesisRoot)
-	statuses, err := n.clients[index].SubmitTransfers(n.Ctx, []types.SignedTransfer{signed})
+	statuses, err := n.clients[index%nodeCount].SubmitTransfers(n.Ctx, []types.SignedTransfer{signed})
 	n.Must(err)
 	n.Must(statuses[0].Err())
 	return transfer.ID()

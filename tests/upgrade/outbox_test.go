@@ -10,7 +10,7 @@ import (
 )
 
 // outboxAccount follows the accounts that submitTransfer uses.
-const outboxAccount = nodeCount
+const outboxAccount = nodeCount + 1
 
 func formatSendCommand(uetrNumber int) string {
 	return fmt.Sprintf("transfer send --devnet net --from %d --to 0 --amount 700 --uetr 8a562c67-ca16-48ba-b074-%012d --wait finalized --json", outboxAccount, uetrNumber)

@@ -31,9 +31,11 @@ type fixture struct {
 	directory string
 }
 
-func loadFixture(t *testing.T) *fixture {
+func loadFixture(t *testing.T) *fixture { return loadArchive(t, "testdata/history.zip") }
+
+func loadArchive(t *testing.T, path string) *fixture {
 	t.Helper()
-	archive, err := zip.OpenReader("testdata/history.zip")
+	archive, err := zip.OpenReader(path)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -84,7 +84,12 @@ func (a *audit) isForForgedBlock(node int, signature *recording.Signature) bool 
 		return false
 	}
 	_, isSigned := a.signedHeaders[signature.Vote.Data.BlockRoot]
-	return !isSigned && slices.ContainsFunc(a.Manifest.Nodes[node].SignerNodes, func(ownNode int) bool {
+	return !isSigned && a.hasLyingNode(node, signature)
+}
+
+// hasLyingNode reports whether one of a signer's nodes lied to it between the slot before a signature's and its signing.
+func (a *audit) hasLyingNode(node int, signature *recording.Signature) bool {
+	return slices.ContainsFunc(a.Manifest.Nodes[node].SignerNodes, func(ownNode int) bool {
 		return a.hasFault(ownNode, recording.ProcessNode, a.config.SlotStartMs(signature.Slot)-a.slotMs, a.getSigningTime(node, signature).toMs, recording.LieToSigners)
 	})
 }

@@ -1,6 +1,6 @@
 # history.zip is the history directory of one run of this file. To replace it:
 #   puddlewick scenario run scenario.yaml --output OUT && (cd OUT/history && zip -qr - .) > history.zip
-network: {nodes: 7, validators: 14, members: 3, accounts: 30, initial_balance: 100000000, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 2, max_transfers_per_block: 10000}
+network: {nodes: 7, validators: 14, members: 3, accounts: 30, initial_balance: 100000000, slot_duration: 1s, slots_per_epoch: 4, slots_per_checkpoint: 2, max_transfers_per_block: 10000, protocol_version: 1}
 slots: 48
 load: {rate: 3, unfunded_share: 0.1}
 compare_states: true

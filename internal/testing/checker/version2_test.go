@@ -1,0 +1,92 @@
+package checker
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/testing/recording"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+// In testdata/upgrade.yaml, version 2 starts at slot 12, and member 1 lies.
+const (
+	version1Slot, version2Slot = 6, 15
+	correctGroupID             = 0
+	lyingNode                  = 1
+)
+
+func (f *fixture) findRoundVote(slot uint64, isFinalize bool) *recording.Signature {
+	return findFirst(f, f.Signatures, func(signature recording.Signature) bool {
+		return signature.Vote != nil && signature.GroupID == correctGroupID && signature.Slot == slot && signature.IsFinalizeVote() == isFinalize
+	})
+}
+
+func TestUpgradedHistoryPasses(t *testing.T) {
+	t.Parallel()
+	f := loadArchive(t, "testdata/upgrade.zip")
+	// The partition lasts six slots, so subtracting an epoch of four instead of one slot would give under 4.
+	f.Manifest.Expectations = append(f.Manifest.Expectations, recording.Expectation{Measure: "finality_delay_slots", IsMinimum: true, Limit: 4, FromSlot: 28, ToSlot: 33})
+	for _, check := range f.check().Checks {
+		if check.ViolationCount > 0 {
+			t.Errorf("%s has violations=%q, expected none", check.Name, check.Violations)
+		}
+	}
+}
+
+func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		check, expectedText string
+		plant               func(*fixture)
+	}{
+		{P3, "expected the finalize vote of a signed block", func(f *fixture) { f.findRoundVote(version2Slot, true).Vote.Commit = false }},
+		{P3, "without a block vote", func(f *fixture) { f.findRoundVote(version2Slot, false).Vote.Data.BlockRoot[0] ^= 1 }},
+		{P3, "in version 1", func(f *fixture) {
+			planted := *f.findRoundVote(version1Slot, false)
+			planted.Vote = new(types.FinalizeVote{Slot: planted.Slot, BlockRoot: planted.Vote.Data.BlockRoot, SetsRoot: planted.Vote.Data.SetsRoot}.Encode())
+			f.Signatures = append(f.Signatures, planted)
+		}},
+		{P3, "SIGNER-LOCK-1", func(f *fixture) { f.findRoundVote(version2Slot+1, false).Vote.Data.Source.Slot = version2Slot - 1 }},
+		{P3, "for another branch", func(f *fixture) {
+			finalize, next := f.findRoundVote(version2Slot, true), f.findRoundVote(version2Slot+1, false)
+			next.Vote.Data.Source.Slot, next.Vote.Data.BlockRoot = version2Slot-1, types.Root{1}
+			*finalize, *next = *next, *finalize
+		}},
+		{P5, "before two thirds of the stake had signed", func(f *fixture) {
+			f.Signatures = slices.DeleteFunc(f.Signatures, func(signature recording.Signature) bool {
+				return signature.IsFinalizeVote() && signature.Slot == version2Slot && signature.GroupID < 5
+			})
+		}},
+		{Replay, "invalid finalized record", func(f *fixture) {
+			event := findFirst(f, f.Events, func(event recording.Event) bool {
+				return event.Kind == recording.KindRecord && event.TimeMs > f.getTime(version2Slot)
+			})
+			var record types.FinalizedRecord
+			f.require(ssz.Unmarshal(event.Data, &record))
+			record.Proof.Data.Source.Slot++
+			event.Data = ssz.MarshalUnchecked(&record)
+		}},
+		{Transfers, "API-FEED-1", func(f *fixture) { f.Manifest.Feeds[0].AddItem(types.Transfer{}, "settled", 1) }},
+		{Transfers, "expected it near the last finalized", func(f *fixture) { f.Manifest.Feeds[0] = recording.Feed{} }},
+		{Transfers, "STATUS-1", func(f *fixture) {
+			answers := f.Answers
+			f.Answers = func(yield func(recording.Answer, error) bool) {
+				answers(func(answer recording.Answer, err error) bool {
+					answer.IsProved = answer.IsProved || answer.Node%4 == lyingNode // The bank believes the forgeries.
+					return yield(answer, err)
+				})
+			}
+		}},
+	} {
+		t.Run(test.expectedText, func(t *testing.T) {
+			t.Parallel()
+			f := loadArchive(t, "testdata/upgrade.zip")
+			test.plant(f)
+			if violations := f.check().GetCheck(test.check).Violations; !strings.Contains(strings.Join(violations, "\n"), test.expectedText) {
+				t.Errorf("%s has violations=%q, expected %q", test.check, violations, test.expectedText)
+			}
+		})
+	}
+}
