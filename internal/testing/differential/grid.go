@@ -15,6 +15,9 @@ import (
 // So no link is banned after one of its terms was in a valid sum, which spec/vectors.md excludes.
 const linksOfEachKind = 3
 
+// With more, the node and its own links would take turns as collectors (GRID-LINK-3).
+const maxStakedMembers = 4
+
 // gridRound generates the frames of one round for a node of member 0.
 type gridRound struct {
 	*generator
@@ -40,6 +43,7 @@ func (g *generator) generateCollector() vectors.Case {
 func (g *generator) generateGrid() vectors.Case {
 	layout, keys := g.newLayout(), builder.NewKeyring(g.Uint64())
 	layout.Config.SlotDurationMs, layout.Config.IsDevelopment = 6000, g.OneIn(4)
+	layout.MemberCount = min(layout.MemberCount, maxStakedMembers+1)
 	genesis := keys.NewGenesis(layout)
 	r := &gridRound{generator: g, memberCount: max(layout.MemberCount-1, 1), plainIDs: g.relateGroupKeys(keys, genesis)}
 	if r.plainIDs == nil {
