@@ -185,7 +185,7 @@ func (p *Pool) receiveMessage(received message, data types.VoteData, hasPlain bo
 	// Another member decides what an own node relays, so that must not use up the own node's quota.
 	sum, isSum := received.body.(*wire.MemberSum)
 	isRelayed := isSum && p.isOwn(received.origin) && sum.Member != p.Self.Member
-	if isRelayed && p.roundsByData[data] == nil || !isRelayed && !p.mayNameRound(received.origin, data) {
+	if isRelayed && !p.roundsByData[data].hasMessages() || !isRelayed && !p.mayNameRound(received.origin, data) {
 		p.actions = append(p.actions, Drop{types.CodeTooManyRounds})
 		return nil
 	}
@@ -210,9 +210,13 @@ func (p *Pool) mayNameRound(origin *Origin, data types.VoteData) bool {
 	return otherCount < maxForeignRounds || p.isTrusted(origin) && otherCount < maxTrustedRounds
 }
 
-func (r *round) isEmpty() bool {
-	return len(r.peers)+len(r.deferred)+len(r.ownVotes)+len(r.claims) == 0 && r.certificate == nil && r.requestsFrom.IsZero() && !r.isPolled
+// hasMessages reports whether an origin has contributed to a round, which may be nil.
+func (r *round) hasMessages() bool {
+	return r != nil && (len(r.deferred)+len(r.ownVotes)+len(r.claims) > 0 || r.certificate != nil ||
+		slices.ContainsFunc(slices.Collect(maps.Values(r.peers)), func(peer *roundPeer) bool { return peer.hasNamedRound }))
 }
+
+func (r *round) isEmpty() bool { return !r.hasMessages() && r.requestsFrom.IsZero() && !r.isPolled }
 
 func (p *Pool) dropRounds(isObsolete func(*round) bool) {
 	p.rounds = slices.DeleteFunc(p.rounds, isObsolete)

@@ -70,9 +70,7 @@ func (s *simulatedPorts) BroadcastStatus() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.lastBroadcast = time.Now()
-	for _, peer := range slices.Sorted(maps.Keys(s.peers)) {
-		s.dueStatuses = append(s.dueStatuses, peer)
-	}
+	s.dueStatuses = append(s.dueStatuses, slices.Sorted(maps.Keys(s.peers))...)
 }
 
 // flushStatuses sends the latest status, as a session's writer does when it gets to run.

@@ -65,8 +65,9 @@ func (h *Host) readParts(stream network.Stream) {
 	if current == nil {
 		return
 	}
+	streamCount := current.partStreamCount.Add(1)
 	defer current.partStreamCount.Add(-1)
-	if current.partStreamCount.Add(1) > maxPartStreamsPerPeer || !h.waitForAuthentication(current) {
+	if streamCount > maxPartStreamsPerPeer || !h.waitForAuthentication(current) {
 		return
 	}
 	var err error

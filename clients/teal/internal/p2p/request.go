@@ -129,12 +129,18 @@ func (h *Host) serveStream(stream network.Stream) {
 	if current == nil {
 		return
 	}
+	streamCount := current.servedStreamCount.Add(1)
 	defer current.servedStreamCount.Add(-1)
-	if current.servedStreamCount.Add(1) <= maxServedStreamsPerPeer && h.waitForAuthentication(current) && h.serveRequest(current, stream) == nil {
-		_ = stream.Close()
-	} else {
+	if streamCount > maxServedStreamsPerPeer || !h.waitForAuthentication(current) {
 		_ = stream.Reset()
+		return
 	}
+	err := h.serveRequest(current, stream)
+	if err != nil {
+		_ = stream.Reset()
+		return
+	}
+	_ = stream.Close()
 }
 
 func (h *Host) serveRequest(current *peer, stream network.Stream) error {

@@ -38,14 +38,16 @@ func (s *Syncer) runFetch(ctx context.Context, status *wire.PeerStatus, work fun
 	if !s.reputation.mayFetch(status) {
 		return errSlow
 	}
-	current, done := &fetch{Syncer: s, ctx: ctx, status: status}, make(chan error, 1)
+	current, done := &fetch{Syncer: s, ctx: ctx, status: status}, make(chan struct{})
+	var err error // Read only after done is closed.
 	s.fetches.Go(func() {
-		err := work(current)
+		defer close(done)
+		err = work(current)
 		if current.hasImported {
 			s.deliveringCount.Add(-1)
 		}
 		s.handleFailure(status, err)
-		done <- err
+
 	})
 	timeout := max(s.slotDuration/slowFetchDivisor, minSlowFetchTimeout)
 	if state, _ := s.node.GetSyncState(); state == StateReady && s.reputation.wasSlow(status) {
@@ -53,7 +55,7 @@ func (s *Syncer) runFetch(ctx context.Context, status *wire.PeerStatus, work fun
 	}
 	for remaining := timeout; remaining > 0; remaining = timeout - current.measureSilence() {
 		select {
-		case err := <-done:
+		case <-done:
 			return err
 		case <-time.After(remaining):
 		}
