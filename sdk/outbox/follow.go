@@ -9,8 +9,8 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// maxReadEpochs of unread blocks cost about as much as the checkpoint's accounts, which tell whether any need reading.
-const maxReadEpochs = 2
+// minSkippedSlots of blocks cost about as much as the checkpoint's accounts, which tell whether any need reading.
+const minSkippedSlots = 16
 
 // followMember starts the goroutines that talk to nodes when it is first called.
 func (o *Outbox) followMember(member uint64) {
@@ -103,7 +103,8 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 	if err != nil {
 		return false, err
 	}
-	if canSkip && (hasUntriedGap || finalized.Slot > fromSlot && finalized.Slot-fromSlot > maxReadEpochs*o.options.Config.SlotsPerEpoch) {
+	checkpointSlot := finalized.Slot - finalized.Slot%o.options.Config.SlotsPerEpoch
+	if canSkip && (hasUntriedGap || checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots) {
 		return true, nil
 	}
 	for fromSlot <= finalized.Slot {
