@@ -5,7 +5,6 @@ import (
 	"crypto/sha512"
 	"math/big"
 	"slices"
-	"sync"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
 	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
@@ -59,8 +58,6 @@ type batch struct {
 
 	quotient, remainder big.Int
 }
-
-var batchPool = sync.Pool{New: func() any { return &batch{keyIndices: map[[32]byte]int{}} }}
 
 // load parses the entries in [start, end) and omits the malformed ones.
 func (b *batch) load(source Source, start, end int) {

@@ -24,7 +24,7 @@ func Verify(key *[32]byte, message []byte, signature *[64]byte) bool {
 }
 
 // Source returns the entry at index of a batch. It is called concurrently, and may be called again
-// for the same index.
+// for the same index. It must not block.
 type Source func(index int) (key *[32]byte, message []byte, signature *[64]byte)
 
 // VerifyAll reports whether all count entries are valid. It stops at the first invalid range.
@@ -34,8 +34,8 @@ func VerifyAll(count int, source Source) bool {
 		if hasFailed.Load() {
 			return
 		}
-		b := batchPool.Get().(*batch)
-		defer batchPool.Put(b)
+		b := sharedBatches.acquire()
+		defer sharedBatches.release(b)
 		b.load(source, start, end)
 		if len(b.entries) < end-start || !b.computeResidue(b.entries).IsSmallOrder() {
 			hasFailed.Store(true)
@@ -52,8 +52,8 @@ func VerifyEach(count int, source Source) []bool {
 	}
 	isValid := make([]bool, count)
 	parallel.ForRanges(count, minBatchSize, maxBatchSize, func(start, end int) {
-		b := batchPool.Get().(*batch)
-		defer batchPool.Put(b)
+		b := sharedBatches.acquire()
+		defer sharedBatches.release(b)
 		b.load(source, start, end)
 		b.markValid(source, b.entries, b.computeResidue(b.entries), isValid)
 	})

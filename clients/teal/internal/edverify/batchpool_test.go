@@ -1,0 +1,36 @@
+package edverify
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestBatchPoolLimitsAndExpiresBatches(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newBatchPool()
+		var batches []*batch
+		for range maxBatchCount {
+			batches = append(batches, pool.acquire())
+		}
+		acquired := make(chan *batch, 1)
+		go func() { acquired <- pool.acquire() }()
+		synctest.Wait()
+		if len(acquired) != 0 {
+			t.Fatalf("acquire returned with %d batches in use", maxBatchCount)
+		}
+		pool.release(batches[0])
+		reused := <-acquired
+		if reused != batches[0] {
+			t.Fatal("acquire did not reuse the released batch")
+		}
+		for _, released := range batches[1:] {
+			pool.release(released)
+		}
+		time.Sleep(2 * batchIdleTimeout)
+		pool.release(reused)
+		if len(pool.idle) != 1 {
+			t.Fatalf("idle batch count = %d, expected 1", len(pool.idle))
+		}
+	})
+}
