@@ -90,6 +90,8 @@ type Pass struct {
 	// SampledStake is that of the members with a live peer. Of it, UnusableStake announces only heads that
 	// this node cannot use, and AheadStake has a peer that calls for a fetch.
 	SampledStake, UnusableStake, AheadStake uint64
+	// ReadyHorizons has, for each member, the highest finalized_horizon of its live peers that are ready.
+	ReadyHorizons map[uint64]uint64
 }
 
 // Observation is what Machine needs to know of the node.
@@ -167,6 +169,9 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	if pass.IsConfigured && len(pass.CompletedMembers) == 0 {
 		return VerdictSyncing
 	}
+	if isFinalityBehind(pass, observation) {
+		return VerdictLacksStake
+	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
 	isCertified := isRecent && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxJustifiedAgeSlots
 	isSettled := m.HasSynced && !pass.HasImported
@@ -180,6 +185,19 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	}
 	m.State, m.HasSynced, m.AssumesSynced, m.LastTickSlot = StateReady, true, false, observation.ClockSlot
 	return VerdictReady
+}
+
+// isFinalityBehind reports whether more than half of the ready members' stake has finalized further than the node.
+func isFinalityBehind(pass Pass, observation Observation) bool {
+	var readyStake, aheadStake uint64
+	for member, horizon := range pass.ReadyHorizons {
+		stake := observation.Voters.GetMemberStake(member)
+		readyStake += stake
+		if horizon > observation.FinalizedHorizon {
+			aheadStake += stake
+		}
+	}
+	return 2*aheadStake > readyStake
 }
 
 func (m *Machine) hasQuarter(pass Pass, voters *committee.Committee) bool {

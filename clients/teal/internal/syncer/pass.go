@@ -40,7 +40,7 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 		}
 		s.firstStatusAt = start
 	}
-	startCount := s.importCount.Load()
+	startCount, startHorizon := s.importCount.Load(), s.node.GetView().FinalizedHorizon
 	s.runPass(ctx, statuses)
 	pass := s.describePass(statuses, syncingSince)
 	pass.HasImported, pass.Delay = s.importCount.Load() > startCount || s.deliveringCount.Load() > 0, start.Sub(s.firstStatusAt)
@@ -50,9 +50,14 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	}
 
 	isNew := func(status wire.PeerStatus) bool {
-		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool { return old.Key == status.Key && old.IsLive == status.IsLive })
+		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool {
+			return old.Key == status.Key && old.IsLive == status.IsLive && old.FinalizedHorizon >= status.FinalizedHorizon
+		})
 	}
-	for deadline := start.Add(s.slotDuration); s.importCount.Load() == startCount && ctx.Err() == nil && time.Now().Before(deadline); {
+	hasAdvanced := func() bool {
+		return s.importCount.Load() > startCount || s.node.GetView().FinalizedHorizon > startHorizon
+	}
+	for deadline := start.Add(s.slotDuration); !hasAdvanced() && ctx.Err() == nil && time.Now().Before(deadline); {
 		if state, _ := s.node.GetSyncState(); state != StateSyncing || slices.ContainsFunc(s.listUsable(), isNew) {
 			return
 		}
@@ -101,7 +106,7 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 
 // describePass compares the peers with the chain after a pass over statuses.
 func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time) Pass {
-	pass := Pass{IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, CompletedMembers: map[uint64]bool{}}
+	pass := Pass{IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, CompletedMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
 	usable, hasUsableHead, isAhead := s.listUsable(), map[uint64]bool{}, map[uint64]bool{}
 	for _, status := range s.peers.ListStatuses() {
 		if !status.IsLive {
@@ -111,6 +116,9 @@ func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time
 		need, isUsable, member := s.getNeed(&status), slices.ContainsFunc(usable, hasKey), status.Member
 		hasUsableHead[member] = hasUsableHead[member] || !need.IsHeadUnusable
 		isAhead[member] = isAhead[member] || need.CallsForFetch()
+		if status.IsReady {
+			pass.ReadyHorizons[member] = max(pass.ReadyHorizons[member], status.FinalizedHorizon)
+		}
 		// A status from before a pause completes no pass (SYNC-ROUND-4).
 		if index := slices.IndexFunc(statuses, hasKey); isUsable && index >= 0 && statuses[index].ReceivedAt.After(syncingSince) && s.getNeed(&statuses[index]) == (Need{}) {
 			pass.CompletedMembers[member] = true
