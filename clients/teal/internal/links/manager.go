@@ -74,6 +74,7 @@ type Manager struct {
 	candidates    map[uint64][]*addressbook.Entry
 	bookVersion   uint64
 	rotations     map[uint64]int
+	selections    map[uint64]selection
 	acceptedAt    map[uint64][]time.Time
 	admittedAt    map[uint64]time.Time // When each rationed member last got a link.
 	// recovered is the latest node to which a link opened after a failure.
@@ -84,7 +85,8 @@ type Manager struct {
 func New(parameters Parameters) *Manager {
 	return &Manager{
 		Parameters: parameters, slotDuration: parameters.Config.GetDuration(1), wake: make(chan struct{}, 1),
-		remotes: map[wire.PeerID]*remote{}, rotations: map[uint64]int{}, acceptedAt: map[uint64][]time.Time{}, admittedAt: map[uint64]time.Time{},
+		remotes: map[wire.PeerID]*remote{}, rotations: map[uint64]int{}, selections: map[uint64]selection{},
+		acceptedAt: map[uint64][]time.Time{}, admittedAt: map[uint64]time.Time{},
 	}
 }
 

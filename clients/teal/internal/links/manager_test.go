@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/direct"
@@ -96,6 +97,27 @@ func TestTwoClientsOfAMemberAreLinkedAndABannedOneIsReplaced(t *testing.T) {
 	if count := len(dialer.listOrigins()); count != 0 {
 		t.Errorf("links=%d on a node that is not ready, expected 0", count)
 	}
+}
+
+func TestOpenLinksAreReplacedOnlyByAStableSelection(t *testing.T) {
+	dialer := startNode(t, 0, "a")
+	for range foreignLinkCount {
+		dialer.Book.AddFromHello(startNode(t, 1, "a", 1).entry)
+	}
+	dialer.SetMembers([]uint64{1})
+	testchain.WaitUntil(t, "two links are open", func() bool { return len(dialer.listOrigins()) == 2 })
+	preferred := startNode(t, 1, "b", 1)
+	dialer.Book.AddFromHello(preferred.entry)
+	dialer.maintainLinks(t.Context())
+
+	dialer.Manager.mutex.Lock()
+	if dialer.remotes[preferred.entry.GetID()] != nil {
+		t.Error("the new selection was dialled at once")
+	}
+	dialer.selections[1] = selection{keys: dialer.selections[1].keys, changedAt: time.Now().Add(-dialer.slotDuration)}
+	dialer.Manager.mutex.Unlock()
+	dialer.StartSlot()
+	testchain.WaitUntil(t, "the preferred node has a link", func() bool { return len(preferred.listOrigins()) == 1 })
 }
 
 func TestLinkOpensBesideIdleConnections(t *testing.T) {

@@ -4,10 +4,33 @@ import (
 	"context"
 	"slices"
 	"sort"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
+
+// foreignLinkCount is the number of nodes that are selected of a foreign member.
+const foreignLinkCount = 2
+
+// selection is the selected nodes of a foreign member, and when they last changed.
+type selection struct {
+	keys      [foreignLinkCount]types.EdKey
+	changedAt time.Time
+}
+
+// recordSelection returns how long a foreign member's selected nodes have been the same.
+func (m *Manager) recordSelection(member uint64, selected []*addressbook.Entry) time.Duration {
+	current := selection{changedAt: time.Now()}
+	for index, entry := range selected {
+		current.keys[index] = entry.PublicKey
+	}
+	if current.keys != m.selections[member].keys {
+		m.selections[member] = current
+	}
+	return time.Since(m.selections[member].changedAt)
+}
 
 // selectNodes returns the nodes of a member to which this node should have links (GRID-LINK-1).
 func (m *Manager) selectNodes(member uint64) []*addressbook.Entry {
@@ -19,7 +42,7 @@ func (m *Manager) selectNodes(member uint64) []*addressbook.Entry {
 		confirmedCount := sort.Search(len(usable), func(index int) bool { return !usable[index].IsConfirmed })
 		return usable[:min(len(usable), confirmedCount+maxUnconfirmedOwn)]
 	}
-	if len(usable) <= 2 {
+	if len(usable) <= foreignLinkCount {
 		return usable
 	}
 	second := slices.IndexFunc(usable, func(entry *addressbook.Entry) bool { return !slices.Equal(entry.Client, usable[0].Client) })
@@ -41,7 +64,11 @@ func (m *Manager) maintainLinks(ctx context.Context) {
 	for _, member := range m.stakedMembers {
 		linksByMember[member] = nil
 	}
+	outboundCounts := map[uint64]int{}
 	for _, current := range m.remotes {
+		if current.isDialing || current.link != nil && current.link.outbound != nil {
+			outboundCounts[current.member]++
+		}
 		if current.link != nil {
 			linksByMember[current.member] = append(linksByMember[current.member], current.link)
 		}
@@ -50,6 +77,14 @@ func (m *Manager) maintainLinks(ctx context.Context) {
 		var selected []*addressbook.Entry
 		if member == m.OwnMember || slices.Contains(m.stakedMembers, member) {
 			selected = m.selectNodes(member)
+		}
+		if member != m.OwnMember {
+			// While the address book fills, many entries change the selection. Connections that have not
+			// failed are replaced only by a selection that has lasted a slot.
+			age := m.recordSelection(member, selected)
+			if age < m.slotDuration && outboundCounts[member] >= foreignLinkCount && (len(existing) > 0 || !isSlotStart) {
+				continue
+			}
 		}
 		if len(existing) == 0 && isSlotStart {
 			selected = append(selected, m.takeNextInRotation(member)...)
