@@ -28,3 +28,15 @@ Where the specification leaves a choice, such as when a node verifies a term tha
 |---|---|---|
 | Writing PROOF-8 as code | specification | A retired set can sign handoffs of its own up to any set number, so comparing numbers is not enough. The rule got its third condition |
 | Fuzzer | heron | A sum request that got no answer used up the link's one answer in that slot (GRID-SUM-1). A vector has it now |
+| Conformance | heron | Accepted `010` and `1` in the configuration file, as a number and a boolean (NODE-FLAGS-1) |
+| Conformance | coot | Answered 400 instead of 429 to too many operations |
+
+## Wrong guesses
+
+- The fuzzer expected a relayed sum to be dropped when no frame had opened its finalize round. Two clients had opened that round for their request timer, which the specification allows. The generator now avoids the situation.
+- The fuzzer reported that teal banned links too early. With six own links and five members the node is not a collector in every slot, and teal had correctly verified a sum in order to relay it. The generator now stays below that size.
+- The schema check demanded a JSON body in responses to `HEAD`.
+
+## Not measured
+
+The mutation study of [reference-vectors.md](reference-vectors.md) was not repeated for the new rules. The `member` cases were written after their defects were known, and the released clients cannot run them, because they have the older wire version. Most of these cases have therefore never been seen to fail.
