@@ -1,6 +1,9 @@
 package config
 
 import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -49,4 +52,32 @@ func FuzzParseValues(f *testing.F) {
 			t.Fatalf("boot node=%q has an address of %d bytes, expected at most 128", text, len(record.PeerAddress))
 		}
 	})
+}
+
+func TestBundleErrorsHaveNoSecret(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+	defer server.Close()
+	for _, suffix := range []string{"/bundle?token=secret#secret", "/%zz?token=secret"} {
+		location := "http://user:secret@" + server.Listener.Addr().String() + suffix
+		_, err := ReadBundle(t.Context(), location)
+		if err == nil || strings.Contains(err.Error()+RedactLocation(location), "secret") {
+			t.Errorf("error=%v location=%q, expected an error and no secret", err, RedactLocation(location))
+		}
+	}
+}
+
+func TestValueSpellings(t *testing.T) {
+	for content, expectedValid := range map[string]bool{
+		"debug-level: INFO": true, "port: 010": false, "port: 0x10": false,
+		"advertise-address: '[::1]'": true, "advertise-address: 0.0.0.0": false, "advertise-address: host:9000": false,
+	} {
+		settings, err := loadSettings(t, "network-dir: a\ndatadir: b\nnode-key: c\ncredential: d\n"+content)
+		if err == nil {
+			_, loggerErr := settings.NewLogger()
+			err = errors.Join(loggerErr, settings.Validate())
+		}
+		if (err == nil) != expectedValid {
+			t.Errorf("content=%q gives error=%v, expected is_valid=%t", content, err, expectedValid)
+		}
+	}
 }

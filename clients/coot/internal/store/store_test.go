@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"syscall"
@@ -547,4 +548,38 @@ func BenchmarkFindTransfers(b *testing.B) {
 			}
 		})
 	}
+}
+
+func countAllocatedBytes(t *testing.T, pattern string) (byteCount int64) {
+	paths, err := filepath.Glob(pattern)
+	mustSucceed(t, err)
+	for _, path := range paths {
+		var status syscall.Stat_t
+		mustSucceed(t, syscall.Stat(path, &status))
+		byteCount += 512 * status.Blocks
+	}
+	return byteCount
+}
+
+func TestOrphanedBlocksAreFreedInASharedSegment(t *testing.T) {
+	const transferCount = 2000
+	f := newFixture(t, testchain.New(t, 8, transferCount), chain.Options{})
+	senders, orphanedSender := f.newSenders(), f.NewSender(3)
+	canonical := f.extend(f.Genesis, senders, 2, false, 1)
+	var transfers []types.SignedTransfer
+	for range transferCount {
+		transfers = append(transfers, orphanedSender.Sign(0, 1))
+	}
+	f.Import(f.chain, f.Extend(getLast(canonical), 3, types.BlockBody{Transfers: transfers}))
+	canonical = append(canonical, f.extend(getLast(canonical), senders, 6, true, 2)...)
+	f.close()
+	allocatedBytes := countAllocatedBytes(t, filepath.Join(f.directory, "chain", "blocks", "*"))
+	if runtime.GOOS == "linux" && allocatedBytes > transferCount*types.SignedTransferBytes/4 {
+		t.Errorf("NODE-STORE-4: allocated_bytes=%d, expected less than a quarter of the orphaned block", allocatedBytes)
+	}
+	// Rebuilding the index reads across the freed range.
+	mustSucceed(t, os.RemoveAll(filepath.Join(f.directory, "chain", "index")))
+	f.open()
+	f.expectHead(getLast(canonical))
+	f.expectTransfers(canonical)
 }
