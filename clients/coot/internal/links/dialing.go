@@ -25,6 +25,8 @@ const (
 	maxOwnBackoffSlots     = 8
 	maxForeignBackoffSlots = 32
 	stableLinkSlots        = 4
+	// stableSelectionSlots pass before a new selection replaces working links.
+	stableSelectionSlots = 2
 )
 
 // dialKey includes the member, so that a false entry under one member cannot delay the dials of another's node.
@@ -60,6 +62,12 @@ func (m *Manager) Step(ctx context.Context) time.Duration {
 	for _, member := range slices.Insert(foreignMembers, 0, ownMember) {
 		selected, backoffEndsAt := m.selectNodes(member, member == ownMember)
 		deadline = min(deadline, backoffEndsAt)
+		// While the address book fills, the selection changes with each better entry, and every change would cost a handshake.
+		stableAt := m.noteSelection(member, selected)
+		if member != ownMember && len(linksByMember[member]) >= foreignSelectionCount && now < stableAt {
+			deadline = min(deadline, stableAt)
+			continue
+		}
 		m.connectMember(ctx, member, selected, linksByMember[member])
 	}
 	return deadline - now
@@ -83,6 +91,15 @@ func (m *Manager) selectNodes(member uint64, isOwn bool) (selected []*addressboo
 		}
 	}
 	return selected, backoffEndsAt
+}
+
+// noteSelection returns the time from which a member's selection counts as stable.
+func (m *Manager) noteSelection(member uint64, selected []*addressbook.Entry) (stableAt time.Duration) {
+	pacing := &m.members[member]
+	if !slices.EqualFunc(pacing.selected, selected, func(a, b *addressbook.Entry) bool { return a.PublicKey == b.PublicKey }) {
+		pacing.selected, pacing.selectedAt = selected, m.getTime()
+	}
+	return pacing.selectedAt + m.config.GetDuration(stableSelectionSlots)
 }
 
 func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*addressbook.Entry, linked []*link) {

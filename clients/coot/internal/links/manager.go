@@ -88,6 +88,8 @@ type ban struct {
 type memberState struct {
 	nextAdmissionAt, nextForcedDialAt time.Duration
 	forcedDialCount                   int
+	selected                          []*addressbook.Entry
+	selectedAt                        time.Duration
 	// acceptedAt has the times of the links that were accepted in the last churnWindowSlots.
 	acceptedAt []time.Duration
 }

@@ -31,6 +31,7 @@ type passState struct {
 
 type pass struct {
 	startedAt         time.Duration
+	startHorizon      uint64
 	peers             []wire.PeerStatus
 	mode              jumpMode
 	wasPinEstablished bool
@@ -73,7 +74,9 @@ func (s *Syncer) startPass() (wait time.Duration) {
 		if peer.ReceivedAt >= passes.periodStart && (passes.firstStatusAt == 0 || peer.ReceivedAt < passes.firstStatusAt) {
 			passes.firstStatusAt = peer.ReceivedAt
 		}
-		isUrgent = isUrgent || !slices.ContainsFunc(passes.latest.peers, func(other wire.PeerStatus) bool { return other.Key == peer.Key && other.Member == peer.Member })
+		isUrgent = isUrgent || !slices.ContainsFunc(passes.latest.peers, func(other wire.PeerStatus) bool {
+			return other.Key == peer.Key && other.Member == peer.Member && other.FinalizedHorizon >= peer.FinalizedHorizon
+		})
 	}
 	if s.Network.IsConfigured() && (len(peers) == 0 || passes.firstStatusAt == 0) {
 		s.setProgress("connecting", 0, 0)
@@ -83,7 +86,7 @@ func (s *Syncer) startPass() (wait time.Duration) {
 	if now < passes.nextPassAt && !isUrgent {
 		return passes.nextPassAt - now
 	}
-	passes.latest = &pass{startedAt: now, peers: peers, mode: passes.nextMode, wasPinEstablished: s.Chain.IsPinEstablished()}
+	passes.latest = &pass{startedAt: now, startHorizon: s.Chain.GetView().Horizon, peers: peers, mode: passes.nextMode, wasPinEstablished: s.Chain.IsPinEstablished()}
 	return 0
 }
 
@@ -129,7 +132,7 @@ func (s *Syncer) finishPass(finished *pass) {
 	finished.isFinished = true
 	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(1), jumpIfFar
 	switch {
-	case result.hasImported:
+	case result.hasImported || s.Chain.GetView().Horizon > finished.startHorizon:
 		passes.nextPassAt = 0
 	case finished.mode == jumpIfFar && result.hasDeferred:
 		passes.nextPassAt, passes.nextMode = 0, jumpNever
@@ -161,7 +164,7 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && (len(completed) == 0 || len(live) == 0) {
 		return "", false
 	}
-	if s.isMostStakeUnusable(live, committee) {
+	if s.isMostStakeUnusable(live, committee) || isMostReadyStakeAhead(live, committee, view.Horizon) {
 		return "", true
 	}
 	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
@@ -205,6 +208,18 @@ func (s *Syncer) isMostStakeUnusable(live []wire.PeerStatus, committee *state.Co
 		usable[peer.Member] = usable[peer.Member] || !s.isUnusableHead(&peer.Head)
 	}
 	return 2*committee.SumMemberStakes(usable) < committee.SumMemberStakes(sampled)
+}
+
+// isMostReadyStakeAhead reports whether members with most of the ready members' stake have finalized beyond horizon.
+func isMostReadyStakeAhead(live []wire.PeerStatus, committee *state.Committee, horizon uint64) bool {
+	ready, ahead := map[uint64]bool{}, map[uint64]bool{}
+	for _, peer := range live {
+		if peer.IsReady {
+			ready[peer.Member] = true
+			ahead[peer.Member] = ahead[peer.Member] || peer.FinalizedHorizon > horizon
+		}
+	}
+	return 2*committee.SumMemberStakes(ahead) > committee.SumMemberStakes(ready)
 }
 
 // listMembersAhead returns the members with a live peer whose status calls for a fetch.
