@@ -20,8 +20,9 @@ const (
 	windowSlots = 64
 	// pollTimePerNode slows the polls of a large network.
 	pollTimePerNode = 5 * time.Millisecond
-	// pollOffsetPercent is late enough in a slot for its block to have reached every node.
-	pollOffsetPercent = 80
+	// pollOffsetPercent follows the middle of a slot, when a node learns who votes in a stall
+	// (GRID-ABSENT-1). A poll half a slot later follows the next block.
+	pollOffsetPercent = 65
 	requestTimeout    = 3 * time.Second
 )
 
@@ -93,19 +94,26 @@ func (d *Dashboard) Run(ctx context.Context, onError func(error)) {
 		if err := d.Poll(ctx, time.Now); err != nil && ctx.Err() == nil {
 			onError(err)
 		}
-		offsetMs := int64(config.SlotDurationMs) * pollOffsetPercent / 100
-		lastPollSlot := config.SlotAt(time.Now().UnixMilli() - offsetMs)
-		nextPollMs := config.SlotStartMs(0) + (lastPollSlot+d.getPollSlots())*int64(config.SlotDurationMs) + offsetMs
+		nowMs, slotMs := time.Now().UnixMilli(), int64(config.SlotDurationMs)
+		offsetMs := slotMs * pollOffsetPercent / 100
+		nextPollMs := config.SlotStartMs(0) + config.SlotAt(nowMs-offsetMs)*slotMs + offsetMs
+		for nextPollMs <= nowMs {
+			nextPollMs += d.getPollIntervalMs()
+		}
 		if sdk.Sleep(ctx, time.Until(time.UnixMilli(nextPollMs))) != nil {
 			return
 		}
 	}
 }
 
-// getPollSlots returns the number of slots from one poll to the next.
-func (d *Dashboard) getPollSlots() int64 {
-	intervalMs := max(time.Second, time.Duration(len(d.nodes))*pollTimePerNode).Milliseconds()
-	return (intervalMs-1)/int64(d.network.Config.SlotDurationMs) + 1
+// getPollIntervalMs returns half a slot or, if that is too short, a whole number of slots.
+func (d *Dashboard) getPollIntervalMs() int64 {
+	minIntervalMs := max(time.Second, time.Duration(len(d.nodes))*pollTimePerNode).Milliseconds()
+	slotMs := int64(d.network.Config.SlotDurationMs)
+	if minIntervalMs <= slotMs/2 {
+		return (slotMs + 1) / 2
+	}
+	return (minIntervalMs + slotMs - 1) / slotMs * slotMs
 }
 
 // Poll queries every node once and publishes the page. It must not run concurrently with itself.
@@ -143,7 +151,7 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	overview, err := renderTemplate("overview", buildView(o))
 	return publication{
 		overview: template.HTML(overview), core: o.core, startTime: o.time, endTime: time.Now(), searchClients: o.selectSearchClients(),
-		pollInterval: time.Duration(d.getPollSlots()*int64(d.network.Config.SlotDurationMs)) * time.Millisecond,
+		pollInterval: time.Duration(d.getPollIntervalMs()) * time.Millisecond,
 	}, err
 }
 

@@ -71,7 +71,8 @@ func Examine(ctx context.Context, options Options) (findings []Finding) {
 		if err != nil {
 			findings = append(findings, describeAPIError(err))
 		} else {
-			files.core, files.voting = observed.Head, observed.Voting
+			files.core, files.voting = observed.core, observed.Voting
+			files.isNodeReady = observed.Head != nil
 			findings = examineNode(observed, options.Contributions)
 		}
 	}

@@ -126,10 +126,11 @@ func TestFileChecks(t *testing.T) {
 		t.Fatal(err)
 	}
 	core := &origin.State.Core
+	isNodeReady := true
 	var voting health.Voting
 	expectProblems := func(index int, expected ...string) {
 		t.Helper()
-		findings := fileExaminer{directory.Network, core, voting, now}.examineDirectory(t.Context(), directory.GetNodePath(index))
+		findings := fileExaminer{directory.Network, core, isNodeReady, voting, now}.examineDirectory(t.Context(), directory.GetNodePath(index))
 		if problems := listProblems(t, findings...); !slices.Equal(problems, expected) {
 			t.Errorf("node %d: problems=%v, expected %v", index, problems, expected)
 		}
@@ -137,6 +138,12 @@ func TestFileChecks(t *testing.T) {
 	expectProblems(0)
 	core.Revocations, core.Groups[0].IsConvicted = []types.Revocation{{Member: 0, Serial: 2}}, true
 	expectProblems(0, "signer credential:failure", "key group:failure")
+	// A syncing node's state shows a revocation, but may be older than the member's key.
+	isNodeReady = false
+	expectProblems(0, "signer credential:failure")
+	core.Members[0].PublicKey = core.Members[1].PublicKey
+	expectProblems(0, "node credential:warning", "signer credential:warning")
+	isNodeReady = true
 	if err := os.Chmod(filepath.Join(directory.GetNodePath(1), nodeconfig.NodeKeyFileName), 0o644); err != nil {
 		t.Fatal(err)
 	}

@@ -1,6 +1,7 @@
 package doctor
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -20,6 +22,7 @@ import (
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/networkdir"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -32,10 +35,11 @@ const (
 // fileExaminer checks one node directory against the state core.
 type fileExaminer struct {
 	network *networkdir.Network
-	// core is the head state. Without a ready node it is nil, because an old state would reject valid keys.
-	core   *types.StateCore
-	voting health.Voting
-	now    time.Time
+	// core is nil if no node answered. If the node is not ready, it may be older than the files' keys.
+	core        *types.StateCore
+	isNodeReady bool
+	voting      health.Voting
+	now         time.Time
 }
 
 func (e fileExaminer) examineDirectory(ctx context.Context, path string) (findings []Finding) {
@@ -98,19 +102,26 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 	if err != nil {
 		return newFinding(check, Failure, advice, "%v", err)
 	}
-	for _, signed := range credentials {
-		if e.core != nil {
-			err = credentialrules.Verify(signed, credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
-		}
-		if err == nil {
-			finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
-			if e.core == nil {
-				finding.Message += "; without a ready node, nothing else was checked"
-			}
+	holder := credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}
+	var lastErr error // That of the last credential, which a node presents if none passes.
+	for _, signed := range slices.Backward(credentials) {
+		finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
+		if e.core == nil {
+			finding.Message += "; without a node, nothing else was checked"
 			return finding
 		}
+		err := credentialrules.Verify(signed, holder, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
+		if err == nil {
+			return finding
+		}
+		lastErr = cmp.Or(lastErr, err)
 	}
-	return newFinding(check, Failure, advice, "%s: %v", credentialPath, err)
+	violation, isViolation := errors.AsType[*rule.Error](lastErr)
+	if isViolation && !e.isNodeReady && (violation.Code == rule.UnknownMember || violation.Code == rule.BadCredentialSignature) {
+		return newFinding(check, Warning, "That is expected until the node has synced the member's admission or key rotation. Otherwise issue a new one.",
+			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Slot, lastErr)
+	}
+	return newFinding(check, Failure, advice, "%s: %v", credentialPath, lastErr)
 }
 
 func (e fileExaminer) checkExpiry(check, advice string, expiryTime time.Time) Finding {

@@ -43,7 +43,7 @@ func (e fileExaminer) checkGroup(signer *signerconfig.File) Finding {
 		return newFinding(check, Failure, "Restore the keystore and its password file, with mode 0600.", "%v", err)
 	}
 	groupID := *signer.GroupID
-	if e.core == nil {
+	if !e.isNodeReady {
 		return newFinding(check, Passed, "", "the keystore opens; without a ready node, its key was not compared with group %d", groupID)
 	}
 	if groupID >= uint64(len(e.core.Groups)) || e.core.Groups[groupID].PublicKey != key.PublicKey() {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -71,7 +72,8 @@ func SurveyNode(ctx context.Context, client *sdk.Client) (Survey, error) {
 	}
 	survey := Survey{{identity.PeerID, identity.Member, clientName, identity.PeerAddress, protocol.HighestVersion}}
 	for _, peer := range peers {
-		survey = append(survey, NodeVersion{peer.PeerID, peer.Member, peer.Client, peer.Address, max(peer.HighestVersion, types.Version1)})
+		address, _, _ := strings.Cut(peer.Address, "/p2p/")
+		survey = append(survey, NodeVersion{peer.PeerID, peer.Member, peer.Client, address, max(peer.HighestVersion, types.Version1)})
 	}
 	return survey, nil
 }

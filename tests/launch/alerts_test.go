@@ -4,7 +4,6 @@ package launch_test
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"os"
@@ -18,8 +17,6 @@ import (
 
 	"puddlewick.example/puddlewick/tests/launch/consortium"
 )
-
-var alertSlotDuration = flag.Duration("slot-duration", 0, "the slot duration in TestAlertsNameStoppedSigners; with 6s, the delays that it logs are those of production")
 
 // alert is a firing alert in Prometheus's API.
 type alert struct {
@@ -113,7 +110,7 @@ func (c monitoredNetwork) waitUntilNoAlertFires() {
 }
 
 func TestAlertsNameStoppedSigners(t *testing.T) {
-	c := startPrometheus(launchNetwork(t, consortium.Options{SlotDuration: *alertSlotDuration}))
+	c := startPrometheus(launchNetwork(t, consortium.Options{}))
 	const renewal = "credential renew alder/nodes --network-dir network --member-key alder/member.key"
 	ownNodes, birchNode, cedarNode := c.Members[alder].Nodes, c.Members[birch].Nodes[0], c.Members[cedar].Nodes[0]
 	c.Run(renewal + " --valid-for 240h")
