@@ -68,7 +68,8 @@ func (f *connectionFlags) openConnection() (c *connection, err error) {
 	c = &connection{connectionFlags: f}
 	switch {
 	case f.devnetPath != "":
-		if c.devnet, err = devnetdir.Open(f.devnetPath); err == nil {
+		c.devnet, err = devnetdir.Open(f.devnetPath)
+		if err == nil {
 			c.network = c.devnet.Network
 		}
 	case f.networkPath != "":

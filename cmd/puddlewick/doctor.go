@@ -57,6 +57,9 @@ func (f *connectionFlags) openDoctorOptions(arguments, contributionPaths []strin
 		if err := f.applyDirectoryDefaults(options.NodePath); err != nil {
 			return options, err
 		}
+		if f.networkPath == "" && f.devnetPath == "" {
+			return options, fmt.Errorf("the configuration in %s has no network-dir, expected the network directory's path", options.NodePath)
+		}
 		hasNode = len(f.nodeURLs) > 0
 	}
 	c, err := f.openConnection()

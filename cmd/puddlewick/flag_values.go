@@ -48,7 +48,8 @@ func (v *choiceValue) String() string { return v.value }
 func (v *choiceValue) Type() string   { return strings.Join(v.choices, "|") }
 
 func (v *choiceValue) Set(text string) error {
-	if v.value = strings.ToLower(text); !slices.Contains(v.choices, v.value) {
+	v.value = strings.ToLower(text)
+	if !slices.Contains(v.choices, v.value) {
 		return fmt.Errorf("expected one of %s", strings.Join(v.choices, ", "))
 	}
 	return nil

@@ -133,7 +133,8 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 	output, verdict := loadOutput{Report: report, Clients: sampler.Summarize(slotDuration)}, errors.Join(context.Cause(command.Context()), report.Err())
 	if f.isAudited && verdict == nil {
 		var summary audit.Summary
-		if summary, verdict = c.runAudit(command); verdict == nil {
+		summary, verdict = c.runAudit(command)
+		if verdict == nil {
 			output.Audit = &summary
 		}
 	}

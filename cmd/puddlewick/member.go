@@ -62,7 +62,8 @@ Only contribution.json leaves this machine.`,
 	addDecimalFlag(command, &options.InitialBalance, "initial-balance", "each account's balance at genesis, in `minor-units`")
 	requireFlags(command, "name")
 	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
-		if options.Nodes, err = parseNodes(arguments); err != nil {
+		options.Nodes, err = parseNodes(arguments)
+		if err != nil {
 			return err
 		}
 		directory, err := member.Create(*path, options)

@@ -123,7 +123,8 @@ func readInputFile[T any](path string, read func(io.Reader) (T, error)) (value T
 		return value, err
 	}
 	defer input.Close()
-	if value, err = read(input); err != nil {
+	value, err = read(input)
+	if err != nil {
 		return value, fmt.Errorf("%s is invalid, and this run sent nothing:\n%w", path, err)
 	}
 	return value, nil

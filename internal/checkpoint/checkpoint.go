@@ -105,7 +105,8 @@ func (v *Verifier) fetchBundle(ctx context.Context, client *sdk.Client) (*types.
 		Chunks: make([][]byte, len(anchor.Manifest.ValidatorChunkRoots)+len(anchor.Manifest.AccountChunkRoots)),
 	}
 	// The record proves the manifest, and thus bounds the download of the chunks.
-	if bundle.Handoffs, err = v.records.VerifyRecord(ctx, client, &anchor.Record); err != nil {
+	bundle.Handoffs, err = v.records.VerifyRecord(ctx, client, &anchor.Record)
+	if err != nil {
 		return nil, fmt.Errorf("verify the anchor of %s: %w", client.URL(), err)
 	}
 	block, err := client.GetBlockByRoot(ctx, header.Root())

@@ -107,7 +107,8 @@ func Create(path string, options Options) (directory *Directory, err error) {
 	if err := os.Mkdir(filepath.Dir(directory.GetAccountKeyPath(0)), 0o700); err != nil {
 		return nil, err
 	}
-	if directory.Key, err = GenerateKeyFile(filepath.Join(path, KeyFileName)); err != nil {
+	directory.Key, err = GenerateKeyFile(filepath.Join(path, KeyFileName))
+	if err != nil {
 		return nil, err
 	}
 	for index := range options.AccountCount {
@@ -124,7 +125,8 @@ func Create(path string, options Options) (directory *Directory, err error) {
 func Open(path string) (*Directory, error) {
 	directory := &Directory{Path: path}
 	var err error
-	if directory.Key, err = keyloader.Open(filepath.Join(path, KeyFileName)); err != nil {
+	directory.Key, err = keyloader.Open(filepath.Join(path, KeyFileName))
+	if err != nil {
 		return nil, err
 	}
 	directory.Contribution, err = genesis.ReadContribution(directory.GetContributionPath())

@@ -24,7 +24,8 @@ func getChainFlags(s *shell.Shell) string {
 func expectSettlement(s *shell.Shell, devnetPath string) {
 	s.Helper()
 	var status sdk.TransferStatus
-	if s.RunJSON("transfer send --from 0 --to 1 --amount 5 --wait finalized --devnet "+devnetPath, &status); status.Status != sdk.StatusSettled {
+	s.RunJSON("transfer send --from 0 --to 1 --amount 5 --wait finalized --devnet "+devnetPath, &status)
+	if status.Status != sdk.StatusSettled {
 		s.Fatalf("status=%+v, expected settled", status)
 	}
 }
@@ -36,7 +37,8 @@ func waitUntilReady(s *shell.Shell, statusLine string, nodeCount int) {
 		return strings.Contains(output, fmt.Sprintf("%d/%[1]d ready", nodeCount)) && !strings.Contains(output, "finalized 0 ")
 	})
 	var status monitor.Status
-	if s.RunJSON(statusLine, &status); !status.DoRootsAgree {
+	s.RunJSON(statusLine, &status)
+	if !status.DoRootsAgree {
 		s.Fatalf("P2: status=%+v, expected one finalized root", status)
 	}
 }
@@ -58,7 +60,8 @@ func TestDevnetChangesItsSetResumesAndStopsOnInterrupt(t *testing.T) {
 	waitUntilReady(s, "devnet status --dir net", 5)
 	expectSettlement(s, "net")
 	var registry governance.Registry
-	if s.RunJSON("governance status --devnet net", &registry); !slices.Equal(registry.Members[0].ActiveGroups, []uint64{0, 4}) || registry.Members[1].Stake != 0 {
+	s.RunJSON("governance status --devnet net", &registry)
+	if !slices.Equal(registry.Members[0].ActiveGroups, []uint64{0, 4}) || registry.Members[1].Stake != 0 {
 		t.Errorf("registry=%+v, expected group 4 in place of group 1", registry)
 	}
 	running, err := devnetdir.Open(filepath.Join(s.Directory, "net"))
