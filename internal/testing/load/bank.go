@@ -16,10 +16,9 @@ import (
 )
 
 const (
-	// After n rows, a bank collects the next for n * batchIntervalPerRow, and at most for maxBatchInterval.
-	// Forty banks that each submitted as often as an outbox may would spend a small network's CPU on requests.
-	batchIntervalPerRow = 5 * time.Millisecond
-	maxBatchInterval    = 50 * time.Millisecond
+	// batchInterval is the least time between two calls of Enqueue. Forty banks that each
+	// submitted as often as an outbox may would spend a small network's CPU on requests.
+	batchInterval = 50 * time.Millisecond
 	// maxEnqueueBatch keeps a backlog from holding up the outbox's loop.
 	maxEnqueueBatch = 16_384
 )
@@ -91,7 +90,7 @@ func (r *run) openBank(member uint64, directory string) (b *bank, err error) {
 // enqueueRows is apart from the dispatcher, which must never block: the load is open-loop.
 func (b *bank) enqueueRows(ctx context.Context) {
 	for rows := range b.rows.takeBatches(ctx) {
-		nextAt := time.Now().Add(min(time.Duration(len(rows))*batchIntervalPerRow, maxBatchInterval))
+		nextAt := time.Now().Add(batchInterval)
 		for batch := range slices.Chunk(rows, maxEnqueueBatch) {
 			_, err := b.outbox.Enqueue(ctx, b.addEntries(batch))
 			if err != nil && ctx.Err() == nil {
