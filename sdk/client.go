@@ -267,7 +267,8 @@ func fetchEnvelope[T any](ctx context.Context, c *Client, r request) (result env
 	r.accept = mediaTypeJSON
 	response, err := c.fetch(ctx, r, maxJSONBytes)
 	if err == nil {
-		if err = json.Unmarshal(response.body, &result); err != nil {
+		err = json.Unmarshal(response.body, &result)
+		if err != nil {
 			err = c.wrapResponseError(r.path, err)
 		} else if result.Data == nil {
 			err = c.wrapResponseError(r.path, fmt.Errorf("API-JSON-1: no data in %.100q", response.body))

@@ -95,7 +95,9 @@ func (s *EventStream) Close() {
 func scanEvent(lines *bufio.Scanner, beforeLine func()) (Event, error) {
 	var topic Topic
 	var data []byte
-	for beforeLine(); lines.Scan(); beforeLine() {
+	beforeLine()
+	for lines.Scan() {
+		beforeLine()
 		name, value, _ := bytes.Cut(lines.Bytes(), []byte(":"))
 		value = bytes.TrimPrefix(value, []byte(" "))
 		switch {
@@ -107,7 +109,8 @@ func scanEvent(lines *bufio.Scanner, beforeLine func()) (Event, error) {
 		case string(name) == "event":
 			topic = Topic(value)
 		case string(name) == "data":
-			if data = append(append(data, value...), '\n'); len(data) > bufio.MaxScanTokenSize {
+			data = append(append(data, value...), '\n')
+			if len(data) > bufio.MaxScanTokenSize {
 				return Event{}, bufio.ErrTooLong
 			}
 		}

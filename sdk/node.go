@@ -128,7 +128,8 @@ type Position struct {
 
 // GetPosition makes up to three requests, and fails only if the sync status is unavailable.
 func (c *Client) GetPosition(ctx context.Context) (position Position, err error) {
-	if position.SyncStatus, err = c.GetSyncStatus(ctx); err != nil {
+	position.SyncStatus, err = c.GetSyncStatus(ctx)
+	if err != nil {
 		return Position{}, err
 	}
 	if finalized, err := c.GetHeader(ctx, Finalized); err == nil {

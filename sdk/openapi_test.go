@@ -74,7 +74,8 @@ func TestOpenAPIHasExactlyTheEndpointsOfTheChapter(t *testing.T) {
 		if row[1] == "" {
 			endpoint = "GET /eth/v1/" + row[3]
 		}
-		if endpoint = parameterPattern.ReplaceAllString(endpoint, "{}"); !documented[endpoint] {
+		endpoint = parameterPattern.ReplaceAllString(endpoint, "{}")
+		if !documented[endpoint] {
 			t.Errorf("openapi.yaml lacks %s", endpoint)
 		}
 		delete(documented, endpoint)

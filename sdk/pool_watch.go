@@ -151,6 +151,10 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 		}
 		if own.status.FinalizedSlot != previous.FinalizedSlot || own.status.State != previous.State {
 			previous, progressAt = own.status, time.Now()
+			// Otherwise a node could keep the pool by reporting progress for which it serves no proof.
+			if err := p.checkFinalizedSlot(ctx, *own); own.isReady() && errors.Is(err, errUnprovedStatus) {
+				p.markFailed(own.node, err)
+			}
 		}
 		overdue := time.Since(progressAt)
 		if own.isReady() {
@@ -177,10 +181,17 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 	sample, _ := splitSample(candidates)
 	var ahead probe
 	p.visitProbes(ctx, sample, func(other probe) bool {
-		if other.isReady() && isBehind(own, other) && p.provesFinalizedSlot(ctx, other) {
-			ahead = other
+		if !other.isReady() || !isBehind(own, other) {
+			return true
 		}
-		return ahead.node == nil
+		// Otherwise a faulty node could attract banks with a false status.
+		err := p.checkFinalizedSlot(ctx, other)
+		if err == nil {
+			ahead = other
+		} else if ctx.Err() == nil {
+			p.markFailed(other.node, err)
+		}
+		return err != nil
 	})
 	if ahead.node == nil {
 		return
@@ -205,18 +216,16 @@ func isBehind(own, other probe) bool {
 	return !own.isReady() || other.status.FinalizedSlot > own.status.FinalizedSlot || !own.isHealthy() && other.status.HeadSlot > own.status.HeadSlot+1
 }
 
-// provesFinalizedSlot keeps a faulty node from attracting banks with a false status.
-func (p *Pool) provesFinalizedSlot(ctx context.Context, other probe) bool {
-	proofContext, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
+var errUnprovedStatus = errors.New("the node does not prove its status")
+
+func (p *Pool) checkFinalizedSlot(ctx context.Context, result probe) error {
+	ctx, cancel := context.WithTimeout(ctx, p.getProbeTimeout())
 	defer cancel()
-	header, err := p.options.Verifier.GetFinalizedHeader(proofContext, other.node.client)
-	if err == nil && header.Slot < other.status.FinalizedSlot {
-		err = fmt.Errorf("it reports finalized_slot=%d, but proves slot=%d", other.status.FinalizedSlot, header.Slot)
+	header, err := p.options.Verifier.GetFinalizedHeader(ctx, result.node.client)
+	if err == nil && header.Slot < result.status.FinalizedSlot {
+		err = fmt.Errorf("%w: it reports finalized_slot=%d, but proves slot=%d", errUnprovedStatus, result.status.FinalizedSlot, header.Slot)
 	}
-	if err != nil && ctx.Err() == nil {
-		p.markFailed(other.node, err)
-	}
-	return err == nil
+	return err
 }
 
 // returnToPreferred keeps the load from collecting on the nodes that never fail.

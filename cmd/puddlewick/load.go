@@ -116,6 +116,7 @@ func (f *loadFlags) runLoad(command *cobra.Command) error {
 		return err
 	}
 	options.DisableResubmission, options.DrainSlots, options.StatusCheckInterval = !f.isResubmitting, f.drainSlots, f.statusCheckInterval
+	options.Directory = c.devnet.Path // The system's temporary directory may be in memory, where an fsync costs nothing.
 	if !f.isQuiet {
 		options.Hooks = newLoadLog(command.ErrOrStderr(), c.network)
 	}
@@ -153,8 +154,10 @@ func sampleDuring(ctx context.Context, source traffic.Source, sampler *usage.Sam
 		go func() {
 			defer close(done)
 			// A sample fails only if the manifest is unreadable. The figures then cover the others.
-			for _ = sampler.Sample(ctx); sourceContext.Err() == nil; _ = sampler.Sample(ctx) {
+			_ = sampler.Sample(ctx)
+			for sourceContext.Err() == nil {
 				_ = sdk.Sleep(sourceContext, slotDuration)
+				_ = sampler.Sample(ctx)
 			}
 		}()
 		source(yield)

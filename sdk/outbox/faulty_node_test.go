@@ -103,3 +103,44 @@ func TestHistoryThatANodeKeepsIsNotSkipped(t *testing.T) {
 		})
 	}
 }
+
+func TestNodeThatWithholdsProofsIsLeft(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.advanceSlots(3)
+		oldProof, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")
+		f.requireNoError(err)
+		f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+			if strings.Contains(path, "/finality_proofs/") {
+				return oldProof
+			}
+			return body
+		}})
+		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+	})
+}
+
+func TestAlteredBlockIsNotAResult(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
+			if strings.Contains(path, "/blocks/") {
+				body[len(body)-1] = types.ResultInsufficientFunds
+			}
+			return body
+		}})
+		f.finalize(f.open(f.newPath(), 0), newPayments(0, 0, 3))
+	})
+}
+
+// A new outbox finds old blocks through the feed. The checkpoint's nonces show what that omits.
+func TestOmissionFromOldHistoryIsDetected(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		batch := newPayments(0, 0, 1)
+		f.finalize(f.open(f.newPath(), 0), batch)
+		f.advanceSlots(40)
+		f.Nodes[0].SetBehavior(replaceInResponses("/members/", `"data":\[.*\]`, `"data":[]`))
+		results, err := f.openWith(f.newPath(), outbox.Options{Members: []uint64{0}}).Lookup(f.t.Context(), batch[0].UETR)
+		f.requireNoError(err)
+		f.requirePaidOnce(results)
+		f.finalize(f.open(f.newPath(), 0), batch)
+	})
+}

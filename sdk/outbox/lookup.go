@@ -32,9 +32,22 @@ func (o *Outbox) CatchUp(ctx context.Context) error {
 // It returns ErrUnknownUETR only after CatchUp, and sdk.ErrHistoryUnavailable instead if the outbox has
 // skipped history. Neither shows that another copy of the outbox is not sending the payment.
 func (o *Outbox) Lookup(ctx context.Context, uetr UETR) (results []Result, err error) {
+	results, hasUnknownOwner, err := o.lookUpResults(ctx, uetr)
+	if err != nil || !hasUnknownOwner {
+		return results, err
+	}
+	_, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return o.verifier.RefreshOwners(ctx, client) })
+	if err == nil {
+		results, _, err = o.lookUpResults(ctx, uetr)
+	}
+	return results, err
+}
+
+// lookUpResults sets hasUnknownOwner if the direction of a result is uncertain.
+func (o *Outbox) lookUpResults(ctx context.Context, uetr UETR) (results []Result, hasUnknownOwner bool, err error) {
 	isCurrent, hasGap := false, false
 	readResults := func() (err error) {
-		results, err = o.findResults(uetr)
+		results, hasUnknownOwner, err = o.findResults(uetr)
 		isCurrent = o.followed != (memberSet{}) && o.current == o.followed
 		for _, member := range o.store.members {
 			hasGap = hasGap || member.HasOutgoingGap || member.HasIncomingGap
@@ -42,25 +55,25 @@ func (o *Outbox) Lookup(ctx context.Context, uetr UETR) (results []Result, err e
 		return err
 	}
 	if err := o.execute(o.ctx, readResults); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	// Until the outbox is current, a queued payment may be final, and an incoming one may have been passed on.
 	isSufficient := len(results) > 0 && (isCurrent || results[0].IsOutgoing && results[0].Finalized)
 	if isSufficient {
-		return results, nil
+		return results, hasUnknownOwner, nil
 	}
 	if err := o.CatchUp(ctx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
 	hasGap = false
 	err = o.execute(o.ctx, readResults)
 	switch {
 	case err != nil || len(results) > 0:
-		return results, err
+		return results, hasUnknownOwner, err
 	case hasGap:
-		return nil, fmt.Errorf("uetr=%s: %w: it is not in the history that the nodes keep", uetr, sdk.ErrHistoryUnavailable)
+		return nil, false, fmt.Errorf("uetr=%s: %w: it is not in the history that the nodes keep", uetr, sdk.ErrHistoryUnavailable)
 	}
-	return nil, fmt.Errorf("uetr=%s: %w", uetr, ErrUnknownUETR)
+	return nil, false, fmt.Errorf("uetr=%s: %w", uetr, ErrUnknownUETR)
 }
 
 // findKnown returns the queued payment and the finalized ones with uetr.
@@ -77,11 +90,12 @@ func (o *Outbox) findKnown(uetr UETR) (known []Result, err error) {
 	return known, err
 }
 
-func (o *Outbox) findResults(uetr UETR) ([]Result, error) {
+func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ error) {
 	isOwn := func(account uint64) bool {
 		owner, isKnown := o.findOwner(account)
+		hasUnknownOwner = hasUnknownOwner || !isKnown
 		_, wasFollowed := o.store.members[owner.Member]
-		return isKnown && (wasFollowed || o.followed[owner.Member] || o.store.findAccount(account).IsSender) || o.store.findAccount(account).Nonce > 0
+		return isKnown && (wasFollowed || o.followed[owner.Member] || o.store.findAccount(account).IsSender)
 	}
 	var outgoing, others []Result
 	known, err := o.findKnown(uetr)
@@ -94,7 +108,7 @@ func (o *Outbox) findResults(uetr UETR) ([]Result, error) {
 			others = append(others, result)
 		}
 	}
-	return append(outgoing, others...), err
+	return append(outgoing, others...), hasUnknownOwner, err
 }
 
 // BindDigests stores the digests of payments that the outbox knows, incoming ones included, durably and all or

@@ -135,7 +135,8 @@ func TestTwoCopiesAndTwoUsersOfOneFile(t *testing.T) {
 				batch := append(newPayments(0, 0, 30), newPayments(0, 100+10*user, 10)...)
 				batch = slices.Concat(batch[7*user:], batch[:7*user])
 				var err error
-				if results[user], err = f.trySend(boxes[user%2], batch, outbox.StageFinalized); err != nil {
+				results[user], err = f.trySend(boxes[user%2], batch, outbox.StageFinalized)
+				if err != nil {
 					f.t.Error(err)
 				}
 			})

@@ -40,7 +40,8 @@ func runLoad(t *testing.T, onSlot func(network *sdktest.Network, slot int), conf
 			t.Fatal(err)
 		}
 		defer network.RunSlots(func(slot int) { onSlot(network, slot) })()
-		if report, err = Run(t.Context(), source, options); err != nil {
+		report, err = Run(t.Context(), source, options)
+		if err != nil {
 			t.Fatal(err)
 		}
 	})

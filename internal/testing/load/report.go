@@ -117,7 +117,8 @@ func (h histogram) getPercentiles(totalCount uint64) Percentiles {
 			return 0
 		}
 		for milliseconds, count := range h {
-			if cumulative += uint64(count); cumulative >= rank {
+			cumulative += uint64(count)
+			if cumulative >= rank {
 				return Seconds(milliseconds) / 1000
 			}
 		}

@@ -96,7 +96,8 @@ func (s *Sampler) Sample(ctx context.Context) error {
 	for index, node := range directory.Nodes {
 		s.addReadings(node, readings[index])
 	}
-	if s.lastAt = time.Now(); s.firstAt.IsZero() {
+	s.lastAt = time.Now()
+	if s.firstAt.IsZero() {
 		s.firstAt = s.lastAt
 	}
 	return nil
