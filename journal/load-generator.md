@@ -43,3 +43,26 @@ In a profile at 8,000/s, signing was 6.1 s of the banks' 7.8 s, and submitting 1
 ## The generator stalled at each checkpoint
 
 On 40 nodes in three sites at 16,667/s, the second block after each epoch's checkpoint was small (4,000 to 53,000 transfers instead of 100,000), and p99 to inclusion was 31 s. We suspected the nodes' snapshots, and coot, which had proposed four of those five blocks. The history showed that all 40 banks had stopped submitting together, for up to 9 s. Each bank held its own mutex while it recorded a finalized block's results, 3.2 million in all, through two shared mutexes. The one dispatcher waited for each bank's mutex in turn. Results are now recorded outside the bank's mutex.
+
+## Paying through the outbox
+
+Everything above was a second bank client. The published latencies therefore left out what banks run, and no fault scenario tested it: `Outbox.Pay` collapsed at 333 calls a second while the generator offered 45,000. Its nonces, submission, failover and block following are now deleted. Each member has a real outbox file with real fsyncs, and finality is timed when the outbox has the proved result.
+
+| Option | |
+|---|---|
+| One `Pay` goroutine for each row | 360,000 goroutines at 60,000/s. Not built |
+| `Deliver` for each batch | It returns with the batch's last row, so earlier rows would be timed late. Not built |
+| **`Enqueue` with `DeliverAll`, and a callback for each result** | Chosen. The row's number is recovered from its UETR, which spares a map |
+
+The banks share one verifier, which is the shared block download of before. It also skips the signature of a record whose source block another bank has already proved. Each bank still waits for its own node's event and record.
+
+Single runs on three nodes, one of each client, 6-second slots, on a shared 32-core machine with a load average of 50 to 75:
+
+| Rate | Result | The generator's cost |
+|---|---|---|
+| 333/s for 48 s | p99 6.02 s to the proved result | 0.5 cores, 172 MiB |
+| 60,000/s for 36 s | 2,160,235 right, p99 8.45 s, no failover | 76 µs a transfer (4.3 cores), 1.5 GiB; signing is 29%, the outboxes' loops 25%, JSON 6% |
+
+At 333/s nearly every transfer has its own fsync and request, and the cost is system calls and wake-ups. Those runs had an interval that shrank to 5 ms for a lone row. It is a constant 50 ms again, as the old client had, so that the nodes' CPU time compares between versions.
+
+`DisableResubmission` stays as a testing option of the outbox. With it, only the nodes' own durability completes a run.

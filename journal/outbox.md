@@ -27,7 +27,9 @@ Rejected shortcut: a UETR that the command has just generated needs no history, 
 
 A UETR is end-to-end, so a bank may receive a payment and pass it on under the same UETR. Records are therefore keyed by UETR and sender, and another sender is a conflict only if it is the same member's.
 
-## The store
+## The first store
+
+[outbox-store.md](outbox-store.md) says why it was replaced, and [outbox-delivery.md](outbox-delivery.md) what replaced the polling in each call.
 
 bbolt holds an exclusive lock while it is open, so one `transfer send --wait finalized` would block every other command for minutes. SQLite would allow sharing, at the price of a C build in every bank's program. The file is instead opened for each transaction.
 

@@ -1,0 +1,52 @@
+# One delivery loop for each outbox
+
+## Problem
+
+Each call of `Pay` polled the node every 200 ms, proved the feed and rebuilt its sender's chain for itself. At 333 calls a second, half had no result after a minute. A file of 300,000 rows took 59 to 76 s and 1 GiB with blocks of 50,000. Beside an outbox that sent every 0.4 s, a second one on the same account waited until the first stopped.
+
+All figures below are single runs with 6-second slots on four local nodes, on a shared 32-core machine with a load average of 30 to 580. Wall times are therefore upper bounds.
+
+## The loop
+
+One goroutine owns the file and the chains. Callers and the goroutines that talk to nodes hand it functions, and those that wait together share a lock, a write and an fsync.
+
+- The block is downloaded and hashed at the `head` event. That gives `included` without a status query, and leaves one request and one signature for the `finalized_block` event.
+- A node's word on a transfer covers its predecessors, through `previous_hash`. So the outbox queries only an overdue sender's last transfer, and after a restart or a failover it submits only the last of a long queue. `nonce_gap` then says where to resume.
+
+| `BenchmarkConcurrentPay` | p99 to the result | From the node's event, p50 and p99 |
+|---|---|---|
+| 33/s | 6.00 s | 4 and 6 ms |
+| 3,333/s, results built and callers woken on the loop (32 threads, load 43) | 12.35 s, with finality a slot after the block | 86 and 362 ms |
+| The same, both moved off the loop (8 threads, load 34) | 12.26 s | 47 and 110 ms |
+| The same with finality in the slot (load 130 to 580) | 6.20 s | 81 and 181 ms |
+
+The target of 50 ms is missed at 3,333/s. A block then has 20,000 payments of the one outbox, and the profile had 7 µs for each on the loop, about half of it in the work that was moved or removed. The rest is cache misses in the queue's map and the index. Letting each caller wait on its block instead would take the loop off that path, and wake every caller twice; it was not built.
+
+## Two outboxes on one account
+
+The second outbox may sign only after transfers whose UETRs it knows, and a busy first one always has some that are not final.
+
+| Option | |
+|---|---|
+| Build on the head's blocks | Needed, but the first outbox's next transfer is already pending |
+| A busy outbox pauses after each block | Delays every acknowledgement for a case that may never occur. Not built |
+| Proposers prefer the lower hash | Does not help on one node, which refuses the second transfer. Not built |
+| **Read the node's queue for the sender, and append to it** | Chosen. It is one new endpoint |
+
+An adopted transfer is never signed, and its own signature is verified, since `previous_hash` has only 8 bytes. On different nodes the two queues compete, so the loser looks for the node that holds the winner's next transfers, and moves there. Beside a `transfer send` every 0.5 s, six payments of a second outbox, four of them starting at another node, took 4.6 to 6.7 s, and 11.4 s for a new file's first. Before, they waited for the whole stream.
+
+## Costs that followed the chain's age
+
+An outbox that is far behind compares its tips with the proved nonces of a checkpoint. If they are equal it needs no block, which also ends the stop that a dead URL beside pruned nodes caused. Otherwise the node's feed says which blocks to read, and the nonces show whether it omitted any. The node still scans its history to answer; an index by sender and nonce would spare that, but three clients would each have to serve it.
+
+The genesis state is now computed only for the first proof, and `transfer send --wait acknowledged` needs none: one unproved page of the feed screens the UETR, which is as much as the old feed proved about omissions. It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
+
+## 300,000 rows
+
+| Change | Peak RSS | CPU | Until final |
+|---|---|---|---|
+| The loop and the new file | 526 MiB | 14 s | 42 s |
+| No slices of results (256 bytes a row, twice), and the collector at 12% | 322 MiB | 20 s | 47 s |
+| A snapshot written in pieces; 16 bytes less for each entry; links updated in place | 284 MiB | 19 s | 46 s |
+
+With 2,000 senders it was 269 MiB and 45 s. 37 MiB of each figure are the binary's own pages, so anonymous memory is just within 250 MiB and RSS is not. The live heap was 167 MB before the last change: 52 for the parsed file, 70 for entries and links, and 20 for blocks. The time is six full blocks and the wait for the first.

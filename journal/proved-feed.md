@@ -1,0 +1,22 @@
+# A complete feed, and retired sets
+
+## The feed
+
+Each item was checked against its block, which proved neither that the list was complete nor that an item was the member's. A node could drop a payment for good, or show another member's, and the manual told banks to book those lines.
+
+A block has no index by member, so absence is proved only by reading all of it. The SDK now ignores the node's feed and selects from every block, with the owners of the accounts from the genesis, a proved checkpoint and later `OpenAccounts` operations. At the standard load every block has an item of every member, so this downloads no more blocks, and no JSON. On a chain of about a million transfers, 25,477 lines took 1.0 s on a busy machine.
+
+A receipt went the other way: it needs the block's manifest and one part of 1,024 transfers.
+
+## Retired sets
+
+The keys of an old set can sign another chain at any time.
+
+| Pin | |
+|---|---|
+| A minimum set number | The retired set signs handoffs of its own, up to any number |
+| A checkpoint's root | A receipt cannot be linked to it offline |
+| The whole set | 43 kB for 600 groups, too much for a flag |
+| **The number, a slot and a hash of the deltas that lead to the set** | Chosen |
+
+PROOF-8 refuses only newer blocks, and a forger can date a block earlier. Online that is closed too: a block from before the latest known set counts only as an ancestor of one that this set finalized. That costs the headers in between, 4 MB for each day (computed), once for each process. Offline it cannot be closed without refusing every old receipt, so `receipt verify` prints the date.
