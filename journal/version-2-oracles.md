@@ -28,6 +28,8 @@ Where the specification leaves a choice, such as when a node verifies a term tha
 |---|---|---|
 | Writing PROOF-8 as code | specification | A retired set can sign handoffs of its own up to any set number, so comparing numbers is not enough. The rule got its third condition |
 | Fuzzer | heron | A sum request that got no answer used up the link's one answer in that slot (GRID-SUM-1). A vector has it now |
+| Fuzzer | teal | The same, if the first request had found only an invalid vote |
+| Fuzzer | coot | A flush whose only new vote was invalid did not restart the wait (GRID-FLUSH-2) |
 | Conformance | heron | Accepted `010` and `1` in the configuration file, as a number and a boolean (NODE-FLAGS-1) |
 | Conformance | coot | Answered 400 instead of 429 to too many operations |
 
