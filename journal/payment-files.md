@@ -18,11 +18,34 @@ An unquoted `12,50` in a comma-delimited file would read as 12, so a row that ha
 
 In the public Fedwire samples `InstgAgt` and `InstdAgt` always have a clearing member id, while `DbtrAgt` and `CdtrAgt` may be foreign banks further along the chain. Taking the first mapped party could pay another bank than the instructed one. The reader takes the first agent that is present, and requires `--parties` when a mapped IBAN disagrees with it.
 
+## Fields that say not to pay
+
+The first reader took the UETR, the amount and the agents, and ignored the rest. So an advice and its cover both paid, a copy paid, a `Ccy` column with JPY paid euros, and a payment past its `RjctTm` settled.
+
+| Input | Options | Choice |
+|---|---|---|
+| pacs elements | Refuse the known harmful ones, or accept only the examined ones | Only the examined children of `GrpHdr`, `CdtTrfTxInf`, `SttlmInf` and `SttlmTmReq`. The schemas are closed, and all 46 public samples pass |
+| CSV columns | The same two | Column names are open-ended, and refusing every `cost_centre` would teach users to ignore columns by habit. Names are classified, and under an unknown name the *value* is: a currency code or a date is recognized in any language. A hold flag under an unknown name is still missed |
+| `ClrSys` | Refuse another system's code | Accepted. The network has no code of its own, and every public sample says `FDW` |
+| A future `FrTm` | Hold it, or refuse | Refused. A held payment would live on one disk, and block its account's queue |
+| A passed `RjctTm` | Reject locally, or send it with a past `expiry_slot` | Sent. A local RJCT would be false if another gateway had paid it in time; the chain's `expired` is proved and is the same everywhere |
+| An old date | An error of the file, or only of new payments | Only of new ones. Otherwise a rerun after midnight is refused although the file was paid, which invites a re-dated copy |
+
+## Reused and missing UETRs
+
+The digest covers the whole transaction and its date rather than a list of fields: a monthly payment with a stuck UETR differs only in its date, and a false conflict costs an error where a false match costs a customer's money. Wrong guess: that element names are stable. Version 001.02 says `BIC` for `BICFI`, so one payment in two versions conflicted until the name was normalized.
+
+The digest is only in the outbox. The 63 free bits of a never-expiring transfer's `expiry_slot` could carry it, and every gateway and the receiver could then check it without state. Not built: any member could test guesses of names and IBANs against it, and a payment with a time limit has no free bits.
+
+A derived UETR leaves out the amount and the parties, so that the same ids with other details conflict instead of paying again. It hashes the sender's BIC, not its account index, so that a changed mapping cannot make a new payment either.
+
 ## Wrong guesses
 
 The first version verified IBAN check digits in the mapping. The samples' `BE34001216371411` fails that check (remainder 5), so it could not be mapped. A mistyped identifier matches no payment anyway, and the check was removed.
 
 About 215 rewritten copies of five files (other delimiters, encodings, number formats and layouts) showed no misread amount. They exposed three defects, now fixed: a total row was refused if it also summed the account columns, a clearing member id accepted markup, and an empty mapping was accepted. Scientific notation stays refused, because a spreadsheet rounds to the displayed digits.
+
+156 more copies, of files with currency and date columns and of a message without a UETR, also showed no misread.
 
 ## Speed
 
@@ -37,4 +60,4 @@ XML misses the goal of one second. `encoding/xml`'s `Token` takes 1.42 s of the 
 
 ## Schemas
 
-The tests validate pacs.002 against the public schema. They validate camt.053 if `iso20022/xsd/camt.053.001.08.xsd` is among the public vectors, and skip otherwise. The output passed against the copy in moov-io/iso20022 at `05aa282e`.
+The tests validate pacs.002 and camt.053 against the public schemas. The public vectors have none for camt.054, so a test renames its three outer names, adds a balance and validates the rest as camt.053. The outer names are unchecked.

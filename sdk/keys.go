@@ -74,6 +74,13 @@ func listKeyFiles(path string) (filePaths []string, err error) {
 	return filePaths, err
 }
 
+// HasKey reports whether one of the files read so far has the private half of publicKey.
+func (f *KeyFiles) HasKey(publicKey types.EdKey) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.keys[publicKey] != nil
+}
+
 // GetKey implements Keys.
 func (f *KeyFiles) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
 	f.mutex.Lock()

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/gateway"
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
@@ -65,6 +66,11 @@ func (f *gatewayServerFlags) runGateway(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
+	if files, hasOnlyFiles := outboxOptions.Keys.(*sdk.KeyFiles); hasOnlyFiles {
+		if err := checkKeyOwner(files, outboxOptions.Nodes.GetVerifier().GetOwners(), f.member); err != nil {
+			return err
+		}
+	}
 	outboxOptions.Members, outboxOptions.DeliverAll = options.Members, true
 	options.Nodes = outboxOptions.Nodes
 	options.Outbox, err = outbox.Open(c.getOutboxPath(), outboxOptions)
@@ -98,4 +104,19 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
 	return options, errors.Join(tokenError, mappingError)
+}
+
+// checkKeyOwner catches a mistyped --member, with which the gateway would report another bank's
+// incoming payments. It accepts keys of accounts that owners does not have yet.
+func checkKeyOwner(files *sdk.KeyFiles, owners []sdk.Owner, member uint64) (err error) {
+	for account, owner := range owners {
+		if !files.HasKey(owner.PublicKey) {
+			continue
+		}
+		if owner.Member == member {
+			return nil
+		}
+		err = fmt.Errorf("--member=%d, expected %d, which owns account=%d of --key", member, owner.Member, account)
+	}
+	return err
 }

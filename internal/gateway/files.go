@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
@@ -43,12 +42,12 @@ func (g *Gateway) postPaymentFile(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	results, err := g.waitForStage(ctx, batch.Payments, stage)
+	results, err := g.Outbox.DeliverLarge(ctx, batch.Payments, stage, nil)
 	if err != nil {
 		return err
 	}
 	return writeXML(writer, func(output io.Writer) error {
-		return paymentfile.WriteResultsPacs002(output, g.Currency, paymentfile.NewMessageHeader(), file, batch.ConvertResults(slices.All(results)))
+		return paymentfile.WriteResultsPacs002(output, g.Currency, paymentfile.NewMessageHeader(), file, batch.ConvertResults(results))
 	})
 }
 

@@ -5,13 +5,17 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"syscall"
+	"time"
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -55,7 +59,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	server := &http.Server{
 		Handler: g, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		BaseContext: func(net.Listener) context.Context { return ctx },
-		ErrorLog:    slog.NewLogLogger(g.Logger.Handler(), slog.LevelWarn),
+		ErrorLog:    log.New(&connectionLog{logger: g.Logger, throttle: rate.Sometimes{Interval: time.Second}}, "", 0),
 		Protocols:   new(http.Protocols),
 	}
 	server.Protocols.SetHTTP1(true)
@@ -80,4 +84,15 @@ func stopServer(server *http.Server) error {
 		return server.Close()
 	}
 	return err
+}
+
+// connectionLog throttles net/http's errors, since anyone can cause a failed TLS handshake.
+type connectionLog struct {
+	logger   *slog.Logger
+	throttle rate.Sometimes
+}
+
+func (l *connectionLog) Write(line []byte) (int, error) {
+	l.throttle.Do(func() { l.logger.Warn("a connection failed", "error", strings.TrimSpace(string(line))) })
+	return len(line), nil
 }

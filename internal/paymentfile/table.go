@@ -136,7 +136,8 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 		line += lineOffset
 		usedWidth := 0
 		for index := range record {
-			if record[index] = trimCell(record[index]); record[index] != "" {
+			record[index] = trimCell(record[index])
+			if record[index] != "" {
 				usedWidth = index + 1
 			}
 		}

@@ -36,7 +36,8 @@ func createSecretFile(path string, content []byte, durability Durability) error 
 	if err == nil && durability == Durable {
 		err = errors.Join(file.Sync(), SyncDirectory(filepath.Dir(path)))
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil

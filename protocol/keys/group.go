@@ -42,7 +42,8 @@ func DeriveGroup(seed []byte, derivationIndex uint32, validatorCount int) (*Grou
 	for index := range group.ValidatorKeys {
 		group.ValidatorKeys[index] = parentKey.DeriveChildKey(uint32(index))
 	}
-	if group.SigningKey, err = bls.SumSecretKeys(group.ValidatorKeys); err != nil {
+	group.SigningKey, err = bls.SumSecretKeys(group.ValidatorKeys)
+	if err != nil {
 		return nil, fmt.Errorf("derive group keys: %w", err)
 	}
 	return group, nil

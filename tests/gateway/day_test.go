@@ -30,6 +30,7 @@ const (
 	jobCount      = 400
 	jobIntervalMs = 25
 	unfundedIndex = 7
+	slotDuration  = time.Second
 )
 
 // job is Job of client/src/main.ts. Every payment is from account 0 to account 1.
@@ -67,7 +68,7 @@ type businessDay struct {
 }
 
 func TestBanksPayThroughFailoverAndReconcile(t *testing.T) {
-	c := consortium.Launch(t, consortium.Options{NodeCounts: []int{2, 1, 1}, SlotDuration: time.Second})
+	c := consortium.Launch(t, consortium.Options{NodeCounts: []int{2, 1, 1}, SlotDuration: slotDuration})
 	d := &businessDay{c, c.Members[0], c.Members[1], generateJobs()}
 	d.writeBankFiles(t)
 	firstURL, killFirst := d.startGateway("first", d.sender, d.sender.Nodes[0], d.sender.AccountKeysPath)
@@ -78,6 +79,7 @@ func TestBanksPayThroughFailoverAndReconcile(t *testing.T) {
 	paying, ctx := errgroup.WithContext(c.Ctx)
 	paying.Go(func() error { return d.runClient("pay", d.sender, &report, firstURL, secondURL) })
 	c.WaitUntil("some payments are final", func() bool { return ctx.Err() != nil || d.getSenderNonce() >= jobCount/10 })
+	time.Sleep(slotDuration / 2) // Just after a block, few payments would be pending at its node.
 	killFirst()
 	c.Must(paying.Wait())
 	if report.FailoverCount == 0 {
