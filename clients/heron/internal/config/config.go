@@ -2,11 +2,9 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"maps"
 	"net"
@@ -21,7 +19,6 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
-	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // Config holds the flags of node.md.
@@ -83,6 +80,11 @@ func Register(flags *pflag.FlagSet) *Config {
 	flags.StringVar(&c.LogFormat, "log-format", "text", "text or json")
 	flags.StringVar(&c.logLevelText, "debug-level", "info", "debug, info, warn or error")
 	flags.Uint16Var(&c.PprofPort, "pprof-port", 0, "if not 0, serve Go's profiles on this loopback port")
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if valueType := flag.Value.Type(); valueType == "bool" || strings.HasPrefix(valueType, "uint") {
+			flag.Value = strictValue{flag.Value}
+		}
+	})
 	return c
 }
 
@@ -198,7 +200,8 @@ func normalizeAdvertisedHost(text string) (string, error) {
 
 func (c *Config) checkOptions() error {
 	var isKnownLevel bool
-	c.LogLevel, isKnownLevel = logLevels[c.logLevelText]
+	c.LogLevel, isKnownLevel = logLevels[strings.ToLower(c.logLevelText)]
+	c.LogFormat = strings.ToLower(c.LogFormat)
 	switch {
 	case c.RetainEpochs == 1:
 		return errors.New("--retain-epochs=1, expected 0 or at least 2")
@@ -233,43 +236,4 @@ func (c *Config) NewLogger() *slog.Logger {
 // JoinAddress returns host:port.
 func JoinAddress(host string, port uint16) string {
 	return net.JoinHostPort(host, strconv.Itoa(int(port)))
-}
-
-// memberList is a flag with comma-separated member indices. Unlike pflag's slices, it may be empty.
-type memberList []uint
-
-func (*memberList) Type() string { return "indices" }
-
-func (l *memberList) String() string {
-	return strings.ReplaceAll(strings.Trim(fmt.Sprint(*l), "[]"), " ", ",")
-}
-
-func (l *memberList) Set(text string) error {
-	for item := range strings.FieldsSeq(strings.ReplaceAll(text, ",", " ")) {
-		member, err := strconv.ParseUint(item, 10, 64)
-		if err != nil || member >= types.MaxMembers {
-			return fmt.Errorf("member=%q, expected an index below %d", item, types.MaxMembers)
-		}
-		*l = append(*l, uint(member))
-	}
-	return nil
-}
-
-// decodeOneDocument refuses a second YAML document, whose settings would otherwise be silently ignored.
-func decodeOneDocument(data []byte, value any) error {
-	decoder := yaml.NewDecoder(bytes.NewReader(data))
-	if err := decoder.Decode(value); err != nil && !errors.Is(err, io.EOF) {
-		return err
-	}
-	for {
-		var extra any
-		switch err := decoder.Decode(&extra); {
-		case errors.Is(err, io.EOF):
-			return nil
-		case err != nil:
-			return err
-		case extra != nil:
-			return errors.New("the file has a second YAML document after ---, expected one")
-		}
-	}
 }

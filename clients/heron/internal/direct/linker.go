@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,25 +39,27 @@ func (t *LinkTable) adjustLinks(ctx context.Context) {
 		return
 	}
 	clockSlot, head := c.Chain.GetClockSlot(), c.Chain.GetView().HeadState
-	isNewSlot := clockSlot != t.lastSlot
+	isNewSlot, now := clockSlot != t.lastSlot, time.Now()
 	t.lastSlot = clockSlot
 	if isNewSlot {
-		t.policy.dropExpired(time.Now())
+		t.policy.dropExpired(now)
 		t.replaceSilentLinks()
 	}
 	linkedKeys := map[uint64][]types.EdKey{}
 	for key, l := range t.links {
 		linkedKeys[l.member] = append(linkedKeys[l.member], key)
 	}
-	linkedMemberCount := 0
+	linkedMemberCount, previouslySelectedAt := 0, t.selectedAt
+	t.selectedAt = map[grid.Origin]time.Time{}
 	for member := range uint64(len(head.Core.Members)) {
 		isOwn, isStaked := member == c.Member, len(head.Committee.ListMemberIndices(member)) > 0
 		var entries []*wire.PeerEntry
 		if isOwn || isStaked {
 			entries = t.listDialableEntries(member)
 		}
-		t.adjustMember(ctx, entries, linkedKeys[member])
-		if isNewSlot && isStaked && len(linkedKeys[member]) == 0 && len(entries) > 0 {
+		t.adjustMember(ctx, entries, linkedKeys[member], previouslySelectedAt)
+		hasFailed := slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.policy.isBackingOff(entry, now) })
+		if isNewSlot && isStaked && len(linkedKeys[member]) == 0 && hasFailed {
 			t.startDial(ctx, entries[uint64(clockSlot)%uint64(len(entries))]) // Backoff must not delay the end of a partition.
 		}
 		if isStaked && !isOwn && len(linkedKeys[member]) > 0 {
@@ -81,12 +84,22 @@ func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntr
 	return entries
 }
 
-func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry, linkedKeys []types.EdKey) {
-	selected, areAllLinked := t.policy.selectNodes(entries, time.Now()), true
+// adjustMember dials a foreign member's first link at once, and further ones only when their
+// selection has lasted half a slot. While the address book fills, the selection keeps changing, and
+// each link that is then dropped costs both sides a handshake.
+func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
+	now := time.Now()
+	selected, areAllLinked := t.policy.selectNodes(entries, now), true
+	isReached := len(linkedKeys) > 0 || slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.dialing[getEntryOrigin(entry)] })
 	for _, entry := range selected {
-		if t.links[entry.PublicKey] == nil {
-			areAllLinked = false
+		if t.links[entry.PublicKey] != nil {
+			continue
+		}
+		origin := getEntryOrigin(entry)
+		areAllLinked, t.selectedAt[origin] = false, cmp.Or(previouslySelectedAt[origin], now)
+		if !isReached || entry.Member == t.server.Identity.Member || now.Sub(t.selectedAt[origin]) >= t.server.Core.Config.Slots(1)/2 {
 			t.startDial(ctx, entry)
+			isReached = true
 		}
 	}
 	for _, key := range linkedKeys {

@@ -44,6 +44,8 @@ type LinkTable struct {
 	links   map[types.EdKey]*link
 	dialing map[grid.Origin]bool
 	policy  *linkPolicy
+	// selectedAt holds, for each selected foreign node without a link, since when it has been selected.
+	selectedAt map[grid.Origin]time.Time
 	// lastSlot is the latest slot whose duties have run.
 	lastSlot int64
 	// announcedPeriod is in every LinkState. listedKeys holds the own nodes that all links have been told of.
