@@ -284,3 +284,21 @@ func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
 		t.Fatalf("error=%v with head slot=%d, expected unknown_parent and slot 1 finalized", err, view.Head.Header.Slot)
 	}
 }
+
+// SYNC-ROUND-2
+func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T) {
+	for isPeerReady, expectedState := range map[bool]syncer.State{true: syncer.Syncing, false: syncer.Ready} {
+		network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+		blocks := network.Extend(network.Genesis, 4, true)
+		peer := newTestNode(t, network, chain.Options{}, blocks)
+		n := newTestNode(t, network, chain.Options{}, blocks[:3], peer)
+		peer.onRequest = func(_ byte, payload []byte) []byte {
+			status := peer.BuildStatus()
+			status.IsReady, status.FinalizedHorizon = isPeerReady, 4
+			n.Sync.RecordStatus(syncer.Peer{}, status)
+			return payload
+		}
+		n.runSlots(1)
+		n.check(t, expectedState, blocks[3])
+	}
+}

@@ -91,7 +91,7 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	live := m.listLivePeers()
 	sampledStake := m.sumMemberStakes(live, func(*peerState) bool { return true })
 	usableStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.isHeadUsable(&peer.announcement) })
-	if 2*usableStake < sampledStake {
+	if 2*usableStake < sampledStake || m.isHigherHorizonAnnounced(live) {
 		return "", true
 	}
 	clockSlot := m.Chain.GetClockSlot()
@@ -141,7 +141,7 @@ func (m *Machine) nextPassTask() (*Task, time.Duration) {
 
 // addToPass counts a task's result. A slow task may end after its pass.
 func (m *Machine) addToPass(task *Task, result Result) {
-	m.period.isPassDue = m.period.isPassDue || result.hasImported
+	m.period.isPassDue = m.period.isPassDue || result.hasImported || result.hasRecord
 	current := m.period.pass
 	if current == nil {
 		return
@@ -173,4 +173,13 @@ func (m *Machine) hasQuarterCompleted(finished *pass, wasSynced bool) bool {
 func (m *Machine) isBetterHeadAnnounced(live []*peerState) bool {
 	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
 	return 3*aheadStake >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
+}
+
+// isHigherHorizonAnnounced reports whether most ready members, by stake, have finalized more than this
+// node. It uses the latest statuses, which may be newer than those of the pass.
+func (m *Machine) isHigherHorizonAnnounced(live []*peerState) bool {
+	horizon := m.Chain.GetView().Horizon
+	readyStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady })
+	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady && peer.status.FinalizedHorizon > horizon })
+	return 2*aheadStake > readyStake
 }

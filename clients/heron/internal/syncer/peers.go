@@ -65,7 +65,7 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 	defer m.mutex.Unlock()
 	m.detectClockGap()
 	now, peer := m.getNow(), m.peers[sender.Key]
-	if peer == nil || peer.isStale || !m.isRecent(peer) || peer.Peer != sender {
+	if peer == nil || peer.isStale || !m.isRecent(peer) || peer.Peer != sender || status.FinalizedHorizon > peer.status.FinalizedHorizon {
 		m.period.isPassDue = true
 	}
 	if peer == nil {
