@@ -160,7 +160,12 @@ func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
 	f.runCommand("transfer import --dry-run "+path, "3 new", "100011.57 EUR")
 	f.runCommand("transfer resume", "payments  0")
 
+	node := f.network.Nodes[1]
+	node.SetBehavior(sdktest.Behavior{WithholdsTransfers: true}) // Otherwise the import may see the results before it exits.
 	f.runCommand("transfer import --wait acknowledged "+path, "3 new", "pending   3")
+	node.Wipe()
+	node.SetBehavior(sdktest.Behavior{})
+	node.AdvanceOnSubmission()
 	f.runRejected("transfer resume --wait finalized", "settled   2", "rejected  1")
 	results := f.runRejected("transfer import --output - "+path, "settled,,1,", "rejected,insufficient_funds,1,")
 	if err := os.Remove(f.OutboxPath); err != nil {
