@@ -69,6 +69,9 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 			n.Fatalf("signer=%d has record=%s, expected %s", index, actual, expected)
 		}
 	}
+	for index := firstIndex; index < endIndex; index++ {
+		n.checkPending(index, heldIDs[index-firstIndex])
+	}
 	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGCONT))
 	n.startUpgraded(signers)
 	return heldIDs
@@ -83,11 +86,15 @@ func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot {
 		n.Fatalf("node=%d has finalized_slot=%d, expected at least %d", index, after.FinalizedSlot, before.FinalizedSlot)
 	}
+	n.checkHistory(index, saved)
+	return id
+}
+
+func (n *network) checkPending(index int, id types.TransferID) {
+	n.WaitUntil(fmt.Sprintf("node=%d is ready", index), func() bool { return n.getSyncStatus(index).State == sdk.NodeReady })
 	if status, err := n.clients[index].GetTransferStatus(n.Ctx, id); err != nil || status.Status != sdk.StatusPending {
 		n.Fatalf("node=%d: held transfer has status=%+v error=%v, expected pending (HOLD-2)", index, status, err)
 	}
-	n.checkHistory(index, saved)
-	return id
 }
 
 // upgradeProtocol schedules version 2, and kills a node in its first slot.

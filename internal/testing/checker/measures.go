@@ -236,12 +236,13 @@ func (a *audit) countForgedVotes(w window) (count float64) {
 	return count
 }
 
-// measureCPUUse returns the share of the cores' time that the nodes and signers used.
+// measureCPUUse returns the share of the cores' time that the nodes, the signers and the runner used.
 func (a *audit) measureCPUUse(w window) float64 {
-	if a.Manifest.CoreCount == 0 {
+	runnerMs := a.Manifest.RunnerCPUMs
+	if uint64(len(runnerMs)) <= w.toSlot+1 {
 		return math.NaN()
 	}
-	var cpuMs float64
+	cpuMs := float64(runnerMs[w.toSlot+1] - runnerMs[w.fromSlot])
 	for _, event := range a.Events {
 		if event.Kind == recording.KindUsage && w.containsSlot(event.Slot) {
 			cpuMs += event.CPUMs

@@ -104,6 +104,7 @@ func (j *injector) removeData() error {
 }
 
 func (j *injector) runSlot(ctx context.Context, slot uint64) error {
+	j.manifest.RunnerCPUMs = append(j.manifest.RunnerCPUMs, readOwnCPUTime().Milliseconds())
 	if err := j.takeSnapshots(slot); err != nil {
 		return fmt.Errorf("take the snapshots of slot=%d: %w", slot, err)
 	}

@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"syscall"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
@@ -49,4 +50,10 @@ func (r *recorder) startSampling(directory *devnetdir.Directory) error {
 		}
 	})
 	return nil
+}
+
+func readOwnCPUTime() time.Duration {
+	var used syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for invalid arguments.
+	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
