@@ -1,6 +1,7 @@
 package conformance
 
 import (
+	"context"
 	"errors"
 	"math"
 	"net/http"
@@ -16,6 +17,7 @@ import (
 
 func getSyncCases() []testCase {
 	return []testCase{
+		{"sync/slow_record", "SYNC-ROUND-1 SYNC-ROUND-2", checkSlowRecord},
 		{"sync/pause", "SYNC-RETURN-1", checkPause},
 		{"sync/pause_while_syncing", "SYNC-ROUND-4 SYNC-ROUND-2", checkPauseWhileSyncing},
 		{"sync/stale_head", "SYNC-ROUND-1 SYNC-ROUND-2", checkStaleHead},
@@ -35,6 +37,28 @@ func (h *harness) expectStaysSyncing(description string) {
 		h.waitSlots(1)
 		expectEqual(h, description+": state", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeSyncing)
 	}
+}
+
+// checkSlowRecord gives a node the current head, and delays the block proof that its ready peer announces.
+func checkSlowRecord(h *harness) {
+	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: 2 * time.Second})
+	h.extendBy(5)
+	h.chain = h.chain.FinalizeHead()
+	released := make(chan struct{})
+	h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		if request.Kind == testpeer.RequestRecord {
+			select {
+			case <-released:
+			case <-ctx.Done():
+			}
+		}
+		return response
+	})
+	h.waitUntil("the node requests the record", func() bool { return countRequests(h.peer, testpeer.RequestRecord) > 0 })
+	h.expectStaysSyncing("with a lower horizon than its peer")
+	close(released)
+	h.isPlaying = true
+	h.expectJoined()
 }
 
 // checkPause stops the process for six slots. The first head query afterwards must not get the old head.
