@@ -37,6 +37,7 @@ Where the specification leaves a choice, such as when a node verifies a term tha
 
 - The fuzzer expected a relayed sum to be dropped when no frame had opened its finalize round. Two clients had opened that round for their request timer, which the specification allows. The generator now avoids the situation.
 - The fuzzer reported that teal banned links too early. With six own links and five members the node is not a collector in every slot, and teal had correctly verified a sum in order to relay it. The generator now stays below that size.
+- `sync/slow_record` first had one peer, and passed on builds that had the defect: they waited for the record before they asked for blocks. With a second peer that serves the blocks, it fails on those builds of all three clients.
 - The schema check demanded a JSON body in responses to `HEAD`.
 
 ## Not measured

@@ -39,10 +39,11 @@ func (h *harness) expectStaysSyncing(description string) {
 	}
 }
 
-// checkSlowRecord gives a node the current head, and delays the block proof that its ready peer announces.
+// checkSlowRecord has one peer serve the current head, and a staked one delay the block proof that it announces.
 func checkSlowRecord(h *harness) {
-	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: 2 * time.Second})
+	h.createNetwork(networkOptions{clockSlot: 5, slotDuration: 6 * time.Second})
 	h.extendBy(5)
+	blockServer := h.startPeer(h.chain, h.newMemberOptions(unstakedMember))
 	h.chain = h.chain.FinalizeHead()
 	released := make(chan struct{})
 	h.joinThrough(func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
@@ -55,10 +56,11 @@ func checkSlowRecord(h *harness) {
 		return response
 	})
 	h.waitUntil("the node requests the record", func() bool { return countRequests(h.peer, testpeer.RequestRecord) > 0 })
-	h.expectStaysSyncing("with a lower horizon than its peer")
+	h.connect(blockServer)
+	h.expectStaysSyncing("with a lower horizon than its staked peer")
 	close(released)
 	h.isPlaying = true
-	h.expectJoined()
+	h.waitUntilSynced()
 }
 
 // checkPause stops the process for six slots. The first head query afterwards must not get the old head.
