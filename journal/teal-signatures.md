@@ -69,6 +69,8 @@ I expected import to dominate a running node. In a profile at 8,000 transfers/s 
 
 Forwarded transfers now wait for 1,024 or a sixth of a slot, and a proposal takes the rest at once. Senders collect for 1/64 of a slot instead of 1/120, and a batch of one uses single verification. These three were measured only together with other changes, so I have no figure for each.
 
+Go 1.27 renamed parts of `simd/archsimd`, and the package builds with both versions. At the same moment on the loaded machine, a large batch took 8.1 to 8.4 µs a signature with Go 1.27 and 7.4 to 7.8 with Go 1.26. The arithmetic is unchanged, so the goal of 3.5 µs under load is not met.
+
 ## BLS
 
-Votes and aggregates for one block have the same message. Their validators wait 1/127 of a slot, one random combination fills a cache, and the ordinary rules then run against the cache, so the validation code knows nothing of batches. A block's certificate is not verified if the node has assembled the same bytes. On 12 idle nodes BLS was 40% of 49 ms a slot before that last change; the rest was libp2p, system calls and the scheduler.
+In protocol version 1, one random combination of a batch of votes and aggregates filled a cache, and a block's certificate was not verified if the node had assembled the same bytes. That shortcut was unsound and is gone; see [teal-votes.md](teal-votes.md).
