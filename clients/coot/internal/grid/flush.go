@@ -57,7 +57,7 @@ func (p *Pool) flushVotes(current *round) (deadline time.Duration) {
 		return dueAt
 	}
 	sum := p.sumOwnVotes(current)
-	if sum == nil || sum.hasSameVotes(flush.sent) {
+	if sum == nil {
 		return Never
 	}
 	if flush.count == 0 {
