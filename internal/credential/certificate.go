@@ -27,7 +27,8 @@ func NewCertificate(host string, notAfter time.Time) (Certificate, error) {
 		return Certificate{}, err
 	}
 	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: host},
+		// Of several certificates with one subject in a CA file, OpenSSL trusts only the first.
+		Subject:   pkix.Name{CommonName: host, SerialNumber: rand.Text()},
 		NotBefore: time.Now().Add(-time.Hour), NotAfter: notAfter,
 		KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		DNSNames: []string{"localhost"}, IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},

@@ -1,6 +1,7 @@
 package credential
 
 import (
+	"crypto/tls"
 	"errors"
 	"io/fs"
 	"os"
@@ -53,6 +54,20 @@ func TestSecretsArePrivateAndNeverReplaced(t *testing.T) {
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o600 {
 			t.Errorf("%s: info=%v and error=%v, expected mode 0600", path, info, err)
 		}
+	}
+}
+
+func TestCertificatesForOneHostHaveDistinctSubjects(t *testing.T) {
+	subjects := map[string]bool{}
+	for range 2 {
+		certificate, err := NewCertificate("a.example", time.Now().Add(time.Hour))
+		must(t, err)
+		pair, err := tls.X509KeyPair(certificate.CertificatePEM, certificate.KeyPEM)
+		must(t, err)
+		subjects[pair.Leaf.Subject.String()] = true
+	}
+	if len(subjects) != 2 {
+		t.Errorf("subjects=%v, expected two", subjects)
 	}
 }
 

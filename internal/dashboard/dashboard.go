@@ -88,7 +88,7 @@ func New(network *sdk.Network, readInventory func() (Inventory, error), findPaym
 
 // Run polls until ctx ends. It passes a failed poll's error to onError, and carries on.
 func (d *Dashboard) Run(ctx context.Context, onError func(error)) {
-	defer d.finality.stop()
+	defer d.finality.cancelSubscription()
 	config := d.network.Config
 	for {
 		if err := d.Poll(ctx, time.Now); err != nil && ctx.Err() == nil {
@@ -142,7 +142,7 @@ func (d *Dashboard) buildPublication(ctx context.Context, getTime func() time.Ti
 	o.core = d.core
 	o.voting = o.fetchVoting(ctx, d.pollCount)
 	d.updateSurvey(ctx, o)
-	d.finality.follow(ctx, o)
+	d.finality.updateSubscription(ctx, o)
 	if o.finalized != nil {
 		d.delayHistory = keepLast(append(d.delayHistory, o.getDelaySlots()), maxDelayHistory)
 	}

@@ -24,8 +24,8 @@ type finalityWatcher struct {
 	latencies []time.Duration // Guarded by mutex.
 }
 
-// follow subscribes to the best node, unless the current one still follows the head.
-func (w *finalityWatcher) follow(ctx context.Context, o *observation) {
+// updateSubscription subscribes to the best node, unless the current one still follows the head.
+func (w *finalityWatcher) updateSubscription(ctx context.Context, o *observation) {
 	isUsable := slices.ContainsFunc(o.nodes, func(node nodeState) bool { return node.Name == w.nodeName && o.isFollowingHead(&node) })
 	select {
 	case <-w.done:
@@ -34,7 +34,7 @@ func (w *finalityWatcher) follow(ctx context.Context, o *observation) {
 			return
 		}
 	}
-	w.stop()
+	w.cancelSubscription()
 	if o.head == nil {
 		return
 	}
@@ -46,7 +46,7 @@ func (w *finalityWatcher) follow(ctx context.Context, o *observation) {
 	}()
 }
 
-func (w *finalityWatcher) stop() {
+func (w *finalityWatcher) cancelSubscription() {
 	if w.cancel != nil {
 		w.cancel()
 		<-w.done
