@@ -160,8 +160,9 @@ func (p *Pool) answerSumRequest(current *round, origin *Origin) {
 	if clockSlot < peer.nextSumSlot {
 		return
 	}
+	ownSum := p.sumOwnVotes(current) // Its verification may add a ban, which is not an answer.
 	actionCount := len(p.actions)
-	p.sendSum(p.sumOwnVotes(current), origin)
+	p.sendSum(ownSum, origin)
 	for _, other := range current.claims { // The votes of foreign signers are in no sum (GRID-DEVELOPMENT-1).
 		if other.vote != nil && slices.ContainsFunc(other.vote.origins, func(source *Origin) bool { return source.IsSigner }) {
 			p.sendFrame(wire.KindPointVote, &other.vote.PointVote, origin)
