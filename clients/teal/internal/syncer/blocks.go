@@ -1,7 +1,9 @@
 package syncer
 
 import (
+	"context"
 	"slices"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -25,6 +27,9 @@ type chainFetch struct {
 
 	responseSize, restartCount, descendantCount int
 	hasSurplus, isOver                          bool
+	hasFailedBlock                              atomic.Bool
+	// knownImportCount is Syncer.importCount as of the request or the previous block.
+	knownImportCount int64
 }
 
 // fetchBlocks fetches the peer's head (SYNC-FETCH-2), and then the block of its certificate (SYNC-FETCH-4).
@@ -56,15 +61,49 @@ func (f *fetch) fetchBlocks() error {
 func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (err error) {
 	current := &chainFetch{fetch: f, startSlot: f.node.GetView().GetHead().Header.Slot, lastSlot: lastSlot}
 	for err == nil && !current.isOver && isNeeded() {
-		current.locator, current.responseSize = f.node.GetView().BuildLocator(), 0
+		current.locator, current.responseSize = f.buildLocator(), 0
 		if current.last != nil {
-			current.locator = slices.Insert(current.locator, 0, current.last.ComputeRoot())
+			current.locator = slices.Compact(slices.Insert(current.locator, 0, current.last.ComputeRoot()))
 		}
-		err = f.sendRequest(kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: current.locator}, current.receiveBlock)
+		err = current.requestBlocks(kind, isNeeded)
 		current.isOver = current.isOver || current.responseSize == 0
 	}
 	if current.hasSurplus {
 		f.reputation.noteSurplus(f.status)
+	}
+	return err
+}
+
+// buildLocator starts with the last block that any fetch imported, if that is on a side branch. A fetch
+// that replaces a slow one then continues that branch instead of repeating it from the fork.
+func (s *Syncer) buildLocator() []types.Root {
+	view, root := s.node.GetView(), s.lastImportedRoot.Load()
+	locator := view.BuildLocator()
+	if root == nil || slices.ContainsFunc(view.Entries, func(entry *chain.Entry) bool { return entry.Root == *root }) {
+		return locator
+	}
+	if inspect(s, func(tree *chain.Chain) bool { return tree.GetEntry(*root) == nil }) {
+		return locator
+	}
+	return slices.Insert(locator, 0, *root)
+}
+
+// requestBlocks sends one request. A ready node cancels it once the blocks have arrived in another way.
+func (f *chainFetch) requestBlocks(kind uint8, isNeeded func() bool) error {
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	f.fetches.Go(func() {
+		for ctx.Err() == nil {
+			sleep(ctx, f.getSlowTimeout(), nil)
+			if ctx.Err() == nil && f.isReady() && !isNeeded() && !f.hasFailedBlock.Load() {
+				cancel()
+			}
+		}
+	})
+	f.knownImportCount = f.importCount.Load()
+	err := f.sendRequest(ctx, kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: f.locator}, f.receiveBlock)
+	if ctx.Err() != nil && !types.IsRejection(err) {
+		return f.ctx.Err()
 	}
 	return err
 }
@@ -94,6 +133,7 @@ func (f *chainFetch) receiveBlock(payload []byte) error {
 	if err := f.importBlock(block); err != nil {
 		return err
 	}
+	f.knownImportCount = f.importCount.Load()
 	// A peer whose announced head does not exist cannot prolong the fetch by relaying new blocks.
 	f.isOver = f.isOver || block.Header.Slot >= f.lastSlot || f.restartCount > maxFetchRestarts
 	if f.isOver {
@@ -121,6 +161,7 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 	switch code := types.GetCode(err); {
 	case err == nil:
 		f.importCount.Add(1)
+		f.lastImportedRoot.Store(&root)
 		if !f.hasImported {
 			f.hasImported = true
 			f.deliveringCount.Add(1)
@@ -136,12 +177,15 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 	// Gossip and the grid have overtaken this fetch.
 	case code != types.CodeDuplicate:
 		return err
+	case f.isSlow.Load() && f.importCount.Load() > f.knownImportCount:
+		f.isOver = true // Another fetch has overtaken this one.
 	}
 	return nil
 }
 
 // noteFailedBlock bounds the search for a certificate among a failed block's descendants (SYNC-FETCH-5).
 func (f *chainFetch) noteFailedBlock() {
+	f.hasFailedBlock.Store(true)
 	state, _ := f.node.GetSyncState()
 	f.isOver = state == StateDiverged || f.descendantCount > maxFailedDescendants
 	f.reputation.pausePeer(f.status)

@@ -31,6 +31,8 @@ type fetch struct {
 	// waitingSince is when the fetch last began to wait for the peer, or nil while it works.
 	waitingSince atomic.Pointer[time.Time]
 	hasImported  bool
+	isSlow       atomic.Bool
+	done         chan struct{}
 }
 
 // runFetch runs work and handles its failure. If it returns errSlow, work may still be running.
@@ -38,35 +40,62 @@ func (s *Syncer) runFetch(ctx context.Context, status *wire.PeerStatus, work fun
 	if !s.reputation.mayFetch(status) {
 		return errSlow
 	}
-	current, done := &fetch{Syncer: s, ctx: ctx, status: status}, make(chan struct{})
+	current := &fetch{Syncer: s, ctx: ctx, status: status, done: make(chan struct{})}
 	var err error // Read only after done is closed.
 	s.fetches.Go(func() {
-		defer close(done)
+		defer close(current.done)
 		err = work(current)
 		if current.hasImported {
 			s.deliveringCount.Add(-1)
 		}
 		s.handleFailure(status, err)
-
 	})
-	timeout := max(s.slotDuration/slowFetchDivisor, minSlowFetchTimeout)
-	if state, _ := s.node.GetSyncState(); state == StateReady && s.reputation.wasSlow(status) {
-		timeout = 0
+	timeout := s.getSlowTimeout()
+	if s.isSlowFromStart(status) {
+		timeout, s.backgroundFetch = 0, current
 	}
 	for remaining := timeout; remaining > 0; remaining = timeout - current.measureSilence() {
 		select {
-		case <-done:
+		case <-current.done:
 			return err
 		case <-time.After(remaining):
 		}
 	}
+	current.isSlow.Store(true)
 	s.reputation.setSlow(status, true)
 	s.fetches.Go(func() {
-		<-done
+		<-current.done
 		s.reputation.setSlow(status, false)
 		s.Wake()
 	})
 	return errSlow
+}
+
+func (s *Syncer) getSlowTimeout() time.Duration {
+	return max(s.slotDuration/slowFetchDivisor, minSlowFetchTimeout)
+}
+
+func (s *Syncer) isReady() bool {
+	state, _ := s.node.GetSyncState()
+	return state == StateReady
+}
+
+func (s *Syncer) isSlowFromStart(status *wire.PeerStatus) bool {
+	return s.isReady() && s.reputation.wasSlow(status)
+}
+
+// getHedgeDelay returns how long a fetch that is slow from its start waits for the previous such fetch.
+// On an overloaded node every member is slow, and all of them would otherwise be asked at once.
+func (s *Syncer) getHedgeDelay(status *wire.PeerStatus) time.Duration {
+	if s.backgroundFetch == nil || !s.isSlowFromStart(status) {
+		return 0
+	}
+	select {
+	case <-s.backgroundFetch.done:
+		return 0
+	default:
+		return s.getSlowTimeout() - s.backgroundFetch.measureSilence()
+	}
 }
 
 func (f *fetch) measureSilence() time.Duration {
@@ -77,10 +106,10 @@ func (f *fetch) measureSilence() time.Duration {
 	return time.Since(*since)
 }
 
-func (f *fetch) sendRequest(kind uint8, request any, receive func(payload []byte) error) error {
+func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receive func(payload []byte) error) error {
 	f.waitingSince.Store(new(time.Now()))
 	defer f.waitingSince.Store(nil)
-	return f.peers.Request(f.ctx, f.status.Key, kind, request, func(payload []byte) error {
+	return f.peers.Request(ctx, f.status.Key, kind, request, func(payload []byte) error {
 		f.waitingSince.Store(nil)
 		err := receive(payload)
 		f.waitingSince.Store(new(time.Now()))
@@ -90,7 +119,7 @@ func (f *fetch) sendRequest(kind uint8, request any, receive func(payload []byte
 
 // requestOne returns the one value of a response.
 func requestOne[T any](f *fetch, kind uint8, request any) (value *T, err error) {
-	err = f.sendRequest(kind, request, func(payload []byte) (err error) {
+	err = f.sendRequest(f.ctx, kind, request, func(payload []byte) (err error) {
 		value, err = types.Decode[T](payload)
 		return cmp.Or(err, wire.ErrEnough)
 	})

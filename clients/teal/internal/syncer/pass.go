@@ -153,7 +153,7 @@ func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 		}
 		// The cap keeps the wait for an assembly (PART-SYNC-1) from delaying a later status.
 		grace := s.slotDuration / gossipGraceDivisor
-		if remaining := min(grace, max(grace-time.Since(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()))); remaining > 0 {
+		if remaining := min(grace, max(grace-time.Since(status.ChangedAt), s.node.GetSyncDelay(status.Head.ComputeRoot()), s.getHedgeDelay(status))); remaining > 0 {
 			delay = min(cmp.Or(delay, remaining), remaining)
 			continue
 		}

@@ -68,7 +68,8 @@ type Syncer struct {
 	wake         chan struct{}
 	download     atomic.Pointer[download]
 
-	importCount atomic.Int64
+	importCount      atomic.Int64
+	lastImportedRoot atomic.Pointer[types.Root]
 	// deliveringCount counts the open fetches that have imported a block.
 	deliveringCount atomic.Int64
 	reputation      *reputation
@@ -81,6 +82,7 @@ type Syncer struct {
 	// The remaining fields belong to the goroutine of Run.
 	firstStatusAt      time.Time
 	attempts           map[types.EdKey]*attempt
+	backgroundFetch    *fetch // The latest that was slow from its start.
 	handoffsAskedAt    time.Time
 	handlePinnedHeader func(*types.BlockHeader)
 }
