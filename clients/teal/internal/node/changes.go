@@ -144,6 +144,9 @@ func (l *Ledger) handleImport(event chain.ImportEvent) {
 	n.forwarding.lastImportedSlot = max(n.forwarding.lastImportedSlot, slot)
 	n.previews.expirePreviews()
 	n.Gossip.compareHeader(event.Block)
+	if event.Entry == l.chain.GetHead() {
+		l.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
+	}
 	if event.Signers != nil && event.Entry == l.chain.GetHead() {
 		n.Votes.handleEvent(grid.VotersObserved{GroupIDs: event.Signers})
 	}

@@ -70,12 +70,16 @@ func (p *Pool) UpdatePlan(plan *Plan, slot uint64, phase Phase, memberCount int,
 			p.markUnplanned(sender, held)
 		}
 	}
-	limit, bulkLimit := p.blockLimit, p.blockLimit-p.blockLimit/earlyReserveDivisor
+	limit := p.getPlanLimit()
+	if isResuming { // The head of a diverged node says nothing about the current backlog.
+		limit = p.blockLimit
+	}
+	bulkLimit := limit - limit/earlyReserveDivisor
 	switch phase {
 	case PhaseAwaitingBlock: // The skipped transfers may have to follow, and later nonces are useless without them.
 		limit, bulkLimit = limit-plan.skippedCount, bulkLimit-plan.skippedCount
 	case PhaseAfterDeadline:
-		bulkLimit = p.blockLimit - p.blockLimit/lateReserveDivisor
+		bulkLimit = limit - limit/lateReserveDivisor
 	}
 	added := shareFairly(nil, limit-plan.count, 1, slot, memberCount, p.unplanned, func(sender uint64) (uint64, source) {
 		held := p.queues[sender]

@@ -44,7 +44,8 @@ type Pool struct {
 	// generation changes whenever a queue is discarded.
 	generation uint64
 	// unplanned lists the senders whose queues may have transfers for the forwarding plan.
-	unplanned []uint64
+	unplanned    []uint64
+	recentBlocks [recentBlockCount]recentBlock // Newest first.
 
 	candidates     map[uint64]*candidateList
 	candidateCount int

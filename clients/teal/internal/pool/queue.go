@@ -104,6 +104,7 @@ func (p *Pool) dropIncluded(head *state.State) (senders []uint64) {
 		if passedCount := int(min(current.nonce-held.firstNonce, uint64(len(held.hashes)))); passedCount > 0 {
 			unloadedCount := min(passedCount, len(held.loaded))
 			p.addCounts(held, -passedCount, -unloadedCount)
+			p.recentBlocks[0].includedCount += passedCount
 			held.firstNonce, held.previousHash = current.nonce, [8]byte(held.hashes[passedCount-1][:])
 			held.hashes, held.loaded = slices.Clone(held.hashes[passedCount:]), slices.Clone(held.loaded[unloadedCount:])
 		}

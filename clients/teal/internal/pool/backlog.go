@@ -1,0 +1,37 @@
+package pool
+
+// The parameters of FORWARD-3 step 7.
+const (
+	recentBlockCount     = 4
+	minFullBlockCount    = 2
+	backlogLimitDivisor  = 16
+	minBacklogPlanLength = 1024
+)
+
+// recentBlock describes one of the latest blocks that became the head.
+type recentBlock struct {
+	isFull bool
+	// includedCount is the number of queued transfers that it included.
+	includedCount int
+}
+
+// NoteHeadBlock must precede the UpdateHead for an imported block that has become the head.
+func (p *Pool) NoteHeadBlock(transferCount int) {
+	copy(p.recentBlocks[1:], p.recentBlocks[:])
+	p.recentBlocks[0] = recentBlock{isFull: transferCount >= p.blockLimit}
+}
+
+// getPlanLimit returns the most transfers to forward for one slot.
+func (p *Pool) getPlanLimit() int {
+	fullCount, maxIncludedCount := 0, 0
+	for _, block := range p.recentBlocks {
+		if block.isFull {
+			fullCount++
+		}
+		maxIncludedCount = max(maxIncludedCount, block.includedCount)
+	}
+	if fullCount < minFullBlockCount {
+		return p.blockLimit
+	}
+	return min(p.blockLimit, max(2*maxIncludedCount, p.blockLimit/backlogLimitDivisor, minBacklogPlanLength))
+}
