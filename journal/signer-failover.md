@@ -44,3 +44,7 @@ We had assumed that two different clients cannot agree on a lie. One member runs
 | **The file lists only own nodes, and says so** | Chosen. The pinned keys are the trust; the credential's member only finds a wrong entry |
 
 An old file cannot show whose nodes it lists, so a real network refuses it instead of guessing. Routes are now signed two slots ahead and not repeated, so none is reserved.
+
+## Searching in an overload
+
+"A search costs a handshake a slot" was cheap only for one signer. On a saturated machine every node lags behind some other, so all signers searched all their lists at once, and each handshake also made the node fsync and offer its head. With five lagging nodes of one client, a signer dialled 79 times in 80 slots. Completed handshakes now come from a budget while the current node is usable: four at once, which covers a member's list, and then one in eight slots. We first gave the probes of earlier entries a budget too, and five cases of the failover test failed: the signer returned to a recovered node up to eight slots late. A probe now stays connected for eight slots instead, which is as cheap and returns at once. An unusable or disconnected node is left as fast as before.

@@ -24,6 +24,8 @@ type connection struct {
 	entryIndex    int // the index in list.nodes
 	isEstablished bool
 	isClosed      bool
+	// handshakeBudget, unless nil, pays for the Dial if it completes. A refused one costs little.
+	handshakeBudget *budget
 	// startTimeMs is the monotonic time of the Dial and then of its completion.
 	startTimeMs int64
 	// routeNode has the address in the node's Hello: the one that the signer dials may be private.
@@ -74,6 +76,9 @@ func checkHello(entry *signerconfig.Node, hello *direct.Hello) error {
 }
 
 func (c *Core) establishConnection(conn *connection, hello *direct.Hello) {
+	if conn.handshakeBudget != nil {
+		conn.handshakeBudget.takeToken(c.now.MonotonicMs)
+	}
 	if err := checkHello(&c.config.Nodes[conn.node], hello); err != nil {
 		c.warnAboutNode(conn, "SIGNER-NODES-1: the node does not match its entry in the configuration", "error", err)
 		c.closeConnection(conn)

@@ -85,7 +85,7 @@ func New(config Config, record protection.Record) *Core {
 		publicKey:  config.Key.PublicKey(),
 		logger:     logger,
 		slotMs:     int64(config.Chain.SlotDurationMs),
-		lists:      newFailoverLists(config.Nodes),
+		lists:      newFailoverLists(config.Nodes, int64(config.Chain.SlotDurationMs)),
 		protection: protection.NewState(record),
 
 		lastVoteTimeMs: distantPastMs,

@@ -11,6 +11,10 @@ const (
 	// A search dials at most maxDialBurst entries at once, and then dialsPerSlot in each slot.
 	maxDialBurst = 32
 	dialsPerSlot = 8
+	// While the current node is usable, a search gets maxHandshakeBurst handshakes, and
+	// then one in every handshakeIntervalSlots. In an overload every node lags, and handshakes add to it.
+	maxHandshakeBurst      = 4
+	handshakeIntervalSlots = 8
 	// minTimeoutMs keeps very short slots from cancelling handshakes on a loaded machine.
 	minTimeoutMs = 1000
 	// maxSilenceSlots without a status close a connection, which may be half-open.
@@ -41,23 +45,37 @@ type failoverList struct {
 	unhealthySinceMs int64
 
 	// nextEntryIndex is where the sweep through the entries continues.
-	nextEntryIndex  int
-	lastEntryIndex  int
-	firstDialTimeMs int64 // when entry 0 was last dialled
-	lastDialTimeMs  int64
-	// paceTimeMs is when the dial budget will be full again.
-	paceTimeMs int64
+	nextEntryIndex                        int
+	lastEntryIndex                        int
+	firstDialTimeMs                       int64 // when entry 0 was last dialled
+	lastDialTimeMs                        int64
+	dialBudget, searchBudget budget
 }
 
-func newFailoverLists(nodes []signerconfig.Node) []*failoverList {
+// budget is a token bucket, stored as the monotonic time at which it is full again.
+type budget struct{ fullTimeMs, intervalMs, capacity int64 }
+
+func newBudget(capacity int, intervalMs int64) budget {
+	return budget{fullTimeMs: distantPastMs, intervalMs: intervalMs, capacity: int64(capacity)}
+}
+
+func (b *budget) getNextTokenTimeMs() int64 { return b.fullTimeMs - (b.capacity-1)*b.intervalMs }
+
+func (b *budget) takeToken(nowMs int64) { b.fullTimeMs = max(b.fullTimeMs, nowMs) + b.intervalMs }
+
+func newFailoverLists(nodes []signerconfig.Node, slotMs int64) []*failoverList {
 	var lists []*failoverList
 	for index, node := range nodes {
 		listIndex := slices.IndexFunc(lists, func(list *failoverList) bool { return nodes[list.nodes[0]].Client == node.Client })
 		if listIndex < 0 {
 			listIndex = len(lists)
-			lists = append(lists, &failoverList{lastEntryIndex: -1, firstDialTimeMs: distantPastMs, lastDialTimeMs: distantPastMs, paceTimeMs: distantPastMs})
+			lists = append(lists, &failoverList{lastEntryIndex: -1, firstDialTimeMs: distantPastMs, lastDialTimeMs: distantPastMs})
 		}
 		lists[listIndex].nodes = append(lists[listIndex].nodes, index)
+	}
+	for _, list := range lists {
+		list.dialBudget = newBudget(min(len(list.nodes), maxDialBurst), slotMs/dialsPerSlot)
+		list.searchBudget = newBudget(maxHandshakeBurst, handshakeIntervalSlots*slotMs)
 	}
 	return lists
 }
@@ -94,7 +112,8 @@ func (c *Core) advanceFailover(l *failoverList) {
 		c.evaluateCandidate(l)
 	}
 	// isSearching also sets the timer, so it runs even while a candidate is being tried.
-	if isSearching := c.isSearching(l); l.candidate == nil {
+	isSearching := c.isSearching(l)
+	if l.candidate == nil {
 		if isSearching {
 			c.dialSearchCandidate(l)
 		} else if l.current.entryIndex > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
@@ -139,9 +158,22 @@ func (c *Core) evaluateCandidate(l *failoverList) {
 		c.logger.Info("using node", "node", c.describeNode(candidate))
 		return
 	}
-	if c.hasReached(c.getCandidateDeadlineMs(candidate)) && !c.isInProposal(candidate) {
+	if c.hasReached(c.getCandidateDeadlineMs(candidate)) && !c.isInProposal(candidate) && !c.isProbeKept(l) {
 		c.closeConnection(candidate)
 	}
+}
+
+// isProbeKept reports whether the candidate is an earlier entry that answers and delays no search.
+// Its open connection shows its recovery at once, without a handshake in each slot.
+func (c *Core) isProbeKept(l *failoverList) bool {
+	probe := l.candidate
+	if l.current == nil || !c.isUsable(l.current) || probe.entryIndex > l.current.entryIndex || probe.status == nil {
+		return false
+	}
+	if c.isSearching(l) && c.hasReached(l.searchBudget.getNextTokenTimeMs()) {
+		return false
+	}
+	return !c.hasReached(min(probe.startTimeMs+handshakeIntervalSlots*c.slotMs, probe.statusTimeMs+maxStatusAgeSlots*c.slotMs))
 }
 
 // getCandidateDeadlineMs gives a candidate one timeout to connect, and then one slot to prove better.
@@ -178,12 +210,15 @@ func (c *Core) dialSearchCandidate(l *failoverList) {
 	if l.current != nil && len(l.nodes) == 1 {
 		return
 	}
-	intervalMs := c.slotMs / dialsPerSlot
-	if !c.hasReached(l.paceTimeMs - int64(min(len(l.nodes), maxDialBurst)-1)*intervalMs) {
+	isOptional := l.current != nil && c.isUsable(l.current)
+	if isOptional && !c.hasReached(l.searchBudget.getNextTokenTimeMs()) || !c.hasReached(l.dialBudget.getNextTokenTimeMs()) {
 		return
 	}
-	l.paceTimeMs = max(l.paceTimeMs, c.now.MonotonicMs) + intervalMs
+	l.dialBudget.takeToken(c.now.MonotonicMs)
 	c.dialCandidate(l, len(l.nodes))
+	if isOptional {
+		l.candidate.handshakeBudget = &l.searchBudget
+	}
 }
 
 // dialCandidate dials the next of the first entryCount entries, other than the current one. A

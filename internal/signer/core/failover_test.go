@@ -166,3 +166,22 @@ func TestForeignNodesCannotObtainAVote(t *testing.T) {
 		t.Fatalf("last_vote_slot=%d, expected %d", h.disk.LastVoteSlot, h.getSlot())
 	}
 }
+
+// In an overload every node of a client lags, so no search helps.
+func TestSearchAmongLaggingNodesBacksOff(t *testing.T) {
+	h := newVotingHarness(t, 15, 3)
+	for index := 2; index < len(h.nodes); index += 3 {
+		h.nodes[index].isStuck = true
+	}
+	h.produceBlocks(80)
+	dialCount := 0
+	for index := 5; index < len(h.nodes); index += 3 {
+		dialCount += h.nodes[index].dialCount
+	}
+	if dialCount > 14 {
+		t.Errorf("dial count=%d in 80 slots, expected at most 4 and then one in 8 slots", dialCount)
+	}
+	h.nodes[8].isStuck = false
+	h.produceBlocks(33)
+	h.requireCurrentNodes(0, 1, 8)
+}
