@@ -8,7 +8,7 @@ import (
 
 const (
 	// maxBatchCount bounds the working memory of all callers, whatever the number of cores.
-	maxBatchCount = 8
+	maxBatchCount = 4
 	// batchIdleTimeout is the time without use after which a batch is left to the collector.
 	batchIdleTimeout = 30 * time.Second
 )
