@@ -180,14 +180,6 @@ func (s *Settings) Validate() error {
 // JoinAddress returns host:port.
 func JoinAddress(host string, port uint16) string { return net.JoinHostPort(host, fmt.Sprint(port)) }
 
-// GetPoolLimit returns --pool-transfers or its default.
-func (s *Settings) GetPoolLimit(config *types.Config) int {
-	if s.PoolTransfers > 0 {
-		return int(s.PoolTransfers)
-	}
-	return max(200_000, 4*int(config.MaxTransfersPerBlock))
-}
-
 // NewLogger returns a logger to standard error.
 func (s *Settings) NewLogger() (*slog.Logger, error) {
 	level, isKnown := map[string]slog.Level{"debug": slog.LevelDebug, "info": slog.LevelInfo, "warn": slog.LevelWarn, "error": slog.LevelError}[strings.ToLower(s.DebugLevel)]

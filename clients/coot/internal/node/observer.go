@@ -12,6 +12,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	n.signers.HandleUpdate(update)
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
+		n.pool.NoteImport(block)
 		n.exchange.HandleImport(block)
 		n.reportEquivocation(block)
 		n.passImportToGrid(update)

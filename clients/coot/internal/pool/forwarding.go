@@ -77,7 +77,10 @@ func (p *Pool) advancePass(window ForwardingWindow) {
 func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
 	defer p.lock()()
 	p.advancePass(window)
-	limit := p.queues.blockLength
+	limit := p.getForwardingLimit()
+	if window.IsHalted {
+		limit = p.queues.blockLength
+	}
 	reserved := limit / 4
 	if window.IsLate {
 		reserved = limit / 32

@@ -131,6 +131,7 @@ type Pool struct {
 	// staleCounts has each member's stale transfers, as of the current submission.
 	staleCounts map[uint64]int
 	forwarding  forwardingPass
+	backlog     backlogTracker
 	candidates  senderLists
 	// unverified candidates wait for enough others to fill a batch.
 	unverified []submission
@@ -150,6 +151,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 		candidates:    senderLists{lists: map[uint64]*senderList{}},
 		irregular:     map[uint64]irregularSender{}, staleCounts: map[uint64]int{}, quotas: map[quotaKey]quota{},
 		forwarding: forwardingPass{unsent: map[uint64]uint64{}},
+		backlog:    backlogTracker{summaries: limits.NewCache[types.Root, blockSummary](maxBlockSummaries)},
 	}
 	p.setView(blockChain.GetView())
 	p.reload(nil)
@@ -191,7 +193,9 @@ func (p *Pool) lock() (unlock func()) {
 		p.reload(nil)
 		p.expireCandidates()
 	} else if p.view.Head.Root != old.Head.Root {
+		queuedCount := p.queues.countAll()
 		p.followHead(old.HeadState)
+		p.backlog.noteInclusions(old.Head.Header.Height, p.view.Head.Header.Height, queuedCount-p.queues.countAll())
 		p.expireCandidates()
 	}
 	isUpdated = true

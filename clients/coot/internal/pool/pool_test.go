@@ -360,3 +360,21 @@ func TestEarlyForwardingLeavesRoomForTheResend(t *testing.T) {
 		t.Fatalf("FORWARD-3: first_count=%d early_count=%d resent_count=%d, expected 8, 0 and the first 8", len(first), len(early), len(resent))
 	}
 }
+
+func TestBacklogLimitsForwardingToTwiceTheIncludedShare(t *testing.T) {
+	const blockLimit, shareCount = 1500, 600
+	f := &fixture{Network: testchain.New(t, 8, blockLimit), t: t, log: new(memstore.HeldLog)}
+	f.chain = f.Open(new(memstore.Store), chain.Options{})
+	f.restart()
+	own, other := signMany(f.NewSender(0), 3000), f.NewSender(1)
+	f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", len(own))), own...)
+	tip := f.Genesis
+	for index, expectedCount := range []int{blockLimit - blockLimit/32, 2*shareCount - 2*shareCount/32} {
+		tip = f.importBlock(tip, tip.Header.Slot+1, append(signMany(other, blockLimit-shareCount), own[index*shareCount:][:shareCount]...)...)
+		f.pool.NoteImport(tip.Block)
+		sent := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: tip.Header.Slot + 1, IsResendDue: true, IsLate: true})
+		if len(sent) != expectedCount {
+			t.Fatalf("FORWARD-3: sent_count=%d after %d full blocks, expected %d", len(sent), index+1, expectedCount)
+		}
+	}
+}

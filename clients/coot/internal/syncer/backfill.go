@@ -42,7 +42,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 	}
 	s.backfill.requestCount++
 	request := &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}
-	_ = s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).sendRequest(wire.RequestAncestors, request, func(frame []byte) error {
+	_ = s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).sendRequest(ctx, wire.RequestAncestors, request, func(frame []byte) error {
 		block, err := types.DecodeBlock(frame)
 		if err == nil && block.Root != root {
 			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)

@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -22,10 +23,14 @@ const (
 // chainFetch follows one of a peer's chains.
 type chainFetch struct {
 	*fetch
+	isNeeded func() bool
+	cancel   context.CancelFunc
 	// parents has the roots that the next block may have as its parent.
 	parents  []types.Root
 	last     []types.Root
 	lastSlot uint64
+	// seenImport is Syncer.lastImported as of the start, or of this fetch's last import.
+	seenImport *types.Root
 	// frameCount counts the current response's blocks.
 	frameCount, failedCount int
 	// deadline is the monotonic time by which the peer must send a new block. This node's own processing postpones it.
@@ -57,13 +62,20 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 	if isUnusable && int64(f.Clock.Elapsed()) < f.nextUnusableFetchAt.Load() {
 		return nil
 	}
-	current := &chainFetch{fetch: f, canContinue: true, initialHeadSlot: head.Slot, hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member)}
+	ctx, cancel := context.WithCancel(f.ctx)
+	defer cancel()
+	current := &chainFetch{
+		fetch: f, isNeeded: isNeeded, cancel: cancel, canContinue: true, initialHeadSlot: head.Slot,
+		hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member), seenImport: f.lastImported.Load(),
+	}
+	f.openChain.Store(current)
+	defer f.openChain.Store(nil)
 	current.restartTimeout()
 	for current.canContinue && isNeeded() {
 		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator())
 		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
-		if err := f.sendRequest(requestKind, request, current.handleBlock); err != nil {
+		if err := f.sendRequest(ctx, requestKind, request, current.handleBlock); err != nil {
 			return err
 		}
 	}
@@ -96,6 +108,10 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 	isImported, err := f.importBlock(block)
 	if err != nil {
 		return err
+	}
+	if !isImported && f.lastImported.Load() != f.seenImport {
+		f.isSuperseded = true
+		return wire.ErrStop
 	}
 	f.canContinue = true
 	if isImported || block.Header.Slot > f.initialHeadSlot {
@@ -146,7 +162,8 @@ func (f *chainFetch) importBlock(block *types.Block) (isImported bool, err error
 func (f *chainFetch) noteImport(block *types.Block) {
 	f.hasImported = true
 	f.hasImportedBlock.Store(true)
-	f.lastImported.Store(new(block.Root))
+	f.seenImport = new(block.Root)
+	f.lastImported.Store(f.seenImport)
 	f.setProgress("blocks", block.Header.Slot, min(f.peer.Head.Slot, uint64(max(0, f.getClockSlot()))))
 }
 

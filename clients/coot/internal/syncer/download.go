@@ -139,7 +139,7 @@ func (d *download) startRequest(ctx context.Context, unassigned []uint64) bool {
 
 func (d *download) fetchBlock(request *itemRequest) {
 	anchor := d.target.anchor
-	_ = request.sendRequest(wire.RequestAncestors, &types.AncestorsRequest{Root: types.ComputeRoot(anchor.GetAnchorHeader()), Count: 1}, func(payload []byte) error {
+	_ = request.sendRequest(request.ctx, wire.RequestAncestors, &types.AncestorsRequest{Root: types.ComputeRoot(anchor.GetAnchorHeader()), Count: 1}, func(payload []byte) error {
 		block, err := types.DecodeBlock(payload)
 		if err == nil {
 			err = proof.VerifyAnchorBlock(d.Chain.Processor.Verifier, anchor, block)
@@ -156,7 +156,7 @@ func (d *download) fetchBlock(request *itemRequest) {
 func (d *download) fetchChunks(request *itemRequest) {
 	manifest, remaining := d.target.GetManifest(), request.indices
 	message := &types.ChunksRequest{StateRoot: d.target.anchor.GetAnchorHeader().StateRoot, Indices: request.indices}
-	_ = request.sendRequest(wire.RequestChunks, message, func(chunk []byte) error {
+	_ = request.sendRequest(request.ctx, wire.RequestChunks, message, func(chunk []byte) error {
 		if len(remaining) == 0 {
 			return fmt.Errorf("%w: more than the %d chunks that were asked for", wire.ErrInvalid, len(request.indices))
 		}

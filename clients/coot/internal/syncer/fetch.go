@@ -29,6 +29,8 @@ type fetch struct {
 	startedSlow bool
 
 	hasImportedBlock atomic.Bool
+	// openChain is the chain that is being fetched, or nil.
+	openChain atomic.Pointer[chainFetch]
 
 	// The outcome may be read once isDone.
 	outcome
@@ -39,6 +41,8 @@ type outcome struct {
 	// hasDeferred says that it asked for no blocks, because a jump was due and did not succeed.
 	hasDeferred  bool
 	lacksHistory bool
+	// isSuperseded says that it stopped because another fetch delivered the same chain sooner.
+	isSuperseded bool
 }
 
 func (s *Syncer) newFetch(ctx context.Context, peer wire.PeerStatus) *fetch {
@@ -75,6 +79,16 @@ func (s *Syncer) getTimeUntilIdle() (wait time.Duration) {
 	return wait
 }
 
+// cancelObsoleteFetches ends the slow requests for chains that have arrived from elsewhere.
+func (s *Syncer) cancelObsoleteFetches() {
+	for _, running := range s.fetches {
+		if open := running.openChain.Load(); open != nil && running.getTimeUntilSlow() == 0 && !open.isNeeded() {
+			s.noteSlowMember(running.peer.Member)
+			open.cancel()
+		}
+	}
+}
+
 // startFetch runs a job for a peer. It returns nil if that peer's member already has a slow one.
 func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(*fetch)) *fetch {
 	if slices.ContainsFunc(s.fetches, func(running *fetch) bool { return running.peer.Member == peer.Member && !running.isDone.Load() }) {
@@ -92,7 +106,7 @@ func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(
 }
 
 // sendRequest excludes the peer if it times out or sends invalid data. message may be nil.
-func (f *fetch) sendRequest(kind uint8, message any, handleData func([]byte) error) error {
+func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handleData func([]byte) error) error {
 	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed())) }
 	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, HandleData: func(payload []byte) error {
 		f.progressAt.Store(busy)
@@ -104,7 +118,7 @@ func (f *fetch) sendRequest(kind uint8, message any, handleData func([]byte) err
 	}
 	startedAt := f.Clock.Elapsed()
 	noteProgress()
-	err := f.Network.Request(f.ctx, request)
+	err := f.Network.Request(ctx, request)
 	f.progressAt.Store(busy)
 	// A timeout that spans this node's own pause is not the peer's.
 	if errors.Is(err, wire.ErrInvalid) || errors.Is(err, wire.ErrTimeout) && startedAt >= f.getPeriodStart() {
@@ -118,7 +132,7 @@ func (f *fetch) sendRequest(kind uint8, message any, handleData func([]byte) err
 // requestOne makes a request whose response is one value, and passes that to handle. An empty response is wire.ErrUnavailable.
 func requestOne[T any](f *fetch, kind uint8, message any, handle func(*T) error) error {
 	result := wire.ErrUnavailable
-	err := f.sendRequest(kind, message, func(payload []byte) error {
+	err := f.sendRequest(f.ctx, kind, message, func(payload []byte) error {
 		result = nil
 		value, err := wire.Decode[T](payload)
 		if err != nil {

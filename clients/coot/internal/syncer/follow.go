@@ -105,6 +105,7 @@ func (s *Syncer) HandleLooseCertificate(peer types.EdKey, certificate *types.Cer
 
 // followPeers starts the fetches of a node that is not syncing, after gossip has had its time (SYNC-FETCH-3).
 func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
+	s.cancelObsoleteFetches()
 	peers, previous, delay := s.listPeers(), s.dueAt, s.getDuration(gossipDelaySlots)
 	hints := s.listHints(peers)
 	s.dueAt, wait = map[types.EdKey]time.Duration{}, s.getDuration(1)

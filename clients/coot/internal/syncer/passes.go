@@ -44,6 +44,7 @@ type pass struct {
 func (s *Syncer) LacksStake() bool { return s.lacksStake.Load() }
 
 func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
+	s.cancelObsoleteFetches()
 	if periodStart := s.getPeriodStart(); s.passes.periodStart != periodStart {
 		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}}
 	}
@@ -254,7 +255,7 @@ func (s *Syncer) excludeUnhelpfulPeers(finished *pass) {
 	maps.DeleteFunc(emptyFetchAt, func(_ types.EdKey, endedAt time.Duration) bool { return now > endedAt+s.getDuration(exclusionSlots) })
 	for _, ended := range finished.fetches {
 		peer := &ended.peer
-		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || !s.needsFetch(peer) {
+		if !ended.isDone.Load() || ended.hasImported || ended.hasRecord || ended.hasDeferred || ended.isSuperseded || !s.needsFetch(peer) {
 			continue
 		}
 		if emptyFetchAt[peer.Key] > 0 {
