@@ -188,12 +188,14 @@ func (f *Forwarder) listReceivers(window pool.ForwardingWindow) (receivers []*ta
 // updateTargets dials ahead of time, and closes the connections that no current route names (FORWARD-2).
 func (f *Forwarder) updateTargets(slot uint64, isForwarding bool) {
 	routes := f.options.Validator.ListRoutes(slot+1, slot+2)
+	schedule := f.options.Chain.GetHeadSchedule()
 	isOwn := func(node types.RouteNode) bool { return node.PublicKey == f.options.OwnKey }
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, signed := range routes {
+		isProposer := signed.Route.GroupID == schedule.GetProposer(signed.Route.Slot).GroupID
 		for _, node := range signed.Route.Nodes {
-			if !isOwn(node) && (isForwarding || slices.ContainsFunc(signed.Route.Nodes, isOwn)) {
+			if !isOwn(node) && (isForwarding && isProposer || slices.ContainsFunc(signed.Route.Nodes, isOwn)) {
 				f.openTarget(node, signed.Route.Slot)
 			}
 		}

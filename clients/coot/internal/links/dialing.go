@@ -25,6 +25,7 @@ const (
 	maxOwnBackoffSlots     = 8
 	maxForeignBackoffSlots = 32
 	stableLinkSlots        = 4
+	silenceIntervalSlots   = 4
 	// stableSelectionSlots pass before a new selection replaces working links.
 	stableSelectionSlots = 2
 )
@@ -39,6 +40,8 @@ type backoff struct {
 	until         time.Duration
 	failureCount  int
 	hasFailedDial bool
+	// wasRefused says that the node is full or has banned this one, so that not even a member without a link dials it early.
+	wasRefused bool
 }
 
 // Step dials the selected nodes and closes what is no longer needed. It returns the time after which to call it again.
@@ -111,10 +114,13 @@ func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*
 		}
 	}
 	// A healed partition must not wait for the backoffs to end.
-	entries, pacing := m.book.ListMember(member), &m.members[member]
-	if len(linked) == 0 && len(entries) > 0 && m.getTime() >= pacing.nextForcedDialAt {
+	pacing := &m.members[member]
+	if len(linked) == 0 && m.getTime() >= pacing.nextForcedDialAt {
 		pacing.forcedDialCount++
-		m.startDial(ctx, entries[pacing.forcedDialCount%len(entries)])
+		entries := slices.DeleteFunc(slices.Clone(m.book.ListMember(member)), m.hasRefused)
+		if len(entries) > 0 {
+			m.startDial(ctx, entries[pacing.forcedDialCount%len(entries)])
+		}
 	}
 	for _, current := range linked {
 		isSelected := slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == current.entry.PublicKey })
@@ -124,6 +130,15 @@ func (m *Manager) connectMember(ctx context.Context, member uint64, selected []*
 			}
 		}
 	}
+}
+
+func (m *Manager) hasRefused(entry *addressbook.Entry) bool {
+	failed, _ := m.backoffs.Peek(dialKey{entry.PublicKey, entry.Member})
+	return failed.wasRefused && m.getTime() < failed.until
+}
+
+func isRefusal(reason uint8) bool {
+	return reason == types.GoodbyeTooManyPeers || reason == types.GoodbyeProtocolViolation
 }
 
 func (m *Manager) startDial(ctx context.Context, entry *addressbook.Entry) {
@@ -179,7 +194,7 @@ func (m *Manager) finishDial(dialled dialKey, failure error) {
 	defer m.mutex.Unlock()
 	delete(m.dialing, dialled.key)
 	if failure != nil {
-		m.startBackoff(dialled, getGoodbyeReason(failure) == types.GoodbyeTooManyPeers, true)
+		m.startBackoff(dialled, isRefusal(getGoodbyeReason(failure)), true)
 	}
 	m.signal.Notify()
 }
@@ -198,20 +213,20 @@ func (m *Manager) noteClosedLink(closed connection, cause error) {
 		m.backoffs.Remove(key)
 	}
 	if reason := getGoodbyeReason(cause); reason != types.GoodbyeNotNeeded && !closed.HasSentGoodbye() {
-		m.startBackoff(key, reason == types.GoodbyeTooManyPeers, false)
+		m.startBackoff(key, isRefusal(reason), false)
 	}
 }
 
-func (m *Manager) startBackoff(key dialKey, isLongest, hasFailedDial bool) {
+func (m *Manager) startBackoff(key dialKey, wasRefused, hasFailedDial bool) {
 	previous, _ := m.backoffs.Peek(key)
 	slotCount := min(math.Ldexp(1, previous.failureCount), maxForeignBackoffSlots)
 	if key.member == m.identity.GetMember() {
 		slotCount = min(slotCount, maxOwnBackoffSlots)
 	}
-	if isLongest {
+	if wasRefused {
 		slotCount = maxForeignBackoffSlots
 	}
-	m.backoffs.Add(key, backoff{m.getTime() + m.config.GetDuration(slotCount), previous.failureCount + 1, hasFailedDial})
+	m.backoffs.Add(key, backoff{m.getTime() + m.config.GetDuration(slotCount), previous.failureCount + 1, hasFailedDial, wasRefused})
 }
 
 // ReportSilence deselects a foreign link that sends no sums. It stays open until another node of its member has a link.
@@ -219,7 +234,7 @@ func (m *Manager) ReportSilence(key types.EdKey) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	current := m.links[key]
-	if current == nil {
+	if current == nil || m.getTime() < m.nextSilenceAt {
 		return
 	}
 	member := current.entry.Member
@@ -227,10 +242,13 @@ func (m *Manager) ReportSilence(key types.EdKey) {
 	if !slices.ContainsFunc(selected, func(entry *addressbook.Entry) bool { return entry.PublicKey == key }) {
 		return
 	}
-	m.startBackoff(dialKey{key, member}, true, false)
+	m.backoffs.Add(dialKey{key, member}, backoff{until: m.getTime() + m.config.GetDuration(maxForeignBackoffSlots)})
 	// A member without a further node keeps the link.
 	if replacements, _ := m.selectNodes(member, false); len(replacements) < len(selected) {
 		m.backoffs.Remove(dialKey{key, member})
+		return
 	}
+	// When the whole network is slow, every link seems silent, and handshakes would add to the load.
+	m.nextSilenceAt = m.getTime() + m.config.GetDuration(silenceIntervalSlots)
 	m.signal.Notify()
 }

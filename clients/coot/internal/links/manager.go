@@ -61,7 +61,9 @@ type Manager struct {
 	backoffs *lru.Cache[dialKey, backoff]
 	bans     map[types.EdKey]ban
 	banCount int
-	members  [types.MaxMembers]memberState
+	// nextSilenceAt is the monotonic time from which another silent link may be replaced.
+	nextSilenceAt time.Duration
+	members       [types.MaxMembers]memberState
 }
 
 // link has at most one connection in each direction.
@@ -227,8 +229,11 @@ func (m *Manager) checkAdmission(current connection) *types.Goodbye {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	member, existing := current.GetMember(), m.links[current.Key]
-	if m.getTime() < m.bans[current.Key].until || existing == nil && !m.isAdmissible(current.Key, member) {
-		return wire.NewGoodbye(types.GoodbyeProtocolViolation, "GRID-BAN-1: this key, or two of its member, are banned")
+	if m.getTime() < m.bans[current.Key].until {
+		return wire.NewGoodbye(types.GoodbyeProtocolViolation, "GRID-BAN-1: this key is banned")
+	}
+	if existing == nil && !m.isAdmissible(current.Key, member) {
+		return wire.NewGoodbye(types.GoodbyeTooManyPeers, "GRID-BAN-1: two keys of this member are banned")
 	}
 	if existing != nil && existing.entry.Member != member || current.Key == m.identity.GetPublicKey() {
 		return wire.NewGoodbye(types.GoodbyeBadCredential, "this key is in use")
