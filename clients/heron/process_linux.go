@@ -23,19 +23,25 @@ func init() { applyProcessSettings() }
 
 // applyProcessSettings executes the program again with settings that take effect only at the start
 // of a process (journal/heron-runtime.md): the monitor thread inherits its slack before init runs.
-// It returns if arenaVariable is set or exec fails; the node is correct without the settings.
+// It keeps the malloc variables that are set. If exec fails, the node is correct without the settings.
 func applyProcessSettings() {
 	var fileLimit syscall.Rlimit
 	path, err := os.Executable()
-	if _, isSet := os.LookupEnv(arenaVariable); isSet || err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
+	if os.Getenv(appliedVariable) != "" || err != nil || syscall.Getrlimit(syscall.RLIMIT_NOFILE, &fileLimit) != nil {
 		return
 	}
-	environment := append(os.Environ(), arenaVariable+"=1")
-	if _, isSet := os.LookupEnv(mmapThresholdVariable); !isSet {
-		environment = append(environment, mmapThresholdVariable+"=131072")
+	// The marker comes first, so it takes precedence over an empty variable of the same name.
+	environment := append([]string{appliedVariable + "=1"}, os.Environ()...)
+	for name, value := range map[string]string{arenaVariable: "1", mmapThresholdVariable: "131072"} {
+		if _, isSet := os.LookupEnv(name); !isSet {
+			environment = append(environment, name+"="+value)
+		}
 	}
 	_, _, _ = syscall.RawSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(timerSlack), 0)
 	_ = syscall.Exec(path, os.Args, environment)
 	// Even a failed Exec lowers the limit that the Go runtime raised at the start.
 	_ = syscall.Setrlimit(syscall.RLIMIT_NOFILE, &fileLimit)
 }
+
+// appliedVariable marks the process that applyProcessSettings has executed. An operator can set it to skip the exec.
+const appliedVariable = "HERON_NO_REEXEC"

@@ -302,3 +302,37 @@ func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T)
 		n.check(t, expectedState, blocks[3])
 	}
 }
+
+// SYNC-FETCH-3
+func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+	blocks := network.Extend(network.Genesis, 3, true)
+	peers := []*testNode{newTestNode(t, network, chain.Options{}, blocks), newTestNode(t, network, chain.Options{}, blocks)}
+	n := newTestNode(t, network, chain.Options{}, blocks, peers...)
+	n.runSlots(1)
+	announceNextBlock := func(indices ...int) {
+		blocks = network.Extend(blocks[len(blocks)-1], 1, true)
+		for index, peer := range peers {
+			fixture.Import(t, peer.Chain, blocks...)
+			if slices.Contains(indices, index) {
+				n.Sync.RecordStatus(syncer.Peer{Key: types.EdKey{byte(index)}, Member: uint64(index)}, peer.BuildStatus())
+			}
+		}
+		network.Clock.Advance(n.Config.Slots(1) / 5)
+	}
+	for index, peer := range peers {
+		peer.onRequest = func(_ byte, payload []byte) []byte {
+			peer.onRequest = nil
+			network.Clock.Advance(max(n.Config.Slots(1)/5, 600*time.Millisecond))
+			return payload
+		}
+		announceNextBlock(index)
+		n.runTasks()
+		n.check(t, syncer.Ready, blocks[0])
+	}
+	announceNextBlock(0, 1)
+	first, _ := n.Sync.NextTask()
+	if second, _ := n.Sync.NextTask(); first == nil || second != nil {
+		t.Fatalf("tasks are %v and %v, expected only the first", first, second)
+	}
+}

@@ -112,7 +112,7 @@ func (g *testGrid) checkCertified(t *testing.T, index int) {
 	fixture.Check(t, transition.NewRules(g.Rules.Config, g.Rules.GenesisRoot).VerifyCertificate(g.Genesis.State.Committee, g.nodes[index].results[0].Certificate))
 }
 
-func TestHealthyRoundCostsEachNodeTwoPairings(t *testing.T) {
+func TestHealthyRoundCostsEachNodeAtMostTwoPairings(t *testing.T) {
 	g := newTestGrid(t)
 	for _, expectedCount := range []int{3, 2} { // A signer's first vote is also verified singly.
 		for index := range g.nodes {
@@ -121,8 +121,9 @@ func TestHealthyRoundCostsEachNodeTwoPairings(t *testing.T) {
 		g.runFor(5 * deliveryDelay)
 		for index, n := range g.nodes {
 			g.checkCertified(t, index)
-			if n.pairingCount != expectedCount {
-				t.Errorf("node %d has pairing count=%d, expected %d", index, n.pairingCount, expectedCount)
+			// A collector that has a quorum before its own flush saves one.
+			if n.pairingCount != expectedCount && n.pairingCount != expectedCount-1 {
+				t.Errorf("node %d has pairing count=%d, expected %d or one fewer", index, n.pairingCount, expectedCount)
 			}
 			n.results, n.pairingCount = nil, 0
 		}

@@ -2,6 +2,7 @@ package p2p
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -34,7 +35,7 @@ const (
 	// maxUnvalidatedBytes is the limit for each member (GOSSIP-5).
 	maxUnvalidatedBytes = 4 << 20
 	// importDelay lets the node forward or announce a block before its import takes the CPU.
-	importDelay = 3 * flushDelay
+	importDelay = 3 * time.Millisecond
 )
 
 // gossipRouter runs gossipsub (GOSSIP-1 to GOSSIP-3).
@@ -43,7 +44,6 @@ type gossipRouter struct {
 	ctx         context.Context
 	topicPrefix string
 	topicIDs    []string
-	recent      *recentMessages
 	topics      map[string]*pubsub.Topic
 
 	delayed chan struct{}
@@ -64,23 +64,11 @@ type gatedHost struct {
 func (h gatedHost) SetStreamHandler(id protocol.ID, handler network.StreamHandler) {
 	h.Host.SetStreamHandler(id, func(stream network.Stream) {
 		if s := h.router.getSession(stream.Conn()); h.router.waitForAuthentication(s) {
-			handler(newDeduplicatingStream(stream, h.router.recent, s.receivedMessages, h.router.countDuplicate))
+			handler(stream)
 		} else {
 			_ = stream.Reset()
 		}
 	})
-}
-
-func (h gatedHost) NewStream(ctx context.Context, id peer.ID, protocols ...protocol.ID) (network.Stream, error) {
-	stream, err := h.Host.NewStream(ctx, id, protocols...)
-	if err != nil {
-		return nil, err
-	}
-	key, _ := toNodeKey(id)
-	if s := h.router.findSession(key); s != nil {
-		stream = &coalescingStream{Stream: stream, received: s.receivedMessages}
-	}
-	return stream, nil
 }
 
 func formatMessageID(message *pubsubpb.Message) string {
@@ -104,7 +92,6 @@ func newGossipRouter(ctx context.Context, n *Network) (*gossipRouter, error) {
 	g := &gossipRouter{
 		Network: n, ctx: ctx, topicPrefix: fmt.Sprintf("/%s%x/", wire.Namespace, genesisRoot[:8]), delayed: make(chan struct{}, maxDelayedMessages),
 		topics: map[string]*pubsub.Topic{}, subscriptions: map[string]pubsub.RelayCancelFunc{},
-		recent: &recentMessages{lifetime: config.Slots(1)},
 	}
 	for _, name := range gossip.ListTopics() {
 		g.topicIDs = append(g.topicIDs, g.topicPrefix+name)
@@ -183,7 +170,6 @@ func (g *gossipRouter) filterMessages(id peer.ID, rpc *pubsub.RPC) error {
 }
 
 func (g *gossipRouter) validate(_ context.Context, id peer.ID, received *pubsub.Message) pubsub.ValidationResult {
-	g.recent.add(messageID([]byte(received.ID)))
 	if received.ValidatorData != nil { // Publish takes only validated messages.
 		return pubsub.ValidationAccept
 	}
@@ -261,4 +247,13 @@ func (n *Network) scheduleImport(block *types.Block) {
 		defer removeFromQueue()
 		n.Core.ImportAccepted(block)
 	})
+}
+
+// computeMessageID implements GOSSIP-1. The zero byte delimits topic, which can be a prefix of another topic.
+func computeMessageID(topic, data []byte) [20]byte {
+	hasher := sha256.New()
+	hasher.Write(topic)
+	hasher.Write([]byte{0})
+	hasher.Write(data)
+	return [20]byte(hasher.Sum(make([]byte, 0, sha256.Size)))
 }

@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -24,7 +23,6 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -62,7 +60,7 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	if err != nil {
 		return nil, err
 	}
-	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{wrappingTransport{security}}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
+	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{security}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
 	if err != nil {
 		return nil, err
 	}
@@ -84,17 +82,6 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	}
 	basicHost.Start()
 	return basicHost, nil
-}
-
-// wrappingTransport applies socket.Wrap below TLS.
-type wrappingTransport struct{ sec.SecureTransport }
-
-func (t wrappingTransport) SecureInbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return t.SecureTransport.SecureInbound(ctx, socket.Wrap(connection), id)
-}
-
-func (t wrappingTransport) SecureOutbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return t.SecureTransport.SecureOutbound(ctx, socket.Wrap(connection), id)
 }
 
 // gater refuses banned keys, keys that are not Ed25519 and forbidden addresses, and bounds the handshakes.

@@ -97,6 +97,7 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 	}
 	// Close discards what is unread, so it also ends a response early.
 	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { _ = stream.Reset() })()
 	if err := errors.Join(writeMessage(stream, request.Kind, request.Payload), stream.CloseWrite()); err != nil {
 		return err
 	}

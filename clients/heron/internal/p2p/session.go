@@ -70,8 +70,6 @@ type session struct {
 	framesDue, partsDue chan struct{}
 	partWriter          sync.Once
 	isStatusDue         atomic.Bool
-	// receivedMessages holds the ids of the small gossip messages that the peer has sent.
-	receivedMessages *recentMessages
 	// requests, queuedResponses and activeResponses are the semaphores of REQ-LIMIT-2.
 	requests, queuedResponses, activeResponses chan struct{}
 	waitingStreamCount                         atomic.Int64
@@ -137,7 +135,6 @@ func (n *Network) getSession(connection network.Conn) *session {
 			key: key, startedAt: time.Now(), isAuthenticated: make(chan struct{}), hasHello: make(chan struct{}), framesDue: make(chan struct{}, 1), partsDue: make(chan struct{}, 1),
 			requests: make(chan struct{}, maxActivePerPeer), activeResponses: make(chan struct{}, maxActivePerPeer), queuedResponses: make(chan struct{}, maxQueuedPerPeer),
 		}
-		s.receivedMessages = &recentMessages{lifetime: n.Core.Config.Slots(1)}
 		s.ctx, s.cancel = context.WithCancel(context.Background())
 		s.helloTimer = time.AfterFunc(helloTimeout, func() { n.disconnect(s) })
 		n.sessions[key] = s

@@ -41,7 +41,7 @@ type ForwardRequest struct {
 	Slot uint64
 	// IsResendDue is set once the previous slot's block is imported or late.
 	IsResendDue bool
-	// ReservedCount of the block limit is not available to bulk transfers.
+	// ReservedCount of the block limit, or the same share of a lower limit, is not available to bulk transfers.
 	ReservedCount int
 	// IsHeadFrozen is set if the head shows no inclusions. Each slot then continues where the last one stopped.
 	IsHeadFrozen bool
@@ -54,7 +54,8 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 		p.startForwardSlot(request)
 		l := p.newLookup()
 		defer l.close()
-		limit := p.chain.GetBlockLimit()
+		limit := p.getForwardLimit(request)
+		reservedCount := request.ReservedCount * limit / p.chain.GetBlockLimit()
 		for _, q := range p.unsent {
 			// If the previous slot is missed, later nonces are useless without these, so they keep their room.
 			if !request.IsResendDue {
@@ -62,7 +63,7 @@ func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest)
 			}
 		}
 		sent = l.appendShares(sent, request, limit, bulkThreshold)
-		sent = l.appendShares(sent, request, limit-request.ReservedCount, math.MaxInt)
+		sent = l.appendShares(sent, request, limit-reservedCount, math.MaxInt)
 	})
 	return sent
 }
@@ -116,4 +117,38 @@ func (l *lookup) appendShares(sent []types.SignedTransfer, request ForwardReques
 		}
 	}
 	return sent
+}
+
+// inclusion says whether a head's block was full, and how many queued transfers it included.
+type inclusion struct {
+	isFull    bool
+	heldCount int
+}
+
+func (p *Pool) recordInclusion(view *chain.View, heldCount int) {
+	copy(p.inclusions[1:], p.inclusions[:])
+	p.inclusions[0] = inclusion{isFull: view.Head.TransferCount >= uint64(p.chain.GetBlockLimit()), heldCount: heldCount}
+}
+
+func (p *Pool) getForwardLimit(request ForwardRequest) int {
+	if request.IsHeadFrozen {
+		return p.chain.GetBlockLimit()
+	}
+	return computeForwardLimit(p.inclusions[:], p.chain.GetBlockLimit())
+}
+
+// computeForwardLimit follows this node's share of recent blocks during a backlog (FORWARD-3, step 7).
+func computeForwardLimit(inclusions []inclusion, blockLimit int) int {
+	const minLimit = 1024
+	fullCount, maxHeldCount := 0, 0
+	for _, block := range inclusions {
+		if block.isFull {
+			fullCount++
+		}
+		maxHeldCount = max(maxHeldCount, block.heldCount)
+	}
+	if fullCount < 2 {
+		return blockLimit
+	}
+	return min(blockLimit, max(2*maxHeldCount, blockLimit/16, minLimit))
 }

@@ -65,6 +65,8 @@ type Pool struct {
 	hasAccepted      bool
 	// forwardSlot is the slot for which the queues' forwarding progress counts.
 	forwardSlot uint64
+	// inclusions describes the latest heads, newest first.
+	inclusions [4]inclusion
 	// unsent holds the queues that may have entries to forward.
 	unsent     map[uint64]*queue
 	candidates *candidateSet
@@ -84,11 +86,14 @@ func (p *Pool) access(use func(view *chain.View)) {
 		defer p.mutex.Unlock()
 		if p.view == nil || view.ReorgCount != p.view.ReorgCount {
 			p.view = view
+			clear(p.inclusions[:])
 			p.reloadQueues()
 			p.candidates.dropIncluded(view.HeadState)
 		} else if view.Head.Root != p.view.Head.Root {
 			p.view = view
+			previousCount := p.queuedCount
 			p.advanceQueues()
+			p.recordInclusion(view, previousCount-p.queuedCount)
 			p.candidates.dropIncluded(view.HeadState)
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()

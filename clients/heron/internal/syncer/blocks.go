@@ -79,6 +79,10 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 func (s *server) classifyImportError(block *types.Block, result *Result, err error) error {
 	switch code := rule.GetCode(err); {
 	case code == rule.CodeDuplicate || code == rule.CodeFinalizedSlot && s.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+		if s.machine.isOtherTaskDelivering(s.task) {
+			result.isRedundant = true
+			return errStop
+		}
 		if idleTime := s.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&s.chain.Rules.Config) {
 			return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
 		}

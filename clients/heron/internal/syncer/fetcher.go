@@ -62,6 +62,9 @@ func newUnexpectedError(format string, arguments ...any) error {
 
 // Run applies SYNC-FETCH-1, SYNC-JUMP-1, SYNC-FETCH-2 and SYNC-FETCH-4 to one announcement.
 func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	f.machine.setTaskCancel(task, cancel)
 	f.chain.WaitForImport()
 	source := &server{Fetcher: f, ctx: ctx, peer: task.peer, task: task}
 	result.startedAt = f.chain.Clock.Monotonic()

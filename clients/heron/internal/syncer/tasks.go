@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -24,6 +25,8 @@ type Task struct {
 	// Machine.mutex guards isSlow, and the wait for a frame that began at waitingSince.
 	isSlow, isWaiting bool
 	waitingSince      time.Duration
+	// cancel ends the task's requests. Machine.mutex guards it, and it is nil until the task runs.
+	cancel context.CancelFunc
 	// A task that isDownloading a state delays all others even if its own server is slow.
 	isDownloading, hasImported atomic.Bool
 }
@@ -32,6 +35,8 @@ type Task struct {
 type Result struct {
 	// hasImported is set if a block or a state was imported, and hasRecord if a higher record was verified.
 	hasImported, hasRecord bool
+	// isRedundant is set if the task ended because another one was delivering the same blocks.
+	isRedundant bool
 	// isUnavailable is set if the peer could not serve the next blocks.
 	isUnavailable bool
 	// hasFailedBlock is set if the peer's chain has a failed block.
@@ -56,6 +61,7 @@ func (m *Machine) requiresFetch(a *announcement) bool {
 func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.cancelObsoleteTasks()
 	for _, running := range m.running {
 		wait := m.updateSlowness(running)
 		if !running.isSlow || running.isDownloading.Load() {
@@ -88,6 +94,9 @@ func (m *Machine) nextReadyTask() (*Task, time.Duration) {
 		var remaining time.Duration
 		switch {
 		case m.findRunningTask(peer.Peer) != nil:
+			continue
+		case m.wasSlow(peer.Peer) && !m.canHedge():
+			wait = min(wait, m.getFrameTimeout())
 			continue
 		case needsParent(m.Chain, peer.orphan):
 			remaining = m.GetFetchDelay(peer.orphan.ParentRoot)
@@ -122,7 +131,7 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 	if result.hasSurplusBlock {
 		m.surplusLimitedUntil[task.peer.getQuotaID()] = m.getNow() + m.config.Slots(exclusionSlots)
 	}
-	if peer := m.peers[task.peer.Key]; peer != nil {
+	if peer := m.peers[task.peer.Key]; peer != nil && !result.isRedundant {
 		m.recordDelivery(peer, task, result)
 	}
 	if task.pass != nil {
@@ -133,7 +142,7 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 // updateSlowness marks a task that has waited too long for a frame, so that it delays no other
 // member's (SYNC-FETCH-3). It returns the time until that can next happen.
 func (m *Machine) updateSlowness(task *Task) time.Duration {
-	timeout, now := max(m.config.Slots(1)/6, 500*time.Millisecond), m.getNow()
+	timeout, now := m.getFrameTimeout(), m.getNow()
 	if remaining := task.waitingSince + timeout - now; task.isWaiting && remaining > 0 {
 		return remaining
 	} else if task.isWaiting {
