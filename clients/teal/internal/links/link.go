@@ -49,7 +49,8 @@ func (l *link) ReplaceSilent() {
 		other := m.remotes[entry.GetID()]
 		return !other.hasLink() && !other.isBanned() && !other.isBackingOff()
 	})
-	if l.outbound != nil && hasAlternative {
+	if l.outbound != nil && hasAlternative && time.Since(m.silentReplacedAt) >= silentReplacementSlots*m.slotDuration {
+		m.silentReplacedAt = time.Now()
 		m.closeLink(l, wire.NewGoodbye(wire.ReasonNotNeeded, "the link has sent no sums (GRID-LINK-2)"))
 		m.noteFailure(l.remote, nil)
 		l.remote.retryAt = time.Now().Add(maxForeignBackoffSlots * m.slotDuration)

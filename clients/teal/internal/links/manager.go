@@ -29,6 +29,7 @@ const (
 	maxOwnBackoffSlots     = 8
 	maxForeignBackoffSlots = 32
 	stableLinkSlots        = 4
+	silentReplacementSlots = 4
 	minDialTimeout         = 2 * time.Second
 	minAcknowledgeTimeout  = 5 * time.Second
 )
@@ -58,6 +59,8 @@ type remote struct {
 	// failureCount is the number of consecutive failures, the last of which set retryAt.
 	failureCount         int
 	retryAt, bannedUntil time.Time
+	// refusedUntil is set when the node has sent a goodbye with reason 4 or 5.
+	refusedUntil time.Time
 }
 
 // Manager is safe for concurrent use.
@@ -68,15 +71,16 @@ type Manager struct {
 
 	mutex sync.Mutex // Guards the fields below, and every remote and link.
 	// stakedMembers is nil while the node is not ready.
-	stakedMembers []uint64
-	isSlotStart   bool
-	remotes       map[wire.PeerID]*remote
-	candidates    map[uint64][]*addressbook.Entry
-	bookVersion   uint64
-	rotations     map[uint64]int
-	selections    map[uint64]selection
-	acceptedAt    map[uint64][]time.Time
-	admittedAt    map[uint64]time.Time // When each rationed member last got a link.
+	stakedMembers    []uint64
+	isSlotStart      bool
+	remotes          map[wire.PeerID]*remote
+	candidates       map[uint64][]*addressbook.Entry
+	bookVersion      uint64
+	rotations        map[uint64]int
+	selections       map[uint64]selection
+	acceptedAt       map[uint64][]time.Time
+	admittedAt       map[uint64]time.Time // When each rationed member last got a link.
+	silentReplacedAt time.Time
 	// recovered is the latest node to which a link opened after a failure.
 	recovered *wire.PeerEntry
 }
@@ -151,9 +155,11 @@ func (m *Manager) getRemote(id wire.PeerID) *remote {
 	return m.remotes[id]
 }
 
-// The next three methods accept a nil remote.
+// The next four methods accept a nil remote.
 
 func (r *remote) isBanned() bool { return r != nil && time.Now().Before(r.bannedUntil) }
+
+func (r *remote) hasRefused() bool { return r != nil && time.Now().Before(r.refusedUntil) }
 
 func (r *remote) isBackingOff() bool {
 	return r != nil && r.link == nil && time.Now().Before(r.retryAt)
@@ -168,8 +174,9 @@ func (m *Manager) noteFailure(current *remote, cause error) {
 		limit = maxOwnBackoffSlots
 	}
 	slotCount = min(slotCount, limit)
-	if hasReason(cause, wire.ReasonTooManyPeers) {
+	if hasReason(cause, wire.ReasonTooManyPeers) || hasReason(cause, wire.ReasonProtocolViolation) {
 		slotCount = maxForeignBackoffSlots
+		current.refusedUntil = time.Now().Add(maxForeignBackoffSlots * m.slotDuration)
 	}
 	current.failureCount++
 	current.retryAt = time.Now().Add(time.Duration(slotCount) * m.slotDuration)
@@ -197,7 +204,7 @@ func (m *Manager) checkAdmission(id wire.PeerID, isInbound bool) *wire.Goodbye {
 	case isInbound && (inboundCount >= maxInboundPerMember || len(m.acceptedAt[member]) >= maxNewLinks):
 		return wire.NewGoodbye(wire.ReasonTooManyPeers, "this member has too many links (GRID-LINK-1)")
 	case m.isRationed(member) && !m.remotes[id].hasLink() && time.Since(m.admittedAt[member]) < m.Config.GetDuration(int64(m.Config.SlotsPerEpoch)):
-		return wire.NewGoodbye(wire.ReasonProtocolViolation, "this member has banned keys and has had its new link for this epoch (GRID-BAN-1)")
+		return wire.NewGoodbye(wire.ReasonTooManyPeers, "this member has banned keys and has had its new link for this epoch (GRID-BAN-1)")
 	}
 	return nil
 }

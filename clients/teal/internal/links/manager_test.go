@@ -120,6 +120,20 @@ func TestOpenLinksAreReplacedOnlyByAStableSelection(t *testing.T) {
 	testchain.WaitUntil(t, "the preferred node has a link", func() bool { return len(preferred.listOrigins()) == 1 })
 }
 
+func TestRotationSkipsANodeThatHasBannedTheDialer(t *testing.T) {
+	dialer, server := startNode(t, 0, "a"), startNode(t, 1, "a", 1)
+	dialer.Book.AddFromHello(server.entry)
+	dialer.SetMembers([]uint64{1})
+	testchain.WaitUntil(t, "the link is open", func() bool { return len(dialer.listOrigins()) == 1 && len(server.listOrigins()) == 1 })
+	server.listOrigins()[0].Endpoint.Ban(errors.New("test"))
+	testchain.WaitUntil(t, "the link is closed", func() bool { return len(dialer.listOrigins()) == 0 })
+	dialer.Manager.mutex.Lock()
+	defer dialer.Manager.mutex.Unlock()
+	if entries := dialer.takeNextInRotation(1); len(entries) != 0 {
+		t.Errorf("entries=%d in rotation, expected 0", len(entries))
+	}
+}
+
 func TestLinkOpensBesideIdleConnections(t *testing.T) {
 	dialer, server := startNode(t, 0, "a"), startNode(t, 1, "a", 1)
 	for range 1100 {

@@ -96,7 +96,10 @@ func (m *Manager) maintainLinks(ctx context.Context) {
 // takeNextInRotation returns a member's next entry whatever its backoff, so that a healed partition is
 // found within a slot.
 func (m *Manager) takeNextInRotation(member uint64) []*addressbook.Entry {
-	entries := slices.DeleteFunc(slices.Clone(m.candidates[member]), func(entry *addressbook.Entry) bool { return m.remotes[entry.GetID()].isBanned() })
+	entries := slices.DeleteFunc(slices.Clone(m.candidates[member]), func(entry *addressbook.Entry) bool {
+		current := m.remotes[entry.GetID()]
+		return current.isBanned() || current.hasRefused()
+	})
 	if len(entries) == 0 {
 		return nil
 	}

@@ -77,17 +77,19 @@ func (f *forwardingService) isActive() bool {
 // updateConnections implements FORWARD-2 and returns the nodes that get the plan for slot + 1.
 func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targets []wire.RouteNode, hasRoute bool) {
 	n, ledger := f.node, f.node.Ledger
-	proposer := ledger.validator.GetProposerRoute(slot + 1).GroupID
+	proposers := [...]uint64{ledger.validator.GetProposerRoute(slot + 1).GroupID, ledger.validator.GetProposerRoute(slot + 2).GroupID}
 	var required, kept []wire.RouteNode
 	for _, signed := range ledger.validator.GetRoutes(slot) {
 		route := signed.Route
 		// A proposer reads its own queues.
 		others := slices.DeleteFunc(slices.Clone(route.Nodes), func(node wire.RouteNode) bool { return node.PublicKey == n.Key })
 		kept = append(kept, others...)
-		if route.HasNode(n.Key) || isSending && route.Slot > slot && route.Slot <= slot+2 {
+		// The head of a halted node does not give the proposers.
+		isUpcoming := route.Slot > slot && route.Slot <= slot+2 && (route.GroupID == proposers[route.Slot-slot-1] || ledger.machine.State.IsHalted())
+		if route.HasNode(n.Key) || isSending && isUpcoming {
 			required = append(required, others...)
 		}
-		if route.Slot == slot+1 && (route.GroupID == proposer || ledger.machine.State.IsHalted()) {
+		if route.Slot == slot+1 && isUpcoming {
 			targets, hasRoute = append(targets, others...), true
 		}
 	}
