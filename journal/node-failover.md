@@ -18,6 +18,15 @@ A pool that waits also polls its node four times a second. When nothing was fina
 
 Failing over resends the pending transfers, so a false alarm adds load just when nodes are slow. The probe's timeout therefore grows by 10 µs for each transfer in the latest blocks, and doubles when several nodes seem silent in a row. At 60,000 transfers a second on three nodes, 40 banks did not fail over once.
 
+That was not enough. With 60 nodes on a saturated machine, in a 200-slot stall at 2,000 transfers a second, submissions took up to 4.8 s against a timeout of 5 s, and few blocks included anything. Each bank moved about every 10 s and resent its whole backlog, so that many nodes verified, stored and forwarded the same transfers. 205,475 never finished. The wrong guess was that a failover which does not help is harmless.
+
+| Change | In a test on a simulated clock |
+|---|---|
+| If a second failover comes before the backlog is included, only the oldest 256 transfers are resent, and two more for each inclusion. The number of idle blocks that causes the next one doubles | 43,200 resends of a backlog of 1,600 in 100 empty blocks fell to at most 3,200 |
+| Timeouts and lag count toward the backoff as silence does, each step outlasts the timeouts that it stretched, and a pool that has backed off does not return to its first node | At most 6 failovers in two minutes among nodes that are all slow |
+| A sender's status queries back off, until the outbox reconnects | Without the exception, a lone node that restarted with an empty disk was noticed up to 32 slots late |
+| A reorg resends only what the current node never acknowledged | Not measured |
+
 ## Measured
 
 With the first of four nodes stopped, `transfer send --wait acknowledged` took 0.40 s on a busy machine, against 30.2 s before. On a simulated clock, two of three nodes that fail together in any of six ways cost at most 2 s.

@@ -11,7 +11,7 @@ All figures below are single runs with 6-second slots on four local nodes, on a 
 One goroutine owns the file and the chains. Callers and the goroutines that talk to nodes hand it functions, and those that wait together share a lock, a write and an fsync.
 
 - The block is downloaded and hashed at the `head` event. That gives `included` without a status query, and leaves one request and one signature for the `finalized_block` event.
-- A node's word on a transfer covers its predecessors, through `previous_hash`. So the outbox queries only an overdue sender's last transfer, and after a restart or a failover it submits only the last of a long queue. `nonce_gap` then says where to resume.
+- A node's word on a transfer covers its predecessors, through `previous_hash`. So the outbox queries only an overdue sender's oldest pending transfer, and after a restart or a failover it submits only the last of a long queue. `nonce_gap` then says where to resume.
 
 | `BenchmarkConcurrentPay` | p99 to the result | From the node's event, p50 and p99 |
 |---|---|---|

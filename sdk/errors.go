@@ -1,6 +1,7 @@
 package sdk
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -62,6 +63,13 @@ const (
 )
 
 var errSilent = errors.New("the node does not answer")
+
+var errBehind = errors.New("the node is behind")
+
+// isSlowness reports a failure that overload alone can cause.
+func isSlowness(err error) bool {
+	return errors.Is(err, errSilent) || errors.Is(err, errBehind) || errors.Is(err, context.DeadlineExceeded)
+}
 
 // isMissingData reports an answer that a healthy node gives for what it does not have.
 func isMissingData(err error) bool {

@@ -275,3 +275,29 @@ func TestFeedNeedsAVerifier(t *testing.T) {
 		t.Fatalf("error=%v, expected ErrNoVerifier", err)
 	}
 }
+
+// Every node answers at once until the pool uses it, and then takes three seconds.
+func TestPoolBacksOffWhenEveryNodeIsSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := sdktest.NewNetwork(1, 3)
+		var pool *sdk.Pool
+		pool = network.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+			if strings.HasPrefix(request.URL.String(), pool.GetCurrent().URL()) {
+				_ = sdk.Sleep(request.Context(), 3*time.Second) // RoundTrip tests the context.
+			}
+			return network.RoundTrip(request)
+		}))
+		defer pool.Watch(func(sdk.Event) {})()
+		changeCount := 0
+		for range 120 {
+			previous := pool.GetCurrent()
+			time.Sleep(time.Second)
+			if pool.GetCurrent() != previous {
+				changeCount++
+			}
+		}
+		if changeCount > 6 {
+			t.Errorf("the pool changed its node %d times in two minutes, expected at most 6", changeCount)
+		}
+	})
+}

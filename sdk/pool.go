@@ -30,9 +30,9 @@ type Pool struct {
 	changed chan struct{}
 	// preferred is the node to which a watched pool returns.
 	preferred *poolNode
-	// silenceCount nodes were left for silence in quick succession, the last at silentAt.
-	silenceCount int
-	silentAt     time.Time
+	// slowCount nodes were lately left for being slow, not for an error. It last changed at slowCountAt.
+	slowCount   int
+	slowCountAt time.Time
 }
 
 type poolNode struct {
@@ -100,6 +100,9 @@ func (p *Pool) markFailed(node *poolNode, cause error) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	node.failedAt = time.Now()
+	if node == p.current && p.isSelected && isSlowness(cause) {
+		p.slowCount, p.slowCountAt = min(p.slowCount+1, maxSlowCount), time.Now()
+	}
 	if node == p.current {
 		p.isSelected, p.failure = false, cause
 	}

@@ -24,6 +24,9 @@ const (
 	preferenceDelay = 100 * time.Millisecond
 	// failurePenalty is how long a node that has failed is tried after the others.
 	failurePenalty = 30 * time.Second
+	// A slowCount of n falls by one after backoffDecay * 2^n.
+	backoffDecay = 10 * time.Second
+	maxSlowCount = 5
 	// importTimePerTransfer is about what a block costs a node with one core, which may answer nothing meanwhile.
 	importTimePerTransfer = 10 * time.Microsecond
 )
@@ -77,15 +80,21 @@ func (p *Pool) visitProbes(ctx context.Context, nodes []*poolNode, visit func(pr
 	}
 }
 
-// getProbeTimeout grows when one node after another seems silent: they are overloaded, and failing over adds load.
-func (p *Pool) getProbeTimeout() time.Duration {
-	timeout := baseProbeTimeout + p.getImportTime()
+// GetBackoffFactor returns the factor, from 1 to 16, by which the pool stretches its timeouts. It doubles when
+// one node after another is silent or behind: they are then overloaded, and failing over adds to the load.
+func (p *Pool) GetBackoffFactor() int {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if time.Since(p.silentAt) > failurePenalty {
-		p.silenceCount = 0
+	// Each step lasts longer than the timeouts that it has stretched.
+	for p.slowCount > 0 && time.Since(p.slowCountAt) > backoffDecay<<p.slowCount {
+		p.slowCountAt = p.slowCountAt.Add(backoffDecay << p.slowCount)
+		p.slowCount--
 	}
-	return timeout << min(max(p.silenceCount-1, 0), 3)
+	return 1 << max(p.slowCount-1, 0)
+}
+
+func (p *Pool) getProbeTimeout() time.Duration {
+	return (baseProbeTimeout + p.getImportTime()) * time.Duration(p.GetBackoffFactor())
 }
 
 func (p *Pool) getImportTime() time.Duration {
@@ -291,12 +300,6 @@ func (p *Pool) leaveIfSilent(ctx context.Context, node *poolNode) {
 	if next == nil || ctx.Err() != nil {
 		return
 	}
-	p.mutex.Lock()
-	if p.current == node && p.isSelected {
-		p.silenceCount++
-		p.silentAt = time.Now()
-	}
-	p.mutex.Unlock()
 	p.markFailed(node, errSilent)
 	p.switchNode(node, next, errSilent)
 	node.client.abortRequests(errSilent)

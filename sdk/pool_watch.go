@@ -17,6 +17,8 @@ const (
 	statusInterval = 250 * time.Millisecond
 	// maxLag is how long a node may lack a finalized block that another node has proved.
 	maxLag = 1250 * time.Millisecond
+	// maxCompareSlots is the longest interval between two comparisons while no node finalizes anything.
+	maxCompareSlots = 4
 	// returnSlots is the first interval at which a pool that has failed over probes its preferred node.
 	returnSlots = 4
 	// maxPreferCandidates bounds the requests of PreferNode.
@@ -160,11 +162,11 @@ func (p *Pool) compareNodes(ctx context.Context, latest *atomic.Pointer[probe]) 
 		if own.isReady() {
 			overdue -= slotDuration
 		}
-		if overdue > statusInterval && time.Since(comparedAt) >= min(overdue/3, slotDuration) {
+		if overdue > statusInterval && time.Since(comparedAt) >= min(overdue/3, maxCompareSlots*slotDuration) {
 			p.leaveIfBehind(ctx, *own, latest)
 			comparedAt = time.Now()
 		}
-		if time.Since(returnProbedAt) >= returnInterval {
+		if time.Since(returnProbedAt) >= returnInterval && p.GetBackoffFactor() == 1 {
 			if p.returnToPreferred(ctx, *own) {
 				returnInterval *= 2 // A node may answer the probe and still be useless.
 			}
@@ -197,15 +199,15 @@ func (p *Pool) leaveIfBehind(ctx context.Context, own probe, latest *atomic.Poin
 		return
 	}
 	if own.isReady() {
-		_ = Sleep(ctx, maxLag+2*p.getImportTime()) // The probe tests ctx.
+		_ = Sleep(ctx, (maxLag+2*p.getImportTime())*time.Duration(p.GetBackoffFactor())) // The probe tests ctx.
 		p.visitProbes(ctx, []*poolNode{ahead.node}, func(again probe) bool {
 			ahead.err = again.err // It may have failed meanwhile.
 			return false
 		})
 	}
 	if now := *latest.Load(); now.node == own.node && ahead.isReady() && isBehind(now, ahead) {
-		cause := fmt.Errorf("state=%s, head_slot=%d and finalized_slot=%d, while %s is ready with %d and %d",
-			now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
+		cause := fmt.Errorf("%w: state=%s, head_slot=%d and finalized_slot=%d, while %s is ready with %d and %d",
+			errBehind, now.status.State, now.status.HeadSlot, now.status.FinalizedSlot, ahead.node.client.URL(), ahead.status.HeadSlot, ahead.status.FinalizedSlot)
 		p.markFailed(own.node, cause)
 		p.switchNode(own.node, ahead.node, cause)
 	}
@@ -237,7 +239,7 @@ func (p *Pool) returnToPreferred(ctx context.Context, own probe) (hasReturned bo
 		return false
 	}
 	p.visitProbes(ctx, []*poolNode{preferred}, func(other probe) bool {
-		hasReturned = other.isReady() && other.status.HeadSlot >= own.status.HeadSlot && other.status.FinalizedSlot >= own.status.FinalizedSlot
+		hasReturned = other.isHealthy() && other.status.HeadSlot >= own.status.HeadSlot && other.status.FinalizedSlot >= own.status.FinalizedSlot
 		return false
 	})
 	if hasReturned {

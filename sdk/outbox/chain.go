@@ -17,8 +17,10 @@ type link struct {
 	// foreign, unless nil, has the terms of a transfer that this outbox did not derive from its queue, and must never sign.
 	foreign *Payment
 	// block, unless nil, includes the transfer at index.
-	block                    *sdk.BlockID
-	index                    uint32
+	block *sdk.BlockID
+	index uint32
+	// nodeNumber is that of the last node that acknowledged its submission.
+	nodeNumber               uint16
 	isSigned, isAcknowledged bool
 }
 
@@ -50,6 +52,8 @@ type chain struct {
 	resumeNonce uint64
 	// checkedAt is the time of the last sign that the node still has what it acknowledged.
 	checkedAt time.Time
+	// queryCount status queries were made since its last inclusion.
+	queryCount int
 
 	isScheduled, isBlocked bool
 	// What must precede its next submission: applying the head's blocks, reading the node's

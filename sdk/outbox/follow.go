@@ -29,6 +29,7 @@ func (o *Outbox) followNodes() {
 	if o.update(o.ctx, func() {}) != nil {
 		return
 	}
+	o.subscribedNode.Store(o.nodes.GetCurrent())
 	stop := o.nodes.Watch(o.handleEvent)
 	defer stop()
 	o.incomingSignal.notify()
@@ -42,6 +43,11 @@ func (o *Outbox) followNodes() {
 }
 
 func (o *Outbox) handleEvent(event sdk.Event) {
+	if event.Topic == sdk.TopicNodeChange {
+		current := o.nodes.GetCurrent()
+		previous := o.subscribedNode.Swap(current)
+		o.hasReconnected.Store(previous == current)
+	}
 	if event.Topic != sdk.TopicFinalizedBlock {
 		o.announcedHead.Store(&event.Block)
 		o.headSignal.notify()

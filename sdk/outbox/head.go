@@ -124,9 +124,10 @@ func (o *Outbox) countIdleBlock(hasInclusion bool) {
 		return
 	}
 	o.idleBlockCount++
-	if o.idleBlockCount >= maxIdleBlocks {
+	limit := maxIdleBlocks << min(max(o.unrecoveredCount-1, 0), maxBackoffShift)
+	if o.idleBlockCount >= limit {
 		o.idleBlockCount = 0
-		o.nodes.ReportFailure(o.node, fmt.Errorf("%d blocks included none of the transfers that were submitted to it", maxIdleBlocks))
+		o.nodes.ReportFailure(o.node, fmt.Errorf("%d blocks included none of the transfers that were submitted to it", limit))
 		o.submitSignal.notify()
 	}
 }
@@ -152,12 +153,15 @@ func (o *Outbox) revertView(view *blockView) {
 		if c.getPosition(lastNonce) < 0 || position >= c.includedCount {
 			continue
 		}
+		isHeld := true // A node forwards again the orphaned transfers that it holds (FORWARD-3).
 		for _, l := range c.links[position:c.includedCount] {
-			l.block = nil
+			l.block, isHeld = nil, isHeld && l.nodeNumber == o.nodeNumber
 			l.entry.updateStage()
 		}
 		c.includedCount = position
-		o.rewindChain(c, position)
+		if !isHeld {
+			o.rewindChain(c, position)
+		}
 	}
 }
 
@@ -187,8 +191,9 @@ func (o *Outbox) applyHeadView(c *chain, view *blockView) {
 			o.reportStatus(l.entry)
 		}
 	}
-	if c.includedCount != includedCount {
-		c.checkedAt = time.Now()
+	if c.includedCount > includedCount {
+		c.checkedAt, c.queryCount = time.Now(), 0
+		o.resendWindow += 2 * (c.includedCount - includedCount)
 	}
 	o.scheduleChain(c)
 }

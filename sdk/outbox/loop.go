@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto"
 	"errors"
+	"math"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -42,7 +43,13 @@ type loopState struct {
 	scheduled, blocked []*chain
 	// node is the one to which chain.heldCount refers.
 	node       *sdk.Client
-	batchLimit int
+	nodeNumber uint16 // It counts the changes of node, and may wrap around.
+	// unrecoveredCount changes of node have not cleared the backlog. At the last, the queue ended with changeSequence.
+	unrecoveredCount int
+	changeSequence   uint64
+	// resendWindow acknowledged transfers may be submitted again.
+	resendWindow int
+	batchLimit   int
 	// refusedAt is when a node was last left for a refusal.
 	refusedAt time.Time
 	// idleBlockCount consecutive heads have included nothing of what waits.
@@ -53,7 +60,7 @@ type loopState struct {
 }
 
 func newLoopState() loopState {
-	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, batchLimit: maxSubmitBatch}
+	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32}
 }
 
 type command struct {

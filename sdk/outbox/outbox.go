@@ -70,6 +70,9 @@ type Outbox struct {
 	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal signal
 
 	headTask, outgoingTask, incomingTask *sharedTask
+	// subscribedNode is that of the latest event subscription. hasReconnected is set if the one before had it too.
+	subscribedNode atomic.Pointer[sdk.Client]
+	hasReconnected atomic.Bool
 	// announcedHead is the root of the latest head event, or zero.
 	announcedHead       atomic.Pointer[types.Root]
 	publishedStatistics atomic.Pointer[Statistics]

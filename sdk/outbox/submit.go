@@ -24,8 +24,9 @@ const (
 	// leaves another outbox with the same accounts the time to append its own.
 	submitPause = 5 * time.Millisecond
 	// A node that answers probes but no submission is left after submitTimeoutSlots, and at least minSubmitTimeout.
-	submitTimeoutSlots = 2
-	minSubmitTimeout   = 5 * time.Second
+	submitTimeoutSlots       = 2
+	minSubmitTimeout         = 5 * time.Second
+	submitTimeoutPerTransfer = 2 * time.Millisecond
 )
 
 // batchItem is a transfer in a request. Outside the loop, nothing of chain and only the id of link may be read.
@@ -69,27 +70,6 @@ func (o *Outbox) unblockChains() {
 	o.blocked = nil
 }
 
-// rewindChain has the links from position on submitted again.
-func (o *Outbox) rewindChain(c *chain, position int) {
-	if !o.options.Testing.DisableResubmission {
-		c.heldCount, c.resumeNonce = min(c.heldCount, position), 0
-		o.scheduleChain(c)
-	}
-}
-
-// useNode forgets what the previous node has acknowledged if client is another one.
-func (o *Outbox) useNode(client *sdk.Client) {
-	if o.node == client {
-		return
-	}
-	o.node, o.idleBlockCount, o.batchLimit = client, 0, maxSubmitBatch
-	for _, c := range o.chains {
-		c.needsProbe = true
-		o.rewindChain(c, c.includedCount)
-	}
-	o.unblockChains()
-}
-
 // submitBatches keeps one request in flight, so that a sender's transfers arrive in order.
 func (o *Outbox) submitBatches(ctx context.Context) error {
 	for {
@@ -112,7 +92,8 @@ func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client) (b batch, 
 		return b, err
 	}
 	signErrors := o.signBatch(ctx, &b)
-	requestContext, cancel := context.WithTimeout(ctx, max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout))
+	timeout := max(submitTimeoutSlots*o.slotDuration, minSubmitTimeout) + time.Duration(len(b.items))*submitTimeoutPerTransfer
+	requestContext, cancel := context.WithTimeout(ctx, timeout*time.Duration(o.nodes.GetBackoffFactor()))
 	defer cancel()
 	var answers []sdk.TransferStatus
 	if len(b.items) > 0 && len(signErrors) == 0 {
@@ -199,6 +180,13 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer crypto.Signer) {
 			return
 		}
 		l := c.links[position]
+		if l.isAcknowledged && o.resendWindow == 0 {
+			o.blockChain(c)
+			return
+		}
+		if l.isAcknowledged {
+			o.resendWindow--
+		}
 		b.items = append(b.items, batchItem{c, l, l.entry.UETR, signer, l.isSigned})
 		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildTransfer(l.entry, position)})
 	}
@@ -217,6 +205,7 @@ func (o *Outbox) applySubmissionAnswers(items []batchItem, answers []sdk.Transfe
 				o.statistics.ResentCount++
 			}
 			acceptedCount++
+			item.link.nodeNumber = o.nodeNumber
 			o.applyAcknowledgement(item.chain, position, answer)
 		default:
 			refused, isPoolFull = item.chain, isPoolFull || answer.Code == sdk.ErrPoolFull

@@ -11,6 +11,9 @@ import (
 // overdueSlots without an inclusion, the outbox asks whether the node still holds a sender's transfers.
 const overdueSlots = 2
 
+// maxOverdueQueries senders are asked about in one request.
+const maxOverdueQueries = 2048
+
 // superviseChains handles, twice a slot, what no event announces: a node that has lost its disk,
 // a rotated key, and blocked chains when no block comes.
 func (o *Outbox) superviseChains() {
@@ -19,6 +22,7 @@ func (o *Outbox) superviseChains() {
 		var node *sdk.Client
 		err := o.update(o.ctx, func() {
 			o.checkFailures()
+			o.checkRecovery()
 			o.unblockChains()
 			overdue, node = o.listOverdue(), o.node
 		})
@@ -42,14 +46,19 @@ func (o *Outbox) checkFailures() {
 	}
 }
 
-// listOverdue returns the last acknowledged transfer of each sender that has waited too long.
+// listOverdue returns the oldest pending transfer of each sender that has waited too long. In a backlog, the interval doubles with each query.
 func (o *Outbox) listOverdue() (overdue []batchItem) {
-	deadline := time.Now().Add(-overdueSlots * o.slotDuration)
+	hasReconnected := o.hasReconnected.Swap(false)
 	for _, c := range o.chains {
-		if c.heldCount > c.includedCount && c.checkedAt.Before(deadline) && len(overdue) < sdk.MaxBatchSize {
+		if hasReconnected { // The node may have restarted without its disk.
+			c.queryCount = 0
+		}
+		interval := overdueSlots * o.slotDuration << min(c.queryCount, maxBackoffShift)
+		if c.heldCount > c.includedCount && time.Since(c.checkedAt) > interval && len(overdue) < maxOverdueQueries {
+			c.queryCount++
 			c.checkedAt = time.Now()
-			last := c.links[c.heldCount-1]
-			overdue = append(overdue, batchItem{chain: c, link: last, uetr: last.getUETR()})
+			oldest := c.links[c.includedCount]
+			overdue = append(overdue, batchItem{chain: c, link: oldest, uetr: oldest.getUETR()})
 		}
 	}
 	return overdue
