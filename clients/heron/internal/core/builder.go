@@ -88,7 +88,7 @@ func (b *Builder) isPreviewer() bool {
 func (b *Builder) publishPreview() {
 	c, view := b.core, b.core.Chain.GetView()
 	// A block that is on its way would invalidate most of the preview.
-	if view.Head.Header.Slot >= b.slot || b.getParentWait(b.slot, func(types.Root) bool { return true }) > 0 {
+	if !isPreviewUseful(view.Head.Header.Slot, b.slot) || b.getParentWait(b.slot, func(types.Root) bool { return true }) > 0 {
 		return
 	}
 	prefix := cmp.Or(b.prefix, pool.NewPrefix(view.HeadState)).Rebase(view.HeadState)
@@ -179,4 +179,10 @@ func (b *Builder) newParentWait(slot uint64) func() time.Duration {
 		return false
 	})
 	return func() time.Duration { return b.getParentWait(slot, func(root types.Root) bool { return known[root] }) }
+}
+
+// isPreviewUseful is false after two consecutive slots without a block. On an overloaded network,
+// previews of blocks that are never proposed would take the CPU time that the next block needs.
+func isPreviewUseful(headSlot, previewSlot uint64) bool {
+	return headSlot < previewSlot && previewSlot <= headSlot+2
 }
