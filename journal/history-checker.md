@@ -51,3 +51,9 @@ Tests of permitted histories (a slow query, a wipe, pruning, a partition) stand 
 The stall finder assumed that a signer whose node is down fails over. That is false once it lists only three nodes, so the history names each signer's nodes, and a signer counts only while it can reach two clients among them. A signature that names any other node is a violation.
 
 For the same reason a generated scenario with `--members` draws whole members as faulty. Three arbitrary nodes of twelve can be two of one member, which affect its three signers, and one equivocator elsewhere: a third of the stake.
+
+## Finalize votes
+
+The rules come from what a finalize vote asserts, not from the signer's list of open votes: the group voted for that block, and each of its votes for a later slot either descends from it or has a source at or above it. That needs no clock. Only "a later vote ignored the lock" uses the log's order.
+
+We expected a finalize vote in version 1 to be always a violation. A run showed two exceptions: the last version 1 block gets one at the upgrade, and a faulty member's nodes can make their own signers believe in version 2.

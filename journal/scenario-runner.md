@@ -25,3 +25,18 @@ On an idle network of six nodes with 1 s slots, on a loaded machine, a node used
 The block that registered a group of 1,024 validators took 6.2 to 7.2 s to import in heron on a loaded machine, and six slots stayed empty. The proofs of possession were verified one by one, and again at import after gossip had verified them. The run still passed its 95% block share; the 6.7 s p99 to inclusion gave it away.
 
 The first run of divergence at genesis failed on the measure, not on the network: the nodes had refused to start, as they must, but before slot 1, where `exits` did not count. Start-up now belongs to the first slot, and the same history passes.
+
+## Faults from outside the programs
+
+| Fault | Options | Choice |
+|---|---|---|
+| Delay | `tc netem` needs root and also delays signers and banks. A switch in each client is written three times | A relay. Nodes advertise 127.0.0.2 with their own ports, so only connections between nodes pass through it. It cannot tell who dialled, so a delay applies to all nodes |
+| Lying to banks | A switch in each client would also mislead the recorder | A proxy that only the banks use. The bank's code builds its feed from proved blocks, so the proxy forges those and not the feed endpoint |
+| A hidden certificate | A kill timed between two frames is a race | Two of four members send no sums. Each still has three quarters of the stake, and the others half. In the first run 19 blocks of the stall were orphaned when the certificate returned |
+| CPU spike | Stopping and continuing processes also stops their timers | Busy processes at the nodes' priority |
+
+`cpu_use_share` at first left out the runner, whose banks and recorder share the cores.
+
+`one-client-forges.yaml` passed on 30 nodes and failed on 60 and 120. We guessed at the pairings of bisection, but those rose by only 3 a slot. New direct connections on 60 nodes rose from 63 a slot to about 430, and stayed there after the fault: each banned node dialled each of 19 members in every slot, because it had no link to them (GRID-LINK-2). CPU time rose from 69 ms to 100-120 ms a slot, on a busy machine.
+
+Under `long-delays.yaml` finality continued, but with one gap of 70 slots.

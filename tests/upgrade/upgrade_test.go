@@ -64,7 +64,10 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 	// Without signers there is no block, so a transfer is pending only if the new program has read it from the old store.
 	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGSTOP))
 	for index := firstIndex; index < endIndex; index++ {
-		heldIDs = append(heldIDs, n.replaceNode(index, stop, saved))
+		heldIDs = append(heldIDs, n.submitTransfer(index)) // The last old node is not ready once its peers are replaced.
+	}
+	for index := firstIndex; index < endIndex; index++ {
+		n.replaceNode(index, stop, saved)
 		if expected, actual := exportRecord(n.oldShell, index, "old"), exportRecord(n.Shell, index, "new"); actual != expected {
 			n.Fatalf("signer=%d has record=%s, expected %s", index, actual, expected)
 		}
@@ -78,16 +81,15 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 }
 
 // replaceNode checks the new program's first answers, before it can have fetched lost data from peers.
-func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved savedHistory) types.TransferID {
+func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved savedHistory) {
 	targets := []devnet.Target{{Index: index, Process: devnetdir.NodeProcess}}
-	id, before := n.submitTransfer(index), n.getSyncStatus(index)
+	before := n.getSyncStatus(index)
 	n.Must(stop(targets))
 	n.startUpgraded(targets)
 	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot {
 		n.Fatalf("node=%d has finalized_slot=%d, expected at least %d", index, after.FinalizedSlot, before.FinalizedSlot)
 	}
 	n.checkHistory(index, saved)
-	return id
 }
 
 func (n *network) checkPending(index int, id types.TransferID) {
