@@ -45,10 +45,10 @@ type failoverList struct {
 	unhealthySinceMs int64
 
 	// nextEntryIndex is where the sweep through the entries continues.
-	nextEntryIndex                        int
-	lastEntryIndex                        int
-	firstDialTimeMs                       int64 // when entry 0 was last dialled
-	lastDialTimeMs                        int64
+	nextEntryIndex           int
+	lastEntryIndex           int
+	firstDialTimeMs          int64 // when entry 0 was last dialled
+	lastDialTimeMs           int64
 	dialBudget, searchBudget budget
 }
 
