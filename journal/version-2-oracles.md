@@ -30,6 +30,7 @@ Where the specification leaves a choice, such as when a node verifies a term tha
 | Fuzzer | heron | A sum request that got no answer used up the link's one answer in that slot (GRID-SUM-1). A vector has it now |
 | Fuzzer | teal | The same, if the first request had found only an invalid vote |
 | Fuzzer | coot | A flush whose only new vote was invalid did not restart the wait (GRID-FLUSH-2) |
+| Fuzzer | coot | Tested a block's certificate for being the highest before finality had removed the previous one, and ended with none (FC-CERT-2). One case in 139,500; a vector has it now |
 | Conformance | heron | Accepted `010` and `1` in the configuration file, as a number and a boolean (NODE-FLAGS-1) |
 | Conformance | coot | Answered 400 instead of 429 to too many operations |
 

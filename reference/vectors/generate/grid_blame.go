@@ -101,7 +101,7 @@ func addBlameCases(s *suite) {
 		g.sendFrame(3, forgeVote(g, 0, errorTerm), "")
 		g.sendFrame(1, g.data, "")
 		g.sendFrame(3, g.buildVote(3, true), "")
-		g.sendFrame(2, g.data, "sum[3][]")
+		g.sendFrame(1, g.data, "sum[3][]")
 	})
 	n.addGridScript("vote/evidence", voteRules, func(g *gridScript) {
 		g.sendFrame(0, g.buildVote(0, false), "")
