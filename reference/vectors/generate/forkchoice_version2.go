@@ -185,15 +185,17 @@ func addHighestCertificateCases(s *suite) {
 		s.addCertificate(n.CertifyData(first.State.Core.Sets, data, nil, ids{0, 2, 3, 4}), "ok")
 		s.expectHighest(1)
 	})
-	n.addScript("highest/replaced_after_finality", 4, rules, func(s script) {
-		removed, kept := n.Extend(first, 3, body{}), n.ExtendCertified(second, 3, body{})
+	n.addScript("highest/replaced_after_finality", 10, rules, func(s script) {
+		checkpoint := n.Extend(first, 8, body{})
+		removed, kept := n.Extend(first, 9, body{}), n.ExtendCertified(checkpoint, 9, body{})
+		s.importChain(kept)
 		s.importChain(removed)
 		s.addQuorum(removed, false)
-		s.expectHighest(3)
-		// This block finalizes second, and only then is its certificate for kept tested.
-		s.importChain(n.ExtendCertified(kept, 4, body{}))
-		s.expect("finalized root", s.run.Store.GetFinalized().Block.Root(), second.Block.Root())
-		s.expectHighest(3)
+		s.expectHighest(9)
+		// This block finalizes checkpoint, and only then is its certificate for kept tested.
+		s.importChain(n.ExtendCertified(kept, 10, body{}))
+		s.expect("finalized root", s.run.Store.GetFinalized().Block.Root(), checkpoint.Block.Root())
+		s.expectHighest(9)
 	})
 	n.addScript("highest/first_of_equals", 2, rules, func(s script) {
 		competing := n.Extend(first, 2, body{})
