@@ -146,9 +146,17 @@ func (e *edit) applyCertificates(block *types.Block, parentCommittee *state.Comm
 	}
 }
 
+// dropPrunedHighest forgets the highest certificate if finality has removed its block from the tree.
+func (e *edit) dropPrunedHighest() {
+	if e.Highest != nil && e.chain.index.getTreeEntry(e.Highest.Data.BlockRoot, e.Finalized) == nil {
+		e.Highest = nil
+	}
+}
+
 // testHighest makes a verified certificate the highest if it qualifies.
 func (e *edit) testHighest(certificate *types.Certificate) {
 	c, data := e.chain, &certificate.Data
+	e.dropPrunedHighest()
 	if e.Highest != nil && data.Slot <= e.Highest.Data.Slot {
 		return
 	}

@@ -30,9 +30,7 @@ func (c *Chain) change(apply func(*edit)) {
 	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
 	apply(current)
 	current.resolveHeadState()
-	if next.Highest != nil && c.index.getTreeEntry(next.Highest.Data.BlockRoot, next.Finalized) == nil {
-		next.Highest = nil
-	}
+	current.dropPrunedHighest()
 	if !c.index.isCanonical(current.update.Old.Head) {
 		next.ReorgCount++
 		current.dropOrphanedStates()

@@ -140,11 +140,17 @@ func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error
 // GetLocator returns the head, its ancestors at distances 1, 2, 4 and so on, and the finalized block (SYNC-FETCH-2).
 // Past 64 blocks it doubles the distance in slots, so that its cost is logarithmic in the length of a stall.
 func (t *Tree) GetLocator() []types.Root {
-	const walkedBlocks = 64
+	const walkedBlocks, sideSlots, consecutiveBlocks = 64, 16, 8
 	return readTree(t, func(view *View) (roots []types.Root) {
 		entry, headSlot := view.Head, view.Head.Header.Slot
+		// An overloaded network forks often. Without the recent side blocks, each fetch would repeat a branch from its fork.
+		for _, root := range t.index.scan(makeKey(prefixSide, headSlot-min(headSlot, sideSlots))) {
+			roots = append(roots, types.Root(root))
+		}
+		slices.Reverse(roots)
+		roots = roots[:min(len(roots), sideSlots)]
 		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
-			if distance&(distance-1) == 0 || distance > walkedBlocks {
+			if distance < consecutiveBlocks || distance&(distance-1) == 0 || distance > walkedBlocks {
 				roots = append(roots, entry.Root)
 			}
 			if distance < walkedBlocks {

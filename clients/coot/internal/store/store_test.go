@@ -583,3 +583,26 @@ func TestOrphanedBlocksAreFreedInASharedSegment(t *testing.T) {
 	f.expectHead(getLast(canonical))
 	f.expectTransfers(canonical)
 }
+
+// BenchmarkAcknowledge100 includes the signature checks and the fsync.
+func BenchmarkAcknowledge100(b *testing.B) {
+	const senderCount = 100
+	f := newFixture(b, testchain.New(b, senderCount, 50_000), chain.Options{})
+	transfers := pool.New(f.chain, f.Clock, f.store.Held, 0)
+	var senders []*testchain.Sender
+	for index := range uint64(senderCount) {
+		senders = append(senders, f.NewSender(index))
+	}
+	batch := make([]types.SignedTransfer, senderCount)
+	for b.Loop() {
+		b.StopTimer()
+		for index, sender := range senders {
+			batch[index] = sender.Sign(0, 1)
+		}
+		b.StartTimer()
+		answers, err := transfers.Submit(batch)
+		if err != nil || answers[0].Status != pool.StatusPending {
+			b.Fatalf("answers=%+v error=%v, expected pending", answers, err)
+		}
+	}
+}

@@ -109,7 +109,7 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 	if err != nil {
 		return err
 	}
-	if !isImported && f.lastImported.Load() != f.seenImport {
+	if !isImported && f.failedCount == 0 && (f.lastImported.Load() != f.seenImport || !f.isNeeded()) {
 		f.isSuperseded = true
 		return wire.ErrStop
 	}

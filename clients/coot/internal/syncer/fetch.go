@@ -41,7 +41,7 @@ type outcome struct {
 	// hasDeferred says that it asked for no blocks, because a jump was due and did not succeed.
 	hasDeferred  bool
 	lacksHistory bool
-	// isSuperseded says that it stopped because another fetch delivered the same chain sooner.
+	// isSuperseded says that it stopped because gossip or another fetch delivered the same chain sooner.
 	isSuperseded bool
 }
 
