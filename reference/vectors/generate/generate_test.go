@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -160,6 +161,45 @@ func compareReplay(t *testing.T, c vectors.Case) (rejectionCount int) {
 	}
 	check(accepted, "")
 	return rejectionCount
+}
+
+func TestBatchVerifierAgreesWithVerify(t *testing.T) {
+	var verifier ed25519.BatchVerifier
+	invalidCount := 0
+	for _, file := range getFiles(t) {
+		for _, c := range file.Cases {
+			if c.Kind == (vectors.Ed25519{}).Kind() {
+				invalidCount += compareBatches(t, &verifier, c)
+			}
+		}
+	}
+	if invalidCount == 0 {
+		t.Error("invalid count=0, expected invalid signatures among the vectors")
+	}
+}
+
+func compareBatches(t *testing.T, verifier *ed25519.BatchVerifier, c vectors.Case) (invalidCount int) {
+	var valid, invalid []ed25519.SignedDigest
+	for _, item := range must(c.DecodeInput()).(*vectors.Ed25519).Items {
+		digest := ed25519.SignedDigest{Key: item.PublicKey, Digest: item.Message, Signature: item.Signature}
+		if ed25519.Verify(item.PublicKey, item.Message[:], item.Signature) {
+			valid = append(valid, digest)
+		} else {
+			invalid = append(invalid, digest)
+		}
+	}
+	if actual := verifier.FindInvalid(valid); actual != -1 {
+		t.Errorf("%s: index=%d among valid items, expected -1", c.Name, actual)
+	}
+	// Errors may cancel together, and one may hide another.
+	for index := range invalid {
+		for _, items := range [][]ed25519.SignedDigest{invalid[index : index+1], invalid[index:]} {
+			if actual := verifier.FindInvalid(slices.Concat(items, valid)); actual != 0 {
+				t.Errorf("%s: index=%d with %d invalid items from number %d, expected 0", c.Name, actual, len(items), index)
+			}
+		}
+	}
+	return len(invalid)
 }
 
 func TestEveryRuleHasVectors(t *testing.T) {
