@@ -28,7 +28,7 @@ With a fifth of the stake stopped for 4.5 minutes, `doctor` printed only `ok` an
 
 **The target is met for one group, and often missed when much stake stops at once.** Prometheus adds at most 0.4 slots to `doctor`'s figure, so the delay is in the nodes' observations. Each needs a block, and the stopped groups are also proposers; we infer that from the rule, and did not record those runs' empty slots. Observing a certificate when it forms, and not in the next block, would save at least a slot. That was not tried.
 
-- The first guess was that absent groups are sufficient. They are not when no block comes, so `PuddlewickFinalityLate` fires after two slots without finality. It is why some alert fired within four slots in every stall.
+- Absent groups show nothing while no block comes, so `PuddlewickFinalityLate` fires after two slots without finality. It is why some alert fired within four slots in every stall.
 - The dashboard polled once, at 80% of a slot, and was up to 0.8 slots behind `doctor`. With polls at 15% and 65% it is about 0.2.
 - Scrapes and evaluations every 15 s could alone cost five slots. They are now 2 s and 1 s.
 
