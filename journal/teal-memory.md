@@ -52,3 +52,7 @@ I suspected the forwarders' receive buffers, but they were not in the profiles o
 Neither half lowers the peak beyond the noise by itself: the permits bound the live heap, and the limit bounds the free pages. CPU time was 87 and 88 ms a slot, against 82, 88 and 87. Unlike the limit that was removed, this one is above a goal that has the floor on headroom, so a live heap can pass it only until the end of the next collection. It has not been run under CPU overload, and the time of a proposal was not measured separately.
 
 The hour's 291 disk bytes a transfer are the maximum over nodes: one node had 388 MiB and the others 202 to 220. Nodes that left the dead branch had only 7 MiB more than the rest, so that branch is not the cause. The outlier's log shows nothing unusual and its store was not kept, so the cause is unknown.
+
+## Many cores
+
+With 5 nodes on 32 cores, 2,000 transfers/s and a partition of 70 slots, the ratio was 1.30 at a peak of 72.9 MiB. The healthy peak is now about 56 MiB, because the heap target follows recent blocks and not the block limit. At the peak, 12 MB of the live heap was the verifier's, which a `sync.Pool` kept for each core. A limit of 8 batches was a wrong guess: ratios of 1.36 and 1.43, still with 10 MB in the verifier. The limit is 4.

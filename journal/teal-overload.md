@@ -28,3 +28,20 @@ In that network's profile, transfer signatures in imports were 25% of CPU time, 
 ## Timer slack
 
 The runtime's monitor thread was 7% of a node's CPU time on 600 nodes and 12% on 10. It exists before `main`, so the node sets a slack of 1 ms and executes itself again. CPU time of 8 nodes over 12 s at 333 transfers/s, alternating, under a varying load: 4.73, 5.91 and 3.31 s without; 4.25, 3.08 and 2.91 s with.
+
+With protocol version 2, four networks of 4 nodes ran at the same time, once, with 6 s slots and 333 transfers/s, at a load average above 200. Both mechanisms stay.
+
+| Build | CPU ms a slot | Peak anonymous MiB |
+|---|---|---|
+| Version 1 release | 199 | 66.6 |
+| Version 2 | 209 | 52.1 |
+| Version 2 with the default timer slack | 247 | 54.8 |
+| Version 2 with `GOGC=100` instead of the pacer | 209 | 69.7 |
+
+## Work that grew when the node was slow
+
+In `stall-short.yaml` with 60 mixed nodes on 8 saturated cores, the minority's teal nodes were still on their own branch 60 slots after the partition healed. The first two causes come from reading the code, and their shares are not known.
+
+- **Every member was asked at once.** A starved node marks all members slow, and their fetches then count as slow from the start. Such fetches now start one timeout apart, a ready node cancels a request whose blocks have arrived, and a slow fetch ends when another overtakes it.
+- **Each fetch began at the fork.** The locator named only the head's chain, so every further fetch repeated the part of the other branch that the node had. It now starts with the last fetched block of a side branch.
+- **Previews were verified while the node was behind.** With the first two fixed, 12 nodes and the scenario runner shared one core. They received 1.2 to 1.6 bytes for each imported byte, but had not resumed finality 70 slots after healing. Previews took 20% of the nodes' CPU time, and the fetched blocks 19%. A node now leaves that verification to the import while a fetch delivers or its head is more than 3 slots old.

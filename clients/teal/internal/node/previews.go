@@ -17,6 +17,8 @@ const (
 	minPreviewParts = 4
 	// partsPerVerification keeps a batch large enough to be cheap, and short enough not to delay an import.
 	partsPerVerification = 4
+	// With an older head, previewed blocks rarely arrive, so their verification is left to the import.
+	maxPreviewHeadAgeSlots = 3
 )
 
 // previewService publishes the next block's first parts if this node will build it, and verifies those
@@ -96,6 +98,9 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 	if n.forwarding.lastImportedSlot+1 < draft.Slot && len(pending)+len(n.Host.ListAssembling()) > 0 {
 		return // The arriving block would include what is previewed now.
 	}
+	if n.Syncer.IsDelivering() {
+		return // The head is about to change.
+	}
 	elapsedFraction := 1 - float64(n.getTimeUntil(int64(draft.Slot), 0))/float64(n.Network.GetDuration(1))
 	added := n.Ledger.pool.ExtendDraft(draft, tree.GetHeadState(), tree.GetHead().Root, int(min(elapsedFraction, 1)*float64(tree.GetBlockLimit())), minPreviewParts)
 	if len(added.PartRoots) == 0 {
@@ -113,6 +118,9 @@ func (p *previewService) extendDraft(draft *pool.Draft) {
 
 // HandlePreviewPart implements p2p.Handler.
 func (p *previewService) HandlePreviewPart(root types.Root, transfers types.Transfers, hashes []types.Root) {
+	if p.isBehind() {
+		return
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.unverified) < types.MaxParts {
@@ -122,6 +130,12 @@ func (p *previewService) HandlePreviewPart(root types.Root, transfers types.Tran
 		p.isVerifying = true
 		go p.verifyParts()
 	}
+}
+
+// isBehind reports whether speculative verification would take CPU time from catching up.
+func (p *previewService) isBehind() bool {
+	n := p.node
+	return n.Syncer.IsDelivering() || n.GetClockSlot()-int64(n.Ledger.GetView().GetHead().Header.Slot) > maxPreviewHeadAgeSlots
 }
 
 // takeParts returns the next parts whose previews are still kept. If there is none, verification ends.

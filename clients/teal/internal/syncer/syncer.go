@@ -103,6 +103,9 @@ func (s *Syncer) Wake() {
 	}
 }
 
+// IsDelivering reports whether a fetch that has imported a block is still open.
+func (s *Syncer) IsDelivering() bool { return s.deliveringCount.Load() > 0 }
+
 // GetProgress returns the progress, which is meaningful while the node is syncing.
 func (s *Syncer) GetProgress() Progress {
 	s.mutex.Lock()
