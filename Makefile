@@ -9,6 +9,7 @@ CLIENTS  := heron coot teal
 PROGRAMS := puddlewick puddlewick-signer $(CLIENTS)
 GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
 .PHONY: build programs devnet test test-alerts test-interop test-differential test-browser test-install test-upgrade bench \
@@ -25,7 +26,7 @@ programs:
 
 # Runs a six-node network with one-second slots until Ctrl-C. Delete devnet/ to start a new chain.
 devnet: programs
-	bin/puddlewick devnet up --dir devnet --nodes 6 --slot-duration 1s --slots-per-checkpoint 1 --load 200
+	bin/puddlewick devnet up --dir devnet --nodes 6 --slot-duration 1s --load 200
 
 test: build
 	go vet ./...
@@ -34,13 +35,16 @@ test: build
 	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
-# Needs promtool, from Prometheus.
+# Needs prometheus and promtool on PATH.
 test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yaml
+	go test -tags alerts -count=1 -run Alerts ./tests/launch
 
 # Checks live nodes with third-party libraries. Needs Node.js 20.19 or later.
 test-interop: programs
 	cd tests/interop/verifier && npm ci && npm run lint && npm run build
+	cd internal/dashboard && $(VERIFIER)/node_modules/.bin/tsc && \
+		$(VERIFIER)/node_modules/.bin/eslint --max-warnings 0 -c $(VERIFIER)/eslint.config.js refresh.js
 	go vet -tags interop ./tests/interop/
 	go test -tags interop -count=1 ./tests/interop/
 
@@ -75,11 +79,12 @@ campaign-simulation:
 
 campaign-generated: build
 	bin/puddlewick scenario campaign --count 100 --output output/generated-$$(date +%s)
+	bin/puddlewick scenario campaign --count 100 --members 4 --output output/generated-own-nodes-$$(date +%s)
 
 lint: $(LINTER)
 	$(LINTER) run ./...
 	cd bench/cometbft && $(abspath $(LINTER)) run ./...
-	$(LINTER) run --build-tags faults,interop,browser,install,upgrade ./...
+	$(LINTER) run --build-tags faults,interop,browser,install,upgrade,alerts ./...
 
 $(LINTER):
 	GOBIN=$(abspath $(@D)) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(GOLANGCI_LINT_VERSION)
