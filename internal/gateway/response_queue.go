@@ -8,9 +8,9 @@ import (
 
 const (
 	// responseConcurrency is enough to keep several cores writing, and small beside a block's answers.
-	responseConcurrency = 16
+	responseConcurrency = 128
 	// maxResponseTurn keeps a caller that does not read from delaying the others.
-	maxResponseTurn = time.Millisecond
+	maxResponseTurn = 5 * time.Millisecond
 )
 
 // responseQueue answers the oldest requests first. A finalized block wakes a whole slot's requests
