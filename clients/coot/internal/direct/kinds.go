@@ -30,7 +30,7 @@ const (
 )
 
 func isKnownKind(kind uint8) bool {
-	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindSumRequest ||
+	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindAttendance ||
 		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindCertified
 }
 

@@ -15,6 +15,7 @@ const (
 	KindCertificate
 	KindCertificateRequest
 	KindSumRequest
+	KindAttendance
 )
 
 // Origin is a link or an attached signer.

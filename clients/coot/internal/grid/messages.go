@@ -50,7 +50,7 @@ func (m *message) decode(payload []byte) error {
 	return types.DecodeInto(m.data, payload)
 }
 
-// HandleFrame takes a frame of kind 18 to 22 from a link. An error says why it was dropped, and wraps wire.ErrInvalid if the link is banned for it.
+// HandleFrame takes a frame of kind 18 to 23 from a link. An error says why it was dropped, and wraps wire.ErrInvalid if the link is banned for it.
 func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	index, isOpen := p.searchLink(key)
 	if !isOpen {
@@ -61,6 +61,9 @@ func (p *Pool) HandleFrame(key types.EdKey, kind uint8, payload []byte) error {
 	sender.hasSentSum = sender.hasSentSum || kind == KindSum
 	if sender.frameCount > maxForeignFramesPerSlot && !p.isOwn(sender.Origin) && !p.config.IsDevelopment {
 		return p.reportViolation(sender.Origin, fmt.Errorf("GRID-BAN-1: more than %d frames in one slot", maxForeignFramesPerSlot))
+	}
+	if kind == KindAttendance {
+		return p.handleAttendance(sender, payload)
 	}
 	received := message{origin: sender.Origin, kind: kind}
 	if err := received.decode(payload); err != nil {

@@ -24,6 +24,8 @@ type link struct {
 	frameCount      int
 	hasSentSum      bool
 	silentSlotCount int
+	// These are the latest Attendance frames in each direction.
+	sentGroupIDs, receivedGroupIDs []uint64
 }
 
 type attachedSigner struct {
@@ -94,6 +96,9 @@ func (p *Pool) HandleOriginClosed(origin Origin) {
 }
 
 func (p *Pool) removeOrigin(origin Origin) {
+	if !origin.IsSigner() {
+		p.attendance.linkClosedAt[origin.Member] = p.getTime()
+	}
 	p.links = slices.DeleteFunc(p.links, func(current *link) bool { return current.Origin == origin })
 	p.signers = slices.DeleteFunc(p.signers, func(signer attachedSigner) bool { return signer.Origin == origin })
 }

@@ -17,6 +17,8 @@ const (
 type participation struct {
 	// observations has the group ids of the two latest observations, or nil, older first.
 	observations [2]map[uint64]bool
+	// observedSlot is the slot of the block that the latest observation is about.
+	observedSlot uint64
 	// polled is the round of the running poll, or nil.
 	polled     *round
 	pollEndsAt time.Duration
@@ -24,18 +26,19 @@ type participation struct {
 	pollSlot   int64
 }
 
-func (p *participation) addObservation(committee *state.Committee, signers types.Bits) {
+func (p *participation) addObservation(blockSlot uint64, committee *state.Committee, signers types.Bits) {
 	groups := make(map[uint64]bool, signers.Count())
 	for index := range signers.All {
 		groups[committee.Entries[index].GroupID] = true
 	}
+	p.observedSlot = blockSlot
 	p.observations = [2]map[uint64]bool{p.observations[1], groups}
 }
 
 // HandleHeadCertificate is called with the certificate in a new head.
 func (p *Pool) HandleHeadCertificate(certificate *types.Certificate) {
 	if committee := p.options.Chain.GetCommittee(certificate.Data.SetsRoot); committee != nil {
-		p.participation.addObservation(committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
+		p.participation.addObservation(certificate.Data.Slot, committee, certificate.Commit.Bits.Union(certificate.Plain.Bits))
 	}
 }
 
@@ -81,16 +84,18 @@ func (p *Pool) finishPoll() (deadline time.Duration) {
 		signers.SetAll(kept.getSigners())
 	}
 	p.participation.polled = nil
-	p.participation.addObservation(current.committee, signers)
+	p.participation.addObservation(current.data.Slot, current.committee, signers)
 	return Never
 }
 
-// ListAbsentGroups returns the entries of the head's active set that are in neither of two observations.
+// ListAbsentGroups returns the entries of the head's active set that are in neither of two observations, or detached.
 func (p *Pool) ListAbsentGroups() []types.SetEntry {
 	older, newer := p.participation.observations[0], p.participation.observations[1]
 	var absent []types.SetEntry
 	for _, entry := range p.options.Chain.GetView().HeadState.Sets.Active {
-		if older != nil && !older[entry.GroupID] && !newer[entry.GroupID] {
+		detachedSlot, isDetached := p.attendance.detachedSlots[entry.GroupID]
+		hasVotedSince := newer[entry.GroupID] && int64(p.participation.observedSlot) > detachedSlot
+		if older != nil && !older[entry.GroupID] && !newer[entry.GroupID] || isDetached && !hasVotedSince {
 			absent = append(absent, entry)
 		}
 	}

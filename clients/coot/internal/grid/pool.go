@@ -56,6 +56,7 @@ type Pool struct {
 	signers         []attachedSigner
 	collectorPeriod uint64
 	participation   participation
+	attendance      attendance
 
 	actions           []Action
 	deadline          time.Duration
@@ -99,7 +100,10 @@ type round struct {
 // New returns a pool without links.
 func New(options Options) *Pool {
 	config := &options.Verifier.Config
-	return &Pool{options: options, config: config, tick: config.GetDuration(1) / ticksPerSlot, collectorPeriod: 1, deadline: Never}
+	return &Pool{
+		options: options, config: config, tick: config.GetDuration(1) / ticksPerSlot, collectorPeriod: 1, deadline: Never,
+		attendance: attendance{linkClosedAt: map[uint64]time.Duration{}},
+	}
 }
 
 func (p *Pool) getTime() time.Duration { return p.options.Clock.Elapsed() }
@@ -195,8 +199,11 @@ func (p *Pool) HandleSlot(isReady bool) {
 	p.reportSilentLinks()
 	if isReady {
 		p.startPoll()
+		p.attendance.readySlotCount++
+		p.updateDetachedGroups()
+		p.sendAttendance()
 	} else {
-		p.participation = participation{}
+		p.participation, p.attendance = participation{}, attendance{linkClosedAt: map[uint64]time.Duration{}}
 	}
 	p.HandleTimer()
 }

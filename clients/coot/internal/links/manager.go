@@ -156,7 +156,7 @@ func (m *Manager) Serve(accepted *direct.Conn, linkState []byte) error {
 	return m.runConnection(connection{Conn: accepted, openedAt: m.getTime()}, linkState)
 }
 
-func isLinkKind(kind uint8) bool { return kind >= grid.KindLinkState && kind <= grid.KindSumRequest }
+func isLinkKind(kind uint8) bool { return kind >= grid.KindLinkState && kind <= grid.KindAttendance }
 
 func (m *Manager) runConnection(current connection, linkState []byte) (err error) {
 	origin := grid.Origin{Key: current.Key, Member: current.GetMember()}

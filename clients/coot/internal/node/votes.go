@@ -63,7 +63,9 @@ func (s *voteService) runAction(action grid.Action) {
 		for _, key := range action.Links {
 			n.SendLinkFrame(key, frame)
 		}
-		n.metrics.SentGridFrames.Add(float64(len(action.Links)))
+		if action.Kind != grid.KindAttendance {
+			n.metrics.SentGridFrames.Add(float64(len(action.Links)))
+		}
 	case grid.DeliverCertificate:
 		if action.Latency > 0 {
 			n.metrics.ObserveCertificate(action.Certificate.Data.IsFinalize(), action.Latency)
@@ -114,7 +116,9 @@ func (n *core) HandleLinkState(origin grid.Origin, collectorPeriod uint64) {
 }
 
 func (n *core) HandleLinkFrame(key types.EdKey, kind uint8, payload []byte) {
-	n.metrics.ReceivedGridFrames.Inc()
+	if kind != grid.KindAttendance {
+		n.metrics.ReceivedGridFrames.Inc()
+	}
 	// A dropped frame needs nothing, and a violation becomes an action.
 	n.votes.applyEvent(func(votes *grid.Pool) { _ = votes.HandleFrame(key, kind, payload) })
 }

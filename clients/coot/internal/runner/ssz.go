@@ -31,7 +31,7 @@ var containers = func() map[string]reflect.Type {
 		types.SignedTransfer{}, types.SignedVote{}, types.StateCore{}, types.StateManifest{}, types.Status{},
 		types.Transfer{}, types.TransferBatch{}, types.Validator{}, types.Vote{}, types.VoteData{}, types.VoteEvidence{},
 		types.BlockManifest{}, types.BlockPart{}, types.PartSet{}, types.Preview{}, types.SignedPreview{},
-		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{},
+		types.PointVote{}, types.PointAggregate{}, types.PointCertificate{}, types.MemberSum{}, types.LinkState{}, types.Attendance{},
 		types.Proposal{}, types.SubmittedVote{}, types.Certified{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	} {
 		named[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)

@@ -19,6 +19,9 @@ type (
 		Member uint64
 		Votes  PointCertificate
 	}
+	Attendance struct {
+		GroupIDs []uint64 `ssz-max:"4096"`
+	}
 	LinkState struct {
 		CollectorPeriod uint64
 		Nodes           []PeerEntry `ssz-max:"256"`
