@@ -71,6 +71,16 @@ func (f *bankFixture) runCommand(line string, expected ...string) string {
 	return output
 }
 
+// runAcknowledged finalizes the payments only after the command has ended.
+func (f *bankFixture) runAcknowledged(line string, expected ...string) {
+	f.t.Helper()
+	f.network.Nodes[1].SetBehavior(sdktest.Behavior{})
+	f.runCommand(line+" --wait acknowledged", expected...)
+	f.network.Advance()
+	f.network.Advance()
+	f.network.Nodes[1].AdvanceOnSubmission()
+}
+
 func (f *bankFixture) requireFailure(line, expected string) {
 	f.t.Helper()
 	if output, err := f.tryCommand("%s", line); err == nil || !strings.Contains(err.Error(), expected) {
@@ -89,7 +99,7 @@ func (f *bankFixture) writeFile(content string) string {
 func TestSendStatusAndReceipt(t *testing.T) {
 	f := newBankFixture(t)
 	const send = "transfer send --from 0 --to 1 --uetr 11111111-1111-4111-8111-111111111111 --json --amount "
-	f.runCommand(send+"0100 --wait acknowledged", `"status": "pending"`, `"finalized": false`, `"block_slot": null`, `"amount": "100"`)
+	f.runAcknowledged(send+"0100", `"status": "pending"`, `"finalized": false`, `"block_slot": null`, `"amount": "100"`)
 	f.runCommand("transfer status 11111111-1111-4111-8111-111111111111", "1.00 EUR from account 0", "settled (finalized in slot 1)")
 	var result struct{ ID string }
 	if err := json.Unmarshal([]byte(f.runCommand(send+"100 --wait finalized", `"status": "settled"`, `"block_slot": "1"`)), &result); err != nil {
@@ -162,7 +172,7 @@ func TestImportIsCheckedWholeAndSafeToRepeat(t *testing.T) {
 
 	node := f.network.Nodes[1]
 	node.SetBehavior(sdktest.Behavior{WithholdsTransfers: true}) // Otherwise the import may see the results before it exits.
-	f.runCommand("transfer import --wait acknowledged "+path, "3 new", "pending   3")
+	f.runAcknowledged("transfer import "+path, "3 new", "pending   3")
 	node.Wipe()
 	node.SetBehavior(sdktest.Behavior{})
 	node.AdvanceOnSubmission()

@@ -107,11 +107,13 @@ func TestRestoreFromABackupAtEachStage(t *testing.T) {
 			for node := range 2 {
 				runFixture(t, func(f *fixture) {
 					path, batch := f.newPath(), newPayments(0, 0, 70)
-					f.finalize(f.open(path, 0), batch[:5])
-					_, err := f.open(path, 0).Enqueue(f.t.Context(), batch[5:10])
+					box := f.open(path, 0)
+					f.finalize(box, batch[:5])
+					_, err := box.Enqueue(f.t.Context(), batch[5:10])
 					f.requireNoError(err)
 					backup := f.copyFile(path, f.newPath())
-					f.acknowledge(f.open(path, 0), batch[5:])
+					f.acknowledge(box, batch[5:])
+					f.requireNoError(box.Close())
 					progress(f)
 
 					// The restored outbox gets the lost payments in another order, after new ones.
