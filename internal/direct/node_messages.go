@@ -10,6 +10,7 @@ const (
 	KindLinkCertificate    Kind = 20
 	KindCertificateRequest Kind = 21
 	KindSumRequest         Kind = 22
+	KindAttendance         Kind = 23
 	KindPartRequest        Kind = 24
 	KindPart               Kind = 25
 )
@@ -31,6 +32,9 @@ type CertificateRequest types.VoteData
 
 // SumRequest asks for a MemberSum now.
 type SumRequest types.VoteData
+
+// Attendance reports which of a member's groups have a signer.
+type Attendance types.Attendance
 
 // PartRequest asks a builder for parts of its proposal (PART-CONFIRM-1).
 type PartRequest types.PartSet
@@ -57,6 +61,9 @@ func (*CertificateRequest) FrameKind() Kind { return KindCertificateRequest }
 func (*SumRequest) FrameKind() Kind { return KindSumRequest }
 
 // FrameKind implements Message.
+func (*Attendance) FrameKind() Kind { return KindAttendance }
+
+// FrameKind implements Message.
 func (*PartRequest) FrameKind() Kind { return KindPartRequest }
 
 // FrameKind implements Message.
@@ -76,6 +83,8 @@ func newNodeMessage(kind Kind) Message {
 		return new(CertificateRequest)
 	case KindSumRequest:
 		return new(SumRequest)
+	case KindAttendance:
+		return new(Attendance)
 	case KindPartRequest:
 		return new(PartRequest)
 	case KindPart:

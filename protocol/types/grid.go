@@ -34,6 +34,11 @@ type MemberSum struct {
 	Votes  PointCertificate `json:"votes"`
 }
 
+// Attendance lists, ascending, the attached groups on an own link and the detached ones on a foreign link (GRID-ABSENT-2).
+type Attendance struct {
+	GroupIDs []uint64 `json:"group_ids" limit:"4096"`
+}
+
 // LinkState opens a link of the grid, and lists the sender and the own nodes to which it has links.
 type LinkState struct {
 	CollectorPeriod uint64      `json:"collector_period"`
