@@ -2,6 +2,7 @@ package conformance
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,6 +17,7 @@ func getGridCases() []testCase {
 	return []testCase{
 		{"grid/proposer", "GRID-PROPOSER-1 GRID-SUM-1 FC-BUILD-2", checkProposerCollects},
 		{"grid/absent_groups", "GRID-ABSENT-1", checkAbsentGroups},
+		{"grid/attendance", "GRID-ABSENT-2", checkAttendance},
 		{"grid/poll", "GRID-ABSENT-1 NODE-WARN-1", checkPoll},
 		{"grid/selection", "GRID-LINK-1 GRID-LINK-2 GRID-LINK-3", checkLinkSelection},
 		{"grid/link_limits", "GRID-LINK-1 GRID-LINK-3 GRID-BAN-1", checkLinkLimits},
@@ -362,4 +364,25 @@ func checkPoll(h *harness) {
 	for _, text := range []string{"groups are not voting", "finality has stalled", "Bank 2"} {
 		h.node.waitForLogText("NODE-WARN-1", text)
 	}
+}
+
+// checkAttendance has a head that is too old for polls, so that only the reports can name absent groups.
+func checkAttendance(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 50, isProduction: true})
+	signer, own, first, second := h.attachSigner(0), h.dialLink(0), h.dialLink(1), h.dialLink(1)
+	waitForList := func(description string, link *directClient, expected ...uint64) {
+		h.waitUntilNoError(description, func() error {
+			reports := append([]*direct.Attendance{{}}, getMessages[*direct.Attendance](link)...)
+			return compare("the latest group_ids", fmt.Sprint(reports[len(reports)-1].GroupIDs), fmt.Sprint(expected))
+		})
+	}
+	waitForList("an own link gets the attached groups", own, 0)
+	waitForList("a foreign link gets the detached groups", first, 3)
+	h.sendFrame(own, &direct.Attendance{GroupIDs: []uint64{3}})
+	waitForList("a group is attached to an own link", first)
+	signer.Close()
+	waitForList("a signer has left", first, 0)
+	h.sendFrame(first, &direct.Attendance{GroupIDs: []uint64{1, 4}})
+	h.sendFrame(second, &direct.Attendance{GroupIDs: []uint64{4}})
+	h.waitForAbsentGroups("the groups that all of their member's links list", "0", "4")
 }

@@ -37,7 +37,7 @@ func (p *Peer) openStreamOnAnyConnection(id protocol.ID) (network.Stream, error)
 	return p.openStream(connections[0], id)
 }
 
-// openSession implements NET-SESSION-1. A failure means that the node closed the connection.
+// openSession sends Hello and the first status. A failure means that the node closed the connection.
 func (p *Peer) openSession(connection network.Conn) {
 	if p.options.Hello == nil {
 		return
@@ -51,11 +51,12 @@ func (p *Peer) openSession(connection network.Conn) {
 	if hello.DirectAddress == nil {
 		hello.DirectAddress = hello.PeerAddress
 	}
-	if _, err := stream.Write(NewFrame(KindHello, &hello).Encode()); err != nil {
-		return
-	}
+	// Without the lock, a test could observe the node's answer before the session is registered.
 	p.mutex.Lock()
-	p.sessions[connection] = &sharedStream{stream: stream}
+	_, err = stream.Write(NewFrame(KindHello, &hello).Encode())
+	if err == nil {
+		p.sessions[connection] = &sharedStream{stream: stream}
+	}
 	p.mutex.Unlock()
 	p.sendStatus()
 }
