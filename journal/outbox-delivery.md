@@ -33,13 +33,13 @@ The second outbox may sign only after transfers whose UETRs it knows, and a busy
 | Proposers prefer the lower hash | Does not help on one node, which refuses the second transfer. Not built |
 | **Read the node's queue for the sender, and append to it** | Chosen. It is one new endpoint |
 
-An adopted transfer is never signed, and its own signature is verified, since `previous_hash` has only 8 bytes. On different nodes the two queues compete, so the loser looks for the node that holds the winner's next transfers, and moves there. Beside a `transfer send` every 0.5 s, six payments of a second outbox, four of them starting at another node, took 4.6 to 6.7 s, and 11.4 s for a new file's first. Before, they waited for the whole stream.
+Another outbox's transfer is never signed, and its signature is verified, since `previous_hash` has only 8 bytes. The first version skipped that check for transfers of the outbox's own payments. A review showed that a node could then reorder 20 of them until two chains collide, about 2^32 hashes, and have one paid twice. Now only the next payment in order is adopted without a signature. A signature counts only under a key that the bank has, because a node can also report a false key rotation. On different nodes the two queues compete, so the loser looks for the node that holds the winner's next transfers, and moves there. Beside a `transfer send` every 0.5 s, six payments of a second outbox, four of them starting at another node, took 4.6 to 6.7 s, and 11.4 s for a new file's first. Before, they waited for the whole stream.
 
 ## Costs that followed the chain's age
 
 An outbox that is far behind compares its tips with the proved nonces of a checkpoint. If they are equal it needs no block, which also ends the stop that a dead URL beside pruned nodes caused. Otherwise the node's feed says which blocks to read, and the nonces show whether it omitted any. The node still scans its history to answer; an index by sender and nonce would spare that, but three clients would each have to serve it.
 
-The genesis state is now computed only for the first proof, and `transfer send --wait acknowledged` needs none: one unproved page of the feed screens the UETR, which is as much as the old feed proved about omissions. It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
+The genesis state is now computed only for the first proof, and `transfer send --wait acknowledged` needs none: one unproved page of the feed screens the UETR (except for a new file), which is as much as the old feed proved about omissions. It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
 
 ## 300,000 rows
 

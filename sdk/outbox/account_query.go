@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -29,7 +28,7 @@ type accountQuery struct {
 	isAnswered bool
 	queue      []types.SignedTransfer
 	publicKey  types.EdKey
-	signer     crypto.Signer
+	signer     *accountSigner
 	keyError   error
 }
 
@@ -110,6 +109,7 @@ func (o *Outbox) applyKey(q *accountQuery) {
 	c := q.chain
 	c.needsKey, c.failure = false, nil
 	o.signers[q.sender] = q.signer
+	c.needsBranch = true // Another outbox's transfers can be verified only with the key.
 	isRotated := q.publicKey != c.account.PublicKey
 	if isRotated {
 		account := *c.account

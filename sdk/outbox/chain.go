@@ -257,8 +257,11 @@ func (o *Outbox) adoptTransfer(c *chain, signed *types.SignedTransfer, hash type
 	if e == nil || c.buildTransfer(e, position) != *transfer {
 		l.foreign = new(newPayment(transfer))
 	}
-	// previous_hash has only 8 bytes. Without a signature, a node could invent a transfer that hides a real one.
-	if l.isForeign() && !types.VerifyEd(c.account.PublicKey, *transfer, o.nodes.GetGenesisRoot(), signed.Signature) {
+	// previous_hash has only 8 bytes. A node that could invent transfers, or merely reorder the queue, could find two
+	// chains with one hash. So every transfer needs a signature, except the one that deriveLinks would add next.
+	c.trimWaiting()
+	isNextInOrder := !l.isForeign() && position == len(c.links) && len(c.waiting) > 0 && c.waiting[0] == e
+	if !isNextInOrder && !o.isSignedByOwnKey(signed) {
 		return -1
 	}
 	o.replaceLinks(c, position)

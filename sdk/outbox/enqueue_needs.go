@@ -55,7 +55,8 @@ func (a *admission) checkMembers(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isScreened := len(members) == 1 && !isFollowed && !state.HasOutgoingGap && a.screenFeed(ctx, state)
+	// A file that has read nothing may replace a lost one, so it always gets the proved history.
+	isScreened := len(members) == 1 && !isFollowed && state.OutgoingSlot > 0 && !state.HasOutgoingGap && a.screenFeed(ctx, state)
 	if !isScreened {
 		err = a.update(ctx, func() {
 			for _, member := range members {

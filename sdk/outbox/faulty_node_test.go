@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
@@ -142,5 +143,53 @@ func TestOmissionFromOldHistoryIsDetected(t *testing.T) {
 		f.requireNoError(err)
 		f.requirePaidOnce(results)
 		f.finalize(f.open(f.newPath(), 0), batch)
+	})
+}
+
+// A node that could choose the order of the queue could search the orders for a collision of previous_hash.
+func TestNodeCannotReorderTheQueue(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		batch := newPayments(0, 0, 3)
+		last := batch[2]
+		unsigned := types.SignedTransfer{Transfer: types.Transfer{Recipient: last.Recipient, Amount: last.Amount, ExpirySlot: math.MaxUint64, Reference: last.UETR}}
+		f.inventQueue(unsigned)
+		for index, result := range f.finalize(f.open(f.newPath(), 0), batch) {
+			if result.ID.Nonce() != uint64(index) {
+				f.t.Errorf("payment %d has nonce=%d, expected the order of the batch", index, result.ID.Nonce())
+			}
+		}
+	})
+}
+
+// inventQueue makes node 0 answer every submission with a conflict, and show invented as the sender's queue.
+func (f *fixture) inventQueue(invented types.SignedTransfer) {
+	reportConflict := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"nonce_conflict"`).AlterResponse
+	f.Nodes[0].SetBehavior(sdktest.Behavior{WithholdsTransfers: true, AlterResponse: func(path string, body []byte) []byte {
+		if strings.HasSuffix(path, "/queue") {
+			return ssz.MarshalUnchecked(&invented)
+		}
+		return reportConflict(path, body)
+	}})
+}
+
+// The node reports a rotation to a key of its own, and then a head block with a transfer under that key.
+func TestReportedKeyDoesNotAuthenticateTransfers(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		fork := sdktest.NewNetwork(1, 1)
+		fork.RotateAccountKey(0)
+		invented := sdk.SignTransfer(fork.GetAccountKey(0), types.Transfer{Recipient: 3, Amount: 777, ExpirySlot: 1000}, f.GenesisRoot)
+		_, err := fork.Nodes[0].NewClient().SubmitTransfers(f.t.Context(), []types.SignedTransfer{invented})
+		f.requireNoError(err)
+		f.keys = &keysWithout{Keys: f.Network, hidden: types.EdKey(fork.GetAccountKey(0)[32:])}
+		box, batch := f.openWith(f.newPath(), outbox.Options{Nodes: fork.NewPool(0, fork)}), newPayments(0, 0, 1)
+		before, err := f.trySend(box, batch, outbox.StageAcknowledged)
+		if !errors.Is(err, sdk.ErrKeyNotFound) {
+			f.t.Fatalf("error=%v, expected ErrKeyNotFound", err)
+		}
+		fork.AddBlock()
+		time.Sleep(time.Second)
+		if after, err := box.Lookup(f.t.Context(), batch[0].UETR); err != nil || after[0].ID != before[0].ID {
+			f.t.Errorf("results=%+v and error=%v, expected the payment to keep id=%s", after, err, before[0].ID)
+		}
 	})
 }

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"crypto"
 	"errors"
 	"math"
 	"time"
@@ -36,7 +35,7 @@ type loopState struct {
 	headRoot  types.Root
 
 	chains  map[uint64]*chain // By sender, for those with queued payments.
-	signers map[uint64]crypto.Signer
+	signers map[uint64]*accountSigner
 	// wakeUps are the channels of finished deliveries that are not closed yet.
 	wakeUps []chan struct{}
 	// scheduled chains may have transfers to submit, and take turns. blocked ones wait for the next head.
@@ -60,7 +59,7 @@ type loopState struct {
 }
 
 func newLoopState() loopState {
-	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]crypto.Signer{}, batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32}
+	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]*accountSigner{}, batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32}
 }
 
 type command struct {

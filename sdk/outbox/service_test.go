@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
@@ -135,15 +134,7 @@ func TestTakeoverLosesAtMostOneSlot(t *testing.T) {
 func TestInventedQueueIsNeverSignedOrContinued(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		invented := types.SignedTransfer{Transfer: types.Transfer{Recipient: 3, Amount: 777, ExpirySlot: 1000, Reference: [16]byte{9}}}
-		behavior := replaceInResponses("/v1/transfers", `"status":"pending"`, `"error":"nonce_conflict"`)
-		reportConflict := behavior.AlterResponse
-		behavior.WithholdsTransfers, behavior.AlterResponse = true, func(path string, body []byte) []byte {
-			if strings.HasSuffix(path, "/queue") {
-				return ssz.MarshalUnchecked(&invented)
-			}
-			return reportConflict(path, body)
-		}
-		f.Nodes[0].SetBehavior(behavior)
+		f.inventQueue(invented)
 		f.finalize(f.openWith(f.newPath(), outbox.Options{Testing: outbox.Testing{OnSigned: func(signed types.SignedTransfer, _ types.TransferID) {
 			if signed.Transfer.Nonce != 0 || signed.Transfer.Amount != 1 {
 				f.t.Errorf("the outbox signed %+v", signed.Transfer)

@@ -17,16 +17,28 @@ import (
 // minParallelSignatures cost more than starting a goroutine on every core.
 const minParallelSignatures = 16
 
+// accountSigner is a key that the bank has.
+type accountSigner struct {
+	crypto.Signer
+	publicKey types.EdKey
+}
+
+// isSignedByOwnKey does not use the account's stored key, which may be only a node's word.
+func (o *Outbox) isSignedByOwnKey(signed *types.SignedTransfer) bool {
+	signer := o.signers[signed.Transfer.Sender]
+	return signer != nil && types.VerifyEd(signer.publicKey, signed.Transfer, o.nodes.GetGenesisRoot(), signed.Signature)
+}
+
 // findSigner may read a file or a device, so the loop never calls it.
-func (o *Outbox) findSigner(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
+func (o *Outbox) findSigner(account uint64, publicKey types.EdKey) (*accountSigner, error) {
 	signer, err := o.options.Keys.GetKey(account, publicKey)
 	if err != nil {
 		return nil, err
 	}
 	if key, isInMemory := signer.(ed25519.PrivateKey); isInMemory {
-		return voi.PrivateKey(key), nil // The same signatures in less time (journal/load-generator.md).
+		signer = voi.PrivateKey(key) // The same signatures in less time (journal/load-generator.md).
 	}
-	return signer, nil
+	return &accountSigner{signer, publicKey}, nil
 }
 
 // signBatch returns the chains whose signer failed.

@@ -2,7 +2,6 @@ package outbox
 
 import (
 	"context"
-	"crypto"
 	"errors"
 	"fmt"
 	"math"
@@ -34,7 +33,7 @@ type batchItem struct {
 	chain    *chain
 	link     *link
 	uetr     UETR
-	signer   crypto.Signer
+	signer   *accountSigner
 	isResent bool // It has been signed before.
 }
 
@@ -156,7 +155,7 @@ func (o *Outbox) takeBatch() (b batch) {
 	return b
 }
 
-func (o *Outbox) takeTransfers(b *batch, c *chain, signer crypto.Signer) {
+func (o *Outbox) takeTransfers(b *batch, c *chain, signer *accountSigner) {
 	start := max(c.heldCount, min(c.getPosition(c.resumeNonce), len(c.links)))
 	c.resumeNonce = 0
 	// After a restart or a failover the node may have most of a long queue. Its answer to the last transfer tells.
