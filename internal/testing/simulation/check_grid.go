@@ -29,6 +29,8 @@ func (h *history) checkLinkFrame(frame Frame) error {
 		return ssz.Unmarshal(frame.Payload, new(types.LinkState))
 	case kindCertificateRequest, kindSumRequest:
 		return ssz.Unmarshal(frame.Payload, new(types.VoteData))
+	case kindAttendance:
+		return ssz.Unmarshal(frame.Payload, new(types.Attendance))
 	case kindVote:
 		return checkPayload(frame.Payload, h.checkPointVote)
 	case kindSum:
@@ -42,7 +44,7 @@ func (h *history) checkLinkFrame(frame Frame) error {
 			return errors.Join(err, h.checkCertificate(certificate))
 		})
 	default:
-		return fmt.Errorf("expected a kind in %d..%d", kindLinkState, kindSumRequest)
+		return fmt.Errorf("expected a kind in %d..%d", kindLinkState, kindAttendance)
 	}
 }
 

@@ -14,6 +14,7 @@ const (
 	kindCertificate
 	kindCertificateRequest
 	kindSumRequest
+	kindAttendance
 )
 
 const linkBanSlots = 256
