@@ -58,6 +58,18 @@ About 215 rewritten copies of five files (other delimiters, encodings, number fo
 
 XML misses the goal of one second. `encoding/xml`'s `Token` takes 1.42 s of the 1.86 s in a profile, so tuning the code around it cannot reach the goal. A custom tokenizer, or splitting the document for parallel decoding, was not tried: either puts our own XML syntax rules between a file and a payment.
 
+## Memory
+
+Files and reports are streams. A row keeps 72 bytes, and a pacs transaction about 150 more for its ids and digest. `transfer import` of 300,000 payments to finality, in single runs on three nodes with 6 s slots, on a busy machine:
+
+| Input | Time | Peak RSS |
+|---|---|---|
+| CSV, 27 MB | 42 s | 260 MiB |
+| The same, freeing the rows once they are enqueued | 44 s | 228 MiB |
+| pacs.008, 246 MB, with a pacs.002 | 56 s | 311 MiB |
+
+pacs.008 misses the goals of 50 s and 250 MiB. Its rows stay until the report echoes their ids; a temporary file for them was not tried.
+
 ## Schemas
 
 The tests validate pacs.002 and camt.053 against the public schemas. The public vectors have none for camt.054, so a test renames its three outer names, adds a balance and validates the rest as camt.053. The outer names are unchecked.

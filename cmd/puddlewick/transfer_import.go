@@ -175,6 +175,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		return f.printSummary(command, summary)
 	}
 
+	batch.ReleaseRows()
 	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch.Payments), "")
 	results, deliveryError := box.DeliverLarge(ctx, batch.Payments, stage, func(progress outbox.Progress) {
 		bar.Describe(fmt.Sprintf("%d acknowledged, %d included, %d finalized", progress.Acknowledged, progress.Included, progress.Finalized))

@@ -18,7 +18,7 @@ import (
 // Batch is a payment file as orders for an outbox.
 type Batch struct {
 	File      *paymentfile.File
-	Payments  []outbox.Payment // One for each of File.Payments.
+	Payments  []outbox.Payment // In the order of File.Payments, which may be nil for CSV.
 	config    types.Config
 	clockSlot int64
 }
@@ -53,11 +53,7 @@ func New(file *paymentfile.File, config types.Config, now time.Time) *Batch {
 
 // FromQueue wraps payments that the outbox has already.
 func FromQueue(queued []outbox.Payment, config types.Config) *Batch {
-	file := &paymentfile.File{Format: paymentfile.FormatCSV, Payments: make([]paymentfile.Payment, len(queued))}
-	for index, payment := range queued {
-		file.Payments[index] = paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
-	}
-	return &Batch{File: file, Payments: queued, config: config}
+	return &Batch{File: &paymentfile.File{Format: paymentfile.FormatCSV}, Payments: queued, config: config}
 }
 
 // Check does what Enqueue does, but stores nothing.
@@ -123,7 +119,7 @@ func (b *Batch) addLineNumbers(err error) error {
 	}
 	var lineErrors paymentfile.ValidationErrors
 	for _, refusal := range refusals {
-		lineErrors = append(lineErrors, paymentfile.LineError{Line: b.File.Payments[refusal.Index].Line, Cause: refusal})
+		lineErrors = append(lineErrors, paymentfile.LineError{Line: b.getRow(refusal.Index).Line, Cause: refusal})
 	}
 	return lineErrors
 }
@@ -132,7 +128,7 @@ func (b *Batch) addLineNumbers(err error) error {
 func (b *Batch) ConvertResults(results iter.Seq2[int, outbox.Result]) iter.Seq[paymentfile.Result] {
 	return func(yield func(paymentfile.Result) bool) {
 		for index, result := range results {
-			row := paymentfile.Result{Payment: b.File.Payments[index], Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
+			row := paymentfile.Result{Payment: b.getRow(index), Status: paymentfile.Status(result.Status), Reason: result.Reason, BlockSlot: result.BlockSlot}
 			if result.ID != (types.TransferID{}) {
 				row.TransferID = result.ID.String()
 			}
@@ -144,4 +140,19 @@ func (b *Batch) ConvertResults(results iter.Seq2[int, outbox.Result]) iter.Seq[p
 			}
 		}
 	}
+}
+
+// ReleaseRows frees a CSV file's rows, 72 bytes each. After Enqueue they have nothing that Payments lacks.
+func (b *Batch) ReleaseRows() {
+	if b.File.Format == paymentfile.FormatCSV {
+		b.File.Payments = nil
+	}
+}
+
+func (b *Batch) getRow(index int) paymentfile.Payment {
+	if b.File.Payments != nil {
+		return b.File.Payments[index]
+	}
+	payment := b.Payments[index]
+	return paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
 }
