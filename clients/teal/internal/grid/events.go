@@ -36,6 +36,7 @@ type Origin struct {
 	frameCount                          int  // In the current slot.
 	hasSentSum                          bool // In the current slot.
 	silentSlotCount                     int
+	sentGroupIDs, receivedGroupIDs      []uint64 // Of the latest Attendance frames.
 }
 
 // Event is an input of a Pool.
@@ -74,7 +75,10 @@ type ChainChanged struct {
 type BlockImported struct{ Data types.VoteData }
 
 // VotersObserved has the ascending signers of the certificate in a new head.
-type VotersObserved struct{ GroupIDs []uint64 }
+type VotersObserved struct {
+	BlockSlot uint64 // Of the certified block.
+	GroupIDs  []uint64
+}
 
 // SumsNeeded asks all links for their sums, for a proposal (GRID-PROPOSER-1).
 type SumsNeeded struct{ Data types.VoteData }

@@ -91,6 +91,9 @@ func (e OriginClosed) applyTo(p *Pool) {
 }
 
 func (p *Pool) removeOrigin(origin *Origin) {
+	if p.chain.IsReady && !origin.IsSigner {
+		p.attendance.linkLossTimes[origin.Entry.Member] = p.now.Monotonic
+	}
 	origin.isClosed = true
 	isClosed := func(other *Origin) bool { return other.isClosed }
 	p.links, p.signers = slices.DeleteFunc(p.links, isClosed), slices.DeleteFunc(p.signers, isClosed)

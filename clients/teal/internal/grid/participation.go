@@ -16,32 +16,38 @@ const (
 
 // participation is the state of GRID-ABSENT-1. No consensus rule reads it.
 type participation struct {
-	// observations has the ascending group ids of the two latest observations.
-	observations [][]uint64
+	observations []VotersObserved // The latest two, oldest first.
 	pollCount    int
 	lastPollSlot int64
 }
 
 func (e VotersObserved) applyTo(p *Pool) {
-	observations := append(p.participation.observations, e.GroupIDs)
+	observations := append(p.participation.observations, e)
 	p.participation.observations = observations[max(0, len(observations)-2):]
 }
 
-// ListAbsent returns the entries of the head's active set that are in neither of the two latest
-// observations, and the stake of the whole set.
+// ListAbsent returns the absent entries of the head's active set, and the stake of the whole set.
 func (p *Pool) ListAbsent() (absent []types.SetEntry, totalStake uint64) {
-	observations, totalStake := p.participation.observations, p.chain.HeadSchedule.GetActiveStake()
-	if len(observations) < 2 {
-		return nil, totalStake
-	}
 	for _, entry := range p.chain.HeadSchedule.Sets.Active {
-		_, isInFirst := slices.BinarySearch(observations[0], entry.GroupID)
-		_, isInSecond := slices.BinarySearch(observations[1], entry.GroupID)
-		if !isInFirst && !isInSecond {
+		if p.isAbsent(entry.GroupID) {
 			absent = append(absent, entry)
 		}
 	}
-	return absent, totalStake
+	return absent, p.chain.HeadSchedule.GetActiveStake()
+}
+
+func (p *Pool) isAbsent(groupID uint64) bool {
+	observations := p.participation.observations
+	hasVoted := func(observation VotersObserved) bool { return containsGroup(observation.GroupIDs, groupID) }
+	detachedSlot, isDetached := p.attendance.detachedSlots[groupID]
+	if !isDetached {
+		return len(observations) == 2 && !slices.ContainsFunc(observations, hasVoted)
+	}
+	if len(observations) == 0 {
+		return true
+	}
+	latest := observations[len(observations)-1]
+	return !hasVoted(latest) || int64(latest.BlockSlot) <= detachedSlot
 }
 
 // pollVoters finds out who still votes while there is no certificate to show it.
@@ -80,5 +86,5 @@ func (p *Pool) observeRound(current *round) {
 	for index := range bits.Indices() {
 		groupIDs = append(groupIDs, current.voters.Entries[index].GroupID)
 	}
-	VotersObserved{groupIDs}.applyTo(p)
+	VotersObserved{BlockSlot: current.data.Slot, GroupIDs: groupIDs}.applyTo(p)
 }

@@ -49,6 +49,7 @@ type Pool struct {
 	period        uint64
 	listedKeys    map[types.EdKey]bool
 	participation participation
+	attendance    attendance
 
 	verificationCount uint64
 }
@@ -121,6 +122,9 @@ func (p *Pool) runDueTasks() {
 func (TimerExpired) applyTo(*Pool) {}
 
 func (e ChainChanged) applyTo(p *Pool) {
+	if e.IsReady != p.chain.IsReady {
+		p.resetAttendance()
+	}
 	p.chain = e
 	for _, current := range p.rounds {
 		if current.voters == nil || !current.deadline.IsZero() {
@@ -134,6 +138,7 @@ func (SlotStarted) applyTo(p *Pool) {
 	maps.DeleteFunc(p.votes, func(key groupSlot, _ []*vote) bool { return p.isExpired(types.VoteData{Slot: key.slot}) })
 	p.reportSilentLinks()
 	p.announceLinkState()
+	p.announceAttendance()
 	p.pollVoters()
 }
 

@@ -153,6 +153,9 @@ func (p *Pool) receiveFrame(frame FrameReceived) error {
 		}
 		return err
 	}
+	if frame.Kind == wire.KindAttendance {
+		return p.receiveAttendance(origin, frame.Payload)
+	}
 	body, data, hasPlain, err := decodeFrame(frame.Kind, frame.Payload)
 	if err != nil {
 		return types.Reject("GRID-FRAME-1", types.CodeMalformed, "%v", err)

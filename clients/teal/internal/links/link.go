@@ -229,7 +229,7 @@ func (m *Manager) readFrame(current *link, connection *direct.Connection) error 
 	if err != nil {
 		return err
 	}
-	if kind < wire.KindLinkState || kind > wire.KindSumRequest {
+	if kind < wire.KindLinkState || kind > wire.KindAttendance {
 		return wire.CheckUnknownKind(kind)
 	}
 	m.Handler.HandleLinkFrame(current.origin, kind, payload)

@@ -33,6 +33,7 @@ var containers = func() map[string]reflect.Type {
 		wire.BuildRequest{}, wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{},
 		types.BlockManifest{}, wire.PartSet{}, wire.BlockPart{}, wire.Preview{}, wire.SignedPreview{}, wire.Proposal{}, wire.SubmittedVote{},
 		wire.Certified{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{}, wire.MemberSum{}, wire.LinkState{},
+		wire.Attendance{},
 		types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 	} {
 		byName[reflect.TypeOf(value).Name()] = reflect.TypeOf(value)

@@ -51,7 +51,7 @@ func GetDirectLimit(kind uint8) int {
 // CheckUnknownKind returns nil for a kind that DIRECT-2 skips, and a rejection for one that belongs to
 // another kind of direct connection.
 func CheckUnknownKind(kind uint8) error {
-	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindSumRequest ||
+	isKnown := kind == KindHello || kind >= KindTransferBatch && kind <= KindAttendance ||
 		kind == KindProposalPartRequest || kind == KindProposalPart || kind >= KindAttach && kind <= KindCertified
 	if isKnown {
 		return types.Reject("DIRECT-2", types.CodeMalformed, "frame kind=%d is not allowed on this connection", kind)

@@ -40,6 +40,14 @@ type LinkState struct {
 	Nodes           []PeerEntry `max:"256"`
 }
 
+// MaxAttendanceGroups is the limit of Attendance.GroupIDs.
+const MaxAttendanceGroups = 4096
+
+// Attendance lists attached groups on an own link, and detached ones on a foreign link (GRID-ABSENT-2).
+type Attendance struct {
+	GroupIDs []uint64 `max:"4096"`
+}
+
 // MaxCollectorPeriod is the largest period of GRID-LINK-3.
 const MaxCollectorPeriod = 16
 

@@ -25,6 +25,7 @@ const (
 	KindCertificate         = 20
 	KindCertificateRequest  = 21
 	KindSumRequest          = 22
+	KindAttendance          = 23
 	KindProposalPartRequest = 24
 	KindProposalPart        = 25
 	KindAttach              = 32
