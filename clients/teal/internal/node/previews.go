@@ -16,7 +16,7 @@ const (
 	previewsPerSlot = 12
 	minPreviewParts = 4
 	// partsPerVerification keeps a batch large enough to be cheap, and short enough not to delay an import.
-	partsPerVerification = 4
+	partsPerVerification = 8
 	// With an older head, previewed blocks rarely arrive, so their verification is left to the import.
 	maxPreviewHeadAgeSlots = 3
 )
@@ -139,7 +139,9 @@ func (p *previewService) isBehind() bool {
 }
 
 // takeParts returns the next parts whose previews are still kept. If there is none, verification ends.
-func (p *previewService) takeParts() (taken types.HashedTransfers) {
+// The result reuses the memory of previous.
+func (p *previewService) takeParts(previous types.HashedTransfers) types.HashedTransfers {
+	taken := types.HashedTransfers{Transfers: previous.Transfers[:0], Hashes: previous.Hashes[:0]}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for len(p.unverified) > 0 && len(taken.PartRoots) < partsPerVerification {
@@ -156,7 +158,7 @@ func (p *previewService) takeParts() (taken types.HashedTransfers) {
 
 func (p *previewService) verifyParts() {
 	n, ledger := p.node, p.node.Ledger
-	for parts := p.takeParts(); len(parts.PartRoots) > 0; parts = p.takeParts() {
+	for parts := p.takeParts(types.HashedTransfers{}); len(parts.PartRoots) > 0; parts = p.takeParts(parts) {
 		batch := pool.NewHashedBatch(n.Network, parts.Transfers, parts.Hashes)
 		ledger.read(func() { ledger.pool.ScheduleChecks(batch, ledger.chain.GetHeadState(), ledger.chain.GetHeadState()) })
 		batch.Verify()

@@ -5,6 +5,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"slices"
 )
 
 // Batch is a list of transfers whose signatures are verified outside the node's lock: the pool
@@ -75,8 +76,21 @@ func (p *Pool) ScheduleChecks(batch *Batch, head, floor *state.State) {
 	}
 }
 
+// sortScheduled orders the checks by sender, because the verifier merges a key's terms only within a range.
+func (b *Batch) sortScheduled() {
+	sortKeys := make([]uint64, len(b.scheduled))
+	for position, index := range b.scheduled {
+		sortKeys[position] = b.transfers.Get(index).GetSender()<<32 | uint64(index)
+	}
+	slices.Sort(sortKeys)
+	for position, sortKey := range sortKeys {
+		b.scheduled[position] = int(uint32(sortKey))
+	}
+}
+
 // Verify runs the scheduled checks. It does not touch the pool.
 func (b *Batch) Verify() {
+	b.sortScheduled()
 	scheduled := b.scheduled
 	messages := b.network.TransferDomain.ComputeSigningRoots(len(scheduled), func(position int) types.Root { return b.hashes[scheduled[position]] })
 	for position, isValid := range edverify.VerifyEach(len(scheduled), func(position int) (*[32]byte, []byte, *[64]byte) {

@@ -1,0 +1,24 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+)
+
+// BenchmarkSubmission verifies 10,000 transfers of one member whose 2,500 accounts are Zipf-distributed.
+func BenchmarkSubmission(b *testing.B) {
+	const accountCount, transferCount = 2500, 10_000
+	builder, random := testchain.New(b, accountCount, 1, transferCount), rand.New(rand.NewPCG(1, 2))
+	distribution, senders := rand.NewZipf(random, 1.1, 1, accountCount-1), make([]uint64, transferCount)
+	for index := range senders {
+		senders[index] = distribution.Uint64()
+	}
+	transfers, pool := builder.SignSequence(random, senders...), new(Pool)
+	for b.Loop() {
+		batch := NewBatch(builder.Verifier.Network, transfers)
+		pool.ScheduleChecks(batch, builder.State, builder.State)
+		batch.Verify()
+	}
+}
