@@ -35,7 +35,7 @@ The first run of divergence at genesis failed on the measure, not on the network
 | A hidden certificate | A kill timed between two frames is a race | Two of four members send no sums. Each still has three quarters of the stake, and the others half. In the first run 19 blocks of the stall were orphaned when the certificate returned |
 | CPU spike | Stopping and continuing processes also stops their timers | Busy processes at the nodes' priority |
 
-`cpu_use_share` at first left out the runner, whose banks and recorder share the cores.
+`cpu_use_share` at first left out the runner, whose banks and recorder share the cores. It is now the whole machine's use, and `cpu_load` raises that to a target. The load stops adapting before the spike, or it would make room for the recovery.
 
 `one-client-forges.yaml` passed on 30 nodes and failed on 60 and 120. We guessed at the pairings of bisection, but those rose by only 3 a slot. New direct connections on 60 nodes rose from 63 a slot to about 430, and stayed there after the fault: each banned node dialled each of 19 members in every slot, because it had no link to them (GRID-LINK-2). CPU time rose from 69 ms to 100-120 ms a slot, on a busy machine.
 

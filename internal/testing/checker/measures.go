@@ -236,18 +236,13 @@ func (a *audit) countForgedVotes(w window) (count float64) {
 	return count
 }
 
-// measureCPUUse returns the share of the cores' time that the nodes, the signers and the runner used.
+// measureCPUUse returns the share of the cores' time in which the machine was busy.
 func (a *audit) measureCPUUse(w window) float64 {
-	runnerMs := a.Manifest.RunnerCPUMs
-	if uint64(len(runnerMs)) <= w.toSlot+1 {
+	usedMs := a.Manifest.MachineCPUMs
+	if uint64(len(usedMs)) <= w.toSlot+1 {
 		return math.NaN()
 	}
-	cpuMs := float64(runnerMs[w.toSlot+1] - runnerMs[w.fromSlot])
-	for _, event := range a.Events {
-		if event.Kind == recording.KindUsage && w.containsSlot(event.Slot) {
-			cpuMs += event.CPUMs
-		}
-	}
+	cpuMs := float64(usedMs[w.toSlot+1] - usedMs[w.fromSlot])
 	return cpuMs / float64(w.toMs-w.fromMs) / float64(a.Manifest.CoreCount)
 }
 

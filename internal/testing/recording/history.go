@@ -70,8 +70,8 @@ type Manifest struct {
 	ForgedResponseCount int64  `json:"forged_response_count,omitzero"`
 	// CoreCount is the number of cores that the nodes share, or 0 for an external network.
 	CoreCount int `json:"core_count,omitzero"`
-	// RunnerCPUMs has, by slot, the CPU time that the runner and its banks had used on those cores when it began.
-	RunnerCPUMs []int64 `json:"runner_cpu_ms,omitempty"`
+	// MachineCPUMs has, by slot, the CPU time that the whole machine had used when it began.
+	MachineCPUMs []int64 `json:"machine_cpu_ms,omitempty"`
 	// RowCount is the number of transfers in the trace. The other counts are of the records written.
 	RowCount    int `json:"row_count"`
 	EventCount  int `json:"event_count"`
@@ -166,6 +166,7 @@ const (
 	LieToBanks          Action = "lie_to_banks"
 	CrashAfterLock      Action = "crash_after_lock"
 	CPUSpike            Action = "cpu_spike"
+	CPULoad             Action = "cpu_load"
 	Delay               Action = "delay"
 	ScheduleUpgrade     Action = "schedule_upgrade"
 )

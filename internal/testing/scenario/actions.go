@@ -36,6 +36,7 @@ func getActionRules() map[recording.Action]actionRule {
 		recording.LieToPeers:          {timed, nil, node, true},
 		recording.LieToBanks:          {timed, nil, node, false},
 		recording.CPUSpike:            {[]string{"duration_slots"}, []string{"count"}, both, false},
+		recording.CPULoad:             {[]string{"duration_slots", "share"}, nil, both, false},
 		recording.Delay:               {[]string{"duration_slots", "delay_ms"}, []string{"port"}, node, false},
 		recording.ScheduleUpgrade:     {[]string{"epoch"}, nil, node, false},
 		recording.FullDisk:            {timed, process, node, false},

@@ -104,7 +104,9 @@ func (j *injector) removeData() error {
 }
 
 func (j *injector) runSlot(ctx context.Context, slot uint64) error {
-	j.manifest.RunnerCPUMs = append(j.manifest.RunnerCPUMs, readOwnCPUTime().Milliseconds())
+	if used, err := readMachineCPUTime(); err == nil {
+		j.manifest.MachineCPUMs = append(j.manifest.MachineCPUMs, used.Milliseconds())
+	}
 	if err := j.takeSnapshots(slot); err != nil {
 		return fmt.Errorf("take the snapshots of slot=%d: %w", slot, err)
 	}
@@ -192,6 +194,8 @@ func (j *injector) begin(fault Fault) (err error) {
 		fault.Nodes, err = j.addJoiners(fault)
 	case recording.ChangeSet:
 		err = j.startSetChange(fault)
+	case recording.CPULoad:
+		j.startCPULoad(fault)
 	case recording.ScheduleUpgrade:
 		j.startUpgrade(fault)
 	}

@@ -1,9 +1,9 @@
 package scenario
 
 import (
-	"os/exec"
 	"slices"
-	"strconv"
+
+	"golang.org/x/sync/errgroup"
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
@@ -16,9 +16,10 @@ type interference struct {
 	relayedNodeCount int
 	proxies          map[int]*lyingProxy // by node
 	// feedReader is nil unless a node lies to banks. feedErr may be read once the recorder has stopped.
-	feedReader    *feedReader
-	feedErr       error
-	busyProcesses []*exec.Cmd
+	feedReader *feedReader
+	feedErr    error
+	spike      busyProcesses
+	cpuLoads   errgroup.Group
 }
 
 // reconcileInterference makes the relay, the proxies and the busy processes match the active faults.
@@ -41,26 +42,13 @@ func (j *injector) reconcileInterference() error {
 			return err
 		}
 	}
-	return j.setBusyProcessCount(busyCount)
+	return j.spike.setCount(busyCount, networkNiceIncrement)
 }
 
-// setBusyProcessCount runs processes that only use CPU time, at the priority of the nodes. Each ends if the runner dies.
-func (i *interference) setBusyProcessCount(count int) error {
-	for len(i.busyProcesses) < count {
-		command := exec.Command("nice", "-n", strconv.Itoa(networkNiceIncrement), "sh", "-c", "while kill -0 $PPID; do :; done")
-		if err := command.Start(); err != nil {
-			return err
-		}
-		i.busyProcesses = append(i.busyProcesses, command)
-	}
-	for _, command := range i.busyProcesses[count:] {
-		_ = command.Process.Kill() // It fails only if the process has ended.
-	}
-	for _, command := range i.busyProcesses[count:] {
-		_ = command.Wait() // The status is that of the signal.
-	}
-	i.busyProcesses = i.busyProcesses[:count]
-	return nil
+// startCPULoad adjusts the load for the fault's duration, and holds it until the end of the run.
+func (j *injector) startCPULoad(fault Fault) {
+	load := cpuLoad{targetShare: fault.Share, slotDuration: j.slotDuration, adjustUntil: j.getSlotStart(fault.Slot + fault.DurationSlots)}
+	j.cpuLoads.Go(func() error { return load.runLoad(j.ctx) })
 }
 
 // startProxies returns the directory that the banks use, in which each node that lies to them at some
@@ -104,5 +92,6 @@ func (j *injector) stopInterference() error {
 	if j.feedErr != nil {
 		j.manifest.BankProblems = append(j.manifest.BankProblems, j.feedErr.Error())
 	}
-	return j.setBusyProcessCount(0)
+	j.spike.reduceCount(0)
+	return j.cpuLoads.Wait()
 }

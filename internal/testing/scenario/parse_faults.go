@@ -72,7 +72,7 @@ func (p *parser) parseFault(item *yaml.Node) (f parsedFault, err error) {
 	f.values, err = decodeMapping(item, "a fault", map[string]any{
 		"slot": &f.Slot, "action": &f.Action, "nodes": new(string), "first": new(string), "duration_slots": &f.DurationSlots, "process": &f.Process,
 		"snapshot_slot": &f.SnapshotSlot, "offset_ms": &f.OffsetMs, "count": &f.Count, "member": &f.Member, "boot_nodes": &f.BootNodeCount,
-		"epoch": &f.Epoch, "after_ms": &f.AfterMs, "delay_ms": &f.DelayMs, "port": &f.Port,
+		"epoch": &f.Epoch, "after_ms": &f.AfterMs, "delay_ms": &f.DelayMs, "port": &f.Port, "share": &f.Share,
 	})
 	if err != nil {
 		return f, err
@@ -135,6 +135,8 @@ func (p *parser) checkFaultValues(f parsedFault, item *yaml.Node, rule actionRul
 		return newLineError(values["count"], "count=%d, expected 1 to %d", f.Count, maxBusyProcessesPerNode)
 	case f.AfterMs < 0 || f.AfterMs >= p.Network.SlotDuration.Milliseconds():
 		return newLineError(values["after_ms"], "after_ms=%d, expected a time within a slot of %s", f.AfterMs, p.Network.SlotDuration)
+	case !(f.Share >= 0 && f.Share <= 1):
+		return newLineError(values["share"], "share=%v, expected 0 to 1", f.Share)
 	case f.DelayMs < 0 || f.DelayMs > maxDelayMs:
 		return newLineError(values["delay_ms"], "delay_ms=%d, expected 0 to %d", f.DelayMs, maxDelayMs)
 	case values["port"] != nil && !slices.Contains([]Port{PortPeer, PortDirect, PortBoth}, f.Port):

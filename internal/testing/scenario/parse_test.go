@@ -138,7 +138,7 @@ func TestGeneratedScenariosStayWithinTheAssumptions(t *testing.T) {
 		}
 	}
 	for action := range getActionRules() {
-		if !actions[action] && !slices.Contains([]recording.Action{recording.Restart, recording.ChangeSet, recording.CPUSpike, recording.LieToSigners}, action) {
+		if !actions[action] && !slices.Contains([]recording.Action{recording.Restart, recording.ChangeSet, recording.CPUSpike, recording.CPULoad, recording.LieToSigners}, action) {
 			t.Errorf("action=%s was never generated", action)
 		}
 	}

@@ -43,6 +43,7 @@ type Fault struct {
 	Member, Epoch                     uint64
 	// AfterMs is the time within Slot at which the fault starts.
 	AfterMs int64
+	Share   float64
 	DelayMs int64
 	Port    Port
 }

@@ -1,7 +1,7 @@
 package scenario
 
 import (
-	"syscall"
+	"maps"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
@@ -42,6 +42,9 @@ func (r *recorder) startSampling(directory *devnetdir.Directory) error {
 				}
 				_ = sampler.Sample(r.ctx) // The CPU time of a failed sample counts in the next one.
 			}
+			// The sampler also finds nodes that someone else has added to the network.
+			observedCount := len(r.getObservers())
+			maps.DeleteFunc(events, func(node int, _ recording.Event) bool { return node >= observedCount })
 			for node, event := range events {
 				event.Kind, event.Node, event.Slot = recording.KindUsage, node, slot
 				r.record(event)
@@ -50,10 +53,4 @@ func (r *recorder) startSampling(directory *devnetdir.Directory) error {
 		}
 	})
 	return nil
-}
-
-func readOwnCPUTime() time.Duration {
-	var used syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &used) // It fails only for invalid arguments.
-	return time.Duration(used.Utime.Nano() + used.Stime.Nano())
 }
