@@ -18,6 +18,8 @@ const (
 	growthDivisor  = 5
 	baseLiveBytes  = 40 << 20
 	minGrowthBytes = 4 << 20
+	// The live heap beyond largeLiveBytes may double. It comes with blocks of 100,000 transfers and more, where collections took a sixth of the CPU time.
+	largeLiveBytes = 112 << 20
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
@@ -44,7 +46,9 @@ func adjustLimit(floorBytes uint64) {
 	for _, sample := range samples[2:] {
 		overhead -= sample.Value.Uint64()
 	}
-	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+max((live-min(live, baseLiveBytes))/growthDivisor, minGrowthBytes))))
+	small := min(live, largeLiveBytes)
+	growth := max((small-min(small, baseLiveBytes))/growthDivisor, minGrowthBytes) + live - small
+	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+growth)))
 	// The object is garbage at once, so its cleanup runs after the next collection.
 	runtime.AddCleanup(new([64]byte), adjustLimit, floorBytes)
 }

@@ -66,7 +66,11 @@ func (n *core) verifyPreviews() time.Duration {
 	if len(parts) == 0 {
 		return forever
 	}
-	n.pool.VerifyPreviewParts(parts)
+	view := n.chain.GetView()
+	isCatchingUp := !n.IsReady() || view.Waiting != nil && n.network.IsOlderThan(view.Head.Header.Slot, 2, n.clock.Now())
+	if !isCatchingUp {
+		n.pool.VerifyPreviewParts(parts)
+	}
 	return 0
 }
 

@@ -1,8 +1,18 @@
 package parallel
 
 import (
+	"runtime"
 	"slices"
 	"sync"
+	"time"
+)
+
+const (
+	// After a batch of at least minBusyCallers, the next waits up to collectionDelay for efficientLength items.
+	// Otherwise a single core, on which no caller arrives during a batch, would verify many short ones at several times the cost.
+	minBusyCallers  = 3
+	collectionDelay = 50 * time.Millisecond
+	efficientLength = 1024
 )
 
 // Batcher verifies one batch at a time. The callers that arrive meanwhile form the next one,
@@ -12,15 +22,19 @@ type Batcher[T any] struct {
 	Verify func([]T) []int
 
 	// runMutex is taken before mutex.
-	runMutex   sync.Mutex
-	mutex      sync.Mutex
-	collecting *pendingBatch[T]
+	runMutex sync.Mutex
+	// collectUntil belongs to runMutex.
+	collectUntil time.Time
+	mutex        sync.Mutex
+	collecting   *pendingBatch[T]
 }
 
 type pendingBatch[T any] struct {
-	items   []T
-	done    chan struct{}
-	invalid []int
+	items       []T
+	callerCount int
+	// full is closed at efficientLength items.
+	full, done chan struct{}
+	invalid    []int
 }
 
 // FindInvalid is Verify.
@@ -31,11 +45,15 @@ func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
 	b.mutex.Lock()
 	batch, first := b.collecting, 0
 	if batch == nil {
-		batch = &pendingBatch[T]{items: slices.Clip(items), done: make(chan struct{})}
+		batch = &pendingBatch[T]{items: slices.Clip(items), full: make(chan struct{}), done: make(chan struct{})}
 		b.collecting = batch
 	} else {
 		first = len(batch.items)
 		batch.items = append(batch.items, items...)
+	}
+	batch.callerCount++
+	if first < efficientLength && len(batch.items) >= efficientLength {
+		close(batch.full)
 	}
 	b.mutex.Unlock()
 	if first == 0 {
@@ -53,9 +71,19 @@ func (b *Batcher[T]) FindInvalid(items []T) (invalid []int) {
 func (b *Batcher[T]) runBatch(batch *pendingBatch[T]) {
 	b.runMutex.Lock()
 	defer b.runMutex.Unlock()
+	runtime.Gosched() // The callers that are already runnable join.
+	if wait := time.Until(b.collectUntil); wait > 0 {
+		select {
+		case <-batch.full:
+		case <-time.After(wait):
+		}
+	}
 	b.mutex.Lock()
 	b.collecting = nil
 	b.mutex.Unlock()
+	if batch.callerCount >= minBusyCallers {
+		b.collectUntil = time.Now().Add(collectionDelay)
+	}
 	batch.invalid = b.Verify(batch.items)
 	close(batch.done)
 }

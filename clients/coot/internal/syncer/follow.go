@@ -120,6 +120,9 @@ func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
 		case dueAt > now:
 		case !wasNeeded && !isHinted || s.isDelivering(&peer, hinted):
 			dueAt = now + delay
+		case s.isSlowMember(peer.Member) && slices.ContainsFunc(s.fetches, func(open *fetch) bool { return open.getTimeUntilSlow() > 0 }):
+			// A node that is short of CPU time finds every member slow, and would otherwise fetch from all at once.
+			dueAt = now + delay
 		case s.getTimeUntilIdle() == 0:
 			s.startFetch(ctx, peer, func(f *fetch) {
 				f.fetchRecord()
