@@ -59,3 +59,16 @@ Neither of these was measured by itself.
 
 - After a partition, about 48 nodes each sent the proposer a batch of 512 KiB at once, and each connection held its payload while it waited. A batch above 32 KiB now needs one of four permits before it is read. A read deadline would have closed a slow sender's connection, so the permit is a lease instead.
 - Snapshots and pruning ran right after an import, when the node and its neighbours on the machine vote. They now run at a random offset in the middle third of the slot, and at once during a catch-up.
+
+## After the vote grid
+
+Votes have left gossip ([heron-vote-grid.md](heron-vote-grid.md)). The BLS batch window, the duplicate filter, the write coalescing and the raw system calls described above are deleted; the last three no longer had a measurable effect ([heron-runtime.md](heron-runtime.md)).
+
+## Work that grew when a node was slow
+
+`stall-short.yaml --nodes 10`, with all nodes and signers on one core of a busy shared machine, is over capacity even before the partition. One run each:
+
+- **Previews.** Builders previewed a backlog in every slot but were too late to propose it. One node received 31 MB of blocks and imported 5 MB, and after slot 57 no block came in the 39 slots that the run lasted. Previews are now neither published nor verified after two slots without a block. Blocks then kept coming, and 77,400 transfers were final at the partition instead of 36,559, of about 139,000.
+- **Fetches.** A slow node finds every member slow, and then asked all of them at once. It now asks one, and doubles the number with each timeout, so 13 members that withhold delay a correct one that was once slow by at most five timeouts. Members that were never slow are not delayed. A fetch also ends when its block has arrived, or when it repeats another fetch's blocks. Both runs had this change, so it was not measured by itself.
+
+The second run continued on three cores, with 1.06 copies of each block. It met every expectation but one: finality resumed after 84 slots instead of 16. The minority's nodes needed 75 s to import the other branch, and meanwhile still built and imported full blocks on their own. That waste remains.

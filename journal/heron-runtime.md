@@ -55,3 +55,19 @@ A node receives about a quarter of the submissions, so their signatures cost abo
 | 10 slots of 6 s, one run | 2,289 | 2,069 |
 
 In the last run p99 inclusion rose from 8.0 to 8.9 s and the peak of unacknowledged transfers from 1,536 to 9,212, but the load average also rose from under 20 to 135. In the alternating runs p99 inclusion was 2.7 to 3.1 s before and 2.7 to 2.8 s after. Compaction is now the largest single cost, and was not changed.
+
+## Measured again after the vote grid
+
+Each setting was switched off in some nodes of one network of 12, on a busy shared machine (load average 96 to 186). Figures are CPU ms a slot for each node. Under load the nodes' shares of the submissions differ, which explains more than most settings do.
+
+| Without | 1 s slots, 5 transfers/s, 36 slots | 6 s slots, 333 transfers/s, 24 slots | Peak anonymous MiB under load | Decision |
+|---|---|---|---|---|
+| Nothing | 36.6, 36.9, 37.4 | 241, 284 | 64 | |
+| Raw socket system calls | 36.3, 37.0, 37.9 | 235, 234 | 62 | Deleted |
+| Filtering and coalescing beneath gossipsub | 35.3, 38.2, 35.9 | 278, 226 | 62 | Deleted |
+| Timer slack | | 281, 339 | 64 | Kept |
+| Timer slack and the malloc settings | 41.3, 41.6, 40.4 | 286, 335 | 63 | Kept |
+| The collector's tuner (`GOGC=100`) | | 289, 237 | 69 | Kept |
+
+- The exec saves 10% of a nearly idle node's CPU time. A variable of its own now skips it; before, setting `MALLOC_ARENA_MAX` also lost the slack.
+- The malloc settings and the tuner save no CPU time on a healthy network. They stay for their effect in a stall ([heron-memory.md](heron-memory.md)), which was not measured again. The 72 MiB is the tuner's lowest limit: without a minimum, a small heap would be collected at 15% growth.

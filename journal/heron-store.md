@@ -29,6 +29,12 @@ In a stall at 600 nodes with `--retain-epochs 2`, a store took 89 MB: five snaps
 
 A healthy store with 16-slot epochs and 2,000 transfers a block then took 36 MB after about 50 slots: 15 of snapshots, 11 of Pebble and 10 of blocks.
 
+## Held transfers in a log
+
+Pebble wrote 680 to 910 bytes for each held transfer, because compactions rewrote rows that are deleted two slots later; a prototype log wrote 175 to 235. Held transfers now go to an append-only log of 160 bytes a transfer and 8 a record, with a segment for each slot. Those are the format's sizes: the bytes that reach the device were not measured again.
+
+A segment whose transfers are final is deleted unread. A restart, a reorg, a conflict or six slots without finality need lookups by id, so the log is then copied to Pebble. That keeps memory flat in a stall and keeps the released rows readable, but a stall pays for both writes. On a saturated core without finality, the maintenance that copies took 10% of the CPU time.
+
 ## Known limits
 
 The index entries of orphaned blocks stay, and so do their bytes on a system without hole punching. A reorg to a branch that forked before the two latest unfinalized snapshots replays from the finalized state.

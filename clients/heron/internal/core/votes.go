@@ -44,8 +44,9 @@ type voteQueue struct {
 type importNotice struct {
 	data types.VoteData
 	// signers, if set, are those of the certificate in a new head, as bits of committee.
-	signers   ssz.Bitlist
-	committee *state.Committee
+	signers       ssz.Bitlist
+	committee     *state.Committee
+	certifiedSlot uint64
 }
 
 // gridChain implements grid.Chain.
@@ -119,8 +120,14 @@ func (v *VoteService) RunTimers() {
 	})
 }
 
-// Update is grid.Pool.Update.
-func (v *VoteService) Update() { v.Access((*grid.Pool).Update) }
+// Update runs the pool's duties on each tick.
+func (v *VoteService) Update() {
+	isReady := v.core.IsReady()
+	v.Access(func(pool *grid.Pool) {
+		pool.Update()
+		pool.UpdateAttendance(isReady)
+	})
+}
 
 func (v *VoteService) enqueue(edit func(*voteQueue)) {
 	v.queueMutex.Lock()
@@ -134,6 +141,7 @@ func (v *VoteService) queueImport(imported *chain.Import, previous, current *cha
 	notice := importNotice{data: imported.PostState.GetVoteData(block.Root)}
 	if certificates := block.Body.Certificates; len(certificates) > 0 && current.Head.Root == block.Root && previous.Head.Root != block.Root {
 		notice.signers, notice.committee = certificates[0].Commit.Bits.Union(certificates[0].Plain.Bits), v.core.Chain.States.FindCommittee(certificates[0].Data.SetsRoot)
+		notice.certifiedSlot = certificates[0].Data.Slot
 	}
 	v.enqueue(func(queued *voteQueue) {
 		queued.imports = append(queued.imports[max(0, len(queued.imports)+1-maxQueuedImports):], notice)
@@ -158,7 +166,7 @@ func (v *VoteService) ApplyResults() {
 			pool.HandleImport(&notice.data)
 			pool.Update()
 			if notice.committee != nil {
-				pool.ObserveSigners(notice.committee, notice.signers)
+				pool.ObserveSigners(notice.committee, notice.signers, notice.certifiedSlot)
 			}
 		})
 	}

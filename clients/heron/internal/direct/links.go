@@ -213,7 +213,7 @@ func (t *LinkTable) handleFrame(c *connection, frame wire.Frame) error {
 			}
 			return err
 		})
-	case frame.Kind < wire.KindVote || frame.Kind > wire.KindSumRequest:
+	case frame.Kind < wire.KindVote || frame.Kind > wire.KindAttendance:
 		return wire.NewWrongKindError(frame.Kind)
 	}
 	t.server.Metrics.ReceivedGridFrames.Inc()

@@ -19,6 +19,7 @@ const (
 type observation struct {
 	committee *state.Committee
 	signers   ssz.Bitlist
+	blockSlot uint64
 }
 
 func (o *observation) hasGroup(groupID uint64) bool {
@@ -37,16 +38,22 @@ type absenceTracker struct {
 	lastTestedSlot int64
 }
 
-// ObserveSigners records the groups, as well-formed bits of committee, that voted for one block.
-func (p *Pool) ObserveSigners(committee *state.Committee, signers ssz.Bitlist) {
-	p.absence.previous, p.absence.latest = p.absence.latest, &observation{committee, signers}
+// ObserveSigners records the groups, as well-formed bits of committee, that voted for a block of blockSlot.
+func (p *Pool) ObserveSigners(committee *state.Committee, signers ssz.Bitlist, blockSlot uint64) {
+	p.absence.previous, p.absence.latest = p.absence.latest, &observation{committee, signers, blockSlot}
 }
 
-// ListAbsentGroups returns the active groups that are in neither of the two latest observations.
+// ListAbsentGroups returns the active groups that are in neither of the two latest observations, or
+// that are detached and have not voted since.
 func (p *Pool) ListAbsentGroups(active []types.SetEntry) (absent []types.SetEntry) {
 	a := &p.absence
+	p.updateDetachedGroups(active)
 	for _, entry := range active {
-		if a.previous != nil && !a.previous.hasGroup(entry.GroupID) && !a.latest.hasGroup(entry.GroupID) {
+		isInLatest := a.latest != nil && a.latest.hasGroup(entry.GroupID)
+		isUnobserved := a.previous != nil && !isInLatest && !a.previous.hasGroup(entry.GroupID)
+		detachedSlot, isDetached := p.attendance.detachedSlots[entry.GroupID]
+		hasVotedSince := isInLatest && int64(a.latest.blockSlot) > detachedSlot
+		if isUnobserved || isDetached && !hasVotedSince {
 			absent = append(absent, entry)
 		}
 	}
@@ -62,7 +69,7 @@ func (p *Pool) pollAbsentGroups() {
 		for _, t := range slices.Concat(a.polled.votes, a.polled.claims) {
 			signers.Merge(t.signers)
 		}
-		p.ObserveSigners(a.polled.committee, signers)
+		p.ObserveSigners(a.polled.committee, signers, a.polled.blockSlot)
 		a.polled = nil
 	}
 	if clockSlot == a.lastTestedSlot || !isFirstHalf {

@@ -2,6 +2,7 @@ package grid
 
 import (
 	"errors"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -56,6 +57,12 @@ func (p *Pool) dispatchFrame(l *link, frame wire.Frame) error {
 	case wire.KindCertificate:
 		return wire.DecodeOrReject(frame.Payload, func(votes *wire.PointCertificate) error {
 			return receive(frameSubject{data: &votes.Data, hasPlainVote: votes.Plain.Bits.Count() > 0}, func(r *round) error { return p.addCertificate(r, l, votes) })
+		})
+	case wire.KindAttendance:
+		return wire.DecodeOrReject(frame.Payload, func(attendance *wire.Attendance) error {
+			slices.Sort(attendance.GroupIDs)
+			l.receivedGroupIDs = attendance.GroupIDs
+			return nil
 		})
 	case wire.KindCertificateRequest, wire.KindSumRequest:
 		return wire.DecodeOrReject(frame.Payload, func(data *types.VoteData) error {

@@ -27,6 +27,8 @@ type link struct {
 	frames          bounded.SlotCounter
 	// lastSumSlot is the latest block slot of a sum from the link, or else the slot in which it opened.
 	lastSumSlot uint64
+	// sentGroupIDs and receivedGroupIDs are the latest Attendance in each direction, ascending.
+	sentGroupIDs, receivedGroupIDs []uint64
 }
 
 // ComputeCollectorPeriod returns the period of a node whose member has ownNodeCount linked nodes,
@@ -102,6 +104,7 @@ func (p *Pool) CloseLink(key types.EdKey) {
 	}
 	if l != nil && !p.isOwn(l.Origin) {
 		p.dropUnverifiedFrames(l.Origin)
+		p.attendance.linkClosedAt[l.Member] = p.getNow()
 	}
 }
 

@@ -108,13 +108,14 @@ type Pool struct {
 	// deferredBytes counts each member's frames that wait for their sets or their slot.
 	deferredBytes map[uint64]int
 
-	absence absenceTracker
+	absence    absenceTracker
+	attendance attendanceTracker
 }
 
 // NewPool returns a pool without links or rounds.
 func NewPool(options Options) *Pool {
 	return &Pool{
-		Options: options, collectorPeriod: 1,
+		Options: options, collectorPeriod: 1, attendance: attendanceTracker{linkClosedAt: map[uint64]time.Duration{}},
 		linksByKey: map[types.EdKey]*link{}, slots: map[uint64]*slotVotes{}, deferredBytes: map[uint64]int{},
 	}
 }

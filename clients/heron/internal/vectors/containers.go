@@ -25,7 +25,7 @@ var containers = []any{
 	wire.TransferBatch{}, wire.Attach{}, wire.NodeStatus{}, wire.Offer{}, wire.BuildRequest{},
 	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{}, types.BlockManifest{},
 	wire.PartSet{}, wire.BlockPart{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{},
-	wire.MemberSum{}, wire.LinkState{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
+	wire.MemberSum{}, wire.LinkState{}, wire.Attendance{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
 	wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 }
 

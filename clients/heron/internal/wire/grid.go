@@ -13,6 +13,7 @@ const (
 	KindCertificate
 	KindCertificateRequest
 	KindSumRequest
+	KindAttendance
 )
 
 // PointVote is a SignedVote with an uncompressed signature.
@@ -45,4 +46,9 @@ type MemberSum struct {
 type LinkState struct {
 	CollectorPeriod uint64
 	Nodes           []PeerEntry `limit:"256"`
+}
+
+// Attendance lists attached groups for an own link, and detached groups for a foreign one (GRID-ABSENT-2).
+type Attendance struct {
+	GroupIDs []uint64 `limit:"4096"`
 }
