@@ -12,7 +12,7 @@ ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
 LINTER   := bin/tools/$(GOLANGCI_LINT_VERSION)/golangci-lint
 
-.PHONY: build programs devnet test test-alerts test-interop test-differential test-browser test-install test-upgrade bench \
+.PHONY: build programs devnet test test-race test-alerts test-interop test-differential test-browser test-install test-upgrade bench \
 	campaign-differential campaign-simulation campaign-generated lint install dist clean
 
 # Writes the programs and their fault-injection builds (NAME-faults) to bin/.
@@ -35,6 +35,10 @@ test: build
 	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
+# Runs the concurrent packages under the race detector.
+test-race:
+	go test -race -short -skip Simulation -timeout 30m ./clients/... ./sdk/... ./cmd/puddlewick-signer ./internal/direct ./internal/gateway/... ./internal/testing/load
+
 # Needs prometheus and promtool on PATH.
 test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yaml
@@ -45,8 +49,9 @@ test-interop: programs
 	cd tests/interop/verifier && npm ci && npm run lint && npm run build
 	cd internal/dashboard && $(VERIFIER)/node_modules/.bin/tsc && \
 		$(VERIFIER)/node_modules/.bin/eslint --max-warnings 0 -c $(VERIFIER)/eslint.config.js refresh.js
-	go vet -tags interop ./tests/interop/
-	go test -tags interop -count=1 ./tests/interop/
+	go vet -tags interop ./tests/interop/ ./tests/gateway/
+	cd tests/gateway/client && npm ci && npm run lint && npm run build
+	go test -tags interop -count=1 ./tests/interop/ ./tests/gateway/
 
 # Compares the clients with the executable spec on seeded random cases for a minute.
 test-differential: programs

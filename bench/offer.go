@@ -38,6 +38,7 @@ func (b *benchmark) offerLoad(ctx context.Context, n *network, rate float64, slo
 		return result, err
 	}
 	options.StatusCheckInterval, options.DrainSlots = statusCheckInterval, slotsPerCheckpoint+2*slotCount+16
+	options.Directory = b.outputDirectory
 	options.Hooks.OnFailover = func(failover load.Failover) {
 		log.Printf("member=%d left node=%d: %v", failover.Member, failover.FromNode, failover.Cause)
 	}
