@@ -90,6 +90,10 @@ func (t *LinkTable) listDialableEntries(member uint64) (entries []*wire.PeerEntr
 func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry, linkedKeys []types.EdKey, previouslySelectedAt map[grid.Origin]time.Time) {
 	now := time.Now()
 	selected, areAllLinked := t.policy.selectNodes(entries, now), true
+	minSelectionAge := t.server.Core.Config.Slots(1) / 2
+	if len(linkedKeys) >= 2 {
+		minSelectionAge = t.server.Core.Config.Slots(1) // GRID-LINK-1
+	}
 	isReached := len(linkedKeys) > 0 || slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.dialing[getEntryOrigin(entry)] })
 	for _, entry := range selected {
 		if t.links[entry.PublicKey] != nil {
@@ -97,7 +101,7 @@ func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry,
 		}
 		origin := getEntryOrigin(entry)
 		areAllLinked, t.selectedAt[origin] = false, cmp.Or(previouslySelectedAt[origin], now)
-		if !isReached || entry.Member == t.server.Identity.Member || now.Sub(t.selectedAt[origin]) >= t.server.Core.Config.Slots(1)/2 {
+		if !isReached || entry.Member == t.server.Identity.Member || now.Sub(t.selectedAt[origin]) >= minSelectionAge {
 			t.startDial(ctx, entry)
 			isReached = true
 		}
