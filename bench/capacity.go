@@ -29,6 +29,7 @@ func (b *benchmark) measureRate(ctx context.Context, client string, designRate, 
 	if client == peerName {
 		return b.measurePeerRate(ctx, rate)
 	}
+	nodeFlags = append(nodeFlags, "--retain-epochs", fmt.Sprint(b.retainEpochs))
 	err = b.withNetwork(ctx, b.newNetworkOptions(client, b.getBlockLimit(designRate)), nodeFlags, func(ctx context.Context, n *network) (err error) {
 		result, err = b.offerLoad(ctx, n, rate, b.slotCount)
 		return err

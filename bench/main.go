@@ -31,6 +31,7 @@ type benchmark struct {
 	seed                           uint64
 	rate                           float64
 	slotCount, slotsPerCheckpoint  uint64
+	slotsPerEpoch, retainEpochs    uint64
 	slotDuration                   time.Duration
 	repeatCount                    int
 	peerBatchSize                  int
@@ -91,6 +92,8 @@ func newCommand() *cobra.Command {
 	flags.Float64Var(&b.rate, "rate", 16667, "offered transfers a second, and the first rate of the saturation search")
 	flags.Uint64Var(&b.slotCount, "slots", 10, "the length of each load; five epochs are 160")
 	flags.Uint64Var(&b.slotsPerCheckpoint, "slots-per-checkpoint", 32, "the interval of epoch proofs")
+	flags.Uint64Var(&b.slotsPerEpoch, "slots-per-epoch", 32, "shorter epochs let retain-epochs keep less, and cost more snapshots")
+	flags.Uint64Var(&b.retainEpochs, "retain-epochs", 0, "cost, capacity, saturation, overload: the epochs of history on each node, or 0 for all")
 	flags.DurationVar(&b.slotDuration, "slot-duration", 6*time.Second, "the slot duration")
 	flags.IntVar(&b.repeatCount, "repeat", 1, "repetitions; the clients alternate")
 	flags.BoolVar(&b.isProfiling, "profile", false, "save a CPU profile of node 0 under each load, and one of this program")

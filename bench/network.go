@@ -41,7 +41,8 @@ func (b *benchmark) newNetworkOptions(client string, maxTransfersPerBlock uint64
 	if client == mixedClients {
 		options.Clients = devnet.NewOptions().Clients
 	}
-	options.SlotDuration, options.SlotsPerCheckpoint = b.slotDuration, b.slotsPerCheckpoint
+	options.SlotDuration, options.SlotsPerEpoch = b.slotDuration, b.slotsPerEpoch
+	options.SlotsPerCheckpoint = min(b.slotsPerCheckpoint, b.slotsPerEpoch)
 	return options
 }
 
