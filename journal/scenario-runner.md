@@ -40,3 +40,5 @@ The first run of divergence at genesis failed on the measure, not on the network
 `one-client-forges.yaml` passed on 30 nodes and failed on 60 and 120. We guessed at the pairings of bisection, but those rose by only 3 a slot. New direct connections on 60 nodes rose from 63 a slot to about 430, and stayed there after the fault: each banned node dialled each of 19 members in every slot, because it had no link to them (GRID-LINK-2). CPU time rose from 69 ms to 100-120 ms a slot, on a busy machine.
 
 Under `long-delays.yaml` finality continued, but with one gap of 70 slots.
+
+The relay holds both ends of every link: 1,800 sockets for 30 nodes. With 120 it ran out of its 20,000 descriptors during start-up, so the runner now estimates them first.

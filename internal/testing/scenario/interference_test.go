@@ -124,3 +124,15 @@ func TestImpossibleFaultsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestRelayIsRefusedWithoutEnoughDescriptors(t *testing.T) {
+	for nodeCount, isRefused := range map[int]bool{12: false, 120: true} {
+		s, err := Parse([]byte("slots: 9\nfaults: [{slot: 1, action: delay, delay_ms: 1, duration_slots: 1}]"), Overrides{NodeCount: nodeCount})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := checkRelayDescriptors(s.Network, 20_000); (err != nil) != isRefused {
+			t.Errorf("nodes=%d: err=%v, expected a refusal: %t", nodeCount, err, isRefused)
+		}
+	}
+}

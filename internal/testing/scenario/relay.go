@@ -2,11 +2,13 @@ package scenario
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"strconv"
 	"sync/atomic"
 	"time"
 
+	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -32,6 +34,20 @@ const (
 // relay forwards the connections between nodes, with a delay in each direction. Signers and banks
 // dial the nodes' own addresses, and so are not delayed.
 type relay struct{ peerDelayMs, directDelayMs atomic.Int64 }
+
+// checkRelayDescriptors refuses a network whose relay, with two sockets for each connection that a
+// node dials, would take more than half of the descriptors that the runner may open.
+func checkRelayDescriptors(network devnet.Options, descriptorLimit uint64) error {
+	const peerConnectionCount = 10
+	memberCount := min(int(network.MemberCount), network.NodeCount)
+	linkCount := min(network.NodeCount, 2*memberCount+network.NodeCount/memberCount)
+	socketCount := uint64(2 * network.NodeCount * (linkCount + peerConnectionCount))
+	if network.AdvertisedHost != "" && socketCount > descriptorLimit/2 {
+		return fmt.Errorf("action=delay with nodes=%d needs about %d sockets, expected at most half of the limit of %d open files; use fewer nodes or raise ulimit -n",
+			network.NodeCount, socketCount, descriptorLimit)
+	}
+	return nil
+}
 
 // addNode relays to a node's peer and direct ports until ctx ends.
 func (r *relay) addNode(ctx context.Context, node devnetdir.Node) error {
