@@ -178,7 +178,13 @@ func (m *Machine) isBetterHeadAnnounced(live []*peerState) bool {
 // isHigherHorizonAnnounced reports whether most ready members, by stake, have finalized more than this
 // node. It uses the latest statuses, which may be newer than those of the pass.
 func (m *Machine) isHigherHorizonAnnounced(live []*peerState) bool {
-	horizon := m.Chain.GetView().Horizon
+	const maxJustifiedAgeSlots = 8
+	view := m.Chain.GetView()
+	// After an outage no correct peer is ready, so one false status would be the majority.
+	if types.IsOlder(view.Head.Header.JustifiedSlot, m.Chain.GetClockSlot(), maxJustifiedAgeSlots) {
+		return false
+	}
+	horizon := view.Horizon
 	readyStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady })
 	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady && peer.status.FinalizedHorizon > horizon })
 	return 2*aheadStake > readyStake
