@@ -12,20 +12,22 @@ import (
 )
 
 const (
-	// standardFloorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
-	standardFloorBytes = 68 << 20
+	// floorBytes is the limit while the live heap is small. With the signer, it fits the 100 MiB of the standard load.
+	floorBytes = 68 << 20
 	// Above that, the heap may grow between two collections by a fifth of the live heap beyond baseLiveBytes, and at least minGrowthBytes.
 	growthDivisor  = 5
 	baseLiveBytes  = 40 << 20
 	minGrowthBytes = 4 << 20
-	// The live heap beyond largeLiveBytes may double. It comes with blocks of 100,000 transfers and more, where collections took a sixth of the CPU time.
-	largeLiveBytes = 112 << 20
+	// Very large blocks take the live heap beyond largeLiveBytes, and collections would take a sixth of the CPU time.
+	// Twice that excess is allowed as further growth. It fades over collections, because the live heap falls after each block.
+	largeLiveBytes     = 96 << 20
+	excessDecayDivisor = 32
 )
 
 // Start adjusts the limit after each collection, unless GOGC or GOMEMLIMIT is set.
 func Start() {
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		adjustLimit(standardFloorBytes)
+		adjustLimit(0)
 	}
 }
 
@@ -36,7 +38,7 @@ func GetLiveBytes() uint64 {
 	return samples[0].Value.Uint64()
 }
 
-func adjustLimit(floorBytes uint64) {
+func adjustLimit(previousExcess uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
@@ -47,8 +49,9 @@ func adjustLimit(floorBytes uint64) {
 		overhead -= sample.Value.Uint64()
 	}
 	small := min(live, largeLiveBytes)
-	growth := max((small-min(small, baseLiveBytes))/growthDivisor, minGrowthBytes) + live - small
+	excess := max(live-small, previousExcess-previousExcess/excessDecayDivisor)
+	growth := max((small-min(small, baseLiveBytes))/growthDivisor, minGrowthBytes) + 2*excess
 	debug.SetMemoryLimit(int64(max(floorBytes, overhead+live+growth)))
 	// The object is garbage at once, so its cleanup runs after the next collection.
-	runtime.AddCleanup(new([64]byte), adjustLimit, floorBytes)
+	runtime.AddCleanup(new([64]byte), adjustLimit, excess)
 }

@@ -106,6 +106,7 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 	}
 	f.parents, f.last, f.lastSlot = []types.Root{block.Root}, []types.Root{block.Root}, block.Header.Slot
 	isImported, err := f.importBlock(block)
+	f.isFrameRedundant = !isImported
 	if err != nil {
 		return err
 	}

@@ -24,7 +24,10 @@ type fetch struct {
 	peer wire.PeerStatus
 	// progressAt is the monotonic time since which it waits for a frame, or busy.
 	progressAt atomic.Int64
-	isDone     atomic.Bool
+	// waited is the time spent waiting since the last frame with new content. The frame's handler sets isFrameRedundant.
+	waited           time.Duration
+	isFrameRedundant bool
+	isDone           atomic.Bool
 	// startedSlow says that it delays no other fetch, because its member was slow recently.
 	startedSlow bool
 
@@ -107,11 +110,15 @@ func (s *Syncer) startFetch(ctx context.Context, peer wire.PeerStatus, job func(
 
 // sendRequest excludes the peer if it times out or sends invalid data. message may be nil.
 func (f *fetch) sendRequest(ctx context.Context, kind uint8, message any, handleData func([]byte) error) error {
-	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed())) }
+	noteProgress := func() { f.progressAt.Store(int64(f.Clock.Elapsed() - f.waited)) }
 	request := &wire.Request{Frame: wire.Frame{Kind: kind}, Peer: f.peer.Key, HandleData: func(payload []byte) error {
-		f.progressAt.Store(busy)
-		defer noteProgress()
-		return handleData(payload)
+		f.waited, f.isFrameRedundant = f.Clock.Elapsed()-time.Duration(f.progressAt.Swap(busy)), false
+		err := handleData(payload)
+		if !f.isFrameRedundant {
+			f.waited = 0
+		}
+		noteProgress()
+		return err
 	}}
 	if message != nil {
 		request.Payload = types.Encode(message)

@@ -16,6 +16,8 @@ const (
 	// The head is recent within maxHeadAgeSlots, and its justified slot within maxJustifiedAgeSlots (SYNC-ROUND-2).
 	maxHeadAgeSlots      = 2
 	maxJustifiedAgeSlots = 4
+	// Peers' horizons count only while the justified slot is within maxHorizonAgeSlots. After an outage, a false one could not be refuted.
+	maxHorizonAgeSlots = 8
 )
 
 // passState describes the passes of one period of syncing (SYNC-ROUND-1). Its times are monotonic, or zero.
@@ -165,7 +167,8 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && (len(completed) == 0 || len(live) == 0) {
 		return "", false
 	}
-	if s.isMostStakeUnusable(live, committee) || isMostReadyStakeAhead(live, committee, view.Horizon) {
+	isFinalizing := !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxHorizonAgeSlots, now)
+	if s.isMostStakeUnusable(live, committee) || isFinalizing && isMostReadyStakeAhead(live, committee, view.Horizon) {
 		return "", true
 	}
 	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
