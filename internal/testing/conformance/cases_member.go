@@ -28,6 +28,8 @@ func getMemberCases() []testCase {
 		{"member/retired_set", "PROOF-8 FC-FINAL-5 SYNC-RETURN-1", checkRetiredSet},
 		{"member/retired_set_with_pin", "SYNC-PIN-1 PROOF-8", func(h *harness) { checkPinnedJoin(h, false) }},
 		{"member/own_handoffs_with_pin", "SYNC-PIN-1 PROOF-HANDOFF-2", func(h *harness) { checkPinnedJoin(h, true) }},
+		{"member/false_horizon", "SYNC-ROUND-2", checkFalseHorizon},
+		{"member/repeated_blocks", "SYNC-FETCH-2 SYNC-ROUND-1", checkRepeatedBlocks},
 		{"member/first_peer", "SYNC-ROUND-2", checkFirstPeer},
 		{"member/quarter_of_the_stake", "SYNC-ROUND-2 NET-PEERS-6", checkQuarterOfStake},
 		{"member/false_clocks", "NET-STATUS-2 NET-MEMBER-1", checkFalseClocks},
@@ -339,4 +341,43 @@ func checkDeniedMember(h *harness) {
 	h.waitForGoodbye("a denied member's peer", denied, types.ReasonBadCredential, "unknown_member")
 	h.waitForDirectGoodbye("a denied member's direct connection", h.connectDirect(3, types.RoleNode), types.ReasonBadCredential, "unknown_member")
 	h.connectMember(2)
+}
+
+// checkFalseHorizon restarts a node after an outage of the whole network, so its correct peers are syncing.
+// The only ready member has a quarter of the stake, and announces a horizon that it cannot prove.
+func checkFalseHorizon(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 23, extraGroupCount: 2})
+	h.node.stop()
+	h.peer.Mute()
+	h.node.start()
+	faulty := h.newMemberOptions(2)
+	faulty.EditStatus = func(status *types.Status) { status.FinalizedHorizon = 20 }
+	h.connect(h.startPeer(h.chain, faulty))
+	for member := range uint64(2) {
+		options := h.newMemberOptions(member)
+		options.EditStatus = func(status *types.Status) { status.IsReady = false }
+		h.connect(h.startPeer(h.chain, options))
+	}
+	h.waitUntilSynced()
+}
+
+// checkRepeatedBlocks has a peer announce a better head, and answer each request at once with a known block.
+func checkRepeatedBlocks(h *harness) {
+	h.startReadyNodeOn(networkOptions{clockSlot: 23})
+	h.node.stop()
+	h.peer.Mute()
+	h.node.start()
+	options, known := h.newMemberOptions(unstakedMember), h.chain.GetHead().Block
+	options.Intercept = func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		if request.Kind != testpeer.RequestBlocksAfter {
+			return response
+		}
+		return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, known)}
+	}
+	options.EditStatus = func(status *types.Status) { status.Head = types.BlockHeader{Slot: 22, JustifiedSlot: 21} }
+	peer := h.connect(h.startPeer(h.chain, options))
+	h.waitUntil("the node requests blocks", func() bool { return countRequests(peer, testpeer.RequestBlocksAfter) > 0 })
+	h.peer.Unmute()
+	h.connectMember(1)
+	h.waitUntilSynced()
 }

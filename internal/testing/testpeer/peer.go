@@ -52,6 +52,8 @@ type Options struct {
 	ClockOffset time.Duration
 	// FrameDelay is the time before each frame of a response.
 	FrameDelay time.Duration
+	// EditStatus, unless nil, changes each status before it is sent.
+	EditStatus func(*types.Status)
 	// Intercept may be nil.
 	Intercept Interceptor
 }
