@@ -16,7 +16,8 @@ type term struct {
 // backend performs the curve arithmetic of one batch at a time, in variable time.
 type backend interface {
 	// loadPoints replaces the backend's points and sets isValid[i] to whether ZIP-215 accepts encodings[i].
-	loadPoints(encodings [][32]byte, isValid []bool)
+	// The last keyCount encodings are public keys, which recur in later batches.
+	loadPoints(encodings [][32]byte, keyCount int, isValid []bool)
 	// sumTerms returns the sum of terms, which must refer to valid points.
 	sumTerms(terms []term) *curve.EdwardsPoint
 }
@@ -29,7 +30,7 @@ type libraryBackend struct {
 	termPoints  []*curve.EdwardsPoint
 }
 
-func (l *libraryBackend) loadPoints(encodings [][32]byte, isValid []bool) {
+func (l *libraryBackend) loadPoints(encodings [][32]byte, _ int, isValid []bool) {
 	l.points = slices.Grow(l.points[:0], len(encodings))[:len(encodings)]
 	for index := range encodings {
 		_, err := l.points[index].SetCompressedY((*curve.CompressedEdwardsY)(&encodings[index]))

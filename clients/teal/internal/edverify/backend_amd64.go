@@ -16,6 +16,7 @@ type simdBackend struct {
 	codec      *pointCodec
 	multiplier *multiplier
 	points     []affinePoint
+	hints      []rootHint
 }
 
 // newFastestBackend returns the backend for large batches on this processor.
@@ -26,14 +27,36 @@ func newFastestBackend() backend {
 	return &simdBackend{codec: new(pointCodec), multiplier: new(multiplier)}
 }
 
-func (s *simdBackend) loadPoints(encodings [][32]byte, isValid []bool) {
+func (s *simdBackend) loadPoints(encodings [][32]byte, keyCount int, isValid []bool) {
 	groupCount := (len(encodings) + decompressionWidth - 1) / laneCount
 	s.points = slices.Grow(s.points[:0], groupCount)[:groupCount]
+	s.loadHints(encodings[len(encodings)-keyCount:])
+	firstHintIndex := len(encodings) - len(s.hints)
 	for start := 0; start < len(encodings); start += decompressionWidth {
-		end := min(start+decompressionWidth, len(encodings))
-		s.codec.decompressPoints(s.points[start/laneCount:], encodings[start:end], isValid[start:end])
+		points, end := s.points[start/laneCount:], min(start+decompressionWidth, len(encodings))
+		if start >= firstHintIndex {
+			s.codec.decompressWithHints(points, encodings[start:end], s.hints[start-firstHintIndex:], isValid[start:end])
+		} else {
+			s.codec.decompressPoints(points, encodings[start:end], isValid[start:end])
+		}
 	}
 	archsimd.ClearAVXUpperBits()
+}
+
+// loadHints sets s.hints to those of keys, or to none without a key cache.
+func (s *simdBackend) loadHints(keys [][32]byte) {
+	s.hints = s.hints[:0]
+	cache := sharedKeyCache.Load()
+	if cache == nil {
+		return
+	}
+	s.hints = slices.Grow(s.hints, len(keys))[:len(keys)]
+	missingIndices := cache.readHints(keys, s.hints)
+	for indices := range slices.Chunk(missingIndices, decompressionWidth) {
+		s.codec.computeHints(keys, s.hints, indices)
+	}
+	archsimd.ClearAVXUpperBits()
+	cache.writeHints(keys, s.hints, missingIndices)
 }
 
 func (s *simdBackend) sumTerms(terms []term) *curve.EdwardsPoint {

@@ -17,8 +17,8 @@ func compareBackends(t *testing.T, tested backend, encodings, scalars [][32]byte
 	t.Helper()
 	var library libraryBackend
 	isValid, isExpectedValid := make([]bool, len(encodings)), make([]bool, len(encodings))
-	tested.loadPoints(encodings, isValid)
-	library.loadPoints(encodings, isExpectedValid)
+	tested.loadPoints(encodings, 0, isValid)
+	library.loadPoints(encodings, 0, isExpectedValid)
 	var terms []term
 	for index, expected := range isExpectedValid {
 		if isValid[index] != expected {

@@ -35,6 +35,7 @@ type entry struct {
 
 // keyTerm merges the terms of all signatures by one key.
 type keyTerm struct {
+	encoding   [32]byte
 	sum        big.Int
 	pointIndex int
 	isUsed     bool
@@ -49,7 +50,7 @@ type batch struct {
 	entries    []entry
 	keys       []keyTerm
 	keyIndices map[[32]byte]int
-	// encodings has the backend's points. The base point is at index 0.
+	// encodings has the backend's points: the base point, the commitments and the keys.
 	encodings    [][32]byte
 	isPointValid []bool
 	terms        []term
@@ -79,8 +80,12 @@ func (b *batch) load(source Source, start, end int) {
 			b.addEntry(index, key, message, signature, b.randomness[(index-start)*coefficientSize:][:coefficientSize])
 		}
 	}
+	for index := range b.keys {
+		b.keys[index].pointIndex = len(b.encodings)
+		b.encodings = append(b.encodings, b.keys[index].encoding)
+	}
 	b.isPointValid = slices.Grow(b.isPointValid[:0], len(b.encodings))[:len(b.encodings)]
-	b.backend.loadPoints(b.encodings, b.isPointValid)
+	b.backend.loadPoints(b.encodings, len(b.keys), b.isPointValid)
 	b.entries = slices.DeleteFunc(b.entries, func(current entry) bool {
 		return !b.isPointValid[current.commitmentIndex] || !b.isPointValid[b.keys[current.keyIndex].pointIndex]
 	})
@@ -92,8 +97,7 @@ func (b *batch) addEntry(sourceIndex int, key *[32]byte, message []byte, signatu
 		keyIndex = len(b.keys)
 		// Reslicing keeps the storage of the sum from earlier batches.
 		b.keys = slices.Grow(b.keys, 1)[:keyIndex+1]
-		b.keys[keyIndex].pointIndex, b.keyIndices[*key] = len(b.encodings), keyIndex
-		b.encodings = append(b.encodings, *key)
+		b.keys[keyIndex].encoding, b.keyIndices[*key] = *key, keyIndex
 	}
 	b.hashInput = append(append(append(b.hashInput[:0], signature[:32]...), key[:]...), message...)
 	signBit := randomness[0] & 0x80

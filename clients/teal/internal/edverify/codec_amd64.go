@@ -2,6 +2,8 @@
 
 package edverify
 
+import "slices"
+
 // decompressionWidth is the number of points that pointCodec decompresses at once.
 const decompressionWidth = len(elementPair{}) * laneCount
 
@@ -15,11 +17,43 @@ type pointCodec struct {
 // decompressPoints decodes at most decompressionWidth encodings into consecutive lanes of points. As
 // ZIP-215 requires, it accepts y >= p, and x = 0 with the sign bit set.
 func (c *pointCodec) decompressPoints(points []affinePoint, encodings [][32]byte, isValid []bool) {
-	var signs [decompressionWidth]byte
-	var isSquare [decompressionWidth]bool
+	c.loadEncodings(encodings)
+	c.computeRootPower(&c.power, &c.base)
+	c.storePoints(points, encodings, isValid)
+}
+
+// decompressWithHints has the result of decompressPoints, and omits the exponentiation if every hint gives a root.
+func (c *pointCodec) decompressWithHints(points []affinePoint, encodings [][32]byte, hints []rootHint, isValid []bool) {
+	c.loadEncodings(encodings)
+	for index := range encodings {
+		for limb, value := range &hints[index] {
+			c.power[index/laneCount][limb][index%laneCount] = float64(value) * limbWeights[limb]
+		}
+	}
+	c.storePoints(points, encodings, isValid)
+	if slices.Contains(isValid, false) {
+		c.decompressPoints(points, encodings, isValid)
+	}
+}
+
+// computeHints sets hints[i] for keys[i], for at most decompressionWidth indices.
+func (c *pointCodec) computeHints(keys [][32]byte, hints []rootHint, indices []int) {
+	var encodings [decompressionWidth][32]byte
+	for position, index := range indices {
+		encodings[position] = keys[index]
+	}
+	c.loadEncodings(encodings[:])
+	c.computeRootPower(&c.power, &c.base)
+	for position, index := range indices {
+		for limb := range limbCount {
+			hints[index][limb] = int32(c.power[position/laneCount][limb][position%laneCount] / limbWeights[limb])
+		}
+	}
+}
+
+func (c *pointCodec) loadEncodings(encodings [][32]byte) {
 	for index := range encodings {
 		c.y[index/laneCount].decodeLane(index%laneCount, &encodings[index])
-		signs[index] = encodings[index][31] >> 7
 	}
 	// x^2 = u/v, where u = y^2-1 and v = d*y^2+1.
 	for group := range c.y {
@@ -30,7 +64,15 @@ func (c *pointCodec) decompressPoints(points []affinePoint, encodings [][32]byte
 		v.setSum(v, fieldOne)
 		c.base[group].setProduct(u, v)
 	}
-	c.computeRootPower(&c.power, &c.base)
+}
+
+// storePoints completes the decompression of the loaded encodings from c.power.
+func (c *pointCodec) storePoints(points []affinePoint, encodings [][32]byte, isValid []bool) {
+	var signs [decompressionWidth]byte
+	var isSquare [decompressionWidth]bool
+	for index := range encodings {
+		signs[index] = encodings[index][31] >> 7
+	}
 	for group := range c.y {
 		c.recoverX(group, signs[group*laneCount:], isSquare[group*laneCount:])
 		point := &points[group]

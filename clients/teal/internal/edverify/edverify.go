@@ -30,7 +30,7 @@ type Source func(index int) (key *[32]byte, message []byte, signature *[64]byte)
 // VerifyAll reports whether all count entries are valid. It stops at the first invalid range.
 func VerifyAll(count int, source Source) bool {
 	var hasFailed atomic.Bool
-	parallel.ForRanges(count, minBatchSize, maxBatchSize, func(start, end int) {
+	parallel.ForRanges(count, minBatchSize, getMaxBatchSize(), func(start, end int) {
 		if hasFailed.Load() {
 			return
 		}
@@ -51,7 +51,7 @@ func VerifyEach(count int, source Source) []bool {
 		return []bool{Verify(source(0))}
 	}
 	isValid := make([]bool, count)
-	parallel.ForRanges(count, minBatchSize, maxBatchSize, func(start, end int) {
+	parallel.ForRanges(count, minBatchSize, getMaxBatchSize(), func(start, end int) {
 		b := sharedBatches.acquire()
 		defer sharedBatches.release(b)
 		b.load(source, start, end)

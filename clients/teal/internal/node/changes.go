@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -137,9 +138,15 @@ func (l *Ledger) handleChainEvent(event chain.Event) {
 	}
 }
 
+// minHighThroughputTransfers is the size of a block from which faster verification is worth its memory.
+const minHighThroughputTransfers = 16_384
+
 func (l *Ledger) handleImport(event chain.ImportEvent) {
 	n, slot := l.node, event.Entry.Header.Slot
 	n.Metrics.countImport(event.Block)
+	if event.Block.Body.Transfers.Len() >= minHighThroughputTransfers {
+		edverify.EnableHighThroughput()
+	}
 	n.Transfers.partRoots.Put(event.Entry.Root, event.Block.Body.GetPartRoots())
 	n.forwarding.lastImportedSlot = max(n.forwarding.lastImportedSlot, slot)
 	n.previews.expirePreviews()

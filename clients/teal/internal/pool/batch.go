@@ -1,11 +1,12 @@
 package pool
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
-	"slices"
 )
 
 // Batch is a list of transfers whose signatures are verified outside the node's lock: the pool
