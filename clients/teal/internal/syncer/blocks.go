@@ -22,6 +22,7 @@ const (
 type chainFetch struct {
 	*fetch
 	startSlot, lastSlot uint64
+	maxReceivedSlot     uint64
 	locator             []types.Root
 	last                *types.BlockHeader
 
@@ -65,8 +66,9 @@ func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (e
 		if current.last != nil {
 			current.locator = slices.Compact(slices.Insert(current.locator, 0, current.last.ComputeRoot()))
 		}
+		previousMaxSlot := current.maxReceivedSlot
 		err = current.requestBlocks(kind, isNeeded)
-		current.isOver = current.isOver || current.responseSize == 0
+		current.isOver = current.isOver || current.maxReceivedSlot == previousMaxSlot
 	}
 	if current.hasSurplus {
 		f.reputation.noteSurplus(f.status)
@@ -118,7 +120,7 @@ func (f *chainFetch) checkSequence(header *types.BlockHeader) error {
 	if !isChild {
 		f.restartCount++
 	}
-	f.last = header
+	f.last, f.maxReceivedSlot = header, max(f.maxReceivedSlot, header.Slot)
 	return nil
 }
 
@@ -158,6 +160,7 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 	}
 	f.hasSurplus = f.hasSurplus || isSurplus
 	err := f.node.ImportFetched(block)
+	f.isFrameRedundant = types.GetCode(err) == types.CodeDuplicate || types.GetCode(err) == types.CodeFinalizedSlot
 	switch code := types.GetCode(err); {
 	case err == nil:
 		f.importCount.Add(1)

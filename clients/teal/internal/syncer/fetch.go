@@ -33,6 +33,8 @@ type fetch struct {
 	hasImported  bool
 	isSlow       atomic.Bool
 	done         chan struct{}
+	// isFrameRedundant is set for a block that the node already has, which does not end the wait (SYNC-FETCH-2).
+	isFrameRedundant bool
 }
 
 // runFetch runs work and handles its failure. If it returns errSlow, work may still be running.
@@ -110,9 +112,14 @@ func (f *fetch) sendRequest(ctx context.Context, kind uint8, request any, receiv
 	f.waitingSince.Store(new(time.Now()))
 	defer f.waitingSince.Store(nil)
 	return f.peers.Request(ctx, f.status.Key, kind, request, func(payload []byte) error {
+		waited := f.measureSilence()
 		f.waitingSince.Store(nil)
+		f.isFrameRedundant = false
 		err := receive(payload)
-		f.waitingSince.Store(new(time.Now()))
+		if !f.isFrameRedundant {
+			waited = 0
+		}
+		f.waitingSince.Store(new(time.Now().Add(-waited)))
 		return err
 	})
 }

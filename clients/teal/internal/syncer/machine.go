@@ -35,6 +35,8 @@ const (
 	maxTickGapSlots      = 4
 	proofTimeoutTicks    = 4
 	maxReplaySlots       = 64
+	// Only a live chain has correct ready members to outweigh a false horizon.
+	maxLiveChainAgeSlots = 8
 )
 
 // Need is what a peer's status calls for (SYNC-FETCH-1, SYNC-FETCH-2).
@@ -187,7 +189,7 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	return VerdictReady
 }
 
-// isFinalityBehind reports whether more than half of the ready members' stake has finalized further than the node.
+// isFinalityBehind reports whether the chain is live and more than half of the ready members' stake has finalized further.
 func isFinalityBehind(pass Pass, observation Observation) bool {
 	var readyStake, aheadStake uint64
 	for member, horizon := range pass.ReadyHorizons {
@@ -197,7 +199,7 @@ func isFinalityBehind(pass Pass, observation Observation) bool {
 			aheadStake += stake
 		}
 	}
-	return 2*aheadStake > readyStake
+	return 2*aheadStake > readyStake && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxLiveChainAgeSlots
 }
 
 func (m *Machine) hasQuarter(pass Pass, voters *committee.Committee) bool {
