@@ -18,7 +18,9 @@ const (
 	maxConnections      = 2048
 	maxEventStreams     = 1024
 	maxStateCopies      = 2
-	responseBudgetBytes = 12 << 20
+	responseBudgetBytes = 16 << 20
+	// The stalled readers of one member leave the other half to the rest.
+	memberResponseBudgetBytes = responseBudgetBytes / 2
 	// Each member has one budget for bodies above smallBodyBytes and another for the rest, so that its
 	// stalled uploads do not keep out its ordinary requests.
 	largeBodyBudgetBytes = 4 * maxBodyBytes
@@ -35,8 +37,8 @@ const (
 
 // memberLimits are the quotas of the tokens of one member.
 type memberLimits struct {
-	transfers                *rate.Limiter
-	smallBodies, largeBodies *semaphore.Weighted
+	transfers                           *rate.Limiter
+	smallBodies, largeBodies, responses *semaphore.Weighted
 }
 
 func (c *call) getMemberLimits() *memberLimits {
@@ -46,6 +48,7 @@ func (c *call) getMemberLimits() *memberLimits {
 		limit := c.node.Options.HTTPRateLimit
 		c.memberLimits[c.member] = &memberLimits{
 			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)), semaphore.NewWeighted(smallBodyBudgetBytes), semaphore.NewWeighted(largeBodyBudgetBytes),
+			semaphore.NewWeighted(memberResponseBudgetBytes),
 		}
 	}
 	return c.memberLimits[c.member]
@@ -64,7 +67,11 @@ func (c *call) reserveBudget(budget *semaphore.Weighted, amount int64) error {
 
 // reserveResponse must precede the allocation of a response of up to size bytes.
 func (c *call) reserveResponse(size int) error {
-	return c.reserveBudget(c.responseBudget, int64(min(size, responseBudgetBytes)))
+	amount := int64(min(size, memberResponseBudgetBytes))
+	if err := c.reserveBudget(c.getMemberLimits().responses, amount); err != nil {
+		return err
+	}
+	return c.reserveBudget(c.responseBudget, amount)
 }
 
 func (c *call) releaseBudgets() {
