@@ -4,12 +4,14 @@
 package heldlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -35,7 +37,8 @@ func (r *Record) IsVerifiedUnder(key *types.EdKey) bool {
 	return types.EdKey(r[types.TransferSize:]) == *key && *key != types.EdKey{}
 }
 
-var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+// spareBuffer is the read buffer that is not in use, or nil. A sync.Pool would retain one for each core.
+var spareBuffer atomic.Pointer[[]byte]
 
 type segment struct {
 	number uint32
@@ -110,8 +113,8 @@ func readFile(path string, buffer *[]byte) error {
 
 func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record)) error {
 	path := durable.GetSegmentPath(l.directory, number)
-	buffer := readBuffers.Get().(*[]byte)
-	defer readBuffers.Put(buffer)
+	buffer := cmp.Or(spareBuffer.Swap(nil), new([]byte))
+	defer spareBuffer.Store(buffer)
 	err := readFile(path, buffer)
 	if err == nil {
 		err = parseSegment(*buffer, allowsTornTail, visit)
