@@ -45,3 +45,5 @@ In `stall-short.yaml` with 60 mixed nodes on 8 saturated cores, the minority's t
 - **Every member was asked at once.** A starved node marks all members slow, and their fetches then count as slow from the start. Such fetches now start one timeout apart, a ready node cancels a request whose blocks have arrived, and a slow fetch ends when another overtakes it.
 - **Each fetch began at the fork.** The locator named only the head's chain, so every further fetch repeated the part of the other branch that the node had. It now starts with the last fetched block of a side branch.
 - **Previews were verified while the node was behind.** With the first two fixed, 12 nodes and the scenario runner shared one core. They received 1.2 to 1.6 bytes for each imported byte, but had not resumed finality 70 slots after healing. Previews took 20% of the nodes' CPU time, and the fetched blocks 19%. A node now leaves that verification to the import while a fetch delivers or its head is more than 3 slots old.
+
+That run **still fails**. Previews left the top of the profile and fetched blocks rose to 32%, but finality had not resumed 160 slots after healing. Each node got at most 23 s of CPU time in those seven minutes.

@@ -69,6 +69,20 @@ I expected import to dominate a running node. In a profile at 8,000 transfers/s 
 
 Forwarded transfers now wait for 1,024 or a sixth of a slot, and a proposal takes the rest at once. Senders collect for 1/64 of a slot instead of 1/120, and a batch of one uses single verification. These three were measured only together with other changes, so I have no figure for each.
 
+## At 50,000 transfers/s
+
+On four one-core nodes of a quiet Zen 5, a node took 4,990 ms of CPU time a slot, and Ed25519 was 51% of its profile. Submissions were verified unsorted, and the fixed cost of a batch was a tenth of that share.
+
+`BenchmarkSubmission` (10,000 transfers), with the variants interleaved in one process because separate runs differed by more than the gain. Figures are µs a transfer in three runs on the loaded machine.
+
+| Variant, cumulative | Runs |
+|---|---|
+| Before | 8.3, 7.3, 7.0 |
+| Checks sorted by sender | 7.7, 6.7, 6.4 |
+| Batches of 4,096, and a cache of each key's exponentiation | 7.2, 6.2, 6.0 |
+
+The benchmark repeats one submission, so nearly every key is cached. The gain for a whole node was not measured. Decompression checks a cached value against the curve equation, so validity never depends on the cache. The last row costs memory, and applies only after a block of 16,384 transfers.
+
 Go 1.27 renamed parts of `simd/archsimd`, and the package builds with both versions. At the same moment on the loaded machine, a large batch took 8.1 to 8.4 µs a signature with Go 1.27 and 7.4 to 7.8 with Go 1.26. The arithmetic is unchanged, so the goal of 3.5 µs under load is not met.
 
 ## BLS
