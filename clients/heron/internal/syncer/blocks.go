@@ -51,6 +51,7 @@ func (s *server) fetchCertifiedChain(result *Result) {
 }
 
 func (s *server) importFetched(block *types.Block, result *Result) error {
+	s.wasLastBlockKnown = false
 	if !s.chain.Failures.IsFailedOrDescendant(block.Root) {
 		isSurplus := s.isSurplus(block)
 		if isSurplus && s.task.isSurplusLimited {
@@ -79,6 +80,7 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 func (s *server) classifyImportError(block *types.Block, result *Result, err error) error {
 	switch code := rule.GetCode(err); {
 	case code == rule.CodeDuplicate || code == rule.CodeFinalizedSlot && s.chain.Store.IsCanonical(block.Root, block.Header.Slot):
+		s.wasLastBlockKnown = true
 		if s.machine.isOtherTaskDelivering(s.task) {
 			result.isRedundant = true
 			return errStop

@@ -57,7 +57,7 @@ func (s *server) jump() bool {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
 	for _, peer := range peers {
-		err := (&server{s.Fetcher, s.ctx, peer, s.task}).jumpToAnchor()
+		err := (&server{Fetcher: s.Fetcher, ctx: s.ctx, peer: peer, task: s.task}).jumpToAnchor()
 		if err == nil {
 			return true
 		}

@@ -17,6 +17,8 @@ type server struct {
 	peer Peer
 	// task, if set, becomes slow if this server is.
 	task *Task
+	// wasLastBlockKnown keeps the wait for a frame running, since a known block is no progress (SYNC-FETCH-2).
+	wasLastBlockKnown bool
 }
 
 func (s *server) setWaiting(isWaiting bool) {
@@ -26,7 +28,10 @@ func (s *server) setWaiting(isWaiting bool) {
 	s.machine.mutex.Lock()
 	defer s.machine.mutex.Unlock()
 	s.machine.updateSlowness(s.task)
-	s.task.isWaiting, s.task.waitingSince = isWaiting, s.machine.getNow()
+	s.task.isWaiting = isWaiting
+	if isWaiting && !s.wasLastBlockKnown {
+		s.task.waitingSince = s.machine.getNow()
+	}
 }
 
 // request sends one request of at most maxFrames frames, and applies SYNC-ROUND-3 to its outcome.
