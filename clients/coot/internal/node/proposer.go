@@ -25,6 +25,8 @@ const (
 	minPreviewParts      = 4
 	// assemblyWaitSlots is how long a mere manifest delays a build (FC-BUILD-4).
 	assemblyWaitSlots = 1.0 / 6
+	// selectionTimeoutSlots is how long a build waits for the pool.
+	selectionTimeoutSlots = 1.0 / 3
 )
 
 // proposer prepares and builds the blocks of attached signers.
@@ -157,9 +159,24 @@ func (n *core) BuildBlock(slot, groupID uint64) *types.Block {
 			plan.Certificates = slices.Insert(plan.Certificates, 0, *collected)
 		}
 	})
-	block := n.chain.BuildBlock(plan, &transition.Candidates{Body: n.validator.GetBlockCandidates(slot), Transfers: n.proposer.selectTransfers(plan)})
+	block := n.chain.BuildBlock(plan, &transition.Candidates{Body: n.validator.GetBlockCandidates(slot), Transfers: n.proposer.selectTransfersInTime(plan)})
 	n.logger.Debug("built a block", "slot", slot, "transfer_count", len(block.Body.Transfers), "duration", n.clock.Elapsed()-start)
 	return block
+}
+
+// selectTransfersInTime returns nil if the pool stays busy. On an overloaded node every block would otherwise be too late to be signed.
+func (p *proposer) selectTransfersInTime(plan *chain.BuildPlan) []types.HashedTransfers {
+	var selected []types.HashedTransfers
+	n, done := p.node, make(chan struct{})
+	n.StartJob(func() {
+		selected = p.selectTransfers(plan)
+		close(done)
+	})
+	if !n.clock.Wait(done, n.network.GetDuration(selectionTimeoutSlots)) {
+		n.logger.Warn("building a block without transfers, because their selection timed out", "slot", plan.Slot)
+		return nil
+	}
+	return selected
 }
 
 // selectTransfers returns the previewed transfers and those that fill the rest of the block (PART-PREVIEW-2).
