@@ -41,14 +41,14 @@ A wrapper that drops six flags from a passing client, forces `--assume-synced` a
 
 - The interrupted join expected three chunk requests. heron needed two, since the last chunk equalled the genesis state's. The history now changes every chunk.
 - A flood had one timeout for all of its 480 MB, which measured the machine. The timeout is now for each message.
-- Any wait extends a playing chain. A helper chose a slot, waited, and then built a block for a slot that was taken by then. It passed on 32 cores and failed for all three clients on two.
+- Any wait extends a playing chain. A shared function chose a slot, waited, and then built a block for a slot that was taken by then. It passed on 32 cores and failed for all three clients on two.
 
 ## A review of the corrected cases
 
 Two corrections had lost strictness, and one had lost coverage.
 
 - The large floods had gone from 400 to 300 messages, so a node could keep 74% of a flood instead of 55%. With the timeout for each message, 400 pass for all three clients, and are back.
-- The 503 that SYNC-PIN-1 allows was accepted by a helper that nine cases without a pin share. It is now accepted only with a pin.
+- The 503 that SYNC-PIN-1 allows was accepted by a function that nine cases without a pin share. It is now accepted only with a pin.
 - `sync/stall` waits for the restarted node before finality resumes, which is right because the node may jump. Nothing then covered a stall that ends during a restart; `sync/stall_ends_during_restart` does, and waits for the backfill.
 
 ## A pause while syncing, and the message id

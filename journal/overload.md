@@ -21,7 +21,7 @@ One run with 1.25 s slots that did not recover. Counters are means of nine nodes
 | Reorgs of a node in a slot | 0 | 0.4 |
 | Transfers imported by a node in a slot | 330 | 170 to 860, rising |
 
-- **Aggregates grow first,** before any reorg, and equally without failover. The timers of AGG-2 are fixed, and assume that an aggregate arrives within two steps. When it takes longer, later turns publish their own partial aggregates, and 26 of a subnet's 30 nodes share the last turn. Two aggregates a slot would suffice.
+- **Aggregates grow first,** before any reorg, and equally without failover. The aggregation timers of wire version 1 are fixed, and assume that an aggregate arrives within two steps. When it takes longer, later turns publish their own partial aggregates, and 26 of a subnet's 30 nodes share the last turn. Two aggregates a slot would suffice.
 - **Forks follow.** A proposer that lacks the previous block builds beside it. Orphaned transfers are forwarded and imported again, so blocks grow and arrive later still.
 
 A system-wide profile of an overloaded `lockstep.yaml` on 6 cores was flat: Go runtime 1.6 cores, kernel 1.5, BLS 0.9, the cryptography of handshakes 0.4. We did not separate the cost of aggregates from that of forks, so their order of importance is not known.
@@ -72,7 +72,7 @@ Runs that did not recover had 0.14 to 0.9 reorgs a slot after slot 15, with 27 t
 
 **With 30% of consecutive aggregators faulty,** by reasoning: a and c add no wait, but a must not count the node's own candidate, or the last subnets all withhold theirs, and c can strand late votes. With b, nine silent nodes cost 22 steps instead of 12. With d, two useless aggregates quadruple every timer. With g, each of nine withheld votes can restart the timer: 36 steps at turn 0. So b, d and g break the bound of half a slot. In one run each with 30% silent (90 nodes, 2 s slots, no spike), today's rule, a, b, capped g, and b with a hashed order kept finality one slot behind; b+g+h was two or three behind in its first three samples, then one.
 
-**Recommendation:** b+g+h, once a test with withheld votes has priced it. AGG-1: "Its *turn* is the number of groups with a lower precedence than all its own that are in the candidate, or whose vote the node counted in the latest earlier slot for which it counted any in that subnet; without an own group it is the number of all such groups, and at least 4." AGG-2: "It starts when the candidate begins to improve, and starts again whenever the candidate gains a vote or another node's aggregate for that subnet and data is accepted." The section's promise of half a slot must then go.
+**Recommendation:** b+g+h, once a test with withheld votes has priced it. The rule on aggregator priority: "Its *turn* is the number of groups with a lower precedence than all its own that are in the candidate, or whose vote the node counted in the latest earlier slot for which it counted any in that subnet; without an own group it is the number of all such groups, and at least 4." The rule on its timer: "It starts when the candidate begins to improve, and starts again whenever the candidate gains a vote or another node's aggregate for that subnet and data is accepted." The section's promise of half a slot must then go.
 
 **Unknown:** dishonest aggregators and voters; a cap on g that keeps its gain; whether b and h are both needed; 600 nodes and mixed clients; and recovery at equal headroom, since g also lowers the healthy load. The runs are few, and one machine's speed drifted by more than most variants differ. No rule ended an overload that began before the spike.
 

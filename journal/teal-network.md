@@ -30,7 +30,7 @@ A profile of 600 nodes put 21% of teal's CPU time in BLS, and about 30% in gossi
 - One round of IHAVE by itself, in `BenchmarkGossipSlot` (one process, variants run concurrently, both with coalescing): 25.5, 21.9, 23.0 to 24.7, 20.6, 20.9. It leaves about six offers of a message that the mesh lost, instead of eighteen.
 - Wrong guess: coalescing looked like the largest gain, since socket writes were 7% of the profile. A batch has about four messages and each goes to half of the mesh, so few writes merge, and the timer adds a wake-up. Its effect is within the noise, and it was dropped.
 
-With real signature checks in the same processes, doubling the votes' wait to 1/61 of a slot cut the batches from 15.8, 14.3, 15.3 to 11.5, 11.0, 11.6 a slot, and CPU time from 55.6, 47.5, 54.4 to 45.9, 43.0, 42.0. The gain depends on how votes spread in time, which the experiment assumed. It applies only to votes whose source cannot advance finality, so no transfer waits for it. Aggregates keep 1/127: their hops must fit between two turns of AGG-2.
+With real signature checks in the same processes, doubling the votes' wait to 1/61 of a slot cut the batches from 15.8, 14.3, 15.3 to 11.5, 11.0, 11.6 a slot, and CPU time from 55.6, 47.5, 54.4 to 45.9, 43.0, 42.0. The gain depends on how votes spread in time, which the experiment assumed. It applies only to votes whose source cannot advance finality, so no transfer waits for it. Aggregates keep 1/127: their hops must fit between two aggregation timers of wire version 1.
 
 Not tried: a gossipsub router of teal's own, which would drop duplicates before protobuf decoding and three goroutine hand-offs. The profile bounds its gain at about 15%, for several hundred lines that a library now provides. Checking the subgroup of only a batch's sum is unsound, because G2's cofactor has small factors.
 

@@ -6,7 +6,7 @@ Ed25519 is 87% of a block's import (profile of `BenchmarkImport`), and the targe
 
 ## Batches
 
-curve25519-voi's `BatchVerifier` has one term for each signature's key, and after a failure verifies every entry singly. teal builds the same equation on the library's curve package, with one term for each distinct key, and sorts a block's transfers by sender first. That departs from the table in DESIGN.md, which gives teal the library's own batches and coot the merged ones; the two clients now share the method as well as the library. I did not measure the library's verifier myself.
+curve25519-voi's `BatchVerifier` has one term for each signature's key, and after a failure verifies every entry singly. teal builds the same equation on the library's curve package, with one term for each distinct key, and sorts a block's transfers by sender first. That departs from the first plan, which gave teal the library's own batches and coot the merged ones; the two clients now share the method as well as the library. I did not measure the library's verifier myself.
 
 | Batch, Zipf(1.1) senders, one core | µs a signature |
 |---|---|
