@@ -101,7 +101,8 @@ func (r *endpointRun) signTransfers(context.Context) error {
 	}
 	var rows []traffic.Row
 	for row := range source {
-		if rows = append(rows, row); len(rows) == rowCount {
+		rows = append(rows, row)
+		if len(rows) == rowCount {
 			break
 		}
 	}

@@ -114,7 +114,8 @@ func (r *historyRun) fillHistory(ctx context.Context, targetCount uint64, isAtLi
 					return progress.Submitted < progress.Included+historyWindow
 				})
 			}
-			if row.Offset = time.Since(prepared.Start); waitError != nil || r.transferCount >= targetCount || isAtLimit() || !yield(row) {
+			row.Offset = time.Since(prepared.Start)
+			if waitError != nil || r.transferCount >= targetCount || isAtLimit() || !yield(row) {
 				return
 			}
 			r.transferCount++

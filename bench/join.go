@@ -85,7 +85,7 @@ func (b *benchmark) joinNode(ctx context.Context, n *network, slowLink *link.Lin
 const (
 	importBlockSize = 20_000
 	// importSlotCount slots at blockHeadroom times the block size fill ten blocks, all in epoch 0,
-	// where a new node replays from genesis instead of jumping (SYNC-JUMP-1).
+	// where a new node replays from genesis instead of using checkpoint sync (SYNC-JUMP-1).
 	importSlotCount = 8
 )
 

@@ -79,7 +79,7 @@ func (t *transfer) getAmount() uint64    { return binary.LittleEndian.Uint64(t[1
 func (t *transfer) getNonce() uint64     { return binary.LittleEndian.Uint64(t[24:]) }
 func (t *transfer) getSignature() []byte { return t[64:] }
 
-// getSigningRoot follows SIGN-1.
+// getSigningRoot hashes the transfer as Puddlewick does (SIGN-1), so that both systems do the same work.
 func (t *transfer) getSigningRoot(domain [32]byte) []byte {
 	var chunks [8 * 32]byte
 	for field := range 6 {

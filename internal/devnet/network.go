@@ -100,7 +100,8 @@ func recordPIDs(directory *devnetdir.Directory) error {
 		if target.Process == devnetdir.SignerProcess {
 			field = &node.SignerPID
 		}
-		if *field = nil; pid != 0 {
+		*field = nil
+		if pid != 0 {
 			*field = &pid
 		}
 	}

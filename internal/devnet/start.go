@@ -141,7 +141,8 @@ func (n *Network) startProcess(directory *devnetdir.Directory, target Target, no
 		runtime.LockOSThread()
 		defer runtime.UnlockOSThread()
 		err := startWithPIDFile(command, pidPath)
-		if started <- err; err != nil {
+		started <- err
+		if err != nil {
 			return
 		}
 		if niceValue, err := getOwnNiceValue(); err == nil && n.options.NiceIncrement > 0 {

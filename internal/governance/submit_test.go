@@ -47,7 +47,8 @@ func TestSubmitResubmitsAfterAReorg(t *testing.T) {
 	chain := newTestChain()
 	file := chain.newIssueFile(t)
 	result, err := chain.submitFile(t, file, sdk.Finalized, func(count int) {
-		if chain.ApplyOperation(0, issuePayload); count == 1 {
+		chain.ApplyOperation(0, issuePayload)
+		if count == 1 {
 			chain.Reorganize()
 		} else {
 			chain.Advance()

@@ -70,6 +70,13 @@ const (
 	ResultInactiveMember
 )
 
+// The reasons of a rejected transfer, as the API reports them.
+const (
+	RejectionInsufficientFunds = "insufficient_funds"
+	RejectionUnknownRecipient  = "unknown_recipient"
+	RejectionInactiveMember    = "inactive_member"
+)
+
 // DescribeResult returns the status and the reason of a result. The status is empty for an unknown result.
 func DescribeResult(result uint8) (status, reason string) {
 	switch result {
@@ -78,11 +85,11 @@ func DescribeResult(result uint8) (status, reason string) {
 	case ResultExpired:
 		return "expired", ""
 	case ResultInsufficientFunds:
-		return "rejected", "insufficient_funds"
+		return "rejected", RejectionInsufficientFunds
 	case ResultUnknownRecipient:
-		return "rejected", "unknown_recipient"
+		return "rejected", RejectionUnknownRecipient
 	case ResultInactiveMember:
-		return "rejected", "inactive_member"
+		return "rejected", RejectionInactiveMember
 	}
 	return "", ""
 }

@@ -19,7 +19,7 @@ import (
 const (
 	// thirdNodeCount nodes, with their signers, are upgraded together. A third of the stake is over the quarter that a node needs to become ready.
 	thirdNodeCount = nodeCount / 3
-	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node jumps to a checkpoint.
+	// thirdIntervalSlots is longer than a certificate's age limit, and than the distance at which a node uses checkpoint sync.
 	thirdIntervalSlots = 100
 )
 

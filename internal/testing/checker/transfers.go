@@ -3,6 +3,7 @@ package checker
 import (
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
 )
 
 // transfer is what the history says about one submitted transfer.
@@ -151,17 +152,17 @@ func (a *audit) checkFinalAnswer(submitted *transfer, answer recording.Answer) {
 
 // checkRefusal tests an error code. A bank's transfers are valid and form one chain, so no code that calls one invalid is right.
 func (a *audit) checkRefusal(submitted *transfer, answer recording.Answer) {
-	switch answer.Error {
-	case "malformed_transfer", "amount_overflow", "bad_signature", "nonce_reused", "nonce_conflict", "wrong_previous_hash", "unknown_sender", "unknown_recipient":
+	switch sdk.Code(answer.Error) {
+	case sdk.ErrMalformedTransfer, sdk.ErrAmountOverflow, sdk.ErrBadSignature, sdk.ErrNonceReused, sdk.ErrNonceConflict, sdk.ErrWrongPreviousHash, sdk.ErrUnknownSender, sdk.ErrUnknownRecipient:
 		a.fail(Transfers, "%s refuses the valid transfer id=%s with error=%s", a.describe(answer.Node, answer.TimeMs), answer.ID, answer.Error)
-	case "transfer_not_found":
+	case sdk.ErrTransferNotFound:
 		a.checkNotFinalYet(submitted, answer)
 		a.checkNotHeld(submitted, answer)
-	case "syncing", "diverged", "upgrade_required":
+	case sdk.ErrSyncing, sdk.ErrDiverged, sdk.ErrUpgradeRequired:
 		if !answer.IsSubmission {
 			a.checkNotFinalYet(submitted, answer)
 		}
-	case "history_unavailable":
+	case sdk.ErrHistoryUnavailable:
 		a.checkHistoryUnavailable(submitted, answer)
 	}
 }

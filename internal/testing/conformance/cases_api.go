@@ -215,7 +215,7 @@ func checkErrors(h *harness) {
 	h.expectError(h.node.post(transfersPath, sszType, bytes.Repeat(encoded, sdk.MaxBatchSize+1)), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
 	ids := must(json.Marshal(slices.Repeat([]types.TransferID{transfer.Transfer.ID()}, sdk.MaxBatchSize+1)))(h)
 	h.expectError(h.node.post(transfersPath+"/status", jsonType, ids), http.StatusRequestEntityTooLarge, sdk.ErrBatchTooLarge)
-	h.expectStatuses("after refused requests", []types.SignedTransfer{transfer}, "transfer_not_found")
+	h.expectStatuses("after refused requests", []types.SignedTransfer{transfer}, string(sdk.ErrTransferNotFound))
 }
 
 // readEvents returns "topic block-root" for each event on stream up to last, and checks their schemas.
@@ -337,7 +337,7 @@ func checkTokens(h *harness) {
 	}
 	transfers := h.buildTransfers(1, 1)
 	h.expectError(h.node.post(transfersPath, sszType, ssz.MarshalUnchecked(&transfers[0])), http.StatusUnauthorized, sdk.ErrUnauthorized)
-	h.expectStatuses("after a submission without a token", transfers, "transfer_not_found")
+	h.expectStatuses("after a submission without a token", transfers, string(sdk.ErrTransferNotFound))
 
 	token := h.newIssuer(1).IssueToken(7)
 	h.expectStatus(getWithToken(token), http.StatusOK)
@@ -373,7 +373,7 @@ func checkRateLimit(h *harness) {
 	h.expectStatus(submit(1, fullBatch...), http.StatusOK)
 	transfers := h.buildTransfers(1, 1)
 	h.expectError(submit(1, append(transfers, fullBatch[1:]...)...), http.StatusTooManyRequests, sdk.ErrRateLimited)
-	h.expectStatuses("after a 429", transfers, "transfer_not_found")
+	h.expectStatuses("after a 429", transfers, string(sdk.ErrTransferNotFound))
 	h.expectStatus(submit(2, transfers...), http.StatusOK)
 	h.expectStatuses("after another member's submission", transfers, "pending")
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	maxOutstandingParts = 8       // PART-REQUEST-1
-	maxPartFrameBytes   = 131_200 // PART-STREAM-1
-	maxPartSetsPerSlot  = 2048    // PART-VERIFY-1
+	maxOutstandingParts = 8       // for each peer and assembly (PART-REQUEST-1)
+	maxPartFrameBytes   = 131_200 // without the length prefix (PART-STREAM-1)
+	maxPartSetsPerSlot  = 2048    // from one peer, without a penalty (PART-VERIFY-1)
 	receivedBytesMetric = "puddlewick_received_block_bytes_total"
 )
 

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	maxBodyBytes          = 8 << 20 // API-LIMIT-1
+	maxBodyBytes          = 8 << 20 // a larger request gets 413 (API-LIMIT-1)
 	maxBatchTransfers     = 4096
-	maxGossipBytes        = 2 << 20 // GOSSIP-2
+	maxGossipBytes        = 2 << 20 // for one message (GOSSIP-2)
 	maxProposalFrameBytes = 3 << 20
 	// largeMessageCount blocks of 1.2 MB are about twice maxMemoryGrowthBytes.
 	largeMessageCount = 400
@@ -349,7 +349,7 @@ func checkAPIFlood(h *harness) {
 	for index := range forged {
 		forged[index].Signature[0] ^= 1
 	}
-	batch, expected := slices.Concat(valid, forged), slices.Concat(slices.Repeat([]string{"pending"}, 50), slices.Repeat([]string{"bad_signature"}, 50))
+	batch, expected := slices.Concat(valid, forged), slices.Concat(slices.Repeat([]string{"pending"}, 50), slices.Repeat([]string{string(sdk.ErrBadSignature)}, 50))
 	// This client skips the schema check, which would slow the flood down.
 	client := must(sdk.NewClient(h.node.URL(), sdk.Options{Timeout: h.options.Timeout}))(h)
 	defer client.Close()

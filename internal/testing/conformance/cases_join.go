@@ -183,8 +183,8 @@ func (h *harness) expectHistoryUnavailable(transfers []types.SignedTransfer) {
 	h.expectError(h.node.get("/puddlewick/v1/headers?from_slot=0"), http.StatusGone, sdk.ErrHistoryUnavailable)
 	h.expectStatus(h.node.get("/puddlewick/v1/headers?from_slot=0&count=1"), http.StatusOK)
 	h.expectGenesisStateRoot()
-	h.expectStatuses("without the history", transfers, "history_unavailable")
-	h.expectSubmission("without the history", transfers, "history_unavailable")
+	h.expectStatuses("without the history", transfers, string(sdk.ErrHistoryUnavailable))
+	h.expectSubmission("without the history", transfers, string(sdk.ErrHistoryUnavailable))
 	for _, request := range []testpeer.Frame{newBlocksAfterRequest(1, h.GenesisRoot), newAncestorsRequest(1, h.chain.Blocks[1].Block.Root())} {
 		err := h.checkResponse(h.peer, request, testpeer.Unavailable())
 		h.expect(err == nil, "without the history: %v", err)
@@ -228,7 +228,7 @@ func checkForgedBackfill(h *harness) {
 		return response
 	})
 	h.waitForGoodbye("a backfilled block with another body", h.peer, types.ReasonProtocolViolation)
-	h.expectStatuses("after a forged block", transfers, "history_unavailable")
+	h.expectStatuses("after a forged block", transfers, string(sdk.ErrHistoryUnavailable))
 	h.connect(h.startServer(h.newPeerOptions()))
 	h.expectJoined()
 	h.expectBackfilled(transfers)

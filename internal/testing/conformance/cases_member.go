@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -338,8 +339,8 @@ func checkDeniedMember(h *harness) {
 	h.startReadyNode(0, "--deny-members", "1,3")
 	denied := h.startPeer(h.chain, h.newMemberOptions(1))
 	h.requireNoError(denied.Connect(h.node.peerAddress), "dial the peer port")
-	h.waitForGoodbye("a denied member's peer", denied, types.ReasonBadCredential, "unknown_member")
-	h.waitForDirectGoodbye("a denied member's direct connection", h.connectDirect(3, types.RoleNode), types.ReasonBadCredential, "unknown_member")
+	h.waitForGoodbye("a denied member's peer", denied, types.ReasonBadCredential, string(rule.UnknownMember))
+	h.waitForDirectGoodbye("a denied member's direct connection", h.connectDirect(3, types.RoleNode), types.ReasonBadCredential, string(rule.UnknownMember))
 	h.connectMember(2)
 }
 

@@ -13,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -102,12 +103,12 @@ func (h *harness) buildRefusedHellos(role uint8) (refusals []refusedHello) {
 	add(keep, types.ReasonWrongNetwork, "genesis_root", h.GenesisRoot.String(), foreignRoot.String()).GenesisRoot = foreignRoot
 	hello := add(keep, types.ReasonWrongNetwork, "slot_duration_ms", "1234", "1000")
 	hello.Config.SlotDurationMs, hello.Config.VoteSubnetCount, hello.GenesisRoot = 1234, 3, foreignRoot
-	add(func(c *types.Credential) { c.Role = types.RoleAPIToken }, types.ReasonBadCredential, "wrong_subject")
-	add(func(c *types.Credential) { c.Subject = h.peer.Address.PublicKey }, types.ReasonBadCredential, "wrong_subject")
-	add(func(c *types.Credential) { c.ExpiryTime = h.Config.GenesisTime - 1 }, types.ReasonBadCredential, "credential_expired")
-	add(func(c *types.Credential) { c.Member = 4 }, types.ReasonBadCredential, "unknown_member")
-	add(keep, types.ReasonBadCredential, "bad_credential_signature").Credential.Signature[0] ^= 1
-	h.extendWithOperation(0, types.RevokeCredential{Serial: add(keep, types.ReasonBadCredential, "credential_revoked").Credential.Credential.Serial})
+	add(func(c *types.Credential) { c.Role = types.RoleAPIToken }, types.ReasonBadCredential, string(rule.WrongSubject))
+	add(func(c *types.Credential) { c.Subject = h.peer.Address.PublicKey }, types.ReasonBadCredential, string(rule.WrongSubject))
+	add(func(c *types.Credential) { c.ExpiryTime = h.Config.GenesisTime - 1 }, types.ReasonBadCredential, string(rule.CredentialExpired))
+	add(func(c *types.Credential) { c.Member = 4 }, types.ReasonBadCredential, string(rule.UnknownMember))
+	add(keep, types.ReasonBadCredential, string(rule.BadCredentialSignature)).Credential.Signature[0] ^= 1
+	h.extendWithOperation(0, types.RevokeCredential{Serial: add(keep, types.ReasonBadCredential, string(rule.CredentialRevoked)).Credential.Credential.Serial})
 	h.waitUntilSynced()
 	return refusals
 }
@@ -165,7 +166,7 @@ func checkRevocation(h *harness) {
 	for _, hello := range []*types.Hello{options.Hello, signer.hello} {
 		h.extendWithOperation(0, types.RevokeCredential{Serial: hello.Credential.Credential.Serial})
 	}
-	h.waitForGoodbye("a connected peer's revoked credential", revoked, types.ReasonBadCredential, "credential_revoked")
+	h.waitForGoodbye("a connected peer's revoked credential", revoked, types.ReasonBadCredential, string(rule.CredentialRevoked))
 	h.waitForClose("a connected signer's revoked credential", signer)
 
 	key := h.newKey()
@@ -173,7 +174,7 @@ func checkRevocation(h *harness) {
 	credential.ExpiryTime = uint64(time.Now().Unix()) + 2
 	expiring := h.startPeer(h.chain, testpeer.Options{Key: key, Hello: h.newHello(credential)})
 	h.requireNoError(expiring.Connect(h.node.peerAddress), "dial the peer port")
-	h.waitForGoodbye("a connected peer's expired credential", expiring, types.ReasonBadCredential, "credential_expired")
+	h.waitForGoodbye("a connected peer's expired credential", expiring, types.ReasonBadCredential, string(rule.CredentialExpired))
 }
 
 // checkUnverifiedPeer joins through a boot node whose member the genesis state lacks.
@@ -282,7 +283,7 @@ func checkCredentialRotation(h *harness) {
 	h.waitUntil("after a refusal the node presents its next credential", func() bool {
 		hellos := h.peer.Observe().Hellos
 		if len(hellos) > refusedCount && hellos[len(hellos)-1].Credential != current {
-			goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte("bad_credential_signature")})
+			goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte(string(rule.BadCredentialSignature))})
 			if h.peer.WriteSession(goodbye.Encode()) == nil {
 				refusedCount = len(hellos)
 			}

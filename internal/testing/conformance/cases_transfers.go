@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
@@ -97,19 +98,19 @@ func checkMalformedTransfers(h *harness) {
 	for field := range valid {
 		item := maps.Clone(valid)
 		delete(item, field)
-		submit(item, "malformed_transfer")
-		submit(replaceField(field, nil), "malformed_transfer")
+		submit(item, string(sdk.ErrMalformedTransfer))
+		submit(replaceField(field, nil), string(sdk.ErrMalformedTransfer))
 	}
 	for _, amount := range []any{5, "", "-5", "+5", "5.0", "5e0", " 5", "0x5", []any{"5"}} {
-		submit(replaceField("amount", amount), "malformed_transfer")
+		submit(replaceField("amount", amount), string(sdk.ErrMalformedTransfer))
 	}
 	for _, reference := range []string{"0x00", strings.Repeat("0", 32), "0X" + strings.Repeat("0", 32), "0x" + strings.Repeat("g", 32), "0x" + strings.Repeat("0", 34)} {
-		submit(replaceField("reference", reference), "malformed_transfer")
+		submit(replaceField("reference", reference), string(sdk.ErrMalformedTransfer))
 	}
-	submit(replaceField("nonce", "18446744073709551616"), "malformed_transfer")
-	submit(replaceField("amount", "18446744073709551616"), "amount_overflow")
-	submit(replaceField("amount", strings.Repeat("9", 100)), "amount_overflow")
-	h.expectStatuses("after malformed items", transfers, "transfer_not_found")
+	submit(replaceField("nonce", "18446744073709551616"), string(sdk.ErrMalformedTransfer))
+	submit(replaceField("amount", "18446744073709551616"), string(sdk.ErrAmountOverflow))
+	submit(replaceField("amount", strings.Repeat("9", 100)), string(sdk.ErrAmountOverflow))
+	h.expectStatuses("after malformed items", transfers, string(sdk.ErrTransferNotFound))
 	valid["signature"] = "0x" + strings.ToUpper(valid["signature"].(string)[2:])
 	submit(replaceField("unknown_field", json.RawMessage(`[true, {"size": 1e999}]`)), "pending")
 }
@@ -131,36 +132,36 @@ func checkRefusals(h *harness) {
 		transfer     types.SignedTransfer
 		code, status string
 	}{
-		{h.alterTransfer(next, func(t *types.Transfer) { t.Sender = 16 }), "unknown_sender", "transfer_not_found"},
-		{h.alterTransfer(transfers[0], raiseAmount), "nonce_reused", "rejected/superseded"},
-		{unsigned, "bad_signature", "transfer_not_found"},
-		{foreign, "bad_signature", "transfer_not_found"},
-		{h.alterTransfer(transfers[1], raiseAmount), "nonce_conflict", "transfer_not_found"},
-		{h.alterTransfer(transfers[2], raiseAmount), "nonce_conflict", "transfer_not_found"},
-		{h.alterTransfer(transfers[4], func(t *types.Transfer) { t.Recipient = 16 }), "unknown_recipient", "transfer_not_found"},
-		{transfers[4], "nonce_gap", "transfer_not_found"},
-		{h.alterTransfer(next, func(t *types.Transfer) { t.PreviousHash[0] ^= 1 }), "wrong_previous_hash", "transfer_not_found"},
+		{h.alterTransfer(next, func(t *types.Transfer) { t.Sender = 16 }), string(sdk.ErrUnknownSender), string(sdk.ErrTransferNotFound)},
+		{h.alterTransfer(transfers[0], raiseAmount), string(sdk.ErrNonceReused), "rejected/superseded"},
+		{unsigned, string(sdk.ErrBadSignature), string(sdk.ErrTransferNotFound)},
+		{foreign, string(sdk.ErrBadSignature), string(sdk.ErrTransferNotFound)},
+		{h.alterTransfer(transfers[1], raiseAmount), string(sdk.ErrNonceConflict), string(sdk.ErrTransferNotFound)},
+		{h.alterTransfer(transfers[2], raiseAmount), string(sdk.ErrNonceConflict), string(sdk.ErrTransferNotFound)},
+		{h.alterTransfer(transfers[4], func(t *types.Transfer) { t.Recipient = 16 }), string(sdk.ErrUnknownRecipient), string(sdk.ErrTransferNotFound)},
+		{transfers[4], string(sdk.ErrNonceGap), string(sdk.ErrTransferNotFound)},
+		{h.alterTransfer(next, func(t *types.Transfer) { t.PreviousHash[0] ^= 1 }), string(sdk.ErrWrongPreviousHash), string(sdk.ErrTransferNotFound)},
 	} {
 		batch := []types.SignedTransfer{refusal.transfer}
 		status := h.expectSubmission("that breaks a rule", batch, refusal.code)[0]
-		if refusal.code == "nonce_gap" {
+		if refusal.code == string(sdk.ErrNonceGap) {
 			expectEqual(h, "SUBMIT-7: expected_nonce", status.ExpectedNonce, 3)
 		}
-		h.expectStatuses("after "+refusal.code, append(batch, transfers[:4]...), refusal.status, "settled", "included", "pending", "transfer_not_found")
+		h.expectStatuses("after "+refusal.code, append(batch, transfers[:4]...), refusal.status, "settled", "included", "pending", string(sdk.ErrTransferNotFound))
 	}
 	h.waitForMetric("puddlewick_pending_transfers", 1)
 	h.expectAccount(must(h.node.GetHeadAccount(h.ctx, 1))(h), h.chain.GetHead(), false)
 	h.expectSubmission("of a mixed batch", []types.SignedTransfer{unsigned, next, next, h.alterTransfer(next, raiseAmount), transfers[4]},
-		"bad_signature", "pending", "pending", "nonce_conflict", "pending")
+		string(sdk.ErrBadSignature), "pending", "pending", string(sdk.ErrNonceConflict), "pending")
 }
 
 func checkPoolLimit(h *harness) {
 	h.startReadyNode(5, "--pool-transfers", "4")
 	first, second, third := h.buildTransfers(1, 3), h.buildTransfers(2, 2), h.buildTransfers(3, 1)
-	h.expectSubmission("past a member's half", first, "pending", "pending", "pool_full")
-	h.expectSubmission("past the whole pool", append(second, third...), "pending", "pending", "pool_full")
+	h.expectSubmission("past a member's half", first, "pending", "pending", string(sdk.ErrPoolFull))
+	h.expectSubmission("past the whole pool", append(second, third...), "pending", "pending", string(sdk.ErrPoolFull))
 	h.expectSubmission("again into a full pool", first[:2], "pending", "pending")
-	h.expectStatuses("after pool_full", append(third, first[2]), "transfer_not_found", "transfer_not_found")
+	h.expectStatuses("after pool_full", append(third, first[2]), string(sdk.ErrTransferNotFound), string(sdk.ErrTransferNotFound))
 	h.extendWith(types.BlockBody{Transfers: first[:2]})
 	h.waitUntilSynced()
 	h.expectSubmission("after the queue drained", append(third, first[2]), "pending", "pending")
@@ -258,11 +259,11 @@ func checkStaleKey(h *harness) {
 	h.extendWith(types.BlockBody{Operations: []types.SignedOperation{rotation}})
 	h.waitUntilSynced()
 	h.expectStatuses("after the rotation", old, "pending/stale_key")
-	h.expectSubmission("under the replaced key", old, "bad_signature")
+	h.expectSubmission("under the replaced key", old, string(sdk.ErrBadSignature))
 	h.expectSubmission("under the new key", h.buildTransfers(1, 1), "pending")
 	h.expectStatuses("after signing again", old, "pending")
 	foreign := h.BuildOperation(h.getState(), 2, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, "not_account_owner")
+	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&foreign)), http.StatusBadRequest, sdk.Code(rule.NotAccountOwner))
 }
 
 func encodeTransfers(transfers []types.SignedTransfer) (body []byte) {
@@ -280,7 +281,7 @@ func checkStaleLimit(h *harness) {
 	h.extendWithOperation(1, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
 	h.waitUntilSynced()
 	h.expectStatuses("after the rotation", stale, "pending/stale_key", "pending/stale_key")
-	h.expectSubmission("of the same member and of another", append(h.buildTransfers(5, 1), h.buildTransfers(2, 1)...), "pool_full", "pending")
+	h.expectSubmission("of the same member and of another", append(h.buildTransfers(5, 1), h.buildTransfers(2, 1)...), string(sdk.ErrPoolFull), "pending")
 	h.expectSubmission("of the stale transfers with new signatures", h.buildTransfers(1, 2), "pending", "pending")
 }
 
@@ -288,7 +289,7 @@ func checkBulkSender(h *harness) {
 	const memberLimit, bulkLimit = 2048, 2048 * 7 / 8
 	h.startReadyNode(0, "--pool-transfers", fmt.Sprint(2*memberLimit))
 	statuses := describeStatuses(must(h.node.SubmitTransfers(h.ctx, h.buildTransfers(1, bulkLimit+1)))(h))
-	expectEqual(h, "last statuses of a bulk file", statuses[bulkLimit-1:], []string{"pending", "pool_full"})
+	expectEqual(h, "last statuses of a bulk file", statuses[bulkLimit-1:], []string{"pending", string(sdk.ErrPoolFull)})
 	h.expectSubmission("of the same member's other account", h.buildTransfers(5, 1), "pending")
 }
 
@@ -297,7 +298,7 @@ func checkUnfinalizedRecipient(h *harness) {
 	h.extendWithOperation(2, types.OpenAccounts{PublicKeys: []types.EdKey{h.Keys.NewEdKey()}})
 	h.waitUntilSynced()
 	transfers := h.ChainTransfers(h.getState(), builder.NewTransfer(1, signingAccountCount, 5))
-	h.expectSubmission("to an account that only the head has", transfers, "recipient_not_finalized")
+	h.expectSubmission("to an account that only the head has", transfers, string(sdk.ErrRecipientNotFinalized))
 	h.finalizeHead()
 	h.expectSubmission("once that account is finalized", transfers, "pending")
 }

@@ -9,6 +9,7 @@ import (
 	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -230,11 +231,11 @@ func checkBlockLimit(h *harness) {
 func checkWeakKeyPolicy(h *harness) {
 	h.startReadyNodeOn(networkOptions{clockSlot: 4, protocolVersion: types.Version1})
 	weakening := h.BuildOperation(h.getState(), 1, types.RotateAccountKey{Account: 1})
-	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&weakening)), http.StatusBadRequest, "weak_key")
+	h.expectError(h.node.post("/puddlewick/v1/operations", sszType, ssz.MarshalUnchecked(&weakening)), http.StatusBadRequest, sdk.Code(rule.WeakKey))
 	h.extendWith(types.BlockBody{Operations: []types.SignedOperation{weakening}})
 	h.waitUntilSynced()
 	forged, signers := h.buildTransfers(1, 2), h.attachAllSigners()
-	h.expectSubmission("under a weak key", forged[:1], "bad_signature")
+	h.expectSubmission("under a weak key", forged[:1], string(sdk.ErrBadSignature))
 	h.waitUntil("the node proposes a forwarded transfer", func() bool {
 		slot := h.getClockSlot() + 1
 		h.sendFrame(h.connectDirect(1, types.RoleNode), &direct.TransferBatch{Slot: slot, Transfers: append(forged, h.buildTransfers(2, 1)...)})

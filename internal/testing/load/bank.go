@@ -40,7 +40,7 @@ type entry struct {
 
 // bank is one member. It pays through its own outbox, pool and event stream, as a real bank does.
 type bank struct {
-	*run
+	*runState
 	member       uint64
 	nodes        *sdk.Pool
 	indexByNode  map[*sdk.Client]int
@@ -54,13 +54,13 @@ type bank struct {
 }
 
 // accountKeys implements sdk.Keys.
-type accountKeys struct{ *run }
+type accountKeys struct{ *runState }
 
 func (k accountKeys) GetKey(account uint64, _ types.EdKey) (crypto.Signer, error) {
 	return k.GetAccountKey(account), nil
 }
 
-func (r *run) newPool(nodes []Node, onFailover func(previous, next *sdk.Client, cause error)) (*sdk.Pool, error) {
+func (r *runState) newPool(nodes []Node, onFailover func(previous, next *sdk.Client, cause error)) (*sdk.Pool, error) {
 	clients := make([]*sdk.Client, len(nodes))
 	for position, node := range nodes {
 		clients[position] = node.API
@@ -68,8 +68,8 @@ func (r *run) newPool(nodes []Node, onFailover func(previous, next *sdk.Client, 
 	return sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: r.Chain.GenesisRoot, Verifier: r.Verifier, OnFailover: onFailover})
 }
 
-func (r *run) openBank(member uint64, directory string) (b *bank, err error) {
-	b = &bank{run: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](), statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
+func (r *runState) openBank(member uint64, directory string) (b *bank, err error) {
+	b = &bank{runState: r, member: member, indexByNode: map[*sdk.Client]int{}, rows: newQueue[numberedRow](), statusEvents: newQueue[statusEvent](), entries: map[uint64]entry{}}
 	for _, node := range r.BankNodes[member] {
 		b.indexByNode[node.API] = node.Index
 	}

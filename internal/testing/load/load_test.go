@@ -146,7 +146,8 @@ func TestBankReturnsToItsOwnNode(t *testing.T) {
 	}, func(_ *sdktest.Network, options *Options) {
 		options.Hooks.OnFailover = func(failover Failover) { moves = append(moves, failover.ToNode) }
 	})
-	if requireComplete(t, report, network); !slices.Equal(moves, []int{2, 1}) {
+	requireComplete(t, report, network)
+	if !slices.Equal(moves, []int{2, 1}) {
 		t.Errorf("the bank moved to nodes=%v, expected 2 and then 1", moves)
 	}
 }

@@ -9,7 +9,7 @@ import (
 )
 
 // followLedger replays each finalized block, while the verifier still has it from the banks' download.
-func (r *run) followLedger(ctx context.Context) {
+func (r *runState) followLedger(ctx context.Context) {
 	// Any bank's pool would do. A failure needs no retry, because the next event reads the same blocks.
 	nodes, events := r.banks[0].nodes, newQueue[sdk.Event]()
 	stop := nodes.Watch(func(event sdk.Event) {
@@ -23,7 +23,7 @@ func (r *run) followLedger(ctx context.Context) {
 	}
 }
 
-func (r *run) replayFinalizedChain(ctx context.Context) error {
+func (r *runState) replayFinalizedChain(ctx context.Context) error {
 	_, err := sdk.Call(ctx, r.banks[0].nodes, func(client *sdk.Client) (struct{}, error) {
 		finalized, err := r.Verifier.GetFinalizedHeader(ctx, client)
 		if err == nil {
@@ -35,7 +35,7 @@ func (r *run) replayFinalizedChain(ctx context.Context) error {
 }
 
 // replayThrough applies the ancestors of finalized up to toSlot. Its error is for blocks that could not be read.
-func (r *run) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
+func (r *runState) replayThrough(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, toSlot uint64) error {
 	for r.ledger.slot < min(finalized.Slot, toSlot) {
 		ids, err := r.Verifier.ListFinalizedBlocks(ctx, client, finalized, r.ledger.slot+1)
 		if err != nil {
@@ -54,7 +54,7 @@ func (r *run) replayThrough(ctx context.Context, client *sdk.Client, finalized t
 }
 
 // checkResultBlocks requires that all banks have seen the finalized chain that was replayed.
-func (r *run) checkResultBlocks() {
+func (r *runState) checkResultBlocks() {
 	for block := range r.statistics.resultBlocks {
 		if root := r.ledger.rootBySlot[block.Slot]; block.Slot <= r.ledger.slot && root != block.Root {
 			r.addProblem(fmt.Errorf("P1: a bank has a proof for block=%s at slot=%d, expected block=%s", block.Root, block.Slot, root))

@@ -25,8 +25,8 @@ const (
 	pollInterval     = 50 * time.Millisecond
 )
 
-// run is the state that the banks share.
-type run struct {
+// runState is the state that the banks share.
+type runState struct {
 	Options
 	slotDuration    time.Duration
 	banks           []*bank
@@ -49,14 +49,14 @@ func Run(ctx context.Context, source traffic.Source, options Options) (*Report, 
 }
 
 // Prepared is a run that has its initial state and its outboxes, which Run removes. Its Start may still be set.
-type Prepared struct{ *run }
+type Prepared struct{ *runState }
 
 // GetProgress may be called at any time.
 func (p Prepared) GetProgress() Progress { return p.statistics.getProgress() }
 
 // Run is the second half of the function Run. Call it once.
 func (p Prepared) Run(ctx context.Context, source traffic.Source) (*Report, error) {
-	r := p.run
+	r := p.runState
 	defer r.closeBanks()
 	if r.Start.IsZero() {
 		r.Start = time.Now()
@@ -93,7 +93,7 @@ func Prepare(ctx context.Context, options Options) (Prepared, error) {
 	if len(options.BankNodes) == 0 || slices.ContainsFunc(options.BankNodes, func(nodes []Node) bool { return len(nodes) == 0 }) {
 		return Prepared{}, errors.New("BankNodes is empty or has an empty list, expected a node for each member")
 	}
-	r := &run{Options: options, slotDuration: getSlotDuration(options.Chain.Config)}
+	r := &runState{Options: options, slotDuration: getSlotDuration(options.Chain.Config)}
 	if r.Initial == nil {
 		if err := r.fetchInitialState(ctx); err != nil {
 			return Prepared{}, err
@@ -114,7 +114,7 @@ func Prepare(ctx context.Context, options Options) (Prepared, error) {
 	return Prepared{r}, nil
 }
 
-func (r *run) openBanks() (err error) {
+func (r *runState) openBanks() (err error) {
 	r.outboxDirectory, err = os.MkdirTemp(r.Directory, "puddlewick-load-")
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ func (r *run) openBanks() (err error) {
 }
 
 // closeBanks ignores failures: the outboxes are of no use after the run.
-func (r *run) closeBanks() {
+func (r *runState) closeBanks() {
 	for _, b := range r.banks {
 		_ = b.outbox.Close()
 		b.nodes.Close()
@@ -138,7 +138,7 @@ func (r *run) closeBanks() {
 	_ = os.RemoveAll(r.outboxDirectory)
 }
 
-func (r *run) dispatchRows(ctx context.Context, source traffic.Source) error {
+func (r *runState) dispatchRows(ctx context.Context, source traffic.Source) error {
 	var number uint64
 	var now time.Duration = math.MinInt64
 	for row := range source {
@@ -161,7 +161,7 @@ func (r *run) dispatchRows(ctx context.Context, source traffic.Source) error {
 	return nil
 }
 
-func (r *run) waitForResults(ctx context.Context) {
+func (r *runState) waitForResults(ctx context.Context) {
 	r.waitUntil(ctx, r.DrainSlots, func() bool {
 		progress := r.statistics.getProgress()
 		return progress.Finalized == progress.Submitted
@@ -169,27 +169,27 @@ func (r *run) waitForResults(ctx context.Context) {
 	r.waitUntil(ctx, statusGraceSlots, func() bool { return !slices.ContainsFunc(r.banks, (*bank).hasUncheckedRows) })
 }
 
-func (r *run) waitUntil(ctx context.Context, timeoutSlots uint64, isDone func() bool) {
+func (r *runState) waitUntil(ctx context.Context, timeoutSlots uint64, isDone func() bool) {
 	startedAt := time.Now()
 	for !isDone() && uint64(time.Since(startedAt)/r.slotDuration) < timeoutSlots && sdk.Sleep(ctx, pollInterval) == nil {
 	}
 }
 
-func (r *run) reportProgress(ctx context.Context) {
+func (r *runState) reportProgress(ctx context.Context) {
 	for r.Hooks.OnProgress != nil && sdk.Sleep(ctx, r.slotDuration) == nil {
 		r.Hooks.OnProgress(r.statistics.getProgress())
 	}
 }
 
-func (r *run) isFaulty(node int) bool { return r.IsNodeFaulty != nil && r.IsNodeFaulty(node) }
+func (r *runState) isFaulty(node int) bool { return r.IsNodeFaulty != nil && r.IsNodeFaulty(node) }
 
-func (r *run) addNodeProblem(node int, problem error) {
+func (r *runState) addNodeProblem(node int, problem error) {
 	if !r.isFaulty(node) {
 		r.addProblem(problem)
 	}
 }
 
-func (r *run) addProblem(problem error) {
+func (r *runState) addProblem(problem error) {
 	r.statistics.update(func(s *statistics) {
 		if len(s.report.Problems) < maxProblemCount {
 			s.report.Problems = append(s.report.Problems, problem.Error())

@@ -27,7 +27,7 @@ func fetchFinalizedSnapshot(ctx context.Context, client *sdk.Client) (*consensus
 
 // fetchInitialState starts the replay and the outboxes at the finalized state.
 // It first gives the banks' own nodes time to finish syncing, as on a network that has just started.
-func (r *run) fetchInitialState(ctx context.Context) error {
+func (r *runState) fetchInitialState(ctx context.Context) error {
 	r.waitUntil(ctx, stateTimeoutSlots, func() bool {
 		return !slices.ContainsFunc(r.BankNodes, func(nodes []Node) bool {
 			status, err := r.getSyncStatus(ctx, nodes[0])
@@ -46,7 +46,7 @@ func (r *run) fetchInitialState(ctx context.Context) error {
 }
 
 // checkBalances compares every account of one node of each client with the replay.
-func (r *run) checkBalances(ctx context.Context) {
+func (r *runState) checkBalances(ctx context.Context) {
 	isClientChecked := map[string]bool{}
 	r.waitUntil(ctx, stateTimeoutSlots, func() bool {
 		isAnyBehind := false
@@ -69,7 +69,7 @@ func (r *run) checkBalances(ctx context.Context) {
 var errNodeBehind = errors.New("the node's finalized block is older than the replay's")
 
 // checkNodeBalances returns an error if the comparison could not be made.
-func (r *run) checkNodeBalances(ctx context.Context, node Node) error {
+func (r *runState) checkNodeBalances(ctx context.Context, node Node) error {
 	if _, err := r.getSyncStatus(ctx, node); err != nil {
 		return err
 	}
@@ -98,7 +98,7 @@ func (r *run) checkNodeBalances(ctx context.Context, node Node) error {
 }
 
 // getSyncStatus has a short timeout, so that a paused node does not cost that of a whole state's download.
-func (r *run) getSyncStatus(ctx context.Context, node Node) (sdk.SyncStatus, error) {
+func (r *runState) getSyncStatus(ctx context.Context, node Node) (sdk.SyncStatus, error) {
 	const timeout = 5 * time.Second
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

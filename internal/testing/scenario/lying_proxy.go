@@ -119,7 +119,7 @@ func forgeStatuses(body []byte) ([]byte, error) {
 	for index, status := range envelope.Data {
 		forged := sdk.TransferStatus{ID: status.ID, Status: sdk.StatusSettled, Finalized: true, BlockSlot: max(status.BlockSlot, 1), BlockRoot: status.BlockRoot, Index: new(uint64)}
 		if status.Status != sdk.StatusRejected {
-			forged.Status, forged.Reason = sdk.StatusRejected, "insufficient_funds"
+			forged.Status, forged.Reason = sdk.StatusRejected, types.RejectionInsufficientFunds
 		}
 		envelope.Data[index] = forged
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 func TestMessageIDMatchesTheSpecificationExample(t *testing.T) {
-	const expected = "59b271ae1bbcb1d31d41929817f4b16fb439eb4f" // GOSSIP-1
+	const expected = "59b271ae1bbcb1d31d41929817f4b16fb439eb4f" // the example in GOSSIP-1
 	if actual := hex.EncodeToString([]byte(computeMessageID("a", []byte("b")))); actual != expected {
 		t.Errorf("message_id=%s, expected %s", actual, expected)
 	}

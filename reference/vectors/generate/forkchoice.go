@@ -3,6 +3,7 @@ package generate
 import (
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
@@ -15,25 +16,25 @@ func addImportCases(s *suite) {
 	second := n.extendThrough(first, 2)
 	n.addScript("import/checks", 0, listRules("FC-IMPORT", 1, 5), func(s script) {
 		s.run.SetClock(n.Config.SlotStartMs(1) - 501)
-		s.importBlock(first.Block, "future_slot")
-		s.importBlock(second.Block, "future_slot")
-		s.importBlock(n.buildBlock(first, math.MaxUint64, body{}), "future_slot")
-		s.importBlock(n.Origin.Block, "finalized_slot")
+		s.importBlock(first.Block, rule.FutureSlot)
+		s.importBlock(second.Block, rule.FutureSlot)
+		s.importBlock(n.buildBlock(first, math.MaxUint64, body{}), rule.FutureSlot)
+		s.importBlock(n.Origin.Block, rule.FinalizedSlot)
 		s.run.SetClock(n.Config.SlotStartMs(1) - 500)
 		s.importBlock(first.Block, "ok")
-		s.importBlock(&signedBlock{Header: first.Block.Header}, "duplicate")
+		s.importBlock(&signedBlock{Header: first.Block.Header}, rule.Duplicate)
 		s.setSlot(3)
-		s.importBlock(n.extendThrough(second, 3).Block, "unknown_parent")
-		s.importBlock(n.buildBlock(first, 1, body{}), "wrong_slot")
-		s.importBlock(n.buildFailed(first, 2).Block, "wrong_state_root")
+		s.importBlock(n.extendThrough(second, 3).Block, rule.UnknownParent)
+		s.importBlock(n.buildBlock(first, 1, body{}), rule.WrongSlot)
+		s.importBlock(n.buildFailed(first, 2).Block, rule.WrongStateRoot)
 		s.citeFailure("FC-IMPORT-5")
-		s.expect("result", s.run.ImportBlock(encodeTruncated(second.Block, 1)), "malformed")
+		s.expect("result", s.run.ImportBlock(encodeTruncated(second.Block, 1)), string(rule.Malformed))
 		s.expectHead(first)
 	})
 	n.addScript("import/forged_copy_does_not_block_the_real_one", 3, "FC-IMPORT-5", func(s script) {
 		s.importChain(first)
-		s.importBlock(&signedBlock{Header: second.Block.Header, Body: second.Block.Body}, "bad_block_signature")
-		s.importBlock(&signedBlock{Header: second.Block.Header, Signature: second.Block.Signature}, "wrong_body_root")
+		s.importBlock(&signedBlock{Header: second.Block.Header, Body: second.Block.Body}, rule.BadBlockSignature)
+		s.importBlock(&signedBlock{Header: second.Block.Header, Signature: second.Block.Signature}, rule.WrongBodyRoot)
 		s.addQuorum(second, false)
 		s.expectDiverged(false)
 		s.importChain(second)
@@ -87,8 +88,8 @@ func addFinalityCases(s *suite) {
 		s.expectFinalized(at(4), 4, n.Origin)
 		s.importChain(tip)
 		s.expectFinalized(at(12), 12, at(8))
-		s.importBlock(at(12).Block, "finalized_slot")
-		s.importBlock(n.Extend(at(11), 13, body{}).Block, "unknown_parent")
+		s.importBlock(at(12).Block, rule.FinalizedSlot)
+		s.importBlock(n.Extend(at(11), 13, body{}).Block, rule.UnknownParent)
 	})
 	n.addScript("finality/certificates_too_old_to_cache", 1000, rules, func(s script) {
 		s.importChain(at(10))
@@ -116,8 +117,8 @@ func addFinalityCases(s *suite) {
 		s.addRecord(n.buildFullRecord(at(5)), "ok")
 		s.expectFinalized(at(4), 4, n.Origin)
 		s.expectHead(at(5))
-		s.importBlock(n.extendPlain(competing, 9).Block, "unknown_parent")
-		s.importBlock(competing.Block, "unknown_parent")
+		s.importBlock(n.extendPlain(competing, 9).Block, rule.UnknownParent)
+		s.importBlock(competing.Block, rule.UnknownParent)
 	})
 	n.addScript("finality/from_votes_for_an_unknown_block", 6, rules, func(s script) {
 		s.importChain(at(4))
@@ -170,7 +171,7 @@ func addFinalityCases(s *suite) {
 		// The cached certificate must not vouch for another one with the same vote data.
 		forged := ssz.Clone(&certificate)
 		forged.Plain.Bits[5] = false
-		s.importBlock(s.buildBlock(fifth, 6, withCertificate(*forged)), "bad_certificate_signature")
+		s.importBlock(s.buildBlock(fifth, 6, withCertificate(*forged)), rule.BadCertificateSignature)
 		s.importChain(s.Extend(fifth, 6, withCertificate(certificate)))
 	})
 	s.newCancellingNetwork(0, 1, 2, 3).addScript("finality/cancelling_quorum_is_no_proof", 6, rules+"SET-6", func(s script) {
@@ -178,25 +179,25 @@ func addFinalityCases(s *suite) {
 		s.importChain(fifth)
 		s.addCertificate(s.Certify(fifth, quorum, nil), "ok")
 		s.addCertificate(s.Finalize(fifth, quorum), "ok")
-		s.addRecord(s.BuildRecord(fifth, quorum), "bad_certificate_signature")
+		s.addRecord(s.BuildRecord(fifth, quorum), rule.BadCertificateSignature)
 		s.importChain(must(s.extendSignedBy(fifth, quorum, nil, body{})))
 		s.expectFinalized(s.Origin, 0, s.Origin)
 	})
 	n.addScript("finality/invalid_records", 14, "", func(s script) {
 		s.importChain(at(5))
-		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), "no_quorum")
-		s.expect("result", s.run.AddRecord(vectors.Bytes{1}), "malformed")
+		s.addRecord(n.BuildRecord(at(5), ids{0, 1, 2}), rule.NoQuorum)
+		s.expect("result", s.run.AddRecord(vectors.Bytes{1}), string(rule.Malformed))
 		s.expectFinalized(n.Origin, 0, n.Origin)
 	})
 
 	changed, handoffs := n.buildTwoHandoffs()
 	latest := n.buildFullRecord(changed)
 	n.addScript("handoff/from_records", 18, "PROOF-HANDOFF-2", func(s script) {
-		s.addRecord(handoffs[1], "unknown_set")
+		s.addRecord(handoffs[1], rule.UnknownSet)
 		s.addRecord(n.buildFullRecord(n.getAncestor(changed, 3)), "ok")
-		s.addRecord(handoffs[1], "unknown_set")
+		s.addRecord(handoffs[1], rule.UnknownSet)
 		s.addRecord(handoffs[0], "ok")
-		s.addRecord(latest, "unknown_set")
+		s.addRecord(latest, rule.UnknownSet)
 		s.addRecord(handoffs[1], "ok")
 		s.addRecord(latest, "ok")
 		s.importChain(n.getAncestor(changed, 16))
@@ -204,7 +205,7 @@ func addFinalityCases(s *suite) {
 	})
 	n.addScript("handoff/from_blocks", 18, "PROOF-HANDOFF-2", func(s script) {
 		s.importChain(n.getAncestor(changed, 9))
-		s.addRecord(latest, "unknown_set")
+		s.addRecord(latest, rule.UnknownSet)
 		s.importChain(n.getAncestor(changed, 10))
 		s.addRecord(latest, "ok")
 	})
@@ -296,13 +297,13 @@ func addDivergenceCases(s *suite) {
 	}
 	fail := func(s script) {
 		s.expectDiverged(false)
-		s.importBlock(failed.Block, "wrong_state_root")
+		s.importBlock(failed.Block, rule.WrongStateRoot)
 	}
 	add("not_without_a_certificate", false, func(s script) {
 		fail(s)
 		fail(s)
-		s.importBlock(descendant.Block, "unknown_parent")
-		s.addCertificate(n.Certify(failed, ids{0, 2}, ids{3}), "no_quorum")
+		s.importBlock(descendant.Block, rule.UnknownParent)
+		s.addCertificate(n.Certify(failed, ids{0, 2}, ids{3}), rule.NoQuorum)
 		s.expectProposal(2, first, 0)
 	})
 	add("certificate_after_the_block", true, func(s script) {
@@ -326,27 +327,27 @@ func addDivergenceCases(s *suite) {
 	})
 	add("body_of_a_descendant_is_not_checked", true, func(s script) {
 		fail(s)
-		s.importBlock(&signedBlock{Header: descendant.Block.Header, Signature: descendant.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, "unknown_parent")
+		s.importBlock(&signedBlock{Header: descendant.Block.Header, Signature: descendant.Block.Signature, Body: n.extendPlain(failed, 3).Block.Body}, rule.UnknownParent)
 	})
 	add("not_by_an_invalid_certificate_in_a_descendant", false, func(s script) {
 		fail(s)
-		s.importBlock(n.buildBlock(failed, 3, withCertificate(n.Certify(failed, ids{0, 1, 2}, nil))), "unknown_parent")
+		s.importBlock(n.buildBlock(failed, 3, withCertificate(n.Certify(failed, ids{0, 1, 2}, nil))), rule.UnknownParent)
 		forged := n.CertifyAll(failed)
 		forged.Commit.Signature = n.CertifyAll(first).Commit.Signature
-		s.importBlock(n.buildBlock(failed, 3, withCertificate(forged)), "unknown_parent")
+		s.importBlock(n.buildBlock(failed, 3, withCertificate(forged)), rule.UnknownParent)
 	})
 	add("certificate_for_a_second_descendant", true, func(s script) {
 		fail(s)
 		s.addQuorum(grandchild, false)
-		s.importBlock(grandchild.Block, "unknown_parent")
-		s.importBlock(descendant.Block, "unknown_parent")
+		s.importBlock(grandchild.Block, rule.UnknownParent)
+		s.importBlock(descendant.Block, rule.UnknownParent)
 		s.expectDiverged(false)
-		s.importBlock(grandchild.Block, "unknown_parent")
+		s.importBlock(grandchild.Block, rule.UnknownParent)
 	})
 	add("not_by_an_unsigned_descendant", false, func(s script) {
 		fail(s)
-		s.importBlock(&signedBlock{Header: descendant.Block.Header, Body: descendant.Block.Body}, "unknown_parent")
-		s.importBlock(n.Alter(descendant.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), "unknown_parent")
+		s.importBlock(&signedBlock{Header: descendant.Block.Header, Body: descendant.Block.Body}, rule.UnknownParent)
+		s.importBlock(n.Alter(descendant.Block, func(b *signedBlock) { b.Header.Proposer = 6 }), rule.UnknownParent)
 		s.addQuorum(descendant, false)
 	})
 	fifth := n.extendThrough(first, 4, 5)
@@ -354,14 +355,14 @@ func addDivergenceCases(s *suite) {
 		lateFailed := n.buildFailed(fifth, 6)
 		s.addRecord(n.buildFullRecord(lateFailed), "ok")
 		s.importChain(fifth)
-		s.importBlock(lateFailed.Block, "wrong_state_root")
+		s.importBlock(lateFailed.Block, rule.WrongStateRoot)
 	})
 	add("not_by_a_discarded_proof", false, func(s script) {
 		failedSource := n.buildFailed(first, 4)
 		s.addRecord(n.buildFullRecord(n.extendPlain(failedSource, 5)), "ok")
 		s.addRecord(n.buildFullRecord(n.extendPlain(first, 5, 6)), "ok")
 		s.expectFinalized(first, 4, n.Origin)
-		s.importBlock(failedSource.Block, "wrong_state_root")
+		s.importBlock(failedSource.Block, rule.WrongStateRoot)
 	})
 	finalizing := n.buildFullRecord(n.extendPlain(n.Extend(failed, 5, body{}), 6))
 	add("source_of_a_record", true, func(s script) {
@@ -377,9 +378,9 @@ func addDivergenceCases(s *suite) {
 		s.importChain(fifth)
 		meant := n.extendThrough(fifth, 6)
 		bad := n.Remember(n.Alter(meant.Block, func(b *signedBlock) { b.Header.Height++ }), meant.State)
-		s.importBlock(bad.Block, "wrong_header_summary")
+		s.importBlock(bad.Block, rule.WrongHeaderSummary)
 		s.expectFinalized(n.Origin, 0, n.Origin)
-		s.importBlock(n.buildBlock(bad, 7, meant.Block.Body), "unknown_parent")
+		s.importBlock(n.buildBlock(bad, 7, meant.Block.Body), rule.UnknownParent)
 		s.expectFinalized(n.getAncestor(fifth, 4), 4, n.Origin)
 		s.expectProposal(8, fifth, 0)
 		s.expectDiverged(false)

@@ -3,6 +3,7 @@ package generate
 import (
 	"fmt"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
@@ -25,11 +26,11 @@ func addBlockFinalityCases(s *suite) {
 	})
 	n.addScript("block_proof/invalid", 2, rules, func(s script) {
 		s.importChain(at(1))
-		s.addCertificate(n.Finalize(at(1), ids{0, 1, 2}), "no_quorum")
+		s.addCertificate(n.Finalize(at(1), ids{0, 1, 2}), rule.NoQuorum)
 		forged := n.Finalize(at(1), ids{0, 1, 2, 3})
 		forged.Commit = n.CertifyAll(at(1)).Commit
-		s.addCertificate(forged, "bad_certificate_signature")
-		s.addCertificate(n.Finalize(n.replaceGroup(at(1), 1), ids{0, 2, 3, 4}), "unknown_sets")
+		s.addCertificate(forged, rule.BadCertificateSignature)
+		s.addCertificate(n.Finalize(n.replaceGroup(at(1), 1), ids{0, 2, 3, 4}), rule.UnknownSets)
 		s.expectFinalized(n.Origin, 0, n.Origin)
 	})
 	n.addScript("block_proof/before_its_block", 7, rules, func(s script) {
@@ -69,7 +70,7 @@ func addBlockFinalityCases(s *suite) {
 	})
 	n.addScript("block_proof/for_a_failed_block", 5, "FC-DIVERGE-2", func(s script) {
 		failed := n.buildFailed(n.Origin, 1)
-		s.importBlock(failed.Block, "wrong_state_root")
+		s.importBlock(failed.Block, rule.WrongStateRoot)
 		s.addBlockProof(failed)
 		s.expectDiverged(true)
 	})
@@ -77,7 +78,7 @@ func addBlockFinalityCases(s *suite) {
 		changed := n.replaceGroup(at(1), 1)
 		promoted := n.extendTo(changed, 7)
 		s.importChain(changed)
-		s.addRecord(n.buildBlockRecord(promoted), "unknown_set")
+		s.addRecord(n.buildBlockRecord(promoted), rule.UnknownSet)
 		s.addBlockProof(changed)
 		s.addRecord(n.buildBlockRecord(n.getAncestor(promoted, 5)), "ok")
 		s.addRecord(n.buildBlockRecord(promoted), "ok")
@@ -86,9 +87,9 @@ func addBlockFinalityCases(s *suite) {
 	})
 	n.addScript("record/in_the_future", 3, "FC-FINAL-5", func(s script) {
 		s.importChain(at(3))
-		s.addRecord(n.BuildBlockRecord(at(4), ids{0}), "no_quorum")
-		s.addRecord(n.buildBlockRecord(at(4)), "future_slot")
-		s.addRecord(n.buildFullRecord(n.extendThrough(at(3), 9, 10)), "future_slot")
+		s.addRecord(n.BuildBlockRecord(at(4), ids{0}), rule.NoQuorum)
+		s.addRecord(n.buildBlockRecord(at(4)), rule.FutureSlot)
+		s.addRecord(n.buildFullRecord(n.extendThrough(at(3), 9, 10)), rule.FutureSlot)
 		s.setSlot(4)
 		s.importChain(at(4))
 		s.expectFinalized(n.Origin, 0, n.Origin)
@@ -103,11 +104,11 @@ func addRetiredSetCases(s *suite) {
 	first := n.getAncestor(tip, 1)
 	n.addScript("retired_set/after_a_promotion", 30, "PROOF-8", func(s script) {
 		s.importChain(tip)
-		s.addRecord(n.buildFullRecord(n.extendThrough(first, 20, 21)), "retired_set")
-		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 17)), "retired_set")
-		s.addRecord(n.buildBlockRecord(n.extendThrough(n.getAncestor(tip, 6), 17)), "retired_set")
-		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 320)), "retired_set")
-		s.addRecord(n.BuildBlockRecord(n.extendThrough(first, 17), ids{0}), "no_quorum")
+		s.addRecord(n.buildFullRecord(n.extendThrough(first, 20, 21)), rule.RetiredSet)
+		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 17)), rule.RetiredSet)
+		s.addRecord(n.buildBlockRecord(n.extendThrough(n.getAncestor(tip, 6), 17)), rule.RetiredSet)
+		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 320)), rule.RetiredSet)
+		s.addRecord(n.BuildBlockRecord(n.extendThrough(first, 17), ids{0}), rule.NoQuorum)
 		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 16)), "ok")
 		s.addRecord(handoffs[0], "ok")
 		s.expectFinalized(n.getAncestor(tip, 16), 16, n.getAncestor(tip, 16))
@@ -117,8 +118,8 @@ func addRetiredSetCases(s *suite) {
 	n.addScript("retired_set/finalized_change_cannot_be_dropped", 30, "PROOF-8", func(s script) {
 		s.importChain(n.getAncestor(tip, 2))
 		s.addBlockProof(n.getAncestor(tip, 2))
-		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 3)), "retired_set")
-		s.addRecord(n.buildBlockRecord(n.extendThrough(n.replaceGroup(first, 2), 3)), "retired_set")
+		s.addRecord(n.buildBlockRecord(n.extendThrough(first, 3)), rule.RetiredSet)
+		s.addRecord(n.buildBlockRecord(n.extendThrough(n.replaceGroup(first, 2), 3)), rule.RetiredSet)
 		s.addRecord(n.buildBlockRecord(n.getAncestor(tip, 3)), "ok")
 	})
 }
@@ -241,7 +242,7 @@ func addVersion2GossipCases(s *suite) {
 		content := n.withSequence(first, 1, types.SetBlockLimit{BlockLimit: 1}, types.SetAccountAllowance{Member: 1, Allowance: 2}, newOpenAccounts(2))
 		discarded := must(n.extendSignedBy(first, nil, ids{0, 1, 2, 3}, content))
 		s.importChain(first)
-		s.importBlock(n.Alter(discarded.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }), "wrong_state_root")
+		s.importBlock(n.Alter(discarded.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }), rule.WrongStateRoot)
 		dependent := n.withSequence(first, 1, newOpenAccounts(3))
 		dependent.Transfers = n.withPayments(first, 2).Transfers
 		for _, tip := range []snapshot{discarded, n.ExtendCertified(first, 3, dependent), n.Extend(discarded, 4, body{})} {

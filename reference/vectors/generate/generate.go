@@ -40,7 +40,7 @@ func GenerateFiles() ([]File, error) {
 		newSuite("receipt", addReceiptCases, addBlockReceiptCases),
 		newSuite("fork_choice", addImportCases, addFinalityCases, addProposalCases, addDivergenceCases, addRollbackCases),
 		newSuite("gossip", addBlockTopicCases, addManifestTopicCases, addPreviewTopicCases, addRouteTopicCases, addOperationTopicCases, addEvidenceTopicCases),
-		newSuite("grid", addCollectorCases, addFrameCases, addCollectionCases, addFlushCases, addBlameCases, addDevelopmentCases),
+		newSuite("grid", addCollectorCases, addFrameCases, addCollectionCases, addFlushCases, addInvalidSignatureCases, addDevelopmentCases),
 		newVersion2Suite("transition", addHeaderCases, addCertificateCases, addEvidenceCases, addLedgerCases, addPrecedenceCases, addParentCertificateCases, addScheduleCases),
 		newVersion2Suite("operation", addAuthorityCases, addSupplyCases, addPromotionCases, addRemovalCases, addWeakKeyCases, addParameterCases),
 		newVersion2Suite("fork_choice", addImportCases, addFinalityCases, addBlockFinalityCases, addHighestCertificateCases, addRetiredSetCases, addVersion2GossipCases),

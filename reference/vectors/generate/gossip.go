@@ -3,6 +3,7 @@ package generate
 import (
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 )
@@ -45,7 +46,7 @@ func addBlockTopicCases(s *suite) {
 		s.importBlock(third.Block, "ok")
 	})
 	n.addScript("block/failed_when_fetched", 1, rules, func(s script) {
-		s.importBlock(n.buildFailed(n.Origin, 1).Block, "wrong_state_root")
+		s.importBlock(n.buildFailed(n.Origin, 1).Block, rule.WrongStateRoot)
 		s.publish("block", n.buildFailed(n.Origin, 1).Block, "accept")
 		s.expectHead(n.Origin)
 	})

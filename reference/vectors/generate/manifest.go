@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
@@ -109,7 +110,7 @@ func addManifestTopicCases(s *suite) {
 	})
 	n.addScript("manifest/certificate_in_a_descendant", 2, rules+" FC-DIVERGE-1 FC-DIVERGE-2", func(s script) {
 		failed := n.buildFailed(n.Origin, 1)
-		s.importBlock(failed.Block, "wrong_state_root")
+		s.importBlock(failed.Block, rule.WrongStateRoot)
 		s.publish("manifest", n.buildManifest(n.extendPlain(failed, 2).Block, 1025), "ignore:unknown_parent")
 		s.expectDiverged(true)
 	})

@@ -1,6 +1,7 @@
 package generate
 
 import (
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 )
@@ -37,7 +38,7 @@ func addRollbackCases(s *suite) {
 		{"transfers_and_issues", withTransfers(n.withSequence(first, member, issue, issue))},
 	} {
 		discarded := n.Extend(first, 2, testCase.content)
-		addFailure := func(name, result string, block *signedBlock) {
+		addFailure := func(name string, result rule.Code, block *signedBlock) {
 			n.addScript("rollback/"+testCase.name+"/"+name, 4, "FC-IMPORT-5", func(s script) {
 				s.importChain(first)
 				s.importBlock(block, result)
@@ -45,10 +46,10 @@ func addRollbackCases(s *suite) {
 				s.expectHead(replacement)
 			})
 		}
-		addFailure("wrong_state_root", "wrong_state_root", n.Alter(discarded.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }))
+		addFailure("wrong_state_root", rule.WrongStateRoot, n.Alter(discarded.Block, func(b *signedBlock) { b.Header.StateRoot[0] ^= 1 }))
 		failing := testCase.content
 		failing.Operations = append(failing.Operations[:len(failing.Operations):len(failing.Operations)], n.BuildOperation(discarded.State, 0, types.Issue{Account: 1 << 20, Amount: 1}))
-		addFailure("failing_operation", "unknown_account", n.buildBlock(first, 2, failing))
+		addFailure("failing_operation", rule.UnknownAccount, n.buildBlock(first, 2, failing))
 
 		n.addScript("rollback/"+testCase.name+"/reorg", 4, "FC-HEAD-1 FC-IMPORT-5", func(s script) {
 			for _, tip := range []snapshot{discarded, n.Extend(replacement, 4, body{})} {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -31,8 +32,8 @@ func (s script) expect(property string, actual, expected any) {
 
 func (s script) setSlot(slot uint64) { s.run.SetClock(s.Config.SlotStartMs(slot)) }
 
-func (s script) importBlock(block *signedBlock, result string) {
-	s.expect("result", s.run.ImportBlock(vectors.Encode(block)), result)
+func (s script) importBlock(block *signedBlock, result rule.Code) {
+	s.expect("result", s.run.ImportBlock(vectors.Encode(block)), string(result))
 }
 
 // importChain imports those ancestors of tip that are after the finalized block and not in the tree.
@@ -44,18 +45,18 @@ func (s script) importChain(tip snapshot) {
 	}
 }
 
-func (s script) addRecord(r record, result string) {
-	s.expect("result", s.run.AddRecord(vectors.Encode(r)), result)
+func (s script) addRecord(r record, result rule.Code) {
+	s.expect("result", s.run.AddRecord(vectors.Encode(r)), string(result))
 }
 
 func (s script) publish(topic string, message any, result string) {
 	s.expect("result", s.run.Publish(topic, vectors.Encode(message)), result)
 }
 
-func (s script) addCertificate(certificate types.Certificate, result string) {
+func (s script) addCertificate(certificate types.Certificate, result rule.Code) {
 	data := certificate.Data
 	s.expect("slot is current", !s.run.Store.IsFutureSlot(data.GetBlockSlot()) && !s.run.Store.IsOldSlot(data.GetBlockSlot()), true)
-	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), result)
+	s.expect("result", s.run.AddCertificate(vectors.Encode(certificate)), string(result))
 }
 
 // addBlockProof adds the finalize votes of all groups for target.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/reference/vectors"
@@ -170,7 +171,7 @@ func addUpgradeScriptCases(s *suite) {
 		unsupported := n.Extend(next, 32, body{})
 		s.publish("block", unsupported.Block, "ignore:unsupported_version")
 		s.publish("manifest", n.buildManifest(unsupported.Block, 1), "ignore:unsupported_version")
-		s.importBlock(unsupported.Block, "unsupported_version")
+		s.importBlock(unsupported.Block, rule.UnsupportedVersion)
 		s.addRecord(n.BuildBlockRecord(unsupported, ids{0, 1, 2, 3}), "ok")
 		s.expectDiverged(false)
 		s.importChain(n.applyOperation(next, 0, newUpgrade(3, 5)))

@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/reference/sample"
 )
 
-func addBlameCases(s *suite) {
+func addInvalidSignatureCases(s *suite) {
 	n := s.newGridNetwork()
 	const rules = "GRID-VERIFY-1 GRID-BAN-1"
 	errorTerm := n.Keys.GetBLSKey(n.Keys.NewBLSKey()).Sign(nil)
@@ -25,30 +25,30 @@ func addBlameCases(s *suite) {
 		addError(&vote.Signature, signature)
 		return vote
 	}
-	n.addGridScript("blame/forged_sum_hides_a_valid_one", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/forged_sum_hides_a_valid_one", rules, func(g *gridScript) {
 		g.sendFrame(1, forgeSum(g, 1, getMemberGroups(1), errorTerm), "")
 		g.sendFrame(4, forgeSum(g, 1, getMemberGroups(1), errorTerm), "")
 		g.sendSum(7, getMemberGroups(1), nil, "")
 		g.sendSum(2, getMemberGroups(2), nil, "ban:1 ban:4 "+foreignCertificate)
 	})
-	n.addGridScript("blame/several_forged_sums", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/several_forged_sums", rules, func(g *gridScript) {
 		g.sendFrame(1, forgeSum(g, 1, ids{1, 4}, errorTerm), "")
 		g.sendSum(4, ids{7, 10}, nil, "")
 		g.sendSum(2, ids{2, 5}, nil, "")
 		g.sendFrame(5, forgeSum(g, 2, ids{8, 11}, errorTerm), "ban:1 ban:5")
 		g.sendVotes(getMemberGroups(0), "certificate[0 2 3 5 6 7 9 10][]")
 	})
-	n.addGridScript("blame/ban_drops_unverified_claims", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/ban_drops_unverified_claims", rules, func(g *gridScript) {
 		g.sendSum(1, getMemberGroups(1), nil, "")
 		g.sendFrame(1, g.buildVote(1, true), "violation:wrong_member ban:1")
 		g.sendSum(2, getMemberGroups(2), nil, "")
 		g.sendSum(4, getMemberGroups(1), nil, foreignCertificate)
 	})
-	n.addGridScript("blame/errors_cancel_between_sums", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/errors_cancel_between_sums", rules, func(g *gridScript) {
 		g.sendFrame(1, forgeSum(g, 1, getMemberGroups(1), errorTerm), "")
 		g.sendFrame(2, forgeSum(g, 2, getMemberGroups(2), sample.NegateSignature(errorTerm)), foreignCertificate)
 	})
-	n.addGridScript("blame/errors_cancel_between_commit_and_plain", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/errors_cancel_between_commit_and_plain", rules, func(g *gridScript) {
 		sum, certificate := g.buildSum(1, ids{1, 4, 7}, ids{10}), g.buildCertificate(getForeignGroups(), ids{0})
 		for _, votes := range []*types.PointCertificate{&sum.Votes, &certificate} {
 			addError(&votes.Commit.Signature, errorTerm)
@@ -58,7 +58,7 @@ func addBlameCases(s *suite) {
 		g.sendSum(2, getMemberGroups(2), nil, "ban:1")
 		g.sendFrame(5, certificate, "ban:5")
 	})
-	n.addGridScript("blame/signature_without_a_bit", rules, func(g *gridScript) {
+	n.addGridScript("invalid_signature/signature_without_a_bit", rules, func(g *gridScript) {
 		sum := g.buildSum(1, getMemberGroups(1), nil)
 		addError(&sum.Votes.Plain.Signature, errorTerm)
 		g.sendSum(2, getMemberGroups(2), nil, "")
@@ -70,7 +70,7 @@ func addBlameCases(s *suite) {
 		}
 	})
 	for index, variant := range sample.ListInvalidPoints(errorTerm) {
-		n.addGridScript("blame/point/"+variant.Name, rules, func(g *gridScript) {
+		n.addGridScript("invalid_signature/point/"+variant.Name, rules, func(g *gridScript) {
 			invalidate := func(point *bls.Point) { *point = sample.ListInvalidPoints(must(point.Compress()))[index].Value }
 			sum, certificate, vote := g.buildSum(1, getMemberGroups(1), nil), g.buildCertificate(getForeignGroups(), nil), g.buildVote(9, true)
 			invalidate(&sum.Votes.Commit.Signature)
