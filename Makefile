@@ -44,14 +44,14 @@ test-alerts:
 	promtool test rules deploy/prometheus/alerts_test.yaml
 	go test -tags alerts -count=1 -run Alerts ./tests/launch
 
-# Checks live nodes with third-party libraries. Needs Node.js 20.19 or later.
+# Checks live nodes with third-party libraries. Needs Node.js 20.19 or later, and SoftHSM.
 test-interop: programs
 	cd tests/interop/verifier && npm ci && npm run lint && npm run build
 	cd internal/dashboard && $(VERIFIER)/node_modules/.bin/tsc && \
 		$(VERIFIER)/node_modules/.bin/eslint --max-warnings 0 -c $(VERIFIER)/eslint.config.js refresh.js
-	go vet -tags interop ./tests/interop/ ./tests/gateway/
+	go vet -tags interop ./tests/interop/ ./tests/gateway/ ./protocol/keys/keyloader/
 	cd tests/gateway/client && npm ci && npm run lint && npm run build
-	go test -tags interop -count=1 ./tests/interop/ ./tests/gateway/
+	go test -tags interop -count=1 ./tests/interop/ ./tests/gateway/ ./protocol/keys/keyloader/
 
 # Compares the clients with the executable spec on seeded random cases for a minute.
 test-differential: programs
