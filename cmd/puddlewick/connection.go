@@ -82,9 +82,9 @@ func (f *connectionFlags) openConnection() (c *connection, err error) {
 
 // selectNodes returns the nodes' URLs and the options that reach them. In a devnet, those of member come first.
 func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
-	nodeURLs, tokenPath, caPath := c.nodeURLs, c.tokenPath, c.caPath
+	nodeURLs, caPath := c.nodeURLs, c.caPath
 	if c.devnet != nil {
-		tokenPath, caPath = cmp.Or(tokenPath, c.devnet.GetTokenPath(member%c.devnet.MemberCount)), cmp.Or(caPath, c.devnet.GetAuthorityPath())
+		caPath = cmp.Or(caPath, c.devnet.GetAuthorityPath())
 		if len(c.nodeURLs) == 0 {
 			for _, node := range c.devnet.GetMemberNodes(member) {
 				nodeURLs = append(nodeURLs, node.APIURL)
@@ -93,9 +93,17 @@ func (c *connection) selectNodes(member uint64) ([]string, sdk.Options, error) {
 	} else if len(nodeURLs) == 0 {
 		nodeURLs = []string{defaultNodeURL}
 	}
-	options, err := sdk.ReadOptions(tokenPath, caPath)
+	options, err := sdk.ReadOptions(c.getTokenPath(member), caPath)
 	options.GenesisRoot = c.network.GenesisRoot
 	return nodeURLs, options, err
+}
+
+// getTokenPath returns the empty string if no token is configured.
+func (c *connection) getTokenPath(member uint64) string {
+	if c.tokenPath == "" && c.devnet != nil {
+		return c.devnet.GetTokenPath(member % c.devnet.MemberCount)
+	}
+	return c.tokenPath
 }
 
 // openPool fails over between the nodes of selectNodes.

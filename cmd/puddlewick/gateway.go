@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
+	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/gateway"
 	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
@@ -100,10 +103,27 @@ func (f *gatewayServerFlags) readOptions(command *cobra.Command, c *connection) 
 			options.Members = append(options.Members, member)
 		}
 	}
-	var tokenError, mappingError error
+	var tokenError, mappingError, expiryError error
+	options.APITokenExpiry, expiryError = readTokenExpiry(c.getTokenPath(c.getPreferredMember(options.Members[0])))
 	options.Tokens, tokenError = gateway.ReadCallerTokens(f.callerTokenPath, c.network.Config.IsDevelopment)
 	options.Mapping, mappingError = readMappingFile(*f.mappingPath)
-	return options, errors.Join(tokenError, mappingError)
+	return options, errors.Join(tokenError, mappingError, expiryError)
+}
+
+// readTokenExpiry returns the zero time unless path is a regular file: a pipe can be read only once, by selectNodes.
+func readTokenExpiry(path string) (time.Time, error) {
+	if path == "" {
+		return time.Time{}, nil
+	}
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return time.Time{}, err
+	}
+	credentials, err := credential.ReadFile(path)
+	if err != nil {
+		return time.Time{}, fmt.Errorf("--token-file=%s, expected a file with an API token: %w", path, err)
+	}
+	return credential.GetExpiryTime(credentials[0].Credential), nil
 }
 
 // checkKeyOwner catches a mistyped --member, with which the gateway would report another bank's

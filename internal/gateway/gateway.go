@@ -20,7 +20,7 @@ import (
 	"puddlewick.example/puddlewick/sdk/outbox"
 )
 
-// Options configures a Gateway. Only Mapping is optional.
+// Options configures a Gateway. Only Mapping and APITokenExpiry are optional.
 type Options struct {
 	Config   types.Config
 	Currency paymentfile.Currency
@@ -32,6 +32,8 @@ type Options struct {
 	Tokens  CallerTokens
 	Limits  Limits
 	Logger  *slog.Logger
+	// APITokenExpiry is when nodes start to refuse the token of Nodes. It is zero without a token.
+	APITokenExpiry time.Time
 }
 
 // Gateway is an http.Handler.

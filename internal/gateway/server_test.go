@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
 	"puddlewick.example/puddlewick/sdk"
@@ -108,4 +109,15 @@ func TestClientPaysOverSocketUntilShutdown(t *testing.T) {
 		t.Errorf("error=%v during a shutdown, expected unavailable", err)
 	}
 	requireNoError(t, <-serverError)
+}
+
+func TestTokenExpiryMetricExistsOnlyWithToken(t *testing.T) {
+	const name = "puddlewick_gateway_api_token_expiry_timestamp_seconds"
+	f := newFixture(t, sdktest.NewNetwork(1, 1), 0, DefaultLimits)
+	if strings.Contains(f.checkResponse("GET /metrics", "", 200).Body.String(), name) {
+		t.Errorf("%s is exported without a token, expected no series", name)
+	}
+	f.APITokenExpiry = time.Unix(1_900_000_000, 0)
+	f.Gateway = New(f.Options)
+	f.checkResponse("GET /metrics", "", 200, name+" 1.9e+09")
 }
