@@ -165,6 +165,7 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	if len(batch.Payments) >= minLargeBatch {
 		debug.SetGCPercent(largeBatchGCPercent)
 	}
+	batch.CanReleaseRows = batch.File.Format == paymentfile.FormatCSV || output == nil || *f.format != "pacs.002"
 	ctx, cancel := f.applyTimeout()
 	defer cancel()
 	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)
@@ -175,7 +176,6 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 		return f.printSummary(command, summary)
 	}
 
-	batch.ReleaseRows()
 	stage, bar := stageByName[*f.wait], newProgressBar(command, len(batch.Payments), "")
 	results, deliveryError := box.DeliverLarge(ctx, batch.Payments, stage, func(progress outbox.Progress) {
 		bar.Describe(fmt.Sprintf("%d acknowledged, %d included, %d finalized", progress.Acknowledged, progress.Included, progress.Finalized))

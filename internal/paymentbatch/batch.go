@@ -17,10 +17,14 @@ import (
 
 // Batch is a payment file as orders for an outbox.
 type Batch struct {
-	File      *paymentfile.File
-	Payments  []outbox.Payment // In the order of File.Payments, which may be nil for CSV.
-	config    types.Config
-	clockSlot int64
+	File     *paymentfile.File
+	Payments []outbox.Payment // In the order of File.Payments, which may be nil.
+	// CanReleaseRows lets Enqueue free File.Payments before the outbox allocates its queue.
+	// Results then lack a pacs message's ids, which pacs.002 echoes.
+	CanReleaseRows bool
+	lineNumbers    []int32
+	config         types.Config
+	clockSlot      int64
 }
 
 // Counts describes the payments that neither the outbox nor the chain had before.
@@ -48,7 +52,7 @@ func New(file *paymentfile.File, config types.Config, now time.Time) *Batch {
 			payment.Restriction = fmt.Errorf("time limit=%s, expected one after the network's first slot", time.UnixMilli(details.DeadlineMs).UTC().Format(time.RFC3339))
 		}
 	}
-	return &Batch{file, payments, config, clockSlot}
+	return &Batch{File: file, Payments: payments, config: config, clockSlot: clockSlot}
 }
 
 // FromQueue wraps payments that the outbox has already.
@@ -81,6 +85,9 @@ func (b *Batch) Enqueue(ctx context.Context, box *outbox.Outbox) (Counts, error)
 		if err != nil {
 			return Counts{}, err
 		}
+	}
+	if b.CanReleaseRows {
+		b.releaseRows()
 	}
 	isNew, err := box.EnqueueLarge(ctx, b.Payments)
 	if err != nil {
@@ -142,11 +149,12 @@ func (b *Batch) ConvertResults(results iter.Seq2[int, outbox.Result]) iter.Seq[p
 	}
 }
 
-// ReleaseRows frees a CSV file's rows, 72 bytes each. After Enqueue they have nothing that Payments lacks.
-func (b *Batch) ReleaseRows() {
-	if b.File.Format == paymentfile.FormatCSV {
-		b.File.Payments = nil
+// releaseRows keeps only each row's line number, for refusals.
+func (b *Batch) releaseRows() {
+	for index := range b.File.Payments {
+		b.lineNumbers = append(b.lineNumbers, int32(b.File.Payments[index].Line))
 	}
+	b.File.Payments = nil
 }
 
 func (b *Batch) getRow(index int) paymentfile.Payment {
@@ -154,5 +162,9 @@ func (b *Batch) getRow(index int) paymentfile.Payment {
 		return b.File.Payments[index]
 	}
 	payment := b.Payments[index]
-	return paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
+	row := paymentfile.Payment{UETR: payment.UETR, Sender: payment.Sender, Recipient: payment.Recipient, Amount: payment.Amount}
+	if b.lineNumbers != nil {
+		row.Line = int(b.lineNumbers[index])
+	}
+	return row
 }

@@ -116,7 +116,7 @@ func Read(input io.Reader, options Options) (*File, error) {
 	case len(builder.file.Payments) == 0:
 		return nil, errors.New("the file has no payments, expected at least one")
 	}
-	return &builder.file, nil
+	return new(builder.file), nil // The copy does not retain lineByUETR.
 }
 
 // fileBuilder applies the checks that all input formats share.
