@@ -11,7 +11,7 @@ import (
 
 // Pin names a validator set and a slot at which it was active. A verifier with a pin accepts no
 // block after that slot on the word of an earlier set (PROOF-8). The zero value pins nothing.
-// Its text form is SET_NUMBER:SLOT:ROOT.
+// Its text form is SET_NUMBER:SLOT:ROOT. Unlike proofs.KnownPoint it has no keys, so that a user can type it.
 type Pin struct {
 	SetNumber uint64 `json:"set_number"`
 	Slot      uint64 `json:"slot"`

@@ -80,6 +80,9 @@ func (e *entry) updateStage() {
 }
 
 func (e *entry) setResult(r *record) {
+	if e.stage == StageFinalized {
+		return // publishResults has set it, and a caller may be reading it.
+	}
 	if e.link == nil || e.link.id != r.id {
 		e.link = &link{id: r.id}
 	}
@@ -242,6 +245,9 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 		var err error
 		select {
 		case <-d.done:
+			if d.err != nil && o.ctx.Err() != nil {
+				return nil, d.err
+			}
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
@@ -253,8 +259,6 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 		case <-ctx.Done():
 			cause := o.describeTimeout(ctx)
 			err = o.update(o.ctx, func() { d.finish(cause) })
-		case <-o.ctx.Done():
-			err = context.Cause(o.ctx)
 		}
 		if err != nil {
 			return nil, err

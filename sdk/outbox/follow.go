@@ -48,7 +48,9 @@ func (o *Outbox) handleEvent(event sdk.Event) {
 		previous := o.subscribedNode.Swap(current)
 		o.hasReconnected.Store(previous == current)
 	}
-	if event.Topic != sdk.TopicFinalizedBlock {
+	if event.Topic == sdk.TopicFinalizedBlock {
+		o.announcedFinalizedSlot.Store(event.Slot)
+	} else {
 		o.announcedHead.Store(&event.Block)
 		o.headSignal.notify()
 		o.submitSignal.notify()
@@ -131,6 +133,9 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 
 // applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap.
 func (o *Outbox) applyFinalizedView(view *blockView) {
+	if o.options.OnStatus == nil { // OnStatus gets each result in block order, as its record is stored.
+		o.publishResults(view)
+	}
 	writer := recordWriter{store: o.store}
 	o.store.log.reserveBytes(len(view.transfers) * (recordBytes + 2)) // 2 bytes are a record's share of its frame.
 	for position := range view.transfers {
@@ -146,6 +151,28 @@ func (o *Outbox) applyFinalizedView(view *blockView) {
 		}
 	}
 	writer.flush()
+}
+
+// publishResults wakes the callers of a finalized block's payments before its records are stored, which takes
+// longer. It covers only own links that continue a tip, so applyFinalizedView is certain to dequeue each of them.
+func (o *Outbox) publishResults(view *blockView) {
+	for sender, positions := range view.positionsBySender {
+		c := o.chains[sender]
+		if c == nil {
+			continue
+		}
+		for linkIndex, position := range positions[:min(len(positions), len(c.links))] {
+			l := c.links[linkIndex]
+			if l.isForeign() || l.id.Hash() != view.hashes[position] {
+				break
+			}
+			l.block, l.index, l.entry.result = view.id, view.indices[position], view.results[position]
+			l.entry.setStage(StageFinalized)
+		}
+	}
+	if len(view.transfers) >= wakeUpGroupSize {
+		o.flushWakeUps()
+	}
 }
 
 // markCurrent records that the outgoing transfers of members are read up to finalized.

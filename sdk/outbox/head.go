@@ -63,6 +63,10 @@ func (o *Outbox) readBranch(ctx context.Context, client *sdk.Client, finalized s
 			if err != nil {
 				return nil, false, err
 			}
+			if len(branch) == 0 && block.Slot == o.announcedFinalizedSlot.Load() {
+				// The head became final during its download, so its results take priority over its inclusions.
+				_ = o.outgoingTask.run(ctx) // The task's own goroutine reports and retries a failure.
+			}
 			view = newOutgoingView(block, o.verifier.GetOwners(), members)
 			if !view.isComplete && !hasRefreshedOwners {
 				owners, err := o.verifier.RefreshOwners(ctx, client)

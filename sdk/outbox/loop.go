@@ -97,6 +97,11 @@ func (o *Outbox) runLoop() {
 		case <-o.ctx.Done():
 		}
 	}
+	// Deliveries do not select on o.ctx: a block's callers would all contend for its channel's lock.
+	for _, d := range o.listDeliveries() {
+		d.finish(context.Cause(o.ctx))
+	}
+	o.flushWakeUps()
 }
 
 // runTransaction runs first and the commands that are waiting, with one lock and one write.

@@ -74,10 +74,12 @@ type Outbox struct {
 	subscribedNode atomic.Pointer[sdk.Client]
 	hasReconnected atomic.Bool
 	// announcedHead is the root of the latest head event, or zero.
-	announcedHead       atomic.Pointer[types.Root]
-	publishedStatistics atomic.Pointer[Statistics]
-	views               viewCache
-	warnings            warningLog
+	announcedHead atomic.Pointer[types.Root]
+	// announcedFinalizedSlot is that of the latest finalized_block event. It is unproved, and only orders work.
+	announcedFinalizedSlot atomic.Uint64
+	publishedStatistics    atomic.Pointer[Statistics]
+	views                  viewCache
+	warnings               warningLog
 
 	loopState
 }

@@ -349,7 +349,6 @@ func (n *Node) serveStatus(request *http.Request) any {
 	return wrapData(status, status.Finalized)
 }
 
-// serveFeed follows API-FEED-1.
 func (n *Node) serveFeed(request *http.Request) any {
 	var cursor sdk.Cursor
 	if cursor.UnmarshalText([]byte(request.URL.Query().Get("cursor"))) != nil {
@@ -395,7 +394,7 @@ func (n *Node) publishEvent(topic sdk.Topic, header types.BlockHeader) {
 	for subscriber := range n.subscribers {
 		select {
 		case subscriber <- fmt.Appendf(nil, "event: %s\ndata: %s\n\n", topic, data):
-		default: // API-LIMIT-1
+		default: // A slow subscriber is disconnected, so that it cannot block the node (API-LIMIT-1).
 			close(subscriber)
 			delete(n.subscribers, subscriber)
 		}

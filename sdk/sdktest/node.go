@@ -140,7 +140,6 @@ func (n *Node) getStatus(id types.TransferID) sdk.TransferStatus {
 	return refuseTransfer(id, sdk.ErrTransferNotFound)
 }
 
-// submitTransfer follows SUBMIT-2 to SUBMIT-9.
 func (n *Node) submitTransfer(signed types.SignedTransfer) sdk.TransferStatus {
 	transfer, id, accounts := signed.Transfer, signed.Transfer.ID(), n.network.getHead().State.Accounts
 	if transfer.Sender >= uint64(len(accounts)) {

@@ -63,7 +63,8 @@ func (n *Network) RoundTrip(request *http.Request) (*http.Response, error) {
 		}()
 		n.Nodes[index].ServeHTTP(writer, request.Clone(request.Context()))
 	}()
-	if <-writer.started; writer.response.StatusCode == 0 {
+	<-writer.started
+	if writer.response.StatusCode == 0 {
 		return nil, errConnectionReset
 	}
 	return &writer.response, nil
