@@ -5,13 +5,12 @@
 package main
 
 import (
-	"context"
 	"fmt"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"puddlewick.example/puddlewick/internal/interrupt"
 )
 
 // version is set by the build with -X main.version.
@@ -46,11 +45,7 @@ func addHelpGroup(root *cobra.Command, title string, commands ...*cobra.Command)
 }
 
 func main() {
-	signals := []os.Signal{os.Interrupt, syscall.SIGTERM}
-	if !signal.Ignored(syscall.SIGHUP) { // nohup ignores it
-		signals = append(signals, syscall.SIGHUP)
-	}
-	ctx, stop := signal.NotifyContext(context.Background(), signals...)
+	ctx, stop := interrupt.NewContext()
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {

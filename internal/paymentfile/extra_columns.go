@@ -70,7 +70,7 @@ func classifyCell(cell string) columnKind {
 	switch {
 	case iso4217.IsValid(cell) || currencySymbolPattern.MatchString(cell):
 		return columnCurrency
-	case datePattern.MatchString(cell):
+	case getDatePattern().MatchString(cell):
 		return columnDate
 	}
 	return columnDescriptive

@@ -9,9 +9,9 @@ import (
 )
 
 var (
-	bicPattern      = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
-	ibanPattern     = regexp.MustCompile(`^[A-Z]{2}[0-9]{2}[A-Z0-9]{11,30}$`)
-	memberIDPattern = regexp.MustCompile(`^[A-Z0-9._/-]{0,35}:[A-Z0-9._/-]{1,35}$`)
+	bicPattern         = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}([A-Z0-9]{3})?$`)
+	getIBANPattern     = compileLazyPattern(`^[A-Z]{2}[0-9]{2}[A-Z0-9]{11,30}$`)
+	getMemberIDPattern = compileLazyPattern(`^[A-Z0-9._/-]{0,35}:[A-Z0-9._/-]{1,35}$`)
 )
 
 // Mapping maps BICs, IBANs and clearing member ids (SYSTEM:MEMBER) to account
@@ -80,7 +80,7 @@ func normalizeIdentifier(text string) string {
 // validateIdentifier checks the syntax only. IBAN check digits would add no
 // safety, because a mistyped identifier matches no payment.
 func validateIdentifier(identifier string) error {
-	if bicPattern.MatchString(identifier) || ibanPattern.MatchString(identifier) || memberIDPattern.MatchString(identifier) {
+	if bicPattern.MatchString(identifier) || getIBANPattern().MatchString(identifier) || getMemberIDPattern().MatchString(identifier) {
 		return nil
 	}
 	return errors.New("expected a BIC, an IBAN or a clearing member id such as USABA:011104238")

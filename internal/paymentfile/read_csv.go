@@ -10,10 +10,10 @@ import (
 )
 
 var (
-	// paymentRowPattern matches a UUID and, in another cell, a digit.
-	paymentRowPattern  = regexp.MustCompile(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
-	leadingZeroPattern = regexp.MustCompile(`^\+?0[0-9]`)
-	totalLabelPattern  = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
+	// getPaymentRowPattern matches a UUID and, in another cell, a digit.
+	getPaymentRowPattern = compileLazyPattern(`(?i)[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}.*[,;\t|].*[0-9]|[0-9].*[,;\t|].*[0-9a-f]{8}(-?[0-9a-f]{4}){3}-?[0-9a-f]{12}`)
+	leadingZeroPattern   = regexp.MustCompile(`^\+?0[0-9]`)
+	totalLabelPattern    = regexp.MustCompile(`(?i)^(grand )?(totals?|sum):?$`)
 )
 
 func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
@@ -23,7 +23,7 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		return err
 	}
 	for index, title := range rows.titleLines {
-		if paymentRowPattern.MatchString(title) {
+		if getPaymentRowPattern().MatchString(title) {
 			builder.errors.addError(index+1, errors.New("a row with a UETR precedes the header, expected payments below the header"))
 		}
 	}
