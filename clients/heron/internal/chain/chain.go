@@ -117,7 +117,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	initial := c.tree.next
 	initial.Head, initial.HeadState = initial.Finalized, initial.FinalizedState
 	c.view.Store(&initial)
-	c.change(nil, c.tree.pruneConflictingBranches)
+	c.applyChange(nil, c.tree.pruneConflictingBranches)
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
 	return c, nil
@@ -138,8 +138,8 @@ func (c *Chain) IsImporting() bool {
 	return false
 }
 
-// change runs edit, chooses the head and publishes the view. The caller holds c.writer.
-func (c *Chain) change(imported *Import, edit func()) {
+// applyChange runs edit, chooses the head and publishes the view. The caller holds c.writer.
+func (c *Chain) applyChange(imported *Import, edit func()) {
 	previous := c.view.Load()
 	c.index.Lock()
 	edit()
@@ -176,7 +176,7 @@ func (c *Chain) GetUsage() []bounded.Usage {
 func (c *Chain) lockAndChange(edit func()) {
 	c.writer.Lock()
 	defer c.writer.Unlock()
-	c.change(nil, edit)
+	c.applyChange(nil, edit)
 }
 
 // editHistory commits a batch that may move the start of the history.

@@ -134,7 +134,7 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 	c.Store.WriteSnapshot(entry.GetSnapshotID(), anchorState)
 	c.States.releaseBefore(types.MaxSlot)
 	c.States.add(block.Root, anchorState)
-	c.change(nil, func() {
+	c.applyChange(nil, func() {
 		c.Store.Write(func(batch *store.Batch) {
 			c.tree.truncateCanonical(batch, next.Finalized.Header.Slot)
 			next.Head, next.Finalized, next.Checkpoint, next.Earliest, next.FinalizedState = entry, entry, entry, entry, anchorState

@@ -98,7 +98,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 		}
 		c.Certificates.add(&certificate, parentState.Committee)
 	}
-	c.change(imported, func() {
+	c.applyChange(imported, func() {
 		c.tree.addToTree(parent, entry, postState)
 		c.tree.adoptWaitingProofs()
 		for _, record := range records {

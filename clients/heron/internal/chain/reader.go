@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// View is an immutable picture of the chain.
+// View is an immutable snapshot of the chain.
 type View struct {
 	Head           *store.Entry
 	HeadState      *state.State

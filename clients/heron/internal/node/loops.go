@@ -44,7 +44,7 @@ func (n *node) followSyncState() time.Duration {
 	return progressLogInterval
 }
 
-// newBackfill rests three times as long as it works, which keeps it behind the node's other work.
+// newBackfill sleeps three times as long as it works, which keeps it behind the node's other work.
 func (n *node) newBackfill(ctx context.Context) func() time.Duration {
 	attempt := int(n.identity.PublicKey[0])
 	var readyAt time.Time

@@ -155,10 +155,10 @@ func (s *candidateSet) dropExpired(clockSlot int64) {
 }
 
 // shareCapacity returns each sender's share of the capacity if the runs in added were candidates too.
-func (s *candidateSet) shareCapacity(added map[uint64]run, memberCount int) []run {
-	runs := make([]run, 0, len(s.lists)+len(added))
+func (s *candidateSet) shareCapacity(added map[uint64]senderRun, memberCount int) []senderRun {
+	runs := make([]senderRun, 0, len(s.lists)+len(added))
 	for sender, list := range s.lists {
-		runs = append(runs, run{list.member, sender, len(list.items) + added[sender].count})
+		runs = append(runs, senderRun{list.member, sender, len(list.items) + added[sender].count})
 	}
 	for sender, r := range added {
 		if s.lists[sender] == nil {
@@ -182,10 +182,10 @@ func (s *candidateSet) trimArrivals(arrivals []arrival, memberCount int) []arriv
 	if s.count+len(arrivals) <= s.getCapacity() {
 		return arrivals
 	}
-	added := map[uint64]run{}
+	added := map[uint64]senderRun{}
 	for _, a := range arrivals {
 		sender := a.transfer.Transfer.Sender
-		added[sender] = run{a.member, sender, added[sender].count + 1}
+		added[sender] = senderRun{a.member, sender, added[sender].count + 1}
 	}
 	shares := make(map[uint64]int, len(added))
 	for _, r := range s.shareCapacity(added, memberCount) {

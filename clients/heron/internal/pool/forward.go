@@ -50,7 +50,7 @@ type ForwardRequest struct {
 // AppendUnsent appends to sent the queued transfers that it has not yet taken for request.Slot, up
 // to the block limit in all (FORWARD-3).
 func (p *Pool) AppendUnsent(sent []types.SignedTransfer, request ForwardRequest) []types.SignedTransfer {
-	p.access(func(view *chain.View) {
+	p.runLocked(func(view *chain.View) {
 		p.startForwardSlot(request)
 		l := p.newLookup()
 		defer l.close()
@@ -89,14 +89,14 @@ func (l *lookup) appendShares(sent []types.SignedTransfer, request ForwardReques
 	if len(sent) >= limit {
 		return sent
 	}
-	var runs []run
+	var runs []senderRun
 	for sender, q := range l.unsent {
 		count := len(q.hashes) - q.progress.sentEnd
 		if request.IsResendDue {
 			count += q.progress.countDeferred()
 		}
 		if count := min(count, senderLimit-q.progress.takenCount); count > 0 {
-			runs = append(runs, run{q.member, sender, count})
+			runs = append(runs, senderRun{q.member, sender, count})
 		}
 	}
 	shareFairly(runs, limit-len(sent), request.Slot, len(l.view.HeadState.Core.Members))

@@ -79,8 +79,8 @@ func New(c *chain.Chain, capacity int) *Pool {
 	return p
 }
 
-// access calls use with the pool locked and brought up to date with a chain that does not change.
-func (p *Pool) access(use func(view *chain.View)) {
+// runLocked calls use with the pool locked and brought up to date with a chain that does not change.
+func (p *Pool) runLocked(use func(view *chain.View)) {
 	p.chain.Read(func(view *chain.View) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
@@ -103,18 +103,18 @@ func (p *Pool) access(use func(view *chain.View)) {
 
 // Update releases the memory of what the head includes and of expired candidates.
 func (p *Pool) Update() {
-	p.access(func(*chain.View) { p.candidates.dropExpired(p.chain.GetClockSlot()) })
+	p.runLocked(func(*chain.View) { p.candidates.dropExpired(p.chain.GetClockSlot()) })
 }
 
 // GetQueuedCount returns the number of transfers in the queues.
 func (p *Pool) GetQueuedCount() (count int) {
-	p.access(func(*chain.View) { count = p.queuedCount })
+	p.runLocked(func(*chain.View) { count = p.queuedCount })
 	return count
 }
 
 // IsActive implements the condition of FORWARD-2.
 func (p *Pool) IsActive() (isActive bool) {
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		isActive = p.queuedCount > 0 || p.hasAccepted && p.chain.GetClockSlot()-p.lastAcceptedSlot <= 32
 	})
 	return isActive
@@ -163,7 +163,7 @@ func (p *Pool) GetAcceptedCount() int64 { return p.acceptedCount.Load() }
 
 // ListQueue returns up to limit transfers of a sender's queue from firstNonce on.
 func (p *Pool) ListQueue(sender, firstNonce uint64, limit int) (transfers []types.SignedTransfer) {
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		q := p.queues[sender]
 		if q == nil {
 			return

@@ -232,7 +232,7 @@ func TestCandidatesMayArriveInAnyOrderAndTwice(t *testing.T) {
 }
 
 func (p *testPool) countTransfersInMemory() (count int) {
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		for _, q := range p.queues {
 			count += len(q.transfers)
 		}

@@ -41,7 +41,7 @@ func (p *Pool) verifyReceived() {
 	var unverified []int
 	var fresh []types.SignedTransfer
 	arrivals := make([]arrival, 0, p.receivedCount)
-	p.access(func(view *chain.View) {
+	p.runLocked(func(view *chain.View) {
 		verifiedState = view.HeadState
 		for _, batch := range p.received {
 			usage := p.candidates.getUsage(batch.quotaKey)
@@ -71,7 +71,7 @@ func (p *Pool) verifyReceived() {
 			bySender[sender] = append(bySender[sender], candidate{entry{fresh[index], hashes[index]}, arrivals[index].slot})
 		}
 	}
-	p.access(func(view *chain.View) {
+	p.runLocked(func(view *chain.View) {
 		for _, index := range invalid {
 			arrivals[index].usage.invalidCount++
 		}

@@ -14,7 +14,7 @@ func (p *Pool) ReleaseFinalized() {
 	// Updating the queues indexes any logged transfer that conflicts with the chain, so the cursor
 	// below sees every transfer that can be superseded.
 	var finalized *state.State
-	p.access(func(view *chain.View) { finalized = view.FinalizedState })
+	p.runLocked(func(view *chain.View) { finalized = view.FinalizedState })
 	p.chain.Store.HeldLog.Release(func(sender, nonce uint64) bool {
 		account := finalized.GetAccount(sender)
 		return account != nil && nonce < account.Nonce

@@ -47,14 +47,14 @@ func (p *Pool) visitSuccessors(sender uint64, key *types.EdKey, next position, l
 }
 
 // listAvailableRuns counts, for each sender, the transfers that continue prefix.
-func (p *Pool) listAvailableRuns(prefix *Prefix, limit int, isExcluded func(member uint64) bool) (runs []run) {
+func (p *Pool) listAvailableRuns(prefix *Prefix, limit int, isExcluded func(member uint64) bool) (runs []senderRun) {
 	addRun := func(sender uint64) {
 		account := prefix.parent.GetAccount(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
 			return
 		}
 		if count := p.visitSuccessors(sender, &account.PublicKey, prefix.getNext(sender, account), limit, func(successor) {}); count > 0 {
-			runs = append(runs, run{account.Member, sender, count})
+			runs = append(runs, senderRun{account.Member, sender, count})
 		}
 	}
 	for sender := range p.queues {
@@ -75,7 +75,7 @@ func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExclude
 		p.verifyReceived()
 		p.receiving.Unlock()
 	}
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		runs := p.listAvailableRuns(prefix, limit, isExcluded)
 		shareFairly(runs, limit, slot, len(prefix.parent.Core.Members))
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))
@@ -99,6 +99,6 @@ func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExclude
 
 // CountAvailable returns an upper bound on the transfers that a block on the head could take.
 func (p *Pool) CountAvailable() (count int) {
-	p.access(func(*chain.View) { count = p.queuedCount + p.candidates.count })
+	p.runLocked(func(*chain.View) { count = p.queuedCount + p.candidates.count })
 	return count
 }

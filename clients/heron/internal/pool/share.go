@@ -6,13 +6,13 @@ import (
 	"sort"
 )
 
-// run is some consecutive transfers of one sender.
-type run struct {
+// senderRun is some consecutive transfers of one sender.
+type senderRun struct {
 	member, sender uint64
 	count          int
 }
 
-func sumCounts(runs []run) (sum int) {
+func sumCounts(runs []senderRun) (sum int) {
 	for _, r := range runs {
 		sum += r.count
 	}
@@ -43,8 +43,10 @@ func shareEvenly(counts []int, limit, firstIndex int) {
 
 // shareFairly sorts the runs and lowers their counts to a total of at most limit: evenly among
 // the members, then among each member's senders (FORWARD-5). The slot rotates who gets a remainder.
-func shareFairly(runs []run, limit int, slot uint64, memberCount int) {
-	slices.SortFunc(runs, func(a, b run) int { return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.sender, b.sender)) })
+func shareFairly(runs []senderRun, limit int, slot uint64, memberCount int) {
+	slices.SortFunc(runs, func(a, b senderRun) int {
+		return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.sender, b.sender))
+	})
 	memberShares, senderShares := make([]int, memberCount), make([]int, len(runs))
 	for index, r := range runs {
 		memberShares[r.member] += r.count

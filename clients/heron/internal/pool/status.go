@@ -95,7 +95,7 @@ func (l *lookup) getFinalizedStatus(id types.TransferID) Status {
 // every answer that is not final.
 func (p *Pool) GetStatuses(ids []types.TransferID, notReady error) []Status {
 	statuses := make([]Status, len(ids))
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		l := p.newLookup()
 		defer l.close()
 		for index, id := range ids {

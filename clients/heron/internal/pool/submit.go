@@ -36,7 +36,7 @@ func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
 	s := &submission{held: make([]store.LoggedTransfer, 0, len(transfers))}
 	verdicts := p.verifySubmitted(s, transfers, hashes)
 	statuses := make([]Status, len(transfers))
-	p.access(func(*chain.View) {
+	p.runLocked(func(*chain.View) {
 		s.lookup = p.newLookup()
 		defer s.close()
 		for index := range transfers {
@@ -54,7 +54,7 @@ func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
 func (p *Pool) verifySubmitted(s *submission, transfers []types.SignedTransfer, hashes []ssz.Hash) []signatureVerdict {
 	verdicts := make([]signatureVerdict, len(transfers))
 	var indices []int
-	p.access(func(view *chain.View) {
+	p.runLocked(func(view *chain.View) {
 		s.verifiedState = view.HeadState
 		for index := range transfers {
 			transfer := &transfers[index].Transfer
