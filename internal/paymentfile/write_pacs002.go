@@ -6,6 +6,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // maxAdditionalInformationLength is the limit of one StsRsnInf/AddtlInf (Max105Text).
@@ -74,7 +76,7 @@ func writeTransactionStatus(w *xmlWriter, result Result) {
 }
 
 // isoReasonCodes maps rejection reasons, and the status expired, to ExternalStatusReason1Code.
-var isoReasonCodes = map[string]string{"insufficient_funds": "AM04", "unknown_recipient": "AC03", "uetr_conflict": "AM05", "expired": "TM01"}
+var isoReasonCodes = map[string]string{types.RejectionInsufficientFunds: "AM04", types.RejectionUnknownRecipient: "AC03", "uetr_conflict": "AM05", string(StatusExpired): "TM01"}
 
 // writeReference writes a version 4 UUID to uetrPath. The schemas forbid any
 // other reference there, so it goes to fallbackPath as 32 hexadecimal digits.
