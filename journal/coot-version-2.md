@@ -1,6 +1,6 @@
 # coot: version 2, the grid and overload
 
-Every figure is from a shared machine with 32 cores at load averages of 30 to 340, and from one run unless several are listed.
+Unless it says otherwise, every figure is from a shared machine with 32 cores at load averages of 30 to 340, and from one run unless several are listed.
 
 ## Signatures
 
@@ -15,7 +15,7 @@ The goal of 3.5 was not reached. The smallest vectorized batch went from 256 to 
 
 ## Acknowledgements
 
-A batcher waited for more signatures, and 100 transfers took 51 ms over HTTP. A batch now starts at once, and whatever arrives meanwhile forms the next. `BenchmarkAcknowledge100`, with the fsync and without HTTP, gave 8.0, 2.9 and 4.2 ms.
+A batcher waited for more signatures, and 100 transfers took 51 ms over HTTP. A lone caller's batch now starts at once, and whatever arrives meanwhile forms the next. `BenchmarkAcknowledge100`, with the fsync and without HTTP, gave 8.0, 2.9 and 4.2 ms.
 
 A failed fsync is now permanent. Linux reports the error once and marks the pages clean, so a second caller's fsync succeeded although its record was lost.
 
@@ -43,9 +43,18 @@ The slack still saves about a tenth, so it stays. The heap limit makes no visibl
 
 Eight nodes pinned to one core, with 1 s slots and 4,000 transfers a second, kept finalizing. The guess was that previews and candidates are verified in vain when blocks are missed. The profile did not support it: signatures took 36% of the time, which is about one check for each transfer and node.
 
-COPIES
+That run received 1.8 copies of each block. After the locator was extended with recent side blocks, two further runs gave 5.6 and 0.9. Other processes shared the core, so they show no effect either way. Reading the code then showed that a node which finds every member slow fetched from all of them at once. Such fetches now start one wait apart; this was not measured.
 
-Four nodes with `GOMAXPROCS=1`, 6 s slots and 50,000 transfers a second settled all 4.2 million but fell behind: the 99th percentile of inclusion was 91 s. The profiled node got 42% of a core, so this run does not say what a whole core sustains.
+One run on a contended core proposed no block for 140 slots, apparently because no build ended before the signer's deadline. A build now waits a third of a slot for the pool and then takes no transfers. With 30 busy loops on the same core, the head then advanced every few slots, where it had stood for over 35. Neither variant finalized at that share of a core.
+
+## Capacity
+
+Four one-core nodes on a quiet machine reached 45,971 of 50,000 transfers a second, at 5,064 ms of CPU in a 6 s slot. The profile had two avoidable costs:
+
+- 29% verified submissions, at several times the cost of a large batch. On one core no caller arrives while a batch runs, so the batcher formed none. It now waits up to 50 ms after a batch with three or more callers.
+- About 17% was the collector. The first attempt, more growth above a live heap of 112 MiB, left it at 14% against 16%: the live heap falls to 60 MiB after each block. Following the recent peak instead brought the background marking to 1%.
+
+With both, four nodes with `GOMAXPROCS=1` on the shared machine kept up with 50,000 a second for 10 slots: 3,449 ms a slot, a 99th percentile of 8.0 s to finality, and 410 MiB. The machine and the load generator differ from the first measurement, so the two CPU figures are not directly comparable. Three earlier runs, in which the profiled node got about 40% of a core, fell behind.
 
 ## Memory after a stall
 

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxQueuedEvents   = 1024 // API-LIMIT-1
+	maxQueuedEvents   = 1024 // A slower reader is disconnected (API-LIMIT-1).
 	keepAliveInterval = 10 * time.Second
 	// maxEventBytes is above the longest event. Subscribers share an event's bytes.
 	maxEventBytes = 640

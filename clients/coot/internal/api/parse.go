@@ -174,7 +174,7 @@ func parseTransfer(element json.RawMessage) (signed types.SignedTransfer, itemEr
 		}
 		itemError = &pool.Answer{Error: types.CodeMalformedTransfer, Message: fmt.Sprintf("SUBMIT-1: field %s: %v", field.name, err)}
 		if field.name == "amount" && errors.Is(err, errOverflow) {
-			itemError.Error = "amount_overflow"
+			itemError.Error = types.CodeAmountOverflow
 		}
 		break
 	}

@@ -121,7 +121,7 @@ func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *sta
 	}
 	c.testDivergence(data)
 	if !data.IsFinalize() && (view.Highest == nil || data.Slot > view.Highest.Data.Slot) {
-		c.lockAndChange(func(edit *edit) { edit.testHighest(certificate) })
+		c.lockAndApplyEdit(func(edit *edit) { edit.testHighest(certificate) })
 	}
 	if record != nil {
 		c.handleVerifiedProof(record, false)

@@ -21,13 +21,13 @@ import (
 type View struct {
 	Head, Finalized           *Entry
 	HeadState, FinalizedState *state.State
-	// SourceSlot is source.slot of the finalized record, or the anchor's epoch start after a jump.
+	// SourceSlot is source.slot of the finalized record, or the anchor's epoch start after a checkpoint sync.
 	SourceSlot uint64
 	// Horizon is the slot up to which the chain is final, empty slots included.
 	Horizon uint64
 	// Highest may be nil.
 	Highest *HighestCertificate
-	// Record is nil at genesis and after a jump until its source is imported.
+	// Record is nil at genesis and after a checkpoint sync until its source is imported.
 	Record *types.FinalizedRecord
 	// Waiting is the waiting proof (FC-FINAL-2). Its SourceHeader may be unset.
 	Waiting *types.FinalizedRecord
@@ -172,7 +172,7 @@ func Open(options Options) (*Chain, error) {
 			c.index.addSide(&Entry{signed.Header, signed.Signature, root, location})
 		}
 	})
-	c.change(func(edit *edit) {
+	c.applyEdit(func(edit *edit) {
 		edit.chooseHead()
 		edit.retryWaiting()
 		edit.restoreHighest()

@@ -26,7 +26,7 @@ func (c *Chain) PruneDeadBranches() {
 	defer c.writeMutex.Unlock()
 	c.lastSweep = branchSweep{clockSlot, c.lastImportLocation}
 	if dead := c.index.listDeadBlocks(previous.location, c.GetView().Highest); len(dead) > 0 {
-		c.change(func(edit *edit) {
+		c.applyEdit(func(edit *edit) {
 			for _, root := range dead {
 				edit.removeBlock(c.index.requireEntry(root))
 			}

@@ -113,7 +113,7 @@ func (c *Chain) testFailedDescendant(block *types.SignedBlock, root types.Root) 
 		}
 		c.testDivergence(&certificate.Data)
 		if record := extractProof(&certificate, committee); record != nil && c.GetView().getKnownPoint().CheckRecord(&c.Network.Config, record, nil) == nil {
-			c.change(func(edit *edit) { edit.handleProof(record, false) })
+			c.applyEdit(func(edit *edit) { edit.handleProof(record, false) })
 		}
 	}
 	return true

@@ -18,14 +18,14 @@ type edit struct {
 	removedLocations []uint64
 }
 
-func (c *Chain) lockAndChange(apply func(*edit)) {
+func (c *Chain) lockAndApplyEdit(apply func(*edit)) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
-	c.change(apply)
+	c.applyEdit(apply)
 }
 
-// change applies a function, publishes its result atomically and tells the observer. The caller holds writeMutex.
-func (c *Chain) change(apply func(*edit)) {
+// applyEdit runs apply, publishes its result atomically and tells the observer. The caller holds writeMutex.
+func (c *Chain) applyEdit(apply func(*edit)) {
 	next := *c.GetView()
 	current := &edit{View: &next, chain: c, update: Update{Old: c.GetView(), New: &next, ForkSlot: math.MaxUint64}}
 	apply(current)

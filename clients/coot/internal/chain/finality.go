@@ -53,7 +53,7 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 	if known := view.getKnownPoint(); !known.IsOnHistory(sets, sets.CountHandoffs()) {
 		return types.Reject("PROOF-HANDOFF-2", types.CodeRetiredSet, "%d handoffs do not lead to the finalized sets with set_number=%d", sets.CountHandoffs(), known.SetNumber)
 	}
-	c.lockAndChange(func(edit *edit) {
+	c.lockAndApplyEdit(func(edit *edit) {
 		if edit.Sets != view.Sets {
 			return // They were verified against an earlier history. The caller finds the set unknown, and asks again.
 		}
@@ -89,7 +89,7 @@ func (c *Chain) handleVerifiedProof(record *types.FinalizedRecord, hasHeader boo
 	view := c.GetView()
 	c.noteProof(record.Proof.Data)
 	if c.Network.GetHorizon(&record.Proof.Data) > view.Horizon || !record.Delta.IsEmpty() && record.SetNumber >= view.Sets.CountHandoffs() {
-		c.lockAndChange(func(edit *edit) { edit.handleProof(record, hasHeader) })
+		c.lockAndApplyEdit(func(edit *edit) { edit.handleProof(record, hasHeader) })
 	}
 }
 
@@ -151,8 +151,8 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 	e.chooseHead()
 }
 
-// Jump replaces the tree with a verified anchor block (SYNC-JUMP-3). It does nothing if that block is in the tree or not above the finalized one.
-func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks state.Source) error {
+// ApplyAnchor replaces the tree with a verified anchor block (SYNC-JUMP-3). It does nothing if that block is in the tree or not above the finalized one.
+func (c *Chain) ApplyAnchor(anchor *types.CheckpointAnchor, block *types.Block, chunks state.Source) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	view := c.GetView()
@@ -168,7 +168,7 @@ func (c *Chain) Jump(anchor *types.CheckpointAnchor, block *types.Block, chunks 
 	c.store.SyncSnapshots()
 	c.States.recent.Purge()
 	c.States.addState(entry.Root, post)
-	c.change(func(edit *edit) {
+	c.applyEdit(func(edit *edit) {
 		edit.setHead(edit.Finalized)
 		c.index.addCanonical(entry)
 		record := anchor.Record // A copy, so that the view does not retain the manifest.

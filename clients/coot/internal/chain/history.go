@@ -79,7 +79,7 @@ func (c *Chain) AddAncestor(block *types.Block) error {
 	if root, isMissing := c.GetMissingAncestor(); isMissing && root == block.Root {
 		entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
 		c.uncommittedCount++
-		c.change(func(edit *edit) {
+		c.applyEdit(func(edit *edit) {
 			c.index.addCanonical(entry)
 			edit.setEarliest(entry)
 			edit.needsCommit = edit.Earliest.Header.Slot <= c.getRetainedSlot(edit.View)
@@ -153,7 +153,7 @@ func (c *Chain) GetStatus() *types.Status {
 	return status
 }
 
-// GetAnchor returns what a new node needs to jump to the finalized epoch's checkpoint (REQ-ANCHOR-1), or nil if the node has none.
+// GetAnchor returns what a new node needs to checkpoint sync to the finalized epoch's checkpoint (REQ-ANCHOR-1), or nil if the node has none.
 func (c *Chain) GetAnchor() (*types.CheckpointAnchor, error) {
 	view := c.GetView()
 	if view.Record == nil || c.Network.GetEpoch(view.SourceSlot) == 0 || !c.IsPinEstablished() {

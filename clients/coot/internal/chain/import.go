@@ -38,7 +38,7 @@ func (c *Chain) Import(block *types.Block) error {
 	c.uncommittedCount++
 	c.lastImportLocation = entry.Location
 	c.States.addState(block.Root, post)
-	c.change(func(edit *edit) {
+	c.applyEdit(func(edit *edit) {
 		edit.update.Imported, edit.update.ImportedState, edit.update.ImportDuration = block, post, duration
 		c.index.addSide(entry)
 		if entry.outranks(edit.Head) {

@@ -251,7 +251,7 @@ func (c *Chain) getTreeState(root types.Root) *state.State {
 	}
 	post, failed, err := c.States.computeState(c.index, entry)
 	if err != nil {
-		c.change(func(edit *edit) { edit.discard(failed, err) })
+		c.applyEdit(func(edit *edit) { edit.discard(failed, err) })
 	}
 	return post
 }

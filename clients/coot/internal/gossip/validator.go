@@ -105,7 +105,7 @@ func (v *Validator) checkBlockSlot(slot uint64) error {
 func validateDecoded[T any](data []byte, validate func(*T) Result) Result {
 	message, err := types.Decode[T](data)
 	if err != nil {
-		return reject(err) // GOSSIP-4
+		return reject(err)
 	}
 	return validate(message)
 }
@@ -116,7 +116,7 @@ func (v *Validator) Validate(topic string, data []byte) Result {
 	case TopicBlock:
 		signed, err := types.ViewBlock(data)
 		if err != nil {
-			return reject(err) // GOSSIP-4
+			return reject(err)
 		}
 		return v.validateBlock(signed, func() *types.Block { return types.NewBlock(signed, data) })
 	case TopicManifest:

@@ -139,7 +139,7 @@ func newCore(options coreOptions) (n *core, err error) {
 		Chain: n.chain, Clock: n.clock, Pool: n.pool, Validator: n.validator, OwnKey: n.getPublicKey(),
 		Dial: n.DialForwarding, RequestRoutes: func() { n.StartJob(n.requestRoutes) }, Signal: n.forwardSignal,
 	})
-	n.server = &serve.Server{Chain: n.chain, OpenJump: n.syncer.OpenJump, ListRoutes: func() []*types.SignedRoute {
+	n.server = &serve.Server{Chain: n.chain, OpenCheckpointSync: n.syncer.OpenCheckpointSync, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(n.network.GetNonNegativeSlot(n.clock.Now()), types.MaxSlot)
 	}}
 	return n, nil

@@ -36,7 +36,7 @@ type sessionState uint8
 
 const (
 	sessionPending    sessionState = iota
-	sessionUnverified              // NET-SESSION-4
+	sessionUnverified              // The credential may be of a member that the head does not know yet (NET-SESSION-4).
 	sessionAuthenticated
 	sessionClosing
 )

@@ -95,13 +95,13 @@ func signMany(sender *testchain.Sender, count int) (transfers []types.SignedTran
 func TestSubmissionCodes(t *testing.T) {
 	f := newFixture(t, 6)
 	own := signMany(f.NewSender(0), 4)
-	rival := f.NewSender(0)
-	conflicting, unlinked := rival.Sign(1, 2), rival.Sign(1, 2)
+	conflictingSender := f.NewSender(0)
+	conflicting, unlinked := conflictingSender.Sign(1, 2), conflictingSender.Sign(1, 2)
 	forged := own[0]
 	forged.Signature[5] ^= 1
 	f.expectSubmission("unknown_sender bad_signature unknown_recipient nonce_gap pending pending nonce_conflict wrong_previous_hash pending pending pool_full",
 		f.NewSender(8).Sign(1, 1), forged, f.NewSender(1).Sign(8, 1), own[1], own[0], own[0], conflicting, unlinked, own[1], own[2], own[3])
-	f.restart() // HOLD-1
+	f.restart() // What was acknowledged is durable (HOLD-1).
 	f.expectStatuses("pending pending transfer_not_found", own[0], own[2], own[3])
 	tip := f.importBlock(f.Genesis, 1, own[0])
 	f.expectSubmission("included nonce_conflict pending", own[0], conflicting, own[3])
@@ -216,12 +216,12 @@ func TestImportDoesNotWaitForAReload(t *testing.T) {
 	own := signMany(f.NewSender(0), 2)
 	f.expectSubmission("pending pending", own...)
 	f.importBlock(f.Genesis, 1, own...)
-	rival := f.Extend(f.Genesis, 2, types.BlockBody{})
-	f.Import(f.chain, rival)
+	sideBlock := f.Extend(f.Genesis, 2, types.BlockBody{})
+	f.Import(f.chain, sideBlock)
 	// This deadlocks if the import takes the pool's lock.
 	log.beforeScan = func() {
 		log.beforeScan = nil
-		f.Import(f.chain, f.Extend(rival, 3, types.BlockBody{Transfers: slices.Clone(own[:1])}))
+		f.Import(f.chain, f.Extend(sideBlock, 3, types.BlockBody{Transfers: slices.Clone(own[:1])}))
 	}
 	f.pool.Maintain()
 	f.expectStatuses("included pending", own...)
@@ -230,15 +230,15 @@ func TestImportDoesNotWaitForAReload(t *testing.T) {
 
 func TestSupersededChain(t *testing.T) {
 	f := newFixture(t, 100)
-	own, rival := signMany(f.NewSender(0), 3), f.NewSender(0)
+	own, conflictingSender := signMany(f.NewSender(0), 3), f.NewSender(0)
 	f.expectSubmission("pending pending pending", own...)
-	tip := f.importBlock(f.Genesis, 1, rival.Sign(2, 5))
+	tip := f.importBlock(f.Genesis, 1, conflictingSender.Sign(2, 5))
 	f.expectStatuses("pending pending pending", own...)
 	f.expectSelection()
 	f.finalize(tip)
 	f.restart()
-	f.expectStatuses("rejected/superseded rejected/superseded rejected/superseded", own...) // HOLD-3
-	next := rival.Sign(2, 5)
+	f.expectStatuses("rejected/superseded rejected/superseded rejected/superseded", own...)
+	next := conflictingSender.Sign(2, 5)
 	f.expectSubmission("pending", next)
 	f.expectSelection(next)
 }

@@ -27,8 +27,8 @@ type Server struct {
 	Chain *chain.Chain
 	// ListRoutes returns the routes for the current and later slots.
 	ListRoutes func() []*types.SignedRoute
-	// OpenJump returns the chunks of an unfinished jump to that state, or nil.
-	OpenJump func(stateRoot types.Root) state.Source
+	// OpenCheckpointSync returns the chunks of an unfinished checkpoint sync to that state, or nil.
+	OpenCheckpointSync func(stateRoot types.Root) state.Source
 }
 
 func sendEncoded(send wire.Send, value any) error { return send(bytes.NewReader(types.Encode(value))) }
@@ -144,7 +144,7 @@ func (s *Server) serveAnchor(send wire.Send) error {
 
 // serveChunks sends chunks of a stored state, or of the one being downloaded (REQ-CHUNKS-1, REQ-CHUNKS-2).
 func (s *Server) serveChunks(request *types.ChunksRequest, send wire.Send) (err error) {
-	source := s.OpenJump(request.StateRoot)
+	source := s.OpenCheckpointSync(request.StateRoot)
 	for _, checkpoint := range s.Chain.Tree.GetServedCheckpoints() {
 		if checkpoint.Header.StateRoot == request.StateRoot {
 			source, err = s.Chain.States.OpenSnapshot(checkpoint)

@@ -139,7 +139,7 @@ func (f *snapshotFile) AppendChunk(output []byte, index int) ([]byte, error) {
 	return output, pagefile.ReadPath(f.path, output[len(output)-length:], f.chunksOffset+offset)
 }
 
-// ChunkFiles has the verified chunks of an unfinished jump, one file for each root (SYNC-JUMP-3).
+// ChunkFiles has the verified chunks of an unfinished checkpoint sync, one file for each root (SYNC-JUMP-3).
 // They are not fsynced: readers verify them against the root.
 type ChunkFiles struct {
 	directory string

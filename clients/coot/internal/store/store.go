@@ -31,7 +31,7 @@ const clientName = "coot"
 type Store struct {
 	*table
 	*snapshots
-	// Held is the log of held transfers, and Chunks has the chunks of an unfinished jump.
+	// Held is the log of held transfers, and Chunks has the chunks of an unfinished checkpoint sync.
 	Held   *HeldLog
 	Chunks *ChunkFiles
 

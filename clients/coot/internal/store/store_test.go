@@ -192,7 +192,7 @@ func TestBlockThatFailsOnReplayIsDiscarded(t *testing.T) {
 	f.extend(valid, f.newSenders(), 2, false, 2)
 	f.options = chain.Options{}
 	f.restart()
-	f.expectHead(valid) // NODE-STORE-3
+	f.expectHead(valid)
 }
 
 func damageFile(t *testing.T, path string, damage func([]byte) []byte) {
@@ -399,7 +399,7 @@ func TestReplayReadsEachBlockOnce(t *testing.T) {
 	}
 }
 
-func TestJumpToASideBranchAndBackfill(t *testing.T) {
+func TestCheckpointSyncToASideBranchAndBackfill(t *testing.T) {
 	network := testchain.New(t, 8, 16)
 	server, joiner := newFixture(t, network, chain.Options{}), newFixture(t, network, chain.Options{})
 	joiner.extend(network.Genesis, joiner.newSenders(), 3, false, 1)
@@ -419,7 +419,7 @@ func TestJumpToASideBranchAndBackfill(t *testing.T) {
 	if err != nil || anchor == nil {
 		t.Fatalf("REQ-ANCHOR-1: anchor=%v error=%v", anchor, err)
 	}
-	mustSucceed(t, joiner.chain.Jump(anchor, anchorBlock.Block, anchorBlock.State))
+	mustSucceed(t, joiner.chain.ApplyAnchor(anchor, anchorBlock.Block, anchorBlock.State))
 	joiner.restart()
 	if view := joiner.chain.GetView(); view.Finalized.Root != anchorBlock.Root || view.Waiting == nil || view.Record != nil {
 		t.Fatalf("SYNC-JUMP-3: view=%+v, expected the anchor block and a waiting record", view)

@@ -19,7 +19,7 @@ const maxChunksPerRequest = 16
 // download gets a checkpoint's chunks and its block from several peers at once. The block counts as the item after the last chunk.
 type download struct {
 	*Syncer
-	target     *jump
+	target     *checkpointSync
 	chunkCount int
 	// finished is notified when a request ends.
 	finished  limits.Signal
@@ -37,7 +37,7 @@ type itemRequest struct {
 }
 
 // downloadCheckpoint stores all chunks and returns the anchor block. It gives up when every peer has failed once.
-func (s *Syncer) downloadCheckpoint(ctx context.Context, target *jump) (*types.Block, error) {
+func (s *Syncer) downloadCheckpoint(ctx context.Context, target *checkpointSync) (*types.Block, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	chunkCount := state.CountManifestChunks(target.GetManifest())
@@ -170,7 +170,7 @@ func (d *download) fetchChunks(request *itemRequest) {
 	})
 }
 
-// storeChunk writes a chunk once, also if a slow request delivers it while the jump reads it.
+// storeChunk writes a chunk once, also if a slow request delivers it while the checkpoint sync reads it.
 func (d *download) storeChunk(index int, chunk []byte) {
 	d.storeMutex.Lock()
 	defer d.storeMutex.Unlock()

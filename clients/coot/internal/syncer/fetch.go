@@ -40,8 +40,8 @@ type fetch struct {
 }
 
 type outcome struct {
-	hasImported, hasRecord, hasJumped bool
-	// hasDeferred says that it asked for no blocks, because a jump was due and did not succeed.
+	hasImported, hasRecord, hasAppliedAnchor bool
+	// hasDeferred says that it asked for no blocks, because a checkpoint sync was due and did not succeed.
 	hasDeferred  bool
 	lacksHistory bool
 	// isSuperseded says that it stopped because gossip or another fetch delivered the same chain sooner.

@@ -9,17 +9,17 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
 
-// jump is a verified anchor whose chunks are being downloaded. It is a state.Source of those that have arrived.
-type jump struct {
+// checkpoint sync is a verified anchor whose chunks are being downloaded. It is a state.Source of those that have arrived.
+type checkpointSync struct {
 	anchor *types.CheckpointAnchor
 	chunks ChunkStore
 	// isTrusted skips the check of each chunk, for a reader that checks the state root.
 	isTrusted bool
 }
 
-func (j *jump) GetManifest() *types.StateManifest { return &j.anchor.Manifest }
+func (j *checkpointSync) GetManifest() *types.StateManifest { return &j.anchor.Manifest }
 
-func (j *jump) AppendChunk(output []byte, index int) ([]byte, error) {
+func (j *checkpointSync) AppendChunk(output []byte, index int) ([]byte, error) {
 	chunk := j.chunks.ReadChunk(state.GetChunkRoot(j.GetManifest(), index))
 	if _, length := state.GetChunkExtent(j.GetManifest(), index); j.isTrusted && len(chunk) == length {
 		return append(output, chunk...), nil
@@ -27,35 +27,35 @@ func (j *jump) AppendChunk(output []byte, index int) ([]byte, error) {
 	return append(output, chunk...), state.VerifyChunk(j.GetManifest(), index, chunk)
 }
 
-// OpenJump returns the chunks of the running jump if it is to that state, and otherwise nil (REQ-CHUNKS-2).
-func (s *Syncer) OpenJump(stateRoot types.Root) state.Source {
-	if running := s.jump.Load(); running != nil && running.anchor.GetAnchorHeader().StateRoot == stateRoot {
+// OpenCheckpointSync returns the chunks of the running checkpoint sync if it is to that state, and otherwise nil (REQ-CHUNKS-2).
+func (s *Syncer) OpenCheckpointSync(stateRoot types.Root) state.Source {
+	if running := s.checkpointSync.Load(); running != nil && running.anchor.GetAnchorHeader().StateRoot == stateRoot {
 		return running
 	}
 	return nil
 }
 
-// jumpDistanceSlots is the distance past which a jump replaces a replay (SYNC-JUMP-1).
-const jumpDistanceSlots = 64
+// maxReplaySlots is the distance past which a checkpoint sync replaces a replay (SYNC-JUMP-1).
+const maxReplaySlots = 64
 
-// jumpMode says when a pass prefers checkpoint sync to a replay.
-type jumpMode uint8
+// checkpointSyncMode says when a pass prefers checkpoint sync to a replay.
+type checkpointSyncMode uint8
 
 const (
-	jumpIfFar jumpMode = iota
-	// jumpNever follows a pass in which no peer served an anchor, and jumpAlways one in which none served the blocks.
-	jumpNever
-	jumpAlways
+	checkpointSyncIfFar checkpointSyncMode = iota
+	// checkpointSyncNever follows a pass in which no peer served an anchor, and checkpointSyncAlways one in which none served the blocks.
+	checkpointSyncNever
+	checkpointSyncAlways
 )
 
-// jumpIfDue runs checkpoint sync from the peer's anchor if the waiting proof calls for it (SYNC-JUMP-1, SYNC-JUMP-2).
-func (f *fetch) jumpIfDue(mode jumpMode) {
+// syncCheckpointIfDue runs checkpoint sync from the peer's anchor if the waiting proof calls for it (SYNC-JUMP-1, SYNC-JUMP-2).
+func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 	view, config := f.Chain.GetView(), f.Chain.Network
-	baseSlot, distance := view.Head.Header.Slot, uint64(jumpDistanceSlots)
-	if mode == jumpAlways || view.Head.Header.Height == 0 {
+	baseSlot, distance := view.Head.Header.Slot, uint64(maxReplaySlots)
+	if mode == checkpointSyncAlways || view.Head.Header.Height == 0 {
 		baseSlot, distance = view.Horizon, 0
 	}
-	if mode == jumpNever || view.Waiting == nil || config.GetEpochStart(view.Waiting.Proof.Data.Source.Slot) <= baseSlot+distance {
+	if mode == checkpointSyncNever || view.Waiting == nil || config.GetEpochStart(view.Waiting.Proof.Data.Source.Slot) <= baseSlot+distance {
 		return
 	}
 	f.hasDeferred = true
@@ -66,16 +66,16 @@ func (f *fetch) jumpIfDue(mode jumpMode) {
 	if err != nil {
 		return
 	}
-	// The view is read again, because the request may have been slow while another fetch jumped.
+	// The view is read again, because the request may have been slow while another fetch applied an anchor.
 	if header := anchor.GetAnchorHeader(); header.Slot <= max(baseSlot, f.Chain.GetView().Horizon) || !f.lacksBlock(types.ComputeRoot(header)) {
 		f.hasDeferred = false
 		return
 	}
-	if err := f.jumpToAnchor(anchor); err != nil {
+	if err := f.syncToAnchor(anchor); err != nil {
 		f.Logger.Warn("checkpoint sync failed", "peer", f.peer.Key, "error", err)
 		return
 	}
-	f.hasJumped, f.hasImported, f.hasDeferred = true, true, false
+	f.hasAppliedAnchor, f.hasImported, f.hasDeferred = true, true, false
 }
 
 func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {
@@ -89,13 +89,13 @@ func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {
 	return anchor, err
 }
 
-func (f *fetch) jumpToAnchor(anchor *types.CheckpointAnchor) error {
-	current := &jump{anchor: anchor, chunks: f.Chunks}
-	if f.GetState() != Syncing || !f.jump.CompareAndSwap(nil, current) {
+func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
+	current := &checkpointSync{anchor: anchor, chunks: f.Chunks}
+	if f.GetState() != Syncing || !f.checkpointSync.CompareAndSwap(nil, current) {
 		return errors.New("the node is no longer syncing, or is downloading another state")
 	}
-	defer f.jump.Store(nil)
-	f.Logger.Info("jumping to a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "peer", f.peer.Key)
+	defer f.checkpointSync.Store(nil)
+	f.Logger.Info("syncing from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "peer", f.peer.Key)
 	block, err := f.downloadCheckpoint(f.ctx, current)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (f *fetch) jumpToAnchor(anchor *types.CheckpointAnchor) error {
 	if f.Chain.IsHalted() {
 		return errors.New("the node can no longer follow the chain")
 	}
-	if err := f.Chain.Jump(anchor, block, &jump{anchor, f.Chunks, true}); err != nil {
+	if err := f.Chain.ApplyAnchor(anchor, block, &checkpointSync{anchor, f.Chunks, true}); err != nil {
 		return err
 	}
 	f.Chunks.DeleteChunks()

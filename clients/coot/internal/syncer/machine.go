@@ -40,7 +40,7 @@ type Host interface {
 	Exit(err error)
 }
 
-// ChunkStore keeps the chunks of an unfinished jump.
+// ChunkStore keeps the chunks of an unfinished checkpoint sync.
 type ChunkStore interface {
 	WriteChunk(root types.Root, chunk []byte)
 	ReadChunk(root types.Root) []byte
@@ -86,7 +86,7 @@ type Syncer struct {
 	lastImported   atomic.Pointer[types.Root]
 	pinnedHeader   atomic.Pointer[types.BlockHeader]
 	deferredBundle atomic.Pointer[proof.Bundle]
-	jump           atomic.Pointer[jump]
+	checkpointSync atomic.Pointer[checkpointSync]
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

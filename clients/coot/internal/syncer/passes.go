@@ -26,7 +26,7 @@ type passState struct {
 	firstStatusAt, nextPassAt time.Duration
 	// latest is nil before the first pass.
 	latest   *pass
-	nextMode jumpMode
+	nextMode checkpointSyncMode
 	// emptyFetchAt has the end of each peer's last fetch that delivered nothing.
 	emptyFetchAt map[types.EdKey]time.Duration
 }
@@ -35,7 +35,7 @@ type pass struct {
 	startedAt         time.Duration
 	startHorizon      uint64
 	peers             []wire.PeerStatus
-	mode              jumpMode
+	mode              checkpointSyncMode
 	wasPinEstablished bool
 	visitedCount      int
 	fetches           []*fetch
@@ -57,12 +57,12 @@ func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 		}
 	}
 	current := s.passes.latest
-	// A jump ends the pass, so that new nodes fetch blocks from the peers found meanwhile and not all from a boot node.
-	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.summarize().hasJumped {
+	// A checkpoint sync ends the pass, so that new nodes fetch blocks from the peers found meanwhile and not all from a boot node.
+	for s.getTimeUntilIdle() == 0 && current.visitedCount < len(current.peers) && !current.summarize().hasAppliedAnchor {
 		s.visitPeer(ctx, current, &current.peers[current.visitedCount])
 		current.visitedCount++
 	}
-	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.summarize().hasJumped {
+	if wait := s.getTimeUntilIdle(); wait > 0 || current.visitedCount < len(current.peers) && !current.summarize().hasAppliedAnchor {
 		return wait
 	}
 	s.finishPass(current)
@@ -107,8 +107,8 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 	started := s.startFetch(ctx, *peer, func(f *fetch) {
 		f.fetchRecord()
 		f.applyDeferredBundle()
-		f.jumpIfDue(current.mode)
-		if !f.hasJumped && !f.hasDeferred {
+		f.syncCheckpointIfDue(current.mode)
+		if !f.hasAppliedAnchor && !f.hasDeferred {
 			f.fetchChains()
 		}
 	})
@@ -122,7 +122,7 @@ func (p *pass) summarize() (union outcome) {
 	for _, ended := range p.fetches {
 		if ended.isDone.Load() {
 			union.hasImported = union.hasImported || ended.hasImported
-			union.hasJumped = union.hasJumped || ended.hasJumped
+			union.hasAppliedAnchor = union.hasAppliedAnchor || ended.hasAppliedAnchor
 			union.hasDeferred = union.hasDeferred || ended.hasDeferred
 			union.lacksHistory = union.lacksHistory || ended.lacksHistory
 		}
@@ -133,14 +133,14 @@ func (p *pass) summarize() (union outcome) {
 func (s *Syncer) finishPass(finished *pass) {
 	passes, result := &s.passes, finished.summarize()
 	finished.isFinished = true
-	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(1), jumpIfFar
+	passes.nextPassAt, passes.nextMode = finished.startedAt+s.getDuration(1), checkpointSyncIfFar
 	switch {
 	case result.hasImported || s.Chain.GetView().Horizon > finished.startHorizon:
 		passes.nextPassAt = 0
-	case finished.mode == jumpIfFar && result.hasDeferred:
-		passes.nextPassAt, passes.nextMode = 0, jumpNever
-	case finished.mode == jumpIfFar && result.lacksHistory && s.Chain.GetView().Waiting != nil:
-		passes.nextPassAt, passes.nextMode = 0, jumpAlways
+	case finished.mode == checkpointSyncIfFar && result.hasDeferred:
+		passes.nextPassAt, passes.nextMode = 0, checkpointSyncNever
+	case finished.mode == checkpointSyncIfFar && result.lacksHistory && s.Chain.GetView().Waiting != nil:
+		passes.nextPassAt, passes.nextMode = 0, checkpointSyncAlways
 	}
 	s.excludeUnhelpfulPeers(finished)
 	cause, lacksStake := s.findExit(finished, result.hasImported)

@@ -136,7 +136,7 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 	if err := s.Chain.HandleHandoffs(bundle.Handoffs.Records[:record.SetNumber]); err != nil {
 		return err
 	}
-	return s.Chain.Jump(&bundle.Anchor, bundle.AnchorBlock, bundle)
+	return s.Chain.ApplyAnchor(&bundle.Anchor, bundle.AnchorBlock, bundle)
 }
 
 func (s *Syncer) applyDeferredBundle() {

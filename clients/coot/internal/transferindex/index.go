@@ -46,7 +46,7 @@ type Index struct {
 	flushMutex sync.Mutex
 
 	mutex         sync.RWMutex
-	files, recent []*run
+	files, recent []*sortedRun
 	recentBytes   int
 }
 
@@ -60,7 +60,7 @@ func Open(directory string, log Log, logEnd uint64) (*Index, error) {
 	// Of the files with one start, a merge's output sorts last and covers its leftover inputs.
 	for position, name := range names {
 		isReplaced := position+1 < len(names) && len(name) > 16 && name[:16] == names[position+1][:min(16, len(names[position+1]))]
-		current := &run{}
+		current := &sortedRun{}
 		_, err := fmt.Sscanf(name, runFormat, &current.start, &current.end)
 		if err == nil && !isReplaced && current.start == index.GetEnd() && current.end <= logEnd && index.openRun(current) == nil {
 			index.files = append(index.files, current)
@@ -71,11 +71,11 @@ func Open(directory string, log Log, logEnd uint64) (*Index, error) {
 	return index, nil
 }
 
-func (x *Index) getPath(current *run) string {
+func (x *Index) getPath(current *sortedRun) string {
 	return filepath.Join(x.directory, fmt.Sprintf(runFormat, current.start, current.end))
 }
 
-func (x *Index) openRun(current *run) (err error) {
+func (x *Index) openRun(current *sortedRun) (err error) {
 	current.file, err = os.Open(x.getPath(current))
 	if err != nil {
 		return err
@@ -141,7 +141,7 @@ func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, posi
 		encoded, start = entry.appendTo(encoded), next
 	}
 	x.mutex.Lock()
-	x.recent = append(x.recent, &run{start: location, end: end, entryCount: len(encoded) / entryBytes, memory: bytes.NewReader(slices.Clone(encoded))})
+	x.recent = append(x.recent, &sortedRun{start: location, end: end, entryCount: len(encoded) / entryBytes, memory: bytes.NewReader(slices.Clone(encoded))})
 	x.recentBytes += len(encoded)
 	fullness := x.getFullness()
 	x.mutex.Unlock()
@@ -154,8 +154,8 @@ func (x *Index) Add(location, end uint64, transfers []types.SignedTransfer, posi
 func (x *Index) getFullness() int { return max(len(x.recent)/flushRunCount, x.recentBytes/flushBytes) }
 
 // writeRun merges inputs into a file that covers the log from start on.
-func (x *Index) writeRun(start uint64, inputs []*run) (*run, error) {
-	output, isLive := &run{start: start, end: inputs[len(inputs)-1].end}, x.log.GetLiveness()
+func (x *Index) writeRun(start uint64, inputs []*sortedRun) (*sortedRun, error) {
+	output, isLive := &sortedRun{start: start, end: inputs[len(inputs)-1].end}, x.log.GetLiveness()
 	err := pagefile.Create(x.getPath(output), func(writer io.Writer) error {
 		var entryCount int64
 		var buffer []byte
@@ -206,7 +206,7 @@ func (x *Index) flush() error {
 }
 
 // findMergeInputs returns the longest tail of the files whose first is no larger than a third of the rest together.
-func (x *Index) findMergeInputs() (first int, inputs []*run) {
+func (x *Index) findMergeInputs() (first int, inputs []*sortedRun) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	laterCount := 0

@@ -41,8 +41,8 @@ func decodeEntry(input []byte) Entry {
 	return Entry{order.Uint32(input), order.Uint32(input[4:]), order.Uint64(input[8:]), order.Uint64(input[16:]), order.Uint32(input[24:])}
 }
 
-// run is an immutable list of entries sorted by sender and nonce. It covers the blocks at positions in [start, end).
-type run struct {
+// sortedRun is an immutable list of entries sorted by sender and nonce. It covers the blocks at positions in [start, end).
+type sortedRun struct {
 	start, end uint64
 	entryCount int
 	// A run is either in memory or in a file.
@@ -50,7 +50,7 @@ type run struct {
 	file   *os.File
 }
 
-func (r *run) newReader() io.ReaderAt {
+func (r *sortedRun) newReader() io.ReaderAt {
 	if r.file != nil {
 		return pagefile.NewReader(r.file)
 	}
@@ -60,7 +60,7 @@ func (r *run) newReader() io.ReaderAt {
 // cursor iterates over sorted entries. It returns io.EOF at their end.
 type cursor func() (Entry, error)
 
-func (r *run) newCursor() cursor {
+func (r *sortedRun) newCursor() cursor {
 	length := r.entryCount * entryBytes
 	reader := bufio.NewReaderSize(io.NewSectionReader(r.newReader(), 0, int64(length)), min(length, 16<<10))
 	buffer := make([]byte, entryBytes)
@@ -71,7 +71,7 @@ func (r *run) newCursor() cursor {
 }
 
 // mergeRuns returns a cursor over the entries of one or more runs, through a binary tree of two-way merges.
-func mergeRuns(runs []*run) cursor {
+func mergeRuns(runs []*sortedRun) cursor {
 	if len(runs) == 1 {
 		return runs[0].newCursor()
 	}

@@ -41,7 +41,7 @@ func (x *Index) Find(ids []types.TransferID, isCanonical func(location uint64) b
 		if len(queries) == 0 {
 			break
 		}
-		search := runSearch{run: current, reader: current.newReader()}
+		search := runSearch{sortedRun: current, reader: current.newReader()}
 		queries = slices.DeleteFunc(queries, func(sought query) bool {
 			entry, isFound := search.findEntry(sought, isCanonical)
 			if isFound {
@@ -58,7 +58,7 @@ func (x *Index) Find(ids []types.TransferID, isCanonical func(location uint64) b
 
 // runSearch answers queries in ascending order from one run.
 type runSearch struct {
-	*run
+	*sortedRun
 	reader io.ReaderAt
 	buffer [entryBytes]byte
 	// err is the first read error. The results are meaningless if it is set.

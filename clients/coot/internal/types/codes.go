@@ -94,6 +94,7 @@ const (
 
 // The codes that only the API returns (api.md).
 const (
+	CodeAmountOverflow        Code = "amount_overflow"
 	CodeBadSignature          Code = "bad_signature"
 	CodeBatchTooLarge         Code = "batch_too_large"
 	CodeDiverged              Code = "diverged"
