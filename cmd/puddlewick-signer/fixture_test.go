@@ -200,7 +200,8 @@ func recordSigned[T comparable](f *fixture, bySlot map[uint64]T, slot uint64, si
 		return
 	}
 	if earlier, exists := bySlot[slot]; exists && earlier != signed {
-		if f.offenceCounts[kind]++; !f.isOffenceExpected {
+		f.offenceCounts[kind]++
+		if !f.isOffenceExpected {
 			f.t.Errorf("STF-EVIDENCE-1: two different signed %ss for slot %d", kind, slot)
 		}
 	}
@@ -296,7 +297,8 @@ func (f *fixture) startSigner(binary string, arguments ...string) *signerProcess
 		close(p.exited)
 	}()
 	f.t.Cleanup(func() {
-		if <-p.exited; f.t.Failed() {
+		<-p.exited
+		if f.t.Failed() {
 			f.t.Logf("output of %v:\n%s", p.Args, &p.output)
 		}
 	})

@@ -89,7 +89,7 @@ func (t *tree) forEachExtension(visit func() bool) {
 	t.blockCount++
 	defer func() { t.blockCount-- }()
 	for slot := firstSlot; slot <= lastSlot+1; slot++ {
-		for parent := 0; parent < t.blockCount && t.blocks[parent].getSlot() < slot; parent++ { // STF-HEADER-2
+		for parent := 0; parent < t.blockCount && t.blocks[parent].getSlot() < slot; parent++ { // A parent's slot is lower (STF-HEADER-2).
 			for certified := none; certified < t.blockCount; certified++ {
 				if certified != none && !t.isCertificateValid(slot, parent, certified) {
 					continue
@@ -134,7 +134,7 @@ func (t *tree) visitBlock(slot uint64, parent, certified int, isPromoting bool, 
 	if !visit() {
 		return false
 	}
-	if b.sets.pending != none { // GOV-SET-2
+	if b.sets.pending != none { // One change is pending at a time (GOV-SET-2).
 		return true
 	}
 	// Sets are introduced in index order, and any earlier one may return. GOV-SET-7 only removes behaviours.

@@ -35,7 +35,7 @@ type Persist struct {
 type LogSignature struct {
 	Header *types.SignedBlockHeader
 	Vote   *types.SignedVote
-	// Nodes are those on whose word the signer signed.
+	// Nodes are those whose reports caused the signature.
 	Nodes []int
 }
 

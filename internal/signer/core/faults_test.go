@@ -16,7 +16,8 @@ func TestEquivocatingSignerSubmitsBothCommitBits(t *testing.T) {
 	h.produceBlocks(1)
 	h.core.SetFaults(Faults{})
 	votes := h.listVotes()
-	if h.requireVoteSlots(13, 14, 14); votes[1].Vote.Data != votes[2].Vote.Data || votes[1].Vote.Commit == votes[2].Vote.Commit {
+	h.requireVoteSlots(13, 14, 14)
+	if votes[1].Vote.Data != votes[2].Vote.Data || votes[1].Vote.Commit == votes[2].Vote.Commit {
 		t.Fatalf("votes=%+v, expected the same data with both commit bits", votes[1:])
 	}
 	requireCounts[*direct.SubmitVote](h, 3, 3, 3)

@@ -155,7 +155,8 @@ func (h *harness) executeAction(action Action) {
 		h.nodes[action.Node].isConnected = false
 	case Persist:
 		merged := action.Record
-		if merged.Merge(h.disk); merged != action.Record {
+		merged.Merge(h.disk)
+		if merged != action.Record {
 			h.t.Fatalf("record=%+v lowers the stored %+v", action.Record, h.disk)
 		}
 		h.disk = action.Record

@@ -266,7 +266,6 @@ func TestCrashAtEachActionOfProposalSignsAtMostOnce(t *testing.T) {
 	}
 }
 
-// SIGNER-ROUTE-1.
 func TestRoutes(t *testing.T) {
 	h := newVotingHarness(t, 6, 3)
 	requireLastRoute := func(count int, expectedNodes ...int) {
@@ -295,13 +294,22 @@ func TestRoutes(t *testing.T) {
 	requireCounts[*direct.SubmitRoute](h, 0, 0, 0, 0, 0, 0)
 	h.produceBlocks(1)
 	requireLastRoute(1, 0, 1, 2)
-	h.produceBlocks(1)
 	requireCounts[*direct.SubmitRoute](h, 1, 1, 1, 0, 0, 0)
 	h.killNode(0)
-	requireLastRoute(3, 1, 2, 3) // One without heron, then one with its second node.
-	for range 10 {
-		h.nodes[2].state ^= direct.StateReady
-		h.sendStatuses()
-	}
-	requireLastRoute(8, 1, 3)
+	requireLastRoute(1, 0, 1, 2) // This clock slot already has a route.
+	h.produceBlocks(1)
+	requireLastRoute(2, 1, 2, 3)
+	h.killNode(2) // It is not the builder.
+	h.produceBlocks(1)
+	requireLastRoute(2, 1, 2, 3)
+}
+
+func TestRouteOfOneNodeIsReplaced(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.nodes[1].state, h.nodes[2].state = direct.StateSyncing, direct.StateSyncing
+	h.sendStatuses()
+	h.scheduleProposal(15)
+	h.nodes[1].state = direct.StateReady
+	h.produceBlocks(1)
+	requireCounts[*direct.SubmitRoute](h, 2, 1, 0)
 }

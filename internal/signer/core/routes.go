@@ -9,17 +9,15 @@ import (
 
 const (
 	maxRouteNodes = 3
-	// maxRoutesPerSlot is the most that gossip accepts (GOSSIP-ROUTE-3).
-	maxRoutesPerSlot = 8
 	// maxRouteLeadSlots is how far ahead forwarding nodes open their connections (FORWARD-2).
 	maxRouteLeadSlots = 2
 )
 
 // routeState is what has been published for one proposal slot.
 type routeState struct {
-	slot        uint64
-	signedCount int
-	connections []*connection // those of the latest route
+	slot            uint64
+	signedClockSlot int64
+	connections     []*connection // those of the latest route
 }
 
 // publishRoutes tells the network which nodes need the transfers for the group's next blocks (SIGNER-ROUTE-1).
@@ -57,15 +55,20 @@ func (c *Core) publishRoute(state *routeState, usable []*connection) {
 		return conn == current || current == nil || !c.isUsable(current)
 	})
 	connections = connections[:min(len(connections), maxRouteNodes)]
-	if state.signedCount >= maxRoutesPerSlot || slices.Equal(connections, state.connections) {
+	if len(state.connections) > 0 && !c.needsAnotherRoute(state, connections) {
 		return
 	}
-	state.signedCount++
-	state.connections = connections
+	state.connections, state.signedClockSlot = connections, c.clockSlot
 	c.lastRouteSequence = max(c.lastRouteSequence+1, uint64(max(0, c.now.UnixMs)))
 	route := types.Route{GroupID: c.config.GroupID, Slot: state.slot, Sequence: c.lastRouteSequence}
 	for _, conn := range connections {
 		route.Nodes = append(route.Nodes, conn.routeNode)
 	}
 	c.sendMessage(&direct.SubmitRoute{Route: route, Signature: types.SignBLS(c.config.Key, route, c.config.GenesisRoot)}, usable...)
+}
+
+// needsAnotherRoute allows few replacements, because every node of the network verifies each.
+func (c *Core) needsAnotherRoute(state *routeState, connections []*connection) bool {
+	hasGainedNodes := len(state.connections) < 2 && len(connections) > len(state.connections)
+	return c.clockSlot != state.signedClockSlot && (hasGainedNodes || !c.isUsable(state.connections[0]))
 }

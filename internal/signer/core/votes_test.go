@@ -9,7 +9,6 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// SIGNER-FENCE-1, SIGNER-VOTE-2, SIGNER-VOTE-3.
 func TestVotesStartAfterFenceAndReachEveryAgreeingNode(t *testing.T) {
 	h := newHarness(t, 3, 3)
 	h.produceBlocks(5)
@@ -111,7 +110,6 @@ func TestAgreementIsTestedAgainWhenNodeBecomesUsable(t *testing.T) {
 	}
 }
 
-// SIGNER-NODES-1.
 func TestOfferCountsOnlyWithRecentStatus(t *testing.T) {
 	for ageMs, expected := range map[int64][]uint64{2 * testSlotMs: {13, 14}, 2*testSlotMs + 1: {13}} {
 		h := newVotingHarness(t, 2, 2)
@@ -159,7 +157,6 @@ func TestInvalidMessageClosesConnection(t *testing.T) {
 	}
 }
 
-// SIGNER-VOTE-1, SIGNER-VOTE-2.
 func TestLockRankAndCommit(t *testing.T) {
 	h := newVotingHarness(t, 1, 1)
 	h.produceBlocks(4) // The vote in slot 17 has source 16 and target block 16.
@@ -186,13 +183,13 @@ func TestCheckpointOlderThanRecentRootsClearsCommit(t *testing.T) {
 		h := newVotingHarness(t, 1, 1)
 		h.advanceTime(int64(slot-13) * testSlotMs)
 		h.importBlock(h.head.Extend(slot, 12, 0), 0)
-		if h.requireVoteSlots(13, slot); h.listVotes()[1].Vote.Commit != expected {
+		h.requireVoteSlots(13, slot)
+		if h.listVotes()[1].Vote.Commit != expected {
 			t.Fatalf("slot %d: commit=%v, expected %v", slot, !expected, expected)
 		}
 	}
 }
 
-// SIGNER-CLOCK-1.
 func TestEarlyOfferWaitsForClock(t *testing.T) {
 	h := newVotingHarness(t, 3, 3)
 	h.importBlock(h.head.ExtendCertified(15, 0), 0, 1, 2)
@@ -217,7 +214,8 @@ func TestWrongClockStopsSigningAndMovesNoWatermark(t *testing.T) {
 				t.Fatalf("skewMs=%d: signatures=%d record=%+v, expected 1 and %+v", skewMs, len(h.logged), h.disk, record)
 			}
 			h.skewMs = 0
-			if h.produceBlocks(4); h.disk.LastVoteSlot != 37 || h.disk.LockSlot != 36 {
+			h.produceBlocks(4)
+			if h.disk.LastVoteSlot != 37 || h.disk.LockSlot != 36 {
 				t.Fatalf("skewMs=%d: record=%+v, expected a vote in slot 37", skewMs, h.disk)
 			}
 		}
@@ -249,7 +247,6 @@ func TestRestartNeverVotesTwiceInOneSlot(t *testing.T) {
 	}
 }
 
-// SIGNER-DUPLICATE-1.
 func TestDuplicateDetection(t *testing.T) {
 	newReport := func(signed *types.SignedVote) *direct.ObservedVote {
 		uncompressed, err := signed.Decompress()

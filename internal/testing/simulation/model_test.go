@@ -18,7 +18,7 @@ import (
 type defect string
 
 // model is a node over the reference's fork choice, for testing the simulator. It replays instead
-// of jumping, forwards no transfers, and sends each vote on every link instead of adding sums.
+// of using checkpoint sync, forwards no transfers, and sends each vote on every link instead of adding sums.
 type model struct {
 	environment Environment
 	host        *Host
@@ -227,7 +227,8 @@ func (m *model) HandleGossip(_ int, topic string, data []byte, report func(Verdi
 }
 
 func (m *model) SubmitTransfer(data []byte, acknowledge func()) {
-	if m.setClock(); m.state == Ready {
+	m.setClock()
+	if m.state == Ready {
 		signed := mustDecode[types.SignedTransfer](data)
 		m.transfers = append(m.transfers, *signed)
 		m.disk.Write("transfer/"+formatSortable(signed.Transfer.Nonce), data)

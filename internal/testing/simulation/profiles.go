@@ -186,7 +186,7 @@ func (w *world) planNetwork() {
 
 func (w *world) planClocks() { w.repeatFaults(2, 36, w.drawClockStep, w.drawPause) }
 
-// planOutage keeps one node away for so long that it jumps to a checkpoint (SYNC-JUMP-1), and then interrupts it.
+// planOutage keeps one node away for so long that it uses checkpoint sync (SYNC-JUMP-1), and then interrupts it.
 func (w *world) planOutage() {
 	period, node := w.drawInterval(6, 78, 84), pick(w, w.nodes...)
 	w.addSetChange(1 + w.random.Int64N(5))
