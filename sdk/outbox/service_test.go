@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -303,5 +304,24 @@ func TestNewAccountIsUsableOnceItsOpeningIsFinalized(t *testing.T) {
 		for number := range 2 {
 			f.finalize(f.open(path, 0), newPayments(sdktest.AccountCount, number, 1))
 		}
+	})
+}
+
+func TestCloseFailsWaitingCalls(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		box, batch := f.open(f.newPath(), 0), newPayments(0, 0, 3)
+		f.acknowledge(box, batch)
+		var callers sync.WaitGroup
+		for _, payment := range batch {
+			callers.Go(func() {
+				_, err := box.Pay(context.Background(), payment)
+				if !errors.Is(err, outbox.ErrClosed) {
+					f.t.Errorf("error=%v, expected ErrClosed", err)
+				}
+			})
+		}
+		synctest.Wait()
+		f.requireNoError(box.Close())
+		callers.Wait()
 	})
 }
