@@ -57,6 +57,7 @@ func newTransferSendCommand() *cobra.Command {
 	flags, wait, applyTimeout, isJSON := addOutboxFlags(command), addWaitFlag(command), addTimeoutFlag(command), addJSONFlag(command)
 
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		postponeFirstCollection()
 		payment.UETR = sdk.NewUETR()
 		if command.Flags().Changed("uetr") {
 			payment.UETR, err = sdk.ParseUETR(*uetrText)
