@@ -182,7 +182,9 @@ func (n *simulatedNode) HandleSignerFrame(connection int, frame simulation.Frame
 }
 
 func (n *simulatedNode) HandleSignerDisconnected(connection int) {
-	n.sessions[connection].Detach()
+	if session := n.sessions[connection]; session != nil { // A signer may disconnect before its Attach frame.
+		session.Detach()
+	}
 	delete(n.sessions, connection)
 }
 

@@ -113,7 +113,7 @@ func (f *fetch) fetchRecord() {
 	f.hasRecord = !f.needsRecord(&f.peer)
 }
 
-// ApplyBundle jumps to a verified bundle that is ahead of the head (SYNC-BUNDLE-1).
+// ApplyBundle syncs from a verified bundle that is ahead of the head (SYNC-BUNDLE-1).
 // If it lacks the block of --wss-checkpoint, it is applied once a peer has served that block, and an error is then passed to Host.Exit.
 func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 	if bundle.AnchorBlock.Header.Slot <= s.Chain.GetView().Head.Header.Slot {
