@@ -94,3 +94,57 @@ From c60a902, which has no broadcast in parts, the upgrade of six nodes and sign
 | The network runs at a lower priority than the runner | As strict: load, probes and faults are more punctual |
 | 3c574e7: `--assume-synced` in `program/configuration` | As strict about its rules. The old case failed a correct node that started slowly (SYNC-ROUND-2), which `sync/stale_head` tests |
 | The clients' simulation, store and pool tests | New signatures, two tighter bounds, and one more expected snapshot in coot, where it is intended |
+
+## Wire and protocol version 2
+
+A second check, model-labelled, by a model that wrote none of the changes since a84a956. The runs used the programs of 2b20d00 unless stated, once each, on a busy machine and with at most 12 nodes and 3 joiners. "Case" means a conformance case; 55 of them, the vectors included, passed on each client.
+
+### The known faults
+
+| Fault in a84a956 | How it was checked | Result |
+|---|---|---|
+| One member forges finality | `TestForeignNodesCannotObtainAVote`; `faulty-members.yaml` with 4 members and 2 s slots | No vote on foreign nodes' word. The scenario passed with 66 forged votes, 1,331 forged responses and 39,874 transfers |
+| A finalized payment on two disks | 10 of 12 nodes killed, and later the other two wiped | Nothing was finalized meanwhile, and the signers logged why. Afterwards the payment settled once |
+| Members with one client | `member init`, `genesis assemble` | Refused without a flag; the stake is named |
+| Retired sets | Cases `member/retired_set*`, `member/own_handoffs_with_pin`; `TestRetiredSetCannotProveAnotherChain` | Refused. Offline, a pin does not cover a receipt for an earlier slot |
+| Stale nodes, or the first peer, decide readiness | Cases `member/quarter_of_the_stake`, `member/first_peer` | The node stays syncing |
+| Keys that cancel | The original three inputs; the vectors `*/cancelling_keys/*` | All clients accept the block. The old gossip steps no longer exist, so only the grid's vectors cover them |
+| A damaged outbox | One bit in a UETR; 500 random bits | An error; 176 errors, 324 harmless, no paid UETR counted as new |
+| A copy of an outbox in use | 210 copies at three speeds | All correct. The file now has 1 MB instead of 8, so fewer copies overlap a write |
+| Small-order keys | Three governance commands; case `version/weak_keys` | Refused. A version 1 block may still contain such a transfer |
+| The feed omits or inserts | The SDK's feed tests | Items come from proved blocks |
+| Files that must not pay | The 14 original files and 7 variants; JPY and EUE | Each is refused or expires where it should. A reused UETR with other details is refused. `InstrForCdtrAgt` `HOLD`, which addresses the creditor's bank, is accepted |
+| Misleading answers | A rejected payment, a killed `send --json`, a repeat with the node down, bad cursors, an unissued serial, a statement's mode | Status 3; the UETR is printed; `settled`; 400 on all clients; refused; 0600 |
+| A mistyped id, an unfinalized recipient, a forgotten fsync error, private addresses in routes | `TestSearch`, case `transfers/unfinalized_recipient`, `TestFirstFailureIsLatched`, `TestRoutes` | Pass, with the right assertions |
+| Secrets in logged URLs | Each client's test of its bundle errors | Pass |
+| Quotas by node key | Cases `member/*`, `transfers/stale_limit`, `api/tokens`; the vectors for allowances | Pass |
+| API memory and connections | 300 feed readers; 6,000 idle connections; 3,000 event streams; stalled uploads; 2,500 descriptors | At most 62 MiB for the readers (1,369 before) and 127 MiB in any case; no exit. Without tokens all callers share one budget: beside stalled uploads or readers, heron and coot answered a batch with 429, and teal left three requests unanswered for 2 s |
+| An empty store after a key rotation; a dead URL beside pruned nodes; `feed --follow` in an outage | The original scripts | All clients rejoin; the payments settle; the follower waits |
+
+### New faults
+
+1. **One member kept a restarted network syncing.** SYNC-ROUND-2 waited while most *ready* members announced a higher horizon. After an outage no correct member is ready, so one faulty member was that majority. All three clients stayed syncing for the 45 s observed, against 4 s without the false horizon. The condition now applies only near a recent certificate, and `member/false_horizon` passes on all three.
+2. **A node could reorder an outbox's payments.** The outbox adopted unsigned transfers from a node's queue if they matched queued payments, and later signed them: three payments settled with the nonces 2, 1 and 0. About 20 payments have enough orders for a collision of the 8-byte `previous_hash`, which would pay one twice (inferred; no collision was computed). Since a4ee6bf another order needs a signature, and the reproduction passes.
+3. **An unproved feed page admitted a paid UETR for another account.** With a new outbox file and a node that omitted the item, it settled again. Since a4ee6bf a new file reads the proved history, and the reproduction passes. **A file that is merely behind, such as a restored backup, still trusts the page.**
+4. SYNC-FETCH-2 let a peer prolong a fetch with known blocks. No client was affected (`member/repeated_blocks`), and the rule now requires progress.
+
+Read, and left as they are:
+
+- A quarter of the stake can vouch for a stale head in a stall, although the other promises tolerate a third. Assumption A4 of docs/promises.md says so.
+- A member can choose false keys that sort first in GRID-LINK-1. That delays a new node's links to members of which it has no confirmed entry.
+- Anyone who reaches a port can displace unauthenticated connections (NET-TRANSPORT-1).
+
+### Changed tests
+
+| Change | Judgement |
+|---|---|
+| `scenarios/` | As strict. No expectation, seed or load changed. The files pin the former block size, so they do not test the new default. `dishonest.yaml` and `stalls.yaml` have their original lengths |
+| The checker's new checks of statuses, stale heads, records and feeds; the finality delay less one slot in version 2 | Stricter |
+| Unproved answers of a node that lies to banks are exempt | Right: what a bank accepts as proved is still checked |
+| A vote for a forged block is exempt if one of the signer's nodes lied | **Wider than it had to be**: one lying client must not obtain a vote. Not yet narrowed |
+| The simulation's checks | Stricter: a quarter of the stake, finality in each slot, and the grid's frames. The timeouts are unchanged. Seeds now select among 11 profiles instead of 8 |
+| heron's `maxVoteBytesPerSlot`, from 5,120 to 16,666 | **A higher limit for a different structure.** It is the bound for two rounds and eight nodes, and the highest value in 11 seeds was 10,254. The check of the window's span, which is what detects growth in a stall, is unchanged |
+| The upgrade test | **Less strict.** It replaces thirds instead of single processes and declares partitions, because the wire versions refuse each other. It gains the protocol upgrade, joiners and an old outbox. It no longer compares `earliest_slot` before and after a replacement, although it still reads an old receipt at once |
+| The fuzzer's generator gets 800 cases instead of 300 | Comparable: twice the kinds, and 13 required situations instead of 5 |
+| The conformance test builds the programs instead of skipping | Stricter |
+| 43 test functions are gone | Judged mostly by name: they were renamed, or tested removed code such as vote gossip and stream wrappers |
