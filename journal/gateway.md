@@ -35,7 +35,9 @@ On a launched network with 1 s slots and TLS, a TypeScript client sent 400 payme
 | The same, oldest first, 16 at a time | 352, 76, 227, 115 | 643 to 1,553 |
 | The same, oldest first, 128 at a time (chosen) | 84, 101, 208 | 484 to 928 |
 
-Wrong guess: that the cost is per request. One block finalizes 20,000 waiting requests at once, and writing and reading their answers takes hundreds of milliseconds. The p99 belongs to the 200 oldest, so `responseQueue` answers those first. That trades the median, which has seconds to spare, for the tail. With 16 at a time the queue itself limited the rate. The target of 20 ms is met for acknowledgements and missed for finality on this machine. Allowing 4,096 streams on a connection instead of 250 showed no clear gain, in one run each.
+Wrong guess: that the cost is per request. One block finalizes 20,000 waiting requests at once, and writing and reading their answers takes hundreds of milliseconds. The p99 belongs to the 200 oldest, so `responseQueue` answers those first. That trades the median, which has seconds to spare, for the tail. With 16 at a time the queue itself limited the rate. The target of 20 ms is met for acknowledgements and was missed for finality at that load. Allowing 4,096 streams on a connection instead of 250 showed no clear gain, in one run each.
+
+With finality in the block's slot and the outbox's earlier wake-up (outbox-delivery.md), three runs of 30 s on four nodes added 28, 15 and 14 ms at p99, and 253 to 462 at p50, while the load fell from about 60 to 20. The gateway's request path was unchanged, and the lower load may explain the whole gain. Writing answers was 6% of the profile, and the collector 11%.
 
 HTTP/1.1 needs one connection for each waiting request, 20,000 at this rate. That run failed at the machine's descriptor limit.
 

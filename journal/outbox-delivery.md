@@ -22,6 +22,14 @@ One goroutine owns the file and the chains. Callers and the goroutines that talk
 
 The target of 50 ms is missed at 3,333/s. A block then has 20,000 payments of the one outbox, and the profile had 7 µs for each on the loop, about half of it in the work that was moved or removed. The rest is cache misses in the queue's map and the index. Letting each caller wait on its block instead would take the loop off that path, and wake every caller twice; it was not built.
 
+Wrong guess: that more work could move from finality to the `head` event. In a trace of four blocks of 20,000, `finalized_block` followed `head` by 0 to 3 ms. The path was then 27 to 92 ms to download and hash the block, 12 to 37 to mark its payments included, and 10 to 19 to publish their results; storing the records took another 27 to 85. Three changes shorten it:
+
+- Results are published before their records are stored, instead of interleaved with them.
+- A head that became final during its download is finalized first.
+- A waiting call no longer selects on the outbox's context, whose lock all 20,000 shared.
+
+In four pairs of simultaneous runs on two networks (load 5 to 16), the p99 from the node's event went from 68, 96, 89 and 120 ms to 64, 59, 88 and 102. The first and third change alone gave 133 and 206 against 163, at a load of about 60, which shows no gain. The target is still missed. The download is now the largest part, and starting it earlier needs a node that serves a block before it has imported it.
+
 ## Two outboxes on one account
 
 The second outbox may sign only after transfers whose UETRs it knows, and a busy first one always has some that are not final.
@@ -41,6 +49,16 @@ An outbox that is far behind compares its tips with the proved nonces of a check
 
 The genesis state is now computed only for the first proof, and `transfer send --wait acknowledged` needs none: one unproved page of the feed screens the UETR (except for a new file), which is as much as the old feed proved about omissions. It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
 
+| `transfer send`, medians of 31 alternating runs at load 21 | Wall | CPU |
+|---|---|---|
+| Before | 63 ms | 97 ms |
+| Conformance as its own program, which also takes libp2p out of the binary (57 to 31 MB), and four regular expressions compiled on first use (3 ms) | 50 ms | 81 ms |
+| No collection before the heap has 64 MiB | 47 ms (38 to 56) | 63 ms |
+
+kin-openapi 0.135 does not link that library, but is 18 versions old and needs a module that was last changed in 2017.
+
+An old statement still reads the blocks before or after its period, unless `--opening-balance` is given. Nodes serve only recent states, so nothing else proves an old balance. The outbox's shortcut does not apply: nonces show an omitted debit, but not an omitted credit.
+
 ## 300,000 rows
 
 | Change | Peak RSS | CPU | Until final |
@@ -50,3 +68,11 @@ The genesis state is now computed only for the first proof, and `transfer send -
 | A snapshot written in pieces; 16 bytes less for each entry; links updated in place | 284 MiB | 19 s | 46 s |
 
 With 2,000 senders it was 269 MiB and 45 s. 37 MiB of each figure are the binary's own pages, so anonymous memory is just within 250 MiB and RSS is not. The live heap was 167 MB before the last change: 52 for the parsed file, 70 for entries and links, and 20 for blocks. The time is six full blocks and the wait for the first.
+
+| 300,000 pacs.008 transactions, with CSV results | Peak RSS | Until final |
+|---|---|---|
+| Before (started just before the genesis) | 325 MiB | 58 s |
+| The parsed rows freed after queueing | 261 MiB | 51 s |
+| Freed before queueing, where the peak had moved; the reader's UETR map no longer retained (14 MB); the smaller binary | 226 MiB | 46 s |
+
+The CSV file now takes 208 MiB and 43 s. With pacs.002 results, which need every row's ids, both targets are missed: 277 MiB and 51 s. The times differ by the load and by the phase of the slot, not by these changes. The blocks held 47,414 to 50,000 transfers, so a seventh was needed; the cause was not found.

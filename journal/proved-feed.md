@@ -20,3 +20,5 @@ The keys of an old set can sign another chain at any time.
 | **The number, a slot and a hash of the deltas that lead to the set** | Chosen |
 
 PROOF-8 refuses only newer blocks, and a forger can date a block earlier. Online that is closed too: a block from before the latest known set counts only as an ancestor of one that this set finalized. That costs the headers in between, 4 MB for each day (computed), once for each process. Offline it cannot be closed without refusing every old receipt, so `receipt verify` prints the date.
+
+`sdk.Pin` was not merged with `proofs.KnownPoint`. A known point needs the whole sets, which a bank lacks exactly when a node withholds the handoffs up to its pin. The pin also checks the slot of the source header, and outboxes store it.
