@@ -6,7 +6,7 @@ GOLANGCI_LINT_VERSION := v2.15.0
 export GOEXPERIMENT := simd
 
 CLIENTS  := heron coot teal
-PROGRAMS := puddlewick puddlewick-signer $(CLIENTS)
+PROGRAMS := puddlewick puddlewick-conformance puddlewick-signer $(CLIENTS)
 GO_BUILD := go build -trimpath -ldflags '-X main.version=$(VERSION)'
 ARCHIVE  := puddlewick-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 VERIFIER := $(abspath tests/interop/verifier)
@@ -32,6 +32,7 @@ test: build
 	go vet ./...
 	go vet -tags faults ./...
 	go test -timeout 30m ./...
+	go test -tags faults ./internal/signer/...
 	GOEXPERIMENT= go test ./clients/heron/internal/edbatch ./clients/coot/internal/edbatch ./clients/teal/internal/edverify
 	go test -C bench/cometbft ./...
 
@@ -67,7 +68,7 @@ bench: programs
 test-install:
 	go test -tags install -count=1 ./tests/install
 
-# Upgrades a loaded network from the programs of the commit FROM to this checkout's. Takes about three minutes.
+# Upgrades a loaded network from the programs of the commit FROM to this checkout's. Takes about eight minutes.
 test-upgrade: programs
 	PUDDLEWICK_UPGRADE_FROM='$(FROM)' go test -tags upgrade -count=1 -timeout 30m ./tests/upgrade
 
