@@ -55,4 +55,4 @@ The hour's 291 disk bytes a transfer are the maximum over nodes: one node had 38
 
 ## Many cores
 
-With 5 nodes on 32 cores, 2,000 transfers/s and a partition of 70 slots, the ratio was 1.30 at a peak of 72.9 MiB. The healthy peak is now about 56 MiB, because the heap target follows recent blocks and not the block limit. At the peak, 12 MB of the live heap was the verifier's, which a `sync.Pool` kept for each core. A limit of 8 batches was a wrong guess: ratios of 1.36 and 1.43, still with 10 MB in the verifier. With a limit of 4, two runs gave 1.36 (75.1 MiB) and 1.32, so **the target of 1.25 is missed** there. The largest item that grows is now 6 MB of files of the held log that are being read. On one core, `stall-short.yaml` gave 1.24, but it never reached the drain.
+With 5 nodes on 32 cores, 2,000 transfers/s and a partition of 70 slots, the ratio was 1.30 at a peak of 72.9 MiB. The healthy peak is now about 56 MiB, because the heap target follows recent blocks and not the block limit. At the peak, 12 MB of the live heap was the verifier's, which a `sync.Pool` kept for each core. A limit of 8 batches was a wrong guess: ratios of 1.36 and 1.43, still with 10 MB in the verifier. With a limit of 4, two runs gave 1.36 (75.1 MiB) and 1.32. Another `sync.Pool` kept 6 MB of the held log's read buffers. With one retained buffer, one run gave 1.24 (69.3 MiB), **a narrow pass**. On one core, `stall-short.yaml` gave 1.24, but it never reached the drain.

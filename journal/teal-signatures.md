@@ -81,7 +81,7 @@ On four one-core nodes of a quiet Zen 5, a node took 4,990 ms of CPU time a slot
 | Checks sorted by sender | 7.7, 6.7, 6.4 |
 | Batches of 4,096, and a cache of each key's exponentiation | 7.2, 6.2, 6.0 |
 
-The benchmark repeats one submission, so nearly every key is cached. The gain for a whole node was not measured. Decompression checks a cached value against the curve equation, so validity never depends on the cache. The last row costs memory, and applies only after a block of 16,384 transfers.
+The benchmark repeats one submission, so nearly every key is cached. Afterwards one run of the `capacity` suite on the shared machine sustained 49,461 transfers/s, at 4,179 ms a slot, 486 MiB and a p99 of 9.1 s. The machines differ, so that is not a measure of the gain. Decompression checks a cached value against the curve equation, so validity never depends on the cache. The last row costs memory, and applies only after a block of 16,384 transfers.
 
 Go 1.27 renamed parts of `simd/archsimd`, and the package builds with both versions. At the same moment on the loaded machine, a large batch took 8.1 to 8.4 µs a signature with Go 1.27 and 7.4 to 7.8 with Go 1.26. The arithmetic is unchanged, so the goal of 3.5 µs under load is not met.
 

@@ -65,7 +65,7 @@ func (c *call) selectMemberTransfers(body *types.BlockBody, member, first uint64
 	return indices
 }
 
-// getFeed implements API-FEED-1.
+// getFeed returns one page of the feed (API-FEED-1).
 func (c *call) getFeed() error {
 	member, memberErr := c.parsePathUint("member")
 	next, cursorErr := parseCursor(cmp.Or(c.query.Get("cursor"), "0-0"))

@@ -241,7 +241,7 @@ func (c *call) parseQuery() (err error) {
 	return nil
 }
 
-// authenticate implements API-AUTH-1.
+// authenticate identifies the caller by its token (API-AUTH-1).
 func (c *call) authenticate() error {
 	if !c.hasTLS {
 		host, _, err := net.SplitHostPort(c.request.Host)
@@ -402,7 +402,7 @@ func (c *call) parseQueryUint(name string, fallback, low, high uint64) (uint64, 
 	return value, err
 }
 
-// requireReady implements API-READY-1.
+// requireReady fails unless the node may answer head queries (API-READY-1).
 func (c *call) requireReady() error { return c.snapshot.CheckReady() }
 
 // requirePin implements SYNC-PIN-1 for a request about finalized data. A node that is not pinned is

@@ -47,8 +47,8 @@ var (
 		types.CodePoolFull, types.CodeRecipientNotFinalized, types.CodeNonceGap, types.CodeHistoryUnavailable, types.CodeSyncing, types.CodeDiverged, types.CodeUpgradeRequired,
 	}
 	resultNames = [...]struct{ status, reason string }{
-		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", "insufficient_funds"},
-		types.ResultUnknownRecipient: {"rejected", "unknown_recipient"}, types.ResultInactiveMember: {"rejected", "inactive_member"},
+		types.ResultSettled: {"settled", ""}, types.ResultExpired: {"expired", ""}, types.ResultInsufficientFunds: {"rejected", string(types.CodeInsufficientFunds)},
+		types.ResultUnknownRecipient: {"rejected", string(types.CodeUnknownRecipient)}, types.ResultInactiveMember: {"rejected", string(types.CodeInactiveMember)},
 	}
 )
 
@@ -162,7 +162,7 @@ var transferFields = []struct {
 	{"expiry_slot", 40, 48, true}, {"reference", 48, 64, false}, {"signature", 64, 128, false}, {"amount", 16, 24, true},
 }
 
-// parseTransfer implements SUBMIT-1.
+// parseTransfer decodes one JSON item of a submission (SUBMIT-1).
 func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error) {
 	var values map[string]json.RawMessage
 	if json.Unmarshal(item, &values) != nil {

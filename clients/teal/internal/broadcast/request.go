@@ -33,7 +33,7 @@ func (l *link) findRunningRequest() int {
 	return slices.IndexFunc(l.outstanding, func(pending request) bool { return !pending.hasTimedOut })
 }
 
-// expireRequests implements PART-REQUEST-2.
+// expireRequests applies the timeouts of an assembly's outstanding requests (PART-REQUEST-2).
 func (e *Exchange) expireRequests(current *assembly, now time.Time, actions *Actions) {
 	for peer, other := range current.links {
 		oldest := other.findRunningRequest()
@@ -78,7 +78,7 @@ func selectSource(sources []source, index int) (best *source) {
 	return best
 }
 
-// requestParts implements PART-REQUEST-1.
+// requestParts asks peers for the parts that an assembly lacks (PART-REQUEST-1).
 func (e *Exchange) requestParts(current *assembly, now time.Time, actions *Actions) {
 	var sources []source
 	for peer := range e.announcements {

@@ -36,7 +36,7 @@ type Entry struct {
 	importSlot int64
 }
 
-// GetVoteData implements STF-VOTE-1.
+// GetVoteData returns the data that a vote for this block signs (STF-VOTE-1).
 func (e *Entry) GetVoteData() types.VoteData {
 	return types.VoteData{Slot: e.Header.Slot, BlockRoot: e.Root, Source: e.Justified, SetsRoot: e.Header.SetsRoot}
 }

@@ -94,7 +94,8 @@ func (c *Chain) AddHandoffs(records ...types.FinalizedRecord) error {
 	return nil
 }
 
-// handleProof implements FC-FINAL-2 and PROOF-HANDOFF-2.
+// handleProof finalizes a verified proof's source or keeps the proof waiting, and stores it if it is a handoff
+// (FC-FINAL-2 and PROOF-HANDOFF-2).
 func (c *Chain) handleProof(verified *verifiedProof) error {
 	record := &verified.record
 	source := c.entries[record.GetSource().Root]

@@ -9,7 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// View is an immutable picture of the head's chain and of finality.
+// View is an immutable copy of the head's chain and of finality.
 type View struct {
 	// Entries runs from the finalized block to the head.
 	Entries          []*Entry

@@ -49,7 +49,7 @@ func (s *Schedule) drawEntry(seed [32]byte) *types.SetEntry {
 	return &s.Sets.Active[index]
 }
 
-// GetProposer implements SET-3.
+// GetProposer returns the set entry that proposes in slot (SET-3).
 func (s *Schedule) GetProposer(genesisRoot types.Root, slot uint64) *types.SetEntry {
 	skipsAbsent := s.Upgrade.GetVersion(slot).SkipsAbsentProposers() && slot <= s.justifiedSlot+types.MaxCertificateAge
 	var first *types.SetEntry

@@ -148,7 +148,7 @@ func (v *Verifier) VerifyBothAggregates(committee *Committee, certificate *types
 		v.VerifyAggregate(committee, types.Vote{Data: certificate.Data}, &certificate.Plain)
 }
 
-// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+// VerifyCertificate checks a certificate's bits, quorum and signatures (STF-CERT-4 to STF-CERT-6).
 func (v *Verifier) VerifyCertificate(committee *Committee, certificate *types.Certificate) error {
 	if !committee.HasWellFormedBits(certificate) {
 		return types.Reject("STF-CERT-4", types.CodeWrongCertificateBits, "bit lengths=%d and %d, expected %d each and no common bit",

@@ -30,7 +30,7 @@ func (v *Validator) IsManifestAccepted(header *types.BlockHeader) bool {
 	return slices.Contains(v.listAccepted(TopicManifest, header), *header)
 }
 
-// validateManifest implements GOSSIP-MANIFEST-1 and GOSSIP-MANIFEST-2.
+// validateManifest checks a block's manifest before any part is requested (GOSSIP-MANIFEST-1 and GOSSIP-MANIFEST-2).
 func (v *Validator) validateManifest(manifest *types.BlockManifest, nowMs int64) error {
 	if err := manifest.CheckForm(1); err != nil {
 		return err

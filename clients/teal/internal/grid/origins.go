@@ -16,7 +16,7 @@ const (
 	maxListedKeys = 4 * wire.MaxPeerEntries
 )
 
-// IsCollector implements GRID-COLLECTOR-1.
+// IsCollector reports whether the node with key collects the sums for blockSlot (GRID-COLLECTOR-1).
 func IsCollector(key types.EdKey, period, blockSlot uint64) bool {
 	var input [len(key) + 8]byte
 	copy(input[:], key[:])

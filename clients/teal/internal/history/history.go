@@ -52,7 +52,7 @@ func (r Reader) FindLatestFinalized(slot uint64) (*types.SignedBlockHeader, erro
 	return parent, requireHistory(err)
 }
 
-// GetCheckpoint implements FC-FINAL-4.
+// GetCheckpoint returns the header of a finalized epoch's checkpoint (FC-FINAL-4).
 func (r Reader) GetCheckpoint(epoch uint64) (*types.BlockHeader, error) {
 	switch {
 	case epoch > r.FinalizedEpoch:
@@ -133,7 +133,7 @@ func (r Reader) GetHeaders(first, last uint64, count int) ([]types.SignedBlockHe
 	return headers, nil
 }
 
-// GetAnchor implements REQ-ANCHOR-1.
+// GetAnchor returns the anchor from which a peer starts checkpoint sync (REQ-ANCHOR-1).
 func (r Reader) GetAnchor() (*types.CheckpointAnchor, error) {
 	manifest := r.Store.GetManifest(r.Checkpoint.StateRoot)
 	if r.Record == nil || r.FinalizedEpoch == 0 || manifest == nil {

@@ -73,7 +73,7 @@ func (s *scheduler) startSlot(slot int64) {
 	ledger.update(func() {
 		ledger.tickMachine()
 		if ledger.divergence != nil {
-			_ = ledger.importBlock(ledger.divergence.Block) // FC-DIVERGE-3
+			_ = ledger.importBlock(ledger.divergence.Block) // A successful retry ends the divergence (FC-DIVERGE-3).
 		}
 	})
 	ledger.read(func() {

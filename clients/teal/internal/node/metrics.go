@@ -18,7 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Metrics implements NODE-METRICS-1.
+// Metrics holds the node's Prometheus metrics (NODE-METRICS-1).
 type Metrics struct {
 	Registry *prometheus.Registry
 
@@ -104,7 +104,7 @@ func (n *Node) MeasureWorkingSet() (stateBytes, blockBytes int) {
 // MemoryUsage is the approximate size and the limit, in bytes, of a cache, pool, queue or index.
 type MemoryUsage struct{ Size, Limit int }
 
-// MeasureMemory implements NODE-MEMORY-1.
+// MeasureMemory returns the size and the limit of each bounded structure (NODE-MEMORY-1).
 func (n *Node) MeasureMemory() map[string]MemoryUsage {
 	usages, ledger := map[string]MemoryUsage{"database_cache": {store.CacheBytes, store.CacheBytes}}, n.Ledger
 	ledger.read(func() {

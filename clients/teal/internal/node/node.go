@@ -51,7 +51,7 @@ type Parameters struct {
 	Exit func(error)
 }
 
-// Snapshot is an immutable picture of the node.
+// Snapshot is an immutable copy of the node's status.
 type Snapshot struct {
 	history.Reader
 	State      syncer.State
@@ -173,7 +173,7 @@ func (n *Node) exitUnlessRejection(err error) {
 // GetTimeMs returns the system clock in Unix milliseconds.
 func (n *Node) GetTimeMs() int64 { return n.Clock() }
 
-// GetPeerClockMs implements NET-STATUS-2.
+// GetPeerClockMs returns the time according to the peers' statuses (NET-STATUS-2).
 func (n *Node) GetPeerClockMs(nowMs int64) int64 {
 	return wire.SampleClocks(n.Host.ListStatuses(), nowMs).ComputePeerClockMs(n.snapshot.Load().HeadSchedule.GetMemberStake, nowMs)
 }

@@ -96,7 +96,7 @@ func (l *Ledger) setNetwork(identity *store.Identity) (chain.Parameters, error) 
 	}, nil
 }
 
-// openChain implements NODE-GENESIS-1.
+// openChain loads the stored chain, or creates it in an empty store (NODE-GENESIS-1).
 func (l *Ledger) openChain(directory *options.NetworkDirectory) error {
 	n, identity := l.node, l.node.store.GetIdentity()
 	if identity == nil {

@@ -9,7 +9,6 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
 )
 
-// SYNC-ROUND-4
 func TestInterruptedPassNeitherEndsSyncingNorWritesSyncedMarker(t *testing.T) {
 	for name, test := range map[string]struct {
 		startSlot, endSlot int64
@@ -45,7 +44,6 @@ func TestInterruptedPassNeitherEndsSyncingNorWritesSyncedMarker(t *testing.T) {
 	}
 }
 
-// SYNC-ROUND-4
 func TestPauseDuringSyncedMarkerWriteDoesNotPublishReadyState(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 0)

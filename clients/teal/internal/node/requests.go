@@ -101,7 +101,7 @@ func (r responder) findLocator(locator []types.Root) (*types.BlockHeader, error)
 	return nil, chain.ErrNotFound
 }
 
-// serveBlocksAfter implements REQ-BLOCKS-1.
+// serveBlocksAfter sends the blocks that follow the first known locator root (REQ-BLOCKS-1).
 func (r responder) serveBlocksAfter(request *wire.BlocksAfterRequest) error {
 	if err := checkBlockCount(request.Count); err != nil {
 		return err
@@ -136,7 +136,7 @@ func (r responder) serveCertifiedBlocksAfter(request *wire.BlocksAfterRequest) e
 	return r.serveBlocksAfter(request)
 }
 
-// serveAncestors implements REQ-BLOCKS-2.
+// serveAncestors sends a block and its ancestors (REQ-BLOCKS-2).
 func (r responder) serveAncestors(request *wire.AncestorsRequest) error {
 	if err := checkBlockCount(request.Count); err != nil {
 		return err
@@ -164,7 +164,7 @@ func (r responder) serveAnchor() error {
 	return r.send.WriteBytes(ssz.Encode(anchor))
 }
 
-// serveHandoffs implements REQ-HANDOFFS-1.
+// serveHandoffs sends the handoff records from a set number on (REQ-HANDOFFS-1).
 func (r responder) serveHandoffs(request *wire.HandoffsRequest) error {
 	records, size := r.Handoffs[min(request.FirstSetNumber, uint64(len(r.Handoffs))):], 16
 	for index := range records {
@@ -177,7 +177,7 @@ func (r responder) serveHandoffs(request *wire.HandoffsRequest) error {
 	return r.send.WriteBytes(ssz.Encode(&types.Handoffs{Records: records}))
 }
 
-// serveChunks implements REQ-CHUNKS-1 and REQ-CHUNKS-2.
+// serveChunks sends the requested chunks of a checkpoint state (REQ-CHUNKS-1 and REQ-CHUNKS-2).
 func (r responder) serveChunks(request *wire.ChunksRequest) error {
 	manifest := r.store.GetManifest(request.StateRoot)
 	getChunk := func(index int) ([]byte, error) { return r.store.GetChunk(request.StateRoot, index) }
@@ -208,7 +208,7 @@ func (r responder) serveChunks(request *wire.ChunksRequest) error {
 	return nil
 }
 
-// serveRoutes implements REQ-ROUTES-1.
+// serveRoutes sends the kept routes (REQ-ROUTES-1).
 func (r responder) serveRoutes() error {
 	var routes []*wire.SignedRoute
 	r.Ledger.read(func() { routes = r.Ledger.validator.GetRoutes(uint64(max(r.GetClockSlot(), 0))) })

@@ -182,7 +182,7 @@ func (s *signerService) reportChanges(old, current *Snapshot, chainEvents []chai
 	}
 }
 
-// sendDurable sends a frame on whose word a signer may sign, once the store would survive a power loss.
+// sendDurable sends a frame that permits a signer to sign, once the store would survive a power loss.
 func (s *signerService) sendDurable(frame []byte, sessions ...*signerSession) {
 	s.node.ExitOnError(s.node.store.Sync())
 	for _, session := range sessions {

@@ -84,7 +84,7 @@ func (h *Host) runDialer() {
 	}
 }
 
-// maintainPeers implements NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6.
+// maintainPeers dials peers and asks for address book entries as needed (NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6).
 func (h *Host) maintainPeers() {
 	now, demand := time.Now(), h.discovery.demand
 	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers}

@@ -37,7 +37,7 @@ type gossipState struct {
 	relays map[string]pubsub.RelayCancelFunc
 }
 
-// computeMessageID implements GOSSIP-1.
+// computeMessageID returns the id by which gossip detects duplicates (GOSSIP-1).
 func computeMessageID(message *pubsubpb.Message) string {
 	hash := sha256.New()
 	hash.Write([]byte(message.GetTopic()))

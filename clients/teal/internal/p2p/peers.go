@@ -116,7 +116,7 @@ func (h *Host) ListPeers() (summaries []PeerSummary) {
 	return summaries
 }
 
-// Penalize implements NET-SCORE-1.
+// Penalize charges amount to a peer's score, which may ban it (NET-SCORE-1).
 func (h *Host) Penalize(key types.EdKey, amount int, cause error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

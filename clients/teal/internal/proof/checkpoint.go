@@ -35,7 +35,7 @@ func VerifyAnchorState(config *types.Config, anchor *types.CheckpointAnchor) err
 	return VerifyManifest(&anchor.Manifest, current.StateRoot)
 }
 
-// VerifyManifest implements CHECKPOINT-2.
+// VerifyManifest checks that manifest describes the state with stateRoot (CHECKPOINT-2).
 func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 	fieldRoots := []types.Root{ssz.ComputeRoot(&manifest.Core)}
 	for _, list := range []struct {

@@ -65,7 +65,7 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 	return pending, isValid && len(pending) > 0 && len(pending) <= types.MaxGroups
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-8.
+// VerifyRecord checks that record proves finality under the known sets (PROOF-1 to PROOF-8).
 func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	voters, err := h.verifyProof(record)
 	if err != nil {

@@ -38,7 +38,8 @@ func (c Conflict) GetClaims(groups []types.Group) []committee.Claim {
 	return c.claims[:]
 }
 
-// CheckOffender implements STF-EVIDENCE-1 to STF-EVIDENCE-3.
+// CheckOffender checks that the messages conflict and that their group can be convicted (STF-EVIDENCE-1 to
+// STF-EVIDENCE-3).
 func (c Conflict) CheckOffender(groups []types.Group) error {
 	switch {
 	case !c.isConflicting:
@@ -81,7 +82,7 @@ func (t *transition) applyConflict(conflict Conflict) error {
 	return nil
 }
 
-// convictGroup implements STF-EVIDENCE-5.
+// convictGroup applies valid evidence against a group (STF-EVIDENCE-5).
 func (t *transition) convictGroup(groupID uint64) {
 	const stakeOffset = len(types.BLSKey{})
 	group := &t.editRegistry().Groups[groupID]

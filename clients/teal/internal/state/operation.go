@@ -54,7 +54,7 @@ var payloadDecoders = map[uint8]func([]byte) (effect, error){
 	types.KindSetBlockLimit:       bindPayload((*transition).setBlockLimit),
 }
 
-// decodePayload implements GOV-1.
+// decodePayload returns the effect of a well-formed operation (GOV-1).
 func decodePayload(operation *types.Operation) (effect, error) {
 	decode, found := payloadDecoders[operation.Kind]
 	if !found {
@@ -78,7 +78,7 @@ func GetOperationNonce(core *types.StateCore, operation *types.Operation) (uint6
 	return 0, types.Reject("GOV-2", types.CodeWrongAuthority, "kind=%d has member=%d, expected 0 for a consortium kind and an active member otherwise", operation.Kind, operation.Member)
 }
 
-// CheckPayload implements GOV-1.
+// CheckPayload checks that an operation is well-formed (GOV-1).
 func CheckPayload(operation *types.Operation) error {
 	_, err := decodePayload(operation)
 	return err
@@ -98,7 +98,7 @@ func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *
 	return t.applyOperation(signed)
 }
 
-// checkOperation implements GOV-7 and GOV-2 to GOV-5.
+// checkOperation runs the checks common to all operations, except that of signatures (GOV-7 and GOV-2 to GOV-5).
 func (t *transition) checkOperation(signed *types.SignedOperation) error {
 	core, slot, operation := &t.Core, t.Core.Slot, &signed.Operation
 	if (operation.Kind == types.KindSetAccountAllowance || operation.Kind == types.KindSetBlockLimit) && !t.version.HasGovernedLimits() {

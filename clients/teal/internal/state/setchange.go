@@ -9,7 +9,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// changeSet implements GOV-SET-1 to GOV-SET-8.
+// changeSet validates and applies a change of the validator set (GOV-SET-1 to GOV-SET-8).
 func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 	sets := &t.Core.Sets
 	if change.SetNumber != sets.SetNumber {

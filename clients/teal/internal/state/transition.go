@@ -56,7 +56,7 @@ func CheckHeader(network *types.Network, parent *types.BlockHeader, schedule *co
 	return proposer, nil
 }
 
-// CheckBodyRoot implements STF-HEADER-5.
+// CheckBodyRoot checks that a block's header commits to its body (STF-HEADER-5).
 func CheckBodyRoot(block *types.SignedBlock) error {
 	if root := block.Body.GetRoot(); block.Header.BodyRoot != root {
 		return types.Reject("STF-HEADER-5", types.CodeWrongBodyRoot, "body_root=%#x, expected %#x", block.Header.BodyRoot, root)
@@ -97,7 +97,7 @@ func (s *State) ApplyBlock(verifier *committee.Verifier, block *types.SignedBloc
 	return &t.undo, nil
 }
 
-// beginTransition implements STF-SLOT-1.
+// beginTransition advances the state to the header's slot (STF-SLOT-1).
 func (s *State) beginTransition(verifier *committee.Verifier, header *types.BlockHeader, options Options) *transition {
 	t := &transition{State: s, verifier: verifier, options: options, parentRoot: header.ParentRoot, version: s.Core.GetUpgrade().GetVersion(header.Slot),
 		undo: Undo{Core: s.Core, ValidatorCount: s.validators.count, AccountCount: s.accounts.count}}
@@ -161,7 +161,7 @@ func (t *transition) applyBody(body *types.BlockBody) error {
 	return nil
 }
 
-// removeConvicted implements STF-REMOVE-1.
+// removeConvicted takes convicted groups out of the validator set (STF-REMOVE-1).
 func (t *transition) removeConvicted() {
 	sets := &t.Core.Sets
 	isConvicted := func(entry types.SetEntry) bool { return t.Core.Groups[entry.GroupID].IsConvicted }

@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// runBackfill implements SYNC-BACKFILL-1.
+// runBackfill fetches the history below the earliest stored block (SYNC-BACKFILL-1).
 func (s *Syncer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
 		if !s.backfillOnce(ctx) {

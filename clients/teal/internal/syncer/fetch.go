@@ -207,7 +207,7 @@ func (f *fetch) fetchHeader(root types.Root, knownHeaders []types.BlockHeader) (
 	return &block.Header, nil
 }
 
-// fetchRecord implements SYNC-FETCH-1.
+// fetchRecord requests and adopts the record of a peer that has finalized further (SYNC-FETCH-1).
 func (f *fetch) fetchRecord() error {
 	if !f.getNeed(f.status).Record {
 		return nil

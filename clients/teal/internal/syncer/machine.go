@@ -160,7 +160,7 @@ const (
 	VerdictReady
 )
 
-// HandlePass implements SYNC-ROUND-2.
+// HandlePass decides whether a pass makes the node ready (SYNC-ROUND-2).
 func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	if m.State != StateSyncing || observation.IsProofWaiting {
 		return VerdictSyncing

@@ -157,14 +157,14 @@ func (s *Syncer) listUsable() []wire.PeerStatus {
 	return append(timely, slow...)
 }
 
-// blamelessCodes cost a peer no score (NET-SCORE-1).
-var blamelessCodes = []types.Code{
+// unpenalizedCodes cost a peer no score (NET-SCORE-1).
+var unpenalizedCodes = []types.Code{
 	types.CodeUnknownSet, types.CodeRetiredSet, types.CodeFutureSlot, types.CodeFinalizedSlot, types.CodeUnknownParent, types.CodeUnsupportedVersion,
 }
 
 // handleFailure excludes and penalizes a peer as the error of its fetch deserves. err may be nil.
 func (s *Syncer) handleFailure(status *wire.PeerStatus, err error) {
-	isInvalid := types.IsRejection(err) && !slices.Contains(blamelessCodes, types.GetCode(err))
+	isInvalid := types.IsRejection(err) && !slices.Contains(unpenalizedCodes, types.GetCode(err))
 	switch {
 	case isInvalid || errors.Is(err, wire.ErrTimeout) || errors.Is(err, errNoDelivery) || errors.Is(err, errPinMismatch):
 		s.logger.Warn("peer is excluded from sync passes (SYNC-ROUND-3)", "peer", fmt.Sprintf("%#x", status.Key), "cause", err)

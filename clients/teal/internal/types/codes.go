@@ -30,6 +30,7 @@ const (
 	CodeFinalizedSlot           Code = "finalized_slot"
 	CodeFutureSlot              Code = "future_slot"
 	CodeHistoryUnavailable      Code = "history_unavailable"
+	CodeInactiveMember          Code = "inactive_member"
 	CodeInsufficientFunds       Code = "insufficient_funds"
 	CodeInternalError           Code = "internal_error"
 	CodeInvalidAccounts         Code = "invalid_accounts"

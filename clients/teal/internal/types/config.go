@@ -29,7 +29,7 @@ func (c *Config) GetSlotAt(unixMs int64) int64 {
 	return elapsedMs / durationMs
 }
 
-// IsFuture implements CLOCK-2.
+// IsFuture reports whether slot starts later than the clock tolerance allows (CLOCK-2).
 func (c *Config) IsFuture(slot uint64, nowMs int64) bool {
 	latest := c.GetSlotAt(nowMs + ClockToleranceMs)
 	return latest < 0 || slot > uint64(latest)
