@@ -74,9 +74,9 @@ func (n *network) connectToNewNodes(directory *devnetdir.Directory) {
 	}
 }
 
-func listSigners() (targets []devnet.Target) {
+func listTargets(process devnetdir.Process) (targets []devnet.Target) {
 	for index := range nodeCount {
-		targets = append(targets, devnet.Target{Index: index, Process: devnetdir.SignerProcess})
+		targets = append(targets, devnet.Target{Index: index, Process: process})
 	}
 	return targets
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 )
 
 // loadSlotCount leaves about 80 slots more than the upgrade takes.
@@ -50,7 +52,7 @@ func (n *network) startRecording() (finish func()) {
 		if err := command.Wait(); err != nil {
 			n.Fatalf("%s: %v\n%s", command, err, &output)
 		}
-		n.Must(n.upgraded.Stop(listSigners()))
+		n.Must(n.upgraded.Stop(listTargets(devnetdir.SignerProcess)))
 		for index := range nodeCount {
 			name := fmt.Sprintf("signatures-%d.jsonl", index)
 			n.WriteFile("run/history/signatures/"+name, n.ReadFile("net/logs/"+name))

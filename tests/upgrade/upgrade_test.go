@@ -59,7 +59,7 @@ func TestUpgradeKeepsDataAndFinality(t *testing.T) {
 // replaceThird returns the id of a transfer that each node held when it was replaced.
 func (n *network) replaceThird(third int, stop func([]devnet.Target) error, saved savedHistory) (heldIDs []types.TransferID) {
 	firstIndex, endIndex := third*thirdNodeCount, (third+1)*thirdNodeCount
-	signers, otherSigners := listSigners()[firstIndex:endIndex], slices.Delete(listSigners(), firstIndex, endIndex)
+	signers, otherSigners := listTargets(devnetdir.SignerProcess)[firstIndex:endIndex], slices.Delete(listTargets(devnetdir.SignerProcess), firstIndex, endIndex)
 	n.Must(stop(signers))
 	// Without signers there is no block, so a transfer is pending only if the new program has read it from the old store.
 	n.Must(n.upgraded.Signal(otherSigners, syscall.SIGSTOP))
@@ -80,16 +80,20 @@ func (n *network) replaceThird(third int, stop func([]devnet.Target) error, save
 	return heldIDs
 }
 
-// replaceNode checks the new program's first answers, before it can have fetched lost data from peers.
+// replaceNode checks that the new program has the old program's whole history. The nodes with a lower
+// index, its only compatible peers, are paused meanwhile, so that it can neither fetch lost data nor
+// raise its earliest_slot through checkpoint sync.
 func (n *network) replaceNode(index int, stop func([]devnet.Target) error, saved savedHistory) {
-	targets := []devnet.Target{{Index: index, Process: devnetdir.NodeProcess}}
+	targets, upgradedNodes := []devnet.Target{{Index: index, Process: devnetdir.NodeProcess}}, listTargets(devnetdir.NodeProcess)[:index]
 	before := n.getSyncStatus(index)
 	n.Must(stop(targets))
+	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGSTOP))
 	n.startUpgraded(targets)
-	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot {
-		n.Fatalf("node=%d has finalized_slot=%d, expected at least %d", index, after.FinalizedSlot, before.FinalizedSlot)
+	if after := n.getSyncStatus(index); after.FinalizedSlot < before.FinalizedSlot || after.EarliestSlot > before.EarliestSlot {
+		n.Fatalf("node=%d has the finalized slots %d..%d, expected at least %d..%d", index, after.EarliestSlot, after.FinalizedSlot, before.EarliestSlot, before.FinalizedSlot)
 	}
 	n.checkHistory(index, saved)
+	n.Must(n.upgraded.Signal(upgradedNodes, syscall.SIGCONT))
 }
 
 func (n *network) checkPending(index int, id types.TransferID) {
