@@ -92,16 +92,27 @@ func (a *audit) hasReachableQuorum(timeMs int64) bool {
 // canReachClients reports whether the signer of a node can reach nodes of as many clients as must
 // agree (SIGNER-AGREE-1). A signer that uses every node of the network is assumed to.
 func (a *audit) canReachClients(signerNode int, timeMs int64) bool {
-	listed, reachable := map[string]bool{}, map[string]bool{}
-	for _, node := range a.Manifest.Nodes[signerNode].SignerNodes {
-		client := a.Manifest.Nodes[node].Client
-		listed[client] = true
+	reachableCount := a.countSignerClients(signerNode, func(node int) bool {
 		isRunning := !a.hasFault(node, recording.ProcessNode, timeMs, timeMs, recording.Kill, recording.Pause)
-		if isRunning && a.getSide(node, timeMs, timeMs) == a.getSide(signerNode, timeMs, timeMs) {
-			reachable[client] = true
+		return isRunning && a.getSide(node, timeMs, timeMs) == a.getSide(signerNode, timeMs, timeMs)
+	})
+	return reachableCount >= a.getRequiredClientCount(signerNode)
+}
+
+// getRequiredClientCount returns a signer's required-clients, or 0 if the manifest does not list its nodes.
+func (a *audit) getRequiredClientCount(signerNode int) int {
+	return min(a.countSignerClients(signerNode, func(int) bool { return true }), requiredClientCount)
+}
+
+// countSignerClients returns the number of different clients among a signer's nodes for which isSelected is true.
+func (a *audit) countSignerClients(signerNode int, isSelected func(node int) bool) int {
+	clients := map[string]bool{}
+	for _, node := range a.Manifest.Nodes[signerNode].SignerNodes {
+		if isSelected(node) {
+			clients[a.Manifest.Nodes[node].Client] = true
 		}
 	}
-	return len(reachable) >= min(len(listed), requiredClientCount)
+	return len(clients)
 }
 
 // getGroupNodes maps each group to the index of its signer's node.

@@ -39,16 +39,14 @@ func (a *audit) checkFinalizeTarget(node int, finalize *recording.Signature, vot
 	root := finalize.Vote.Data.BlockRoot
 	// The last version 1 block can get a finalize vote once a version 2 block exists, which may be a slot early.
 	latestSlot := max(finalize.Slot, uint64(max(a.config.SlotAt(a.getSigningTime(node, finalize).toMs)+1, 0)))
-	// A signer that has had a false Certified takes the chain to be at version 2 from then on.
-	isMisled := slices.ContainsFunc(a.Manifest.Nodes[node].SignerNodes, func(ownNode int) bool {
-		return a.hasFault(ownNode, recording.ProcessNode, 0, a.getSigningTime(node, finalize).toMs, recording.LieToSigners)
-	})
+	// A signer that has had a false Certified from its required clients takes the chain to be at version 2 from then on.
+	isFalseCertifiedAgreed := a.hasRequiredLyingClients(node, interval{0, a.getSigningTime(node, finalize).toMs})
 	switch {
 	case *finalize.Vote != types.NewFinalizeVote(a.signedHeaders[root]).Encode():
 		a.fail(P3, "group=%d signed %+v, expected the finalize vote of a signed block (STF-VOTE-1)", finalize.GroupID, *finalize.Vote)
 	case !votedRoots[root]:
 		a.fail(P3, "group=%d signed a finalize vote for slot=%d root=%s without a block vote for it (SIGNER-FINALIZE-1)", finalize.GroupID, finalize.Slot, root)
-	case a.getVersion(latestSlot) < types.Version2 && !isMisled:
+	case a.getVersion(latestSlot) < types.Version2 && !isFalseCertifiedAgreed:
 		a.fail(P3, "group=%d signed a finalize vote for slot=%d in version 1 (SIGNER-FINALIZE-1)", finalize.GroupID, finalize.Slot)
 	default:
 		return true

@@ -64,7 +64,8 @@ func (a *audit) checkSignatures() {
 		}
 		signatures := slices.DeleteFunc(slices.Clone(byGroup[groupID]), func(signature *recording.Signature) bool {
 			signed := a.getSigningTime(node, signature)
-			return a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate) || a.isForForgedBlock(node, signature)
+			isForgeryAgreed := a.isForForgedBlock(node, signature) && a.hasRequiredLyingClients(node, a.getReportInterval(node, signature))
+			return isForgeryAgreed || a.hasFault(node, recording.ProcessSigner, signed.fromMs-a.slotMs, signed.toMs, recording.Equivocate)
 		})
 		slices.SortStableFunc(signatures, func(x, y *recording.Signature) int { return cmp.Compare(x.Slot, y.Slot) })
 		a.checkGroup(node, signatures)
@@ -77,21 +78,31 @@ func (a *audit) checkSignatures() {
 	}
 }
 
-// isForForgedBlock reports whether a vote names a block that nobody signed, and the signer's own
-// member's nodes were lying to it. That member is faulty, so the vote breaks no promise.
+// isForForgedBlock reports whether a vote names a block that nobody signed, while one of the signer's nodes was lying to it.
 func (a *audit) isForForgedBlock(node int, signature *recording.Signature) bool {
 	if signature.Vote == nil {
 		return false
 	}
 	_, isSigned := a.signedHeaders[signature.Vote.Data.BlockRoot]
-	return !isSigned && a.hasLyingNode(node, signature)
+	return !isSigned && a.countLyingClients(node, a.getReportInterval(node, signature)) > 0
 }
 
-// hasLyingNode reports whether one of a signer's nodes lied to it between the slot before a signature's and its signing.
-func (a *audit) hasLyingNode(node int, signature *recording.Signature) bool {
-	return slices.ContainsFunc(a.Manifest.Nodes[node].SignerNodes, func(ownNode int) bool {
-		return a.hasFault(ownNode, recording.ProcessNode, a.config.SlotStartMs(signature.Slot)-a.slotMs, a.getSigningTime(node, signature).toMs, recording.LieToSigners)
+// getReportInterval returns the time from the slot before a signature's until its signing.
+func (a *audit) getReportInterval(node int, signature *recording.Signature) interval {
+	return interval{a.config.SlotStartMs(signature.Slot) - a.slotMs, a.getSigningTime(node, signature).toMs}
+}
+
+// countLyingClients returns the number of different clients among the nodes that lied to a signer during period.
+func (a *audit) countLyingClients(signerNode int, period interval) int {
+	return a.countSignerClients(signerNode, func(node int) bool {
+		return a.hasFault(node, recording.ProcessNode, period.fromMs, period.toMs, recording.LieToSigners)
 	})
+}
+
+// hasRequiredLyingClients reports whether as many clients lied to a signer as must agree (SIGNER-AGREE-1).
+// Its member is then faulty, so a signature that they caused breaks no promise.
+func (a *audit) hasRequiredLyingClients(signerNode int, period interval) bool {
+	return a.countLyingClients(signerNode, period) >= max(a.getRequiredClientCount(signerNode), 1)
 }
 
 // checkpointVote is a vote with its block's checkpoint at the boundary of its slot.
@@ -113,6 +124,10 @@ func (a *audit) checkGroup(node int, signatures []*recording.Signature) {
 			}
 			lastBlock = signature
 			continue
+		}
+		if a.isForForgedBlock(node, signature) {
+			a.fail(P3, "group=%d voted in slot=%d for the forged block_root=%s, although fewer than required_clients=%d lied (SIGNER-AGREE-1)",
+				signature.GroupID, signature.Slot, signature.Vote.Data.BlockRoot, a.getRequiredClientCount(node))
 		}
 		if signature.IsFinalizeVote() {
 			continue

@@ -90,3 +90,45 @@ func TestPlantedVersion2ViolationIsCaught(t *testing.T) {
 		})
 	}
 }
+
+// restrictSignerLies replaces the nodes of the lie_to_signers fault, which are 1, 5 and 9, one of each client.
+func (f *fixture) restrictSignerLies(nodes ...int) {
+	findFirst(f, f.Manifest.Faults, func(fault recording.Fault) bool { return fault.Action == recording.LieToSigners }).Nodes = nodes
+}
+
+func TestLiesExcuseVotesOnlyFromRequiredClients(t *testing.T) {
+	t.Parallel()
+	for _, test := range []struct {
+		name                  string
+		lyingNodes, cootNodes []int
+		isViolationExpected   bool
+	}{
+		{"one of three clients", []int{1}, nil, true},
+		{"two nodes of one of two clients", []int{1, 5}, []int{1, 5}, true},
+		{"two of three clients", []int{1, 5}, nil, false},
+		{"the only client", []int{1}, []int{1, 5, 9}, false},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			t.Parallel()
+			f := loadArchive(t, "testdata/upgrade.zip")
+			f.restrictSignerLies(test.lyingNodes...)
+			for _, node := range test.cootNodes {
+				f.Manifest.Nodes[node].Client = "coot"
+			}
+			for _, node := range test.lyingNodes {
+				f.addFault(recording.LieToSigners, node, 1, 2)
+			}
+			finalize := *findFirst(f, f.Signatures, func(signature recording.Signature) bool {
+				return signature.IsBlockVote() && signature.GroupID == lyingNode && signature.Slot == version1Slot
+			})
+			finalize.Vote = new(types.FinalizeVote{Slot: finalize.Slot, BlockRoot: finalize.Vote.Data.BlockRoot, SetsRoot: finalize.Vote.Data.SetsRoot}.Encode())
+			f.Signatures = append(f.Signatures, finalize)
+			violations := strings.Join(f.check().GetCheck(P3).Violations, "\n")
+			for _, text := range []string{"SIGNER-AGREE-1", "in version 1"} {
+				if strings.Contains(violations, text) != test.isViolationExpected {
+					t.Errorf("violations=%q, expected one with %q: %t", violations, text, test.isViolationExpected)
+				}
+			}
+		})
+	}
+}
