@@ -49,8 +49,9 @@ func parseCommandLine(arguments []string) (*commandLine, error) {
 	flags.StringVar(&line.logLevel, "debug-level", "info", "debug, info, warn or error")
 	flags.BoolVar(&line.isVersionRequested, "version", false, "print the version")
 	line.faults.AddFlags(flags)
-	if err := flags.Parse(arguments); err != nil || line.isVersionRequested {
-		return line, err
+	parseErr := flags.Parse(arguments)
+	if parseErr != nil || line.isVersionRequested {
+		return line, parseErr
 	}
 	line.operands = flags.Args()
 	if *configPath == "" {

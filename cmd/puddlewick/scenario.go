@@ -38,7 +38,7 @@ func addGeneratorFlags(command *cobra.Command, options *scenario.GeneratorOption
 }
 
 func printScenarioResult(command *cobra.Command, result *checker.Result, directory string) error {
-	if err := errors.Join(reportpage.WriteSummary(command.OutOrStdout(), result), scenario.GetVerdict(result, directory)); err != nil {
+	if err := errors.Join(reportpage.WriteSummary(command.OutOrStdout(), result), scenario.CheckResult(result, directory)); err != nil {
 		return err
 	}
 	_, err := fmt.Fprintf(command.OutOrStdout(), "scenario %s passed; the reports are in %s\n", result.Name, directory)

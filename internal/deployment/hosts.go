@@ -40,13 +40,15 @@ func parseHosts(content []byte) (hosts []Host, err error) {
 	const example = `lines such as "- {host: 192.0.2.1, site: east, nodes: 3}"`
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(&hosts); err != nil && !errors.Is(err, io.EOF) {
-		return nil, fmt.Errorf("expected %s: %w", example, err)
+	decodeErr := decoder.Decode(&hosts)
+	if decodeErr != nil && !errors.Is(decodeErr, io.EOF) {
+		return nil, fmt.Errorf("expected %s: %w", example, decodeErr)
 	}
 	if len(hosts) == 0 {
 		return nil, fmt.Errorf("host count=0, expected %s", example)
 	}
-	if err := decoder.Decode(new([]Host)); !errors.Is(err, io.EOF) {
+	nextDocumentErr := decoder.Decode(new([]Host))
+	if !errors.Is(nextDocumentErr, io.EOF) {
 		return nil, errors.New("the file has a second YAML document, expected one list")
 	}
 	isListed := map[string]bool{}

@@ -112,7 +112,8 @@ func TestCreateLeavesAnotherDirectoryAlone(t *testing.T) {
 	options, runOptions := newStubOptions(t, "alpha")
 	path := t.TempDir()
 	must(t, os.Mkdir(filepath.Join(path, "nodes"), 0o755))
-	if _, err := Create(t.Context(), path, options, runOptions); err == nil {
+	_, createErr := Create(t.Context(), path, options, runOptions)
+	if createErr == nil {
 		t.Fatal("Create succeeded, expected it to refuse a directory that is not empty")
 	}
 	_, err := os.Stat(filepath.Join(path, "nodes"))

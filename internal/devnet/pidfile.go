@@ -50,8 +50,9 @@ func readLivePID(path string) (int, error) {
 		return 0, err
 	}
 	defer file.Close()
-	if err := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB); !errors.Is(err, syscall.EWOULDBLOCK) {
-		return 0, err
+	lockErr := syscall.Flock(int(file.Fd()), syscall.LOCK_SH|syscall.LOCK_NB)
+	if !errors.Is(lockErr, syscall.EWOULDBLOCK) {
+		return 0, lockErr
 	}
 	content, err := io.ReadAll(file)
 	if err != nil {
@@ -79,8 +80,9 @@ func signalLivePID(path string, signal syscall.Signal) error {
 	if currentPID, err := readLivePID(path); currentPID != pid {
 		return err
 	}
-	if err := process.Signal(signal); !errors.Is(err, os.ErrProcessDone) {
-		return err
+	signalErr := process.Signal(signal)
+	if !errors.Is(signalErr, os.ErrProcessDone) {
+		return signalErr
 	}
 	return nil
 }

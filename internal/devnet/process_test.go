@@ -59,8 +59,9 @@ func TestStartAllCarriesOnWithoutABrokenClient(t *testing.T) {
 	options, runOptions := newStubOptions(t, "broken", "alpha")
 	network := createNetwork(t, options, runOptions)
 	var startError *StartError
-	if err := network.StartAll(t.Context()); !errors.As(err, &startError) || len(startError.Targets) != 2 || !strings.Contains(err.Error(), "NODE-GENESIS-1") {
-		t.Fatalf("error=%v, expected two exited nodes and the cause from the log", err)
+	startAllErr := network.StartAll(t.Context())
+	if !errors.As(startAllErr, &startError) || len(startError.Targets) != 2 || !strings.Contains(startAllErr.Error(), "NODE-GENESIS-1") {
+		t.Fatalf("error=%v, expected two exited nodes and the cause from the log", startAllErr)
 	}
 	for _, saved := range readSavedNodes(t, network) {
 		if (saved.PID != nil) != (saved.Client == "alpha") || saved.SignerPID == nil {
@@ -70,16 +71,16 @@ func TestStartAllCarriesOnWithoutABrokenClient(t *testing.T) {
 }
 
 func TestReusedPIDIsNotSignalled(t *testing.T) {
-	bystander := exec.Command("cat")
-	input, err := bystander.StdinPipe()
+	unrelatedCommand := exec.Command("cat")
+	input, err := unrelatedCommand.StdinPipe()
 	must(t, err)
-	must(t, bystander.Start())
+	must(t, unrelatedCommand.Start())
 	options, runOptions := newStubOptions(t, "alpha")
 	network, target := createNetwork(t, options, runOptions), Target{0, devnetdir.NodeProcess}
-	must(t, os.WriteFile(getPIDPath(network.GetDirectory(), target), []byte(strconv.Itoa(bystander.Process.Pid)), 0o644))
+	must(t, os.WriteFile(getPIDPath(network.GetDirectory(), target), []byte(strconv.Itoa(unrelatedCommand.Process.Pid)), 0o644))
 	must(t, network.Kill([]Target{target}))
 	must(t, input.Close())
-	must(t, bystander.Wait())
+	must(t, unrelatedCommand.Wait())
 }
 
 func TestSnapshotWipeAndRestore(t *testing.T) {

@@ -91,8 +91,9 @@ func TestCancellationInterruptsHandshake(t *testing.T) {
 		cancel()
 		<-t.Context().Done()
 	}()
-	if _, err := identity.Dial(ctx, listener.Addr().String(), key); !errors.Is(err, context.Canceled) {
-		t.Fatalf("err=%v, expected context.Canceled", err)
+	_, dialErr := identity.Dial(ctx, listener.Addr().String(), key)
+	if !errors.Is(dialErr, context.Canceled) {
+		t.Fatalf("err=%v, expected context.Canceled", dialErr)
 	}
 }
 

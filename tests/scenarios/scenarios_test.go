@@ -117,8 +117,9 @@ func TestInterruptionStopsEveryProcess(t *testing.T) {
 		t.Fatal(err)
 	}
 	rest, _ := io.ReadAll(progress)
-	if err := command.Wait(); err == nil || !strings.Contains(string(rest), "interrupted") {
-		t.Fatalf("err=%v output=%q, expected a failure that names the interruption", err, rest)
+	waitErr := command.Wait()
+	if waitErr == nil || !strings.Contains(string(rest), "interrupted") {
+		t.Fatalf("err=%v output=%q, expected a failure that names the interruption", waitErr, rest)
 	}
 	for _, node := range directory.Nodes {
 		for _, pid := range []*int{node.PID, node.SignerPID} {

@@ -89,7 +89,8 @@ func (s *Shell) RunJSON(line string, target any) {
 // ExpectFailure runs a command that must fail with a message that contains expected.
 func (s *Shell) ExpectFailure(line, expected string) {
 	s.Helper()
-	if output, err := s.Try(line); err == nil || !strings.Contains(output, expected) {
+	output, err := s.Try(line)
+	if err == nil || !strings.Contains(output, expected) {
 		s.Fatalf("puddlewick %s: output=%q and error=%v, expected a failure with %q", line, output, err, expected)
 	}
 }

@@ -101,8 +101,9 @@ func parseFile(content []byte) (*File, error) {
 	file := &File{RequiredClients: defaultRequiredClients}
 	decoder := yaml.NewDecoder(bytes.NewReader(content))
 	decoder.KnownFields(true)
-	if err := decoder.Decode(file); err != nil && !errors.Is(err, io.EOF) {
-		return nil, errors.New(strings.Join(strings.Fields(err.Error()), " ")) // A fatal error is one line.
+	decodeErr := decoder.Decode(file)
+	if decodeErr != nil && !errors.Is(decodeErr, io.EOF) {
+		return nil, errors.New(strings.Join(strings.Fields(decodeErr.Error()), " ")) // A fatal error is one line.
 	}
 	return file, nil
 }

@@ -50,7 +50,8 @@ func decodeRecord(content []byte, owner Owner) (protection.Record, error) {
 		return protection.Record{}, errors.New("the record is corrupt: its checksum does not match")
 	}
 	var version uint64
-	if err := ssz.Unmarshal(encoded[:min(len(encoded), 8)], &version); err != nil || version != recordFormatVersion {
+	versionErr := ssz.Unmarshal(encoded[:min(len(encoded), 8)], &version)
+	if versionErr != nil || version != recordFormatVersion {
 		return protection.Record{}, fmt.Errorf("format_version=%d, expected %d", version, recordFormatVersion)
 	}
 	var file recordFile

@@ -130,7 +130,8 @@ func TestFailedWriteIsPermanent(t *testing.T) {
 	store.file = readOnly
 	firstErr := store.Save(testRecord)
 	store.file = writable
-	if secondErr := store.Save(testRecord); firstErr == nil || secondErr == nil || store.GetRecord() == testRecord {
+	secondErr := store.Save(testRecord)
+	if firstErr == nil || secondErr == nil || store.GetRecord() == testRecord {
 		t.Fatalf("errors=%v and %v, record=%+v; expected two errors and the old record", firstErr, secondErr, store.GetRecord())
 	}
 }

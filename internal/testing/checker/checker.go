@@ -69,7 +69,7 @@ func Check(recorded *recording.History) (*Result, error) {
 	a.checkProcesses()
 	a.measureRun()
 	a.checkExpectations()
-	a.result.conclude()
+	a.result.computeSummary()
 	return a.result, nil
 }
 

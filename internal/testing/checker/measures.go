@@ -49,13 +49,13 @@ func getMeasures() map[string]func(*audit, window) float64 {
 		"compared_state_share":        (*audit).measureComparedStateShare,
 		"divergence_report_slots":     (*audit).measureDivergenceReport,
 		"catch_up_slots": func(a *audit, w window) float64 {
-			return a.getWorstStall(w, func(s Stall) Number { return s.CatchUpSlots })
+			return a.getStallMaximum(w, func(s Stall) Number { return s.CatchUpSlots })
 		},
 		"resume_slots": func(a *audit, w window) float64 {
-			return a.getWorstStall(w, func(s Stall) Number { return s.ResumeSlots })
+			return a.getStallMaximum(w, func(s Stall) Number { return s.ResumeSlots })
 		},
 		"backlog_seconds": func(a *audit, w window) float64 {
-			return a.getWorstStall(w, func(s Stall) Number { return s.BacklogSeconds })
+			return a.getStallMaximum(w, func(s Stall) Number { return s.BacklogSeconds })
 		},
 		"protocol_version": func(a *audit, w window) float64 {
 			return float64(a.getVersion(a.finalized[a.getHeightAt(w.toSlot)].header.Slot))
@@ -348,8 +348,8 @@ func (a *audit) measureDivergenceReport(w window) float64 {
 	return getQuantile(delays, 1)
 }
 
-// getWorstStall returns the highest value among the stalls that end in the window.
-func (a *audit) getWorstStall(w window, getValue func(Stall) Number) float64 {
+// getStallMaximum returns the highest value among the stalls that end in the window.
+func (a *audit) getStallMaximum(w window, getValue func(Stall) Number) float64 {
 	var values []float64
 	for index, stall := range a.stalls {
 		if w.containsTime(stall.toMs) {

@@ -70,12 +70,12 @@ func TestInclusionDuringBulkSelectsOtherMembersWhileItIsPending(t *testing.T) {
 		submitted.ID[7] = row.sender
 		a.transfers = append(a.transfers, submitted)
 	}
-	everything := window{interval: interval{0, never}}
-	if seconds := a.measureInclusionDuringBulk(everything); seconds != 3 {
+	fullWindow := window{interval: interval{0, never}}
+	if seconds := a.measureInclusionDuringBulk(fullWindow); seconds != 3 {
 		t.Errorf("seconds=%g, expected 3", seconds)
 	}
 	a.transfers = slices.Delete(a.transfers, 0, 1)
-	if seconds := a.measureInclusionDuringBulk(everything); !math.IsNaN(seconds) {
+	if seconds := a.measureInclusionDuringBulk(fullWindow); !math.IsNaN(seconds) {
 		t.Errorf("seconds=%g without a bulk file, expected NaN", seconds)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-// eventGraceMs is how long a node's queries may lag behind its event stream.
-const eventGraceMs = 250
+// maxQueryLagMs is how long a node's queries may lag behind its event stream.
+const maxQueryLagMs = 250
 
 // finalityClaim is an observation in which a node calls a block finalized.
 type finalityClaim struct {
@@ -113,7 +113,7 @@ func (a *audit) checkProgress(progress finalityProgress, claim finalityClaim) {
 
 // checkRegression compares claim with the highest of maxima that arrived before requestMs. It returns maxima, or nil if claim is lower.
 func (a *audit) checkRegression(maxima []finalityClaim, claim finalityClaim, requestMs int64) []finalityClaim {
-	count := sort.Search(len(maxima), func(index int) bool { return maxima[index].TimeMs+eventGraceMs >= requestMs })
+	count := sort.Search(len(maxima), func(index int) bool { return maxima[index].TimeMs+maxQueryLagMs >= requestMs })
 	if count == 0 || claim.height >= maxima[count-1].height {
 		return maxima
 	}
@@ -133,7 +133,7 @@ func appendMaximum(maxima []finalityClaim, claim finalityClaim) []finalityClaim 
 // getPrecedingClaim returns the node's last claim before a request, unless the node may have lost data between that claim and answerMs.
 func (a *audit) getPrecedingClaim(node int, requestMs, answerMs int64) (nodeClaim, bool) {
 	claims := a.nodeClaims[node]
-	count := sort.Search(len(claims), func(index int) bool { return claims[index].timeMs+eventGraceMs >= requestMs })
+	count := sort.Search(len(claims), func(index int) bool { return claims[index].timeMs+maxQueryLagMs >= requestMs })
 	if count == 0 {
 		return nodeClaim{}, false
 	}

@@ -125,7 +125,7 @@ func (a *audit) checkFirstAnswers(node int, probes []recording.Event) {
 	}
 	for _, fault := range a.Manifest.Faults {
 		if !a.Manifest.IsExternal && fault.Action == recording.Pause && fault.Affects(node, recording.ProcessNode) && fault.EndMs-fault.StartMs >= minReturnPauseSlots*a.slotMs {
-			resets = append(resets, interval{fault.StartMs + eventGraceMs, fault.EndMs})
+			resets = append(resets, interval{fault.StartMs + maxQueryLagMs, fault.EndMs})
 		}
 	}
 	for _, probe := range probes {

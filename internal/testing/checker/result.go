@@ -191,7 +191,7 @@ func (r *Result) GetCheck(name string) *CheckOutcome {
 	return r.Checks[slices.IndexFunc(r.Checks, func(check *CheckOutcome) bool { return check.Name == name })]
 }
 
-func (r *Result) conclude() {
+func (r *Result) computeSummary() {
 	r.IsPassed = !slices.ContainsFunc(r.Checks, func(check *CheckOutcome) bool { return check.ViolationCount > 0 })
 	r.Promises, r.Exercised = map[string]bool{}, map[string]bool{}
 	for _, name := range []string{P1, P2, P3, P4, P5} {

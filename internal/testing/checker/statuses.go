@@ -7,9 +7,9 @@ import (
 )
 
 // getRequestTime returns when the bank sent the request for answer. The node evaluated it after
-// everything that had arrived by then. Without start_ms, the request is assumed to have taken eventGraceMs.
+// everything that had arrived by then. Without start_ms, the request is assumed to have taken maxQueryLagMs.
 func getRequestTime(answer recording.Answer) int64 {
-	return cmp.Or(answer.StartMs, answer.TimeMs-eventGraceMs)
+	return cmp.Or(answer.StartMs, answer.TimeMs-maxQueryLagMs)
 }
 
 // checkNotFinalYet tests an answer that STATUS-1 allows only until the node finalizes the transfer.
@@ -42,7 +42,7 @@ func (a *audit) checkInclusion(submitted *transfer, answer recording.Answer) {
 // checkNotHeld tests transfer_not_found. A query that was sent before the acknowledgement arrived may have overtaken the submission.
 func (a *audit) checkNotHeld(submitted *transfer, answer recording.Answer) {
 	isAfterAcknowledgement := submitted.heldMs < getRequestTime(answer) || a.hasStarted(answer.Node, submitted.heldMs, answer.TimeMs)
-	if answer.Node == submitted.holder && isAfterAcknowledgement && !a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
+	if answer.Node == submitted.lastNode && isAfterAcknowledgement && !a.hasLostData(answer.Node, recording.ProcessNode, submitted.heldMs-a.slotMs, answer.TimeMs) {
 		a.fail(Transfers, "%s has lost id=%s, which it acknowledged at time_ms=%d (HOLD-2)", a.describe(answer.Node, answer.TimeMs), answer.ID, submitted.heldMs)
 	}
 }

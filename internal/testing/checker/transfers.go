@@ -12,9 +12,9 @@ type transfer struct {
 	// height is that of the finalized block that includes it, or 0.
 	height int
 	result uint8
-	// firstNode is the first node that acknowledged it, and holder the latest, at heldMs. Both start as -1.
-	firstNode, holder int
-	heldMs            int64
+	// firstNode is the first node that acknowledged it, and lastNode the latest, at heldMs. Both start as -1.
+	firstNode, lastNode int
+	heldMs              int64
 	// finalMs is when the bank had proved the result, or else when a node first gave it.
 	finalMs  int64
 	isProved bool
@@ -33,7 +33,7 @@ func (a *audit) readSubmissions() {
 			a.fail(Transfers, "two rows have the same id=%s, expected separate transfers", submission.ID)
 		}
 		a.transferIndex[submission.ID] = len(a.transfers)
-		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, holder: -1, finalMs: never})
+		a.transfers = append(a.transfers, transfer{Submission: submission, firstNode: -1, lastNode: -1, finalMs: never})
 	}
 	if len(a.transfers) != a.Manifest.RowCount {
 		a.fail(Recording, "submission_count=%d, expected row_count=%d", len(a.transfers), a.Manifest.RowCount)
@@ -90,7 +90,7 @@ func (a *audit) checkAnswers() {
 		switch submitted := &a.transfers[index]; {
 		case submitted.finalMs == never:
 			counts.Unresolved++
-			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.holder, submitted.height > 0)
+			a.fail(Transfers, "id=%s, due at time_ms=%d, has no final result: last acknowledged by node=%d, on the finalized chain=%t", submitted.ID, submitted.IntendedMs, submitted.lastNode, submitted.height > 0)
 		case submitted.result == types.ResultSettled:
 			counts.Settled++
 		case submitted.result == types.ResultExpired:
@@ -119,7 +119,7 @@ func (a *audit) checkAnswer(submitted *transfer, answer recording.Answer) {
 			a.checkInclusion(submitted, answer)
 		}
 		if answer.IsSubmission {
-			submitted.holder, submitted.heldMs = answer.Node, answer.TimeMs
+			submitted.lastNode, submitted.heldMs = answer.Node, answer.TimeMs
 		}
 	default:
 		a.checkFinalAnswer(submitted, answer)

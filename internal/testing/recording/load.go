@@ -49,14 +49,14 @@ func Load(directory string) (*History, error) {
 		return nil, err
 	}
 	h.FinalState, err = readSSZ[types.State](filepath.Join(directory, finalStateFile))
-	h.noteDefect(err)
+	h.recordDefect(err)
 	h.loadEvents(filepath.Join(directory, eventsFile))
 	h.visitFiles(filepath.Join(directory, blockDirectory), ".ssz", h.loadHeader)
 	h.visitFiles(GetSignatureDirectory(directory), ".jsonl", h.loadSignatures)
 	return h, nil
 }
 
-func (h *History) noteDefect(err error) {
+func (h *History) recordDefect(err error) {
 	if err != nil {
 		h.Defects = append(h.Defects, err.Error())
 	}
@@ -64,7 +64,7 @@ func (h *History) noteDefect(err error) {
 
 func (h *History) loadEvents(path string) {
 	for event, err := range readStream[Event](path) {
-		h.noteDefect(err)
+		h.recordDefect(err)
 		// An event of an unlisted node is dropped, and then missing from the manifest's count.
 		if err == nil && event.Node >= 0 && event.Node < len(h.Manifest.Nodes) {
 			h.Events = append(h.Events, event)
@@ -74,10 +74,10 @@ func (h *History) loadEvents(path string) {
 }
 
 func (h *History) visitFiles(directory, extension string, visit func(path string) error) {
-	h.noteDefect(filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
+	h.recordDefect(filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if err == nil && filepath.Ext(path) == extension {
 			if err := visit(path); err != nil {
-				h.noteDefect(fmt.Errorf("read %s: %w", path, err))
+				h.recordDefect(fmt.Errorf("read %s: %w", path, err))
 			}
 		}
 		return err

@@ -16,8 +16,9 @@ func TestStreamKeepsOrderAcrossBatchesAndReportsTruncation(t *testing.T) {
 	for amount := range uint64(recordCount) {
 		stream.Append(Submission{Amount: amount})
 	}
-	if count, err := stream.close(); err != nil || count != recordCount {
-		t.Fatalf("count=%d err=%v, expected %d", count, err, recordCount)
+	count, closeErr := stream.close()
+	if closeErr != nil || count != recordCount {
+		t.Fatalf("count=%d err=%v, expected %d", count, closeErr, recordCount)
 	}
 	countRecords := func() (count uint64, _ error) {
 		for record, err := range readStream[Submission](path) {
@@ -51,7 +52,8 @@ func TestStreamReturnsWriteErrorAtClose(t *testing.T) {
 		t.Fatal(err)
 	}
 	stream.Append(func() {})
-	if _, err := stream.close(); err == nil {
-		t.Fatal("err=nil, expected the encoding error")
+	_, closeErr := stream.close()
+	if closeErr == nil {
+		t.Fatal("closeErr=nil, expected the encoding error")
 	}
 }

@@ -83,11 +83,11 @@ func runGenerated(ctx context.Context, text []byte, directory string, options Op
 	if err != nil {
 		return err
 	}
-	return GetVerdict(result, directory)
+	return CheckResult(result, directory)
 }
 
-// GetVerdict returns nil if the result passed, and otherwise an error with the first violation of each failed check.
-func GetVerdict(result *checker.Result, outputDirectory string) error {
+// CheckResult returns nil if the result passed, and otherwise an error with the first violation of each failed check.
+func CheckResult(result *checker.Result, outputDirectory string) error {
 	var lines []string
 	for _, check := range result.Checks {
 		if check.ViolationCount > 0 {

@@ -30,8 +30,8 @@ func newChainCollector(r *recorder, genesisRoot types.Root) *chainCollector {
 	return &chainCollector{recorder: r, wakeup: make(chan struct{}, 1), parents: map[types.Root]types.Root{}, isComplete: map[types.Root]bool{genesisRoot: true}}
 }
 
-// noteFinalized tells the collector that a node has finalized a block.
-func (c *chainCollector) noteFinalized(reporter *observer, header types.BlockHeader) {
+// handleFinalized tells the collector that a node has finalized a block.
+func (c *chainCollector) handleFinalized(reporter *observer, header types.BlockHeader) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if header.Slot > c.latest.Slot {

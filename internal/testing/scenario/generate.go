@@ -59,7 +59,7 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 		return nil, fmt.Errorf("nodes=%d and clients=%q, expected at least %d nodes and one client", g.nodeCount, options.Clients, minGeneratedNodeCount)
 	}
 	g.all = g.Perm(g.nodeCount)
-	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], pickOne(g, options.Clients...)
+	g.faulty, g.client = g.all[:(g.nodeCount-1)/3], drawValue(g, options.Clients...)
 	var memberFlag string
 	if options.MemberCount != 0 {
 		g.faulty, memberFlag = g.listFaultyMemberNodes(), fmt.Sprintf(" --members %d", g.memberCount)
@@ -75,8 +75,8 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	var text strings.Builder
 	fmt.Fprintf(&text, "# puddlewick scenario generate --seed %d --nodes %d%s --slot-duration %s --clients %s\n", options.Seed, g.nodeCount, memberFlag, options.SlotDuration, clients)
 	fmt.Fprintf(&text, "network: {nodes: %d, clients: [%s], validators: %d, members: %d, accounts: 5000, slot_duration: %s, slots_per_epoch: 8, slots_per_checkpoint: %d, max_transfers_per_block: %d, protocol_version: %d}\n",
-		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, pickOne(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version)
-	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, pickOne(g, 20, 50, 100), options.Seed)
+		g.nodeCount, clients, 8*g.nodeCount, g.memberCount, options.SlotDuration, drawValue(g, 1, 1, 4, 8), generatedMaxTransfersPerBlock, version)
+	fmt.Fprintf(&text, "slots: %d\nload: {rate: %d, seed: %d, unfunded_share: 0.02}\nfaults:\n", generatedSlotCount, drawValue(g, 20, 50, 100), options.Seed)
 	slots := make([]int, 3+g.IntN(5))
 	for index := range slots {
 		slots[index] = g.drawSlot()
@@ -89,7 +89,7 @@ func Generate(options GeneratorOptions) ([]byte, error) {
 	// These draws are last, so that a seed keeps the faults above.
 	g.writeMemberFault(&text, options)
 	if g.IntN(4) == 0 {
-		fmt.Fprintf(&text, "  - {slot: %d, action: delay, delay_ms: %d, duration_slots: %d}\n", g.drawSlot(), options.SlotDuration.Milliseconds()*pickOne[int64](g, 1, 4, 12)/10, 1+g.IntN(maxFaultDurationSlots))
+		fmt.Fprintf(&text, "  - {slot: %d, action: delay, delay_ms: %d, duration_slots: %d}\n", g.drawSlot(), options.SlotDuration.Milliseconds()*drawValue[int64](g, 1, 4, 12)/10, 1+g.IntN(maxFaultDurationSlots))
 	}
 	if version < types.LatestVersion {
 		fmt.Fprintf(&text, "  - {slot: 1, action: schedule_upgrade, epoch: %d}\n", 2+g.IntN(5))
@@ -121,7 +121,7 @@ func (g generator) writeMemberFault(text *strings.Builder, options GeneratorOpti
 		actions = append(actions, recording.LieToSigners)
 	}
 	if nodes := g.listWholeMemberNodes(); len(nodes) > 0 {
-		fmt.Fprintf(text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", g.drawSlot(), pickOne(g, actions...), g.drawNodes(nodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
+		fmt.Fprintf(text, "  - {slot: %d, action: %s, %s, duration_slots: %d}\n", g.drawSlot(), drawValue(g, actions...), g.drawNodes(nodes, g.nodeCount), 1+g.IntN(maxFaultDurationSlots))
 	}
 }
 
@@ -142,7 +142,7 @@ func (g generator) listWholeMemberNodes() (nodes []int) {
 	return nodes
 }
 
-func pickOne[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
+func drawValue[T any](g generator, values ...T) T { return values[g.IntN(len(values))] }
 
 // drawNodes returns the nodes key for a non-empty subset of candidates with at most maxCount elements.
 func (g generator) drawNodes(candidates []int, maxCount int) string {
@@ -158,8 +158,8 @@ func (g generator) drawNodes(candidates []int, maxCount int) string {
 func (g generator) drawFault(slot int) (recording.Action, string) {
 	faulty, anyNodes := g.drawNodes(g.faulty, g.nodeCount), g.drawNodes(g.all, g.nodeCount)
 	duration := fmt.Sprintf(", duration_slots: %d", 1+g.IntN(maxFaultDurationSlots))
-	process := ", process: " + pickOne(g, "node", "signer", "both", "both")
-	action := pickOne(g, recording.Kill, recording.Kill, recording.Pause, recording.Partition, recording.Partition, recording.Wipe, recording.Rollback, recording.ClockSkew,
+	process := ", process: " + drawValue(g, "node", "signer", "both", "both")
+	action := drawValue(g, recording.Kill, recording.Kill, recording.Pause, recording.Partition, recording.Partition, recording.Wipe, recording.Rollback, recording.ClockSkew,
 		recording.Join, recording.Equivocate, recording.Diverge, recording.Restart, recording.SilentAggregator, recording.DishonestAggregator, recording.WithholdBlocks,
 		recording.Censor, recording.CrashAfterRecord, recording.FullDisk, recording.CorruptStore, recording.TruncateStore)
 	switch action {
@@ -172,7 +172,7 @@ func (g generator) drawFault(slot int) (recording.Action, string) {
 	case recording.Rollback:
 		return action, fmt.Sprintf("%s, snapshot_slot: %d%s", faulty, 1+g.IntN(slot-1), process)
 	case recording.ClockSkew:
-		return action, fmt.Sprintf("%s, offset_ms: %d%s", faulty, pickOne(g, -1, 1)*pickOne(g, 300, 1500, 4000, 20_000, 3_600_000), duration)
+		return action, fmt.Sprintf("%s, offset_ms: %d%s", faulty, drawValue(g, -1, 1)*drawValue(g, 300, 1500, 4000, 20_000, 3_600_000), duration)
 	case recording.Join:
 		return action, fmt.Sprintf("count: %d", 1+g.IntN(3))
 	case recording.Diverge:

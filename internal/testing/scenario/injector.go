@@ -21,7 +21,7 @@ import (
 
 // injector is the faultDriver of a network that the runner started. Faults may overlap, so it never
 // undoes one directly: it keeps the list of active faults, and reconcile makes the processes match it.
-// One goroutine owns it; only noteExit and the operations run on others.
+// One goroutine owns it; only recordExit and the operations run on others.
 type injector struct {
 	*recorder
 	interference
@@ -65,11 +65,11 @@ func (j *injector) startNetwork(ctx context.Context) error {
 		return err
 	}
 	for _, target := range j.listTargets(nil, recording.ProcessBoth) {
-		j.noteStart(target)
+		j.recordStart(target)
 	}
 	err := j.network.StartAll(ctx)
 	// A node that diverges at genesis refuses to start (NODE-GENESIS-1).
-	if failure, ok := errors.AsType[*devnet.StartError](err); ok && !slices.ContainsFunc(failure.Targets, func(target devnet.Target) bool { return !j.isUnder(target, recording.Diverge) }) {
+	if failure, ok := errors.AsType[*devnet.StartError](err); ok && !slices.ContainsFunc(failure.Targets, func(target devnet.Target) bool { return !j.hasActiveFault(target, recording.Diverge) }) {
 		err = nil
 	}
 	if err != nil {
@@ -262,7 +262,7 @@ func (f Fault) affects(target devnet.Target) bool {
 	return f.Process.Includes(recording.Process(target.Process)) && slices.Contains(f.Nodes, target.Index)
 }
 
-// isUnder reports whether an active fault with that action applies to a process.
-func (j *injector) isUnder(target devnet.Target, action recording.Action) bool {
+// hasActiveFault reports whether an active fault with that action applies to a process.
+func (j *injector) hasActiveFault(target devnet.Target, action recording.Action) bool {
 	return slices.ContainsFunc(j.active, func(fault activeFault) bool { return fault.Action == action && fault.affects(target) })
 }

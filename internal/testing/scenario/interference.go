@@ -34,7 +34,7 @@ func (j *injector) reconcileInterference() error {
 	j.relay.peerDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortPeer])
 	j.relay.directDelayMs.Store(delaysMs[PortBoth] + delaysMs[PortDirect])
 	for node, proxy := range j.proxies {
-		proxy.isLying.Store(j.isUnder(devnet.Target{Index: node, Process: devnetdir.NodeProcess}, recording.LieToBanks))
+		proxy.isLying.Store(j.hasActiveFault(devnet.Target{Index: node, Process: devnetdir.NodeProcess}, recording.LieToBanks))
 	}
 	directory := j.network.GetDirectory()
 	for ; directory.AdvertisedHost != "" && j.relayedNodeCount < len(directory.Nodes); j.relayedNodeCount++ {

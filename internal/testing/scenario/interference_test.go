@@ -35,8 +35,9 @@ func TestRelayDelaysEachChunkWithoutSerializingThem(t *testing.T) {
 			}
 		}
 		sender.Close()
-		if _, err := io.ReadFull(receiver, received); err != nil || string(received) != "abc" || time.Since(start) != 7*time.Second {
-			t.Errorf("received %q after %s with err=%v, expected abc after 7s", received, time.Since(start), err)
+		_, readErr := io.ReadFull(receiver, received)
+		if readErr != nil || string(received) != "abc" || time.Since(start) != 7*time.Second {
+			t.Errorf("received %q after %s with err=%v, expected abc after 7s", received, time.Since(start), readErr)
 		}
 	})
 }

@@ -164,7 +164,8 @@ func (o *observer) runEventStream(ctx context.Context) {
 	kinds := map[sdk.Topic]recording.Kind{sdk.TopicBlock: recording.KindImport, sdk.TopicHead: recording.KindHead, sdk.TopicFinalizedBlock: recording.KindFinalized}
 	for {
 		// A failure means that the node is down, which the probes record.
-		if stream, err := o.client.SubscribeEvents(ctx, sdk.TopicBlock, sdk.TopicHead, sdk.TopicFinalizedBlock); err == nil {
+		stream, err := o.client.SubscribeEvents(ctx, sdk.TopicBlock, sdk.TopicHead, sdk.TopicFinalizedBlock)
+		if err == nil {
 			for event, err := stream.Next(); err == nil; event, err = stream.Next() {
 				o.record(recording.Event{Kind: kinds[event.Topic], Slot: event.Slot, Root: event.Block, StateRoot: event.State})
 			}
@@ -185,7 +186,7 @@ func (o *observer) queryFinality(ctx context.Context, status sdk.SyncStatus) {
 		return
 	}
 	o.record(recording.Event{Kind: recording.KindFinalized, StartMs: startMs, Slot: header.Header.Slot, Root: header.Root, StateRoot: header.Header.StateRoot})
-	o.recorder.chain.noteFinalized(o, header.Header)
+	o.recorder.chain.handleFinalized(o, header.Header)
 	firstEpoch := o.lastStatus.FinalizedEpoch + 1
 	if status.FinalizedEpoch < o.lastStatus.FinalizedEpoch {
 		firstEpoch = 1

@@ -50,13 +50,13 @@ func (j *injector) getState(target devnet.Target) *processState {
 	return j.processes[target]
 }
 
-func (j *injector) noteStart(target devnet.Target) {
+func (j *injector) recordStart(target devnet.Target) {
 	state := j.getState(target)
-	state.isRunning, state.hasStore = true, state.hasStore || !j.isUnder(target, recording.Diverge)
+	state.isRunning, state.hasStore = true, state.hasStore || !j.hasActiveFault(target, recording.Diverge)
 	j.record(recording.Event{Kind: recording.KindStart, Node: target.Index, Process: recording.Process(target.Process)})
 }
 
-func (j *injector) noteExit(target devnet.Target, state *os.ProcessState) {
+func (j *injector) recordExit(target devnet.Target, state *os.ProcessState) {
 	j.exits <- exit{target, state, time.Now().UnixMilli()}
 }
 
@@ -86,15 +86,15 @@ func (j *injector) filterTargets(targets []devnet.Target, isSelected func(devnet
 // reconcile makes every process match the active faults.
 func (j *injector) reconcile() error {
 	targets := j.listTargets(nil, recording.ProcessBoth)
-	killed := j.filterTargets(targets, func(target devnet.Target, _ *processState) bool { return j.isUnder(target, recording.Kill) })
+	killed := j.filterTargets(targets, func(target devnet.Target, _ *processState) bool { return j.hasActiveFault(target, recording.Kill) })
 	if err := errors.Join(j.kill(killed), j.writeFaultFiles(), j.reconcileInterference(), j.addNodes(j.network.GetDirectory())); err != nil {
 		return err
 	}
 	started := j.filterTargets(targets, func(target devnet.Target, state *processState) bool {
-		return !state.isRunning && state.awaitedAction == "" && !j.isUnder(target, recording.Kill)
+		return !state.isRunning && state.awaitedAction == "" && !j.hasActiveFault(target, recording.Kill)
 	})
 	for _, target := range started {
-		j.noteStart(target)
+		j.recordStart(target)
 	}
 	var errs []error
 	if len(started) > 0 {
@@ -102,11 +102,11 @@ func (j *injector) reconcile() error {
 	}
 	for _, target := range targets {
 		state := j.getState(target)
-		if isPaused := state.isRunning && j.isUnder(target, recording.Pause); isPaused != state.isPaused {
+		if isPaused := state.isRunning && j.hasActiveFault(target, recording.Pause); isPaused != state.isPaused {
 			state.isPaused = isPaused
 			errs = append(errs, j.setPaused(target, isPaused))
 		}
-		if state.isRunning && !state.isDiskFull && j.isUnder(target, recording.FullDisk) {
+		if state.isRunning && !state.isDiskFull && j.hasActiveFault(target, recording.FullDisk) {
 			state.isDiskFull = true
 			errs = append(errs, j.fillDisk(target))
 		}
@@ -226,7 +226,7 @@ func (j *injector) handleExit(exited exit) error {
 		return err
 	}
 	state.markStopped()
-	if !event.IsExpected || j.isUnder(target, awaitedAction) {
+	if !event.IsExpected || j.hasActiveFault(target, awaitedAction) {
 		state.awaitedAction = awaitedAction
 	}
 	if isRepaired {
