@@ -11,8 +11,7 @@ import (
 )
 
 const (
-	// maxTipStates covers the head's branch and one that is being fetched. Without the second, each
-	// gossiped block would cost the fetch a replay from the fork.
+	// maxTipStates covers the head's branch and one that competes with it.
 	maxTipStates = 2
 	// tipLifetimeBlocks is the number of imports after which an idle branch's state is dropped.
 	tipLifetimeBlocks = 16
@@ -22,8 +21,8 @@ const (
 	maxCommittees = 16
 	// maxJustifiedStates covers what a block justifies and what the proof in it finalizes.
 	maxJustifiedStates = 2
-	// maxStates adds the head, the finalized block, the latest parent and an unsaved checkpoint.
-	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 4
+	// maxStates adds the head, the finalized block, the latest parent, the latest fetched block and an unsaved checkpoint.
+	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 5
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 )
@@ -41,6 +40,8 @@ type StateCache struct {
 	// parent is the parent of the latest import, on which a competing proposal builds.
 	parent   *stateMap
 	prepared *stateMap
+	// fetched is the latest block of a fetch, until the next import extends it.
+	fetched *stateMap
 	// justified holds the likely sources of the next finality proofs.
 	justified *stateMap
 	// unsaved is the latest epoch checkpoint, until its snapshot is written.
@@ -52,7 +53,7 @@ func newStateCache(reader *Reader) *StateCache {
 	s := &StateCache{Reader: reader}
 	newMap := bounded.NewMap[types.Root, *state.State]
 	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
-	s.justified, s.prepared = newMap(maxJustifiedStates), newMap(maxPreparedStates)
+	s.justified, s.prepared, s.fetched = newMap(maxJustifiedStates), newMap(maxPreparedStates), newMap(1)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
 	return s
 }
@@ -80,12 +81,24 @@ func (s *StateCache) addImported(block *types.Block, parentState, postState *sta
 		s.sameBranchCount = 0
 	} else if s.sameBranchCount >= tipLifetimeBlocks {
 		s.tips.Clear()
+		s.fetched.Clear()
 	}
 	s.lastRoot = block.Root
 	s.tips.Delete(parentRoot)
+	s.fetched.Delete(parentRoot)
 	s.tips.Put(block.Root, postState)
 	s.committees.Put(postState.Committee.Root, postState.Committee)
 	deleteStatesBefore(s.prepared, block.Header.Slot)
+}
+
+// KeepFetched retains the state of a block that a fetch has just imported. Gossiped forks may evict
+// it from tips, and the fetch's next block would then cost a replay of its whole branch.
+func (s *StateCache) KeepFetched(root types.Root) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if postState, isCached := s.tips.Get(root); isCached {
+		s.fetched.Put(root, postState)
+	}
 }
 
 func deleteStatesBefore(states *stateMap, slot uint64) {
@@ -99,7 +112,7 @@ func deleteStatesBefore(states *stateMap, slot uint64) {
 func (s *StateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.unsaved} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.unsaved} {
 		if cached, isCached := states.Get(root); isCached {
 			return cached
 		}
@@ -126,7 +139,7 @@ func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 func (s *StateCache) releaseBefore(slot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.parent, s.justified, s.prepared} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.prepared} {
 		deleteStatesBefore(states, slot)
 	}
 }

@@ -55,7 +55,7 @@ func (b *Builder) Prepare() time.Duration {
 	if b.core.IsSlotPast(5, 6) {
 		b.requestSums()
 	}
-	if !b.isPreviewer() {
+	if !b.isPreviewer() || b.core.isCatchingUp() {
 		return 0
 	}
 	if now := b.core.Chain.Clock.Monotonic(); now >= b.nextPreviewAt {
@@ -153,6 +153,9 @@ func (b *Builder) buildBlock(slot, groupID uint64) *types.Block {
 	proposal := &transition.Proposal{Certificates: b.listCertificates(parent, parentState, slot), Operations: c.Gossip.Operations.List(slot)}
 	c.Gossip.Evidence.AddTo(proposal)
 	prefix, limit := pool.NewPrefix(parentState), parentState.GetParameters().GetBlockLimit(c.Config)
+	if c.isCatchingUp() { // The block will be orphaned, so its transfers would be executed for nothing.
+		return c.Chain.Proposals.Build(parent, parentState, slot, proposal)
+	}
 	if b.slot == slot && b.prefix != nil && b.prefix.CountTransfers() <= limit {
 		prefix = b.prefix.Rebase(parentState)
 	}

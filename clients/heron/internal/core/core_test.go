@@ -34,7 +34,9 @@ type testNode struct {
 	corruptedKind byte
 	// onRequest, if set, runs before this node answers, and may replace the request.
 	onRequest func(kind byte, payload []byte) []byte
-	banned    []types.EdKey
+	// onResponseFrame, if set, runs after this node has handled a frame of a response.
+	onResponseFrame func()
+	banned          []types.EdKey
 	// published holds the latest message of each topic, and partRequest the latest request to a builder.
 	published   map[string][]byte
 	partRequest *wire.PartSet
@@ -64,6 +66,9 @@ func (n *testNode) Request(_ context.Context, peer types.EdKey, request wire.Fra
 		}
 		if kind == server.corruptedKind {
 			data[len(data)/2]++
+		}
+		if n.onResponseFrame != nil {
+			defer n.onResponseFrame()
 		}
 		return handle(data)
 	})

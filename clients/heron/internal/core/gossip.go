@@ -36,6 +36,11 @@ func (c *Core) isHeadFrozen() bool {
 	return c.Chain.Failures.IsDiverged() || c.Chain.IsUpgradeRequired()
 }
 
+// isCatchingUp reports whether a running fetch is about to replace the head.
+func (c *Core) isCatchingUp() bool {
+	return c.Sync.IsCatchingUpPast(&c.Chain.GetView().Head.Header)
+}
+
 // AddFetchedRoute validates an answer to a routes request (FORWARD-1).
 func (c *Core) AddFetchedRoute(data []byte) error {
 	_, err := c.ValidateGossip(types.EdKey{}, gossip.TopicRoute, data)
@@ -108,7 +113,13 @@ func (c *Core) ImportAccepted(block *types.Block) {
 	if c.Chain.Failures.IsFailedOrDescendant(block.Root) || c.Chain.States.RequiresDeepReplay(&block.Header) {
 		return
 	}
-	if err := c.Chain.Import(block); err != nil {
+	// While two long branches have similar heights, each import on the losing one would cause two
+	// deep reorgs. If the fetch fails, the peers' statuses lead to a fetch of this block.
+	if c.Sync.IsCatchingUpPast(&block.Header) {
+		return
+	}
+	err := c.Chain.Import(block)
+	if err != nil {
 		c.Chain.Logger.Debug("a gossiped block was not imported", "slot", block.Header.Slot, "error", err)
 	}
 }

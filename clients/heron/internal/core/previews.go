@@ -32,7 +32,7 @@ func (v *PreviewVerifier) VerifyCompleted() {
 		if parts == nil {
 			return
 		}
-		if head := v.core.Chain.GetView().HeadState; isPreviewUseful(head.Core.Slot, parts.Header.Slot) {
+		if head := v.core.Chain.GetView().HeadState; isPreviewUseful(head.Core.Slot, parts.Header.Slot) && !v.core.isCatchingUp() {
 			v.verifyParts(parts, head)
 		}
 	}

@@ -62,6 +62,8 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 		if err == nil {
 			result.hasImported, result.progressAt = true, s.chain.Clock.Monotonic()
 			s.task.hasImported.Store(true)
+			s.task.lastImportedSlot.Store(block.Header.Slot)
+			s.chain.States.KeepFetched(block.Root)
 			return nil
 		}
 		if !s.chain.Failures.IsFailedOrDescendant(block.Root) {

@@ -29,6 +29,8 @@ type Task struct {
 	cancel context.CancelFunc
 	// A task that isDownloading a state delays all others even if its own server is slow.
 	isDownloading, hasImported atomic.Bool
+	// lastImportedSlot is the slot of the latest block that the task imported, or 0.
+	lastImportedSlot atomic.Uint64
 }
 
 // Result is the outcome of a Task.

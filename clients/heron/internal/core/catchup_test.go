@@ -1,0 +1,72 @@
+package core
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+)
+
+// runCatchUp makes a node with 8 blocks and 2 queued transfers fetch a branch of 16 blocks, and calls
+// checkMidway after the third of them.
+func runCatchUp(t *testing.T, checkMidway func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node)) *testNode {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	minority := network.Extend(network.Genesis, 8, false)
+	majority := network.Extend(network.Genesis, 16, false, network.MakeTransfers(2, nil, 1, 5)...)
+	n := newTestNode(t, network, chain.Options{}, minority, newTestNode(t, network, chain.Options{}, majority))
+	n.Pool.Submit(network.MakeTransfers(1, nil, 2, 5))
+	frameCount := 0
+	n.onResponseFrame = func() {
+		frameCount++
+		if frameCount == 3 {
+			checkMidway(n, minority, majority[2])
+		}
+	}
+	n.runSlots(1)
+	if head := n.Chain.GetView().Head; head.Root != majority[15].Root || frameCount != len(majority) {
+		t.Fatalf("head slot=%d after %d frames, expected 16 and 16", head.Header.Slot, frameCount)
+	}
+	return n
+}
+
+func checkBuiltTransferCount(t *testing.T, n *testNode, expectedCount int) {
+	t.Helper()
+	slot := uint64(n.Chain.GetClockSlot()) + 1
+	groupID := n.Chain.GetView().HeadState.GetSchedule().GetProposer(n.network.Genesis.Root, slot)
+	block := n.Builder.buildBlock(slot, groupID)
+	if len(block.Body.Transfers) != expectedCount {
+		t.Fatalf("the built block has %d transfers, expected %d", len(block.Body.Transfers), expectedCount)
+	}
+}
+
+func TestLosingBranchIsSkippedOnlyWhileTheFetchDelivers(t *testing.T) {
+	n := runCatchUp(t, func(n *testNode, minority []*fixture.Node, _ *fixture.Node) {
+		gossiped := n.network.Propose(minority[7], 9, transition.Proposal{})
+		checkBuiltTransferCount(t, n, 0)
+		n.ImportAccepted(gossiped.Block)
+		if !n.Chain.IsMissing(gossiped.Root) {
+			t.Fatal("a block of the losing branch was imported during the fetch")
+		}
+		n.network.Clock.Advance(n.Config.Slots(1))
+		checkBuiltTransferCount(t, n, 2)
+		n.ImportAccepted(gossiped.Block)
+		if n.Chain.IsMissing(gossiped.Root) {
+			t.Fatal("a gossiped block was skipped although the fetch's frame is overdue")
+		}
+	})
+	checkBuiltTransferCount(t, n, 2)
+}
+
+func TestForksDoNotEvictTheStateOfAFetchedBranch(t *testing.T) {
+	runCatchUp(t, func(n *testNode, minority []*fixture.Node, lastFetched *fixture.Node) {
+		for slot := uint64(9); slot <= 11; slot++ {
+			fixture.Import(t, n.Chain, n.network.Propose(minority[7], slot, transition.Proposal{}))
+		}
+		source := n.Chain.States.OpenState(n.Chain.FindInTree(lastFetched.Root))
+		if source == nil {
+			t.Fatal("the latest fetched block's state was evicted, so its child needs a replay")
+		}
+		source.Close()
+	})
+}
