@@ -5,7 +5,7 @@
 ## Decisions
 
 - **Blocks go in segment files, not in Pebble.** A status query then reads 128 bytes instead of a block, and compaction never rewrites blocks. A block is fsynced before its entry is written, so the log needs no ordering against the files. It costs a second fsync a slot.
-- **The index has one entry for each sender and block,** with 8 bytes for each transfer: position, result and a checksum. Without the checksum, a flipped bit in a block would turn `settled` into `superseded`. An entry names its block by slot and offset, so a reorg or a jump invalidates entries without deleting them. That is what lets a jump be one atomic batch. After 3.9 million transfers, segments took 129 bytes a transfer, and Pebble 36 with the held transfers of a quarter of them.
+- **The index has one entry for each sender and block,** with 8 bytes for each transfer: position, result and a checksum. Without the checksum, a flipped bit in a block would turn `settled` into `superseded`. An entry names its block by slot and offset, so a reorg or a checkpoint sync invalidates entries without deleting them. That is what lets a checkpoint sync be one atomic batch. After 3.9 million transfers, segments took 129 bytes a transfer, and Pebble 36 with the held transfers of a quarter of them.
 - **The tree is on disk, with a child count in each entry.** Memory has only the tips: a child outranks its parent, so the head is always one. Every single write leaves a consistent tree, and there is no repair code.
 - **A snapshot for each epoch checkpoint** serves joiners and bounds the replay. Writing only changed chunks would save nothing: evenly spread recipients change every chunk in every block.
 

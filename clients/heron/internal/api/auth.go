@@ -15,7 +15,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// authenticate implements API-AUTH-1.
+// authenticate checks the caller's access, whose rules depend on whether the API has TLS (API-AUTH-1).
 func (s *Server) authenticate(r *request) error {
 	if s.CertificatePath == "" {
 		host, _, err := net.SplitHostPort(r.Host)

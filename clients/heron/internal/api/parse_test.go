@@ -15,7 +15,6 @@ import (
 var validItem = `{"sender":"1","recipient":"2","amount":"3","nonce":"4","previous_hash":"0x00000000000000AB","expiry_slot":"5","other":[1e999],` +
 	`"reference":"0x` + strings.Repeat("00", 16) + `","signature":"0x` + strings.Repeat("00", 64) + `"}`
 
-// SUBMIT-1 and API-LIMIT-1
 func TestParseTransfers(t *testing.T) {
 	replace := func(old, replacement string) string {
 		return "[" + strings.Replace(validItem, old, replacement, 1) + "]"

@@ -27,7 +27,7 @@ func getErrorStatus(err error) int {
 	return http.StatusInternalServerError
 }
 
-// writeError implements API-ERROR-1.
+// writeError sends err as the JSON error body, with its rejection code unless status is 500 (API-ERROR-1).
 func (r *request) writeError(status int, err error) {
 	body := object{"code": status, "error": "internal_error", "message": err.Error()}
 	if rejection := rule.GetError(err); status != http.StatusInternalServerError {

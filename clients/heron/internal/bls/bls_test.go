@@ -59,7 +59,7 @@ func TestPublicVectors(t *testing.T) {
 		})
 	}
 	runVectors(t, "deserialization_G1", func(name string, in input, expected bool) bool {
-		isValidKey := expected && !strings.Contains(name, "infinity") // CRYPTO-BLS-1
+		isValidKey := expected && !strings.Contains(name, "infinity") // The point at infinity is not a valid public key (CRYPTO-BLS-1).
 		return (len(in.Pubkey) == 48 && ParsePublicKey((*[48]byte)(in.Pubkey)) != nil) == isValidKey
 	})
 	runVectors(t, "deserialization_G2", func(_ string, in input, expected bool) bool {
@@ -71,7 +71,7 @@ func TestPublicVectors(t *testing.T) {
 			signatures = append(signatures, ParseSignature((*[96]byte)(signature)))
 		}
 		if expected == nil {
-			return [96]byte(AddSignatures(signatures).Compress()) == InfinitySignature() // SET-4
+			return [96]byte(AddSignatures(signatures).Compress()) == InfinitySignature() // An empty aggregate is the point at infinity (SET-4).
 		}
 		return [96]byte(AddSignatures(signatures).Compress()) == [96]byte(expected)
 	})
@@ -107,7 +107,6 @@ func TestKeysThatSumToInfinityAreRejected(t *testing.T) {
 	}
 }
 
-// SET-4
 func TestAggregateWhoseKeysCancelVerifiesOnlyAtInfinity(t *testing.T) {
 	keySum, verifier := AddKeys([]*PublicKey{&negatedGenerator, blst.P1Generator().ToAffine()}), NewVerifier()
 	if !verifier.VerifySum([32]byte{}, keySum, ParsePoint(&[192]byte{0x40})) {
@@ -118,7 +117,6 @@ func TestAggregateWhoseKeysCancelVerifiesOnlyAtInfinity(t *testing.T) {
 	}
 }
 
-// CRYPTO-BLS-3
 func FuzzParsePointAcceptsOnlyCanonicalEncodings(f *testing.F) {
 	generator := blst.P2Generator().ToAffine()
 	withSignFlag := generator.Serialize()

@@ -103,7 +103,6 @@ func (e *testExchange) deliverPart(t *testing.T, key types.EdKey, part *wire.Blo
 	return block
 }
 
-// PART-ROOT-1, PART-ASSEMBLE-1, PART-REQUEST-1
 func TestEveryNodeReceivesEachPartOnce(t *testing.T) {
 	const nodeCount, partCount = 8, 20
 	block, nodes := makeBlock(1, 0, partCount), make([]*testExchange, nodeCount)
@@ -145,7 +144,6 @@ func TestEveryNodeReceivesEachPartOnce(t *testing.T) {
 	}
 }
 
-// PART-HAVE-1
 func TestHaveBeforeManifestIsKeptForEightRoots(t *testing.T) {
 	for laterCount, expectedCount := range map[uint64]int{7: 2, 8: 0} {
 		e, block := newTestExchange(0, firstPeer), makeBlock(1, 0, 2)
@@ -158,7 +156,6 @@ func TestHaveBeforeManifestIsKeptForEightRoots(t *testing.T) {
 	}
 }
 
-// PART-HAVE-1
 func TestHavesAreBatchedAndSkipPeersThatNeedNone(t *testing.T) {
 	syncingPeer, currentPeer := types.EdKey{3}, types.EdKey{4}
 	e, block := newTestExchange(0, firstPeer, secondPeer, syncingPeer, currentPeer), makeBlock(1, 0, 3)
@@ -193,7 +190,6 @@ func startDownload(t *testing.T, partCount int) (*testExchange, *types.Block) {
 	return e, block
 }
 
-// PART-REQUEST-2
 func TestWithholdingPeerBecomesSlow(t *testing.T) {
 	e, block := startDownload(t, 1)
 	e.expectWait(t, slotDuration/6)
@@ -212,7 +208,6 @@ func TestWithholdingPeerBecomesSlow(t *testing.T) {
 	e.expectFrames(t, secondPeer, wire.KindPartRequest, 1)
 }
 
-// PART-REQUEST-1
 func TestOverduePartsCountTowardTheLimit(t *testing.T) {
 	e, _ := startDownload(t, 10)
 	e.expectWait(t, slotDuration/6)
@@ -220,7 +215,6 @@ func TestOverduePartsCountTowardTheLimit(t *testing.T) {
 	e.expectFrames(t, secondPeer, wire.KindPartRequest, maxOutstandingParts)
 }
 
-// PART-REQUEST-2
 func TestSlowDeliveriesTimeOutAfterAThirdOfASlot(t *testing.T) {
 	e, block := startDownload(t, 5)
 	for index := range 2 {
@@ -232,7 +226,6 @@ func TestSlowDeliveriesTimeOutAfterAThirdOfASlot(t *testing.T) {
 	e.expectFrames(t, secondPeer, wire.KindPartRequest, 3)
 }
 
-// PART-VERIFY-1
 func TestWrongPartIsRequestedElsewhere(t *testing.T) {
 	for name, corrupt := range map[string]func(*wire.BlockPart){
 		"amount":    func(part *wire.BlockPart) { part.Transfers[0].Transfer.Amount++ },
@@ -251,7 +244,6 @@ func TestWrongPartIsRequestedElsewhere(t *testing.T) {
 	}
 }
 
-// PART-SERVE-1, PART-STREAM-1
 func TestOnlyVerifiedPartsAreServedAndOnlyOnce(t *testing.T) {
 	e, block := startDownload(t, 2)
 	e.deliverPart(t, firstPeer, makePart(block, 1))
@@ -269,7 +261,6 @@ func TestOnlyVerifiedPartsAreServedAndOnlyOnce(t *testing.T) {
 	}
 }
 
-// PART-ASSEMBLE-1
 func TestKnownBlockIsNotRequested(t *testing.T) {
 	e, block := startDownload(t, 2)
 	e.knownRoot = block.Root

@@ -184,7 +184,7 @@ func (e *Exchange) TakeFrames(key types.EdKey) (frames []Frame) {
 	return frames
 }
 
-// isHaveDue implements PART-HAVE-1.
+// isHaveDue reports whether p is ready, may lack a verified part, and has not received the latest have (PART-HAVE-1).
 func (a *assembly) isHaveDue(p *peer, l *link, now time.Duration) bool {
 	return l.announcedCount < a.announcedCount && now < p.readyUntil && p.headRoot != a.block.Root && !a.verified.isSubsetOf(new(p.getAnnounced(a)))
 }

@@ -113,7 +113,7 @@ type source struct {
 	isSlow    bool
 }
 
-// assignParts implements PART-REQUEST-1.
+// assignParts chooses a peer for each missing part that is not outstanding, or is overdue (PART-REQUEST-1).
 func (e *Exchange) assignParts(a *assembly, now time.Duration) {
 	var buffer [32]source
 	sources, assigned := buffer[:0], e.listRequestedParts(a, now)

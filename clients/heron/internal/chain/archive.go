@@ -66,7 +66,7 @@ func (a *Archive) NeedsBackfill(view *View) bool {
 	return view.Earliest.Header.Slot > a.getRetentionSlot(view)
 }
 
-// JoinStoredHistory extends Earliest over history that the store has from before a jump. It
+// JoinStoredHistory extends Earliest over history that the store has from before a checkpoint sync. It
 // reports whether it did.
 func (a *Archive) JoinStoredHistory() bool {
 	start := a.GetView().Earliest

@@ -101,7 +101,6 @@ func TestBranchCountIsBounded(t *testing.T) {
 	}
 }
 
-// NODE-STORE-3
 func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
 	blocks := network.Extend(network.Genesis, 12, false)
@@ -117,7 +116,6 @@ func TestDamagedUnfinalizedBlockAndSnapshotAreDiscarded(t *testing.T) {
 	checkHead(t, restarted, blocks[11])
 }
 
-// NODE-STORE-5
 func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
 	blocks := network.Extend(network.Genesis, 60, true, network.MakeTransfers(1, nil, 1, 5)...)
@@ -170,7 +168,6 @@ func (f failingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error
 	return f.FS.Open(path, options...)
 }
 
-// NODE-STORE-2
 func TestSystemErrorDeletesNothing(t *testing.T) {
 	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 1), vfs.NewCrashableMem()
 	blocks := network.Extend(network.Genesis, 3, false)

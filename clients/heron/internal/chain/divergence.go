@@ -71,7 +71,7 @@ func (f *FailureTracker) getDivergence() *failedBlock {
 // IsFailedOrDescendant reports whether a block failed or descends from one that did.
 func (f *FailureTracker) IsFailedOrDescendant(root types.Root) bool { return f.find(root) != nil }
 
-// IsDiverged implements FC-DIVERGE-2.
+// IsDiverged reports whether a quorum has certified a chain that fails this node's transition (FC-DIVERGE-2).
 func (f *FailureTracker) IsDiverged() bool { return f.getDivergence() != nil }
 
 func (c *Chain) recordFailure(block *types.Block, cause error) {

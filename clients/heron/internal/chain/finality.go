@@ -75,14 +75,14 @@ func (t *tree) handleProof(record *types.FinalizedRecord) {
 }
 
 func (t *tree) adoptWaitingProofs() {
-	for _, field := range []**types.FinalizedRecord{&t.jumpRecord, &t.waiting, &t.jumpRecord} {
+	for _, field := range []**types.FinalizedRecord{&t.anchorRecord, &t.waiting, &t.anchorRecord} {
 		if *field != nil && t.resolveProof(*field) {
 			*field = nil
 		}
 	}
 	t.next.Waiting = t.waiting
-	if t.jumpRecord != nil && (t.waiting == nil || t.GetHorizon(t.jumpRecord) >= t.GetHorizon(t.waiting)) {
-		t.next.Waiting = t.jumpRecord
+	if t.anchorRecord != nil && (t.waiting == nil || t.GetHorizon(t.anchorRecord) >= t.GetHorizon(t.waiting)) {
+		t.next.Waiting = t.anchorRecord
 	}
 }
 
@@ -118,8 +118,8 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 	return true
 }
 
-// Jump makes a verified anchor block the finalized block and the head (SYNC-JUMP-3).
-func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
+// AdoptAnchor makes a verified anchor block the finalized block and the head (SYNC-JUMP-3).
+func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
 	c.Archive.mutex.Lock()
 	defer c.Archive.mutex.Unlock()
 	c.importing.Lock()
@@ -143,7 +143,7 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 				next.Horizon, next.Record = c.GetHorizon(record), record
 				batch.PutRecord(record, next.Horizon)
 			}
-			batch.PutJumpRecord(record)
+			batch.PutAnchorRecord(record)
 			batch.PutEntry(entry)
 			batch.PutParameters(entry.Root, anchorState)
 			batch.PutTip(entry.Root)
@@ -151,7 +151,7 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.Block, anchorSt
 			c.tree.putFinality(batch)
 		})
 		c.tree.tips = append(c.tree.tips, entry)
-		c.tree.jumpRecord = record
+		c.tree.anchorRecord = record
 		c.tree.pruneConflictingBranches()
 	})
 	for _, id := range c.Store.ListSnapshots() {
@@ -167,7 +167,7 @@ func (t *tree) putFinality(batch *store.Batch) {
 	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Horizon: t.next.Horizon, EarliestRoot: t.next.Earliest.Root})
 }
 
-// checkPin implements SYNC-PIN-1.
+// checkPin compares a pending --wss-checkpoint with the finalized chain, once its epoch is finalized (SYNC-PIN-1).
 func (t *tree) checkPin() {
 	if !t.next.IsPinPending || t.IsPinUnfinalized(&t.next) {
 		return
@@ -194,8 +194,8 @@ func (t *tree) loadFinality() (err error) {
 	next.Checkpoint = t.FindCheckpoint(next, t.GetFinalizedEpoch(next))
 	next.Head, _ = t.Store.FindCanonical(math.MaxUint64)
 	next.IsPinPending = t.Pin != nil && (t.Store.GetPin() == nil || *t.Store.GetPin() != *t.Pin)
-	if record := t.Store.GetJumpRecord(); record != nil && t.GetHorizon(record) > next.Horizon {
-		t.jumpRecord = record
+	if record := t.Store.GetAnchorRecord(); record != nil && t.GetHorizon(record) > next.Horizon {
+		t.anchorRecord = record
 	}
 	if certificate := t.Store.GetHighestCertificate(); certificate != nil {
 		next.Highest = &HighestCertificate{certificate, certificate.Data.Slot}

@@ -90,7 +90,7 @@ func (c *Chain) commitImport(imported *Import, entry *store.Entry, parentState *
 	} else if parent.Header.Slot < c.Rules.Config.EpochStart(block.Header.Slot) {
 		c.States.keepUntilSaved(parent.Root, parentState)
 	}
-	// A handoff among these records is fsynced, which must not happen inside change.
+	// A handoff among these records is fsynced, which must not happen inside applyChange.
 	var records []*types.FinalizedRecord
 	for _, certificate := range block.Body.Certificates {
 		if record := c.observeCertificate(&certificate, parentState.Committee); record != nil {

@@ -28,8 +28,8 @@ func (a *Archive) MaintainStorage() {
 	})
 	snapshots := a.Store.ListSnapshots()
 	for _, entry := range slices.Backward(expected) {
-		isBeforeJump := len(snapshots) > 0 && entry.Header.Slot < snapshots[len(snapshots)-1].Slot && entry.Root != view.Checkpoint.Root
-		if isBeforeJump || slices.Contains(snapshots, entry.GetSnapshotID()) {
+		isBeforeAnchor := len(snapshots) > 0 && entry.Header.Slot < snapshots[len(snapshots)-1].Slot && entry.Root != view.Checkpoint.Root
+		if isBeforeAnchor || slices.Contains(snapshots, entry.GetSnapshotID()) {
 			continue
 		}
 		postState, err := a.states.replayState(entry)

@@ -18,7 +18,7 @@ type View struct {
 	Finalized      *store.Entry
 	FinalizedState *state.State
 	Horizon        uint64
-	// Record is nil at genesis, and after a jump until the source is imported.
+	// Record is nil at genesis, and after a checkpoint sync until the source is imported.
 	Record *types.FinalizedRecord
 	// Waiting is the highest verified record whose source is not in the tree, or nil. Its source header may be missing.
 	Waiting *types.FinalizedRecord
@@ -66,7 +66,7 @@ func (r *Reader) Read(read func(view *View)) {
 // GetClockSlot returns clock_slot.
 func (r *Reader) GetClockSlot() int64 { return r.Rules.Config.SlotAt(r.Clock.NowMs()) }
 
-// GetFinalizedEpoch implements FC-FINAL-4.
+// GetFinalizedEpoch returns the epoch of view.Horizon, which may be later than the finalized block's (FC-FINAL-4).
 func (r *Reader) GetFinalizedEpoch(view *View) uint64 { return r.Rules.Config.Epoch(view.Horizon) }
 
 // IsPinUnfinalized reports whether the pin is pending and its epoch is above the finalized epoch of view.
@@ -90,7 +90,7 @@ func (r *Reader) isDeepFork(root types.Root) bool {
 }
 
 // listSideBranch returns the roots from entry back to, and without, its latest canonical
-// ancestor, and that ancestor; nil if a jump has cut the branch off.
+// ancestor, and that ancestor; nil if a checkpoint sync has cut the branch off.
 func (r *Reader) listSideBranch(entry *store.Entry) (roots []types.Root, fork *store.Entry) {
 	for entry != nil && !r.Store.IsCanonical(entry.Root, entry.Header.Slot) {
 		roots = append(roots, entry.Root)

@@ -64,7 +64,7 @@ func (s *SetRegistry) saveHandoff(record *types.FinalizedRecord) {
 	}
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-8.
+// VerifyRecord checks that record proves finality under a stored set (PROOF-1 to PROOF-8).
 func (s *SetRegistry) VerifyRecord(record *types.FinalizedRecord) error {
 	return s.StartExtension().VerifyRecord(record)
 }
@@ -110,7 +110,7 @@ func (e *SetExtension) Add(firstSetNumber uint64, handoffs *types.Handoffs) erro
 	return nil
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-8.
+// VerifyRecord checks record's proof, and that its set is not retired (PROOF-1 to PROOF-8).
 func (e *SetExtension) VerifyRecord(record *types.FinalizedRecord) error {
 	if err := e.SetHistory.VerifyRecord(record); err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// tree changes the stored blocks, the head and finality. Its methods run inside Chain.change. Each
+// tree changes the stored blocks, the head and finality. Its methods run inside Chain.applyChange. Each
 // store.Write leaves a consistent tree, so a crash between two of them needs no repair.
 type tree struct {
 	*Reader
@@ -20,8 +20,8 @@ type tree struct {
 	// next is the view that the running change is building.
 	next View
 	tips []*store.Entry
-	// waiting and jumpRecord are verified records whose source is not in the tree.
-	waiting, jumpRecord *types.FinalizedRecord
+	// waiting and anchorRecord are verified records whose source is not in the tree.
+	waiting, anchorRecord *types.FinalizedRecord
 }
 
 const (
@@ -148,7 +148,7 @@ func (t *tree) pruneConflictingBranches() {
 		if _, fork := t.listSideBranch(tip); fork != nil && fork.Header.Slot >= t.next.Finalized.Header.Slot {
 			continue
 		}
-		if t.Store.IsCanonical(tip.Root, tip.Header.Slot) { // The finalized block from before a jump.
+		if t.Store.IsCanonical(tip.Root, tip.Header.Slot) { // The finalized block from before a checkpoint sync.
 			t.removeFromTips(tip.Root)
 			t.Store.Write(func(batch *store.Batch) { batch.DeleteTip(tip.Root) })
 		} else {

@@ -24,7 +24,6 @@ func parse(t *testing.T, file string, arguments ...string) (*Config, error) {
 	return c, c.Complete(flags)
 }
 
-// NODE-FLAGS-1
 func TestFlagsOverrideTheFileAndPathsAreRelativeToIt(t *testing.T) {
 	c, err := parse(t, requiredKeys+"port: 1\ndirect-port: 2\nboot-nodes: []\ndebug-level: INFO\nassume-synced: Yes\n", "--port", "3")
 	if err != nil || c.Port != 3 || c.DirectPort != 2 || c.BootNodes == nil || c.DataDirectory != "/data" || c.NodeKeyPath != filepath.Join(filepath.Dir(c.configPath), "key") {

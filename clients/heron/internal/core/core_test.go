@@ -150,7 +150,7 @@ func TestJoinPastALyingServerThenBackfill(t *testing.T) {
 	}
 }
 
-func TestNodeOnAnUnbridgeableBranchJumpsAndKeepsItsTransfers(t *testing.T) {
+func TestNodeOnAnUnbridgeableBranchUsesCheckpointSyncAndKeepsItsTransfers(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
 	transfers := network.MakeTransfers(1, nil, 2, 5)
 	blocks, minority := network.Extend(network.Genesis, 45, true), network.Extend(network.Genesis, 45, false, transfers...)
@@ -164,7 +164,6 @@ func TestNodeOnAnUnbridgeableBranchJumpsAndKeepsItsTransfers(t *testing.T) {
 	}
 }
 
-// SYNC-ROUND-2 and SYNC-RETURN-1
 func TestReadinessWithAnOldHead(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 3, true)
@@ -186,7 +185,6 @@ func TestReadinessWithAnOldHead(t *testing.T) {
 	n.check(t, syncer.Syncing, blocks[2])
 }
 
-// SYNC-PIN-1
 func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 21, true)
@@ -208,7 +206,6 @@ func TestPinIsEstablishedByBackfillAndAWrongOneIsFatal(t *testing.T) {
 	newTestNode(t, network, chain.Options{Pin: &store.Pin{Root: blocks[6].Root, Epoch: 1}}, blocks)
 }
 
-// FC-DIVERGE-2 and FC-DIVERGE-3
 func TestDivergenceAndRecovery(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 6, true)
@@ -262,7 +259,6 @@ func FuzzServeRequest(f *testing.F) {
 	})
 }
 
-// SYNC-HOLD-1
 func TestOrphanIsImportedAfterItsParent(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 2, true)
@@ -290,7 +286,6 @@ func TestBlockProofDoesNotWaitForARunningImport(t *testing.T) {
 	}
 }
 
-// SYNC-ROUND-2
 func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T) {
 	for isPeerReady, expectedState := range map[bool]syncer.State{true: syncer.Syncing, false: syncer.Ready} {
 		network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
@@ -308,7 +303,6 @@ func TestHigherHorizonAnnouncedDuringAPassCountsOnlyFromReadyPeers(t *testing.T)
 	}
 }
 
-// SYNC-FETCH-3
 func TestMembersThatWereSlowAreNotAllAskedAtOnce(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 3, true)

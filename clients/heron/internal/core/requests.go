@@ -132,7 +132,7 @@ func (c *Core) serveBlocksAfter(request *wire.BlocksAfterRequest, isCertifiedCha
 	return c.sendBlocks(entries, send)
 }
 
-// serveAncestors implements REQ-BLOCKS-2.
+// serveAncestors sends up to request.Count blocks, from request.Root backward and without genesis (REQ-BLOCKS-2).
 func (c *Core) serveAncestors(request *wire.AncestorsRequest, send SendFunc) error {
 	if err := checkBlockCount(request.Count); err != nil {
 		return err
@@ -156,7 +156,7 @@ func (c *Core) openCheckpointState(stateRoot types.Root) state.Source {
 	return nil
 }
 
-// serveChunks implements REQ-CHUNKS-1.
+// serveChunks sends the requested chunks of a checkpoint's state, or returns wire.ErrUnavailable (REQ-CHUNKS-1).
 func (c *Core) serveChunks(request *wire.ChunksRequest, send SendFunc) error {
 	source := c.openCheckpointState(request.StateRoot)
 	if source == nil {

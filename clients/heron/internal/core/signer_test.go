@@ -73,7 +73,6 @@ func startProposerNode(t *testing.T, network *fixture.Network, slot uint64) (*te
 	return n, attachSigner(t, n, groupID%fixture.MemberCount, groupID)
 }
 
-// SERVE-5 and SERVE-10
 func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 	network := newVersion2Network(t, 16)
 	n, signer := startProposerNode(t, network, 1)
@@ -93,7 +92,6 @@ func TestSignerCannotHaveArbitraryBlocksExecuted(t *testing.T) {
 	}
 }
 
-// FC-BUILD-4
 func TestBuilderWaitsForAQueuedParent(t *testing.T) {
 	network := newVersion2Network(t, 16)
 	n, signer := startProposerNode(t, network, 2)
@@ -110,7 +108,6 @@ func TestBuilderWaitsForAQueuedParent(t *testing.T) {
 	}
 }
 
-// PART-PREVIEW-1 to PART-PREVIEW-4, and PART-CONFIRM-1
 func TestPreviewedPartsAreNeitherFetchedNorVerifiedAgain(t *testing.T) {
 	const previewedCount, remainingCount = minPreviewParts * types.PartTransfers, 5
 	network := newVersion2Network(t, 4*previewedCount)

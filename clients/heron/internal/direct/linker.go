@@ -92,7 +92,7 @@ func (t *LinkTable) adjustMember(ctx context.Context, entries []*wire.PeerEntry,
 	selected, areAllLinked := t.policy.selectNodes(entries, now), true
 	minSelectionAge := t.server.Core.Config.Slots(1) / 2
 	if len(linkedKeys) >= 2 {
-		minSelectionAge = t.server.Core.Config.Slots(1) // GRID-LINK-1
+		minSelectionAge = t.server.Core.Config.Slots(1) // With two links to the member, another is not urgent (GRID-LINK-1).
 	}
 	isReached := len(linkedKeys) > 0 || slices.ContainsFunc(entries, func(entry *wire.PeerEntry) bool { return t.dialing[getEntryOrigin(entry)] })
 	for _, entry := range selected {

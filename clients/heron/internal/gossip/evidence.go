@@ -32,7 +32,7 @@ func (p *EvidencePool) prune() {
 	})
 }
 
-// add implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4.
+// add validates evidence against the head state and pools it (GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-4).
 func (p *EvidencePool) add(conflict *transition.Conflict, evidence pooledEvidence) error {
 	headState := p.chain.GetView().HeadState
 	if err := conflict.Check(headState); rule.GetCode(err) == rule.CodeNotConflicting {

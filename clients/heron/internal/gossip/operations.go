@@ -84,7 +84,7 @@ func (p *OperationPool) Prune() {
 	prune(p.submitted, view.FinalizedState)
 }
 
-// Add implements GOSSIP-OPERATION-1 to GOSSIP-OPERATION-3.
+// Add validates an operation and pools it (GOSSIP-OPERATION-1 to GOSSIP-OPERATION-3).
 func (p *OperationPool) Add(signed *types.SignedOperation) error {
 	if err := transition.CheckOperationForm(&signed.Operation); err != nil {
 		return rule.Reject(err)

@@ -28,7 +28,7 @@ type PreviewFilter struct {
 	accepted map[uint64]acceptedPreviews
 }
 
-// add implements GOSSIP-PREVIEW-1 to GOSSIP-PREVIEW-5.
+// add validates a preview for the current or the next slot and records it (GOSSIP-PREVIEW-1 to GOSSIP-PREVIEW-5).
 func (f *PreviewFilter) add(signed *wire.SignedPreview) error {
 	preview, clockSlot := &signed.Preview, f.chain.GetClockSlot()
 	if preview.Sequence >= MaxPreviewsPerSlot || len(preview.PartRoots) == 0 {

@@ -34,7 +34,7 @@ type RouteTable struct {
 	routes map[routeKey]*acceptedRoute
 }
 
-// Add implements GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4.
+// Add validates a proposer's signed route and stores it (GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4).
 func (t *RouteTable) Add(signed *wire.SignedRoute) error { return t.add(signed, true) }
 
 // AddWithoutProposerCheck skips GOSSIP-ROUTE-2, for a diverged node's own use (FORWARD-1).

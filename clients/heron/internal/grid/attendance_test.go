@@ -7,7 +7,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
 )
 
-// GRID-ABSENT-2
 func TestDetachedGroupsAreAbsentWithoutAnyBlock(t *testing.T) {
 	g := newTestGrid(t)
 	observer, head := g.nodes[0], g.Genesis.State

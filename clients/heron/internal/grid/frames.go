@@ -133,7 +133,7 @@ func (p *Pool) answerRequest(r *round, l *link, kind byte) {
 		p.send(l.Origin, frame)
 	}
 	for _, vote := range r.submitted {
-		if vote.term.member != p.Self.Member { // GRID-DEVELOPMENT-1
+		if vote.term.member != p.Self.Member { // The own member's sum omits a foreign signer's vote (GRID-DEVELOPMENT-1).
 			answer(wire.NewFrame(wire.KindVote, vote.term.vote))
 		}
 	}

@@ -167,7 +167,6 @@ func TestAThirdOfTheMembersCannotPreventACertificate(t *testing.T) {
 	}
 }
 
-// GRID-PROPOSER-1
 func TestProposerCollectsTheVotesThatCameAfterTheCertificate(t *testing.T) {
 	g := newTestGrid(t)
 	for index := range g.nodes {
@@ -185,7 +184,6 @@ func TestProposerCollectsTheVotesThatCameAfterTheCertificate(t *testing.T) {
 	}
 }
 
-// NODE-MEMORY-1
 func TestReconnectingWithNewKeysLeavesNothingBehind(t *testing.T) {
 	g := newTestGrid(t)
 	p := g.nodes[0]

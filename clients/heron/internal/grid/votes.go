@@ -100,7 +100,7 @@ func (p *Pool) addVote(r *round, origin Origin, vote *wire.PointVote, isCarrier 
 		r.votes, r.ownSum = append(r.votes, t), nil
 	}
 	p.scheduleRelay(r, t, origin, isCarrier)
-	if !isOwnVote && !hasGroupVote(r.claims, vote.GroupID) { // GRID-DEVELOPMENT-1
+	if !isOwnVote && !hasGroupVote(r.claims, vote.GroupID) { // A foreign signer's vote is a claim of one group (GRID-DEVELOPMENT-1).
 		r.insertClaim(t)
 		p.collect(r)
 	}

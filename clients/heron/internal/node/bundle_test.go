@@ -13,7 +13,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 )
 
-// SYNC-BUNDLE-1
 func TestUnreadableBundleIsFatalOnlyAtGenesisAndLeaksNoSecret(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer server.Close()

@@ -14,7 +14,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 )
 
-// SYNC-STATE-1 and SYNC-PIN-1
 func TestSyncLogNamesThePinUntilItsEpochIsFinalized(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 21, true)

@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
-// handleHello implements NET-SESSION-2.
+// handleHello checks a peer's Hello, and refuses a peer of another network (NET-SESSION-2).
 func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	if err := n.Identity.BuildHello().CheckSameNetwork(hello); err != nil {
 		n.refuse(s, err)

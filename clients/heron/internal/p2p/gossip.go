@@ -119,7 +119,7 @@ func (g *gossipRouter) getName(topicID string) string {
 	return strings.TrimPrefix(topicID, g.topicPrefix)
 }
 
-// updateSubscriptions implements GOSSIP-3.
+// updateSubscriptions joins or leaves all topics, since a syncing node cannot validate their messages (GOSSIP-3).
 func (g *gossipRouter) updateSubscriptions() time.Duration {
 	shouldSubscribe := g.Core.ShouldSubscribe(len(g.subscriptions) > 0)
 	for _, name := range gossip.ListTopics() {

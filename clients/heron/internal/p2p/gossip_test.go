@@ -7,7 +7,6 @@ import (
 	pubsubpb "github.com/libp2p/go-libp2p-pubsub/pb"
 )
 
-// GOSSIP-1
 func TestMessageIDDelimitsTheTopic(t *testing.T) {
 	const expected = "59b271ae1bbcb1d31d41929817f4b16fb439eb4f" // The first 20 bytes of sha256(61 00 62).
 	if actual := hex.EncodeToString([]byte(formatMessageID(&pubsubpb.Message{Topic: new("a"), Data: []byte("b")}))); actual != expected {

@@ -128,7 +128,7 @@ func (n *Network) Run(ctx context.Context) {
 	n.saveAddressBook()
 }
 
-// runStatusBroadcast implements NET-STATUS-1.
+// runStatusBroadcast sends the status after a head change and at least once a slot, so that peers count this node as live (NET-STATUS-1).
 func (n *Network) runStatusBroadcast(ctx context.Context) {
 	var pacer core.StatusPacer
 	wake.RunOnSignals(ctx, func() time.Duration {

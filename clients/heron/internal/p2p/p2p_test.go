@@ -7,7 +7,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// NET-SCORE-1
 func TestPenaltyDecaysAndBanExpires(t *testing.T) {
 	table, key, start := scoreTable{slotDuration: time.Second, entries: map[types.EdKey]*score{}}, types.EdKey{1}, time.Unix(0, 0)
 	later := start.Add(time.Second)

@@ -2,7 +2,6 @@ package pool
 
 import "testing"
 
-// FORWARD-3
 func TestForwardLimitFollowsTheShareOfFullBlocks(t *testing.T) {
 	for _, test := range []struct {
 		inclusions           []inclusion

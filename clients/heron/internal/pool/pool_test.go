@@ -93,7 +93,6 @@ func TestSubmissionChecks(t *testing.T) {
 	}), "unknown_sender", "pending", "pending", "bad_signature", "nonce_conflict", "nonce_gap", "unknown_recipient", "wrong_previous_hash", "pending", "pending", "pool_full", "pending")
 }
 
-// HOLD-1 and HOLD-2
 func TestAcknowledgedTransfersSurvivePowerLossAndReorgUntilFinal(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 3, 5)
@@ -135,7 +134,6 @@ func TestReorgPastTheLimitLosesNothing(t *testing.T) {
 	p.checkSelected(own[3:6])
 }
 
-// HOLD-3
 func TestFinalizedCompetitorSupersedesTheWholeChain(t *testing.T) {
 	p := newTestPool(t, 100)
 	own, competitor := p.MakeTransfers(1, nil, 3, 5), p.MakeTransfers(1, nil, 2, 6)
@@ -150,7 +148,6 @@ func TestFinalizedCompetitorSupersedesTheWholeChain(t *testing.T) {
 	p.checkSelected(competitor[1:])
 }
 
-// HOLD-4
 func TestKeyRotationMakesTransfersStaleUntilTheyAreSignedAgain(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 2, 5)
@@ -169,7 +166,6 @@ func TestKeyRotationMakesTransfersStaleUntilTheyAreSignedAgain(t *testing.T) {
 	p.checkSelected([]types.SignedTransfer{resigned})
 }
 
-// FORWARD-3 to FORWARD-5
 func TestForwardingIsIncrementalVerifiedAndFair(t *testing.T) {
 	p := newTestPool(t, 100)
 	bulk, other := p.MakeTransfers(1, nil, 30, 5), p.MakeTransfers(2, nil, 3, 5)
@@ -240,7 +236,6 @@ func (p *testPool) countTransfersInMemory() (count int) {
 	return count
 }
 
-// NODE-MEMORY-1
 func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 	p := newTestPool(t, 1000)
 	blockLength := int(p.Rules.Config.MaxTransfersPerBlock)
@@ -262,7 +257,6 @@ func TestBacklogStaysOnDiskAndDrainsInOrder(t *testing.T) {
 	p.checkSelected(nil)
 }
 
-// FORWARD-4
 func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
 	p := newTestPool(t, 100)
 	p.candidates.getCapacity = func() int { return 8 }
@@ -281,7 +275,6 @@ func TestFullCandidateSetIsSharedAmongValidTransfersOnly(t *testing.T) {
 
 func getLateRequest(slot uint64) ForwardRequest { return ForwardRequest{Slot: slot, IsResendDue: true} }
 
-// FORWARD-3
 func TestTransfersSentForThePreviousSlotWaitForItsBlock(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 20, 5)

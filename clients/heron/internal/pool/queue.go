@@ -98,7 +98,7 @@ func (p *Pool) deleteQueue(q *queue) {
 	delete(p.unsent, q.sender)
 }
 
-// isStale implements HOLD-4.
+// isStale reports whether a held transfer no longer verifies under key, as after a key rotation (HOLD-4).
 func (p *Pool) isStale(held *store.Held, key *types.EdKey) bool {
 	return (held.VerifiedKey != *key || edbatch.IsSmallOrderKey(key)) && !p.chain.Rules.VerifyTransfer(key, held.Hash, &held.Signature)
 }

@@ -70,7 +70,7 @@ func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntr
 	return pending, nil
 }
 
-// VerifyRecord implements PROOF-1 to PROOF-7.
+// VerifyRecord checks that record proves finality under a validator set of this history (PROOF-1 to PROOF-7).
 func (h *SetHistory) VerifyRecord(record *types.FinalizedRecord) error {
 	if record.SetNumber > h.GetHandoffCount() {
 		return rule.NewError("PROOF-1", rule.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetHandoffCount())

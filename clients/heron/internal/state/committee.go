@@ -96,7 +96,7 @@ func (c *Committee) SumKeys(signers ssz.Bitlist) *bls.PublicKey {
 	return bls.AddKeys(keys)
 }
 
-// IsWellFormed implements SET-4.
+// IsWellFormed reports whether signers has exactly one bit for each committee entry (SET-4).
 func (c *Committee) IsWellFormed(signers ssz.Bitlist) bool { return signers.Len() == len(c.Entries) }
 
 // IsTwoThirds reports whether 3*part >= 2*total, without overflow.

@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// CheckConfig implements GEN-CONFIG-1.
+// CheckConfig returns an error if a genesis parameter is outside its range (GEN-CONFIG-1).
 func CheckConfig(config *types.Config) error {
 	for _, field := range []struct {
 		name             string

@@ -44,13 +44,15 @@ func (s *Store) GetFinality() *Finality { return load[Finality](s, []byte{keyFin
 // PutFinality replaces the finalized block.
 func (b *Batch) PutFinality(finality *Finality) { b.put([]byte{keyFinality}, finality) }
 
-// GetJumpRecord returns the record of the latest checkpoint jump, or nil.
-func (s *Store) GetJumpRecord() *types.FinalizedRecord {
-	return load[types.FinalizedRecord](s, []byte{keyJumpRecord})
+// GetAnchorRecord returns the record of the latest checkpoint sync, or nil.
+func (s *Store) GetAnchorRecord() *types.FinalizedRecord {
+	return load[types.FinalizedRecord](s, []byte{keyAnchorRecord})
 }
 
-// PutJumpRecord stores the record of a checkpoint jump (SYNC-JUMP-3).
-func (b *Batch) PutJumpRecord(record *types.FinalizedRecord) { b.put([]byte{keyJumpRecord}, record) }
+// PutAnchorRecord stores the record of a checkpoint sync (SYNC-JUMP-3).
+func (b *Batch) PutAnchorRecord(record *types.FinalizedRecord) {
+	b.put([]byte{keyAnchorRecord}, record)
+}
 
 // GetPin returns the pin that was last established, or nil.
 func (s *Store) GetPin() *Pin { return load[Pin](s, []byte{keyPin}) }

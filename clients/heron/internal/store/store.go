@@ -35,7 +35,7 @@ const (
 	keyVersion       = 'v'
 	keyNetwork       = 'n'
 	keyFinality      = 'f'
-	keyJumpRecord    = 'j'
+	keyAnchorRecord  = 'j'
 	keyWasSynced     = 's'
 	keyAddressBook   = 'A'
 	keyVersion1Book  = 'a'

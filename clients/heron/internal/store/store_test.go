@@ -73,7 +73,6 @@ func TestCompactionsRunWithoutTimer(t *testing.T) {
 	}
 }
 
-// NODE-STORE-1
 func TestDirectoryOfAnotherClientIsRefused(t *testing.T) {
 	directory := t.TempDir()
 	check(t, os.WriteFile(filepath.Join(directory, "client"), []byte("other\n"), 0o600))

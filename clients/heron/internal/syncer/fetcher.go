@@ -82,9 +82,9 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 		return result
 	}
 	for hasProgress := true; hasProgress; {
-		if f.shouldJump(task) {
-			hasJumped := source.jump()
-			if hasJumped {
+		if f.shouldSyncCheckpoint(task) {
+			hasSyncedCheckpoint := source.syncCheckpoint()
+			if hasSyncedCheckpoint {
 				result.hasImported, task.isHistoryUnavailable, result.lastRoot = true, false, types.Root{}
 			}
 			result.progressAt = f.chain.Clock.Monotonic()

@@ -31,7 +31,7 @@ func (s *server) fetchHandoffs(setNumber uint64) (*chain.SetExtension, error) {
 // fetchMissingHandoffs fetches those below the finalized record's set, which joiners will ask for (PROOF-HANDOFF-2).
 func (s *server) fetchMissingHandoffs() error {
 	record := s.chain.GetView().Record
-	if record == nil { // Another task has jumped.
+	if record == nil { // Another task has completed a checkpoint sync.
 		return nil
 	}
 	extension, err := s.fetchHandoffs(record.SetNumber)

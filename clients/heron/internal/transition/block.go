@@ -84,7 +84,7 @@ func (r *Rules) Apply(parentRoot types.Root, parent *state.State, block *types.B
 	return e.state, nil
 }
 
-// startExecution implements STF-SLOT-1.
+// startExecution clones parent and advances the clone to slot (STF-SLOT-1).
 func (r *Rules) startExecution(parentRoot types.Root, parent *state.State, slot uint64) *execution {
 	e := &execution{rules: r, state: parent.Clone(), version: parent.GetParameters().GetVersion(slot), parent: parent, parentRoot: parentRoot}
 	core := &e.state.Core

@@ -53,7 +53,7 @@ func (e *execution) setPending(pending []types.SetEntry) {
 	e.state.Core.PendingSlot = e.state.Core.Slot
 }
 
-// removeConvictedGroups implements STF-REMOVE-1.
+// removeConvictedGroups proposes the active set without its convicted groups as the pending set (STF-REMOVE-1).
 func (e *execution) removeConvictedGroups() {
 	core := &e.state.Core
 	var convicted []uint64

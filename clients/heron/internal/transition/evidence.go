@@ -35,7 +35,7 @@ func (r *Rules) NewVoteConflict(evidence *types.VoteEvidence) *Conflict {
 // GetOffender returns the accused group.
 func (c *Conflict) GetOffender() uint64 { return c[0].groupID }
 
-// Check implements STF-EVIDENCE-1 to STF-EVIDENCE-3.
+// Check tests, without signatures, that the messages conflict and that their group can be convicted (STF-EVIDENCE-1 to STF-EVIDENCE-3).
 func (c *Conflict) Check(s *state.State) error {
 	switch offender := c.GetOffender(); {
 	case offender != c[1].groupID || c[0].slot != c[1].slot || c[0].message == c[1].message:
@@ -48,7 +48,7 @@ func (c *Conflict) Check(s *state.State) error {
 	return nil
 }
 
-// VerifyConflict implements STF-EVIDENCE-4.
+// VerifyConflict verifies both signatures under the offender's registered key (STF-EVIDENCE-4).
 func (r *Rules) VerifyConflict(s *state.State, conflict *Conflict) error {
 	for i := range conflict {
 		if !r.VerifyRegistrySignature(s, conflict[i].groupID, conflict[i].message, &conflict[i].signature) {

@@ -21,7 +21,7 @@ func decodeEffect[Payload any](payload []byte, apply func(*execution, uint64, *P
 	return func(e *execution, member uint64) error { return apply(e, member, decoded) }, nil
 }
 
-// decodeOperation implements GOV-1.
+// decodeOperation returns the effect of an operation, or an error for an unknown kind or a malformed payload (GOV-1).
 func decodeOperation(operation *types.Operation) (effect, error) {
 	switch operation.Kind {
 	case types.KindIssue:
@@ -52,7 +52,7 @@ func decodeOperation(operation *types.Operation) (effect, error) {
 	return nil, rule.NewError("GOV-1", rule.CodeMalformedOperation, "kind=%d, expected 1..%d", operation.Kind, types.KindSetBlockLimit)
 }
 
-// CheckOperationForm implements GOV-1.
+// CheckOperationForm checks the kind and the payload's encoding, which needs no state (GOV-1).
 func CheckOperationForm(operation *types.Operation) error {
 	_, err := decodeOperation(operation)
 	return err
@@ -106,7 +106,7 @@ func (e *execution) processOperation(signed *types.SignedOperation) error {
 	return apply(e, operation.Member)
 }
 
-// checkApprovals implements GOV-5 and GOV-6.
+// checkApprovals checks the list of approving members and each one's signature (GOV-5 and GOV-6).
 func (e *execution) checkApprovals(signed *types.SignedOperation) error {
 	approvals, members := signed.Approvals, e.state.Core.Members
 	for i, approval := range approvals {

@@ -86,13 +86,13 @@ func (r *Rules) VerifyAggregate(committee *state.Committee, data *types.VoteData
 	})
 }
 
-// HasWellFormedBits implements STF-CERT-4.
+// HasWellFormedBits reports whether both bitlists have the committee's length and share no signer (STF-CERT-4).
 func HasWellFormedBits(committee *state.Committee, certificate *types.Certificate) bool {
 	return committee.IsWellFormed(certificate.Commit.Bits) && committee.IsWellFormed(certificate.Plain.Bits) &&
 		certificate.Commit.Bits.CountCommon(certificate.Plain.Bits) == 0
 }
 
-// VerifyCertificate implements STF-CERT-4 to STF-CERT-6.
+// VerifyCertificate checks the bitlists, the quorum and the signatures, in that order (STF-CERT-4 to STF-CERT-6).
 func (r *Rules) VerifyCertificate(committee *state.Committee, certificate *types.Certificate) error {
 	if !HasWellFormedBits(committee, certificate) {
 		return rule.NewError("STF-CERT-4", rule.CodeWrongCertificateBits, "aggregates have %d and %d bits, expected %d each and none set in both",

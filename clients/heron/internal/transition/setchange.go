@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// changeSet implements GOV-SET-1 to GOV-SET-8.
+// changeSet validates a ChangeSet operation and applies it to the validator sets (GOV-SET-1 to GOV-SET-8).
 func (e *execution) changeSet(_ uint64, change *types.ChangeSet) error {
 	sets := &e.state.Core.Sets
 	if e.isPoolCheck && change.SetNumber == sets.SetNumber+1 && len(sets.Pending) > 0 {

@@ -10,7 +10,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
-// processTransfers implements STF-TRANSFER-1 to STF-TRANSFER-6.
+// processTransfers checks and applies the transfers, except for their signatures (STF-TRANSFER-1 to STF-TRANSFER-6).
 func (e *execution) processTransfers(body *types.BlockBody, hashes []ssz.Hash) error {
 	if limit := e.parent.GetParameters().GetBlockLimit(&e.rules.Config); len(body.Transfers) > limit {
 		return rule.NewError("STF-TRANSFER-1", rule.CodeTooManyTransfers, "transfer count=%d, expected at most %d", len(body.Transfers), limit)
@@ -78,7 +78,7 @@ func (e *execution) applyTransfer(transfer *types.Transfer, hash *ssz.Hash) (res
 	return types.ResultSettled, nil
 }
 
-// verifyTransfers implements STF-TRANSFER-7.
+// verifyTransfers verifies each transfer's signature under its sender's key in the parent state (STF-TRANSFER-7).
 func (e *execution) verifyTransfers(block *types.Block, options Options) error {
 	r, parent, transfers := e.rules, e.parent, block.Body.Transfers
 	for index := range transfers {

@@ -68,7 +68,7 @@ func (c *Config) SlotAt(nowMs int64) int64 {
 	return slot
 }
 
-// IsFuture implements CLOCK-2.
+// IsFuture reports whether slot starts more than ClockToleranceMs after nowMs (CLOCK-2).
 func (c *Config) IsFuture(slot uint64, nowMs int64) bool {
 	latestSlot := c.SlotAt(nowMs + ClockToleranceMs)
 	return latestSlot < 0 || slot > uint64(latestSlot)
@@ -79,13 +79,13 @@ func IsOlder(slot uint64, clockSlot, ageSlots int64) bool {
 	return clockSlot > ageSlots && slot < uint64(clockSlot-ageSlots)
 }
 
-// Epoch implements CLOCK-3.
+// Epoch returns the number of the epoch that contains slot (CLOCK-3).
 func (c *Config) Epoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
 // EpochStart returns the first slot of slot's epoch.
 func (c *Config) EpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
 
-// Boundary implements CLOCK-3.
+// Boundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
 func (c *Config) Boundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
 // Slots returns the duration of slotCount slots.

@@ -36,7 +36,7 @@ var ErrUnavailable = errors.New("unavailable")
 // GetBlockFrameLimit returns the limit of frames that hold a requested block.
 func GetBlockFrameLimit() int { return types.GetMaxBlockBytes(types.MaxTransfers) + 64 }
 
-// GetRequestTimeout implements REQ-LIMIT-3.
+// GetRequestTimeout returns two slots, but at least 5 s so that short slots tolerate network latency (REQ-LIMIT-3).
 func GetRequestTimeout(config *types.Config) time.Duration {
 	return max(config.Slots(2), 5*time.Second)
 }

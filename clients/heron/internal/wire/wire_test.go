@@ -23,7 +23,6 @@ func FuzzReadFrame(f *testing.F) {
 	})
 }
 
-// NET-SESSION-2
 func TestGoodbyeNamesTheFirstDifference(t *testing.T) {
 	remote := &Hello{GenesisRoot: types.Root{1}, Config: types.Config{SlotDurationMs: 5, VoteSubnetCount: 1}}
 	goodbye := NewGoodbye((&Hello{Config: types.Config{SlotDurationMs: 6}}).CheckSameNetwork(remote))

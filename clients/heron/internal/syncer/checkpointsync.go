@@ -24,7 +24,7 @@ const (
 	maxChunkRequestsPerPeer = 4
 )
 
-// download is the state that a jump is fetching.
+// download is the state that a checkpoint sync is fetching.
 type download struct {
 	stateRoot types.Root
 	chunks    *state.Chunks
@@ -38,8 +38,8 @@ func (f *Fetcher) FindDownload(stateRoot types.Root) *state.Chunks {
 	return nil
 }
 
-// shouldJump implements SYNC-JUMP-1.
-func (f *Fetcher) shouldJump(task *Task) bool {
+// shouldSyncCheckpoint reports whether a syncing node should download a checkpoint's state instead of importing blocks (SYNC-JUMP-1).
+func (f *Fetcher) shouldSyncCheckpoint(task *Task) bool {
 	waiting := f.chain.GetView().Waiting
 	if waiting == nil || f.machine.GetState() != Syncing {
 		return false
@@ -49,27 +49,27 @@ func (f *Fetcher) shouldJump(task *Task) bool {
 	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Horizon && task.isHistoryUnavailable
 }
 
-// jump implements SYNC-JUMP-2, starting with this server, and reports whether the node has jumped.
-func (s *server) jump() bool {
+// syncCheckpoint tries checkpoint sync with each peer, this server first, and reports whether one succeeded (SYNC-JUMP-2).
+func (s *server) syncCheckpoint() bool {
 	horizon := s.chain.GetView().Horizon
 	peers := s.machine.ListPeers(func(status *wire.Status) bool { return status.FinalizedHorizon > horizon })
 	if index := slices.Index(peers, s.peer); index > 0 {
 		peers[0], peers[index] = peers[index], peers[0]
 	}
 	for _, peer := range peers {
-		err := (&server{Fetcher: s.Fetcher, ctx: s.ctx, peer: peer, task: s.task}).jumpToAnchor()
+		err := (&server{Fetcher: s.Fetcher, ctx: s.ctx, peer: peer, task: s.task}).syncToAnchor()
 		if err == nil {
 			return true
 		}
-		s.chain.Logger.Info("cannot jump to a peer's checkpoint", "peer", types.FormatHex(peer.Key[:]), "error", err)
-		if !s.shouldJump(s.task) {
+		s.chain.Logger.Info("checkpoint sync from a peer failed", "peer", types.FormatHex(peer.Key[:]), "error", err)
+		if !s.shouldSyncCheckpoint(s.task) {
 			break
 		}
 	}
 	return false
 }
 
-func (s *server) jumpToAnchor() error {
+func (s *server) syncToAnchor() error {
 	anchor, err := requestOne[types.CheckpointAnchor](s, wire.RequestAnchor, nil)
 	if err == nil {
 		err = s.verifyRecord(&anchor.Record, anchor.Headers)
@@ -81,7 +81,7 @@ func (s *server) jumpToAnchor() error {
 	if err != nil {
 		return s.reject(err)
 	}
-	// A node on a branch that no peer can bridge jumps even if its own head is later.
+	// A node on a branch that no peer can bridge uses checkpoint sync even if its own head is later.
 	view := s.chain.GetView()
 	if header.Slot <= view.Finalized.Header.Slot || header.Slot <= view.Head.Header.Slot && !s.task.isHistoryUnavailable {
 		return fmt.Errorf("anchor slot=%d, expected above the head's %d", header.Slot, view.Head.Header.Slot)
@@ -109,10 +109,10 @@ func (s *server) jumpToAnchor() error {
 }
 
 func adoptCheckpoint(c *chain.Chain, record *types.FinalizedRecord, block *types.Block, anchorState *state.State) error {
-	if err := c.Jump(record, block, anchorState); err != nil {
+	if err := c.AdoptAnchor(record, block, anchorState); err != nil {
 		return err
 	}
-	c.Logger.Info("jumped to a verified checkpoint", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
+	c.Logger.Info("checkpoint sync completed", "slot", block.Header.Slot, "root", block.Root, "state_root", block.Header.StateRoot)
 	return nil
 }
 
