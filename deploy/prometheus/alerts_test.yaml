@@ -133,6 +133,20 @@ tests:
           - exp_labels: {severity: warning, instance: bad}
             exp_annotations: {summary: "The credential of bad expires at 1970-01-02 00:00:00 +0000 UTC; run puddlewick credential renew"}
   - input_series:
+      # 30 days and 5 minutes, so the threshold is crossed between the two evaluations.
+      - {series: 'puddlewick_gateway_api_token_expiry_timestamp_seconds{instance="bad"}', values: '2592300x10'}
+      - {series: 'puddlewick_gateway_api_token_expiry_timestamp_seconds{instance="good"}', values: '2600000x10'}
+    interval: 1m
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: PuddlewickGatewayTokenExpiring
+        exp_alerts: []
+      - eval_time: 10m
+        alertname: PuddlewickGatewayTokenExpiring
+        exp_alerts:
+          - exp_labels: {severity: warning, instance: bad}
+            exp_annotations: {summary: "The API token of the gateway bad expires at 1970-01-31 00:05:00 +0000 UTC; renew it and restart the gateway"}
+  - input_series:
       - {series: 'puddlewick_upgrade_version{instance="bad"}', values: '3x10'}
       - {series: 'puddlewick_upgrade_version{instance="good"}', values: '3x10'}
       - {series: 'puddlewick_highest_version{instance="bad"}', values: '2x10'}

@@ -37,7 +37,7 @@ type Issuer struct {
 
 func (i Issuer) signCredential(role uint8, subject [32]byte, serial uint64) (types.SignedCredential, error) {
 	credential := types.Credential{Member: i.Member, Role: role, Subject: subject, Serial: serial, ExpiryTime: i.ExpiryTime}
-	// A token has no expiry metric. With the full lifetime, the nodes' alert precedes its expiry.
+	// Only a gateway exports its token's expiry. With the full lifetime, the nodes' alert precedes that of any other token.
 	if role != types.RoleAPIToken {
 		credential.ExpiryTime -= mathrand.Uint64N(i.ExpiryJitterSeconds + 1)
 	}
