@@ -125,7 +125,7 @@ A second check, model-labelled, by a model that wrote none of the changes since 
 
 1. **One member kept a restarted network syncing.** SYNC-ROUND-2 waited while most *ready* members announced a higher horizon. After an outage no correct member is ready, so one faulty member was that majority. All three clients stayed syncing for the 45 s observed, against 4 s without the false horizon. The condition now applies only near a recent certificate, and `member/false_horizon` passes on all three.
 2. **A node could reorder an outbox's payments.** The outbox adopted unsigned transfers from a node's queue if they matched queued payments, and later signed them: three payments settled with the nonces 2, 1 and 0. About 20 payments have enough orders for a collision of the 8-byte `previous_hash`, which would pay one twice (inferred; no collision was computed). Since a4ee6bf another order needs a signature, and the reproduction passes.
-3. **An unproved feed page admitted a paid UETR for another account.** With a new outbox file and a node that omitted the item, it settled again. Since a4ee6bf a new file reads the proved history, and the reproduction passes. **A file that is merely behind, such as a restored backup, still trusts the page.**
+3. **An unproved feed page admitted a paid UETR for another account.** With a new outbox file and a node that omitted the item, it settled again. Since a4ee6bf a new file reads the proved history, and the reproduction passes. A file that was merely behind, such as a restored backup, still trusted the page. That was [fixed after this check](outbox-delivery.md#a-file-that-is-behind).
 4. SYNC-FETCH-2 let a peer prolong a fetch with known blocks. No client was affected (`member/repeated_blocks`), and the rule now requires progress.
 
 Read, and left as they are:

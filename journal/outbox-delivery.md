@@ -47,7 +47,7 @@ Another outbox's transfer is never signed, and its signature is verified, since 
 
 An outbox that is far behind compares its tips with the proved nonces of a checkpoint. If they are equal it needs no block, which also ends the stop that a dead URL beside pruned nodes caused. Otherwise the node's feed says which blocks to read, and the nonces show whether it omitted any. The node still scans its history to answer; an index by sender and nonce would spare that, but three clients would each have to serve it.
 
-The genesis state is now computed only for the first proof, and `transfer send --wait acknowledged` needs none: one unproved page of the feed screens the UETR (except for a new file), which is as much as the old feed proved about omissions. It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
+The genesis state is now computed only for the first proof. In the following measurements `transfer send --wait acknowledged` needed none, because one unproved page of the feed screened the UETR. That was [unsafe and is removed](#a-file-that-is-behind). It took 65 to 92 ms against 127 to 166 ms, alternately. `puddlewick --version` alone took 36 to 53 ms, 16 of them to initialize a JSON Schema library that the conformance command links.
 
 | `transfer send`, medians of 31 alternating runs at load 21 | Wall | CPU |
 |---|---|---|
@@ -58,6 +58,23 @@ The genesis state is now computed only for the first proof, and `transfer send -
 kin-openapi 0.135 does not link that library, but is 18 versions old and needs a module that was last changed in 2017.
 
 An old statement still reads the blocks before or after its period, unless `--opening-balance` is given. Nodes serve only recent states, so nothing else proves an old balance. The outbox's shortcut does not apply: nonces show an omitted debit, but not an omitted credit.
+
+## A file that is behind
+
+A restored backup accepted a finalized UETR for another account of the member if one node omitted it. The wrong guess was that a guarantee for each account made an unproved page acceptable. `restored_test.go` has three kinds of omission, and each failed before the change:
+
+| The node | Now |
+|---|---|
+| Omits the item from the page that screened a process's first batch | No page screens. Every file reads proved blocks, and one that is far behind first compares its tips with a checkpoint's proved nonces, so an idle outbox still needs no old block |
+| Omits it from the hints, while all nodes have pruned the file's next slot. The missing nonce then looks like pruned history | Every retained, unread block is read before a gap is recorded. A real gap pays for that once |
+| Serves an old finality proof | A member's first read accepts a proof of the clock's slot, and compares any other with those of a sample of the pool. A silent node then costs one probe timeout, 1.1 s |
+
+| Not built | |
+|---|---|
+| Checking the page against proved nonces | It needs the same proof and the blocks since the checkpoint, and nonces do not prove the items' UETRs |
+| Refusing every old proof | No process could start to queue payments during a stall |
+
+`transfer send --wait acknowledged` verifies a finality proof again, so its times above are too low. They were not measured again.
 
 ## 300,000 rows
 

@@ -3,7 +3,9 @@ package outbox
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -99,9 +101,10 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 		return false, err
 	}
 	var members memberSet
+	var isFirstRead bool
 	fromSlot, hasUntriedGap := uint64(math.MaxUint64), false
 	err = o.update(ctx, func() {
-		members = o.followed
+		members, isFirstRead = o.followed, o.current != o.followed
 		for _, member := range members.listMembers() {
 			state := o.store.getMember(member)
 			fromSlot = min(fromSlot, max(state.OutgoingSlot, 1))
@@ -114,6 +117,12 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 	checkpointSlot := finalized.Slot - finalized.Slot%o.options.Config.SlotsPerEpoch
 	if canSkip && (hasUntriedGap || checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots) {
 		return true, nil
+	}
+	if isFirstRead {
+		finalized, err = o.requireLatestHeader(ctx, client, finalized)
+		if err != nil {
+			return false, err
+		}
 	}
 	for fromSlot <= finalized.Slot {
 		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
@@ -129,6 +138,25 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 		fromSlot = ids[len(ids)-1].Slot + 1
 	}
 	return false, o.update(ctx, func() { o.markCurrent(&members, finalized) })
+}
+
+// requireLatestHeader returns finalized or a later header of client, and fails if another node proves a still later
+// one. An old proof is valid but omits every later block, which only a proof of the clock's slot cannot do.
+func (o *Outbox) requireLatestHeader(ctx context.Context, client *sdk.Client, finalized types.BlockHeader) (types.BlockHeader, error) {
+	chainAge := time.Since(time.Unix(int64(o.options.Config.GenesisTime), 0))
+	if chainAge >= 0 && uint64(chainAge/o.slotDuration) == finalized.Slot {
+		return finalized, nil
+	}
+	highestSlot, err := o.nodes.GetHighestFinalizedSlot(ctx)
+	if err != nil || finalized.Slot >= highestSlot {
+		return finalized, err
+	}
+	_ = sdk.Sleep(ctx, sdk.PollInterval) // Correct nodes finalize a block at slightly different times. The request tests ctx.
+	finalized, err = o.verifier.GetFinalizedHeader(ctx, client)
+	if err == nil && finalized.Slot < highestSlot {
+		err = fmt.Errorf("%s proves finalized slot=%d, expected at least %d, which another node proves", client.URL(), finalized.Slot, highestSlot)
+	}
+	return finalized, err
 }
 
 // applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap.

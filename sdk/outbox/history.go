@@ -100,7 +100,7 @@ func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHis
 	}
 	err := o.readMissingHistory(ctx, missing, members)
 	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		err = o.readRemainingHistory(ctx, missing, members, state.HasOutgoingGap, err)
+		err = o.readRemainingHistory(ctx, missing, members, state, err)
 	}
 	if err != nil {
 		return err
@@ -113,18 +113,30 @@ func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHis
 }
 
 // readRemainingHistory reads what the nodes still keep, after cause has shown that they lack the start.
-func (o *Outbox) readRemainingHistory(ctx context.Context, missing *missingHistory, members *memberSet, hasKnownGap bool, cause error) error {
+func (o *Outbox) readRemainingHistory(ctx context.Context, missing *missingHistory, members *memberSet, state memberState, cause error) error {
 	history := o.nodes.GetHistory(ctx)
 	if history.EarliestSlot <= max(missing.fromSlot, 1) || history.EarliestSlot == math.MaxUint64 {
 		return cause
 	}
 	missing.fromSlot = history.EarliestSlot
 	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-		return struct{}{}, o.readHintedBlocks(ctx, client, missing, members)
+		if err := o.readHintedBlocks(ctx, client, missing, members); err != nil {
+			return struct{}{}, err
+		}
+		return struct{}{}, o.readRetainedBlocks(ctx, client, missing, members, max(missing.fromSlot, state.OutgoingSlot))
 	})
-	if err == nil && len(missing.ranges) > 0 && history.Failure != nil && !hasKnownGap {
+	if err == nil && len(missing.ranges) > 0 && history.Failure != nil && !state.HasOutgoingGap {
 		return fmt.Errorf("member=%d sent transfers before slot=%d that this outbox has not read, and only a node that does not answer may have them; start that node or remove its URL: %w",
 			missing.member, history.EarliestSlot, history.Failure)
+	}
+	return err
+}
+
+// readRetainedBlocks reads every block from slot on while a transfer is missing. The nonces
+// do not show whether that transfer is in a pruned block, or was omitted from the feed.
+func (o *Outbox) readRetainedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, slot uint64) (err error) {
+	for err == nil && len(missing.ranges) > 0 && slot <= missing.toSlot {
+		slot, err = o.readUsefulBlocks(ctx, client, missing, members, slot)
 	}
 	return err
 }
