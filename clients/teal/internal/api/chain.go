@@ -33,7 +33,7 @@ type resolvedBlock struct {
 	isCanonical, isFinalized bool
 }
 
-// resolveID implements API-ID-1 and API-READY-1 for the path's block id or, with isState, state id.
+// resolveID finds the block, and checks readiness where required, for the path's block id or, with isState, state id (API-ID-1 and API-READY-1).
 func (c *call) resolveID(isState bool) (*resolvedBlock, error) {
 	root, err := c.findRoot(c.request.PathValue("id"), isState)
 	if err != nil {

@@ -13,7 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Limits of API-LIMIT-2.
+// These limits bound the memory that slow or numerous callers can occupy (API-LIMIT-2).
 const (
 	maxConnections      = 2048
 	maxEventStreams     = 1024
@@ -21,12 +21,19 @@ const (
 	responseBudgetBytes = 16 << 20
 	// The stalled readers of one member leave the other half to the rest.
 	memberResponseBudgetBytes = responseBudgetBytes / 2
+	// Responses up to smallResponseBytes have separate budgets, so that they never queue behind large ones.
+	smallResponseBytes             = 256 << 10
+	smallResponseBudgetBytes       = 8 << 20
+	memberSmallResponseBudgetBytes = smallResponseBudgetBytes / 2
 	// Each member has one budget for bodies above smallBodyBytes and another for the rest, so that its
 	// stalled uploads do not keep out its ordinary requests.
 	largeBodyBudgetBytes = 4 * maxBodyBytes
 	smallBodyBudgetBytes = maxBodyBytes
 	smallBodyBytes       = 64 << 10
-	reservationTimeout   = 15 * time.Second
+	// initialBodyBytes of each body need no budget, because maxConnections bounds their sum.
+	initialBodyBytes = 4 << 10
+	// reservationTimeout absorbs a burst, and is short enough for the caller to retry at another node.
+	reservationTimeout = 500 * time.Millisecond
 
 	// A reader must take a piece within slowReaderTimeout. The kernel reports progress only when a share of
 	// the socket's buffer is free, so that buffer is small too.
@@ -37,8 +44,8 @@ const (
 
 // memberLimits are the quotas of the tokens of one member.
 type memberLimits struct {
-	transfers                           *rate.Limiter
-	smallBodies, largeBodies, responses *semaphore.Weighted
+	transfers                                                *rate.Limiter
+	smallBodies, largeBodies, smallResponses, largeResponses *semaphore.Weighted
 }
 
 func (c *call) getMemberLimits() *memberLimits {
@@ -48,7 +55,7 @@ func (c *call) getMemberLimits() *memberLimits {
 		limit := c.node.Options.HTTPRateLimit
 		c.memberLimits[c.member] = &memberLimits{
 			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)), semaphore.NewWeighted(smallBodyBudgetBytes), semaphore.NewWeighted(largeBodyBudgetBytes),
-			semaphore.NewWeighted(memberResponseBudgetBytes),
+			semaphore.NewWeighted(memberSmallResponseBudgetBytes), semaphore.NewWeighted(memberResponseBudgetBytes),
 		}
 	}
 	return c.memberLimits[c.member]
@@ -58,7 +65,8 @@ func (c *call) getMemberLimits() *memberLimits {
 func (c *call) reserveBudget(budget *semaphore.Weighted, amount int64) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), reservationTimeout)
 	defer cancel()
-	if err := budget.Acquire(ctx, amount); err != nil {
+	err := budget.Acquire(ctx, amount)
+	if err != nil {
 		return fail(http.StatusTooManyRequests, types.CodeRateLimited, "too many such requests are in progress (API-LIMIT-2)")
 	}
 	c.releases = append(c.releases, func() { budget.Release(amount) })
@@ -68,14 +76,22 @@ func (c *call) reserveBudget(budget *semaphore.Weighted, amount int64) error {
 // reserveResponse must precede the allocation of a response of up to size bytes.
 func (c *call) reserveResponse(size int) error {
 	amount := int64(min(size, memberResponseBudgetBytes))
-	if err := c.reserveBudget(c.getMemberLimits().responses, amount); err != nil {
+	limits := c.getMemberLimits()
+	memberBudget, totalBudget := limits.largeResponses, c.responseBudget
+	if size <= smallResponseBytes {
+		memberBudget, totalBudget = limits.smallResponses, c.smallResponseBudget
+	}
+	err := c.reserveBudget(memberBudget, amount)
+	if err != nil {
 		return err
 	}
-	return c.reserveBudget(c.responseBudget, amount)
+	return c.reserveBudget(totalBudget, amount)
 }
 
-func (c *call) releaseBudgets() {
-	for _, release := range c.releases {
+func (c *call) releaseBudgets() { releaseAll(c.releases) }
+
+func releaseAll(releases []func()) {
+	for _, release := range releases {
 		release()
 	}
 }

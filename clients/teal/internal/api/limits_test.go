@@ -7,7 +7,9 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/node"
@@ -38,10 +40,16 @@ func sendText(t *testing.T, server *Server, text string) net.Conn {
 	return connection
 }
 
+func readStatus(connection net.Conn) (status int, err error) {
+	const responseTimeout = 2 * time.Second
+	_ = connection.SetReadDeadline(time.Now().Add(responseTimeout))
+	_, err = fmt.Fscanf(bufio.NewReader(connection), "HTTP/1.1 %d", &status)
+	return status, err
+}
+
 func expectStatus(t *testing.T, server *Server, request string, expected int) {
 	t.Helper()
-	var status int
-	_, err := fmt.Fscanf(bufio.NewReader(sendText(t, server, request)), "HTTP/1.1 %d", &status)
+	status, err := readStatus(sendText(t, server, request))
 	if err != nil || status != expected {
 		t.Fatalf("%.40q: status=%d, error=%v, expected %d", request, status, err, expected)
 	}
@@ -60,11 +68,52 @@ func TestHealthAnswersBesideEventStreamsAndIdleConnections(t *testing.T) {
 	expectStatus(t, server, "GET "+healthPath+suffix, http.StatusPartialContent)
 }
 
-func TestStalledUploadsDoNotKeepOutASmallRequest(t *testing.T) {
-	const header = "POST /puddlewick/v1/transfers/status HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n\r\n"
+const uploadHeader = "POST /puddlewick/v1/transfers/status HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nContent-Length: %d\r\n"
+
+func formatUpload(bodyBytes int) string {
+	return fmt.Sprintf(uploadHeader, bodyBytes) + "\r\n[1]" + strings.Repeat(" ", bodyBytes-len("[1]"))
+}
+
+func TestStalledUploadsAreChargedForReceivedBytes(t *testing.T) {
 	server := startServer(t)
-	for range 16 {
-		sendText(t, server, fmt.Sprintf(header, maxBodyBytes))
+	for declaredBytes, uploadCount := range map[int]int{maxBodyBytes: 20, 60_000: 200} {
+		for range uploadCount {
+			// The status 100 shows that the handler has begun to read the body.
+			expectStatus(t, server, fmt.Sprintf(uploadHeader, declaredBytes)+"Expect: 100-continue\r\n\r\n"+strings.Repeat(" ", 1000), http.StatusContinue)
+		}
 	}
-	expectStatus(t, server, fmt.Sprintf(header, 3)+"[1]", http.StatusOK)
+	for _, bodyBytes := range []int{3, initialBodyBytes, smallBodyBytes, smallBodyBytes + 1, maxBodyBytes} {
+		expectStatus(t, server, formatUpload(bodyBytes), http.StatusOK)
+	}
+}
+
+func TestExhaustedBodyBudgetRejectsOnlyLargeUploads(t *testing.T) {
+	server := startServer(t)
+	holder := &call{Server: server}
+	testchain.Check(t, holder.getMemberLimits().largeBodies.Acquire(t.Context(), largeBodyBudgetBytes))
+	upload := formatUpload(2 * smallBodyBytes)
+	expectStatus(t, server, upload, http.StatusTooManyRequests)
+	expectStatus(t, server, upload[:len(upload)-1], http.StatusTooManyRequests)
+	expectStatus(t, server, formatUpload(smallBodyBytes), http.StatusOK)
+}
+
+func TestStalledReadersDoNotDelayOtherResponses(t *testing.T) {
+	const request, feedPageBytes = "GET /response/%d HTTP/1.1\r\nHost: localhost\r\n\r\n", maxBatchItems * inclusionBytes
+	server := startServer(t)
+	server.addRoute("/response/{size}", func(c *call) error {
+		size, _ := c.parsePathUint("size")
+		err := c.reserveResponse(int(size))
+		if err != nil {
+			return err
+		}
+		return c.writeSSZ(make([]byte, size), true)
+	})
+	for range memberResponseBudgetBytes / feedPageBytes {
+		expectStatus(t, server, fmt.Sprintf(request, feedPageBytes), http.StatusOK)
+	}
+	for range 150 {
+		sendText(t, server, fmt.Sprintf(request, feedPageBytes))
+	}
+	expectStatus(t, server, fmt.Sprintf(request, defaultFeedItems*inclusionBytes), http.StatusOK)
+	expectStatus(t, server, fmt.Sprintf(request, feedPageBytes), http.StatusTooManyRequests)
 }

@@ -100,7 +100,7 @@ type Server struct {
 	connections *connlimit.Set[net.Conn]
 	feedBlocks  *blockCache
 	// blockReads has one permit for each core, for reading whole blocks into memory.
-	responseBudget, stateCopies, eventStreams, blockReads *semaphore.Weighted
+	responseBudget, smallResponseBudget, stateCopies, eventStreams, blockReads *semaphore.Weighted
 
 	// open is read-locked by each handler, and locked for good by Close.
 	open sync.RWMutex
@@ -116,7 +116,8 @@ func Listen(served *node.Node) (*Server, error) {
 		node: served, mux: http.NewServeMux(), hasTLS: settings.TLSCertificateFile != "", memberLimits: map[uint64]*memberLimits{},
 		metrics:     promhttp.HandlerFor(served.Metrics.Registry, promhttp.HandlerOpts{DisableCompression: true}),
 		connections: connlimit.New[net.Conn](maxConnections), responseBudget: semaphore.NewWeighted(responseBudgetBytes),
-		stateCopies: semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(maxEventStreams),
+		smallResponseBudget: semaphore.NewWeighted(smallResponseBudgetBytes),
+		stateCopies:         semaphore.NewWeighted(maxStateCopies), eventStreams: semaphore.NewWeighted(maxEventStreams),
 		feedBlocks: newBlockCache(), blockReads: semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0))),
 	}
 	s.server = &http.Server{
@@ -405,7 +406,7 @@ func (c *call) parseQueryUint(name string, fallback, low, high uint64) (uint64, 
 // requireReady fails unless the node may answer head queries (API-READY-1).
 func (c *call) requireReady() error { return c.snapshot.CheckReady() }
 
-// requirePin implements SYNC-PIN-1 for a request about finalized data. A node that is not pinned is
+// requirePin checks that the trusted checkpoint is confirmed, for a request about finalized data (SYNC-PIN-1). A node that is not pinned is
 // not ready.
 func (c *call) requirePin() error {
 	if c.snapshot.IsPinned {

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"encoding/binary"
 	"encoding/json"
-	"errors"
 	"math"
 	"mime"
 	"net/http"
@@ -68,7 +67,7 @@ func formatAnswer(source *pool.Answer) (formatted answer) {
 		name := resultNames[source.Inclusion.Result]
 		formatted = answer{Status: name.status, Reason: name.reason, Finalized: new(true)}
 	case source.Status == pool.StatusSuperseded:
-		formatted = answer{Status: "rejected", Reason: "superseded", Finalized: new(true)}
+		formatted = answer{Status: "rejected", Reason: string(types.CodeSuperseded), Finalized: new(true)}
 	case source.Status == pool.StatusIncluded:
 		formatted = answer{Status: "included", Finalized: new(false)}
 	case source.Status == pool.StatusStale:
@@ -100,27 +99,13 @@ func (c *call) withBody(handle func(body []byte, mediaType string) error, mediaT
 	if !slices.Contains(mediaTypes, mediaType) {
 		return fail(http.StatusUnsupportedMediaType, types.CodeUnsupportedMediaType, "Content-Type=%q, expected %s", c.request.Header.Get("Content-Type"), strings.Join(mediaTypes, " or "))
 	}
-	size, tooLarge := c.request.ContentLength, fail(http.StatusRequestEntityTooLarge, types.CodeBatchTooLarge, "the body exceeds %d bytes", maxBodyBytes)
-	if size > maxBodyBytes {
-		return tooLarge
-	}
-	budget, reservedBytes := c.getMemberLimits().largeBodies, size
-	if size < 0 {
-		reservedBytes = maxBodyBytes
-	} else if size <= smallBodyBytes {
-		budget = c.getMemberLimits().smallBodies
-	}
-	if err := c.reserveBudget(budget, reservedBytes); err != nil {
+	body, err := c.readBody()
+	if err != nil {
+		// Otherwise net/http waits for the rest of the body before it sends the error.
+		c.writer.Header().Set("Connection", "close")
 		return err
 	}
-	body := bytes.NewBuffer(make([]byte, 0, max(size, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(http.MaxBytesReader(c.writer.Unwrap(), c.request.Body, maxBodyBytes))
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return tooLarge
-	} else if err != nil {
-		return failMalformed("read the body: %v", err)
-	}
-	return handle(body.Bytes(), mediaType)
+	return handle(body, mediaType)
 }
 
 func checkItemCount(count int) error {

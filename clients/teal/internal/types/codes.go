@@ -68,6 +68,7 @@ const (
 	CodeRetiredSet              Code = "retired_set"
 	CodeSetChangePending        Code = "set_change_pending"
 	CodeStaleKey                Code = "stale_key"
+	CodeSuperseded              Code = "superseded"
 	CodeSupplyOverflow          Code = "supply_overflow"
 	CodeSyncing                 Code = "syncing"
 	CodeTooManyRounds           Code = "too_many_rounds"
