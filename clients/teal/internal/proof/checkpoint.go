@@ -57,7 +57,7 @@ func VerifyManifest(manifest *types.StateManifest, stateRoot types.Root) error {
 	return nil
 }
 
-// VerifyChunk implements CHECKPOINT-3 for an index below the verified manifest's chunk count.
+// VerifyChunk compares chunk with its root in manifest, for an index below the verified manifest's chunk count (CHECKPOINT-3).
 func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	if start, end := manifest.GetChunkRange(index); len(chunk) != end-start {
 		return types.Reject("CHECKPOINT-3", types.CodeWrongChunk, "chunk=%d has size=%d, expected %d", index, len(chunk), end-start)
@@ -72,7 +72,7 @@ func VerifyChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	return nil
 }
 
-// VerifyAnchorBlock implements CHECKPOINT-4 for a verified anchor.
+// VerifyAnchorBlock checks that block is the expected one for a verified anchor (CHECKPOINT-4).
 func VerifyAnchorBlock(verifier *committee.Verifier, anchor *types.CheckpointAnchor, block *types.SignedBlock) error {
 	if block.Header != *anchor.GetAnchorHeader() || block.Body.GetRoot() != block.Header.BodyRoot ||
 		!HasValidSignature(verifier, anchor.Manifest.Core.Groups, block) {

@@ -8,8 +8,6 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-const maxAddedStake = 1 << 50
-
 // SetHistory is the sequence of validator sets that verified handoffs establish. It is a value:
 // a copy does not see later handoffs.
 type SetHistory struct {
@@ -46,23 +44,9 @@ func (h *SetHistory) GetActive(setNumber uint64) []types.SetEntry {
 	}
 	active := h.genesis
 	for index := range setNumber {
-		active, _ = applyDelta(active, &h.handoffs[index].Delta)
+		active = applyDelta(active, &h.handoffs[index].Delta)
 	}
 	return active
-}
-
-// applyDelta returns the pending set and whether delta passes PROOF-2.
-func applyDelta(active []types.SetEntry, delta *types.SetDelta) ([]types.SetEntry, bool) {
-	if delta.IsEmpty() {
-		return nil, true
-	}
-	pending, isValid := committee.RemoveEntries(active, delta.Removed)
-	previousID := active[len(active)-1].GroupID
-	for _, entry := range delta.Added {
-		isValid = isValid && entry.GroupID > previousID && entry.Stake >= 1 && entry.Stake <= maxAddedStake
-		pending, previousID = append(pending, entry), entry.GroupID
-	}
-	return pending, isValid && len(pending) > 0 && len(pending) <= types.MaxGroups
 }
 
 // VerifyRecord checks that record proves finality under the known sets (PROOF-1 to PROOF-8).
@@ -85,18 +69,12 @@ func (h *SetHistory) passesKnownSets(setNumber uint64) bool {
 		(setNumber == known.SetNumber || len(known.Pending) == 0 || slices.Equal(h.GetActive(known.SetNumber+1), known.Pending))
 }
 
-// verifyProof implements PROOF-1 to PROOF-7 and returns the committee that signed the proof.
+// verifyProof checks that a quorum signed the proof, and returns its committee (PROOF-1 to PROOF-7).
 func (h *SetHistory) verifyProof(record *types.FinalizedRecord) (*committee.Committee, error) {
-	if record.SetNumber > h.GetLatestNumber() {
-		return nil, types.Reject("PROOF-1", types.CodeUnknownSet, "set_number=%d, expected at most %d", record.SetNumber, h.GetLatestNumber())
+	voters, err := h.resolveCommittee(record.SetNumber, &record.Delta)
+	if err != nil {
+		return nil, err
 	}
-	active := h.GetActive(record.SetNumber)
-	pending, isValid := applyDelta(active, &record.Delta)
-	if !isValid {
-		return nil, types.Reject("PROOF-2", types.CodeInvalidDelta, "removed=%d and added=%d entries do not describe a set that follows set_number=%d",
-			len(record.Delta.Removed), len(record.Delta.Added), record.SetNumber)
-	}
-	voters := committee.New(types.Sets{SetNumber: record.SetNumber, Active: active, Pending: pending})
 	data, commit := record.Proof.Data, &record.Proof.Commit
 	switch sourceRoot := record.SourceHeader.ComputeRoot(); {
 	case data.SetsRoot != voters.Root:
@@ -113,7 +91,7 @@ func (h *SetHistory) verifyProof(record *types.FinalizedRecord) (*committee.Comm
 	return voters, nil
 }
 
-// IsNextHandoff implements the check of PROOF-HANDOFF-1.
+// IsNextHandoff reports whether record, if its proof verifies, activates the set after the latest (PROOF-HANDOFF-1).
 func (h *SetHistory) IsNextHandoff(record *types.FinalizedRecord) bool {
 	return record.SetNumber == h.GetLatestNumber() && !record.Delta.IsEmpty() && record.SourceHeader.SetsRoot == record.Proof.Data.SetsRoot
 }
@@ -134,7 +112,7 @@ func (h *SetHistory) AddHandoffs(records ...types.FinalizedRecord) error {
 	return nil
 }
 
-// CheckPin implements steps 2 and 3 of SYNC-PIN-1 for a verified record and the pinned block's header.
+// CheckPin checks that the handoffs lead through the pinned sets, for a verified record and the pinned block's header (SYNC-PIN-1).
 func (h *SetHistory) CheckPin(record *types.FinalizedRecord, pinned *types.BlockHeader) error {
 	active := h.genesis
 	for number := range record.SetNumber + 1 {
@@ -142,7 +120,7 @@ func (h *SetHistory) CheckPin(record *types.FinalizedRecord, pinned *types.Block
 		if number < record.SetNumber {
 			delta = &h.handoffs[number].Delta
 		}
-		next, _ := applyDelta(active, delta)
+		next := applyDelta(active, delta)
 		for _, pending := range [][]types.SetEntry{nil, next} {
 			if known := committee.New(types.Sets{SetNumber: number, Active: active, Pending: pending}); known.Root == pinned.SetsRoot {
 				withPin := h.WithKnownPoint(pinned.Slot, known)

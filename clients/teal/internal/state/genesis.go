@@ -2,6 +2,7 @@ package state
 
 import (
 	"math/bits"
+	"strings"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/edverify"
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
@@ -49,28 +50,13 @@ func BuildGenesis(genesis *types.Genesis) (*State, *types.SignedBlock, error) {
 	return s, block, nil
 }
 
+// checkConfig names every violated constraint, so that one edit can correct the configuration.
 func checkConfig(genesis *types.Genesis) error {
-	config := &genesis.Config
-	for _, parameter := range []struct {
-		name             string
-		value, low, high uint64
-	}{
-		{"genesis_time", config.GenesisTime, 0, 1 << 40},
-		{"slot_duration_ms", config.SlotDurationMs, 100, 60_000},
-		{"slots_per_epoch", config.SlotsPerEpoch, 1, 32},
-		{"slots_per_checkpoint", config.SlotsPerCheckpoint, 1, config.SlotsPerEpoch},
-		{"max_transfers_per_block", config.MaxTransfersPerBlock, 1, types.MaxTransfers},
-		{"vote_subnet_count", config.VoteSubnetCount, 1, 64},
-		{"currency_decimals", uint64(config.CurrencyDecimals), 0, 18},
-	} {
-		if parameter.value < parameter.low || parameter.value > parameter.high {
-			return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "%s=%d, expected %d..%d", parameter.name, parameter.value, parameter.low, parameter.high)
-		}
+	violations := genesis.Config.ListViolations()
+	if len(violations) == 0 {
+		return nil
 	}
-	if config.SlotsPerEpoch%config.SlotsPerCheckpoint != 0 {
-		return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "slots_per_checkpoint=%d, expected a divisor of %d", config.SlotsPerCheckpoint, config.SlotsPerEpoch)
-	}
-	return nil
+	return types.Reject("GEN-CONFIG-1", types.CodeInvalidConfig, "%s", strings.Join(violations, "; "))
 }
 
 func checkMembers(genesis *types.Genesis) error {

@@ -1,6 +1,9 @@
 package types
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // Config holds the parameters that the genesis fixes.
 type Config struct {
@@ -15,12 +18,30 @@ type Config struct {
 	IsDevelopment        bool
 }
 
-// GetSlotStartMs implements slot_start_ms of CLOCK-1.
+// ListViolations describes each parameter that a genesis may not have (GEN-CONFIG-1).
+func (c *Config) ListViolations() (violations []string) {
+	checkConstraint := func(isSatisfied bool, format string, values ...any) {
+		if !isSatisfied {
+			violations = append(violations, fmt.Sprintf(format, values...))
+		}
+	}
+	epochSlots, checkpointSlots, blockLimit := c.SlotsPerEpoch, c.SlotsPerCheckpoint, c.MaxTransfersPerBlock
+	checkConstraint(c.GenesisTime <= 1<<40, "genesis_time=%d, expected at most 2^40", c.GenesisTime)
+	checkConstraint(c.SlotDurationMs >= 100 && c.SlotDurationMs <= 60_000, "slot_duration_ms=%d, expected 100..60000", c.SlotDurationMs)
+	checkConstraint(epochSlots > 0 && epochSlots <= 32, "slots_per_epoch=%d, expected 1..32", epochSlots)
+	checkConstraint(checkpointSlots > 0 && epochSlots%checkpointSlots == 0, "slots_per_checkpoint=%d, expected a divisor of %d", checkpointSlots, epochSlots)
+	checkConstraint(blockLimit > 0 && blockLimit <= MaxTransfers, "max_transfers_per_block=%d, expected 1..%d", blockLimit, MaxTransfers)
+	checkConstraint(c.VoteSubnetCount > 0 && c.VoteSubnetCount <= 64, "vote_subnet_count=%d, expected 1..64", c.VoteSubnetCount)
+	checkConstraint(c.CurrencyDecimals <= 18, "currency_decimals=%d, expected at most 18", c.CurrencyDecimals)
+	return violations
+}
+
+// GetSlotStartMs returns the Unix time in milliseconds at which slot starts (CLOCK-1).
 func (c *Config) GetSlotStartMs(slot int64) int64 {
 	return 1000*int64(c.GenesisTime) + slot*int64(c.SlotDurationMs)
 }
 
-// GetSlotAt implements slot_at of CLOCK-1. The result is negative before genesis.
+// GetSlotAt returns the slot that contains unixMs (CLOCK-1). The result is negative before genesis.
 func (c *Config) GetSlotAt(unixMs int64) int64 {
 	elapsedMs, durationMs := unixMs-c.GetSlotStartMs(0), int64(c.SlotDurationMs)
 	if elapsedMs < 0 {
@@ -41,13 +62,13 @@ func (c *Config) IsOlderThan(slot uint64, ageSlots, nowMs int64) bool {
 	return earliest > 0 && slot < uint64(earliest)
 }
 
-// GetEpoch implements epoch of CLOCK-3.
+// GetEpoch returns the number of the epoch that contains slot (CLOCK-3).
 func (c *Config) GetEpoch(slot uint64) uint64 { return slot / c.SlotsPerEpoch }
 
 // GetEpochStart returns the first slot of the epoch that contains slot.
 func (c *Config) GetEpochStart(slot uint64) uint64 { return slot - slot%c.SlotsPerEpoch }
 
-// GetBoundary implements boundary of CLOCK-3.
+// GetBoundary rounds slot down to a multiple of SlotsPerCheckpoint (CLOCK-3).
 func (c *Config) GetBoundary(slot uint64) uint64 { return slot - slot%c.SlotsPerCheckpoint }
 
 // GetDuration returns the length of slotCount slots.
