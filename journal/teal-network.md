@@ -38,7 +38,7 @@ Not tried: a gossipsub router of teal's own, which would drop duplicates before 
 
 A join at 100,000 accounts and 24 blocks of 2,000 transfers took about 1.3 s of CPU time: 610 ms for transfer signatures, 120 ms for opening the node with its genesis, 66 ms for the chunks and 60 ms for adopting them. On loopback it had no idle wait: 0.7 s alone and up to 1.4 s for six at once.
 
-The syncer's fault was its choice of servers. The first round starts with the first status, so a node took the state and all later blocks from its boot nodes, as did every other new node. The download now takes on peers as they connect, and a jump ends its round, so that the blocks come from a random peer with the best head. Streams start with a window of 1 MiB instead of 256 KiB, and one peer has up to 2 MiB of chunks in flight. The gain for fifty nodes and on a slow link was not measured by itself.
+The syncer's fault was its choice of servers. The first round starts with the first status, so a node took the state and all later blocks from its boot nodes, as did every other new node. The download now takes on peers as they connect, and a checkpoint sync ends its round, so that the blocks come from a random peer with the best head. Streams start with a window of 1 MiB instead of 256 KiB, and one peer has up to 2 MiB of chunks in flight. The gain for fifty nodes and on a slow link was not measured by itself.
 
 ## Memory while a backlog drains
 

@@ -50,7 +50,7 @@ With 10 million accounts the two copies and the tree were 1.9 GB, and the proces
 
 The second row was a wrong guess: rehashing the difference cost what the replay had. In the last row a block takes 9 to 11 ms instead of 19 to 25.
 
-A tree over more than 2^20 records starts at height 2: 16 bytes a record instead of 64, for 22 more hashes a changed account. Genesis accounts stay encoded, and a jump or a restart assigns the new records to the existing state, which rehashes only those that differ. Together these give 780 MiB for an idle node with 10 million accounts, and a peak of 1.29 GiB while it computes genesis.
+A tree over more than 2^20 records starts at height 2: 16 bytes a record instead of 64, for 22 more hashes a changed account. Genesis accounts stay encoded, and a checkpoint sync or a restart assigns the new records to the existing state, which rehashes only those that differ. Together these give 780 MiB for an idle node with 10 million accounts, and a peak of 1.29 GiB while it computes genesis.
 
 ## Wrong guesses, found by a model's review of the code
 

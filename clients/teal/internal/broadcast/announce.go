@@ -44,7 +44,7 @@ func isSubset(subset, superset ssz.Bitlist) bool {
 	return slices.EqualFunc(subset, superset, func(a, b byte) bool { return a&^b == 0 })
 }
 
-// announceParts implements the sending side of PART-HAVE-1.
+// announceParts tells peers which parts they can request from this node (PART-HAVE-1).
 func (e *Exchange) announceParts(current *assembly, livePeers iter.Seq[*wire.PeerStatus], now time.Time, actions *Actions) {
 	if current.announceAt.IsZero() || !actions.checkDeadline(current.announceAt, now) {
 		return

@@ -92,7 +92,7 @@ func (e *Exchange) getExpiry(current *assembly) time.Time {
 	return expiry
 }
 
-// StartAssembly implements PART-ASSEMBLE-1 and PART-ASSEMBLE-2 for an accepted manifest. transfers is
+// StartAssembly begins to collect a block's parts for an accepted manifest (PART-ASSEMBLE-1 and PART-ASSEMBLE-2). transfers is
 // nil, or all of the block's: they complete the assembly, even an existing one, and the caller imports
 // the block itself.
 func (e *Exchange) StartAssembly(manifest *types.BlockManifest, transfers types.Transfers, now time.Time) {

@@ -108,7 +108,8 @@ func (c *Chain) ListMissingCertified() (missing []types.VoteData) {
 	return missing
 }
 
-// isStrandedAndDue implements FC-CERT-3 for a proposal at slot.
+// isStrandedAndDue reports whether a block of slot on the head can no longer include the highest
+// certificate, and the wait for a newer one has expired (FC-CERT-3).
 func (c *Chain) isStrandedAndDue(slot uint64) bool {
 	head := c.GetHead()
 	if c.highest == nil || c.highest.entry == head || slot < c.highest.dueSlot {

@@ -154,7 +154,7 @@ func (c *Chain) GetFinalizedState() *state.State { return c.finalizedState }
 // GetFinalizedChunkRoots returns the chunk roots of the finalized state.
 func (c *Chain) GetFinalizedChunkRoots() types.ChunkRoots { return c.finalizedChunkRoots }
 
-// GetCommittee implements FC-SETS-1. It returns nil for unknown sets.
+// GetCommittee looks up the committee with setsRoot (FC-SETS-1). It returns nil for unknown sets.
 func (c *Chain) GetCommittee(setsRoot types.Root) *committee.Committee {
 	for _, known := range []*state.State{c.main.state, c.finalizedState} {
 		if voters := known.GetCommittee(); voters.Root == setsRoot {
@@ -208,7 +208,7 @@ func (c *Chain) isOnHeadChain(entry *Entry) bool {
 	return index < uint64(len(c.headChain)) && c.headChain[index] == entry
 }
 
-// checkImport implements FC-IMPORT-1 to FC-IMPORT-4 and returns the parent.
+// checkImport runs the checks that precede the transition and returns the parent (FC-IMPORT-1 to FC-IMPORT-4).
 func (c *Chain) checkImport(header *types.BlockHeader, nowMs int64) (*Entry, error) {
 	parent := c.entries[header.ParentRoot]
 	switch finalizedSlot := c.GetFinalized().Header.Slot; {
@@ -315,7 +315,7 @@ func (c *Chain) addEntry(parent *Entry, block *StoredBlock, clockSlot int64) *En
 	return entry
 }
 
-// findBest implements FC-HEAD-1 over the whole tree.
+// findBest scans the whole tree for the block that fork choice ranks highest (FC-HEAD-1).
 func (c *Chain) findBest() (best *Entry) {
 	for _, entry := range c.entries {
 		if best == nil || entry.Header.Outranks(&best.Header) || !best.Header.Outranks(&entry.Header) && entry.sequence < best.sequence {

@@ -80,7 +80,7 @@ func (c *Chain) noteFailure(root types.Root, block *types.SignedBlock, err error
 	c.testCachedCertificates()
 }
 
-// noteSuccess implements the recovery of FC-DIVERGE-3.
+// noteSuccess clears all recorded failures if the imported block root had failed before (FC-DIVERGE-3).
 func (c *Chain) noteSuccess(root types.Root) {
 	if c.GetFailure(root) != nil {
 		c.failures = newFailureSet()
@@ -112,12 +112,12 @@ func (c *Chain) testCachedCertificates() {
 	if c.waiting != nil {
 		c.testDivergence(&c.waiting.record.Proof.Data)
 	}
-	for index := range c.finality.JumpRecord {
-		c.testDivergence(&c.finality.JumpRecord[index].Proof.Data)
+	for index := range c.finality.AnchorRecord {
+		c.testDivergence(&c.finality.AnchorRecord[index].Proof.Data)
 	}
 }
 
-// testDivergence implements FC-DIVERGE-2 for the data of a verified certificate or proof.
+// testDivergence checks whether a quorum has voted for a block that failed here, for the data of a verified certificate or proof (FC-DIVERGE-2).
 func (c *Chain) testDivergence(data *types.VoteData) {
 	for _, root := range []types.Root{data.BlockRoot, data.Source.Root} {
 		if failure := c.GetFailure(root); c.failures.certified == nil && failure != nil && c.entries[failure.Block.Header.ParentRoot] != nil {

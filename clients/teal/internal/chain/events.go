@@ -18,7 +18,7 @@ type ImportEvent struct {
 	Signers []uint64
 }
 
-// HeadEvent reports a new head. Ancestor is the latest common ancestor, or nil after a jump.
+// HeadEvent reports a new head. Ancestor is the latest common ancestor, or nil after a checkpoint sync.
 type HeadEvent struct {
 	Old, New, Ancestor *Entry
 	IsEpochTransition  bool

@@ -38,8 +38,8 @@ func (c *Chain) GetWaitingRecord() *types.FinalizedRecord {
 	if c.waiting != nil {
 		return &c.waiting.record
 	}
-	if len(c.finality.JumpRecord) > 0 {
-		return &c.finality.JumpRecord[0]
+	if len(c.finality.AnchorRecord) > 0 {
+		return &c.finality.AnchorRecord[0]
 	}
 	return nil
 }
@@ -127,7 +127,7 @@ func (c *Chain) getHorizon(record *types.FinalizedRecord) uint64 {
 }
 
 func (c *Chain) retryWaitingProofs() error {
-	for _, record := range c.finality.JumpRecord {
+	for _, record := range c.finality.AnchorRecord {
 		if source := c.entries[record.GetSource().Root]; source != nil {
 			if err := c.adoptRecord(&record, source); err != nil {
 				return err
@@ -154,8 +154,8 @@ func (c *Chain) adoptRecord(record *types.FinalizedRecord, source *Entry) error 
 	}
 	c.finalizedState.Compact()
 	finality := Finality{Root: source.Root, Horizon: horizon, Record: []types.FinalizedRecord{*record}}
-	if pending := c.finality.JumpRecord; len(pending) > 0 && c.getHorizon(&pending[0]) > horizon {
-		finality.JumpRecord = pending
+	if pending := c.finality.AnchorRecord; len(pending) > 0 && c.getHorizon(&pending[0]) > horizon {
+		finality.AnchorRecord = pending
 	}
 	roots := make([]types.Root, len(path))
 	for index, entry := range path {
@@ -261,14 +261,14 @@ func (c *Chain) applyFinalized(path []*Entry) error {
 	return err
 }
 
-// Jump implements SYNC-JUMP-3 for a verified anchor, its block and its state. It reports false and
-// changes nothing unless CanJump is true.
-func (c *Chain) Jump(record *types.FinalizedRecord, block *types.SignedBlock, anchorState *state.State, isReplayImpossible bool) (bool, error) {
+// AdoptAnchor restarts the chain from a verified anchor, its block and its state (SYNC-JUMP-3). It reports false and
+// changes nothing unless CanAdoptAnchor is true.
+func (c *Chain) AdoptAnchor(record *types.FinalizedRecord, block *types.SignedBlock, anchorState *state.State, isReplayImpossible bool) (bool, error) {
 	old := c.GetHead()
-	if !c.CanJump(&block.Header, isReplayImpossible) {
+	if !c.CanAdoptAnchor(&block.Header, isReplayImpossible) {
 		return false, nil
 	}
-	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Slot), JumpRecord: []types.FinalizedRecord{*record}}
+	finality := Finality{Root: block.Header.ComputeRoot(), Horizon: c.Verifier.GetEpochStart(record.GetSource().Slot), AnchorRecord: []types.FinalizedRecord{*record}}
 	if err := c.reset(block, anchorState, finality); err != nil {
 		return false, err
 	}
@@ -279,8 +279,8 @@ func (c *Chain) Jump(record *types.FinalizedRecord, block *types.SignedBlock, an
 	return true, c.retryWaitingProofs()
 }
 
-// CanJump reports whether an anchor block is above the head or, if no peer can serve the blocks in
+// CanAdoptAnchor reports whether an anchor block is above the head or, if no peer can serve the blocks in
 // between, above the finalized block and on another branch (SYNC-JUMP-2).
-func (c *Chain) CanJump(anchor *types.BlockHeader, isReplayImpossible bool) bool {
+func (c *Chain) CanAdoptAnchor(anchor *types.BlockHeader, isReplayImpossible bool) bool {
 	return anchor.Slot > c.GetHead().Header.Slot || isReplayImpossible && anchor.Slot > c.GetFinalized().Header.Slot && c.entries[anchor.ComputeRoot()] == nil
 }

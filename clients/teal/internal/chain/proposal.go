@@ -8,7 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// SelectParent implements FC-BUILD-1. It returns nil if there is no proposal for slot.
+// SelectParent chooses the block on which to build (FC-BUILD-1). It returns nil if there is no proposal for slot.
 func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
 	c.ExpireCertificates(nowMs)
 	parent := c.GetHead()
@@ -27,7 +27,7 @@ func (c *Chain) SelectParent(slot uint64, nowMs int64) *Entry {
 	return parent
 }
 
-// BuildBlock implements FC-BUILD-2 and FC-BUILD-3. It adds the cached certificates to those of
+// BuildBlock assembles an unsigned block (FC-BUILD-2 and FC-BUILD-3). It adds the cached certificates to those of
 // candidates, which are preferred for their slots. The block is nil if this program lacks its version.
 func (c *Chain) BuildBlock(parent *Entry, slot uint64, candidates state.Candidates) (*types.SignedBlock, error) {
 	for _, cached := range c.certificates {

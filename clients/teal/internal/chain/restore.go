@@ -147,7 +147,7 @@ func (c *Chain) restoreTree(archive Archive) error {
 	if err := c.removeBranches(math.MaxInt64); err != nil {
 		return err
 	}
-	return c.retryWaitingProofs() // A crash may have interrupted a jump.
+	return c.retryWaitingProofs() // A crash may have interrupted a checkpoint sync.
 }
 
 func (c *Chain) restoreHighest(archive Archive) error {

@@ -22,10 +22,10 @@ type Effects struct {
 type Finality struct {
 	Root    types.Root
 	Horizon uint64
-	// Record is empty at genesis, and after a jump until a record is adopted.
+	// Record is empty at genesis, and after a checkpoint sync until a record is adopted.
 	Record []types.FinalizedRecord `max:"1"`
-	// JumpRecord is the record of SYNC-JUMP-3 while its source is missing.
-	JumpRecord []types.FinalizedRecord `max:"1"`
+	// AnchorRecord is the record of SYNC-JUMP-3 while its source is missing.
+	AnchorRecord []types.FinalizedRecord `max:"1"`
 }
 
 // Snapshot is the post-state of one block. Its state is valid only during the call that takes it.

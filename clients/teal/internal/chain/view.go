@@ -85,7 +85,7 @@ func (v *View) FindSlot(slot uint64) (int, bool) {
 	return slices.BinarySearchFunc(v.Entries, slot, func(entry *Entry, slot uint64) int { return cmp.Compare(entry.Header.Slot, slot) })
 }
 
-// BuildLocator implements the locator of SYNC-FETCH-2 from the head on.
+// BuildLocator lists the roots among which a peer finds a common ancestor, from the head on (SYNC-FETCH-2).
 func (v *View) BuildLocator() []types.Root {
 	var locator []types.Root
 	for distance := 0; distance < len(v.Entries)-1; distance = max(1, 2*distance) {

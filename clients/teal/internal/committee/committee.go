@@ -74,7 +74,7 @@ func (c *Committee) FindIndex(groupID uint64) (index int, found bool) {
 
 func isTwoThirds(stake, total uint64) bool { return stake >= total-total/3 }
 
-// IsQuorum implements SET-2 for the union of well-formed, disjoint bitlists.
+// IsQuorum tests the two-thirds stake threshold for the union of well-formed, disjoint bitlists (SET-2).
 func (c *Committee) IsQuorum(bitlists ...ssz.Bitlist) bool {
 	var activeStake, pendingStake uint64
 	for _, bitlist := range bitlists {
@@ -114,7 +114,7 @@ func (c *Committee) NewEmptyAggregate() types.Aggregate {
 	return types.Aggregate{Bits: ssz.NewBitlist(len(c.Entries)), Signature: types.InfinitySignature}
 }
 
-// HasWellFormedBits implements the check of STF-CERT-4.
+// HasWellFormedBits reports whether the certificate's bit lists are valid for this committee (STF-CERT-4).
 func (c *Committee) HasWellFormedBits(certificate *types.Certificate) bool {
 	if certificate.Commit.Bits.Len() != len(c.Entries) || certificate.Plain.Bits.Len() != len(c.Entries) {
 		return false

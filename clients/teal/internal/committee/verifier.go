@@ -130,7 +130,7 @@ func (v *Verifier) SumKeys(committee *Committee, bits ssz.Bitlist) *bls.PublicKe
 	return bls.SumPublicKeys(keys)
 }
 
-// VerifyAggregate implements SET-4 for a well-formed aggregate.
+// VerifyAggregate checks the signature under the sum of the signers' keys, for a well-formed aggregate (SET-4).
 func (v *Verifier) VerifyAggregate(committee *Committee, vote types.Vote, aggregate *types.Aggregate) bool {
 	if aggregate.Bits.Count() == 0 {
 		return aggregate.Signature == types.InfinitySignature

@@ -87,7 +87,7 @@ func (v *Validator) NoteSignedHeader(signed types.SignedBlockHeader) {
 	}
 }
 
-// checkEvidence implements GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-3 for a *BlockEvidence or a *VoteEvidence.
+// checkEvidence runs the gossip checks that precede signature verification for a *BlockEvidence or a *VoteEvidence (GOSSIP-EVIDENCE-1 to GOSSIP-EVIDENCE-3).
 func (v *Validator) checkEvidence(evidence any) (conflict state.Conflict, err error) {
 	switch typed := evidence.(type) {
 	case *types.BlockEvidence:

@@ -18,7 +18,7 @@ type heldRoute struct {
 	acceptedCount int
 }
 
-// ValidateRoute implements GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4 and keeps an accepted route. A diverged
+// ValidateRoute runs the gossip checks on a proposer's route and keeps an accepted route (GOSSIP-ROUTE-1 to GOSSIP-ROUTE-4). A diverged
 // node passes checksProposer false for its own use (FORWARD-1).
 func (v *Validator) ValidateRoute(signed *wire.SignedRoute, checksProposer bool, nowMs int64) error {
 	route, head := &signed.Route, v.chain.GetHeadState()

@@ -47,7 +47,7 @@ func IsIgnored(err error) bool {
 	return found
 }
 
-// Decode implements GOSSIP-4. It returns the message in the form that Validate takes.
+// Decode parses data as the message type of topic (GOSSIP-4). It returns the message in the form that Validate takes.
 func Decode(topic string, data []byte) (any, error) {
 	switch topic {
 	case TopicBlock:

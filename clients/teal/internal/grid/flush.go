@@ -78,7 +78,7 @@ func (p *Pool) hasExpectedVotes(current *round) bool {
 	})
 }
 
-// getFlushTime implements GRID-FLUSH-2. It returns the zero time if there is nothing to flush.
+// getFlushTime returns when the round's next sums are due (GRID-FLUSH-2). It returns the zero time if there is nothing to flush.
 func (p *Pool) getFlushTime(current *round) time.Time {
 	if !current.hasUnflushedVotes || len(current.ownVotes) == 0 || current.isComplete() && (current.flushCount > 0 || current.data.IsFinalize()) {
 		return time.Time{}

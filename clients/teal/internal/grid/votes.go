@@ -65,7 +65,7 @@ func (p *Pool) receiveVote(current *round, origin *Origin, received *wire.PointV
 	return nil
 }
 
-// keepVote implements GRID-VOTE-2. It returns nil for a vote that is invalid or past the origin's quota.
+// keepVote stores a received vote (GRID-VOTE-2). It returns nil for a vote that is invalid or past the origin's quota.
 func (p *Pool) keepVote(origin *Origin, received *wire.PointVote, groupKey *types.BLSKey) *vote {
 	key := groupSlot{received.GroupID, received.Vote.Data.Slot}
 	var kept *vote

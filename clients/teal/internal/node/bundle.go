@@ -54,7 +54,7 @@ func downloadBundle(request *http.Request) ([]byte, error) {
 	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
 }
 
-// loadBundle implements SYNC-BUNDLE-1. It runs before the node starts, without the lock.
+// loadBundle verifies and imports a checkpoint from local files (SYNC-BUNDLE-1). It runs before the node starts, without the lock.
 func (l *Ledger) loadBundle(ctx context.Context) error {
 	n, head := l.node, l.GetView().GetHead().Header
 	if n.Options.CheckpointBundle == "" {
@@ -103,7 +103,7 @@ func (l *Ledger) adoptBundle(bundle *types.CheckpointBundle, pinned *types.Block
 			err = tree.AddHandoffs(bundle.Handoffs.Records[:record.SetNumber]...)
 		}
 		if err == nil {
-			_, err = tree.Jump(record, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks), false)
+			_, err = tree.AdoptAnchor(record, &bundle.Block, state.NewFromChunks(&bundle.Anchor.Manifest, chunks), false)
 		}
 		return err
 	})

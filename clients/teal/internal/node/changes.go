@@ -72,7 +72,7 @@ func (l *Ledger) publishChanges() {
 	n.proposals.requestSums()
 }
 
-// findAncestorHeight returns the height up to which the old head's chain is unchanged, or 0 after a jump.
+// findAncestorHeight returns the height up to which the old head's chain is unchanged, or 0 after a checkpoint sync.
 func findAncestorHeight(oldHead *chain.Entry, chainEvents []chain.Event) uint64 {
 	height := oldHead.Header.Height
 	for _, event := range chainEvents {

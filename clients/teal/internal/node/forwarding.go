@@ -74,7 +74,7 @@ func (f *forwardingService) isActive() bool {
 	return f.node.GetClockSlot()-f.lastAcceptedSlot <= activeForwarderSlots
 }
 
-// updateConnections implements FORWARD-2 and returns the nodes that get the plan for slot + 1.
+// updateConnections maintains the connections to upcoming proposers and returns the nodes that get the plan for slot + 1 (FORWARD-2).
 func (f *forwardingService) updateConnections(slot uint64, isSending bool) (targets []wire.RouteNode, hasRoute bool) {
 	n, ledger := f.node, f.node.Ledger
 	proposers := [...]uint64{ledger.validator.GetProposerRoute(slot + 1).GroupID, ledger.validator.GetProposerRoute(slot + 2).GroupID}

@@ -144,7 +144,7 @@ func (g *GossipService) publishMessage(publication gossip.Publication) {
 	}
 }
 
-// publishBlock implements PART-PUBLISH-1 for a signer's block, and queues it if it is accepted.
+// publishBlock runs gossip validation and publication for a signer's block, and queues it if it is accepted (PART-PUBLISH-1).
 func (g *GossipService) publishBlock(block *types.SignedBlock) {
 	n := g.node
 	if block.Body.Transfers.Len() <= types.PartTransfers {

@@ -84,7 +84,7 @@ func (s *Snapshot) GetReportedFinality() (slot, horizon uint64) {
 	return s.GetFinalized().Header.Slot, s.FinalizedHorizon
 }
 
-// GetAnchor implements REQ-ANCHOR-1 under SYNC-PIN-1.
+// GetAnchor returns the anchor from which a peer starts a checkpoint sync (REQ-ANCHOR-1, SYNC-PIN-1).
 func (s *Snapshot) GetAnchor() (*types.CheckpointAnchor, error) {
 	if !s.IsPinned {
 		return nil, chain.ErrNotFound

@@ -11,7 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Limits of SYNC-HOLD-1.
+// Blocks with unknown parents cannot be fully validated, so their buffer is bounded (SYNC-HOLD-1).
 const (
 	maxOrphans          = 16
 	maxOrphanBytes      = 8 << 20

@@ -10,7 +10,7 @@ import (
 
 const progressInterval = 4 * time.Second
 
-// logProgress implements the log lines of SYNC-STATE-1.
+// logProgress logs the phase and progress of a sync, so that an operator can detect a stall (SYNC-STATE-1).
 func (n *Node) logProgress(ctx context.Context) {
 	for ticks := time.Tick(progressInterval); ; {
 		if snapshot := n.snapshot.Load(); snapshot.State == syncer.StateSyncing {

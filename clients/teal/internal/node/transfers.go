@@ -118,7 +118,7 @@ func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batc
 	return answers, nil
 }
 
-// GetStatuses implements STATUS-1. It reads the log without the Ledger's lock. If finality advances
+// GetStatuses looks up the status of each transfer id (STATUS-1). It reads the log without the Ledger's lock. If finality advances
 // meanwhile, compaction may drop a record, so the query is repeated, at last with the lock.
 func (t *TransferService) GetStatuses(ids []types.TransferID) ([]pool.Answer, error) {
 	release := acquirePermit(t.statusSemaphore, len(ids))

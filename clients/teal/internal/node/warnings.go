@@ -63,7 +63,7 @@ func (s *Snapshot) getMemberName(member uint64) string {
 	return strings.ToValidUTF8(string(bytes.TrimRight(s.HeadCore.Members[member].Name[:], "\x00")), "?")
 }
 
-// logWarnings implements NODE-WARN-1 and step 1 of FC-UPGRADE-1.
+// logWarnings logs the conditions that need an operator's action (NODE-WARN-1, FC-UPGRADE-1).
 func (s *scheduler) logWarnings(snapshot *Snapshot, slot int64) {
 	epochSlots, upgrade := int64(s.Network.SlotsPerEpoch), snapshot.HeadSchedule.Upgrade
 	logIfDue := func(current *warning, isActive bool, intervalSlots int64, message string, attributes ...any) bool {

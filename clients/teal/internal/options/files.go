@@ -137,7 +137,7 @@ func (d *NetworkDirectory) BuildGenesis(computeRoot state.RootFunc) (types.Confi
 	return genesis.Config, genesisState, block, nil
 }
 
-// CheckRoot implements NODE-GENESIS-1 for the genesis root that origin names.
+// CheckRoot detects a mismatch with the network directory for the genesis root that origin names (NODE-GENESIS-1).
 func (d *NetworkDirectory) CheckRoot(origin string, root types.Root) error {
 	if root != d.GenesisRoot {
 		return fmt.Errorf("%s has genesis_root=%#x, expected %#x from network.yaml (NODE-GENESIS-1)", origin, root, d.GenesisRoot)

@@ -18,7 +18,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-// Options holds the flags of NODE-FLAGS-1.
+// Options holds the command-line flags that every client accepts (NODE-FLAGS-1).
 type Options struct {
 	ConfigFile, NetworkDirectory, DataDirectory, NodeKeyFile, CredentialFile string
 
@@ -167,7 +167,7 @@ func IsLoopback(host string) bool {
 	return strings.EqualFold(host, "localhost") || err == nil && address.IsLoopback()
 }
 
-// Pin is the checkpoint of SYNC-PIN-1.
+// Pin is the trusted checkpoint that --wss-checkpoint names (SYNC-PIN-1).
 type Pin struct {
 	Root  types.Root
 	Epoch uint64

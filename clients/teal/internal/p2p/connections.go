@@ -70,7 +70,7 @@ func (h *Host) handleDisconnected(_ network.Network, connection network.Conn) {
 	}
 }
 
-// expireSession implements the timeout of NET-SESSION-1.
+// expireSession disconnects a peer that has not established its session in time (NET-SESSION-1).
 func (h *Host) expireSession(current *peer) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

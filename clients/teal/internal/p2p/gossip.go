@@ -46,7 +46,7 @@ func computeMessageID(message *pubsubpb.Message) string {
 	return string(hash.Sum(nil)[:20])
 }
 
-// startGossip implements GOSSIP-2. The only score is the one that silences unauthenticated peers
+// startGossip configures and starts the gossip router (GOSSIP-2). The only score is the one that silences unauthenticated peers
 // (NET-SESSION-3).
 func (h *Host) startGossip() (err error) {
 	h.gossip.prefix = fmt.Sprintf("/puddlewick/2/%x/", h.Network.GenesisRoot[:8])

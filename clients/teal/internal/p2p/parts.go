@@ -97,7 +97,7 @@ func (h *Host) readPart(current *peer, stream network.Stream) error {
 	return h.receivePart(current, part)
 }
 
-// receivePart implements PART-VERIFY-1. It hashes the part without the mutex.
+// receivePart verifies a peer's part and adds it to its assembly (PART-VERIFY-1). It hashes the part without the mutex.
 func (h *Host) receivePart(current *peer, part *wire.BlockPart) error {
 	h.mutex.Lock()
 	manifest, isAuthenticated := h.exchange.FindManifest(current.key, part), current.state == peerAuthenticated

@@ -16,7 +16,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// Quotas of REQ-LIMIT-2.
+// These quotas keep one requester from exhausting the node's capacity to serve (REQ-LIMIT-2).
 const (
 	maxRequestsPerPeer       = 4
 	maxRequestsPerMember     = 4

@@ -310,7 +310,7 @@ func (h *Host) limitInbound(newcomerMember uint64) {
 	})
 }
 
-// checkCredential implements NET-SESSION-2 and NET-SESSION-4 for a peer with a Hello.
+// checkCredential validates the credential against the head state for a peer with a Hello (NET-SESSION-2 and NET-SESSION-4).
 func (h *Host) checkCredential(current *peer) {
 	err := h.Handler.CheckCredential(&current.hello.Credential, wire.RoleNode, current.key)
 	switch code := types.GetCode(err); {

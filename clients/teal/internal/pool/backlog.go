@@ -1,6 +1,6 @@
 package pool
 
-// The parameters of FORWARD-3 step 7.
+// These parameters limit forwarding while blocks are full, since most of it would be wasted (FORWARD-3 step 7).
 const (
 	recentBlockCount     = 4
 	minFullBlockCount    = 2

@@ -19,7 +19,7 @@ type share struct {
 	offset int
 }
 
-// shareFairly implements the rounds of FORWARD-5. It takes at most limit transfers, rounds their number
+// shareFairly selects transfers in rounds, so that no member starves another (FORWARD-5). It takes at most limit transfers, rounds their number
 // down to a multiple of unit, and appends them to output in ascending order of senders, which is the
 // cheapest to verify and to execute. getSource returns the member and the source of a sender, or a nil source.
 func shareFairly(output types.Transfers, limit, unit int, slot uint64, memberCount int, senders []uint64, getSource func(sender uint64) (uint64, source)) types.Transfers {

@@ -48,7 +48,7 @@ func ListUsedPositions(current *state.State, ids []types.TransferID) (positions 
 	return positions
 }
 
-// answerFinalized implements the rows of STATUS-1 for a nonce below the finalized account's.
+// answerFinalized looks up a transfer's status for a nonce below the finalized account's (STATUS-1).
 func (c *Chain) answerFinalized(id types.TransferID) Answer {
 	position := id.GetPosition()
 	inclusion := c.Inclusions[position]
@@ -161,7 +161,7 @@ func (q *StatusQuery) answerFromLog() error {
 	return nil
 }
 
-// findSuperseded implements HOLD-3 for the senders of answers: a held transfer is superseded if its
+// findSuperseded detects transfers that can never be included, for the senders of answers (HOLD-3): a held transfer is superseded if its
 // held predecessors lead to the finalized nonce with another previous_hash.
 func (q *StatusQuery) findSuperseded(answers []*Answer) (map[types.TransferID]bool, error) {
 	if len(answers) == 0 {

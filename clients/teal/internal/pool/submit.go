@@ -36,7 +36,7 @@ func (s *submission) countStale() {
 	}
 }
 
-// checkRoom implements SUBMIT-9 for a sender of member whose queue has queueLength transfers.
+// checkRoom enforces the pool's capacity limits for a sender of member whose queue has queueLength transfers (SUBMIT-9).
 func (s *submission) checkRoom(member, queueLength uint64) error {
 	limit, memberLimit := s.limit, s.limit/2
 	if queueLength >= bulkQueueTransfers {
@@ -49,7 +49,7 @@ func (s *submission) checkRoom(member, queueLength uint64) error {
 	return nil
 }
 
-// Submit implements SUBMIT-2 to SUBMIT-9. The caller must sync the log before it passes on an answer
+// Submit validates transfers and holds the accepted ones (SUBMIT-2 to SUBMIT-9). The caller must sync the log before it passes on an answer
 // (HOLD-1). The returned error is fatal.
 func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 	p.ScheduleChecks(batch, current.Head, current.Finalized)

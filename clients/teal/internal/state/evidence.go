@@ -52,7 +52,7 @@ func (c Conflict) CheckOffender(groups []types.Group) error {
 	return nil
 }
 
-// CheckSignatures implements STF-EVIDENCE-4 after CheckOffender.
+// CheckSignatures verifies that the offender signed both messages (STF-EVIDENCE-4). CheckOffender must have passed.
 func (c Conflict) CheckSignatures(groups []types.Group) error {
 	if claims := c.GetClaims(groups); !c.verifier.VerifyClaim(claims[0]) || !c.verifier.VerifyClaim(claims[1]) {
 		return types.Reject("STF-EVIDENCE-4", types.CodeBadEvidenceSignature, "a signature does not verify under the key of group=%d", c.Offender)

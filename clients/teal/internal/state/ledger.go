@@ -46,7 +46,7 @@ func (s *State) checkSequence(transfer *types.TransferRecord) error {
 	return nil
 }
 
-// computeResult implements the decision of STF-LEDGER-1.
+// computeResult returns the result that transfer would have, without changing the state (STF-LEDGER-1).
 func (s *State) computeResult(transfer *types.TransferRecord) uint8 {
 	var senderBuffer, recipientBuffer types.AccountRecord
 	switch sender, recipient := s.readAccount(transfer.GetSender(), senderBuffer[:]), s.readAccount(transfer.GetRecipient(), recipientBuffer[:]); {
@@ -62,7 +62,7 @@ func (s *State) computeResult(transfer *types.TransferRecord) uint8 {
 	return types.ResultSettled
 }
 
-// applyTransfer implements the effect of STF-LEDGER-1.
+// applyTransfer consumes the sender's nonce, and moves the amount if result is settled (STF-LEDGER-1).
 func (t *transition) applyTransfer(transfer *types.TransferRecord, hashPrefix [8]byte, result uint8) {
 	t.editLedgerFields(transfer.GetSender()).SetSequence(transfer.GetNonce()+1, hashPrefix)
 	if result == types.ResultSettled {
@@ -119,7 +119,7 @@ func (t *transition) listUnverified(body *types.BlockBody) (unverified []unverif
 	return unverified, false
 }
 
-// verifyTransfers implements STF-TRANSFER-7. Transfers change no key, so the state has the parent's.
+// verifyTransfers verifies the signatures of the block's transfers (STF-TRANSFER-7). Transfers change no key, so the state has the parent's.
 func (t *transition) verifyTransfers(body *types.BlockBody) bool {
 	unverified, hasWeakKey := t.listUnverified(body)
 	// A batch has one term for each key, so it is cheapest when a sender's transfers are adjacent.

@@ -84,7 +84,7 @@ func CheckPayload(operation *types.Operation) error {
 	return err
 }
 
-// TryOperation implements the check of GOSSIP-OPERATION-3 for slot. The state is unchanged.
+// TryOperation checks whether the operation would be valid in a block for slot (GOSSIP-OPERATION-3). The state is unchanged.
 func (s *State) TryOperation(verifier *committee.Verifier, slot uint64, signed *types.SignedOperation) error {
 	t := s.beginTransition(verifier, &types.BlockHeader{Slot: slot}, Options{})
 	t.isTrial, t.appliesPolicy = true, true
@@ -121,7 +121,7 @@ func (t *transition) checkOperation(signed *types.SignedOperation) error {
 	return nil
 }
 
-// verifyApprovals implements GOV-6 after checkOperation.
+// verifyApprovals verifies the signatures of an operation that has passed checkOperation (GOV-6).
 func (t *transition) verifyApprovals(signed *types.SignedOperation) error {
 	core, message := &t.Core, t.verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
 	hasWeakKey := slices.ContainsFunc(signed.Approvals, func(approval types.Approval) bool {

@@ -52,7 +52,7 @@ func (t *transition) changeSet(_ uint64, change *types.ChangeSet) error {
 	return nil
 }
 
-// checkAddedGroups implements the part of GOV-SET-3 about added, GOV-SET-4 and GOV-SET-5.
+// checkAddedGroups validates the groups that a set change would register (GOV-SET-3 to GOV-SET-5).
 func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 	newKeys, newCount := map[types.BLSKey]bool{}, 0
 	for index, group := range added {

@@ -38,7 +38,7 @@ type transition struct {
 
 func (t *transition) refusesWeakKeys() bool { return t.appliesPolicy || t.version.RefusesWeakKeys() }
 
-// CheckHeader implements STF-HEADER-1 to STF-HEADER-3 and returns the proposer's entry.
+// CheckHeader validates header against its parent and the schedule and returns the proposer's entry (STF-HEADER-1 to STF-HEADER-3).
 func CheckHeader(network *types.Network, parent *types.BlockHeader, schedule *committee.Schedule, header *types.BlockHeader) (*types.SetEntry, error) {
 	if parentRoot := parent.ComputeRoot(); header.ParentRoot != parentRoot {
 		return nil, types.Reject("STF-HEADER-1", types.CodeWrongParent, "parent_root=%#x, expected %#x", header.ParentRoot, parentRoot)

@@ -15,7 +15,7 @@ func (s *Store) getDownloadPath(manifest *types.StateManifest, index int) string
 	return filepath.Join(s.getDownloadDirectory(), fmt.Sprintf("%x", manifest.GetChunkRoot(index)))
 }
 
-// PutDownloadedChunk keeps a verified chunk of a jump by its root (SYNC-JUMP-3).
+// PutDownloadedChunk keeps a verified chunk of a checkpoint sync by its root (SYNC-JUMP-3).
 func (s *Store) PutDownloadedChunk(manifest *types.StateManifest, index int, chunk []byte) error {
 	if err := os.MkdirAll(s.getDownloadDirectory(), 0o700); err != nil {
 		return err

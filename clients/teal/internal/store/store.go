@@ -66,7 +66,7 @@ func Open(directory string) (*Store, error) {
 	return s, nil
 }
 
-// claimDirectory implements the client file of NODE-STORE-1.
+// claimDirectory marks directory as teal's, and fails if another client owns it (NODE-STORE-1).
 func claimDirectory(directory string) error {
 	path := filepath.Join(directory, "client")
 	data, err := os.ReadFile(path)

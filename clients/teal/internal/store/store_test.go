@@ -176,7 +176,7 @@ func TestRestoreFailsWithoutAUsableState(t *testing.T) {
 	}
 }
 
-func TestJumpBackfillAndRetention(t *testing.T) {
+func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	builder := testchain.New(t, 50, 1, 100)
 	server, joiner := newFixture(t, builder), newFixture(t, builder)
 	blocks := server.extend(builder, 40, true)
@@ -185,8 +185,8 @@ func TestJumpBackfillAndRetention(t *testing.T) {
 	header := anchor.GetAnchorHeader()
 	anchorState, err := server.store.LoadState(header.StateRoot)
 	testchain.Check(t, err)
-	if hasJumped, err := joiner.Jump(&anchor.Record, blocks[header.Height-1], anchorState, false); !hasJumped || err != nil {
-		t.Fatalf("jumped=%t, error=%v, expected a jump", hasJumped, err)
+	if isAdopted, err := joiner.AdoptAnchor(&anchor.Record, blocks[header.Height-1], anchorState, false); !isAdopted || err != nil {
+		t.Fatalf("isAdopted=%t, error=%v, expected a checkpoint sync", isAdopted, err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))
 	for _, block := range blocks[header.Height:] {
@@ -251,14 +251,14 @@ func TestCrashBeforeFinalityCommitsKeepsTheOldCheckpoint(t *testing.T) {
 	}
 }
 
-func TestCrashDuringAJumpStillAdoptsItsRecord(t *testing.T) {
+func TestCrashDuringCheckpointSyncStillAdoptsItsRecord(t *testing.T) {
 	builder := testchain.New(t, 50, 8, 100)
 	server, joiner := newFixture(t, builder), newFixture(t, builder)
 	blocks := server.extend(builder, 12, true)
 	anchor, err := server.getReader().GetAnchor()
 	testchain.Check(t, err)
 	joiner.Store = failingStore{joiner.store}
-	if _, err := joiner.Jump(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
+	if _, err := joiner.AdoptAnchor(&anchor.Record, blocks[anchor.GetAnchorHeader().Height-1], server.GetFinalizedState().Clone(), false); !errors.Is(err, errCrash) {
 		t.Fatalf("error=%v, expected the crash", err)
 	}
 	testchain.Check(t, joiner.crash(func() {}))

@@ -155,7 +155,7 @@ func (f *fetch) fetchSetHistory(setNumber uint64) (*proof.SetHistory, error) {
 	return &sets, nil
 }
 
-// fetchMissingHandoffs implements step 3 of PROOF-HANDOFF-2.
+// fetchMissingHandoffs requests the handoffs needed to verify a record of setNumber (PROOF-HANDOFF-2).
 func (f *fetch) fetchMissingHandoffs(setNumber uint64) error {
 	sets, err := f.fetchSetHistory(setNumber)
 	if err != nil {

@@ -14,7 +14,7 @@ import (
 // State is a node's sync state, numbered as in NodeStatus.
 type State uint8
 
-// The states of SYNC-STATE-1.
+// A node is in exactly one of these states, and answers head queries only when ready (SYNC-STATE-1).
 const (
 	StateSyncing State = iota
 	StateReady
@@ -65,8 +65,9 @@ func GetNeed(tree *chain.Chain, status *wire.Status, nowMs int64) (need Need) {
 	return need
 }
 
-// ShouldJump implements SYNC-JUMP-1. isReplayImpossible says that no peer served the next blocks.
-func ShouldJump(tree *chain.Chain, isReplayImpossible bool) bool {
+// ShouldSyncFromCheckpoint reports whether to download a state rather than replay blocks (SYNC-JUMP-1).
+// isReplayImpossible says that no peer served the next blocks.
+func ShouldSyncFromCheckpoint(tree *chain.Chain, isReplayImpossible bool) bool {
 	waiting := tree.GetWaitingRecord()
 	if waiting == nil || tree.GetDivergence() != nil {
 		return false
@@ -127,7 +128,7 @@ func IsClockStep(lastTickSlot, clockSlot int64) bool {
 	return max(clockSlot-lastTickSlot, lastTickSlot-clockSlot) > maxTickGapSlots
 }
 
-// HandleTick implements SYNC-RETURN-1. It returns the cause if the node has returned to syncing.
+// HandleTick checks whether a ready node has fallen behind (SYNC-RETURN-1). It returns the cause if the node has returned to syncing.
 func (m *Machine) HandleTick(observation Observation) (cause string) {
 	earlier, due := m.proofSlots[0], m.proofSlots[1]
 	earlierSlot := max(earlier.EpochSource, earlier.BlockHorizon)
@@ -148,7 +149,7 @@ func (m *Machine) HandleTick(observation Observation) (cause string) {
 	return cause
 }
 
-// Verdict is the result of SYNC-ROUND-2.
+// Verdict says whether a finished sync pass lets the node become ready (SYNC-ROUND-2).
 type Verdict int
 
 const (

@@ -27,7 +27,7 @@ func (s *Syncer) getAttempt(key types.EdKey) *attempt {
 	return s.attempts[key]
 }
 
-// runPassAndWait implements the pacing of SYNC-ROUND-1.
+// runPassAndWait runs one sync pass and waits until the next is due (SYNC-ROUND-1).
 func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	start, known := time.Now(), s.peers.ListStatuses()
 	statuses := s.listUsable()
@@ -66,14 +66,14 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 }
 
 func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
-	startCount, hasTriedJump, sawUnavailable := s.importCount.Load(), false, false
+	startCount, hasTriedCheckpointSync, sawUnavailable := s.importCount.Load(), false, false
 	for index := range statuses {
 		status, countBefore := &statuses[index], s.importCount.Load()
 		s.fetchPinnedHeader(ctx, status)
 		need := s.getNeed(status)
 		err := s.runFetch(ctx, status, (*fetch).fetchRecord)
-		if !hasTriedJump && inspect(s, func(tree *chain.Chain) bool { return ShouldJump(tree, false) }) {
-			hasTriedJump = true
+		if !hasTriedCheckpointSync && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, false) }) {
+			hasTriedCheckpointSync = true
 			s.syncFromCheckpoint(ctx, statuses, false)
 			if s.importCount.Load() > countBefore {
 				return // The next pass starts at once, and has the peers that connected meanwhile.
@@ -87,7 +87,7 @@ func (s *Syncer) runPass(ctx context.Context, statuses []wire.PeerStatus) {
 			s.checkDelivery(status, need)
 		}
 	}
-	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldJump(tree, true) }) {
+	if sawUnavailable && s.importCount.Load() == startCount && inspect(s, func(tree *chain.Chain) bool { return ShouldSyncFromCheckpoint(tree, true) }) {
 		s.syncFromCheckpoint(ctx, statuses, true)
 	}
 }
@@ -138,7 +138,7 @@ func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time
 	return pass
 }
 
-// followPeers implements SYNC-FETCH-3. It acts once on each status, and returns how long the next
+// followPeers fetches the blocks that peers report and gossip has not delivered (SYNC-FETCH-3). It acts once on each status, and returns how long the next
 // one must still wait for gossip, or 0.
 func (s *Syncer) followPeers(ctx context.Context) (delay time.Duration) {
 	statuses := s.listUsable()

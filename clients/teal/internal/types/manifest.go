@@ -6,7 +6,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/merkle"
 )
 
-// Sizes of PART-ROOT-1.
+// A large block is split into parts that can be verified separately (PART-ROOT-1).
 const (
 	partDepth     = 10
 	PartTransfers = 1 << partDepth
@@ -28,7 +28,7 @@ func NewBlockManifest(block *SignedBlock) *BlockManifest {
 	return manifest
 }
 
-// CheckForm implements GOSSIP-MANIFEST-1 with minCount 1. A proposal may have no transfer. The other
+// CheckForm validates the manifest's structure, in gossip with minCount 1 (GOSSIP-MANIFEST-1). A proposal may have no transfer. The other
 // methods require that it passes.
 func (m *BlockManifest) CheckForm(minCount uint64) error {
 	body, count := &m.Block.Body, m.TransferCount
@@ -51,8 +51,8 @@ func (m *BlockManifest) BuildBlock(transfers Transfers, hashes []Root) *SignedBl
 	return &block
 }
 
-// VerifyPart implements the check of PART-VERIFY-1 for an index in range, and returns the hash of each
-// transfer.
+// VerifyPart checks a part against the manifest, for an index in range, and returns the hash of each
+// transfer (PART-VERIFY-1).
 func (m *BlockManifest) VerifyPart(index int, transfers Transfers) ([]Root, error) {
 	if expected := min(PartTransfers, int(m.TransferCount)-index*PartTransfers); transfers.Len() != expected {
 		return nil, Reject("PART-VERIFY-1", CodeWrongPart, "part index=%d has %d transfers, expected %d", index, transfers.Len(), expected)

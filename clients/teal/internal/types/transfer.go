@@ -70,10 +70,10 @@ func (t *TransferRecord) HasSameTransfer(other *TransferRecord) bool {
 	return [64]byte(t[:]) == [64]byte(other[:])
 }
 
-// ComputeHash returns the hash of SIGN-ID-1.
+// ComputeHash returns the hash from which the transfer's id is built (SIGN-ID-1).
 func (t *TransferRecord) ComputeHash() Root { return Transfers(t[:]).ComputeHashes()[0] }
 
-// TransferID is the id of SIGN-ID-1.
+// TransferID identifies a transfer by its sender, nonce and hash (SIGN-ID-1).
 type TransferID [48]byte
 
 // NewTransferID returns the id of a transfer with the given hash.

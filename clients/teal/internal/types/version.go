@@ -28,7 +28,7 @@ type Upgrade struct {
 	Slot    uint64
 }
 
-// GetVersion implements STF-VERSION-1 for a child of that state.
+// GetVersion returns the protocol version at slot for a child of that state (STF-VERSION-1).
 func (u Upgrade) GetVersion(slot uint64) Version {
 	if slot >= u.Slot {
 		return u.Version

@@ -30,10 +30,10 @@ type SignedCredential struct {
 	Signature  types.EdSignature
 }
 
-// IsExpired implements the negation of CRED-2.
+// IsExpired reports whether nowMs, in whole seconds, is after ExpiryTime (CRED-2).
 func (c *Credential) IsExpired(nowMs int64) bool { return uint64(max(nowMs, 0)/1000) > c.ExpiryTime }
 
-// CheckCredential implements CRED-1 to CRED-5 against the head state's core.
+// CheckCredential validates a signed credential for role and subject against the head state's core (CRED-1 to CRED-5).
 func CheckCredential(network *types.Network, core *types.StateCore, signed *SignedCredential, role uint8, subject [32]byte, nowMs int64) error {
 	credential := &signed.Credential
 	switch message := network.CredentialDomain.ComputeSigningRoot(credential); {
@@ -51,7 +51,7 @@ func CheckCredential(network *types.Network, core *types.StateCore, signed *Sign
 	return nil
 }
 
-// CheckNetwork implements the first part of NET-SESSION-2: it returns a Goodbye that names the
+// CheckNetwork compares a peer's network parameters with this node's (NET-SESSION-2): it returns a Goodbye that names the
 // first difference, or nil.
 func CheckNetwork(network *types.Network, hello *Hello) *Goodbye {
 	own, other := &network.Config, &hello.Config

@@ -82,7 +82,7 @@ const (
 	VerdictCannotTell
 )
 
-// Limits of requests (REQ-LIMIT-1).
+// These limits bound the work that one request can cause (REQ-LIMIT-1).
 const (
 	MaxRequestBlocks = 64
 	MaxRequestChunks = 16
@@ -168,27 +168,27 @@ type PeerID struct {
 // GetID returns the entry's index in the address book.
 func (e *PeerEntry) GetID() PeerID { return PeerID{e.Member, e.PublicKey} }
 
-// PeerEntries is the response of REQ-PEERS-1.
+// PeerEntries is a response with entries of the server's address book (REQ-PEERS-1).
 type PeerEntries struct {
 	Entries []PeerEntry `max:"256"`
 }
 
-// BlocksAfterRequest is the request of REQ-BLOCKS-1.
+// BlocksAfterRequest asks for the blocks that follow one the requester has (REQ-BLOCKS-1).
 type BlocksAfterRequest struct {
 	Count   uint64
 	Locator []types.Root `max:"64"`
 }
 
-// AncestorsRequest is the request of REQ-BLOCKS-2.
+// AncestorsRequest asks for a block and its ancestors by root (REQ-BLOCKS-2).
 type AncestorsRequest struct {
 	Root  types.Root
 	Count uint64
 }
 
-// HandoffsRequest is the request of REQ-HANDOFFS-1.
+// HandoffsRequest asks for the handoffs from FirstSetNumber on (REQ-HANDOFFS-1).
 type HandoffsRequest struct{ FirstSetNumber uint64 }
 
-// ChunksRequest is the request of REQ-CHUNKS-1.
+// ChunksRequest asks for chunks of a state during a checkpoint sync (REQ-CHUNKS-1).
 type ChunksRequest struct {
 	StateRoot types.Root
 	Indices   []uint64 `max:"16"`

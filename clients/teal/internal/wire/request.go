@@ -20,7 +20,7 @@ var (
 	ErrEnough = errors.New("no further frame is needed")
 )
 
-// Penalties of NET-SCORE-1.
+// A penalty counts against a peer's score, so that repeated faults lead to a ban (NET-SCORE-1).
 const (
 	PenaltyGossip  = 10
 	PenaltyInvalid = 100

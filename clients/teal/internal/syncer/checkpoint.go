@@ -12,7 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// syncFromCheckpoint implements SYNC-JUMP-2 with the first anchor that a peer serves and that can be completed.
+// syncFromCheckpoint downloads a finalized state, with the first anchor that a peer serves and that can be completed (SYNC-JUMP-2).
 func (s *Syncer) syncFromCheckpoint(ctx context.Context, statuses []wire.PeerStatus, isReplayImpossible bool) {
 	defer s.download.Store(nil)
 	for index := range statuses {
@@ -24,7 +24,7 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, statuses []wire.PeerSta
 			anchor, err = f.fetchAnchor()
 			return err
 		})
-		if err != nil || !inspect(s, func(tree *chain.Chain) bool { return tree.CanJump(anchor.GetAnchorHeader(), isReplayImpossible) }) {
+		if err != nil || !inspect(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
 		}
 		s.logger.Info("joining from a checkpoint", "slot", anchor.GetAnchorHeader().Slot, "chunks", anchor.Manifest.GetChunkCount())
@@ -42,8 +42,8 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, statuses []wire.PeerSta
 
 func (s *Syncer) adoptAnchor(anchor *types.CheckpointAnchor, block *types.SignedBlock, data []byte, isReplayImpossible bool) {
 	_ = s.node.UpdateChain(func(tree *chain.Chain) error {
-		hasJumped, err := tree.Jump(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
-		if hasJumped {
+		isAdopted, err := tree.AdoptAnchor(&anchor.Record, block, state.NewFromChunks(&anchor.Manifest, data), isReplayImpossible)
+		if isAdopted {
 			s.importCount.Add(1)
 		}
 		return err
