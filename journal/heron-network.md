@@ -71,4 +71,21 @@ Votes have left gossip ([heron-vote-grid.md](heron-vote-grid.md)). The BLS batch
 - **Previews.** Builders previewed a backlog in every slot but were too late to propose it. One node received 31 MB of blocks and imported 5 MB, and after slot 57 no block came in the 39 slots that the run lasted. Previews are now neither published nor verified after two slots without a block. Blocks then kept coming, and 77,400 transfers were final at the partition instead of 36,559, of about 139,000.
 - **Fetches.** A slow node finds every member slow, and then asked all of them at once. It now asks one, and doubles the number with each timeout, so 13 members that withhold delay a correct one that was once slow by at most five timeouts. Members that were never slow are not delayed. A fetch also ends when its block has arrived, or when it repeats another fetch's blocks. Both runs had this change, so it was not measured by itself.
 
-The second run continued on three cores, with 1.06 copies of each block. It met every expectation but one: finality resumed after 84 slots instead of 16. The minority's nodes needed 75 s to import the other branch, and meanwhile still built and imported full blocks on their own. That waste remains.
+The second run continued on three cores, with 1.06 copies of each block. It met every expectation but one: finality resumed after 84 slots instead of 16. The minority's nodes needed 75 s to import the other branch, and meanwhile still built and imported full blocks on their own.
+
+## Catching up with a better branch
+
+While a fetch delivers old blocks of a better branch during a stall, a node now builds blocks without transfers, skips previews, and does not import gossiped blocks that this branch outranks. The fetch's latest state has its own cache entry, because gossiped forks could evict it and cause a replay of the branch.
+
+**Wrong guess.** That waste was not what made the catch-up slow. These are simultaneous runs of the same scenario, one each, on three cores each of a busy machine:
+
+| | Before | After |
+|---|---|---|
+| Newer blocks that a minority node imported before its reorg | 9, with 20,287 transfers | 0 |
+| Fetch of the partition's blocks | 108 in 40 to 47 s | 119 in 48 to 65 s |
+| Slots until finality resumed (limit 16) | 66 | 90 |
+| Memory ratio (limit 1.25) | 1.27 | 1.29 |
+
+Four nodes each verify the partition's transfers, while 12 nodes share the 2.6 cores that they got. The second run also had pauses of 6 to 13 s between imports of empty blocks on competing forks. Their likely cause, which was not profiled, is a replay from the epoch's snapshot for each uncached parent. The states of recent empty blocks share their pages, so they are now kept. A unit test covers that; the scenario was not run with it.
+
+**Not tried.** Suspending forwarding during a catch-up. The minority's backlog fills the majority's blocks, which the minority must then import too.

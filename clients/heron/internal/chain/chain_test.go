@@ -185,3 +185,19 @@ func TestSystemErrorDeletesNothing(t *testing.T) {
 		checkHead(t, network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{}), blocks[2])
 	}
 }
+
+func TestForkAmongRecentEmptyBlocksNeedsNoReplay(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 4)
+	blocks := network.Extend(network.Genesis, 6, false, network.MakeTransfers(1, nil, 3, 5)...)
+	c := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.Import(t, c, blocks...)
+	for _, block := range blocks {
+		if c.States.OpenState(c.FindInTree(block.Root)) == nil {
+			t.Fatalf("the state of slot=%d is not cached", block.Header.Slot)
+		}
+	}
+	fixture.Import(t, c, network.Extend(blocks[5], 1, false, network.MakeTransfers(2, nil, 1, 5)...)...)
+	if c.States.OpenState(c.FindInTree(blocks[0].Root)) != nil {
+		t.Fatal("the state of slot=1 is still cached after a head with transfers")
+	}
+}

@@ -21,8 +21,11 @@ const (
 	maxCommittees = 16
 	// maxJustifiedStates covers what a block justifies and what the proof in it finalizes.
 	maxJustifiedStates = 2
-	// maxStates adds the head, the finalized block, the latest parent, the latest fetched block and an unsaved checkpoint.
-	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 5
+	// maxEmptyBlockStates bounds the states that only blocks without transfers separate.
+	maxEmptyBlockStates = 32
+	// maxStates adds the head, the finalized block, the latest parent, the latest fetched block, an
+	// unsaved checkpoint, and the states of empty blocks, which share their pages and count as one.
+	maxStates = maxTipStates + maxPreparedStates + maxJustifiedStates + 6
 	// recordBytes is the memory of an account with its cached roots.
 	recordBytes = 104
 )
@@ -42,6 +45,9 @@ type StateCache struct {
 	prepared *stateMap
 	// fetched is the latest block of a fetch, until the next import extends it.
 	fetched *stateMap
+	// emptyBlocks holds the latest head with transfers and its descendants without any. A fork among
+	// them would otherwise replay all full blocks since the last snapshot.
+	emptyBlocks *stateMap
 	// justified holds the likely sources of the next finality proofs.
 	justified *stateMap
 	// unsaved is the latest epoch checkpoint, until its snapshot is written.
@@ -54,6 +60,7 @@ func newStateCache(reader *Reader) *StateCache {
 	newMap := bounded.NewMap[types.Root, *state.State]
 	s.tips, s.parent, s.unsaved = newMap(maxTipStates), newMap(1), newMap(1)
 	s.justified, s.prepared, s.fetched = newMap(maxJustifiedStates), newMap(maxPreparedStates), newMap(1)
+	s.emptyBlocks = newMap(maxEmptyBlockStates)
 	s.committees = bounded.NewMap[types.Root, *state.Committee](maxCommittees)
 	return s
 }
@@ -89,6 +96,19 @@ func (s *StateCache) addImported(block *types.Block, parentState, postState *sta
 	s.tips.Put(block.Root, postState)
 	s.committees.Put(postState.Committee.Root, postState.Committee)
 	deleteStatesBefore(s.prepared, block.Header.Slot)
+	s.updateEmptyBlocks(block, postState)
+}
+
+// updateEmptyBlocks extends emptyBlocks, or restarts it at a new head. The caller holds s.mutex.
+func (s *StateCache) updateEmptyBlocks(block *types.Block, postState *state.State) {
+	isEmpty := len(block.Body.Transfers) == 0 && len(block.Body.Operations) == 0
+	switch {
+	case isEmpty && s.emptyBlocks.Has(block.Header.ParentRoot):
+		s.emptyBlocks.Put(block.Root, postState)
+	case block.Header.Outranks(&s.GetView().Head.Header):
+		s.emptyBlocks.Clear()
+		s.emptyBlocks.Put(block.Root, postState)
+	}
 }
 
 // KeepFetched retains the state of a block that a fetch has just imported. Gossiped forks may evict
@@ -112,7 +132,7 @@ func deleteStatesBefore(states *stateMap, slot uint64) {
 func (s *StateCache) get(root types.Root) *state.State {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.unsaved} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.unsaved} {
 		if cached, isCached := states.Get(root); isCached {
 			return cached
 		}
@@ -139,7 +159,7 @@ func (s *StateCache) releaseSaved(ids []store.SnapshotID) {
 func (s *StateCache) releaseBefore(slot uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, states := range []*stateMap{s.tips, s.fetched, s.parent, s.justified, s.prepared} {
+	for _, states := range []*stateMap{s.tips, s.fetched, s.emptyBlocks, s.parent, s.justified, s.prepared} {
 		deleteStatesBefore(states, slot)
 	}
 }
