@@ -169,11 +169,12 @@ func TestCopyWithOtherTermsLoses(t *testing.T) {
 // keysWithout hides one key.
 type keysWithout struct {
 	sdk.Keys
-	hidden types.EdKey
+	// hidden is a types.EdKey. The outbox's delivery loop reads it at any time.
+	hidden atomic.Value
 }
 
 func (k *keysWithout) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
-	if publicKey == k.hidden {
+	if k.hidden.Load() == publicKey {
 		return nil, sdk.ErrKeyNotFound
 	}
 	return k.Keys.GetKey(account, publicKey)
@@ -188,7 +189,7 @@ func TestKeyRotation(t *testing.T) {
 		f.RotateAccountKey(0)
 
 		// Without the new key, the other sender's payment still settles and these stay queued.
-		keys.hidden = types.EdKey(f.GetAccountKey(0).Public().(ed25519.PublicKey))
+		keys.hidden.Store(types.EdKey(f.GetAccountKey(0).Public().(ed25519.PublicKey)))
 		stop := f.runHealthySlots()
 		results, err := f.trySend(box, batch, outbox.StageFinalized)
 		stop()
@@ -198,7 +199,7 @@ func TestKeyRotation(t *testing.T) {
 		if _, err := box.Enqueue(f.t.Context(), newPayments(0, 10, 1)); !errors.Is(err, sdk.ErrKeyNotFound) {
 			f.t.Fatalf("error=%v, expected a new payment without a key to be refused", err)
 		}
-		keys.hidden = f.Genesis.Accounts[0].PublicKey
+		keys.hidden.Store(f.Genesis.Accounts[0].PublicKey)
 		for index, result := range f.finalize(box, batch) {
 			if result.ID != before[index].ID {
 				f.t.Errorf("HOLD-4: id=%s, expected the same id=%s", result.ID, before[index].ID)
