@@ -88,4 +88,6 @@ While a fetch delivers old blocks of a better branch during a stall, a node now 
 
 Four nodes each verify the partition's transfers, while 12 nodes share the 2.6 cores that they got. The second run also had pauses of 6 to 13 s between imports of empty blocks on competing forks. Their likely cause, which was not profiled, is a replay from the epoch's snapshot for each uncached parent. The states of recent empty blocks share their pages, so they are now kept. A unit test covers that; the scenario was not run with it.
 
+On 12 cores, one run of the "After" build met every expectation: finality resumed after 6 slots, and the memory ratio was 1.12. The "Before" build was not run there.
+
 **Not tried.** Suspending forwarding during a catch-up. The minority's backlog fills the majority's blocks, which the minority must then import too.
