@@ -41,4 +41,4 @@ The first run of divergence at genesis failed on the measure, not on the network
 
 Under `long-delays.yaml` finality continued, but with one gap of 70 slots.
 
-The relay holds both ends of every link: 1,800 sockets for 30 nodes. With 120 it ran out of its 20,000 descriptors during start-up, so the runner now estimates them first. `finality/crash-between-votes.yaml` therefore has 60 nodes, which is a weaker test. One earlier run with 120 nodes on 8 cores did start. It kept P1 to P5 and settled every transfer, but failed its expectations for slots 52 to 60: `block_share` was 0.667 (limit 0.85) and `same_slot_finality_share` 0 (limit 1). Finality was current again by slot 84. A pass with 60 nodes does not show that this is fixed.
+The relay holds both ends of every link: 1,800 sockets for 30 nodes. With 120 it ran out of its 20,000 descriptors during start-up, so the runner now estimates them first. `finality/crash-between-votes.yaml` was then cut to 60 nodes, and passed. A second reader judged that weaker, so the file has 120 again. One earlier run with 120 nodes on 8 cores did start. It kept P1 to P5 and settled every transfer, but failed its expectations for slots 52 to 60: `block_share` was 0.667 (limit 0.85) and `same_slot_finality_share` 0 (limit 1). Finality was current again by slot 84. A pass with 60 nodes does not show that this is fixed.

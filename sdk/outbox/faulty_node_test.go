@@ -180,7 +180,9 @@ func TestReportedKeyDoesNotAuthenticateTransfers(t *testing.T) {
 		invented := sdk.SignTransfer(fork.GetAccountKey(0), types.Transfer{Recipient: 3, Amount: 777, ExpirySlot: 1000}, f.GenesisRoot)
 		_, err := fork.Nodes[0].NewClient().SubmitTransfers(f.t.Context(), []types.SignedTransfer{invented})
 		f.requireNoError(err)
-		f.keys = &keysWithout{Keys: f.Network, hidden: types.EdKey(fork.GetAccountKey(0)[32:])}
+		keys := &keysWithout{Keys: f.Network}
+		keys.hidden.Store(types.EdKey(fork.GetAccountKey(0)[32:]))
+		f.keys = keys
 		box, batch := f.openWith(f.newPath(), outbox.Options{Nodes: fork.NewPool(0, fork)}), newPayments(0, 0, 1)
 		before, err := f.trySend(box, batch, outbox.StageAcknowledged)
 		if !errors.Is(err, sdk.ErrKeyNotFound) {
