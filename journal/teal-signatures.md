@@ -88,3 +88,16 @@ Go 1.27 renamed parts of `simd/archsimd`, and the package builds with both versi
 ## BLS
 
 In protocol version 1, one random combination of a batch of votes and aggregates filled a cache, and a block's certificate was not verified if the node had assembled the same bytes. That shortcut was unsound and is gone; see [teal-votes.md](teal-votes.md).
+
+## Proofs of possession
+
+In `scenarios/lockstep.yaml` (60 nodes on 8 cores), many teal nodes imported nothing and sent their signers no status for 13 to 17 s after a `ChangeSet` of about 333 validators. teal verified every proof under the ledger's lock: on acceptance, on each republication, and for each build, confirmation or first import of a block with the operation. The slot tick needs that lock too, so the node stayed `ready`.
+
+| Validation of 333 new validators, one core of the shared machine, two runs | Wall time |
+|---|---|
+| Verifying every proof | 556 and 642 ms |
+| From the cache | 0.7 to 1.0 ms |
+
+At 8/60 of a core, one pass would take 4 to 5 s, so three passes would account for the stall. That is an estimate; I did not profile the scenario.
+
+Results are now cached by key and proof, and concurrent callers share one verification. A cache alone would leave one pass under the lock, so the API, gossip, imports and confirmations fill it before they take the lock. They do so only if two thirds of the head's members approved the operation, because otherwise any member could cause pairings and evictions. The transition still verifies a cache miss itself, for example on a branch with other members, so validity never depends on the cache. A block whose operation the node has not seen still waits for one pass, as do the blocks queued behind it. I did not try batch verification.

@@ -2,6 +2,7 @@ package committee
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/bls"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
@@ -30,15 +31,20 @@ type Verifier struct {
 	messages *lru.Cache[types.Root, *bls.Message]
 	parsed   *lru.Cache[types.BLSSignature, *bls.Signature]
 	verified *lru.Cache[signatureKey, bool]
+
+	possessionMutex      sync.Mutex // Makes a lookup and an insertion in possessions atomic.
+	possessions          *lru.Cache[possessionKey, func() *bls.PublicKey]
+	possessionCheckCount atomic.Uint64
 }
 
 // NewVerifier returns a verifier with empty caches.
 func NewVerifier(network *types.Network) *Verifier {
 	return &Verifier{
 		Network: network, keys: map[types.BLSKey]*bls.PublicKey{},
-		messages: lru.New[types.Root, *bls.Message](messageCacheEntries),
-		parsed:   lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
-		verified: lru.New[signatureKey, bool](signatureCacheEntries),
+		messages:    lru.New[types.Root, *bls.Message](messageCacheEntries),
+		parsed:      lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
+		verified:    lru.New[signatureKey, bool](signatureCacheEntries),
+		possessions: lru.New[possessionKey, func() *bls.PublicKey](possessionCacheEntries),
 	}
 }
 
@@ -169,6 +175,6 @@ func (v *Verifier) MeasureCaches() (size, limit int) {
 	const keyBytes, entryBytes = 192, 640
 	v.keyMutex.Lock()
 	defer v.keyMutex.Unlock()
-	return len(v.keys)*keyBytes + (v.messages.Len()+v.parsed.Len()+v.verified.Len())*entryBytes,
-		2*types.MaxGroups*keyBytes + (messageCacheEntries+2*signatureCacheEntries)*entryBytes
+	return len(v.keys)*keyBytes + (v.messages.Len()+v.parsed.Len()+v.verified.Len()+v.possessions.Len())*entryBytes,
+		2*types.MaxGroups*keyBytes + (messageCacheEntries+2*signatureCacheEntries+possessionCacheEntries)*entryBytes
 }

@@ -21,6 +21,7 @@ type GossipService struct{ node *Node }
 func (g *GossipService) ValidateGossip(topic string, data []byte) error {
 	message, err := gossip.Decode(topic, data)
 	if err == nil {
+		g.node.cacheGossipProofs(message)
 		g.waitForParent(message)
 		err = errStopped
 		g.node.Ledger.update(func() { err = g.validateReceived(message) })
@@ -166,6 +167,7 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 // SubmitOperation validates and publishes an operation from the API. A duplicate is no error.
 func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err error) {
 	n := g.node
+	n.cachePossessionProofs(*signed)
 	n.Ledger.read(func() {
 		err = n.snapshot.Load().CheckReady()
 		if err == nil {

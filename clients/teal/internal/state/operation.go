@@ -123,24 +123,42 @@ func (t *transition) checkOperation(signed *types.SignedOperation) error {
 
 // verifyApprovals verifies the signatures of an operation that has passed checkOperation (GOV-6).
 func (t *transition) verifyApprovals(signed *types.SignedOperation) error {
-	core, message := &t.Core, t.verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
+	core := &t.Core
 	hasWeakKey := slices.ContainsFunc(signed.Approvals, func(approval types.Approval) bool {
 		return edverify.HasSmallOrder(&core.Members[approval.Member].PublicKey)
 	})
-	if hasWeakKey && t.refusesWeakKeys() || !edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
-		return &core.Members[signed.Approvals[index].Member].PublicKey, message[:], &signed.Approvals[index].Signature
-	}) {
+	if hasWeakKey && t.refusesWeakKeys() || !verifyApprovalSignatures(t.verifier, core, signed) {
 		return types.Reject("GOV-6", types.CodeBadApprovalSignature, "one of approvals=%d does not verify under its member's key", len(signed.Approvals))
 	}
 	return nil
 }
 
-func (t *transition) hasRequiredApprovers(signed *types.SignedOperation) bool {
-	core, approvals := &t.Core, signed.Approvals
+// verifyApprovalSignatures requires approvals that have passed areApproversValid.
+func verifyApprovalSignatures(verifier *committee.Verifier, core *types.StateCore, signed *types.SignedOperation) bool {
+	message := verifier.OperationDomain.ComputeSigningRoot(&signed.Operation)
+	return edverify.VerifyAll(len(signed.Approvals), func(index int) (*[32]byte, []byte, *[64]byte) {
+		return &core.Members[signed.Approvals[index].Member].PublicKey, message[:], &signed.Approvals[index].Signature
+	})
+}
+
+// areApproversValid reports whether the approvers are active members in ascending order.
+func areApproversValid(core *types.StateCore, approvals []types.Approval) bool {
 	for index, approval := range approvals {
 		if !core.IsActiveMember(approval.Member) || index > 0 && approval.Member <= approvals[index-1].Member {
 			return false
 		}
+	}
+	return true
+}
+
+func hasMemberQuorum(core *types.StateCore, approvals []types.Approval) bool {
+	return 3*len(approvals) >= 2*countMatches(core.Members, func(member types.Member) bool { return member.IsActive })
+}
+
+func (t *transition) hasRequiredApprovers(signed *types.SignedOperation) bool {
+	core, approvals := &t.Core, signed.Approvals
+	if !areApproversValid(core, approvals) {
+		return false
 	}
 	if !signed.Operation.IsConsortium() {
 		return len(approvals) == 1 && approvals[0].Member == signed.Operation.Member
@@ -152,7 +170,7 @@ func (t *transition) hasRequiredApprovers(signed *types.SignedOperation) bool {
 	if t.version.WeighsApprovals() && 3*stake < 2*t.GetCommittee().GetActiveStake() {
 		return false
 	}
-	return 3*len(approvals) >= 2*countMatches(core.Members, func(member types.Member) bool { return member.IsActive })
+	return hasMemberQuorum(core, approvals)
 }
 
 func countMatches[T any](items []T, matches func(T) bool) (count int) {

@@ -82,19 +82,55 @@ func (t *transition) checkAddedGroups(added []types.NewGroup) error {
 
 // sumValidatorKeys returns a new group's key and whether the group passes GOV-SET-6.
 func (t *transition) sumValidatorKeys(validators []types.NewValidator) (types.BLSKey, bool) {
+	getKey := t.verifier.VerifyPossession
+	if t.options.SkipSignatures {
+		getKey = t.verifier.GetValidatorKey
+	}
+	keys, isValid := collectValidatorKeys(validators, getKey)
+	if !isValid {
+		return types.BLSKey{}, false
+	}
+	sum := bls.SumPublicKeys(keys)
+	return types.BLSKey(sum.Compress()), !bls.IsInfinity(sum)
+}
+
+// collectValidatorKeys calls getKey for the validators in parallel. It stops and returns false once a result is nil.
+func collectValidatorKeys(validators []types.NewValidator, getKey func(*types.NewValidator) *bls.PublicKey) ([]bls.PublicKey, bool) {
 	keys := make([]bls.PublicKey, len(validators))
 	var hasFailed atomic.Bool
 	parallel.ForRanges(len(validators), 1, 1, func(index, _ int) {
-		key, err := bls.ParsePublicKey(validators[index].PublicKey[:])
-		if err != nil || hasFailed.Load() || !t.options.SkipSignatures && !bls.VerifyPossession(key, validators[index].PossessionProof[:]) {
+		if hasFailed.Load() {
+			return
+		}
+		key := getKey(&validators[index])
+		if key == nil {
 			hasFailed.Store(true)
 			return
 		}
 		keys[index] = *key
 	})
-	if hasFailed.Load() {
-		return types.BLSKey{}, false
+	return keys, !hasFailed.Load()
+}
+
+// CachePossessionProofs fills the verifier's cache for a set change. It does nothing unless the nonce is
+// unused and two thirds of core's members approved, so that no single member can cause pairings or evictions.
+func CachePossessionProofs(verifier *committee.Verifier, core *types.StateCore, signed *types.SignedOperation) {
+	operation := &signed.Operation
+	if operation.Kind != types.KindChangeSet || operation.Nonce < core.GovernanceNonce || operation.ExpirySlot < core.Slot {
+		return
 	}
-	sum := bls.SumPublicKeys(keys)
-	return types.BLSKey(sum.Compress()), !bls.IsInfinity(sum)
+	if !areApproversValid(core, signed.Approvals) || !hasMemberQuorum(core, signed.Approvals) || !verifyApprovalSignatures(verifier, core, signed) {
+		return
+	}
+	change, err := types.Decode[types.ChangeSet](operation.Payload)
+	if err != nil {
+		return
+	}
+	var validators []types.NewValidator
+	for _, group := range change.Added {
+		validators = append(validators, group.Validators...)
+	}
+	if len(validators) <= types.MaxNewValidators {
+		collectValidatorKeys(validators, verifier.VerifyPossession)
+	}
 }
