@@ -29,11 +29,24 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 		fromMs := probe.StartMs - limitMs
 		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
 		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Slot
-		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) {
+		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isSlotServed(expectedSlot, fromMs, probe.TimeMs) {
 			a.fail(P4, "%s stays ready with head_slot=%d, expected at least slot=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
 				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
 		}
 	}
+}
+
+// isSlotServed reports whether some node was ready with a head of at least slot at both fromMs and toMs.
+// While every node that has a block is down, the others cannot tell their state from a stall (SYNC-ROUND-2).
+func (a *audit) isSlotServed(slot uint64, fromMs, toMs int64) bool {
+	for peer := range a.probes {
+		first, wasReady := a.getReadyProbe(peer, fromMs+a.slotMs) // Probes lag a new head by up to a slot.
+		last, isReady := a.getReadyProbe(peer, toMs)
+		if wasReady && isReady && min(first.Slot, last.Slot) >= slot {
+			return true
+		}
+	}
+	return false
 }
 
 // hasFollowedChain reports whether a node was ready throughout fromMs..toMs, without a fault that keeps blocks from it.
