@@ -15,6 +15,9 @@ const minReturnPauseSlots = 6
 // maxToleratedStepSlots is the largest clock step to which SYNC-RETURN-1 certainly does not apply.
 const maxToleratedStepSlots = 3
 
+// maxProbeAgeSlots is how long a probe counts as evidence of a node's state.
+const maxProbeAgeSlots = 2
+
 // checkJoins checks P4: a node that is not ready refuses head queries, has no gossip subscription and
 // serves no signer, its first answer after a start, a long pause or a sync is near the head, and no later one is stale.
 func (a *audit) checkJoins() {
@@ -185,7 +188,7 @@ func (a *audit) getReadyProbe(node int, timeMs int64) (recording.Event, bool) {
 		return recording.Event{}, false
 	}
 	probe := probes[count-1]
-	return probe, probe.State == recording.StateReady && probe.HeadStatus == http.StatusOK && timeMs-probe.TimeMs <= 2*a.slotMs
+	return probe, probe.State == recording.StateReady && probe.HeadStatus == http.StatusOK && timeMs-probe.TimeMs <= maxProbeAgeSlots*a.slotMs
 }
 
 // getMedian sorts values by key and returns the lower median.

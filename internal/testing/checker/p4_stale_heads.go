@@ -2,6 +2,7 @@ package checker
 
 import (
 	"net/http"
+	"slices"
 	"sort"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
@@ -29,24 +30,35 @@ func (a *audit) checkHeadsAreCurrent(node int, probes []recording.Event) {
 		fromMs := probe.StartMs - limitMs
 		finalizedCount := sort.Search(len(a.finalityTimes), func(height int) bool { return a.finalityTimes[height] > fromMs })
 		expectedSlot := a.finalized[max(finalizedCount-1, 0)].header.Slot
-		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isSlotServed(expectedSlot, fromMs, probe.TimeMs) {
+		if probe.Slot < expectedSlot && a.hasFollowedChain(node, fromMs, probe.TimeMs) && a.isNextBlockServed(probe.Slot, fromMs, probe.TimeMs) {
 			a.fail(P4, "%s stays ready with head_slot=%d, expected at least slot=%d, which the network finalized over %d ms earlier (SYNC-RETURN-1)",
 				a.describe(node, probe.TimeMs), probe.Slot, expectedSlot, limitMs)
 		}
 	}
 }
 
-// isSlotServed reports whether some node was ready with a head of at least slot at both fromMs and toMs.
-// While every node that has a block is down, the others cannot tell their state from a stall (SYNC-ROUND-2).
-func (a *audit) isSlotServed(slot uint64, fromMs, toMs int64) bool {
-	for peer := range a.probes {
-		first, wasReady := a.getReadyProbe(peer, fromMs+a.slotMs) // Probes lag a new head by up to a slot.
-		last, isReady := a.getReadyProbe(peer, toMs)
-		if wasReady && isReady && min(first.Slot, last.Slot) >= slot {
-			return true
+// isNextBlockServed reports whether, throughout fromMs..toMs, some running node had the first finalized block after
+// headSlot, which must exist. While every node that has it is down, the others cannot distinguish that from a stall
+// (SYNC-ROUND-2). A node that is not ready counts by its finalized slot, because it still serves peers (SYNC-STATE-1).
+func (a *audit) isNextBlockServed(headSlot uint64, fromMs, toMs int64) bool {
+	nextHeight := sort.Search(len(a.finalized), func(height int) bool { return a.finalized[height].header.Slot > headSlot })
+	var servedTimes []int64
+	for _, probes := range a.probes {
+		for _, probe := range probes {
+			if max(probe.Slot, probe.FinalizedSlot) >= a.finalized[nextHeight].header.Slot {
+				servedTimes = append(servedTimes, probe.TimeMs)
+			}
 		}
 	}
-	return false
+	slices.Sort(servedTimes)
+	servedUntilMs := fromMs + a.slotMs // Probes lag a new head by up to a slot.
+	for _, timeMs := range servedTimes {
+		if timeMs > servedUntilMs {
+			break
+		}
+		servedUntilMs = max(servedUntilMs, timeMs+maxProbeAgeSlots*a.slotMs)
+	}
+	return servedUntilMs >= toMs
 }
 
 // hasFollowedChain reports whether a node was ready throughout fromMs..toMs, without a fault that keeps blocks from it.
