@@ -33,6 +33,8 @@ type audit struct {
 	heightOfSlot map[uint64]int
 	setsByRoot   map[types.Root]types.Sets
 	lastState    *types.State
+	// proposers has the scheduled group of each slot after genesis, up to the last finalized block.
+	proposers map[uint64]uint64
 	// finalityTimes has, by height, when any node first reported that block or a descendant as finalized.
 	finalityTimes []int64
 	// nodeClaims has each node's claims about its latest finalized block, in order of time.

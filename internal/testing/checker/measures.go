@@ -27,6 +27,7 @@ func (w window) overlaps(fromMs, toMs int64) bool { return fromMs < w.toMs && w.
 func getMeasures() map[string]func(*audit, window) float64 {
 	measures := map[string]func(*audit, window) float64{
 		"block_share":                 (*audit).measureBlockShare,
+		"correct_block_share":         (*audit).measureCorrectBlockShare,
 		"finality_delay_slots":        (*audit).measureFinalityDelay,
 		"finalized_blocks":            (*audit).countFinalizedBlocks,
 		"unfinalized_blocks":          (*audit).countUnfinalizedBlocks,
@@ -152,6 +153,22 @@ func (a *audit) measureBlockShare(w window) float64 {
 	return float64(blockCount) / float64(w.toSlot-w.fromSlot+1)
 }
 
+// measureCorrectBlockShare is measureBlockShare over only the slots whose proposer is a correct group.
+func (a *audit) measureCorrectBlockShare(w window) float64 {
+	correctGroups, blockSlots := a.getCorrectGroups(), a.getBestChainSlots()
+	var blockCount, slotCount float64
+	for slot := w.fromSlot; slot <= w.toSlot; slot++ {
+		if !correctGroups[a.getProposer(slot)] {
+			continue
+		}
+		slotCount++
+		if blockSlots[slot] {
+			blockCount++
+		}
+	}
+	return blockCount / slotCount
+}
+
 // measureFinalityDelay returns the longest time without a newly finalized block, less the normal
 // interval between them: slots_per_checkpoint in version 1, and one slot in version 2.
 func (a *audit) measureFinalityDelay(w window) (longestSlots float64) {
@@ -246,18 +263,29 @@ func (a *audit) measureCPUUse(w window) float64 {
 	return cpuMs / float64(w.toMs-w.fromMs) / float64(a.Manifest.CoreCount)
 }
 
-// countSkippedCorrectGroups counts the groups that the schedule skipped (SET-3), although no fault
+// getCorrectGroups returns the ids of the groups, other than those of joiners, for which no fault
 // of the run applied to their signer or to one of its member's nodes.
-func (a *audit) countSkippedCorrectGroups(w window) (count float64) {
+func (a *audit) getCorrectGroups() map[uint64]bool {
+	groupIDs := map[uint64]bool{}
 	for groupID, node := range a.getGroupNodes() {
 		nodes := append([]int{node}, a.Manifest.Nodes[node].SignerNodes...)
 		isFaulty := slices.ContainsFunc(a.Manifest.Faults, func(fault recording.Fault) bool {
 			return slices.ContainsFunc(nodes, func(node int) bool { return slices.Contains(fault.Nodes, node) })
 		})
+		if !isFaulty && !a.Manifest.Nodes[node].IsJoiner {
+			groupIDs[groupID] = true
+		}
+	}
+	return groupIDs
+}
+
+// countSkippedCorrectGroups counts the correct groups that the schedule skipped (SET-3).
+func (a *audit) countSkippedCorrectGroups(w window) (count float64) {
+	for groupID := range a.getCorrectGroups() {
 		isSkipped := slices.ContainsFunc(a.finalized, func(block finalizedBlock) bool {
 			return w.containsSlot(block.header.Slot) && groupID < uint64(len(block.missed)) && block.missed[groupID] >= types.MaxMissed
 		})
-		if isSkipped && !isFaulty && !a.Manifest.Nodes[node].IsJoiner {
+		if isSkipped {
 			count++
 		}
 	}

@@ -1,12 +1,14 @@
 package checker
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/internal/testing/recording"
 	"puddlewick.example/puddlewick/internal/testing/traffic"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 func (f *fixture) measureWindow(measure string, fromSlot, toSlot uint64) ExpectationOutcome {
@@ -77,5 +79,68 @@ func TestInclusionDuringBulkSelectsOtherMembersWhileItIsPending(t *testing.T) {
 	a.transfers = slices.Delete(a.transfers, 0, 1)
 	if seconds := a.measureInclusionDuringBulk(fullWindow); !math.IsNaN(seconds) {
 		t.Errorf("seconds=%g without a bulk file, expected NaN", seconds)
+	}
+}
+
+func TestCorrectBlockShareCountsOnlySlotsOfCorrectProposers(t *testing.T) {
+	// Group 0 is correct. Group 1 has a fault, group 2 has one on another node of its signer, and group 3 is a joiner's.
+	a := &audit{
+		History: &recording.History{Manifest: recording.Manifest{
+			Nodes: []recording.Node{
+				{GroupID: new(uint64(0))}, {GroupID: new(uint64(1))}, {GroupID: new(uint64(2)), SignerNodes: []int{4}}, {GroupID: new(uint64(3)), IsJoiner: true}, {},
+			},
+			Faults: []recording.Fault{{Nodes: []int{1, 4}}},
+		}},
+		proposers:    map[uint64]uint64{1: 0, 2: 1, 3: 2, 4: 3, 5: 1, 6: 0, 7: 0},
+		heightOfSlot: map[uint64]int{1: 1, 5: 2, 7: 3},
+		finalized:    []finalizedBlock{{header: types.BlockHeader{Slot: 7}}},
+		lastState:    &types.State{Core: types.StateCore{Sets: types.Sets{Active: []types.SetEntry{{GroupID: 0, Stake: 1}}}, Missed: []uint8{0}}},
+	}
+	for _, test := range []struct {
+		name             string
+		fromSlot, toSlot uint64
+		expected         float64
+	}{
+		{"empty slots of excluded groups", 1, 5, 1},
+		{"empty slot of a correct group", 1, 7, 2.0 / 3},
+		{"empty slot after the last finalized block", 1, 8, 0.5},
+		{"no slot of a correct group", 2, 5, math.NaN()},
+	} {
+		share := a.measureCorrectBlockShare(window{fromSlot: test.fromSlot, toSlot: test.toSlot})
+		if cmp.Compare(share, test.expected) != 0 {
+			t.Errorf("%s: correct_block_share=%g, expected %g", test.name, share, test.expected)
+		}
+	}
+}
+
+func TestCorrectBlockShareMatchesRecordedProposers(t *testing.T) {
+	for _, path := range []string{"testdata/history.zip", "testdata/upgrade.zip"} {
+		f := loadArchive(t, path)
+		f.Manifest.Faults, f.Manifest.Expectations = nil, nil
+		for index := range f.Manifest.Nodes {
+			f.Manifest.Nodes[index].SignerNodes, f.Manifest.Nodes[index].IsJoiner = nil, false
+		}
+		f.addFault(recording.LieToSigners, steadyNode, 1, 2)
+		var headers []types.BlockHeader
+		for _, header := range f.Headers {
+			if slot := header.Slot - f.Manifest.BaseSlot; header.Slot > f.Manifest.BaseSlot {
+				headers = append(headers, header)
+				f.Manifest.Expectations = append(f.Manifest.Expectations, recording.Expectation{Measure: "correct_block_share", FromSlot: slot, ToSlot: slot})
+			}
+		}
+		excludedCount := 0
+		for index, outcome := range f.check().Expectations {
+			header, expected := headers[index], Number(1)
+			if header.Proposer == *f.Manifest.Nodes[steadyNode].GroupID {
+				expected = Number(math.NaN())
+				excludedCount++
+			}
+			if cmp.Compare(outcome.Value, expected) != 0 {
+				t.Errorf("%s: correct_block_share=%s for slot=%d proposer=%d, expected %s", path, outcome.Value, header.Slot, header.Proposer, expected)
+			}
+		}
+		if excludedCount == 0 || excludedCount == len(headers) {
+			t.Errorf("%s: excluded_count=%d of %d blocks, expected both faulty and correct proposers", path, excludedCount, len(headers))
+		}
 	}
 }

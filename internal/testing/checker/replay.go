@@ -37,6 +37,14 @@ func (a *audit) getHeightAt(slot uint64) int {
 // getVersion returns the protocol version of a slot by the last finalized state.
 func (a *audit) getVersion(slot uint64) uint64 { return a.lastState.Core.GetVersion(slot) }
 
+// getProposer returns the proposer of slot (SET-3) by the post-state of the latest earlier finalized block.
+func (a *audit) getProposer(slot uint64) uint64 {
+	if groupID, ok := a.proposers[slot]; ok {
+		return groupID
+	}
+	return a.chain.GetProposer(&a.lastState.Core, slot)
+}
+
 // findChain returns the roots from the first block to the latest stored block that a node reported as finalized.
 func (a *audit) findChain() (roots []types.Root) {
 	root, slot := a.chain.GenesisRoot, uint64(0)
@@ -79,6 +87,7 @@ func (a *audit) readStoredBlock(root types.Root) (stored storedBlock) {
 // The reference spreads a block's signatures and hashes over the cores.
 func (a *audit) replayChain(head consensus.Snapshot) {
 	a.heightOfRoot, a.heightOfSlot, a.setsByRoot = map[types.Root]int{}, map[uint64]int{}, map[types.Root]types.Sets{}
+	a.proposers = map[uint64]uint64{}
 	downloaded := map[types.Root]bool{}
 	for _, event := range a.Events {
 		if event.Kind == recording.KindStateDigest {
@@ -101,6 +110,9 @@ func (a *audit) replayChain(head consensus.Snapshot) {
 			break
 		}
 		a.count(Replay)
+		for slot := parent.Block.Header.Slot + 1; slot <= block.Header.Slot; slot++ {
+			a.proposers[slot] = a.chain.GetProposer(&parent.State.Core, slot)
+		}
 		a.checkLogged(parent.State.Core.Sets, block)
 		a.recordInclusions(block, stored.ids)
 		a.extendFeeds(block, head.State.Accounts)
