@@ -25,6 +25,8 @@ type chainFetch struct {
 	*fetch
 	isNeeded func() bool
 	cancel   context.CancelFunc
+	// startedAt is the monotonic time of the first request.
+	startedAt time.Duration
 	// parents has the roots that the next block may have as its parent.
 	parents  []types.Root
 	last     []types.Root
@@ -65,7 +67,7 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	current := &chainFetch{
-		fetch: f, isNeeded: isNeeded, cancel: cancel, canContinue: true, initialHeadSlot: head.Slot,
+		fetch: f, isNeeded: isNeeded, cancel: cancel, startedAt: f.Clock.Elapsed(), canContinue: true, initialHeadSlot: head.Slot,
 		hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member), seenImport: f.lastImported.Load(),
 	}
 	f.openChain.Store(current)

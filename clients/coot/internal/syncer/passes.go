@@ -29,6 +29,8 @@ type passState struct {
 	nextMode checkpointSyncMode
 	// emptyFetchAt has the end of each peer's last fetch that delivered nothing.
 	emptyFetchAt map[types.EdKey]time.Duration
+	// firstBlockFetches has each member's first fetch of blocks.
+	firstBlockFetches map[uint64]*fetch
 }
 
 type pass struct {
@@ -48,7 +50,7 @@ func (s *Syncer) LacksStake() bool { return s.lacksStake.Load() }
 func (s *Syncer) stepPasses(ctx context.Context) time.Duration {
 	s.cancelObsoleteFetches()
 	if periodStart := s.getPeriodStart(); s.passes.periodStart != periodStart {
-		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}}
+		s.passes = passState{periodStart: periodStart, emptyFetchAt: map[types.EdKey]time.Duration{}, firstBlockFetches: map[uint64]*fetch{}}
 	}
 	if s.passes.latest == nil || s.passes.latest.isFinished {
 		wait := s.startPass()
@@ -101,7 +103,8 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 		return
 	}
 	*peer = usable[index]
-	if !s.needsFetch(peer) && !s.needsCertifiedBlock(s.listHints(usable)[peer.Key]) {
+	needsChain := s.needsBlocks(peer) || s.needsCertifiedBlock(s.listHints(usable)[peer.Key])
+	if !needsChain && !s.needsFetch(peer) {
 		return
 	}
 	started := s.startFetch(ctx, *peer, func(f *fetch) {
@@ -112,9 +115,32 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 			f.fetchChains()
 		}
 	})
-	if started != nil {
-		current.fetches = append(current.fetches, started)
+	if started == nil {
+		return
 	}
+	current.fetches = append(current.fetches, started)
+	if needsChain {
+		s.passes.recordBlockFetch(started)
+	}
+}
+
+// recordBlockFetch stores started if it is its member's first. A fetch that ended at a checkpoint sync requested no blocks, so it is replaced.
+func (p *passState) recordBlockFetch(started *fetch) {
+	first := p.firstBlockFetches[started.peer.Member]
+	if first == nil || first.isDone.Load() && (first.hasAppliedAnchor || first.hasDeferred) {
+		p.firstBlockFetches[started.peer.Member] = started
+	}
+}
+
+// delaysExit reports whether exit (b) of SYNC-ROUND-2 waits for open. A first fetch that imports nothing
+// counts for one request timeout (REQ-LIMIT-3) per chain, so that known blocks cannot extend the wait.
+func (s *Syncer) delaysExit(open *fetch) bool {
+	if open.hasImportedBlock.Load() {
+		return true
+	}
+	openChain := open.openChain.Load()
+	hasTimedOut := openChain != nil && s.Clock.Elapsed() > openChain.startedAt+wire.GetRequestTimeout(&s.Chain.Network.Config)
+	return s.passes.firstBlockFetches[open.peer.Member] == open && !hasTimedOut
 }
 
 // summarize returns the union of the outcomes of the fetches that have ended.
@@ -143,6 +169,12 @@ func (s *Syncer) finishPass(finished *pass) {
 		passes.nextPassAt, passes.nextMode = 0, checkpointSyncAlways
 	}
 	s.excludeUnhelpfulPeers(finished)
+	// visitPeer has not recorded a fetch that started before this period, or that needed blocks only later.
+	for _, open := range s.fetches {
+		if open.openChain.Load() != nil {
+			passes.recordBlockFetch(open)
+		}
+	}
 	cause, lacksStake := s.findExit(finished, result.hasImported)
 	if s.lacksStake.Swap(lacksStake) != lacksStake {
 		s.Host.HandleStateChange()
@@ -188,8 +220,7 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if isRecent {
 		return "the head is recent", false
 	}
-	isImporting := slices.ContainsFunc(s.fetches, func(open *fetch) bool { return open.hasImportedBlock.Load() })
-	if !hasMarker || hasImported || isImporting {
+	if !hasMarker || hasImported || slices.ContainsFunc(s.fetches, s.delaysExit) {
 		return "", false
 	}
 

@@ -1,0 +1,120 @@
+package syncer
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// concurrentHost runs each job in a goroutine.
+type concurrentHost struct{ inlineHost }
+
+func (concurrentHost) StartJob(job func()) { go job() }
+
+// slowFetchFixture is a node with an old head and the synced marker, and is that node's Network.
+// Member 1 has the same head. Member 2, with a quarter of the stake, announces a better one.
+type slowFetchFixture struct {
+	t       *testing.T
+	network *testchain.Network
+	syncer  *Syncer
+	head    *testchain.Tip
+	// frames supplies the open request's response. A nil frame ends it.
+	frames chan []byte
+}
+
+// newSlowFetchFixture returns once member 2's first fetch is slow and is the only unmet condition of exit (b).
+func newSlowFetchFixture(t *testing.T) *slowFetchFixture {
+	network := testchain.New(t, 4, 1)
+	f := &slowFetchFixture{t: t, network: network, head: network.ExtendCertified(network.Genesis), frames: make(chan []byte)}
+	blockChain := network.Open(new(memstore.Store), chain.Options{})
+	network.Import(blockChain, f.head)
+	network.Clock.Set(network.GetSlotStart(20))
+	f.syncer = New(Options{
+		Chain: blockChain, Clock: network.Clock, Network: f, Logger: slog.New(slog.DiscardHandler),
+		Host: concurrentHost{inlineHost{blockChain}}, AssumeSynced: true,
+	})
+	f.assertStateAfter(0, Syncing)
+	f.assertStateAfter(network.GetDuration(1), Syncing)
+	return f
+}
+
+func (f *slowFetchFixture) IsConfigured() bool { return true }
+
+func (f *slowFetchFixture) ListStatuses() []wire.PeerStatus {
+	now := f.network.Clock.Elapsed()
+	return []wire.PeerStatus{
+		{Key: types.EdKey{1}, Member: 1, ReceivedAt: now, Status: types.Status{Head: f.head.Header}},
+		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{Head: types.BlockHeader{Slot: 19, JustifiedSlot: 18}}},
+	}
+}
+
+func (f *slowFetchFixture) Request(ctx context.Context, request *wire.Request) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case frame := <-f.frames:
+			if frame == nil {
+				return wire.ErrUnavailable
+			}
+			err := request.HandleData(frame)
+			if err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (f *slowFetchFixture) sendFrame(frame []byte) {
+	f.frames <- frame
+	synctest.Wait()
+}
+
+func (f *slowFetchFixture) assertStateAfter(delay time.Duration, expected State) {
+	f.t.Helper()
+	f.network.Clock.Set(f.network.Clock.Now().Add(delay))
+	f.syncer.Tick()
+	f.syncer.Step(f.t.Context())
+	synctest.Wait()
+	if state := f.syncer.GetState(); state != expected {
+		f.t.Fatalf("SYNC-ROUND-2: state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
+	}
+}
+
+func TestOnlyFirstBlockFetchDelaysExit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFetchFixture(t)
+		f.sendFrame(nil)
+		f.assertStateAfter(f.network.GetDuration(1), Syncing) // The second fetch starts.
+		f.assertStateAfter(f.syncer.getSlowTimeout(), Ready)
+	})
+}
+
+func TestNewPeriodResetsFirstBlockFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFetchFixture(t)
+		f.sendFrame(nil)
+		f.assertStateAfter(f.network.GetDuration(pauseSlots), Syncing)
+		f.assertStateAfter(f.network.GetDuration(1), Syncing)
+	})
+}
+
+func TestKnownBlockDoesNotExtendWaitForFirstFetch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newSlowFetchFixture(t)
+		slotDuration, timeout := f.network.GetDuration(1), wire.GetRequestTimeout(&f.syncer.Chain.Network.Config)
+		for elapsed := 2 * slotDuration; elapsed <= timeout; elapsed += slotDuration {
+			f.assertStateAfter(slotDuration, Syncing)
+		}
+		f.sendFrame(f.head.Encode())
+		f.assertStateAfter(slotDuration, Ready)
+	})
+}
