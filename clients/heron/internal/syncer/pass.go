@@ -26,6 +26,8 @@ type syncingPeriod struct {
 	isHistoryUnavailable bool
 	// isStakeUnmet is set if only a condition on stake kept the last pass from ending syncing.
 	isStakeUnmet bool
+	// firstBlockFetches maps the quota ID of each member to its first task that fetches blocks.
+	firstBlockFetches map[Peer]*Task
 }
 
 // startPass returns 0 if it has started a pass, and otherwise the time to wait.
@@ -103,7 +105,7 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	// No recent certificate vouches for the head, so members must.
 	wasSynced := m.Chain.Store.WasSynced()
 	switch {
-	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, func(task *Task) bool { return task.hasImported.Load() })):
+	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, m.isDelayingExit)):
 		return "", false
 	case !isRecent && m.isBetterHeadAnnounced(live):
 		return "", true
@@ -115,6 +117,23 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 		return "SYNC-ROUND-2: the head is recent", false
 	}
 	return "SYNC-ROUND-2: no peer has a better head", false
+}
+
+// isDelayingExit reports whether a running task prevents exit (b) of SYNC-ROUND-2. A member's later
+// fetches do so only after an import, so that it cannot keep the node syncing without delivering blocks.
+func (m *Machine) isDelayingExit(task *Task) bool {
+	return task.hasImported.Load() || m.period.firstBlockFetches[task.peer.getQuotaID()] == task
+}
+
+// recordBlockFetch stores task if it is its member's first fetch of blocks in the period.
+func (p *syncingPeriod) recordBlockFetch(task *Task) {
+	if p.firstBlockFetches == nil {
+		p.firstBlockFetches = map[Peer]*Task{}
+	}
+	quotaID := task.peer.getQuotaID()
+	if p.firstBlockFetches[quotaID] == nil {
+		p.firstBlockFetches[quotaID] = task
+	}
 }
 
 // nextPassTask runs passes until one has a task, the next has to wait, or syncing ends.

@@ -80,6 +80,10 @@ func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 		task.isSlow = m.state == Ready && m.wasSlow(task.peer)
 		task.isSurplusLimited = m.getNow() < m.surplusLimitedUntil[task.peer.getQuotaID()]
 		m.running = append(m.running, task)
+		// The fetch counts from the task's start, because the record request that precedes it may be slow too.
+		if m.state == Syncing && needsBlocks(m.Chain, &task.status) {
+			m.period.recordBlockFetch(task)
+		}
 	}
 	return task, wait
 }
