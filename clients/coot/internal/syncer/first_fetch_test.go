@@ -82,8 +82,11 @@ func (f *slowFetchFixture) assertStateAfter(delay time.Duration, expected State)
 	f.t.Helper()
 	f.network.Clock.Set(f.network.Clock.Now().Add(delay))
 	f.syncer.Tick()
-	f.syncer.Step(f.t.Context())
-	synctest.Wait()
+	// The first Step may end a pass, and the second then runs the next one.
+	for range 2 {
+		f.syncer.Step(f.t.Context())
+		synctest.Wait()
+	}
 	if state := f.syncer.GetState(); state != expected {
 		f.t.Fatalf("SYNC-ROUND-2: state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
 	}
