@@ -23,7 +23,6 @@ const (
 	maxServedRequests        = 64
 	maxServedStreamsPerPeer  = 16
 	slowReaderTimeout        = 10 * time.Second
-	minResponseTimeout       = 5 * time.Second
 	maxWriteBytes            = 64 << 10
 	minWritesPerSecondAtRate = 8
 )
@@ -70,7 +69,7 @@ func (h *Host) Request(ctx context.Context, key types.EdKey, kind uint8, request
 		return errNotConnected
 	}
 	defer func() { <-current.requestSlots }()
-	timeout := max(2*h.slotDuration, minResponseTimeout)
+	timeout := wire.GetResponseTimeout(h.slotDuration)
 	openCtx, cancel := context.WithTimeout(network.WithNoDial(ctx, "request"), timeout)
 	defer cancel()
 	stream, err := h.host.NewStream(openCtx, current.id, requestProtocol)

@@ -103,7 +103,7 @@ func (f *chainFetch) requestBlocks(kind uint8, isNeeded func() bool) error {
 		}
 	})
 	f.knownImportCount = f.importCount.Load()
-	err := f.sendRequest(ctx, kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: f.locator}, f.receiveBlock)
+	err := f.sendBlocksRequest(ctx, kind, &wire.BlocksAfterRequest{Count: wire.MaxRequestBlocks, Locator: f.locator}, f.receiveBlock)
 	if ctx.Err() != nil && !types.IsRejection(err) {
 		return f.ctx.Err()
 	}
@@ -148,6 +148,7 @@ func (f *chainFetch) importBlock(block *types.SignedBlock) error {
 	root := block.Header.ComputeRoot()
 	hasFailed := func(tree *chain.Chain) bool { return tree.GetFailure(root) != nil }
 	if inspect(f.Syncer, hasFailed) {
+		f.isFrameRedundant = true
 		f.noteFailedBlock()
 		return nil
 	}

@@ -84,6 +84,8 @@ type Pass struct {
 	IsConfigured bool
 	// HasImported is also true while an earlier fetch that has imported a block is open.
 	HasImported bool
+	// HasOpenFirstFetch is true while a member's first fetch of blocks in this period of syncing is open.
+	HasOpenFirstFetch bool
 	// SyncingSince is the start of the period of syncing in which the pass started.
 	SyncingSince time.Time
 	// Delay is the time from the first status of this period of syncing to the pass's start.
@@ -177,7 +179,7 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
 	isCertified := isRecent && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxJustifiedAgeSlots
-	isSettled := m.HasSynced && !pass.HasImported
+	isSettled := m.HasSynced && !pass.HasImported && !pass.HasOpenFirstFetch
 	switch {
 	case isCertified:
 	case !isRecent && !isSettled, pass.IsConfigured && pass.Delay < m.SlotDuration:

@@ -31,6 +31,8 @@ func TestPassEndsSyncingOnlyUnderSyncRound2(t *testing.T) {
 		"most have finalized further":        {edit: func(r *Pass) { r.ReadyHorizons = map[uint64]uint64{1: 99, 2: 99, 3: 0} }, headSlot: 100, justifiedSlot: 99},
 		"half have finalized further":        {edit: func(r *Pass) { r.ReadyHorizons = map[uint64]uint64{1: 99, 2: 0} }, headSlot: 100, justifiedSlot: 99, exits: true},
 		"higher horizon in an outage":        {edit: func(r *Pass) { r.ReadyHorizons = map[uint64]uint64{1: 99} }, justifiedSlot: 91, hasSynced: true, exits: true},
+		"first fetch is open":                {edit: func(r *Pass) { r.HasOpenFirstFetch = true }, hasSynced: true},
+		"recent head with an open fetch":     {edit: func(r *Pass) { r.HasOpenFirstFetch = true }, headSlot: 98, exits: true},
 		"pass imported":                      {edit: func(r *Pass) { r.HasImported = true }, hasSynced: true},
 		"pass within the first slot":         {edit: func(r *Pass) { r.Delay-- }, hasSynced: true},
 		"a quarter is ahead":                 {edit: func(r *Pass) { r.AheadStake = 1 }, hasSynced: true, exits: true},

@@ -43,7 +43,9 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	startCount, startHorizon := s.importCount.Load(), s.node.GetView().FinalizedHorizon
 	s.runPass(ctx, statuses)
 	pass := s.describePass(statuses, syncingSince)
-	pass.HasImported, pass.Delay = s.importCount.Load() > startCount || s.deliveringCount.Load() > 0, start.Sub(s.firstStatusAt)
+	// importCount is read last, so that a fetch that imports a block and ends meanwhile is not missed.
+	pass.HasOpenFirstFetch = s.firstFetches.hasOpenFetch(syncingSince)
+	pass.HasImported, pass.Delay = s.deliveringCount.Load() > 0 || s.importCount.Load() > startCount, start.Sub(s.firstStatusAt)
 	verdict := s.node.FinishPass(pass)
 	if verdict == VerdictLacksStake {
 		s.reputation.readmitSlowPeers()

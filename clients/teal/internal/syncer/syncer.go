@@ -72,6 +72,7 @@ type Syncer struct {
 	lastImportedRoot atomic.Pointer[types.Root]
 	// deliveringCount counts the open fetches that have imported a block.
 	deliveringCount atomic.Int64
+	firstFetches    firstFetchTracker
 	reputation      *reputation
 	fetches         sync.WaitGroup
 

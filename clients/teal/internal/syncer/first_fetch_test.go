@@ -1,0 +1,84 @@
+package syncer
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// duplicateRejectingNode is a syncing node for which every fetched block is a duplicate.
+type duplicateRejectingNode struct{ passRecorder }
+
+func (*duplicateRejectingNode) GetTimeMs() int64 { return 1 << 50 }
+func (*duplicateRejectingNode) ImportFetched(block *types.SignedBlock) error {
+	return types.Reject("SYNC-FETCH-2", types.CodeDuplicate, "the block of slot=%d is known", block.Header.Slot)
+}
+
+// delayedPeers answers each request with the next of blocks after delay, and then stops responding.
+type delayedPeers struct {
+	unresponsivePeers
+	blocks chan *types.SignedBlock
+	delay  time.Duration
+}
+
+func (p *delayedPeers) Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func([]byte) error) error {
+	if len(p.blocks) == 0 {
+		return p.unresponsivePeers.Request(ctx, key, kind, request, receive)
+	}
+	sleep(ctx, p.delay, nil)
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return receive(ssz.Encode(<-p.blocks))
+}
+
+func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
+	for name, knownBlockCount := range map[string]int{"no response": 0, "known blocks": 8} {
+		synctest.Test(t, func(t *testing.T) {
+			builder := testchain.New(t, 4, 1, 8)
+			tree, err := chain.NewAtGenesis(chain.Parameters{
+				Verifier: builder.Verifier, GenesisSet: builder.State.Core.Sets.Active, Store: chain.NewMemoryStore(),
+			}, builder.State, builder.Block)
+			testchain.Check(t, err)
+			timeout := wire.GetResponseTimeout(builder.Verifier.GetDuration(1))
+			peers := &delayedPeers{blocks: make(chan *types.SignedBlock, knownBlockCount), delay: timeout * 2 / 5}
+			for range knownBlockCount {
+				peers.blocks <- builder.Extend(1, state.Candidates{}, nil)
+			}
+			peers.statuses = []wire.PeerStatus{{Status: wire.Status{Head: types.BlockHeader{Slot: 27, Height: 27}}, Member: 1, IsLive: true}}
+			node := &duplicateRejectingNode{passRecorder{tree: tree}}
+			syncer := New(node, peers, nil, builder.Verifier, slog.New(slog.DiscardHandler))
+			for index, isFirst := range []bool{true, false, true} {
+				if isFirst {
+					node.syncingSince = time.Now()
+				}
+				time.Sleep(time.Millisecond)
+				start := time.Now()
+				peers.statuses[0].ReceivedAt = start
+				ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
+				syncer.runPassAndWait(ctx, node.syncingSince)
+				syncer.fetches.Wait()
+				cancel()
+				if actual := node.passes[index].HasOpenFirstFetch; actual != isFirst {
+					t.Errorf("%s: pass %d has HasOpenFirstFetch=%t, expected %t", name, index, actual, isFirst)
+				}
+				if actual := time.Since(start); isFirst && actual != timeout {
+					t.Errorf("%s: fetch %d has duration=%s, expected %s", name, index, actual, timeout)
+				}
+				if syncer.firstFetches.hasOpenFetch(node.syncingSince) {
+					t.Errorf("%s: hasOpenFetch=true after fetch %d ended, expected false", name, index)
+				}
+				peers.blocks = nil
+			}
+		})
+	}
+}
