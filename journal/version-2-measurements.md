@@ -52,6 +52,6 @@ We expected one dominant cost in the saturated state. A profile showed none: imp
 | Seeds 7116, 7124 | The checker blamed nodes for a block that no running node had | The check needs a running holder |
 | Seed 7204 | P4 is reported for nodes that lacked one block, made 0.6 s earlier after 24 empty slots, with 1.2 s of delay | Left failing. We judge it a false alarm |
 | `faulty-members`, six runs | Every promise held in all. One missed a block share of 0.7, which the random schedule decides | Replaced by the correct proposers' share. Nothing now checks that a member proposes again after lying to its signers |
-| The same | Two runs on 8 cores finalized 87% of the blocks within their slot, against 90% | Left. With 13 of 40 abstaining, the slowest correct member sets the pace |
+| The same | Two runs on 8 cores finalized 87% of the blocks within their slot, against 90% | Left. With 13 of 40 abstaining, the slowest correct member sets the pace. A seventh run, on 32 cores, passed with 100% |
 
 Three power losses of all twelve hosts at once, and one of three, lost nothing, although no bank resent a transfer.
