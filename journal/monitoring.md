@@ -32,6 +32,10 @@ With a fifth of the stake stopped for 4.5 minutes, `doctor` printed only `ok` an
 - The dashboard polled once, at 80% of a slot, and was up to 0.8 slots behind `doctor`. With polls at 15% and 65% it is about 0.2.
 - Scrapes and evaluations every 15 s could alone cost five slots. They are now 2 s and 1 s.
 
+## Members report their own detached signers
+
+Observations that need a block cannot meet the target when the proposers are the ones that stopped. With GRID-ABSENT-2, a member's nodes tell their links which signers are gone. On idle 8-core machines, every node's `participation` then listed all killed groups within 1.2 to 2.0 slots for a quarter of the signers, and 1.1 to 1.8 for half (eight runs each). The alerts, `doctor` and the dashboard read that data, but were not timed again.
+
 ## Not covered
 
 The chain records neither nodes nor clients. The list of nodes that lack a version has only the queried nodes and their peers, and `governance status` names the staked members of which it saw none. The stake that lacks three clients comes from contribution files and peers, so it can be out of date.
