@@ -717,6 +717,9 @@ components:
             finalized_slot: {$ref: '#/components/schemas/Uint64'}
             finalized_epoch: {$ref: '#/components/schemas/Uint64'}
             earliest_slot: {$ref: '#/components/schemas/Uint64'}
+            backfill_slot: {$ref: '#/components/schemas/Uint64'}
+            reached_stake: {$ref: '#/components/schemas/Uint64'}
+            total_stake: {$ref: '#/components/schemas/Uint64'}
     IdentityResponse:
       type: object
       additionalProperties: false

@@ -23,6 +23,7 @@ const (
 	KindObservedVote    Kind = 42
 	KindPublishBlock    Kind = 43
 	KindCertified       Kind = 44
+	KindNodeClock       Kind = 45
 )
 
 // Hello is the first frame in each direction.
@@ -88,6 +89,9 @@ type PublishBlock types.Proposal
 // Certified reports the node's highest certificate, which it has on stable storage (SERVE-9).
 type Certified types.Certified
 
+// NodeClock precedes each NodeStatus with the node's own clock and the stake that confirms it (SERVE-1).
+type NodeClock types.NodeClock
+
 // FrameKind implements Message.
 func (*Hello) FrameKind() Kind { return KindHello }
 
@@ -136,6 +140,9 @@ func (*PublishBlock) FrameKind() Kind { return KindPublishBlock }
 // FrameKind implements Message.
 func (*Certified) FrameKind() Kind { return KindCertified }
 
+// FrameKind implements Message.
+func (*NodeClock) FrameKind() Kind { return KindNodeClock }
+
 // newMessage returns a zero message of the given kind, or nil for an unknown kind.
 func newMessage(kind Kind) Message {
 	switch kind {
@@ -171,6 +178,8 @@ func newMessage(kind Kind) Message {
 		return new(PublishBlock)
 	case KindCertified:
 		return new(Certified)
+	case KindNodeClock:
+		return new(NodeClock)
 	default:
 		return newNodeMessage(kind)
 	}

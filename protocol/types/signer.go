@@ -72,3 +72,10 @@ type Certified struct {
 	Slot      uint64 `json:"slot"`
 	BlockRoot Root   `json:"block_root"`
 }
+
+// NodeClock is a node's own clock, with the stake of the members whose clocks agree with it (SERVE-1).
+type NodeClock struct {
+	ClockMs    uint64 `json:"clock_ms"`
+	ClockStake uint64 `json:"clock_stake"`
+	TotalStake uint64 `json:"total_stake"`
+}

@@ -41,6 +41,11 @@ func (h *Host) SendStatus(peer int, status []byte) {
 	h.queueOutput(func() { h.node.sendStatus(peer, status) })
 }
 
+// SendSynced sends Synced to a peer as session frame 7 (NET-STATUS-4).
+func (h *Host) SendSynced(peer int) {
+	h.queueOutput(func() { h.node.sendSynced(peer) })
+}
+
 // SendCertificate sends a Certificate to a peer as session frame 6 (NET-STATUS-3).
 func (h *Host) SendCertificate(peer int, certificate []byte) {
 	h.queueOutput(func() { h.node.sendCertificate(peer, certificate) })

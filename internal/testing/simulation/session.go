@@ -81,6 +81,17 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 	}
 }
 
+func (n *nodeProcess) sendSynced(peer int) {
+	if !n.owner.image.mayHaveSynced && n.view.State != Ready {
+		n.world.fail("NET-STATUS-4", "%s sent Synced from a disk that was never synced", n.name)
+	}
+	if s := n.sessions[peer]; s != nil {
+		if receiver, exists := s.remote.adapter.(interface{ HandleSynced(peer int) }); exists {
+			s.sendOrdered(s.remote.process, func() { s.remote.call(func() { receiver.HandleSynced(n.index) }) })
+		}
+	}
+}
+
 func (n *nodeProcess) sendCertificate(peer int, data []byte) {
 	if err := checkPayload(data, n.world.history.checkCertificate); err != nil {
 		n.world.fail("NET-STATUS-3", "%s sent an invalid certificate: %v", n.name, err)
