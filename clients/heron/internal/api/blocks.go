@@ -69,7 +69,7 @@ func (s *Server) describeReadError(entry *store.Entry, err error) error {
 	if err != nil && s.Core.Chain.Store.GetEntry(entry.Root) == nil {
 		return newHistoryError(entry.Header.Slot)
 	} else if err != nil {
-		s.Logger.Error("cannot read a stored block; if it is damaged, delete the data directory to sync again", "rule", "NODE-STORE-3", "error", err)
+		s.Logger.Error("cannot read a stored block; if it is damaged, the node fetches it from a peer", "rule", "NODE-STORE-3", "error", err)
 	}
 	return err
 }

@@ -98,12 +98,62 @@ func (a *Archive) Backfill(child *store.Entry, block *types.Block) error {
 	defer a.mutex.Unlock()
 	entry := a.Store.AppendBlock(block)
 	entry.ChildCount = 1
+	a.Store.StageBackfill(entry)
+	a.publishBackfill(entry, block)
+	return nil
+}
+
+func (a *Archive) publishBackfill(entry *store.Entry, block *types.Block) {
 	a.editHistory(func(batch *store.Batch, next *View) {
-		if next.Earliest.Root == child.Root {
+		batch.DeleteStagedBackfill()
+		if next.Earliest.Header.ParentRoot == entry.Root {
 			batch.PutEntry(entry)
 			batch.PutCanonical(entry, block)
 			next.Earliest = entry
 		}
 	})
+}
+
+// restoreHistory repeats the extensions of the history that the previous process may have reported but not fsynced.
+func (a *Archive) restoreHistory() error {
+	if entry := a.Store.GetStagedBackfill(); entry != nil {
+		block, err := a.Store.ReadBlock(entry)
+		if store.IsSystemError(err) {
+			return a.describeDamage(err)
+		} else if err == nil { // A damaged block is backfilled again.
+			a.publishBackfill(entry, block)
+		}
+	}
+	for a.JoinStoredHistory() {
+	}
+	return nil
+}
+
+// RepairBlock verifies a peer's copy of a damaged block, and stores it instead (NODE-STORE-3).
+func (a *Archive) RepairBlock(root types.Root, block *types.Block) error {
+	if err := proof.VerifyAnchorBlock(a.Rules, block, root, a.GetView().HeadState); err != nil {
+		return err
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	// If the segment was cut, other blocks may have the old range by now.
+	appended := a.Store.AppendBlock(block)
+	a.editHistory(func(batch *store.Batch, next *View) {
+		entry := a.Store.GetEntry(root)
+		if entry == nil {
+			return
+		}
+		entry.Offset = appended.Offset
+		batch.PutEntry(entry)
+		if a.Store.IsCanonical(root, entry.Header.Slot) {
+			batch.PutCanonical(entry, block)
+		}
+		for _, field := range []**store.Entry{&next.Head, &next.Finalized, &next.Checkpoint, &next.Earliest} {
+			if (*field).Root == root {
+				*field = entry
+			}
+		}
+	})
+	a.Store.Sync()
 	return nil
 }

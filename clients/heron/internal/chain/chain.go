@@ -119,6 +119,9 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	initial.Head, initial.HeadState = initial.Finalized, initial.FinalizedState
 	c.view.Store(&initial)
 	c.applyChange(nil, c.tree.pruneConflictingBranches)
+	if err := c.Archive.restoreHistory(); err != nil {
+		return nil, err
+	}
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
 	return c, nil

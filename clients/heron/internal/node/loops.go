@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
@@ -49,6 +50,7 @@ func (n *node) newBackfill(ctx context.Context) func() time.Duration {
 	attempt := int(n.identity.PublicKey[0])
 	var readyAt time.Time
 	return func() time.Duration {
+		n.core.Fetcher.RepairBlocks(ctx, rand.Int())
 		if n.core.IsReady() && readyAt.IsZero() {
 			readyAt = time.Now()
 		}

@@ -167,7 +167,7 @@ func (p *Pool) getCapacity() int { return cmp.Or(p.capacity, max(200_000, 4*p.ch
 // GetAcceptedCount returns the number of transfers that this process has accepted.
 func (p *Pool) GetAcceptedCount() int64 { return p.acceptedCount.Load() }
 
-// ListQueue returns up to limit transfers of a sender's queue from firstNonce on.
+// ListQueue returns up to limit transfers of a sender's queue from firstNonce on. They are fsynced (HOLD-1).
 func (p *Pool) ListQueue(sender, firstNonce uint64, limit int) (transfers []types.SignedTransfer) {
 	p.runLocked(func(*chain.View) {
 		q := p.queues[sender]
@@ -180,5 +180,6 @@ func (p *Pool) ListQueue(sender, firstNonce uint64, limit int) (transfers []type
 			transfers = append(transfers, l.readTransfer(q, index))
 		}
 	})
+	p.chain.Store.HeldLog.Sync()
 	return transfers
 }

@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
@@ -312,5 +313,22 @@ func TestSubmissionOfSeveralLockedStepsSurvivesPowerLoss(t *testing.T) {
 	p.losePower()
 	if queued := p.ListQueue(1, 0, 10_000); !slices.Equal(queued, own) {
 		t.Fatalf("the queue has %d transfers, expected %d", len(queued), len(own))
+	}
+}
+
+// The submission has queued and logged the transfer, and has not reached its fsync.
+func TestQueriedTransferSurvivesPowerLoss(t *testing.T) {
+	for name, query := range map[string]func(*testPool, types.SignedTransfer){
+		"status": func(p *testPool, transfer types.SignedTransfer) { p.checkStatuses(p.query(transfer), "pending") },
+		"queue":  func(p *testPool, _ types.SignedTransfer) { p.ListQueue(1, 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newTestPool(t, 100)
+			transfer := p.MakeTransfers(1, nil, 1, 5)[0]
+			p.chain.Store.HeldLog.Append([]store.LoggedTransfer{{SignedTransfer: transfer, VerifiedKey: p.GetPublicKey("account", 1)}})
+			query(p, transfer)
+			p.losePower()
+			p.checkStatuses(p.query(transfer), "pending")
+		})
 	}
 }

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
@@ -80,11 +82,21 @@ func isNonceFinalized(view *chain.View, sender, nonce uint64) bool {
 	return account != nil && nonce < account.Nonce
 }
 
+// isUnreadable reports whether the head's chain has used id's nonce although findIncluded gave no inclusion.
+func (l *lookup) isUnreadable(id types.TransferID, inclusion *store.Inclusion) bool {
+	account := l.view.HeadState.GetAccount(id.Sender)
+	return inclusion == nil && account != nil && id.Nonce < account.Nonce
+}
+
+func newUnavailableStatus(id types.TransferID) Status {
+	return Status{ID: id, Err: rule.NewError("STATUS-1", rule.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
+}
+
 // getFinalizedStatus implements the first three rows of STATUS-1 for a finalized nonce.
 func (l *lookup) getFinalizedStatus(id types.TransferID) Status {
 	switch inclusion, isSame := l.findIncluded(id); {
 	case inclusion == nil:
-		return Status{ID: id, Err: rule.NewError("STATUS-1", rule.CodeHistoryUnavailable, "this node lacks the block that used nonce=%d of sender=%d", id.Nonce, id.Sender)}
+		return newUnavailableStatus(id)
 	case isSame:
 		return Status{ID: id, Stage: StageFinalized, Inclusion: inclusion}
 	}
@@ -102,6 +114,10 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReady error) []Status {
 			statuses[index] = l.getStatus(id, notReady)
 		}
 	})
+	// The submission that queued a transfer may still be waiting for its fsync (HOLD-1).
+	if slices.ContainsFunc(statuses, func(status Status) bool { return status.Err == nil && status.Inclusion == nil }) {
+		p.chain.Store.HeldLog.Sync()
+	}
 	return statuses
 }
 
@@ -119,6 +135,8 @@ func (l *lookup) getStatus(id types.TransferID, notReady error) Status {
 	if inclusion, isSame := l.findIncluded(id); isSame {
 		status.Stage, status.Inclusion = StageIncluded, inclusion
 		return status
+	} else if notReady == nil && l.isUnreadable(id, inclusion) {
+		return newUnavailableStatus(id)
 	}
 	switch held, account := l.findHeld(id), l.view.HeadState.GetAccount(id.Sender); {
 	case held != nil && isSuperseded(held, l.view.FinalizedState.GetAccount(id.Sender)):

@@ -106,6 +106,9 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		return refuse("SUBMIT-3", rule.CodeNonceReused, "a different finalized transfer has nonce=%d", id.Nonce)
 	}
 	inclusion, isIncluded := s.findIncluded(id)
+	if s.isUnreadable(id, inclusion) {
+		return newUnavailableStatus(id)
+	}
 	isValid := s.isSignatureValid(submitted, account, verdict)
 	if !isValid && (!isIncluded || inclusion.Transfer.Signature != submitted.Signature) {
 		return refuse("SUBMIT-4", rule.CodeBadSignature, "the signature does not verify under the key of sender=%d on this chain", id.Sender)

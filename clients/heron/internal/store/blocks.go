@@ -67,12 +67,12 @@ func (s *Store) ReadBlock(entry *Entry) (*types.Block, error) {
 	path := s.getSegmentPath(entry.Header.Slot)
 	file, err := s.FS.Open(path)
 	if err != nil {
-		return nil, fmt.Errorf("read block %s: %w", entry.Root, err)
+		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
 	}
 	defer file.Close()
 	encoding, err := readRange(file, entry.Offset, entry.Length, entry.Checksum)
 	if err != nil {
-		return nil, fmt.Errorf("read block %s from %s: %w", entry.Root, path, err)
+		return nil, s.recordReadError(entry, fmt.Errorf("read block %s from %s: %w", entry.Root, path, err))
 	}
 	return types.DecodeBlock(encoding)
 }
@@ -198,3 +198,16 @@ func (s *Store) ListEntriesAt(slot uint64) (entries []*Entry) {
 	})
 	return entries
 }
+
+// StageBackfill durably records a backfilled block that no query sees yet. Pebble shows a write
+// before its fsync, so the entries that publish the block are written only after this.
+func (s *Store) StageBackfill(entry *Entry) {
+	s.Write(func(batch *Batch) { batch.put([]byte{keyBackfill}, entry) })
+	s.Sync()
+}
+
+// GetStagedBackfill returns the block of StageBackfill, or nil after DeleteStagedBackfill.
+func (s *Store) GetStagedBackfill() *Entry { return load[Entry](s, []byte{keyBackfill}) }
+
+// DeleteStagedBackfill belongs in the batch that publishes the block.
+func (b *Batch) DeleteStagedBackfill() { b.delete([]byte{keyBackfill}) }

@@ -2,7 +2,6 @@ package store
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"sync"
 
@@ -26,8 +25,7 @@ func (s *Store) openSyncCounter() (err error) {
 	}
 	counter.marker, err = s.openMarker(s.getPath("synced"), &counter.marked)
 	if err == nil && counter.logged < counter.marked {
-		return errors.Join(fmt.Errorf("NODE-STORE-3: the store in %s is damaged: its log ends at fsync %d, expected %d, so acknowledged transfers may be missing; delete the directory to sync again",
-			s.Directory, counter.logged, counter.marked), counter.marker.Close())
+		return s.newDamageError(fmt.Errorf("its log ends at fsync %d, expected %d", counter.logged, counter.marked))
 	}
 	return err
 }

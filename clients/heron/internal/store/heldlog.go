@@ -46,7 +46,11 @@ func (l *HeldLog) getSegmentPath(number uint64) string {
 func (l *HeldLog) open(s *Store) (err error) {
 	var synced logPosition
 	l.store = s
-	l.marker, err = s.openMarker(s.getPath(heldDirectory, "synced"), &synced)
+	// Release 0.2.0 kept the marker inside the log's directory.
+	if err := s.readMarker(s.getPath(heldDirectory, "synced"), &synced); err != nil {
+		return err
+	}
+	l.marker, err = s.openMarker(s.getPath("synced-held"), &synced)
 	if err != nil {
 		return err
 	}
@@ -76,8 +80,7 @@ func (l *HeldLog) recoverSegment(number uint64, synced logPosition) error {
 		return err
 	}
 	if number < synced.SegmentNumber && !segment.isSealed || number == synced.SegmentNumber && segment.indexedBytes < synced.ByteCount {
-		return fmt.Errorf("NODE-STORE-3: %s is missing or damaged at offset=%d, before its last fsync, so acknowledged transfers may be missing; delete %s to sync again",
-			path, segment.indexedBytes, l.store.Directory)
+		return l.store.newDamageError(fmt.Errorf("%s is missing or invalid at offset=%d, before its last fsync", path, segment.indexedBytes))
 	}
 	return nil
 }
@@ -96,6 +99,8 @@ func (l *HeldLog) putTransfers(transfers []LoggedTransfer) {
 func (l *HeldLog) deleteSegments(numbers []uint64, startNumber uint64) {
 	l.store.Write(func(batch *Batch) { batch.put([]byte{keyHeldLogStart}, &startNumber) })
 	l.store.Sync()
+	// Pebble's log may now have the only copies, so a power loss must not take its marker back.
+	l.store.check("fsync a marker", l.store.syncs.marker.SyncData())
 	for _, number := range numbers {
 		l.store.check("delete a segment of held transfers", l.store.FS.Remove(l.getSegmentPath(number)))
 	}
@@ -154,7 +159,7 @@ func (l *HeldLog) syncSegment(segment *heldSegment) {
 		l.store.syncDirectory(l.store.getPath(heldDirectory))
 	}
 	segment.syncedBytes = position.ByteCount
-	l.store.writeMarker(l.marker, &position)
+	l.store.writeDurableMarker(l.marker, &position)
 }
 
 // HasUnindexed reports whether the log may have a transfer of sender in firstNonce..lastNonce that a new HeldCursor would not see.
@@ -229,9 +234,6 @@ func (l *HeldLog) selectReleased(isFinalized func(sender, nonce uint64) bool) (r
 }
 
 func (l *HeldLog) close() (err error) {
-	if l.marker != nil {
-		err = l.marker.Close()
-	}
 	for _, segment := range l.segments {
 		err = errors.Join(err, segment.file.Close())
 	}

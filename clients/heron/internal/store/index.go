@@ -109,7 +109,7 @@ func (r *TransferReader) closeSegments() {
 }
 
 // Find returns the transfer that used a nonce of an existing sender on the head's chain, or nil
-// if the store lacks its block. It skips the entries of blocks that have left that chain.
+// if its block is missing or damaged. It skips the entries of blocks that have left that chain.
 func (r *TransferReader) Find(sender, nonce uint64) *Inclusion {
 	if r.iterator == nil {
 		r.iterator = r.store.newIterator(prefixIndex)
@@ -126,6 +126,8 @@ func (r *TransferReader) Find(sender, nonce uint64) *Inclusion {
 func (r *TransferReader) findInGeneration(generation []byte, sender, nonce uint64) *Inclusion {
 	r.iterator.SetBounds(generation[:1], []byte{generation[0] + 1})
 	start, nonceOffset := appendIndexKey(slices.Clip(generation), sender, nonce), len(generation)+4
+	// laterSlot is the first slot that is known to have a later nonce. An orphan's entry may precede that block's own.
+	var laterSlot uint64
 	for isValid := r.iterator.SeekGE(start); r.store.checkPosition(r.iterator, isValid); isValid = r.iterator.Next() {
 		key, value := r.iterator.Key(), r.store.getValue(r.iterator)
 		if string(key[:nonceOffset]) != string(start[:nonceOffset]) {
@@ -142,32 +144,62 @@ func (r *TransferReader) findInGeneration(generation []byte, sender, nonce uint6
 			continue
 		}
 		items, laterCount := value[slotLength+offsetLength:], binary.BigEndian.Uint64(key[nonceOffset:])-nonce
-		if laterCount >= uint64(len(items)/indexItemBytes) {
-			break
+		itemCount := uint64(len(items) / indexItemBytes)
+		inclusion := r.readInclusion(entry, items[(itemCount-1-min(laterCount, itemCount-1))*indexItemBytes:])
+		switch {
+		case inclusion == nil:
+		case inclusion.Transfer.Transfer.Sender == sender && inclusion.Transfer.Transfer.Nonce == nonce:
+			return inclusion
+		case laterSlot == 0:
+			laterSlot = slot
+		case slot != laterSlot:
+			return nil
 		}
-		return r.readInclusion(entry, items[len(items)-int(laterCount+1)*indexItemBytes:])
 	}
 	return nil
 }
 
+// readInclusion returns nil if the block is damaged, or if the item is that of an orphan
+// whose slot and offset a backfill has reused after its segment was pruned.
 func (r *TransferReader) readInclusion(entry *Entry, item []byte) *Inclusion {
 	packed, slot := binary.LittleEndian.Uint32(item), entry.Header.Slot
 	inclusion := &Inclusion{BlockSlot: slot, BlockRoot: entry.Root, Position: packed >> 3, Result: uint8(packed & 7)}
-	file := r.segments[slot/slotsPerSegment]
-	if file == nil {
-		if len(r.segments) == maxOpenSegments {
-			r.closeSegments()
-		}
-		var err error
-		file, err = r.store.FS.Open(r.store.getSegmentPath(slot))
-		r.store.check("open a segment", err)
-		r.segments[slot/slotsPerSegment] = file
+	position := uint64(inclusion.Position)
+	if position >= entry.TransferCount {
+		return nil
 	}
-
-	data, err := readRange(file, entry.getTransferOffset(uint64(inclusion.Position)), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
+	file, err := r.openSegment(slot)
+	var data []byte
+	if err == nil {
+		data, err = readRange(file, entry.getTransferOffset(position), types.SignedTransferBytes, binary.LittleEndian.Uint32(item[4:]))
+	}
+	if err == nil {
+		_, err = readRange(file, entry.getTransferOffset(entry.TransferCount)+position, 1, computeChecksum([]byte{inclusion.Result}))
+	}
+	if err != nil && !IsSystemError(err) {
+		_, err = r.store.ReadBlock(entry) // It records any damage.
+		if !IsSystemError(err) {
+			return nil
+		}
+	}
 	if err != nil {
-		r.store.check(fmt.Sprintf("block %s is damaged", entry.Root), err)
+		r.store.check(fmt.Sprintf("read block %s", entry.Root), err)
+		return nil
 	}
 	inclusion.Transfer = ssz.FromBytes[types.SignedTransfer](data)[0]
 	return inclusion
+}
+
+func (r *TransferReader) openSegment(slot uint64) (vfs.File, error) {
+	if file := r.segments[slot/slotsPerSegment]; file != nil {
+		return file, nil
+	}
+	if len(r.segments) == maxOpenSegments {
+		r.closeSegments()
+	}
+	file, err := r.store.FS.Open(r.store.getSegmentPath(slot))
+	if err == nil {
+		r.segments[slot/slotsPerSegment] = file
+	}
+	return file, err
 }

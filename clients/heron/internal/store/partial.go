@@ -22,10 +22,10 @@ func (s *Store) OpenBlock(entry *Entry) (io.ReadCloser, error) {
 	}
 	file, err := s.FS.Open(s.getSegmentPath(entry.Header.Slot))
 	if err != nil {
-		return nil, fmt.Errorf("read block %s: %w", entry.Root, err)
+		return nil, s.recordReadError(entry, fmt.Errorf("read block %s: %w", entry.Root, err))
 	}
 	if _, err := io.Copy(io.Discard, &blockReader{file: file, entry: entry}); err != nil {
-		return nil, errors.Join(err, file.Close())
+		return nil, errors.Join(s.recordReadError(entry, err), file.Close())
 	}
 	return &blockReader{file: file, entry: entry}, nil
 }
@@ -96,7 +96,7 @@ func (r *PartReader) ReadPart(index uint64) (_ []types.SignedTransfer, err error
 	}
 	if err != nil {
 		r.buffer = nil
-		return nil, fmt.Errorf("read part %d of block %s: %w", index, r.entry.Root, err)
+		return nil, r.store.recordReadError(r.entry, fmt.Errorf("read part %d of block %s: %w", index, r.entry.Root, err))
 	}
 	return ssz.FromBytes[types.SignedTransfer](r.buffer), nil
 }

@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"slices"
 	"strings"
 	"sync"
 
@@ -44,6 +46,7 @@ const (
 	keyFreedSlot     = 'e'
 	keyPin           = 'p'
 	keyHeldLogStart  = 'l'
+	keyBackfill      = 'B'
 	keyCertificate   = 'q'
 	prefixEntry      = 'b' // block root
 	prefixParameters = 'd' // block root
@@ -84,6 +87,10 @@ type Store struct {
 	syncs           syncCounter
 	entries         entryCache
 	generationSlots uint64
+	damaged         damageList
+	manifestMarker  vfs.File
+	// closers lists what Open has opened, in that order.
+	closers []io.Closer
 }
 
 // pebbleLogger drops Pebble's messages, except the fatal ones. Background errors reach the event listener.
@@ -98,16 +105,34 @@ func (l pebbleLogger) Fatalf(format string, arguments ...any) {
 // Open locks and opens the store, and creates it if it is missing (NODE-STORE-1).
 func Open(options Options) (*Store, error) {
 	s := &Store{Options: options, entries: entryCache{entries: map[types.Root]*Entry{}}}
-	if err := s.claimDirectory(); err != nil {
-		return nil, err
-	}
-	for _, name := range []string{segmentDirectory, snapshotDirectory, chunkDirectory, heldDirectory} {
-		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
-			return nil, err
+	for _, step := range []func() error{s.claimDirectory, s.openDatabase, s.migrateFormat, s.openSyncCounter} {
+		if err := step(); err != nil {
+			return nil, errors.Join(err, s.Close())
 		}
 	}
+	if err := s.HeldLog.open(s); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) openDatabase() (err error) {
+	for _, name := range []string{databaseDirectory, segmentDirectory, snapshotDirectory, chunkDirectory, heldDirectory} {
+		if err := s.FS.MkdirAll(s.getPath(name), 0o700); err != nil {
+			return err
+		}
+	}
+	var synced manifestPosition
+	s.manifestMarker, err = s.openMarker(s.getPath("synced-manifest"), &synced)
+	if err == nil {
+		err = s.checkManifest(synced)
+	}
+	if err != nil {
+		return err
+	}
+	hasData := slices.ContainsFunc([]string{segmentDirectory, snapshotDirectory, heldDirectory}, func(name string) bool { return len(s.listDirectory(name)) > 0 })
 	pebbleOptions := &pebble.Options{
-		FS: s.FS, Logger: pebbleLogger{s.Fatal},
+		FS: databaseFS{s.FS, s}, Logger: pebbleLogger{s.Fatal}, ErrorIfNotExists: hasData,
 		// This format reports damage in all but the log's last block; syncCounter covers that.
 		FormatMajorVersion: pebble.FormatWALSyncChunks,
 		// Pebble charges the memtables to the cache.
@@ -127,11 +152,17 @@ func Open(options Options) (*Store, error) {
 	pebbleOptions.Experimental.FileCacheShards = 1
 	pebbleOptions.Experimental.ReadSamplingMultiplier = -1
 	pebbleOptions.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
-	var err error
 	s.db, err = pebble.Open(s.getPath(databaseDirectory), pebbleOptions)
-	if err != nil {
-		return nil, fmt.Errorf("open the store in %s (is it damaged, or in use by another node?): %w", s.Directory, err)
+	if IsSystemError(err) {
+		return fmt.Errorf("open the store in %s: %w", s.Directory, err)
+	} else if err != nil {
+		return s.newDamageError(err)
 	}
+	s.closers = append(s.closers, s.db)
+	return nil
+}
+
+func (s *Store) migrateFormat() error {
 	if version := load[uint64](s, []byte{keyVersion}); version == nil || *version < formatVersion {
 		s.syncDirectory(s.Directory)
 		s.syncDirectory(s.FS.PathDir(s.Directory))
@@ -142,15 +173,9 @@ func Open(options Options) (*Store, error) {
 		// A program of version 1 would ignore the log, so it must refuse the store before the log has content.
 		s.check("fsync the format version", s.db.LogData(nil, pebble.Sync))
 	} else if *version != formatVersion {
-		return nil, errors.Join(fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, *version, formatVersion), s.db.Close())
+		return fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, *version, formatVersion)
 	}
-	if err := s.openSyncCounter(); err != nil {
-		return nil, errors.Join(err, s.db.Close())
-	}
-	if err := s.HeldLog.open(s); err != nil {
-		return nil, errors.Join(err, s.Close())
-	}
-	return s, nil
+	return nil
 }
 
 // claimDirectory writes or checks the file that names the directory's client (NODE-STORE-1). An
@@ -172,7 +197,11 @@ func (s *Store) claimDirectory() error {
 
 // Close releases the store. Nothing may use it concurrently or afterwards.
 func (s *Store) Close() error {
-	return errors.Join(s.db.Close(), s.syncs.marker.Close(), s.HeldLog.close())
+	err := s.HeldLog.close()
+	for _, closer := range slices.Backward(s.closers) {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
 }
 
 func (s *Store) getPath(elements ...string) string {

@@ -95,6 +95,30 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	return result
 }
 
+// RepairBlocks requests each damaged block from one peer, which it chooses by attempt (NODE-STORE-3).
+func (f *Fetcher) RepairBlocks(ctx context.Context, attempt int) {
+	for _, entry := range f.chain.Store.ListDamagedBlocks() {
+		if err := f.repairBlock(ctx, entry.Root, attempt); err != nil {
+			f.chain.Logger.Error("a stored block is damaged, and no peer has served it yet", "rule", "NODE-STORE-3", "slot", entry.Header.Slot, "root", entry.Root, "error", err)
+		} else {
+			f.chain.Logger.Warn("replaced a damaged block with a peer's copy", "rule", "NODE-STORE-3", "slot", entry.Header.Slot, "root", entry.Root)
+		}
+	}
+}
+
+func (f *Fetcher) repairBlock(ctx context.Context, root types.Root, attempt int) error {
+	peers := f.machine.ListPeers(func(*wire.Status) bool { return true })
+	if len(peers) == 0 {
+		return wire.ErrUnavailable
+	}
+	source := &server{Fetcher: f, ctx: ctx, peer: peers[attempt%len(peers)]}
+	block, err := source.fetchBlock(root)
+	if err != nil {
+		return err
+	}
+	return source.reject(f.chain.Archive.RepairBlock(root, block))
+}
+
 // RunBackfill makes one request of SYNC-BACKFILL-1. It reports whether it made progress, and
 // chooses the peer by attempt, which the caller raises after each call without progress.
 func (f *Fetcher) RunBackfill(ctx context.Context, attempt int) bool {

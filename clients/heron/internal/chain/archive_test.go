@@ -1,0 +1,61 @@
+package chain_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+)
+
+// joinAtAnchor returns a chain that has synced from the checkpoint blocks[15].
+func joinAtAnchor(t *testing.T, network *fixture.Network, fs vfs.FS, blocks []*fixture.Node) *chain.Chain {
+	server := network.OpenChain(t, vfs.NewMem(), chain.Options{})
+	fixture.Import(t, server, blocks[:18]...)
+	c := network.OpenChain(t, fs, chain.Options{})
+	fixture.Check(t, c.AdoptAnchor(server.GetView().Record, blocks[15].Block, blocks[15].State))
+	return c
+}
+
+func TestBackfilledBlocksSurvivePowerLoss(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 18, true, network.MakeTransfers(1, nil, 1, 5)...)
+	c := joinAtAnchor(t, network, fs, blocks)
+	for _, block := range slices.Backward(blocks[:15]) {
+		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
+		c.Archive.JoinStoredHistory()
+		restarted := network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
+		actual, expected := restarted.GetView().Earliest.Header.Slot, c.GetView().Earliest.Header.Slot
+		if isFound := findInclusion(restarted, 1, 0) != nil; actual != expected || isFound != (expected == 0) {
+			t.Fatalf("earliest slot=%d and is_found=%t after a power loss, expected %d", actual, isFound, expected)
+		}
+	}
+}
+
+// The orphan is the first block of the first segment, and so is the canonical block of its slot after the backfill.
+func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
+	transfers := network.MakeTransfers(1, nil, 2, 5)
+	orphan := network.Propose(network.Genesis, 31, transition.Proposal{Transfers: network.MakeTransfers(1, nil, 1, 6)})
+	canonical := network.Propose(network.Genesis, 31, transition.Proposal{Transfers: transfers})
+	c, blocks := network.OpenChain(t, fs, chain.Options{}), []*fixture.Node{canonical}
+	fixture.Import(t, c, orphan, canonical)
+	c.Store.Sync()
+	fs = fs.CrashClone(vfs.CrashCloneCfg{})
+	c = network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
+	for index := range 50 {
+		blocks = append(blocks, network.Extend(blocks[index], 1, true)...)
+		fixture.Import(t, c, blocks[index+1])
+	}
+	c.Store.Sync()
+	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{})
+	for _, block := range slices.Backward(blocks[:c.GetView().Earliest.Header.Slot-31]) {
+		fixture.Check(t, c.Archive.Backfill(c.GetView().Earliest, block.Block))
+	}
+	if inclusion := findInclusion(c, 1, 0); inclusion == nil || inclusion.Transfer != transfers[0] {
+		t.Fatalf("inclusion=%+v, expected the canonical block's transfer", inclusion)
+	}
+}
