@@ -37,6 +37,10 @@ func (s *Server) getSyncing(r *request) error {
 	if state == syncer.Syncing {
 		progress = s.Core.Fetcher.GetProgress()
 	}
+	stakes := s.Core.Sync.SurveyStakes()
+	if state != syncer.Ready {
+		stakes.ReachedStake = 0
+	}
 	finalizedSlot, finalizedEpoch := s.Core.GetReportedFinality(view)
 	return r.writeData(object{
 		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, s.Core.Config.SlotAt(nowMs)-int64(view.Head.Header.Slot)))),
@@ -44,6 +48,7 @@ func (s *Server) getSyncing(r *request) error {
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(nowMs)), "peer_clock_ms": formatNumber(uint64(s.Core.Sync.SurveyClocks().PeerClockMs)),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(finalizedEpoch), "earliest_slot": formatNumber(view.Earliest.Header.Slot),
+		"backfill_slot": formatNumber(s.Core.Chain.Archive.GetBackfillSlot(view)), "reached_stake": formatNumber(stakes.ReachedStake), "total_stake": formatNumber(stakes.TotalStake),
 	})
 }
 

@@ -61,6 +61,9 @@ func (a *Archive) buildAnchorFor(record *types.FinalizedRecord) *types.Checkpoin
 	return anchor
 }
 
+// GetBackfillSlot returns the slot down to which the node fetches history (API-SYNC-1).
+func (a *Archive) GetBackfillSlot(view *View) uint64 { return a.getRetentionSlot(view) }
+
 // NeedsBackfill reports whether the block before view.Earliest is missing and within the retention limit.
 func (a *Archive) NeedsBackfill(view *View) bool {
 	return view.Earliest.Header.Slot > a.getRetentionSlot(view)

@@ -49,6 +49,11 @@ func (c *Core) BuildStatus() *wire.Status {
 	return status
 }
 
+// NeedsSyncedFrame reports whether a Synced frame precedes status (NET-STATUS-4).
+func (c *Core) NeedsSyncedFrame(status *wire.Status) bool {
+	return !status.IsReady && c.Chain.Store.WasSynced()
+}
+
 // FindStatusCertificate returns the certificate that follows each status, or nil. Signers may be
 // locked on it, and the next block has not included it (NET-STATUS-3).
 func (c *Core) FindStatusCertificate() *types.Certificate {

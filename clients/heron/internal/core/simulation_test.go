@@ -241,6 +241,8 @@ func (n *simulatedNode) failOn(err error) {
 	}
 }
 
+func (n *simulatedNode) HandleSynced(peer int) { n.Sync.RecordSynced(n.Peers[peer].PublicKey) }
+
 func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
 	n.failOn(ssz.DecodeThen(encoding, func(status *wire.Status) error {
 		n.Sync.RecordStatus(syncer.Peer{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}, status)
@@ -382,7 +384,11 @@ func (n *simulatedNode) Close() {
 }
 
 func (n *simulatedNode) sendStatus(peer int) {
-	n.Host.SendStatus(peer, ssz.Marshal(n.BuildStatus()))
+	status := n.BuildStatus()
+	if n.NeedsSyncedFrame(status) {
+		n.Host.SendSynced(peer)
+	}
+	n.Host.SendStatus(peer, ssz.Marshal(status))
 	if certificate := n.FindStatusCertificate(); certificate != nil {
 		n.Host.SendCertificate(peer, ssz.Marshal(certificate))
 	}

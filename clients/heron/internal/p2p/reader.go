@@ -43,6 +43,8 @@ func (n *Network) readSession(stream network.Stream) {
 				n.handleStatus(s, status)
 				return nil
 			})
+		case kind == wire.KindSynced && hasHello:
+			n.handleSynced(s)
 		case kind == wire.KindLooseCertificate && hasHello:
 			err = ssz.DecodeThen(payload, func(certificate *types.Certificate) error {
 				n.handleCertificate(s, certificate)
@@ -86,6 +88,14 @@ func (s *session) addReader(count int) {
 		s.helloTimer.Reset(helloTimeout)
 	} else {
 		s.helloTimer.Stop()
+	}
+}
+
+func (n *Network) handleSynced(s *session) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
+		n.Core.Sync.RecordSynced(s.key)
 	}
 }
 

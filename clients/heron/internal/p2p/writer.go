@@ -82,7 +82,11 @@ func (n *Network) writeSessionFrames(s *session) {
 			frames = appendFrame(frames, frame.Kind, &frame.Set)
 		}
 		if s.isStatusDue.Swap(false) && s.getInfo().trust == trustAuthenticated {
-			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(n.Core.BuildStatus()))
+			status := n.Core.BuildStatus()
+			if n.Core.NeedsSyncedFrame(status) {
+				frames = append(frames, wire.EncodeFrames(wire.Frame{Kind: wire.KindSynced})...)
+			}
+			frames = appendFrame(frames, wire.KindStatus, n.Faults.DistortStatus(status))
 			if certificate := n.Core.FindStatusCertificate(); certificate != nil {
 				frames = appendFrame(frames, wire.KindLooseCertificate, certificate)
 			}

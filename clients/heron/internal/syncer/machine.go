@@ -69,6 +69,8 @@ type Machine struct {
 	state      State
 	peers      map[types.EdKey]*peerState
 	exclusions map[types.EdKey]exclusion
+	// isEstablished marks the peers that have been ready before (NET-STATUS-4).
+	isEstablished map[types.EdKey]bool
 	// failedHead is the latest announced head whose chain had a failed block.
 	failedHead types.Root
 	// running lists the tasks that have not ended. All but one are slow (SYNC-FETCH-3).
@@ -88,7 +90,7 @@ type Machine struct {
 // NewMachine returns a machine in the syncing state.
 func NewMachine(options Options) *Machine {
 	return &Machine{
-		Options: options, config: &options.Chain.Rules.Config, lastTickSlot: options.Chain.GetClockSlot(),
+		Options: options, config: &options.Chain.Rules.Config, lastTickSlot: options.Chain.GetClockSlot(), isEstablished: map[types.EdKey]bool{},
 		peers: map[types.EdKey]*peerState{}, exclusions: map[types.EdKey]exclusion{}, surplusLimitedUntil: map[Peer]time.Duration{}, slowUntil: map[Peer]time.Duration{},
 	}
 }

@@ -80,6 +80,9 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 	}
 	peer.Peer, peer.status, peer.headRoot, peer.receivedAt = sender, *status, headRoot, now
 	peer.isStale, peer.isAttempted = false, false
+	if status.IsReady {
+		m.isEstablished[sender.Key] = true
+	}
 	if slices.Contains(m.period.lastCompleted, peer) && m.requiresFetch(&peer.announcement) {
 		m.period.isPassDue = true
 	}
@@ -87,6 +90,13 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 		m.period.hasStatus, m.period.firstStatusAt = true, now
 	}
 	return m.state == Syncing || m.requiresFetch(&peer.announcement) || needsHandoffs(m.Chain)
+}
+
+// RecordSynced handles a peer's Synced frame (NET-STATUS-4).
+func (m *Machine) RecordSynced(key types.EdKey) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isEstablished[key] = true
 }
 
 func (m *Machine) editPeer(key types.EdKey, edit func(*peerState)) {
@@ -116,6 +126,7 @@ func (m *Machine) RemovePeer(key types.EdKey) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	delete(m.peers, key)
+	delete(m.isEstablished, key)
 }
 
 // ExcludePeer leaves a peer out of the passes (SYNC-ROUND-3).

@@ -26,7 +26,7 @@ var containers = []any{
 	wire.BuildResponse{}, wire.ConfirmRequest{}, wire.ConfirmResponse{}, wire.Headers{}, types.BlockManifest{},
 	wire.PartSet{}, wire.BlockPart{}, wire.PointVote{}, wire.PointAggregate{}, wire.PointCertificate{},
 	wire.MemberSum{}, wire.LinkState{}, wire.Attendance{}, wire.SubmittedVote{}, wire.Certified{}, wire.Proposal{},
-	wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
+	wire.NodeClock{}, wire.Preview{}, wire.SignedPreview{}, types.ScheduleUpgrade{}, types.SetAccountAllowance{}, types.SetBlockLimit{},
 }
 
 // newContainer returns a pointer to a zero value of the named container, or nil.

@@ -22,6 +22,8 @@ const (
 	// KindPart is the only frame kind of a parts stream.
 	KindPart
 	KindLooseCertificate
+	// KindSynced has no payload (NET-STATUS-4).
+	KindSynced
 )
 
 // Frame kinds of a forwarding connection.

@@ -13,6 +13,9 @@ type NodeStatus struct {
 	ProposalSlots []uint64 `limit:"8"`
 }
 
+// NodeClock precedes each NodeStatus. ClockStake is the stake whose clocks agree with ClockMs (NET-STATUS-5).
+type NodeClock struct{ ClockMs, ClockStake, TotalStake uint64 }
+
 // Offer asks a signer to vote for a block.
 type Offer struct {
 	Header      types.BlockHeader
@@ -56,6 +59,7 @@ const (
 	KindObservedVote
 	KindPublishBlock
 	KindCertified
+	KindNodeClock
 )
 
 // Verdicts of a ConfirmResponse.

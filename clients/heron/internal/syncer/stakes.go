@@ -1,0 +1,89 @@
+package syncer
+
+import (
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// Limits of NET-STATUS-5.
+const (
+	maxFreshAgeSlots   = 2
+	maxCurrentAgeSlots = 5
+	minAheadBlocks     = 3
+)
+
+// IsAboveOneThird reports whether stake overlaps every quorum of totalStake.
+func IsAboveOneThird(stake, totalStake uint64) bool { return stake > totalStake/3 }
+
+// isAgeWithin reports whether status was written within slotCount slots of nowMs, in either
+// direction. The time of its arrival would hide its wait in a queue.
+func (m *Machine) isAgeWithin(status *wire.Status, nowMs, slotCount int64) bool {
+	clockMs := int64(min(status.ClockMs, 1<<62))
+	return max(clockMs-nowMs, nowMs-clockMs) <= slotCount*int64(m.config.SlotDurationMs)
+}
+
+func (m *Machine) isFresh(status *wire.Status) bool {
+	return m.isAgeWithin(status, m.Chain.Clock.NowMs(), maxFreshAgeSlots)
+}
+
+func (m *Machine) isCurrent(peer *peerState, nowMs int64) bool {
+	return !peer.IsUnverified && m.isRecent(peer) && m.isAgeWithin(&peer.status, nowMs, maxCurrentAgeSlots)
+}
+
+func (m *Machine) isAhead(peer *peerState) bool {
+	head, status := &m.Chain.GetView().Head.Header, &peer.status
+	isFar := status.Head.Height >= head.Height+minAheadBlocks && status.Head.Outranks(head) || status.FinalizedHorizon >= head.Slot+minAheadBlocks
+	return isFar && m.requiresFetch(&peer.announcement)
+}
+
+// memberSet marks members by index.
+type memberSet [types.MaxMembers]bool
+
+// findMembers returns the members with an authenticated peer, live or not, that satisfies isCounted.
+func (m *Machine) findMembers(isCounted func(*peerState) bool) (members memberSet) {
+	for _, peer := range m.peers {
+		if !peer.IsUnverified && !members[peer.Member] && isCounted(peer) {
+			members[peer.Member] = true
+		}
+	}
+	return members
+}
+
+func (s memberSet) sumStakes(committee *state.Committee) (stake uint64) {
+	for member, isPresent := range s {
+		if isPresent {
+			stake += committee.GetMemberStake(uint64(member))
+		}
+	}
+	return stake
+}
+
+// StakeSurvey holds the stakes of NET-STATUS-5, measured against the clock reading ClockMs.
+type StakeSurvey struct {
+	wire.NodeClock
+	ReachedStake uint64
+	// IsReached marks the members that count toward ReachedStake.
+	IsReached memberSet
+}
+
+// SurveyStakes leaves out the peers with omittedKeys.
+func (m *Machine) SurveyStakes(omittedKeys ...types.EdKey) StakeSurvey {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.surveyStakes(omittedKeys)
+}
+
+func (m *Machine) surveyStakes(omittedKeys []types.EdKey) StakeSurvey {
+	nowMs, committee := m.Chain.Clock.NowMs(), m.Chain.GetView().HeadState.Committee
+	isCurrent := func(peer *peerState) bool { return m.isCurrent(peer, nowMs) && !slices.Contains(omittedKeys, peer.Key) }
+	current := m.findMembers(isCurrent)
+	reached := m.findMembers(func(peer *peerState) bool { return isCurrent(peer) && m.isEstablished[peer.Key] && !m.isAhead(peer) })
+	current[m.Member], reached[m.Member] = true, true
+	return StakeSurvey{
+		NodeClock:    wire.NodeClock{ClockMs: uint64(max(nowMs, 0)), ClockStake: current.sumStakes(committee), TotalStake: committee.GetTotalStake()},
+		ReachedStake: reached.sumStakes(committee), IsReached: reached,
+	}
+}
