@@ -12,6 +12,8 @@ const (
 	FenceFromOwnClock Mutation = "fence_from_own_clock"
 	FenceOneSlotLower Mutation = "fence_one_slot_lower"
 	NoClockCheck      Mutation = "no_clock_check"
+	NoDelayMargin     Mutation = "no_delay_margin"
+	NoNodeClock       Mutation = "no_node_clock"
 )
 
 // FenceResult is the outcome of CheckFence.
@@ -29,36 +31,59 @@ const (
 	trueSlot       = 10_000
 	fourHoursSlots = 2400
 	maxPeerCount   = 7
+	maxDelaySlots  = 12
 )
 
-// CheckFence starts a signer with an empty disk in the slot in which it last signed with a right
-// clock (SIGNER-NODES-1, SIGNER-FENCE-1, SIGNER-CLOCK-1). Its clock, and independently its node's,
+// CheckFence starts a signer with a missing or old record in the slot in which it last signed with a
+// right clock (SIGNER-NODES-1, SIGNER-FENCE-1, SIGNER-CLOCK-1). Its clock, and independently its node's,
 // is off by up to 12 slots or by 4 hours. The node has 1 to 7 peers: a minority report any of those
-// clocks, and the others are off by at most one slot. J is 0, which gives the lowest fence.
+// clocks, and the others are off by at most one slot. Their statuses take up to 12 slots to arrive.
+// J is 0 and the head is old, which gives the lowest fence.
 func CheckFence(mutation Mutation) FenceResult {
 	wrongSlots := []int64{trueSlot - fourHoursSlots, trueSlot + fourHoursSlots}
 	for offset := int64(-12); offset <= 12; offset++ {
 		wrongSlots = append(wrongSlots, trueSlot+offset)
 	}
 	var result FenceResult
-	for peerCount := 1; peerCount <= maxPeerCount; peerCount++ {
-		// A lying peer can also tell the truth, so the largest minority covers the smaller ones.
-		lyingCount := (peerCount - 1) / 2
-		forEachMultiset(nil, []int64{trueSlot - 1, trueSlot, trueSlot + 1}, peerCount-lyingCount, func(honest []int64) {
-			forEachMultiset(honest, wrongSlots, lyingCount, func(peers []int64) {
-				for _, nodeSlot := range wrongSlots {
-					peerSlot := computePeerSlot(peers, nodeSlot)
-					for _, clockSlot := range wrongSlots {
-						result.addCase(mutation, clockSlot, peerSlot)
-					}
-					if peerCount%2 == 1 {
-						break // The node's own clock plays no part.
-					}
-				}
-			})
-		})
+	for view := range listClockViews(wrongSlots) {
+		for _, stored := range []protection.Record{{}, {LastBlockSlot: 1, LastVoteSlot: 1}} {
+			if !view.meetsAssumption(stored) {
+				continue
+			}
+			for _, clockSlot := range wrongSlots {
+				result.addCase(mutation, stored, clockSlot, view)
+			}
+		}
 	}
 	return result
+}
+
+// clockView is what a node reports to the signer, with the delay of its peers' statuses.
+type clockView struct{ nodeSlot, peerSlot, delaySlots int64 }
+
+// meetsAssumption reports whether spec/proofs.md, "Lost records", promises safety whatever the signer's clock.
+func (v clockView) meetsAssumption(stored protection.Record) bool {
+	return v.nodeSlot >= trueSlot-1 || v.delaySlots == 0 || stored == protection.Record{} && v.delaySlots <= protection.MaxClockDifferenceSlots
+}
+
+// listClockViews returns the distinct results of all choices of peers, delays and the node's clock.
+func listClockViews(wrongSlots []int64) map[clockView]bool {
+	views := map[clockView]bool{}
+	for delaySlots := range int64(maxDelaySlots + 1) {
+		receivedSlot := trueSlot - delaySlots
+		for peerCount := 1; peerCount <= maxPeerCount; peerCount++ {
+			// A lying peer can also tell the truth, so the largest minority covers the smaller ones.
+			lyingCount := (peerCount - 1) / 2
+			forEachMultiset(nil, []int64{receivedSlot - 1, receivedSlot, receivedSlot + 1}, peerCount-lyingCount, func(honest []int64) {
+				forEachMultiset(honest, wrongSlots, lyingCount, func(peers []int64) {
+					for _, nodeSlot := range wrongSlots {
+						views[clockView{nodeSlot, computePeerSlot(peers, nodeSlot), delaySlots}] = true
+					}
+				})
+			})
+		}
+	}
+	return views
 }
 
 // forEachMultiset calls visit with prefix followed by each choice of count values, with repetition.
@@ -91,17 +116,25 @@ func findHighestSignableSlot(clockSlot int64) uint64 {
 	return slot
 }
 
-func (r *FenceResult) addCase(mutation Mutation, clockSlot, peerSlot int64) {
+func (r *FenceResult) addCase(mutation Mutation, stored protection.Record, clockSlot int64, view clockView) {
 	r.CaseCount++
-	if mutation == NoClockCheck || protection.IsClockPlausible(clockSlot, peerSlot) {
+	if mutation == NoNodeClock {
+		view.nodeSlot = view.peerSlot
+	}
+	if mutation == NoClockCheck || protection.IsClockPlausible(clockSlot, view.peerSlot) && protection.IsNodeClockPlausible(view.nodeSlot, clockSlot, view.peerSlot) {
 		r.SigningCaseCount++
 	} else {
-		clockSlot = trueSlot // It sets no fence and signs nothing until the correction.
+		// It sets no fence and signs nothing until the clocks and the link are corrected.
+		clockSlot, view = trueSlot, clockView{nodeSlot: trueSlot, peerSlot: view.peerSlot + view.delaySlots}
 	}
-	if mutation == FenceFromOwnClock {
-		peerSlot = clockSlot
+	input := protection.FenceInput{Stored: stored, ClockSlot: max(clockSlot, view.nodeSlot), PeerSlot: view.peerSlot, HeadSlot: 1}
+	switch mutation {
+	case FenceFromOwnClock:
+		input.ClockSlot, input.PeerSlot = clockSlot, clockSlot
+	case NoDelayMargin:
+		input.Stored.LastVoteSlot = 1
 	}
-	state := protection.NewState(protection.ComputeFence(clockSlot, peerSlot, 0))
+	state := protection.NewState(protection.ComputeFence(input))
 	if mutation == FenceOneSlotLower {
 		state.LastBlockSlot--
 		state.LastVoteSlot--

@@ -64,7 +64,7 @@ func (r *recovery) restartAll(slot uint64) {
 	if t.bounds.Mutation == CertificateLostInRestart || t.bounds.Mutation == CertifiedBlockLostInRestart && !head.ancestors.contains(r.view.certified) {
 		r.view.certified = 0
 	}
-	fence := protection.ComputeFence(int64(slot), int64(slot), max(head.getSourceSlot(), t.blocks[r.view.certified].getSlot()))
+	fence := protection.ComputeFence(protection.FenceInput{ClockSlot: int64(slot), PeerSlot: int64(slot), CertifiedSlot: max(head.getSourceSlot(), t.blocks[r.view.certified].getSlot())})
 	for group := range r.signers {
 		r.signers[group] = r.restartSigner(r.signers[group])
 		r.signers[group].rule.Merge(fence)

@@ -33,6 +33,8 @@ type connection struct {
 
 	status       *direct.NodeStatus // the latest, or nil
 	statusTimeMs int64
+	clock        *direct.NodeClock // the latest, or nil
+	clockTimeMs  int64
 	reports      []*report          // oldest first, at most maxReportCount
 	certified    []direct.Certified // oldest first, at most maxCertifiedCount
 	// loggedProblem is the latest reason for being unusable that was logged.
@@ -103,6 +105,8 @@ func (c *Core) removeConnection(conn *connection) {
 // dispatchMessage returns an error for a message that no correct node sends.
 func (c *Core) dispatchMessage(conn *connection, message direct.Message) error {
 	switch message := message.(type) {
+	case *direct.NodeClock:
+		return c.handleNodeClock(conn, message)
 	case *direct.NodeStatus:
 		return c.handleStatus(conn, message)
 	case *direct.Offer:
@@ -158,6 +162,8 @@ func (c *Core) findProblem(conn *connection) string {
 		return "syncing"
 	case !protection.IsClockPlausible(c.clockSlot, c.getPeerSlot(conn)):
 		return "its peers' clock and the signer's differ by more than 4 slots"
+	case !protection.IsNodeClockPlausible(c.getNodeSlot(conn), c.clockSlot, c.getPeerSlot(conn)):
+		return "its own clock differs from its peers' or the signer's by more than 4 slots"
 	default:
 		return ""
 	}

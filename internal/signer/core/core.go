@@ -53,6 +53,9 @@ type Core struct {
 	connections []*connection
 	agreedHead  *types.BlockHeader // the best-ranked agreed header, or nil
 
+	// confirmedOffsetMs is the highest getClockOffsetMs that was confirmed (SIGNER-CLOCK-2).
+	confirmedOffsetMs int64
+
 	protection protection.State
 	isFenced   bool
 	// inheritedVoteSlot is the highest slot in which an earlier process may have voted.
@@ -89,8 +92,9 @@ func New(config Config, record protection.Record) *Core {
 		lists:      newFailoverLists(config.Nodes, int64(config.Chain.SlotDurationMs)),
 		protection: protection.NewState(record),
 
-		lastVoteTimeMs: distantPastMs,
-		warningTimesMs: map[warningKey]int64{},
+		confirmedOffsetMs: distantPastMs,
+		lastVoteTimeMs:    distantPastMs,
+		warningTimesMs:    map[warningKey]int64{},
 	}
 }
 
@@ -150,6 +154,7 @@ func (c *Core) handleEvent(now Time, apply func()) []Action {
 		return c.actions
 	}
 	c.updateAgreement()
+	c.confirmClock()
 	c.applyFence()
 	c.castVotes()
 	c.advanceProposal()
@@ -173,21 +178,3 @@ func (c *Core) hasReached(deadlineMs int64) bool {
 
 // setTimer makes HandleTimer due by deadlineMs. It lasts until the next event.
 func (c *Core) setTimer(deadlineMs int64) { c.wakeTimeMs = min(c.wakeTimeMs, deadlineMs) }
-
-// applyFence raises the record above all that an earlier process may have signed, in case the
-// stored one is old or missing (SIGNER-FENCE-1).
-func (c *Core) applyFence() {
-	if c.isFenced || c.agreedHead == nil {
-		return
-	}
-	highestPeerSlot, usable := c.clockSlot, c.listUsableConnections()
-	for _, conn := range usable {
-		highestPeerSlot = max(highestPeerSlot, c.getPeerSlot(conn))
-	}
-	certifiedSlot := max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable))
-	c.protection.Merge(protection.ComputeFence(c.clockSlot, highestPeerSlot, certifiedSlot))
-	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot
-	c.emit(Persist{Record: c.protection.Record})
-	c.logger.Info("SIGNER-FENCE-1: fence set", "clock_slot", c.clockSlot, "last_block_slot", c.protection.LastBlockSlot,
-		"last_vote_slot", c.protection.LastVoteSlot, "lock_slot", c.protection.LockSlot)
-}

@@ -15,6 +15,7 @@ import (
 
 const (
 	testSlotMs     = 6000
+	testTotalStake = 300
 	buildTimeoutMs = 2000
 	// confirmTimeoutMs is for a block without transfers.
 	confirmTimeoutMs = 1000
@@ -35,7 +36,9 @@ type mockNode struct {
 	isDown        bool // dials fail
 	isPaused      bool // dials hang, and it sends nothing
 	state         uint8
-	clockOffsetMs int64
+	clockOffsetMs int64 // the error of its own clock
+	peerDelayMs   int64 // how far peer_clock_ms is behind its own clock
+	clockStake    uint64
 	head          *signertest.Block
 	isStuck       bool // it imports no block
 	proposalSlots []uint64
@@ -81,7 +84,7 @@ func newHarness(t failer, nodeCount, clientCount int, options ...func(*harness))
 	for index := range nodeCount {
 		client := clientNames[index%clientCount]
 		h.config.Nodes = append(h.config.Nodes, signerconfig.Node{Client: client, Address: fmt.Sprintf("node%d:9001", index), PublicKey: types.EdKey{byte(index)}, Member: new(uint64)})
-		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
+		node := &mockNode{helloClient: client + "/0.1.0", state: direct.StateReady, clockStake: testTotalStake, head: h.head, confirm: answerWith(direct.VerdictConfirmed)}
 		node.build = func(slot uint64) *direct.BuildResponse {
 			if node.head.Header.Slot >= slot {
 				return &direct.BuildResponse{Slot: slot}
@@ -239,10 +242,14 @@ func (h *harness) deliverToNode(index int, message direct.Message) {
 }
 
 func (h *harness) newStatus(node *mockNode) *direct.NodeStatus {
-	return &direct.NodeStatus{State: node.state, PeerClockMs: uint64(h.timeMs + node.clockOffsetMs), Head: node.head.Header, ProposalSlots: node.proposalSlots}
+	return &direct.NodeStatus{State: node.state, PeerClockMs: uint64(h.timeMs + node.clockOffsetMs - node.peerDelayMs), Head: node.head.Header, ProposalSlots: node.proposalSlots}
 }
 
+// queueMessage puts a NodeClock before a NodeStatus (SERVE-1).
 func (h *harness) queueMessage(index int, message direct.Message) {
+	if node := h.nodes[index]; message.FrameKind() == direct.KindNodeStatus {
+		h.queueMessage(index, &direct.NodeClock{ClockMs: uint64(h.timeMs + node.clockOffsetMs), ClockStake: node.clockStake, TotalStake: testTotalStake})
+	}
 	if node := h.nodes[index]; node.isConnected && !node.isPaused {
 		h.pending = append(h.pending, func() []Action {
 			if !node.isConnected {

@@ -59,7 +59,7 @@ func (c *Core) isExpired(p *proposal) bool {
 }
 
 func (c *Core) isProposalDue() bool {
-	if !c.isFenced || c.clockSlot <= int64(c.protection.LastBlockSlot) || c.clockSlot == int64(c.lastProposalSlot) {
+	if !c.isFenced || !c.isClockConfirmed() || c.clockSlot <= int64(c.protection.LastBlockSlot) || c.clockSlot == int64(c.lastProposalSlot) {
 		return false
 	}
 	return slices.ContainsFunc(c.connections, func(conn *connection) bool {

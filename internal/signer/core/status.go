@@ -66,6 +66,8 @@ func (c *Core) explainMissingVote() string {
 	}
 	refusal := c.protection.CheckVote(head.Rank())
 	switch {
+	case !c.isClockConfirmed():
+		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and members with two thirds of the stake have not confirmed it; check the clock, or wait for more members", c.clockSlot, head.Slot)
 	case c.clockSlot <= int64(c.inheritedVoteSlot):
 		return fmt.Sprintf("the fence or the record forbids votes up to slot %d", c.inheritedVoteSlot)
 	case refusal == protection.SlotNotAboveLastVote:

@@ -63,6 +63,7 @@ func TestSignerConnectedBeforeGenesisMissesNothing(t *testing.T) {
 // SIGNER-AGREE-1: after a network restart the wrong client may be ready first, with many nodes.
 func TestOneClientNeverSuffices(t *testing.T) {
 	h := newHarness(t, 6, 3, func(h *harness) {
+		h.disk = protection.Record{LastBlockSlot: 5, LastVoteSlot: 5}
 		for index, node := range h.nodes {
 			node.isDown = index%3 != 0
 		}

@@ -4,6 +4,8 @@ const (
 	// MaxClockDifferenceSlots is the largest distance between peer_slot and clock_slot at which a node is usable.
 	MaxClockDifferenceSlots = 4
 	fenceMarginSlots        = 2
+	// maxHeadAgeSlots bounds how far a wrong clock that a minority shares can move a record.
+	maxHeadAgeSlots = 16
 )
 
 // IsClockPlausible reports whether a node's peer_slot confirms the signer's clock (SIGNER-NODES-1).
@@ -16,12 +18,45 @@ func IsSlotSignable(slot uint64, clockSlot int64) bool {
 	return clockSlot >= -1 && slot <= uint64(clockSlot+1)
 }
 
+// IsNodeClockPlausible reports whether a node's own clock agrees with the signer's and its peers' (SIGNER-NODES-1).
+func IsNodeClockPlausible(nodeSlot, clockSlot, peerSlot int64) bool {
+	return IsClockPlausible(nodeSlot, clockSlot) && IsClockPlausible(nodeSlot, peerSlot)
+}
+
+// IsHeadRecent reports whether the agreed head confirms the clock (SIGNER-CLOCK-2).
+func IsHeadRecent(headSlot uint64, clockSlot int64) bool {
+	return clockSlot <= int64(headSlot)+maxHeadAgeSlots
+}
+
+// IsClockQuorum reports whether clockStake, which is at most totalStake, is two thirds of it (SIGNER-CLOCK-2).
+func IsClockQuorum(clockStake, totalStake uint64) bool {
+	return totalStake > 0 && totalStake-clockStake <= clockStake/2
+}
+
+// FenceInput is what a starting signer knows about the slots that it may have signed.
+type FenceInput struct {
+	// Stored is the record that it read, which is zero if none was stored.
+	Stored Record
+	// ClockSlot is the highest of its own and the usable nodes' clocks, and PeerSlot the highest peer_slot.
+	ClockSlot, PeerSlot int64
+	// HeadSlot is the agreed head's, and CertifiedSlot that of the highest agreed certificate.
+	HeadSlot, CertifiedSlot uint64
+}
+
 // ComputeFence returns the record that a starting signer merges into its own (SIGNER-FENCE-1).
-// peerSlot is the highest of the usable nodes, and certifiedSlot is that of the highest agreed certificate.
-func ComputeFence(clockSlot, peerSlot int64, certifiedSlot uint64) Record {
-	fenceSlot := uint64(max(0, max(clockSlot, peerSlot)+fenceMarginSlots))
-	if certifiedSlot > 0 {
-		fenceSlot = max(fenceSlot, certifiedSlot+fenceMarginSlots)
+func ComputeFence(input FenceInput) Record {
+	// A link's delay puts peer_slot behind, by as much as a signer with a right clock tolerates.
+	latestSlot := input.PeerSlot + MaxClockDifferenceSlots
+	isRecordLost := input.Stored == Record{} && input.HeadSlot > 0
+	presentSlot := max(input.ClockSlot, input.PeerSlot)
+	if isRecordLost {
+		presentSlot = max(presentSlot, latestSlot)
+	} else if input.HeadSlot > 0 {
+		presentSlot = max(presentSlot, min(int64(input.HeadSlot), latestSlot))
 	}
-	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockSlot: certifiedSlot}
+	fenceSlot := uint64(max(0, presentSlot+fenceMarginSlots))
+	if input.CertifiedSlot > 0 {
+		fenceSlot = max(fenceSlot, input.CertifiedSlot+fenceMarginSlots)
+	}
+	return Record{LastBlockSlot: fenceSlot, LastVoteSlot: fenceSlot, LockSlot: input.CertifiedSlot}
 }

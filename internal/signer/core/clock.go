@@ -1,0 +1,67 @@
+package core
+
+import (
+	"fmt"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/signer/protection"
+)
+
+func (c *Core) handleNodeClock(conn *connection, clock *direct.NodeClock) error {
+	if clock.ClockMs > maxPeerClockMs || clock.ClockStake > clock.TotalStake {
+		return fmt.Errorf("SERVE-1: clock_ms=%d and clock_stake=%d, expected at most %d and total_stake=%d", clock.ClockMs, clock.ClockStake, maxPeerClockMs, clock.TotalStake)
+	}
+	conn.clock, conn.clockTimeMs = clock, c.now.MonotonicMs
+	return nil
+}
+
+// getNodeSlot returns the slot of the node's own clock, or its peer_slot before its first NodeClock.
+func (c *Core) getNodeSlot(conn *connection) int64 {
+	if conn.clock == nil {
+		return c.getPeerSlot(conn)
+	}
+	return c.config.Chain.SlotAt(int64(conn.clock.ClockMs) + c.now.MonotonicMs - conn.clockTimeMs)
+}
+
+func hasClockQuorum(conn *connection) bool {
+	return conn.clock != nil && protection.IsClockQuorum(conn.clock.ClockStake, conn.clock.TotalStake)
+}
+
+// getClockOffsetMs changes only when the system clock steps.
+func (c *Core) getClockOffsetMs() int64 { return c.now.UnixMs - c.now.MonotonicMs }
+
+// confirmClock notes that a recent block, or two thirds of the stake, shows the clock not to be far ahead (SIGNER-CLOCK-2).
+func (c *Core) confirmClock() {
+	if c.agreedHead == nil {
+		return
+	}
+	if protection.IsHeadRecent(c.agreedHead.Slot, c.clockSlot) || c.hasRequiredClients(filterConnections(c.listUsableConnections(), hasClockQuorum)) {
+		c.confirmedOffsetMs = max(c.confirmedOffsetMs, c.getClockOffsetMs())
+	}
+}
+
+// isClockConfirmed reports whether the record may move to the clock's slot. Nothing lowers it again.
+func (c *Core) isClockConfirmed() bool {
+	return c.getClockOffsetMs() <= c.confirmedOffsetMs+protection.MaxClockDifferenceSlots*c.slotMs
+}
+
+// applyFence raises the record above all that an earlier process may have signed, in case the
+// stored one is old or missing (SIGNER-FENCE-1).
+func (c *Core) applyFence() {
+	if c.isFenced || c.agreedHead == nil || !c.isClockConfirmed() {
+		return
+	}
+	usable := c.listUsableConnections()
+	input := protection.FenceInput{
+		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Slot,
+		CertifiedSlot: max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable)),
+	}
+	for _, conn := range usable {
+		input.ClockSlot, input.PeerSlot = max(input.ClockSlot, c.getNodeSlot(conn)), max(input.PeerSlot, c.getPeerSlot(conn))
+	}
+	c.protection.Merge(protection.ComputeFence(input))
+	c.isFenced, c.inheritedVoteSlot = true, c.protection.LastVoteSlot
+	c.emit(Persist{Record: c.protection.Record})
+	c.logger.Info("SIGNER-FENCE-1: fence set", "clock_slot", c.clockSlot, "last_block_slot", c.protection.LastBlockSlot,
+		"last_vote_slot", c.protection.LastVoteSlot, "lock_slot", c.protection.LockSlot)
+}

@@ -1,0 +1,106 @@
+package core
+
+import (
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/signer/protection"
+)
+
+// SIGNER-FENCE-1: a link's delay puts peer_slot behind, so it confirms a clock that is behind too.
+func TestFenceCoversDelayedLink(t *testing.T) {
+	oldRecord := protection.Record{LastBlockSlot: 5, LastVoteSlot: 5}
+	for name, test := range map[string]struct {
+		record          protection.Record
+		nodeClockSkewMs int64
+		isHeadKept      bool
+	}{
+		"missing_record_and_wrong_node_clocks": {protection.Record{}, -4 * testSlotMs, false},
+		"old_record_and_right_node_clocks":     {oldRecord, 0, false},
+		"old_record_and_stored_head":           {oldRecord, -4 * testSlotMs, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newVotingHarness(t, 3, 3)
+			for _, node := range h.nodes {
+				node.peerDelayMs = 4 * testSlotMs
+			}
+			h.advanceTime(6 * testSlotMs)
+			h.importBlock(h.head.Extend(20, 12, 0), 0, 1, 2) // One slot early, the highest that can be signed.
+			h.requireVoteSlots(13, 20)
+
+			h.disk, h.skewMs = test.record, -4*testSlotMs
+			for _, node := range h.nodes {
+				node.clockOffsetMs, node.peerDelayMs = test.nodeClockSkewMs, 4*testSlotMs+test.nodeClockSkewMs
+				if !test.isHeadKept {
+					node.head = h.head
+				}
+			}
+			h.restartSigner()
+			h.advanceTime(5 * testSlotMs)
+			h.importBlock(h.head.Extend(20, 12, 1), 0, 1, 2)
+			h.requireVoteSlots(13, 20)
+			h.advanceTime(2 * testSlotMs)
+			h.importBlock(h.head.Extend(23, 12, 1), 0, 1, 2)
+			h.requireVoteSlots(13, 20, 23)
+		})
+	}
+}
+
+func (h *harness) setAllClocks(skewMs int64, clockStake uint64) {
+	h.skewMs = skewMs
+	for _, node := range h.nodes {
+		node.clockOffsetMs, node.clockStake = skewMs, clockStake
+	}
+}
+
+// SIGNER-CLOCK-2: members that share a wrong clock confirm it for each other in peer_slot.
+func TestMinorityWithWrongClockMovesNoWatermark(t *testing.T) {
+	const skewSlots = 600
+	for _, hasRestart := range []bool{false, true} {
+		h := newVotingHarness(t, 3, 3)
+		record := h.disk
+		h.setAllClocks(skewSlots*testSlotMs, testTotalStake*2/3-1)
+		h.nodes[0].clockStake = testTotalStake // One client's word is not enough.
+		if hasRestart {
+			h.restartSigner()
+		}
+		h.scheduleProposal(skewSlots + 17)
+		h.advanceTime(8 * testSlotMs)
+		if problem := h.core.GetStatus().Problem; h.disk != record || !strings.Contains(problem, "SIGNER-CLOCK-2") {
+			t.Fatalf("hasRestart=%v: record=%+v problem=%q, expected %+v and SIGNER-CLOCK-2", hasRestart, h.disk, problem, record)
+		}
+		h.setAllClocks(0, testTotalStake)
+		h.produceBlocks(4)
+		if h.disk.LastVoteSlot != 25 || len(h.listVotes()) < 2 {
+			t.Fatalf("hasRestart=%v: record=%+v, expected a vote in slot 25", hasRestart, h.disk)
+		}
+	}
+}
+
+func TestTwoThirdsConfirmClockAfterLongOutage(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.timeMs += 600 * testSlotMs
+	h.setAllClocks(0, testTotalStake*2/3)
+	h.restartSigner()
+	h.scheduleProposal(616)
+	h.advanceTime(3 * testSlotMs)
+	h.requireBuilders(0)
+}
+
+// The fifth promise: a small minority has long gaps between its blocks, and keeps making them.
+func TestConfirmedClockLastsWithoutBlocks(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.setAllClocks(0, 1)
+	h.advanceTime(100 * testSlotMs)
+	h.scheduleProposal(114)
+	h.advanceTime(testSlotMs)
+	h.requireBuilders(0)
+}
+
+// SIGNER-NODES-1: a node whose own clock is ahead offers no block, although its peer_slot is right.
+func TestSignerLeavesNodeWithWrongOwnClock(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	h.nodes[0].clockOffsetMs, h.nodes[0].peerDelayMs = 5*testSlotMs, 5*testSlotMs
+	h.produceBlocks(3)
+	h.requireCurrentNodes(3, 1, 2)
+}
