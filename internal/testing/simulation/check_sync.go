@@ -10,6 +10,8 @@ import (
 const (
 	// liveSlots is how long a status keeps a peer live (NET-STATUS-1).
 	liveSlots = 4
+	// freshSlots is the highest age at which a status vouches (NET-STATUS-5).
+	freshSlots = 2
 	// resyncSlots is a pause or clock step that is certain to cause SYNC-RETURN-1 (a).
 	resyncSlots = 6
 )
@@ -35,11 +37,15 @@ type receivedStatus struct {
 	timeMs int64
 	// isFuture is true if the head was in the future on arrival.
 	isFuture bool
+	// canVouch is true if its sender was established and it was fresh on arrival, or could become so while live.
+	canVouch bool
 }
 
-func (n *nodeProcess) recordStatus(member uint64, status types.Status) {
+func (n *nodeProcess) recordStatus(member uint64, status types.Status, isEstablished bool) {
 	n.lastStatusMs = n.world.nowMs
-	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())})
+	ageMs := n.getUnixMs() - int64(status.ClockMs)
+	canVouch := isEstablished && -(freshSlots+liveSlots)*slotMs <= ageMs && ageMs <= freshSlots*slotMs
+	n.statuses = append(n.statuses, receivedStatus{status, member, n.lastStatusMs, n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs()), canVouch})
 }
 
 // recordClockStep records a step of stepMs, in either direction, that has just happened.
@@ -102,7 +108,7 @@ func (n *nodeProcess) checkSyncState() {
 // checkSyncExit checks the necessary conditions of SYNC-ROUND-2 that are visible from outside.
 func (n *nodeProcess) checkSyncExit(action string) {
 	w, head, image := n.world, n.getHead(), &n.owner.image
-	completedMembers := n.listCompletedMembers()
+	completedMembers, vouchingMembers := n.listCompletedMembers()
 	isNearClock := n.isNearClock()
 	isCertified := isNearClock && int64(head.JustifiedSlot) >= n.getClockSlot()-4
 	switch {
@@ -110,9 +116,9 @@ func (n *nodeProcess) checkSyncExit(action string) {
 		w.fail("P4", "%s %s with head_slot=%d horizon=%d, before it caught up with any peer's status (SYNC-ROUND-2)", n.name, action, head.Slot, n.view.FinalizedHorizon)
 	case !isNearClock && !image.mayHaveSynced:
 		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d, on a disk that was never synced (SYNC-ROUND-2)", n.name, action, head.Slot, n.getClockSlot())
-	case !isCertified && !n.hasQuarterOfStake(completedMembers):
-		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d after catching up with members %v, expected a quarter of the stake (SYNC-ROUND-2)",
-			n.name, action, head.JustifiedSlot, n.getClockSlot(), completedMembers)
+	case !isCertified && !exceedsThirdOfStake(&w.history.blocks[n.view.HeadRoot].State.Core, vouchingMembers):
+		w.fail("P4", "%s %s with justified_slot=%d at clock_slot=%d with vouching members %v, expected more than a third of the stake (SYNC-ROUND-2)",
+			n.name, action, head.JustifiedSlot, n.getClockSlot(), vouchingMembers)
 	case !isCertified && w.nowMs < n.syncStartMs+slotMs:
 		w.fail("P4", "%s %s with head_slot=%d at clock_slot=%d after %d ms of syncing, expected at least a slot (SYNC-ROUND-2)",
 			n.name, action, head.Slot, n.getClockSlot(), w.nowMs-n.syncStartMs)
@@ -120,30 +126,38 @@ func (n *nodeProcess) checkSyncExit(action string) {
 	image.mayHaveSynced, n.isResyncDue = true, false
 }
 
-// listCompletedMembers returns the members that have sent a status that calls for no fetch.
-func (n *nodeProcess) listCompletedMembers() (members []uint64) {
+// listCompletedMembers returns the members that have sent a status that calls for no fetch, and those
+// that may vouch. The latter include the node's own member if the disk may have the synced marker.
+func (n *nodeProcess) listCompletedMembers() (members, vouchingMembers []uint64) {
+	if n.owner.image.mayHaveSynced {
+		vouchingMembers = append(vouchingMembers, n.world.peers[n.index].Member)
+	}
 	for _, status := range n.statuses {
 		isFuture := status.isFuture || n.world.chain.Config.IsFutureSlot(status.Head.Slot, n.getUnixMs())
 		hasBetterHead := !isFuture && status.Head.Outranks(n.getHead()) && n.mayImport(status.Head)
-		if !hasBetterHead && status.FinalizedHorizon <= n.view.FinalizedHorizon && !slices.Contains(members, status.member) {
+		if !hasBetterHead && status.FinalizedHorizon <= n.view.FinalizedHorizon {
 			members = append(members, status.member)
+			if status.canVouch && !slices.Contains(vouchingMembers, status.member) {
+				vouchingMembers = append(vouchingMembers, status.member)
+			}
 		}
 	}
-	return members
+	return members, vouchingMembers
 }
 
-// hasQuarterOfStake also counts the node's own member if the disk may have the synced marker.
-func (n *nodeProcess) hasQuarterOfStake(members []uint64) bool {
-	state := &n.world.history.blocks[n.view.HeadRoot].State.Core
-	var stake, totalStake uint64
+func sumMemberStake(state *types.StateCore, members []uint64) (stake, totalStake uint64) {
 	for _, entry := range state.Sets.Active {
-		member := state.Groups[entry.GroupID].Member
 		totalStake += entry.Stake
-		if slices.Contains(members, member) || n.owner.image.mayHaveSynced && member == n.world.peers[n.index].Member {
+		if slices.Contains(members, state.Groups[entry.GroupID].Member) {
 			stake += entry.Stake
 		}
 	}
-	return 4*stake >= totalStake
+	return stake, totalStake
+}
+
+func exceedsThirdOfStake(state *types.StateCore, members []uint64) bool {
+	stake, totalStake := sumMemberStake(state, members)
+	return 3*stake > totalStake
 }
 
 // isNearClock is the condition is_recent of SYNC-ROUND-2.

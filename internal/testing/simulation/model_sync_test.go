@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -24,10 +25,11 @@ type modelSync struct {
 }
 
 type modelPeer struct {
-	status     *types.Status
-	arrivalMs  int64
-	isFetching bool
-	retryMs    int64
+	status        *types.Status
+	arrivalMs     int64
+	isFetching    bool
+	isEstablished bool
+	retryMs       int64
 	// lastFetched is the last block that this peer sent.
 	lastFetched types.Root
 }
@@ -38,6 +40,27 @@ func (m *model) getMonotonicMs() int64 { return m.host.GetMonotonicTime().Millis
 
 func (m *model) isLive(peer *modelPeer) bool {
 	return peer != nil && peer.status != nil && m.getMonotonicMs() < peer.arrivalMs+liveSlots*slotMs
+}
+
+func (m *model) isWithinAge(peer *modelPeer, ageSlots int64) bool {
+	if !m.isLive(peer) {
+		return false
+	}
+	ageMs := m.host.GetUnixMs() - int64(peer.status.ClockMs)
+	return max(ageMs, -ageMs) <= ageSlots*slotMs
+}
+
+func (m *model) isCurrent(peer *modelPeer) bool { return m.isWithinAge(peer, 5) }
+
+func (m *model) getNodeClock() *direct.NodeClock {
+	members := []uint64{m.environment.Peers[m.environment.Index].Member}
+	for index, peer := range m.peers {
+		if m.isCurrent(peer) {
+			members = append(members, m.environment.Peers[index].Member)
+		}
+	}
+	stake, totalStake := sumMemberStake(&m.store.GetHead().State.Core, members)
+	return &direct.NodeClock{ClockMs: uint64(m.host.GetUnixMs()), ClockStake: stake, TotalStake: totalStake}
 }
 
 func (m *model) getPeerClockMs() int64 {
@@ -62,7 +85,7 @@ func (m *model) markSynced() {
 func (m *model) returnToSyncing() { m.state, m.firstStatusMs = Syncing, 0 }
 
 func (m *model) checkLivePeers() {
-	if m.state == Ready && !slices.ContainsFunc(m.peers[:], m.isLive) && m.defect != "stays ready without peers" {
+	if m.state == Ready && !slices.ContainsFunc(m.peers[:], m.isCurrent) && m.defect != "stays ready without peers" {
 		m.returnToSyncing()
 	}
 }
@@ -74,6 +97,9 @@ func (m *model) broadcastStatus() {
 }
 
 func (m *model) sendStatus(peer int) {
+	if _, hasSynced := m.disk.Read("synced"); hasSynced {
+		m.host.SendSynced(peer)
+	}
 	m.host.SendStatus(peer, ssz.MarshalUnchecked(&types.Status{
 		ClockMs: uint64(m.host.GetUnixMs()), Head: m.getHead(), FinalizedHorizon: m.store.GetFinalizedHorizon(), IsReady: m.state == Ready,
 	}))
@@ -87,6 +113,8 @@ func (m *model) HandlePeerConnected(peer int) {
 
 func (m *model) HandlePeerDisconnected(peer int) { m.peers[peer] = nil }
 
+func (m *model) HandleSynced(peer int) { m.peers[peer].isEstablished = true }
+
 func (m *model) HandleStatus(peer int, status []byte) {
 	m.setClock()
 	m.peers[peer].status, m.peers[peer].arrivalMs = mustDecode[types.Status](status), m.getMonotonicMs()
@@ -97,8 +125,8 @@ func (m *model) HandleStatus(peer int, status []byte) {
 }
 
 func (m *model) advanceSync() {
-	var completedMembers []uint64
-	pendingCount := 0
+	var vouchingMembers []uint64
+	pendingCount, hasCompletedPeer := 0, false
 	for index, peer := range m.peers {
 		if !m.isLive(peer) {
 			continue
@@ -111,37 +139,28 @@ func (m *model) advanceSync() {
 			m.fetch(index, Frame{Kind: kindRecord})
 			pendingCount++
 		case !m.store.IsFutureSlot(head.Slot):
-			completedMembers = append(completedMembers, m.environment.Peers[index].Member)
+			hasCompletedPeer = true
+			if peer.isEstablished && m.isWithinAge(peer, freshSlots) {
+				vouchingMembers = append(vouchingMembers, m.environment.Peers[index].Member)
+			}
 		}
 	}
-	if m.state == Ready || m.firstStatusMs == 0 {
+	if m.state == Ready || m.firstStatusMs == 0 || !slices.ContainsFunc(m.peers[:], m.isCurrent) {
 		return
 	}
 	_, hasSynced := m.disk.Read("synced")
 	isNearClock := int64(m.getHead().Slot) >= m.getClockSlot()-2
 	hasWaited := m.getMonotonicMs() >= m.firstStatusMs+slotMs || m.defect == "does not wait a slot"
 	isCertified := isNearClock && int64(m.getHead().JustifiedSlot) >= m.getClockSlot()-4
-	hasCompletedPeer := len(completedMembers) > 0
 	if hasSynced {
-		completedMembers = append(completedMembers, m.environment.Peers[m.environment.Index].Member)
+		vouchingMembers = append(vouchingMembers, m.environment.Peers[m.environment.Index].Member)
 	}
-	isVouchedFor := hasWaited && (m.hasQuarterOfStake(completedMembers) || m.defect == "does not count stake")
+	isVouchedFor := hasWaited && (exceedsThirdOfStake(&m.store.GetHead().State.Core, vouchingMembers) || m.defect == "does not count stake")
 	isCaughtUp := isNearClock || hasSynced && pendingCount == 0 && m.defect != "needs a recent block"
 	if m.defect == "is ready after any status" || hasCompletedPeer && (isCertified || isVouchedFor && isCaughtUp) {
 		m.state = Ready
 		m.markSynced()
 	}
-}
-
-func (m *model) hasQuarterOfStake(members []uint64) bool {
-	state, excessStake := &m.store.GetHead().State.Core, 0
-	for _, entry := range state.Sets.Active {
-		excessStake -= int(entry.Stake)
-		if slices.Contains(members, state.Groups[entry.GroupID].Member) {
-			excessStake += 4 * int(entry.Stake)
-		}
-	}
-	return excessStake >= 0
 }
 
 func (m *model) buildLocator(peer *modelPeer) []types.Root {

@@ -251,6 +251,7 @@ func (m *model) sendNodeStatus(connection int) {
 			status.ProposalSlots = append(status.ProposalSlots, uint64(slot))
 		}
 	}
+	m.sendMessage(connection, m.getNodeClock())
 	m.sendMessage(connection, status)
 }
 

@@ -21,6 +21,10 @@ type session struct {
 	failRequests []func(error)
 	// bareStatusCount counts the consecutive statuses that a certificate should have followed.
 	bareStatusCount int
+	// isEstablished is true once this end has sent Synced or a ready status (NET-STATUS-4).
+	isEstablished bool
+	// isSyncedQueued is true while a Synced waits for the status that shares its segment.
+	isSyncedQueued bool
 }
 
 func connectNodes(first, second *nodeProcess) {
@@ -74,8 +78,14 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 	}
 	if s := n.sessions[peer]; s != nil {
 		n.checkLooseCertificate(s, &status)
+		s.isEstablished = s.isEstablished || status.IsReady
+		isEstablished, hasSynced := s.isEstablished, s.isSyncedQueued
+		s.isSyncedQueued = false
 		s.sendOrdered(s.remote.process, func() {
-			s.remote.recordStatus(n.world.peers[n.index].Member, status)
+			if receiver, exists := s.remote.adapter.(interface{ HandleSynced(peer int) }); exists && hasSynced {
+				s.remote.call(func() { receiver.HandleSynced(n.index) })
+			}
+			s.remote.recordStatus(n.world.peers[n.index].Member, status, isEstablished)
 			s.remote.call(func() { s.remote.adapter.HandleStatus(n.index, data) })
 		})
 	}
@@ -86,9 +96,7 @@ func (n *nodeProcess) sendSynced(peer int) {
 		n.world.fail("NET-STATUS-4", "%s sent Synced from a disk that was never synced", n.name)
 	}
 	if s := n.sessions[peer]; s != nil {
-		if receiver, exists := s.remote.adapter.(interface{ HandleSynced(peer int) }); exists {
-			s.sendOrdered(s.remote.process, func() { s.remote.call(func() { receiver.HandleSynced(n.index) }) })
-		}
+		s.isEstablished, s.isSyncedQueued = true, true
 	}
 }
 

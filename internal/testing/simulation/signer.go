@@ -65,6 +65,8 @@ type signerLink struct {
 	entry, connection int
 	// certifiedSlot is the highest that the node has reported on this connection.
 	certifiedSlot uint64
+	// queuedClock, unless nil, waits for the NodeStatus that shares its segment.
+	queuedClock *direct.NodeClock
 }
 
 func (m *signerMachine) start() {
@@ -199,8 +201,16 @@ func (n *nodeProcess) sendSignerFrame(connection int, frame Frame) {
 	n.checkSignerMessage(message)
 	if l := n.signerLinks[connection]; l != nil {
 		l.checkRecoveredCertificate(message)
-		s := l.signer
+		if clock, isClock := message.(*direct.NodeClock); isClock {
+			l.queuedClock = clock
+			return
+		}
+		s, clock := l.signer, l.queuedClock
+		l.queuedClock = nil
 		l.sendOrdered(s.process, func() {
+			if clock != nil && l.isCurrent() {
+				s.executeActions(s.core.HandleMessage(s.readTime(), l.entry, clock))
+			}
 			if l.isCurrent() {
 				n.world.trace("%s receives frame kind=%d from %s", s.name, frame.Kind, n.name)
 				s.executeActions(s.core.HandleMessage(s.readTime(), l.entry, message))
