@@ -53,7 +53,7 @@ type Options struct {
 	// Verifier proves what a Pool reads from a feed. The outbox, ReadFeed and FollowFeed need it.
 	Verifier *Verifier
 	// OwnNodeCount nodes at the start of a Pool's list belong to the bank's own member. Only they are believed
-	// about what has no proof: that finality has stalled, or that history is pruned. Zero means 1; see NoOwnNodes.
+	// about what has no proof: that finality has stalled, or that history is pruned. The default is none.
 	OwnNodeCount int
 	// OnFailover, unless nil, is called when a Pool changes its node.
 	OnFailover func(previous, next *Client, cause error)

@@ -60,6 +60,8 @@ const (
 	ErrWrongChain    Code = "wrong_chain"
 	ErrRetiredSet    Code = "retired_set"
 	ErrUnknownMember Code = "unknown_member"
+	// ErrInconclusive is temporary: the nodes cannot show yet whether something is on the finalized chain.
+	ErrInconclusive Code = "inconclusive"
 )
 
 var errSilent = errors.New("the node does not answer")

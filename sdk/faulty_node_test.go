@@ -138,7 +138,7 @@ func TestFollowFeedWaitsOnlyWhileANodeBackfills(t *testing.T) {
 			network := sdktest.NewNetwork(1, 1)
 			advanceSlots(network, 45)
 			backfill := func(count int) {
-				network.Nodes[0].SetBehavior(sdktest.Behavior{EarliestSlot: uint64(max(40-slotsPerSecond*count, 0))})
+				network.Nodes[0].SetBehavior(sdktest.Behavior{IsBackfilling: slotsPerSecond > 0, EarliestSlot: uint64(max(40-slotsPerSecond*count, 0))})
 			}
 			backfill(0)
 			defer network.RunSlots(backfill)()

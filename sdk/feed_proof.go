@@ -73,8 +73,20 @@ func (v *Verifier) checkMember(ctx context.Context, client *Client, member uint6
 	if _, err := v.RefreshOwners(ctx, client); err != nil {
 		return err
 	}
-	if count := v.owners.Load().memberCount; member >= uint64(count) {
-		return fmt.Errorf("%w (%w): member=%d, expected an index below %d", ErrUnknownMember, ErrNotFound, member, count)
+	if table := v.owners.Load(); member >= uint64(table.memberCount) {
+		return &unknownMemberError{member, table}
 	}
 	return nil
 }
+
+// unknownMemberError reports that table lacks member.
+type unknownMemberError struct {
+	member uint64
+	table  *ownerTable
+}
+
+func (e *unknownMemberError) Error() string {
+	return fmt.Sprintf("%s (%s): member=%d, expected an index below %d", ErrUnknownMember, ErrNotFound, e.member, e.table.memberCount)
+}
+
+func (*unknownMemberError) Unwrap() []error { return []error{ErrUnknownMember, ErrNotFound} }

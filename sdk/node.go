@@ -34,6 +34,10 @@ type SyncStatus struct {
 	FinalizedSlot   uint64    `json:"finalized_slot,string"`
 	FinalizedEpoch  uint64    `json:"finalized_epoch,string"`
 	EarliestSlot    uint64    `json:"earliest_slot,string"`
+	// The next three fields (API-SYNC-1) are zero if the node lacks them, which confirms neither pruning nor a stall.
+	BackfillSlot uint64 `json:"backfill_slot,string"`
+	ReachedStake uint64 `json:"reached_stake,string"`
+	TotalStake   uint64 `json:"total_stake,string"`
 }
 
 // Identity is the response of node/identity.

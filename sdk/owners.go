@@ -32,6 +32,9 @@ func appendOwners(owners []Owner, accounts []types.Account) []Owner {
 // GetOwners returns, by account index, the owners that the verifier knows without a request. The caller must not modify them.
 func (v *Verifier) GetOwners() []Owner { return v.owners.Load().owners }
 
+// GetOwnersSlot returns a finalized slot whose accounts a later call of GetOwners has.
+func (v *Verifier) GetOwnersSlot() uint64 { return v.owners.Load().slot }
+
 // RefreshOwners is GetOwners after learning, with proofs, every account of the node's finalized state.
 func (v *Verifier) RefreshOwners(ctx context.Context, client *Client) ([]Owner, error) {
 	table := *v.owners.Load()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type Pool struct {
 	nodes      []*poolNode
 	options    Options
 	watcher    watcher
+	sampler    finalitySampler
 	hasBacklog atomic.Bool
 
 	mutex sync.Mutex // Guards the next fields and poolNode.failedAt, and is never held during a request.
@@ -63,9 +65,9 @@ func NewPoolFromClients(clients []*Client, options Options) (*Pool, error) {
 	if len(clients) == 0 {
 		return nil, errors.New("no node URL, expected at least one")
 	}
-	pool := &Pool{options: options, changed: make(chan struct{})}
+	pool := &Pool{options: options, changed: make(chan struct{}), sampler: finalitySampler{semaphore: make(chan struct{}, 1)}}
 	for index, client := range clients {
-		pool.nodes = append(pool.nodes, &poolNode{client: client, isOwn: index < cmp.Or(options.OwnNodeCount, 1)})
+		pool.nodes = append(pool.nodes, &poolNode{client: client, isOwn: index < options.OwnNodeCount})
 	}
 	pool.current, pool.preferred = pool.nodes[0], pool.nodes[0]
 	return pool, nil
@@ -192,12 +194,23 @@ func (p *Pool) GetTransferStatus(ctx context.Context, id types.TransferID) (Tran
 	return Call(ctx, p, func(c *Client) (TransferStatus, error) { return p.options.Verifier.GetTransferStatus(ctx, c, id) })
 }
 
-// GetFeedPage is Verifier.GetFeedPage with failover.
-func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (FeedPage, error) {
-	if p.options.Verifier == nil {
-		return FeedPage{}, ErrNoVerifier
-	}
-	return Call(ctx, p, func(c *Client) (FeedPage, error) {
-		return p.options.Verifier.GetFeedPage(ctx, c, member, cursor, limit)
+// GetFeedPage is Verifier.GetFeedPage with failover. It returns ErrInconclusive in place of
+// ErrUnknownMember or ErrHistoryUnavailable while the nodes may yet learn the member or fetch the history.
+func (p *Pool) GetFeedPage(ctx context.Context, member uint64, cursor Cursor, limit int) (page FeedPage, err error) {
+	verifier, requestTime := p.options.Verifier, time.Now()
+	err = p.RetryInconclusive(ctx, func() (err error) {
+		page, err = Call(ctx, p, func(c *Client) (FeedPage, error) { return verifier.GetFeedPage(ctx, c, member, cursor, limit) })
+		if unknown, ok := errors.AsType[*unknownMemberError](err); ok {
+			return cmp.Or(p.CheckAbsence(ctx, Coverage{RequestTime: requestTime, FinalizedSlot: unknown.table.slot}), error(unknown))
+		}
+		return err
 	})
+	if !AllFailedWith(err, ErrHistoryUnavailable) {
+		return page, err
+	}
+	if history := p.GetHistory(ctx); !history.IsFinal() {
+		return page, fmt.Errorf("%w: the blocks from slot=%d are missing, and %s", ErrInconclusive, cursor.Slot, history.describeGrowth())
+	}
+	// A backfill may have ended since the first attempt.
+	return Call(ctx, p, func(c *Client) (FeedPage, error) { return verifier.GetFeedPage(ctx, c, member, cursor, limit) })
 }

@@ -3,17 +3,56 @@ package sdk
 import (
 	"context"
 	"slices"
+	"sync/atomic"
+	"time"
 )
 
 // FinalitySample is what several nodes of a pool prove about finality.
 type FinalitySample struct {
 	HighestSlot uint64
-	// HasOwnNode is set if one of them is a ready node of the bank's own member. Without one, all may be withholding later proofs.
+	// HasOwnNode is set if one of them is a ready node of the bank's own member that reaches more than a third of the
+	// stake. Without one, all may be withholding later proofs, or be cut off from the members that finalize.
 	HasOwnNode bool
 }
 
+type timedSample struct {
+	FinalitySample
+	startTime time.Time
+}
+
+// finalitySampler lets concurrent calls of CheckAbsence share their requests.
+type finalitySampler struct {
+	semaphore chan struct{} // Guards latest.
+	latest    timedSample
+	confirmed atomic.Pointer[timedSample] // The latest one with HasOwnNode.
+}
+
+// getSharedSample returns a sample that started during the call.
+func (p *Pool) getSharedSample(ctx context.Context) (FinalitySample, error) {
+	s, callTime := &p.sampler, time.Now()
+	select {
+	case s.semaphore <- struct{}{}:
+	case <-ctx.Done():
+		return FinalitySample{}, context.Cause(ctx)
+	}
+	defer func() { <-s.semaphore }()
+	if s.latest.startTime.After(callTime) {
+		return s.latest.FinalitySample, nil
+	}
+	startTime := time.Now()
+	sample, err := p.SampleFinality(ctx)
+	if err != nil {
+		return sample, err
+	}
+	s.latest = timedSample{sample, startTime}
+	if sample.HasOwnNode {
+		s.confirmed.Store(new(s.latest))
+	}
+	return sample, nil
+}
+
 // SampleFinality asks a sample of the nodes, which is the whole of a pool of up to five, for their latest proofs.
-// A node that fails, or exceeds the probe timeout, is ignored.
+// A node that fails, or exceeds the probe timeout, is ignored. Once an own node has answered, the others have only preferenceDelay more.
 func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err error) {
 	if p.options.Verifier == nil {
 		return result, ErrNoVerifier
@@ -31,13 +70,16 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	for range sample {
 		answer := <-answers
 		result = FinalitySample{max(result.HighestSlot, answer.HighestSlot), result.HasOwnNode || answer.HasOwnNode}
+		if answer.HasOwnNode {
+			time.AfterFunc(preferenceDelay, cancel)
+		}
 	}
 	return result, context.Cause(ctx)
 }
 
 func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample {
 	// The state is read first, because a proof from before the node was ready may be old.
-	isBelieved := node.isOwn && p.probeNode(ctx, node).isReady()
+	isBelieved := node.isOwn && p.probeNode(ctx, node).hasQuorumOverlap()
 	header, err := p.options.Verifier.GetFinalizedHeader(ctx, node.client) // An error comes with slot 0.
 	return FinalitySample{header.Slot, isBelieved && err == nil}
 }

@@ -5,18 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 )
 
-const (
-	// PollInterval is the least pause between two attempts of a call that waits.
-	PollInterval = 200 * time.Millisecond
-	// backfillTimeout is how long missing history is awaited while no node's history grows.
-	backfillTimeout = 15 * time.Second
-)
+// PollInterval is the least pause between two attempts of a call that waits.
+const PollInterval = 200 * time.Millisecond
 
 // Sleep waits for duration, or returns the context's error.
 func Sleep(ctx context.Context, duration time.Duration) error {
@@ -33,52 +28,19 @@ func (p *Pool) getRetryDelay(err error) time.Duration {
 	return max(PollInterval, time.Duration(len(p.nodes))*5*time.Millisecond, GetRetryAfter(err))
 }
 
-// History describes the blocks that the nodes of a pool keep.
-type History struct {
-	// EarliestSlot is the lowest of the nodes that answered, or math.MaxUint64.
-	EarliestSlot uint64
-	IsAnySyncing bool
-	// HasOwnNode is set if a ready node of the bank's own member has answered. Other members' nodes could hide what they keep.
-	HasOwnNode bool
-	// Failure is the error of a node that did not answer, and so may keep more.
-	Failure error
-}
-
-// GetHistory asks every node where its history starts.
-func (p *Pool) GetHistory(ctx context.Context) History {
-	history := History{EarliestSlot: math.MaxUint64}
-	p.visitProbes(ctx, p.nodes, func(result probe) bool {
-		if result.err != nil {
-			history.Failure = result.err
-			return true
-		}
-		history.EarliestSlot = min(history.EarliestSlot, result.status.EarliestSlot)
-		history.HasOwnNode = history.HasOwnNode || result.node.isOwn && result.isReady()
-		history.IsAnySyncing = history.IsAnySyncing || result.status.State == NodeSyncing
-		return true
-	})
-	return history
-}
-
 // Retry repeats attempt until it returns nil or a permanent error, or ctx ends. onError, which may be nil,
 // gets every other error. ErrHistoryUnavailable from every node is temporary for as long as one of them
 // is syncing or backfilling, as after a checkpoint sync.
 func (p *Pool) Retry(ctx context.Context, onError func(error), attempt func() error) error {
-	var earliestSlot uint64
-	var progressAt time.Time
+	isHistoryFinal := false
 	for {
 		err := attempt()
-		if err == nil || IsPermanent(err) {
+		isHistoryMissing := AllFailedWith(err, ErrHistoryUnavailable)
+		// The history must be final before the attempt, because a backfill may end just after it.
+		if err == nil || IsPermanent(err) || isHistoryMissing && isHistoryFinal {
 			return err
 		}
-		if AllFailedWith(err, ErrHistoryUnavailable) {
-			history := p.GetHistory(ctx)
-			if progressAt.IsZero() || history.IsAnySyncing || history.EarliestSlot < earliestSlot {
-				earliestSlot, progressAt = history.EarliestSlot, time.Now()
-			} else if time.Since(progressAt) > backfillTimeout {
-				return err
-			}
-		}
+		isHistoryFinal = isHistoryMissing && p.GetHistory(ctx).IsFinal()
 		if onError != nil && ctx.Err() == nil {
 			onError(err)
 		}

@@ -41,25 +41,25 @@ func addNetworkFlags(command *cobra.Command) *connectionFlags {
 	return flags
 }
 
-// addConnectionFlags also defines --node, --token-file and --ca-file.
+// addConnectionFlags also defines --node, --own-nodes, --token-file and --ca-file.
 func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	flags := addNetworkFlags(command)
 	command.Flags().StringSliceVar(&flags.nodeURLs, "node", nil, "API `URL` of a node; repeat it for failover (default "+defaultNodeURL+")")
 	command.Flags().StringVar(&flags.tokenPath, "token-file", "", "`file` with the member's API token")
 	command.Flags().StringVar(&flags.caPath, "ca-file", "", "PEM `file` that verifies the nodes' certificates (default: the system's roots)")
-	return flags
-}
-
-// addOutboxFlags also defines --key, --outbox and --own-nodes.
-func addOutboxFlags(command *cobra.Command) *connectionFlags {
-	flags := addConnectionFlags(command)
-	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "`path` of an account key file, or of a directory of *.key files; may be repeated")
-	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`; created if it does not exist")
-	command.Flags().Func("own-nodes", "`count` of nodes at the start of --node that your own member runs; only they can confirm a stall (default 1)", func(text string) error {
+	command.Flags().Func("own-nodes", "`count` of nodes at the start of --node that your own member runs; only they can confirm a stall (default: none, or with --devnet all)", func(text string) error {
 		count, err := strconv.ParseUint(text, 10, 16)
 		flags.ownNodeCount = cmp.Or(int(count), sdk.NoOwnNodes)
 		return err
 	})
+	return flags
+}
+
+// addOutboxFlags also defines --key and --outbox.
+func addOutboxFlags(command *cobra.Command) *connectionFlags {
+	flags := addConnectionFlags(command)
+	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "`path` of an account key file, or of a directory of *.key files; may be repeated")
+	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`; created if it does not exist")
 	return flags
 }
 

@@ -22,6 +22,7 @@ import (
 
 type settings struct {
 	networkPath, nodeURLs, tokenPath, caPath, keyPath, outboxPath string
+	ownNodeCount                                                  int
 }
 
 func main() {
@@ -29,6 +30,7 @@ func main() {
 	var payment outbox.Payment
 	flag.StringVar(&s.networkPath, "network-dir", "", "directory with genesis.ssz and network.yaml")
 	flag.StringVar(&s.nodeURLs, "node", "http://127.0.0.1:5052", "comma-separated API URLs")
+	flag.IntVar(&s.ownNodeCount, "own-nodes", 0, "count of nodes at the start of -node that your own member runs")
 	flag.StringVar(&s.tokenPath, "token-file", "", "file with the API token")
 	flag.StringVar(&s.caPath, "ca-file", "", "PEM file that verifies the nodes")
 	flag.StringVar(&s.keyPath, "key", "", "account key file or directory")
@@ -55,7 +57,7 @@ func settlePayment(ctx context.Context, s settings, payment outbox.Payment, outp
 	if err != nil {
 		return err
 	}
-	options.GenesisRoot = network.GenesisRoot
+	options.GenesisRoot, options.OwnNodeCount = network.GenesisRoot, s.ownNodeCount
 	options.Verifier, err = sdk.NewVerifier(network)
 	if err != nil {
 		return err

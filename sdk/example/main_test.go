@@ -12,7 +12,7 @@ func TestSecondRunPaysNothing(t *testing.T) {
 	network := sdktest.NewNetwork(1, 1)
 	network.Nodes[0].AdvanceOnSubmission()
 	bank := network.ServeBank(t)
-	s := settings{networkPath: bank.NetworkPath, nodeURLs: bank.NodeURLs[0], keyPath: bank.KeyPath, outboxPath: bank.OutboxPath}
+	s := settings{networkPath: bank.NetworkPath, nodeURLs: bank.NodeURLs[0], keyPath: bank.KeyPath, outboxPath: bank.OutboxPath, ownNodeCount: 1}
 	for _, balance := range []string{"slot 1: 999995", "slot 9: 999995"} {
 		var output strings.Builder
 		if err := settlePayment(t.Context(), s, outbox.Payment{UETR: outbox.UETR{1}, Recipient: 1, Amount: 5}, &output); err != nil {

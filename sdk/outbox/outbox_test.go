@@ -295,6 +295,7 @@ func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		path, batch := f.newPath(), newPayments(0, 0, 3)
 		f.finalize(f.open(f.newPath(), 0), batch)
+		f.advanceSlots(8) // A node keeps its latest checkpoint.
 		for _, node := range f.Nodes {
 			node.SetBehavior(sdktest.Behavior{EarliestSlot: 5})
 		}

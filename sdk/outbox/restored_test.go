@@ -75,13 +75,13 @@ func TestRestoredFileDetectsStaleFinalityProof(t *testing.T) {
 	})
 }
 
-// openWithOneOwnNode uses a pool with default options, in which only node 0 belongs to the bank's member.
+// openWithOneOwnNode uses a pool in which only node 0 belongs to the bank's member.
 func (f *fixture) openWithOneOwnNode(path string) *outbox.Outbox {
 	var clients []*sdk.Client
 	for _, node := range f.Nodes {
 		clients = append(clients, node.NewClient())
 	}
-	nodes, err := sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier()})
+	nodes, err := sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
 	f.requireNoError(err)
 	return f.openWith(path, outbox.Options{Nodes: nodes})
 }
@@ -141,6 +141,7 @@ func TestOtherMembersCannotWidenAGapInTheHistory(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		const stoppedSender = 2 * sdktest.MemberCount
 		f.finalize(f.open(f.newPath(), 0), newPayments(stoppedSender, 20, 1))
+		f.advanceSlots(8) // A node keeps its latest checkpoint.
 		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 5})
 		backupPath, repeated, _ := f.payAfterBackup()
 		f.advanceSlots(40)

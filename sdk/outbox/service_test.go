@@ -198,7 +198,7 @@ func TestDeliveryOutlastsAnOutageAndABackfill(t *testing.T) {
 		f.advanceSlots(30)
 		f.setEveryBehavior(sdktest.Behavior{IsDown: true})
 		stop := f.RunSlots(func(count int) {
-			f.setEveryBehavior(sdktest.Behavior{IsDown: count < 5, EarliestSlot: uint64(max(35-count, 0))})
+			f.setEveryBehavior(sdktest.Behavior{IsDown: count < 5, IsBackfilling: true, EarliestSlot: uint64(max(35-count, 0))})
 			f.Advance()
 		})
 		results, err := f.trySend(f.open(f.newPath(), 0), batch, outbox.StageFinalized)

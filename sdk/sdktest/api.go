@@ -133,9 +133,16 @@ func (n *Node) serveSyncStatus(*http.Request) any {
 	status := sdk.SyncStatus{
 		HeadSlot: n.network.lastSlot, State: sdk.NodeReady, Phase: "none", EarliestSlot: n.behavior.EarliestSlot,
 		FinalizedSlot: finalizedSlot, FinalizedEpoch: n.network.Config.Epoch(finalizedSlot),
+		BackfillSlot: n.behavior.EarliestSlot, ReachedStake: MemberCount, TotalStake: MemberCount,
+	}
+	if n.behavior.IsBackfilling {
+		status.BackfillSlot = 0
+	}
+	if n.behavior.IsPartitioned {
+		status.ReachedStake = 1
 	}
 	if n.behavior.IsSyncing {
-		status.IsSyncing, status.State, status.Phase = true, sdk.NodeSyncing, "blocks"
+		status.IsSyncing, status.State, status.Phase, status.ReachedStake = true, sdk.NodeSyncing, "blocks", 0
 	}
 	data := toObject(status)
 	data["is_optimistic"], data["el_offline"] = false, false

@@ -29,6 +29,10 @@ type Behavior struct {
 	PoolSize int
 	// EarliestSlot is where its history starts.
 	EarliestSlot uint64
+	// IsBackfilling reports that it will fetch the blocks before EarliestSlot. Otherwise it has pruned them.
+	IsBackfilling bool
+	// IsPartitioned reports that it reaches only a quarter of the stake.
+	IsPartitioned bool
 	// AlterResponse may replace the body of a successful response.
 	AlterResponse func(path string, body []byte) []byte
 }

@@ -1,0 +1,160 @@
+package sdk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+)
+
+// inconclusiveRetrySlots covers the finalization of the current slot or, if that has no block, of the next.
+const inconclusiveRetrySlots = 2
+
+// ErrStaleProof accompanies ErrInconclusive if a node proves a block after those that were searched.
+var ErrStaleProof = errors.New("another node proves a later block")
+
+// SlotRange is the slots from FromSlot to before EndSlot.
+type SlotRange struct {
+	FromSlot uint64 `json:"from_slot"`
+	EndSlot  uint64 `json:"end_slot"`
+}
+
+// IsEmpty reports whether r has no slot.
+func (r SlotRange) IsEmpty() bool { return r.FromSlot >= r.EndSlot }
+
+// Coverage is the part of the finalized chain in which a search has found nothing.
+type Coverage struct {
+	// RequestTime is when the question was asked. It stays the same when the search is repeated.
+	RequestTime time.Time
+	// FinalizedSlot is that of the last proved block, or of the proved state, that was searched.
+	FinalizedSlot uint64
+	// Gaps are the earlier slots that the search needed and could not read.
+	Gaps []SlotRange
+}
+
+// CheckAbsence decides whether a search that has found nothing may answer "no". It returns nil only if
+// coverage has every block that was finalized at its RequestTime. Otherwise it returns ErrHistoryUnavailable
+// if no node will ever have a gap, and else ErrInconclusive, after which the caller searches again.
+//
+// An old finality proof is valid but omits every later block, and a stall has no proof. So the end of the chain
+// needs either a proof for the slot of RequestTime, or the word of an own node (Options.OwnNodeCount).
+func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
+	if p.options.Verifier == nil {
+		return ErrNoVerifier
+	}
+	if len(coverage.Gaps) > 0 {
+		return p.GetHistory(ctx).describeGaps(coverage.Gaps)
+	}
+	if p.isProvedCurrent(coverage.FinalizedSlot, coverage.RequestTime) {
+		return nil
+	}
+	sample, err := p.getSharedSample(ctx)
+	switch {
+	case err != nil:
+		return err
+	case sample.HighestSlot > coverage.FinalizedSlot:
+		return fmt.Errorf("%w: the chain was read to finalized slot=%d, and %w, with slot=%d", ErrInconclusive, coverage.FinalizedSlot, ErrStaleProof, sample.HighestSlot)
+	case sample.HasOwnNode:
+		return nil
+	}
+	cure := "no own node is ready and reports reached_stake above a third of total_stake; restore one's connections, or upgrade it"
+	if !p.nodes[0].isOwn {
+		cure = "only a node of your own member can confirm that none is later; list such nodes first, and give their count as --own-nodes or Options.OwnNodeCount"
+	}
+	if int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()) {
+		cure = "this machine's clock is behind the chain; correct it"
+	}
+	return fmt.Errorf("%w: the latest finality proof has slot=%d, expected the request's slot=%d, and %s", ErrInconclusive, coverage.FinalizedSlot, p.getSlotAt(coverage.RequestTime), cure)
+}
+
+// IsCurrent reports, without a request, whether the clock or an earlier CheckAbsence has
+// shown that no block after finalizedSlot was finalized at requestTime.
+func (p *Pool) IsCurrent(finalizedSlot uint64, requestTime time.Time) bool {
+	confirmed := p.sampler.confirmed.Load()
+	return p.isProvedCurrent(finalizedSlot, requestTime) || confirmed != nil && confirmed.HighestSlot <= finalizedSlot && !confirmed.startTime.Before(requestTime)
+}
+
+// isProvedCurrent refuses a proof from the future, which shows that the clock is wrong.
+func (p *Pool) isProvedCurrent(finalizedSlot uint64, requestTime time.Time) bool {
+	slot := int64(finalizedSlot)
+	return p.options.Verifier != nil && p.getSlotAt(requestTime) <= slot && slot <= p.getSlotAt(time.Now())
+}
+
+func (p *Pool) getSlotAt(instant time.Time) int64 {
+	return p.options.Verifier.chain.Config.SlotAt(instant.UnixMilli())
+}
+
+// RetryInconclusive repeats search, for up to two slots, while it returns ErrInconclusive. A healthy
+// network needs that long to prove the slot of a request. Any other outcome is returned at once.
+func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error {
+	if p.options.Verifier == nil {
+		return ErrNoVerifier
+	}
+	deadline := time.Now().Add(inconclusiveRetrySlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond)
+	err := search()
+	for errors.Is(err, ErrInconclusive) && time.Now().Before(deadline) && Sleep(ctx, PollInterval) == nil {
+		previous := err
+		err = search()
+		if err != nil && ctx.Err() != nil {
+			return previous // It names the cure.
+		}
+	}
+	return err
+}
+
+// History describes the blocks that the nodes of a pool keep.
+type History struct {
+	// EarliestSlot is the lowest of the nodes that answered, or math.MaxUint64.
+	EarliestSlot uint64
+	IsAnySyncing bool
+	// IsAnyBackfilling is set if a node will fetch earlier blocks, or does not say whether it will (API-SYNC-1).
+	IsAnyBackfilling bool
+	// HasOwnNode is set if a ready node of the bank's own member has answered. Other members' nodes could hide what they keep.
+	HasOwnNode bool
+	// Failure is the error of a node that did not answer, and so may keep more.
+	Failure error
+}
+
+// GetHistory asks every node where its history starts.
+func (p *Pool) GetHistory(ctx context.Context) History {
+	history := History{EarliestSlot: math.MaxUint64}
+	p.visitProbes(ctx, p.nodes, func(result probe) bool {
+		if result.err != nil {
+			history.Failure = result.err
+			return true
+		}
+		history.EarliestSlot = min(history.EarliestSlot, result.status.EarliestSlot)
+		history.HasOwnNode = history.HasOwnNode || result.node.isOwn && result.isReady()
+		history.IsAnySyncing = history.IsAnySyncing || result.status.State == NodeSyncing
+		history.IsAnyBackfilling = history.IsAnyBackfilling || result.status.EarliestSlot > result.status.BackfillSlot
+		return true
+	})
+	return history
+}
+
+// IsFinal reports whether every node has answered that it will never have a block before EarliestSlot.
+func (h History) IsFinal() bool { return h.Failure == nil && !h.IsAnySyncing && !h.IsAnyBackfilling }
+
+func (h History) describeGaps(gaps []SlotRange) error {
+	fromSlot, toSlot := gaps[0].FromSlot, gaps[0].EndSlot-1
+	for _, gap := range gaps {
+		fromSlot, toSlot = min(fromSlot, gap.FromSlot), max(toSlot, gap.EndSlot-1)
+	}
+	code, cure := ErrInconclusive, h.describeGrowth()
+	switch {
+	case h.EarliestSlot <= max(fromSlot, 1):
+		cure = "a node has them; repeat the request"
+	case h.IsFinal():
+		code, cure = ErrHistoryUnavailable, fmt.Sprintf("no node keeps blocks before slot=%d; add a node that keeps all history, or restore a backup of the outbox", h.EarliestSlot)
+	}
+	return fmt.Errorf("%w: blocks in slots %d..%d are unread, and %s", code, fromSlot, toSlot, cure)
+}
+
+// describeGrowth says why h is not final. It leaves out the code of Failure, which is not that of the request.
+func (h History) describeGrowth() string {
+	if h.IsAnySyncing || h.IsAnyBackfilling {
+		return "a node is syncing or backfilling; wait for it, or upgrade it if node/syncing has no backfill_slot"
+	}
+	return fmt.Sprintf("only a node that does not answer may have them; start that node or remove its URL: %v", h.Failure)
+}
