@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 
@@ -101,7 +102,11 @@ func newTransferSendCommand() *cobra.Command {
 
 func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment, stage outbox.Stage) (outbox.Result, error) {
 	batch := []outbox.Payment{payment}
-	if _, err := box.Enqueue(ctx, batch); err != nil {
+	_, err := box.Enqueue(ctx, batch)
+	if errors.Is(err, outbox.ErrPossiblyQueued) {
+		return outbox.Result{}, fmt.Errorf("%w\nto follow the payment without paying twice, repeat the command with --uetr %s", err, payment.UETR)
+	}
+	if err != nil {
 		return outbox.Result{}, fmt.Errorf("%w\nthis run sent nothing, but an earlier one with uetr=%s may have paid; repeat a payment only with the same --uetr", err, payment.UETR)
 	}
 	results, err := box.Deliver(ctx, batch, stage, nil)

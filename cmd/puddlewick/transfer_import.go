@@ -144,6 +144,9 @@ func newTransferResumeCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if _, err := os.Stat(c.outboxPath); c.outboxPath != "" && err != nil { // A new outbox would report that nothing is queued.
+			return fmt.Errorf("--outbox must name an existing outbox: %w", err)
+		}
 		box, err := c.openOutbox(0, command.ErrOrStderr())
 		if err != nil {
 			return err
@@ -174,6 +177,9 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	ctx, cancel := f.applyTimeout()
 	defer cancel()
 	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)
+	if errors.Is(err, outbox.ErrPossiblyQueued) {
+		return fmt.Errorf("%w\nrun the command again to continue", err)
+	}
 	if err != nil {
 		return fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", err)
 	}

@@ -39,10 +39,20 @@ func copyFrames(log *logFile, output io.Writer) error {
 	if err := log.unlock(); err != nil {
 		return err
 	}
+	log.salt, log.length = header.Salt, info.Size()
+	header.ReplayOffset, err = log.findReplayOffset(header)
+	if err != nil {
+		return err
+	}
+	// The copy's header covers all its frames, so that the loss of any is reported as damage.
+	header.SyncedLength, err = log.visitFrames(header.SyncedLength, header.SyncedLength, func(int64, frame) error { return nil })
+	if err != nil {
+		return err
+	}
+	log.length = min(log.length, header.SyncedLength)
 	if _, err := output.Write(header.encode()); err != nil {
 		return err
 	}
-	log.salt, log.length = header.Salt, info.Size()
 	_, err = log.visitFrames(headerBytes, header.SyncedLength, func(_ int64, f frame) error {
 		_, err := output.Write(f)
 		return err

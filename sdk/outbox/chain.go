@@ -227,7 +227,7 @@ func (o *Outbox) handleFinalized(r *record, queued *entry) {
 }
 
 func (o *Outbox) reportStatus(e *entry) {
-	if o.options.OnStatus != nil && !e.isClaim() {
+	if o.options.OnStatus != nil && o.store.isLoaded && !e.isClaim() {
 		o.options.OnStatus(Result{Payment: e.Payment, TransferStatus: e.getStatus()})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/bbolt"
@@ -201,6 +202,21 @@ func TestDamagedFormat1IsRefusedAndKept(t *testing.T) {
 			if err == nil && index < certainCount || err != nil && !bytes.Equal(f.readFile(path), damaged) {
 				f.t.Errorf("variant %d gave error=%v, expected a refusal that leaves the file unchanged", index, err)
 			}
+		}
+	})
+}
+
+func TestFormat1KeepsItsOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can give a file to another user")
+	}
+	runFixture(t, func(f *fixture) {
+		path, _, _ := f.restoreFormat1()
+		f.requireNoError(os.Chown(path, 1234, 5678))
+		f.open(path, 0)
+		var status syscall.Stat_t
+		if err := syscall.Stat(path, &status); err != nil || status.Uid != 1234 || status.Gid != 5678 {
+			f.t.Errorf("uid=%d, gid=%d and error=%v, expected 1234 and 5678", status.Uid, status.Gid, err)
 		}
 	})
 }

@@ -23,7 +23,8 @@ func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 // A payment that the outbox or the finalized chain has already gets its current result; the same UETR with
 // another sender, recipient, amount or digest gives ErrConflict. Both accounts must exist in the finalized
 // state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
-// or for an account that it has not seen, and then retries until ctx ends.
+// or for an account that it has not seen, and then retries until ctx ends. After an error without
+// ErrPossiblyQueued, this call has stored nothing.
 func (o *Outbox) Enqueue(ctx context.Context, batch []Payment) ([]Result, error) {
 	return (&admission{Outbox: o, batch: batch, isStored: true}).collectResults(ctx)
 }
@@ -91,20 +92,19 @@ func (a *admission) admitPayments(ctx context.Context) error {
 			err = a.execute(ctx, a.decideBatch)
 		}
 	}
-	if err != nil {
-		return err
-	}
-	if len(a.refusals) > 0 {
+	if err == nil && len(a.refusals) > 0 {
 		return a.refusals
 	}
-	if a.synced != nil {
-		select { // ctx does not end this wait, so that an error means that nothing was stored or that the outbox has stopped.
-		case <-a.synced:
-		case <-a.ctx.Done():
-			return context.Cause(a.ctx)
-		}
+	if a.synced == nil {
+		return err
 	}
-	return nil
+	if err == nil { // ctx does not end this wait, so that its error means that nothing was stored.
+		err = a.waitForSync(a.synced)
+	}
+	if err != nil && !a.isKnownOnly {
+		return fmt.Errorf("%w; %w", err, ErrPossiblyQueued)
+	}
+	return err
 }
 
 // decideBatch runs on the loop. It either finds needs, or refuses the batch, or accepts it.
@@ -301,7 +301,7 @@ func (a *admission) storeBatch() error {
 	if len(entries) > 0 {
 		a.store.appendPayments(entries)
 	}
-	if a.hasQueued || len(a.digests) > 0 { // A concurrent call may have written a payment without an fsync so far.
+	if a.hasQueued || a.isKnownOnly || len(a.digests) > 0 { // A concurrent call may have written a payment or a digest without an fsync so far.
 		a.synced = a.requestSync()
 	}
 	return nil

@@ -76,7 +76,7 @@ func (h fileHeader) encode() []byte {
 // errUnknownFormat reports a file that does not start with fileMagic.
 var errUnknownFormat = errors.New("it is not an outbox file, or its first bytes are damaged")
 
-func readFileHeader(file *os.File) (header fileHeader, err error) {
+func readFileHeader(file io.ReaderAt) (header fileHeader, err error) {
 	var encoded [headerBytes]byte
 	if _, err := file.ReadAt(encoded[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return header, err
@@ -101,9 +101,21 @@ func describeDamage(format string, values ...any) error {
 	return fmt.Errorf("%w: %s; restore a backup, or move the file away and send its unfinalized payments again", ErrDamaged, fmt.Sprintf(format, values...))
 }
 
+// storageFile is the part of os.File that an outbox uses.
+type storageFile interface {
+	io.ReaderAt
+	io.WriterAt
+	io.Closer
+	Fd() uintptr
+	Name() string
+	Stat() (os.FileInfo, error)
+	Sync() error
+	Truncate(size int64) error
+}
+
 // logFile reads and appends frames. It is not safe for concurrent use.
 type logFile struct {
-	file *os.File
+	file storageFile
 	salt [16]byte
 	// length is the end of the readable frames. buffer has appended frames that are not written yet.
 	length int64
@@ -259,6 +271,10 @@ func (l *logFile) publishSync(length, replayOffset int64) error {
 		return err
 	}
 	header.SyncedLength, header.ReplayOffset = max(header.SyncedLength, length), max(header.ReplayOffset, replayOffset)
-	_, err = l.file.WriteAt(header.encode(), 0)
+	return l.writeHeader(header)
+}
+
+func (l *logFile) writeHeader(header fileHeader) error {
+	_, err := l.file.WriteAt(header.encode(), 0)
 	return err
 }

@@ -125,8 +125,7 @@ func (o *Outbox) runTransaction(first *command) {
 		err = o.store.commit()
 	}
 	if err != nil {
-		err = o.wrapFileError(errors.Join(err, o.store.log.unlock()))
-		o.cancel(err)
+		err = o.failFile(errors.Join(err, o.store.abort()))
 	}
 	if o.store.replayOffset != replayOffset {
 		o.requestSync()
@@ -137,6 +136,14 @@ func (o *Outbox) runTransaction(first *command) {
 	for _, c := range group {
 		c.done <- err
 	}
+}
+
+// failFile stops the outbox after a failure of its file, and returns the cause.
+func (o *Outbox) failFile(err error) error {
+	err = o.wrapFileError(err)
+	o.fileError.CompareAndSwap(nil, &err)
+	o.cancel(err)
+	return err
 }
 
 // wakeCaller has d.done closed on another goroutine: waking a caller costs more than finalizing its payment.
@@ -172,6 +179,16 @@ func (o *Outbox) requestSync() <-chan struct{} {
 	return o.nextSync
 }
 
+// waitForSync waits for a channel of requestSync. It fails only if the outbox has stopped.
+func (o *Outbox) waitForSync(synced <-chan struct{}) error {
+	select {
+	case <-synced:
+		return nil
+	case <-o.ctx.Done():
+		return context.Cause(o.ctx)
+	}
+}
+
 // syncFile serves all the callers that arrive during one fsync with the next. The loop does not wait for it.
 func (o *Outbox) syncFile() {
 	for o.syncSignal.wait(o.ctx) {
@@ -185,7 +202,7 @@ func (o *Outbox) syncFile() {
 			return
 		}
 		if err := o.store.log.file.Sync(); err != nil {
-			o.cancel(o.wrapFileError(err)) // The kernel reports a failed write only once.
+			_ = o.failFile(err) // The kernel reports a failed write only once.
 			return
 		}
 		err = o.execute(o.ctx, func() error {
@@ -193,6 +210,11 @@ func (o *Outbox) syncFile() {
 			return o.store.log.publishSync(length, replayOffset)
 		})
 		if err != nil {
+			return
+		}
+		// Until the header is durable too, damage to the new frames would pass for an interrupted write.
+		if err := o.store.log.file.Sync(); err != nil {
+			_ = o.failFile(err)
 			return
 		}
 		close(done)

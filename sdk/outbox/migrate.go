@@ -15,6 +15,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
+	"golang.org/x/sys/unix"
 
 	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
@@ -185,6 +186,12 @@ func (m *migration) replaceFile(path string, genesisRoot types.Root) error {
 		return err
 	}
 	defer pending.Cleanup() //nolint:errcheck // At worst a temporary file remains.
+	if err := copyOwner(path, pending.File); err != nil {
+		return err
+	}
+	if _, err := pending.Write(newFileHeader(genesisRoot).encode()); err != nil {
+		return err
+	}
 	m.target, err = openStore(pending.Name(), genesisRoot, m)
 	if err != nil {
 		return err
@@ -198,6 +205,18 @@ func (m *migration) replaceFile(path string, genesisRoot types.Root) error {
 		}
 	}
 	return keys.SyncDirectory(filepath.Dir(path))
+}
+
+// copyOwner gives target the owner and the group of the file at path.
+func copyOwner(path string, target *os.File) error {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return err
+	}
+	if err := target.Chown(int(status.Uid), int(status.Gid)); err != nil {
+		return fmt.Errorf("the converted file must keep uid=%d and gid=%d; open it once as that user or as root: %w", status.Uid, status.Gid, err)
+	}
+	return nil
 }
 
 // copyRecords also copies the queue, which version 1 has both among the records and in a bucket of its own.

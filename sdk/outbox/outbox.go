@@ -45,7 +45,8 @@ type Options struct {
 	// The member of a sending account is followed without being listed.
 	Members []uint64
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
-	// finalized. It must return quickly, and must not call the outbox.
+	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
+	// It must return quickly, and must not call the outbox.
 	OnStatus func(Result)
 	// Testing is for tools that test a network.
 	Testing Testing
@@ -65,6 +66,8 @@ type Outbox struct {
 	goroutines sync.WaitGroup
 	close      func() error
 	commands   chan *command
+	// fileError is the first failure of the file. It is not the cause of ctx if Close came first.
+	fileError atomic.Pointer[error]
 
 	// Each signal wakes one goroutine.
 	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal signal
@@ -107,10 +110,20 @@ func Open(path string, options Options) (*Outbox, error) {
 	if err != nil {
 		return nil, o.wrapFileError(err)
 	}
-	o.syncedReplayOffset = o.store.replayOffset
+	if options.Testing.wrapFile != nil {
+		o.store.log.file = options.Testing.wrapFile(o.store.log.file)
+	}
 	o.goroutines.Go(o.runLoop)
 	o.goroutines.Go(o.syncFile)
-	if err := o.execute(o.ctx, o.initializeState); err != nil {
+	var synced <-chan struct{}
+	err = o.execute(o.ctx, func() error {
+		synced = o.requestSync() // What the file has may be only in the page cache.
+		return o.initializeState()
+	})
+	if err == nil {
+		err = o.waitForSync(synced)
+	}
+	if err != nil {
 		return nil, errors.Join(err, o.Close())
 	}
 	return o, nil
@@ -144,6 +157,7 @@ func (o *Outbox) initializeState() error {
 func (o *Outbox) wrapFileError(err error) error { return fmt.Errorf("outbox %s: %w", o.path, err) }
 
 // Close stops the outbox, and fails the calls that wait with ErrClosed. Queued payments stay in the file.
+// It returns the failure of a write that was in progress.
 func (o *Outbox) Close() error { return o.close() }
 
 func (o *Outbox) closeFile() error {
@@ -151,8 +165,12 @@ func (o *Outbox) closeFile() error {
 	o.goroutines.Wait()
 	log := o.store.log
 	var err error
-	// Without this, the next process would replay everything since the previous snapshot.
-	if errors.Is(context.Cause(o.ctx), ErrClosed) && o.store.replayOffset > o.syncedReplayOffset {
+	switch failure := o.fileError.Load(); {
+	case !errors.Is(context.Cause(o.ctx), ErrClosed): // Callers have got the failure.
+	case failure != nil:
+		err = *failure
+		o.warnings.addWarning("the last write failed; queued payments are kept, and results will be read from the chain again", err)
+	case o.store.replayOffset > o.syncedReplayOffset: // The next process would replay everything since the previous snapshot.
 		err = errors.Join(log.file.Sync(), log.lock())
 		if err == nil {
 			err = log.publishSync(log.length, o.store.replayOffset)

@@ -100,6 +100,8 @@ var (
 	ErrClosed = errors.New("the outbox is closed")
 	// ErrDamaged reports a wrong checksum or a truncated file. Nothing is paid on the strength of such a file.
 	ErrDamaged = errors.New("the file is damaged")
+	// ErrPossiblyQueued accompanies an error of Enqueue that arose while the payments were being stored.
+	ErrPossiblyQueued = errors.New("the payments may be in the outbox and may still settle")
 )
 
 // maxReportedErrors is the length of PaymentErrors.

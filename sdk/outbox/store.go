@@ -24,6 +24,9 @@ const (
 	accountStateBytes = 73
 )
 
+// snapshotFramePayments are in each frame of a snapshot's queue, except the last. Stored files depend on the value.
+const snapshotFramePayments = 8192
+
 // storeObserver is told of changes, whether this process or another has made them.
 type storeObserver interface {
 	handleQueued(*entry)
@@ -32,7 +35,7 @@ type storeObserver interface {
 }
 
 // store is the content of an outbox file. It has everything in memory except the records.
-// Every use lies between begin and commit. It is not safe for concurrent use.
+// Every use lies between begin and commit or abort. It is not safe for concurrent use.
 type store struct {
 	log      *logFile
 	fileInfo fs.FileInfo
@@ -42,6 +45,10 @@ type store struct {
 	replayOffset int64
 	// snapshotOffset also counts the snapshots of other processes, which may have been interrupted.
 	snapshotOffset int64
+	// isLoaded is set once the frames that the file had at its opening are applied.
+	isLoaded bool
+	// transactionOffset is the end of the file at the start of the current transaction, or 0 outside one.
+	transactionOffset int64
 
 	accountCount uint64
 	pin          sdk.Pin
@@ -51,9 +58,15 @@ type store struct {
 	lastSequence uint64
 }
 
-// openStore creates the file if it is missing or empty. The first call of begin reads its frames.
+// openStore creates the file if it is missing. The first call of begin reads its frames.
 func openStore(path string, genesisRoot types.Root, observer storeObserver) (*store, error) {
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := createFile(path, genesisRoot); err != nil {
+			return nil, err
+		}
+		file, err = os.OpenFile(path, os.O_RDWR, 0)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -76,12 +89,7 @@ func (s *store) loadHeader(genesisRoot types.Root) (err error) {
 		return err
 	}
 	if s.fileInfo.Size() == 0 {
-		if _, err := file.WriteAt(newFileHeader(genesisRoot).encode(), 0); err != nil {
-			return err
-		}
-		if err := errors.Join(file.Sync(), keys.SyncDirectory(filepath.Dir(file.Name()))); err != nil {
-			return err
-		}
+		return describeDamage("it has 0 bytes, expected at least %d", headerBytes)
 	}
 	header, err := readFileHeader(file)
 	if err != nil {
@@ -95,21 +103,37 @@ func (s *store) loadHeader(genesisRoot types.Root) (err error) {
 	if max(s.fileInfo.Size(), headerBytes) < header.SyncedLength {
 		return describeDamage("it has %d bytes, expected at least %d", s.fileInfo.Size(), header.SyncedLength)
 	}
-	return s.log.unlock()
+	// The process that created or restored the file may not have made its name durable.
+	path, err := filepath.EvalSymlinks(file.Name())
+	if err != nil {
+		return err
+	}
+	return errors.Join(s.log.unlock(), keys.SyncDirectory(filepath.Dir(path)))
 }
 
-// begin takes the file's lock, and applies what other processes have appended. The caller unlocks after an error.
+// begin takes the file's lock, and applies what other processes have appended. The caller calls abort after an error.
 func (s *store) begin() error {
 	if err := s.log.lock(); err != nil {
 		return err
 	}
+	if err := s.readNewFrames(); err != nil {
+		return err
+	}
+	s.transactionOffset = s.log.length
+	return nil
+}
+
+func (s *store) readNewFrames() error {
 	info, err := os.Stat(s.log.file.Name())
 	if err != nil {
 		return err
 	}
 	offset := s.log.length
-	if !os.SameFile(info, s.fileInfo) || info.Size() < offset {
+	if !os.SameFile(info, s.fileInfo) || s.isLoaded && info.Size() < offset {
 		return errors.New("the file was replaced while it was open")
+	}
+	if !s.isLoaded {
+		return s.loadFrames(info.Size())
 	}
 	if info.Size() == offset {
 		return nil
@@ -119,8 +143,13 @@ func (s *store) begin() error {
 		return err
 	}
 	s.log.length = info.Size()
-	end, err := s.log.visitFrames(offset, header.SyncedLength, s.applyFrame)
-	if err != nil || end == info.Size() {
+	return s.applyFrames(offset, header.SyncedLength)
+}
+
+// applyFrames applies the frames from offset on, and removes an interrupted write after them.
+func (s *store) applyFrames(offset, syncedLength int64) error {
+	end, err := s.log.visitFrames(offset, syncedLength, s.applyFrame)
+	if err != nil || end == s.log.length {
 		return err
 	}
 	return s.log.truncate(end)
@@ -137,7 +166,17 @@ func (s *store) commit() error {
 	if err := s.log.flush(); err != nil {
 		return err
 	}
+	s.transactionOffset = 0
 	return s.log.unlock()
+}
+
+// abort removes what a failed transaction has written, and releases the lock. The store is unusable afterwards.
+func (s *store) abort() error {
+	var err error
+	if s.transactionOffset != 0 {
+		err = s.log.truncate(s.transactionOffset)
+	}
+	return errors.Join(err, s.log.unlock())
 }
 
 func (s *store) writeSnapshot() error {
@@ -150,7 +189,7 @@ func (s *store) writeSnapshot() error {
 	}
 	s.replayOffset = s.appendMetadata(snapshotFrame, &snapshot)
 	s.snapshotOffset = s.replayOffset
-	for entries := range slices.Chunk(s.listQueue(), maxBufferBytes/paymentBytes/2) {
+	for entries := range slices.Chunk(s.listQueue(), snapshotFramePayments) {
 		s.appendPayments(entries)
 	}
 	return nil

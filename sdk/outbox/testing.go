@@ -22,6 +22,8 @@ type Testing struct {
 	DisableResubmission bool
 	// AllowZeroAmounts admits the transfers of nothing that a trace may have.
 	AllowZeroAmounts bool
+	// wrapFile, unless nil, lets this package's tests inject disk faults.
+	wrapFile func(storageFile) storageFile
 }
 
 // Exchange is one request with a node's unproved answers. The three slices have one element for each transfer.
