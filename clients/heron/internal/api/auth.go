@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -35,6 +36,7 @@ func (s *Server) authenticate(r *request) error {
 	if err != nil || !strings.EqualFold(scheme, "Bearer") {
 		return newError(rule.CodeUnauthorized, "expected the header Authorization: Bearer and a token of 306 hex digits")
 	}
+	notReady := s.checkCanJudgeTokens()
 	return ssz.DecodeThen(token[:wire.SignedCredentialBytes], func(signed *wire.SignedCredential) error {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
@@ -50,13 +52,35 @@ func (s *Server) authenticate(r *request) error {
 		if member != s.Identity.Member && !s.Core.Config.IsDevelopment && !slices.Contains(s.TokenMembers, uint(member)) {
 			return newError(rule.CodeUnauthorized, "the token has member=%d, expected this node's %d or one of --http-members", member, s.Identity.Member)
 		}
-		if err := s.Identity.Check(checker); err != nil {
+		err := s.Identity.Check(checker)
+		isCertain := checker.IsDenied || rule.GetCode(err) == rule.CodeWrongSubject || rule.GetCode(err) == rule.CodeCredentialExpired
+		if notReady != nil && !isCertain && (err != nil || !slices.Contains(diagnosticPaths, r.URL.Path)) {
+			return notReady
+		}
+		if err != nil {
 			return newError(rule.CodeUnauthorized, "the token fails with %s", rule.GetCode(err))
 		}
 		s.tokens.Put(*signed, checker)
 		r.member = &signed.Credential.Member
 		return nil
 	})
+}
+
+// diagnosticPaths are served by a node that is not ready, to a token that passes on its head state (API-AUTH-2).
+var diagnosticPaths = []string{
+	"/metrics", "/eth/v1/node/syncing", "/eth/v1/node/version", "/eth/v1/node/identity", "/eth/v1/node/peer_count",
+	"/eth/v1/beacon/genesis", "/puddlewick/v1/config", "/puddlewick/v1/protocol",
+}
+
+// checkCanJudgeTokens fails while the head state may lack a revocation, a key rotation or a member
+// (API-AUTH-2). A removed member's node gets no later state, so it judges by the one that it has.
+func (s *Server) checkCanJudgeTokens() error {
+	syncState, finalized := s.Core.Sync.RefreshState(), s.Core.Chain.GetView().FinalizedState
+	isRemoved := s.Identity.Member < uint64(len(finalized.Core.Members)) && !finalized.IsActiveMember(s.Identity.Member)
+	if syncState == syncer.Ready || isRemoved {
+		return nil
+	}
+	return newError(rule.Code(syncState.String()), "the node is %s, so it cannot tell whether the token is valid; retry when it is ready", syncState)
 }
 
 // limitRate applies --http-rate-limit to a token's member.

@@ -138,7 +138,8 @@ func (s *Server) findBlockSummary(block resolvedBlock) (*blockSummary, error) {
 	if block.isFinalized {
 		return s.loadBlockSummary(block.Entry, block.view.FinalizedState, true)
 	}
-	return s.loadBlockSummary(block.Entry, nil, true)
+	summary, err := s.loadBlockSummary(block.Entry, nil, true)
+	return summary, cmp.Or(err, s.checkReady())
 }
 
 // loadBlockSummary runs with one of s.blockReads. finalized is set for a finalized block.

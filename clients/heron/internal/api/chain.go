@@ -143,6 +143,7 @@ func (s *Server) getHeaders(r *request) error {
 	var response wire.Headers
 	notReady, isFinalized := s.checkReady(), false
 	s.Core.Chain.Read(func(view *chain.View) {
+		notReady = cmp.Or(notReady, s.checkReady())
 		last := view.Finalized
 		if notReady == nil {
 			last = view.Head
@@ -152,6 +153,9 @@ func (s *Server) getHeaders(r *request) error {
 		}
 		var entries []*store.Entry
 		entries, err = s.listChainFrom(fromSlot, last.Header.Slot, int(count))
+		if length := len(entries); length > 0 && length < int(count) && entries[length-1].Root != last.Root {
+			err = newHistoryError(entries[length-1].Header.Slot + 1)
+		}
 		err = cmp.Or(checkPin(view), err)
 		for _, entry := range entries {
 			response.Headers = append(response.Headers, types.SignedBlockHeader{Header: entry.Header, Signature: entry.Signature})
@@ -264,5 +268,9 @@ func (s *Server) getAccountQueue(r *request) error {
 	if head := s.Core.Chain.GetView().HeadState; !head.HasAccount(index) {
 		return newError(rule.CodeNotFound, "index=%d, expected below %d", index, head.Accounts.Len())
 	}
-	return r.writeSSZ(ssz.AsBytes(s.Core.Pool.ListQueue(index, firstNonce, maxBatchItems)), false)
+	transfers := s.Core.Pool.ListQueue(index, firstNonce, maxBatchItems)
+	if err := s.checkReady(); err != nil {
+		return err
+	}
+	return r.writeSSZ(ssz.AsBytes(transfers), false)
 }

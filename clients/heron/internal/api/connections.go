@@ -37,13 +37,19 @@ func (t *connectionTable) updateState(connection net.Conn, state http.ConnState)
 			t.closeOldest()
 		}
 		t.idle.Put(address, connection)
-	case http.StateActive:
-		t.move(address, t.active)
+	case http.StateActive: // The connection counts as idle until markActive.
 	case http.StateIdle:
 		t.move(address, t.idle)
 	default:
 		t.move(address, nil)
 	}
+}
+
+// markActive protects a connection whose request has passed API-AUTH-1, until that request ends.
+func (t *connectionTable) markActive(address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.move(address, t.active)
 }
 
 // move puts a connection in target, or drops it if that is nil. One that was closed for another stays out.

@@ -12,6 +12,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 )
 
 const (
@@ -29,6 +30,10 @@ type eventHub struct {
 	mutex       sync.Mutex
 	// subscribers maps each subscriber's queue to its topics. The hub closes a full queue.
 	subscribers map[chan *[]byte][]string
+	// lastHead is that of the latest head event, or nil. forkSlot is the lowest slot to which the head's
+	// chain was cut since then. Both belong to publishChange, whose calls do not overlap.
+	lastHead *store.Entry
+	forkSlot uint64
 }
 
 func newEventHub(c *core.Core, connections *connectionTable) *eventHub {
@@ -57,12 +62,19 @@ func (h *eventHub) publish(topic string, fields object) {
 
 // publishChange emits the events of one change. It does not block.
 func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.Import) {
-	if h.Core.IsReady() {
+	isReady := h.Core.IsReady()
+	if isReady && h.lastHead == nil {
+		h.lastHead, h.forkSlot = previous.Head, previous.Head.Header.Slot
+	}
+	if current.ReorgCount != previous.ReorgCount {
+		h.forkSlot = min(h.forkSlot, current.ForkSlot)
+	}
+	if isReady {
 		if imported != nil {
 			h.publish("block", object{"slot": formatNumber(imported.Block.Header.Slot), "block": imported.Block.Root, "execution_optimistic": false})
 		}
-		if current.Head.Root != previous.Head.Root {
-			h.publishHead(previous, current)
+		if current.Head.Root != h.lastHead.Root {
+			h.publishHead(current.Head)
 		}
 	}
 	previousSlot, previousEpoch := h.Core.GetReportedFinality(previous)
@@ -79,12 +91,13 @@ func (h *eventHub) publishChange(previous, current *chain.View, imported *chain.
 	}
 }
 
-func (h *eventHub) publishHead(previous, current *chain.View) {
-	head, config, genesisRoot := current.Head, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
-	if current.ReorgCount != previous.ReorgCount {
+func (h *eventHub) publishHead(head *store.Entry) {
+	oldHead, forkSlot, config, genesisRoot := h.lastHead, h.forkSlot, h.Core.Config, h.Core.Chain.Rules.GenesisRoot
+	h.lastHead, h.forkSlot = head, head.Header.Slot
+	if forkSlot < oldHead.Header.Slot && !h.Core.Chain.Store.IsCanonical(oldHead.Root, oldHead.Header.Slot) {
 		h.publish("chain_reorg", object{
-			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(previous.Head.Header.Slot - min(current.ForkSlot, previous.Head.Header.Slot)),
-			"old_head_block": previous.Head.Root, "new_head_block": head.Root, "old_head_state": previous.Head.Header.StateRoot,
+			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(oldHead.Header.Slot - forkSlot),
+			"old_head_block": oldHead.Root, "new_head_block": head.Root, "old_head_state": oldHead.Header.StateRoot,
 			"new_head_state": head.Header.StateRoot, "epoch": formatNumber(config.Epoch(head.Header.Slot)), "execution_optimistic": false,
 		})
 	}
@@ -113,8 +126,9 @@ func (h *eventHub) addSubscriber(remoteAddress string, topics []string) (chan *[
 	return queue, nil
 }
 
-func (h *eventHub) subscribe(r *request) error {
-	queue, err := h.addSubscriber(r.RemoteAddr, strings.Split(strings.Join(slices.DeleteFunc(r.URL.Query()["topics"], func(value string) bool { return value == "" }), ","), ","))
+// subscribe streams events until the client leaves or authenticate fails (API-AUTH-1).
+func (h *eventHub) subscribe(r *request, authenticate handler) error {
+	queue, err := h.addSubscriber(r.RemoteAddr, strings.Split(strings.Join(r.URL.Query()["topics"], ","), ","))
 	if err != nil {
 		return err
 	}
@@ -127,13 +141,18 @@ func (h *eventHub) subscribe(r *request) error {
 	r.writer.Header().Set("Cache-Control", "no-cache")
 	keepAlive := time.NewTicker(keepAliveInterval)
 	defer keepAlive.Stop()
-	for err == nil && http.NewResponseController(r.writer).Flush() == nil && r.Method != http.MethodHead {
+	tokenCheck := time.NewTicker(h.Core.Config.Slots(1))
+	defer tokenCheck.Stop()
+	for err == nil && http.NewResponseController(r.writer).Flush() == nil {
 		select {
 		case event, isOpen := <-queue:
 			if !isOpen {
 				return nil
 			}
 			_, err = r.Write(*event)
+		case <-tokenCheck.C:
+			err = authenticate(r)
+			r.extendWriteDeadline()
 		case <-keepAlive.C:
 			// Without an empty line, so that no client takes the comment for an event.
 			_, err = r.Write([]byte(":\n"))

@@ -40,11 +40,12 @@ func (s *Server) resolveBlock(r *request, isStateID bool) (block resolvedBlock, 
 			block.isFinalized = block.isCanonical && block.Header.Slot <= view.Finalized.Header.Slot
 		}
 	})
+	notReady = cmp.Or(notReady, s.checkReady())
 	switch {
 	case err != nil:
 	case block.Entry == nil:
 		err = cmp.Or(notReady, newError(rule.CodeNotFound, "id=%s names no block that this node has", id))
-	case !block.isFinalized:
+	case !block.isFinalized || id == "head" || id == "justified":
 		err = notReady
 	case block.Header.Slot > 0:
 		err = checkPin(block.view)

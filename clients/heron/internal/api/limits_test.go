@@ -79,7 +79,7 @@ func TestFullConnectionTableClosesIdleThenActiveConnectionsButNoStream(t *testin
 		connections = append(connections, &fakeConnection{port: port})
 		table.updateState(connections[port], http.StateNew)
 		if port != 2 {
-			table.updateState(connections[port], http.StateActive)
+			table.markActive(connections[port].RemoteAddr().String())
 		}
 		isStream := table.startStream(connections[port].RemoteAddr().String())
 		for _, c := range connections {

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/json"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -53,6 +54,19 @@ func parseNumber(name, text string) (uint64, error) {
 		return 0, newError(rule.CodeMalformedRequest, "%s=%.80q, expected a decimal integer below 2^64", name, text)
 	}
 	return value, nil
+}
+
+// normalizeQuery checks the query string and removes its empty values (API-EDGE-1).
+func (r *request) normalizeQuery() error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return newError(rule.CodeMalformedRequest, "the query string does not parse: %v", err)
+	}
+	for name, values := range query {
+		query[name] = slices.DeleteFunc(values, func(value string) bool { return value == "" })
+	}
+	r.URL.RawQuery = query.Encode()
+	return nil
 }
 
 // parseQueryNumber returns a query parameter in low..high, or defaultValue if it is absent.

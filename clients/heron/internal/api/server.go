@@ -2,12 +2,12 @@
 package api
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/url"
 	"strings"
 	"sync"
 	"time"
@@ -38,6 +38,11 @@ const (
 	writeChunkBytes = 64 << 10
 	maxCachedTokens = 256
 	healthPath      = "/eth/v1/node/health"
+	eventsPath      = "/eth/v1/events"
+	// discardTimeout lets a refused client finish sending, since a close with unread data could discard the response.
+	discardTimeout = time.Second
+	// maxBodyParsers bounds the memory of parsed items that no budget covers yet (API-LIMIT-2).
+	maxBodyParsers = 4
 )
 
 // Options configures New.
@@ -65,8 +70,9 @@ type Server struct {
 	connections *connectionTable
 	budgets     budgets
 	// blockReads limits the requests that have a whole block in memory. None waits for a client meanwhile.
-	blockReads chan struct{}
-	submitter  submitter
+	blockReads  chan struct{}
+	bodyParsers chan struct{}
+	submitter   submitter
 
 	mutex sync.Mutex
 	// tokens holds the checkers of recently accepted tokens, which saves their signature checks.
@@ -83,6 +89,8 @@ type request struct {
 	budgets *budgets
 	// reservedBytes of the response budget are held until the request ends.
 	reservedBytes int
+	// expansionBytes of the body budget cover the parsed items.
+	expansionBytes int
 }
 
 // handler returns an error, whose rejection code selects the status, only before it has written.
@@ -93,10 +101,12 @@ func New(options Options) *Server {
 	connections := newConnectionTable(socket.FitDescriptorLimit(maxConnections))
 	s := &Server{
 		Options: options, events: newEventHub(options.Core, connections), blocks: newSummaryCache(), mux: http.NewServeMux(),
-		connections: connections, blockReads: make(chan struct{}, maxBlockReads),
+		connections: connections, blockReads: make(chan struct{}, maxBlockReads), bodyParsers: make(chan struct{}, maxBodyParsers),
 		tokens: bounded.NewMap[wire.SignedCredential, *wire.CredentialChecker](maxCachedTokens), limiters: map[uint64]*rate.Limiter{},
 	}
-	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status { return s.Core.Pool.Submit(transfers) }
+	s.submitter.process = func(transfers []types.SignedTransfer) []pool.Status {
+		return s.Core.Pool.SubmitIfReady(transfers, s.checkReady)
+	}
 	s.submitter.window = min(s.Core.Config.Slots(1)/100, maxGroupWindow)
 
 	routes := map[string]handler{
@@ -114,7 +124,7 @@ func New(options Options) *Server {
 		"GET /eth/v1/beacon/headers/{id}":                     s.getHeader,
 		"GET /eth/v1/beacon/states/{id}/root":                 s.getStateRoot,
 		"GET /eth/v1/beacon/states/{id}/finality_checkpoints": s.getFinalityCheckpoints,
-		"GET /eth/v1/events":                                  s.events.subscribe,
+		"GET " + eventsPath:                                   func(r *request) error { return s.events.subscribe(r, s.authenticate) },
 		"GET /puddlewick/v1/protocol":                         s.getProtocol,
 		"GET /puddlewick/v1/participation":                    s.getParticipation,
 		"GET /puddlewick/v1/config":                           s.getConfig,
@@ -140,18 +150,18 @@ func New(options Options) *Server {
 	for route, handle := range routes {
 		method, path, _ := strings.Cut(route, " ")
 		s.mux.Handle(path, s.adapt(func(r *request) error {
-			if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet) {
+			if r.Method != method && (r.Method != http.MethodHead || method != http.MethodGet || path == eventsPath) {
 				r.writer.Header().Set("Allow", method)
 				return newError(rule.CodeMethodNotAllowed, "method=%s, expected %s", r.Method, method)
 			}
-			if _, err := url.ParseQuery(r.URL.RawQuery); err != nil {
-				return newError(rule.CodeMalformedRequest, "the query string does not parse: %v", err)
+			if err := r.normalizeQuery(); err != nil {
+				return err
 			}
 			return handle(r)
 		}))
 	}
 	s.mux.Handle("/", s.adapt(func(r *request) error {
-		return newError(rule.CodeNotFound, "path=%.200q is not an endpoint", r.URL.Path)
+		return cmp.Or(r.normalizeQuery(), newError(rule.CodeNotFound, "path=%.200q is not an endpoint", r.URL.Path))
 	}))
 	return s
 }
@@ -183,11 +193,19 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 	return func(writer http.ResponseWriter, httpRequest *http.Request) {
 		r := &request{Request: httpRequest, writer: writer, budgets: &s.budgets}
 		defer r.releaseResponseBytes()
+		defer func() { r.getBodyBudget().release(r.expansionBytes) }()
 		if r.ContentLength != 0 {
 			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
 		}
 		r.extendWriteDeadline()
 		err := s.authenticate(r)
+		if err == nil && r.URL.Path != healthPath {
+			s.connections.markActive(r.RemoteAddr)
+		} else if r.ContentLength != 0 || rule.GetCode(err) == rule.CodeUnauthorized {
+			// Otherwise net/http waits for the body before it responds (API-LIMIT-2).
+			writer.Header().Set("Connection", "close")
+			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
+		}
 		if err == nil {
 			err = r.handleWithinBudget(handle)
 		}
@@ -197,7 +215,8 @@ func (s *Server) adapt(handle handler) http.HandlerFunc {
 	}
 }
 
-// checkReady implements API-READY-1. Call it before reading the view that the answer uses.
+// checkReady implements API-READY-1. Call it before reading the view that the answer uses, and again
+// after any wait (SYNC-RETURN-2).
 func (s *Server) checkReady() error {
 	if state := s.Core.Sync.RefreshState(); state != syncer.Ready {
 		return newError(rule.Code(state.String()), "the node is %s and answers only for finalized data", state)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -55,18 +56,38 @@ func parseArray[Item any](body []byte, parseItem func(json.RawMessage) (Item, er
 	return items, itemErrors, checkBatchLength(len(items))
 }
 
+var transferFieldNames = []fieldName{"sender", "recipient", "amount", "nonce", "previous_hash", "expiry_slot", "reference", "signature"}
+
+// fieldName decodes every unknown name as the empty one, so that unknown fields share one map entry (API-LIMIT-2).
+type fieldName string
+
+func (n *fieldName) UnmarshalText(text []byte) error {
+	if index := slices.Index(transferFieldNames, fieldName(text)); index >= 0 {
+		*n = transferFieldNames[index]
+	}
+	return nil
+}
+
+// stringValue decodes a value of any other type as the empty string, without building it.
+type stringValue string
+
+func (v *stringValue) UnmarshalJSON(text []byte) error {
+	if text[0] != '"' {
+		return nil
+	}
+	return json.Unmarshal(text, (*string)(v))
+}
+
 // parseTransfer implements SUBMIT-1. It decodes into a map, because encoding/json would match a
 // struct's fields regardless of case.
 func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error) {
-	var fields map[string]any
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.UseNumber() // An unknown field may have a number that no float64 holds.
-	if err := decoder.Decode(&fields); err != nil {
+	var fields map[fieldName]stringValue
+	if err := json.Unmarshal(text, &fields); err != nil {
 		return signed, rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "the item is not a JSON object")
 	}
 	var overflowErr error
 	parseInteger := func(name string) uint64 {
-		digits, _ := fields[name].(string)
+		digits := string(fields[fieldName(name)])
 		value, parseErr := strconv.ParseUint(digits, 10, 64)
 		if name == "amount" && errors.Is(parseErr, strconv.ErrRange) && strings.Trim(digits, "0123456789") == "" {
 			overflowErr = rule.NewError("SUBMIT-1", rule.CodeAmountOverflow, "amount=%.80s, expected below 2^64", digits)
@@ -76,7 +97,7 @@ func parseTransfer(text json.RawMessage) (signed types.SignedTransfer, err error
 		return value
 	}
 	parseBytes := func(name string, output []byte) {
-		digits, _ := fields[name].(string)
+		digits := string(fields[fieldName(name)])
 		if parseErr := types.ParseFixedHex(output, digits); parseErr != nil && err == nil {
 			err = rule.NewError("SUBMIT-1", rule.CodeMalformedTransfer, "%s: %v", name, parseErr)
 		}
@@ -124,26 +145,37 @@ func processValid[Item any](items []Item, itemErrors []error, process func([]Ite
 	return statuses
 }
 
+// parseWithinBudget charges the parsed items to the member's budget until the request ends. A short
+// body of malformed items takes as much memory as a long one of transfers (API-LIMIT-2).
+func parseWithinBudget[Item any](s *Server, r *request, bodyBytes int, parse func() ([]Item, []error, error)) ([]Item, []error, error) {
+	const itemBytes = 384
+	s.bodyParsers <- struct{}{}
+	defer func() { <-s.bodyParsers }()
+	items, itemErrors, err := parse()
+	if err != nil {
+		return nil, nil, err
+	}
+	expansionBytes := max(0, itemBytes*len(items)-3*bodyBytes)
+	hasRoom := r.getBodyBudget().reserve(expansionBytes, maxBodyBudgetBytes)
+	if !hasRoom {
+		return nil, nil, newError(rule.CodeRateLimited, "the requests in progress exceed %d bytes", maxBodyBudgetBytes)
+	}
+	r.expansionBytes += expansionBytes
+	return items, itemErrors, nil
+}
+
 func (s *Server) postTransfers(r *request) error {
 	return s.withBody(r, []string{mediaJSON, mediaSSZ}, func(mediaType string, body []byte) error {
 		if err := s.checkReady(); err != nil {
 			return err
 		}
-		transfers, itemErrors, err := parseTransfers(mediaType, body)
+		transfers, itemErrors, err := parseWithinBudget(s, r, len(body), func() ([]types.SignedTransfer, []error, error) { return parseTransfers(mediaType, body) })
 		if err == nil {
 			err = s.limitRate(r, len(transfers))
 		}
 		if err != nil {
 			return err
 		}
-		// A short body of malformed items takes as much memory as a long one of transfers.
-		const itemBytes = 384
-		expansionBytes := max(0, itemBytes*len(transfers)-3*len(body))
-		hasRoom := r.getBodyBudget().reserve(expansionBytes, maxBodyBudgetBytes)
-		if !hasRoom {
-			return newError(rule.CodeRateLimited, "the requests in progress exceed %d bytes", maxBodyBudgetBytes)
-		}
-		defer r.getBodyBudget().release(expansionBytes)
 		statuses := processValid(transfers, itemErrors, s.submitter.submit)
 		s.Core.Signals.Transfers.Notify()
 		return r.writeStatuses(statuses)
@@ -158,8 +190,22 @@ func parseID(text string) (types.TransferID, error) {
 	return id, nil
 }
 
+func parseIDItem(item json.RawMessage) (types.TransferID, error) {
+	var text string
+	_ = json.Unmarshal(item, &text) // An item of another type fails as the empty id.
+	return parseID(text)
+}
+
 func (s *Server) getStatuses(ids []types.TransferID) []pool.Status {
-	return s.Core.Pool.GetStatuses(ids, s.checkReady())
+	statuses := s.Core.Pool.GetStatuses(ids, s.checkReady())
+	notReady := s.checkReady()
+	for index, status := range statuses {
+		isFinal := status.Stage >= pool.StageFinalized || rule.GetCode(status.Err) == rule.CodeHistoryUnavailable
+		if notReady != nil && !isFinal {
+			statuses[index] = pool.Status{ID: status.ID, Err: notReady}
+		}
+	}
+	return statuses
 }
 
 func (s *Server) getTransfer(r *request) error {
@@ -180,11 +226,7 @@ const statusPartLength = 512
 
 func (s *Server) postStatusQuery(r *request) error {
 	return s.withBody(r, []string{mediaJSON}, func(_ string, body []byte) error {
-		ids, itemErrors, err := parseArray(body, func(item json.RawMessage) (types.TransferID, error) {
-			var text string
-			_ = json.Unmarshal(item, &text) // An item of another type fails as the empty id.
-			return parseID(text)
-		})
+		ids, itemErrors, err := parseWithinBudget(s, r, len(body), func() ([]types.TransferID, []error, error) { return parseArray(body, parseIDItem) })
 		if err != nil {
 			return err
 		}

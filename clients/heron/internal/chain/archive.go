@@ -12,7 +12,8 @@ import (
 const (
 	// maxBlocksPerStep bounds the time for which history maintenance delays an import.
 	maxBlocksPerStep = 1024
-	maxLocatorRoots  = 62
+	// maxLocatorRoots leaves room for the finalized block, the two of BuildLocator's parameters, and the last one received.
+	maxLocatorRoots = 60
 )
 
 // Archive keeps the finalized history and the snapshots: it backfills, prunes and serves them.

@@ -59,3 +59,23 @@ func TestIndexEntryOfAnOrphanIsIgnoredAfterPruningAndBackfill(t *testing.T) {
 		t.Fatalf("inclusion=%+v, expected the canonical block's transfer", inclusion)
 	}
 }
+
+func TestRetentionCountsFromFinalizationAcrossRestarts(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewCrashableMem()
+	blocks := network.Extend(network.Genesis, 50, false, network.MakeTransfers(1, nil, 1, 5)...)
+	blocks = append(blocks, network.Extend(blocks[49], 2, true)...)
+	c, head := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2}), blocks[51]
+	fixture.Import(t, c, blocks...)
+	for elapsedSlots := range 25 {
+		isFound := findInclusion(c, 1, 0) != nil
+		if elapsedSlots < 16 && !isFound || elapsedSlots == 24 && isFound {
+			t.Fatalf("is_found=%t %d slots after the finalization, expected true for 16 slots and false an epoch later", isFound, elapsedSlots)
+		}
+		if elapsedSlots%10 == 9 {
+			fs = fs.CrashClone(vfs.CrashCloneCfg{})
+			c = network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
+		}
+		head = network.Extend(head, 1, true)[0]
+		fixture.Import(t, c, head)
+	}
+}

@@ -41,6 +41,8 @@ type Hooks struct {
 	OnChange func(previous, current *View, imported *Import)
 	// OnProof follows each verified finality proof.
 	OnProof func(data *types.VoteData)
+	// OnCertificate follows each verified certificate of block votes.
+	OnCertificate func(data *types.VoteData)
 	// OnDequeue follows the removal of a block from the import queue.
 	OnDequeue func()
 	// OnFailure follows each failed block.
@@ -122,6 +124,7 @@ func Open(options Options, genesisState *state.State) (*Chain, error) {
 	if err := c.Archive.restoreHistory(); err != nil {
 		return nil, err
 	}
+	c.Store.Write(c.tree.putFinalizationTime)
 	// A killed process leaves writes that are visible but not durable (FC-FINAL-3).
 	c.Store.Sync()
 	return c, nil

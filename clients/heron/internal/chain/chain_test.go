@@ -123,6 +123,8 @@ func TestRetentionDeletesHistoryAndSurvivesRestart(t *testing.T) {
 	blocks := network.Extend(network.Genesis, 60, true, network.MakeTransfers(1, nil, 1, 5)...)
 	c := network.OpenChain(t, fs, chain.Options{RetainEpochs: 2})
 	fixture.Import(t, c, blocks...)
+	network.Clock.Advance(network.Rules.Config.Slots(16))
+	c.Archive.MaintainStorage()
 	c.Store.Sync()
 	c = network.OpenChain(t, fs.CrashClone(vfs.CrashCloneCfg{}), chain.Options{RetainEpochs: 2})
 	checkHead(t, c, blocks[59])

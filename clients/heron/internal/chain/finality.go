@@ -18,6 +18,7 @@ func (c *Chain) AddRecord(record *types.FinalizedRecord) error {
 	if err := c.CheckRecordSlot(record); err != nil {
 		return err
 	}
+	c.reportProof(&record.Proof.Data)
 	c.Failures.testForDivergence(&record.Proof.Data)
 	c.observeProof(record)
 	c.addProof(record)
@@ -41,6 +42,7 @@ func (c *Chain) AddCertificate(certificate *types.Certificate, committee *state.
 
 // observeCertificate tests a verified certificate for divergence, and returns its finality proof, if any.
 func (c *Chain) observeCertificate(certificate *types.Certificate, committee *state.Committee) *types.FinalizedRecord {
+	c.ReportCertificate(certificate, committee)
 	c.Failures.testForDivergence(&certificate.Data)
 	if !committee.IsProof(&certificate.Commit) {
 		return nil
@@ -53,13 +55,26 @@ func (c *Chain) observeCertificate(certificate *types.Certificate, committee *st
 	return record
 }
 
+// ReportCertificate calls the hooks for a verified certificate. It takes none of the chain's locks (SYNC-RETURN-2).
+func (c *Chain) ReportCertificate(certificate *types.Certificate, committee *state.Committee) {
+	if !certificate.Data.IsFinalize() && c.Hooks.OnCertificate != nil {
+		c.Hooks.OnCertificate(&certificate.Data)
+	}
+	if committee.IsProof(&certificate.Commit) {
+		c.reportProof(&certificate.Data)
+	}
+}
+
+func (c *Chain) reportProof(data *types.VoteData) {
+	if c.Hooks.OnProof != nil {
+		c.Hooks.OnProof(data)
+	}
+}
+
 func (c *Chain) observeProof(record *types.FinalizedRecord) {
 	// Retired sets can sign anything, so an older handoff is stored only by SetExtension.Commit (PROOF-HANDOFF-2).
 	if finalized := c.GetView().Record; finalized == nil || record.SetNumber >= finalized.SetNumber {
 		c.Sets.saveHandoff(record)
-	}
-	if c.Hooks.OnProof != nil {
-		c.Hooks.OnProof(&record.Proof.Data)
 	}
 }
 
@@ -124,6 +139,18 @@ func (t *tree) resolveProof(record *types.FinalizedRecord) bool {
 
 func (t *tree) putFinality(batch *store.Batch) {
 	batch.PutFinality(&store.Finality{Root: t.next.Finalized.Root, Horizon: t.next.Horizon, EarliestRoot: t.next.Earliest.Root})
+	t.putFinalizationTime(batch)
+}
+
+// putFinalizationTime stores the clock slot at which the finalized block was first seen as such. The retention period starts there (NODE-STORE-5).
+func (t *tree) putFinalizationTime(batch *store.Batch) {
+	if t.RetainEpochs == 0 {
+		return
+	}
+	epoch, slot := t.GetFinalizedEpoch(&t.next), t.next.Finalized.Header.Slot
+	if stored := t.Store.GetFinalization(epoch); stored == nil || stored.BlockSlot < slot {
+		batch.PutFinalization(epoch, store.Finalization{BlockSlot: slot, ClockSlot: t.GetCurrentSlot()})
+	}
 }
 
 // loadFinality fills t.next from the store, except for the head's state.

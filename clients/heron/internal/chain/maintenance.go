@@ -65,7 +65,7 @@ func (a *Archive) MaintainStorage() {
 		snapshots = a.Store.ListSnapshots()
 	}
 	a.states.releaseSaved(snapshots)
-	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view)))
+	a.pruneHistory(min(a.deleteExcessSnapshots(view, snapshots), a.getRetentionSlot(view), a.findExpiredSlot()))
 	a.Store.FreeOrphanedBlocks(view.Finalized.Header.Slot)
 }
 
@@ -97,6 +97,15 @@ func (a *Archive) getRetentionSlot(view *View) uint64 {
 		return 0
 	}
 	return (epoch - a.RetainEpochs) * a.Rules.Config.SlotsPerEpoch
+}
+
+// findExpiredSlot returns the slot up to which the blocks were finalized a whole retention period ago (NODE-STORE-5).
+func (a *Archive) findExpiredSlot() uint64 {
+	clockSlot, config := a.GetCurrentSlot(), &a.Rules.Config
+	if a.RetainEpochs == 0 || config.Epoch(clockSlot) < a.RetainEpochs {
+		return 0
+	}
+	return a.Store.ExpireFinalizations(clockSlot - a.RetainEpochs*config.SlotsPerEpoch)
 }
 
 // pruneHistory deletes the blocks before the latest one at or before slot, except the genesis block.

@@ -136,8 +136,9 @@ func (r *Reader) ListChain(previous *store.Entry, count int) (entries []*store.E
 
 // BuildLocator lists the head, ancestors at growing distances, and the finalized block (SYNC-FETCH-2).
 // Distances are in slots, which the store indexes. The side branches that grew last come first, so
-// that an interrupted fetch resumes where it stopped.
-func (r *Reader) BuildLocator() (roots []types.Root) {
+// that an interrupted fetch resumes where it stopped. The peer may have pruned every common block of
+// those, so it also lists the first block from the peer's earliestSlot on, and anchorRoot if that is in the tree.
+func (r *Reader) BuildLocator(earliestSlot uint64, anchorRoot *types.Root) (roots []types.Root) {
 	const maxSideTips = 4
 	r.Read(func(view *View) {
 		tips := slices.DeleteFunc(r.Store.ListTips(), func(tip *store.Entry) bool { return tip.Root == view.Head.Root })
@@ -145,12 +146,26 @@ func (r *Reader) BuildLocator() (roots []types.Root) {
 		for _, tip := range tips[:min(len(tips), maxSideTips)] {
 			roots = append(roots, tip.Root)
 		}
+		var entries []*store.Entry
 		entry := view.Head
-		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots) < maxLocatorRoots; distance *= 2 {
-			roots = append(roots, entry.Root)
+		for distance := uint64(1); entry.Header.Slot > view.Finalized.Header.Slot && len(roots)+len(entries) < maxLocatorRoots; distance *= 2 {
+			entries = append(entries, entry)
 			entry, _ = r.Store.FindCanonical(min(entry.Header.Slot-1, view.Head.Header.Slot-min(distance, view.Head.Header.Slot)))
 		}
-		roots = append(roots, view.Finalized.Root)
+		if earliestSlot > view.Finalized.Header.Slot {
+			r.Store.ScanCanonical(earliestSlot, func(oldest *store.Entry) bool {
+				entries = append(entries, oldest)
+				return false
+			})
+		}
+		if anchorRoot != nil {
+			entries = append(entries, cmp.Or(r.findInTree(view, *anchorRoot), view.Finalized))
+		}
+		slices.SortStableFunc(entries, func(a, b *store.Entry) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+		for _, listed := range append(entries, view.Finalized) {
+			roots = append(roots, listed.Root)
+		}
+		roots = slices.Compact(roots)
 	})
 	return roots
 }

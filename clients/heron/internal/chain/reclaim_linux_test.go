@@ -25,6 +25,8 @@ func TestOrphanedAndPrunedBlocksAreFreed(t *testing.T) {
 			fixture.Import(t, c, block)
 			entries[block.Root] = c.Store.GetEntry(block.Root)
 		}
+		network.Clock.Advance(network.Rules.Config.Slots(16))
+		c.Archive.MaintainStorage()
 		for index, block := range slices.Concat(winning, orphaned) {
 			isKept := index < len(winning) && (retainEpochs == 0 || block.Header.Slot >= 48)
 			if _, err := c.Store.ReadBlock(entries[block.Root]); (err == nil) != isKept {

@@ -116,13 +116,14 @@ func New(options Options) *Core {
 	c.Sync = syncer.NewMachine(syncer.Options{
 		Chain: c.Chain, Member: c.Member, IsSyncAssumed: c.IsSyncAssumed, ArePeersConfigured: c.arePeersConfigured,
 		OnStateChange: c.Signals.State.Notify, OnStakeUnmet: c.Signals.Discovery.Notify, GetFetchDelay: c.Parts.GetFetchDelay,
+		HasSigner: func() bool { return c.Signers.GetCount() > 0 },
 	})
 	c.Fetcher = syncer.NewFetcher(c.Sync, c.Environment)
 	c.Votes, c.Signers, c.Builder = newVoteService(c), &SignerHub{core: c, quotas: map[uint64]*requestQuota{}}, &Builder{core: c}
 	c.Previews = &PreviewVerifier{core: c, verified: map[ssz.Hash]verifiedPart{}}
 	c.Chain.Hooks = chain.Hooks{
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
-		OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
+		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
 	}
 	if c.Chain.GetClockSlot() < 0 || c.IsSyncAssumed {
 		c.Chain.Store.MarkSynced() // Before genesis there is nothing to miss (SYNC-ROUND-2).
@@ -133,6 +134,7 @@ func New(options Options) *Core {
 // handleChainChange runs under the chain's writer lock, so it only queues work.
 func (c *Core) handleChainChange(previous, current *chain.View, imported *chain.Import) {
 	if imported != nil {
+		c.Gossip.Evidence.AddFromBlock(imported.Block)
 		c.Signers.queueOffer(imported)
 		c.Votes.queueImport(imported, previous, current)
 	}

@@ -221,26 +221,35 @@ func TestDivergenceAndRecovery(t *testing.T) {
 	n.check(t, syncer.Ready, blocks[5])
 }
 
-// SYNC-ROUND-3: a peer that sends known blocks, each just in time, does not keep the fetch task.
-func TestPeerThatSendsOnlyKnownBlocksTimesOut(t *testing.T) {
+// SYNC-FETCH-2: known blocks with ascending slots are progress, however long they take in all.
+func TestFetchOutlastsASlowPrefixOfKnownBlocks(t *testing.T) {
 	network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
 	blocks := network.Extend(network.Genesis, 21, false)
-	slow, requestCount := newTestNode(t, network, chain.Options{}, blocks), 0
-	slow.onRequest = func(_ byte, payload []byte) []byte {
-		request, _ := ssz.Decode[wire.BlocksAfterRequest](payload)
-		requestCount++
-		if requestCount == 1 {
-			request.Locator = []types.Root{network.Genesis.Root}
-		}
-		network.Clock.Elapsed += 2 * time.Second
-		return ssz.Marshal(&wire.BlocksAfterRequest{Count: 1, Locator: request.Locator})
+	peer := newTestNode(t, network, chain.Options{}, blocks)
+	peer.onRequest = func(byte, []byte) []byte {
+		return ssz.Marshal(&wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: []types.Root{network.Genesis.Root}})
 	}
-	n := newTestNode(t, network, chain.Options{}, blocks[:19], slow, newTestNode(t, network, chain.Options{}, blocks[:20]))
+	n := newTestNode(t, network, chain.Options{}, blocks[:19], peer)
+	n.onResponseFrame = func() { network.Clock.Elapsed += 2 * time.Second }
 	n.runSlots(1)
-	n.check(t, syncer.Syncing, blocks[19]) // Without a recent certificate, readiness takes another slot.
-	if requestCount > 3 || len(n.banned) != 0 {
-		t.Fatalf("the slow peer got %d requests and %d bans, expected at most 3 and none", requestCount, len(n.banned))
+	n.check(t, syncer.Syncing, blocks[20])
+}
+
+// The locator's doubling distances pass from the node's own branch over slots 48 to 66, the common ones that the peer retains.
+func TestMinorityBranchRejoinsThroughAPruningPeer(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
+	common := network.Extend(network.Genesis, 66, false)
+	majority := network.Extend(common[65], 4, true)
+	minority := network.Extend(common[65], 70, false, network.MakeTransfers(1, nil, 1, 5)...)
+	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, slices.Concat(common, majority))
+	network.Clock.Advance(peer.Config.Slots(16))
+	peer.Chain.Archive.MaintainStorage()
+	if slot := peer.BuildStatus().EarliestSlot; slot != 48 {
+		t.Fatalf("the peer has earliest_slot=%d, expected 48", slot)
 	}
+	n := newTestNode(t, network, chain.Options{}, slices.Concat(common, minority), peer)
+	n.runSlots(3)
+	n.check(t, syncer.Syncing, majority[3])
 }
 
 func FuzzServeRequest(f *testing.F) {

@@ -156,6 +156,7 @@ func (u *signerUpdate) updateSigner(signer *Signer) {
 		}
 	}
 	if previous != u.status {
+		frames = append(frames, wire.NewFrame(wire.KindNodeClock, new(u.core.Sync.SurveyStakes().NodeClock)))
 		frames = append(frames, wire.NewFrame(wire.KindNodeStatus, u.buildNodeStatus(signer.groupID)))
 	}
 	// A pause during the fsync ends readiness. The state change then causes another update.

@@ -77,6 +77,9 @@ func (v *VoteService) Access(use func(*grid.Pool)) {
 	v.updateTimer()
 	v.mutex.Unlock()
 
+	for _, result := range actions.Results { // ApplyResults may be waiting for the disk.
+		v.core.Chain.ReportCertificate(result.Certificate, result.Committee)
+	}
 	if len(actions.Results)+len(actions.Evidence) > 0 {
 		v.enqueue(func(queued *voteQueue) {
 			queued.results, queued.voteEvidence = append(queued.results, actions.Results...), append(queued.voteEvidence, actions.Evidence...)

@@ -8,6 +8,8 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
@@ -51,6 +53,50 @@ func (p *EvidencePool) add(conflict *transition.Conflict, evidence pooledEvidenc
 	}
 	p.pooled[conflict.GetOffender()] = evidence
 	return nil
+}
+
+// AddFromBlock pools the evidence in an imported block, which a reorg may remove (FC-BUILD-3).
+func (p *EvidencePool) AddFromBlock(block *types.Block) {
+	if len(block.Body.BlockEvidence)+len(block.Body.VoteEvidence) == 0 {
+		return
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, evidence := range block.Body.BlockEvidence {
+		p.pooled[p.chain.Rules.NewBlockConflict(&evidence).GetOffender()] = pooledEvidence{block: &evidence}
+	}
+	for _, evidence := range block.Body.VoteEvidence {
+		p.pooled[p.chain.Rules.NewVoteConflict(&evidence).GetOffender()] = pooledEvidence{vote: &evidence}
+	}
+}
+
+func countConvicted(s *state.State) (count int) {
+	for index := range s.Core.Groups {
+		if s.Core.Groups[index].IsConvicted {
+			count++
+		}
+	}
+	return count
+}
+
+// newEvidencePool reads the head's unfinalized blocks until it has the evidence of all their convictions.
+func newEvidencePool(c *chain.Chain) *EvidencePool {
+	p := &EvidencePool{chain: c, pooled: map[uint64]pooledEvidence{}}
+	c.Read(func(view *chain.View) {
+		expectedCount := countConvicted(view.HeadState) - countConvicted(view.FinalizedState)
+		c.Store.ScanCanonical(view.Finalized.Header.Slot+1, func(entry *store.Entry) bool {
+			if len(p.pooled) >= expectedCount {
+				return false
+			}
+			if block, err := c.Store.ReadBlock(entry); err == nil {
+				p.AddFromBlock(block)
+			} else {
+				c.Logger.Warn("cannot search a stored block for evidence", "error", err)
+			}
+			return true
+		})
+	})
+	return p
 }
 
 // AddTo appends the pooled evidence to a proposal, in the order of the offenders.

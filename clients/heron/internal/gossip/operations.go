@@ -59,10 +59,13 @@ func findOperation(operations []*pooledOperation, root types.Root) *pooledOperat
 	return nil
 }
 
-// appendOperation adds an operation unless it is there; past limit, it replaces the oldest.
+// appendOperation adds an operation or replaces the copy with its root; past limit, it replaces the oldest.
 func appendOperation(pool map[uint64][]*pooledOperation, operation *pooledOperation, limit int) {
 	authority := getAuthority(&operation.signed.Operation)
-	if operations := pool[authority]; findOperation(operations, operation.root) == nil {
+	operations := pool[authority]
+	if pooled := findOperation(operations, operation.root); pooled != nil {
+		operations[slices.Index(operations, pooled)] = operation
+	} else {
 		pool[authority] = append(slices.Delete(operations, 0, max(0, len(operations)+1-limit)), operation)
 	}
 }
@@ -91,8 +94,9 @@ func (p *OperationPool) Add(signed *types.SignedOperation) error {
 	}
 	p.Prune()
 	operation := &pooledOperation{root: ssz.Root(&signed.Operation), signed: signed, publishedSlot: p.getNextSlot()}
+	replaced := p.findReplaceable(operation)
 	p.mutex.Lock()
-	err := p.checkNew(operation)
+	err := p.checkNew(operation, replaced)
 	p.mutex.Unlock()
 	if err == nil {
 		err = p.chain.Rules.CheckOperation(p.chain.GetView().HeadState, p.getNextSlot(), signed)
@@ -102,22 +106,38 @@ func (p *OperationPool) Add(signed *types.SignedOperation) error {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if err := p.checkNew(operation); err != nil {
+	if err := p.checkNew(operation, replaced); err != nil {
 		return err
 	}
 	p.accepted[getAuthority(&signed.Operation)]++
+	if findOperation(p.submitted[getAuthority(&signed.Operation)], operation.root) != nil {
+		appendOperation(p.submitted, operation, maxSubmittedPerAuthority)
+	}
 	appendOperation(p.pooled, operation, maxPooledPerAuthority)
 	return nil
 }
 
+// findReplaceable returns the pooled copy of an operation if its approvals differ and it is invalid now, or else nil (GOSSIP-OPERATION-2).
+func (p *OperationPool) findReplaceable(operation *pooledOperation) *pooledOperation {
+	p.mutex.Lock()
+	pooled := findOperation(p.pooled[getAuthority(&operation.signed.Operation)], operation.root)
+	p.mutex.Unlock()
+	if pooled == nil || slices.Equal(pooled.signed.Approvals, operation.signed.Approvals) ||
+		p.chain.Rules.CheckOperation(p.chain.GetView().HeadState, p.getNextSlot(), pooled.signed) == nil {
+		return nil
+	}
+	return pooled
+}
+
 // checkNew implements GOSSIP-OPERATION-2 and GOSSIP-OPERATION-4. The caller holds p.mutex.
-func (p *OperationPool) checkNew(operation *pooledOperation) error {
+func (p *OperationPool) checkNew(operation, replaced *pooledOperation) error {
 	if clockSlot := p.chain.GetClockSlot(); clockSlot != p.acceptedSlot {
 		p.acceptedSlot = clockSlot
 		clear(p.accepted)
 	}
-	switch authority := getAuthority(&operation.signed.Operation); {
-	case findOperation(p.pooled[authority], operation.root) != nil:
+	authority := getAuthority(&operation.signed.Operation)
+	switch pooled := findOperation(p.pooled[authority], operation.root); {
+	case pooled != nil && pooled != replaced:
 		return rule.NewError("GOSSIP-OPERATION-2", rule.CodeDuplicate, "operation %s is pooled", operation.root)
 	case p.accepted[authority] >= maxAcceptedPerSlot:
 		return rule.NewError("GOSSIP-OPERATION-4", rule.CodeRateLimited, "%d operations of this authority were accepted in slot=%d", maxAcceptedPerSlot, p.acceptedSlot)

@@ -59,7 +59,7 @@ func NewValidator(c *chain.Chain) *Validator {
 		Blocks:     &BlockFilter{chain: c, accepted: map[uint64][]acceptedHeader{}},
 		Routes:     routes,
 		Operations: &OperationPool{chain: c, pooled: map[uint64][]*pooledOperation{}, submitted: map[uint64][]*pooledOperation{}, accepted: map[uint64]int{}},
-		Evidence:   &EvidencePool{chain: c, pooled: map[uint64]pooledEvidence{}},
+		Evidence:   newEvidencePool(c),
 	}
 }
 

@@ -44,13 +44,22 @@ type Identity struct {
 	// refusalCount advances the credential that a syncing node presents; refusedAt is its latest change.
 	refusalCount int
 	refusedAt    time.Time
+	// refusals holds what each peer has refused since the own member's key last changed.
+	refusals *bounded.Map[types.EdKey, refusal]
 	// versionWarnings holds the clock slot of the latest warning about each address.
 	versionWarnings *bounded.Map[string, int64]
+}
+
+// refusal is the credential that a peer refused last, and the number of its refusals.
+type refusal struct {
+	credential wire.SignedCredential
+	count      int
 }
 
 // New reads the credentials.
 func New(options Options) (*Identity, error) {
 	i := &Identity{Options: options, PublicKey: types.EdKey(options.PrivateKey[ed25519.SeedSize:]), versionWarnings: bounded.NewMap[string, int64](1024)}
+	i.refusals = bounded.NewMap[types.EdKey, refusal](1024)
 	if err := i.readCredentials(); err != nil {
 		return nil, err
 	}
@@ -96,6 +105,10 @@ func (i *Identity) ChooseCredential() (wire.SignedCredential, error) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
 	hasNewKey := !slices.EqualFunc(members, i.members, func(a, b types.Member) bool { return a.PublicKey == b.PublicKey })
+	if i.Member < uint64(min(len(members), len(i.members))) && members[i.Member].PublicKey != i.members[i.Member].PublicKey {
+		i.refusals.Clear()
+		i.refusalCount = 0
+	}
 	if hasNewKey || i.isEpochApart(clockSlot, i.readSlot) {
 		if err := i.readCredentials(); err != nil {
 			i.Chain.Logger.Warn("keeping the credentials that were read before", "error", err)
@@ -124,6 +137,28 @@ func (i *Identity) RotateCredential(connectedAt time.Time) {
 		i.refusalCount++
 		i.refusedAt = time.Now()
 	}
+}
+
+// RecordRefusal makes BuildHelloFor present the file's next credential to peer. It reports whether
+// the peer has yet to refuse one of the file's credentials.
+func (i *Identity) RecordRefusal(peer types.EdKey, credential wire.SignedCredential) (hasUntried bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	previous, _ := i.refusals.Get(peer)
+	i.refusals.Put(peer, refusal{credential, previous.count + 1})
+	return previous.count+1 < len(i.credentials)
+}
+
+// BuildHelloFor is BuildHello for the peer port. The peer's state may have a key rotation that this node's lacks.
+func (i *Identity) BuildHelloFor(peer types.EdKey) *wire.Hello {
+	hello := i.BuildHello()
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	refused, _ := i.refusals.Get(peer)
+	if index := slices.IndexFunc(i.credentials, func(checker wire.CredentialChecker) bool { return checker.Signed == refused.credential }); index >= 0 {
+		hello.Credential = i.credentials[(index+1)%len(i.credentials)].Signed
+	}
+	return hello
 }
 
 // EndRotation follows the node's becoming ready: its head state now tells which credential is valid.

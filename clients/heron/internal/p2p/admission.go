@@ -52,7 +52,22 @@ func (n *Network) checkCredential(s *session) {
 		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: []byte("four keys of this member are banned")})
 		return
 	}
-	isUnverified := isSyncing && s.info.isOutbound && !s.credential.IsDenied && !wasAuthenticated && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
+	if code == rule.CodeUnknownMember && n.isDeparting(*s.credential) {
+		isNew := n.markDeparting(s)
+		s.mutex.Unlock()
+		if isNew {
+			n.resetGossipStreams(s)
+			n.dismissExcessPeer(s.getInfo().member)
+			s.requestStatus()
+		}
+		return
+	}
+	if s.info.trust == trustDeparting && err == nil { // A reorg has undone the removal, and gossipsub needs a new connection.
+		s.mutex.Unlock()
+		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
+		return
+	}
+	isUnverified := isSyncing && s.info.isOutbound && !s.credential.IsDenied && !s.info.trust.isServed() && (code == rule.CodeUnknownMember || code == rule.CodeBadCredentialSignature)
 	if err == nil && !wasAuthenticated {
 		s.info.trust = trustAuthenticated
 		n.Core.Parts.AddPeer(s.key, s.info.member)
@@ -72,24 +87,28 @@ func (n *Network) checkCredential(s *session) {
 
 // admit starts to serve a newly authenticated peer.
 func (n *Network) admit(s *session, entry wire.PeerEntry) {
+	n.dismissExcessPeer(entry.Member)
+	s.requestStatus()
+	n.Book.AddFromHello(entry)
+	n.peersChanged.Notify()
+}
+
+func (n *Network) dismissExcessPeer(newMember uint64) {
 	n.admissionMutex.Lock()
-	if dismissed := n.chooseDismissal(entry.Member); dismissed != nil {
+	defer n.admissionMutex.Unlock()
+	if dismissed := n.chooseDismissal(newMember); dismissed != nil {
 		dismissed.mutex.Lock()
 		dismissed.info.isDismissed = true
 		dismissed.mutex.Unlock()
 		time.AfterFunc(dismissalDelay, func() { n.sendGoodbye(dismissed, &wire.Goodbye{Reason: wire.ReasonTooManyPeers}) })
 	}
-	n.admissionMutex.Unlock()
-	s.requestStatus()
-	n.Book.AddFromHello(entry)
-	n.peersChanged.Notify()
 }
 
 // chooseDismissal returns, past --max-peers, the newest inbound peer of the member that has the most (NET-PEERS-3).
 func (n *Network) chooseDismissal(newMember uint64) *session {
 	inbound, inboundCount, largestMember := map[uint64][]*session{}, 0, newMember
 	for _, s := range n.listSessions() {
-		if info := s.getInfo(); info.trust == trustAuthenticated && !info.isOutbound && !info.isDismissed {
+		if info := s.getInfo(); info.trust.isServed() && !info.isOutbound && !info.isDismissed {
 			inbound[info.member] = append(inbound[info.member], s)
 			inboundCount++
 		}
@@ -107,6 +126,7 @@ func (n *Network) chooseDismissal(newMember uint64) *session {
 
 // checkSessions checks every peer's credential again, and drops the peers that a fault blocks.
 func (n *Network) checkSessions() time.Duration {
+	n.recordActiveMembers()
 	for _, s := range n.listSessions() {
 		if n.Faults.IsBlocked(s.key) {
 			n.disconnect(s)
@@ -115,4 +135,30 @@ func (n *Network) checkSessions() time.Duration {
 		}
 	}
 	return 0
+}
+
+// handleRefusal follows a Goodbye for a bad credential. The node may have missed a rotation of its member's key, so it tries the next one.
+func (n *Network) handleRefusal(s *session) {
+	if n.Core.Sync.RefreshState() == syncer.Syncing {
+		n.Identity.RotateCredential(s.startedAt)
+	}
+	refused := s.presented.Swap(nil)
+	if refused == nil {
+		return
+	}
+	hasUntried := n.Identity.RecordRefusal(s.key, *refused)
+	// A stranger's address is never dialled: the book has that of an authenticated peer.
+	entry := wire.PeerEntry{PublicKey: s.key}
+	s.mutex.Lock()
+	if s.info.isOutbound && s.credential != nil {
+		entry = s.entry
+	}
+	s.mutex.Unlock()
+	if hasUntried {
+		time.AfterFunc(n.Core.Config.Slots(5)/4, func() {
+			if n.dialer.canDial(s.key, true) {
+				n.dialer.startDial(n.gossip.ctx, dialRequest{entry: entry})
+			}
+		})
+	}
 }

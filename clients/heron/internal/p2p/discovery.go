@@ -17,10 +17,12 @@ import (
 
 const (
 	maxBootDials = 8
+	// maxUnreachedDials is the limit for one slot (NET-PEERS-7).
+	maxUnreachedDials = 4
 	// discoveryDebounce batches the changes that wake discovery.
 	discoveryDebounce = 20 * time.Millisecond
 	// A node is stalled after stallSlots without a certificate, and then dials every stallSlots (NET-PEERS-4).
-	stallSlots = 4
+	stallSlots = syncer.StallSlots
 	// maxPeersRequestDelaySlots ends the doubling intervals of requests by a node that is short of peers (NET-PEERS-2).
 	maxPeersRequestDelaySlots = 16
 )
@@ -132,8 +134,12 @@ func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.C
 		go d.requestPeers(d.ctx, c.live[rand.IntN(len(c.live))])
 	}
 	unneeded := c.outbound[:max(0, len(c.outbound)-d.TargetPeers)]
-	if d.Core.IsReady() && survey.IsUnanimous && len(c.extra) > 0 {
+	if d.Core.IsReady() && survey.IsUnanimous && !survey.NeedsSamples && len(c.extra) > 0 {
 		unneeded = append(slices.Clip(unneeded), c.extra[0])
+	}
+	if isStalled || d.Core.IsReady() && !d.Core.Chain.GetCurrentVersion().HasBlockProofs() {
+		d.dialUnreachedMembers()
+		unneeded = d.listDispensable(unneeded)
 	}
 	for _, s := range unneeded {
 		go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
@@ -227,6 +233,31 @@ func (d *discovery) dialUnsampledMembers(c *peerCounts) {
 			d.dialer.startDial(d.ctx, dialRequest{*entry, true})
 		}
 	}
+}
+
+// dialUnreachedMembers raises the reached stake, on which a bank relies without a recent proof (NET-PEERS-7).
+func (d *discovery) dialUnreachedMembers() {
+	stakes, members, dialCount := d.Core.Sync.SurveyStakes(), d.listStakedMembers(), 0
+	if syncer.IsAboveOneThird(stakes.ReachedStake, stakes.TotalStake) {
+		return
+	}
+	for _, index := range rand.Perm(len(members)) {
+		if entry := d.chooseEntry(members[index], true); entry != nil && !stakes.IsReached[members[index]] && dialCount < maxUnreachedDials {
+			dialCount++
+			d.dialer.startDial(d.ctx, dialRequest{*entry, true})
+		}
+	}
+}
+
+// listDispensable returns the surplus sessions without which the reached stake stays above a third (NET-PEERS-7).
+func (d *discovery) listDispensable(surplus []*session) (dispensable []*session) {
+	var keys []types.EdKey
+	for _, s := range surplus {
+		if stakes := d.Core.Sync.SurveyStakes(append(keys, s.key)...); syncer.IsAboveOneThird(stakes.ReachedStake, stakes.TotalStake) {
+			dispensable, keys = append(dispensable, s), append(keys, s.key)
+		}
+	}
+	return dispensable
 }
 
 func (n *Network) requestPeers(ctx context.Context, s *session) {

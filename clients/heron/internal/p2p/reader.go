@@ -33,7 +33,7 @@ func (n *Network) readSession(stream network.Stream) {
 			defer s.addReader(-1)
 			err = ssz.DecodeThen(payload, func(hello *wire.Hello) error {
 				n.handleHello(s, hello)
-				if s.getInfo().trust == trustAuthenticated {
+				if s.getInfo().trust.isServed() {
 					n.pending.Remove(stream.Conn().RemoteMultiaddr().String())
 				}
 				return nil
@@ -139,8 +139,8 @@ func (n *Network) handleGoodbye(s *session, goodbye *wire.Goodbye) {
 		log = n.Logger.Debug
 	}
 	log("a peer sent a Goodbye", "peer", types.FormatHex(s.key[:]), "reason", goodbye.Reason, "message", string(goodbye.Message))
-	if goodbye.Reason == wire.ReasonBadCredential && n.Core.Sync.RefreshState() == syncer.Syncing {
-		n.Identity.RotateCredential(s.startedAt)
+	if goodbye.Reason == wire.ReasonBadCredential {
+		n.handleRefusal(s)
 	}
 	n.dialer.delayDial(s.key, s.getInfo().isOutbound && goodbye.Reason == wire.ReasonTooManyPeers)
 	n.disconnect(s)

@@ -118,10 +118,9 @@ func (n *Network) request(ctx context.Context, key types.EdKey, request wire.Fra
 }
 
 func readResponseFrame(stream network.Stream, dataLimit int, timeout time.Duration) ([]byte, error) {
-	if err := stream.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return nil, err
-	}
-	kind, data, err := wire.ReadFrame(stream, func(kind byte) int {
+	extendDeadline := func() { _ = stream.SetReadDeadline(time.Now().Add(timeout)) } // The read reports a closed stream.
+	extendDeadline()
+	kind, data, err := wire.ReadFrame(wire.NewProgressReader(stream, extendDeadline), func(kind byte) int {
 		if kind == wire.ResponseData {
 			return dataLimit
 		}
@@ -194,7 +193,7 @@ func (n *Network) serveRequest(stream network.Stream) {
 }
 
 func (n *Network) answerRequest(s *session, stream network.Stream) error {
-	if !n.waitForAuthentication(s) {
+	if !n.waitUntilServed(s) {
 		return errors.New("NET-SESSION-3: the peer is not authenticated")
 	}
 	if err := stream.SetReadDeadline(time.Now().Add(writeTimeout)); err != nil {

@@ -42,8 +42,12 @@ const (
 	// trustUnverified is the exception of NET-SESSION-4. The zero trust is that of a peer without a Hello.
 	trustUnverified trust = iota + 1
 	trustAuthenticated
+	// trustDeparting is that of a removed member's node, which only gets statuses and responses (CRED-6).
+	trustDeparting
 	trustClosing
 )
+
+func (t trust) isServed() bool { return t == trustAuthenticated || t == trustDeparting }
 
 // sessionInfo is the part of a session that other goroutines read.
 type sessionInfo struct {
@@ -63,10 +67,12 @@ type session struct {
 	// ctx ends when the peer is disconnected.
 	ctx    context.Context
 	cancel context.CancelFunc
-	// isAuthenticated is closed when the peer is first authenticated, and hasHello when its first Hello has been checked.
+	// isAuthenticated is closed when the peer is first authenticated or departing, and hasHello when its first Hello has been checked.
 	isAuthenticated, hasHello chan struct{}
 	// isExtra is dialRequest.isExtra.
 	isExtra atomic.Bool
+	// presented is the credential of this node's latest Hello, until the peer refuses it.
+	presented atomic.Pointer[wire.SignedCredential]
 	// framesDue wakes writeSessionFrames, and partsDue wakes writeParts, which partWriter starts.
 	framesDue, partsDue chan struct{}
 	partWriter          sync.Once
@@ -94,10 +100,14 @@ func (s *session) getInfo() sessionInfo {
 	return s.info
 }
 
-// waitForAuthentication holds a stream that has overtaken its peer's Hello. It reports false if the
-// peer is disconnected first, or if too many streams wait: each can buffer a window of 256 KiB.
 func (n *Network) waitForAuthentication(s *session) bool {
-	if s.getInfo().trust == trustAuthenticated {
+	return n.waitUntilServed(s) && s.getInfo().trust == trustAuthenticated
+}
+
+// waitUntilServed holds a stream that has overtaken its peer's Hello. It reports false if the
+// peer is disconnected first, or if too many streams wait: each can buffer a window of 256 KiB.
+func (n *Network) waitUntilServed(s *session) bool {
+	if s.getInfo().trust.isServed() {
 		return true
 	}
 	defer n.waitingStreamCount.Add(-1)
@@ -107,7 +117,7 @@ func (n *Network) waitForAuthentication(s *session) bool {
 	}
 	select {
 	case <-s.isAuthenticated:
-		return s.getInfo().trust == trustAuthenticated
+		return s.getInfo().trust.isServed()
 	case <-s.ctx.Done():
 		return false
 	}
@@ -210,9 +220,7 @@ func (s *session) hasWriter() bool {
 // openSession opens this node's session stream on a new connection.
 func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	s := n.getSession(connection)
-	if connections := n.host.Network().ConnsToPeer(connection.RemotePeer()); len(connections) > maxConnectionsPerPeer {
-		_ = connections[0].Close()
-	}
+	closeReplacedConnections(n.host.Network().ConnsToPeer(connection.RemotePeer()), connection)
 	ctx, cancel := context.WithTimeout(ctx, helloTimeout)
 	defer cancel()
 	stream, err := connection.NewStream(ctx)
@@ -223,7 +231,9 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 		n.Identity.WarnOfWireVersion(formatRemoteAddress(connection))
 	}
 	if err == nil {
-		err = writeMessage(stream, wire.KindHello, ssz.Marshal(n.Identity.BuildHello()))
+		hello := n.Identity.BuildHelloFor(s.key)
+		s.presented.Store(&hello.Credential)
+		err = writeMessage(stream, wire.KindHello, ssz.Marshal(hello))
 	}
 	if err != nil {
 		n.Logger.Debug("cannot open a session", "peer", types.FormatHex(s.key[:]), "error", err)
@@ -234,6 +244,16 @@ func (n *Network) openSession(ctx context.Context, connection network.Conn) {
 	s.writers = append(s.writers, stream)
 	s.writeMutex.Unlock()
 	s.requestStatus()
+}
+
+// closeReplacedConnections keeps only the connections that a simultaneous dial explains. A peer that dials again
+// has lost the older ones, and gossipsub would write to them until the keepalive fails.
+func closeReplacedConnections(connections []network.Conn, latest network.Conn) {
+	for index, connection := range connections {
+		if len(connections)-index > maxConnectionsPerPeer || latest.Stat().Opened.Sub(connection.Stat().Opened) > handshakeTimeout {
+			_ = connection.Close()
+		}
+	}
 }
 
 // formatRemoteAddress returns host:port, or only the host of an inbound connection, whose port differs with each attempt.

@@ -81,7 +81,7 @@ func (n *Network) writeSessionFrames(s *session) {
 		for _, frame := range n.Core.Parts.TakeFrames(s.key) {
 			frames = appendFrame(frames, frame.Kind, &frame.Set)
 		}
-		if s.isStatusDue.Swap(false) && s.getInfo().trust == trustAuthenticated {
+		if s.isStatusDue.Swap(false) && s.getInfo().trust.isServed() {
 			status := n.Core.BuildStatus()
 			if n.Core.NeedsSyncedFrame(status) {
 				frames = append(frames, wire.EncodeFrames(wire.Frame{Kind: wire.KindSynced})...)

@@ -61,6 +61,8 @@ type candidateSet struct {
 	usages      map[quotaKey]*quotaUsage
 	blockLimit  int
 	getCapacity func() int
+	// nextSlot selects the senders that a full set keeps.
+	nextSlot uint64
 }
 
 func newCandidateSet() *candidateSet {
@@ -165,7 +167,7 @@ func (s *candidateSet) shareCapacity(added map[uint64]senderRun, memberCount int
 			runs = append(runs, r)
 		}
 	}
-	shareFairly(runs, s.getCapacity(), 0, memberCount)
+	shareFairly(runs, s.getCapacity(), s.nextSlot, memberCount)
 	return runs
 }
 

@@ -23,6 +23,10 @@ type entry struct {
 	hash types.Root
 }
 
+func (e *entry) getID() types.TransferID {
+	return types.TransferID{Sender: e.Transfer.Sender, Nonce: e.Transfer.Nonce, Hash: e.hash}
+}
+
 // position is the nonce and previous hash that an account's next transfer must have.
 type position struct {
 	nonce        uint64
@@ -103,6 +107,7 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 			p.candidates.dropIncluded(view.HeadState)
 		}
 		p.view, p.candidates.blockLimit = view, p.chain.GetBlockLimit()
+		p.candidates.nextSlot = p.chain.GetCurrentSlot() + 1
 		use(view)
 	})
 }

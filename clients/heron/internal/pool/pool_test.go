@@ -153,9 +153,7 @@ func TestKeyRotationMakesTransfersStaleUntilTheyAreSignedAgain(t *testing.T) {
 	p := newTestPool(t, 100)
 	own := p.MakeTransfers(1, nil, 2, 5)
 	p.Submit(own)
-	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
-	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
-	rotation := p.Propose(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
+	rotation := p.proposeRotation()
 	p.importBlocks(rotation)
 	p.checkStatuses(p.query(own...), "stale", "stale")
 	if unverified := p.ListUnverified(rotation.State, own); len(unverified) != 2 {
@@ -330,5 +328,60 @@ func TestQueriedTransferSurvivesPowerLoss(t *testing.T) {
 			p.losePower()
 			p.checkStatuses(p.query(transfer), "pending")
 		})
+	}
+}
+
+// proposeRotation returns a block of slot 1 that rotates the key of account 1.
+func (p *testPool) proposeRotation() *fixture.Node {
+	operation := types.Operation{Kind: types.KindRotateAccountKey, Member: 1, ExpirySlot: 9, Payload: ssz.Marshal(&types.RotateAccountKey{Account: 1, PublicKey: p.GetPublicKey("rotated", 1)})}
+	approval := types.Approval{Member: 1, Signature: fixture.Sign(p.GetKey("member", 1), p.Rules.Domains.Operation, &operation)}
+	return p.Propose(p.Genesis, 1, transition.Proposal{Operations: []*types.SignedOperation{{Operation: operation, Approvals: []types.Approval{approval}}}})
+}
+
+func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
+	p := newTestPool(t, 8)
+	own := p.MakeTransfers(1, nil, 4, 5)
+	p.Submit(own)
+	rotation := p.proposeRotation()
+	p.importBlocks(rotation)
+	p.importBlocks(p.Extend(rotation, 3, true, p.resign(own[0], "rotated", func(transfer *types.Transfer) { transfer.Amount++ }))...)
+	p.checkStatuses(p.Submit(p.MakeTransfers(3, nil, 5, 5)), "pending", "pending", "pending", "pending", "pool_full")
+}
+
+func TestIncludedPredecessorsAreHeldWithATransfer(t *testing.T) {
+	for _, hasHeldCompetitor := range []bool{false, true} {
+		p := newTestPool(t, 100)
+		own := p.MakeTransfers(1, nil, 4, 5)
+		if hasHeldCompetitor {
+			p.Submit(p.MakeTransfers(1, nil, 3, 7))
+		}
+		p.importBlocks(p.Extend(p.Genesis, 1, false, own[:3]...)...)
+		p.checkStatuses(p.Submit(own[3:]), "pending")
+		p.losePower()
+		branch := p.Extend(p.Genesis, 2, false)
+		p.importBlocks(branch...)
+		p.checkSelected(own)
+		p.importBlocks(p.Extend(branch[1], 3, true, p.MakeTransfers(1, nil, 1, 6)...)...)
+		p.checkStatuses(p.query(own[3]), "superseded")
+	}
+}
+
+func TestBacklogServesEverySenderSoon(t *testing.T) {
+	const senderCount, limit, slotCount = 150, 50, 30
+	isServed := map[uint64]bool{}
+	for slot := range uint64(slotCount) {
+		var runs []senderRun
+		for sender := range uint64(senderCount) {
+			runs = append(runs, senderRun{sender: sender, count: 4})
+		}
+		shareFairly(runs, limit, slot, 1)
+		for _, r := range runs {
+			if r.count > 0 {
+				isServed[r.sender] = true
+			}
+		}
+	}
+	if len(isServed) != senderCount {
+		t.Fatalf("%d senders were served in %d slots, expected %d", len(isServed), slotCount, senderCount)
 	}
 }

@@ -162,10 +162,15 @@ func (p *Pool) loadQueue(sender uint64, cursor *store.HeldCursor) {
 	}
 	q := newQueue(sender, account)
 	p.extendQueue(q, cursor)
-	if !q.hasOthers {
-		return
+	if q.hasOthers {
+		p.recountStale(q, cursor)
 	}
-	for held := cursor.Seek(types.TransferID{Sender: sender, Nonce: q.getEnd().nonce}); held != nil && held.Transfer.Sender == sender; held = cursor.Next() {
+}
+
+// recountStale counts the stale transfers after the queue's end that are not superseded (HOLD-3).
+func (p *Pool) recountStale(q *queue, cursor *store.HeldCursor) {
+	p.addToStaleCounts(q, -q.staleCount)
+	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: q.getEnd().nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
 		if held.VerifiedKey != q.key && !held.IsSuperseded {
 			p.addToStaleCounts(q, 1)
 		}
@@ -190,6 +195,7 @@ func (p *Pool) reloadQueues() {
 // advanceQueues follows a head that descends from the previous one.
 func (p *Pool) advanceQueues() {
 	var outdated, truncated []*queue
+	mayConflict := false
 	for _, q := range p.queues {
 		account := p.view.HeadState.GetAccount(q.sender)
 		if account == nil {
@@ -207,6 +213,7 @@ func (p *Pool) advanceQueues() {
 			p.addToCounts(q, -includedCount)
 		default:
 			p.deleteQueue(q)
+			mayConflict = mayConflict || q.getEnd() != start
 			if q.hasOthers || includedCount >= 0 {
 				outdated = append(outdated, q)
 			}
@@ -216,7 +223,7 @@ func (p *Pool) advanceQueues() {
 			truncated = append(truncated, q)
 		}
 	}
-	if len(outdated)+len(truncated) == 0 {
+	if len(outdated)+len(truncated) == 0 && !mayConflict {
 		return
 	}
 	p.chain.Store.HeldLog.Index()

@@ -1,6 +1,8 @@
 package pool
 
 import (
+	"math"
+
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
@@ -28,11 +30,15 @@ func (p *Pool) ReleaseFinalized() {
 	defer cursor.Close()
 	// superseded holds the positions that follow a superseded transfer of the current sender.
 	superseded := map[position]bool{}
+	markedSenders := map[uint64]bool{}
 	for held := cursor.Seek(types.TransferID{}); held != nil; {
 		p.chain.Store.Write(func(batch *store.Batch) {
 			for writeCount := 0; held != nil && writeCount < maxBatchWrites; writeCount++ {
-				sender := held.Transfer.Sender
+				sender, wasMarked := held.Transfer.Sender, held.IsSuperseded
 				if releaseHeld(batch, held, finalized.GetAccount(sender), superseded) {
+					if held.IsSuperseded && !wasMarked {
+						markedSenders[sender] = true
+					}
 					held = cursor.Next()
 				} else {
 					held = cursor.Seek(types.TransferID{Sender: sender + 1})
@@ -43,6 +49,15 @@ func (p *Pool) ReleaseFinalized() {
 			}
 		})
 	}
+	p.runLocked(func(*chain.View) {
+		l := p.newLookup()
+		defer l.close()
+		for sender := range markedSenders {
+			if q := p.queues[sender]; q != nil && q.staleCount > 0 {
+				p.recountStale(q, l.getCursor(sender, 0, math.MaxUint64))
+			}
+		}
+	})
 }
 
 // releaseHeld deletes or marks one transfer. It returns false if the sender's later ones need neither.

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"sort"
 )
@@ -42,11 +43,23 @@ func shareEvenly(counts []int, limit, firstIndex int) {
 }
 
 // shareFairly sorts the runs and lowers their counts to a total of at most limit: evenly among
-// the members, then among each member's senders (FORWARD-5). The slot rotates who gets a remainder.
+// the members, then among each member's senders (FORWARD-5). The slot decides who gets a remainder.
 func shareFairly(runs []senderRun, limit int, slot uint64, memberCount int) {
+	if sumCounts(runs) > limit {
+		sortRuns(runs, func(sender uint64) uint64 { return rand.NewPCG(slot, sender).Uint64() })
+		lowerCounts(runs, limit, slot, memberCount)
+	}
+	sortRuns(runs, func(sender uint64) uint64 { return sender })
+}
+
+func sortRuns(runs []senderRun, getSenderKey func(sender uint64) uint64) {
 	slices.SortFunc(runs, func(a, b senderRun) int {
-		return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(a.sender, b.sender))
+		return cmp.Or(cmp.Compare(a.member, b.member), cmp.Compare(getSenderKey(a.sender), getSenderKey(b.sender)))
 	})
+}
+
+// lowerCounts takes runs that are sorted by member, and gives a member's remainder to its first runs.
+func lowerCounts(runs []senderRun, limit int, slot uint64, memberCount int) {
 	memberShares, senderShares := make([]int, memberCount), make([]int, len(runs))
 	for index, r := range runs {
 		memberShares[r.member] += r.count
@@ -57,7 +70,7 @@ func shareFairly(runs []senderRun, limit int, slot uint64, memberCount int) {
 		for end < len(runs) && runs[end].member == runs[start].member {
 			end++
 		}
-		shareEvenly(senderShares[start:end], memberShares[runs[start].member], int(slot%uint64(end-start)))
+		shareEvenly(senderShares[start:end], memberShares[runs[start].member], 0)
 	}
 	for index := range runs {
 		runs[index].count = senderShares[index]

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"math"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -28,6 +29,8 @@ type submission struct {
 	*lookup
 	// held lists the transfers to append to the log.
 	held []store.LoggedTransfer
+	// heldEnds maps each sender in held to a nonce below which the head's unfinalized transfers are all held.
+	heldEnds map[uint64]uint64
 	// verifiedState holds the keys under which the verdicts were reached.
 	verifiedState *state.State
 	needsSync     bool
@@ -35,16 +38,28 @@ type submission struct {
 
 // Submit implements SUBMIT-2 to SUBMIT-10. Whatever it acknowledges is fsynced (HOLD-1).
 func (p *Pool) Submit(transfers []types.SignedTransfer) []Status {
+	return p.SubmitIfReady(transfers, func() error { return nil })
+}
+
+// SubmitIfReady is Submit, but refuses transfers with the error that checkReady returns after the wait for the chain (SYNC-RETURN-2).
+func (p *Pool) SubmitIfReady(transfers []types.SignedTransfer, checkReady func() error) []Status {
 	hashes := types.HashTransfers(transfers)
-	s := &submission{held: make([]store.LoggedTransfer, 0, min(len(transfers), maxLockedSubmissions))}
+	s := &submission{held: make([]store.LoggedTransfer, 0, min(len(transfers), maxLockedSubmissions)), heldEnds: map[uint64]uint64{}}
 	verdicts := p.verifySubmitted(s, transfers, hashes)
 	statuses := make([]Status, len(transfers))
 	for start := 0; start < len(transfers); start += maxLockedSubmissions {
 		p.runLocked(func(*chain.View) {
 			s.lookup, s.held = p.newLookup(), s.held[:0]
 			defer s.close()
+			notReady := checkReady()
+			clear(s.heldEnds)
 			for index := start; index < min(start+maxLockedSubmissions, len(transfers)); index++ {
-				statuses[index] = s.submit(&entry{transfers[index], hashes[index]}, verdicts[index])
+				submitted := &entry{transfers[index], hashes[index]}
+				if notReady != nil {
+					statuses[index] = Status{ID: submitted.getID(), Err: notReady}
+				} else {
+					statuses[index] = s.submit(submitted, verdicts[index])
+				}
 			}
 			p.chain.Store.HeldLog.Append(s.held)
 		})
@@ -91,7 +106,7 @@ func (s *submission) hold(submitted *entry, verifiedKey types.EdKey) {
 
 func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	transfer, head := &submitted.Transfer, s.view.HeadState
-	id := types.TransferID{Sender: transfer.Sender, Nonce: transfer.Nonce, Hash: submitted.hash}
+	id := submitted.getID()
 	refuse := func(ruleID string, code rule.Code, format string, arguments ...any) Status {
 		return Status{ID: id, Err: rule.NewError(ruleID, code, format, arguments...)}
 	}
@@ -115,6 +130,7 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 	}
 	if isIncluded {
 		s.needsSync = true
+		s.holdPredecessors(id)
 		if isValid {
 			s.hold(submitted, account.PublicKey)
 		} else if s.findHeld(id) == nil {
@@ -156,6 +172,9 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		s.addToStaleCounts(q, -1)
 	}
 	s.acceptedCount.Add(1)
+	if len(q.hashes) == 0 { // Otherwise they were held with the queue's first transfer.
+		s.holdPredecessors(id)
+	}
 	s.hold(submitted, account.PublicKey)
 	s.appendSubmitted(q, submitted)
 	s.hasAccepted, s.lastAcceptedSlot = true, s.chain.GetClockSlot()
@@ -163,6 +182,39 @@ func (s *submission) submit(submitted *entry, verdict signatureVerdict) Status {
 		s.extendQueue(q, s.getCursor(q.sender, q.getEnd().nonce, math.MaxUint64))
 	}
 	return Status{ID: id}
+}
+
+// holdPredecessors holds the unfinalized transfers of the head's chain before id (HOLD-5). The
+// search ends at a held one, since its own predecessors are held too.
+func (s *submission) holdPredecessors(id types.TransferID) {
+	var missing []types.SignedTransfer
+	for end := id.Nonce; end > s.heldEnds[id.Sender] && !isNonceFinalized(s.view, id.Sender, end-1); end-- {
+		// A logged transfer that differs from the head's has been indexed by advanceQueues or reloadQueues.
+		if s.chain.Store.HeldLog.HasUnindexed(id.Sender, end-1, end-1) {
+			break
+		}
+		inclusion := s.transfers.Find(id.Sender, end-1)
+		if inclusion == nil || s.findHeld(types.TransferID{Sender: id.Sender, Nonce: end - 1, Hash: ssz.Root(&inclusion.Transfer.Transfer)}) != nil {
+			break
+		}
+		missing = append(missing, inclusion.Transfer)
+	}
+	s.heldEnds[id.Sender] = max(s.heldEnds[id.Sender], id.Nonce+1)
+	if len(missing) == 0 {
+		return
+	}
+	indices := make([]int, len(missing))
+	for index := range indices {
+		indices[index] = index
+	}
+	invalid := s.chain.Rules.FindInvalidTransfers(s.view.HeadState, missing, types.HashTransfers(missing), indices)
+	for index, transfer := range missing {
+		key := *s.view.HeadState.Accounts.GetKey(int(id.Sender))
+		if _, isInvalid := slices.BinarySearch(invalid, index); isInvalid {
+			key = unknownKey
+		}
+		s.hold(&entry{SignedTransfer: transfer}, key)
+	}
 }
 
 // unknownKey is stored for a signature that only an earlier key verified; isStale verifies it again.

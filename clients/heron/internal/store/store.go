@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -35,29 +34,30 @@ const (
 
 // The first byte of each Pebble key. Integers in keys are big-endian.
 const (
-	keyVersion       = 'v'
-	keyNetwork       = 'n'
-	keyFinality      = 'f'
-	keyAnchorRecord  = 'j'
-	keyWasSynced     = 's'
-	keyAddressBook   = 'A'
-	keyVersion1Book  = 'a'
-	keySyncCount     = 'y'
-	keyFreedSlot     = 'e'
-	keyPin           = 'p'
-	keyHeldLogStart  = 'l'
-	keyBackfill      = 'B'
-	keyCertificate   = 'q'
-	prefixEntry      = 'b' // block root
-	prefixParameters = 'd' // block root
-	prefixSlot       = 'g' // slot, block root
-	prefixTip        = 't' // block root
-	prefixCanonical  = 'c' // slot
-	prefixRecord     = 'r' // source block's slot, horizon
-	prefixHandoff    = 'o' // set number
-	prefixIndex      = 'i' // sender, its last nonce in the block
-	prefixGeneration = 'k' // end slot, then as prefixIndex
-	prefixHeld       = 'h' // transfer id
+	keyVersion         = 'v'
+	keyNetwork         = 'n'
+	keyFinality        = 'f'
+	keyAnchorRecord    = 'j'
+	keyWasSynced       = 's'
+	keyAddressBook     = 'A'
+	keyVersion1Book    = 'a'
+	keySyncCount       = 'y'
+	keyFreedSlot       = 'e'
+	keyPin             = 'p'
+	keyHeldLogStart    = 'l'
+	keyBackfill        = 'B'
+	keyCertificate     = 'q'
+	prefixEntry        = 'b' // block root
+	prefixParameters   = 'd' // block root
+	prefixSlot         = 'g' // slot, block root
+	prefixTip          = 't' // block root
+	prefixCanonical    = 'c' // slot
+	prefixRecord       = 'r' // source block's slot, horizon
+	prefixHandoff      = 'o' // set number
+	prefixIndex        = 'i' // sender, its last nonce in the block
+	prefixGeneration   = 'k' // end slot, then as prefixIndex
+	prefixFinalization = 'z' // finalized epoch
+	prefixHeld         = 'h' // transfer id
 )
 
 const (
@@ -164,8 +164,6 @@ func (s *Store) openDatabase() (err error) {
 
 func (s *Store) migrateFormat() error {
 	if version := load[uint64](s, []byte{keyVersion}); version == nil || *version < formatVersion {
-		s.syncDirectory(s.Directory)
-		s.syncDirectory(s.FS.PathDir(s.Directory))
 		s.Write(func(batch *Batch) {
 			batch.migrateAddressBook()
 			batch.put([]byte{keyVersion}, new(uint64(formatVersion)))
@@ -175,23 +173,6 @@ func (s *Store) migrateFormat() error {
 	} else if *version != formatVersion {
 		return fmt.Errorf("the store in %s has format version=%d, expected at most %d", s.Directory, *version, formatVersion)
 	}
-	return nil
-}
-
-// claimDirectory writes or checks the file that names the directory's client (NODE-STORE-1). An
-// empty file is the remainder of a crash during the first start.
-func (s *Store) claimDirectory() error {
-	const clientName = "heron"
-	content, err := s.readFile(s.getPath("client"), 256)
-	if owner := strings.TrimSpace(string(content)); err != nil || owner == clientName {
-		return err
-	} else if strings.Trim(owner, "\x00") != "" {
-		return fmt.Errorf("NODE-STORE-1: the store in %s belongs to client=%q, expected %q", s.Directory, owner, clientName)
-	}
-	if err := s.FS.MkdirAll(s.Directory, 0o700); err != nil {
-		return err
-	}
-	s.writeBytes(s.getPath("client"), true, []byte(clientName+"\n"))
 	return nil
 }
 

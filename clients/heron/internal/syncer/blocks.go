@@ -2,8 +2,6 @@ package syncer
 
 import (
 	"errors"
-	"fmt"
-	"os"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
@@ -20,7 +18,7 @@ const (
 
 // fetchBlocks makes one request of SYNC-FETCH-2 or SYNC-FETCH-4, and reports whether another may be useful.
 func (s *server) fetchBlocks(kind byte, result *Result) bool {
-	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: s.chain.BuildLocator()}
+	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: s.chain.BuildLocator(s.task.status.EarliestSlot, s.knownAnchor.Load())}
 	if result.lastRoot != (types.Root{}) {
 		request.Locator = slices.Insert(request.Locator, 0, result.lastRoot)
 	}
@@ -61,7 +59,7 @@ func (s *server) importFetched(block *types.Block, result *Result) error {
 		result.hasSurplusBlock = result.hasSurplusBlock || isSurplus
 		err := s.chain.Import(block)
 		if err == nil {
-			result.hasImported, result.progressAt = true, s.chain.Clock.Monotonic()
+			result.hasImported = true
 			s.task.hasImported.Store(true)
 			s.task.lastImportedSlot.Store(block.Header.Slot)
 			s.chain.States.KeepFetched(block.Root)
@@ -87,9 +85,6 @@ func (s *server) classifyImportError(block *types.Block, result *Result, err err
 		if s.machine.isOtherTaskDelivering(s.task) {
 			result.isRedundant = true
 			return errStop
-		}
-		if idleTime := s.chain.Clock.Monotonic() - result.progressAt; idleTime > wire.GetRequestTimeout(&s.chain.Rules.Config) {
-			return fmt.Errorf("the peer has sent only known blocks for %s: %w", idleTime, os.ErrDeadlineExceeded)
 		}
 		return nil
 	case code == rule.CodeUnsupportedVersion:

@@ -48,10 +48,9 @@ func verifyDecodedBundle(c *chain.Chain, decoded *types.CheckpointBundle) (_ *Bu
 
 // ApplyBundle implements SYNC-BUNDLE-1. If the bundle has to be checked against a pinned header
 // that it does not contain, it waits until a peer has sent that header.
-func (f *Fetcher) ApplyBundle(encoding []byte) error {
-	decoded, err := ssz.Decode[types.CheckpointBundle](encoding)
-	if headSlot := f.chain.GetView().Head.Header.Slot; err != nil || headSlot > 0 && decoded.Block.Header.Slot <= headSlot {
-		return err
+func (f *Fetcher) ApplyBundle(decoded *types.CheckpointBundle) error {
+	if headSlot := f.chain.GetView().Head.Header.Slot; headSlot > 0 && decoded.Block.Header.Slot <= headSlot {
+		return nil
 	}
 	bundle, err := verifyDecodedBundle(f.chain, decoded)
 	if err != nil {

@@ -46,7 +46,7 @@ func (f *Fetcher) shouldSyncCheckpoint(task *Task) bool {
 	}
 	view, epochStart := f.chain.GetView(), f.chain.Rules.Config.EpochStart(waiting.Proof.Data.Source.Slot)
 	headSlot := view.Head.Header.Slot
-	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Horizon && task.isHistoryUnavailable
+	return epochStart > headSlot+maxReplaySlots || epochStart > headSlot && headSlot == 0 || epochStart > view.Finalized.Header.Slot && task.isHistoryUnavailable
 }
 
 // syncCheckpoint tries checkpoint sync with each peer, this server first, and reports whether one succeeded (SYNC-JUMP-2).
@@ -80,6 +80,10 @@ func (s *server) syncToAnchor() error {
 	header, chunks, err := proof.VerifyAnchor(&s.chain.Rules.Config, anchor)
 	if err != nil {
 		return s.reject(err)
+	}
+	if entry := s.chain.FindInTree(header.Root()); entry != nil {
+		s.knownAnchor.Store(&entry.Root)
+		return fmt.Errorf("the anchor block at slot=%d is in the tree, so the node replays from it", header.Slot)
 	}
 	// A node on a branch that no peer can bridge uses checkpoint sync even if its own head is later.
 	view := s.chain.GetView()

@@ -6,10 +6,14 @@ import (
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
 // maxClockDifferenceSlots is the disagreement from which a node asks more members (NET-PEERS-6).
 const maxClockDifferenceSlots = 2
+
+// maxUnsampledHeadAgeSlots is the age of the head above which a signer may need the clock stake (NET-PEERS-6).
+const maxUnsampledHeadAgeSlots = 16
 
 type clockSample struct {
 	clockMs int64
@@ -41,6 +45,8 @@ type ClockSurvey struct {
 	PeerClockMs int64
 	// NeedsMoreMembers is set while the node has to dial every member that it has no live peer of (NET-PEERS-6).
 	NeedsMoreMembers bool
+	// NeedsSamples is set while the node keeps the peers that it has dialled for that reason.
+	NeedsSamples bool
 	// IsUnanimous is set if no member's clock is far from the node's.
 	IsUnanimous bool
 }
@@ -64,9 +70,14 @@ func (m *Machine) SurveyClocks() ClockSurvey {
 		sampledStake += committee.GetMemberStake(member)
 	}
 	peerClockMs := computeMedian(samples, ownMs)
+	isReady, aheadStake := m.state == Ready, m.findMembers(m.isAhead).sumStakes(committee)
+	isBehind := m.behindMajority.updateCondition(isReady && 2*aheadStake > sampledStake, m.getNow(), m.config.Slots(1))
+	needsClockStake := isReady && types.IsOlder(m.Chain.GetView().Head.Header.Slot, m.config.SlotAt(ownMs), maxUnsampledHeadAgeSlots) && m.HasSigner()
+	needsSamples := isFar(peerClockMs) || m.period.isStakeUnmet || isBehind || needsClockStake
 	return ClockSurvey{
+		NeedsSamples:     needsSamples,
 		PeerClockMs:      peerClockMs,
-		NeedsMoreMembers: !state.IsTwoThirds(sampledStake, committee.GetTotalStake()) && (isFar(peerClockMs) || m.period.isStakeUnmet),
+		NeedsMoreMembers: !state.IsTwoThirds(sampledStake, committee.GetTotalStake()) && needsSamples,
 		IsUnanimous:      !slices.ContainsFunc(samples, func(sample clockSample) bool { return isFar(sample.clockMs) }),
 	}
 }

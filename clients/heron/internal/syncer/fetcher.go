@@ -35,6 +35,8 @@ type Fetcher struct {
 	download atomic.Pointer[download]
 	// pinnedHeader is the header of --wss-checkpoint, once a peer has sent it.
 	pinnedHeader atomic.Pointer[types.BlockHeader]
+	// knownAnchor is the latest verified anchor block that was already in the tree (SYNC-JUMP-2).
+	knownAnchor atomic.Pointer[types.Root]
 	// bundle is a verified bundle that waits for pinnedHeader.
 	bundle atomic.Pointer[Bundle]
 }
@@ -67,8 +69,9 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 	f.machine.setTaskCancel(task, cancel)
 	f.chain.WaitForImport()
 	source := &server{Fetcher: f, ctx: ctx, peer: task.peer, task: task}
-	result.startedAt = f.chain.Clock.Monotonic()
-	result.progressAt = result.startedAt
+	if f.chain.FindInTree(task.resumeRoot) != nil {
+		result.lastRoot = task.resumeRoot
+	}
 	err := source.applyWaitingBundle()
 	if needsHandoffs(f.chain) {
 		err = source.fetchMissingHandoffs()
@@ -87,7 +90,6 @@ func (f *Fetcher) Run(ctx context.Context, task *Task) (result Result) {
 			if hasSyncedCheckpoint {
 				result.hasImported, task.isHistoryUnavailable, result.lastRoot = true, false, types.Root{}
 			}
-			result.progressAt = f.chain.Clock.Monotonic()
 		}
 		hasProgress = (needsBlocks(f.chain, &task.status) || needsParent(f.chain, task.orphan)) && source.fetchBlocks(wire.RequestBlocksAfter, &result)
 	}

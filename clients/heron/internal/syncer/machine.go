@@ -6,7 +6,6 @@ package syncer
 
 import (
 	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -49,15 +48,12 @@ type Options struct {
 	OnStakeUnmet func()
 	// ArePeersConfigured implements the definition in SYNC-ROUND-2.
 	ArePeersConfigured func() bool
+	// HasSigner reports whether a signer is attached.
+	HasSigner func() bool
 	// OnStateChange follows each change of the state.
 	OnStateChange func()
 	// GetFetchDelay returns how long a ready node leaves a block to its assembly, or 0 (PART-SYNC-1).
 	GetFetchDelay func(root types.Root) time.Duration
-}
-
-type proofDeadline struct {
-	data     types.VoteData
-	deadline time.Duration
 }
 
 // Machine is safe for concurrent use.
@@ -80,11 +76,12 @@ type Machine struct {
 	// slowUntil is when each member that had a slow fetch stops being asked last.
 	slowUntil map[Peer]time.Duration
 	// unsupportedRetryAt limits fetches of a version that this program lacks to one a slot (FC-UPGRADE-1).
-	unsupportedRetryAt time.Duration
-	lastTickSlot       int64
-	highestSourceSlot  uint64
-	proofDeadlines     []proofDeadline
-	period             syncingPeriod
+	unsupportedRetryAt   time.Duration
+	lastTickSlot         int64
+	proofs, certificates deadlineList
+	// behindThird times SYNC-RETURN-1 (d), and behindMajority the last case of NET-PEERS-6.
+	behindThird, behindMajority conditionTimer
+	period                      syncingPeriod
 }
 
 // NewMachine returns a machine in the syncing state.
@@ -107,12 +104,14 @@ func (m *Machine) setState(state State, cause string) {
 	m.OnStateChange()
 }
 
-// RefreshState applies a pause, a clock step (SYNC-RETURN-1 a) or a required upgrade, and returns the state.
+// RefreshState applies SYNC-RETURN-1 and a required upgrade, and returns the state. No write to disk
+// and no import runs under m.mutex, so neither delays it (SYNC-RETURN-2).
 func (m *Machine) RefreshState() State {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.detectClockGap()
 	m.updateUpgradeState()
+	m.expireReadiness()
 	return m.state
 }
 
@@ -139,34 +138,11 @@ func (m *Machine) Tick() {
 	defer m.mutex.Unlock()
 	m.lastTickSlot = m.detectClockGap()
 	m.updateUpgradeState()
-	now, view := m.getNow(), m.Chain.GetView()
-	m.proofDeadlines = slices.DeleteFunc(m.proofDeadlines, func(proof proofDeadline) bool {
-		reachedSlot := view.Head.Header.JustifiedSlot
-		if proof.data.IsFinalize() {
-			reachedSlot = view.Horizon
-		}
-		isReached := reachedSlot >= proof.data.Source.Slot
-		if m.state == Ready && !isReached && now >= proof.deadline {
-			m.setState(Syncing, "SYNC-RETURN-1: the head is behind a finality proof")
-		}
-		return isReached || now >= proof.deadline
-	})
-	if m.state == Ready && m.ArePeersConfigured() && len(m.listLivePeers()) == 0 {
-		m.setState(Syncing, "SYNC-RETURN-1: no peer is live")
-	}
+	m.expireReadiness()
+	now := m.getNow()
 	maps.DeleteFunc(m.exclusions, func(_ types.EdKey, excluded exclusion) bool { return now >= excluded.until })
 	maps.DeleteFunc(m.slowUntil, func(_ Peer, until time.Duration) bool { return now >= until })
 	maps.DeleteFunc(m.surplusLimitedUntil, func(_ Peer, until time.Duration) bool { return now >= until })
-}
-
-// RecordProof implements chain.Hooks.OnProof.
-func (m *Machine) RecordProof(data *types.VoteData) {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	if data.Source.Slot > m.highestSourceSlot {
-		m.highestSourceSlot = data.Source.Slot
-		m.proofDeadlines = append(m.proofDeadlines[:min(len(m.proofDeadlines), maxProofDeadlines-1)], proofDeadline{*data, m.getNow() + m.config.Slots(proofTimeoutSlots)})
-	}
 }
 
 // UpdateDivergence implements chain.Hooks.OnDivergence.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
 // pass is one pass of SYNC-ROUND-1.
@@ -14,6 +15,8 @@ type pass struct {
 	hasImported, isUnavailable bool
 	// completed lists the live peers that have completed the pass.
 	completed []*peerState
+	// statuses holds the status with which each of them did.
+	statuses map[*peerState]*wire.Status
 }
 
 // syncingPeriod is the state of one period of syncing. A state change, a pause or a clock step resets it.
@@ -24,7 +27,9 @@ type syncingPeriod struct {
 	nextPassAt    time.Duration
 	isPassDue     bool
 	// lastCompleted lists the peers that completed the last pass.
-	lastCompleted        []*peerState
+	lastCompleted []*peerState
+	// lastAged lists those of them whose status was not fresh.
+	lastAged             []*peerState
 	isHistoryUnavailable bool
 	// isStakeUnmet is set if only a condition on stake kept the last pass from ending syncing.
 	isStakeUnmet bool
@@ -41,7 +46,7 @@ func (m *Machine) startPass() time.Duration {
 	if now < period.nextPassAt && !period.isPassDue {
 		return period.nextPassAt - now
 	}
-	period.pass, period.isPassDue = &pass{startedAt: now}, false
+	period.pass, period.isPassDue = &pass{startedAt: now, statuses: map[*peerState]*wire.Status{}}, false
 	for _, peer := range peers {
 		period.pass.remaining = append(period.pass.remaining, &Task{
 			peer: peer.Peer, announcement: peer.announcement, isHistoryUnavailable: period.isHistoryUnavailable, pass: period.pass,
@@ -63,13 +68,19 @@ func (m *Machine) finishPass(finished *pass) {
 	if m.detectInterruption(finished) {
 		return
 	}
-	if cause != "" {
-		// MarkSynced may block in an fsync. The record stays valid after a pause there, because the
-		// pass ended before it. RefreshState detects a gap that follows the second comparison.
+	if cause != "" && !m.Chain.Store.WasSynced() {
+		// The fsync must not block RefreshState. The marker stays valid however long that takes,
+		// but the evidence for the exit may expire.
+		m.mutex.Unlock()
 		m.Chain.Store.MarkSynced()
-		if !m.detectInterruption(finished) {
-			m.setState(Ready, cause)
+		m.mutex.Lock()
+		cause, isStakeUnmet = m.findExit(finished)
+		if m.detectInterruption(finished) {
+			return
 		}
+	}
+	if cause != "" {
+		m.setState(Ready, cause)
 		return
 	}
 	period := &m.period
@@ -83,6 +94,7 @@ func (m *Machine) finishPass(finished *pass) {
 		period.nextPassAt = min(period.nextPassAt, waitEndsAt)
 	}
 	period.lastCompleted = finished.completed
+	period.lastAged = slices.DeleteFunc(slices.Clone(finished.completed), func(peer *peerState) bool { return m.isFresh(&peer.status) })
 	period.isPassDue = period.isPassDue || slices.ContainsFunc(finished.completed, func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
 	period.isHistoryUnavailable = finished.isUnavailable && !finished.hasImported
 	if finished.hasImported || period.isHistoryUnavailable && !wasHistoryUnavailable {
@@ -94,13 +106,14 @@ func (m *Machine) finishPass(finished *pass) {
 func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	const maxCertificateLagSlots = 4
 	view, hasPeers := m.Chain.GetView(), m.ArePeersConfigured()
-	if view.Waiting != nil || view.IsPinPending || hasPeers && len(finished.completed) == 0 {
+	if view.Waiting != nil || view.IsPinPending || hasPeers && len(finished.completed) == 0 || m.isThirdAhead() {
 		return "", false
 	}
 	live := m.listLivePeers()
 	sampledStake := m.sumMemberStakes(live, func(*peerState) bool { return true })
 	usableStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.isHeadUsable(&peer.announcement) })
-	if 2*usableStake < sampledStake || m.isHigherHorizonAnnounced(live) {
+	// Peers of further members may end an isolation too.
+	if m.isIsolated() || 2*usableStake < sampledStake || m.isHigherHorizonAnnounced(live) {
 		return "", true
 	}
 	clockSlot := m.Chain.GetClockSlot()
@@ -111,12 +124,17 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 
 	// No recent certificate vouches for the head, so members must.
 	wasSynced := m.Chain.Store.WasSynced()
+	committee := view.HeadState.Committee
+	var betterMembers memberSet
+	if !isRecent {
+		betterMembers = m.findMembers(func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
+	}
 	switch {
 	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, m.isDelayingExit)):
 		return "", false
-	case !isRecent && m.isBetterHeadAnnounced(live):
+	case 3*betterMembers.sumStakes(committee) >= committee.GetTotalStake(): // They cannot all be faulty.
 		return "", true
-	case hasPeers && !m.IsSyncAssumed && !m.hasQuarterCompleted(finished, wasSynced):
+	case hasPeers && !m.IsSyncAssumed && !IsAboveOneThird(m.findVouchers(finished, wasSynced, betterMembers).sumStakes(committee), committee.GetTotalStake()):
 		return "", true
 	case hasPeers && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
 		return "", false
@@ -177,6 +195,7 @@ func (m *Machine) addToPass(task *Task, result Result) {
 	peer := m.peers[task.peer.Key]
 	if task.pass == current && peer != nil && task.canCompletePass && !m.requiresFetch(&task.announcement) && m.isHeadUsable(&task.announcement) {
 		current.completed = append(current.completed, peer)
+		current.statuses[peer] = &task.status
 	}
 }
 
@@ -187,18 +206,19 @@ func (m *Machine) isHeadUsable(a *announcement) bool {
 	return !isFuture && a.headRoot != m.failedHead && !m.Chain.Failures.IsFailedOrDescendant(a.headRoot)
 }
 
-func (m *Machine) hasQuarterCompleted(finished *pass, wasSynced bool) bool {
-	completed := finished.completed
-	if wasSynced {
-		completed = append(slices.Clip(completed), &peerState{Peer: Peer{Member: m.Member}})
+// findVouchers returns the members that vouch in a pass, without the excluded ones (SYNC-ROUND-1).
+func (m *Machine) findVouchers(finished *pass, wasSynced bool, excluded memberSet) memberSet {
+	vouchers := m.findMembers(func(peer *peerState) bool {
+		status := finished.statuses[peer]
+		if status == nil || excluded[peer.Member] || !m.isEstablished[peer.Key] {
+			return false
+		}
+		return m.isFresh(status) || m.isFresh(&peer.status) && !m.requiresFetch(&peer.announcement)
+	})
+	if wasSynced && !excluded[m.Member] {
+		vouchers[m.Member] = true
 	}
-	return 4*m.sumMemberStakes(completed, func(*peerState) bool { return true }) >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
-}
-
-// isBetterHeadAnnounced reports whether the members that claim to be ahead have too much stake to be all faulty.
-func (m *Machine) isBetterHeadAnnounced(live []*peerState) bool {
-	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
-	return 3*aheadStake >= m.Chain.GetView().HeadState.Committee.GetTotalStake()
+	return vouchers
 }
 
 // isHigherHorizonAnnounced reports whether most ready members, by stake, have finalized more than this

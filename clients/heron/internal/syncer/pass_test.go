@@ -2,9 +2,9 @@ package syncer
 
 import (
 	"context"
-	"errors"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -38,21 +38,34 @@ type exitFixture struct {
 func newExitFixture(t *testing.T) *exitFixture {
 	t.Helper()
 	network := fixture.NewNetworkOf(t, fixture.NewConfig(), fixture.Shape{MemberCount: 4, GroupCount: 4, AccountCount: 1, Version: 1})
-	blocks := network.Extend(network.Genesis, 7, false)
-	network.Clock.Advance(network.Rules.Config.Slots(20))
+	blocks := network.Extend(network.Genesis, 9, false)
+	network.Clock.Advance(network.Rules.Config.Slots(18))
 	opened := network.OpenChain(t, vfs.NewMem(), chain.Options{})
 	fixture.Import(t, opened, blocks[:6]...)
 	opened.Store.MarkSynced()
-	machine := NewMachine(Options{Chain: opened, OnStakeUnmet: func() {}, OnStateChange: func() {}, ArePeersConfigured: func() bool { return true }})
+	machine := NewMachine(Options{
+		Chain: opened, OnStakeUnmet: func() {}, OnStateChange: func() {}, ArePeersConfigured: func() bool { return true },
+		GetFetchDelay: func(types.Root) time.Duration { return 0 },
+	})
 	return &exitFixture{t, machine, network.Clock, blocks}
+}
+
+// buildStatus returns a ready status that was written ageSlots ago.
+func (f *exitFixture) buildStatus(headIndex, ageSlots int) *wire.Status {
+	clockMs := f.clock.NowMs() - f.machine.config.Slots(ageSlots).Milliseconds()
+	return &wire.Status{ClockMs: uint64(clockMs), Head: f.blocks[headIndex].Header, IsReady: true}
 }
 
 // advanceSlot delivers both statuses one slot later, and returns the next task or nil.
 func (f *exitFixture) advanceSlot() *Task {
 	f.clock.Advance(f.machine.config.Slots(1))
 	f.machine.Tick()
-	f.machine.RecordStatus(Peer{Key: types.EdKey{1}, Member: 1}, &wire.Status{Head: f.blocks[5].Header})
-	f.machine.RecordStatus(Peer{Key: types.EdKey{2}, Member: 2}, &wire.Status{Head: f.blocks[6].Header})
+	for index, status := range []*wire.Status{f.buildStatus(5, 0), f.buildStatus(6, 0)} {
+		peer := Peer{Key: types.EdKey{byte(index + 1)}, Member: uint64(index + 1)}
+		status.IsReady = false
+		f.machine.RecordSynced(peer.Key)
+		f.machine.RecordStatus(peer, status)
+	}
 	task, _ := f.machine.NextTask()
 	return task
 }
@@ -94,24 +107,20 @@ func TestNewSyncingPeriodResetsFirstBlockFetch(t *testing.T) {
 	f.checkStateDuringSlowFetch(Syncing)
 }
 
-func TestFirstBlockFetchOfKnownBlocksTimesOut(t *testing.T) {
+func TestFetchOfKnownBlocksBecomesSlowAndResumesAfterThem(t *testing.T) {
 	f := newExitFixture(t)
-	var err error
 	f.runFetch(func(handleFrame func([]byte) error) error {
-		for _, block := range f.blocks[:6] {
-			f.advanceSlot()
-			err = handleFrame(block.GetEncoding())
-			if err != nil {
-				break
-			}
+		for _, block := range f.blocks[:4] {
+			f.clock.Advance(f.machine.getFrameTimeout() / 2)
+			fixture.Check(t, handleFrame(block.GetEncoding()))
 		}
-		return err
+		if !f.machine.running[0].isSlow {
+			t.Fatal("isSlow=false after two frame timeouts of known blocks, expected true")
+		}
+		return os.ErrDeadlineExceeded
 	})
-	if !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Fatalf("error=%v after 6 slots of known blocks, expected a timeout", err)
-	}
-	if actual := f.machine.RefreshState(); actual != Syncing {
-		t.Fatalf("state=%s at the timeout, expected syncing", actual)
+	if root := f.machine.peers[types.EdKey{2}].resumeRoot; root != f.blocks[3].Root {
+		t.Fatalf("resumeRoot=%s, expected the last block received, %s", root, f.blocks[3].Root)
 	}
 	f.checkStateDuringSlowFetch(Ready)
 }

@@ -35,6 +35,8 @@ type announcement struct {
 	orphan *types.BlockHeader
 	// certificate is the peer's loose certificate, if this node lacks its block.
 	certificate *types.Certificate
+	// resumeRoot is the last block of a fetch from this peer that ended early, or zero (SYNC-FETCH-2).
+	resumeRoot types.Root
 }
 
 type peerState struct {
@@ -78,12 +80,18 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 			peer.announcedAt = now
 		}
 	}
+	if peer.resumeRoot != (types.Root{}) && !m.requiresFetch(&peer.announcement) {
+		peer.resumeRoot = types.Root{}
+	}
 	peer.Peer, peer.status, peer.headRoot, peer.receivedAt = sender, *status, headRoot, now
 	peer.isStale, peer.isAttempted = false, false
 	if status.IsReady {
 		m.isEstablished[sender.Key] = true
 	}
 	if slices.Contains(m.period.lastCompleted, peer) && m.requiresFetch(&peer.announcement) {
+		m.period.isPassDue = true
+	}
+	if slices.Contains(m.period.lastAged, peer) && m.isFresh(status) {
 		m.period.isPassDue = true
 	}
 	if !m.period.hasStatus {

@@ -52,8 +52,6 @@ type Result struct {
 	lastRoot        types.Root
 	lastSlot        uint64
 	descendantCount int
-	// startedAt is the start of the task, and progressAt that or its latest import.
-	startedAt, progressAt time.Duration
 }
 
 func (m *Machine) requiresFetch(a *announcement) bool {
@@ -139,7 +137,9 @@ func (m *Machine) CompleteTask(task *Task, result Result) {
 	if result.hasSurplusBlock {
 		m.surplusLimitedUntil[task.peer.getQuotaID()] = m.getNow() + m.config.Slots(exclusionSlots)
 	}
-	if peer := m.peers[task.peer.Key]; peer != nil && !result.isRedundant {
+	if peer := m.peers[task.peer.Key]; peer != nil && result.isRedundant {
+		peer.resumeRoot = types.Root{}
+	} else if peer != nil {
 		m.recordDelivery(peer, task, result)
 	}
 	if task.pass != nil {
@@ -178,7 +178,12 @@ func (m *Machine) findRunningTask(peer Peer) *Task {
 
 // recordDelivery excludes a peer that keeps announcing what it does not deliver (SYNC-ROUND-3).
 func (m *Machine) recordDelivery(peer *peerState, task *Task, result Result) {
-	if result.hasImported || result.hasRecord || !m.requiresFetch(&task.announcement) {
+	isIncomplete := m.requiresFetch(&task.announcement)
+	peer.resumeRoot = types.Root{}
+	if isIncomplete {
+		peer.resumeRoot = result.lastRoot
+	}
+	if result.hasImported || result.hasRecord || !isIncomplete {
 		peer.lastEmptyFetchAt = 0
 		return
 	}

@@ -1,0 +1,99 @@
+package syncer
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+	"puddlewick.example/puddlewick/clients/heron/internal/wire"
+)
+
+// runSlots delivers the statuses of members 1, 2 and so on in each of slotCount slots. Fetches deliver nothing.
+func (f *exitFixture) runSlots(slotCount int, buildStatuses func() []*wire.Status) {
+	for range slotCount {
+		f.clock.Advance(f.machine.config.Slots(1))
+		for index, status := range buildStatuses() {
+			f.machine.RecordStatus(Peer{Key: types.EdKey{byte(index + 1)}, Member: uint64(index + 1)}, status)
+		}
+		f.machine.Tick()
+		for task, _ := f.machine.NextTask(); task != nil; task, _ = f.machine.NextTask() {
+			f.machine.CompleteTask(task, Result{})
+		}
+	}
+}
+
+func (f *exitFixture) checkState(expected State) {
+	f.t.Helper()
+	if actual := f.machine.RefreshState(); actual != expected {
+		f.t.Fatalf("state=%s, expected %s", actual, expected)
+	}
+}
+
+func (f *exitFixture) becomeReady() {
+	f.t.Helper()
+	f.runSlots(3, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 0), f.buildStatus(5, 0)} })
+	f.checkState(Ready)
+}
+
+func TestDelayedStatusesDoNotVouch(t *testing.T) {
+	f := newExitFixture(t)
+	f.runSlots(4, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 3), f.buildStatus(5, 3)} })
+	f.checkState(Syncing)
+	f.becomeReady()
+}
+
+func TestQuarterOfTheStakeDoesNotEndSyncing(t *testing.T) {
+	f := newExitFixture(t)
+	f.machine.Member = 4 // It has no stake.
+	f.runSlots(4, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 0)} })
+	f.checkState(Syncing)
+	f.becomeReady()
+}
+
+func TestJoiningPeerVouchesOnlyAfterItsSyncedFrame(t *testing.T) {
+	f := newExitFixture(t)
+	buildStatuses := func() []*wire.Status {
+		status := f.buildStatus(5, 0)
+		status.IsReady = false
+		return []*wire.Status{status}
+	}
+	f.runSlots(4, buildStatuses)
+	f.checkState(Syncing)
+	f.machine.RecordSynced(types.EdKey{1})
+	f.runSlots(1, buildStatuses)
+	f.checkState(Ready)
+}
+
+func TestReadinessEndsWithoutACurrentPeer(t *testing.T) {
+	f := newExitFixture(t)
+	f.becomeReady()
+	f.runSlots(1, func() []*wire.Status { return []*wire.Status{f.buildStatus(5, 6), f.buildStatus(5, 6)} })
+	f.checkState(Syncing)
+}
+
+func TestReadinessEndsOnlyIfMoreThanAThirdIsAhead(t *testing.T) {
+	f := newExitFixture(t)
+	f.becomeReady()
+	f.runSlots(4, func() []*wire.Status { return []*wire.Status{f.buildStatus(8, 0), f.buildStatus(7, 0)} })
+	f.checkState(Ready)
+	if stakes := f.machine.SurveyStakes(); stakes.ReachedStake != 2 || stakes.ClockStake != 3 || stakes.TotalStake != 4 {
+		t.Fatalf("reached stake=%d with %+v, expected 2 with 3 of 4", stakes.ReachedStake, stakes.NodeClock)
+	}
+	for _, expected := range []State{Ready, Ready, Syncing} {
+		f.runSlots(1, func() []*wire.Status { return []*wire.Status{f.buildStatus(8, 0), f.buildStatus(8, 0)} })
+		f.checkState(expected)
+	}
+}
+
+func TestDeadlineOfAProofOrCertificateExpiresWithoutATick(t *testing.T) {
+	for _, record := range []func(*Machine, *types.VoteData){(*Machine).RecordProof, (*Machine).RecordVerifiedCertificate} {
+		f := newExitFixture(t)
+		f.becomeReady()
+		data := &types.VoteData{Slot: 20}
+		data.Source.Slot = 19
+		record(f.machine, data)
+		f.clock.Advance(f.machine.config.Slots(proofTimeoutSlots - 1))
+		f.checkState(Ready)
+		f.clock.Advance(f.machine.config.Slots(1))
+		f.checkState(Syncing)
+	}
+}
