@@ -25,7 +25,8 @@ import (
 func newRunCommand(client string) *cobra.Command {
 	command := &cobra.Command{Use: "teal", Short: "Run a Puddlewick node", Version: client, Args: cobra.NoArgs}
 	injector := new(faults.Injector)
-	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Exit: exitWithError, Seed: rand.Uint64()}
+	parameters := node.Parameters{Options: new(options.Options), Client: client, Faults: injector, Clock: injector.GetTimeMs, OpenPorts: node.OpenSockets, Seed: rand.Uint64()}
+	parameters.Exit = func(err error) { exitWithError(node.AddRemedy(err, parameters.Options.DataDirectory)) }
 	parameters.Options.AddFlags(command.Flags())
 	parameters.Faults.AddFlags(command.Flags())
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -39,7 +40,7 @@ func newRunCommand(client string) *cobra.Command {
 		parameters.Logger = newLogger(parameters.Options)
 		ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 		defer stop()
-		return runNode(ctx, parameters)
+		return node.AddRemedy(runNode(ctx, parameters), parameters.Options.DataDirectory)
 	}
 	return command
 }

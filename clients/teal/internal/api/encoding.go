@@ -15,6 +15,9 @@ import (
 )
 
 func (c *call) writeJSON(body any) error {
+	if err := c.recheckReady(); err != nil {
+		return err
+	}
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	_ = json.NewEncoder(c.writer).Encode(body)
 	return nil
@@ -31,6 +34,9 @@ func (c *call) writeSSZ(data []byte, isFinalized bool) error {
 }
 
 func (c *call) copySSZ(source io.Reader, size int, isFinalized bool) error {
+	if err := c.recheckReady(); err != nil {
+		return err
+	}
 	header := c.writer.Header()
 	header.Set("Content-Type", mediaSSZ)
 	header.Set("Content-Length", strconv.Itoa(size))

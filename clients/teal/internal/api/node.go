@@ -39,13 +39,18 @@ func (c *call) getSyncing() error {
 		progress = c.node.Syncer.GetProgress()
 	}
 	finalizedSlot, horizon := c.snapshot.GetReportedFinality()
+	survey := c.node.SurveyPeers(c.snapshot, nowMs)
+	if !c.snapshot.IsReady() {
+		survey.ReachedStake = 0
+	}
 	return c.writeData(object{
 		"head_slot": jsontext.Uint(headSlot), "sync_distance": jsontext.Uint(max(0, c.node.Network.GetSlotAt(nowMs)-int64(headSlot))),
 		"is_syncing": c.snapshot.State != syncer.StateReady, "is_optimistic": false, "el_offline": false, "state": c.snapshot.State.String(),
 		"phase": progress.Phase, "progress_percent": jsontext.Uint(progress.Percent), "seconds_left": jsontext.Uint(progress.SecondsLeft),
 		"clock_ms": jsontext.Uint(nowMs), "peer_clock_ms": jsontext.Uint(c.node.GetPeerClockMs(nowMs)),
 		"finalized_slot": jsontext.Uint(finalizedSlot), "finalized_epoch": jsontext.Uint(c.node.Network.GetEpoch(horizon)),
-		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()),
+		"earliest_slot": jsontext.Uint(c.snapshot.Store.GetEarliestSlot()), "backfill_slot": jsontext.Uint(c.node.GetBackfillSlot()),
+		"reached_stake": jsontext.Uint(survey.ReachedStake), "total_stake": jsontext.Uint(survey.TotalStake),
 	})
 }
 

@@ -46,6 +46,8 @@ type call struct {
 	writer   pacedWriter
 	request  *http.Request
 	snapshot *node.Snapshot
+	// readySnapshot is the snapshot on whose readiness the answer depends, or nil.
+	readySnapshot *node.Snapshot
 	// member is the member of the request's token, if tokens are on.
 	member   uint64
 	query    url.Values
@@ -191,13 +193,27 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 			err = handle(c)
 		}
 		if err != nil {
-			c.writeError(err)
+			s.node.ExitOnDamage(err)
+			c.writeError(cmp.Or(c.recheckReady(), err))
 		}
 	})
 }
 
 // requireReady fails unless the node may answer head queries (API-READY-1).
-func (c *call) requireReady() error { return c.snapshot.CheckReady() }
+func (c *call) requireReady() error {
+	if c.snapshot.IsReady() {
+		c.readySnapshot = c.snapshot
+	}
+	return c.snapshot.CheckReady()
+}
+
+// recheckReady repeats a successful requireReady before the answer is written (SYNC-RETURN-2).
+func (c *call) recheckReady() error {
+	if c.readySnapshot == nil {
+		return nil
+	}
+	return c.node.CheckStillReady(c.readySnapshot)
+}
 
 // requirePin checks that the trusted checkpoint is confirmed, for a request about finalized data (SYNC-PIN-1). A node that is not pinned is
 // not ready.

@@ -244,6 +244,9 @@ func (c *Chain) Import(block *types.SignedBlock, nowMs int64) error {
 		return err
 	}
 	err = c.importChild(parent, block, nowMs)
+	if types.IsFatal(err) { // restoreMain would fail too, and hide the cause.
+		return err
+	}
 	if fatal := c.restoreMain(); fatal != nil {
 		return fatal
 	}

@@ -48,6 +48,16 @@ func (c *Chain) GetFailure(root types.Root) *Failure {
 	return nil
 }
 
+func (c *Chain) listFailedRoots() (roots []types.Root) {
+	for _, failure := range c.failures.failures {
+		roots = append(roots, failure.Root)
+	}
+	if certified := c.failures.certified; certified != nil {
+		roots = append(roots, certified.Root)
+	}
+	return roots
+}
+
 // CountFailures returns the number of remembered failed blocks of slot.
 func (c *Chain) CountFailures(slot uint64) (count int) {
 	for _, failure := range c.failures.failures {

@@ -28,6 +28,13 @@ type View struct {
 	// HighestCertificate is nil if there is none (FC-CERT-2).
 	HighestCertificate *types.Certificate
 
+	// WaitingHorizon and WaitingRoot are the horizon and the source of the waiting proof, or zero.
+	WaitingHorizon   uint64
+	WaitingRoot      types.Root
+	FinalizedMembers []types.Member
+
+	failedRoots        []types.Root
+	failedDescendants  *lru.Cache[types.Root, types.Root]
 	finalizedCommittee *committee.Committee
 	committees         *lru.Cache[types.Root, *committee.Committee]
 }
@@ -59,7 +66,10 @@ func (c *Chain) GetView() *View {
 		StateBytes: c.main.state.Measure() + c.shrunkBytes, Checkpoint: c.checkpoint, Handoffs: c.sets.GetHandoffs(), HeadCore: c.main.state.Core, HeadSchedule: c.main.state.GetSchedule(),
 		HighestCertificate: c.GetHighestCertificate(), finalizedCommittee: c.finalizedState.GetCommittee(), committees: c.committees,
 	}
-	view.IsProofWaiting = c.GetWaitingRecord() != nil
+	view.FinalizedMembers, view.failedRoots, view.failedDescendants = c.finalizedState.Core.Members, c.listFailedRoots(), c.failures.descendants
+	if waiting := c.GetWaitingRecord(); waiting != nil {
+		view.IsProofWaiting, view.WaitingHorizon, view.WaitingRoot = true, c.getHorizon(waiting), waiting.GetSource().Root
+	}
 	if len(c.finality.Record) > 0 {
 		view.Record = &c.finality.Record[0]
 	}
@@ -68,10 +78,22 @@ func (c *Chain) GetView() *View {
 
 // IsCurrent reports whether view still describes the chain.
 func (c *Chain) IsCurrent(view *View) bool {
-	isProofWaiting := c.GetWaitingRecord() != nil
+	waiting := c.GetWaitingRecord()
+	isProofWaiting := waiting != nil
+	if isProofWaiting && c.getHorizon(waiting) != view.WaitingHorizon || !slices.Equal(view.failedRoots, c.listFailedRoots()) {
+		return false
+	}
 	return view.GetHead() == c.GetHead() && view.GetFinalized() == c.GetFinalized() && view.FinalizedHorizon == c.finality.Horizon &&
 		(view.Record != nil) == (len(c.finality.Record) > 0) && len(view.Handoffs) == len(c.sets.GetHandoffs()) && view.IsProofWaiting == isProofWaiting &&
 		view.HighestCertificate == c.GetHighestCertificate()
+}
+
+// HasFailed reports whether a block has failed or is a failed descendant.
+func (v *View) HasFailed(root types.Root) bool {
+	if ancestor, found := v.failedDescendants.Peek(root); found {
+		root = ancestor
+	}
+	return slices.Contains(v.failedRoots, root)
 }
 
 // GetHead returns the head.

@@ -17,7 +17,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 )
 
-// ErrDamaged marks stored data that fails its checksum.
+// ErrDamaged marks stored data that fails its checksum or contradicts other stored data.
 var ErrDamaged = errors.New("stored data is damaged")
 
 // IsLost reports whether err shows that stored data is damaged or missing, as opposed to a failure

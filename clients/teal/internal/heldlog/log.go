@@ -8,7 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +27,9 @@ const (
 	maxFilters  = 512
 	sampleCount = 8
 )
+
+// ErrUnusable marks a failure to read the log.
+var ErrUnusable = errors.New("the held transfers are unusable")
 
 // Record is a signed transfer followed by the key under which its signature verified, or by zeros.
 type Record [RecordSize]byte
@@ -46,6 +51,8 @@ type segment struct {
 	// samples are positions that were needed when Compact last read the segment.
 	samples   []types.Position
 	isDeleted bool
+	// recordCount is the number of records that are durable in the file.
+	recordCount uint32
 }
 
 // Log is a directory of segments.
@@ -57,6 +64,7 @@ type Log struct {
 	// fileMutex is held during all file access, and is taken before mutex.
 	fileMutex sync.Mutex
 	active    *os.File
+	inventory *durable.Register[inventory]
 	marker    []byte
 	size      int
 	failure   error
@@ -67,7 +75,7 @@ type Log struct {
 	writing  []byte     // Records that are being written and are not in a filter yet.
 }
 
-// Open checks every segment and drops a torn final write.
+// Open checks every segment against the inventory and drops a torn final write. It changes nothing in a damaged log.
 func Open(directory string) (*Log, error) {
 	if err := durable.MakeDirectory(directory); err != nil {
 		return nil, err
@@ -76,22 +84,57 @@ func Open(directory string) (*Log, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &Log{directory: directory}
-	if len(numbers) == 0 {
-		return l, l.startSegment(0, nil)
+	register, stored, err := durable.OpenRegister[inventory](filepath.Join(directory, inventoryName))
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrUnusable, err)
 	}
-	lastNumber := numbers[len(numbers)-1]
-	for _, number := range numbers[:len(numbers)-1] {
-		current := l.addSegment(number)
-		if err := l.readSegment(number, false, func(record *Record) { current.filter.add(record.GetTransfer().GetPosition()) }); err != nil {
+	l := &Log{directory: directory, inventory: register}
+	var lastNumber uint32
+	var lastRecords []byte
+	recordCounts := map[uint32]uint32{}
+	for index, number := range numbers {
+		if index == len(numbers)-1 {
+			err = l.readSegment(number, true, func(record *Record) { lastRecords = append(lastRecords, record[:]...) })
+			lastNumber, recordCounts[number] = number, uint32(len(lastRecords)/RecordSize)
+		} else {
+			recordCounts[number], err = l.loadClosedSegment(number)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
-	var records []byte
-	if err := l.readSegment(lastNumber, true, func(record *Record) { records = append(records, record[:]...) }); err != nil {
+	if err := l.checkInventory(stored, recordCounts); err != nil {
 		return nil, err
 	}
-	return l, l.startSegment(lastNumber, records)
+	if stored == nil { // No segment of the current format may exist without an inventory.
+		if err := l.writeInventory(); err != nil {
+			return nil, err
+		}
+	}
+	return l, l.startSegment(lastNumber, lastRecords)
+}
+
+func (l *Log) loadClosedSegment(number uint32) (recordCount uint32, err error) {
+	current := l.addSegment(number)
+	err = l.readSegment(number, false, func(record *Record) {
+		current.filter.add(record.GetTransfer().GetPosition())
+		current.recordCount++
+	})
+	return current.recordCount, err
+}
+
+// Exists reports whether directory has a segment that this package wrote.
+func Exists(directory string) (bool, error) {
+	numbers, err := durable.ListSegments(directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return false, err
+	}
+	for _, number := range numbers {
+		if _, err := readHeader(durable.GetSegmentPath(directory, number)); !durable.IsLost(err) {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // readFile is os.ReadFile into *buffer, which it replaces if it is too small.
@@ -119,9 +162,22 @@ func (l *Log) readSegment(number uint32, allowsTornTail bool, visit func(*Record
 		err = parseSegment(*buffer, allowsTornTail, visit)
 	}
 	if err != nil {
-		return fmt.Errorf("read the held transfers in %s: %w", path, err)
+		return fmt.Errorf("%w: read %s: %w", ErrUnusable, path, err)
 	}
 	return nil
+}
+
+// scanSegment visits the records of a segment of an open log, and fails if any is missing. It requires fileMutex.
+func (l *Log) scanSegment(current *segment, visit func(*Record)) error {
+	var recordCount uint32
+	err := l.readSegment(current.number, false, func(record *Record) {
+		recordCount++
+		visit(record)
+	})
+	if err != nil {
+		return err
+	}
+	return l.checkRecordCount(inventoryEntry{current.number, current.recordCount}, recordCount)
 }
 
 func (l *Log) addSegment(number uint32) *segment {
@@ -142,11 +198,14 @@ func (l *Log) startSegment(number uint32, records []byte) (err error) {
 	if err := durable.ReplaceFile(path, data); err != nil {
 		return err
 	}
-	l.addSegment(number)
+	l.addSegment(number).recordCount = uint32(len(records) / RecordSize)
 	l.addToFilter(records)
 	l.marker, l.size = marker, len(data)
 	l.active, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-	return err
+	if err != nil {
+		return err
+	}
+	return l.writeInventory()
 }
 
 func (l *Log) addToFilter(records []byte) {
@@ -198,8 +257,9 @@ func (l *Log) writeFrame(records []byte) error {
 	}
 	l.addToFilter(records)
 	l.size += len(frame) + len(l.marker)
+	l.segments[len(l.segments)-1].recordCount += uint32(len(records) / RecordSize)
 	if l.size < segmentBytes {
-		return nil
+		return l.writeInventory()
 	}
 	if err := errors.Join(l.active.Sync(), l.active.Close()); err != nil {
 		return err
@@ -232,7 +292,7 @@ func (l *Log) MayContain(positions map[types.Position]bool) bool {
 
 // Scan visits every record in the order of Append. A record is valid only during its visit.
 func (l *Log) Scan(visit func(*Record)) error {
-	return l.visitSegments(func(current *segment, _ bool) error { return l.readSegment(current.number, false, visit) })
+	return l.visitSegments(func(current *segment, _ bool) error { return l.scanSegment(current, visit) })
 }
 
 // ScanPending is Scan for the records that the head, at height, has not passed. It skips the segments
@@ -245,7 +305,7 @@ func (l *Log) ScanPending(height uint64, isPending func(types.Position) bool, vi
 		if !isActive {
 			current.passedHeight = height
 		}
-		return l.readSegment(current.number, false, func(record *Record) {
+		return l.scanSegment(current, func(record *Record) {
 			if isPending(record.GetTransfer().GetPosition()) {
 				current.passedHeight = 0
 				visit(record)
@@ -273,7 +333,7 @@ func (l *Log) Find(positions map[types.Position]bool, visit func(*Record)) error
 		if !current.mayContainAny(positions) {
 			return nil
 		}
-		return l.readSegment(current.number, false, func(record *Record) {
+		return l.scanSegment(current, func(record *Record) {
 			if positions[record.GetTransfer().GetPosition()] {
 				visit(record)
 			}
@@ -312,7 +372,7 @@ func (l *Log) Compact(isNeeded func(types.Position) bool) error {
 func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) bool) error {
 	var needed []types.Position
 	count, path := 0, durable.GetSegmentPath(l.directory, current.number)
-	if err := l.readSegment(current.number, false, func(record *Record) {
+	if err := l.scanSegment(current, func(record *Record) {
 		count++
 		if isNeeded(record.GetTransfer().GetPosition()) {
 			needed = append(needed, record.GetTransfer().GetPosition())
@@ -322,8 +382,11 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 	}
 	if len(needed) == 0 {
 		l.mutex.Lock()
-		defer l.mutex.Unlock()
 		l.segments, current.isDeleted = slices.DeleteFunc(l.segments, func(other *segment) bool { return other == current }), true
+		l.mutex.Unlock()
+		if err := l.writeInventory(); err != nil {
+			return err
+		}
 		return os.Remove(path)
 	}
 	current.samples = make([]types.Position, sampleCount)
@@ -334,11 +397,15 @@ func (l *Log) compactSegment(current *segment, isNeeded func(types.Position) boo
 		return nil
 	}
 	var kept []byte
-	if err := l.readSegment(current.number, false, func(record *Record) {
+	if err := l.scanSegment(current, func(record *Record) {
 		if isNeeded(record.GetTransfer().GetPosition()) {
 			kept = append(kept, record[:]...)
 		}
 	}); err != nil {
+		return err
+	}
+	current.recordCount = uint32(len(kept) / RecordSize)
+	if err := l.writeInventory(); err != nil {
 		return err
 	}
 	data, _ := encodeSegment(kept)

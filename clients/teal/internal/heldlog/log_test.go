@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"path/filepath"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -40,7 +41,10 @@ func TestTornWriteIsDroppedAndDamageIsFatal(t *testing.T) {
 	markerSize := len(log.marker)
 	lastFrame := len(data) - markerSize - frameHeaderSize - RecordSize
 	for _, size := range []int{lastFrame - 1, lastFrame, lastFrame + 5, lastFrame + 100, len(data) - markerSize, len(data) - 1} {
-		testchain.Check(t, os.WriteFile(path, data[:size], 0o600))
+		register, _, err := durable.OpenRegister[inventory](filepath.Join(log.directory, inventoryName))
+		testchain.Check(t, err)
+		// The crash came before the third record was acknowledged.
+		testchain.Check(t, errors.Join(register.Write(inventory{[]inventoryEntry{{0, 2}}}), os.WriteFile(path, data[:size], 0o600)))
 		reopened, err := Open(log.directory)
 		testchain.Check(t, err)
 		if count, expected := countRecords(t, reopened), 2+size/(len(data)-markerSize); count != expected {

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
+	"os"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -15,9 +16,11 @@ import (
 // header, is written after each fsync. So an unreadable frame with a marker somewhere after it was
 // acknowledged and is damaged, and one without is a torn write (NODE-STORE-3).
 const (
-	formatVersion   = 1
-	headerSize      = 8 + 16 + 4
-	frameHeaderSize = 8
+	formatVersion = 2
+	// firstFormatVersion has the same layout, but its directory has no inventory.
+	firstFormatVersion = 1
+	headerSize         = 8 + 16 + 4
+	frameHeaderSize    = 8
 )
 
 type segmentHeader struct {
@@ -41,14 +44,26 @@ func encodeFrame(records []byte) []byte {
 	return append(binary.LittleEndian.AppendUint32(frame, durable.ComputeChecksum(records)), records...)
 }
 
+func parseHeader(data []byte) (*segmentHeader, error) {
+	return durable.Unseal[segmentHeader](data[:min(len(data), headerSize)])
+}
+
+func readHeader(path string) (*segmentHeader, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return parseHeader(data)
+}
+
 // parseSegment visits each record. Only if allowsTornTail may the data end in anything but a marker.
 func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
-	header, err := durable.Unseal[segmentHeader](data[:min(len(data), headerSize)])
+	header, err := parseHeader(data)
 	if err != nil {
 		return err
 	}
-	if header.Version != formatVersion {
-		return fmt.Errorf("format_version=%d, expected %d", header.Version, formatVersion)
+	if header.Version != firstFormatVersion && header.Version != formatVersion {
+		return fmt.Errorf("format_version=%d, expected %d or %d", header.Version, firstFormatVersion, formatVersion)
 	}
 	rest, marker := data[headerSize:], header.Marker[:]
 	for {
@@ -67,7 +82,7 @@ func parseSegment(data []byte, allowsTornTail bool, visit func(*Record)) error {
 		rest = rest[frameHeaderSize+size:]
 	}
 	if bytes.Contains(rest, marker) || !allowsTornTail && (len(rest) > 0 || !bytes.HasSuffix(data[headerSize:], marker)) {
-		return fmt.Errorf("%w: acknowledged transfers at offset=%d are unreadable (NODE-STORE-3)", durable.ErrDamaged, len(data)-len(rest))
+		return fmt.Errorf("%w: acknowledged transfers at offset=%d are unreadable", durable.ErrDamaged, len(data)-len(rest))
 	}
 	return nil
 }

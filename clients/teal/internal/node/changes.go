@@ -39,6 +39,7 @@ func (l *Ledger) publishSnapshot() *Snapshot {
 func (l *Ledger) publishChanges() {
 	n := l.node
 	l.updateHalt()
+	l.updateTargets()
 	old, chainEvents := n.snapshot.Load(), l.chain.TakeEvents()
 	if len(chainEvents) == 0 && old.State == l.machine.State && old.IsPinned == l.isPinned && l.chain.IsCurrent(old.View) {
 		if l.hasPausedWhileSyncing() {

@@ -21,9 +21,10 @@ import (
 // idlePorts implements every port for a node without a network.
 type idlePorts struct{}
 
-func (idlePorts) HasBootNodes() bool               { return false }
-func (idlePorts) ListStatuses() []wire.PeerStatus  { return nil }
-func (idlePorts) Penalize(types.EdKey, int, error) {}
+func (idlePorts) HasBootNodes() bool                    { return false }
+func (idlePorts) ListStatuses() []wire.PeerStatus       { return nil }
+func (idlePorts) ListSilentStatuses() []wire.PeerStatus { return nil }
+func (idlePorts) Penalize(types.EdKey, int, error)      {}
 
 func (idlePorts) Start() error                 { return nil }
 func (idlePorts) Close() error                 { return nil }
@@ -97,5 +98,8 @@ func (f *fixture) becomeReady() {
 // newPass returns a pass of the current period that ends syncing unless it was interrupted.
 func (f *fixture) newPass() syncer.Pass {
 	defer time.Sleep(time.Millisecond) // A later period has a different StateSince.
-	return syncer.Pass{IsConfigured: true, SyncingSince: f.snapshot.Load().StateSince, Delay: time.Second, CompletedMembers: map[uint64]bool{1: true}}
+	return syncer.Pass{
+		IsConfigured: true, SyncingSince: f.snapshot.Load().StateSince, Delay: time.Second,
+		CompletedMembers: map[uint64]bool{1: true, 2: true}, VouchingMembers: map[uint64]bool{1: true, 2: true}, EndedAt: time.Now(),
+	}
 }

@@ -176,7 +176,7 @@ func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err erro
 	n := g.node
 	n.cachePossessionProofs(*signed)
 	n.Ledger.withLock(func() {
-		err = n.snapshot.Load().CheckReady()
+		err = n.GetSnapshot().CheckReady()
 		if err == nil {
 			err = g.validateAndPublish(gossip.Publication{Topic: gossip.TopicOperation, Message: signed})
 		}

@@ -33,7 +33,7 @@ func newPeerHandler(n *Node) peerHandler {
 
 func (h peerHandler) GetStatus() *wire.Status {
 	n := h.node
-	snapshot := n.snapshot.Load()
+	snapshot := n.loadSnapshot()
 	_, horizon := snapshot.GetReportedFinality()
 	return n.Faults.FilterStatus(&wire.Status{
 		ClockMs: uint64(n.GetTimeMs()), Head: snapshot.GetHead().Header, FinalizedHorizon: horizon, EarliestSlot: n.store.GetEarliestSlot(), IsReady: snapshot.IsReady(),
@@ -50,6 +50,7 @@ func (h peerHandler) GetLooseCertificate() *types.Certificate {
 }
 
 func (h peerHandler) IsSyncing() bool                          { return h.node.snapshot.Load().State == syncer.StateSyncing }
+func (h peerHandler) HasSyncedMarker() bool                    { return h.node.hasSyncedMarker.Load() }
 func (h peerHandler) IsUnresponsive() bool                     { return h.node.Faults.IsUnresponsive() }
 func (h peerHandler) HandleStatus()                            { h.node.Syncer.Wake() }
 func (h peerHandler) HandleNewEntries()                        { h.node.Links.Wake() }

@@ -33,7 +33,7 @@ type Ledger struct {
 	sampledAt time.Time
 }
 
-// withLock calls action with the lock, after the comparison of SYNC-RETURN-1 (a). action must not change
+// withLock calls action with the lock, after ending a readiness that has expired. action must not change
 // the chain or the sync state. Timers and connections may outlive Close, after which nothing is called.
 func (l *Ledger) withLock(action func()) {
 	l.mutex.Lock()
@@ -41,10 +41,11 @@ func (l *Ledger) withLock(action func()) {
 	if l.isStopped {
 		return
 	}
-	if l.hasPausedWhileReady() {
-		l.tickMachine()
+	hasExpired := l.followExpiry()
+	if hasExpired {
 		l.publishChanges()
 	}
+	l.node.lastLockedSlot.Store(l.node.GetClockSlot())
 	action()
 }
 
@@ -69,12 +70,15 @@ func (l *Ledger) UpdateChain(update func(*chain.Chain) error) (err error) {
 
 // ReadChain calls read with exclusive access to the chain, and with the snapshot of that moment.
 func (l *Ledger) ReadChain(read func(*chain.Chain, *Snapshot)) {
-	l.withLock(func() { read(l.chain, l.node.snapshot.Load()) })
+	l.withLock(func() { read(l.chain, l.node.loadSnapshot()) })
 }
 
 // addCertificate takes a verified certificate or block proof, unless its sets were retired meanwhile.
 func (l *Ledger) addCertificate(certificate *types.Certificate) {
 	n := l.node
+	if voters := l.GetView().FindVoters(&certificate.Data); voters != nil {
+		n.addTargets(certificate, voters)
+	}
 	l.withLockAndPublish(func() {
 		if voters := n.snapshot.Load().FindVoters(&certificate.Data); voters != nil {
 			n.ExitOnError(l.chain.AddCertificate(certificate, voters, n.GetTimeMs()))

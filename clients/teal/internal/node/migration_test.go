@@ -33,6 +33,7 @@ func TestStoreOfFormat2OpensWhole(t *testing.T) {
 	genesisRoot := types.Root(decodeHex(t, "6f0035dbb4a80c405f620f90144f2fed1c042ba96dc7342ec4afbb6fb4777124"))
 	settings, err := testchain.WriteNodeFiles(directory, genesis, genesisRoot, make([]byte, 32), new(wire.SignedCredential))
 	testchain.Check(t, err)
+	settings.DataDirectory = directory
 	settings.CheckpointBundle = directory + "/deleted-bundle.ssz"
 	ids := []types.TransferID{
 		types.TransferID(decodeHex(t, "0000000000000000000000000000000026a54883d14f9847aa0e485b5f20811f68d7d6a923b14ae4a54d01966ad24b21")),

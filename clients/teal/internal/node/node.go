@@ -5,7 +5,7 @@
 //
 //  1. the permits of TransferService, and candidateService.verifyMutex;
 //  2. Ledger: the chain, the gossip pools, the transfer pool, forwarding and the sync state;
-//  3. links.Manager, then VoteService;
+//  3. links.Manager, then VoteService; readinessMutex;
 //  4. signerService, p2p.Host and forward.Forwarder;
 //  5. locks under which no other service is called: the import queue, the stores, the address book,
 //     the credentials and each connection's queue.
@@ -122,6 +122,13 @@ type Node struct {
 
 	snapshot     atomic.Pointer[Snapshot]
 	lastTickSlot atomic.Int64
+	// lastLockedSlot is the clock slot in which the Ledger's lock was last taken.
+	lastLockedSlot  atomic.Int64
+	hasSyncedMarker atomic.Bool
+	// readinessMutex makes a test of the monitor and the resulting expiry one step.
+	readinessMutex sync.Mutex
+	monitor        syncer.Monitor
+	expiry         atomic.Pointer[expiry]
 }
 
 // Run serves until ctx ends.
@@ -135,6 +142,7 @@ func (n *Node) Run(ctx context.Context) error {
 	group.Go(func() { n.Links.Run(ctx) })
 	group.Go(func() { newScheduler(n).run(ctx) })
 	group.Go(func() { n.watchClock(ctx) })
+	group.Go(func() { n.watchReadiness(ctx) })
 	group.Go(func() { n.logProgress(ctx) })
 	group.Go(func() { n.Faults.Watch(ctx, n.handleFaultChange) })
 	group.Wait()
@@ -178,18 +186,15 @@ func (n *Node) GetPeerClockMs(nowMs int64) int64 {
 	return wire.SampleClocks(n.Host.ListStatuses(), nowMs).ComputePeerClockMs(n.snapshot.Load().HeadSchedule.GetMemberStake, nowMs)
 }
 
+// SurveyPeers measures the stakes of NET-STATUS-5 against snapshot and nowMs.
+func (n *Node) SurveyPeers(snapshot *Snapshot, nowMs int64) syncer.Survey {
+	return syncer.SurveyPeers(n.Network, snapshot.View, n.Host, n.GetHello().GetMember(), nowMs)
+}
+
 // GetClockSlot returns clock_slot.
 func (n *Node) GetClockSlot() int64 { return n.Network.GetSlotAt(n.GetTimeMs()) }
 
 // getTimeUntil returns how long it is until a number of sixths of slot have passed.
 func (n *Node) getTimeUntil(slot, sixths int64) time.Duration {
 	return time.Duration(n.Network.GetSlotStartMs(slot)+sixths*int64(n.Network.SlotDurationMs)/sixthsPerSlot-n.GetTimeMs()) * time.Millisecond
-}
-
-// GetSnapshot returns the latest snapshot, after the comparison of SYNC-RETURN-1 (a).
-func (n *Node) GetSnapshot() *Snapshot {
-	if n.snapshot.Load().IsReady() && syncer.IsClockStep(n.lastTickSlot.Load(), n.GetClockSlot()) {
-		n.Ledger.withLock(func() {})
-	}
-	return n.snapshot.Load()
 }

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"time"
@@ -15,10 +14,10 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/addressbook"
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/events"
 	"puddlewick.example/puddlewick/clients/teal/internal/faults"
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
-	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/options"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
@@ -110,8 +109,12 @@ func (l *Ledger) openChain(directory *options.NetworkDirectory) error {
 		return err
 	}
 	l.chain, err = chain.Restore(parameters, n.store)
+	// A failed system call, such as a write to a full disk, says nothing about the stored data.
+	if err != nil && !store.IsSystemError(err) && !errors.Is(err, durable.ErrDamaged) {
+		err = fmt.Errorf("%w: %w", durable.ErrDamaged, err)
+	}
 	if err != nil {
-		return fmt.Errorf("restore the chain in datadir=%s (NODE-STORE-3; to resync, delete everything there except the directory held): %w", n.Options.DataDirectory, err)
+		return fmt.Errorf("restore the chain: %w", err)
 	}
 	return nil
 }
@@ -136,10 +139,9 @@ func (l *Ledger) createChain(directory *options.NetworkDirectory) error {
 	return err
 }
 
-func (l *Ledger) openPool() (err error) {
+func (l *Ledger) openPool() error {
 	n := l.node
-	n.heldLog, err = heldlog.Open(filepath.Join(n.Options.DataDirectory, "held"))
-	if err != nil {
+	if err := n.openHeldLog(); err != nil {
 		return err
 	}
 	l.chain.TakeEvents()
@@ -165,9 +167,11 @@ func (l *Ledger) loadSyncSettings() error {
 	if err := cmp.Or(syncedErr, pinErr); err != nil {
 		return err
 	}
-	l.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), LastTickSlot: n.GetClockSlot(), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
+	l.machine = syncer.Machine{SlotDuration: n.Network.GetDuration(1), HasSynced: hasSynced, AssumesSynced: n.Options.AssumeSynced}
+	n.monitor.SlotDuration = n.Network.GetDuration(1)
 	l.isPinned = n.pin == nil || *n.pin == established && established.Root != (types.Root{})
 	l.publishSnapshot()
+	n.hasSyncedMarker.Store(hasSynced)
 	if n.Options.AssumeSynced || n.GetClockSlot() < 0 {
 		return l.writeSyncedMarker()
 	}

@@ -56,6 +56,7 @@ func (h peerHandler) ServeRequest(kind uint8, payload []byte, send wire.Response
 	if errors.Is(err, chain.ErrNotFound) || errors.Is(err, history.ErrUnavailable) {
 		return wire.ErrUnavailable
 	}
+	h.node.ExitOnDamage(err)
 	return err
 }
 

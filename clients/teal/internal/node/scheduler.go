@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
+	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
 	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
@@ -126,10 +128,32 @@ func (s *scheduler) runHalfSlot() {
 func (s *scheduler) runEpochMaintenance(snapshot *Snapshot) {
 	s.writeDeferredCheckpoint()
 	s.ExitOnError(s.store.SyncCheckpointStates())
-	if cutoff := snapshot.getRetentionSlot(s.Options.RetainEpochs); cutoff > s.prunedSlot {
-		s.prunedSlot = cutoff
-		s.ExitOnError(s.store.Prune(cutoff))
+	if s.Options.RetainEpochs > 0 && snapshot.IsPinned {
+		s.ExitOnError(s.pruneHistory(snapshot))
 	}
+}
+
+// pruneHistory deletes the blocks below the retention limit that were finalized at least --retain-epochs ago (NODE-STORE-5).
+func (s *scheduler) pruneHistory(snapshot *Snapshot) error {
+	clockSlot, retainEpochs := uint64(max(s.GetClockSlot(), 0)), s.Options.RetainEpochs
+	err := s.store.PutFinalityTime(snapshot.GetFinalized().Header.Slot, clockSlot)
+	if err != nil || s.Network.GetEpoch(clockSlot) < retainEpochs {
+		return err
+	}
+	expiredSlot, err := s.store.ExpireFinalityTimes(clockSlot - retainEpochs*s.Network.SlotsPerEpoch)
+	cutoff := min(snapshot.getRetentionSlot(retainEpochs), expiredSlot+1)
+	if err != nil || cutoff <= s.prunedSlot {
+		return err
+	}
+	s.prunedSlot = cutoff
+	// If the cutoff is an empty slot, the block before it stays. Otherwise the backfill would fetch it again (API-SYNC-1).
+	oldest, err := snapshot.FindLatestFinalized(cutoff)
+	if err == nil {
+		cutoff = oldest.Header.Slot
+	} else if !errors.Is(err, history.ErrUnavailable) {
+		return err
+	}
+	return s.store.Prune(cutoff)
 }
 
 func (s *scheduler) checkCredentials(snapshot *Snapshot, slot int64) {

@@ -204,15 +204,21 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 		return
 	}
 	n, ledger := s.node, s.node.Ledger
-	status := wire.NodeStatus{
-		State: uint8(ledger.machine.State), PeerClockMs: uint64(n.GetPeerClockMs(n.GetTimeMs())), Head: n.Faults.FilterSignerHeader(ledger.chain.GetHead().Header),
-	}
-	proposalSlots := s.listProposalSlots()
 	for _, session := range sessions {
 		if ledger.isReady() && !session.wasReady {
 			s.sendCertified(session) // The signer's fence needs it (SIGNER-FENCE-1).
 		}
-		session.wasReady = ledger.isReady()
+	}
+	// The state and the clock are read after the fsync of sendCertified (SYNC-RETURN-2).
+	proposalSlots, snapshot, nowMs := s.listProposalSlots(), n.GetSnapshot(), n.GetTimeMs()
+	if !snapshot.IsReady() {
+		clear(proposalSlots)
+	}
+	status := wire.NodeStatus{
+		State: uint8(snapshot.State), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(ledger.chain.GetHead().Header),
+	}
+	for _, session := range sessions {
+		session.wasReady = snapshot.IsReady()
 		status.ProposalSlots = slices.Compact(slices.Clone(proposalSlots[session.origin.GroupID]))
 		session.SendFrame(wire.EncodeFrame(wire.KindNodeStatus, &status))
 	}

@@ -66,6 +66,18 @@ func (s *simulatedPorts) ListStatuses() (statuses []wire.PeerStatus) {
 	return statuses
 }
 
+func (s *simulatedPorts) ListSilentStatuses() (statuses []wire.PeerStatus) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, status := range s.peers {
+		if !status.ReceivedAt.IsZero() && !status.IsRecent(s.process.node.Network.GetDuration(1)) {
+			statuses = append(statuses, *status)
+			statuses[len(statuses)-1].IsLive = false
+		}
+	}
+	return statuses
+}
+
 func (s *simulatedPorts) BroadcastStatus() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -86,6 +98,9 @@ func (s *simulatedPorts) flushStatuses() {
 func (s *simulatedPorts) sendStatus(peer int) {
 	handler := newPeerHandler(s.process.node)
 	status := ssz.Encode(handler.GetStatus())
+	if !handler.GetStatus().IsReady && handler.HasSyncedMarker() {
+		s.process.addOutput(func() { s.process.Host.SendSynced(peer) }, "status", peer)
+	}
 	s.process.addOutput(func() { s.process.Host.SendStatus(peer, status) }, "status", peer)
 	if certificate := handler.GetLooseCertificate(); certificate != nil {
 		s.process.addOutput(func() { s.process.Host.SendCertificate(peer, ssz.Encode(certificate)) }, "status", peer)

@@ -207,6 +207,14 @@ func (p *process) HandleStatus(peer int, data []byte) {
 	})
 }
 
+func (p *process) HandleSynced(peer int) {
+	p.call(func() {
+		p.ports.mutex.Lock()
+		defer p.ports.mutex.Unlock()
+		p.ports.peers[peer].IsEstablished = true
+	})
+}
+
 func (p *process) HandleCertificate(peer int, data []byte) {
 	p.call(func() {
 		certificate, err := types.Decode[types.Certificate](data)

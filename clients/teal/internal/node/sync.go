@@ -14,10 +14,6 @@ import (
 
 func (l *Ledger) isReady() bool { return l.machine.State == syncer.StateReady }
 
-func (l *Ledger) hasPausedWhileReady() bool {
-	return l.isReady() && syncer.IsClockStep(l.node.lastTickSlot.Load(), l.node.GetClockSlot())
-}
-
 // hasPausedWhileSyncing reports a pause or clock step in the current period of syncing. The next
 // snapshot then starts a new period, because earlier statuses no longer describe the peers' heads.
 func (l *Ledger) hasPausedWhileSyncing() bool {
@@ -25,24 +21,12 @@ func (l *Ledger) hasPausedWhileSyncing() bool {
 }
 
 func (l *Ledger) tickMachine() {
-	n := l.node
-	l.machine.LastTickSlot = n.lastTickSlot.Load()
-	cause := l.machine.HandleTick(l.observeChain())
-	if cause != "" {
-		n.Logger.Warn("returning to syncing (SYNC-RETURN-1)", "cause", cause)
-	}
-	// After a pause the old value makes GetSnapshot wait until the syncing state is published.
+	n, clockSlot := l.node, l.node.GetClockSlot()
+	n.GetSnapshot()
+	l.followExpiry()
+	// After a pause the old value keeps GetSnapshot from being ready until the syncing state is published.
 	if l.isReady() {
-		n.lastTickSlot.Store(l.machine.LastTickSlot)
-	}
-}
-
-func (l *Ledger) observeChain() syncer.Observation {
-	n := l.node
-	return syncer.Observation{
-		ClockSlot: n.GetClockSlot(), Head: &l.chain.GetHead().Header, IsProofWaiting: l.chain.GetWaitingRecord() != nil,
-		ProofSlots: l.chain.GetProofSlots(), FinalizedHorizon: l.chain.GetFinalizedHorizon(), Voters: l.chain.GetHeadState().GetCommittee(),
-		IsIsolated: l.ArePeersConfigured() && n.Host.CountLivePeers() == 0,
+		n.lastTickSlot.Store(clockSlot)
 	}
 }
 
@@ -111,10 +95,13 @@ func (l *Ledger) FinishPass(pass syncer.Pass) (verdict syncer.Verdict) {
 func (l *Ledger) judgePass(pass syncer.Pass) syncer.Verdict {
 	n := l.node
 	l.checkPin()
-	hadSynced, observation := l.machine.HasSynced, l.observeChain()
+	hadSynced, observation := l.machine.HasSynced, n.observeChain(n.snapshot.Load())
 	// An interrupted pass ends nothing (SYNC-ROUND-4). If no tick has started the new period, publishChanges does.
 	if !l.isPinned || syncer.IsClockStep(n.lastTickSlot.Load(), observation.ClockSlot) || !pass.SyncingSince.Equal(n.snapshot.Load().StateSince) {
 		return syncer.VerdictSyncing
+	}
+	if time.Since(pass.EndedAt) > n.Network.GetDuration(1) { // The wait for the lock has outlasted the statuses.
+		pass.VouchingMembers = nil
 	}
 	verdict := l.machine.HandlePass(pass, observation)
 	if verdict == syncer.VerdictLacksStake {
@@ -123,13 +110,12 @@ func (l *Ledger) judgePass(pass syncer.Pass) syncer.Verdict {
 	if verdict != syncer.VerdictReady {
 		return verdict
 	}
-	n.lastTickSlot.Store(l.machine.LastTickSlot)
+	n.lastTickSlot.Store(observation.ClockSlot)
+	n.expiry.Store(nil)
 	if !hadSynced {
 		n.ExitOnError(l.writeSyncedMarker())
 	}
-	if l.hasPausedWhileReady() { // After a pause during the write, the ready state must not be published.
-		l.tickMachine()
-	}
+	l.followExpiry() // After a pause during the write, the ready state must not be published.
 	return verdict
 }
 
@@ -138,7 +124,9 @@ func (l *Ledger) writeSyncedMarker() error {
 	if err := l.node.store.PutSetting(settingSynced, &l.machine.HasSynced); err != nil {
 		return err
 	}
-	return l.node.store.Sync()
+	err := l.node.store.Sync()
+	l.node.hasSyncedMarker.Store(err == nil)
+	return err
 }
 
 // backfillDelaySlots lets a new node open its links, and others that joined with it catch up, before it backfills.
@@ -154,7 +142,12 @@ func (l *Ledger) GetBackfillFloor() (uint64, bool) {
 	return snapshot.getRetentionSlot(n.Options.RetainEpochs), snapshot.IsReady() && time.Since(snapshot.StateSince) >= n.Network.GetDuration(backfillDelaySlots)
 }
 
-// getRetentionSlot returns the first slot that --retain-epochs keeps.
+// GetBackfillSlot returns the backfill_slot of API-SYNC-1.
+func (n *Node) GetBackfillSlot() uint64 {
+	return n.snapshot.Load().getRetentionSlot(n.Options.RetainEpochs)
+}
+
+// getRetentionSlot returns the retention limit of NODE-STORE-5.
 func (s *Snapshot) getRetentionSlot(retainEpochs uint64) uint64 {
 	if retainEpochs == 0 || !s.IsPinned {
 		return 0

@@ -2,9 +2,11 @@ package node
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
@@ -54,9 +56,19 @@ func (s *inclusionSearch) start(ledger *Ledger) {
 	s.finalizedPositions = pool.ListUsedPositions(ledger.chain.GetFinalizedState(), s.ids)
 }
 
+// readBlocks fails if the sender index lacks a transfer whose block the store must have (NODE-STORE-3).
 func (s *inclusionSearch) readBlocks() (err error) {
+	earliestSlot := s.snapshot.Store.GetEarliestSlot()
 	s.inclusions, err = s.snapshot.FindTransfers(s.positions)
-	return err
+	if err != nil || max(earliestSlot, s.snapshot.Store.GetEarliestSlot()) > 0 {
+		return err
+	}
+	for _, position := range s.finalizedPositions {
+		if s.inclusions[position] == nil {
+			return fmt.Errorf("%w: the sender index lacks nonce=%d of sender=%d", durable.ErrDamaged, position.Nonce, position.Sender)
+		}
+	}
+	return nil
 }
 
 // finish requires the Ledger's lock, and its result is valid while that is held.
@@ -107,7 +119,7 @@ func (t *TransferService) acceptTransfers(transfers types.Transfers) (answers []
 func (t *TransferService) enqueueBatch(search *inclusionSearch, batch *pool.Batch) ([]pool.Answer, error) {
 	n := t.node
 	current, err := search.finish(n.Ledger)
-	if err := cmp.Or(err, n.snapshot.Load().CheckReady()); err != nil {
+	if err := cmp.Or(err, n.GetSnapshot().CheckReady()); err != nil {
 		return nil, err
 	}
 	countBefore := n.Ledger.pool.CountQueued()
@@ -166,6 +178,11 @@ func (t *TransferService) queryStatuses(ids []types.TransferID, keepsLock bool) 
 			return nil, nil
 		}
 	}
+	// A submission queues its transfers before their fsync (HOLD-1).
+	if slices.ContainsFunc(answers, func(answer pool.Answer) bool { return answer.Err == nil && answer.Status == pool.StatusPending }) {
+		n.ExitOnError(n.heldLog.Sync())
+	}
+	query.RefuseUnfinalized(n.CheckStillReady(snapshot))
 	for index := 0; !snapshot.IsPinned && index < len(ids); index++ { // Nothing is final before the pin is established.
 		answers[index] = pool.Answer{ID: ids[index], Err: snapshot.CheckReady()}
 	}
@@ -182,5 +199,6 @@ func (t *TransferService) ReadQueue(sender, firstNonce uint64, maxCount int) (tr
 		}
 		transfers = t.node.Ledger.pool.ReadQueue(sender, firstNonce, maxCount)
 	})
+	t.node.ExitOnError(t.node.heldLog.Sync()) // A submission queues its transfers before their fsync (HOLD-1).
 	return transfers, err
 }

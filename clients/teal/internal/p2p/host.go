@@ -61,6 +61,8 @@ type Handler interface {
 	GetHello() *wire.Hello
 	GetStatus() *wire.Status
 	IsSyncing() bool
+	// HasSyncedMarker reports whether the store has the synced marker (NET-STATUS-4).
+	HasSyncedMarker() bool
 	IsBlocked(key types.EdKey) bool
 	CheckCredential(credential *wire.SignedCredential, role uint8, subject [32]byte) error
 	// HandleStatus reports that a peer's status has arrived.

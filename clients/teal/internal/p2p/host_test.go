@@ -33,6 +33,7 @@ func (h *testHandler) GetHello() *wire.Hello                    { return &h.hell
 func (h *testHandler) ImportAssembled(block *types.SignedBlock) { h.assembled <- block }
 func (h *testHandler) ValidateGossip(string, []byte) error      { h.validate(); return nil }
 func (*testHandler) GetStatus() *wire.Status                    { return &wire.Status{IsReady: true} }
+func (*testHandler) HasSyncedMarker() bool                      { return true }
 func (*testHandler) IsSyncing() bool                            { return false }
 func (*testHandler) IsBlocked(types.EdKey) bool                 { return false }
 func (*testHandler) HandleStatus()                              {}

@@ -85,6 +85,19 @@ func (h *Host) ListStatuses() []wire.PeerStatus {
 	return statuses
 }
 
+// ListSilentStatuses returns the last statuses of the authenticated peers that are no longer live.
+func (h *Host) ListSilentStatuses() (statuses []wire.PeerStatus) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, current := range h.peers {
+		if current.state == peerAuthenticated && !h.isLive(current) && !current.status.ReceivedAt.IsZero() {
+			current.status.IsLive = false
+			statuses = append(statuses, current.status)
+		}
+	}
+	return statuses
+}
+
 func shuffle[T any](items []T) {
 	rand.Shuffle(len(items), func(a, b int) { items[a], items[b] = items[b], items[a] })
 }

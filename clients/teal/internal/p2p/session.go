@@ -143,7 +143,11 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 			return
 		}
 		if isStatusDue {
-			frames = append(frames, wire.EncodeFrame(wire.KindStatus, h.Handler.GetStatus())...)
+			status := h.Handler.GetStatus()
+			if !status.IsReady && h.Handler.HasSyncedMarker() {
+				frames = append(frames, wire.NewFrame(wire.KindSynced, nil)...)
+			}
+			frames = append(frames, wire.EncodeFrame(wire.KindStatus, status)...)
 			if certificate := h.Handler.GetLooseCertificate(); certificate != nil {
 				frames = append(frames, wire.EncodeFrame(wire.KindHighestCertificate, certificate)...)
 			}
@@ -237,6 +241,8 @@ func (h *Host) handleFrame(current *peer, kind uint8, payload []byte, hasHello *
 			h.handleStatus(current, status)
 		}
 		return err
+	case kind == wire.KindSynced && *hasHello:
+		current.status.IsEstablished = true
 	case kind == wire.KindHighestCertificate:
 		certificate, err := types.Decode[types.Certificate](payload)
 		if err == nil && current.isAccepted() {

@@ -109,12 +109,17 @@ func (q *StatusQuery) Finish() ([]Answer, error) {
 	if err := q.answerFromLog(); err != nil {
 		return nil, err
 	}
+	q.RefuseUnfinalized(q.notReady)
+	return q.answers, nil
+}
+
+// RefuseUnfinalized replaces in place the answers that depend on the head by the item error notReady, unless that is nil.
+func (q *StatusQuery) RefuseUnfinalized(notReady error) {
 	for index := range q.answers {
-		if answer := &q.answers[index]; q.notReady != nil && answer.Status != StatusSuperseded && !q.isFinal[index] {
-			*answer = Answer{ID: answer.ID, Err: q.notReady}
+		if answer := &q.answers[index]; notReady != nil && answer.Status != StatusSuperseded && !q.isFinal[index] {
+			*answer = Answer{ID: answer.ID, Err: notReady}
 		}
 	}
-	return q.answers, nil
 }
 
 // findHeld returns the log's records for each of ids that it has.

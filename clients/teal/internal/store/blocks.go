@@ -43,7 +43,10 @@ func (s *Store) PutBlock(root types.Root, block *types.SignedBlock, effects *cha
 }
 
 func (s *Store) getEntry(root types.Root) (*blockEntry, error) {
-	entry, err := queryFirst[blockEntry](s.database, "SELECT entry FROM blocks WHERE root = ?", root[:])
+	entry, err := queryFirst[blockEntry](s.database, "SELECT entry FROM blocks INDEXED BY sqlite_autoindex_blocks_1 WHERE root = ?", root[:])
+	if errors.Is(err, chain.ErrNotFound) {
+		return nil, cmp.Or(s.checkRootAbsent(root), err)
+	}
 	if err == nil && entry.Signed.Header.ComputeRoot() != root {
 		return nil, fmt.Errorf("%w: the row of block_root=%#x has another block", durable.ErrDamaged, root)
 	}
@@ -73,8 +76,11 @@ func (s *Store) accessBlock(root types.Root, access func(*blockEntry) error) err
 		if err == nil {
 			err = access(entry)
 		}
-		if attempt > 0 || !errors.Is(err, fs.ErrNotExist) {
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, io.EOF) {
 			return err
+		}
+		if attempt > 0 {
+			return fmt.Errorf("%w: read the file of block_root=%#x: %w", durable.ErrDamaged, root, err)
 		}
 	}
 }
@@ -173,7 +179,10 @@ func (s *Store) GetUnfinalized() (blocks []chain.StoredBlock, err error) {
 func (s *Store) PutHandoff(record *types.FinalizedRecord) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.database.execute("INSERT OR IGNORE INTO handoffs VALUES (?, ?)", record.SetNumber, durable.Seal(record))
+	if err := s.database.execute("INSERT OR IGNORE INTO handoffs VALUES (?, ?)", record.SetNumber, durable.Seal(record)); err != nil {
+		return err
+	}
+	return s.commit()
 }
 
 // GetHandoffs implements chain.Archive.
@@ -204,7 +213,18 @@ func (s *Store) commitFinality(finality *chain.Finality) error {
 	if err := s.putSetting("finality", finality); err != nil {
 		return err
 	}
-	return s.commit()
+	if err := s.commit(); err != nil {
+		return err
+	}
+	return s.noteFinality(finality)
+}
+
+func (s *Store) noteFinality(finality *chain.Finality) error {
+	entry, err := s.getEntry(finality.Root)
+	if err == nil {
+		s.finalizedSlot, s.finalizedHorizon = entry.Signed.Header.Slot, finality.Horizon
+	}
+	return err
 }
 
 // Reset implements chain.Store.
@@ -212,7 +232,7 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	if err := s.PutCheckpointState(snapshot); err != nil {
 		return err
 	}
-	if err := s.syncCheckpoint(0); err != nil {
+	if err := s.syncCheckpoint(s.getCheckpoints()[0]); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -226,7 +246,7 @@ func (s *Store) Reset(block *types.SignedBlock, snapshot *chain.Snapshot, finali
 	if err := s.insertFinalized(block); err != nil {
 		return err
 	}
-	if err := s.commitFinality(finality); err != nil {
+	if err := cmp.Or(s.commitFinality(finality), s.updateEarliestSlot()); err != nil {
 		return err
 	}
 	return s.deleteCheckpoints(func(index int, _ *snapshotFile) bool { return index > 0 })

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"syscall"
 
-	_ "github.com/mattn/go-sqlite3" // Registers the driver.
+	"github.com/mattn/go-sqlite3"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -36,14 +37,30 @@ func openDatabase(path string) (*database, error) {
 	}
 	connection, err := pool.Conn(context.Background())
 	if err != nil {
-		return nil, errors.Join(err, pool.Close())
+		return nil, errors.Join(classifyError(err), pool.Close())
 	}
-	// On macOS, fsync alone leaves the data in the drive's cache.
-	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON")
+	// On macOS, fsync alone leaves the data in the drive's cache. After a failed fsync the write-ahead log may
+	// be only in the page cache, where no later fsync finds it, so the checkpoint writes its pages again.
+	_, err = connection.ExecContext(context.Background(), "PRAGMA fullfsync = ON; PRAGMA checkpoint_fullfsync = ON; PRAGMA wal_checkpoint(TRUNCATE)")
 	if err != nil {
-		return nil, errors.Join(err, connection.Close(), pool.Close())
+		return nil, errors.Join(classifyError(err), connection.Close(), pool.Close())
 	}
 	return &database{pool: pool, connection: connection, statements: map[string]*sql.Stmt{}}, nil
+}
+
+// classifyError marks SQLite's reports of corruption as durable.ErrDamaged.
+func classifyError(err error) error {
+	if cause, found := errors.AsType[sqlite3.Error](err); found && (cause.Code == sqlite3.ErrCorrupt || cause.Code == sqlite3.ErrNotADB) {
+		return fmt.Errorf("%w: %w", durable.ErrDamaged, err)
+	}
+	return err
+}
+
+// IsSystemError reports whether err comes from the operating system or from SQLite.
+func IsSystemError(err error) bool {
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	_, isSQLite := errors.AsType[sqlite3.Error](err)
+	return isErrno || isSQLite
 }
 
 func (d *database) prepare(query string) (statement *sql.Stmt, err error) {
@@ -74,7 +91,7 @@ func (d *database) execute(query string, arguments ...any) error {
 		_, err = statement.Exec(arguments...)
 	}
 	if err != nil {
-		d.failure = fmt.Errorf("write to the database: %w", err)
+		d.failure = fmt.Errorf("write to the database: %w", classifyError(err))
 	}
 	return d.failure
 }
@@ -92,7 +109,7 @@ func (d *database) commit() error {
 func (d *database) scanRows(query string, arguments []any, visit func() error, targets ...any) error {
 	if d.failure == nil {
 		if err := d.runQuery(query, arguments, visit, targets); err != nil {
-			d.failure = fmt.Errorf("read from the database: %w", err)
+			d.failure = fmt.Errorf("read from the database: %w", classifyError(err))
 		}
 	}
 	return d.failure

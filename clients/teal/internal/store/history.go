@@ -1,8 +1,11 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/durable"
@@ -12,12 +15,16 @@ import (
 // GetEarliestSlot returns the slot from which the store has every block of the head's chain.
 func (s *Store) GetEarliestSlot() uint64 { return s.earliestSlot.Load() }
 
+// updateEarliestSlot must follow the commit of the blocks that it reports.
 func (s *Store) updateEarliestSlot() error {
-	slots, err := queryColumn[uint64](s.database, "SELECT coalesce(max(slot), 0) FROM blocks WHERE has_parent = 0")
-	if err == nil {
-		s.earliestSlot.Store(slots[0])
+	entry, err := queryFirst[blockEntry](s.database, "SELECT entry FROM blocks WHERE has_parent = 0 ORDER BY slot DESC LIMIT 1")
+	if errors.Is(err, chain.ErrNotFound) {
+		entry = new(blockEntry)
+	} else if err != nil {
+		return err
 	}
-	return err
+	s.earliestSlot.Store(entry.Signed.Header.Slot)
+	return nil
 }
 
 // insertFinalized adds a finalized block whose parent may be missing.
@@ -26,48 +33,92 @@ func (s *Store) insertFinalized(block *types.SignedBlock) error {
 	if err != nil && !errors.Is(err, chain.ErrNotFound) {
 		return err
 	}
-	if err := s.insertBlock(block.Header.ComputeRoot(), block, err == nil || block.Header.Height == 0, nil); err != nil {
-		return err
-	}
-	return s.updateEarliestSlot()
+	return s.insertBlock(block.Header.ComputeRoot(), block, err == nil || block.Header.Height == 0, nil)
 }
 
-// PutAncestor adds the verified parent of the block at the earliest slot (SYNC-BACKFILL-1). It
-// returns chain.ErrNotFound if retention has deleted that child.
-func (s *Store) PutAncestor(childRoot types.Root, block *types.SignedBlock) error {
+// PutAncestor adds the verified ancestors of the block at the earliest slot, from its parent down to at most the
+// first stored one (SYNC-BACKFILL-1). No read sees them before they are durable. It returns chain.ErrNotFound if
+// retention has deleted that child.
+func (s *Store) PutAncestor(childRoot types.Root, blocks ...*types.SignedBlock) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if _, err := s.getEntry(childRoot); err != nil {
 		return err
 	}
-	if err := s.database.execute("UPDATE blocks SET has_parent = 1 WHERE root = ?", childRoot[:]); err != nil {
-		return err
-	}
-	return s.insertFinalized(block)
+	s.database.failure = s.insertAncestors(childRoot, blocks)
+	return cmp.Or(s.commit(), s.updateEarliestSlot())
 }
 
-// GetFinalizedHeaders returns up to count stored finalized headers with slots in first..last. They
-// need not be contiguous.
-func (s *Store) GetFinalizedHeaders(first, last uint64, count int) ([]types.SignedBlockHeader, error) {
+func (s *Store) insertAncestors(childRoot types.Root, blocks []*types.SignedBlock) error {
+	for _, block := range blocks {
+		if err := s.database.execute("UPDATE blocks SET has_parent = 1 WHERE root = ?", childRoot[:]); err != nil {
+			return err
+		}
+		childRoot = block.Header.ComputeRoot()
+		if _, err := s.getEntry(childRoot); !errors.Is(err, chain.ErrNotFound) {
+			return err
+		}
+		if err := s.insertFinalized(block); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetFinalizedHeaders returns the first count stored finalized headers with slots in first..last. They are
+// contiguous from the earliest slot on. The headers' links show that the index has skipped none.
+func (s *Store) GetFinalizedHeaders(first, last uint64, count int) (headers []types.SignedBlockHeader, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	entries, err := querySealed[blockEntry](s.database, "SELECT entry FROM blocks WHERE effects IS NULL AND slot BETWEEN ? AND ? ORDER BY slot LIMIT ?",
-		min(first, types.MaxSlot), min(last, types.MaxSlot), count)
-	headers := make([]types.SignedBlockHeader, len(entries))
-	for index, entry := range entries {
-		if slot := entry.Signed.Header.Slot; slot < first || slot > last {
-			return nil, fmt.Errorf("%w: the index of finalized blocks gave slot=%d, expected %d..%d", durable.ErrDamaged, slot, first, last)
-		}
-		headers[index] = entry.Signed
+	last = min(last, s.finalizedSlot)
+	if first > last {
+		return nil, nil
 	}
-	return headers, err
+	entries, err := querySealed[blockEntry](s.database, "SELECT entry FROM blocks WHERE effects IS NULL AND slot >= ? ORDER BY slot LIMIT ?", first, count)
+	if err != nil {
+		return nil, err
+	}
+	for index, entry := range entries {
+		header := &entry.Signed.Header
+		if header.Slot < first || header.Slot > s.finalizedSlot {
+			return nil, fmt.Errorf("%w: the index of finalized blocks gave slot=%d, expected %d..%d", durable.ErrDamaged, header.Slot, first, s.finalizedSlot)
+		}
+		if index == 0 || header.Height != headers[index-1].Header.Height+1 {
+			if err := s.checkNoneSkipped(first, header); err != nil {
+				return nil, err
+			}
+		}
+		if header.Slot <= last {
+			headers = append(headers, entry.Signed)
+		}
+		if header.Slot >= last || len(headers) == count {
+			return headers, nil
+		}
+		first = header.Slot + 1
+	}
+	return nil, fmt.Errorf("%w: the index of finalized blocks ends before slot=%d, expected it to reach %d", durable.ErrDamaged, first, s.finalizedSlot)
 }
 
 // GetRecord returns the first adopted record whose source block has the lowest slot at or above slot.
 func (s *Store) GetRecord(slot uint64) (*types.FinalizedRecord, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return queryFirst[types.FinalizedRecord](s.database, "SELECT record FROM records WHERE source_slot >= ? ORDER BY source_slot, boundary LIMIT 1", min(slot, types.MaxSlot))
+	var results [2][]byte
+	for position, indexName := range []string{"sqlite_autoindex_records_1", "redundant_record_slots"} {
+		query := "SELECT record FROM records INDEXED BY " + indexName + " WHERE source_slot >= ? ORDER BY source_slot, boundary LIMIT 1"
+		rows, err := queryColumn[[]byte](s.database, query, min(slot, types.MaxSlot))
+		if err != nil {
+			return nil, err
+		}
+		results[position] = slices.Concat(rows...)
+	}
+	if !bytes.Equal(results[0], results[1]) {
+		return nil, fmt.Errorf("%w: the two indices of the records differ at slot=%d", durable.ErrDamaged, slot)
+	}
+	if len(results[0]) == 0 {
+		return nil, chain.ErrNotFound
+	}
+	return durable.Unseal[types.FinalizedRecord](results[0])
 }
 
 // Prune deletes the finalized blocks, records and index below cutoffSlot (NODE-STORE-5), except the

@@ -11,8 +11,9 @@ import (
 )
 
 // formatVersion covers the database, the block files and the snapshots (NODE-STORE-1). Version 3 may
-// have states and undo logs of the extended shape; those of version 2 decode unchanged.
-const formatVersion = 3
+// have states and undo logs of the extended shape; those of version 2 decode unchanged. Version 4 counts its
+// commits, and has two redundant indices and the times of finalization.
+const formatVersion = 4
 
 // SettingAddressBook names the stored addressbook.Saved.
 const SettingAddressBook = "address_book"
@@ -44,6 +45,15 @@ var version3Statements = []string{
 		INSERT INTO sparse_segments SELECT segment FROM numbers`,
 }
 
+// SQLite has no checksums, and a lookup cannot tell a damaged index entry from an absent one. Where nothing
+// else would contradict the result, the store therefore repeats the lookup in a second index.
+var version4Statements = []string{
+	`CREATE INDEX redundant_block_roots ON blocks (root)`,
+	`CREATE INDEX redundant_record_slots ON records (source_slot, boundary)`,
+	`CREATE TABLE finality_times (clock_slot INTEGER PRIMARY KEY, entry BLOB NOT NULL)`,
+	`PRAGMA user_version = 4`,
+}
+
 // version2Peers is the address book of format version 2.
 type version2Peers struct {
 	Records []struct {
@@ -63,13 +73,16 @@ func (s *Store) migrateSchema() error {
 		err = s.executeAll(schema)
 	case versions[0] == 2:
 		err = s.migrateAddressBook()
-	default:
-		err = fmt.Errorf("format_version=%d, expected 2 or %d (NODE-STORE-1)", versions[0], formatVersion)
+	case versions[0] != 3:
+		err = fmt.Errorf("format_version=%d, expected 2 to %d (NODE-STORE-1)", versions[0], formatVersion)
+	}
+	if err == nil && versions[0] < 3 {
+		err = s.executeAll(version3Statements)
 	}
 	if err != nil {
 		return err
 	}
-	if err := s.executeAll(version3Statements); err != nil {
+	if err := s.executeAll(version4Statements); err != nil {
 		return err
 	}
 	return s.database.commit()

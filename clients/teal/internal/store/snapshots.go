@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sort"
 	"strings"
 	"sync"
 
@@ -56,7 +57,7 @@ func openSnapshots(directory string) (*snapshots, error) {
 	s := &snapshots{directory: directory}
 	for _, entry := range entries {
 		path := filepath.Join(directory, entry.Name())
-		switch file, readErr := readTrailer(path); {
+		switch file, readErr := readCheckedTrailer(path); {
 		case durable.IsLost(readErr):
 			err = errors.Join(err, os.Remove(path))
 		case readErr != nil:
@@ -69,6 +70,15 @@ func openSnapshots(directory string) (*snapshots, error) {
 	}
 	slices.SortFunc(s.heads, compareNewestFirst)
 	return s, err
+}
+
+// readCheckedTrailer is readTrailer for a file all of whose chunks are intact.
+func readCheckedTrailer(path string) (*snapshotFile, error) {
+	file, err := readTrailer(path)
+	for index := 0; err == nil && index < len(file.Chunks); index++ {
+		_, err = file.readChunk(index)
+	}
+	return file, err
 }
 
 func readTrailer(path string) (*snapshotFile, error) {
@@ -165,7 +175,7 @@ func (s *snapshots) DeferCheckpointState(snapshot *chain.Snapshot) {
 // deletes all but two.
 func (s *Store) SyncCheckpointStates() error {
 	// A concurrent Finalize or Reset may have deleted the file.
-	if err := s.syncCheckpoint(0); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err := s.syncCheckpoint(s.getCheckpoints()[0]); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	s.mutex.Lock()
@@ -238,19 +248,28 @@ func (s *snapshots) listServedCheckpoints() (files []*snapshotFile) {
 	return append(files, s.checkpoints...)
 }
 
-func (s *snapshots) syncCheckpoint(index int) error {
-	return durable.SyncPaths(s.getCheckpoints()[index].path, s.directory)
+// syncCheckpoint makes a checkpoint state durable. After a failed fsync a later one would succeed without
+// writing, so the file is then deleted if a restart can rebuild it from an older one.
+func (s *snapshots) syncCheckpoint(checkpoint *snapshotFile) error {
+	err := durable.SyncPaths(checkpoint.path, s.directory)
+	if err != nil {
+		return errors.Join(err, s.deleteCheckpoints(func(index int, file *snapshotFile) bool { return file == checkpoint && index+1 < len(s.checkpoints) }))
+	}
+	return err
 }
 
-// trimCheckpoints keeps the two newest checkpoint states, the older of which it makes durable.
-func (s *snapshots) trimCheckpoints() error {
-	if len(s.getCheckpoints()) <= 2 {
+// trimCheckpoints keeps the two newest checkpoint states that the committed finality covers, the older of which
+// it makes durable. A restart cannot use the newer ones, so they do not count. It requires the store's mutex.
+func (s *Store) trimCheckpoints() error {
+	checkpoints, epochStart := s.getCheckpoints(), s.identity.Config.GetEpochStart(s.finalizedHorizon)
+	lastKeptIndex := 1 + sort.Search(len(checkpoints), func(index int) bool { return checkpoints[index].Header.Slot <= epochStart })
+	if len(checkpoints) <= lastKeptIndex+1 {
 		return nil
 	}
-	if err := s.syncCheckpoint(1); err != nil {
+	if err := s.syncCheckpoint(checkpoints[lastKeptIndex]); err != nil {
 		return err
 	}
-	return s.deleteCheckpoints(func(index int, _ *snapshotFile) bool { return index > 1 })
+	return s.deleteCheckpoints(func(_ int, file *snapshotFile) bool { return file.Header.Slot < checkpoints[lastKeptIndex].Header.Slot })
 }
 
 func (s *snapshots) deleteCheckpoints(isObsolete func(index int, file *snapshotFile) bool) (err error) {

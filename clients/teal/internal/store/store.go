@@ -6,11 +6,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -22,7 +20,13 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
-const clientName = "teal"
+const (
+	clientName   = "teal"
+	databaseName = "chain.sqlite"
+)
+
+// HeldDirectoryName is the subdirectory of a data directory that package heldlog uses.
+const HeldDirectoryName = "held"
 
 // Identity is what a node keeps of its genesis, so that a restart does not compute it again.
 type Identity struct {
@@ -38,11 +42,15 @@ type Store struct {
 	lock         *flock.Flock
 	earliestSlot atomic.Uint64
 
-	mutex    sync.Mutex // Guards the fields below.
-	database *database
-	files    *blockfile.Files
-	identity *Identity
-	index    indexBuffer
+	mutex       sync.Mutex // Guards the fields below.
+	database    *database
+	files       *blockfile.Files
+	identity    *Identity
+	index       indexBuffer
+	commits     *durable.Register[uint64]
+	commitCount uint64
+	// finalizedSlot and finalizedHorizon are those of the committed finality.
+	finalizedSlot, finalizedHorizon uint64
 }
 
 // Open locks a data directory, and creates it if need be.
@@ -51,13 +59,10 @@ func Open(directory string) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := durable.MakeDirectory(directory); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return nil, err
 	}
-	if err := claimDirectory(directory); err != nil {
-		return nil, err
-	}
-	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, "lock"))}
+	s := &Store{directory: directory, lock: flock.New(filepath.Join(directory, lockName))}
 	s.index.jitterRows = rand.IntN(flushRows)
 	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
 		return nil, fmt.Errorf("lock datadir=%s (NODE-STORE-1): %w", directory, cmp.Or(err, errors.New("another process holds the lock")))
@@ -68,25 +73,21 @@ func Open(directory string) (*Store, error) {
 	return s, nil
 }
 
-// claimDirectory marks directory as teal's, and fails if another client owns it (NODE-STORE-1).
-func claimDirectory(directory string) error {
-	path := filepath.Join(directory, "client")
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return durable.ReplaceFile(path, []byte(clientName+"\n"))
-	}
-	if owner := strings.TrimSpace(string(data)); err == nil && owner != clientName {
-		return fmt.Errorf("datadir=%s belongs to client=%q, expected %q (NODE-STORE-1)", directory, owner, clientName)
-	}
-	return err
-}
-
 func (s *Store) load() (err error) {
-	s.database, err = openDatabase(filepath.Join(s.directory, "chain.sqlite"))
+	if err := claimDirectory(s.directory); err != nil {
+		return err
+	}
+	if err := syncDirectory(s.directory); err != nil {
+		return err
+	}
+	s.database, err = openDatabase(filepath.Join(s.directory, databaseName))
 	if err != nil {
 		return err
 	}
 	if err := s.migrateSchema(); err != nil {
+		return err
+	}
+	if err := cmp.Or(s.checkSmallTables(), s.loadCommitCount()); err != nil {
 		return err
 	}
 	s.files, err = blockfile.Open(filepath.Join(s.directory, "blocks"))
@@ -99,13 +100,21 @@ func (s *Store) load() (err error) {
 	}
 	s.identity, err = getSetting[Identity](s, "identity")
 	if errors.Is(err, chain.ErrNotFound) {
-		// States without a database are left from an interrupted start or a lost file.
+		if err := s.checkEmpty(); err != nil {
+			return err
+		}
+		// The genesis state may be left from an interrupted start.
 		return s.deleteCheckpoints(func(int, *snapshotFile) bool { return true })
 	} else if err != nil {
 		return err
 	}
 	finality, err := s.GetFinality()
-	if err != nil {
+	if err == nil {
+		err = s.noteFinality(finality)
+	}
+	if errors.Is(err, chain.ErrNotFound) {
+		return fmt.Errorf("%w: %s lacks the finalized block", durable.ErrDamaged, databaseName)
+	} else if err != nil {
 		return err
 	}
 	// A crash may have come between the state of a later checkpoint and the record that finalizes it.
@@ -173,11 +182,12 @@ func (s *Store) Sync() error {
 	return s.commit()
 }
 
+// commit makes the open transaction durable. After a failure no read succeeds, since it could see that transaction.
 func (s *Store) commit() error {
-	if err := s.files.Sync(); err != nil {
-		return err
+	if s.database.inTransaction && s.database.failure == nil {
+		s.database.failure = s.commitAndCount()
 	}
-	return s.database.commit()
+	return s.database.failure
 }
 
 // Close syncs and releases the directory.

@@ -232,6 +232,7 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	for index, block := range slices.Backward(older) {
 		testchain.Check(t, joiner.store.PutAncestor(blocks[index+1].Header.ComputeRoot(), block))
 	}
+	testchain.Check(t, joiner.crash(func() {})) // What a read can see of the backfill is durable.
 	joiner.checkIndexed(blocks, true)
 	if slot := joiner.store.GetEarliestSlot(); slot != 0 {
 		t.Fatalf("earliest slot=%d after the backfill, expected 0", slot)
@@ -242,19 +243,6 @@ func TestCheckpointSyncBackfillAndRetention(t *testing.T) {
 	server.checkIndexed(blocks[10:server.GetHead().Header.Height], true)
 	if _, err := server.getReader().GetHeaders(1, types.MaxSlot, 64); !errors.Is(err, history.ErrUnavailable) || server.store.GetEarliestSlot() != blocks[10].Header.Slot {
 		t.Fatalf("headers error=%v and earliest slot=%d, expected %v and %d", err, server.store.GetEarliestSlot(), history.ErrUnavailable, blocks[10].Header.Slot)
-	}
-}
-
-func TestStatesOfALostDatabaseAreDeleted(t *testing.T) {
-	builder := testchain.New(t, 50, 4, 100)
-	f := newFixture(t, builder)
-	f.extend(builder, 20, true)
-	testchain.Check(t, errors.Join(f.store.Close(), os.Remove(filepath.Join(f.directory, "chain.sqlite"))))
-	var err error
-	f.store, err = store.Open(f.directory)
-	testchain.Check(t, err)
-	if f.store.GetIdentity() != nil || len(f.store.ListCheckpointStates()) > 0 {
-		t.Fatalf("states=%d, expected an empty store", len(f.store.ListCheckpointStates()))
 	}
 }
 

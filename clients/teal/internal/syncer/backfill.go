@@ -11,6 +11,9 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
+// maxBackfillBatchBytes is the size from which fetched blocks are stored before their response ends.
+const maxBackfillBatchBytes = 1 << 20
+
 // runBackfill fetches the history below the earliest stored block (SYNC-BACKFILL-1).
 func (s *Syncer) runBackfill(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -35,15 +38,23 @@ func (s *Syncer) backfillOnce(ctx context.Context) bool {
 	for _, status := range slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.EarliestSlot >= earliestSlot }) {
 		s.handleFailure(&status, s.fetchAncestors(ctx, status.Key, &headers[0].Header, floor))
 		if s.store.GetEarliestSlot() != earliestSlot {
-			s.node.ExitOnError(s.store.Sync())
 			return true
 		}
 	}
 	return false
 }
 
+// fetchAncestors stores the valid blocks of one response in batches, each with one commit.
 func (s *Syncer) fetchAncestors(ctx context.Context, key types.EdKey, child *types.BlockHeader, floor uint64) error {
-	groups := s.node.GetView().HeadCore.Groups
+	var batch []*types.SignedBlock
+	groups, batchChild, batchBytes := s.node.GetView().HeadCore.Groups, child, 0
+	storeBatch := func() {
+		if err := s.store.PutAncestor(batchChild.ComputeRoot(), batch...); !errors.Is(err, chain.ErrNotFound) {
+			s.node.ExitOnError(err)
+		}
+		batch, batchChild, batchBytes = nil, child, 0
+	}
+	defer storeBatch()
 	request := &wire.AncestorsRequest{Root: child.ParentRoot, Count: wire.MaxRequestBlocks}
 	return s.peers.Request(ctx, key, wire.RequestAncestors, request, func(payload []byte) error {
 		block, err := types.Decode[types.SignedBlock](payload)
@@ -53,11 +64,13 @@ func (s *Syncer) fetchAncestors(ctx context.Context, key types.EdKey, child *typ
 		if block.Header.ComputeRoot() != child.ParentRoot || block.Body.GetRoot() != block.Header.BodyRoot || !proof.HasValidSignature(s.verifier, groups, block) {
 			return types.Reject("SYNC-BACKFILL-1", types.CodeWrongAncestor, "the block at slot=%d lacks the root %#x, its body or its signature", block.Header.Slot, child.ParentRoot)
 		}
-		if err := s.store.PutAncestor(child.ComputeRoot(), block); !errors.Is(err, chain.ErrNotFound) {
-			s.node.ExitOnError(err)
+		batch, batchBytes, child = append(batch, block), batchBytes+len(payload), &block.Header
+		if batchBytes >= maxBackfillBatchBytes {
+			storeBatch()
 		}
-		child = &block.Header
-		if child.Slot <= floor || s.store.GetEarliestSlot() != child.Slot {
+		// storeBatch reports any other error of this lookup.
+		_, err = s.store.GetHeader(child.ParentRoot)
+		if child.Slot <= floor || !errors.Is(err, chain.ErrNotFound) || s.store.GetEarliestSlot() != batchChild.Slot {
 			return wire.ErrStopReading
 		}
 		return nil

@@ -33,7 +33,6 @@ const (
 	maxHeadAgeSlots      = 2
 	maxJustifiedAgeSlots = 4
 	maxTickGapSlots      = 4
-	proofTimeoutTicks    = 4
 	maxReplaySlots       = 64
 	// Only a live chain has correct ready members to outweigh a false horizon.
 	maxLiveChainAgeSlots = 8
@@ -49,18 +48,15 @@ type Need struct {
 // CallsForFetch reports whether anything must be requested.
 func (n Need) CallsForFetch() bool { return n.Record || n.Blocks }
 
-// GetNeed compares a status with the tree.
-func GetNeed(tree *chain.Chain, status *wire.Status, nowMs int64) (need Need) {
-	horizon := tree.GetFinalizedHorizon()
-	if waiting := tree.GetWaitingRecord(); waiting != nil {
-		horizon = max(horizon, waiting.GetHorizon(&tree.Verifier.Config))
-		need.Blocks = status.FinalizedHorizon >= horizon && tree.GetFailure(waiting.GetSource().Root) == nil
-	}
+// GetNeed compares a status with the chain. No block of the tree outranks the head.
+func GetNeed(network *types.Network, view *chain.View, status *wire.Status, nowMs int64) (need Need) {
+	horizon := max(view.FinalizedHorizon, view.WaitingHorizon)
+	need.Blocks = view.IsProofWaiting && status.FinalizedHorizon >= horizon && !view.HasFailed(view.WaitingRoot)
 	need.Record = status.FinalizedHorizon > horizon
-	if status.Head != tree.GetHead().Header {
+	if status.Head != view.GetHead().Header {
 		root := status.Head.ComputeRoot()
-		need.IsHeadUnusable = tree.Verifier.IsFuture(status.Head.Slot, nowMs) && root != tree.Verifier.GenesisRoot || tree.GetFailure(root) != nil
-		need.Blocks = need.Blocks || !need.IsHeadUnusable && status.Head.Outranks(&tree.GetHead().Header) && tree.GetEntry(root) == nil
+		need.IsHeadUnusable = network.IsFuture(status.Head.Slot, nowMs) && root != network.GenesisRoot || view.HasFailed(root)
+		need.Blocks = need.Blocks || !need.IsHeadUnusable && status.Head.Outranks(&view.GetHead().Header)
 	}
 	return need
 }
@@ -92,9 +88,14 @@ type Pass struct {
 	Delay time.Duration
 	// CompletedMembers has the members of which a live peer completed the pass.
 	CompletedMembers map[uint64]bool
+	// VouchingMembers has those of which such a peer also vouched, as of EndedAt.
+	VouchingMembers map[uint64]bool
+	EndedAt         time.Time
+	// AheadMembers has the members with an authenticated peer, live or not, that calls for a fetch.
+	AheadMembers map[uint64]bool
 	// SampledStake is that of the members with a live peer. Of it, UnusableStake announces only heads that
-	// this node cannot use, and AheadStake has a peer that calls for a fetch.
-	SampledStake, UnusableStake, AheadStake uint64
+	// this node cannot use.
+	SampledStake, UnusableStake uint64
 	// ReadyHorizons has, for each member, the highest finalized_horizon of its live peers that are ready.
 	ReadyHorizons map[uint64]uint64
 }
@@ -104,11 +105,10 @@ type Observation struct {
 	ClockSlot        int64
 	Head             *types.BlockHeader
 	IsProofWaiting   bool
-	ProofSlots       chain.ProofSlots
 	FinalizedHorizon uint64
 	Voters           *committee.Committee
-	// IsIsolated is true if peers are configured and none is live.
-	IsIsolated bool
+	// IsIsolated is the condition of SYNC-RETURN-1 (b), and IsThirdAhead that of (d) without its wait.
+	IsIsolated, IsThirdAhead bool
 }
 
 // Machine holds the state of SYNC-ROUND-2 and SYNC-RETURN-1. It is not safe for concurrent use.
@@ -116,39 +116,15 @@ type Machine struct {
 	State State
 	// HasSynced is the store's record that this node has been synced before.
 	HasSynced bool
-	// AssumesSynced waives the quarter of the stake until the node is first ready.
+	// AssumesSynced waives the conditions on the members that vouch until the node is first ready.
 	AssumesSynced bool
 	OwnMember     uint64
-	LastTickSlot  int64
 	SlotDuration  time.Duration
-	// proofSlots has the reach of the verified proofs as of each recent tick, oldest first.
-	proofSlots [proofTimeoutTicks + 1]chain.ProofSlots
 }
 
 // IsClockStep reports whether two readings of the clock slot meet SYNC-RETURN-1 (a).
 func IsClockStep(lastTickSlot, clockSlot int64) bool {
 	return max(clockSlot-lastTickSlot, lastTickSlot-clockSlot) > maxTickGapSlots
-}
-
-// HandleTick checks whether a ready node has fallen behind (SYNC-RETURN-1). It returns the cause if the node has returned to syncing.
-func (m *Machine) HandleTick(observation Observation) (cause string) {
-	earlier, due := m.proofSlots[0], m.proofSlots[1]
-	earlierSlot := max(earlier.EpochSource, earlier.BlockHorizon)
-	switch {
-	case m.State != StateReady:
-	case IsClockStep(m.LastTickSlot, observation.ClockSlot):
-		cause = "the process was paused or the clock stepped"
-	case observation.IsIsolated:
-		cause = "no peer is live"
-	case due.EpochSource > max(earlierSlot, observation.Head.JustifiedSlot), due.BlockHorizon > max(earlierSlot, observation.FinalizedHorizon):
-		cause = "the head is behind a finality proof"
-	}
-	if cause != "" {
-		m.State = StateSyncing
-	}
-	copy(m.proofSlots[:], m.proofSlots[1:])
-	m.LastTickSlot, m.proofSlots[proofTimeoutTicks] = observation.ClockSlot, observation.ProofSlots
-	return cause
 }
 
 // Verdict says whether a finished sync pass lets the node become ready (SYNC-ROUND-2).
@@ -174,7 +150,7 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	if pass.IsConfigured && len(pass.CompletedMembers) == 0 {
 		return VerdictSyncing
 	}
-	if isFinalityBehind(pass, observation) {
+	if observation.IsIsolated || observation.IsThirdAhead || isFinalityBehind(pass, observation) {
 		return VerdictLacksStake
 	}
 	isRecent := int64(observation.Head.Slot) >= observation.ClockSlot-maxHeadAgeSlots
@@ -184,11 +160,11 @@ func (m *Machine) HandlePass(pass Pass, observation Observation) Verdict {
 	case isCertified:
 	case !isRecent && !isSettled, pass.IsConfigured && pass.Delay < m.SlotDuration:
 		return VerdictSyncing
-	case pass.IsConfigured && !m.AssumesSynced && !m.hasQuarter(pass, observation.Voters),
-		!isRecent && 3*pass.AheadStake >= observation.Voters.GetActiveStake():
+	case pass.IsConfigured && !m.AssumesSynced && !m.isVouchedFor(pass, observation.Voters, isRecent),
+		!isRecent && 3*SumStake(observation.Voters, pass.AheadMembers) >= observation.Voters.GetActiveStake():
 		return VerdictLacksStake
 	}
-	m.State, m.HasSynced, m.AssumesSynced, m.LastTickSlot = StateReady, true, false, observation.ClockSlot
+	m.State, m.HasSynced, m.AssumesSynced = StateReady, true, false
 	return VerdictReady
 }
 
@@ -205,12 +181,13 @@ func isFinalityBehind(pass Pass, observation Observation) bool {
 	return 2*aheadStake > readyStake && int64(observation.Head.JustifiedSlot) >= observation.ClockSlot-maxLiveChainAgeSlots
 }
 
-func (m *Machine) hasQuarter(pass Pass, voters *committee.Committee) bool {
-	var stake uint64
+// isVouchedFor reports whether more than a third of the stake vouches for the head. For one that is not
+// recent, a member with a peer that knows better does not count.
+func (m *Machine) isVouchedFor(pass Pass, voters *committee.Committee, isRecent bool) bool {
+	isCounted := map[uint64]bool{}
 	for _, member := range voters.ListStakedMembers() {
-		if pass.CompletedMembers[member] || member == m.OwnMember && m.HasSynced {
-			stake += voters.GetMemberStake(member)
-		}
+		vouches := pass.VouchingMembers[member] || member == m.OwnMember && m.HasSynced
+		isCounted[member] = vouches && (isRecent || !pass.AheadMembers[member])
 	}
-	return 4*stake >= voters.GetActiveStake()
+	return ExceedsThird(SumStake(voters, isCounted), voters.GetActiveStake())
 }

@@ -54,6 +54,10 @@ func (s *Syncer) runPassAndWait(ctx context.Context, syncingSince time.Time) {
 	}
 
 	isNew := func(status wire.PeerStatus) bool {
+		mayVouch := status.IsEstablished && status.ReceivedAt.After(pass.EndedAt) && status.IsFresh(&s.verifier.Config, s.node.GetTimeMs())
+		if mayVouch && pass.CompletedMembers[status.Member] && !pass.VouchingMembers[status.Member] {
+			return true
+		}
 		return !slices.ContainsFunc(known, func(old wire.PeerStatus) bool {
 			return old.Key == status.Key && old.IsLive == status.IsLive && old.FinalizedHorizon >= status.FinalizedHorizon &&
 				(old.Head == status.Head || !pass.CompletedMembers[status.Member] || !s.getNeed(&status).Blocks)
@@ -115,33 +119,42 @@ func (s *Syncer) checkDelivery(status *wire.PeerStatus, needBefore Need) {
 
 // describePass compares the peers with the chain after a pass over statuses.
 func (s *Syncer) describePass(statuses []wire.PeerStatus, syncingSince time.Time) Pass {
-	pass := Pass{IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, CompletedMembers: map[uint64]bool{}, ReadyHorizons: map[uint64]uint64{}}
-	usable, hasUsableHead, isAhead := s.listUsable(), map[uint64]bool{}, map[uint64]bool{}
-	for _, status := range s.peers.ListStatuses() {
+	view, nowMs, network := inspect(s, (*chain.Chain).GetView), s.node.GetTimeMs(), s.verifier.Network
+	pass := Pass{
+		IsConfigured: s.node.ArePeersConfigured(), SyncingSince: syncingSince, EndedAt: time.Now(), ReadyHorizons: map[uint64]uint64{},
+		CompletedMembers: map[uint64]bool{}, VouchingMembers: map[uint64]bool{}, AheadMembers: map[uint64]bool{},
+	}
+	usable, hasUsableHead := s.listUsable(), map[uint64]bool{}
+	for _, status := range listAuthenticated(s.peers) {
+		need, member := GetNeed(network, view, &status.Status, nowMs), status.Member
+		pass.AheadMembers[member] = pass.AheadMembers[member] || need.CallsForFetch()
 		if !status.IsLive {
 			continue
 		}
-		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
-		need, isUsable, member := s.getNeed(&status), slices.ContainsFunc(usable, hasKey), status.Member
 		hasUsableHead[member] = hasUsableHead[member] || !need.IsHeadUnusable
-		isAhead[member] = isAhead[member] || need.CallsForFetch()
 		if status.IsReady {
 			pass.ReadyHorizons[member] = max(pass.ReadyHorizons[member], status.FinalizedHorizon)
 		}
+		hasKey := func(other wire.PeerStatus) bool { return other.Key == status.Key }
+		index := slices.IndexFunc(statuses, hasKey)
+		if index < 0 || !slices.ContainsFunc(usable, hasKey) {
+			continue
+		}
 		// A status from before a pause completes no pass (SYNC-ROUND-4).
-		if index := slices.IndexFunc(statuses, hasKey); isUsable && index >= 0 && statuses[index].ReceivedAt.After(syncingSince) && s.getNeed(&statuses[index]) == (Need{}) {
-			pass.CompletedMembers[member] = true
+		initial := &statuses[index]
+		if !initial.ReceivedAt.After(syncingSince) || GetNeed(network, view, &initial.Status, nowMs) != (Need{}) {
+			continue
+		}
+		pass.CompletedMembers[member] = true
+		if status.IsEstablished && (initial.IsFresh(&network.Config, nowMs) || status.IsFresh(&network.Config, nowMs) && !need.CallsForFetch()) {
+			pass.VouchingMembers[member] = true
 		}
 	}
-	voters := s.node.GetView().HeadSchedule
 	for member, isUsable := range hasUsableHead {
-		stake := voters.GetMemberStake(member)
+		stake := view.HeadSchedule.GetMemberStake(member)
 		pass.SampledStake += stake
 		if !isUsable {
 			pass.UnusableStake += stake
-		}
-		if isAhead[member] {
-			pass.AheadStake += stake
 		}
 	}
 	return pass

@@ -23,6 +23,7 @@ const (
 // Peers is the peer port; see p2p.Host.
 type Peers interface {
 	ListStatuses() []wire.PeerStatus
+	ListSilentStatuses() []wire.PeerStatus
 	Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func(payload []byte) error) error
 	Penalize(key types.EdKey, amount int, cause error)
 }
@@ -162,5 +163,7 @@ func inspect[T any](s *Syncer, read func(*chain.Chain) T) (result T) {
 }
 
 func (s *Syncer) getNeed(status *wire.PeerStatus) Need {
-	return inspect(s, func(tree *chain.Chain) Need { return GetNeed(tree, &status.Status, s.node.GetTimeMs()) })
+	return inspect(s, func(tree *chain.Chain) Need {
+		return GetNeed(s.verifier.Network, tree.GetView(), &status.Status, s.node.GetTimeMs())
+	})
 }

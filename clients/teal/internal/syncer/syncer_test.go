@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -28,6 +29,8 @@ type fixedStatusPeers struct {
 
 func (*passRecorder) ArePeersConfigured() bool             { return true }
 func (p fixedStatusPeers) ListStatuses() []wire.PeerStatus { return slices.Clone(p.statuses) }
+
+func (fixedStatusPeers) ListSilentStatuses() []wire.PeerStatus { return nil }
 
 type passRecorder struct {
 	Node
@@ -62,5 +65,20 @@ func TestOnlyStatusOfCurrentPeriodCompletesPass(t *testing.T) {
 				t.Errorf("receive_offset=%s: passes=%+v, expected one with %d completed members", receiveOffset, node.passes, expectedCount)
 			}
 		})
+	}
+}
+
+func TestOnlyAFreshStatusOfAnEstablishedPeerVouches(t *testing.T) {
+	builder := testchain.New(t, 4, 1, 8)
+	tree := newGenesisChain(t, builder)
+	fresh, delayed := wire.Status{Head: tree.GetHead().Header, ClockMs: 2000}, wire.Status{Head: tree.GetHead().Header, ClockMs: 2001}
+	statuses := []wire.PeerStatus{{Status: fresh, IsEstablished: true}, {Status: fresh}, {Status: delayed, IsEstablished: true}}
+	for index := range statuses {
+		status := &statuses[index]
+		status.Key, status.Member, status.IsLive, status.ReceivedAt = types.EdKey{byte(index)}, uint64(index), true, time.Now()
+	}
+	pass := New(&passRecorder{tree: tree}, fixedStatusPeers{statuses: statuses}, nil, builder.Verifier, slog.New(slog.DiscardHandler)).describePass(statuses, time.Time{})
+	if len(pass.CompletedMembers) != 3 || !maps.Equal(pass.VouchingMembers, map[uint64]bool{0: true}) {
+		t.Errorf("completed=%v and vouching=%v, expected all three and only member 0", pass.CompletedMembers, pass.VouchingMembers)
 	}
 }

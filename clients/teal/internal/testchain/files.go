@@ -15,7 +15,7 @@ import (
 )
 
 // WriteNodeFiles writes a network directory and a node's key and credential, and returns options
-// that use directory for them and for the store.
+// that use directory for them and a subdirectory for the store.
 func WriteNodeFiles(directory string, genesis []byte, genesisRoot types.Root, seed []byte, credential *wire.SignedCredential) (*options.Options, error) {
 	var err error
 	for name, data := range map[string][]byte{
@@ -25,7 +25,7 @@ func WriteNodeFiles(directory string, genesis []byte, genesisRoot types.Root, se
 		err = errors.Join(err, os.WriteFile(filepath.Join(directory, name), data, 0o600), os.Chmod(filepath.Join(directory, name), 0o600))
 	}
 	return &options.Options{
-		NetworkDirectory: directory, DataDirectory: directory, NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
+		NetworkDirectory: directory, DataDirectory: filepath.Join(directory, "data"), NodeKeyFile: filepath.Join(directory, "key"), CredentialFile: filepath.Join(directory, "credential"),
 		ListenAddress: "127.0.0.1", AdvertiseAddress: "127.0.0.1", HTTPAddress: "127.0.0.1", ServeRate: 1 << 20, HTTPRateLimit: 1,
 	}, err
 }

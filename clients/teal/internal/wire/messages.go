@@ -18,6 +18,7 @@ const (
 	KindPartRequest         = 4
 	KindBlockPart           = 5
 	KindHighestCertificate  = 6
+	KindSynced              = 7
 	KindTransferBatch       = 16
 	KindLinkState           = 17
 	KindPointVote           = 18
@@ -41,6 +42,7 @@ const (
 	KindSeenVote            = 42
 	KindPublishBlock        = 43
 	KindCertified           = 44
+	KindNodeClock           = 45
 )
 
 // Frame kinds of a request.

@@ -26,12 +26,14 @@ const (
 	PenaltyInvalid = 100
 )
 
-// PeerStatus is the latest status of a live peer or an unverified peer.
+// PeerStatus is the latest status of an authenticated peer or an unverified peer.
 type PeerStatus struct {
 	Status
 	Key    types.EdKey
 	IsLive bool
-	// Member is authenticated only if IsLive.
+	// IsEstablished is true once the peer has sent Synced or a ready status (NET-STATUS-4).
+	IsEstablished bool
+	// Member is not authenticated for an unverified peer.
 	Member uint64
 	// Certificate is the unverified one that followed the status (NET-STATUS-3), or nil.
 	Certificate *types.Certificate
@@ -48,6 +50,28 @@ func (p *PeerStatus) Update(status *Status, now time.Time) {
 		p.ChangedAt = now
 	}
 	p.Status, p.ReceivedAt, p.Certificate = *status, now, nil
+	p.IsEstablished = p.IsEstablished || status.IsReady
+}
+
+// The greatest ages of a fresh status and of a current peer's status (NET-STATUS-5).
+const (
+	freshSlots   = 2
+	currentSlots = 5
+)
+
+func (p *PeerStatus) getAgeMs(nowMs int64) uint64 {
+	ownMs := uint64(max(nowMs, 0))
+	return max(p.ClockMs, ownMs) - min(p.ClockMs, ownMs)
+}
+
+// IsFresh reports whether the status was written within 2 slots of nowMs.
+func (p *PeerStatus) IsFresh(config *types.Config, nowMs int64) bool {
+	return p.getAgeMs(nowMs) <= freshSlots*config.SlotDurationMs
+}
+
+// IsCurrent reports whether the peer is live and its status was written within 5 slots of nowMs.
+func (p *PeerStatus) IsCurrent(config *types.Config, nowMs int64) bool {
+	return p.IsLive && p.getAgeMs(nowMs) <= currentSlots*config.SlotDurationMs
 }
 
 // IsRecent reports whether a status has arrived in the last 4 slots.

@@ -15,6 +15,9 @@ type NodeStatus struct {
 	ProposalSlots []uint64 `max:"8"`
 }
 
+// NodeClock precedes each NodeStatus, and tells how much stake agrees with the node's clock (SERVE-1).
+type NodeClock struct{ ClockMs, ClockStake, TotalStake uint64 }
+
 // Offer asks a signer to vote for a block.
 type Offer struct {
 	Header      types.BlockHeader

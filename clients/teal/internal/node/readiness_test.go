@@ -1,0 +1,48 @@
+package node
+
+import (
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// statusPorts has fixed statuses of live peers.
+type statusPorts struct {
+	idlePorts
+	statuses []wire.PeerStatus
+}
+
+func (statusPorts) HasBootNodes() bool                { return true }
+func (p statusPorts) ListStatuses() []wire.PeerStatus { return slices.Clone(p.statuses) }
+
+func TestReadinessExpiresWhileTheLedgerIsLocked(t *testing.T) {
+	f := newFixture(t, 0)
+	f.becomeReady()
+	f.Ledger.mutex.Lock()
+	for slot := range int64(7) {
+		f.clockSlot.Store(slot)
+		f.lastTickSlot.Store(slot)
+		if actual := f.GetSnapshot().IsReady(); actual != (slot <= 4) {
+			t.Errorf("is_ready=%t after %d slots, expected %t", actual, slot, !actual)
+		}
+	}
+	f.Ledger.mutex.Unlock()
+	f.Ledger.withLock(func() {})
+	if actual, _ := f.Ledger.GetSyncState(); actual != syncer.StateSyncing {
+		t.Errorf("state=%s once the lock is free, expected syncing", actual)
+	}
+}
+
+func TestDelayedStatusesDoNotKeepANodeReady(t *testing.T) {
+	for ageSlots, isReadyExpected := range map[int64]bool{5: true, 6: false} {
+		f := newFixture(t, 10)
+		status := wire.Status{ClockMs: uint64(f.Network.GetSlotStartMs(10 - ageSlots)), Head: f.builder.Block.Header}
+		f.Host = statusPorts{statuses: []wire.PeerStatus{{Status: status, Member: 1, IsLive: true}}}
+		f.becomeReady()
+		if actual := f.GetSnapshot().IsReady(); actual != isReadyExpected {
+			t.Errorf("age_slots=%d: is_ready=%t, expected %t", ageSlots, actual, isReadyExpected)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package node
+
+import (
+	"errors"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
+	"puddlewick.example/puddlewick/clients/teal/internal/heldlog"
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
+	"puddlewick.example/puddlewick/clients/teal/internal/testchain"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
+)
+
+// importBlocks imports count consecutive blocks, each in its slot, and runs that slot's maintenance.
+func (f *fixture) importBlocks(t *testing.T, count int, isCertified bool) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range count {
+		block := f.builder.ExtendRandomly(random, 1, 1, isCertified)
+		f.clockSlot.Store(int64(block.Header.Slot))
+		f.lastTickSlot.Store(int64(block.Header.Slot))
+		testchain.Check(t, f.Ledger.ImportFetched(block))
+		newScheduler(f.Node).runHalfSlot()
+	}
+}
+
+func (f *fixture) restartNode(t *testing.T) {
+	testchain.Check(t, f.Close())
+	testchain.Check(t, f.openNode(t, f.Options))
+}
+
+func TestQueuedTransferIsDurableBeforeItIsReported(t *testing.T) {
+	for _, query := range []string{"status", "queue"} {
+		f := newFixture(t, 1)
+		f.becomeReady()
+		answers, err := f.Transfers.acceptTransfers(f.builder.SignTransfer(types.Transfer{})[:])
+		testchain.Check(t, err)
+		if query == "status" {
+			_, err = f.Transfers.GetStatuses([]types.TransferID{answers[0].ID})
+		} else {
+			_, err = f.Transfers.ReadQueue(0, 0, 1)
+		}
+		information, statErr := os.Stat(filepath.Join(f.Options.DataDirectory, "held", "00000000.log"))
+		testchain.Check(t, errors.Join(err, statErr))
+		if information.Size() < heldlog.RecordSize {
+			t.Errorf("query=%s: the log has %d bytes, expected a record", query, information.Size())
+		}
+	}
+}
+
+func TestRetentionCountsFromFinalizationAcrossARestart(t *testing.T) {
+	f := newFixture(t, 1)
+	f.Options.RetainEpochs = 2
+	f.importBlocks(t, 40, false)
+	f.importBlocks(t, 17, true) // The second of them finalizes the stall.
+	if slot := f.store.GetEarliestSlot(); slot != 0 {
+		t.Fatalf("earliest_slot=%d within 16 slots of the stall's end, expected 0", slot)
+	}
+	f.restartNode(t)
+	f.importBlocks(t, 9, true)
+	if slot := f.store.GetEarliestSlot(); slot < 32 {
+		t.Errorf("earliest_slot=%d an epoch after the retention period, expected at least 32", slot)
+	}
+}
+
+func TestDamageThatARequestFindsEndsTheProcess(t *testing.T) {
+	f := newFixture(t, 1)
+	f.importBlocks(t, 1, true)
+	var cause error
+	f.Exit = func(err error) { cause = err }
+	testchain.Check(t, os.Truncate(filepath.Join(f.Options.DataDirectory, "blocks", "00000000.log"), 0))
+	request := ssz.Encode(&wire.AncestorsRequest{Root: f.builder.Block.Header.ComputeRoot(), Count: 1})
+	err := newPeerHandler(f.Node).ServeRequest(wire.RequestAncestors, request, nil)
+	if !errors.Is(cause, durable.ErrDamaged) {
+		t.Errorf("exit cause=%v after error=%v, expected %v", cause, err, durable.ErrDamaged)
+	}
+}
+
+func TestMissingHeldDirectoryIsDamage(t *testing.T) {
+	f := &fixture{builder: testchain.New(t, 4, 1, 8)}
+	settings := f.builder.WriteOptions(t.TempDir())
+	testchain.Check(t, f.openNode(t, settings))
+	testchain.Check(t, errors.Join(f.Close(), os.RemoveAll(filepath.Join(settings.DataDirectory, "held"))))
+	if err := f.openNode(t, settings); !errors.Is(err, durable.ErrDamaged) {
+		t.Errorf("error=%v, expected %v", err, durable.ErrDamaged)
+	}
+}
