@@ -214,12 +214,15 @@ func (s *signerService) sendStatus(sessions ...*signerSession) {
 	if !snapshot.IsReady() {
 		clear(proposalSlots)
 	}
+	survey := n.SurveyPeers(snapshot, nowMs)
+	clock := &wire.NodeClock{ClockMs: uint64(nowMs), ClockStake: survey.ClockStake, TotalStake: survey.TotalStake}
 	status := wire.NodeStatus{
 		State: uint8(snapshot.State), PeerClockMs: uint64(n.GetPeerClockMs(nowMs)), Head: n.Faults.FilterSignerHeader(ledger.chain.GetHead().Header),
 	}
 	for _, session := range sessions {
 		session.wasReady = snapshot.IsReady()
 		status.ProposalSlots = slices.Compact(slices.Clone(proposalSlots[session.origin.GroupID]))
+		session.SendFrame(wire.EncodeFrame(wire.KindNodeClock, clock))
 		session.SendFrame(wire.EncodeFrame(wire.KindNodeStatus, &status))
 	}
 }
