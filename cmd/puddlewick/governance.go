@@ -15,6 +15,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/devnet"
 	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -58,6 +59,9 @@ func (c *connection) printOperation(output io.Writer, isJSON bool, file *governa
 		strings.Join(description.Effects, "\n"), description.Root, file.GenesisRoot, description.Authority, description.Nonce, expiry, description.ApprovedBy)
 	if err == nil && len(description.UnverifiedMembers) > 0 {
 		_, err = fmt.Fprintf(output, "  Unverified:  %v, signed with keys that are not those members' at slot %d\n", description.UnverifiedMembers, state.Core.Slot)
+	}
+	if missing := file.CheckPossession(c.network.Config); err == nil && missing != nil {
+		_, err = fmt.Fprintf(output, "  Missing:     %v\n", missing)
 	}
 	return err
 }
@@ -118,6 +122,14 @@ With --devnet and no member, it approves as every member of the devnet.
 func (f *memberKeyFlags) approveOperation(c *connection, core *types.StateCore, file *governance.File) error {
 	if c.devnet != nil && f.keyPath == "" && !f.hasIndex() {
 		return devnet.ApproveOperation(c.devnet, file)
+	}
+	if rotation := file.GetRotation(); rotation != nil && f.keyPath != "" {
+		if err := f.openKey(c); err != nil {
+			return err
+		}
+		if keys.GetPublicKey(f.key) == rotation.PublicKey {
+			return file.Approve(rotation.Member, f.key)
+		}
 	}
 	member, key, err := f.readMemberKey(c, core)
 	if err != nil {

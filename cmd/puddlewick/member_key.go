@@ -31,6 +31,13 @@ func addMemberKeyFlags(command *cobra.Command) *memberKeyFlags {
 
 func (f *memberKeyFlags) hasIndex() bool { return f.command.Flags().Changed("member") }
 
+func (f *memberKeyFlags) openKey(c *connection) (err error) {
+	if f.key == nil {
+		f.key, err = genesis.OpenMemberKey(f.keyPath, c.network.Config)
+	}
+	return err
+}
+
 // readMemberKey returns the member and its key. Without --member it looks the key up in core.
 func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (member uint64, key crypto.Signer, err error) {
 	if f.keyPath == "" {
@@ -39,9 +46,7 @@ func (f *memberKeyFlags) readMemberKey(c *connection, core *types.StateCore) (me
 		}
 		return f.index, c.devnet.Seed.DeriveMemberKey(f.index), nil
 	}
-	if f.key == nil {
-		f.key, err = genesis.OpenMemberKey(f.keyPath, c.network.Config)
-	}
+	err = f.openKey(c)
 	if err != nil || f.hasIndex() {
 		return f.index, f.key, err
 	}

@@ -47,16 +47,21 @@ func compareApprovals(first, second Approval) int {
 
 // NewFile drafts an operation with its authority's next nonce in core. member is ignored for a consortium kind.
 func NewFile(genesisRoot types.Root, core *types.StateCore, payload types.Payload, member, expirySlot uint64) (*File, error) {
-	nonce := core.GovernanceNonce
 	if types.IsConsortiumKind(payload.Kind()) {
 		member = 0
 	} else if err := CheckActiveMember(core, member); err != nil {
 		return nil, err
-	} else {
-		nonce = core.Members[member].Nonce
 	}
-	operation, err := types.NewOperation(payload, member, nonce, expirySlot)
+	operation, err := types.NewOperation(payload, member, getNextNonce(core, payload.Kind(), member), expirySlot)
 	return &File{FormatVersion: formatVersion, GenesisRoot: genesisRoot, Operation: operation}, err
+}
+
+// getNextNonce requires that member exists in core, unless kind is one of the consortium.
+func getNextNonce(core *types.StateCore, kind uint8, member uint64) uint64 {
+	if types.IsConsortiumKind(kind) {
+		return core.GovernanceNonce
+	}
+	return core.Members[member].Nonce
 }
 
 // ReadFile reads an operation for the chain genesisRoot and verifies each approval under its stated key.
@@ -160,14 +165,14 @@ func (f *File) Merge(other *File) error {
 }
 
 // classifyApprovals returns the approvals under the key of an active member in core, and the members
-// that have only other approvals.
+// that have only other approvals. A rotation's signature by its new key is neither.
 func (f *File) classifyApprovals(core *types.StateCore) (verified []types.Approval, unverifiedMembers []uint64) {
-	isVerified := map[uint64]bool{}
+	isVerified, rotation := map[uint64]bool{}, f.GetRotation()
 	for _, approval := range f.Approvals {
 		if CheckActiveMember(core, approval.Member) == nil && core.Members[approval.Member].PublicKey == approval.PublicKey {
 			verified = append(verified, types.Approval{Member: approval.Member, Signature: approval.Signature})
 			isVerified[approval.Member] = true
-		} else {
+		} else if rotation == nil || approval.PublicKey != rotation.PublicKey {
 			unverifiedMembers = append(unverifiedMembers, approval.Member)
 		}
 	}

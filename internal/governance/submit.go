@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/rule"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/transition"
@@ -57,14 +59,17 @@ func WaitForState(ctx context.Context, pool *sdk.Pool, state sdk.ID, isReached f
 
 // Submit submits the operation and waits until a block on the chain of tip (sdk.Head or
 // sdk.Finalized) has it. It looks for the operation itself, because another one can use its nonce.
-// Calling it again for an operation that is not yet finalized is safe.
+// Only the finalized chain decides a failure. Calling it again for an operation that is not yet finalized is safe.
 func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File, tip sdk.ID) (Result, error) {
+	if err := file.CheckPossession(config); err != nil {
+		return Result{}, err
+	}
 	finalized, err := GetManifest(ctx, pool, sdk.Finalized)
 	if err != nil {
 		return Result{}, err
 	}
 	if transition.IsNonceUsed(&finalized.Core, file.Operation) {
-		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used in the finalized state, by this operation or by another; nothing was submitted", file.Operation.Nonce)
+		return Result{}, fmt.Errorf("GOV-3: nonce=%d is already used in the finalized state, by this operation or by another; this run submitted nothing. Check its effect before you draft a new one", file.Operation.Nonce)
 	}
 	if err := submitUnlessIncluded(ctx, pool, file); err != nil {
 		return Result{}, err
@@ -72,7 +77,7 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	search := chainSearch{operation: file.Operation, afterSlot: finalized.Core.Slot, examined: map[types.Root]bool{}}
 	resubmitInterval := resubmitSlots * time.Duration(config.SlotDurationMs) * time.Millisecond
 	for lastSubmission := time.Now(); ; {
-		outcome, err := sdk.Call(ctx, pool, func(client *sdk.Client) (searchOutcome, error) { return search.examineChain(ctx, client, tip) })
+		outcome, err := sdk.Call(ctx, pool, func(client *sdk.Client) (searchOutcome, error) { return search.findOutcome(ctx, client, tip) })
 		if err == nil && outcome.isDecided && outcome.failure == nil && tip == sdk.Finalized {
 			outcome.result.OpenedAccounts, err = listOpenedAccounts(ctx, pool, file.Operation, outcome.result.BlockRoot, finalized)
 		}
@@ -93,7 +98,8 @@ func Submit(ctx context.Context, pool *sdk.Pool, config types.Config, file *File
 	}
 }
 
-// submitUnlessIncluded does nothing if the head has already used the operation's nonce.
+// submitUnlessIncluded does nothing if the head has already used the operation's nonce. It returns
+// an error only if no node can have accepted the operation, and the refusal leaves nothing to search for.
 func submitUnlessIncluded(ctx context.Context, pool *sdk.Pool, file *File) error {
 	head, err := GetManifest(ctx, pool, sdk.Head)
 	if err != nil || transition.IsNonceUsed(&head.Core, file.Operation) {
@@ -103,7 +109,20 @@ func submitUnlessIncluded(ctx context.Context, pool *sdk.Pool, file *File) error
 	if err != nil {
 		return err
 	}
-	_, err = sdk.Call(ctx, pool, func(client *sdk.Client) (types.Root, error) { return client.SubmitOperation(ctx, signed) })
+	mayBeAccepted := false
+	_, err = sdk.Call(ctx, pool, func(client *sdk.Client) (types.Root, error) {
+		root, err := client.SubmitOperation(ctx, signed)
+		refusal, isAnswer := errors.AsType[*sdk.Error](err)
+		if !isAnswer || refusal.StatusCode >= http.StatusInternalServerError {
+			mayBeAccepted = true
+		}
+		return root, err
+	})
+	// The node may have imported a block with the operation since, or be on a branch that lacks it.
+	isNonceTaken := errors.Is(err, sdk.Code(rule.WrongOperationNonce)) && file.Operation.Nonce == getNextNonce(&head.Core, file.Operation.Kind, file.Operation.Member)
+	if mayBeAccepted || isNonceTaken || errors.Is(err, sdk.Code(rule.OperationExpired)) {
+		return nil
+	}
 	return err
 }
 
@@ -119,6 +138,15 @@ type searchOutcome struct {
 	isDecided bool
 	result    Result
 	failure   error
+}
+
+// findOutcome takes a success from the chain of tip, and a failure only from the finalized chain.
+func (s *chainSearch) findOutcome(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {
+	outcome, err := s.examineChain(ctx, client, tip)
+	if outcome.failure == nil || tip == sdk.Finalized {
+		return outcome, err
+	}
+	return s.examineChain(ctx, client, sdk.Finalized)
 }
 
 func (s *chainSearch) examineChain(ctx context.Context, client *sdk.Client, tip sdk.ID) (searchOutcome, error) {

@@ -7,10 +7,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"puddlewick.example/puddlewick/protocol/ed25519"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/reference/builder"
 	"puddlewick.example/puddlewick/sdk"
@@ -127,4 +130,65 @@ func TestRefusedTokenEndsTheWait(t *testing.T) {
 		_, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized)
 		expectError(t, err, "with a valid token")
 	})
+}
+
+func TestUnfinalizedBranchDecidesNoFailure(t *testing.T) {
+	chain := newTestChain()
+	file := chain.newIssueFile(t)
+	_, err := chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, types.Issue{Account: 1, Amount: 6}) })
+	if !errors.Is(err, context.DeadlineExceeded) || strings.Contains(err.Error(), "again") {
+		t.Errorf("error=%v, expected a timeout while the other operation is not finalized", err)
+	}
+	chain = newTestChain()
+	_, err = chain.submitFile(t, chain.draftFile(t, issuePayload, 1, 0, 1, 2), sdk.Head, func(count int) {
+		if count == 1 {
+			chain.Advance()
+		}
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Errorf("error=%v, expected a timeout while only the head has reached expiry_slot", err)
+	}
+}
+
+func TestLostResponseIsNoRefusal(t *testing.T) {
+	for name, respond := range map[string]sdktest.TransportFunc{
+		"no_response": func(*http.Request) (*http.Response, error) { return nil, io.ErrUnexpectedEOF },
+		"submitted_elsewhere": func(request *http.Request) (*http.Response, error) {
+			return &http.Response{Request: request, StatusCode: http.StatusBadRequest, Body: io.NopCloser(strings.NewReader(`{"code":400,"error":"wrong_operation_nonce"}`))}, nil
+		},
+	} {
+		chain := newTestChain()
+		file := chain.newIssueFile(t)
+		synctest.Test(t, func(t *testing.T) {
+			applyOnce := sync.OnceFunc(func() {
+				chain.ApplyOperation(0, issuePayload)
+				chain.Advance()
+			})
+			pool := chain.NewPool(0, sdktest.TransportFunc(func(request *http.Request) (*http.Response, error) {
+				if request.Method != http.MethodPost {
+					return chain.RoundTrip(request)
+				}
+				applyOnce()
+				return respond(request)
+			}))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			if result, err := Submit(ctx, pool, chain.Config, file, sdk.Finalized); err != nil || !result.Finalized {
+				t.Errorf("%s: result=%+v and error=%v, expected the finalized operation", name, result, err)
+			}
+		})
+	}
+}
+
+func TestRotationNeedsSignatureByNewKey(t *testing.T) {
+	chain := newTestChain()
+	chain.Config.IsDevelopment = false
+	nextKey := ed25519.NewKeyFromSeed([32]byte{7})
+	payload := types.RotateMemberKey{Member: 3, PublicKey: keys.GetPublicKey(nextKey)}
+	file := chain.draftFile(t, payload, builder.NewOperation(chain.state, 0, payload).ExpirySlot, 0, 1, 2)
+	_, err := chain.submitFile(t, file, sdk.Head, func(int) { t.Error("submitted a rotation to a key that nobody has shown to hold") })
+	expectError(t, err, "has not signed")
+	must(t, file.Approve(payload.Member, nextKey))
+	_, err = chain.submitFile(t, file, sdk.Head, func(int) { chain.ApplyOperation(0, payload) })
+	must(t, err)
 }
