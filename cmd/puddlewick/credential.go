@@ -94,6 +94,9 @@ func newProcessCredentialCommand(role uint8) *cobra.Command {
 		if err := genesis.CheckPublicKeys(issuer.config, subject); err != nil {
 			return err
 		}
+		if err := issuer.CheckKey(path, subject, issuer.core); err != nil {
+			return err
+		}
 		return issuer.Install(path, role, subject)
 	})
 }

@@ -150,6 +150,7 @@ func readConfigureOptions(command *cobra.Command, flags *registryFlags, lifetime
 		Network: c.network, Finalized: &finalized.Core, Head: &finalized.Core,
 		Now: time.Now(), ExpiryTime: uint64(expiryTime.Unix()), ExpiryJitterSeconds: lifetime.getJitterSeconds(),
 	}
+	options.MayLackRevocations = flags.usesGenesis() && c.network.Config.SlotAt(options.Now.UnixMilli()) > 0
 	if len(flags.nodeURLs) == 0 {
 		return options, nil
 	}

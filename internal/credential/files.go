@@ -33,11 +33,11 @@ func (i Issuer) WriteToken(path string) error {
 	return writeSecret(path, []byte(token+"\n"))
 }
 
-// Install issues a credential with a new serial into a node's or signer's credential file, which it
+// Install issues a credential into a node's or signer's credential file, which it
 // creates if need be. It replaces the issuer's earlier credentials there and keeps those signed by
 // another key, so that one under the member's next key can be installed before the rotation.
 func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
-	signed, err := i.signCredential(role, subject, i.generateSerial())
+	signed, err := i.signCredential(role, subject, i.deriveSerial(subject))
 	if err != nil {
 		return err
 	}
@@ -90,28 +90,6 @@ func readVerified(path string, member uint64, genesisRoot types.Root, memberKeys
 		return nil, fmt.Errorf("%s has no credential for this network with a signature by %s", path, slices.Compact(memberKeys))
 	}
 	return verified, nil
-}
-
-// ReadSerialToRevoke returns the serial whose revocation leaves a file without a valid credential. member must exist in core.
-func ReadSerialToRevoke(path string, member uint64, genesisRoot types.Root, core *types.StateCore) (uint64, error) {
-	credentials, err := readVerified(path, member, genesisRoot, core.Members[member].PublicKey)
-	if err != nil {
-		return 0, err
-	}
-	var serials []uint64
-	for _, credential := range credentials {
-		if !IsRevoked(credential, core) {
-			serials = append(serials, credential.Serial)
-		}
-	}
-	switch len(serials) {
-	case 0:
-		return 0, fmt.Errorf("%s: serial=%d is already revoked", path, credentials[0].Serial)
-	case 1:
-		return serials[0], nil
-	default:
-		return 0, fmt.Errorf("%s has serials=%v, expected one; revoke each by its serial", path, serials)
-	}
 }
 
 func parseToken(text string) (signed types.SignedCredential, isToken bool) {

@@ -58,12 +58,16 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 		if err != nil {
 			return nil, err
 		}
-		for _, credential := range verified {
-			if IsRevoked(credential, core) {
-				return nil, fmt.Errorf("%s: serial=%d is revoked, expected a valid credential; remove the file, or replace its key", path, credential.Serial)
-			}
+		previous := verified[0]
+		if previous.Role != types.RoleAPIToken {
+			err = i.CheckKey(path, previous.Subject, core)
+		} else if IsRevoked(previous, core) {
+			err = fmt.Errorf("%s: serial=%d is revoked, expected a valid token; remove the file", path, previous.Serial)
 		}
-		credentials[index] = verified[0]
+		if err != nil {
+			return nil, err
+		}
+		credentials[index] = previous
 	}
 	for index, previous := range credentials {
 		path := paths[index]
@@ -81,15 +85,17 @@ func (i Issuer) Renew(paths []string, core *types.StateCore) (writtenPaths []str
 }
 
 // renewToken keeps a token by another key, which is the one that works until the rotation.
+// Its successor has the same serial, so that one revocation covers both.
 func (i Issuer) renewToken(path string) (writtenPath string, err error) {
 	previous, err := ReadFile(path)
 	if err != nil {
 		return "", err
 	}
+	serial := i.generateSerial()
 	if !i.HasSigned(previous[0]) {
-		path += nextTokenSuffix
+		path, serial = path+nextTokenSuffix, previous[0].Credential.Serial
 	}
-	token, err := i.signToken(i.generateSerial())
+	token, err := i.signToken(serial)
 	if err != nil {
 		return "", err
 	}

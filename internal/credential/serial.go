@@ -20,6 +20,13 @@ func (i Issuer) generateSerial() uint64 {
 	return appendChecksum(rand.Uint64N(1<<serialRandomBits), i.Member, i.GenesisRoot)
 }
 
+// deriveSerial gives all credentials for one node or signer key the same serial. One revocation then
+// covers its renewals and those by the member's next key, and the chain shows that the key is revoked.
+func (i Issuer) deriveSerial(subject [32]byte) uint64 {
+	digest := sha256.Sum256(subject[:])
+	return appendChecksum(binary.BigEndian.Uint64(digest[:])>>(64-serialRandomBits), i.Member, i.GenesisRoot)
+}
+
 // HasValidChecksum reports whether serial can have been generated for member on this chain. A
 // mistyped serial, or another member's, passes with a probability of 2^-16.
 func HasValidChecksum(serial, member uint64, genesisRoot types.Root) bool {

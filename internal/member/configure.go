@@ -27,7 +27,9 @@ type ConfigureOptions struct {
 	// Finalized gives the member's index. Head gives its group ids, because the set change that
 	// registers them may need their own votes to be finalized. Both may be the genesis state.
 	Finalized, Head *types.StateCore
-	Now             time.Time
+	// MayLackRevocations is true if those are the genesis state although the network has started.
+	MayLackRevocations bool
+	Now                time.Time
 	// ExpiryTime and ExpiryJitterSeconds apply to new credentials, as in credential.Issuer.
 	ExpiryTime, ExpiryJitterSeconds uint64
 }
@@ -81,7 +83,7 @@ func (d *Directory) Configure(options ConfigureOptions) (Configuration, error) {
 	c := configurator{ConfigureOptions: options, specs: specs, issuer: credential.Issuer{
 		Member: member, Key: d.Key, GenesisRoot: options.Network.GenesisRoot, ExpiryTime: options.ExpiryTime, ExpiryJitterSeconds: options.ExpiryJitterSeconds,
 	}}
-	c.nodeKeys, err = d.readNodeKeys(member, options.Head)
+	c.nodeKeys, err = d.readNodeKeys(c.issuer, options)
 	if err != nil {
 		return Configuration{}, err
 	}
@@ -119,7 +121,7 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 	if err != nil {
 		return err
 	}
-	err = c.ensureCredential(filepath.Join(result.Path, nodeconfig.NodeCredentialFileName), types.RoleNode, keys.GetPublicKey(nodeKey))
+	err = c.ensureCredential(result, nodeconfig.NodeCredentialFileName, types.RoleNode, keys.GetPublicKey(nodeKey))
 	if err != nil || isPresent(filepath.Join(result.Path, nodeconfig.NodeFileName)) {
 		return err
 	}
@@ -129,12 +131,20 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 	return nodeconfig.WriteNode(result.Path, config)
 }
 
-// ensureCredential keeps a revoked credential, because a new one would admit the same key again.
-func (c *configurator) ensureCredential(path string, role uint8, subject types.EdKey) error {
+// ensureCredential only warns of a revoked key, so that the member's other nodes are still configured.
+func (c *configurator) ensureCredential(result *ConfiguredNode, fileName string, role uint8, subject types.EdKey) error {
+	path := filepath.Join(result.Path, fileName)
+	err := c.issuer.CheckKey(path, subject, c.Head)
+	if errors.Is(err, credential.ErrKeyRevoked) {
+		result.addWarning("%v", err)
+		return nil
+	}
+	if err != nil {
+		return err
+	}
 	shouldKeep := func(signed types.SignedCredential) bool {
-		isRevoked := credential.IsRevoked(signed.Credential, c.Head)
 		isDue := credential.GetExpiryTime(signed.Credential).Sub(c.Now) < credential.RenewalPeriod
-		return c.issuer.HasSigned(signed) && signed.Credential.Subject == subject && (isRevoked || !isDue)
+		return c.issuer.HasSigned(signed) && signed.Credential.Subject == subject && !isDue
 	}
 	existing, err := keys.ReadCredentialFile(path)
 	if err == nil && slices.ContainsFunc(existing, shouldKeep) {

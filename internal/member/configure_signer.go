@@ -44,7 +44,7 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 	}
 	result.IsSignerKeyMissing = !isPresent(filepath.Join(result.Path, nodeconfig.SignerKeyFileName))
 	if !result.IsSignerKeyMissing {
-		err := c.ensureSignerCredential(result.Path)
+		err := c.ensureSignerCredential(result)
 		if err != nil {
 			return err
 		}
@@ -64,12 +64,12 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 	return nodeconfig.WriteSigner(result.Path, config)
 }
 
-func (c *configurator) ensureSignerCredential(nodePath string) error {
-	signerKey, err := genesis.ReadKeyFile(filepath.Join(nodePath, nodeconfig.SignerKeyFileName), c.Network.Config)
+func (c *configurator) ensureSignerCredential(result *ConfiguredNode) error {
+	signerKey, err := genesis.ReadKeyFile(filepath.Join(result.Path, nodeconfig.SignerKeyFileName), c.Network.Config)
 	if err != nil {
 		return err
 	}
-	return c.ensureCredential(filepath.Join(nodePath, nodeconfig.SignerCredentialFileName), types.RoleSigner, keys.GetPublicKey(signerKey))
+	return c.ensureCredential(result, nodeconfig.SignerCredentialFileName, types.RoleSigner, keys.GetPublicKey(signerKey))
 }
 
 // updateSignerFile compares the existing file at path with the one that would be written now.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io/fs"
 	"path/filepath"
-	"slices"
 
 	"puddlewick.example/puddlewick/internal/credential"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
@@ -15,8 +14,9 @@ import (
 )
 
 var (
-	errNodeKeyMissing = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
-	errNodeKeyRevoked = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
+	errNodeKeyMissing   = errors.New("it has neither node.key nor node.credential; copy node.credential from the node's host")
+	errNodeKeyRevoked   = errors.New("its node.credential is revoked; copy the current node.key and node.credential from the node's host, or replace the key")
+	errNodeKeyUnchecked = errors.New("it may have been revoked since the genesis; add --node or a recent --checkpoint-bundle")
 )
 
 // nodeKeys is what the member directory shows about the keys that its signers should trust.
@@ -30,12 +30,12 @@ type nodeKeys struct {
 }
 
 // readNodeKeys takes no key from the contribution, which keeps a compromised key after it was replaced.
-func (d *Directory) readNodeKeys(member uint64, core *types.StateCore) (nodeKeys, error) {
+func (d *Directory) readNodeKeys(issuer credential.Issuer, options ConfigureOptions) (nodeKeys, error) {
 	result := nodeKeys{retired: map[types.EdKey]bool{}}
 	for index, node := range d.Contribution.Nodes {
-		publicKey, err := readNodePublicKey(d.GetNodePath(index), core)
+		publicKey, err := readNodePublicKey(d.GetNodePath(index), issuer, options)
 		isMissing, isRevoked := errors.Is(err, errNodeKeyMissing), errors.Is(err, errNodeKeyRevoked)
-		if isMissing || isRevoked {
+		if isMissing || isRevoked || errors.Is(err, errNodeKeyUnchecked) {
 			result.unknownKeyErr = fmt.Errorf("%s needs the current key of %s, but %w", nodeconfig.SignerFileName, d.GetNodePath(index), err)
 		} else if err != nil {
 			return nodeKeys{}, err
@@ -46,14 +46,16 @@ func (d *Directory) readNodeKeys(member uint64, core *types.StateCore) (nodeKeys
 		if !isMissing && publicKey != node.PublicKey {
 			result.retired[node.PublicKey] = true
 		}
-		result.candidates = append(result.candidates, nodeconfig.Candidate{Member: member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: publicKey}})
+		result.candidates = append(result.candidates, nodeconfig.Candidate{Member: issuer.Member, Node: signerconfig.Node{Client: node.Client, Address: node.DirectAddress, PublicKey: publicKey}})
 	}
 	return result, nil
 }
 
-// readNodePublicKey uses the key file, or else the credential's subject. It also returns the key with errNodeKeyRevoked.
-func readNodePublicKey(nodePath string, core *types.StateCore) (publicKey types.EdKey, err error) {
-	credentials, err := keys.ReadCredentialFile(filepath.Join(nodePath, nodeconfig.NodeCredentialFileName))
+// readNodePublicKey uses the key file, or else the credential's subject. It also returns the key
+// with errNodeKeyRevoked and errNodeKeyUnchecked.
+func readNodePublicKey(nodePath string, issuer credential.Issuer, options ConfigureOptions) (publicKey types.EdKey, err error) {
+	credentialPath := filepath.Join(nodePath, nodeconfig.NodeCredentialFileName)
+	credentials, err := keys.ReadCredentialFile(credentialPath)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return publicKey, err
 	}
@@ -68,11 +70,12 @@ func readNodePublicKey(nodePath string, core *types.StateCore) (publicKey types.
 	default:
 		publicKey = credentials[len(credentials)-1].Credential.Subject
 	}
-	isRevoked := func(signed types.SignedCredential) bool {
-		return signed.Credential.Subject == publicKey && credential.IsRevoked(signed.Credential, core)
-	}
-	if slices.ContainsFunc(credentials, isRevoked) {
+	err = issuer.CheckKey(credentialPath, publicKey, options.Head)
+	if errors.Is(err, credential.ErrKeyRevoked) {
 		return publicKey, errNodeKeyRevoked
 	}
-	return publicKey, nil
+	if err == nil && options.MayLackRevocations && len(credentials) > 0 {
+		return publicKey, errNodeKeyUnchecked
+	}
+	return publicKey, err
 }
