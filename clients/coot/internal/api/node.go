@@ -32,6 +32,10 @@ func (c *call) getSyncStatus() error {
 	} else if progress.Phase == "none" {
 		progress.Phase = "blocks"
 	}
+	survey := c.Syncer.SurveyPeers()
+	if syncState != syncer.Ready {
+		survey.ReachedStake = 0
+	}
 	finalizedSlot, sourceSlot := c.Chain.GetReportedFinality(view)
 	return c.writeData(object{
 		"head_slot": formatNumber(view.Head.Header.Slot), "sync_distance": formatNumber(uint64(max(0, c.Chain.Network.GetSlotAt(now)-int64(view.Head.Header.Slot)))),
@@ -39,7 +43,8 @@ func (c *call) getSyncStatus() error {
 		"phase": progress.Phase, "progress_percent": formatNumber(progress.Percent), "seconds_left": formatNumber(progress.SecondsLeft),
 		"clock_ms": formatNumber(uint64(now.UnixMilli())), "peer_clock_ms": formatNumber(c.GetPeerClockMs()),
 		"finalized_slot": formatNumber(finalizedSlot), "finalized_epoch": formatNumber(c.Chain.Network.GetEpoch(sourceSlot)),
-		"earliest_slot": formatNumber(view.Earliest.Header.Slot),
+		"earliest_slot": formatNumber(view.Earliest.Header.Slot), "backfill_slot": formatNumber(c.Chain.GetRetainedSlot(view)),
+		"reached_stake": formatNumber(survey.ReachedStake), "total_stake": formatNumber(survey.TotalStake),
 	})
 }
 

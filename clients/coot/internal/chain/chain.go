@@ -11,6 +11,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
@@ -146,7 +147,7 @@ func Open(options Options) (*Chain, error) {
 	}
 	mark := decodeValue[finalityMark](options.Store, c.index.Get(finalityKey))
 	if mark == nil {
-		return nil, fmt.Errorf("the store has no finalized block")
+		return nil, fmt.Errorf("the store has no finalized block: %w", pagefile.ErrDamaged)
 	}
 	view := &View{
 		Finalized: c.index.requireEntry(mark.FinalizedRoot), Earliest: c.index.requireEntry(mark.EarliestRoot), SourceSlot: mark.SourceSlot,

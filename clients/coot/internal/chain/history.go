@@ -10,44 +10,51 @@ import (
 // maxPrunedBlocks bounds one edit when --retain-epochs is first set on a long history. Later epochs prune the rest.
 const maxPrunedBlocks = 4096
 
-// getRetainedSlot returns the slot whose latest block is the oldest that the node keeps.
-func (c *Chain) getRetainedSlot(view *View) uint64 {
-	epoch := c.Network.GetEpoch(view.SourceSlot)
-	if !c.IsPinEstablished() {
-		return min(epoch, c.options.Pin.Epoch) * c.Network.SlotsPerEpoch
-	}
+// GetRetainedSlot returns the slot down to whose latest block the node backfills (API-SYNC-1).
+func (c *Chain) GetRetainedSlot(view *View) uint64 {
 	if c.options.RetainEpochs == 0 {
 		return 0
 	}
-	return (epoch - min(epoch, c.options.RetainEpochs)) * c.Network.SlotsPerEpoch
+	epoch := c.Network.GetEpoch(view.SourceSlot)
+	epoch -= min(epoch, c.options.RetainEpochs)
+	if !c.IsPinEstablished() {
+		epoch = min(epoch, c.options.Pin.Epoch)
+	}
+	return epoch * c.Network.SlotsPerEpoch
 }
 
 // GetMissingAncestor returns the root of the next block to backfill, if there is one (SYNC-BACKFILL-1).
 func (c *Chain) GetMissingAncestor() (root types.Root, isMissing bool) {
 	view := c.GetView()
-	return view.Earliest.Header.ParentRoot, view.Earliest.Header.Slot > c.getRetainedSlot(view)
+	return view.Earliest.Header.ParentRoot, view.Earliest.Header.Slot > c.GetRetainedSlot(view)
 }
 
-// AddAncestor verifies and stores the block that GetMissingAncestor names.
-func (c *Chain) AddAncestor(block *types.Block) error {
+// VerifyAncestor checks the body and the signature of a block to backfill.
+func (c *Chain) VerifyAncestor(block *types.Block) error {
 	if err := transition.CheckBodyRoot(block); err != nil {
 		return err
 	}
 	if !c.Processor.VerifyProposerSignature(c.GetView().FinalizedState.Groups, &block.Header, block.Signature) {
 		return types.Reject("SYNC-BACKFILL-1", types.CodeBadBlockSignature, "the signature at slot=%d does not verify", block.Header.Slot)
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	if root, isMissing := c.GetMissingAncestor(); isMissing && root == block.Root {
-		entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
-		c.uncommittedCount++
-		c.applyEdit(func(edit *edit) {
-			c.index.addCanonical(entry)
-			edit.setEarliest(entry)
-			edit.needsCommit = edit.Earliest.Header.Slot <= c.getRetainedSlot(edit.View)
-		})
-	}
 	return nil
+}
+
+// AddAncestors stores verified blocks, newest first, as far as each is the next missing ancestor. They are durable before a query sees them.
+func (c *Chain) AddAncestors(blocks ...*types.Block) {
+	if len(blocks) == 0 {
+		return
+	}
+	c.lockAndApplyEdit(func(edit *edit) {
+		for _, block := range blocks {
+			if block.Root == edit.Earliest.Header.ParentRoot && edit.Earliest.Header.Slot > c.GetRetainedSlot(edit.View) {
+				entry := &Entry{block.Header, block.Signature, block.Root, c.store.AppendBlock(block, KindBackfilled)}
+				c.index.addCanonical(entry)
+				edit.setEarliest(entry)
+				edit.needsCommit = true
+			}
+		}
+	})
 }
 
 // setEarliest extends the gapless part of the history from a finalized block down through what is stored.
@@ -70,7 +77,7 @@ func (e *edit) pruneHistory() (prunedSlot uint64) {
 			snapshotSlot = max(snapshotSlot, entry.Header.Slot)
 		}
 	}
-	oldest := c.index.findAtOrBefore(min(snapshotSlot, c.getRetainedSlot(e.View)))
+	oldest := c.index.findAtOrBefore(min(snapshotSlot, c.GetRetainedSlot(e.View)))
 	deletedCount := 0
 	for entry := range c.index.scanEntries(makeKey(prefixCanonical, 1)) {
 		if entry.Header.Slot >= oldest.Header.Slot {

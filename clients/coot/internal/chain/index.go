@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
@@ -104,6 +105,17 @@ func (t *blockIndex) scanEntries(start []byte) iter.Seq[*Entry] {
 	}
 }
 
+// ScanStoredEntries iterates over the committed blocks of all branches.
+func ScanStoredEntries(store Store) iter.Seq[*Entry] {
+	return func(yield func(*Entry) bool) {
+		for _, value := range newBlockIndex(store, nil).scan([]byte{prefixEntry}) {
+			if !yield(decodeValue[Entry](store, value)) {
+				return
+			}
+		}
+	}
+}
+
 func (t *blockIndex) getEntry(root types.Root) *Entry {
 	return decodeValue[Entry](t.store, t.Get(makeEntryKey(root)))
 }
@@ -111,7 +123,7 @@ func (t *blockIndex) getEntry(root types.Root) *Entry {
 func (t *blockIndex) requireEntry(root types.Root) *Entry {
 	entry := t.getEntry(root)
 	if entry == nil {
-		t.store.Fail(fmt.Errorf("read the chain table: block root=%s is referenced but missing", root))
+		t.store.Fail(fmt.Errorf("read the chain table: block root=%s is referenced but missing: %w", root, pagefile.ErrDamaged))
 	}
 	return entry
 }
@@ -124,7 +136,7 @@ func (t *blockIndex) isCanonical(entry *Entry) bool {
 func (t *blockIndex) findAtOrBefore(slot uint64) *Entry {
 	row := t.findNearest(makeKey(prefixCanonical, slot), Descending)
 	if row.Key == nil || row.Key[0] != prefixCanonical {
-		t.store.Fail(fmt.Errorf("read the chain table: no block up to slot=%d, expected the genesis block", slot))
+		t.store.Fail(fmt.Errorf("read the chain table: no block up to slot=%d, expected the genesis block: %w", slot, pagefile.ErrDamaged))
 	}
 	return t.requireEntry(types.Root(row.Value))
 }

@@ -27,11 +27,12 @@ const (
 	KindSeenVote
 	KindPublishBlock
 	KindCertified
+	KindNodeClock
 )
 
 func isKnownKind(kind uint8) bool {
 	return kind == wire.KindHello || kind >= KindTransferBatch && kind <= grid.KindAttendance ||
-		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindCertified
+		kind == KindPartRequest || kind == KindPart || kind >= KindAttach && kind <= KindNodeClock
 }
 
 // getFrameLimit returns the limit of a frame that the connection expects.

@@ -75,7 +75,7 @@ func (n *core) HandleAssembledBlock(block *types.Block) { n.StartJob(n.QueueImpo
 
 // QueueImport implements gossip.Host. It drops a block if the queue is full; sync fetches it later.
 func (n *core) QueueImport(block *types.Block) func() {
-	if len(n.imports.listHeaders()) >= maxQueuedImports {
+	if !n.imports.hasCapacityFor(block) {
 		return func() { n.exchange.StopRequests(block.Root) }
 	}
 	finish := n.imports.startImport(block)

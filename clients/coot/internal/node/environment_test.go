@@ -23,12 +23,13 @@ import (
 // simulatedEnvironment implements environment on a simulation.Host.
 type simulatedEnvironment struct {
 	scheduler
-	core       *core
-	peers      []simulation.Peer
-	cancel     context.CancelFunc
-	statuses   map[int]*wire.PeerStatus // nil for a connected peer without a status.
-	statusSlot int64
-	topics     []string
+	core        *core
+	peers       []simulation.Peer
+	cancel      context.CancelFunc
+	statuses    map[int]*wire.PeerStatus // nil for a connected peer without a status.
+	established map[int]bool
+	statusSlot  int64
+	topics      []string
 }
 
 func (e *simulatedEnvironment) findPeer(key types.EdKey) int {
@@ -81,7 +82,11 @@ func (e *simulatedEnvironment) SetSubscribed(isSubscribed bool) error {
 }
 
 func (e *simulatedEnvironment) sendStatus(peer int) {
-	e.host.SendStatus(peer, types.Encode(e.core.GetStatus()))
+	status := e.core.GetStatus()
+	if !status.IsReady && e.core.HasSyncedMarker() {
+		e.host.SendSynced(peer)
+	}
+	e.host.SendStatus(peer, types.Encode(status))
 	if certificate := e.core.EncodeLooseCertificate(); certificate != nil {
 		e.host.SendCertificate(peer, certificate)
 	}

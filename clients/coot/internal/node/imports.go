@@ -8,8 +8,23 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
 
-// maxQueuedImports bounds the gossiped blocks that wait for their import.
-const maxQueuedImports = 8
+const (
+	// maxQueuedImports gossiped blocks of any size may wait for their import.
+	maxQueuedImports = 8
+	// Further blocks may wait while the queue stays within maxBurstBytes, so that a burst of small blocks is not dropped.
+	maxBurstBytes = 4 << 20
+	// queuedBlockOverheadBytes is charged for each block's goroutine.
+	queuedBlockOverheadBytes = 8 << 10
+	// queuedTransferBytes are a transfer, its hash and its result.
+	queuedTransferBytes = types.SignedTransferBytes + len(types.Root{}) + 1
+)
+
+func estimateQueuedBytes(blocks ...*types.Block) (byteCount int) {
+	for _, block := range blocks {
+		byteCount += queuedBlockOverheadBytes + block.CountBytes() + len(block.Body.Transfers)*len(types.Root{})
+	}
+	return byteCount
+}
 
 // importTracker knows the complete blocks that are queued or importing. The zero value is empty.
 type importTracker struct {
@@ -60,6 +75,15 @@ func (t *importTracker) getChangeSignal() <-chan struct{} {
 	return t.changed
 }
 
+func (t *importTracker) hasCapacityFor(block *types.Block) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.running) < maxQueuedImports || estimateQueuedBytes(t.running...)+estimateQueuedBytes(block) <= maxBurstBytes
+}
+
 func (t *importTracker) getUsage(blockLimit int) limits.Usage {
-	return limits.CountUsage("import_queue", min(len(t.listHeaders()), maxQueuedImports), maxQueuedImports, blockLimit*(types.SignedTransferBytes+len(types.Root{})+1))
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	limitBytes := max(maxBurstBytes, maxQueuedImports*(queuedBlockOverheadBytes+blockLimit*queuedTransferBytes))
+	return limits.Usage{Name: "import_queue", Bytes: min(estimateQueuedBytes(t.running...), limitBytes), LimitBytes: limitBytes}
 }

@@ -28,6 +28,10 @@ func (n *core) GetPeerClockMs() uint64 {
 	return wire.ComputePeerClockMs(n.ListStatuses(), n.chain.GetView().HeadState.Committee, n.clock)
 }
 
+func (n *core) GetNodeClock() *types.NodeClock { return &n.syncer.SurveyPeers().NodeClock }
+
+func (n *core) HasSyncedMarker() bool { return n.syncer.HasSyncedMarker() }
+
 func (n *core) DistortSignerFrames(frames []wire.Frame) []wire.Frame {
 	return n.faults.DistortSignerFrames(frames)
 }

@@ -67,7 +67,7 @@ func newSimulatedNode(options simulation.Environment) (simulation.Node, error) {
 		chain.Initialize(disk.store, genesis.Config, &block.Header, genesisState)
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{}}
+	surroundings := &simulatedEnvironment{scheduler: scheduler{host: options.Host}, peers: options.Peers, cancel: cancel, statuses: map[int]*wire.PeerStatus{}, established: map[int]bool{}}
 	var err error
 	surroundings.core, err = newCore(coreOptions{
 		environment: surroundings, ctx: ctx, clock: surroundings, logger: options.Logger, faults: injector,
@@ -99,16 +99,19 @@ func decodeOrPanic[T any](encoded []byte) *T {
 func (n *simulatedNode) Tick() { n.runDueJobs() }
 
 func (n *simulatedNode) HandlePeerConnected(peer int) {
-	n.statuses[peer] = nil
+	n.statuses[peer], n.established[peer] = nil, false
 	n.sendStatus(peer)
 	n.runDueJobs()
 }
 
 func (n *simulatedNode) HandlePeerDisconnected(peer int) { delete(n.statuses, peer) }
 
+func (n *simulatedNode) HandleSynced(peer int) { n.established[peer] = true }
+
 func (n *simulatedNode) HandleStatus(peer int, encoded []byte) {
 	status := decodeOrPanic[types.Status](encoded)
-	n.statuses[peer] = &wire.PeerStatus{Status: *status, Key: n.peers[peer].PublicKey, Member: n.peers[peer].Member, ReceivedAt: n.Elapsed()}
+	n.established[peer] = n.established[peer] || status.IsReady
+	n.statuses[peer] = &wire.PeerStatus{Status: *status, Key: n.peers[peer].PublicKey, Member: n.peers[peer].Member, ReceivedAt: n.Elapsed(), IsEstablished: n.established[peer]}
 	n.core.HandleStatus(status)
 	n.runDueJobs()
 }

@@ -57,6 +57,7 @@ const (
 type Node interface {
 	GetStatus() *types.Status
 	IsSyncing() bool
+	HasSyncedMarker() bool
 	// HandleStatus is called after a status has arrived. It must not block.
 	HandleStatus(status *types.Status)
 	// HandleLooseCertificate takes session frame 6. Its error wraps wire.ErrInvalid.

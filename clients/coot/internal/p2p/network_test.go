@@ -37,6 +37,8 @@ func (*testNode) GetStatus() *types.Status { return &types.Status{IsReady: true}
 
 func (*testNode) IsSyncing() bool { return false }
 
+func (*testNode) HasSyncedMarker() bool { return true }
+
 func (*testNode) HandleStatus(*types.Status) {}
 
 func (*testNode) Serve(uint8, []byte, wire.Send) error { return wire.ErrUnavailable }

@@ -44,6 +44,7 @@ type remote struct {
 
 	status                        *types.Status
 	statusAt                      time.Duration
+	isEstablished                 bool
 	statusCounter, partSetCounter slotCounter
 }
 

@@ -90,7 +90,12 @@ func (n *Network) writeHello(current *remote, stream network.Stream) error {
 }
 
 func (n *Network) writeStatus(stream io.Writer) error {
-	frames := []wire.Frame{wire.NewFrame(wire.KindStatus, n.Node.GetStatus())}
+	var frames []wire.Frame
+	status := n.Node.GetStatus()
+	if !status.IsReady && n.Node.HasSyncedMarker() {
+		frames = append(frames, wire.Frame{Kind: wire.KindSynced})
+	}
+	frames = append(frames, wire.NewFrame(wire.KindStatus, status))
 	if certificate := n.Node.EncodeLooseCertificate(); certificate != nil {
 		frames = append(frames, wire.Frame{Kind: wire.KindCertificate, Payload: certificate})
 	}
@@ -119,6 +124,8 @@ func (n *Network) readSession(stream network.Stream) {
 			hasHello = err == nil
 		case kind == wire.KindStatus && hasHello:
 			err = n.handleStatus(current, payload)
+		case kind == wire.KindSynced && hasHello:
+			n.handleSynced(current)
 		case (kind == wire.KindPartHave || kind == wire.KindPartRequest) && hasHello:
 			err = n.handlePartSet(current, kind, payload)
 		case kind == wire.KindCertificate && n.isAuthenticated(current.id):

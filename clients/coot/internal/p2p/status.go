@@ -52,6 +52,7 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 	unlock := n.lock()
 	isExcessive := current.statusCounter.increment(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
 	current.status, current.statusAt = status, n.getElapsed()
+	current.isEstablished = current.isEstablished || status.IsReady
 	unlock()
 	if isExcessive {
 		n.penalize(current, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
@@ -59,6 +60,16 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 	n.Exchange.HandleStatus(current.parts, status)
 	n.Node.HandleStatus(status)
 	return nil
+}
+
+// handleSynced notes that the peer has been ready before (NET-STATUS-4).
+func (n *Network) handleSynced(current *remote) {
+	defer n.lock()()
+	current.isEstablished = true
+}
+
+func (r *remote) getStatus() wire.PeerStatus {
+	return wire.PeerStatus{Status: *r.status, Key: r.key, ReceivedAt: r.statusAt, Member: r.member, IsEstablished: r.isEstablished}
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {
@@ -71,7 +82,7 @@ func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 	statuses = make([]wire.PeerStatus, 0, len(n.peers))
 	for _, current := range n.peers {
 		if (current.state == sessionUnverified || current.state == sessionAuthenticated) && n.hasRecentStatus(current) {
-			statuses = append(statuses, wire.PeerStatus{Status: *current.status, Key: current.key, ReceivedAt: current.statusAt, Member: current.member})
+			statuses = append(statuses, current.getStatus())
 		}
 	}
 	rand.Shuffle(len(statuses), func(i, j int) { statuses[i], statuses[j] = statuses[j], statuses[i] })

@@ -165,8 +165,9 @@ func (p *Pool) setView(view *chain.View) {
 	p.queues.maxItemCount = cmp.Or(p.configuredLimit, max(200_000, 4*p.queues.blockLength))
 }
 
-// ListQueue returns the part of a sender's queue that is in memory, from a nonce on.
+// ListQueue returns the part of a sender's queue that is in memory, from a nonce on, once it is durable (HOLD-1).
 func (p *Pool) ListQueue(sender, firstNonce uint64, maxCount int) (transfers []types.SignedTransfer) {
+	defer p.log.Sync() // It runs without the lock.
 	defer p.lockAndFollowHead()()
 	if queue := p.queues.lists[sender]; queue != nil {
 		items := queue.items[queue.findNonce(firstNonce):]

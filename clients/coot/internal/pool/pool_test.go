@@ -390,3 +390,33 @@ func TestHaltedNodeForwardsTheQueuesOnDisk(t *testing.T) {
 		}
 	}
 }
+
+// unsyncedLog skips the next Sync, as if that fsync were still running.
+type unsyncedLog struct {
+	pool.Log
+	hasSkipped bool
+}
+
+func (l *unsyncedLog) Sync() {
+	if l.hasSkipped {
+		l.Log.Sync()
+	}
+	l.hasSkipped = true
+}
+
+func TestQueriesReportOnlyDurableTransfers(t *testing.T) {
+	for name, runQuery := range map[string]func(*fixture, types.SignedTransfer){
+		"status": func(f *fixture, signed types.SignedTransfer) { f.expectStatuses("pending", signed) },
+		"queue":  func(f *fixture, _ types.SignedTransfer) { f.pool.ListQueue(0, 0, 1) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 100)
+			f.pool = pool.New(f.chain, f.Clock, &unsyncedLog{Log: f.log}, f.limit)
+			signed := f.NewSender(0).Sign(1, 1)
+			f.expectSubmission("pending", signed)
+			runQuery(f, signed)
+			f.restart()
+			f.expectStatuses("pending", signed)
+		})
+	}
+}

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"fmt"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -68,6 +69,10 @@ func (p *Pool) GetStatuses(ids []types.TransferID, notReadyCode types.Code) ([]A
 	answers, err := p.findStatuses(ids)
 	if err != nil {
 		return nil, err
+	}
+	// A submission that is still running may have appended a transfer that is not durable yet (HOLD-1).
+	if notReadyCode == "" && slices.ContainsFunc(answers, func(answer Answer) bool { return answer.Status == StatusPending }) {
+		p.log.Sync()
 	}
 	for index, id := range ids {
 		switch answer := &answers[index]; {

@@ -45,33 +45,47 @@ type Log struct {
 
 	mutex    sync.Mutex
 	segments []uint32
-	active   *os.File
-	end      Position
-	failure  error
+	// closedEnds has the end of each segment but the active one.
+	closedEnds map[uint32]Position
+	active     *os.File
+	end        Position
+	failure    error
 
 	// syncMutex is taken before mutex. It makes concurrent callers of Sync share one fsync, and keeps active open during it.
 	syncMutex sync.Mutex
 	synced    Position
 }
 
-// Open opens or creates a log. Everything before durable must be present. It removes a torn tail after that position.
-func Open(directory string, segmentBytes int64, durable Position) (*Log, error) {
+// Open opens or creates a log, which must not end before durable. It removes a torn tail after that position.
+// The segment of each of requiredEnds must be present up to that position.
+func Open(directory string, segmentBytes int64, durable Position, requiredEnds ...Position) (*Log, error) {
 	names, err := pagefile.OpenDirectory(directory)
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{directory: directory, segmentPages: segmentBytes / pagefile.PageBytes}
+	log := &Log{directory: directory, segmentPages: segmentBytes / pagefile.PageBytes, closedEnds: map[uint32]Position{}}
 	for _, name := range names {
 		var segment uint32
 		if _, err := fmt.Sscanf(name, segmentFormat, &segment); err == nil {
 			log.segments = append(log.segments, segment)
 		}
 	}
-	if len(log.segments) == 0 && durable == 0 {
+	if durable > 0 && (len(log.segments) == 0 || slices.Max(log.segments) <= durable.GetSegment()) {
+		requiredEnds = append(slices.Clip(requiredEnds), durable)
+	}
+	for _, end := range requiredEnds {
+		if err := log.checkPresent(end); err != nil {
+			return nil, err
+		}
+	}
+	if len(log.segments) == 0 {
 		return log, log.createSegment(1)
 	}
-	if len(log.segments) == 0 || log.segments[len(log.segments)-1] < durable.GetSegment() {
-		return nil, fmt.Errorf("%s is missing: %w", log.getPath(durable.GetSegment()), pagefile.ErrDamaged)
+	for _, segment := range log.segments[:len(log.segments)-1] {
+		log.closedEnds[segment], err = log.readFileEnd(segment)
+		if err != nil {
+			return nil, err
+		}
 	}
 	// Earlier segments were fsynced before their successor was created.
 	last := log.segments[len(log.segments)-1]
@@ -85,14 +99,30 @@ func Open(directory string, segmentBytes int64, durable Position) (*Log, error) 
 	return log, nil
 }
 
-func (l *Log) recoverTail(durable Position) error {
-	info, err := l.active.Stat()
+// readFileEnd returns the position after the last page of a segment's file. A partial page counts, and reads as damaged.
+func (l *Log) readFileEnd(segment uint32) (Position, error) {
+	info, err := os.Stat(l.getPath(segment))
 	if err != nil {
-		return err
+		return 0, err
 	}
-	if expected := durable.getPage() * pagefile.PageBytes; info.Size() < expected {
-		return fmt.Errorf("%s has %d bytes, expected at least %d: %w", l.active.Name(), info.Size(), expected, pagefile.ErrDamaged)
+	return GetSegmentStart(segment) + Position((info.Size()+pagefile.PageBytes-1)/pagefile.PageBytes), nil
+}
+
+// checkPresent returns ErrDamaged unless the file of end's segment reaches end.
+func (l *Log) checkPresent(end Position) error {
+	path := l.getPath(end.GetSegment())
+	info, err := os.Stat(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%s is missing: %w", path, pagefile.ErrDamaged)
 	}
+	if expected := end.getPage() * pagefile.PageBytes; err == nil && info.Size() < expected {
+		return fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), expected, pagefile.ErrDamaged)
+	}
+	return err
+}
+
+// recoverTail keeps the intact records after durable, and makes them durable.
+func (l *Log) recoverTail(durable Position) (err error) {
 	l.end, err = l.scanSegment(durable, ^Position(0), func(_ Position, record *io.SectionReader) error {
 		_, err := io.Copy(io.Discard, record)
 		return err
@@ -101,7 +131,8 @@ func (l *Log) recoverTail(durable Position) error {
 		return err
 	}
 	l.synced = l.end
-	return errors.Join(l.active.Truncate(l.end.getPage()*pagefile.PageBytes), l.active.Sync())
+	endOffset := l.end.getPage() * pagefile.PageBytes
+	return errors.Join(l.active.Truncate(endOffset), pagefile.RewriteRange(l.active, durable.getPage()*pagefile.PageBytes, endOffset))
 }
 
 func (l *Log) getPath(segment uint32) string {
@@ -132,6 +163,7 @@ func (l *Log) Rotate() error {
 	}
 	l.failure = errors.Join(l.failure, l.active.Close())
 	if l.failure == nil {
+		l.closedEnds[l.end.GetSegment()] = l.end
 		l.failure = l.createSegment(l.end.GetSegment() + 1)
 	}
 	return l.failure
@@ -226,15 +258,15 @@ func (l *Log) Read(position Position, use func(record *io.SectionReader) error) 
 type Visitor func(position Position, record *io.SectionReader) error
 
 // scanSegment visits the records of start's segment below end, and returns the position after the last that succeeded.
+// A file that ends before end gives ErrDamaged.
 func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) {
 	file, err := os.Open(l.getPath(start.GetSegment()))
 	if err != nil {
 		return start, err
 	}
 	defer file.Close()
-	info, err := file.Stat()
 	reader := pagefile.NewReader(file)
-	for err == nil && start < end && start.getPage()*pagefile.PageBytes < info.Size() {
+	for err == nil && start < end {
 		var record *io.SectionReader
 		record, err = openRecord(reader, start)
 		if err == nil {
@@ -249,12 +281,12 @@ func (l *Log) scanSegment(start, end Position, visit Visitor) (Position, error) 
 
 // Scan visits the records with positions in [start, end) that were appended before the call, in order.
 func (l *Log) Scan(start, end Position, visit Visitor) error {
-	end = min(end, l.GetEnd())
-	for _, segment := range l.ListSegments() {
+	for _, segmentEnd := range l.ListSegmentEnds() {
+		segment := segmentEnd.GetSegment()
 		if segment < start.GetSegment() || GetSegmentStart(segment) >= end {
 			continue
 		}
-		_, err := l.scanSegment(max(start, GetSegmentStart(segment)), end, visit)
+		_, err := l.scanSegment(max(start, GetSegmentStart(segment)), min(end, segmentEnd), visit)
 		if err != nil && slices.Contains(l.ListSegments(), segment) {
 			return err
 		}
@@ -269,12 +301,24 @@ func (l *Log) ListSegments() []uint32 {
 	return slices.Clone(l.segments)
 }
 
+// ListSegmentEnds returns the end of each segment, in ascending order. The last is the active one's.
+func (l *Log) ListSegmentEnds() []Position {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	ends := make([]Position, 0, len(l.segments))
+	for _, segment := range l.segments[:len(l.segments)-1] {
+		ends = append(ends, l.closedEnds[segment])
+	}
+	return append(ends, l.end)
+}
+
 // DeleteSegment deletes a segment, unless it is the active one or already gone.
 func (l *Log) DeleteSegment(segment uint32) error {
 	l.mutex.Lock()
 	index := slices.Index(l.segments[:len(l.segments)-1], segment)
 	if index >= 0 {
 		l.segments = slices.Delete(l.segments, index, index+1)
+		delete(l.closedEnds, segment)
 	}
 	l.mutex.Unlock()
 	if index < 0 {

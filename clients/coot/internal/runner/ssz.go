@@ -24,7 +24,7 @@ var containers = func() map[string]reflect.Type {
 		types.Config{}, types.ConfirmRequest{}, types.ConfirmResponse{}, types.Credential{}, types.FinalityProof{},
 		types.FinalizedRecord{}, types.Genesis{}, types.GenesisAccount{}, types.GenesisGroup{}, types.GenesisMember{},
 		types.GenesisValidator{}, types.Goodbye{}, types.Group{}, types.Handoffs{}, types.HandoffsRequest{}, types.Headers{},
-		types.Hello{}, types.Justified{}, types.Member{}, types.NewGroup{}, types.NewValidator{}, types.NodeStatus{}, types.Offer{},
+		types.Hello{}, types.Justified{}, types.Member{}, types.NewGroup{}, types.NewValidator{}, types.NodeClock{}, types.NodeStatus{}, types.Offer{},
 		types.OpenAccounts{}, types.Operation{}, types.PeerEntry{}, types.PeerEntries{}, types.RemoveMember{}, types.Revocation{},
 		types.RevokeCredential{}, types.Route{}, types.RouteNode{}, types.SetDelta{}, types.SetEntry{}, types.Sets{},
 		types.SignedBlock{}, types.SignedBlockHeader{}, types.SignedCredential{}, types.SignedOperation{}, types.SignedRoute{},

@@ -27,6 +27,7 @@ const banSlots = 8
 type Node interface {
 	GetState() syncer.State
 	GetPeerClockMs() uint64
+	GetNodeClock() *types.NodeClock
 	HandleSignerAttached(origin grid.Origin, groupID uint64)
 	HandleSignerDetached(origin grid.Origin)
 	// BuildBlock returns nil if the group has no proposal for slot.

@@ -103,7 +103,7 @@ func (s *Session) listReports(syncState syncer.State, view *chain.View, highest 
 		if isReady {
 			status.ProposalSlots = s.listProposalSlots(view, uint64(max(clockSlot, 0)))
 		}
-		frames = append(frames, wire.NewFrame(direct.KindNodeStatus, status))
+		frames = append(frames, wire.NewFrame(direct.KindNodeClock, p.node.GetNodeClock()), wire.NewFrame(direct.KindNodeStatus, status))
 	}
 	for _, offer := range offers {
 		_, isVoter := state.FindEntry(offer.committee.Entries, s.groupID)

@@ -109,6 +109,12 @@ func (s *Store) openBlocks() (err error) {
 	if err != nil {
 		return err
 	}
+	if s.committedEnd > 0 && chain.ReadOrigin(s) == nil {
+		return fmt.Errorf("%s has commits but no genesis: %w", s.database.Path(), pagefile.ErrDamaged)
+	}
+	if err := s.checkMissingSegments(); err != nil {
+		return err
+	}
 	s.index, err = transferindex.Open(s.getIndexDirectory(), indexedLog{s.blocks}, uint64(s.blocks.GetEnd()))
 	if err != nil {
 		return err

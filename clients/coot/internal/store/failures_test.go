@@ -47,19 +47,20 @@ func TestFailedBlocksAreFreedAtEvictionAndAtRestart(t *testing.T) {
 }
 
 func TestDamagedTableKeyIsNotAbsent(t *testing.T) {
-	path, key := filepath.Join(t.TempDir(), "table.db"), []byte("key-5")
+	key := []byte("key-5")
 	for _, damagedKey := range []string{"key-0", "key-9"} {
-		opened, err := openTable(path+damagedKey, panicWith)
+		directory := t.TempDir()
+		opened, err := openTable(directory, false, panicWith)
 		mustSucceed(t, err)
 		opened.writeRows([]chain.Row{{Key: []byte("key-3"), Value: []byte{1}}, {Key: key, Value: []byte{2}}, {Key: []byte("key-7"), Value: []byte{3}}})
-		mustSucceed(t, opened.database.Close())
-		damageFile(t, path+damagedKey, func(content []byte) []byte { return bytes.ReplaceAll(content, key, []byte(damagedKey)) })
+		mustSucceed(t, opened.closeTable())
+		damageFile(t, filepath.Join(directory, "table.db"), func(content []byte) []byte { return bytes.ReplaceAll(content, key, []byte(damagedKey)) })
 		var failure error
-		opened, err = openTable(path+damagedKey, func(cause error) { failure = cause })
+		opened, err = openTable(directory, true, func(cause error) { failure = cause })
 		mustSucceed(t, err)
 		if value := opened.Get(key); !errors.Is(failure, pagefile.ErrDamaged) {
 			t.Errorf("NODE-STORE-3: damaged_key=%s gives value=%x and error=%v, expected %v", damagedKey, value, failure, pagefile.ErrDamaged)
 		}
-		mustSucceed(t, opened.database.Close())
+		mustSucceed(t, opened.closeTable())
 	}
 }

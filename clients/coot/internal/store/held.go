@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
@@ -21,46 +22,101 @@ const (
 	heldEntryBytes = types.SignedTransferBytes + 64
 	// scanBufferEntries of a record are read at a time.
 	scanBufferEntries = 128
+
+	manifestName  = "manifest"
+	watermarkName = "watermark"
 )
 
 // HeldLog implements pool.Log. A record is one submitted batch.
 type HeldLog struct {
-	log  *recordlog.Log
-	exit func(error)
-	// watermark has the end of the log at a recent fsync. It is written after that fsync and is not fsynced itself,
-	// so it is never ahead. Damage before it is not a torn write (NODE-STORE-3).
-	watermarkMutex sync.Mutex
-	watermark      *os.File
-	watermarkEnd   recordlog.Position
+	log       *recordlog.Log
+	exit      func(error)
+	directory string
+
+	// syncMutex guards the two files that tell lost records from a torn write (NODE-STORE-3). The watermark has the fsynced
+	// end of the log, and the manifest that of each closed segment. Both are durable before an acknowledgement.
+	syncMutex sync.Mutex
+	watermark *pagefile.Watermark
 }
 
-func openHeldLog(directory string, exit func(error)) (held *HeldLog, err error) {
+// openHeldLog creates what is missing only if isRequired is false, as for a new store or one of an earlier format.
+func openHeldLog(directory string, isRequired bool, exit func(error)) (held *HeldLog, err error) {
 	if _, err := pagefile.OpenDirectory(directory); err != nil {
 		return nil, err
 	}
-	held = &HeldLog{exit: exit}
-	held.watermark, err = os.OpenFile(filepath.Join(directory, "watermark"), os.O_RDWR|os.O_CREATE, 0o600)
+	held = &HeldLog{exit: exit, directory: directory}
+	held.watermark, err = pagefile.OpenWatermark(filepath.Join(directory, watermarkName))
 	if err != nil {
 		return nil, err
 	}
-	var encoded [8]byte
-	if _, err := pagefile.NewReader(held.watermark).ReadAt(encoded[:], 0); err == nil {
-		held.watermarkEnd = recordlog.Position(binary.LittleEndian.Uint64(encoded[:]))
-	}
-	held.log, err = recordlog.Open(directory, heldSegmentBytes, held.watermarkEnd)
-	if err != nil {
-		return nil, errors.Join(explainHeldError(err), held.watermark.Close())
+	if err := held.recoverLog(isRequired); err != nil {
+		return nil, errors.Join(held.explainError(err), held.watermark.Close())
 	}
 	return held, nil
 }
 
-func explainHeldError(err error) error {
+func (h *HeldLog) recoverLog(isRequired bool) (err error) {
+	durable := recordlog.Position(h.watermark.GetValue())
+	var requiredEnds []recordlog.Position
+	if isRequired {
+		if durable == 0 {
+			return fmt.Errorf("%s is missing or has no intact copy: %w", filepath.Join(h.directory, watermarkName), pagefile.ErrDamaged)
+		}
+		requiredEnds, err = h.readManifest()
+		if err != nil {
+			return err
+		}
+		// Only earlier formats leave the watermark in a deleted segment.
+		requiredEnds = append(requiredEnds, durable)
+	}
+	h.log, err = recordlog.Open(h.directory, heldSegmentBytes, durable, requiredEnds...)
+	if err != nil {
+		return err
+	}
+	// The recovered tail will be reported as held.
+	if err := h.writeManifest(h.listClosedEnds()); err != nil {
+		return err
+	}
+	return h.watermark.WriteValue(uint64(h.log.GetEnd()))
+}
+
+func (h *HeldLog) listClosedEnds() []recordlog.Position {
+	ends := h.log.ListSegmentEnds()
+	return ends[:len(ends)-1]
+}
+
+func (h *HeldLog) readManifest() (closedEnds []recordlog.Position, err error) {
+	encoded, err := pagefile.ReadSized(filepath.Join(h.directory, manifestName))
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("%w: %w", err, pagefile.ErrDamaged)
+	}
+	for ; len(encoded) >= 8; encoded = encoded[8:] {
+		closedEnds = append(closedEnds, recordlog.Position(binary.LittleEndian.Uint64(encoded)))
+	}
+	return closedEnds, err
+}
+
+func (h *HeldLog) writeManifest(closedEnds []recordlog.Position) error {
+	var encoded []byte
+	for _, end := range closedEnds {
+		encoded = binary.LittleEndian.AppendUint64(encoded, uint64(end))
+	}
+	return pagefile.Create(filepath.Join(h.directory, manifestName), func(writer io.Writer) error {
+		_, err := writer.Write(pagefile.PrefixSize(encoded))
+		return err
+	})
+}
+
+func (h *HeldLog) explainError(err error) error {
+	if errors.Is(err, pagefile.ErrDamaged) {
+		err = fmt.Errorf("%w; move %s away, start again, and have the banks resubmit their pending transfers", err, filepath.Dir(h.directory))
+	}
 	return fmt.Errorf("NODE-STORE-3: the log of held transfers: %w", err)
 }
 
 func (h *HeldLog) check(err error) {
 	if err != nil {
-		h.exit(explainHeldError(err))
+		h.exit(h.explainError(err))
 	}
 }
 
@@ -77,17 +133,19 @@ func (h *HeldLog) Append(entries []pool.LogEntry) {
 
 // Sync implements pool.Log.
 func (h *HeldLog) Sync() {
-	end, err := h.log.Sync()
-	h.check(err)
-	h.watermarkMutex.Lock()
-	defer h.watermarkMutex.Unlock()
-	if end > h.watermarkEnd {
-		h.watermarkEnd = end
-		writer := pagefile.NewWriter(h.watermark, 0)
-		_, err = writer.Write(binary.LittleEndian.AppendUint64(nil, uint64(end)))
-		_, finishErr := writer.Finish()
-		h.check(errors.Join(err, finishErr))
+	required := h.log.GetEnd()
+	h.syncMutex.Lock()
+	defer h.syncMutex.Unlock()
+	recorded := recordlog.Position(h.watermark.GetValue())
+	if recorded >= required {
+		return
 	}
+	end, err := h.log.Sync() // It also covers the callers that are waiting for syncMutex.
+	h.check(err)
+	if end.GetSegment() > recorded.GetSegment() {
+		h.check(h.writeManifest(h.listClosedEnds()))
+	}
+	h.check(h.watermark.WriteValue(uint64(end)))
 }
 
 // errStop ends a scan early.
@@ -125,6 +183,12 @@ func (h *HeldLog) Rotate() { h.check(h.log.Rotate()) }
 func (h *HeldLog) ListSegments() []uint32 { return h.log.ListSegments() }
 
 // DeleteSegment implements pool.Log.
-func (h *HeldLog) DeleteSegment(segment uint32) { h.check(h.log.DeleteSegment(segment)) }
+func (h *HeldLog) DeleteSegment(segment uint32) {
+	h.Sync() // The watermark leaves the segment.
+	h.syncMutex.Lock()
+	defer h.syncMutex.Unlock()
+	h.check(h.writeManifest(slices.DeleteFunc(h.listClosedEnds(), func(end recordlog.Position) bool { return end.GetSegment() == segment })))
+	h.check(h.log.DeleteSegment(segment))
+}
 
 func (h *HeldLog) close() error { return errors.Join(h.log.Close(), h.watermark.Close()) }

@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -112,4 +114,25 @@ func (s *Store) deleteSegmentRows(segment uint32) {
 	for row := s.FindNext(prefix, chain.Ascending); bytes.HasPrefix(row.Key, prefix); row = s.FindNext(row.Key, chain.Ascending) {
 		s.pendingRows[string(row.Key)] = nil
 	}
+}
+
+// checkMissingSegments tells a lost segment from one that was deleted just before a crash: both have rows but no file.
+func (s *Store) checkMissingSegments() error {
+	present := s.blocks.ListSegments()
+	for row := s.FindNext(segmentKeyPrefix, chain.Ascending); bytes.HasPrefix(row.Key, segmentKeyPrefix); row = s.FindNext(row.Key, chain.Ascending) {
+		segment := binary.BigEndian.Uint32(row.Key[len(segmentKeyPrefix):])
+		if _, isPresent := slices.BinarySearch(present, segment); !isPresent {
+			s.deletedSegments = append(s.deletedSegments, segment)
+		}
+	}
+	if len(s.deletedSegments) == 0 {
+		return nil
+	}
+	for entry := range chain.ScanStoredEntries(s) {
+		segment := recordlog.Position(entry.Location).GetSegment()
+		if _, isMissing := slices.BinarySearch(s.deletedSegments, segment); isMissing {
+			return fmt.Errorf("block segment=%d with slot=%d is missing: %w", segment, entry.Header.Slot, pagefile.ErrDamaged)
+		}
+	}
+	return nil
 }

@@ -3,17 +3,13 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
-	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"sync"
 
 	"github.com/gofrs/flock"
-	"github.com/google/renameio/v2"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -21,12 +17,6 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
 	"puddlewick.example/puddlewick/clients/coot/internal/transferindex"
 )
-
-// formatVersion covers every file in the data directory (NODE-STORE-1).
-// Version 2 adds states of the extended shape, the highest certificate and holes in block files, so a store of version 1 is also one of version 2.
-const formatVersion = 2
-
-const clientName = "coot"
 
 // Store implements chain.Store.
 type Store struct {
@@ -55,27 +45,12 @@ type Store struct {
 
 // Open locks a data directory and opens or creates its store. After an I/O error, exit is called and must not return.
 func Open(directory string, exit func(error)) (*Store, error) {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	s := &Store{
-		lock: flock.New(filepath.Join(directory, "lock")), chainDirectory: filepath.Join(directory, "chain"), exit: exit,
-		compaction: limits.NewSignal(), pendingRows: map[string][]byte{},
-	}
-	if err := checkClient(filepath.Join(directory, "client")); err != nil {
-		return nil, err
-	}
-	if isLocked, err := s.lock.TryLock(); err != nil || !isLocked {
-		return nil, errors.Join(fmt.Errorf("datadir=%s is locked by another process", directory), err)
-	}
-	err := checkFormat(filepath.Join(directory, "format"))
-	if err == nil {
-		s.Held, err = openHeldLog(filepath.Join(directory, "held"), exit)
-	}
-	if err == nil {
-		err = s.ExplainDamage(s.openChain())
-	}
+	lock, err := claimDirectory(directory)
 	if err != nil {
+		return nil, err
+	}
+	s := &Store{lock: lock, chainDirectory: filepath.Join(directory, "chain"), exit: exit, compaction: limits.NewSignal(), pendingRows: map[string][]byte{}}
+	if err := s.openFiles(directory); err != nil {
 		return nil, errors.Join(err, s.lock.Unlock())
 	}
 	s.workers.Go(func() {
@@ -91,56 +66,43 @@ func Open(directory string, exit func(error)) (*Store, error) {
 	return s, nil
 }
 
-// checkClient claims a directory for this client, or refuses another client's (NODE-STORE-1).
-func checkClient(path string) error {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return renameio.WriteFile(path, []byte(clientName+"\n"), 0o600)
-	}
-	if name := strings.TrimSpace(string(content)); err == nil && name != clientName {
-		return fmt.Errorf("NODE-STORE-1: %s names the client %.64q, expected %q", path, name, clientName)
-	}
-	return err
-}
-
-// checkFormat refuses a newer store, and marks an older one so that the program which wrote it no longer opens it.
-func checkFormat(path string) error {
-	var encoded [8]byte
-	err := pagefile.ReadPath(path, encoded[:], 0)
-	if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return err
-	}
-	stored := binary.LittleEndian.Uint64(encoded[:])
-	if stored > formatVersion {
-		return fmt.Errorf("NODE-STORE-1: %s has format_version=%d, expected at most %d", path, stored, formatVersion)
-	}
-	if stored == formatVersion {
-		return nil
-	}
-	// The node has not created a data directory whose parent it may not read.
-	if err := pagefile.SyncDirectory(filepath.Dir(filepath.Dir(path))); err != nil && !errors.Is(err, os.ErrPermission) {
-		return err
-	}
-	return pagefile.Create(path, func(writer io.Writer) error {
-		return binary.Write(writer, binary.LittleEndian, uint64(formatVersion))
-	})
-}
-
-func (s *Store) openChain() (err error) {
-	_, err = pagefile.OpenDirectory(s.chainDirectory)
+func (s *Store) openFiles(directory string) error {
+	formatPath := filepath.Join(directory, "format")
+	storedVersion, err := readFormat(formatPath)
 	if err != nil {
 		return err
 	}
-	s.table, err = openTable(filepath.Join(s.chainDirectory, "table.db"), s.Fail)
+	s.Held, err = openHeldLog(filepath.Join(directory, "held"), storedVersion == formatVersion, s.exit)
 	if err != nil {
 		return err
 	}
-	s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check)
+	if storedVersion < formatVersion {
+		if err := writeFormat(formatPath); err != nil {
+			return err
+		}
+	}
+	return s.ExplainDamage(s.openChain())
+}
+
+func (s *Store) openChain() error {
+	names, err := pagefile.OpenDirectory(s.chainDirectory)
+	if err != nil {
+		return err
+	}
+	// The table is created before the directory of blocks.
+	s.table, err = openTable(s.chainDirectory, slices.Contains(names, "blocks"), s.Fail)
 	if err != nil {
 		return err
 	}
 	s.Chunks = &ChunkFiles{filepath.Join(s.chainDirectory, "chunks"), s.check}
-	return errors.Join(s.openBlocks(), pagefile.SyncDirectory(s.chainDirectory))
+	s.snapshots, err = openSnapshots(filepath.Join(s.chainDirectory, "snapshots"), s.check)
+	if err == nil {
+		err = errors.Join(s.openBlocks(), pagefile.SyncDirectory(s.chainDirectory))
+	}
+	if err != nil {
+		return errors.Join(err, s.closeTable())
+	}
+	return nil
 }
 
 // ExplainDamage adds the remedy to an error about damaged chain data.
@@ -181,5 +143,5 @@ func (s *Store) Close() error {
 	close(s.compaction)
 	close(s.saveSignal)
 	s.workers.Wait()
-	return errors.Join(s.database.Close(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
+	return errors.Join(s.closeTable(), s.index.Close(), s.blocks.Close(), s.Held.close(), s.lock.Unlock())
 }

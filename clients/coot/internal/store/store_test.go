@@ -397,7 +397,8 @@ func TestCheckpointSyncToASideBranchAndBackfill(t *testing.T) {
 		t.Fatalf("SYNC-JUMP-3: view=%+v, expected the anchor block and a waiting record", view)
 	}
 	network.Import(joiner.chain, later...)
-	mustSucceed(t, joiner.chain.AddAncestor(history[0].Block))
+	mustSucceed(t, joiner.chain.VerifyAncestor(history[0].Block))
+	joiner.chain.AddAncestors(history[0].Block)
 	joiner.restart()
 	joiner.expectHead(getLast(later))
 	joiner.expectTransfers(history)
@@ -418,7 +419,7 @@ func TestHeldLogTellsTornWritesFromDamage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := t.TempDir()
-			held, err := openHeldLog(directory, panicWith)
+			held, err := openHeldLog(directory, false, panicWith)
 			mustSucceed(t, err)
 			for index := range 3 {
 				held.Sync()
@@ -427,7 +428,7 @@ func TestHeldLogTellsTornWritesFromDamage(t *testing.T) {
 			mustSucceed(t, held.close())
 			damageFile(t, filepath.Join(directory, "00000001.log"), test.damage)
 			entryCount := 0
-			held, err = openHeldLog(directory, func(cause error) { err = cause })
+			held, err = openHeldLog(directory, true, func(cause error) { err = cause })
 			if err == nil {
 				defer held.close()
 				held.Scan(1, func(*pool.LogEntry) bool {

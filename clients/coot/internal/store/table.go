@@ -8,6 +8,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"slices"
 
@@ -17,35 +18,81 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 )
 
-var bucketName = []byte("chain")
+var bucketName, commitCountKey = []byte("chain"), []byte("#commits")
 
 // table is a chain.Table in bbolt. bbolt checks only its meta pages, so each value ends in a checksum of its key and content.
 type table struct {
 	database *bbolt.DB
-	fail     func(error)
+	// watermark repeats the row commitCountKey, because bbolt takes a damaged meta page for a torn write and opens the previous commit.
+	watermark   *pagefile.Watermark
+	commitCount uint64
+	fail        func(error)
 }
 
-func openTable(path string, fail func(error)) (opened *table, err error) {
+// openTable opens the table of a directory. It creates an empty one only if isRequired is false.
+func openTable(directory string, isRequired bool, fail func(error)) (opened *table, err error) {
 	defer recoverDamage(&err)
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	path := filepath.Join(directory, "table.db")
+	if err := rewriteMetaPages(path); err != nil {
+		return nil, err
+	}
 	database, err := bbolt.Open(path, 0o600, &bbolt.Options{FreelistType: bbolt.FreelistMapType})
 	if _, isSystemError := errors.AsType[*fs.PathError](err); isSystemError {
 		return nil, err
 	} else if err != nil {
 		return nil, fmt.Errorf("open %s: %w: %w", path, err, pagefile.ErrDamaged)
 	}
+	opened = &table{database: database, fail: fail}
+	opened.watermark, err = pagefile.OpenWatermark(filepath.Join(directory, watermarkName))
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
+	if err := database.Update(func(transaction *bbolt.Tx) error { return opened.openBucket(transaction, isRequired) }); err != nil {
+		return nil, errors.Join(err, opened.closeTable())
+	}
+	return opened, nil
+}
+
+// rewriteMetaPages makes the last commit durable even if the previous run ended because its fsync failed.
+func rewriteMetaPages(path string) error {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(pagefile.RewriteRange(file, 0, 2*int64(os.Getpagesize())), file.Close())
+}
+
+// openBucket refuses a table that has lost a commit (NODE-STORE-3).
+func (t *table) openBucket(transaction *bbolt.Tx, isRequired bool) error {
+	path := t.database.Path()
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, err
-	}
-	return &table{database, fail}, database.Update(func(transaction *bbolt.Tx) error {
-		if info.Size() < transaction.Size() {
-			return fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), transaction.Size(), pagefile.ErrDamaged)
-		}
-		_, err := transaction.CreateBucketIfNotExists(bucketName)
 		return err
-	})
+	}
+	if info.Size() < transaction.Size() {
+		return fmt.Errorf("%s has %d bytes, expected at least %d: %w", path, info.Size(), transaction.Size(), pagefile.ErrDamaged)
+	}
+	if isRequired && transaction.Bucket(bucketName) == nil {
+		return fmt.Errorf("%s is missing, is empty or lacks bucket=%q: %w", path, bucketName, pagefile.ErrDamaged)
+	}
+	bucket, err := transaction.CreateBucketIfNotExists(bucketName)
+	if err != nil {
+		return err
+	}
+	if stored := bucket.Get(commitCountKey); stored != nil {
+		if err := checkRow(commitCountKey, stored); err != nil {
+			return err
+		}
+		t.commitCount = binary.BigEndian.Uint64(stored)
+	}
+	if expected := t.watermark.GetValue(); t.commitCount < expected {
+		return fmt.Errorf("%s has commit_count=%d, expected at least %d: %w", path, t.commitCount, expected, pagefile.ErrDamaged)
+	}
+	return nil
 }
+
+func (t *table) closeTable() error { return errors.Join(t.database.Close(), t.watermark.Close()) }
 
 // recoverDamage turns bbolt's panic on a damaged page, or the fault from a page past the end of its mapped file, into an error.
 func recoverDamage(err *error) {
@@ -134,7 +181,10 @@ func (t *table) FindNext(key []byte, direction chain.Direction) chain.Row {
 	})
 }
 
+// writeRows commits rows. Calls must not overlap.
 func (t *table) writeRows(rows []chain.Row) {
+	t.commitCount++
+	rows = append(slices.Clip(rows), chain.Row{Key: commitCountKey, Value: binary.BigEndian.AppendUint64(nil, t.commitCount)})
 	t.useBucket(t.database.Update, func(bucket *bbolt.Bucket) (err error) {
 		for _, row := range rows {
 			if row.Value == nil {
@@ -148,4 +198,7 @@ func (t *table) writeRows(rows []chain.Row) {
 		}
 		return nil
 	})
+	if err := t.watermark.WriteValue(t.commitCount); err != nil {
+		t.fail(err)
+	}
 }

@@ -14,6 +14,9 @@ import (
 // backfillDelaySlots after becoming ready are left to the links' handshakes, and to the peers' other joiners.
 const backfillDelaySlots = 3
 
+// backfillBatchBytes of blocks, or the rest of a response, share one commit.
+const backfillBatchBytes = 1 << 20
+
 // backfillState belongs to the goroutine that calls Backfill.
 type backfillState struct {
 	requestCount int
@@ -54,24 +57,7 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		peers = peers[:count]
 	}
 	s.backfill.requestCount++
-	request := &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}
-	_ = s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).sendRequest(ctx, wire.RequestAncestors, request, func(frame []byte) error {
-		block, err := types.DecodeBlock(frame)
-		if err == nil && block.Root != root {
-			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)
-		}
-		if err == nil {
-			err = s.Chain.AddAncestor(block)
-		}
-		if err != nil {
-			return wire.MarkInvalid(err)
-		}
-		root, isMissing = s.Chain.GetMissingAncestor()
-		if !isMissing || root != block.Header.ParentRoot {
-			return wire.ErrStop
-		}
-		return nil
-	})
+	s.newFetch(ctx, peers[s.backfill.requestCount%len(peers)]).fetchAncestors(root)
 	if s.Chain.GetView().Earliest.Root == earliest.Root {
 		return idle, nil
 	}
@@ -79,4 +65,32 @@ func (s *Syncer) Backfill(ctx context.Context) (time.Duration, error) {
 		return 0, nil
 	}
 	return min(idle, 2*(s.Clock.Elapsed()-start)), nil // A third of the time, to stay behind the node's other work.
+}
+
+// fetchAncestors stores the block with root and its missing ancestors, as far as one response has them.
+func (f *fetch) fetchAncestors(root types.Root) {
+	var batch []*types.Block
+	batchBytes := 0
+	_ = f.sendRequest(f.ctx, wire.RequestAncestors, &types.AncestorsRequest{Root: root, Count: wire.MaxRequestCount}, func(frame []byte) error {
+		block, err := types.DecodeBlock(frame)
+		if err == nil && block.Root != root {
+			err = fmt.Errorf("block root=%s, expected %s", block.Root, root)
+		}
+		if err == nil {
+			err = f.Chain.VerifyAncestor(block)
+		}
+		if err != nil {
+			return wire.MarkInvalid(err)
+		}
+		batch, batchBytes, root = append(batch, block), batchBytes+len(frame), block.Header.ParentRoot
+		if block.Header.Slot <= f.Chain.GetRetainedSlot(f.Chain.GetView()) || f.Chain.Tree.GetEntry(root) != nil {
+			return wire.ErrStop
+		}
+		if batchBytes >= backfillBatchBytes {
+			f.Chain.AddAncestors(batch...)
+			batch, batchBytes = nil, 0
+		}
+		return nil
+	})
+	f.Chain.AddAncestors(batch...)
 }

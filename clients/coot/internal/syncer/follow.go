@@ -30,14 +30,15 @@ func (s *Syncer) isUnusableHead(head *types.BlockHeader) bool {
 	return head.Slot > 0 && s.Chain.Network.IsFuture(head.Slot, s.Clock.Now()) || s.Chain.Failures.FindFailure(types.ComputeRoot(head)) != nil
 }
 
+func (s *Syncer) needsWaitingSource(peer *wire.PeerStatus) bool {
+	waiting := s.Chain.GetView().Waiting
+	return waiting != nil && peer.FinalizedHorizon >= s.Chain.Network.GetHorizon(&waiting.Proof.Data) && s.Chain.Failures.FindFailure(waiting.Proof.Data.Source.Root) == nil
+}
+
 // needsBlocks reports whether a peer has a better head or the waiting proof's source (SYNC-FETCH-2).
 func (s *Syncer) needsBlocks(peer *wire.PeerStatus) bool {
-	view := s.Chain.GetView()
-	if waiting := view.Waiting; waiting != nil && peer.FinalizedHorizon >= s.Chain.Network.GetHorizon(&waiting.Proof.Data) &&
-		s.Chain.Failures.FindFailure(waiting.Proof.Data.Source.Root) == nil {
-		return true
-	}
-	return types.CompareRank(&peer.Head, &view.Head.Header) > 0 && !s.isUnusableHead(&peer.Head) && !s.Chain.IsKnown(types.ComputeRoot(&peer.Head))
+	return s.needsWaitingSource(peer) ||
+		types.CompareRank(&peer.Head, &s.Chain.GetView().Head.Header) > 0 && !s.isUnusableHead(&peer.Head) && !s.Chain.IsKnown(types.ComputeRoot(&peer.Head))
 }
 
 func (s *Syncer) needsFetch(peer *wire.PeerStatus) bool {

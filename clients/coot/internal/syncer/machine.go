@@ -80,6 +80,8 @@ type Syncer struct {
 	backfill            backfillState
 
 	lacksStake atomic.Bool
+	// hasMarker is syncedFlag, for readers that must not wait for the store.
+	hasMarker atomic.Bool
 	// awaited is a status for which Step is scheduled already, or nil. In each slot, most peers announce the same one.
 	awaited atomic.Pointer[types.Status]
 	// nextUnusableFetchAt is the monotonic time before which no chain with a failed block or an unknown version is read again.
@@ -116,11 +118,20 @@ func New(options Options) *Syncer {
 		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"},
 	}
 	s.lastTickSlot = s.getClockSlot()
+	s.hasMarker.Store(s.Chain.HasFlag(syncedFlag))
 	if s.lastTickSlot < 0 || options.AssumeSynced {
-		s.Chain.SetFlag(syncedFlag)
+		s.writeSyncedMarker()
 	}
 	return s
 }
+
+func (s *Syncer) writeSyncedMarker() {
+	s.Chain.SetFlag(syncedFlag)
+	s.hasMarker.Store(true)
+}
+
+// HasSyncedMarker reports whether the store has the marker of SYNC-ROUND-2.
+func (s *Syncer) HasSyncedMarker() bool { return s.hasMarker.Load() }
 
 func (s *Syncer) getDuration(slots float64) time.Duration { return s.Chain.Network.GetDuration(slots) }
 

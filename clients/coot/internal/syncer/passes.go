@@ -213,7 +213,7 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	}
 
 	// No recent certificate vouches for the head, so members must.
-	hasMarker := s.Chain.HasFlag(syncedFlag)
+	hasMarker := s.HasSyncedMarker()
 	completed[s.OwnMember] = completed[s.OwnMember] || hasMarker
 	if isConfigured && 4*committee.SumMemberStakes(completed) < committee.GetTotalStake() && !s.isQuarterWaived() {
 		return "", true
@@ -278,7 +278,7 @@ func (s *Syncer) endSyncing(cause string) {
 	if s.getPeriodStart() != s.passes.periodStart {
 		return
 	}
-	s.Chain.SetFlag(syncedFlag)
+	s.writeSyncedMarker()
 	defer s.lock()()
 	s.refreshState()
 	if s.state == Syncing && s.periodStart == s.passes.periodStart {

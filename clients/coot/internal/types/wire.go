@@ -91,6 +91,7 @@ type (
 		Transfers []SignedTransfer `ssz-max:"4096"`
 	}
 	Attach     struct{ GroupID uint64 }
+	NodeClock  struct{ ClockMs, ClockStake, TotalStake uint64 }
 	NodeStatus struct {
 		State         uint8
 		PeerClockMs   uint64

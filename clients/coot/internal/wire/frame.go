@@ -31,6 +31,7 @@ const (
 	KindPartRequest
 	KindPart
 	KindCertificate
+	KindSynced
 )
 
 // Prefix starts every protocol id, topic and ALPN name. It has the wire version.

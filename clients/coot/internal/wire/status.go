@@ -16,7 +16,7 @@ import (
 // LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
 const LivenessSlots = 4
 
-// PeerStatus is the latest status of a live or an unverified peer.
+// PeerStatus is the latest status of an authenticated or an unverified peer.
 type PeerStatus struct {
 	types.Status
 	Key types.EdKey
@@ -24,6 +24,8 @@ type PeerStatus struct {
 	Member uint64
 	// ReceivedAt is a monotonic time.
 	ReceivedAt time.Duration
+	// IsEstablished says that the peer has sent Synced or a ready status since it connected (NET-STATUS-4).
+	IsEstablished bool
 }
 
 // GetUnverifiedMember returns an index that no member has, so that an unverified peer has its own quotas and no stake (NET-SESSION-4).
@@ -31,6 +33,11 @@ func GetUnverifiedMember(key types.EdKey) uint64 { return 1<<63 | binary.LittleE
 
 // IsLive reports whether the peer is authenticated.
 func (p PeerStatus) IsLive() bool { return p.Member < types.MaxMembers }
+
+// GetAge returns the distance between the status's clock and now, which includes the time that it waited in a queue (NET-STATUS-5).
+func (p PeerStatus) GetAge(now time.Time) time.Duration {
+	return time.UnixMilli(int64(min(p.ClockMs, math.MaxInt64/2))).Sub(now).Abs()
+}
 
 // ClockSample is a clock in Unix milliseconds with its weight in a median.
 type ClockSample struct{ ClockMs, Weight uint64 }

@@ -1,0 +1,105 @@
+package store
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+)
+
+func truncateTo(length int64) func(string) error {
+	return func(path string) error { return os.Truncate(path, length) }
+}
+
+// expectRefusal opens twice, because a refused start must not remove the evidence of the damage.
+func expectRefusal(t *testing.T, directory string) {
+	t.Helper()
+	for range 2 {
+		if _, err := Open(directory, panicWith); !errors.Is(err, pagefile.ErrDamaged) {
+			t.Fatalf("NODE-STORE-3: error=%v, expected damaged data", err)
+		}
+	}
+}
+
+// newHeldSegments returns a store with three segments of two records each.
+func newHeldSegments(t *testing.T) *fixture {
+	f := newFixture(t, testchain.New(t, 1, 1), chain.Options{})
+	for range 3 {
+		f.store.Held.Rotate()
+		f.store.Held.Append(make([]pool.LogEntry, 1))
+		f.store.Held.Append(make([]pool.LogEntry, 1))
+		f.store.Held.Sync()
+	}
+	return f
+}
+
+func TestLostHeldRecordsAreRefused(t *testing.T) {
+	for _, test := range []struct {
+		path   string
+		damage func(path string) error
+	}{
+		{"held/00000001.log", os.Remove}, {"held/00000002.log", os.Remove}, {"held/00000003.log", os.Remove},
+		{"held/00000001.log", truncateTo(0)}, {"held/00000002.log", truncateTo(pagefile.PageBytes)}, {"held/00000003.log", truncateTo(pagefile.PageBytes)},
+		{"held", os.RemoveAll}, {"held/watermark", truncateTo(0)}, {"held/manifest", os.RemoveAll}, {"format", os.Remove},
+	} {
+		t.Run(test.path, func(t *testing.T) {
+			f := newHeldSegments(t)
+			f.close()
+			mustSucceed(t, test.damage(filepath.Join(f.directory, test.path)))
+			expectRefusal(t, f.directory)
+		})
+	}
+}
+
+func TestDeletedHeldSegmentsAreNotDamage(t *testing.T) {
+	f := newHeldSegments(t)
+	f.store.Held.Rotate()
+	f.store.Held.DeleteSegment(1)
+	f.store.Held.DeleteSegment(3)
+	f.restart()
+	if segments := f.store.Held.ListSegments(); !slices.Equal(segments, []uint32{2, 4}) {
+		t.Fatalf("segments=%v, expected [2 4]", segments)
+	}
+}
+
+func TestLostChainDataIsRefused(t *testing.T) {
+	const transactionIDOffset = 64
+	for name, damage := range map[string]func([]byte) []byte{
+		"empty table": func([]byte) []byte { return nil },
+		"bucket name": func(content []byte) []byte { return bytes.ReplaceAll(content, bucketName, []byte("bhain")) },
+		"newest meta page": func(content []byte) []byte {
+			offset := transactionIDOffset
+			if binary.NativeEndian.Uint64(content[offset+os.Getpagesize():]) > binary.NativeEndian.Uint64(content[offset:]) {
+				offset += os.Getpagesize()
+			}
+			return flipByte(offset)(content)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+			f.extend(f.Genesis, f.newSenders(), 5, true, 1)
+			f.close()
+			damageFile(t, filepath.Join(f.directory, "chain", "table.db"), damage)
+			expectRefusal(t, f.directory)
+		})
+	}
+}
+
+func TestMissingBlockSegmentIsRefused(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{})
+	senders := f.newSenders()
+	blocks := f.extend(f.Genesis, senders, 3, true, 1)
+	mustSucceed(t, f.store.blocks.Rotate())
+	f.extend(getLast(blocks), senders, 3, true, 2)
+	f.close()
+	mustSucceed(t, os.Remove(filepath.Join(f.directory, "chain", "blocks", "00000001.log")))
+	expectRefusal(t, f.directory)
+}

@@ -1,0 +1,50 @@
+package syncer
+
+import (
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// The limits of NET-STATUS-5.
+const (
+	maxFreshAgeSlots   = 2
+	maxCurrentAgeSlots = 5
+	minAheadDistance   = 3
+)
+
+// PeerSurvey is what the peers' latest statuses say at one moment (NET-STATUS-5).
+type PeerSurvey struct {
+	types.NodeClock
+	ReachedStake uint64
+	// ReachedPeers maps the peers that count toward ReachedStake to their members.
+	ReachedPeers map[types.EdKey]uint64
+}
+
+// isAhead does not look the peer's head up in the tree, which may wait for the disk: a block of the tree never outranks the head.
+func (s *Syncer) isAhead(peer *wire.PeerStatus) bool {
+	head := &s.Chain.GetView().Head.Header
+	isBetter := types.CompareRank(&peer.Head, head) > 0
+	isDistant := isBetter && peer.Head.Height >= head.Height+minAheadDistance || peer.FinalizedHorizon >= head.Slot+minAheadDistance
+	return isDistant && (s.needsRecord(peer) || s.needsWaitingSource(peer) || isBetter && !s.isUnusableHead(&peer.Head))
+}
+
+// SurveyPeers takes no lock that a write or an import can hold (SYNC-RETURN-2).
+func (s *Syncer) SurveyPeers() *PeerSurvey {
+	statuses := s.Network.ListStatuses()
+	now, committee := s.Clock.Now(), s.Chain.GetView().HeadState.Committee
+	survey := &PeerSurvey{ReachedPeers: map[types.EdKey]uint64{}}
+	current, reached := map[uint64]bool{s.OwnMember: true}, map[uint64]bool{s.OwnMember: true}
+	for index := range statuses {
+		peer := &statuses[index]
+		if !peer.IsLive() || peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
+			continue
+		}
+		current[peer.Member] = true
+		if peer.IsEstablished && !s.isAhead(peer) {
+			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
+		}
+	}
+	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), ClockStake: committee.SumMemberStakes(current), TotalStake: committee.GetTotalStake()}
+	survey.ReachedStake = committee.SumMemberStakes(reached)
+	return survey
+}
