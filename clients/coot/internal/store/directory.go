@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/gofrs/flock"
@@ -20,7 +22,10 @@ import (
 // Version 3 adds the manifest of held/ and the watermark of chain/. Open creates both for an earlier store, and changes nothing else.
 const formatVersion = 3
 
-const clientName = "coot"
+const (
+	clientName       = "coot"
+	lostAndFoundName = "lost+found"
+)
 
 // claimDirectory locks a data directory, refuses one that is not this client's, and makes its content durable (NODE-STORE-1).
 func claimDirectory(directory string) (*flock.Flock, error) {
@@ -33,22 +38,78 @@ func claimDirectory(directory string) (*flock.Flock, error) {
 	} else if !isLocked {
 		return nil, fmt.Errorf("datadir=%s is locked by another process", directory)
 	}
-	if err := checkClient(filepath.Join(directory, "client")); err != nil {
+	err := checkClient(directory)
+	if err == nil {
+		err = syncDataDirectory(directory)
+	}
+	if err != nil {
 		return nil, errors.Join(err, lock.Unlock())
 	}
 	return lock, nil
 }
 
-// checkClient claims a directory for this client, or refuses another client's (NODE-STORE-1).
-func checkClient(path string) error {
-	content, err := os.ReadFile(path)
-	if errors.Is(err, os.ErrNotExist) {
-		return renameio.WriteFile(path, []byte(clientName+"\n"), 0o600)
+// isStoreContent reports whether an entry of a data directory shows that it is not new.
+func isStoreContent(entry fs.DirEntry) bool {
+	name := entry.Name()
+	return name != "lock" && name != lostAndFoundName && !strings.HasPrefix(name, ".client") && !strings.HasPrefix(name, "client.")
+}
+
+// checkClient claims a new directory for this client, and refuses any other unless its file client names this client.
+func checkClient(directory string) error {
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return err
 	}
-	if name := strings.TrimSpace(string(content)); err == nil && name != clientName {
+	path := filepath.Join(directory, "client")
+	if !slices.ContainsFunc(entries, isStoreContent) {
+		return renameio.WriteFile(path, []byte(clientName+"\n"), 0o600, renameio.WithTempDir(directory))
+	}
+	content, err := os.ReadFile(path)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	name := strings.Trim(string(content), " \t\r\n\x00")
+	if name == "" {
+		return fmt.Errorf("NODE-STORE-1: %s is missing or empty, so datadir is damaged or not a store; if it is a store, write the name of the client that created it to that file", path)
+	}
+	if name != clientName {
 		return fmt.Errorf("NODE-STORE-1: %s names the client %.64q, expected %q", path, name, clientName)
 	}
-	return err
+	return nil
+}
+
+// syncDataDirectory fsyncs every file and directory, because a restore or a crash may have left them in the page cache only.
+func syncDataDirectory(directory string) error {
+	// The node has not created a data directory whose parent it may not read.
+	if err := pagefile.SyncDirectory(filepath.Join(directory, "..")); err != nil && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return syncTree(directory)
+}
+
+// syncTree follows symbolic links, which may put a part of the store on another disk.
+func syncTree(path string) error {
+	info, err := os.Stat(path)
+	if err != nil || !info.IsDir() && !info.Mode().IsRegular() || info.Name() == lostAndFoundName {
+		return err
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if info.IsDir() {
+		names, err := file.Readdirnames(0)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			if err := syncTree(filepath.Join(path, name)); err != nil {
+				return err
+			}
+		}
+	}
+	return file.Sync()
 }
 
 // readFormat returns zero for a new store, and refuses a newer one.
@@ -71,10 +132,6 @@ func readFormat(path string) (uint64, error) {
 
 // writeFormat marks a store, so that the program which wrote an earlier format no longer opens it.
 func writeFormat(path string) error {
-	// The node has not created a data directory whose parent it may not read.
-	if err := pagefile.SyncDirectory(filepath.Dir(filepath.Dir(path))); err != nil && !errors.Is(err, os.ErrPermission) {
-		return err
-	}
 	return pagefile.Create(path, func(writer io.Writer) error {
 		return binary.Write(writer, binary.LittleEndian, uint64(formatVersion))
 	})

@@ -78,12 +78,14 @@ func TestBlockedSnapshotWriterBlocksNoImportAndKeepsTheDurableBase(t *testing.T)
 
 	// The worst crash is after all deletions and before any write.
 	crashed := &fixture{Network: f.Network, t: t, directory: t.TempDir(), options: f.options}
-	for _, name := range []string{"blocks", "snapshots"} {
-		mustSucceed(t, os.CopyFS(filepath.Join(crashed.directory, "chain", name), os.DirFS(filepath.Join(f.directory, "chain", name))))
+	for _, name := range []string{"held", "chain/blocks", "chain/snapshots"} {
+		mustSucceed(t, os.CopyFS(filepath.Join(crashed.directory, name), os.DirFS(filepath.Join(f.directory, name))))
 	}
-	table, err := os.ReadFile(f.store.database.Path())
-	mustSucceed(t, err)
-	mustSucceed(t, os.WriteFile(filepath.Join(crashed.directory, "chain", "table.db"), table, 0o600))
+	for _, name := range []string{"client", "format", "chain/table.db"} {
+		content, err := os.ReadFile(filepath.Join(f.directory, name))
+		mustSucceed(t, err)
+		mustSucceed(t, os.WriteFile(filepath.Join(crashed.directory, name), content, 0o600))
+	}
 	for _, id := range f.store.deleted {
 		mustSucceed(t, os.RemoveAll(strings.Replace(f.store.getPath(id), f.directory, crashed.directory, 1)))
 	}
