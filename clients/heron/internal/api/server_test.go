@@ -18,7 +18,6 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
-	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
 
@@ -131,23 +130,12 @@ func TestUploadWithoutATokenDoesNotProtectItsConnection(t *testing.T) {
 	}
 }
 
-// hookedClock calls beforeRead before each read of the wall clock.
-type hookedClock struct {
-	types.Clock
-	beforeRead func()
-}
-
-func (c hookedClock) NowMs() int64 {
-	c.beforeRead()
-	return c.Clock.NowMs()
-}
-
 // A pause follows the request's first test of readiness, as a wait for a blocked write would.
 func TestHeadQueryTestsReadinessAfterItsWait(t *testing.T) {
 	s := newTestServer(t)
 	s.becomeReady()
 	readCount, pauseIndex := 0, -1
-	s.Core.Chain.Clock = hookedClock{s.network.Clock, func() {
+	s.Core.Chain.Clock = fixture.HookedClock{Clock: s.network.Clock, BeforeRead: func() {
 		if readCount == pauseIndex {
 			s.network.Clock.Advance(s.Core.Config.Slots(10))
 		}

@@ -79,3 +79,19 @@ func TestRetentionCountsFromFinalizationAcrossRestarts(t *testing.T) {
 		fixture.Import(t, c, head)
 	}
 }
+
+func TestSnapshotThatARequestFindsDamagedIsWrittenAgain(t *testing.T) {
+	network, fs := fixture.NewNetwork(t, fixture.NewConfig(), 4), vfs.NewMem()
+	blocks := network.Extend(network.Genesis, 21, true)
+	c := network.OpenChain(t, fs, chain.Options{})
+	fixture.Import(t, c, append(blocks, network.Extend(blocks[20], 1, true, network.MakeTransfers(1, nil, 1, 5)...)...)...)
+	flipByte(t, fs, "/node/states/000000000016-"+blocks[15].Root.String(), 0)
+	for _, isDamaged := range []bool{true, false} {
+		source := c.States.OpenState(c.GetView().Checkpoint)
+		if _, err := source.ReadChunk(0); (err != nil) != isDamaged {
+			t.Fatalf("error=%v, expected one only at the first read", err)
+		}
+		fixture.Check(t, source.Close())
+		c.Archive.MaintainStorage()
+	}
+}

@@ -1,7 +1,9 @@
 package chain
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/state"
@@ -99,8 +101,7 @@ func (s *StateCache) loadSnapshot(entry *store.Entry) (*state.State, error) {
 	if store.IsSystemError(err) {
 		return nil, err
 	} else if err != nil {
-		s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", err)
-		s.Store.DeleteSnapshot(entry.GetSnapshotID())
+		s.discardIfDamaged(entry, err)
 	}
 	return loaded, nil
 }
@@ -111,8 +112,32 @@ func (s *StateCache) OpenState(entry *store.Entry) state.Source {
 	if cached := s.findCachedState(entry.Root); cached != nil {
 		return cached.GetChunks()
 	}
-	if snapshot, err := s.Store.OpenSnapshot(entry); err == nil {
-		return snapshot
+	snapshot, err := s.Store.OpenSnapshot(entry)
+	if err != nil {
+		s.discardIfDamaged(entry, err)
+		return nil
 	}
-	return nil
+	return servedSnapshot{snapshot, func(err error) { s.discardIfDamaged(entry, err) }}
+}
+
+// discardIfDamaged deletes a snapshot if cause shows damage. MaintainStorage writes it again if an older one remains.
+func (s *StateCache) discardIfDamaged(entry *store.Entry, cause error) {
+	if !store.IsSystemError(cause) && !errors.Is(cause, fs.ErrNotExist) {
+		s.Logger.Warn("discarding a snapshot", "rule", "NODE-STORE-3", "error", cause)
+		s.Store.DeleteSnapshot(entry.GetSnapshotID())
+	}
+}
+
+// servedSnapshot calls onError for each chunk that it cannot read.
+type servedSnapshot struct {
+	*store.Snapshot
+	onError func(error)
+}
+
+func (s servedSnapshot) ReadChunk(index int) ([]byte, error) {
+	data, err := s.Snapshot.ReadChunk(index)
+	if err != nil {
+		s.onError(err)
+	}
+	return data, err
 }

@@ -88,17 +88,6 @@ func TestStatusBeforeAClockStepCompletesNoRound(t *testing.T) {
 	n.check(t, syncer.Ready, blocks[2])
 }
 
-// hookedClock calls beforeRead before each read of the wall clock.
-type hookedClock struct {
-	types.Clock
-	beforeRead func()
-}
-
-func (c hookedClock) NowMs() int64 {
-	c.beforeRead()
-	return c.Clock.NowMs()
-}
-
 // SYNC-ROUND-4: a backward step makes an old head recent. Whichever clock read of a round it
 // precedes, that round does not record that the node has been synced.
 func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
@@ -109,7 +98,7 @@ func TestRoundInterruptedByAClockStepDoesNotMarkSynced(t *testing.T) {
 		n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 		n.Sync.RecordStatus(syncer.Peer{}, n.peers[0].BuildStatus())
 		readCount := 0
-		n.Chain.Clock = hookedClock{network.Clock, func() {
+		n.Chain.Clock = fixture.HookedClock{Clock: network.Clock, BeforeRead: func() {
 			if readCount == stepIndex {
 				network.Clock.UnixMs -= 5 * int64(n.Config.SlotDurationMs)
 			}
@@ -131,7 +120,7 @@ func TestPauseDuringMarkSyncedDoesNotEndSyncing(t *testing.T) {
 	blocks := network.Extend(network.Genesis, 3, true)
 	n := newTestNode(t, network, chain.Options{}, blocks, newTestNode(t, network, chain.Options{}, blocks))
 	hasPaused, stateChange := false, n.Signals.State.Next()
-	n.Chain.Clock = hookedClock{network.Clock, func() {
+	n.Chain.Clock = fixture.HookedClock{Clock: network.Clock, BeforeRead: func() {
 		if !hasPaused && n.Chain.Store.WasSynced() {
 			hasPaused = true
 			network.Clock.Advance(n.Config.Slots(5))
