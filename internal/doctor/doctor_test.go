@@ -138,6 +138,11 @@ func TestFileChecks(t *testing.T) {
 	expectProblems(0)
 	core.Revocations, core.Groups[0].IsConvicted = []types.Revocation{{Member: 0, Serial: 2}}, true
 	expectProblems(0, "signer credential:failure", "key group:failure")
+	for _, finding := range (fileExaminer{directory.Network, core, isNodeReady, voting, now}).examineDirectory(t.Context(), directory.GetNodePath(0)) {
+		if strings.Contains(finding.Advice, "credential issue") {
+			t.Errorf("advice=%q, expected no new credential for a revoked key", finding.Advice)
+		}
+	}
 	// A syncing node's state shows a revocation, but may be older than the member's key.
 	isNodeReady = false
 	expectProblems(0, "signer credential:failure")

@@ -116,13 +116,13 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 		}
 		lastErr = cmp.Or(lastErr, err)
 	}
-	if slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
-		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
-	}
 	violation, isViolation := errors.AsType[*rule.Error](lastErr)
 	if isViolation && !e.isNodeReady && (violation.Code == rule.UnknownMember || violation.Code == rule.BadCredentialSignature) {
 		return newFinding(check, Warning, "That is expected until the node has synced the member's admission or key rotation. Otherwise issue a new one.",
 			"%s does not pass on the state of slot %d: %v", credentialPath, e.core.Slot, lastErr)
+	}
+	if slices.ContainsFunc(credentials, func(signed types.SignedCredential) bool { return credential.IsRevoked(signed.Credential, e.core) }) {
+		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
 	}
 	return newFinding(check, Failure, advice, "%s: %v", credentialPath, lastErr)
 }
