@@ -94,7 +94,7 @@ func TestFileReportsRejections(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		timeLimit := "<SttlmTmReq><RjctTm>" + time.Now().Format("15:04:05Z07:00") + "</RjctTm></SttlmTmReq>"
 		f.checkResponse("POST /v1/payment-files", formatMessage("<DbtrAgt>", timeLimit+"<DbtrAgt>"), 200, "<TxSts>RJCT", "TM01")
-		f.checkResponse("POST /v1/payment-files", "uetr,sender,recipient,amount\n"+formatUETR(2)+",0,1,99999", 200, "<TxSts>RJCT", "AM04")
+		f.checkResponse("POST /v1/payment-files", "uetr,sender,recipient,amount\n"+formatUETR(2)+",0,1,99999\n", 200, "<TxSts>RJCT", "AM04")
 	})
 }
 

@@ -35,17 +35,22 @@ func parseISODateTime(text string) (value time.Time, hasZone bool, err error) {
 	return value, false, err
 }
 
-// checkDateCell is checkSettlementDate for a date as a spreadsheet writes it.
-func (o Options) checkDateCell(cell string) error {
+// listDateReadings returns each YYYY-MM-DD that a spreadsheet's cell can mean.
+func listDateReadings(cell string) (dates []string) {
 	text := midnightPattern.ReplaceAllString(cell, "")
-	var dates []string
 	for _, layout := range spreadsheetDateLayouts {
 		date, err := time.Parse(layout, text)
 		if err == nil {
 			dates = append(dates, date.Format(time.DateOnly))
 		}
 	}
-	switch len(slices.Compact(dates)) {
+	return slices.Compact(dates)
+}
+
+// checkDateCell is checkSettlementDate for a date as a spreadsheet writes it.
+func (o Options) checkDateCell(cell string) error {
+	dates := listDateReadings(cell)
+	switch len(dates) {
 	case 0:
 		return describeValue("date", cell, errors.New("expected YYYY-MM-DD, without a time"))
 	case 1:
@@ -57,6 +62,8 @@ func (o Options) checkDateCell(cell string) error {
 // checkSettlementDate requires today's date, because a transfer settles at once.
 func (o Options) checkSettlementDate(name, date string) error {
 	switch today := o.Now.Format(time.DateOnly); {
+	case o.zoneError != nil:
+		return o.zoneError
 	case date > today && !o.AllowFutureDates:
 		return fmt.Errorf("%s=%s is after today, %s; import the file on that date, or pass --allow-future-dates to settle now", name, date, today)
 	case date < today && !o.AllowPastDates:

@@ -175,7 +175,7 @@ func TestCheckExtraColumns(t *testing.T) {
 		{"Remittance Information", "A", "", ""}, {"created_at", "2020-01-01", "", ""}, {"Verwendungszweck", "A", "", ""}, {"Payee IBAN", "DE89", "", ""},
 	} {
 		t.Run(test.name+"="+test.value, func(t *testing.T) {
-			text, options := "uetr,sender,recipient,amount,"+test.name+"\nU1,1,2,3,"+test.value, newOptions(t)
+			text, options := "uetr,sender,recipient,amount,"+test.name+"\nU1,1,2,3.00,"+test.value+"\n", newOptions(t)
 			file, err := readString(text, options)
 			if test.expectedError != "" {
 				requireError(t, err, test.expectedError)

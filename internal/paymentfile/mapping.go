@@ -22,7 +22,8 @@ type Mapping struct {
 
 // ReadMapping validates a whole CSV file with the columns identifier and account.
 func ReadMapping(input io.Reader) (*Mapping, error) {
-	rows, err := openTable(openText(input, MaxFileBytes), []string{"identifier", "account"})
+	isIdentifier := func(text string) bool { return validateIdentifier(strings.ReplaceAll(text, " ", "")) == nil }
+	rows, err := openTable(openText(input, MaxFileBytes), isIdentifier, []string{"identifier", "account"})
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +31,9 @@ func ReadMapping(input io.Reader) (*Mapping, error) {
 	var validationErrors ValidationErrors
 	rows.readRows(&validationErrors, func(line int, cells []string) {
 		validationErrors.addError(line, mapping.addRow(cells[0], cells[1]))
+		if lastIndex := len(rows.record) - 1; rows.lines.isUnterminated && lastIndex == rows.columnIndices[1] && !rows.isQuoted(lastIndex) {
+			validationErrors.addError(line, errUnterminatedRow)
+		}
 	})
 	if len(validationErrors) > 0 {
 		return nil, validationErrors

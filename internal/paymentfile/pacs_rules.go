@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 )
 
 // knownChildren lists the elements whose effect on settlement has been examined. Any other is
@@ -32,9 +31,13 @@ func checkInstruction(query *xmlQuery, element *xmlElement) error {
 			return fmt.Errorf("SttlmMtd=%.20q, expected CLRG: with COVE, INDA and INGA the money moves elsewhere", method)
 		}
 	}
-	for _, choice := range []string{"Cd", "Prtry"} {
-		if strings.EqualFold(query.getText(element, "PmtTpInf", "LclInstrm", choice), "ADV") {
-			return fmt.Errorf("LclInstrm/%s=ADV marks an advice, expected a payment order", choice)
+	if paymentType := query.getElement(element, "PmtTpInf"); paymentType != nil {
+		for _, field := range paymentType.children {
+			for _, choice := range field.children {
+				if err := checkServiceName(field.name+"/"+choice.name, choice.text); err != nil {
+					return err
+				}
+			}
 		}
 	}
 	return checkChildren(element)
@@ -76,38 +79,6 @@ func checkChildren(element *xmlElement) error {
 		if err := checkChildren(child); err != nil {
 			return err
 		}
-	}
-	return nil
-}
-
-// readApplicationHeader checks a business application header (head.001). PssblDplct needs no
-// rule, because a UETR is paid once.
-func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
-	query := &xmlQuery{}
-	if marker := query.getElement(header, "CpyDplct"); marker != nil {
-		return fmt.Errorf("CpyDplct=%.20q marks a message that is for information only, expected the original", marker.text)
-	}
-	service := query.getText(header, "BizSvc")
-	for word := range strings.SplitSeq(strings.ToLower(service), ".") {
-		if word == "adv" || word == "test" {
-			return fmt.Errorf("BizSvc=%.40q marks an advice or a test, expected a payment order", service)
-		}
-	}
-	r.builder.file.BusinessMessageID = query.getIdentifier(header, "BizMsgIdr")
-	if text := query.getText(header, "BizPrcgDt"); text != "" {
-		date, err := parseISODate("BizPrcgDt", text[:min(len(text), len(time.DateOnly))])
-		if err != nil {
-			return err
-		}
-		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, r.builder.options.checkSettlementDate("BizPrcgDt", date))
-	}
-	return query.err
-}
-
-// checkTestCode checks the element with which SEPA clearing houses' envelopes mark test files.
-func checkTestCode(element *xmlElement) error {
-	if element.text != "P" {
-		return fmt.Errorf("%s=%.20q marks a test file, expected P", element.name, element.text)
 	}
 	return nil
 }

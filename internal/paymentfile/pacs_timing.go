@@ -31,18 +31,39 @@ func (r *pacsReader) readTiming(query *xmlQuery, transaction *xmlElement) (resul
 		limits = append(limits, expiry)
 	}
 	for _, element := range limits {
-		limit, err := parseTimeLimit(element, cmp.Or(result.date, r.getCreationDate()))
-		switch {
-		case err != nil:
+		date := cmp.Or(result.date, options.getLocalDate(r.builder.file.CreationTime))
+		limit, err := parseTimeLimit(element, date)
+		if err != nil {
 			return result, err
+		}
+		if element.name != "XpryDtTm" {
+			limit, err = options.moveToLocalDate(element, limit, date)
+			result.restriction = cmp.Or(options.zoneError, result.restriction, err)
+		}
+		switch {
 		case element.name != "FrTm":
 			limitMs := max(limit.UnixMilli(), 1) // Zero would mean no deadline.
 			result.deadlineMs = min(limitMs, cmp.Or(result.deadlineMs, limitMs))
 		case limit.After(options.Now):
-			result.restriction = fmt.Errorf("FrTm=%s is in the future; import the file at that time", limit.Format(time.RFC3339))
+			result.restriction = cmp.Or(result.restriction, fmt.Errorf("FrTm=%s is in the future; import the file at that time", limit.Format(time.RFC3339)))
 		}
 	}
 	return result, nil
+}
+
+// moveToLocalDate returns the instant on date, in the bank's zone, that has the time of day of limit, which is on date in its own offset.
+// The two can be a day apart. UTC says nothing about the sender's calendar, so the bank's counts, unless that alone
+// would make the payment expire. Any other offset may be that of the sender's calendar, so the time is ambiguous.
+func (o Options) moveToLocalDate(element *xmlElement, limit time.Time, date string) (_ time.Time, restriction error) {
+	dayCount := cmp.Compare(date, limit.In(o.Now.Location()).Format(time.DateOnly))
+	moved := limit.Add(time.Duration(dayCount) * 24 * time.Hour)
+	_, offsetSeconds := limit.Zone()
+	isExpiryUncertain := element.name != "FrTm" && !moved.After(o.Now) && limit.After(o.Now)
+	if dayCount != 0 && offsetSeconds != 0 || isExpiryUncertain {
+		restriction = describeValue(element.name, element.text, fmt.Errorf("ambiguous: %s or %s; write the time with the offset of TZ, %s, or set TZ to the zone of the settlement date",
+			limit.Format(time.RFC3339), moved.Format(time.RFC3339), o.Now.Format("-07:00")))
+	}
+	return moved, restriction
 }
 
 func (r *pacsReader) readSettlementDate(query *xmlQuery, transaction *xmlElement) (settlementDate string, err error) {

@@ -69,6 +69,25 @@ func resolveParty(query *xmlQuery, role partyRole, transaction, header *xmlEleme
 	return resolvedAccount, nil
 }
 
+// checkGroupAgent returns the Payment.Restriction of a transaction that names another agent than its group header does.
+func checkGroupAgent(query *xmlQuery, role partyRole, transaction, header *xmlElement, options Options) error {
+	name := role.agents[0]
+	if options.Parties == PartiesAccounts || query.getElement(header, name) == nil || query.getElement(transaction, name) == nil {
+		return nil
+	}
+	identifiers, groupIdentifiers := getAgentIdentifiers(query, role, transaction, nil), getAgentIdentifiers(query, role, nil, header)
+	for _, identifier := range identifiers {
+		account, isMapped := options.Mapping.GetAccount(identifier.value)
+		for _, other := range groupIdentifiers {
+			otherAccount, isOtherMapped := options.Mapping.GetAccount(other.value)
+			if normalizeIdentifier(identifier.value) == normalizeIdentifier(other.value) || isMapped && isOtherMapped && account == otherAccount {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("%s is ambiguous: the transaction has %s and the group header %s, expected one %s", role.name, identifiers, groupIdentifiers, name)
+}
+
 // getAgentIdentifiers uses the first agent that is present, mapped or not:
 // continuing to the next would pay a different bank than the message instructs.
 func getAgentIdentifiers(query *xmlQuery, role partyRole, transaction, header *xmlElement) []partyIdentifier {

@@ -76,6 +76,8 @@ type Options struct {
 	IgnoredColumns   []string         // --ignore-column
 	ClearingSystems  []string         // --clearing-system
 	Now              time.Time        // Its date is the valid settlement date. The default is the local time.
+	// zoneError is why the local time is unknown. It restricts each payment that has a date or a time.
+	zoneError error
 }
 
 func (o Options) validate() error {
@@ -96,7 +98,8 @@ func Read(input io.Reader, options Options) (*File, error) {
 		return nil, err
 	}
 	if options.Now.IsZero() {
-		options.Now = time.Now()
+		zone, err := LoadLocalZone()
+		options.Now, options.zoneError = time.Now().In(cmp.Or(zone, time.UTC)), err
 	}
 	text := openText(input, MaxFileBytes)
 	prefix, err := text.Peek(text.Size())

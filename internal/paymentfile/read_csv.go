@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"regexp"
+	"slices"
 
 	"puddlewick.example/puddlewick/sdk"
 )
@@ -18,7 +19,7 @@ var (
 
 func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 	builder.file.Format = FormatCSV
-	rows, err := openTable(text, []string{"uetr", "sender", "recipient", "amount"}, "currency")
+	rows, err := openTable(text, isUETR, []string{"uetr", "sender", "recipient", "amount"}, "currency")
 	if err != nil {
 		return err
 	}
@@ -29,13 +30,15 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 	}
 	options := builder.options
 	extraColumns := listExtraColumns(rows, options.IgnoredColumns)
+	checker := newAmbiguityChecker(rows, extraColumns, options)
 	rows.readRows(&builder.errors, func(line int, cells []string) {
 		uetrText, senderText, recipientText, amountText, currencyText := cells[0], cells[1], cells[2], cells[3], cells[4]
 		amount, amountError := parseSpreadsheetAmount(amountText, options.Currency, options.DecimalSeparator)
 		amountError = describeValue("amount", amountText, amountError)
 		uetr, uetrError := sdk.ParseUETR(uetrText)
 		if uetrError != nil && totalLabelPattern.MatchString(cmp.Or(uetrText, senderText, recipientText)) ||
-			uetrText == "" && totalLabelPattern.MatchString(rows.record[0]) {
+			uetrText == "" && totalLabelPattern.MatchString(rows.record[0]) ||
+			cmp.Or(uetrText, senderText, recipientText) == "" && slices.ContainsFunc(rows.record, totalLabelPattern.MatchString) {
 			builder.errors.addError(line, amountError)
 			builder.errors.addError(line, builder.checkControlSum("total", amount))
 			return
@@ -43,9 +46,15 @@ func readPaymentCSV(text io.Reader, builder *fileBuilder) error {
 		sender, senderError := parseAccountCell("sender", senderText, options)
 		recipient, recipientError := parseAccountCell("recipient", recipientText, options)
 		restriction, extraCellError := builder.checkExtraCells(extraColumns, rows.record, len(builder.file.Payments))
+		if cmp.Or(uetrError, senderError, recipientError, amountError) == nil {
+			restriction = cmp.Or(checker.checkRow(len(builder.file.Payments)), restriction)
+		}
 		builder.addPayment(Payment{UETR: uetr, Sender: sender, Recipient: recipient, Amount: amount, Line: line, Restriction: restriction},
 			uetrError, senderError, recipientError, amountError, builder.checkCurrencyCell(currencyText), extraCellError)
 	})
+	if len(builder.errors) == 0 {
+		checker.restrictSplitTexts(builder.file.Payments)
+	}
 	return nil
 }
 

@@ -11,7 +11,7 @@ import (
 // values of each valid row, in a slice that it reuses. Errors in rows, those of
 // handleRow included, are returned together as ValidationErrors.
 func ReadIntegerTable(input io.Reader, columns []string, separator DecimalSeparator, handleRow func(values []uint64) error) error {
-	rows, err := openTable(openText(input, MaxFileBytes), columns)
+	rows, err := openTable(openText(input, MaxFileBytes), isInteger, columns)
 	if err != nil {
 		return err
 	}

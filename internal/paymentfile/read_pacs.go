@@ -60,6 +60,9 @@ func readPacs(text *bufio.Reader, builder *fileBuilder) error {
 }
 
 func (r *pacsReader) readEnvelope(start xml.StartElement) error {
+	if markerChecks[start.Name.Local] != nil || start.Name.Local == relatedHeaderName {
+		return r.checkEnvelopeElement(start, r.checkMarkers)
+	}
 	switch start.Name.Local {
 	case "FIToFICstmrCdtTrf", "FICdtTrf", "FinInstnCdtTrf": // The last is pacs.009.001.02.
 		if r.header != nil {
@@ -68,8 +71,6 @@ func (r *pacsReader) readEnvelope(start xml.StartElement) error {
 		return r.readChildren(nil, r.readMessagePart)
 	case "AppHdr":
 		return r.checkEnvelopeElement(start, r.readApplicationHeader)
-	case "TstCode":
-		return r.checkEnvelopeElement(start, checkTestCode)
 	case "GrpHdr", "CdtTrfTxInf", "Assgnmt":
 		// Another message in the same envelope, such as a cancellation, must not be dropped.
 		return fmt.Errorf("element %s with namespace=%.80q is outside FIToFICstmrCdtTrf and FICdtTrf, expected only pacs.008 or pacs.009", start.Name.Local, start.Name.Space)
@@ -142,6 +143,9 @@ func (r *pacsReader) readGroupHeader() error {
 		return describeValue("CreDtTm", file.CreationTime, errors.New("expected YYYY-MM-DDThh:mm:ss"))
 	}
 	err = checkInstruction(query, r.header)
+	if query.getElement(r.header, "SttlmInf") == nil {
+		r.envelopeRestriction = errors.New("GrpHdr has no SttlmInf, expected one with SttlmMtd=CLRG")
+	}
 	r.envelopeRestriction = cmp.Or(r.envelopeRestriction, r.builder.options.checkRouting(query, r.header))
 	return cmp.Or(query.err, err)
 }
@@ -160,6 +164,9 @@ func (r *pacsReader) addTransaction(transaction *xmlElement) {
 		Digest:                  computeDigest(transaction, timing.date),
 	}
 	payment := Payment{Line: transaction.line, Restriction: cmp.Or(timing.restriction, options.checkRouting(query, transaction)), details: details}
+	for _, role := range []partyRole{senderRole, recipientRole} {
+		payment.Restriction = cmp.Or(payment.Restriction, checkGroupAgent(query, role, transaction, r.header, options))
+	}
 	var uetrError, amountError, senderError, recipientError error
 	if element := query.getElement(ids, "UETR"); element != nil {
 		payment.UETR, uetrError = sdk.ParseUETR(element.text)

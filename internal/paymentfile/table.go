@@ -18,6 +18,8 @@ const (
 	csvFormatVersion  = "1"
 )
 
+var errUnterminatedRow = errors.New("the last row has no line end, so the file may be cut; if it is complete, add a line end")
+
 // table reads named columns from CSV as spreadsheets save it.
 type table struct {
 	lines         *lineReader
@@ -28,14 +30,16 @@ type table struct {
 	headerWidth   int      // Cell count of the header, with trailing unnamed columns.
 	columnNames   []string
 	columnIndices []int // Index in header of each of columnNames, or -1.
+	// isKey recognizes a value of the first required column.
+	isKey func(string) bool
 }
 
 // openTable finds the header and thereby the delimiter.
-func openTable(text io.Reader, required []string, optional ...string) (*table, error) {
-	t := &table{lines: newLineReader(text), columnNames: slices.Concat(required, optional, []string{versionColumn})}
+func openTable(text io.Reader, isKey func(string) bool, required []string, optional ...string) (*table, error) {
+	t := &table{lines: newLineReader(text), isKey: isKey, columnNames: slices.Concat(required, optional, []string{versionColumn})}
 	fewestMissing := required
 	for len(t.titleLines) <= maxTitleLineCount {
-		t.lines.recordBytes = 0
+		t.lines.startRecord()
 		line, err := t.lines.readLine()
 		if errors.Is(err, io.EOF) {
 			break
@@ -47,14 +51,15 @@ func openTable(text io.Reader, required []string, optional ...string) (*table, e
 			return nil, errors.New("the file is a ZIP archive or a workbook, expected CSV; save it as CSV UTF-8")
 		}
 		for _, delimiter := range csvDelimiters {
-			header, err := newCSVReader(bytes.NewReader(line), delimiter).Read()
-			if err != nil {
-				continue // A title line need not be valid CSV.
-			}
+			header := parseHeader(t.titleLines, string(line), delimiter)
+			quoteError := t.checkEnclosedRows(header, delimiter)
 			for index, name := range header {
 				header[index] = normalizeColumnName(name)
 			}
 			missing := slices.DeleteFunc(slices.Clone(required), func(name string) bool { return slices.Contains(header, name) })
+			if len(missing) == 0 && quoteError != nil {
+				return nil, LineError{len(t.titleLines) + 1, quoteError}
+			}
 			if len(missing) == 0 {
 				t.reader = newCSVReader(t.lines, delimiter)
 				return t, t.setHeader(header)
@@ -69,6 +74,55 @@ func openTable(text io.Reader, required []string, optional ...string) (*table, e
 		maxTitleLineCount+1, strings.Join(fewestMissing, ", "), strings.Join(required, ","))
 }
 
+// parseHeader returns the record that ends with the line text, and starts in earlierLines
+// if a cell is wrapped. It returns nil for a title, which need not be valid CSV.
+func parseHeader(earlierLines []string, text string, delimiter rune) []string {
+	for index := len(earlierLines); ; index-- {
+		reader := newCSVReader(strings.NewReader(text), delimiter)
+		if record, err := reader.Read(); err == nil && reader.InputOffset() == int64(len(text)) {
+			return record
+		}
+		if index == 0 || len(text) > MaxLineBytes {
+			return nil
+		}
+		text = earlierLines[index-1] + "\n" + text
+	}
+}
+
+// checkEnclosedRows refuses a cell in which two stray quotes enclose the end of one row and the start of another.
+func (t *table) checkEnclosedRows(record []string, delimiter rune) error {
+	for _, cell := range record {
+		if !strings.Contains(cell, "\n") || !strings.ContainsRune(cell, delimiter) {
+			continue
+		}
+		hasKey, hasNumber := false, false
+		for part := range strings.FieldsFuncSeq(cell, func(character rune) bool { return character == delimiter || character == '\n' }) {
+			isKey := t.isKey(trimCell(part))
+			hasKey, hasNumber = hasKey || isKey, hasNumber || (hasKey || !isKey) && strings.ContainsAny(part, "0123456789")
+		}
+		if hasKey && hasNumber {
+			return fmt.Errorf("a quoted cell of %d lines contains another row; remove the stray quotes, or double them within a quoted cell", strings.Count(cell, "\n")+1)
+		}
+	}
+	return nil
+}
+
+// getCell returns the empty string for a cell that the current row omits.
+func (t *table) getCell(index int) string {
+	if index < 0 || index >= len(t.record) {
+		return ""
+	}
+	return t.record[index]
+}
+
+// isQuoted reports whether a cell of the current row is written in quotes.
+func (t *table) isQuoted(index int) bool {
+	firstLine, _ := t.reader.FieldPos(0)
+	line, column := t.reader.FieldPos(index)
+	offset := t.lines.lineOffsets[line-firstLine] + column - 1
+	return offset < len(t.lines.record) && t.lines.record[offset] == '"'
+}
+
 // newCSVReader keeps quoting strict: with LazyQuotes an unclosed quote would
 // silently absorb the following rows.
 func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
@@ -81,7 +135,7 @@ func newCSVReader(text io.Reader, delimiter rune) *csv.Reader {
 }
 
 func normalizeColumnName(name string) string {
-	return strings.ReplaceAll(strings.ToLower(trimCell(name)), " ", "_")
+	return strings.Join(strings.Fields(strings.ToLower(trimCell(name))), "_")
 }
 
 // trimCell removes white space and invisible format characters at both ends.
@@ -114,7 +168,7 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 	cells := make([]string, len(t.columnNames))
 	lineOffset := len(t.titleLines) + 1
 	for !validationErrors.isFull() {
-		t.lines.recordBytes = 0
+		t.lines.startRecord()
 		record, err := t.reader.Read()
 		if errors.Is(err, io.EOF) {
 			return
@@ -134,6 +188,10 @@ func (t *table) readRows(validationErrors *ValidationErrors, handleRow func(line
 		t.record = record
 		line, _ := t.reader.FieldPos(0)
 		line += lineOffset
+		if err := t.checkEnclosedRows(record, t.reader.Comma); err != nil {
+			validationErrors.addError(line, err)
+			continue
+		}
 		usedWidth := 0
 		for index := range record {
 			record[index] = trimCell(record[index])
@@ -157,8 +215,8 @@ func isColumnName(cell, name string) bool { return normalizeColumnName(cell) == 
 // selectCells copies the known columns of record to cells. It refuses a row
 // whose cells an unquoted delimiter may have shifted, as in the amount 12,50.
 func (t *table) selectCells(record []string, usedWidth int, cells []string) error {
-	// An unvalidated last column would absorb the shifted cell undetected.
-	isLastValidated := slices.Contains(t.columnIndices, len(t.header)-1)
+	// An unvalidated or empty last cell would absorb the shifted cell undetected.
+	isLastValidated := slices.Contains(t.columnIndices, len(t.header)-1) && usedWidth == len(t.header)
 	hasUnnamedValue := false
 	for index := 1; index < min(usedWidth, len(t.header)); index++ {
 		hasUnnamedValue = hasUnnamedValue || t.header[index] == "" && record[index] != ""
@@ -168,10 +226,7 @@ func (t *table) selectCells(record []string, usedWidth int, cells []string) erro
 			len(record), t.reader.Comma)
 	}
 	for cellIndex, recordIndex := range t.columnIndices {
-		cells[cellIndex] = ""
-		if recordIndex >= 0 && recordIndex < len(record) {
-			cells[cellIndex] = record[recordIndex]
-		}
+		cells[cellIndex] = t.getCell(recordIndex)
 	}
 	if version := cells[len(cells)-1]; version != "" && version != csvFormatVersion {
 		return fmt.Errorf("%s=%.20q, expected %s", versionColumn, version, csvFormatVersion)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -41,18 +42,32 @@ func openText(input io.Reader, maxBytes int64) *bufio.Reader {
 type lineReader struct {
 	scanner   *bufio.Scanner
 	lineCount int
-	// recordBytes counts the lines of one CSV record, which an unclosed quote would extend
-	// to the end of the file. The caller resets it before each record.
-	recordBytes int
-	unread      bytes.Buffer
+	// record has the lines of one CSV record, which an unclosed quote would extend to the
+	// end of the file, and lineOffsets their starts. The caller calls startRecord before each.
+	record      []byte
+	lineOffsets []int
+	// isUnterminated is set if the last line that was read has no line end.
+	isUnterminated bool
+	unread         bytes.Buffer
 }
 
 func newLineReader(input io.Reader) *lineReader {
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
-	scanner.Split(splitLines)
-	return &lineReader{scanner: scanner}
+	r := &lineReader{scanner: bufio.NewScanner(input)}
+	r.scanner.Buffer(nil, MaxLineBytes+len("\r\n"))
+	r.scanner.Split(func(data []byte, isAtEOF bool) (int, []byte, error) {
+		advance, line, err := splitLines(data, isAtEOF)
+		if advance > 0 {
+			r.isUnterminated = advance == len(line)
+		}
+		return advance, line, err
+	})
+	return r
 }
+
+func (r *lineReader) startRecord() { r.record, r.lineOffsets = r.record[:0], r.lineOffsets[:0] }
+
+// spaceAfterQuotePattern matches spaces that encoding/csv refuses after a quoted cell. Within one, their removal changes only a description.
+var spaceAfterQuotePattern = regexp.MustCompile(`" +([` + csvDelimiters + `]|$)`)
 
 // splitLines is bufio.ScanLines, and also ends a line at a CR without LF.
 func splitLines(data []byte, isAtEOF bool) (advance int, line []byte, err error) {
@@ -67,16 +82,23 @@ func splitLines(data []byte, isAtEOF bool) (advance int, line []byte, err error)
 func (r *lineReader) readLine() ([]byte, error) {
 	hasLine := r.scanner.Scan()
 	r.lineCount++
-	r.recordBytes += len(r.scanner.Bytes())
+	line := bytes.TrimPrefix(r.scanner.Bytes(), []byte("\ufeff")) // Each of several concatenated exports has one.
 	switch err := r.scanner.Err(); {
-	case errors.Is(err, bufio.ErrTooLong) || r.recordBytes > MaxLineBytes:
+	case errors.Is(err, bufio.ErrTooLong) || len(r.record)+len(line) > MaxLineBytes:
 		return nil, LineError{r.lineCount, fmt.Errorf("row length exceeds the limit of %d bytes, or a quote above is not closed", MaxLineBytes)}
 	case err != nil:
 		return nil, fmt.Errorf("read file: %w", err)
 	case !hasLine:
 		return nil, io.EOF
 	}
-	return r.scanner.Bytes(), nil
+	if bytes.Contains(line, []byte(`" `)) {
+		line = spaceAfterQuotePattern.ReplaceAll(line, []byte(`"$1`))
+	}
+	if len(r.record)+len(line) > 0 { // An empty line between records belongs to none.
+		r.lineOffsets = append(r.lineOffsets, len(r.record))
+		r.record = append(append(r.record, line...), '\n')
+	}
+	return line, nil
 }
 
 // Read returns at most one line, so that a buffering reader does not read past its record.

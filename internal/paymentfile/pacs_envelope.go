@@ -1,0 +1,95 @@
+package paymentfile
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+)
+
+// relatedHeaderName is the child of an application header that describes another message.
+const relatedHeaderName = "Rltd"
+
+// markerChecks apply anywhere outside the message, because each scheme names and nests its headers
+// in its own way. PssblDplct needs no rule, because a UETR is paid once.
+var markerChecks = map[string]func(*pacsReader, *xmlElement) error{
+	"CpyDplct": refuseCopy, "CpyInd": refuseCopy,
+	"TstCode": checkTestCode, "TestCode": checkTestCode,
+	"TstInd": checkTestIndicator, "TestInd": checkTestIndicator,
+	"BizSvc":    func(_ *pacsReader, element *xmlElement) error { return checkServiceName(element.name, element.text) },
+	"BizPrcgDt": (*pacsReader).readProcessingDate,
+}
+
+// readApplicationHeader checks a business application header (head.001).
+func (r *pacsReader) readApplicationHeader(header *xmlElement) error {
+	query := &xmlQuery{}
+	r.builder.file.BusinessMessageID = query.getIdentifier(header, "BizMsgIdr")
+	return cmp.Or(r.checkMarkers(header), query.err)
+}
+
+// checkMarkers applies markerChecks to element and its descendants.
+func (r *pacsReader) checkMarkers(element *xmlElement) (err error) {
+	if check := markerChecks[element.name]; check != nil {
+		return check(r, element)
+	}
+	if element.name == relatedHeaderName {
+		return nil
+	}
+	for _, child := range element.children {
+		err = cmp.Or(err, r.checkMarkers(child))
+	}
+	return err
+}
+
+func refuseCopy(_ *pacsReader, element *xmlElement) error {
+	return fmt.Errorf("%s=%.20q marks a message that is for information only, expected the original", element.name, element.text)
+}
+
+// checkTestCode checks the element with which SEPA clearing houses' envelopes mark test files.
+func checkTestCode(_ *pacsReader, element *xmlElement) error {
+	if element.text != "P" {
+		return fmt.Errorf("%s=%.20q marks a test file, expected P", element.name, element.text)
+	}
+	return nil
+}
+
+func checkTestIndicator(_ *pacsReader, element *xmlElement) error {
+	if element.text != "false" && element.text != "0" {
+		return fmt.Errorf("%s=%.20q marks a test file, expected false", element.name, element.text)
+	}
+	return nil
+}
+
+// checkServiceName refuses a free-form code with a word that marks an advice or a test.
+func checkServiceName(name, text string) error {
+	for word := range strings.FieldsFuncSeq(strings.ToLower(text), func(character rune) bool { return !unicode.IsLetter(character) }) {
+		isTest := strings.HasPrefix(word, "test") || strings.HasSuffix(word, "test") && word != "latest" && word != "fastest"
+		if isTest || slices.Contains([]string{"adv", "advice", "tst", "uat"}, word) {
+			return fmt.Errorf("%s=%.40q marks an advice or a test, expected a payment order", name, text)
+		}
+	}
+	return nil
+}
+
+func (r *pacsReader) readProcessingDate(element *xmlElement) error {
+	if element.text == "" {
+		return nil
+	}
+	options := r.builder.options
+	date, err := parseISODate(element.name, options.getLocalDate(element.text))
+	if err == nil {
+		r.envelopeRestriction = cmp.Or(r.envelopeRestriction, options.checkSettlementDate(element.name, date))
+	}
+	return err
+}
+
+// getLocalDate returns the date of an xs:dateTime in the bank's time zone. Midnight
+// is how a plain date is written in that type, so it keeps its date in every zone.
+func (o Options) getLocalDate(text string) string {
+	if instant, hasZone, _ := parseISODateTime(text); hasZone && instant.Format(time.TimeOnly) != "00:00:00" {
+		return instant.In(o.Now.Location()).Format(time.DateOnly)
+	}
+	return text[:min(len(text), len(time.DateOnly))]
+}
