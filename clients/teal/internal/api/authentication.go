@@ -33,14 +33,36 @@ func (c *call) authenticate() error {
 		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "expected the header Authorization: Bearer with 306 hex digits (API-AUTH-1)")
 	}
 	credential, err := types.Decode[wire.SignedCredential](token[:credentialBytes])
-	if err == nil {
-		c.member, err = credential.Credential.Member, c.node.CheckCredential(credential, wire.RoleToken, sha256.Sum256(token[credentialBytes:]))
-	}
 	if err != nil {
-		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", types.GetCode(err))
+		return failToken(err)
 	}
+	c.member = credential.Credential.Member
 	if c.member != c.node.GetHello().GetMember() && !slices.Contains(c.node.Options.HTTPMembers, c.member) && !c.node.Network.IsDevelopment {
 		return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is of member=%d, expected this node's own or one in --http-members (API-AUTH-1)", c.member)
 	}
-	return nil
+	return c.judgeToken(c.node.CheckCredential(credential, wire.RoleToken, sha256.Sum256(token[credentialBytes:])))
+}
+
+// diagnosticPaths are served while the node is not ready, to a token that passes on the head state.
+var diagnosticPaths = []string{
+	"/eth/v1/node/syncing", "/eth/v1/node/version", "/eth/v1/node/identity", "/eth/v1/node/peer_count",
+	"/eth/v1/beacon/genesis", "/puddlewick/v1/config", "/puddlewick/v1/protocol", "/metrics",
+}
+
+func failToken(rejection error) error {
+	return newHTTPError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", types.GetCode(rejection))
+}
+
+// judgeToken takes the token's rejection on the head state, or nil. A state that may be old decides nothing (API-AUTH-2).
+func (c *call) judgeToken(rejection error) error {
+	code := types.GetCode(rejection)
+	isStateless := code == types.CodeWrongSubject || code == types.CodeCredentialExpired || slices.Contains(c.node.Options.DeniedMembers, c.member)
+	isStateCurrent := c.snapshot.IsReady() || c.snapshot.IsRemovalFinalized(c.node.GetHello().GetMember())
+	switch {
+	case rejection != nil && (isStateless || isStateCurrent):
+		return failToken(rejection)
+	case rejection == nil && (isStateCurrent || slices.Contains(diagnosticPaths, c.request.URL.Path)):
+		return nil
+	}
+	return c.snapshot.CheckReady()
 }

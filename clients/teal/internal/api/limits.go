@@ -25,7 +25,7 @@ const (
 	smallResponseBytes             = 256 << 10
 	smallResponseBudgetBytes       = 8 << 20
 	memberSmallResponseBudgetBytes = smallResponseBudgetBytes / 2
-	// Unsent answers to batches share answerBudgetBytes. A member's body budgets keep it below half of that.
+	// Unsent answers to batches share answerBudgetBytes. One member gets half of that.
 	answerBudgetBytes = 256 << 20
 	answerBytes       = 300
 	// Each member has one budget for bodies above smallBodyBytes and another for the rest, so that its
@@ -47,8 +47,8 @@ const (
 
 // memberLimits are the quotas of the tokens of one member.
 type memberLimits struct {
-	transfers                                                *rate.Limiter
-	smallBodies, largeBodies, smallResponses, largeResponses *semaphore.Weighted
+	transfers                                                         *rate.Limiter
+	smallBodies, largeBodies, smallResponses, largeResponses, answers *semaphore.Weighted
 }
 
 func (c *call) getMemberLimits() *memberLimits {
@@ -58,7 +58,7 @@ func (c *call) getMemberLimits() *memberLimits {
 		limit := c.node.Options.HTTPRateLimit
 		c.memberLimits[c.member] = &memberLimits{
 			rate.NewLimiter(rate.Limit(limit), max(2*limit, maxBatchItems)), semaphore.NewWeighted(smallBodyBudgetBytes), semaphore.NewWeighted(largeBodyBudgetBytes),
-			semaphore.NewWeighted(memberSmallResponseBudgetBytes), semaphore.NewWeighted(memberResponseBudgetBytes),
+			semaphore.NewWeighted(memberSmallResponseBudgetBytes), semaphore.NewWeighted(memberResponseBudgetBytes), semaphore.NewWeighted(answerBudgetBytes / 2),
 		}
 	}
 	return c.memberLimits[c.member]
@@ -91,9 +91,22 @@ func (c *call) reserveResponse(size int) error {
 	return c.reserveBudget(totalBudget, amount)
 }
 
-// reserveAnswers must precede the processing of a batch of itemCount transfers or ids.
-func (c *call) reserveAnswers(itemCount int) error {
-	return c.reserveBudget(c.answerBudget, int64(itemCount*answerBytes))
+// reserveAnswers reserves the answers to a batch of at most maxItemCount items, malformed ones included. It then
+// calls parse, and keeps the reservation for the number of items that parse returns.
+func (c *call) reserveAnswers(maxItemCount int, parse func() (itemCount int)) error {
+	budgets, firstIndex := []*semaphore.Weighted{c.getMemberLimits().answers, c.answerBudget}, len(c.releases)
+	reservedBytes := int64(min(maxItemCount, maxBatchItems) * answerBytes)
+	for _, budget := range budgets {
+		if err := c.reserveBudget(budget, reservedBytes); err != nil {
+			return err
+		}
+	}
+	keptBytes := min(int64(parse()*answerBytes), reservedBytes)
+	for index, budget := range budgets {
+		budget.Release(reservedBytes - keptBytes)
+		c.releases[firstIndex+index] = func() { budget.Release(keptBytes) }
+	}
+	return nil
 }
 
 func (c *call) releaseBudgets() { releaseAll(c.releases) }
@@ -104,20 +117,48 @@ func releaseAll(releases []func()) {
 	}
 }
 
-// trackConnection closes the longest idle connection when there are too many.
-func (s *Server) trackConnection(connection net.Conn, connectionState http.ConnState) {
-	socket := connection
+// connectionKey is the context key of a request's net.Conn.
+type connectionKey struct{}
+
+func addConnectionToContext(ctx context.Context, connection net.Conn) context.Context {
+	return context.WithValue(ctx, connectionKey{}, connection)
+}
+
+// getSocket returns the connection below TLS, because closing TLS itself may block.
+func getSocket(connection net.Conn) net.Conn {
 	if secured, isSecured := connection.(interface{ NetConn() net.Conn }); isSecured {
-		socket = secured.NetConn() // Closing TLS itself may block.
+		return secured.NetConn()
 	}
+	return connection
+}
+
+// trackConnection closes the longest idle connection when there are too many. Only admitRequest makes one active.
+func (s *Server) trackConnection(connection net.Conn, connectionState http.ConnState) {
 	switch connectionState {
 	case http.StateClosed, http.StateHijacked:
 		s.connections.Remove(connection)
 		return
 	case http.StateNew:
-		_ = socket.(interface{ SetWriteBuffer(bytes int) error }).SetWriteBuffer(socketBufferBytes)
+		_ = getSocket(connection).(interface{ SetWriteBuffer(bytes int) error }).SetWriteBuffer(socketBufferBytes)
 	}
-	s.connections.Put(connection, socket, connectionState == http.StateActive)
+	s.connections.Put(connection, getSocket(connection), false)
+}
+
+// admitRequest authenticates the caller. Only a request that passes protects its connection, and has its body
+// waited for (API-LIMIT-2).
+func (c *call) admitRequest() error {
+	err, timeout, hasBody := c.authenticate(), bodyTimeout, c.request.ContentLength != 0
+	if err == nil && c.request.URL.Path != healthPath {
+		connection := c.request.Context().Value(connectionKey{}).(net.Conn)
+		c.connections.Put(connection, getSocket(connection), true)
+	} else if err != nil || hasBody {
+		c.writer.Header().Set("Connection", "close")
+		timeout = discardedBodyTimeout
+	}
+	if hasBody {
+		_ = http.NewResponseController(c.writer).SetReadDeadline(time.Now().Add(timeout))
+	}
+	return err
 }
 
 // pacedWriter disconnects a client that stops reading.

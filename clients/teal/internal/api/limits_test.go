@@ -128,3 +128,9 @@ func TestExhaustedAnswerBudgetRejectsStatusQueries(t *testing.T) {
 	server.answerBudget.Release(answerBytes)
 	expectStatus(t, server, request, http.StatusOK)
 }
+
+func TestMalformedItemsNeedTheAnswerBudget(t *testing.T) {
+	server := startServer(t)
+	testchain.Check(t, server.answerBudget.Acquire(t.Context(), answerBudgetBytes))
+	expectStatus(t, server, formatUpload(3), http.StatusTooManyRequests)
+}

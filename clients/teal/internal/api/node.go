@@ -169,11 +169,18 @@ func (c *call) streamEvents() error {
 	c.writer.Header().Set("Content-Type", "text/event-stream")
 	c.writer.Header().Set("Cache-Control", "no-cache")
 	controller, keepAlive := http.NewResponseController(c.writer), time.Tick(keepAliveInterval)
+	var tokenChecks <-chan time.Time
+	if c.hasTLS {
+		tokenChecks = time.Tick(c.node.Network.GetDuration(1))
+	}
 	for isOpen := true; isOpen && controller.Flush() == nil; {
 		event := ":\n\n"
 		select {
 		case <-c.request.Context().Done():
 			return nil
+		case <-tokenChecks:
+			c.snapshot = c.node.GetSnapshot()
+			event, isOpen = "", c.authenticate() == nil
 		case <-keepAlive:
 		case event, isOpen = <-subscription:
 		}

@@ -87,3 +87,10 @@ func TestQueryValuesOutsideTheirRangeAreRefused(t *testing.T) {
 		expectStatus(t, server, "GET /eth/v1/node/"+target+" HTTP/1.1\r\nHost: localhost\r\n\r\n", expected)
 	}
 }
+
+func TestUnknownFieldsShareOneEntry(t *testing.T) {
+	var values fieldValues
+	if err := json.Unmarshal([]byte(`{"a":1,"nonce":"2","b":{},"c":3}`), &values); err != nil || len(values) != 2 {
+		t.Errorf("entries=%d and error=%v, expected 2", len(values), err)
+	}
+}

@@ -36,6 +36,8 @@ const (
 	maxHeaderBytes  = 16 << 10
 	credentialBytes = 121
 	secretBytes     = 32
+	// discardedBodyTimeout bounds the read of an unused body after the answer, which a reset could otherwise overtake.
+	discardedBodyTimeout = 500 * time.Millisecond
 )
 
 type object = map[string]any
@@ -90,6 +92,7 @@ func Listen(served *node.Node) (*Server, error) {
 	s.server = &http.Server{
 		Handler: s.mux, ReadHeaderTimeout: headerTimeout, IdleTimeout: idleTimeout, MaxHeaderBytes: maxHeaderBytes,
 		ErrorLog: slog.NewLogLogger(served.Logger.Handler(), slog.LevelDebug), ConnState: s.trackConnection, Protocols: new(http.Protocols),
+		ConnContext: addConnectionToContext,
 	}
 	s.server.Protocols.SetHTTP1(true) // With HTTP/2, the limit on connections would not bound requests.
 	if s.hasTLS {
@@ -185,10 +188,7 @@ func (s *Server) addRoute(path string, handle func(*call) error) {
 		defer paced.extendDeadline() // For the server's final flush.
 		c := &call{Server: s, writer: paced, request: request, snapshot: s.node.GetSnapshot()}
 		defer c.releaseBudgets()
-		if request.ContentLength != 0 {
-			_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(bodyTimeout))
-		}
-		err := cmp.Or(c.authenticate(), c.parseQuery())
+		err := cmp.Or(c.admitRequest(), c.parseQuery())
 		if err == nil {
 			err = handle(c)
 		}

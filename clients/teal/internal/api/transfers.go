@@ -117,18 +117,34 @@ func checkItemCount(count int) error {
 	return nil
 }
 
-// parseArray passes each element of a JSON array to parseItem and returns their errors.
+// getMaxItemCount bounds the number of items in a body without parsing it.
+func getMaxItemCount(body []byte, mediaType string) int {
+	if mediaType == mediaSSZ {
+		return len(body) / types.TransferSize
+	}
+	return bytes.Count(body, []byte(",")) + 1
+}
+
+// parseArray passes each element of a JSON array to parseItem and returns their errors. Equal errors share
+// one value, because an item of 2 bytes would otherwise retain a hundred times that.
 func parseArray(body []byte, parseItem func(json.RawMessage) error) (itemErrors []error, err error) {
 	decoder := json.NewDecoder(bytes.NewReader(body))
 	if token, _ := decoder.Token(); token != json.Delim('[') {
 		return nil, failMalformed("the body is not a JSON array")
 	}
+	errorsByText := map[string]error{}
 	for decoder.More() && len(itemErrors) <= maxBatchItems {
 		var item json.RawMessage
 		if err := decoder.Decode(&item); err != nil {
 			return nil, failMalformed("item %d: %v", len(itemErrors), err)
 		}
-		itemErrors = append(itemErrors, parseItem(item))
+		itemErr := parseItem(item)
+		if itemErr != nil {
+			text := itemErr.Error()
+			itemErr = cmp.Or(errorsByText[text], itemErr)
+			errorsByText[text] = itemErr
+		}
+		itemErrors = append(itemErrors, itemErr)
 	}
 	if rest := bytes.Trim(body[decoder.InputOffset():], " \t\r\n"); len(itemErrors) <= maxBatchItems && string(rest) != "]" {
 		return nil, failMalformed("the body does not end with its JSON array")
@@ -147,15 +163,31 @@ var transferFields = []struct {
 	{"expiry_slot", 40, 48, true}, {"reference", 48, 64, false}, {"signature", 64, 128, false}, {"amount", 16, 24, true},
 }
 
+// fieldIndex is an index of transferFields as a JSON key. All unknown names are -1, and so share one map entry.
+type fieldIndex int
+
+// fieldValues has the fields of one JSON item.
+type fieldValues map[fieldIndex]json.RawMessage
+
+func (f *fieldIndex) UnmarshalText(name []byte) error {
+	*f = -1
+	for index := range transferFields {
+		if transferFields[index].name == string(name) {
+			*f = fieldIndex(index)
+		}
+	}
+	return nil
+}
+
 // parseTransfer decodes one JSON item of a submission (SUBMIT-1).
 func parseTransfer(item json.RawMessage) (record types.TransferRecord, err error) {
-	var values map[string]json.RawMessage
+	var values fieldValues
 	if json.Unmarshal(item, &values) != nil {
 		return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "the item is not a JSON object")
 	}
-	for _, field := range transferFields {
+	for index, field := range transferFields {
 		var text string
-		_ = json.Unmarshal(values[field.name], &text) // Anything but a string leaves it empty.
+		_ = json.Unmarshal(values[fieldIndex(index)], &text) // Anything but a string leaves it empty.
 		if target := record[field.start:field.end]; !field.isInteger {
 			if jsontext.ParseFixed(text, target) != nil {
 				return record, types.Reject("SUBMIT-1", types.CodeMalformedTransfer, "%s is missing or is not a 0x hex string of %d bytes", field.name, len(target))
@@ -202,14 +234,17 @@ func (c *call) takeRate(count int) error {
 
 func (c *call) postTransfers() error {
 	return c.withBody(func(body []byte, mediaType string) error {
-		transfers, itemErrors, err := parseTransfers(body, mediaType)
-		if err := cmp.Or(c.requireReady(), err); err != nil {
+		var transfers types.Transfers
+		var itemErrors []error
+		var parseErr error
+		err := c.reserveAnswers(getMaxItemCount(body, mediaType), func() int {
+			transfers, itemErrors, parseErr = parseTransfers(body, mediaType)
+			return len(itemErrors)
+		})
+		if err := cmp.Or(c.requireReady(), err, parseErr); err != nil {
 			return err
 		}
 		if err := c.takeRate(len(itemErrors)); err != nil {
-			return err
-		}
-		if err := c.reserveAnswers(transfers.Len()); err != nil {
 			return err
 		}
 		answers, err := c.node.Transfers.SubmitTransfers(transfers)
@@ -236,22 +271,30 @@ func (c *call) getTransfer() error {
 	return c.writeJSON(withFinality(formatted, *formatted.Finalized))
 }
 
+func parseIDs(body []byte) (ids []types.TransferID, itemErrors []error, err error) {
+	ids = make([]types.TransferID, 0, min(len(body)/(2*len(types.TransferID{})), maxBatchItems+1))
+	itemErrors, err = parseArray(body, func(item json.RawMessage) error {
+		var text string
+		var id types.TransferID
+		if json.Unmarshal(item, &text) != nil || jsontext.ParseFixed(text, id[:]) != nil {
+			return types.Reject("SIGN-ID-1", types.CodeMalformedRequest, "the id is not a 0x hex string of %d bytes", len(id))
+		}
+		ids = append(ids, id)
+		return nil
+	})
+	return ids, itemErrors, err
+}
+
 func (c *call) postStatuses() error {
 	return c.withBody(func(body []byte, _ string) error {
-		ids := make([]types.TransferID, 0, min(len(body)/(2*len(types.TransferID{})), maxBatchItems+1))
-		itemErrors, err := parseArray(body, func(item json.RawMessage) error {
-			var text string
-			var id types.TransferID
-			if json.Unmarshal(item, &text) != nil || jsontext.ParseFixed(text, id[:]) != nil {
-				return types.Reject("SIGN-ID-1", types.CodeMalformedRequest, "the id is not a 0x hex string of %d bytes", len(id))
-			}
-			ids = append(ids, id)
-			return nil
+		var ids []types.TransferID
+		var itemErrors []error
+		var parseErr error
+		err := c.reserveAnswers(getMaxItemCount(body, mediaJSON), func() int {
+			ids, itemErrors, parseErr = parseIDs(body)
+			return len(itemErrors)
 		})
-		if err != nil {
-			return err
-		}
-		if err := c.reserveAnswers(len(ids)); err != nil {
+		if err := cmp.Or(err, parseErr); err != nil {
 			return err
 		}
 		answers, err := c.node.Transfers.GetStatuses(ids)

@@ -107,11 +107,22 @@ func (v *View) FindSlot(slot uint64) (int, bool) {
 	return slices.BinarySearchFunc(v.Entries, slot, func(entry *Entry, slot uint64) int { return cmp.Compare(entry.Header.Slot, slot) })
 }
 
-// BuildLocator lists the roots among which a peer finds a common ancestor, from the head on (SYNC-FETCH-2).
-func (v *View) BuildLocator() []types.Root {
-	var locator []types.Root
+// BuildLocator lists the roots among which a peer finds a common ancestor, by descending slot (SYNC-FETCH-2).
+// They include the oldest block that a peer with earliestSlot can have, and anchor unless that is nil.
+func (v *View) BuildLocator(earliestSlot uint64, anchor *Entry) (locator []types.Root) {
+	entries := []*Entry{v.GetFinalized()}
 	for distance := 0; distance < len(v.Entries)-1; distance = max(1, 2*distance) {
-		locator = append(locator, v.Entries[len(v.Entries)-1-distance].Root)
+		entries = append(entries, v.Entries[len(v.Entries)-1-distance])
 	}
-	return append(locator, v.GetFinalized().Root)
+	if index, _ := v.FindSlot(earliestSlot); index < len(v.Entries) {
+		entries = append(entries, v.Entries[index])
+	}
+	if anchor != nil {
+		entries = append(entries, anchor)
+	}
+	slices.SortStableFunc(entries, func(a, b *Entry) int { return cmp.Compare(b.Header.Slot, a.Header.Slot) })
+	for _, entry := range slices.Compact(entries) {
+		locator = append(locator, entry.Root)
+	}
+	return locator
 }

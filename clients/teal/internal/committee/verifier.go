@@ -26,11 +26,12 @@ type signatureKey struct {
 // concurrent use.
 type Verifier struct {
 	*types.Network
-	keyMutex sync.Mutex
-	keys     map[types.BLSKey]*bls.PublicKey // The value is nil for an invalid key.
-	messages *lru.Cache[types.Root, *bls.Message]
-	parsed   *lru.Cache[types.BLSSignature, *bls.Signature]
-	verified *lru.Cache[signatureKey, bool]
+	keyMutex     sync.Mutex
+	keys         map[types.BLSKey]*bls.PublicKey // The value is nil for an invalid key.
+	messages     *lru.Cache[types.Root, *bls.Message]
+	parsed       *lru.Cache[types.BLSSignature, *bls.Signature]
+	verified     *lru.Cache[signatureKey, bool]
+	weakKeyLists *lru.Cache[types.Root, bool]
 
 	possessionMutex      sync.Mutex // Makes a lookup and an insertion in possessions atomic.
 	possessions          *lru.Cache[possessionKey, func() *bls.PublicKey]
@@ -41,10 +42,11 @@ type Verifier struct {
 func NewVerifier(network *types.Network) *Verifier {
 	return &Verifier{
 		Network: network, keys: map[types.BLSKey]*bls.PublicKey{},
-		messages:    lru.New[types.Root, *bls.Message](messageCacheEntries),
-		parsed:      lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
-		verified:    lru.New[signatureKey, bool](signatureCacheEntries),
-		possessions: lru.New[possessionKey, func() *bls.PublicKey](possessionCacheEntries),
+		messages:     lru.New[types.Root, *bls.Message](messageCacheEntries),
+		parsed:       lru.New[types.BLSSignature, *bls.Signature](signatureCacheEntries),
+		verified:     lru.New[signatureKey, bool](signatureCacheEntries),
+		weakKeyLists: lru.New[types.Root, bool](weakKeyCacheEntries),
+		possessions:  lru.New[possessionKey, func() *bls.PublicKey](possessionCacheEntries),
 	}
 }
 

@@ -77,6 +77,18 @@ func (b *Broker) publish(topic string, data fields) {
 	}
 }
 
+// CloseReorgStreams ends the subscriptions to chain_reorg, whose readers may have missed one.
+func (b *Broker) CloseReorgStreams() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for channel, topics := range b.subscribers {
+		if slices.Contains(topics, topicReorg) {
+			close(channel)
+			delete(b.subscribers, channel)
+		}
+	}
+}
+
 // PublishImport sends the event for an imported block.
 func (b *Broker) PublishImport(entry *chain.Entry) {
 	b.publish(topicBlock, fields{"slot": jsontext.Uint(entry.Header.Slot), "block": jsontext.FormatRoot(entry.Root), "execution_optimistic": false})

@@ -36,6 +36,10 @@ type pooledOperation struct {
 	isOwn bool
 	// isPassed marks an own operation that the head's nonce has passed.
 	isPassed bool
+	// hasFailedTrial is the result of GOSSIP-OPERATION-3 on the head trialRoot for trialSlot.
+	hasFailedTrial bool
+	trialRoot      types.Root
+	trialSlot      uint64
 }
 
 func (v *Validator) findOperation(root types.Root) *pooledOperation {
@@ -45,6 +49,19 @@ func (v *Validator) findOperation(root types.Root) *pooledOperation {
 	return nil
 }
 
+// isReplaceable reports whether pooled has other approvals than signed, and is no longer valid (GOSSIP-OPERATION-2).
+func (v *Validator) isReplaceable(pooled *pooledOperation, signed *types.SignedOperation, nowMs int64) bool {
+	if slices.Equal(pooled.signed.Approvals, signed.Approvals) {
+		return false
+	}
+	// A duplicate is not rate limited, so the trial runs once for each head and slot.
+	if head, slot := v.chain.GetHead().Root, v.getNextSlot(nowMs); head != pooled.trialRoot || slot != pooled.trialSlot {
+		pooled.trialRoot, pooled.trialSlot = head, slot
+		pooled.hasFailedTrial = v.chain.GetHeadState().TryOperation(v.verifier, slot, pooled.signed) != nil
+	}
+	return pooled.hasFailedTrial
+}
+
 func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64) error {
 	operation := &signed.Operation
 	if err := state.CheckPayload(operation); err != nil {
@@ -52,7 +69,7 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 	}
 	v.ExpireOperations(nowMs)
 	root := ssz.ComputeRoot(operation)
-	if pooled := v.findOperation(root); pooled != nil && !pooled.isPassed {
+	if pooled := v.findOperation(root); pooled != nil && !pooled.isPassed && !v.isReplaceable(pooled, signed, nowMs) {
 		return Ignore("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%#x is pooled", root)
 	}
 	if clockSlot := v.verifier.GetSlotAt(nowMs); clockSlot != v.operationSlot {
@@ -66,6 +83,8 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 		return ignored{err}
 	}
 	v.operationCounts[getAuthority(operation)]++
+	replaced := v.findOperation(root)
+	v.operations = slices.DeleteFunc(v.operations, func(pooled *pooledOperation) bool { return pooled == replaced })
 	sameAuthorityCount := 0
 	for index := len(v.operations) - 1; index >= 0; index-- {
 		if getAuthority(&v.operations[index].signed.Operation) == getAuthority(operation) {
@@ -75,7 +94,7 @@ func (v *Validator) validateOperation(signed *types.SignedOperation, nowMs int64
 			}
 		}
 	}
-	v.operations = append(v.operations, &pooledOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs)})
+	v.operations = append(v.operations, &pooledOperation{signed: signed, root: root, publishedSlot: v.getNextSlot(nowMs), isOwn: replaced != nil && replaced.isOwn})
 	return nil
 }
 

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
@@ -148,4 +150,41 @@ func (v *Validator) Expire(nowMs int64) {
 // getNextSlot returns max(clock_slot, 0) + 1.
 func (v *Validator) getNextSlot(nowMs int64) uint64 {
 	return uint64(max(v.verifier.GetSlotAt(nowMs), 0)) + 1
+}
+
+// PoolBlockEvidence keeps the evidence of an imported block, which a reorg may remove (FC-BUILD-3).
+func (v *Validator) PoolBlockEvidence(body *types.BlockBody) {
+	for _, evidence := range body.BlockEvidence {
+		v.evidence[state.NewBlockConflict(v.verifier, &evidence).Offender] = &evidence
+	}
+	for _, evidence := range body.VoteEvidence {
+		v.evidence[state.NewVoteConflict(v.verifier, &evidence).Offender] = &evidence
+	}
+}
+
+// PoolStoredEvidence is PoolBlockEvidence for the head's unfinalized chain. It reads blocks only while a
+// conviction lacks its evidence.
+func (v *Validator) PoolStoredEvidence(getBlock func(types.Root) (*types.SignedBlock, error)) error {
+	for _, entry := range slices.Backward(v.chain.GetView().Entries[1:]) {
+		if !v.lacksEvidence() {
+			break
+		}
+		block, err := getBlock(entry.Root)
+		if err != nil {
+			return err
+		}
+		v.PoolBlockEvidence(&block.Body)
+	}
+	return nil
+}
+
+func (v *Validator) lacksEvidence() bool {
+	finalized := v.chain.GetFinalizedState().Core.Groups
+	for groupID, group := range v.chain.GetHeadState().Core.Groups {
+		isFinal := groupID < len(finalized) && finalized[groupID].IsConvicted
+		if group.IsConvicted && !isFinal && v.evidence[uint64(groupID)] == nil {
+			return true
+		}
+	}
+	return false
 }

@@ -5,10 +5,12 @@ package history
 
 import (
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
+	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -93,6 +95,20 @@ func (r Reader) IsCanonical(header *types.BlockHeader) (bool, error) {
 		return false, nil
 	}
 	return root == header.ComputeRoot(), err
+}
+
+// FindCommonAncestor returns the last of entries, an earlier view's, that is on the head's chain.
+func (r Reader) FindCommonAncestor(entries []*chain.Entry) (*chain.Entry, error) {
+	for _, entry := range slices.Backward(entries[1:]) {
+		root, err := r.GetRootAtSlot(entry.Header.Slot)
+		if err != nil && !errors.Is(err, chain.ErrNotFound) {
+			return nil, err
+		}
+		if root == entry.Root {
+			return entry, nil
+		}
+	}
+	return entries[0], nil
 }
 
 // GetHeaders returns up to count consecutive headers of the head's chain with slots in first..last.
@@ -185,6 +201,11 @@ func (r Reader) FindTransfers(positions []types.Position) (map[types.Position]*I
 		}
 		return nil
 	})
+}
+
+// NewIndexError describes a transfer that FindTransfers did not find, although the node has its block.
+func NewIndexError(position types.Position) error {
+	return fmt.Errorf("%w: the sender index lacks nonce=%d of sender=%d", durable.ErrDamaged, position.Nonce, position.Sender)
 }
 
 // UpdateTransfers is FindTransfers for a caller that has the result for an earlier head.

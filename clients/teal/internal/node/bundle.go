@@ -16,15 +16,18 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/proof"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
+	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
 const (
 	maxBundleBytes = 4 << 30 // An SSZ offset has 32 bits.
-	bundleTimeout  = 30 * time.Minute
+	// A download without progress ends after bundleTimeout, or optionalBundleTimeout if the store has a chain.
+	bundleTimeout         = time.Minute
+	optionalBundleTimeout = 5 * time.Second
 )
 
 // readBundle returns errors that omit a URL's user information and query, which may be secrets.
-func readBundle(ctx context.Context, location string) ([]byte, error) {
+func readBundle(ctx context.Context, location string, timeout time.Duration) ([]byte, error) {
 	if !options.IsURL(location) {
 		return os.ReadFile(location)
 	}
@@ -32,7 +35,7 @@ func readBundle(ctx context.Context, location string) ([]byte, error) {
 	if err != nil {
 		return nil, errors.New("the URL does not parse")
 	}
-	data, err := downloadBundle(request)
+	data, err := downloadBundle(request, timeout)
 	if urlError, found := errors.AsType[*url.Error](err); found {
 		err = urlError.Err
 	}
@@ -42,8 +45,12 @@ func readBundle(ctx context.Context, location string) ([]byte, error) {
 	return data, nil
 }
 
-func downloadBundle(request *http.Request) ([]byte, error) {
-	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
+func downloadBundle(request *http.Request, timeout time.Duration) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("less than 32 KiB arrived within timeout=%s (SYNC-BUNDLE-1)", timeout)) })
+	defer timer.Stop()
+	response, err := http.DefaultClient.Do(request.WithContext(ctx))
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +58,7 @@ func downloadBundle(request *http.Request) ([]byte, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
 	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
+	return io.ReadAll(&wire.ProgressReader{Reader: http.MaxBytesReader(nil, response.Body, maxBundleBytes), RestartTimeout: func() { timer.Reset(timeout) }})
 }
 
 // loadBundle verifies and imports a checkpoint from a file or a URL (SYNC-BUNDLE-1). It runs before the node starts, without the lock.
@@ -60,15 +67,22 @@ func (l *Ledger) loadBundle(ctx context.Context) error {
 	if n.Options.CheckpointBundle == "" {
 		return nil
 	}
-	data, err := readBundle(ctx, n.Options.CheckpointBundle)
+	timeout := bundleTimeout
+	if head.Height > 0 {
+		timeout = optionalBundleTimeout
+	}
+	if options.IsURL(n.Options.CheckpointBundle) {
+		n.Logger.Info("downloading checkpoint-bundle", "idle_timeout", timeout)
+	}
+	var bundle *types.CheckpointBundle
+	data, err := readBundle(ctx, n.Options.CheckpointBundle, timeout)
+	if err == nil {
+		bundle, err = types.Decode[types.CheckpointBundle](data)
+	}
 	if err != nil && head.Height > 0 {
 		n.Logger.Warn("checkpoint-bundle is unreadable; the store does not need it", "error", err)
 		return nil
 	} else if err != nil {
-		return fmt.Errorf("load checkpoint-bundle: %w", err)
-	}
-	bundle, err := types.Decode[types.CheckpointBundle](data)
-	if err != nil {
 		return fmt.Errorf("load checkpoint-bundle: %w", err)
 	}
 	if bundle.Anchor.GetAnchorHeader().Slot <= head.Slot {

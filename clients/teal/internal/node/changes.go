@@ -27,6 +27,9 @@ func (l *Ledger) publishSnapshot() *Snapshot {
 	if isSamePeriod {
 		snapshot.StateSince = old.StateSince
 	}
+	if old != nil {
+		snapshot.updateRemovalTimes(old)
+	}
 	n.snapshot.Store(snapshot)
 	if !isSamePeriod && snapshot.State == syncer.StateSyncing {
 		n.lastTickSlot.Store(clockSlot)
@@ -59,6 +62,9 @@ func (l *Ledger) publishChanges() {
 	}
 	for _, event := range chainEvents {
 		l.handleChainEvent(event)
+	}
+	if l.publishedHead == current.GetHead() {
+		l.publishedChain = current.Entries
 	}
 	l.reportFinality(old, current)
 	if hasNewHead {
@@ -131,13 +137,29 @@ func (l *Ledger) handleChainEvent(event chain.Event) {
 			n.Logger.Info("reorg", "old_head_slot", typed.Old.Header.Slot, "new_head_slot", typed.New.Header.Slot, "ancestor_slot", typed.Ancestor.Header.Slot)
 		}
 		if l.isReady() {
-			n.Events.PublishHead(typed)
+			l.publishHead(typed)
 		}
 	case chain.FailureEvent:
 		n.Metrics.failedBlocks.Inc()
 		n.Logger.Warn("a correctly signed block failed (FC-DIVERGE-1)", describeFailure(typed.Failure)...)
 		n.Gossip.compareHeader(typed.Failure.Block)
 	}
+}
+
+// publishHead describes a head change relative to the previous head event, which precedes any period of syncing.
+func (l *Ledger) publishHead(event chain.HeadEvent) {
+	n := l.node
+	if l.publishedHead != nil && l.publishedHead != event.Old {
+		ancestor, err := n.snapshot.Load().FindCommonAncestor(l.publishedChain)
+		if errors.Is(err, history.ErrUnavailable) { // After a checkpoint sync the node cannot tell.
+			n.Events.CloseReorgStreams()
+		} else {
+			n.ExitOnError(err)
+		}
+		event.Old, event.Ancestor = l.publishedHead, ancestor
+	}
+	l.publishedHead = event.New
+	n.Events.PublishHead(event)
 }
 
 // minHighThroughputTransfers is the average block size from which faster verification is worth its memory.
@@ -153,6 +175,7 @@ func (l *Ledger) handleImport(event chain.ImportEvent) {
 	l.lastImportedSlot = max(l.lastImportedSlot, slot)
 	n.previews.expirePreviews()
 	n.Gossip.compareHeader(event.Block)
+	l.validator.PoolBlockEvidence(&event.Block.Body)
 	if event.Entry == l.chain.GetHead() {
 		l.pool.NoteHeadBlock(event.Block.Body.Transfers.Len())
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
@@ -13,9 +14,13 @@ import (
 // parentWaitDivisor gives the fraction of a slot for which validation may wait for a block's parent.
 const parentWaitDivisor = 3
 
-// GossipService validates and publishes gossip messages and applies their effects. It has no state of
-// its own. Its unexported methods other than waitForParent require the Ledger's lock.
-type GossipService struct{ node *Node }
+// GossipService validates and publishes gossip messages and applies their effects.
+// Its unexported methods other than waitForParent require the Ledger's lock.
+type GossipService struct {
+	node *Node
+	// submissionMutex lets the API's operations occupy one core and wait for the Ledger's lock one at a time.
+	submissionMutex sync.Mutex
+}
 
 // ValidateGossip implements p2p.Handler.
 func (g *GossipService) ValidateGossip(topic string, data []byte) error {
@@ -174,7 +179,9 @@ func (g *GossipService) publishBlock(block *types.SignedBlock) {
 // SubmitOperation validates and publishes an operation from the API. A duplicate is no error.
 func (g *GossipService) SubmitOperation(signed *types.SignedOperation) (err error) {
 	n := g.node
-	n.cachePossessionProofs(*signed)
+	g.submissionMutex.Lock()
+	defer g.submissionMutex.Unlock()
+	n.cacheOperationChecks(signed)
 	n.Ledger.withLock(func() {
 		err = n.GetSnapshot().CheckReady()
 		if err == nil {

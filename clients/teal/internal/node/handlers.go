@@ -51,6 +51,7 @@ func (h peerHandler) GetLooseCertificate() *types.Certificate {
 
 func (h peerHandler) IsSyncing() bool                          { return h.node.snapshot.Load().State == syncer.StateSyncing }
 func (h peerHandler) HasSyncedMarker() bool                    { return h.node.hasSyncedMarker.Load() }
+func (h peerHandler) GetTimeMs() int64                         { return h.node.GetTimeMs() }
 func (h peerHandler) IsUnresponsive() bool                     { return h.node.Faults.IsUnresponsive() }
 func (h peerHandler) HandleStatus()                            { h.node.Syncer.Wake() }
 func (h peerHandler) HandleNewEntries()                        { h.node.Links.Wake() }

@@ -29,8 +29,13 @@ type Ledger struct {
 	orphans    orphanBuffer
 	// lastImportedSlot is the highest slot of a block imported on any branch.
 	lastImportedSlot uint64
+	// publishedHead is the block of the last head event, and publishedChain its chain from a finalized block on.
+	publishedHead  *chain.Entry
+	publishedChain []*chain.Entry
 	// sampledAt is when NET-PEERS-6 last caused dials.
 	sampledAt time.Time
+	// wasSampleAhead tells whether most of the sampled stake was ahead a slot ago.
+	wasSampleAhead bool
 }
 
 // withLock calls action with the lock, after ending a readiness that has expired. action must not change

@@ -58,6 +58,8 @@ type Snapshot struct {
 	StateSince time.Time
 	// IsPinned is false until the checkpoint of --wss-checkpoint is established (SYNC-PIN-1).
 	IsPinned bool
+	// removalTimes tells when this process finalized the removal of a member.
+	removalTimes map[uint64]time.Time
 }
 
 // IsReady reports whether the sync state is ready.

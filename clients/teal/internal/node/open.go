@@ -70,7 +70,7 @@ func Open(ctx context.Context, parameters Parameters) (*Node, error) {
 
 func newNode(parameters Parameters) *Node {
 	n, permitCount := &Node{Parameters: parameters}, (runtime.GOMAXPROCS(0)+coresPerPermit-1)/coresPerPermit
-	n.Identity, n.Ledger, n.Gossip = &Identity{node: n}, &Ledger{node: n}, &GossipService{n}
+	n.Identity, n.Ledger, n.Gossip = &Identity{node: n}, &Ledger{node: n}, &GossipService{node: n}
 	n.Transfers = &TransferService{n, make(chan struct{}, permitCount), make(chan struct{}, permitCount), lru.New[types.Root, []types.Root](partRootCacheBlocks)}
 	n.imports = &importQueue{node: n, finished: make(chan struct{})}
 	n.signers = &signerService{node: n, requestCounts: map[quotaKey]int{}, bannedUntil: map[types.EdKey]time.Time{}}
@@ -146,7 +146,7 @@ func (l *Ledger) openPool() error {
 	}
 	l.chain.TakeEvents()
 	l.validator, l.pool = gossip.NewValidator(l.chain), pool.New(n.Network, n.heldLog, n.Options.PoolTransfers)
-	return l.pool.Reload(l.chain.GetHeadState())
+	return cmp.Or(l.validator.PoolStoredEvidence(n.store.GetBlock), l.pool.Reload(l.chain.GetHeadState()))
 }
 
 // loadSetting returns the zero value for a setting that was never stored.

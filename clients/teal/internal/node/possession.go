@@ -1,6 +1,7 @@
 package node
 
 import (
+	"puddlewick.example/puddlewick/clients/teal/internal/ssz"
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
@@ -19,10 +20,19 @@ func (n *Node) cachePossessionProofs(operations ...types.SignedOperation) {
 func (n *Node) cacheGossipProofs(message any) {
 	switch typed := message.(type) {
 	case *types.SignedOperation:
-		n.cachePossessionProofs(*typed)
+		n.cacheOperationChecks(typed)
 	case *types.SignedBlock:
 		if typed.Header.ParentRoot != n.snapshot.Load().GetHead().Root {
 			n.cachePossessionProofs(typed.Body.Operations...)
 		}
+	}
+}
+
+// cacheOperationChecks runs the costly parts of GOSSIP-OPERATION-3 before the Ledger's lock is taken (GOSSIP-OPERATION-6).
+func (n *Node) cacheOperationChecks(signed *types.SignedOperation) {
+	n.cachePossessionProofs(*signed)
+	var payload types.OpenAccounts
+	if signed.Operation.Kind == types.KindOpenAccounts && ssz.Decode(signed.Operation.Payload, &payload) == nil {
+		n.verifier.HasWeakKey(payload.PublicKeys)
 	}
 }

@@ -1,28 +1,43 @@
 package node
 
 import (
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"puddlewick.example/puddlewick/clients/teal/internal/committee"
 	"puddlewick.example/puddlewick/clients/teal/internal/p2p"
+	"puddlewick.example/puddlewick/clients/teal/internal/syncer"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
-// buildDialDemand applies NET-PEERS-6: when a few members could mislead the node, it samples all.
+const (
+	// oldHeadSlots is the age of the head from which a signer may need the clock stake (SIGNER-CLOCK-2).
+	oldHeadSlots = 16
+	// maxUnreachedDials is the number of members that NET-PEERS-7 dials in a slot.
+	maxUnreachedDials = 4
+)
+
+// buildDialDemand applies NET-PEERS-6: when a few members could mislead the node, it samples all. A ready
+// node calls it once a slot.
 func (l *Ledger) buildDialDemand(lacksStake bool) p2p.DialDemand {
 	n := l.node
 	voters, nowMs := l.chain.GetHeadState().GetCommittee(), n.GetTimeMs()
-	clocks := wire.SampleClocks(n.Host.ListStatuses(), nowMs)
+	clocks, survey := wire.SampleClocks(n.Host.ListStatuses(), nowMs), n.SurveyPeers(n.snapshot.Load(), nowMs)
 	isFar := func(clockMs int64) bool {
 		return max(clockMs-nowMs, nowMs-clockMs) > sampleSlots*int64(n.Network.SlotDurationMs)
 	}
-	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: l.isReady()}
+	isSampleAhead := l.isReady() && survey.AheadStake > survey.SampledStake/2
+	needsClockStake := l.isReady() && int64(l.chain.GetHead().Header.Slot) < n.GetClockSlot()-oldHeadSlots && len(n.signers.listSessions()) > 0
+	needsSample := lacksStake || needsClockStake || isSampleAhead && l.wasSampleAhead || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
+	l.wasSampleAhead = isSampleAhead
+	demand := p2p.DialDemand{StakedMembers: voters.ListStakedMembers(), ReleasesSample: l.isReady() && !needsSample}
 	var sampledStake uint64
 	for member, clockMs := range clocks {
 		sampledStake += voters.GetMemberStake(member)
 		demand.ReleasesSample = demand.ReleasesSample && !isFar(clockMs)
 	}
-	needsSample := lacksStake || isFar(clocks.ComputePeerClockMs(voters.GetMemberStake, nowMs))
 	if needsSample && 3*sampledStake < 2*voters.GetActiveStake() && time.Since(l.sampledAt) >= n.Network.GetDuration(sampleSlots) {
 		l.sampledAt = time.Now()
 		demand.UnsampledMembers = slices.DeleteFunc(voters.ListStakedMembers(), func(member uint64) bool {
@@ -30,5 +45,46 @@ func (l *Ledger) buildDialDemand(lacksStake bool) p2p.DialDemand {
 			return isSampled
 		})
 	}
+	if l.isReady() && l.lacksRecentProof() {
+		demandReachedStake(&demand, survey, voters, n.GetHello().GetMember())
+	}
 	return demand
+}
+
+func (l *Ledger) lacksRecentProof() bool {
+	clockSlot := l.node.GetClockSlot()
+	version := l.GetView().HeadSchedule.Upgrade.GetVersion(uint64(max(clockSlot, 0)))
+	return int64(l.chain.GetHead().Header.JustifiedSlot) < clockSlot-stallSlots || !version.HasBlockFinality()
+}
+
+// demandReachedStake extends demand so that the reached stake exceeds a third and stays so (NET-PEERS-7).
+func demandReachedStake(demand *p2p.DialDemand, survey syncer.Survey, voters *committee.Committee, ownMember uint64) {
+	peerCounts := map[uint64]int{ownMember: 1}
+	for _, member := range survey.ReachedPeers {
+		peerCounts[member]++
+	}
+	if !syncer.ExceedsThird(survey.ReachedStake, survey.TotalStake) {
+		unreached := slices.DeleteFunc(voters.ListStakedMembers(), func(member uint64) bool {
+			return peerCounts[member] > 0 || slices.Contains(demand.UnsampledMembers, member)
+		})
+		for _, index := range rand.Perm(len(unreached))[:min(len(unreached), maxUnreachedDials)] {
+			demand.UnsampledMembers = append(demand.UnsampledMembers, unreached[index])
+		}
+	}
+	demand.ReleasePeer = func(key types.EdKey) bool {
+		member, isReached := survey.ReachedPeers[key]
+		if !isReached {
+			return true
+		}
+		if peerCounts[member] == 1 {
+			stake := voters.GetMemberStake(member)
+			if stake > 0 && !syncer.ExceedsThird(survey.ReachedStake-stake, survey.TotalStake) {
+				return false
+			}
+			survey.ReachedStake -= stake
+		}
+		peerCounts[member]--
+		delete(survey.ReachedPeers, key)
+		return true
+	}
 }

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
 	"puddlewick.example/puddlewick/clients/teal/internal/grid"
@@ -86,7 +88,7 @@ func TestOrphanBufferTakesOnlySignedBlocksAndEachOnce(t *testing.T) {
 func TestBundleErrorOmitsTheSecretsOfItsURL(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
 	defer server.Close()
-	_, err := readBundle(t.Context(), strings.Replace(server.URL, "//", "//secret:secret@", 1)+"/bundle?token=secret")
+	_, err := readBundle(t.Context(), strings.Replace(server.URL, "//", "//secret:secret@", 1)+"/bundle?token=secret", bundleTimeout)
 	if err == nil || strings.Contains(err.Error(), "secret") || !strings.Contains(err.Error(), server.URL+"/bundle") {
 		t.Errorf("error=%v, expected the URL without user information and query", err)
 	}
@@ -101,4 +103,23 @@ func TestLateBlockOfAnEarlierSlotDoesNotReplaceTheKeptBlock(t *testing.T) {
 	if len(session.kept) != 1 || session.kept[0].Header.Slot != 3 {
 		t.Errorf("kept_count=%d, first slot=%d, expected only slot 3 (SERVE-6)", len(session.kept), session.kept[0].Header.Slot)
 	}
+}
+
+func TestFaultyBundleServerDoesNotStopASyncedNode(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/silent" {
+			<-request.Context().Done()
+		}
+		_, _ = io.WriteString(writer, "<html>")
+	}))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := readBundle(ctx, server.URL+"/silent", 50*time.Millisecond); err == nil || !strings.Contains(err.Error(), "SYNC-BUNDLE-1") {
+		t.Errorf("error=%v, expected the timeout of SYNC-BUNDLE-1", err)
+	}
+	f := newFixture(t, 1)
+	f.importBlocks(t, 1, false)
+	f.Options.CheckpointBundle = server.URL
+	f.restartNode(t)
 }

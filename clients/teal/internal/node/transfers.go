@@ -2,11 +2,9 @@ package node
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
-	"puddlewick.example/puddlewick/clients/teal/internal/durable"
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
@@ -65,7 +63,7 @@ func (s *inclusionSearch) readBlocks() (err error) {
 	}
 	for _, position := range s.finalizedPositions {
 		if s.inclusions[position] == nil {
-			return fmt.Errorf("%w: the sender index lacks nonce=%d of sender=%d", durable.ErrDamaged, position.Nonce, position.Sender)
+			return history.NewIndexError(position)
 		}
 	}
 	return nil
@@ -75,6 +73,7 @@ func (s *inclusionSearch) readBlocks() (err error) {
 func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error) {
 	current = &pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState(), Inclusions: s.inclusions}
 	latest := ledger.node.snapshot.Load()
+	current.FindTransfers = latest.FindTransfers
 	if latest.GetHead() == s.snapshot.GetHead() {
 		return current, nil
 	}

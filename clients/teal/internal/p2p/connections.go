@@ -36,7 +36,7 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 				current.dialedMembers = append(current.dialedMembers, dialed.Member)
 			}
 		}
-		current.sentHello = h.Handler.GetHello()
+		current.sentHello = h.Handler.GetPeerHello(current.key)
 		current.helloTimer = time.AfterFunc(helloTimeout, func() { h.expireSession(current) })
 		h.peers[id] = current
 	}

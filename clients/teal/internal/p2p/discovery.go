@@ -34,6 +34,9 @@ type DialDemand struct {
 	// such peer (NET-PEERS-6).
 	UnsampledMembers []uint64
 	ReleasesSample   bool
+	// ReleasePeer, if not nil, is called before a surplus peer is disconnected, and returns false to keep it
+	// (NET-PEERS-7). It applies until the next demand.
+	ReleasePeer func(key types.EdKey) bool
 }
 
 // dialRecord is the history of dials to one node key.
@@ -87,7 +90,7 @@ func (h *Host) runDialer() {
 // maintainPeers dials peers and asks for address book entries as needed (NET-PEERS-2, NET-PEERS-4 and NET-PEERS-6).
 func (h *Host) maintainPeers() {
 	now, demand := time.Now(), h.discovery.demand
-	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers}
+	h.discovery.demand = DialDemand{StakedMembers: demand.StakedMembers, ReleasePeer: demand.ReleasePeer}
 	maps.DeleteFunc(h.penalties, func(_ types.EdKey, score *penalty) bool { return now.After(score.zeroAt) })
 	maps.DeleteFunc(h.discovery.records, func(_ wire.PeerID, record *dialRecord) bool {
 		return !record.isDialing && now.After(record.retryAt) && now.After(record.avoidUntil) && now.Sub(record.warnedAt) > bootWarningInterval
@@ -205,16 +208,19 @@ func (h *Host) trimOutbound(releasesSample bool) {
 	}
 	surplus := h.countPeers(func(current *peer) bool { return current.isOutbound && !current.isSample && current.isAccepted() }) - h.TargetPeers
 	for _, current := range slices.SortedFunc(maps.Values(h.peers), compareAge) {
-		switch {
-		case !current.isAccepted() || !current.isOutbound:
-			continue
-		case current.isSample && releasesSample:
-			releasesSample = false
-		case !current.isSample && surplus > 0:
-			surplus--
-		default:
+		isSurplus := current.isSample && releasesSample || !current.isSample && surplus > 0
+		if !current.isAccepted() || !current.isOutbound || !isSurplus {
 			continue
 		}
+		if !current.isSample { // A peer that is kept does not cost a newer one its connection.
+			surplus--
+		}
+		releasePeer := h.discovery.demand.ReleasePeer
+		isReleased := releasePeer == nil || releasePeer(current.key)
+		if !isReleased {
+			continue
+		}
+		releasesSample = releasesSample && !current.isSample
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonNotNeeded, "outbound peers exceed target-peers"))
 	}
 }
@@ -246,6 +252,21 @@ func (h *Host) startDial(entry wire.PeerEntry, isSample bool) {
 			time.AfterFunc(h.slotDuration, func() { signal(h.wakeDialer) })
 		}
 	}()
+}
+
+// scheduleRedial dials a peer that has refused a credential again, once its connections have closed.
+func (h *Host) scheduleRedial(current *peer) {
+	entry := wire.PeerEntry{PublicKey: current.key}
+	if current.hello != nil {
+		entry = current.hello.ToPeerEntry(current.key)
+	}
+	time.AfterFunc(h.slotDuration/2, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if h.ctx.Err() == nil && h.findPeer(current.key) == nil && !h.getDialRecord(entry.GetID()).isDialing {
+			h.startDial(entry, false)
+		}
+	})
 }
 
 func (h *Host) dialAddresses(key types.EdKey, addresses []string) error {

@@ -19,6 +19,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/protocol"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/gossip"
+	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
 )
 
@@ -31,10 +32,11 @@ const (
 )
 
 type gossipState struct {
-	router       *pubsub.PubSub
-	prefix       string
-	admission    admission
-	isSubscribed atomic.Bool
+	router          *pubsub.PubSub
+	prefix          string
+	admission       admission
+	operationQuotas [types.MaxMembers]operationQuota
+	isSubscribed    atomic.Bool
 
 	mutex  sync.Mutex
 	topics map[string]*pubsub.Topic
@@ -146,7 +148,12 @@ func (h *Host) validateMessage(topic string, from libp2ppeer.ID, data []byte) pu
 	if from == h.host.ID() { // The node validates its own messages before it publishes them.
 		return pubsub.ValidationAccept
 	}
-	err := h.Handler.ValidateGossip(topic, data)
+	var err error
+	if topic == gossip.TopicOperation {
+		err = h.validateOperation(from, data)
+	} else {
+		err = h.Handler.ValidateGossip(topic, data)
+	}
 	switch {
 	case err == nil:
 		return pubsub.ValidationAccept

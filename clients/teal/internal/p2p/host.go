@@ -60,6 +60,7 @@ const (
 type Handler interface {
 	GetHello() *wire.Hello
 	GetStatus() *wire.Status
+	GetTimeMs() int64
 	IsSyncing() bool
 	// HasSyncedMarker reports whether the store has the synced marker (NET-STATUS-4).
 	HasSyncedMarker() bool
@@ -69,8 +70,13 @@ type Handler interface {
 	HandleStatus()
 	// HandleNewEntries reports that the address book may have grown.
 	HandleNewEntries()
-	// HandleCredentialRefused reports a Goodbye with reason 3 in answer to sent.
-	HandleCredentialRefused(sent *wire.Hello)
+	// GetPeerHello is GetHello with the credential for one peer.
+	GetPeerHello(key types.EdKey) *wire.Hello
+	// HandleCredentialRefused reports a peer's Goodbye with reason 3 in answer to sent. It returns whether
+	// there is a credential that the peer has not refused yet.
+	HandleCredentialRefused(key types.EdKey, sent *wire.Hello) bool
+	// IsDeparting reports whether a credential that fails is that of a departing peer (CRED-6).
+	IsDeparting(credential *wire.SignedCredential, key types.EdKey) bool
 	// GetLooseCertificate returns the certificate that follows each status (NET-STATUS-3), or nil.
 	GetLooseCertificate() *types.Certificate
 	// IsUnresponsive is true only under fault injection.

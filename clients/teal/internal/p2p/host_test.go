@@ -45,10 +45,13 @@ func (*testHandler) ServeRequest(uint8, []byte, wire.ResponseWriter) error {
 }
 func (*testHandler) HandlePreviewPart(types.Root, types.Transfers, []types.Root) {}
 
-func (*testHandler) HandleNewEntries()                       {}
-func (*testHandler) HandleCredentialRefused(*wire.Hello)     {}
-func (*testHandler) GetLooseCertificate() *types.Certificate { return nil }
-func (*testHandler) IsUnresponsive() bool                    { return false }
+func (*testHandler) HandleNewEntries()                                     {}
+func (*testHandler) GetTimeMs() int64                                      { return 0 }
+func (h *testHandler) GetPeerHello(types.EdKey) *wire.Hello                { return &h.hello }
+func (*testHandler) HandleCredentialRefused(types.EdKey, *wire.Hello) bool { return false }
+func (*testHandler) IsDeparting(*wire.SignedCredential, types.EdKey) bool  { return false }
+func (*testHandler) GetLooseCertificate() *types.Certificate               { return nil }
+func (*testHandler) IsUnresponsive() bool                                  { return false }
 
 func (h *testHandler) CountGossip(_, result string, _ int) {
 	if result == "dropped" {

@@ -104,22 +104,24 @@ func (h *Host) exchangeFrames(stream network.Stream, kind uint8, request any, ti
 	if request != nil {
 		payload = ssz.Encode(request)
 	}
-	_ = stream.SetDeadline(time.Now().Add(timeout))
+	restartTimeout := func() { _ = stream.SetDeadline(time.Now().Add(timeout)) }
+	restartTimeout()
 	if _, err := stream.Write(wire.NewFrame(kind, payload)); err != nil {
 		return err
 	}
 	if err := stream.CloseWrite(); err != nil {
 		return err
 	}
+	reader := &wire.ProgressReader{Reader: stream, RestartTimeout: restartTimeout}
 	for {
-		responseKind, payload, err := wire.ReadFrame(stream, h.getResponseLimit(kind))
+		responseKind, payload, err := wire.ReadFrame(reader, h.getResponseLimit(kind))
 		if err := cmp.Or(err, wire.CheckResponseKind(responseKind, payload)); err != nil {
 			return err
 		}
 		if err := receive(payload); err != nil {
 			return err
 		}
-		_ = stream.SetDeadline(time.Now().Add(timeout))
+		restartTimeout()
 	}
 }
 
@@ -130,7 +132,7 @@ func (h *Host) serveStream(stream network.Stream) {
 	}
 	streamCount := current.servedStreamCount.Add(1)
 	defer current.servedStreamCount.Add(-1)
-	if streamCount > maxServedStreamsPerPeer || !h.waitForAuthentication(current) {
+	if streamCount > maxServedStreamsPerPeer || !h.waitUntilServed(current) {
 		_ = stream.Reset()
 		return
 	}

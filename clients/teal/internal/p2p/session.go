@@ -32,6 +32,8 @@ const (
 	peerPending peerState = iota
 	peerUnverified
 	peerAuthenticated
+	// peerDeparting gets statuses and responses, and nothing else (CRED-6).
+	peerDeparting
 	peerClosing
 )
 
@@ -54,6 +56,7 @@ type peer struct {
 	// isSample marks an outbound peer of NET-PEERS-6.
 	isOutbound, isSample, isDismissed bool
 	state                             peerState
+	wasAccepted, hasRefused           bool
 	hello                             *wire.Hello
 	goodbye                           *wire.Goodbye
 	writers                           map[network.Conn]*sessionWriter
@@ -78,6 +81,7 @@ type sessionWriter struct {
 func (h *Host) setPeerState(current *peer, next peerState) {
 	previous := current.state
 	current.state = next
+	current.wasAccepted = current.wasAccepted || current.isAccepted()
 	if previous == peerPending {
 		close(current.decided)
 	}
@@ -100,6 +104,12 @@ func (p *peer) getMember() uint64 { return p.hello.Credential.Credential.Member 
 func (p *peer) isAccepted() bool {
 	return p.state == peerAuthenticated || p.state == peerUnverified
 }
+
+// isKept reports whether the peer has sent a Hello and stays connected.
+func (p *peer) isKept() bool { return p.isAccepted() || p.state == peerDeparting }
+
+// isServed reports whether the peer gets statuses and responses.
+func (p *peer) isServed() bool { return p.state == peerAuthenticated || p.state == peerDeparting }
 
 func (h *Host) closeWithGoodbye(current *peer, goodbye *wire.Goodbye) {
 	if current.goodbye != nil {
@@ -129,7 +139,7 @@ func (h *Host) writeSession(current *peer, connection network.Conn, writer *sess
 	go h.checkWireVersion(current, stream)
 	for range writer.wake {
 		h.mutex.Lock()
-		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.state == peerAuthenticated
+		goodbye, isStatusDue := current.goodbye, writer.isStatusDue && current.isServed()
 		var frames []byte
 		writer.isStatusDue = false
 		if connection == current.primary {
@@ -201,7 +211,7 @@ func (h *Host) readSession(stream network.Stream) {
 		if err == nil {
 			h.mutex.Lock()
 			err = h.handleFrame(current, kind, payload, &hasHello)
-			if kind == wire.KindHello && current.isAccepted() {
+			if kind == wire.KindHello && current.isKept() {
 				h.unauthenticated.Remove(stream.Conn().RemoteMultiaddr().String())
 			}
 			h.mutex.Unlock()
@@ -278,7 +288,7 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 	isFirst := current.state == peerPending
 	current.hello, current.status.Member = hello, hello.GetMember()
 	h.checkCredential(current)
-	if !current.isAccepted() || !isFirst {
+	if !current.isKept() || !isFirst {
 		return
 	}
 	switch member := current.getMember(); {
@@ -286,6 +296,7 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonProtocolViolation, "four keys of this member are banned (NET-SCORE-1)"))
 	case current.isOutbound && len(current.dialedMembers) > 0 && !slices.Contains(current.dialedMembers, member) && h.findBootAddress(current.key) == "":
 		h.closeWithGoodbye(current, wire.NewGoodbye(wire.ReasonNotNeeded, "this node was listed under another member (NET-PEERS-1)"))
+	case current.isOutbound && current.state == peerDeparting:
 	case current.isOutbound:
 		go h.requestPeers(current.key, member)
 	default:
@@ -297,7 +308,7 @@ func (h *Host) handleHello(current *peer, hello *wire.Hello) {
 func (h *Host) limitInbound(newcomerMember uint64) {
 	byMember, total := map[uint64][]*peer{}, 0
 	for _, other := range h.peers {
-		if other.isAccepted() && !other.isOutbound && !other.isDismissed {
+		if other.isKept() && !other.isOutbound && !other.isDismissed {
 			byMember[other.getMember()] = append(byMember[other.getMember()], other)
 			total++
 		}
@@ -331,6 +342,9 @@ func (h *Host) checkCredential(current *peer) {
 		}
 		h.Book.AddFromHello(current.hello.ToPeerEntry(current.key))
 		h.Handler.HandleNewEntries()
+	case code == types.CodeUnknownMember && h.Handler.IsDeparting(&current.hello.Credential, current.key):
+		h.setPeerState(current, peerDeparting)
+		current.wakeWriters()
 	case (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature) && current.isOutbound && h.Handler.IsSyncing() &&
 		!slices.Contains(h.DeniedMembers, current.getMember()):
 		h.setPeerState(current, peerUnverified)
@@ -349,7 +363,7 @@ func (h *Host) CheckPeers(hasRegistryChanged bool, nowMs int64) {
 	for _, current := range h.peers {
 		if h.Handler.IsBlocked(current.key) {
 			h.disconnect(current)
-		} else if current.isAccepted() && (hasRegistryChanged || current.state == peerUnverified || current.hello.Credential.Credential.IsExpired(nowMs)) {
+		} else if current.isKept() && (hasRegistryChanged || current.state != peerAuthenticated || current.hello.Credential.Credential.IsExpired(nowMs)) {
 			h.checkCredential(current)
 		}
 	}
@@ -361,8 +375,13 @@ func (h *Host) handleGoodbye(current *peer, goodbye *wire.Goodbye) {
 		log = h.Logger.Debug
 	}
 	log("peer sent Goodbye", "peer", formatKey(current.key), "reason", goodbye.Reason, "message", string(goodbye.Message))
-	if goodbye.Reason == wire.ReasonBadCredential {
-		h.Handler.HandleCredentialRefused(current.sentHello)
+	// Anyone can connect, so a stranger's refusal changes nothing.
+	if goodbye.Reason == wire.ReasonBadCredential && !current.hasRefused && (current.isOutbound || current.wasAccepted) {
+		current.hasRefused = true
+		hasUntriedCredential := h.Handler.HandleCredentialRefused(current.key, current.sentHello)
+		if hasUntriedCredential {
+			h.scheduleRedial(current)
+		}
 	}
 	if goodbye.Reason == wire.ReasonTooManyPeers && current.isOutbound {
 		h.getDialRecord(wire.PeerID{Member: current.status.Member, Key: current.key}).avoidUntil = time.Now().Add(avoidanceSlots * h.slotDuration)

@@ -30,7 +30,7 @@ func (h *Host) BroadcastStatus() {
 		defer h.mutex.Unlock()
 		h.isBroadcastDue, h.lastBroadcast = false, time.Now()
 		for _, current := range h.peers {
-			if current.state == peerAuthenticated {
+			if current.isServed() {
 				current.wakeWriters()
 			}
 		}

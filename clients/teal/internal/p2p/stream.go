@@ -56,3 +56,11 @@ func (h *Host) waitForAuthentication(current *peer) bool {
 	_, isAuthenticated := h.findMember(current.id)
 	return isAuthenticated
 }
+
+// waitUntilServed is waitForAuthentication that also admits a departing peer.
+func (h *Host) waitUntilServed(current *peer) bool {
+	<-current.decided
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return current.isServed()
+}

@@ -13,6 +13,8 @@ type detachment struct {
 	minNonce, maxNonce uint64
 	// staleCount counts those that were accepted under another key than the account has now.
 	staleCount int
+	// finalized is the finalized account for which staleCount omits the superseded ones, or zero.
+	finalized sequence
 }
 
 // detachments has at most maxDetachedSenders senders.
@@ -20,7 +22,7 @@ type detachments map[uint64]detachment
 
 func (d detachments) merge(sender uint64, added detachment) {
 	if old, found := d[sender]; found {
-		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce), old.staleCount + added.staleCount}
+		d[sender] = detachment{old.account, min(old.minNonce, added.minNonce), max(old.maxNonce, added.maxNonce), old.staleCount + added.staleCount, sequence{}}
 	} else if len(d) < maxDetachedSenders {
 		d[sender] = added
 	}
@@ -33,6 +35,34 @@ func (d detachments) addRecord(head *state.State, record *heldlog.Record) {
 		added.staleCount = 1
 	}
 	d.merge(position.Sender, added)
+}
+
+// discountSuperseded removes from the stale counts the transfers that finality has superseded (HOLD-3).
+func (p *Pool) discountSuperseded(current *Chain) error {
+	query, highestNonces := &StatusQuery{pool: p, finalized: map[uint64]sequence{}}, map[uint64]uint64{}
+	for sender, detached := range p.detached {
+		if finalized := getSequence(current.Finalized.GetAccount(sender)); detached.staleCount > 0 && finalized != detached.finalized {
+			detached.finalized = finalized
+			p.detached[sender], query.finalized[sender], highestNonces[sender] = detached, finalized, detached.maxNonce
+		}
+	}
+	superseded, err := query.findSuperseded(highestNonces)
+	if err != nil || len(superseded) == 0 {
+		return err
+	}
+	remaining := detachments{}
+	err = p.scanPending(current.Head, func(record *heldlog.Record) {
+		transfer := record.GetTransfer()
+		if _, isAffected := highestNonces[transfer.GetSender()]; isAffected && !superseded[types.NewTransferID(transfer, transfer.ComputeHash())] {
+			remaining.addRecord(current.Head, record)
+		}
+	})
+	for sender := range highestNonces {
+		detached := p.detached[sender]
+		detached.staleCount = min(detached.staleCount, remaining[sender].staleCount)
+		p.detached[sender] = detached
+	}
+	return err
 }
 
 // advanceQueues adapts the queues to a descendant of the previous head. It reads the log only for the

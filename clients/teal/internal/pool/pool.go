@@ -42,6 +42,9 @@ type Pool struct {
 	loadedCount        int
 	memberLoadedCounts [types.MaxMembers]int
 	detached           detachments
+	// heldChainTags has, by sender modulo maxHeldChainTags, 4 bytes of the hash of a transfer that is held with all
+	// its unfinalized predecessors. It spares most submissions the search of HOLD-5.
+	heldChainTags []uint32
 	// hasOverflow is set while the log has transfers of the queues that exceed limit (HOLD-2).
 	hasOverflow bool
 	// generation changes whenever a reorg or a reload discards a queue.

@@ -29,6 +29,9 @@ func newFixture(t *testing.T, limit int) *fixture {
 	testchain.Check(t, err)
 	t.Cleanup(func() { _ = log.Close() })
 	f := &fixture{New(builder.Verifier.Network, log, limit), t, rand.New(rand.NewPCG(1, 2)), builder, Chain{Head: builder.State, Finalized: builder.State}}
+	f.current.FindTransfers = func([]types.Position) (map[types.Position]*history.Inclusion, error) {
+		return f.current.Inclusions, nil
+	}
 	testchain.Check(t, f.Reload(builder.State))
 	return f
 }
@@ -134,22 +137,16 @@ func TestReorgReturnsIncludedTransfersAndFinalitySupersedes(t *testing.T) {
 	f.checkStatuses(slices.Concat(held, competing), "superseded superseded superseded final")
 }
 
-func TestTransferAfterAnOrphanedForeignOneIsQueuedAgain(t *testing.T) {
-	for _, isSubmitted := range []bool{false, true} {
-		f := newFixture(t, 100)
-		transfers := f.genesis.SignSequence(f.random, 2, 2)
-		f.include(pick(transfers, 0), true)
-		f.checkSubmit(pick(transfers, 1), "pending")
-		f.setHead(f.genesis, false, nil)
-		f.checkQueued(0)
-		if isSubmitted {
-			f.checkSubmit(pick(transfers, 0), "pending")
-			f.checkQueued(2)
-		} else {
-			f.include(pick(transfers, 0), true)
-			f.checkQueued(1)
-		}
-	}
+func TestIncludedPredecessorsAreHeldWithATransfer(t *testing.T) {
+	f := newFixture(t, 100)
+	transfers, competing := f.genesis.SignSequence(f.random, 2, 2, 2, 2), f.genesis.SignSequence(f.random, 2)
+	f.checkSubmit(pick(transfers, 0), "pending")
+	f.include(pick(transfers, 0, 1, 2), true)
+	f.checkSubmit(pick(transfers, 3), "pending")
+	f.setHead(f.genesis, false, nil)
+	f.checkQueued(4)
+	f.current.Finalized = f.include(competing, true).State
+	f.checkStatuses(pick(transfers, 3), "superseded")
 }
 
 func TestKeyRotationMakesTransfersStaleUntilSignedAgain(t *testing.T) {
@@ -314,5 +311,40 @@ func TestCopiesOfAnIncludedTransferAreHeldOnce(t *testing.T) {
 	testchain.Check(t, f.log.Scan(func(*heldlog.Record) { recordCount++ }))
 	if recordCount != 1 {
 		t.Errorf("record_count=%d, expected 1", recordCount)
+	}
+}
+
+func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
+	f := newFixture(t, 8)
+	f.checkSubmit(f.genesis.SignSequence(f.random, 1, 1, 1, 1), "pending pending pending pending")
+	rotated := f.genesis.Fork()
+	rotation := rotated.SignOperation(types.KindRotateAccountKey, 1, &types.RotateAccountKey{Account: 1, PublicKey: rotated.NewKey("next")})
+	rotated.Extend(1, state.Candidates{Operations: []types.SignedOperation{rotation}}, nil)
+	rotated.Extend(1, state.Candidates{}, rotated.SignSequence(f.random, 1))
+	f.setHead(rotated, true, nil)
+	others := rotated.SignSequence(f.random, 5, 5, 5, 5)
+	f.checkSubmit(pick(others, 0, 1), "pending pool_full")
+	f.current.Finalized = rotated.State
+	f.checkSubmit(pick(others, 1), "pending")
+	testchain.Check(t, f.Reload(f.current.Head))
+	f.checkSubmit(pick(others, 2, 3), "pending pending")
+}
+
+func TestBacklogStarvesNoSender(t *testing.T) {
+	const senderCount, blockLimit, slotCount = 150, 25, 60
+	senders, isServed := make([]uint64, senderCount), map[uint64]bool{}
+	for index := range senders {
+		senders[index] = uint64(index)
+	}
+	for slot := range uint64(slotCount) {
+		selectRoundRobin(nil, blockLimit, 1, slot, 1, senders, func(sender uint64) (uint64, source) {
+			return 0, func() *types.TransferRecord {
+				isServed[sender] = true
+				return new(types.TransferRecord)
+			}
+		})
+	}
+	if len(isServed) != senderCount {
+		t.Errorf("served senders=%d in %d slots, expected %d", len(isServed), slotCount, senderCount)
 	}
 }

@@ -172,7 +172,8 @@ func (p *Pool) getMemberQuota(window int) int {
 // its head does not advance.
 func (p *Pool) LoadQueues(head *state.State) error { return p.fillWindow(head, 2*p.limit) }
 
-// fillWindow loads queued transfers from the log if a member is well below its share of the window.
+// fillWindow loads queued transfers from the log if a member is well below its share of the window,
+// or a sender has none in memory and so could not be served.
 func (p *Pool) fillWindow(head *state.State, window int) error {
 	if p.loadedCount == p.count {
 		return nil
@@ -180,6 +181,9 @@ func (p *Pool) fillWindow(head *state.State, window int) error {
 	quota, isShort := p.getMemberQuota(window), false
 	for member, count := range p.memberCounts {
 		isShort = isShort || p.memberLoadedCounts[member] < min(count, quota*3/4)
+	}
+	for _, held := range p.queues {
+		isShort = isShort || len(held.loaded) == 0
 	}
 	if !isShort {
 		return nil

@@ -1,7 +1,9 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
+	"math/rand/v2"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/teal/internal/state"
@@ -15,6 +17,8 @@ type source func() *types.TransferRecord
 type share struct {
 	next       source
 	takenCount int
+	// priority orders the senders of one member.
+	priority uint64
 	// offset is where its next transfer goes in the output.
 	offset int
 }
@@ -29,8 +33,12 @@ func selectRoundRobin(output types.Transfers, limit, unit int, slot uint64, memb
 	for index, sender := range senders {
 		if member, next := getSource(sender); next != nil {
 			position := (member + uint64(memberCount) - slot%uint64(memberCount)) % uint64(memberCount)
+			shares[index].priority = rand.NewPCG(slot, sender).Uint64()
 			shares[index].next, members[position] = next, append(members[position], &shares[index])
 		}
+	}
+	for _, memberShares := range members { // In a fixed order, a backlog would starve the last senders.
+		slices.SortFunc(memberShares, func(a, b *share) int { return cmp.Compare(a.priority, b.priority) })
 	}
 	taken := takeInRounds(members, limit)
 	taken = taken[:len(taken)-len(taken)%unit]

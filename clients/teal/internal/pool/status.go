@@ -36,6 +36,8 @@ type Chain struct {
 	Head, Finalized *state.State
 	// Inclusions has what history.Reader.FindTransfers returned for ListUsedPositions.
 	Inclusions map[types.Position]*history.Inclusion
+	// FindTransfers is that of history.Reader.
+	FindTransfers func([]types.Position) (map[types.Position]*history.Inclusion, error)
 }
 
 // ListUsedPositions returns the positions among ids that the chain of current has used.
@@ -149,7 +151,12 @@ func (q *StatusQuery) answerFromLog() error {
 		return err
 	}
 	answers := slices.DeleteFunc(slices.Clone(q.unresolved), func(answer *Answer) bool { return held[answer.ID] == nil })
-	superseded, err := q.findSuperseded(answers)
+	highestNonces := map[uint64]uint64{}
+	for _, answer := range answers {
+		position := answer.ID.GetPosition()
+		highestNonces[position.Sender] = max(highestNonces[position.Sender], position.Nonce)
+	}
+	superseded, err := q.findSuperseded(highestNonces)
 	if err != nil {
 		return err
 	}
@@ -167,12 +174,11 @@ func (q *StatusQuery) answerFromLog() error {
 	return nil
 }
 
-// findFirstSuperseded returns the held transfers of the senders of answers that have the finalized nonce
+// findFirstSuperseded returns the held transfers of the senders in highestNonces that have the finalized nonce
 // and another previous_hash. The log's filters apply, so the usual case of none costs no scan.
-func (q *StatusQuery) findFirstSuperseded(answers []*Answer) (ids []types.TransferID, err error) {
+func (q *StatusQuery) findFirstSuperseded(highestNonces map[uint64]uint64) (ids []types.TransferID, err error) {
 	positions := map[types.Position]bool{}
-	for _, answer := range answers {
-		sender := answer.ID.GetPosition().Sender
+	for sender := range highestNonces {
 		if account, exists := q.finalized[sender]; exists {
 			positions[types.Position{Sender: sender, Nonce: account.nonce}] = true
 		}
@@ -188,21 +194,16 @@ func (q *StatusQuery) findFirstSuperseded(answers []*Answer) (ids []types.Transf
 	return ids, err
 }
 
-// findSuperseded detects transfers that can never be included, for the senders of answers (HOLD-3): a held transfer is superseded if its
+// findSuperseded detects transfers that can never be included, for the senders in highestNonces (HOLD-3): a held transfer is superseded if its
 // held predecessors lead to the finalized nonce with another previous_hash.
-func (q *StatusQuery) findSuperseded(answers []*Answer) (map[types.TransferID]bool, error) {
-	found, err := q.findFirstSuperseded(answers)
+func (q *StatusQuery) findSuperseded(highestNonces map[uint64]uint64) (map[types.TransferID]bool, error) {
+	found, err := q.findFirstSuperseded(highestNonces)
 	if len(found) == 0 || err != nil {
 		return nil, err
 	}
 	isRelevant := map[uint64]bool{}
 	for _, id := range found {
 		isRelevant[id.GetPosition().Sender] = true
-	}
-	highestNonces := map[uint64]uint64{}
-	for _, answer := range answers {
-		position := answer.ID.GetPosition()
-		highestNonces[position.Sender] = max(highestNonces[position.Sender], position.Nonce)
 	}
 	superseded, successors := map[types.TransferID]bool{}, map[predecessorKey][]types.TransferID{}
 	err = q.pool.log.Scan(func(record *heldlog.Record) {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -23,6 +24,8 @@ type submission struct {
 	held map[types.TransferID][]heldlog.Record
 	// extended has the detached senders whose queues the batch has extended, each with its next nonce.
 	extended map[uint64]uint64
+	// unheldEnds has for a sender the nonce below which included transfers must be held, and may not be (HOLD-5).
+	unheldEnds map[uint64]uint64
 
 	staleCount        int
 	memberStaleCounts map[uint64]int
@@ -63,15 +66,20 @@ func (p *Pool) Submit(current *Chain, batch *Batch) ([]Answer, error) {
 		}
 	}
 	held, err := p.findHeld(unqueued)
-	if err != nil {
+	if err := cmp.Or(err, p.discountSuperseded(current)); err != nil {
 		return nil, err
 	}
-	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}}
+	s := &submission{Pool: p, Chain: current, batch: batch, held: held, extended: map[uint64]uint64{}, memberStaleCounts: map[uint64]int{}, unheldEnds: map[uint64]uint64{}}
 	s.countStale()
 	answers := make([]Answer, len(ids))
 	for index, id := range ids {
+		wasChainHeld := s.isChainHeld(id.GetPosition().Sender)
 		answers[index] = s.submitTransfer(index, id)
 		answers[index].ID = id
+		s.trackPredecessors(&answers[index], wasChainHeld)
+	}
+	if err := s.holdPredecessors(); err != nil {
+		return nil, err
 	}
 	maps.DeleteFunc(s.extended, func(sender, nonce uint64) bool {
 		return nonce < p.detached[sender].minNonce || nonce > p.detached[sender].maxNonce

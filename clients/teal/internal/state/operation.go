@@ -17,7 +17,7 @@ func bindPayload[T any](apply func(*transition, uint64, *T) error) func([]byte) 
 	return func(data []byte) (effect, error) {
 		payload := new(T)
 		return func(t *transition, member uint64) error {
-			if t.refusesWeakKeys() && slices.ContainsFunc(listPayloadKeys(payload), edverify.IsWeak) {
+			if t.refusesWeakKeys() && t.verifier.HasWeakKey(listPayloadKeys(payload)) {
 				return types.Reject("GOV-8", types.CodeWeakKey, "a public key in the payload has small order or does not decode")
 			}
 			return apply(t, member, payload)

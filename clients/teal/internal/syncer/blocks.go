@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -70,24 +71,31 @@ func (f *fetch) fetchChain(kind uint8, lastSlot uint64, isNeeded func() bool) (e
 		err = current.requestBlocks(kind, isNeeded)
 		current.isFinished = current.isFinished || current.maxReceivedSlot == previousMaxSlot
 	}
+	if err != nil && current.last != nil {
+		f.resumeRoots.Put(f.status.Key, current.last.ComputeRoot())
+	}
 	if current.hasSurplus {
 		f.reputation.noteSurplus(f.status)
 	}
 	return err
 }
 
-// buildLocator starts with the last block that any fetch imported, if that is on a side branch. A fetch
-// that replaces a slow one then continues that branch instead of repeating it from the fork.
-func (s *Syncer) buildLocator() []types.Root {
-	view, root := s.node.GetView(), s.lastImportedRoot.Load()
-	locator := view.BuildLocator()
-	if root == nil || slices.ContainsFunc(view.Entries, func(entry *chain.Entry) bool { return entry.Root == *root }) {
-		return locator
-	}
-	if inspect(s, func(tree *chain.Chain) bool { return tree.GetEntry(*root) == nil }) {
-		return locator
-	}
-	return slices.Insert(locator, 0, *root)
+// buildLocator starts with the last block that any fetch imported, if that is on a side branch, and with the last
+// block of this peer's previous fetch, if that ended early. A fetch that replaces a slow one then continues it.
+func (f *fetch) buildLocator() []types.Root {
+	return inspect(f.Syncer, func(tree *chain.Chain) []types.Root {
+		view := tree.GetView()
+		locator := view.BuildLocator(f.status.EarliestSlot, tree.GetEntry(*cmp.Or(f.anchorRoot.Load(), new(types.Root))))
+		root := f.lastImportedRoot.Load()
+		if root != nil && tree.GetEntry(*root) != nil && !slices.ContainsFunc(view.Entries, func(entry *chain.Entry) bool { return entry.Root == *root }) {
+			locator = slices.Insert(locator, 0, *root)
+		}
+		if resumeRoot, _ := f.resumeRoots.Get(f.status.Key); tree.GetEntry(resumeRoot) != nil {
+			locator = slices.Insert(locator, 0, resumeRoot)
+		}
+		f.resumeRoots.Put(f.status.Key, types.Root{})
+		return slices.Compact(locator)
+	})
 }
 
 // requestBlocks sends one request. A ready node cancels it once the blocks have arrived in another way.

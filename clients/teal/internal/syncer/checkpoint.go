@@ -20,6 +20,7 @@ func (s *Syncer) syncFromCheckpoint(ctx context.Context, isReplayImpossible bool
 		return slices.DeleteFunc(s.listUsable(), func(status wire.PeerStatus) bool { return status.FinalizedHorizon <= horizon })
 	}}
 	for anchor := anchors.fetchNext(ctx); anchor != nil; anchor = anchors.fetchNext(ctx) {
+		s.anchorRoot.Store(new(anchor.GetAnchorHeader().ComputeRoot()))
 		if !inspect(s, func(tree *chain.Chain) bool { return tree.CanAdoptAnchor(anchor.GetAnchorHeader(), isReplayImpossible) }) {
 			continue
 		}

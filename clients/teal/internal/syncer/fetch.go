@@ -35,10 +35,6 @@ type fetch struct {
 	done         chan struct{}
 	// isFrameRedundant is set for a block that the node already has, which does not end the wait (SYNC-FETCH-2).
 	isFrameRedundant bool
-	// isFirst is set for a member's first fetch of blocks in a period of syncing.
-	isFirst bool
-	// newBlockWait is how long such a fetch has waited for the peer since its start or its last new block.
-	newBlockWait time.Duration
 }
 
 // runFetch runs work and handles its failure. If it returns errSlow, work may still be running.

@@ -22,16 +22,17 @@ func (*duplicateRejectingNode) ImportFetched(block *types.SignedBlock) error {
 	return types.Reject("SYNC-FETCH-2", types.CodeDuplicate, "the block of slot=%d is known", block.Header.Slot)
 }
 
-// delayedPeers answers each request with the next of blocks after delay, and then stops responding.
+// delayedPeers answers each request with the next of blocks after delay, and then times out.
 type delayedPeers struct {
 	unresponsivePeers
 	blocks chan *types.SignedBlock
 	delay  time.Duration
 }
 
-func (p *delayedPeers) Request(ctx context.Context, key types.EdKey, kind uint8, request any, receive func([]byte) error) error {
+func (p *delayedPeers) Request(ctx context.Context, _ types.EdKey, _ uint8, _ any, receive func([]byte) error) error {
 	if len(p.blocks) == 0 {
-		return p.unresponsivePeers.Request(ctx, key, kind, request, receive)
+		sleep(ctx, wire.GetResponseTimeout(time.Second), nil)
+		return wire.ErrTimeout
 	}
 	sleep(ctx, p.delay, nil)
 	if ctx.Err() != nil {
@@ -60,15 +61,16 @@ func TestFirstFetchDelaysReadinessUntilTimeoutOncePerPeriod(t *testing.T) {
 				time.Sleep(time.Millisecond)
 				start := time.Now()
 				peers.statuses[0].ReceivedAt = start
-				ctx, cancel := context.WithTimeout(t.Context(), 2*timeout)
+				ctx, cancel := context.WithTimeout(t.Context(), 8*timeout)
+				expected := timeout + time.Duration(len(peers.blocks))*peers.delay
 				syncer.runPassAndWait(ctx, node.syncingSince)
 				syncer.fetches.Wait()
 				cancel()
 				if actual := node.passes[index].HasOpenFirstFetch; actual != isFirst {
 					t.Errorf("%s: pass %d has HasOpenFirstFetch=%t, expected %t", name, index, actual, isFirst)
 				}
-				if actual := time.Since(start); isFirst && actual != timeout {
-					t.Errorf("%s: fetch %d has duration=%s, expected %s", name, index, actual, timeout)
+				if actual := time.Since(start); isFirst && actual != expected {
+					t.Errorf("%s: fetch %d has duration=%s, expected %s", name, index, actual, expected)
 				}
 				if syncer.firstFetches.hasOpenFetch(node.syncingSince) {
 					t.Errorf("%s: hasOpenFetch=true after fetch %d ended, expected false", name, index)

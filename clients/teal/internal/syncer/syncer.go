@@ -10,6 +10,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/teal/internal/chain"
 	"puddlewick.example/puddlewick/clients/teal/internal/committee"
+	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/store"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 	"puddlewick.example/puddlewick/clients/teal/internal/wire"
@@ -18,6 +19,7 @@ import (
 const (
 	// gossipGraceDivisor gives the fraction of a slot that a ready node leaves to gossip (SYNC-FETCH-3).
 	gossipGraceDivisor = 6
+	maxResumeRoots     = 256
 )
 
 // Peers is the peer port; see p2p.Host.
@@ -71,6 +73,10 @@ type Syncer struct {
 
 	importCount      atomic.Int64
 	lastImportedRoot atomic.Pointer[types.Root]
+	// anchorRoot is the block of the latest verified anchor, which may be in the tree (SYNC-JUMP-2).
+	anchorRoot atomic.Pointer[types.Root]
+	// resumeRoots has the last block of each peer's fetch that ended early, until the next locator.
+	resumeRoots *lru.Cache[types.EdKey, types.Root]
 	// deliveringCount counts the open fetches that have imported a block.
 	deliveringCount atomic.Int64
 	firstFetches    firstFetchTracker
@@ -94,6 +100,7 @@ func New(node Node, peers Peers, chainStore *store.Store, verifier *committee.Ve
 	return &Syncer{
 		node: node, peers: peers, store: chainStore, verifier: verifier, logger: logger, slotDuration: verifier.GetDuration(1),
 		wake: make(chan struct{}, 1), reputation: newReputation(verifier.GetDuration(1)), attempts: map[types.EdKey]*attempt{}, progress: Progress{Phase: "connecting"},
+		resumeRoots: lru.New[types.EdKey, types.Root](maxResumeRoots),
 	}
 }
 
