@@ -38,6 +38,8 @@ func TestPauseStaysDetectableAfterTheTickThatFindsIt(t *testing.T) {
 	f := newFixture(t, 0)
 	f.becomeReady()
 	f.clockSlot.Store(6)
+	f.Ledger.mutex.Lock()
+	defer f.Ledger.mutex.Unlock()
 	f.Ledger.tickMachine()
 	if f.Ledger.isReady() || !syncer.IsClockStep(f.lastTickSlot.Load(), f.GetClockSlot()) {
 		t.Errorf("state=%s and last_tick_slot=%d, expected syncing and 0", f.Ledger.machine.State, f.lastTickSlot.Load())

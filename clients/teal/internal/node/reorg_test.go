@@ -13,7 +13,7 @@ import (
 
 func TestReorgWhileSyncingIsReportedWithTheNextHead(t *testing.T) {
 	for _, isReorg := range []bool{false, true} {
-		f := newFixture(t, 5)
+		f := newFixture(t, 6)
 		subscription, unsubscribe := f.Events.Subscribe([]string{"chain_reorg"})
 		branch := f.builder
 		if isReorg {

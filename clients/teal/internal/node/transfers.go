@@ -8,6 +8,7 @@ import (
 	"puddlewick.example/puddlewick/clients/teal/internal/history"
 	"puddlewick.example/puddlewick/clients/teal/internal/lru"
 	"puddlewick.example/puddlewick/clients/teal/internal/pool"
+	"puddlewick.example/puddlewick/clients/teal/internal/state"
 	"puddlewick.example/puddlewick/clients/teal/internal/types"
 )
 
@@ -69,13 +70,23 @@ func (s *inclusionSearch) readBlocks() (err error) {
 	return nil
 }
 
+// checkUnfinalizedFound fails if the sender index lacks a transfer of the unchanged head's unfinalized chain (NODE-STORE-3).
+func (s *inclusionSearch) checkUnfinalizedFound(finalized *state.State) error {
+	for _, position := range s.positions {
+		if s.inclusions[position] == nil && !pool.IsUsed(finalized, position) {
+			return history.NewIndexError(position)
+		}
+	}
+	return nil
+}
+
 // finish requires the Ledger's lock, and its result is valid while that is held.
 func (s *inclusionSearch) finish(ledger *Ledger) (current *pool.Chain, err error) {
 	current = &pool.Chain{Head: ledger.chain.GetHeadState(), Finalized: ledger.chain.GetFinalizedState(), Inclusions: s.inclusions}
 	latest := ledger.node.snapshot.Load()
 	current.FindTransfers = latest.FindTransfers
 	if latest.GetHead() == s.snapshot.GetHead() {
-		return current, nil
+		return current, s.checkUnfinalizedFound(current.Finalized)
 	}
 	// A new head does not make finalized history available, so that is not searched again.
 	isUnavailable := map[types.Position]bool{}

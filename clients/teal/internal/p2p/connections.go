@@ -55,11 +55,14 @@ func (h *Host) attachConnection(connection network.Conn) *peer {
 	return current
 }
 
-// closeExcessConnections keeps the newest maxConnectionsPerPeer.
+// closeExcessConnections keeps the newest maxConnectionsPerPeer, and none that is much older than the newest.
+// Gossipsub would go on writing into one that a restarted peer has left behind (NET-SESSION-1).
 func (p *peer) closeExcessConnections() {
-	connections := slices.SortedFunc(maps.Keys(p.writers), func(a, b network.Conn) int { return a.Stat().Opened.Compare(b.Stat().Opened) })
-	for _, connection := range connections[:max(0, len(connections)-maxConnectionsPerPeer)] {
-		go func() { _ = connection.Close() }()
+	connections := slices.SortedFunc(maps.Keys(p.writers), func(a, b network.Conn) int { return b.Stat().Opened.Compare(a.Stat().Opened) })
+	for index, connection := range connections {
+		if index >= maxConnectionsPerPeer || connections[0].Stat().Opened.Sub(connection.Stat().Opened) >= maxConnectionAgeDifference {
+			go func() { _ = connection.Close() }()
+		}
 	}
 }
 

@@ -49,8 +49,9 @@ const (
 	// The round trip only tunes window growth, and each measurement wakes both peers.
 	roundTripInterval = 10 * time.Minute
 	// Simultaneous dials make two connections, and a restarted peer two more.
-	maxConnectionsPerPeer = 4
-	maxStreamsPerPeer     = 64
+	maxConnectionsPerPeer      = 4
+	maxStreamsPerPeer          = 64
+	maxConnectionAgeDifference = 10 * time.Second
 
 	maxUnauthenticatedConnections = 1024
 	unauthenticatedTimeout        = 10 * time.Second
