@@ -20,6 +20,12 @@ const (
 	eventsPath = "/eth/v1/events"
 )
 
+// diagnosticPaths are served to a token that passes on the head state of a node that is not ready (API-AUTH-2).
+var diagnosticPaths = []string{
+	"/eth/v1/node/syncing", "/eth/v1/node/version", "/eth/v1/node/identity", "/eth/v1/node/peer_count", "/eth/v1/beacon/genesis",
+	"/puddlewick/v1/config", "/puddlewick/v1/protocol", "/metrics",
+}
+
 // parseToken parses the value of an Authorization header.
 func parseToken(authorization string) (holder *verify.CredentialHolder, isWellFormed bool) {
 	scheme, text, _ := strings.Cut(authorization, " ")
@@ -45,21 +51,37 @@ func (c *call) authorize() error {
 		return nil
 	}
 	holder, isWellFormed := parseToken(c.Header.Get("Authorization"))
-	cause := "expected Authorization: Bearer and 306 hex digits"
-	if isWellFormed {
-		c.member = holder.Signed.Credential.Member
-		holder.AllowsInactive = c.member == c.Identity.GetMember()
-		cause = string(types.GetCode(c.Identity.CheckCredential(holder)))
+	if !isWellFormed {
+		return c.refuseToken("expected Authorization: Bearer and 306 hex digits")
 	}
-	// Any node that receives a token could replay it at another member's node.
-	if cause == "" && !holder.AllowsInactive && !slices.Contains(c.TokenMembers, c.member) && !c.Chain.Network.IsDevelopment {
-		cause = fmt.Sprintf("member=%d is neither this node's nor in --http-members", c.member)
+	c.member = holder.Signed.Credential.Member
+	holder.AllowsInactive = c.member == c.Identity.GetMember()
+	// Readiness is read first, so that the token is not judged on a state from before the node became ready.
+	notReadyCode := c.getNotReadyCode()
+	code := types.GetCode(c.Identity.CheckCredential(holder))
+	switch {
+	case code == types.CodeWrongSubject || code == types.CodeCredentialExpired || c.Identity.IsDenied(c.member):
+		return c.refuseToken(string(code))
+	case !holder.AllowsInactive && !slices.Contains(c.TokenMembers, c.member) && !c.Chain.Network.IsDevelopment:
+		// Any node that receives a token could replay it at another member's node.
+		return c.refuseToken(fmt.Sprintf("member=%d is neither this node's nor in --http-members", c.member))
+	case notReadyCode != "" && !c.isOwnMemberRemoved() && (code != "" || !slices.Contains(diagnosticPaths, c.URL.Path)):
+		return newError(http.StatusServiceUnavailable, notReadyCode, "the node is %s, and cannot check a token until it is ready", notReadyCode)
+	case code != "":
+		return c.refuseToken(string(code))
 	}
-	if cause == "" {
-		return nil
-	}
+	return nil
+}
+
+func (c *call) refuseToken(cause string) error {
 	c.writer.Header().Set("WWW-Authenticate", "Bearer")
 	return newError(http.StatusUnauthorized, types.CodeUnauthorized, "the token is refused: %s", cause)
+}
+
+// isOwnMemberRemoved reports whether the node will get no later state.
+func (c *call) isOwnMemberRemoved() bool {
+	finalized, member := c.Chain.GetView().FinalizedState, c.Identity.GetMember()
+	return member < uint64(len(finalized.Members)) && !finalized.IsActiveMember(member)
 }
 
 // checkRate applies --http-rate-limit to the token's member.

@@ -70,7 +70,9 @@ func (c *call) resolveID(allowsJustified bool, findRoot func(types.Root) *chain.
 	}
 	// A node that has not established its pin is never ready.
 	isHidden := !c.Chain.IsPinEstablished() && (entry == nil || entry.Header.Height > 0)
-	if notReadyErr != nil && (needsReady || isHidden || entry != nil && !found.isFinalized) {
+	if !needsReady && !isHidden && (entry == nil || found.isFinalized) {
+		c.readyPeriod = 0
+	} else if notReadyErr != nil {
 		return nil, notReadyErr
 	}
 	if err == nil && entry == nil {

@@ -46,6 +46,7 @@ func (c *call) writeError(cause error) {
 	if failure.Status == http.StatusTooManyRequests || failure.Status == http.StatusServiceUnavailable {
 		c.writer.Header().Set("Retry-After", "1")
 	}
+	c.writer.Header().Del("Content-Length")
 	c.writer.Header().Set("Content-Type", mediaJSON)
 	_ = http.NewResponseController(c.writer).SetWriteDeadline(time.Now().Add(writeTimeout))
 	c.writer.WriteHeader(failure.Status)

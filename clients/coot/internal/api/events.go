@@ -33,6 +33,9 @@ type subscriber struct {
 type Events struct {
 	mutex       sync.Mutex
 	subscribers []*subscriber
+	// lastHead is the head at the last update of a ready node, or nil. forkSlot is the lowest slot at which a later head has left its chain.
+	lastHead *chain.Entry
+	forkSlot uint64
 }
 
 func (e *Events) getUsage() limits.Usage {
@@ -66,21 +69,33 @@ func (e *Events) publish(topic string, fields object) {
 	}
 }
 
+func isCanonical(blockChain *chain.Chain, entry *chain.Entry) bool {
+	isOnChain, _ := blockChain.Tree.ClassifyEntry(entry)
+	return isOnChain
+}
+
 // HandleUpdate publishes the events of one change. A node that is not ready publishes only those about finality.
 func (e *Events) HandleUpdate(blockChain *chain.Chain, update *chain.Update, isReady bool) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	old, head, forkSlot := update.Old.Head, update.New.Head, update.ForkSlot
+	if e.lastHead != nil {
+		old, forkSlot = e.lastHead, min(forkSlot, e.forkSlot)
+	}
+	e.forkSlot = forkSlot
+	if isReady {
+		e.lastHead, e.forkSlot = head, head.Header.Slot
+	}
 	if len(e.subscribers) == 0 || !blockChain.IsPinEstablished() {
 		return
 	}
-	old, head := update.Old.Head, update.New.Head
 	if block := update.Imported; isReady && block != nil {
 		e.publish("block", object{"slot": formatNumber(block.Header.Slot), "block": block.Root})
 	}
 	epoch := blockChain.Network.GetEpoch(head.Header.Slot)
-	if isReady && update.New.ReorgCount != update.Old.ReorgCount {
+	if isReady && forkSlot < old.Header.Slot && !isCanonical(blockChain, old) {
 		e.publish("chain_reorg", object{
-			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - update.ForkSlot), "epoch": formatNumber(epoch),
+			"slot": formatNumber(head.Header.Slot), "depth": formatNumber(old.Header.Slot - forkSlot), "epoch": formatNumber(epoch),
 			"old_head_block": old.Root, "new_head_block": head.Root, "old_head_state": old.Header.StateRoot, "new_head_state": head.Header.StateRoot,
 		})
 	}

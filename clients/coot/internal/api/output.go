@@ -10,6 +10,9 @@ import (
 
 // Write writes a part of a successful response. Each piece has its own timeout, so a large body may take longer.
 func (c *call) Write(data []byte) (int, error) {
+	if err := c.confirmReady(); err != nil {
+		return 0, err
+	}
 	c.hasStarted = true
 	c.releaseWorker()
 	for piece := range slices.Chunk(data, writePieceBytes) {

@@ -84,10 +84,10 @@ func splitJSONBatch(body []byte) (items []json.RawMessage, err error) {
 	}
 	for err == nil && decoder.More() {
 		items = append(items, nil)
-		if len(items) > maxBatchItems {
+		err = decoder.Decode(&items[len(items)-1])
+		if err == nil && len(items) > maxBatchItems {
 			return nil, checkBatchLength(len(items))
 		}
-		err = decoder.Decode(&items[len(items)-1])
 	}
 	if err == nil {
 		_, err = decoder.Token()

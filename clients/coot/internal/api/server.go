@@ -2,6 +2,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"mime"
@@ -27,6 +28,8 @@ const (
 	bodyTimeout   = 30 * time.Second
 	writeTimeout  = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
+	// lingerTimeout lets a client read a refusal before its unread body resets the connection.
+	lingerTimeout = 500 * time.Millisecond
 )
 
 const (
@@ -79,6 +82,8 @@ type call struct {
 	member                uint64
 	query                 url.Values
 	hasStarted, hasWorker bool
+	// readyPeriod is the period of the syncer in which requireReady passed, or zero if the answer does not depend on readiness.
+	readyPeriod time.Duration
 }
 
 type route struct {
@@ -132,7 +137,7 @@ func (s *Server) NewHTTPServer() *http.Server {
 		mux.HandleFunc(current.pattern, func(writer http.ResponseWriter, request *http.Request) {
 			c := &call{Server: s, Request: request, writer: writer}
 			if err := c.dispatch(&current); err != nil {
-				c.writeError(err)
+				c.writeError(cmp.Or(c.confirmReady(), err))
 			}
 		})
 	}
@@ -152,7 +157,16 @@ func (c *call) dispatch(current *route) error {
 	if c.ContentLength != 0 {
 		_ = controller.SetReadDeadline(time.Now().Add(bodyTimeout))
 	}
-	if err := c.authorize(); err != nil {
+	err := c.authorize()
+	if err != nil || current.pattern == healthPath && c.ContentLength != 0 {
+		// net/http would otherwise wait for the body before it answers (API-LIMIT-2).
+		c.writer.Header().Set("Connection", "close")
+		_ = controller.SetReadDeadline(time.Now().Add(lingerTimeout))
+	}
+	if err == nil {
+		c.query, err = parseQuery(c.URL.RawQuery)
+	}
+	if err != nil {
 		return err
 	}
 	if current.handle == nil {
@@ -170,14 +184,10 @@ func (c *call) dispatch(current *route) error {
 	if current.mediaType != "" && !isAcceptable(accept, current.mediaType) {
 		return newError(http.StatusNotAcceptable, types.CodeNotAcceptable, "Accept=%q, expected one that allows %s", accept, current.mediaType)
 	}
-	var err error
-	c.query, err = parseQuery(c.URL.RawQuery)
-	switch {
-	case err != nil:
-		return err
-	case current.pattern == healthPath:
+	switch current.pattern {
+	case healthPath:
 		return current.handle(c)
-	case current.pattern == eventsPath:
+	case eventsPath:
 		return c.runCounted(c.limits.eventStreams, current.handle)
 	}
 	return c.runCounted(c.limits.requests, func(c *call) error {
@@ -219,11 +229,25 @@ func (s *Server) getNotReadyCode() types.Code {
 }
 
 // requireReady refuses a request whose answer could be stale on a node that is not ready (API-READY-1).
+// After it has passed, it fails once the node has returned to syncing, even if that is ready again.
 func (c *call) requireReady() error {
-	if code := c.getNotReadyCode(); code != "" {
-		return newError(http.StatusServiceUnavailable, code, "the node is %s, and answers for finalized data only", code)
+	current, period := c.Syncer.GetPeriod()
+	if current == syncer.Ready && c.readyPeriod != 0 && c.readyPeriod != period {
+		current = syncer.Syncing
 	}
+	if current != syncer.Ready {
+		return newError(http.StatusServiceUnavailable, types.Code(current.String()), "the node is %s, and answers for finalized data only", current)
+	}
+	c.readyPeriod = period
 	return nil
+}
+
+// confirmReady repeats requireReady before the first byte of an answer that depends on it, because the request may have waited (SYNC-RETURN-2).
+func (c *call) confirmReady() error {
+	if c.hasStarted || c.readyPeriod == 0 {
+		return nil
+	}
+	return c.requireReady()
 }
 
 // getFinalizedView returns the view if the node may report its finalized data (SYNC-PIN-1).

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"net/http"
 	"strconv"
 
@@ -115,10 +116,13 @@ func (c *call) submitTransfers() error {
 		return err
 	}
 	return c.withBody([]string{mediaJSON, mediaSSZ}, func(mediaType string, body []byte) error {
-		parsed, err := parseTransfers(mediaType, body)
-		if err == nil {
-			err = c.requireReady()
+		// Parsed JSON can be many times larger than its body, and counts toward no budget until the response is reserved (API-LIMIT-2).
+		if mediaType == mediaJSON {
+			if err := c.acquireWorker(); err != nil {
+				return err
+			}
 		}
+		parsed, err := parseTransfers(mediaType, body)
 		if err == nil {
 			err = c.checkRate(len(parsed.items) + len(parsed.malformed))
 		}
@@ -131,12 +135,8 @@ func (c *call) submitTransfers() error {
 			return err
 		}
 		defer release()
-		if c.limits.submissions.Acquire(c.Context(), int64(len(parsed.items))) != nil {
-			return newRateLimitedError("the request was cancelled while it waited for others")
-		}
-		answers, err := c.Pool.Submit(parsed.items)
-		c.limits.submissions.Release(int64(len(parsed.items)))
-		c.NoteAcceptance()
+		c.releaseWorker()
+		answers, err := c.holdTransfers(parsed.items)
 		if err != nil {
 			return err
 		}
@@ -144,11 +144,36 @@ func (c *call) submitTransfers() error {
 	})
 }
 
-func (c *call) lookUpStatuses(ids []types.TransferID) ([]pool.Answer, error) {
-	if _, err := c.getFinalizedView(); err != nil {
+func (c *call) holdTransfers(transfers []types.SignedTransfer) ([]pool.Answer, error) {
+	if c.limits.submissions.Acquire(c.Context(), int64(len(transfers))) != nil {
+		return nil, newRateLimitedError("the request was cancelled while it waited for others")
+	}
+	defer c.limits.submissions.Release(int64(len(transfers)))
+	if err := c.requireReady(); err != nil {
 		return nil, err
 	}
-	return c.Pool.GetStatuses(ids, c.getNotReadyCode())
+	c.readyPeriod = 0 // A held transfer is acknowledged even if readiness expires during its fsync.
+	defer c.NoteAcceptance()
+	return c.Pool.Submit(transfers)
+}
+
+func (c *call) lookUpStatuses(ids []types.TransferID) (answers []pool.Answer, err error) {
+	if _, pinErr := c.getFinalizedView(); pinErr != nil {
+		for _, id := range ids {
+			answers = append(answers, pool.Answer{ID: id, Error: types.CodeSyncing, Message: pinErr.Error()})
+		}
+		return answers, nil
+	}
+	notReadyErr := c.requireReady()
+	if notReadyErr == nil {
+		answers, err = c.Pool.GetStatuses(ids, "")
+		notReadyErr = c.confirmReady()
+	}
+	if refusal, isRefused := errors.AsType[*apiError](notReadyErr); isRefused {
+		answers, err = c.Pool.GetStatuses(ids, refusal.Code)
+	}
+	c.readyPeriod = 0
+	return answers, err
 }
 
 func (c *call) getStatuses() error {
@@ -212,6 +237,10 @@ func (c *call) submitOperation() error {
 			return newMalformedError("%v", err)
 		}
 		root := types.ComputeRoot(&signed.Operation)
+		if err := c.requireReady(); err != nil {
+			return err
+		}
+		c.readyPeriod = 0
 		err = c.SubmitOperation(body, root)
 		if types.GetCode(err) == types.CodeRateLimited {
 			return newRateLimitedError("%v", err)

@@ -120,6 +120,7 @@ func (c *Chain) HandleCertificate(certificate *types.Certificate, committee *sta
 		c.noteProof(*data) // SYNC-RETURN-1 counts from now, also while a long replay holds writeMutex.
 	}
 	if !data.IsFinalize() {
+		storeIfHigher(&c.highestCertified, *data, func(data *types.VoteData) uint64 { return data.Slot })
 		c.certificates.addCertificate(certificate, record != nil)
 	}
 	c.testDivergence(data)

@@ -89,6 +89,7 @@ type Chain struct {
 	clock            clock.Clock
 	observer         Observer
 	certificates     *certificateCache
+	highestCertified atomic.Pointer[types.VoteData]
 	highestProof     atomic.Pointer[types.VoteData]
 	isPinEstablished atomic.Bool
 	// lastSweep belongs to the caller of PruneDeadBranches.
@@ -166,6 +167,7 @@ func Open(options Options) (*Chain, error) {
 	}
 	view.HeadState, view.FinalizedState = finalizedState, finalizedState
 	c.highestProof.Store(&types.VoteData{Source: types.Justified{Slot: view.SourceSlot}})
+	c.highestCertified.Store(new(types.VoteData))
 	c.isPinEstablished.Store(options.Pin == nil || c.HasFlag(options.Pin.String()))
 	c.store.VisitUncommittedBlocks(func(signed *types.SignedBlockHeader, location uint64) {
 		root := types.ComputeRoot(&signed.Header)
@@ -174,6 +176,7 @@ func Open(options Options) (*Chain, error) {
 		}
 	})
 	c.applyEdit(func(edit *edit) {
+		edit.recordFinalizationTime()
 		edit.chooseHead()
 		edit.retryWaiting()
 		edit.restoreHighest()

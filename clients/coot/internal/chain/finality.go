@@ -2,6 +2,7 @@ package chain
 
 import (
 	"fmt"
+	"sync/atomic"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -67,10 +68,17 @@ func (c *Chain) HandleHandoffs(records []types.FinalizedRecord) error {
 // GetHighestProof returns the data of the verified finality proof with the highest source.slot (SYNC-RETURN-1).
 func (c *Chain) GetHighestProof() *types.VoteData { return c.highestProof.Load() }
 
+// GetHighestCertified returns the data of the verified certificate with the highest slot that came outside a block (SYNC-RETURN-1).
+func (c *Chain) GetHighestCertified() *types.VoteData { return c.highestCertified.Load() }
+
 func (c *Chain) noteProof(data types.VoteData) {
+	storeIfHigher(&c.highestProof, data, func(data *types.VoteData) uint64 { return data.Source.Slot })
+}
+
+func storeIfHigher(target *atomic.Pointer[types.VoteData], data types.VoteData, getSlot func(*types.VoteData) uint64) {
 	for {
-		highest := c.highestProof.Load()
-		if data.Source.Slot <= highest.Source.Slot || c.highestProof.CompareAndSwap(highest, &data) {
+		highest := target.Load()
+		if getSlot(&data) <= getSlot(highest) || target.CompareAndSwap(highest, &data) {
 			return
 		}
 	}
@@ -145,6 +153,7 @@ func (e *edit) finalize(block *Entry, post *state.State, sourceSlot uint64, reco
 	if record != nil {
 		c.index.Put(makeKey(prefixRecord, block.Header.Slot, sourceSlot), types.Encode(record))
 	}
+	e.recordFinalizationTime()
 	e.Horizon = c.getHorizon(sourceSlot, record)
 	if e.Waiting != nil && c.Network.GetHorizon(&e.Waiting.Proof.Data) <= e.Horizon {
 		e.Waiting = nil

@@ -64,6 +64,34 @@ func (e *edit) setEarliest(entry *Entry) {
 	}
 }
 
+// recordFinalizationTime stores when the finalized block became final, in one row for each epoch of the clock (NODE-STORE-5).
+func (e *edit) recordFinalizationTime() {
+	c, finalizedSlot := e.chain, e.Finalized.Header.Slot
+	key := makeKey(prefixFinalized, finalizedSlot)
+	if c.options.RetainEpochs == 0 || c.index.Get(key) != nil {
+		return
+	}
+	clockSlot := max(finalizedSlot, c.Network.GetNonNegativeSlot(c.clock.Now()))
+	previous := c.index.FindNext(key, Descending)
+	if previous.Key[0] == prefixFinalized && c.Network.GetEpoch(binary.BigEndian.Uint64(previous.Value)) == c.Network.GetEpoch(clockSlot) {
+		c.index.Delete(previous.Key)
+	}
+	c.index.Put(key, binary.BigEndian.AppendUint64(nil, clockSlot))
+}
+
+// expireFinalizationTimes returns the highest slot that has been final for --retain-epochs, and deletes the times of earlier ones.
+func (e *edit) expireFinalizationTimes() (expiredSlot uint64) {
+	c := e.chain
+	clockSlot := c.Network.GetNonNegativeSlot(c.clock.Now())
+	for key, value := range c.index.scan([]byte{prefixFinalized}) {
+		if finalizedAt := binary.BigEndian.Uint64(value); clockSlot > finalizedAt && c.Network.GetEpoch(clockSlot-finalizedAt-1) >= c.options.RetainEpochs {
+			expiredSlot = binary.BigEndian.Uint64(key[1:])
+		}
+	}
+	c.index.deleteRowsBelow(prefixFinalized, expiredSlot)
+	return expiredSlot
+}
+
 // pruneHistory applies --retain-epochs when the finalized epoch has risen, and returns the slot below which blocks are gone.
 func (e *edit) pruneHistory() (prunedSlot uint64) {
 	c := e.chain
@@ -77,7 +105,7 @@ func (e *edit) pruneHistory() (prunedSlot uint64) {
 			snapshotSlot = max(snapshotSlot, entry.Header.Slot)
 		}
 	}
-	oldest := c.index.findAtOrBefore(min(snapshotSlot, c.GetRetainedSlot(e.View)))
+	oldest := c.index.findAtOrBefore(min(snapshotSlot, c.GetRetainedSlot(e.View), e.expireFinalizationTimes()))
 	deletedCount := 0
 	for entry := range c.index.scanEntries(makeKey(prefixCanonical, 1)) {
 		if entry.Header.Slot >= oldest.Header.Slot {
@@ -92,14 +120,19 @@ func (e *edit) pruneHistory() (prunedSlot uint64) {
 		c.index.Delete(makeKey(prefixCanonical, entry.Header.Slot))
 		c.index.Delete(makeEntryKey(entry.Root))
 	}
-	for key := range c.index.scan([]byte{prefixRecord}) {
-		if binary.BigEndian.Uint64(key[1:]) >= oldest.Header.Slot {
-			break
-		}
-		c.index.Delete(key)
-	}
+	c.index.deleteRowsBelow(prefixRecord, oldest.Header.Slot)
 	if oldest.Header.Slot > e.Earliest.Header.Slot {
 		e.Earliest = oldest
 	}
 	return oldest.Header.Slot
+}
+
+// deleteRowsBelow deletes the rows of a prefix whose keys start with a lower slot.
+func (t *blockIndex) deleteRowsBelow(prefix byte, slot uint64) {
+	for key := range t.scan([]byte{prefix}) {
+		if binary.BigEndian.Uint64(key[1:]) >= slot {
+			break
+		}
+		t.Delete(key)
+	}
 }

@@ -18,6 +18,7 @@ const (
 	prefixHandoff   = 'h' // set number: FinalizedRecord
 	prefixRecord    = 'r' // source block slot, source.slot: FinalizedRecord
 	prefixFailed    = 'f' // location: root of a failed block whose body is stored
+	prefixFinalized = 't' // finalized slot: the clock slot by which it was finalized
 	prefixNamed     = 'n' // name: a single value
 )
 

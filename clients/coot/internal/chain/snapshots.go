@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -101,4 +102,32 @@ func (c *Chain) restoreCheckpointSnapshot(checkpoint *Entry) {
 			c.store.SaveSnapshot(checkpoint.getSnapshotID(), post)
 		}
 	}
+}
+
+// checkedSnapshot is a stored state that is being served.
+type checkedSnapshot struct {
+	state.Source
+	states *States
+	entry  *Entry
+}
+
+func (c checkedSnapshot) AppendChunk(output []byte, index int) ([]byte, error) {
+	output, err := c.Source.AppendChunk(output, index)
+	return output, c.states.checkSnapshotError(c.entry, err)
+}
+
+// checkSnapshotError returns err, unless it is damage to a snapshot that the store still lists. That is fatal (NODE-STORE-3).
+// The file is first replaced by one of the finalized state, so that the next start needs no repair.
+func (s *States) checkSnapshotError(entry *Entry, err error) error {
+	if err == nil || !isDamage(err) {
+		return err
+	}
+	store, view := s.tree.store, s.tree.GetView()
+	if store.ListSnapshots()[entry.getSnapshotID()] {
+		store.DeleteSnapshot(entry.getSnapshotID())
+		store.SaveSnapshot(view.Finalized.getSnapshotID(), view.FinalizedState)
+		store.SyncSnapshots()
+		store.Fail(fmt.Errorf("the snapshot at slot=%d is damaged and has been deleted; start the node again: %s", entry.Header.Slot, err.Error()))
+	}
+	return err
 }

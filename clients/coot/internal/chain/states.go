@@ -270,7 +270,11 @@ func (s *States) OpenState(entry *Entry) (state.Source, error) {
 // OpenSnapshot returns a block's state as it is encoded on disk or else in memory, or nil. It never computes one.
 func (s *States) OpenSnapshot(entry *Entry) (state.Source, error) {
 	if _, isStored := s.tree.store.ListSnapshots()[entry.getSnapshotID()]; isStored {
-		return s.tree.store.OpenSnapshot(entry.getSnapshotID())
+		source, err := s.tree.store.OpenSnapshot(entry.getSnapshotID())
+		if err != nil {
+			return nil, s.checkSnapshotError(entry, err)
+		}
+		return checkedSnapshot{source, s, entry}, nil
 	}
 	if loaded := s.findStateInMemory(entry.Root); loaded != nil {
 		return loaded, nil

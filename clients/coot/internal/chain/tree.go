@@ -2,6 +2,7 @@ package chain
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -139,7 +140,8 @@ func (t *Tree) ListBlocksAfter(locator []types.Root, limit int) ([]*Entry, error
 
 // GetLocator returns the head, its ancestors at distances 1, 2, 4 and so on, and the finalized block (SYNC-FETCH-2).
 // Past 64 blocks it doubles the distance in slots, so that its cost is logarithmic in the length of a stall.
-func (t *Tree) GetLocator() []types.Root {
+// It adds the head's oldest ancestor that a peer with peerEarliestSlot may have, and anchor unless that is nil.
+func (t *Tree) GetLocator(peerEarliestSlot uint64, anchor *types.Root) []types.Root {
 	const walkedBlocks, sideSlots, consecutiveBlocks = 64, 16, 8
 	return readTree(t, func(view *View) (roots []types.Root) {
 		entry, headSlot := view.Head, view.Head.Header.Slot
@@ -149,9 +151,10 @@ func (t *Tree) GetLocator() []types.Root {
 		}
 		slices.Reverse(roots)
 		roots = roots[:min(len(roots), sideSlots)]
+		var listed []*Entry
 		for distance := 0; entry.Header.Slot > view.Finalized.Header.Slot; distance++ {
 			if distance < consecutiveBlocks || distance&(distance-1) == 0 || distance > walkedBlocks {
-				roots = append(roots, entry.Root)
+				listed = append(listed, entry)
 			}
 			if distance < walkedBlocks {
 				entry = t.index.requireEntry(entry.Header.ParentRoot)
@@ -159,7 +162,18 @@ func (t *Tree) GetLocator() []types.Root {
 				entry = t.index.findAtOrBefore(headSlot - min(headSlot, 2*(headSlot-entry.Header.Slot)))
 			}
 		}
-		return append(roots, view.Finalized.Root)
+		if peerEarliestSlot > view.Finalized.Header.Slot {
+			listed = append(listed, t.index.findAfter(peerEarliestSlot-1))
+		}
+		if anchor != nil && *anchor != view.Finalized.Root {
+			listed = append(listed, t.index.getTreeEntry(*anchor, view.Finalized))
+		}
+		listed = slices.DeleteFunc(listed, func(entry *Entry) bool { return entry == nil })
+		slices.SortStableFunc(listed, func(left, right *Entry) int { return cmp.Compare(right.Header.Slot, left.Header.Slot) })
+		for _, entry := range listed {
+			roots = append(roots, entry.Root)
+		}
+		return append(slices.Compact(roots), view.Finalized.Root)
 	})
 }
 

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/pflag"
 )
@@ -59,7 +61,7 @@ func TestBundleErrorsHaveNoSecret(t *testing.T) {
 	defer server.Close()
 	for _, suffix := range []string{"/bundle?token=secret#secret", "/%zz?token=secret"} {
 		location := "http://user:secret@" + server.Listener.Addr().String() + suffix
-		_, err := ReadBundle(t.Context(), location)
+		_, err := ReadBundle(t.Context(), location, time.Minute)
 		if err == nil || strings.Contains(err.Error()+RedactLocation(location), "secret") {
 			t.Errorf("error=%v location=%q, expected an error and no secret", err, RedactLocation(location))
 		}
@@ -79,5 +81,15 @@ func TestValueSpellings(t *testing.T) {
 		if (err == nil) != expectedValid {
 			t.Errorf("content=%q gives error=%v, expected is_valid=%t", content, err, expectedValid)
 		}
+	}
+}
+
+func TestStalledBundleDownloadTimesOut(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() }))
+	defer server.Close()
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if _, err := ReadBundle(ctx, server.URL, time.Millisecond); err == nil || !strings.Contains(err.Error(), "bytes arrived in 1ms") {
+		t.Fatalf("SYNC-BUNDLE-1: error=%v, expected the idle timeout", err)
 	}
 }

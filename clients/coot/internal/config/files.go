@@ -16,6 +16,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 )
@@ -23,7 +24,6 @@ import (
 const (
 	// maxBundleBytes is the reach of SSZ's 32-bit offsets.
 	maxBundleBytes = 1 << 32
-	bundleTimeout  = 30 * time.Minute
 	// SignedCredentialBytes is the encoded size of a SignedCredential.
 	SignedCredentialBytes = 121
 )
@@ -165,8 +165,9 @@ func RedactLocation(location string) string {
 }
 
 // ReadBundle reads a file or downloads a URL. Its error does not repeat the location.
-func ReadBundle(ctx context.Context, location string) ([]byte, error) {
-	encoded, err := readLocation(ctx, location)
+// A download ends after idleTimeout without progress (SYNC-BUNDLE-1).
+func ReadBundle(ctx context.Context, location string, idleTimeout time.Duration) ([]byte, error) {
+	encoded, err := readLocation(ctx, location, idleTimeout)
 	if urlErr, isURLError := errors.AsType[*url.Error](err); isURLError {
 		return nil, urlErr.Err
 	}
@@ -176,15 +177,19 @@ func ReadBundle(ctx context.Context, location string) ([]byte, error) {
 	return encoded, err
 }
 
-func readLocation(ctx context.Context, location string) ([]byte, error) {
+func readLocation(ctx context.Context, location string, idleTimeout time.Duration) ([]byte, error) {
 	if !IsURL(location) {
 		return os.ReadFile(location)
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timer := time.AfterFunc(idleTimeout, func() { cancel(fmt.Errorf("less than %d bytes arrived in %s", limits.MinProgressBytes, idleTimeout)) })
+	defer timer.Stop()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, location, nil)
 	if err != nil {
 		return nil, errors.New("the URL does not parse") // The cause may quote a part of it.
 	}
-	response, err := (&http.Client{Timeout: bundleTimeout}).Do(request)
+	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -192,5 +197,5 @@ func readLocation(ctx context.Context, location string) ([]byte, error) {
 	if response.StatusCode != http.StatusOK {
 		return nil, fmt.Errorf("HTTP status=%d, expected 200", response.StatusCode)
 	}
-	return io.ReadAll(http.MaxBytesReader(nil, response.Body, maxBundleBytes))
+	return io.ReadAll(limits.NewProgressReader(http.MaxBytesReader(nil, response.Body, maxBundleBytes), func() { timer.Reset(idleTimeout) }))
 }

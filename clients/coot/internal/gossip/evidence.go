@@ -2,6 +2,7 @@ package gossip
 
 import (
 	"cmp"
+	"io"
 	"slices"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/transition"
@@ -16,6 +17,13 @@ type pooledEvidence struct {
 }
 
 type evidencePool = lockedList[pooledEvidence]
+
+func (e pooledEvidence) checkNew(earlier []pooledEvidence) error {
+	if slices.ContainsFunc(earlier, func(pooled pooledEvidence) bool { return pooled.groupID == e.groupID }) {
+		return types.Reject("GOSSIP-EVIDENCE-3", types.CodeDuplicate, "evidence against group=%d is pooled", e.groupID)
+	}
+	return nil
+}
 
 func (v *Validator) validateBlockEvidence(evidence *types.BlockEvidence) Result {
 	offence, err := v.chain.Processor.GetBlockOffence(evidence)
@@ -35,23 +43,52 @@ func (v *Validator) validateVoteEvidence(evidence *types.VoteEvidence) Result {
 
 func (v *Validator) keepEvidence(offence *transition.Offence, evidence pooledEvidence) Result {
 	groups := v.chain.GetView().HeadState.Groups
-	checkNew := func(earlier []pooledEvidence) error {
-		if slices.ContainsFunc(earlier, func(pooled pooledEvidence) bool { return pooled.groupID == offence.GroupID }) {
-			return types.Reject("GOSSIP-EVIDENCE-3", types.CodeDuplicate, "evidence against group=%d is pooled", offence.GroupID)
-		}
-		return nil
-	}
-	err := cmp.Or(offence.CheckOffender(groups), checkNew(v.evidence.listItems()))
+	err := cmp.Or(offence.CheckOffender(groups), evidence.checkNew(v.evidence.listItems()))
 	if err == nil {
 		err = v.chain.Processor.VerifyOffence(offence, groups)
 	}
 	if err == nil {
-		err = v.evidence.appendIf(evidence, checkNew)
+		err = v.evidence.appendIf(evidence, evidence.checkNew)
 	}
 	if err != nil {
 		return ignore(err)
 	}
 	return Result{Verdict: Accept}
+}
+
+// PoolIncludedEvidence keeps the evidence of an imported block, which a reorg may orphan (FC-BUILD-3).
+func (v *Validator) PoolIncludedEvidence(body *types.BlockBody) {
+	var included []pooledEvidence
+	for _, evidence := range body.BlockEvidence {
+		included = append(included, pooledEvidence{groupID: evidence.First.Header.Proposer, block: &evidence})
+	}
+	for _, evidence := range body.VoteEvidence {
+		included = append(included, pooledEvidence{groupID: evidence.First.GroupID, vote: &evidence})
+	}
+	for _, evidence := range included {
+		_ = v.evidence.appendIf(evidence, evidence.checkNew) // One item for each group is enough.
+	}
+}
+
+// RestoreEvidence pools the evidence in the unfinalized blocks of the head's chain. Call it at start-up.
+func (v *Validator) RestoreEvidence() error {
+	view, tree := v.chain.GetView(), v.chain.Tree
+	if slices.EqualFunc(view.HeadState.Groups, view.FinalizedState.Groups, func(head, finalized types.Group) bool { return head.IsConvicted == finalized.IsConvicted }) {
+		return nil
+	}
+	for entry := view.Head; entry.Root != view.Finalized.Root; entry = tree.GetEntry(entry.Header.ParentRoot) {
+		err := tree.UseEncodedBlock(entry, func(encoded *io.SectionReader) error {
+			block, _, err := types.DecodeWithoutTransfers(encoded)
+			if err == nil {
+				v.PoolIncludedEvidence(&block.Body)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // GetBlockCandidates returns a body with all pooled evidence and operations (FC-BUILD-3).

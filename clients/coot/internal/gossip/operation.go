@@ -34,9 +34,10 @@ func (l operationList) find(root types.Root) *pooledOperation {
 	return nil
 }
 
-// add replaces the authority's oldest operation if it has too many.
+// add replaces a copy with other approvals, or the authority's oldest operation if it has too many.
 func (l operationList) add(added *pooledOperation) operationList {
-	if l.find(added.root) != nil {
+	if existing := l.find(added.root); existing != nil {
+		l[slices.Index(l, existing)] = added
 		return l
 	}
 	var sameAuthority []int
@@ -91,8 +92,9 @@ func (p *operationPool) removePassed(view *chain.View, nextSlot uint64) {
 }
 
 // checkNew refuses a duplicate, and more operations than an authority may send in a slot. The caller holds the lock.
-func (p *operationPool) checkNew(added *pooledOperation, clockSlot int64) error {
-	if p.pooled.find(added.root) != nil {
+// obsolete is a pooled copy that added may replace, or nil.
+func (p *operationPool) checkNew(added, obsolete *pooledOperation, clockSlot int64) error {
+	if existing := p.pooled.find(added.root); existing != nil && existing != obsolete {
 		return types.Reject("GOSSIP-OPERATION-2", types.CodeDuplicate, "operation root=%s is pooled", added.root)
 	}
 	if p.countedSlot != clockSlot || p.acceptedCounts == nil {
@@ -113,23 +115,39 @@ func (p *operationPool) getUsage(memberCount int) limits.Usage {
 	return usage
 }
 
+// findObsoleteCopy returns the pooled copy of an operation if it has other approvals and fails on the head, as after a key rotation.
+func (v *Validator) findObsoleteCopy(added *pooledOperation) *pooledOperation {
+	unlock := v.operations.lock()
+	existing := v.operations.pooled.find(added.root)
+	unlock()
+	if existing == nil || slices.Equal(existing.Approvals, added.Approvals) ||
+		v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, added.publishedSlot+1, existing.SignedOperation) == nil {
+		return nil
+	}
+	return existing
+}
+
 func (v *Validator) validateOperation(signed *types.SignedOperation) Result {
 	if err := transition.CheckOperationForm(&signed.Operation); err != nil {
 		return reject(err)
 	}
 	pool, clockSlot := &v.operations, v.chain.Network.GetSlotAt(v.clock.Now())
 	added := &pooledOperation{signed, types.ComputeRoot(&signed.Operation), v.getNonNegativeSlot()}
+	obsolete := v.findObsoleteCopy(added)
 	unlock := pool.lock()
-	err := pool.checkNew(added, clockSlot)
+	err := pool.checkNew(added, obsolete, clockSlot)
 	unlock()
 	if err == nil {
 		err = v.chain.Processor.CheckOperation(v.chain.GetView().HeadState, added.publishedSlot+1, signed)
 	}
 	defer pool.lock()()
-	if err := cmp.Or(err, pool.checkNew(added, clockSlot)); err != nil {
+	if err := cmp.Or(err, pool.checkNew(added, obsolete, clockSlot)); err != nil {
 		return ignore(err)
 	}
 	pool.pooled = pool.pooled.add(added)
+	if pool.submitted.find(added.root) != nil {
+		pool.submitted = pool.submitted.add(added)
+	}
 	pool.acceptedCounts[getAuthority(&signed.Operation)]++
 	return Result{Verdict: Accept}
 }

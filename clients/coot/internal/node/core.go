@@ -43,6 +43,7 @@ type environment interface {
 	HasBootNodes() bool
 	HasAddressBook() bool
 	ListStatuses() []wire.PeerStatus
+	ListSilentStatuses() []wire.PeerStatus
 	Request(ctx context.Context, request *wire.Request) error
 	Publish(topic string, data []byte) error
 	SetSubscribed(isSubscribed bool) error
@@ -142,7 +143,7 @@ func newCore(options coreOptions) (n *core, err error) {
 	n.server = &serve.Server{Chain: n.chain, OpenCheckpointSync: n.syncer.OpenCheckpointSync, ListRoutes: func() []*types.SignedRoute {
 		return n.validator.ListRoutes(n.network.GetNonNegativeSlot(n.clock.Now()), types.MaxSlot)
 	}}
-	return n, nil
+	return n, n.validator.RestoreEvidence()
 }
 
 func (n *core) getPublicKey() types.EdKey { return types.EdKey(n.privateKey[ed25519.SeedSize:]) }

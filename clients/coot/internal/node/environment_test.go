@@ -68,6 +68,16 @@ func (e *simulatedEnvironment) ListStatuses() (live []wire.PeerStatus) {
 	return live
 }
 
+func (e *simulatedEnvironment) ListSilentStatuses() (silent []wire.PeerStatus) {
+	for _, status := range e.statuses {
+		if status != nil && e.Elapsed() > status.ReceivedAt+e.core.network.GetDuration(wire.LivenessSlots) {
+			silent = append(silent, *status)
+			silent[len(silent)-1].IsSilent = true
+		}
+	}
+	return silent
+}
+
 func (e *simulatedEnvironment) Publish(topic string, data []byte) error {
 	e.host.Publish(topic, data)
 	return nil

@@ -3,6 +3,7 @@ package node
 import (
 	"crypto/ed25519"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -18,9 +19,9 @@ type peerlessEnvironment struct{ environment }
 
 func (peerlessEnvironment) BroadcastStatus() {}
 
-func newTestCore(t *testing.T, network *testchain.Network) *core {
-	chainStore, injector := new(memstore.Store), new(faults.Injector)
-	chain.Initialize(chainStore, network.Config, &network.Genesis.Header, network.Genesis.State)
+func newTestCore(t *testing.T, network *testchain.Network, chainStore chain.Store) *core {
+	injector := new(faults.Injector)
+	network.Open(chainStore, chain.Options{})
 	if err := injector.Load(); err != nil {
 		t.Fatal(err)
 	}
@@ -37,7 +38,7 @@ func newTestCore(t *testing.T, network *testchain.Network) *core {
 
 func TestBurstOfSmallBlocksIsImported(t *testing.T) {
 	network := testchain.New(t, 4, 1)
-	target, tip := newTestCore(t, network), network.Genesis
+	target, tip := newTestCore(t, network, new(memstore.Store)), network.Genesis
 	var imports []func()
 	for range 4 * maxQueuedImports {
 		tip = network.Extend(tip, tip.Header.Slot+1, types.BlockBody{})
@@ -54,5 +55,19 @@ func TestBurstOfSmallBlocksIsImported(t *testing.T) {
 	}
 	if queuedCount := len(target.imports.listHeaders()); queuedCount > 512 {
 		t.Fatalf("NODE-MEMORY-1: queued_count=%d, expected at most 512", queuedCount)
+	}
+}
+
+func TestEvidenceOfAnUnfinalizedBlockIsPooled(t *testing.T) {
+	network, disk := testchain.New(t, 4, 1), new(memstore.Store)
+	first := network.Extend(network.Genesis, 1, types.BlockBody{})
+	second := network.Extend(network.Genesis, 1, types.BlockBody{Transfers: []types.SignedTransfer{network.NewSender(0).Sign(1, 1)}})
+	evidence := []types.BlockEvidence{{First: first.GetSignedHeader(), Second: second.GetSignedHeader()}}
+	importer := newTestCore(t, network, disk)
+	network.Import(importer.chain, first, network.Extend(first, 2, types.BlockBody{BlockEvidence: evidence}))
+	for name, target := range map[string]*core{"import": importer, "restart": newTestCore(t, network, disk)} {
+		if pooled := target.validator.GetBlockCandidates(3).BlockEvidence; !slices.Equal(pooled, evidence) {
+			t.Errorf("FC-BUILD-3: evidence_count=%d after the %s, expected the block's", len(pooled), name)
+		}
 	}
 }

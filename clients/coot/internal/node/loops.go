@@ -34,6 +34,7 @@ func (n *node) runTask(current task) {
 // maintainConnections runs once in each slot.
 func (n *node) maintainConnections() time.Duration {
 	isReady := n.core.IsReady()
+	n.peers.MaintainReach(n.core.listRequiredPeers())
 	n.peers.HandleSlot(isReady)
 	if err := n.identity.RefreshCredential(isReady); err != nil {
 		n.logger.Warn("cannot read the credential file", "error", err)

@@ -6,6 +6,7 @@ import (
 	"context"
 	cryptorand "crypto/rand"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,6 +27,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
 	"puddlewick.example/puddlewick/clients/coot/internal/links"
 	"puddlewick.example/puddlewick/clients/coot/internal/p2p"
+	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/rawsocket"
 	"puddlewick.example/puddlewick/clients/coot/internal/store"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
@@ -133,15 +135,22 @@ func (n *node) applyBundle() error {
 	if n.settings.CheckpointBundle == "" {
 		return nil
 	}
-	view := n.core.chain.GetView()
-	encoded, err := config.ReadBundle(n.ctx, n.settings.CheckpointBundle)
-	if err != nil && view.Head.Header.Height > 0 {
-		n.logger.Warn("cannot read the checkpoint bundle; continuing from the store", "location", config.RedactLocation(n.settings.CheckpointBundle), "error", err)
-		return nil
-	} else if err != nil {
-		return err
+	view, location := n.core.chain.GetView(), config.RedactLocation(n.settings.CheckpointBundle)
+	isOptional, idleTimeout := view.Head.Header.Height > 0, 60*time.Second
+	if isOptional {
+		idleTimeout = 5 * time.Second
 	}
-	bundle, err := view.Sets.VerifyBundle(n.core.chain.Processor.Verifier, encoded)
+	n.logger.Info("reading the checkpoint bundle", "location", location)
+	var bundle *proof.Bundle
+	encoded, err := config.ReadBundle(n.ctx, n.settings.CheckpointBundle, idleTimeout)
+	isUnreadable := err != nil
+	if err == nil {
+		bundle, err = view.Sets.VerifyBundle(n.core.chain.Processor.Verifier, encoded)
+	}
+	if isOptional && (isUnreadable || errors.Is(err, proof.ErrNotABundle)) {
+		n.logger.Warn("cannot read the checkpoint bundle; continuing from the store", "location", location, "error", err)
+		return nil
+	}
 	if err != nil {
 		return err
 	}

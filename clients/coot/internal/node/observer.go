@@ -13,6 +13,7 @@ func (n *core) HandleUpdate(update *chain.Update) {
 	old, view := update.Old, update.New
 	if block := update.Imported; block != nil {
 		n.pool.NoteImport(block)
+		n.validator.PoolIncludedEvidence(&block.Body)
 		n.exchange.HandleImport(block)
 		n.reportEquivocation(block.GetSignedHeader())
 		n.passImportToGrid(update)

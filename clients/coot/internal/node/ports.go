@@ -19,6 +19,8 @@ func (n *node) HasAddressBook() bool { return n.peers.HasAddressBook() }
 
 func (n *node) ListStatuses() []wire.PeerStatus { return n.peers.ListStatuses() }
 
+func (n *node) ListSilentStatuses() []wire.PeerStatus { return n.peers.ListSilentStatuses() }
+
 func (n *node) Request(ctx context.Context, request *wire.Request) error {
 	return n.peers.Request(ctx, request)
 }
@@ -47,7 +49,7 @@ func (n *node) Exit(err error) { n.options.Exit(err) }
 
 func (n *node) CheckConnections() {
 	n.peers.CheckPeers()
-	n.peers.SampleMembers(n.core.syncer.LacksStake())
+	n.peers.SampleMembers(n.core.needsMemberSample())
 	n.direct.CheckConnections()
 	n.links.CheckConnections()
 	n.linkSignal.Notify()

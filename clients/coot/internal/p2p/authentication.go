@@ -8,6 +8,7 @@ import (
 
 	"github.com/libp2p/go-libp2p/core/peer"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -41,6 +42,10 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 	switch code := types.GetCode(err); {
 	case err == nil && current.state != sessionAuthenticated:
 		n.admit(current)
+	case code == types.CodeUnknownMember && n.isDeparting(current.holder):
+		current.member = current.holder.Signed.Credential.Member
+		n.setSessionState(current, sessionDeparting)
+		n.cancelAuthenticationTimeouts(current)
 	case isSyncing && current.isOutbound && !n.Identity.IsDenied(current.hello.Credential.Credential.Member) && (code == types.CodeUnknownMember || code == types.CodeBadCredentialSignature):
 		current.member = wire.GetUnverifiedMember(current.key)
 		if current.state == sessionPending {
@@ -52,6 +57,32 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 		n.Logger.Warn("a peer's credential failed", "peer", current.key, "error", err)
 		n.closeWithGoodbye(current, wire.NewCredentialGoodbye(err))
 	}
+}
+
+func (n *Network) cancelAuthenticationTimeouts(current *remote) {
+	for connection := range current.sessions {
+		n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
+	}
+}
+
+// updateDepartures starts the grace period of each member whose removal has been finalized (CRED-6).
+func (n *Network) updateDepartures() {
+	const departureSlots = 8
+	for member, registered := range n.Identity.Chain.GetView().FinalizedState.Members {
+		if registered.IsActive {
+			n.servedUntil[member] = clock.Never
+		} else if n.servedUntil[member] == clock.Never {
+			n.servedUntil[member] = n.getElapsed() + n.config.GetDuration(departureSlots)
+		}
+	}
+}
+
+// isDeparting reports whether a credential fails only because of its member's recent removal (CRED-6).
+func (n *Network) isDeparting(holder verify.CredentialHolder) bool {
+	n.updateDepartures()
+	member := holder.Signed.Credential.Member
+	holder.AllowsInactive = true
+	return member < types.MaxMembers && n.getElapsed() < n.servedUntil[member] && !n.refusesMember(member) && n.Identity.CheckCredential(&holder) == nil
 }
 
 func (n *Network) admit(current *remote) {
@@ -69,9 +100,8 @@ func (n *Network) admit(current *remote) {
 	n.setSessionState(current, sessionAuthenticated)
 	n.Logger.Debug("peer authenticated", "peer", current.key, "client", string(current.hello.Client), "is_outbound", current.isOutbound)
 	n.Book.AddHello(current.hello)
-	for connection := range current.sessions {
-		n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
-	}
+	n.cancelAuthenticationTimeouts(current)
+	current.redialTarget = cmp.Or(current.redialTarget, &dialTarget{PeerEntry: current.hello.GetPeerEntry()})
 	if current.isOutbound {
 		go n.requestPeers(current.key, member)
 	} else {
@@ -130,8 +160,10 @@ func (n *Network) findAuthenticated(id peer.ID) (current *remote, member uint64)
 func (n *Network) CheckPeers() {
 	isSyncing := n.Node.IsSyncing()
 	defer n.lock()()
+	n.updateDepartures()
 	for _, current := range n.peers {
-		if n.Identity.IsBlocked(current.key) || n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(maxSilentSlots) {
+		isSilent := current.state != sessionDeparting && n.getElapsed() > max(current.connectedAt, current.statusAt)+n.config.GetDuration(maxSilentSlots)
+		if n.Identity.IsBlocked(current.key) || isSilent {
 			n.disconnect(current)
 		} else if current.hello != nil {
 			n.checkCredential(current, isSyncing)

@@ -85,15 +85,23 @@ func (n *Network) sampleEntry(member uint64, includesFull bool) (chosen *address
 // maintainPeers dials up to the target, spread over members (NET-PEERS-2).
 func (n *Network) maintainPeers() (hasLivePeer bool) {
 	defer n.lock()()
-	hasLivePeer = n.countPeers(n.hasRecentStatus) > 0
+	liveCount := n.countPeers(n.hasRecentStatus)
+	hasLivePeer = liveCount > 0
+	n.startRedials()
 	for _, index := range rand.Perm(len(n.BootNodes)) {
-		if !hasLivePeer && len(n.discovery.dialing) < maxBootDials && n.canDial(&n.BootNodes[index], true) {
-			n.startDial(dialTarget{PeerEntry: n.BootNodes[index], isBootNode: true})
+		entry := &n.BootNodes[index]
+		isDue := !hasLivePeer || liveCount < n.TargetPeers && n.discovery.unreachedBootNodes[entry.PublicKey]
+		if isDue && len(n.discovery.dialing) < maxBootDials && n.canDial(entry, !hasLivePeer) {
+			n.startDial(dialTarget{PeerEntry: *entry, isBootNode: true})
 		}
 	}
-	missingCount, hasPeer := n.TargetPeers-len(n.discovery.dialing), map[uint64]bool{}
+	missingCount, hasPeer := n.TargetPeers, map[uint64]bool{}
 	for _, target := range n.discovery.dialing {
 		hasPeer[target.Member] = hasPeer[target.Member] || !target.isBootNode
+		// A boot node that never answers must not take the place of a book entry.
+		if !target.isBootNode || !hasLivePeer {
+			missingCount--
+		}
 	}
 	for _, current := range n.peers {
 		hasPeer[current.member] = true
@@ -112,6 +120,18 @@ func (n *Network) maintainPeers() (hasLivePeer bool) {
 	n.discovery.extraDialCount = 0
 	n.trimOutbound()
 	return hasLivePeer
+}
+
+// startRedials dials the peers that have refused a credential, once their connections have closed.
+func (n *Network) startRedials() {
+	for key, target := range n.discovery.redials {
+		if current := n.peers[toPeerID(key)]; current != nil && current.state != sessionClosing {
+			delete(n.discovery.redials, key)
+		} else if n.canDial(&target.PeerEntry, true) {
+			delete(n.discovery.redials, key)
+			n.startDial(target)
+		}
+	}
 }
 
 // sampleMemberEntry is sampleEntry for a random member, by preference one without a peer.
@@ -141,7 +161,12 @@ func (n *Network) trimOutbound() {
 		}
 	}
 	slices.SortFunc(outbound, func(left, right *remote) int { return cmp.Compare(left.connectedAt, right.connectedAt) })
-	for _, oldest := range outbound[:max(0, len(outbound)-n.TargetPeers)] {
+	surplusCount := len(outbound) - n.TargetPeers
+	for _, oldest := range outbound {
+		if surplusCount <= 0 || n.isRequiredForReach(oldest) {
+			continue
+		}
+		surplusCount--
 		if n.getElapsed() > oldest.connectedAt+dismissalDelay {
 			n.closeWithGoodbye(oldest, wire.NewGoodbye(types.GoodbyeNotNeeded, "outbound peers are above the target"))
 		}

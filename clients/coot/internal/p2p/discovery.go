@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// A ready node is stalled past stallSlots, and then dials every stallDialSlots (NET-PEERS-4).
-	stallSlots     = 4
+	// A ready node that sees a stall dials every stallDialSlots (NET-PEERS-4).
 	stallDialSlots = 4
 	// Clocks disagree past maxClockDistanceSlots. Unsampled members are then dialled every sampleDialSlots (NET-PEERS-6).
 	maxClockDistanceSlots       = 2
@@ -28,6 +27,14 @@ const (
 // discoveryState is guarded by Network.mutex. Its times are monotonic.
 type discoveryState struct {
 	dialing map[types.EdKey]dialTarget
+	// redials has the peers that have refused a credential and are yet to see the next.
+	redials map[types.EdKey]dialTarget
+	// unreachedBootNodes has the boot nodes that have never sent a status.
+	unreachedBootNodes map[types.EdKey]bool
+	// reachedPeers is the last argument of MaintainReach.
+	reachedPeers map[types.EdKey]uint64
+	// needsSample is the last argument of SampleMembers.
+	needsSample bool
 	// extraDialCount entries are due beyond the target (NET-PEERS-4).
 	extraDialCount                 int
 	isStalled, hasDialledRecovered bool
@@ -61,7 +68,7 @@ func (n *Network) HandleSlot(isReady bool) {
 
 	defer n.lock()()
 	discovery := &n.discovery
-	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedSlot) < slot-stallSlots, false
+	discovery.isStalled, discovery.hasDialledRecovered = isReady && int64(view.Head.Header.JustifiedSlot) < slot-wire.StallSlots, false
 	if isEpochTurn || discovery.isStalled && slot%stallDialSlots == 0 {
 		discovery.extraDialCount = 1
 	}
@@ -77,7 +84,7 @@ func (n *Network) HandleSlot(isReady bool) {
 		discovery.nextSaveAt = n.getElapsed() + n.config.GetDuration(bookSaveSlots)
 		go n.saveBook()
 	}
-	if isReady && !n.hasDistantClock(statuses) {
+	if isReady && !discovery.needsSample && !n.lacksReach() && !n.hasDistantClock(statuses) {
 		n.releaseSamplePeer()
 	}
 	n.DialSignal.Notify()
@@ -118,13 +125,16 @@ func (n *Network) getCommittee() *state.Committee {
 	return n.Identity.Chain.GetView().HeadState.Committee
 }
 
-// SampleMembers dials every unsampled member if too little stake stands behind a distant clock or behind the sync's verdict (NET-PEERS-6).
-func (n *Network) SampleMembers(isSyncLackingStake bool) {
+// SampleMembers dials every unsampled member if too little stake is sampled, and either needsSample is set or the peers' clock is distant (NET-PEERS-6).
+func (n *Network) SampleMembers(needsSample bool) {
+	unlock := n.lock()
+	n.discovery.needsSample = needsSample
+	unlock()
 	statuses, committee, isSampled := n.ListStatuses(), n.getCommittee(), map[uint64]bool{}
 	for _, status := range statuses {
 		isSampled[status.Member] = true
 	}
-	if committee.CanBeQuorum(committee.SumMemberStakes(isSampled)) || !isSyncLackingStake && !n.isDistantClock(wire.ComputePeerClockMs(statuses, committee, n.Identity.Clock)) {
+	if committee.CanBeQuorum(committee.SumMemberStakes(isSampled)) || !needsSample && !n.isDistantClock(wire.ComputePeerClockMs(statuses, committee, n.Identity.Clock)) {
 		return
 	}
 	defer n.lock()()

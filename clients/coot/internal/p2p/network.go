@@ -119,6 +119,8 @@ type Network struct {
 	nextBootWarningAt map[types.EdKey]time.Duration
 	discovery         discoveryState
 	lastStatusSlot    int64
+	// servedUntil has, for each member, the monotonic time at which its nodes stop being departing peers.
+	servedUntil [types.MaxMembers]time.Duration
 }
 
 // New creates the host. It neither listens nor dials before Start.
@@ -126,11 +128,15 @@ func New(options Options) (*Network, error) {
 	n := &Network{
 		Options: options, config: &options.Identity.Chain.Network.Config, peers: map[peer.ID]*remote{},
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(options.ServeBytesPerSecond), writePieceBytes),
-		statusSignal: limits.NewSignal(), discovery: discoveryState{dialing: map[types.EdKey]dialTarget{}}, nextBootWarningAt: map[types.EdKey]time.Duration{},
+		statusSignal: limits.NewSignal(), nextBootWarningAt: map[types.EdKey]time.Duration{},
+		discovery:       discoveryState{dialing: map[types.EdKey]dialTarget{}, redials: map[types.EdKey]dialTarget{}, unreachedBootNodes: map[types.EdKey]bool{}},
 		unauthenticated: limits.NewIdleSet[string](maxPendingPeers), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
 	}
 	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
 	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })
+	for _, entry := range n.BootNodes {
+		n.discovery.unreachedBootNodes[entry.PublicKey] = true
+	}
 	for member := range n.memberServeSlots {
 		n.memberServeSlots[member] = make(chan struct{}, maxServedPerMember)
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/ed25519"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -60,9 +59,7 @@ func (n *testNode) ValidateGossip(types.EdKey, string, []byte) gossip.Result {
 
 // startNode starts a node that dials exactly bootNodes.
 func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootNodes ...*testNode) *testNode {
-	signed := types.SignedCredential{Credential: types.Credential{Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber), ExpiryTime: math.MaxInt64}}
-	signingRoot := genesis.Domains.Credential.GetSigningRoot(types.ComputeRoot(&signed.Credential))
-	signed.Signature = types.EdSignature(ed25519.Sign(ed25519.PrivateKey(testchain.GetKey(1<<32)), signingRoot[:]))
+	signed := genesis.SignCredential(types.Credential{Role: types.RoleNode, Subject: testchain.GetPublicKey(keyNumber)}, 1<<32)
 	node := &testNode{assembled: make(chan *types.Block, 1)}
 	identity, err := wire.NewIdentity(wire.IdentityOptions{
 		Chain: genesis.Open(new(memstore.Store), chain.Options{}), Clock: genesis.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(keyNumber)),
@@ -145,4 +142,32 @@ func TestStreamsBeforeAuthenticationReserveNoSharedMemory(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); !condition(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout before %s", description)
+		}
+	}
+}
+
+func TestUnreachedBootNodeIsDialledBesideALivePeer(t *testing.T) {
+	genesis := testchain.New(t, 1, 1)
+	early, late := startNode(t, genesis, 0), startNode(t, genesis, 1)
+	setRefusing := func(isRefusing bool) {
+		defer late.network.lock()()
+		late.network.discovery.isStopped = isRefusing
+	}
+	setRefusing(true)
+	joiner := startNode(t, genesis, 2, early, late).network
+	waitUntil(t, "the first dials have ended", func() bool {
+		defer joiner.lock()()
+		return joiner.countPeers(joiner.hasRecentStatus) == 1 && len(joiner.discovery.dialing) == 0
+	})
+	setRefusing(false)
+	genesis.Clock.Set(genesis.GetSlotStart(2))
+	joiner.DialSignal.Notify()
+	waitUntil(t, "the second boot node is live (NET-PEERS-2)", func() bool { return len(joiner.ListStatuses()) == 2 })
 }

@@ -31,6 +31,8 @@ type remote struct {
 	member uint64
 	// expectedMember is that of the address book entry that was dialled, or nil.
 	expectedMember *uint64
+	// redialTarget is nil unless this node dialled the peer or has authenticated it.
+	redialTarget *dialTarget
 	// isDismissed marks an inbound peer past the limit (NET-PEERS-3), and isSample an outbound one past the target (NET-PEERS-6).
 	isDismissed, isSample bool
 	// presented is this node's credential in the latest Hello to the peer.
@@ -90,8 +92,11 @@ func (n *Network) attach(connection network.Conn) *remote {
 			sessions: map[network.Conn]limits.Signal{}, settled: make(chan struct{}), closing: make(chan struct{}), parts: broadcast.NewPeer(key),
 			requestSlots: make(chan struct{}, maxRequestsPerPeer), serveSlots: make(chan struct{}, maxRequestsPerPeer),
 		}
-		if target, isDialled := n.discovery.dialing[key]; isDialled && current.isOutbound && !target.isBootNode {
-			current.expectedMember = &target.Member
+		if target, isDialled := n.discovery.dialing[key]; isDialled && current.isOutbound {
+			current.redialTarget = &target
+			if !target.isBootNode {
+				current.expectedMember = &target.Member
+			}
 		}
 		created := current
 		current.helloTimer = time.AfterFunc(wire.HelloTimeout, func() {
@@ -111,7 +116,7 @@ func (n *Network) attach(connection network.Conn) *remote {
 		}
 		signal := limits.NewSignal()
 		current.sessions[connection] = signal
-		if current.state == sessionAuthenticated {
+		if current.state.isServed() {
 			n.unauthenticated.Remove(connection.RemoteMultiaddr().String())
 		}
 

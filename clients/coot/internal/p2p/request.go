@@ -28,6 +28,8 @@ const (
 	maxServedRequests  = 64
 	idleReaderTimeout  = 10 * time.Second
 	writePieceBytes    = 64 << 10
+	// throttledPieceBytes is below the progress that a requester needs within its timeout (REQ-LIMIT-3).
+	throttledPieceBytes = limits.MinProgressBytes / 2
 )
 
 // Request implements syncer.Network and REQ-LIMIT-3.
@@ -80,9 +82,10 @@ func (n *Network) runRequest(ctx context.Context, current *remote, request *wire
 		}
 		return wire.DefaultFrameLimit
 	}
+	restartTimeout := func() { _ = stream.SetReadDeadline(time.Now().Add(timeout)) }
 	for {
-		_ = stream.SetReadDeadline(time.Now().Add(timeout))
-		kind, frame, err := wire.ReadFrame(stream, getLimit)
+		restartTimeout()
+		kind, frame, err := wire.ReadFrame(limits.NewProgressReader(stream, restartTimeout), getLimit)
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err == nil {
@@ -125,8 +128,10 @@ func (n *Network) serveRequest(stream network.Stream) {
 
 func (n *Network) answerRequest(current *remote, stream network.Stream) error {
 	<-current.settled
-	member, isAuthenticated := n.findMember(current.id)
-	if !isAuthenticated {
+	unlock := n.lock()
+	member, isServed := current.member, current.state.isServed()
+	unlock()
+	if !isServed {
 		return errors.New("the peer is not authenticated")
 	}
 	_ = stream.SetReadDeadline(time.Now().Add(idleReaderTimeout))
@@ -188,7 +193,7 @@ func (w *throttledWriter) sendData(payload wire.Payload) error {
 }
 
 func (w *throttledWriter) Write(data []byte) (int, error) {
-	for piece := range slices.Chunk(data, writePieceBytes) {
+	for piece := range slices.Chunk(data, throttledPieceBytes) {
 		w.err = w.network.serveLimiter.WaitN(w.network.ctx, len(piece))
 		if w.err == nil {
 			_ = w.stream.SetWriteDeadline(time.Now().Add(idleReaderTimeout))

@@ -32,8 +32,12 @@ const (
 	sessionPending    sessionState = iota
 	sessionUnverified              // The credential may be of a member that the head does not know yet (NET-SESSION-4).
 	sessionAuthenticated
+	sessionDeparting // The member has been removed, and may still fetch the chain (CRED-6).
 	sessionClosing
 )
+
+// isServed reports whether a peer gets statuses and responses.
+func (s sessionState) isServed() bool { return s == sessionAuthenticated || s == sessionDeparting }
 
 // writeSession implements the sending side of NET-SESSION-1.
 func (n *Network) writeSession(current *remote, connection network.Conn, signal limits.Signal) {
@@ -62,7 +66,7 @@ func (n *Network) writeSession(current *remote, connection network.Conn, signal 
 			}
 			return
 		}
-		if state == sessionAuthenticated {
+		if state.isServed() {
 			err = n.writeStatus(stream)
 		}
 	}
@@ -83,6 +87,7 @@ func (n *Network) writeHello(current *remote, stream network.Stream) error {
 		return err
 	}
 	hello := n.Identity.NewHello()
+	hello.Credential = n.Identity.GetCredentialFor(current.key)
 	unlock := n.lock()
 	current.presented = hello.Credential
 	unlock()
@@ -158,8 +163,14 @@ func (n *Network) handleGoodbye(current *remote, payload []byte) error {
 	log("a peer said goodbye", "peer", current.key, "reason", goodbye.Reason, "message", string(goodbye.Message))
 	isSyncing := n.Node.IsSyncing()
 	defer n.lock()()
-	if goodbye.Reason == types.GoodbyeBadCredential && isSyncing && current.state != sessionPending {
-		n.Identity.RotateCredential(current.presented)
+	if goodbye.Reason == types.GoodbyeBadCredential {
+		if isSyncing && current.state != sessionPending {
+			n.Identity.RotateCredential(current.presented)
+		}
+		hasUntried := n.Identity.NoteRefusal(current.key, current.presented)
+		if hasUntried && current.redialTarget != nil {
+			n.discovery.redials[current.key] = *current.redialTarget
+		}
 	}
 
 	if goodbye.Reason == types.GoodbyeTooManyPeers && current.hello != nil {

@@ -50,9 +50,14 @@ func (n *Network) handleStatus(current *remote, payload []byte) error {
 		return err
 	}
 	unlock := n.lock()
+	if current.state == sessionDeparting {
+		unlock()
+		return nil
+	}
 	isExcessive := current.statusCounter.increment(n.getClockSlot()) == maxTakenStatusesPerSlot*len(current.sessions)+1
 	current.status, current.statusAt = status, n.getElapsed()
 	current.isEstablished = current.isEstablished || status.IsReady
+	delete(n.discovery.unreachedBootNodes, current.key)
 	unlock()
 	if isExcessive {
 		n.penalize(current, minorPenalty, fmt.Errorf("more than %d statuses in one slot", maxTakenStatusesPerSlot))
@@ -86,5 +91,18 @@ func (n *Network) ListStatuses() (statuses []wire.PeerStatus) {
 		}
 	}
 	rand.Shuffle(len(statuses), func(i, j int) { statuses[i], statuses[j] = statuses[j], statuses[i] })
+	return statuses
+}
+
+// ListSilentStatuses returns the last status of each authenticated peer that is not live.
+func (n *Network) ListSilentStatuses() (statuses []wire.PeerStatus) {
+	defer n.lock()()
+	for _, current := range n.peers {
+		if current.state == sessionAuthenticated && current.status != nil && !n.hasRecentStatus(current) {
+			status := current.getStatus()
+			status.IsSilent = true
+			statuses = append(statuses, status)
+		}
+	}
 	return statuses
 }

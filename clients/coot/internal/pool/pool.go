@@ -5,6 +5,7 @@ package pool
 import (
 	"cmp"
 	"crypto/sha256"
+	"maps"
 	"slices"
 	"sort"
 	"sync"
@@ -128,6 +129,8 @@ type Pool struct {
 	queues queueSet
 	// irregular has the senders with held transfers that are neither queued nor passed by the head.
 	irregular map[uint64]irregularSender
+	// heldTails has, for a sender, a link all of whose unfinalized predecessors are in the log (HOLD-5).
+	heldTails map[uint64]link
 	// staleCounts has each member's stale transfers, as of the current submission.
 	staleCounts map[uint64]int
 	forwarding  forwardingPass
@@ -149,7 +152,7 @@ func New(blockChain *chain.Chain, timeSource clock.Clock, log Log, limit int) *P
 		resubmitted:   limits.NewCache[[sha256.Size]byte, struct{}](resubmittedLength),
 		queues:        queueSet{senderLists: senderLists{lists: map[uint64]*senderList{}}, overflows: map[uint64]*overflow{}},
 		candidates:    senderLists{lists: map[uint64]*senderList{}},
-		irregular:     map[uint64]irregularSender{}, staleCounts: map[uint64]int{}, quotas: map[quotaKey]quota{},
+		irregular:     map[uint64]irregularSender{}, heldTails: map[uint64]link{}, staleCounts: map[uint64]int{}, quotas: map[quotaKey]quota{},
 		forwarding: forwardingPass{unsent: map[uint64]uint64{}},
 		backlog:    backlogTracker{summaries: limits.NewCache[types.Root, blockSummary](maxBlockSummaries)},
 	}
@@ -187,7 +190,7 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 			p.mutex.Unlock() // net/http recovers from a panic, and the next import needs the lock.
 		}
 	}()
-	old := p.view
+	old, oldFinalized := p.view, p.view.FinalizedState
 	p.setView(p.chain.GetView())
 	if p.view.ReorgCount != old.ReorgCount {
 		p.log.forgetOrphanedMarks(p.chain)
@@ -198,6 +201,10 @@ func (p *Pool) lockAndFollowHead() (unlock func()) {
 		p.followHead(old.HeadState)
 		p.backlog.noteInclusions(oldHeight, p.view.Head.Header.Height, queuedCount-p.queues.countAll())
 		p.expireCandidates()
+	}
+	if p.view.FinalizedState != oldFinalized {
+		p.recountStale(oldFinalized)
+		maps.DeleteFunc(p.heldTails, func(sender uint64, tail link) bool { return isPassed(p.view.FinalizedState, sender, tail.nonce-1) })
 	}
 	isUpdated = true
 	return p.mutex.Unlock
@@ -234,6 +241,7 @@ func (p *Pool) GetUsage() []limits.Usage {
 		limits.CountUsage("transfer_candidates", p.candidates.totalCount+len(p.unverified), p.getCandidateLimit()+minVerificationBatch, itemBytes),
 		limits.CountUsage("verified_parts", p.verifiedParts.Len(), maxVerifiedParts, 160),
 		limits.CountUsage("resubmitted_transfers", p.resubmitted.Len(), resubmittedLength, 160),
+		limits.CountUsage("held_tails", len(p.heldTails), int(p.view.HeadState.Accounts.Len()), 48),
 		limits.CountUsage("irregular_senders", len(p.irregular)+len(p.queues.overflows), 2*int(p.view.HeadState.Accounts.Len()), 96),
 	}
 }

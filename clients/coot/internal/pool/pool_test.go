@@ -273,7 +273,8 @@ func TestQueueIsTheLongestChain(t *testing.T) {
 	short, long := f.NewSender(0).Sign(2, 9), signMany(f.NewSender(0), 2)
 	f.expectSubmission("pending", short)
 	f.importBlock(f.Genesis, 1, long[0])
-	f.expectSubmission("pending", long[1])
+	// A log from before HOLD-5 can have a transfer without its predecessor.
+	f.log.Append([]pool.LogEntry{{Signed: long[1], Hash: testchain.GetID(long[1]).Hash, Key: testchain.GetPublicKey(0)}})
 	f.importBlock(f.Genesis, 2)
 	f.expectSelection(short)
 	f.importBlock(f.Genesis, 3, long[0])

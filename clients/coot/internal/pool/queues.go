@@ -67,8 +67,8 @@ func (q *queueSet) fitsInMemory(sender, member uint64) bool {
 		return false
 	}
 	list, memberCount := q.lists[sender], q.memberCounts[member]
-	return q.totalCount < q.blockLength || memberCount < q.memberShare ||
-		memberCount < 2*q.memberShare && (list == nil || len(list.items) < minWindowItems)
+	return list == nil || q.totalCount < q.blockLength || memberCount < q.memberShare ||
+		memberCount < 2*q.memberShare && len(list.items) < minWindowItems
 }
 
 // computeMemberShare returns the most transfers that the rounds of FORWARD-5 take from one member's queues for one block.
@@ -166,5 +166,18 @@ func (p *Pool) followHead(previous *state.State) {
 		if unordered := p.refillQueues(); len(unordered) > 0 {
 			p.reload(unordered)
 		}
+	}
+}
+
+// recountStale reloads the senders whose stale transfers a new finalized state may have superseded (HOLD-3).
+func (p *Pool) recountStale(previous *state.State) {
+	changed := map[uint64]bool{}
+	for sender, marked := range p.irregular {
+		if marked.staleEnd > 0 && describeSender(previous.Accounts.Get(sender)).link != describeSender(p.view.FinalizedState.Accounts.Get(sender)).link {
+			changed[sender] = true
+		}
+	}
+	if len(changed) > 0 {
+		p.reload(changed)
 	}
 }

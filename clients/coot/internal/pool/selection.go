@@ -2,6 +2,7 @@ package pool
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sort"
 
@@ -44,7 +45,11 @@ func (m memberChains) selectFairly(slot uint64, limit int) (selected []*item) {
 			memberCounts[index] += len(chain)
 		}
 	}
+	// The senders' order differs in each slot, so that a member with more senders than room starves none of them.
+	random := rand.New(rand.NewPCG(slot, 0))
 	for index, memberShare := range shareFairly(memberCounts, limit) {
+		chains := members[index]
+		random.Shuffle(len(chains), func(i, j int) { chains[i], chains[j] = chains[j], chains[i] })
 		senderCounts := make([]int, len(members[index]))
 		for senderIndex, chain := range members[index] {
 			senderCounts[senderIndex] = len(chain)
@@ -135,10 +140,8 @@ func (p *Pool) SelectForBlock(selection *Selection, parent *state.State, slot ui
 	senders := slices.AppendSeq(slices.Collect(maps.Keys(p.queues.lists)), maps.Keys(p.candidates.lists))
 	slices.Sort(senders)
 	senders = slices.Compact(senders)
-	// The order of senders rotates, so that a member with more senders than room starves none of them.
-	first := int(slot * 7919 % uint64(max(1, len(senders))))
 	chains, items := make(memberChains, len(parent.Members)), make([]*item, 0, max(0, p.queues.totalCount+p.candidates.totalCount-selection.Count))
-	for _, sender := range slices.Concat(senders[first:], senders[:first]) {
+	for _, sender := range senders {
 		account := parent.Accounts.Get(sender)
 		if account == nil || isExcluded != nil && isExcluded(account.Member) {
 			continue

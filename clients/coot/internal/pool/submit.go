@@ -115,33 +115,25 @@ func (p *Pool) acceptBatch(submissions []submission, answers []Answer) error {
 	}
 	p.queues.memberShare = p.queues.computeMemberShare()
 	p.countStale()
-	held := make([]LogEntry, 0, len(submissions))
+	held := &heldBatch{p, make([]LogEntry, 0, len(submissions))}
 	relinked, isOnDisk := map[uint64]bool{}, p.findInOverflow(submissions)
 	for index := range submissions {
-		current, mustHold := &submissions[index], false
-		answers[index], mustHold = p.accept(current, lookups[index], isOnDisk)
-		if mustHold {
-			if current.isValid {
-				current.Key = *current.checkedKey
-			}
-			// An included transfer is behind the head, so it cannot link anything to the queue.
-			held = append(held, current.LogEntry)
-			if !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
-				relinked[current.Signed.Transfer.Sender] = true
-			}
+		current, isWritten := &submissions[index], false
+		answers[index], isWritten = p.accept(current, lookups[index], isOnDisk, held)
+		// An included transfer is behind the head, so it cannot link anything to the queue.
+		if isWritten && !lookups[index].isSame && p.irregular[current.Signed.Transfer.Sender].hasUnlinked {
+			relinked[current.Signed.Transfer.Sender] = true
 		}
 	}
-	if len(held) > 0 {
-		p.log.Append(held)
-	}
+	held.flush()
 	if len(relinked) > 0 {
 		p.reload(relinked)
 	}
 	return nil
 }
 
-// accept answers one transfer and queues it if it is new. mustHold says that it has to be written to the log.
-func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root]bool) (answer Answer, mustHold bool) {
+// accept answers one transfer and queues it if it is new. isWritten says that it was added to held.
+func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root]bool, held *heldBatch) (answer Answer, isWritten bool) {
 	transfer, accounts := &current.Signed.Transfer, &p.view.HeadState.Accounts
 	id := current.getID()
 	refuse := func(code types.Code, format string, arguments ...any) (Answer, bool) {
@@ -161,11 +153,18 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 		return refuse(types.CodeBadSignature, "SUBMIT-4: the signature does not verify under the key of sender=%d on this chain", id.Sender)
 	}
 	if id.Nonce < account.Nonce && found.Block == nil {
-		return refuse(types.CodeSyncing, "the head changed during the submission")
+		return refuse(types.CodeSyncing, "%v", errHeadChanged)
 	}
 	if found.isSame {
-		wasHeld, _ := p.resubmitted.ContainsOrAdd(sha256.Sum256(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes))), struct{}{})
-		return found.getIncludedAnswer(id), !wasHeld
+		digest := sha256.Sum256(current.Signed.AppendTo(make([]byte, 0, types.SignedTransferBytes)))
+		if p.resubmitted.Contains(digest) {
+			return found.getIncludedAnswer(id), false
+		}
+		if err := held.addSubmission(current, account); err != nil {
+			return refuse(types.CodeSyncing, "%v", err)
+		}
+		p.resubmitted.Add(digest, struct{}{})
+		return found.getIncludedAnswer(id), true
 	}
 	expected := p.queues.getTail(id.Sender, account)
 	if p.queues.lists[id.Sender].findHash(id.Nonce, id.Hash) != nil || isOnDisk[id.Hash] {
@@ -187,6 +186,9 @@ func (p *Pool) accept(current *submission, found lookup, isOnDisk map[types.Root
 	}
 	if err := p.reserveRoom(id, account); err != nil {
 		return refuse(types.CodePoolFull, "%v", err)
+	}
+	if err := held.addSubmission(current, account); err != nil {
+		return refuse(types.CodeSyncing, "%v", err)
 	}
 	p.queues.push(account, item{SignedTransfer: current.Signed, hash: current.Hash})
 	if p.queues.overflows[id.Sender] != nil {

@@ -1,6 +1,9 @@
 package proof
 
 import (
+	"errors"
+	"fmt"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/verify"
@@ -38,11 +41,14 @@ type Bundle struct {
 	Sets        *SetHistory
 }
 
+// ErrNotABundle reports bytes that do not decode as a CheckpointBundle.
+var ErrNotABundle = errors.New("not a checkpoint bundle")
+
 // VerifyBundle decodes and verifies a bundle, starting from the genesis set of h.
 func (h *SetHistory) VerifyBundle(verifier *verify.Verifier, encoded []byte) (*Bundle, error) {
 	bundle, err := types.Decode[types.CheckpointBundle](encoded)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("%w: %w", ErrNotABundle, err)
 	}
 	if bundle.Version != 1 {
 		return nil, types.Reject("SSZ-2", types.CodeMalformed, "bundle version=%d, expected 1", bundle.Version)

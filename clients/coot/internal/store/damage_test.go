@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
 	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 )
 
@@ -102,4 +104,24 @@ func TestMissingBlockSegmentIsRefused(t *testing.T) {
 	f.close()
 	mustSucceed(t, os.Remove(filepath.Join(f.directory, "chain", "blocks", "00000001.log")))
 	expectRefusal(t, f.directory)
+}
+
+func TestDamagedSnapshotIsReportedWhenServed(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 64, 16), chain.Options{})
+	tip := getLast(f.extend(f.Genesis, f.newSenders(), 20, true, 1))
+	f.store.SyncSnapshots()
+	older := f.chain.Tree.GetServedCheckpoints()[0]
+	path := f.store.getPath(chain.SnapshotID{Height: older.Header.Height, BlockRoot: older.Root})
+	damageFile(t, path, flipByte(-10))
+	defer func() {
+		failure := recover()
+		if _, err := os.Stat(path); failure == nil || !errors.Is(err, os.ErrNotExist) {
+			t.Fatalf("NODE-STORE-3: failure=%v stat_error=%v, expected a fatal error and no file", failure, err)
+		}
+		f.restart()
+		f.expectHead(tip)
+	}()
+	if source, err := f.chain.States.OpenSnapshot(older); err == nil {
+		_ = state.WriteSSZ(io.Discard, source)
+	}
 }

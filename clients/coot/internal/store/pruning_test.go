@@ -59,3 +59,22 @@ func TestDeadBranchIsPrunedWithoutFinality(t *testing.T) {
 	f.expectHead(getLast(dead))
 	f.expectTransfers(dead)
 }
+
+func TestRetentionCountsFromFinalization(t *testing.T) {
+	f := newFixture(t, testchain.New(t, 8, 16), chain.Options{RetainEpochs: 2})
+	senders := f.newSenders()
+	tip := getLast(f.extend(f.Genesis, senders, 40, false, 1))
+	// The stall's blocks become final in slot 42.
+	for _, isKept := range []bool{true, true, true, false} {
+		f.store.Maintain()
+		f.restart()
+		blockCount := 6
+		if !isKept {
+			blockCount = 10
+		}
+		tip = getLast(f.extend(tip, senders, blockCount, true, 2))
+		if earliestSlot := f.chain.GetView().Earliest.Header.Slot; (earliestSlot == 0) != isKept {
+			t.Fatalf("NODE-STORE-5: earliest_slot=%d at clock_slot=%d, expected is_kept=%t for the stall", earliestSlot, tip.Header.Slot, isKept)
+		}
+	}
+}

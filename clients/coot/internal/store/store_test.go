@@ -173,10 +173,10 @@ func TestRetentionPrunesOldHistory(t *testing.T) {
 	f.restart()
 	blocks = append(blocks, f.extend(getLast(blocks), senders, 6, true, 2)...)
 	f.restart()
-	if earliest := f.chain.GetView().Earliest.Header.Slot; earliest != 24 {
-		t.Fatalf("earliest_slot=%d, expected 24", earliest)
+	if earliest := f.chain.GetView().Earliest.Header.Slot; earliest != 21 {
+		t.Fatalf("earliest_slot=%d, expected 21, the last block that was finalized in epoch 2 of the clock", earliest)
 	}
-	f.expectTransfers(blocks[23:])
+	f.expectTransfers(blocks[20:])
 	_, checkpointErr := f.chain.Tree.GetCheckpoint(2)
 	_, listErr := f.chain.Tree.ListBlocks(1, 30, 64)
 	if found, _ := f.chain.Tree.FindTransfers([]types.TransferID{{}}); found[0].Block != nil || !errors.Is(checkpointErr, chain.ErrHistoryUnavailable) || !errors.Is(listErr, chain.ErrHistoryUnavailable) {

@@ -18,15 +18,24 @@ const (
 	// A block is surplus if the tree has maxBlocksPerSlot others of its slot (SYNC-FETCH-6).
 	maxBlocksPerSlot = 2
 	surplusSlots     = 32
+	maxResumePoints  = 256
+	// resumeSlots outlasts the exclusion that follows a timeout.
+	resumeSlots = 2 * exclusionSlots
 )
+
+// resumePoint is the last block of a fetch that ended early.
+type resumePoint struct {
+	root types.Root
+	// seenImport is Syncer.lastImported at that time. After another fetch's import, the point may be far behind.
+	seenImport *types.Root
+	expiresAt  time.Duration
+}
 
 // chainFetch follows one of a peer's chains.
 type chainFetch struct {
 	*fetch
 	isNeeded func() bool
 	cancel   context.CancelFunc
-	// startedAt is the monotonic time of the first request.
-	startedAt time.Duration
 	// parents has the roots that the next block may have as its parent.
 	parents  []types.Root
 	last     []types.Root
@@ -34,11 +43,7 @@ type chainFetch struct {
 	// seenImport is Syncer.lastImported as of the start, or of this fetch's last import.
 	seenImport *types.Root
 	// frameCount counts the current response's blocks.
-	frameCount, failedCount int
-	// deadline is the monotonic time by which the peer must send a new block. This node's own processing postpones it.
-	deadline time.Duration
-	// initialHeadSlot is the head's slot at the start. A later block is new, even if gossip has delivered it meanwhile.
-	initialHeadSlot                                 uint64
+	frameCount, failedCount                         int
 	canContinue, refusesSurplus, hasCertifiedTarget bool
 }
 
@@ -67,14 +72,15 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 	ctx, cancel := context.WithCancel(f.ctx)
 	defer cancel()
 	current := &chainFetch{
-		fetch: f, isNeeded: isNeeded, cancel: cancel, startedAt: f.Clock.Elapsed(), canContinue: true, initialHeadSlot: head.Slot,
+		fetch: f, isNeeded: isNeeded, cancel: cancel, canContinue: true,
 		hasCertifiedTarget: hasCertifiedTarget, refusesSurplus: f.hasServedSurplus(f.peer.Member), seenImport: f.lastImported.Load(),
 	}
 	f.openChain.Store(current)
 	defer f.openChain.Store(nil)
-	current.restartTimeout()
+	current.loadResumePoint()
+	defer current.saveResumePoint()
 	for current.canContinue && isNeeded() {
-		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator())
+		locator := slices.Concat(current.last, f.Chain.Failures.GetLatestFailedDescendants(), f.listSideTip(), f.Chain.Tree.GetLocator(f.peer.EarliestSlot, f.knownAnchor.Load()))
 		current.parents, current.canContinue, current.frameCount = locator[:min(len(locator), maxLocatorLength)], false, 0
 		request := &types.BlocksAfterRequest{Count: wire.MaxRequestCount, Locator: current.parents}
 		if err := f.sendRequest(ctx, requestKind, request, current.handleBlock); err != nil {
@@ -84,12 +90,21 @@ func (f *fetch) fetchChain(requestKind uint8, hasCertifiedTarget bool, isNeeded 
 	return nil
 }
 
-func (f *chainFetch) restartTimeout() {
-	f.deadline = f.Clock.Elapsed() + wire.GetRequestTimeout(&f.Chain.Network.Config)
+func (f *chainFetch) loadResumePoint() {
+	point, _ := f.resumePoints.Peek(f.peer.Key)
+	f.resumePoints.Remove(f.peer.Key)
+	if f.Clock.Elapsed() < point.expiresAt && point.seenImport == f.seenImport && f.Chain.Tree.GetTreeEntry(point.root) != nil {
+		f.last = []types.Root{point.root}
+	}
+}
+
+func (f *chainFetch) saveResumePoint() {
+	if len(f.last) > 0 && f.isNeeded() {
+		f.resumePoints.Add(f.peer.Key, resumePoint{f.last[0], f.seenImport, f.Clock.Elapsed() + f.getDuration(resumeSlots)})
+	}
 }
 
 func (f *chainFetch) handleBlock(payload []byte) error {
-	receivedAt := f.Clock.Elapsed()
 	block, err := types.DecodeBlock(payload)
 	if err != nil {
 		return wire.MarkInvalid(err)
@@ -117,13 +132,6 @@ func (f *chainFetch) handleBlock(payload []byte) error {
 		return wire.ErrStop
 	}
 	f.canContinue = true
-	if isImported || block.Header.Slot > f.initialHeadSlot {
-		f.restartTimeout()
-	} else if receivedAt > f.deadline {
-		return fmt.Errorf("%w: no new block in %s", wire.ErrTimeout, wire.GetRequestTimeout(&f.Chain.Network.Config))
-	} else {
-		f.deadline += f.Clock.Elapsed() - receivedAt
-	}
 	return nil
 }
 

@@ -66,8 +66,13 @@ func (f *fetch) syncCheckpointIfDue(mode checkpointSyncMode) {
 	if err != nil {
 		return
 	}
+	header := anchor.GetAnchorHeader()
+	root := types.ComputeRoot(header)
+	if f.Chain.Tree.GetTreeEntry(root) != nil {
+		f.knownAnchor.Store(&root)
+	}
 	// The view is read again, because the request may have been slow while another fetch applied an anchor.
-	if header := anchor.GetAnchorHeader(); header.Slot <= max(baseSlot, f.Chain.GetView().Horizon) || f.Chain.IsKnown(types.ComputeRoot(header)) {
+	if header.Slot <= max(baseSlot, f.Chain.GetView().Horizon) || f.Chain.IsKnown(root) {
 		f.hasDeferred = false
 		return
 	}

@@ -75,9 +75,13 @@ func (d *download) removeEndedRequests() {
 }
 
 // listUnassigned returns the missing items that no request is delivering. A slow request stays open, but does not count.
+// Its items are repeated only after all others have been requested, or slow servers would all send the same ones.
 func (d *download) listUnassigned() (unassigned []uint64, missingCount, activeCount int) {
-	isAssigned := map[uint64]bool{}
+	isAssigned, isRequested := map[uint64]bool{}, map[uint64]bool{}
 	for _, request := range d.requests {
+		for _, index := range request.indices {
+			isRequested[index] = true
+		}
 		if request.isDone.Load() || request.getTimeUntilSlow() > 0 {
 			activeCount++
 			for _, index := range request.indices {
@@ -93,6 +97,9 @@ func (d *download) listUnassigned() (unassigned []uint64, missingCount, activeCo
 		if !isAssigned[index] {
 			unassigned = append(unassigned, index)
 		}
+	}
+	if unrequested := slices.DeleteFunc(slices.Clone(unassigned), func(index uint64) bool { return isRequested[index] }); len(unrequested) > 0 {
+		unassigned = unrequested
 	}
 	return unassigned, missingCount, activeCount
 }

@@ -46,13 +46,15 @@ func newSlowFetchFixture(t *testing.T) *slowFetchFixture {
 	return f
 }
 
+func (*slowFetchFixture) ListSilentStatuses() []wire.PeerStatus { return nil }
+
 func (f *slowFetchFixture) IsConfigured() bool { return true }
 
 func (f *slowFetchFixture) ListStatuses() []wire.PeerStatus {
-	now := f.network.Clock.Elapsed()
+	now, clockMs := f.network.Clock.Elapsed(), uint64(f.network.Clock.Now().UnixMilli())
 	return []wire.PeerStatus{
-		{Key: types.EdKey{1}, Member: 1, ReceivedAt: now, Status: types.Status{Head: f.head.Header}},
-		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{Head: types.BlockHeader{Slot: 19, JustifiedSlot: 18}}},
+		{Key: types.EdKey{1}, Member: 1, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: f.head.Header}},
+		{Key: types.EdKey{2}, Member: 2, ReceivedAt: now, Status: types.Status{ClockMs: clockMs, Head: types.BlockHeader{Slot: 19, JustifiedSlot: 18}}},
 	}
 }
 
@@ -110,7 +112,7 @@ func TestNewPeriodResetsFirstBlockFetch(t *testing.T) {
 	})
 }
 
-func TestKnownBlockDoesNotExtendWaitForFirstFetch(t *testing.T) {
+func TestFirstFetchDelaysExitWhileItMakesProgress(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newSlowFetchFixture(t)
 		slotDuration, timeout := f.network.GetDuration(1), wire.GetRequestTimeout(&f.syncer.Chain.Network.Config)
@@ -118,6 +120,9 @@ func TestKnownBlockDoesNotExtendWaitForFirstFetch(t *testing.T) {
 			f.assertStateAfter(slotDuration, Syncing)
 		}
 		f.sendFrame(f.head.Encode())
-		f.assertStateAfter(slotDuration, Ready)
+		f.assertStateAfter(slotDuration, Syncing)
+		f.sendFrame(nil)
+		f.assertStateAfter(slotDuration, Syncing) // The second fetch starts.
+		f.assertStateAfter(f.syncer.getSlowTimeout(), Ready)
 	})
 }

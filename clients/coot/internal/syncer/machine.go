@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
 	"puddlewick.example/puddlewick/clients/coot/internal/clock"
 	"puddlewick.example/puddlewick/clients/coot/internal/limits"
@@ -21,6 +23,8 @@ import (
 type Network interface {
 	// ListStatuses returns the live and the unverified peers.
 	ListStatuses() []wire.PeerStatus
+	// ListSilentStatuses returns the other authenticated peers that have sent a status. Neither method may call the syncer.
+	ListSilentStatuses() []wire.PeerStatus
 	// IsConfigured reports whether the node depends on peers (SYNC-ROUND-1).
 	IsConfigured() bool
 	// Request returns when the response has ended.
@@ -87,7 +91,11 @@ type Syncer struct {
 	// nextUnusableFetchAt is the monotonic time before which no chain with a failed block or an unknown version is read again.
 	nextUnusableFetchAt atomic.Int64
 	// lastImported lets a fetch continue a side branch.
-	lastImported   atomic.Pointer[types.Root]
+	lastImported atomic.Pointer[types.Root]
+	// knownAnchor is a verified anchor block that the tree already had (SYNC-JUMP-2).
+	knownAnchor atomic.Pointer[types.Root]
+	// resumePoints has the end of each peer's last incomplete fetch (SYNC-FETCH-2).
+	resumePoints   *lru.Cache[types.EdKey, resumePoint]
 	pinnedHeader   atomic.Pointer[types.BlockHeader]
 	deferredBundle atomic.Pointer[proof.Bundle]
 	checkpointSync atomic.Pointer[checkpointSync]
@@ -96,13 +104,18 @@ type Syncer struct {
 	mutex sync.Mutex
 	state State
 	// periodStart is the monotonic time at which the current period of syncing began.
-	periodStart      time.Duration
-	wasReady         bool
-	lastTickSlot     int64
-	proofDeadlines   []proofDeadline
-	highestProofSlot uint64
-	progress         progress
-	exclusions       map[types.EdKey]exclusion
+	periodStart                            time.Duration
+	wasReady                               bool
+	lastTickSlot                           int64
+	proofDeadlines                         []proofDeadline
+	highestProofSlot, highestCertifiedSlot uint64
+	// isConfigured is Network.IsConfigured as of the last tick.
+	isConfigured bool
+	nextSurveyAt time.Duration
+	// The monotonic times since which members with a third of all stake, and with most of the sampled stake, are ahead; or zero.
+	thirdAheadSince, majorityAheadSince time.Duration
+	progress                            progress
+	exclusions                          map[types.EdKey]exclusion
 	// surplusUntil has the members that have served a surplus block (SYNC-FETCH-6).
 	surplusUntil map[uint64]time.Duration
 	// slowUntil has the members that are asked last (SYNC-FETCH-3).
@@ -115,7 +128,7 @@ func New(options Options) *Syncer {
 	s := &Syncer{
 		Options: options, Signal: limits.NewSignal(), periodStart: options.Clock.Elapsed(), highestProofSlot: options.Chain.GetHighestProof().Source.Slot,
 		exclusions: map[types.EdKey]exclusion{}, surplusUntil: map[uint64]time.Duration{}, slowUntil: map[uint64]time.Duration{},
-		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"},
+		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"}, resumePoints: limits.NewCache[types.EdKey, resumePoint](maxResumePoints),
 	}
 	s.lastTickSlot = s.getClockSlot()
 	s.hasMarker.Store(s.Chain.HasFlag(syncedFlag))

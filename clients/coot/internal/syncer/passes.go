@@ -7,17 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
-)
-
-const (
-	// The head is recent within maxHeadAgeSlots, and its justified slot within maxJustifiedAgeSlots (SYNC-ROUND-2).
-	maxHeadAgeSlots      = 2
-	maxJustifiedAgeSlots = 4
-	// Peers' horizons count only while the justified slot is within maxHorizonAgeSlots. After an outage, a false one could not be refuted.
-	maxHorizonAgeSlots = 8
 )
 
 // passState describes the passes of one period of syncing (SYNC-ROUND-1). Its times are monotonic, or zero.
@@ -42,6 +33,8 @@ type pass struct {
 	visitedCount      int
 	fetches           []*fetch
 	isFinished        bool
+	// isStale has the peers that failed to vouch only because of their status's age.
+	isStale map[types.EdKey]bool
 }
 
 // LacksStake reports whether only a condition on stake keeps the node syncing, so that it should dial more members (NET-PEERS-6).
@@ -81,7 +74,8 @@ func (s *Syncer) startPass() (wait time.Duration) {
 		}
 		isUrgent = isUrgent || !slices.ContainsFunc(passes.latest.peers, func(other wire.PeerStatus) bool {
 			return other.Key == peer.Key && other.Member == peer.Member && other.FinalizedHorizon >= peer.FinalizedHorizon &&
-				(other.Head == peer.Head || !s.needsBlocks(&peer) || s.needsFetch(&other))
+				(other.Head == peer.Head || !s.needsBlocks(&peer) || s.needsFetch(&other)) &&
+				(other == peer || !passes.latest.isStale[peer.Key] || !s.isFresh(&peer))
 		})
 	}
 	if s.Network.IsConfigured() && (len(peers) == 0 || passes.firstStatusAt == 0) {
@@ -133,15 +127,9 @@ func (p *passState) recordBlockFetch(started *fetch) {
 	}
 }
 
-// delaysExit reports whether exit (b) of SYNC-ROUND-2 waits for open. A first fetch that imports nothing
-// counts for one request timeout (REQ-LIMIT-3) per chain, so that known blocks cannot extend the wait.
+// delaysExit reports whether exit (b) of SYNC-ROUND-2 waits for open. REQ-LIMIT-3 ends a first fetch that makes no progress.
 func (s *Syncer) delaysExit(open *fetch) bool {
-	if open.hasImportedBlock.Load() {
-		return true
-	}
-	openChain := open.openChain.Load()
-	hasTimedOut := openChain != nil && s.Clock.Elapsed() > openChain.startedAt+wire.GetRequestTimeout(&s.Chain.Network.Config)
-	return s.passes.firstBlockFetches[open.peer.Member] == open && !hasTimedOut
+	return open.hasImportedBlock.Load() || s.passes.firstBlockFetches[open.peer.Member] == open
 }
 
 // summarize returns the union of the outcomes of the fetches that have ended.
@@ -185,105 +173,6 @@ func (s *Syncer) finishPass(finished *pass) {
 	}
 	if cause != "" {
 		s.endSyncing(cause)
-	}
-}
-
-// findExit evaluates SYNC-ROUND-2. It returns the cause for becoming ready, or else whether only a condition on stake is unmet.
-func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacksStake bool) {
-	completed := map[uint64]bool{}
-	for _, peer := range finished.peers {
-		// A status from before a pause or a clock step says nothing about the present (SYNC-ROUND-4).
-		if peer.IsLive() && peer.ReceivedAt >= s.passes.periodStart && !s.needsFetch(&peer) && !s.isUnusableHead(&peer.Head) {
-			completed[peer.Member] = true
-		}
-	}
-	live := slices.DeleteFunc(s.Network.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
-	view, now, isConfigured := s.Chain.GetView(), s.Clock.Now(), s.Network.IsConfigured()
-	committee := view.HeadState.Committee
-	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && (len(completed) == 0 || len(live) == 0) {
-		return "", false
-	}
-	isFinalizing := !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxHorizonAgeSlots, now)
-	if s.isMostStakeUnusable(live, committee) || isFinalizing && isMostReadyStakeAhead(live, committee, view.Horizon) {
-		return "", true
-	}
-	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
-	if isRecent && !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxJustifiedAgeSlots, now) {
-		return "the head is recent and certified", false
-	}
-
-	// No recent certificate vouches for the head, so members must.
-	hasMarker := s.HasSyncedMarker()
-	completed[s.OwnMember] = completed[s.OwnMember] || hasMarker
-	if isConfigured && 4*committee.SumMemberStakes(completed) < committee.GetTotalStake() && !s.isQuarterWaived() {
-		return "", true
-	}
-	if isConfigured && finished.startedAt < s.passes.firstStatusAt+s.getDuration(1) {
-		return "", false
-	}
-	if isRecent {
-		return "the head is recent", false
-	}
-	if !hasMarker || hasImported || slices.ContainsFunc(s.fetches, s.delaysExit) {
-		return "", false
-	}
-
-	if 3*committee.SumMemberStakes(s.listMembersAhead(live)) >= committee.GetTotalStake() {
-		return "", true
-	}
-	return "no members with a third of the stake have a better head", false
-}
-
-func (s *Syncer) isQuarterWaived() bool {
-	defer s.lock()()
-	return s.AssumeSynced && !s.wasReady
-}
-
-// isMostStakeUnusable reports whether members with most of the sampled stake announce only heads that this node cannot import.
-func (s *Syncer) isMostStakeUnusable(live []wire.PeerStatus, committee *state.Committee) bool {
-	sampled, usable := map[uint64]bool{}, map[uint64]bool{}
-	for _, peer := range live {
-		sampled[peer.Member] = true
-		usable[peer.Member] = usable[peer.Member] || !s.isUnusableHead(&peer.Head)
-	}
-	return 2*committee.SumMemberStakes(usable) < committee.SumMemberStakes(sampled)
-}
-
-// isMostReadyStakeAhead reports whether members with most of the ready members' stake have finalized beyond horizon.
-func isMostReadyStakeAhead(live []wire.PeerStatus, committee *state.Committee, horizon uint64) bool {
-	ready, ahead := map[uint64]bool{}, map[uint64]bool{}
-	for _, peer := range live {
-		if peer.IsReady {
-			ready[peer.Member] = true
-			ahead[peer.Member] = ahead[peer.Member] || peer.FinalizedHorizon > horizon
-		}
-	}
-	return 2*committee.SumMemberStakes(ahead) > committee.SumMemberStakes(ready)
-}
-
-// listMembersAhead returns the members with a live peer whose status calls for a fetch.
-func (s *Syncer) listMembersAhead(peers []wire.PeerStatus) map[uint64]bool {
-	members := map[uint64]bool{}
-	for _, peer := range peers {
-		if peer.IsLive() && s.needsFetch(&peer) {
-			members[peer.Member] = true
-		}
-	}
-	return members
-}
-
-// endSyncing writes syncedFlag and makes the node ready, unless the pass's period has ended (SYNC-ROUND-4).
-// The write may wait for the disk, so it runs without the mutex and the check is repeated after it.
-func (s *Syncer) endSyncing(cause string) {
-	if s.getPeriodStart() != s.passes.periodStart {
-		return
-	}
-	s.writeSyncedMarker()
-	defer s.lock()()
-	s.refreshState()
-	if s.state == Syncing && s.periodStart == s.passes.periodStart {
-		s.wasReady = true
-		s.setState(Ready, cause)
 	}
 }
 

@@ -60,6 +60,8 @@ func newPauseFixture(t *testing.T, wasSynced bool) *pauseFixture {
 	return f
 }
 
+func (*pauseFixture) ListSilentStatuses() []wire.PeerStatus { return nil }
+
 func (f *pauseFixture) IsConfigured() bool { return true }
 
 func (f *pauseFixture) ListStatuses() []wire.PeerStatus {
@@ -76,6 +78,7 @@ func (f *pauseFixture) Request(context.Context, *wire.Request) error {
 // receiveStatus delivers a status from peer that announces the node's own head.
 func (f *pauseFixture) receiveStatus(peer wire.PeerStatus) {
 	peer.Head, peer.ReceivedAt = f.syncer.Chain.GetView().Head.Header, f.clock.Elapsed()
+	peer.ClockMs = uint64(f.clock.Manual.Now().Add(f.clock.offset).UnixMilli())
 	f.statuses = append(slices.DeleteFunc(f.statuses, func(other wire.PeerStatus) bool { return other.Key == peer.Key }), peer)
 }
 

@@ -77,7 +77,6 @@ func (s *Syncer) excludePeer(peer *wire.PeerStatus, hasSentInvalidData bool, cau
 
 // getPeriodStart returns the start of the current or last period of syncing, as of now.
 func (s *Syncer) getPeriodStart() time.Duration {
-	defer s.lock()()
-	s.refreshState()
-	return s.periodStart
+	_, periodStart := s.GetPeriod()
+	return periodStart
 }

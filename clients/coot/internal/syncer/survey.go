@@ -1,6 +1,8 @@
 package syncer
 
 import (
+	"slices"
+
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -18,6 +20,9 @@ type PeerSurvey struct {
 	ReachedStake uint64
 	// ReachedPeers maps the peers that count toward ReachedStake to their members.
 	ReachedPeers map[types.EdKey]uint64
+
+	hasCurrentPeer           bool
+	sampledStake, aheadStake uint64
 }
 
 // isAhead does not look the peer's head up in the tree, which may wait for the disk: a block of the tree never outranks the head.
@@ -30,21 +35,36 @@ func (s *Syncer) isAhead(peer *wire.PeerStatus) bool {
 
 // SurveyPeers takes no lock that a write or an import can hold (SYNC-RETURN-2).
 func (s *Syncer) SurveyPeers() *PeerSurvey {
-	statuses := s.Network.ListStatuses()
+	statuses := s.listAuthenticatedPeers()
 	now, committee := s.Clock.Now(), s.Chain.GetView().HeadState.Committee
 	survey := &PeerSurvey{ReachedPeers: map[types.EdKey]uint64{}}
 	current, reached := map[uint64]bool{s.OwnMember: true}, map[uint64]bool{s.OwnMember: true}
+	sampled, ahead := map[uint64]bool{}, map[uint64]bool{}
 	for index := range statuses {
 		peer := &statuses[index]
+		isAhead := s.isAhead(peer)
+		ahead[peer.Member] = ahead[peer.Member] || isAhead
+		sampled[peer.Member] = sampled[peer.Member] || peer.IsLive()
 		if !peer.IsLive() || peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
 			continue
 		}
-		current[peer.Member] = true
-		if peer.IsEstablished && !s.isAhead(peer) {
+		current[peer.Member], survey.hasCurrentPeer = true, true
+		if peer.IsEstablished && !isAhead {
 			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
 		}
 	}
 	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), ClockStake: committee.SumMemberStakes(current), TotalStake: committee.GetTotalStake()}
 	survey.ReachedStake = committee.SumMemberStakes(reached)
+	survey.sampledStake, survey.aheadStake = committee.SumMemberStakes(sampled), committee.SumMemberStakes(ahead)
 	return survey
+}
+
+// listAuthenticatedPeers returns the latest status of each authenticated peer, live or not.
+func (s *Syncer) listAuthenticatedPeers() []wire.PeerStatus {
+	live := slices.DeleteFunc(s.Network.ListStatuses(), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
+	return append(live, s.Network.ListSilentStatuses()...)
+}
+
+func (s *Syncer) isFresh(peer *wire.PeerStatus) bool {
+	return peer.GetAge(s.Clock.Now()) <= s.getDuration(maxFreshAgeSlots)
 }

@@ -3,6 +3,7 @@ package syncer
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -17,15 +18,18 @@ type repeatingPeer struct {
 	status       wire.PeerStatus
 	frame        []byte
 	requestCount int
+	payloads     [][]byte
 	// beforeResponse may be nil.
 	beforeResponse func()
 }
 
-func (p *repeatingPeer) ListStatuses() []wire.PeerStatus { return []wire.PeerStatus{p.status} }
-func (p *repeatingPeer) IsConfigured() bool              { return true }
+func (p *repeatingPeer) ListStatuses() []wire.PeerStatus     { return []wire.PeerStatus{p.status} }
+func (*repeatingPeer) ListSilentStatuses() []wire.PeerStatus { return nil }
+func (p *repeatingPeer) IsConfigured() bool                  { return true }
 
 func (p *repeatingPeer) Request(_ context.Context, request *wire.Request) error {
 	p.requestCount++
+	p.payloads = append(p.payloads, request.Payload)
 	if p.requestCount > 100 {
 		return wire.ErrUnavailable
 	}
@@ -45,7 +49,7 @@ func (inlineHost) Exit(err error)                         { panic(err) }
 func (h inlineHost) ImportBlock(block *types.Block) error { return h.chain.Import(block) }
 
 func newSyncer(network *testchain.Network, peer *repeatingPeer) *Syncer {
-	peer.status.ReceivedAt = network.Clock.Elapsed()
+	peer.status.ReceivedAt, peer.status.ClockMs = network.Clock.Elapsed(), uint64(network.Clock.Now().UnixMilli())
 	blockChain := network.Open(new(memstore.Store), chain.Options{})
 	return New(Options{
 		Chain: blockChain, Clock: network.Clock, Network: peer, Logger: slog.New(slog.DiscardHandler),
@@ -75,25 +79,38 @@ func TestRepeatedKnownBlockEndsTheFetch(t *testing.T) {
 	}
 }
 
-func TestOnlyBlocksKnownBeforeTheFetchTimeOut(t *testing.T) {
-	for _, wasKnown := range []bool{false, true} {
-		network := testchain.New(t, 1, 1)
-		block := network.ExtendCertified(network.Genesis)
-		peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: block.Encode()}
-		syncer := newSyncer(network, peer)
-		if wasKnown {
-			network.Import(syncer.Chain, block)
-		}
-		peer.beforeResponse = func() {
-			peer.beforeResponse = nil
-			if !wasKnown {
-				network.Import(syncer.Chain, block) // As if gossip had delivered it.
-			}
-			network.Clock.Set(network.GetSlotStart(4))
-		}
-		syncer.Step(t.Context())
-		if (syncer.exclusions[peer.status.Key].until > 0) != wasKnown {
-			t.Errorf("SYNC-ROUND-3: is_timeout=%t with was_known=%t, expected them to be equal", !wasKnown, wasKnown)
-		}
+func TestKnownBlockIsProgressAndTheNextFetchResumesAfterIt(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	known := network.ExtendCertified(network.Genesis)
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 1, JustifiedSlot: 1 << 39}}}, frame: known.Encode()}
+	syncer := newSyncer(network, peer)
+	network.Import(syncer.Chain, known, network.Extend(known, 2, types.BlockBody{}))
+	peer.beforeResponse = func() { network.Clock.Set(network.GetSlotStart(5)) }
+	syncer.Step(t.Context())
+	if syncer.exclusions[peer.status.Key].until > 0 {
+		t.Error("REQ-LIMIT-3: the peer is excluded, expected its known block to count as a frame")
+	}
+	syncer.Step(t.Context())
+	if len(peer.payloads) < 3 {
+		t.Fatalf("request_count=%d, expected a second fetch", len(peer.payloads))
+	}
+	if request, err := types.Decode[types.BlocksAfterRequest](peer.payloads[2]); err != nil || request.Locator[0] != known.Root {
+		t.Errorf("SYNC-FETCH-2: request=%+v error=%v, expected a locator that starts with %s", request, err, known.Root)
+	}
+}
+
+func TestLocatorHasTheOldestBlockOfAPruningPeer(t *testing.T) {
+	const earliestSlot = 15
+	network := testchain.New(t, 1, 1)
+	network.Clock.Set(network.GetSlotStart(40))
+	peer := &repeatingPeer{status: wire.PeerStatus{Status: types.Status{Head: types.BlockHeader{Slot: 40, JustifiedSlot: 39}, EarliestSlot: earliestSlot}}}
+	syncer, blocks := newSyncer(network, peer), []*testchain.Tip{network.Genesis}
+	for slot := range uint64(40) {
+		blocks = append(blocks, network.Extend(blocks[slot], slot+1, types.BlockBody{}))
+	}
+	network.Import(syncer.Chain, blocks[1:]...)
+	syncer.Step(t.Context())
+	if request, err := types.Decode[types.BlocksAfterRequest](peer.payloads[0]); err != nil || !slices.Contains(request.Locator, blocks[earliestSlot].Root) {
+		t.Fatalf("SYNC-FETCH-2: error=%v, expected a locator with the block at slot=%d", err, earliestSlot)
 	}
 }

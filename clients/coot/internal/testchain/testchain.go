@@ -4,6 +4,7 @@ package testchain
 import (
 	"encoding/binary"
 	"log/slog"
+	"math"
 	"testing"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
@@ -165,4 +166,11 @@ func (n *Network) SignKeyRotation(account, keyNumber uint64) types.SignedOperati
 	}
 	signingRoot := n.Domains.Operation.GetSigningRoot(types.ComputeRoot(&operation))
 	return types.SignedOperation{Operation: operation, Approvals: []types.Approval{{Member: member, Signature: types.EdSignature(ed25519.Sign(GetKey(1<<32+member), signingRoot[:]))}}}
+}
+
+// SignCredential returns a credential that never expires, signed by the key with that number.
+func (n *Network) SignCredential(credential types.Credential, keyNumber uint64) types.SignedCredential {
+	credential.ExpiryTime = math.MaxInt64
+	signingRoot := n.Domains.Credential.GetSigningRoot(types.ComputeRoot(&credential))
+	return types.SignedCredential{Credential: credential, Signature: types.EdSignature(ed25519.Sign(GetKey(keyNumber), signingRoot[:]))}
 }

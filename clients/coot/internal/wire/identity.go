@@ -38,12 +38,16 @@ type Identity struct {
 	isRotating         bool
 	credentialsVersion [2]types.Root
 	nextReadAt         time.Duration
+	// refusals has the credentials that each peer has refused, the latest last, since the head state has had memberKey for the own member.
+	refusals  *lru.Cache[types.EdKey, []types.SignedCredential]
+	memberKey types.EdKey
 }
 
 // NewIdentity reads the credential file.
 func NewIdentity(options IdentityOptions) (*Identity, error) {
-	const maxWarnedAddresses = 1024
+	const maxWarnedAddresses, maxRefusingPeers = 1024, 1024
 	identity := &Identity{IdentityOptions: options, versionWarnings: limits.NewCache[string, time.Duration](maxWarnedAddresses)}
+	identity.refusals = limits.NewCache[types.EdKey, []types.SignedCredential](maxRefusingPeers)
 	return identity, identity.RefreshCredential(false)
 }
 
@@ -97,6 +101,41 @@ func (i *Identity) RotateCredential(refused types.SignedCredential) {
 	if i.credentials[i.presented] == refused {
 		i.presented, i.isRotating = (i.presented+1)%len(i.credentials), true
 	}
+}
+
+// getRefusals first forgets all refusals if the own member's key has changed. The caller holds the mutex.
+func (i *Identity) getRefusals(peer types.EdKey) []types.SignedCredential {
+	members, member := i.Chain.GetView().HeadState.Members, i.credentials[i.presented].Credential.Member
+	if member < uint64(len(members)) && members[member].PublicKey != i.memberKey {
+		i.memberKey = members[member].PublicKey
+		i.refusals.Purge()
+	}
+	refusals, _ := i.refusals.Get(peer)
+	return refusals
+}
+
+// NoteRefusal records that a peer has refused a credential, and reports whether the file has one that it has not refused.
+func (i *Identity) NoteRefusal(peer types.EdKey, refused types.SignedCredential) (hasUntried bool) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	refusals := append(slices.DeleteFunc(i.getRefusals(peer), func(earlier types.SignedCredential) bool {
+		return earlier == refused || !slices.Contains(i.credentials, earlier)
+	}), refused)
+	i.refusals.Add(peer, refusals)
+	return slices.ContainsFunc(i.credentials, func(signed types.SignedCredential) bool { return !slices.Contains(refusals, signed) })
+}
+
+// GetCredentialFor returns the credential after the one that a peer refused last, because that peer may know of a key rotation
+// that the head state lacks. Without a refusal it is GetCredential.
+func (i *Identity) GetCredentialFor(peer types.EdKey) types.SignedCredential {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	if refusals := i.getRefusals(peer); len(refusals) > 0 {
+		if index := slices.Index(i.credentials, refusals[len(refusals)-1]); index >= 0 {
+			return i.credentials[(index+1)%len(i.credentials)]
+		}
+	}
+	return i.credentials[i.presented]
 }
 
 // GetCredential returns the credential that the node presents.

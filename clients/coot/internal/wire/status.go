@@ -16,6 +16,9 @@ import (
 // LivenessSlots is how long a peer is live after a status (NET-STATUS-1).
 const LivenessSlots = 4
 
+// StallSlots is the age of the head's justified slot past which a node sees a stall (NET-PEERS-4).
+const StallSlots = 4
+
 // PeerStatus is the latest status of an authenticated or an unverified peer.
 type PeerStatus struct {
 	types.Status
@@ -26,13 +29,15 @@ type PeerStatus struct {
 	ReceivedAt time.Duration
 	// IsEstablished says that the peer has sent Synced or a ready status since it connected (NET-STATUS-4).
 	IsEstablished bool
+	// IsSilent says that the status arrived more than LivenessSlots ago.
+	IsSilent bool
 }
 
 // GetUnverifiedMember returns an index that no member has, so that an unverified peer has its own quotas and no stake (NET-SESSION-4).
 func GetUnverifiedMember(key types.EdKey) uint64 { return 1<<63 | binary.LittleEndian.Uint64(key[:]) }
 
-// IsLive reports whether the peer is authenticated.
-func (p PeerStatus) IsLive() bool { return p.Member < types.MaxMembers }
+// IsLive reports whether the peer is authenticated and not silent.
+func (p PeerStatus) IsLive() bool { return p.Member < types.MaxMembers && !p.IsSilent }
 
 // GetAge returns the distance between the status's clock and now, which includes the time that it waited in a queue (NET-STATUS-5).
 func (p PeerStatus) GetAge(now time.Time) time.Duration {

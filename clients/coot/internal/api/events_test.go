@@ -1,0 +1,41 @@
+package api
+
+import (
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+// eventObserver passes a chain's updates to events.
+type eventObserver struct {
+	chain.Observer
+	events  Events
+	chain   *chain.Chain
+	isReady bool
+}
+
+func (o *eventObserver) HandleUpdate(update *chain.Update) {
+	o.events.HandleUpdate(o.chain, update, o.isReady)
+}
+
+func TestReorgWhileSyncingIsPublishedOnce(t *testing.T) {
+	network, observer, queue := testchain.New(t, 1, 1), &eventObserver{isReady: true}, make(chan *[]byte, 8)
+	observer.chain = network.Open(new(memstore.Store), chain.Options{Observer: observer})
+	observer.events.subscribe(&subscriber{topics: []string{"chain_reorg"}, queue: queue})
+	orphan, tip := network.Extend(network.Genesis, 1, types.BlockBody{}), network.Genesis
+	network.Import(observer.chain, orphan)
+	for slot := uint64(2); slot < 6; slot++ {
+		tip, observer.isReady = network.Extend(tip, slot, types.BlockBody{}), slot%2 == 1
+		network.Import(observer.chain, tip)
+	}
+	if len(queue) != 1 {
+		t.Fatalf("event_count=%d, expected 1", len(queue))
+	}
+	if event := string(*<-queue); !strings.Contains(event, `"depth":"1"`) || !strings.Contains(event, `"old_head_block":"`+orphan.Root.String()) {
+		t.Fatalf("event=%q, expected depth 1 and old_head_block=%s", event, orphan.Root)
+	}
+}

@@ -1,0 +1,120 @@
+package api
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/syncer"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// peerlessNode is the Network and the Host of a syncer that depends on no peer.
+type peerlessNode struct {
+	syncer.Network
+	syncer.Host
+}
+
+func (peerlessNode) IsConfigured() bool                    { return false }
+func (peerlessNode) ListStatuses() []wire.PeerStatus       { return nil }
+func (peerlessNode) ListSilentStatuses() []wire.PeerStatus { return nil }
+func (peerlessNode) HandleStateChange()                    {}
+
+// newTestServer returns the server of a node that is syncing until its first Syncer.Step.
+func newTestServer(t *testing.T, network *testchain.Network) *Server {
+	blockChain, logger := network.Open(new(memstore.Store), chain.Options{}), slog.New(slog.DiscardHandler)
+	identity, err := wire.NewIdentity(wire.IdentityOptions{
+		Chain: blockChain, Clock: network.Clock, PrivateKey: ed25519.PrivateKey(testchain.GetKey(1)),
+		ReadCredentials: func() ([]types.SignedCredential, error) { return make([]types.SignedCredential, 1), nil },
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return NewServer(Options{
+		Identity: identity, Chain: blockChain, Pool: pool.New(blockChain, network.Clock, new(memstore.HeldLog), 0), Logger: logger, NoteAcceptance: func() {},
+		Syncer: syncer.New(syncer.Options{Chain: blockChain, Clock: network.Clock, Network: peerlessNode{}, Host: peerlessNode{}, Logger: logger}),
+	})
+}
+
+func expectStatus(t *testing.T, server *Server, request *http.Request, expected int) http.Header {
+	t.Helper()
+	recorder := httptest.NewRecorder()
+	request.Host = "localhost"
+	server.NewHTTPServer().Handler.ServeHTTP(recorder, request)
+	if recorder.Code != expected {
+		t.Errorf("path=%s status=%d body=%.100s, expected %d", request.URL.Path, recorder.Code, recorder.Body, expected)
+	}
+	return recorder.Header()
+}
+
+func TestSyncingNodeJudgesNoToken(t *testing.T) {
+	const memberKeyNumber, otherKeyNumber = 1 << 32, 7
+	const accountPath, versionPath = "/puddlewick/v1/accounts/0", "/eth/v1/node/version"
+	network := testchain.New(t, 1, 1)
+	server := newTestServer(t, network)
+	server.RequiresToken = true
+	newRequest := func(path string, keyNumber uint64) *http.Request {
+		var secret [32]byte
+		signed := network.SignCredential(types.Credential{Role: types.RoleToken, Subject: sha256.Sum256(secret[:])}, keyNumber)
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodGet, path, nil)
+		request.Header.Set("Authorization", fmt.Sprintf("Bearer %x%x", types.Encode(&signed), secret))
+		return request
+	}
+	expectStatus(t, server, newRequest(accountPath, memberKeyNumber), http.StatusServiceUnavailable)
+	expectStatus(t, server, newRequest(versionPath, otherKeyNumber), http.StatusServiceUnavailable)
+	expectStatus(t, server, newRequest(versionPath, memberKeyNumber), http.StatusOK)
+	server.Syncer.Step(t.Context())
+	expectStatus(t, server, newRequest(accountPath, memberKeyNumber), http.StatusOK)
+	if header := expectStatus(t, server, newRequest(accountPath, otherKeyNumber), http.StatusUnauthorized); header.Get("Connection") != "close" {
+		t.Errorf("API-LIMIT-2: Connection=%q, expected close", header.Get("Connection"))
+	}
+}
+
+func TestReadinessIsCheckedAfterAWait(t *testing.T) {
+	network := testchain.New(t, 1, 1)
+	server := newTestServer(t, network)
+	server.Syncer.Step(t.Context())
+	for clockSlot, expected := range []int{http.StatusOK, http.StatusServiceUnavailable} {
+		server.ListAbsentGroups = func() []types.SetEntry {
+			network.Clock.Set(network.GetSlotStart(10 * int64(clockSlot)))
+			return nil
+		}
+		expectStatus(t, server, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/puddlewick/v1/participation", nil), expected)
+	}
+}
+
+func TestJSONSubmissionWaitsForAWorker(t *testing.T) {
+	server := newTestServer(t, testchain.New(t, 1, 1))
+	server.Syncer.Step(t.Context())
+	for range maxWorkers {
+		server.limits.workerSlots <- struct{}{}
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	// Parsing this body would give 400.
+	request := httptest.NewRequestWithContext(ctx, http.MethodPost, "/puddlewick/v1/transfers", strings.NewReader("[{},"))
+	request.Header.Set("Content-Type", mediaJSON)
+	expectStatus(t, server, request, http.StatusTooManyRequests)
+}
+
+func TestMalformedRequestsPrecedeOtherErrors(t *testing.T) {
+	server := newTestServer(t, testchain.New(t, 1, 1))
+	expectStatus(t, server, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/unknown?%zz", nil), http.StatusBadRequest)
+	for ending, expected := range map[string]int{"{": http.StatusBadRequest, "{},{": http.StatusRequestEntityTooLarge} {
+		body := "[" + strings.Repeat("{},", maxBatchItems) + ending
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/puddlewick/v1/transfers/status", strings.NewReader(body))
+		request.Header.Set("Content-Type", mediaJSON)
+		expectStatus(t, server, request, expected)
+	}
+}

@@ -1,0 +1,25 @@
+package node
+
+import (
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// clockStakeSlots is the age of the head past which a signer may need the clock stake (SIGNER-CLOCK-2).
+const clockStakeSlots = 16
+
+// needsMemberSample reports whether a condition of NET-PEERS-6 holds, other than that on the peers' clock.
+func (n *core) needsMemberSample() bool {
+	isHeadOld := n.network.IsOlderThan(n.chain.GetView().Head.Header.Slot, clockStakeSlots, n.clock.Now())
+	return n.syncer.LacksStake() || n.syncer.IsBehindSample() || isHeadOld && n.IsReady() && n.signers.CountSigners() > 0
+}
+
+// listRequiredPeers returns the peers that count toward the reached stake, with their members, or nil unless NET-PEERS-7 applies.
+func (n *core) listRequiredPeers() map[types.EdKey]uint64 {
+	view, now := n.chain.GetView(), n.clock.Now()
+	isStalled := n.network.IsOlderThan(view.Head.Header.JustifiedSlot, wire.StallSlots, now)
+	if !n.IsReady() || !isStalled && view.HeadState.GetUpgrade().GetVersion(n.network.GetNonNegativeSlot(now)) >= types.Version2 {
+		return nil
+	}
+	return n.syncer.SurveyPeers().ReachedPeers
+}

@@ -1,0 +1,65 @@
+package pool_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
+	"puddlewick.example/puddlewick/clients/coot/internal/pool"
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+)
+
+func TestPredecessorsAreHeld(t *testing.T) {
+	f := newFixture(t, 100)
+	own := signMany(f.NewSender(0), 7)
+	tip := f.importBlock(f.Genesis, 1, own[:3]...)
+	f.expectSubmission("pending", own[3])
+	f.importBlock(tip, 2, own[3:5]...)
+	f.expectSubmission("pending pending", own[5:]...)
+	var logged []types.SignedTransfer
+	f.restart()
+	f.log.Scan(0, func(entry *pool.LogEntry) bool {
+		logged = append(logged, entry.Signed)
+		return true
+	})
+	if !slices.Equal(logged, own) {
+		t.Fatalf("HOLD-5: entry_count=%d, expected the %d transfers once each and in order", len(logged), len(own))
+	}
+	tip = f.importBlock(f.importBlock(f.Genesis, 3), 4)
+	f.expectSelection(own...)
+	f.finalize(f.importBlock(tip, 5, f.NewSender(0).Sign(2, 5)))
+	f.expectStatuses("rejected/superseded rejected/superseded", own[3], own[6])
+}
+
+func TestSupersededStaleTransfersFreeTheirRoom(t *testing.T) {
+	f := newFixture(t, 8)
+	f.expectSubmission("pending pending pending pending", signMany(f.NewSender(0), 4)...)
+	tip := f.Extend(f.Genesis, 1, types.BlockBody{Operations: []types.SignedOperation{f.SignKeyRotation(0, 99)}})
+	f.Import(f.chain, tip)
+	rotated := f.NewSender(0)
+	rotated.Key = testchain.GetKey(99)
+	f.finalize(f.importBlock(tip, 2, rotated.Sign(2, 5)))
+	f.expectSubmission("pending pending pending pending", signMany(f.NewSender(4), 4)...)
+}
+
+func TestEverySenderIsServedUnderABacklog(t *testing.T) {
+	const senderCount, blockLimit, slotCount = 12, 4, 20
+	f := &fixture{Network: testchain.New(t, senderCount*testchain.MemberCount, blockLimit), t: t, log: new(memstore.HeldLog)}
+	f.chain = f.Open(new(memstore.Store), chain.Options{})
+	f.restart()
+	for index := range uint64(senderCount) {
+		f.expectSubmission(strings.TrimSpace(strings.Repeat("pending ", slotCount)), signMany(f.NewSender(index*testchain.MemberCount), slotCount)...)
+	}
+	tip := f.Genesis
+	for slot := uint64(1); slot <= slotCount; slot++ {
+		tip = f.importBlock(tip, slot, f.pool.TakeUnsent(pool.ForwardingWindow{Slot: slot, IsResendDue: true, IsLate: true})...)
+	}
+	for index := range uint64(senderCount) {
+		if sender := index * testchain.MemberCount; tip.State.Accounts.Get(sender).Nonce == 0 {
+			t.Errorf("FORWARD-5: sender=%d has nonce=0 after %d blocks, expected an inclusion", sender, slotCount)
+		}
+	}
+}

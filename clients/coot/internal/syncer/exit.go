@@ -1,0 +1,147 @@
+package syncer
+
+import (
+	"maps"
+	"slices"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+const (
+	// The head is recent within maxHeadAgeSlots, and its justified slot within maxJustifiedAgeSlots (SYNC-ROUND-2).
+	maxHeadAgeSlots      = 2
+	maxJustifiedAgeSlots = 4
+	// Peers' horizons count only while the justified slot is within maxHorizonAgeSlots. After an outage, a false one could not be refuted.
+	maxHorizonAgeSlots = 8
+)
+
+// completesPass implements step 2 of SYNC-ROUND-1. A status from before a pause or a clock step says nothing about the present (SYNC-ROUND-4).
+func (s *Syncer) completesPass(peer wire.PeerStatus) bool {
+	return peer.IsLive() && peer.ReceivedAt >= s.passes.periodStart && !s.needsFetch(&peer) && !s.isUnusableHead(&peer.Head)
+}
+
+// listVouchingMembers also sets finished.isStale. latest has the peers' current statuses.
+func (s *Syncer) listVouchingMembers(finished *pass, latest []wire.PeerStatus) map[uint64]bool {
+	vouching := map[uint64]bool{s.OwnMember: s.HasSyncedMarker()}
+	finished.isStale = map[types.EdKey]bool{}
+	for _, peer := range finished.peers {
+		later := peer
+		if index := slices.IndexFunc(latest, func(other wire.PeerStatus) bool { return other.Key == peer.Key }); index >= 0 {
+			later = latest[index]
+		}
+		if !s.completesPass(peer) || !later.IsEstablished {
+			continue
+		}
+		if peer.IsEstablished && s.isFresh(&peer) || s.isFresh(&later) && !s.needsFetch(&later) {
+			vouching[peer.Member] = true
+		} else {
+			finished.isStale[peer.Key] = true
+		}
+	}
+	return vouching
+}
+
+// findExit evaluates SYNC-ROUND-2. It returns the cause for becoming ready, or else whether only a condition on stake is unmet.
+func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacksStake bool) {
+	authenticated, survey := s.listAuthenticatedPeers(), s.SurveyPeers()
+	live := slices.DeleteFunc(slices.Clone(authenticated), func(peer wire.PeerStatus) bool { return !peer.IsLive() })
+	view, now, isConfigured := s.Chain.GetView(), s.Clock.Now(), s.Network.IsConfigured()
+	committee := view.HeadState.Committee
+	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && !slices.ContainsFunc(finished.peers, s.completesPass) {
+		return "", false
+	}
+	if isConfigured && s.findIsolation(survey) != "" || survey.aheadStake > survey.TotalStake/3 {
+		return "", true
+	}
+	isFinalizing := !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxHorizonAgeSlots, now)
+	if s.isMostStakeUnusable(live, committee) || isFinalizing && isMostReadyStakeAhead(live, committee, view.Horizon) {
+		return "", true
+	}
+	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
+	if isRecent && !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxJustifiedAgeSlots, now) {
+		return "the head is recent and certified", false
+	}
+
+	// No recent certificate vouches for the head, so members must.
+	vouching := s.listVouchingMembers(finished, live)
+	hasVouchingStake := func() bool {
+		return !isConfigured || committee.SumMemberStakes(vouching) > committee.GetTotalStake()/3 || s.isVouchingWaived()
+	}
+	if !hasVouchingStake() {
+		return "", true
+	}
+	if isConfigured && finished.startedAt < s.passes.firstStatusAt+s.getDuration(1) {
+		return "", false
+	}
+	if isRecent {
+		return "the head is recent", false
+	}
+	better := s.listMembersAhead(authenticated)
+	maps.DeleteFunc(vouching, func(member uint64, _ bool) bool { return better[member] })
+	if !hasVouchingStake() {
+		return "", true
+	}
+	if !s.HasSyncedMarker() || hasImported || slices.ContainsFunc(s.fetches, s.delaysExit) {
+		return "", false
+	}
+
+	if 3*committee.SumMemberStakes(better) >= committee.GetTotalStake() {
+		return "", true
+	}
+	return "no members with a third of the stake have a better head", false
+}
+
+func (s *Syncer) isVouchingWaived() bool {
+	defer s.lock()()
+	return s.AssumeSynced && !s.wasReady
+}
+
+// isMostStakeUnusable reports whether members with most of the sampled stake announce only heads that this node cannot import.
+func (s *Syncer) isMostStakeUnusable(live []wire.PeerStatus, committee *state.Committee) bool {
+	sampled, usable := map[uint64]bool{}, map[uint64]bool{}
+	for _, peer := range live {
+		sampled[peer.Member] = true
+		usable[peer.Member] = usable[peer.Member] || !s.isUnusableHead(&peer.Head)
+	}
+	return 2*committee.SumMemberStakes(usable) < committee.SumMemberStakes(sampled)
+}
+
+// isMostReadyStakeAhead reports whether members with most of the ready members' stake have finalized beyond horizon.
+func isMostReadyStakeAhead(live []wire.PeerStatus, committee *state.Committee, horizon uint64) bool {
+	ready, ahead := map[uint64]bool{}, map[uint64]bool{}
+	for _, peer := range live {
+		if peer.IsReady {
+			ready[peer.Member] = true
+			ahead[peer.Member] = ahead[peer.Member] || peer.FinalizedHorizon > horizon
+		}
+	}
+	return 2*committee.SumMemberStakes(ahead) > committee.SumMemberStakes(ready)
+}
+
+// listMembersAhead returns the members with a peer whose status calls for a fetch.
+func (s *Syncer) listMembersAhead(peers []wire.PeerStatus) map[uint64]bool {
+	members := map[uint64]bool{}
+	for _, peer := range peers {
+		if s.needsFetch(&peer) {
+			members[peer.Member] = true
+		}
+	}
+	return members
+}
+
+// endSyncing writes syncedFlag and makes the node ready, unless the pass's period has ended (SYNC-ROUND-4).
+// The write may wait for the disk, so it runs without the mutex and the check is repeated after it.
+func (s *Syncer) endSyncing(cause string) {
+	if s.getPeriodStart() != s.passes.periodStart {
+		return
+	}
+	s.writeSyncedMarker()
+	defer s.lock()()
+	s.refreshState()
+	if s.state == Syncing && s.periodStart == s.passes.periodStart {
+		s.wasReady = true
+		s.setState(Ready, cause)
+	}
+}

@@ -1,0 +1,91 @@
+package syncer
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
+	"puddlewick.example/puddlewick/clients/coot/internal/types"
+	"puddlewick.example/puddlewick/clients/coot/internal/wire"
+)
+
+// readinessFixture is a node of member 0 with the synced marker and an old head. Each of the four members has a quarter of the stake.
+type readinessFixture struct{ *pauseFixture }
+
+func newReadinessFixture(t *testing.T) readinessFixture {
+	f := readinessFixture{newPauseFixture(t, true)}
+	f.syncer.AssumeSynced = false
+	return f
+}
+
+// runSlots delivers a status of each of members in each slot. It has the node's head and clock, unless edit changes them.
+func (f readinessFixture) runSlots(slotCount int, edit func(*wire.PeerStatus), members ...uint64) {
+	for range slotCount {
+		f.advanceClock(1)
+		for _, member := range members {
+			f.receiveStatus(wire.PeerStatus{Key: types.EdKey{byte(member)}, Member: member, IsEstablished: true})
+			edit(&f.statuses[len(f.statuses)-1])
+		}
+		f.syncer.Tick()
+		f.syncer.Step(f.t.Context())
+	}
+}
+
+func (f readinessFixture) expectState(expected State) {
+	f.t.Helper()
+	if state := f.syncer.GetState(); state != expected {
+		f.t.Fatalf("state=%s at clock_slot=%d, expected %s", state, f.syncer.getClockSlot(), expected)
+	}
+}
+
+func keepStatus(*wire.PeerStatus) {}
+
+func delayBySlots(slotCount uint64) func(*wire.PeerStatus) {
+	return func(peer *wire.PeerStatus) { peer.ClockMs -= slotCount * 6000 }
+}
+
+func TestOnlyFreshEstablishedStakeVouches(t *testing.T) {
+	for name, edit := range map[string]func(*wire.PeerStatus){
+		"delayed status": delayBySlots(3),
+		"joining peer":   func(peer *wire.PeerStatus) { peer.IsEstablished = false },
+		"quarter":        func(peer *wire.PeerStatus) { peer.Member = 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReadinessFixture(t)
+			f.runSlots(4, edit, 1)
+			f.expectState(Syncing)
+			f.runSlots(1, keepStatus, 1)
+			f.expectState(Ready)
+		})
+	}
+}
+
+func TestReadinessEndsWithItsEvidence(t *testing.T) {
+	moveAhead := func(peer *wire.PeerStatus) { peer.Head = types.BlockHeader{Slot: 9, Height: minAheadDistance} }
+	for name, test := range map[string]struct {
+		edit     func(*wire.PeerStatus)
+		members  []uint64
+		expected State
+	}{
+		"no current peer":  {delayBySlots(6), []uint64{1}, Syncing},
+		"half is ahead":    {moveAhead, []uint64{1, 2}, Syncing},
+		"quarter is ahead": {moveAhead, []uint64{1}, Ready},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newReadinessFixture(t)
+			f.runSlots(2, keepStatus, 1)
+			f.expectState(Ready)
+			f.runSlots(3, test.edit, test.members...)
+			f.expectState(test.expected)
+		})
+	}
+}
+
+func TestCertificateEndsReadinessWithoutATick(t *testing.T) {
+	f, network := newReadinessFixture(t), testchain.New(t, 1, 1)
+	f.runSlots(2, keepStatus, 1)
+	missing := network.Extend(network.Genesis, pauseSlots, types.BlockBody{})
+	f.syncer.Chain.HandleCertificate(&network.ExtendCertified(missing).Body.Certificates[0], missing.State.Committee)
+	f.expectState(Ready)
+	f.advanceClock(proofTimeoutSlots)
+	f.expectState(Syncing)
+}
