@@ -52,7 +52,9 @@ func (s *Syncer) classifyPeers(isLenient bool) (usable, excluded []wire.PeerStat
 // listPeers returns the peers to fetch from, best head first.
 func (s *Syncer) listPeers() []wire.PeerStatus {
 	usable, excluded := s.classifyPeers(s.lacksStake.Load())
-	if len(usable) == 0 && len(excluded) > 0 {
+	// While a proof is waiting, a peer without its source replaces no excluded one.
+	isWaiting := s.Chain.GetView().Waiting != nil
+	if len(excluded) > 0 && !slices.ContainsFunc(usable, func(peer wire.PeerStatus) bool { return !isWaiting || s.needsWaitingSource(&peer) }) {
 		usable, _ = s.classifyPeers(true)
 	}
 	return usable

@@ -3,6 +3,8 @@ package syncer
 import (
 	"testing"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/chain"
+	"puddlewick.example/puddlewick/clients/coot/internal/memstore"
 	"puddlewick.example/puddlewick/clients/coot/internal/testchain"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
@@ -88,4 +90,17 @@ func TestCertificateEndsReadinessWithoutATick(t *testing.T) {
 	f.expectState(Ready)
 	f.advanceClock(proofTimeoutSlots)
 	f.expectState(Syncing)
+}
+
+func TestExcludedPeerIsUsedIfNoOtherHasTheWaitingSource(t *testing.T) {
+	f, network := newReadinessFixture(t), testchain.New(t, 1, 1)
+	blocks := extendChain(network, network.Open(new(memstore.Store), chain.Options{}), network.Genesis, 3)
+	f.syncer.Chain.HandleCertificate(&blocks[2].Body.Certificates[0], network.Genesis.State.Committee)
+	server := wire.PeerStatus{Key: types.EdKey{2}, Member: 2, Status: types.Status{FinalizedHorizon: 1}}
+	f.receiveStatus(wire.PeerStatus{Key: types.EdKey{1}, Member: 1})
+	f.receiveStatus(server)
+	f.syncer.excludePeer(&server, false, wire.ErrTimeout)
+	if peerCount := len(f.syncer.listPeers()); peerCount != 2 {
+		t.Fatalf("SYNC-ROUND-3: peer_count=%d, expected 2", peerCount)
+	}
 }
