@@ -133,13 +133,13 @@ func (d *discovery) runSlotDuties(c *peerCounts, isStalled bool, survey syncer.C
 	if (isRetryDue || phase%epochSlots == 0) && len(c.live) > 0 {
 		go d.requestPeers(d.ctx, c.live[rand.IntN(len(c.live))])
 	}
-	unneeded := c.outbound[:max(0, len(c.outbound)-d.TargetPeers)]
-	if d.Core.IsReady() && survey.IsUnanimous && !survey.NeedsSamples && len(c.extra) > 0 {
-		unneeded = append(slices.Clip(unneeded), c.extra[0])
-	}
-	if isStalled || d.Core.IsReady() && !d.Core.Chain.GetCurrentVersion().HasBlockProofs() {
+	needsReach := isStalled || d.Core.IsReady() && !d.Core.Chain.GetCurrentVersion().HasBlockProofs()
+	if needsReach {
 		d.dialUnreachedMembers()
-		unneeded = d.listDispensable(unneeded)
+	}
+	unneeded := d.appendSurplus(nil, c.outbound, len(c.outbound)-d.TargetPeers, needsReach)
+	if d.Core.IsReady() && survey.IsUnanimous && !survey.NeedsSamples {
+		unneeded = d.appendSurplus(unneeded, c.extra, 1, needsReach)
 	}
 	for _, s := range unneeded {
 		go d.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonNotNeeded})
@@ -249,15 +249,24 @@ func (d *discovery) dialUnreachedMembers() {
 	}
 }
 
-// listDispensable returns the surplus sessions without which the reached stake stays above a third (NET-PEERS-7).
-func (d *discovery) listDispensable(surplus []*session) (dispensable []*session) {
+// appendSurplus appends up to count candidates to surplus. With needsReach it skips those whose loss
+// would lower the reached stake and leave at most a third (NET-PEERS-7).
+func (d *discovery) appendSurplus(surplus, candidates []*session, count int, needsReach bool) []*session {
 	var keys []types.EdKey
 	for _, s := range surplus {
-		if stakes := d.Core.Sync.SurveyStakes(append(keys, s.key)...); syncer.IsAboveOneThird(stakes.ReachedStake, stakes.TotalStake) {
-			dispensable, keys = append(dispensable, s), append(keys, s.key)
+		keys = append(keys, s.key)
+	}
+	for _, s := range candidates {
+		if count <= 0 {
+			break
+		}
+		before, after := d.Core.Sync.SurveyStakes(keys...), d.Core.Sync.SurveyStakes(append(keys, s.key)...)
+		if !needsReach || after.ReachedStake == before.ReachedStake || syncer.IsAboveOneThird(after.ReachedStake, after.TotalStake) {
+			surplus, keys = append(surplus, s), append(keys, s.key)
+			count--
 		}
 	}
-	return dispensable
+	return surplus
 }
 
 func (n *Network) requestPeers(ctx context.Context, s *session) {
