@@ -79,6 +79,8 @@ type FeedPage struct {
 	NextCursor Cursor
 	// IsComplete reports that the node has reached the end of its finalized chain.
 	IsComplete bool
+	// FinalizedSlot is that end, in a proved page. Pool.CheckAbsence tells whether the node is behind.
+	FinalizedSlot uint64
 }
 
 // GetFeedPage returns up to limit (1 to MaxBatchSize) finalized transfers from or

@@ -22,7 +22,7 @@ func (v *Verifier) GetFeedPage(ctx context.Context, client *Client, member uint6
 	if err != nil {
 		return FeedPage{}, err
 	}
-	page := FeedPage{NextCursor: cursor}
+	page := FeedPage{NextCursor: cursor, FinalizedSlot: finalized.Slot}
 	for block, err := range v.ReadBlocks(ctx, client, ids) {
 		if err != nil {
 			return FeedPage{}, err

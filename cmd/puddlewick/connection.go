@@ -30,6 +30,7 @@ type connectionFlags struct {
 	keyPaths                []string
 	outboxPath              string
 	ownNodeCount            int // As in sdk.Options.
+	allowHistoryGap         bool
 }
 
 // addNetworkFlags defines --devnet and --network-dir, for a command that works offline.
@@ -55,11 +56,12 @@ func addConnectionFlags(command *cobra.Command) *connectionFlags {
 	return flags
 }
 
-// addOutboxFlags also defines --key and --outbox.
+// addOutboxFlags also defines --key, --outbox and --allow-history-gap.
 func addOutboxFlags(command *cobra.Command) *connectionFlags {
 	flags := addConnectionFlags(command)
 	command.Flags().StringArrayVar(&flags.keyPaths, "key", nil, "`path` of an account key file, or of a directory of *.key files; may be repeated")
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`; created if it does not exist")
+	command.Flags().BoolVar(&flags.allowHistoryGap, "allow-history-gap", false, "accept new payments although the nodes have pruned transfers of the member that the outbox lacks; their UETRs can then be paid again")
 	return flags
 }
 
@@ -161,7 +163,7 @@ func (c *connection) getOutboxPath() string {
 
 // newOutboxOptions uses the nodes of the member that owns account, and writes warnings to log.
 func (c *connection) newOutboxOptions(account uint64, log io.Writer) (options outbox.Options, err error) {
-	options = outbox.Options{Config: c.network.Config, Logger: slog.New(slog.NewTextHandler(log, nil))}
+	options = outbox.Options{Config: c.network.Config, AllowHistoryGap: c.allowHistoryGap, Logger: slog.New(slog.NewTextHandler(log, nil))}
 	options.Keys, err = sdk.OpenKeyFiles(c.keyPaths...)
 	if err != nil {
 		return options, err

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -90,13 +89,19 @@ func (g *Gateway) waitForStage(ctx context.Context, batch []outbox.Payment, stag
 	return g.Outbox.WaitFor(ctx, batch, stage)
 }
 
+// getLagLimit returns the time as of which a gateway that is not behind has read the chain.
+func (g *Gateway) getLagLimit() time.Time {
+	return time.Now().Add(-maxLagSlots * time.Duration(g.Config.SlotDurationMs) * time.Millisecond)
+}
+
 func (g *Gateway) getHealth(writer http.ResponseWriter, request *http.Request) error {
-	err := g.probeNodes(request.Context())
+	ctx, cancel := context.WithTimeout(request.Context(), nodeTimeout)
+	defer cancel()
+	err := g.probeNodes(ctx)
 	if err == nil {
-		// A lookup also needs a readable outbox that has caught up with the feed.
-		_, err = g.findPayments(request.Context(), sdk.NewUETR(), isIncoming)
+		err = g.Outbox.CheckCurrent(ctx, g.getLagLimit())
 	}
-	if !errors.Is(err, gatewayapi.ErrPaymentNotFound) {
+	if err != nil {
 		return gatewayapi.NewError(gatewayapi.ErrUnavailable, "%v", err)
 	}
 	statistics := g.Outbox.GetStatistics()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"time"
 
 	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
 	"puddlewick.example/puddlewick/internal/paymentfile"
@@ -18,15 +19,13 @@ import (
 // errPageReady ends FollowFeed.
 var errPageReady = errors.New("the page is ready")
 
-func isIncoming(result outbox.Result) bool { return result.IsIncoming }
-
 func (g *Gateway) getIncomingPayments(writer http.ResponseWriter, request *http.Request) error {
 	p := newParameters(request)
 	uetr := p.parseUETR()
 	if p.err != nil {
 		return p.err
 	}
-	results, err := g.findPayments(request.Context(), uetr, isIncoming)
+	results, err := g.findPayments(request.Context(), uetr, outbox.Filter{IsIncoming: true})
 	if err != nil {
 		return err
 	}
@@ -69,22 +68,42 @@ func (g *Gateway) listCredits(writer http.ResponseWriter, request *http.Request)
 func (g *Gateway) readCredits(ctx context.Context, member uint64, cursor sdk.Cursor, limit int, isWaiting bool) (gatewayapi.CreditPage, error) {
 	ctx, cancel := g.monitor.cancelOnOutage(ctx)
 	defer cancel()
-	feedPage, err := g.Nodes.GetFeedPage(ctx, member, cursor, limit)
-	page := g.selectCredits(feedPage, limit)
-	if err != nil || len(page.Data) > 0 || !page.IsComplete || !isWaiting {
+	deadline := time.Now().Add(pollTimeout)
+	page, err := g.readCreditPage(ctx, member, cursor, limit)
+	isAtEnd := errors.Is(err, sdk.ErrInconclusive) || err == nil && len(page.Data) == 0 && page.IsComplete
+	if !isAtEnd || !isWaiting {
 		return page, err
 	}
-	ctx, cancelPoll := context.WithTimeoutCause(ctx, pollTimeout, errPageReady)
+	pollContext, cancelPoll := context.WithDeadlineCause(ctx, deadline, errPageReady)
 	defer cancelPoll()
-	err = g.Nodes.FollowFeed(ctx, member, page.NextCursor, func(feedPage sdk.FeedPage) error {
+	err = g.Nodes.FollowFeed(pollContext, member, page.NextCursor, func(feedPage sdk.FeedPage) error {
 		page = g.selectCredits(feedPage, limit)
 		if len(page.Data) > 0 {
 			return errPageReady
 		}
 		return nil
 	})
-	if errors.Is(err, errPageReady) || errors.Is(context.Cause(ctx), errPageReady) {
+	switch {
+	case len(page.Data) > 0:
 		return page, nil
+	case errors.Is(context.Cause(pollContext), errPageReady):
+		return g.readCreditPage(ctx, member, page.NextCursor, limit)
+	}
+	return page, err
+}
+
+// readCreditPage calls a page complete only if its node is not behind. It fails in place of an empty one.
+func (g *Gateway) readCreditPage(ctx context.Context, member uint64, cursor sdk.Cursor, limit int) (gatewayapi.CreditPage, error) {
+	feedPage, err := g.Nodes.GetFeedPage(ctx, member, cursor, limit)
+	if err != nil {
+		return gatewayapi.CreditPage{NextCursor: cursor}, err
+	}
+	page := g.selectCredits(feedPage, limit)
+	if page.IsComplete {
+		err = g.Nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: g.getLagLimit(), FinalizedSlot: feedPage.FinalizedSlot})
+	}
+	if err != nil && len(page.Data) > 0 {
+		page.IsComplete, err = false, nil
 	}
 	return page, err
 }

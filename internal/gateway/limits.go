@@ -25,6 +25,9 @@ const (
 	maxFeedReaderCount = 64
 	defaultPageSize    = 1000
 
+	// maxLagSlots without a finality proof do not fail the health check or an empty page of credits, so that a missed slot does not.
+	maxLagSlots = 4
+
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute
 	// transferTimeout bounds the transfer of a JSON body, and fileTimeout that of a file or a report.

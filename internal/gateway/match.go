@@ -56,7 +56,7 @@ func (g *Gateway) matchPayment(ctx context.Context, claimed paymentfile.Payment)
 		InstructionID: details.InstructionID, EndToEndID: details.EndToEndID, TransactionID: details.TransactionID,
 	}
 	// Any member can put any UETR on a transfer, so only the named sender's counts.
-	results, err := g.findPayments(ctx, claimed.UETR, func(result outbox.Result) bool { return result.IsIncoming && result.Sender == claimed.Sender })
+	results, err := g.findPayments(ctx, claimed.UETR, outbox.Filter{IsIncoming: true, Sender: &claimed.Sender})
 	if errors.Is(err, gatewayapi.ErrPaymentNotFound) {
 		return match, nil
 	}

@@ -65,10 +65,11 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 	if p.err != nil {
 		return p.err
 	}
-	isSelected := func(result outbox.Result) bool {
-		return result.IsOutgoing && (!p.query.Has("sender") || result.Sender == sender)
+	filter := outbox.Filter{IsOutgoing: true}
+	if p.query.Has("sender") {
+		filter.Sender = &sender
 	}
-	results, err := g.findPayments(request.Context(), uetr, isSelected)
+	results, err := g.findPayments(request.Context(), uetr, filter)
 	if err != nil {
 		return err
 	}
@@ -85,26 +86,15 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 }
 
 // findPayments returns at least one result, or gatewayapi.ErrPaymentNotFound.
-func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, isSelected func(outbox.Result) bool) ([]outbox.Result, error) {
+func (g *Gateway) findPayments(ctx context.Context, uetr sdk.UETR, filter outbox.Filter) ([]outbox.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
 	defer cancel()
-	results, err := g.Outbox.Lookup(ctx, uetr)
-	if err == nil && !slices.ContainsFunc(results, isSelected) {
-		// Lookup catches up with the chain only if it knows no payment at all with uetr.
-		err = g.Outbox.CatchUp(ctx)
-		if err == nil {
-			results, err = g.Outbox.Lookup(ctx, uetr)
-		}
-	}
-	if err != nil && !errors.Is(err, outbox.ErrUnknownUETR) {
-		return nil, err
-	}
-	results = slices.DeleteFunc(results, func(result outbox.Result) bool { return !isSelected(result) })
-	if len(results) == 0 {
+	results, err := g.Outbox.LookupFiltered(ctx, uetr, filter)
+	if errors.Is(err, outbox.ErrUnknownUETR) {
 		return nil, gatewayapi.NewError(gatewayapi.ErrPaymentNotFound,
 			"neither this gateway nor the finalized chain has such a payment with uetr=%s; it may still be on its way, so pay it only under the same UETR", uetr)
 	}
-	return results, nil
+	return results, err
 }
 
 func (g *Gateway) writePayment(writer http.ResponseWriter, result outbox.Result, receivedAt time.Time) error {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"io"
@@ -29,7 +30,7 @@ func classifyError(err error) *gatewayapi.Error {
 		return gatewayapi.NewError(gatewayapi.ErrConflict, "%v", err)
 	case isRefusedPayment || isRefusedFile:
 		return gatewayapi.NewError(gatewayapi.ErrInvalidPayment, "%v", err)
-	case sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable):
+	case sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) && !errors.Is(err, context.DeadlineExceeded):
 		return gatewayapi.NewError(gatewayapi.ErrNoHistory, "%v; this does not show that a payment was not made", err)
 	case errors.Is(err, outbox.ErrDamaged) || errors.Is(err, sdk.ErrKeyNotFound) || sdk.IsPermanent(err):
 		return gatewayapi.NewError(gatewayapi.ErrInternal, "%v; %s", err, retryAdvice)

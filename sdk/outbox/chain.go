@@ -22,9 +22,13 @@ type link struct {
 	// nodeNumber is that of the last node that acknowledged its submission.
 	nodeNumber               uint16
 	isSigned, isAcknowledged bool
+	// isCancellation is set if the transfer cancels entry.
+	isCancellation bool
 }
 
 func (l *link) isForeign() bool { return l.foreign != nil }
+
+func (l *link) isSignable() bool { return !l.isForeign() && l.isCancellation == l.entry.isCancelled }
 
 func (l *link) getUETR() UETR {
 	if l.isForeign() {
@@ -45,6 +49,7 @@ type chain struct {
 	queuedCount int
 	// releasedSequence is that of the last payment that is to be sent.
 	releasedSequence uint64
+	sendCheck
 
 	// The head includes the first includedCount links, and the current node has the first heldCount.
 	includedCount, heldCount int
@@ -87,6 +92,14 @@ func (c *chain) buildTransfer(e *entry, position int) types.Transfer {
 	return e.buildTransfer(c.getNonce(position), c.getPreviousHash(position))
 }
 
+// buildLinkTransfer returns the transfer of l, which is not foreign.
+func (c *chain) buildLinkTransfer(l *link, position int) types.Transfer {
+	if l.isCancellation {
+		return l.entry.buildCancellation().buildTransfer(c.getNonce(position), c.getPreviousHash(position))
+	}
+	return c.buildTransfer(l.entry, position)
+}
+
 // findPosition returns -1 if l has been finalized or replaced.
 func (c *chain) findPosition(l *link) int {
 	position := c.getPosition(l.id.Nonce())
@@ -96,10 +109,10 @@ func (c *chain) findPosition(l *link) int {
 	return position
 }
 
-// hasReleasedWaiting reports whether the first payment without a link is to be sent.
+// hasReleasedWaiting reports whether the first payment without a link is to be sent, and has passed its sendCheck.
 func (c *chain) hasReleasedWaiting() bool {
 	c.trimWaiting()
-	return len(c.waiting) > 0 && c.waiting[0].sequence <= c.releasedSequence
+	return len(c.waiting) > 0 && c.waiting[0].sequence <= c.checkedSequence
 }
 
 func (c *chain) trimWaiting() {
@@ -117,7 +130,8 @@ func (c *chain) deriveLinks(linkCount int) {
 		if c.attachToForeign(e) {
 			continue
 		}
-		e.link = &link{id: c.buildTransfer(e, len(c.links)).ID(), entry: e}
+		e.link, e.isConflict = &link{entry: e, isCancellation: e.isCancelled}, e.isCancelled
+		e.link.id = c.buildLinkTransfer(e.link, len(c.links)).ID()
 		c.links = append(c.links, e.link)
 	}
 }
@@ -187,8 +201,10 @@ func (o *Outbox) handleQueued(e *entry) {
 // releasePayment has e sent, after its sender's earlier payments.
 func (o *Outbox) releasePayment(e *entry) {
 	c := o.chains[e.Sender]
-	c.releasedSequence = max(c.releasedSequence, e.sequence)
-	o.followMember(c.account.Member)
+	if e.sequence > c.releasedSequence {
+		c.releasedSequence, c.releaseTime = e.sequence, o.commandTime
+	}
+	o.followMember(o.getChainMember(c))
 	o.scheduleChain(c)
 }
 
@@ -252,13 +268,14 @@ func (o *Outbox) adoptTransfer(c *chain, signed *types.SignedTransfer, hash type
 	if position < len(c.links) && c.links[position].id.Hash() == hash {
 		return position
 	}
-	e := o.store.findQueued(transfer.Reference, transfer.Sender)
+	payment := newPayment(transfer)
+	e := o.store.findQueued(payment.UETR, transfer.Sender)
 	if e != nil && e.link != nil && e.link.id.Nonce() < transfer.Nonce {
 		e = nil // Other software has used its UETR twice.
 	}
 	l := &link{id: types.NewTransferID(transfer.Sender, transfer.Nonce, hash)}
 	if e == nil || c.buildTransfer(e, position) != *transfer {
-		l.foreign = new(newPayment(transfer))
+		l.foreign = new(payment)
 	}
 	// previous_hash has only 8 bytes. A node that could invent transfers, or merely reorder the queue, could find two
 	// chains with one hash. So every transfer needs a signature, except the one that deriveLinks would add next.
@@ -276,8 +293,8 @@ func (o *Outbox) adoptTransfer(c *chain, signed *types.SignedTransfer, hash type
 	if c.foreign == nil {
 		c.foreign = map[UETR]*link{}
 	}
-	if _, exists := c.foreign[transfer.Reference]; !exists {
-		c.foreign[transfer.Reference] = l
+	if _, exists := c.foreign[payment.UETR]; !exists {
+		c.foreign[payment.UETR] = l
 	}
 	if e != nil {
 		c.attachToForeign(e)

@@ -49,6 +49,7 @@ type entry struct {
 	isConflict   bool
 	isUnverified bool // At StageFinalized, the details of link are unknown.
 	isWaiting    bool // It is in chain.waiting.
+	isCancelled  bool // It is in metadata.Cancelled.
 }
 
 func (e *entry) getStatus() sdk.TransferStatus {
@@ -297,7 +298,7 @@ func (o *Outbox) startDelivery(ctx context.Context, d *delivery, isReleased bool
 		}
 		e.deliveries = prependUnfinished(e.deliveries, onlyThis)
 		c := o.chains[e.Sender]
-		o.followMember(c.account.Member)
+		o.followMember(o.getChainMember(c))
 		if isReleased && c.failure != nil {
 			c.failure, c.isBlocked = nil, false
 		}

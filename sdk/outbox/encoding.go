@@ -25,14 +25,16 @@ type record struct {
 	index  uint64       // In the block.
 	result uint8
 	// movesTip is set if it was its sender's next transfer when it was written. It is not
-	// for an incoming transfer, nor for a copy that adds a digest.
+	// for an incoming transfer, for one after a gap, nor for a copy that adds a digest.
 	movesTip bool
 	// hasConflictingClaim is set if its claim has other details than the queued payment. It is not stored.
 	hasConflictingClaim bool
 }
 
 func newPayment(transfer *types.Transfer) Payment {
-	return Payment{UETR: transfer.Reference, Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, ExpirySlot: decodeExpiry(transfer.ExpirySlot)}
+	payment := Payment{UETR: transfer.Reference, Sender: transfer.Sender, Recipient: transfer.Recipient, Amount: transfer.Amount, ExpirySlot: decodeExpiry(transfer.ExpirySlot)}
+	payment.UETR = payment.convertReference()
+	return payment
 }
 
 // metadata is the SSZ payload of a snapshotFrame or, with only what has changed, of a metadataFrame.
@@ -43,6 +45,8 @@ type metadata struct {
 	Pin          sdk.Pin        `json:"pin"`
 	Members      []memberState  `json:"members" limit:"256"`
 	Accounts     []accountState `json:"accounts" limit:"268435456"`
+	// Cancelled has the queued payments whose UETR another account of their member has finalized.
+	Cancelled []UETR `json:"cancelled" limit:"268435456"`
 }
 
 // memberState tells how far the outbox has read the finalized chain for a member.
@@ -51,9 +55,10 @@ type memberState struct {
 	// The first slots that are unread for outgoing and for incoming transfers.
 	OutgoingSlot uint64 `json:"outgoing_slot"`
 	IncomingSlot uint64 `json:"incoming_slot"`
-	// A gap is earlier history that no node had.
-	HasOutgoingGap bool `json:"has_outgoing_gap"`
-	HasIncomingGap bool `json:"has_incoming_gap"`
+	// OutgoingGap, unless empty, has the first unread transfer of each account whose tip is behind OutgoingSlot.
+	OutgoingGap sdk.SlotRange `json:"outgoing_gap"`
+	// IncomingGaps are the unread slots before IncomingSlot, in ascending order. The slice is immutable.
+	IncomingGaps []sdk.SlotRange `json:"incoming_gaps" limit:"64"`
 }
 
 // accountState is what the outbox knows of an account. With only Index set, it is true of any account at its opening.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -14,7 +15,8 @@ import (
 // maxBatchPayments keeps a batch, which is written as one frame with its claims, within a frame's 32-bit length.
 const maxBatchPayments = 25_000_000
 
-// Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers.
+// Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers,
+// and after two slots if none can show that a payment is new.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 	return (&admission{Outbox: o, batch: batch}).collectResults(ctx)
 }
@@ -25,6 +27,7 @@ func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 // state. Refusals are returned as PaymentErrors. It needs a node only for the first payment of a member,
 // or for an account that it has not seen, and then retries until ctx ends. After an error without
 // ErrPossiblyQueued, this call has stored nothing.
+// While neither the outbox nor any node has some of the member's transfers, a new payment gives sdk.ErrHistoryUnavailable.
 func (o *Outbox) Enqueue(ctx context.Context, batch []Payment) ([]Result, error) {
 	return (&admission{Outbox: o, batch: batch, isStored: true}).collectResults(ctx)
 }
@@ -51,15 +54,19 @@ type admission struct {
 	*Outbox
 	batch                 []Payment
 	isStored, isKnownOnly bool
+	requestTime           time.Time
 
 	// What the loop lacks before it can decide.
-	needsOwners  bool
-	staleMembers map[uint64]bool
-	missingKeys  map[uint64]types.EdKey
+	needsOwners    bool
+	highestAccount uint64 // Of those whose owner it lacks.
+	staleMembers   map[uint64]bool
+	missingKeys    map[uint64]types.EdKey
 	// What was fetched for it.
 	hasOwners      bool
 	checkedMembers map[uint64]bool
 	keys           map[uint64]*accountQuery
+	// gapError, unless nil, is why no payment can be shown to be new.
+	gapError error
 
 	isNew   []bool
 	results []Result // Nil if the caller needs none.
@@ -78,6 +85,8 @@ func (a *admission) hasNeeds() bool {
 	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0
 }
 
+func (a *admission) isBlockedByGap() bool { return a.gapError != nil && slices.Contains(a.isNew, true) }
+
 func (a *admission) admitPayments(ctx context.Context) error {
 	if len(a.batch) == 0 {
 		return nil
@@ -85,6 +94,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	if len(a.batch) > maxBatchPayments {
 		return fmt.Errorf("the batch has %d payments, expected at most %d", len(a.batch), maxBatchPayments)
 	}
+	a.requestTime = time.Now()
 	err := a.execute(ctx, a.decideBatch)
 	for err == nil && a.hasNeeds() {
 		err = a.fetchNeeds(ctx)
@@ -94,6 +104,9 @@ func (a *admission) admitPayments(ctx context.Context) error {
 	}
 	if err == nil && len(a.refusals) > 0 {
 		return a.refusals
+	}
+	if err == nil && a.isBlockedByGap() {
+		return a.gapError
 	}
 	if a.synced == nil {
 		return err
@@ -128,7 +141,7 @@ func (a *admission) decideBatch() error {
 			a.setResult(index, a.results[firstIndex].TransferStatus, false)
 		}
 	}
-	if a.hasNeeds() || len(a.refusals) > 0 || !a.isStored {
+	if a.hasNeeds() || len(a.refusals) > 0 || a.isBlockedByGap() || !a.isStored {
 		return nil
 	}
 	return a.storeBatch()
@@ -230,34 +243,47 @@ func (a *admission) checkNewPayment(payment Payment, others []Result) error {
 	accountCount := max(a.store.accountCount, uint64(len(a.verifier.GetOwners())))
 	owner, isKnown := a.findOwner(payment.Sender)
 	if !isKnown || payment.Recipient >= accountCount {
-		a.needsOwners = !a.hasOwners
 		role, account := "recipient", payment.Recipient
 		if !isKnown {
 			role, account = "sender", payment.Sender
 		}
+		a.requestOwner(account)
 		return fmt.Errorf("%w: %s=%d, expected an index below %d; a new account can be used once its opening is finalized", ErrUnknownAccount, role, account, accountCount)
 	}
 	// A UETR is end-to-end: a bank may pass on, under the same UETR, a payment that it received.
 	for _, other := range others {
 		otherOwner, isKnown := a.findOwner(other.Sender)
-		a.needsOwners = a.needsOwners || !isKnown && !a.hasOwners
+		if !isKnown {
+			a.requestOwner(other.Sender)
+		}
 		if !isKnown || otherOwner.Member == owner.Member || a.store.findAccount(other.Sender).IsSender || !other.Finalized {
 			return describeConflict(payment, other.Payment)
 		}
 	}
-	if !a.current[owner.Member] && !a.checkedMembers[owner.Member] {
+	query := a.keys[payment.Sender]
+	// Only the configuration or a key makes a member the bank's own. A request can name any account.
+	isOwn := a.followed[owner.Member] || query != nil && query.keyError == nil
+	// A stored payment is checked again before it is sent (sendCheck).
+	isCurrent := a.isStored && a.current[owner.Member] && len(a.getOutgoingCoverage([]uint64{owner.Member}, a.requestTime, a.isGapAccepted).Gaps) == 0
+	if isOwn && !isCurrent && !a.checkedMembers[owner.Member] {
 		a.staleMembers = setElement(a.staleMembers, owner.Member, true)
 	}
 	if payment.hasDigest() {
 		a.findTagKey(payment.Sender)
 	}
-	if query := a.keys[payment.Sender]; query != nil {
+	if query != nil {
 		return query.keyError
 	}
 	if a.signers[payment.Sender] == nil {
 		a.missingKeys = setElement(a.missingKeys, payment.Sender, owner.PublicKey)
 	}
 	return nil
+}
+
+// requestOwner notes that the loop needs the owner of account, or a proof that it does not exist.
+func (a *admission) requestOwner(account uint64) {
+	a.needsOwners = a.needsOwners || !a.hasOwners || account > a.highestAccount
+	a.highestAccount = max(a.highestAccount, account)
 }
 
 // setElement allocates the map if it is nil. Most calls need none.

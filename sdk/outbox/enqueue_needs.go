@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -22,7 +23,9 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		if err := a.checkMembers(ctx); err != nil {
 			return err
 		}
-		a.fetchKeys(ctx)
+		if err := a.fetchKeys(ctx); err != nil {
+			return err
+		}
 		return a.deriveTagKeys()
 	}
 	if !a.isStored {
@@ -35,7 +38,14 @@ func (a *admission) fetchOwners(ctx context.Context) error {
 	if !a.needsOwners {
 		return nil
 	}
-	_, err := sdk.Call(ctx, a.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return a.verifier.RefreshOwners(ctx, client) })
+	err := a.nodes.RetryInconclusive(ctx, func() error {
+		err := a.refreshOwners(ctx)
+		coverage := sdk.Coverage{RequestTime: a.requestTime, FinalizedSlot: a.verifier.GetOwnersSlot()}
+		if err != nil || a.highestAccount < uint64(len(a.verifier.GetOwners())) {
+			return err
+		}
+		return a.nodes.CheckAbsence(ctx, coverage)
+	})
 	a.hasOwners = err == nil
 	return err
 }
@@ -51,20 +61,34 @@ func (a *admission) checkMembers(ctx context.Context) error {
 			a.followMember(member)
 		}
 	})
-	if err == nil {
-		err = a.outgoingTask.run(ctx)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = a.requireCurrent(ctx, members)
+	wasStale := false
+	err = a.nodes.RetryInconclusive(ctx, func() error {
+		err := a.checkOutgoing(ctx, members, a.requestTime, a.isGapAccepted)
+		isStale := errors.Is(err, sdk.ErrStaleProof)
+		if isStale && wasStale { // Correct nodes finalize a block at slightly different times.
+			a.nodes.ReportFailure(a.nodes.GetCurrent(), err)
+		}
+		wasStale = isStale
+		return err
+	})
+	if gap, ok := errors.AsType[outgoingGapError](err); ok { // The payments may all be known by now.
+		a.gapError = gap
+	} else if err != nil {
+		return err
 	}
-	for _, member := range members {
-		a.checkedMembers = setElement(a.checkedMembers, member, err == nil)
-	}
-	return err
+	return a.update(ctx, func() {
+		for _, member := range members {
+			a.checkedMembers = setElement(a.checkedMembers, member, true)
+			a.current[member] = a.current[member] || a.gapError == nil
+		}
+	})
 }
 
 // fetchKeys asks a node only about a key that it does not find, which may have been rotated.
-func (a *admission) fetchKeys(ctx context.Context) {
+func (a *admission) fetchKeys(ctx context.Context) error {
 	var group errgroup.Group
 	group.SetLimit(queryConcurrency)
 	for sender, publicKey := range a.missingKeys {
@@ -79,7 +103,7 @@ func (a *admission) fetchKeys(ctx context.Context) {
 			return err
 		})
 	}
-	_ = group.Wait() // If no node can tell, the first keyError stands.
+	return group.Wait()
 }
 
 // deriveTagKeys completes the fetched signers, which only this call has so far.

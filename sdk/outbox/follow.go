@@ -3,9 +3,7 @@ package outbox
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"puddlewick.example/puddlewick/protocol/types"
@@ -15,8 +13,6 @@ import (
 // minSkippedSlots of blocks cost about as much as the checkpoint's accounts, which tell whether any need reading.
 const minSkippedSlots = 16
 
-var errNoOwnNode = errors.New("no node of the bank's own member is ready to confirm that nothing more is available (--own-nodes or Options.OwnNodeCount says which nodes those are)")
-
 // followMember starts the goroutines that talk to nodes when it is first called.
 func (o *Outbox) followMember(member uint64) {
 	if member >= types.MaxMembers || o.followed[member] {
@@ -25,7 +21,7 @@ func (o *Outbox) followMember(member uint64) {
 	if o.followed == (memberSet{}) {
 		o.goroutines.Go(o.followNodes)
 	}
-	o.followed[member], o.followedSlot = true, o.getClockSlot()
+	o.followed[member], o.followedTime = true, time.Now()
 	o.outgoingSignal.notify()
 }
 
@@ -40,10 +36,12 @@ func (o *Outbox) followNodes() {
 	o.incomingSignal.notify()
 	for trigger, task := range map[signal]func(context.Context) error{
 		o.submitSignal: o.submitBatches, o.headSignal: o.headTask.run, o.outgoingSignal: o.outgoingTask.run,
-		o.incomingSignal: o.followIncoming, o.repairSignal: o.repairTips, o.contentionSignal: o.joinCompetitor,
+		o.incomingSignal: o.incomingTask.run, o.repairSignal: o.repairTips, o.contentionSignal: o.joinCompetitor, o.checkSignal: o.checkChains,
 	} {
 		o.goroutines.Go(func() { o.repeatTask(trigger, task) })
 	}
+	o.goroutines.Go(func() { o.pollGaps(o.outgoingGapTask.run) })
+	o.goroutines.Go(func() { o.pollGaps(o.readIncomingGaps) })
 	o.superviseChains()
 }
 
@@ -104,70 +102,47 @@ func (o *Outbox) readOutgoingBlocks(ctx context.Context, client *sdk.Client, can
 		return false, err
 	}
 	var members memberSet
-	var isFirstRead bool
-	var followedSlot int64
-	fromSlot, hasUntriedGap := uint64(math.MaxUint64), false
+	var states []memberState
+	fromSlot := uint64(math.MaxUint64)
 	err = o.update(ctx, func() {
-		members, isFirstRead, followedSlot = o.followed, o.current != o.followed, o.followedSlot
+		members = o.followed
 		for _, member := range members.listMembers() {
 			state := o.store.getMember(member)
-			fromSlot = min(fromSlot, max(state.OutgoingSlot, 1))
-			hasUntriedGap = hasUntriedGap || state.HasOutgoingGap && !o.current[member]
+			states, fromSlot = append(states, state), min(fromSlot, max(state.OutgoingSlot, 1))
 		}
 	})
 	if err != nil {
 		return false, err
 	}
 	checkpointSlot := finalized.Slot - finalized.Slot%o.options.Config.SlotsPerEpoch
-	if canSkip && (hasUntriedGap || checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots) {
+	if canSkip && checkpointSlot > fromSlot && checkpointSlot-fromSlot >= minSkippedSlots {
 		return true, nil
 	}
-	isLatest := true
-	if isFirstRead {
-		finalized, isLatest, err = o.findLatestHeader(ctx, client, finalized, followedSlot)
-		if err != nil {
-			return false, err
-		}
+	if err := o.applyFinalizedBlocks(ctx, client, finalized, fromSlot, &members); err != nil {
+		return false, err
 	}
+	return false, o.update(ctx, func() { o.markRead(states, finalized) })
+}
+
+// applyFinalizedBlocks applies every block from fromSlot to finalized.
+func (o *Outbox) applyFinalizedBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64, members *memberSet) error {
 	for fromSlot <= finalized.Slot {
 		ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
 		if err != nil {
-			return false, err
+			return err
 		}
-		err = o.visitFinalizedViews(ctx, client, ids, &members, func(view *blockView) (bool, error) {
+		err = o.visitFinalizedViews(ctx, client, ids, members, func(view *blockView) (bool, error) {
 			return true, o.execute(ctx, func() error { return o.applyFinalizedView(view) })
 		})
 		if err != nil {
-			return false, err
+			return err
 		}
 		fromSlot = ids[len(ids)-1].Slot + 1
 	}
-	return false, o.update(ctx, func() { o.markRead(&members, finalized, isLatest) })
+	return nil
 }
 
-func (o *Outbox) getClockSlot() int64 { return o.options.Config.SlotAt(time.Now().UnixMilli()) }
-
-// findLatestHeader returns finalized or a later header of client, and fails if another node proves a still later one.
-// An old proof is valid but omits every later block, and a stall has no proof. So isLatest needs either a
-// proof from followedSlot on by the bank's own clock, or the word of a node of its own member.
-func (o *Outbox) findLatestHeader(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, followedSlot int64) (_ types.BlockHeader, isLatest bool, _ error) {
-	// A proof from the future shows that the clock is wrong.
-	if slot := int64(finalized.Slot); followedSlot <= slot && slot <= o.getClockSlot() {
-		return finalized, true, nil
-	}
-	sample, err := o.nodes.SampleFinality(ctx)
-	if err != nil || finalized.Slot >= sample.HighestSlot {
-		return finalized, sample.HasOwnNode, err
-	}
-	_ = sdk.Sleep(ctx, sdk.PollInterval) // Correct nodes finalize a block at slightly different times. The request tests ctx.
-	finalized, err = o.verifier.GetFinalizedHeader(ctx, client)
-	if err == nil && finalized.Slot < sample.HighestSlot {
-		err = fmt.Errorf("%s proves finalized slot=%d, expected at least %d, which another node proves", client.URL(), finalized.Slot, sample.HighestSlot)
-	}
-	return finalized, sample.HasOwnNode, err
-}
-
-// applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap.
+// applyFinalizedView moves a sender's tip over each transfer that is its next one. Any other is known already, or follows a gap and is only recorded.
 func (o *Outbox) applyFinalizedView(view *blockView) error {
 	if o.options.OnStatus == nil { // OnStatus gets each result in block order, as its record is stored.
 		o.publishResults(view)
@@ -177,19 +152,24 @@ func (o *Outbox) applyFinalizedView(view *blockView) error {
 	for position := range view.transfers {
 		transfer := &view.transfers[position].Transfer
 		tip := o.store.findAccount(transfer.Sender)
-		if transfer.Nonce == tip.Nonce && transfer.PreviousHash == tip.PreviousHash {
-			r := view.getRecord(position)
-			r.movesTip = true
-			if o.chains[r.Sender] != nil {
-				o.idleBlockCount = 0
-			}
-			if r.hasTimeLimit() {
-				if err := o.compareClaim(&r, &writer); err != nil {
-					return err
-				}
-			}
-			writer.putRecord(r)
+		movesTip := transfer.Nonce == tip.Nonce && transfer.PreviousHash == tip.PreviousHash
+		if !movesTip && transfer.Nonce <= tip.Nonce {
+			continue
 		}
+		r := view.getRecord(position)
+		r.movesTip = movesTip
+		if o.chains[r.Sender] != nil {
+			o.idleBlockCount = 0
+		}
+		if r.hasTimeLimit() {
+			if err := o.compareClaim(&r, &writer); err != nil {
+				return err
+			}
+		}
+		if err := o.checkOtherAccounts(&r, &writer); err != nil {
+			return err
+		}
+		writer.putRecord(r)
 	}
 	writer.flush()
 	return nil
@@ -205,7 +185,7 @@ func (o *Outbox) publishResults(view *blockView) {
 		}
 		for linkIndex, position := range positions[:min(len(positions), len(c.links))] {
 			l := c.links[linkIndex]
-			if l.isForeign() || l.id.Hash() != view.hashes[position] {
+			if l.isForeign() || l.isCancellation || l.id.Hash() != view.hashes[position] {
 				break
 			}
 			if l.entry.needsClaim() { // Another outbox may have signed the same transfer for other details.
@@ -220,15 +200,20 @@ func (o *Outbox) publishResults(view *blockView) {
 	}
 }
 
-// markRead records that the outgoing transfers of members are read up to finalized.
-func (o *Outbox) markRead(members *memberSet, finalized types.BlockHeader, isLatest bool) {
+// markRead records that the outgoing transfers of some members are read up to finalized. initial has their states before the read.
+func (o *Outbox) markRead(initial []memberState, finalized types.BlockHeader) {
 	change := metadata{Pin: o.verifier.GetPin(), AccountCount: uint64(len(o.verifier.GetOwners()))}
-	for _, member := range members.listMembers() {
-		if !o.current[member] {
-			o.current[member] = isLatest
+	for _, previous := range initial {
+		state := o.store.getMember(previous.Index)
+		if state.OutgoingGap != previous.OutgoingGap { // A tip has moved since, so a transfer that did not continue it may do so now.
+			o.outgoingSignal.notify()
+			continue
+		}
+		if !o.current[state.Index] {
+			o.current[state.Index] = o.nodes.IsCurrent(finalized.Slot, o.followedTime)
 			o.headSignal.notify()
 		}
-		if state := o.store.getMember(member); state.OutgoingSlot <= finalized.Slot {
+		if state.OutgoingSlot <= finalized.Slot {
 			state.OutgoingSlot = finalized.Slot + 1
 			change.Members = append(change.Members, state)
 		}
@@ -242,14 +227,5 @@ func (o *Outbox) markRead(members *memberSet, finalized types.BlockHeader, isLat
 	case o.finalized.Slot == 0:
 		o.finalized.Root = o.nodes.GetGenesisRoot()
 	}
-}
-
-// requireCurrent fails if the nodes may have withheld finalized transfers of members.
-func (o *Outbox) requireCurrent(ctx context.Context, members []uint64) (failure error) {
-	err := o.update(ctx, func() {
-		if slices.ContainsFunc(members, func(member uint64) bool { return !o.current[member] }) {
-			failure = fmt.Errorf("the latest finality proof has slot=%d, expected the clock's slot=%d, and %w", o.finalized.Slot, o.getClockSlot(), errNoOwnNode)
-		}
-	})
-	return errors.Join(err, failure)
+	o.resumeCheckedChains()
 }

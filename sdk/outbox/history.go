@@ -51,9 +51,7 @@ func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
 	if err := o.update(ctx, func() { members = o.followed }); err != nil {
 		return err
 	}
-	histories, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
-		return o.readCheckpointNonces(ctx, client, &members)
-	})
+	histories, err := o.readCheckpointHistories(ctx, &members)
 	if err != nil {
 		return err
 	}
@@ -63,6 +61,12 @@ func (o *Outbox) skipToCheckpoint(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (o *Outbox) readCheckpointHistories(ctx context.Context, members *memberSet) (map[uint64]*missingHistory, error) {
+	return sdk.Call(ctx, o.nodes, func(client *sdk.Client) (map[uint64]*missingHistory, error) {
+		return o.readCheckpointNonces(ctx, client, members)
+	})
 }
 
 func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, members *memberSet) (map[uint64]*missingHistory, error) {
@@ -84,78 +88,32 @@ func (o *Outbox) readCheckpointNonces(ctx context.Context, client *sdk.Client, m
 	return histories, err
 }
 
-// skipMemberToCheckpoint skips history that no node keeps. That is safe, because a tip never moves over a
-// gap, and it lets the accounts that sent nothing in that time carry on. A node that is down may have that
-// history, which alone shows a UETR that another account has paid, so it is awaited.
+// skipMemberToCheckpoint stores a gap for history that the nodes lack. A tip never moves over a gap,
+// and the queued payments of the accounts that sent nothing in that time get their results.
 func (o *Outbox) skipMemberToCheckpoint(ctx context.Context, missing *missingHistory, members *memberSet) error {
-	var state memberState
-	if err := o.update(ctx, func() { state = o.store.getMember(missing.member) }); err != nil {
+	skipped := sdk.SlotRange{EndSlot: missing.toSlot + 1}
+	err := o.update(ctx, func() { skipped.FromSlot = max(o.store.getMember(missing.member).OutgoingSlot, 1) })
+	if err != nil || skipped.IsEmpty() {
 		return err
 	}
-	if state.OutgoingSlot > missing.toSlot && !state.HasOutgoingGap {
-		return nil
-	}
-	if !state.HasOutgoingGap {
-		missing.fromSlot = state.OutgoingSlot
-	}
-	err := o.readMissingHistory(ctx, missing, members)
-	if errors.Is(err, sdk.ErrHistoryUnavailable) {
-		err = o.readRemainingHistory(ctx, missing, members, state, err)
-	}
-	if err != nil {
+	missing.fromSlot = skipped.FromSlot
+	if err := o.readMissingHistory(ctx, missing, members); err != nil && !errors.Is(err, sdk.ErrHistoryUnavailable) {
 		return err
 	}
 	return o.update(ctx, func() {
 		state := o.store.getMember(missing.member)
-		state.OutgoingSlot, state.HasOutgoingGap = max(state.OutgoingSlot, missing.toSlot+1), len(missing.ranges) > 0
+		state.OutgoingSlot = max(state.OutgoingSlot, skipped.EndSlot)
+		if gap := state.OutgoingGap; len(missing.ranges) > 0 {
+			state.OutgoingGap = sdk.SlotRange{FromSlot: min(cmp.Or(gap.FromSlot, skipped.FromSlot), skipped.FromSlot), EndSlot: max(gap.EndSlot, skipped.EndSlot)}
+		}
 		o.store.putMetadata(metadata{Members: []memberState{state}})
 	})
-}
-
-// readRemainingHistory reads what the nodes still keep, after cause has shown that they lack the start.
-func (o *Outbox) readRemainingHistory(ctx context.Context, missing *missingHistory, members *memberSet, state memberState, cause error) error {
-	history := o.nodes.GetHistory(ctx)
-	if history.EarliestSlot <= max(missing.fromSlot, 1) || history.EarliestSlot == math.MaxUint64 {
-		return cause
-	}
-	missing.fromSlot = history.EarliestSlot
-	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-		if err := o.readHintedBlocks(ctx, client, missing, members); err != nil {
-			return struct{}{}, err
-		}
-		return struct{}{}, o.readRetainedBlocks(ctx, client, missing, members, max(missing.fromSlot, state.OutgoingSlot))
-	})
-	isGapUnchanged := state.HasOutgoingGap && history.EarliestSlot <= state.OutgoingSlot
-	switch {
-	case err != nil || len(missing.ranges) == 0 || isGapUnchanged:
-		return err
-	case history.Failure != nil && !state.HasOutgoingGap:
-		cause = fmt.Errorf("only a node that does not answer may have them; start that node or remove its URL: %w", history.Failure)
-	case !history.HasOwnNode:
-		cause = errNoOwnNode
-	default:
-		return nil
-	}
-	return fmt.Errorf("member=%d sent transfers before slot=%d that this outbox has not read, and %w", missing.member, history.EarliestSlot, cause)
-}
-
-// readRetainedBlocks reads every block from slot on while a transfer is missing. The nonces
-// do not show whether that transfer is in a pruned block, or was omitted from the feed.
-func (o *Outbox) readRetainedBlocks(ctx context.Context, client *sdk.Client, missing *missingHistory, members *memberSet, slot uint64) (err error) {
-	for err == nil && len(missing.ranges) > 0 && slot <= missing.toSlot {
-		slot, err = o.readUsefulBlocks(ctx, client, missing, members, slot)
-	}
-	return err
 }
 
 // readMissingHistory fails unless it finds every missing transfer.
 func (o *Outbox) readMissingHistory(ctx context.Context, missing *missingHistory, members *memberSet) error {
 	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
 		err := o.readHintedBlocks(ctx, client, missing, members)
-		if err == nil && len(missing.ranges) > 0 && missing.fromSlot > 0 {
-			missing.fromSlot = 0 // A file of format version 1 may have passed transfers that a node omitted.
-			err = o.readHintedBlocks(ctx, client, missing, members)
-		}
 		if err == nil && len(missing.ranges) > 0 {
 			err = fmt.Errorf("API-FEED-1: the feed of member=%d at %s omits finalized transfers of %d accounts", missing.member, client.URL(), len(missing.ranges))
 		}
@@ -272,19 +230,24 @@ func (o *Outbox) repairTips(ctx context.Context) error {
 
 func (o *Outbox) repairTip(ctx context.Context, sender uint64) error {
 	finalized, err := o.nodes.GetAccount(ctx, sender)
+	if err == nil && sender >= uint64(len(o.verifier.GetOwners())) {
+		err = o.refreshOwners(ctx) // A file of format version 1 has only one node's word for the member.
+	}
 	if err != nil {
 		return err
 	}
+	var owner sdk.Owner
 	var tip accountState
 	var members memberSet
 	err = o.update(ctx, func() {
-		o.followMember(finalized.Member) // A file of format version 1 has only one node's word for the member.
+		owner, _ = o.findOwner(sender) // finalized.Member is not proved.
+		o.followMember(owner.Member)
 		tip, members = o.store.findAccount(sender), o.followed
 	})
 	if err != nil || finalized.Nonce <= tip.Nonce {
 		return err
 	}
-	missing := &missingHistory{member: finalized.Member, toSlot: finalized.Slot, ranges: map[uint64]nonceRange{sender: {tip.Nonce, finalized.Nonce}}}
+	missing := &missingHistory{member: owner.Member, toSlot: finalized.Slot, ranges: map[uint64]nonceRange{sender: {tip.Nonce, finalized.Nonce}}}
 	if err := o.readMissingHistory(ctx, missing, &members); err != nil {
 		return fmt.Errorf("account=%d has finalized nonce=%d, but the outbox knows only %d of its transfers and needs a node that has the history from slot=%d: %w",
 			sender, finalized.Nonce, tip.Nonce, tip.Slot, err)

@@ -1,7 +1,10 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"math"
 	"slices"
 
@@ -9,54 +12,103 @@ import (
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// followIncoming is apart from the outgoing transfers, because it must read every block, and payments must not wait for that.
-func (o *Outbox) followIncoming(ctx context.Context) error {
-	err := o.nodes.Retry(ctx, o.warnings.addRetry, func() error { return o.incomingTask.run(ctx) })
-	if !sdk.AllFailedWith(err, sdk.ErrHistoryUnavailable) {
-		return err
-	}
-	history := o.nodes.GetHistory(ctx)
-	if history.Failure != nil {
-		return history.Failure
-	}
-	o.warnings.addWarning("skipping the incoming payments that no node keeps", err)
-	o.incomingSignal.notify()
-	return o.update(ctx, func() { o.advanceIncoming(history.EarliestSlot, true) })
-}
+// maxIncomingGaps is the limit of memberState.IncomingGaps. Beyond it, the last gap grows over slots that were read.
+const maxIncomingGaps = 64
 
-// readIncoming records the transfers from other members to Options.Members, up to the end of a node's finalized chain.
+// readIncoming records the transfers from other members to Options.Members, up to the end of a node's finalized chain. Blocks
+// that no node has become a gap. It is apart from the outgoing transfers, because it reads every block, and payments must not wait for that.
 func (o *Outbox) readIncoming(ctx context.Context) error {
 	if len(o.options.Members) == 0 {
 		return nil
 	}
-	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
-		finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
-		if err != nil {
-			return struct{}{}, err
-		}
-		fromSlot := uint64(math.MaxUint64)
-		err = o.update(ctx, func() {
-			for _, member := range o.options.Members {
-				fromSlot = min(fromSlot, max(o.store.getMember(member).IncomingSlot, 1))
+	read := func(canSkip bool) error {
+		_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+			unread := sdk.SlotRange{FromSlot: math.MaxUint64, EndSlot: math.MaxUint64}
+			err := o.update(ctx, func() {
+				for _, member := range o.options.Members {
+					unread.FromSlot = min(unread.FromSlot, max(o.store.getMember(member).IncomingSlot, 1))
+				}
+			})
+			if err == nil {
+				err = o.readIncomingRange(ctx, client, unread, canSkip)
 			}
+			return struct{}{}, err
 		})
-		for err == nil && fromSlot <= finalized.Slot {
-			fromSlot, err = o.readIncomingBlocks(ctx, client, finalized, fromSlot)
+		return err
+	}
+	err := read(false)
+	if errors.Is(err, sdk.ErrHistoryUnavailable) {
+		err = read(true)
+	}
+	return err
+}
+
+// readIncomingGaps reads as much of the gaps as any node has.
+func (o *Outbox) readIncomingGaps(ctx context.Context) error {
+	var gaps []sdk.SlotRange
+	err := o.update(ctx, func() { gaps = o.addIncomingCoverage(sdk.Coverage{}).Gaps })
+	if err != nil || len(gaps) == 0 {
+		return err
+	}
+	slices.SortFunc(gaps, func(a, b sdk.SlotRange) int { return cmp.Compare(b.EndSlot, a.EndSlot) })
+	history := o.nodes.GetHistory(ctx)
+	for _, gap := range slices.Compact(gaps) {
+		if gap.EndSlot <= history.EarliestSlot {
+			break
 		}
-		return struct{}{}, err
-	})
+		_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) (struct{}, error) {
+			err := o.readIncomingRange(ctx, client, gap, false)
+			if errors.Is(err, sdk.ErrHistoryUnavailable) {
+				err = o.readIncomingRange(ctx, client, gap, true)
+			}
+			return struct{}{}, err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readIncomingRange reads the part of unread that the node has finalized. With canSkip it starts where the node's
+// history does. That is the node's word, so a gap is stored only together with a proved block after it.
+func (o *Outbox) readIncomingRange(ctx context.Context, client *sdk.Client, unread sdk.SlotRange, canSkip bool) error {
+	finalized, err := o.verifier.GetFinalizedHeader(ctx, client)
+	if err != nil {
+		return err
+	}
+	if canSkip {
+		status, err := client.GetSyncStatus(ctx)
+		if err == nil {
+			unread.FromSlot, err = findBlockSlot(ctx, client, max(unread.FromSlot, status.EarliestSlot))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	isBlockExpected := canSkip || unread.EndSlot != math.MaxUint64
+	unread.EndSlot = min(unread.EndSlot, finalized.Slot+1)
+	if unread.IsEmpty() && isBlockExpected {
+		return fmt.Errorf("%s: %w: it has no unread block before slot=%d", client.URL(), sdk.ErrHistoryUnavailable, unread.EndSlot)
+	}
+	for err == nil && !unread.IsEmpty() {
+		unread.FromSlot, err = o.readIncomingBlocks(ctx, client, finalized, unread)
+	}
 	return err
 }
 
 // readIncomingBlocks returns the first slot that it has not read.
-func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, fromSlot uint64) (uint64, error) {
+func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, finalized types.BlockHeader, unread sdk.SlotRange) (uint64, error) {
 	var members memberSet
 	for _, member := range o.options.Members {
 		members[member] = true
 	}
-	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, fromSlot)
+	ids, err := o.verifier.ListFinalizedBlocks(ctx, client, finalized, unread.FromSlot)
 	if err != nil {
 		return 0, err
+	}
+	if last := slices.IndexFunc(ids, func(id sdk.BlockID) bool { return id.Slot+1 >= unread.EndSlot }); last >= 0 {
+		ids = ids[:last+1]
 	}
 	for block, err := range o.verifier.ReadBlocks(ctx, client, ids) {
 		if err != nil {
@@ -75,7 +127,11 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 				writer.putRecord(view.getRecord(position))
 			}
 			writer.flush()
-			o.advanceIncoming(block.Slot+1, false)
+			var change metadata
+			for _, member := range members.listMembers() {
+				change.Members = append(change.Members, o.store.getMember(member).addIncomingRange(sdk.SlotRange{FromSlot: unread.FromSlot, EndSlot: block.Slot + 1}))
+			}
+			o.store.putMetadata(change)
 		})
 		if err != nil {
 			return 0, err
@@ -84,13 +140,32 @@ func (o *Outbox) readIncomingBlocks(ctx context.Context, client *sdk.Client, fin
 	return ids[len(ids)-1].Slot + 1, nil
 }
 
-func (o *Outbox) advanceIncoming(slot uint64, isSkipped bool) {
-	var change metadata
-	for _, member := range slices.Compact(slices.Sorted(slices.Values(o.options.Members))) {
-		if state := o.store.getMember(member); state.IncomingSlot < slot {
-			state.IncomingSlot, state.HasIncomingGap = slot, state.HasIncomingGap || isSkipped
-			change.Members = append(change.Members, state)
+// addIncomingRange returns the state after the incoming transfers of read were recorded.
+func (m memberState) addIncomingRange(read sdk.SlotRange) memberState {
+	var gaps []sdk.SlotRange
+	appendGap := func(fromSlot, endSlot uint64) {
+		switch {
+		case fromSlot >= endSlot:
+		case len(gaps) == maxIncomingGaps:
+			gaps[len(gaps)-1].EndSlot = endSlot
+		default:
+			gaps = append(gaps, sdk.SlotRange{FromSlot: fromSlot, EndSlot: endSlot})
 		}
 	}
-	o.store.putMetadata(change)
+	for _, gap := range m.IncomingGaps {
+		appendGap(gap.FromSlot, min(gap.EndSlot, read.FromSlot))
+		appendGap(max(gap.FromSlot, read.EndSlot), gap.EndSlot)
+	}
+	appendGap(max(m.IncomingSlot, 1), read.FromSlot)
+	m.IncomingSlot, m.IncomingGaps = max(m.IncomingSlot, read.EndSlot), gaps
+	return m
+}
+
+// addIncomingCoverage restricts coverage to the slots whose incoming transfers are recorded.
+func (o *Outbox) addIncomingCoverage(coverage sdk.Coverage) sdk.Coverage {
+	for _, member := range o.options.Members {
+		state := o.store.getMember(member)
+		coverage.FinalizedSlot, coverage.Gaps = min(coverage.FinalizedSlot, max(state.IncomingSlot, 1)-1), append(coverage.Gaps, state.IncomingGaps...)
+	}
+	return coverage
 }

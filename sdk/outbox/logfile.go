@@ -21,7 +21,7 @@ import (
 // prefix of it is therefore an earlier outbox, and safe to use (journal/outbox-store.md).
 const (
 	fileMagic     = "puddlewickoutbox"
-	formatVersion = 2
+	formatVersion = 3
 	// headerBytes is one sector, which a disk writes atomically.
 	headerBytes = 512
 	// A frame starts with a checksum (4 bytes), the length of its payload (4) and its kind (1).
@@ -40,11 +40,13 @@ var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 type frameKind uint8
 
 const (
-	paymentsFrame frameKind = iota + 1 // Payments that are queued.
-	recordsFrame                       // Finalized transfers of one block.
-	metadataFrame                      // Changes of the metadata.
-	snapshotFrame                      // All the metadata. The whole queue follows, in frames of payments.
-	indexFrame                         // A node of the index.
+	paymentsFrame   frameKind = iota + 1 // Payments that are queued.
+	recordsFrame                         // Finalized transfers of one block.
+	metadataV2Frame                      // Those of format version 2 are only read.
+	snapshotV2Frame
+	indexFrame    // A node of the index.
+	metadataFrame // Changes of the metadata.
+	snapshotFrame // All the metadata. The whole queue follows, in frames of payments.
 )
 
 // fileHeader is the only part of the file that is overwritten. A checksum follows it.
@@ -91,8 +93,8 @@ func readFileHeader(file io.ReaderAt) (header fileHeader, err error) {
 	if _, err := binary.Decode(content, binary.LittleEndian, &header); err != nil {
 		return header, err
 	}
-	if header.FormatVersion != formatVersion {
-		return header, fmt.Errorf("format_version=%d, expected %d", header.FormatVersion, formatVersion)
+	if header.FormatVersion != 2 && header.FormatVersion != formatVersion {
+		return header, fmt.Errorf("format_version=%d, expected 2 or %d", header.FormatVersion, formatVersion)
 	}
 	return header, nil
 }

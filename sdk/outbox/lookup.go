@@ -3,77 +3,159 @@ package outbox
 import (
 	"context"
 	"fmt"
+	"slices"
+	"time"
 
 	"puddlewick.example/puddlewick/sdk"
 )
 
-// CatchUp returns when the outbox has read a node's chain, up to its head, for every member that the file has
-// followed. It makes one attempt on each node, and sends nothing. Concurrent calls share their requests.
-func (o *Outbox) CatchUp(ctx context.Context) error {
+// CatchUp returns when the outbox has read a node's chain, up to its head, for every member that the file
+// serves. It makes one attempt on each node, and sends nothing. Concurrent calls share their requests.
+func (o *Outbox) CatchUp(ctx context.Context) error { return o.readChain(ctx, true) }
+
+func (o *Outbox) readChain(ctx context.Context, needsIncoming bool) error {
 	ctx, release := o.bindContext(ctx)
 	defer release()
-	err := o.update(ctx, func() {
-		for member := range o.store.members {
-			o.followMember(member)
-		}
-		for _, c := range o.chains {
-			o.followMember(c.account.Member)
-		}
-	})
-	for _, task := range []*sharedTask{o.outgoingTask, o.headTask, o.incomingTask} {
-		if err == nil {
-			err = task.run(ctx)
-		}
+	err := o.update(ctx, o.followOwnMembers)
+	if err == nil {
+		err = o.readOutgoingHistory(ctx)
+	}
+	if err == nil {
+		err = o.headTask.run(ctx)
+	}
+	if err == nil && needsIncoming {
+		err = o.incomingTask.run(ctx)
 	}
 	return err
 }
 
-// Lookup returns the payments with uetr, one for each sending account, outgoing ones first. It never pays.
-// It returns ErrUnknownUETR only after CatchUp, and sdk.ErrHistoryUnavailable instead if the outbox has
-// skipped history. Neither shows that another copy of the outbox is not sending the payment.
-func (o *Outbox) Lookup(ctx context.Context, uetr UETR) (results []Result, err error) {
-	results, hasUnknownOwner, err := o.lookUpResults(ctx, uetr)
-	if err != nil || !hasUnknownOwner {
-		return results, err
+// followOwnMembers follows the members of the sending accounts and, without Options.Members, those of the file.
+func (o *Outbox) followOwnMembers() {
+	if len(o.options.Members) == 0 {
+		for member := range o.store.members {
+			o.followMember(member)
+		}
 	}
-	_, err = sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return o.verifier.RefreshOwners(ctx, client) })
-	if err == nil {
-		results, _, err = o.lookUpResults(ctx, uetr)
+	if o.scannedAccountCount == len(o.store.accounts) {
+		return
 	}
-	return results, err
+	o.scannedAccountCount = len(o.store.accounts)
+	for index, account := range o.store.accounts {
+		if owner, _ := o.findOwner(index); account.IsSender {
+			o.followMember(owner.Member)
+		}
+	}
 }
 
-// lookUpResults sets hasUnknownOwner if the direction of a result is uncertain.
-func (o *Outbox) lookUpResults(ctx context.Context, uetr UETR) (results []Result, hasUnknownOwner bool, err error) {
-	isCurrent, hasGap := false, false
-	readResults := func() (err error) {
-		results, hasUnknownOwner, err = o.findResults(uetr)
-		isCurrent = o.followed != (memberSet{}) && o.current == o.followed
-		for _, member := range o.store.members {
-			hasGap = hasGap || member.HasOutgoingGap || member.HasIncomingGap
+// Filter selects among the payments with one UETR. The zero value selects all.
+type Filter struct {
+	// IsOutgoing and IsIncoming, if set, must be set in the Result.
+	IsOutgoing, IsIncoming bool
+	// Sender, unless nil, is the sending account.
+	Sender *uint64
+}
+
+func (f Filter) isExcluded(result Result) bool {
+	return f.IsOutgoing && !result.IsOutgoing || f.IsIncoming && !result.IsIncoming || f.Sender != nil && *f.Sender != result.Sender
+}
+
+// Lookup returns the payments with uetr, one for each sending account, outgoing ones first. It never pays. It returns
+// ErrUnknownUETR, or only incoming payments, if sdk.Pool.CheckAbsence allows that, and otherwise that function's error.
+// None of these shows that another copy of the outbox is not sending the payment.
+func (o *Outbox) Lookup(ctx context.Context, uetr UETR) ([]Result, error) {
+	return o.LookupFiltered(ctx, uetr, Filter{})
+}
+
+// LookupFiltered is Lookup for the payments that filter selects. It needs only the history that could have one.
+func (o *Outbox) LookupFiltered(ctx context.Context, uetr UETR, filter Filter) ([]Result, error) {
+	s := &search{Outbox: o, uetr: uetr, filter: filter, requestTime: time.Now()}
+	err := o.execute(ctx, s.readResults)
+	if err == nil && !s.isSufficient() {
+		err = o.nodes.RetryInconclusive(ctx, func() error { return s.searchChain(ctx) })
+	}
+	if err == nil && s.synced != nil {
+		err = o.waitForSync(s.synced)
+	}
+	if err == nil && len(s.results) == 0 {
+		err = ErrUnknownUETR
+	}
+	if err != nil {
+		return nil, fmt.Errorf("uetr=%s: %w", uetr, err)
+	}
+	return s.results, nil
+}
+
+// search is the state of one call of LookupFiltered.
+type search struct {
+	*Outbox
+	uetr        UETR
+	filter      Filter
+	requestTime time.Time
+
+	results  []Result
+	coverage sdk.Coverage
+	// synced, unless nil, is closed when a queued payment among results is durable.
+	synced <-chan struct{}
+	// hasUnknownOwner is set if the direction of a payment is uncertain.
+	hasUnknownOwner, hasMembers, isCurrent bool
+}
+
+func (s *search) readResults() (err error) {
+	ownersSlot := s.verifier.GetOwnersSlot()
+	s.results, s.hasUnknownOwner, err = s.findResults(s.uetr)
+	s.results = slices.DeleteFunc(s.results, s.filter.isExcluded)
+	if len(s.results) > 0 && !s.results[0].Finalized {
+		s.synced = s.requestSync()
+	}
+	members := s.followed.listMembers()
+	s.hasMembers = len(members) > 0
+	s.isCurrent = s.hasMembers && s.current == s.followed
+	needsIncoming := !s.filter.IsOutgoing && len(s.options.Members) > 0
+	if s.filter.Sender != nil && needsIncoming {
+		if owner, isKnown := s.findOwner(*s.filter.Sender); isKnown && !s.followed[owner.Member] {
+			members = nil
 		}
+	}
+	s.coverage = s.getOutgoingCoverage(members, s.requestTime, nil)
+	if needsIncoming && len(s.results) == 0 {
+		s.coverage = s.addIncomingCoverage(s.coverage)
+	}
+	if s.hasUnknownOwner {
+		s.coverage.FinalizedSlot = min(s.coverage.FinalizedSlot, ownersSlot)
+	}
+	return err
+}
+
+// isFound is false for only incoming payments without a filter, because that answer says that there is no outgoing one.
+func (s *search) isFound() bool {
+	return len(s.results) > 0 && (s.filter != Filter{} || s.results[0].IsOutgoing)
+}
+
+// isSufficient is false if a queued payment may be final, or another sender's incoming one may be unread.
+func (s *search) isSufficient() bool {
+	return s.isFound() && !s.hasUnknownOwner && (s.isCurrent || s.results[0].Finalized && (s.results[0].IsOutgoing || s.filter.Sender != nil))
+}
+
+func (s *search) searchChain(ctx context.Context) error {
+	err := s.readChain(ctx, !s.filter.IsOutgoing)
+	if err == nil {
+		err = s.execute(ctx, s.readResults)
+	}
+	if err == nil && s.hasUnknownOwner {
+		err = s.refreshOwners(ctx)
+		if err == nil {
+			err = s.execute(ctx, s.readResults)
+		}
+	}
+	if err != nil || s.isFound() || !s.hasMembers {
 		return err
 	}
-	if err := o.execute(o.ctx, readResults); err != nil {
-		return nil, false, err
-	}
-	// Until the outbox is current, a queued payment may be final, and an incoming one may have been passed on.
-	isSufficient := len(results) > 0 && (isCurrent || results[0].IsOutgoing && results[0].Finalized)
-	if isSufficient {
-		return results, hasUnknownOwner, nil
-	}
-	if err := o.CatchUp(ctx); err != nil {
-		return nil, false, err
-	}
-	hasGap = false
-	err = o.execute(o.ctx, readResults)
-	switch {
-	case err != nil || len(results) > 0:
-		return results, hasUnknownOwner, err
-	case hasGap:
-		return nil, false, fmt.Errorf("uetr=%s: %w: it is not in the history that the nodes keep", uetr, sdk.ErrHistoryUnavailable)
-	}
-	return nil, false, fmt.Errorf("uetr=%s: %w", uetr, ErrUnknownUETR)
+	return s.nodes.CheckAbsence(ctx, s.coverage)
+}
+
+func (o *Outbox) refreshOwners(ctx context.Context) error {
+	_, err := sdk.Call(ctx, o.nodes, func(client *sdk.Client) ([]sdk.Owner, error) { return o.verifier.RefreshOwners(ctx, client) })
+	return err
 }
 
 // findKnown returns the queued payment and the finalized ones with uetr.
@@ -83,28 +165,32 @@ func (o *Outbox) findKnown(uetr UETR) (known []Result, err error) {
 	}
 	records, err := o.store.findRecords(uetr)
 	for index := range records {
-		if r := &records[index]; o.store.findQueued(uetr, r.Sender) == nil {
+		if r := &records[index]; o.store.findQueued(uetr, r.Sender) == nil && !r.isCancellation() {
 			known = append(known, Result{Payment: r.Payment, TransferStatus: r.getStatus()})
 		}
 	}
 	return known, err
 }
 
+// findResults leaves out a payment that it cannot show to be outgoing or incoming.
 func (o *Outbox) findResults(uetr UETR) (_ []Result, hasUnknownOwner bool, _ error) {
 	isOwn := func(account uint64) bool {
 		owner, isKnown := o.findOwner(account)
 		hasUnknownOwner = hasUnknownOwner || !isKnown
+		if len(o.options.Members) > 0 {
+			return isKnown && slices.Contains(o.options.Members, owner.Member)
+		}
 		_, wasFollowed := o.store.members[owner.Member]
-		return isKnown && (wasFollowed || o.followed[owner.Member] || o.store.findAccount(account).IsSender)
+		return isKnown && (wasFollowed || o.followed[owner.Member])
 	}
 	var outgoing, others []Result
 	known, err := o.findKnown(uetr)
 	for _, result := range known {
-		result.IsOutgoing = isOwn(result.Sender)
-		result.IsIncoming = !result.IsOutgoing || isOwn(result.Recipient)
+		result.IsOutgoing = isOwn(result.Sender) || o.store.findAccount(result.Sender).IsSender
+		result.IsIncoming = result.Finalized && isOwn(result.Recipient)
 		if result.IsOutgoing {
 			outgoing = append(outgoing, result)
-		} else {
+		} else if result.IsIncoming {
 			others = append(others, result)
 		}
 	}

@@ -27,10 +27,15 @@ type loopState struct {
 	syncedReplayOffset int64
 
 	// followed members have their transfers read from each block. For those that are
-	// current, that has reached the end of the finalized chain at least once (findLatestHeader).
+	// current, that has reached the end of the finalized chain at least once (sdk.Pool.CheckAbsence).
 	followed, current memberSet
-	// followedSlot is the clock's slot at the last change of followed.
-	followedSlot int64
+	// commandTime is when the loop started its present command, or began to read what other processes have written.
+	commandTime time.Time
+	// followedTime is that of the last change of followed.
+	followedTime time.Time
+	// scannedAccountCount accounts were in the store when followOwnMembers last visited them.
+	scannedAccountCount int
+	gapAttempts         map[uint64]gapAttempt // By member.
 	// finalized is the latest block that was read, and branch the head's chain after it.
 	finalized sdk.BlockID
 	branch    []*blockView
@@ -42,6 +47,8 @@ type loopState struct {
 	wakeUps []*delivery
 	// scheduled chains may have transfers to submit, and take turns. blocked ones wait for the next head.
 	scheduled, blocked []*chain
+	// unchecked chains have payments that wait for their sendCheck.
+	unchecked []*chain
 	// node is the one to which chain.heldCount refers.
 	node       *sdk.Client
 	nodeNumber uint16 // It counts the changes of node, and may wrap around.
@@ -61,7 +68,7 @@ type loopState struct {
 }
 
 func newLoopState() loopState {
-	return loopState{chains: map[uint64]*chain{}, signers: map[uint64]*accountSigner{}, batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32}
+	return loopState{gapAttempts: map[uint64]gapAttempt{}, chains: map[uint64]*chain{}, signers: map[uint64]*accountSigner{}, batchLimit: maxSubmitBatch, resendWindow: math.MaxInt32}
 }
 
 type command struct {
@@ -109,8 +116,10 @@ func (o *Outbox) runLoop() {
 // runTransaction runs first and the commands that are waiting, with one lock and one write.
 func (o *Outbox) runTransaction(first *command) {
 	group := []*command{first}
+	o.commandTime = time.Now()
 	err := o.store.begin()
 	for index := 0; err == nil && index < len(group); index++ {
+		o.commandTime = time.Now()
 		err = group[index].run()
 		if len(group) < maxGroupedCommands {
 			select {

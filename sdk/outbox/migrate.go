@@ -256,14 +256,14 @@ func (m *migration) copyRecords() error {
 }
 
 // copyAccounts keeps a tip only if it has a record for every nonce below it. Version 1 could lose records
-// unnoticed, so any other account starts again from its opening and is read from the chain.
+// unnoticed, so any other account starts again from its opening and is read from the chain. A member's
+// cursor may have skipped history, so it is dropped, and the next read compares the tips with a checkpoint's nonces.
 func (m *migration) copyAccounts() error {
 	var change metadata
-	isComplete := true
 	err := visitBucket(m.source, "accounts", 8, func(key []byte, old accountV1) error {
 		account := accountState{binary.BigEndian.Uint64(key), old.Nonce, old.PreviousHash, old.Cursor.Slot, old.IsSender, old.Member, old.PublicKey}
 		if m.recordCounts[account.Index] != old.Nonce || m.nextNonces[account.Index] != old.Nonce {
-			account.Nonce, account.PreviousHash, account.Slot, isComplete = 0, [8]byte{}, 0, false
+			account.Nonce, account.PreviousHash, account.Slot = 0, [8]byte{}, 0
 		}
 		change.Accounts = append(change.Accounts, account)
 		return nil
@@ -271,13 +271,10 @@ func (m *migration) copyAccounts() error {
 	if err != nil {
 		return err
 	}
-	err = visitBucket(m.source, "cursors", 8, func(key []byte, old positionV1) error {
+	err = visitBucket(m.source, "cursors", 8, func(key []byte, _ positionV1) error {
 		member := memberState{Index: binary.BigEndian.Uint64(key)}
 		if member.Index >= types.MaxMembers {
 			return describeDamage("it has a cursor for member=%d", member.Index)
-		}
-		if isComplete {
-			member.OutgoingSlot = old.Slot
 		}
 		change.Members = append(change.Members, member)
 		return nil

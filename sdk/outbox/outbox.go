@@ -44,6 +44,10 @@ type Options struct {
 	// Members are followed from Open on, and their incoming payments are recorded too.
 	// The member of a sending account is followed without being listed.
 	Members []uint64
+	// AllowHistoryGap admits new payments although every node, an own one among them, has pruned transfers of the member that
+	// the outbox has not read. It is off because another account then pays such a UETR again.
+	// Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
+	AllowHistoryGap bool
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.
 	// It must return quickly, and must not call the outbox.
@@ -70,9 +74,9 @@ type Outbox struct {
 	fileError atomic.Pointer[error]
 
 	// Each signal wakes one goroutine.
-	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal signal
+	syncSignal, submitSignal, headSignal, outgoingSignal, incomingSignal, repairSignal, contentionSignal, checkSignal signal
 
-	headTask, outgoingTask, incomingTask *sharedTask
+	headTask, outgoingTask, incomingTask, outgoingGapTask *sharedTask
 	// subscribedNode is that of the latest event subscription. hasReconnected is set if the one before had it too.
 	subscribedNode atomic.Pointer[sdk.Client]
 	hasReconnected atomic.Bool
@@ -138,10 +142,11 @@ func newOutbox(path string, options Options) *Outbox {
 	o.warnings.logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	o.ctx, o.cancel = context.WithCancelCause(context.Background())
 	o.close = sync.OnceValue(o.closeFile)
-	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal} {
+	for _, s := range []*signal{&o.syncSignal, &o.submitSignal, &o.headSignal, &o.outgoingSignal, &o.incomingSignal, &o.repairSignal, &o.contentionSignal, &o.checkSignal} {
 		*s = make(signal, 1)
 	}
 	o.headTask, o.outgoingTask, o.incomingTask = newSharedTask(o.readHead), newSharedTask(o.readOutgoing), newSharedTask(o.readIncoming)
+	o.outgoingGapTask = newSharedTask(o.readOutgoingGaps)
 	return o
 }
 
@@ -215,6 +220,8 @@ type Statistics struct {
 	ResentCount uint64
 	// BackpressureCount counts the submissions that met pool_full or rate_limited.
 	BackpressureCount uint64
+	// DuplicateCount counts the settled transfers whose UETR another account of their member had settled.
+	DuplicateCount uint64
 	// Failure is why the outbox has stopped, or nil.
 	Failure error
 }

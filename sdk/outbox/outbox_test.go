@@ -299,10 +299,12 @@ func TestPrunedHistoryNeverPermitsPayingAgain(t *testing.T) {
 		for _, node := range f.Nodes {
 			node.SetBehavior(sdktest.Behavior{EarliestSlot: 5})
 		}
-		// An account without lost history carries on. The other one stops.
-		f.finalize(f.open(path, 0), newPayments(4, 10, 1))
+		f.requireGapRefusal(f.open(path, 0), newPayments(4, 10, 1))
+		// If the gap is allowed, an account without lost history carries on. The other one stops.
+		options := outbox.Options{AllowHistoryGap: true}
+		f.finalize(f.openWith(path, options), newPayments(4, 10, 1))
 		stop := f.runHealthySlots()
-		_, err := f.trySend(f.open(path, 0), batch[1:], outbox.StageFinalized)
+		_, err := f.trySend(f.openWith(path, options), batch[1:], outbox.StageFinalized)
 		stop()
 		if !errors.Is(err, sdk.ErrHistoryUnavailable) {
 			f.t.Fatalf("error=%v, expected ErrHistoryUnavailable", err)

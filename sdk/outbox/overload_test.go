@@ -1,6 +1,7 @@
 package outbox_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"strings"
@@ -91,5 +92,23 @@ func TestReturnToThePreferredNodeWaitsForTheBacklog(t *testing.T) {
 		if count, url := box.GetStatistics().ResentCount, nodes.GetCurrent().URL(); count != 0 || url != f.Nodes[0].URL() {
 			t.Errorf("%d transfers were resent and the node is %s, expected none and the first node", count, url)
 		}
+	})
+}
+
+func TestFailoverResendsAPaymentThatAnotherOutboxHadSigned(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		failed, batch := f.open(f.newPath(), 0), newPayments(0, 0, 300)
+		f.acknowledge(failed, batch)
+		f.requireNoError(failed.Close())
+		box := f.open(f.newPath(), 0)
+		f.acknowledge(box, batch[10:11])
+		f.Nodes[0].SetBehavior(sdktest.Behavior{IsDown: true})
+		stop := f.runHealthySlots()
+		ctx, cancel := context.WithTimeout(f.t.Context(), 20*time.Second)
+		defer cancel()
+		results, err := box.WaitFor(ctx, batch[10:11], outbox.StageFinalized)
+		stop()
+		f.requireNoError(err)
+		f.requirePaidOnce(results)
 	})
 }

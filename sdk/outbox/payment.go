@@ -48,7 +48,7 @@ func (p Payment) conflictsWith(other Payment) bool {
 func (p Payment) buildTransfer(nonce uint64, previousHash [8]byte) types.Transfer {
 	return types.Transfer{
 		Sender: p.Sender, Recipient: p.Recipient, Amount: p.Amount, Nonce: nonce,
-		PreviousHash: previousHash, ExpirySlot: cmp.Or(p.ExpirySlot, math.MaxUint64), Reference: p.UETR,
+		PreviousHash: previousHash, ExpirySlot: cmp.Or(p.ExpirySlot, math.MaxUint64), Reference: p.convertReference(),
 	}
 }
 
@@ -72,7 +72,7 @@ func (r *record) getStatus() sdk.TransferStatus {
 var conflictStatus = sdk.TransferStatus{Status: sdk.StatusRejected, Reason: ReasonConflict, Finalized: true}
 
 // ReasonConflict is the reason of a queued payment whose UETR another copy of the
-// outbox has finalized with another recipient or amount. Its status is rejected.
+// outbox has finalized with another sender, recipient or amount. Its status is rejected.
 const ReasonConflict = "uetr_conflict"
 
 // Result is the state of a payment. Its ID may change until it is finalized.
@@ -81,7 +81,7 @@ type Result struct {
 	sdk.TransferStatus
 	// IsNew is set by Check and Enqueue if neither the outbox nor the finalized chain had the UETR.
 	IsNew bool
-	// IsOutgoing and IsIncoming are set by Lookup if the outbox follows the sender's and the recipient's member.
+	// IsOutgoing and IsIncoming are set by Lookup if the sender, and the recipient of a finalized transfer, is the bank's own.
 	IsOutgoing, IsIncoming bool
 }
 

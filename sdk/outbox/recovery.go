@@ -78,6 +78,9 @@ func (l *logFile) findReplayOffset(header fileHeader) (int64, error) {
 // Its SyncedLength is the start of that write, which is before the snapshot or before a frame of its queue.
 func (l *logFile) hasCompleteSnapshot(header fileHeader) (bool, error) {
 	payload, err := l.readPayload(header.ReplayOffset, snapshotFrame)
+	if errors.Is(err, ErrDamaged) {
+		payload, err = l.readPayload(header.ReplayOffset, snapshotV2Frame)
+	}
 	if err != nil {
 		return false, err
 	}

@@ -25,6 +25,9 @@ func (o *Outbox) useNode(client *sdk.Client) {
 	}
 	if o.node != nil {
 		o.unrecoveredCount++
+		for _, c := range o.chains {
+			o.resetCheck(c)
+		}
 	}
 	if o.unrecoveredCount > 1 {
 		o.resendWindow = minResendWindow

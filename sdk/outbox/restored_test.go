@@ -16,7 +16,7 @@ import (
 // repeated has that payment's UETR and another sender of the same member.
 func (f *fixture) payAfterBackup() (backupPath string, repeated []outbox.Payment, paidAfterSlot uint64) {
 	path := f.newPath()
-	box := f.open(path, 0)
+	box := f.openWith(path, outbox.Options{AllowHistoryGap: true})
 	f.finalize(box, newPayments(0, 0, 1))
 	backupPath = f.copyFile(path, f.newPath())
 	f.advanceSlots(4)
@@ -62,15 +62,9 @@ func TestRestoredFileDetectsOmittedFeedItem(t *testing.T) {
 func TestRestoredFileDetectsStaleFinalityProof(t *testing.T) {
 	runFixture(t, func(f *fixture) {
 		f.advanceSlots(3)
-		oldProof, _, err := f.Nodes[0].NewClient().GetBytes(f.t.Context(), "/puddlewick/v1/finality_proofs/latest")
-		f.requireNoError(err)
+		withholding := f.withholdLaterProofs()
 		backupPath, repeated, _ := f.payAfterBackup()
-		f.Nodes[0].SetBehavior(sdktest.Behavior{AlterResponse: func(path string, body []byte) []byte {
-			if strings.Contains(path, "/finality_proofs/") {
-				return oldProof
-			}
-			return body
-		}})
+		f.Nodes[0].SetBehavior(withholding)
 		f.requireConflict(f.open(backupPath, 0), repeated)
 	})
 }
@@ -83,7 +77,7 @@ func (f *fixture) openWithOneOwnNode(path string) *outbox.Outbox {
 	}
 	nodes, err := sdk.NewPoolFromClients(clients, sdk.Options{GenesisRoot: f.GenesisRoot, Verifier: f.NewPool(0, f.Network).GetVerifier(), OwnNodeCount: 1})
 	f.requireNoError(err)
-	return f.openWith(path, outbox.Options{Nodes: nodes})
+	return f.openWith(path, outbox.Options{Nodes: nodes, AllowHistoryGap: true})
 }
 
 func (f *fixture) sleepUntilSlot(slot uint64) {

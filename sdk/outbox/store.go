@@ -56,6 +56,8 @@ type store struct {
 	accounts     map[uint64]*accountState
 	queue        map[UETR]*entry
 	lastSequence uint64
+	// cancelled has metadata.Cancelled, which a snapshot lists before its queue.
+	cancelled map[UETR]bool
 }
 
 // openStore creates the file if it is missing. The first call of begin reads its frames.
@@ -70,7 +72,7 @@ func openStore(path string, genesisRoot types.Root, observer storeObserver) (*st
 	if err != nil {
 		return nil, err
 	}
-	s := &store{log: &logFile{file: file}, observer: observer, members: map[uint64]memberState{}, accounts: map[uint64]*accountState{}, queue: map[UETR]*entry{}}
+	s := &store{log: &logFile{file: file}, observer: observer, members: map[uint64]memberState{}, accounts: map[uint64]*accountState{}, queue: map[UETR]*entry{}, cancelled: map[UETR]bool{}}
 	s.index = newRecordIndex(s.log)
 	if err := s.loadHeader(genesisRoot); err != nil {
 		file.Close()
@@ -102,6 +104,9 @@ func (s *store) loadHeader(genesisRoot types.Root) (err error) {
 	s.replayOffset, s.snapshotOffset = header.ReplayOffset, header.ReplayOffset
 	if max(s.fileInfo.Size(), headerBytes) < header.SyncedLength {
 		return describeDamage("it has %d bytes, expected at least %d", s.fileInfo.Size(), header.SyncedLength)
+	}
+	if err := s.log.upgradeHeader(header); err != nil {
+		return err
 	}
 	// The process that created or restored the file may not have made its name durable.
 	path, err := filepath.EvalSymlinks(file.Name())
@@ -184,6 +189,7 @@ func (s *store) writeSnapshot() error {
 		return err
 	}
 	snapshot := metadata{IndexRoot: uint64(s.index.root), AccountCount: s.accountCount, Pin: s.pin, Members: slices.Collect(maps.Values(s.members))}
+	snapshot.Cancelled = slices.Collect(maps.Keys(s.cancelled))
 	for _, account := range s.accounts {
 		snapshot.Accounts = append(snapshot.Accounts, *account)
 	}
@@ -223,13 +229,13 @@ func (s *store) applyFrame(offset int64, f frame) error {
 				s.moveTip(&r)
 			}
 		}
-	case metadataFrame, snapshotFrame:
-		var value metadata
-		if err := ssz.Unmarshal(f.getPayload(), &value); err != nil {
+	case metadataFrame, snapshotFrame, metadataV2Frame, snapshotV2Frame:
+		value, err := decodeMetadata(f)
+		if err != nil {
 			return describeDamage("the frame at offset=%d does not decode: %v", offset, err)
 		}
 		s.applyMetadata(&value)
-		if f.getKind() == snapshotFrame {
+		if f.getKind() == snapshotFrame || f.getKind() == snapshotV2Frame {
 			s.index.setRoot(int64(value.IndexRoot))
 			s.snapshotOffset = offset
 		}
@@ -243,7 +249,7 @@ func (s *store) applyPayment(payment Payment) *entry {
 		return e
 	}
 	s.lastSequence++
-	e := &entry{Payment: payment, sequence: s.lastSequence}
+	e := &entry{Payment: payment, sequence: s.lastSequence, isCancelled: s.cancelled[payment.UETR]}
 	s.queue[payment.UETR] = e
 	s.observer.handleQueued(e)
 	return e
@@ -257,6 +263,7 @@ func (s *store) moveTip(r *record) {
 	queued := s.findQueued(r.UETR, r.Sender)
 	if queued != nil {
 		delete(s.queue, r.UETR)
+		delete(s.cancelled, r.UETR)
 		if r.hasTag() && queued.ExpirySlot == r.ExpirySlot && queued.hasSameTerms(r.Payment) {
 			r.Digest = queued.Digest
 		}
@@ -272,6 +279,12 @@ func (s *store) applyMetadata(value *metadata) {
 	}
 	for _, member := range value.Members {
 		s.members[member.Index] = member
+	}
+	for _, uetr := range value.Cancelled {
+		s.cancelled[uetr] = true
+		if e := s.queue[uetr]; e != nil {
+			e.isCancelled = true
+		}
 	}
 	if len(s.accounts) == 0 { // The first snapshot may have most accounts of the chain.
 		s.accounts = make(map[uint64]*accountState, len(value.Accounts))

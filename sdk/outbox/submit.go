@@ -52,7 +52,8 @@ type batch struct {
 
 // scheduleChain has c visited by the next batch if it has something to send.
 func (o *Outbox) scheduleChain(c *chain) {
-	hasWork := c.hasReleasedWaiting() || c.releasedSequence > 0 && c.heldCount < len(c.links)
+	o.requestCheck(c)
+	hasWork := c.hasReleasedWaiting() || c.checkedSequence > 0 && c.heldCount < len(c.links)
 	if hasWork && !c.isScheduled && !c.isBlocked {
 		c.isScheduled, o.scheduled = true, append(o.scheduled, c)
 		o.submitSignal.notify()
@@ -124,9 +125,15 @@ func (o *Outbox) submitBatch(ctx context.Context, client *sdk.Client, b batch) (
 		o.applySubmissionAnswers(b.items, answers)
 		for _, item := range b.items {
 			item.link.isSigned = item.link.isSigned || len(signErrors) == 0
+			if err != nil && !errors.Is(err, sdk.ErrRateLimited) {
+				o.resetCheck(item.chain)
+			}
 			o.scheduleChain(item.chain)
 		}
 		for index := range b.queries {
+			if !b.queries[index].isAnswered && !errors.Is(err, sdk.ErrRateLimited) {
+				o.resetCheck(b.queries[index].chain)
+			}
 			o.applyQuery(&b.queries[index])
 		}
 	})
@@ -171,7 +178,7 @@ func (o *Outbox) takeBatch() (b batch) {
 		c.isScheduled = false
 		signer := o.signers[c.account.Index]
 		switch {
-		case c.isBlocked || c.queuedCount == 0:
+		case c.isBlocked || c.queuedCount == 0 || c.checkedSequence == 0:
 		case c.needsQueue || c.needsKey || signer == nil:
 			b.queries = append(b.queries, newAccountQuery(c))
 		default:
@@ -187,6 +194,10 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer *accountSigner) {
 	c.resumeNonce = 0
 	// After a restart or a failover the node may have most of a long queue. Its answer to the last transfer tells.
 	if c.needsProbe && len(c.links)-start+len(c.waiting) >= minProbedLinks {
+		unincluded := max(start, c.includedCount)
+		if offset := slices.IndexFunc(c.links[unincluded:], (*link).isForeign); offset >= 0 {
+			c.truncate(unincluded + offset) // The outbox cannot probe with a transfer that it must not sign.
+		}
 		c.deriveLinks(math.MaxInt)
 		start = max(start, len(c.links)-1)
 	}
@@ -194,12 +205,12 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer *accountSigner) {
 	count := min(len(c.links)-start+len(c.waiting), o.batchLimit-len(b.items))
 	b.items, b.transfers = slices.Grow(b.items, count), slices.Grow(b.transfers, count)
 	for position := start; len(b.items) < o.batchLimit; position++ {
-		if position < len(c.links) && c.links[position].isForeign() {
+		if position < len(c.links) && !c.links[position].isSignable() {
 			if position < c.includedCount {
 				o.blockChain(c) // The node lacks a block that another node had.
 				return
 			}
-			c.truncate(position) // Only its own outbox can send it to this node.
+			c.truncate(position) // Only its own outbox can send it to this node, or a cancellation replaces it.
 		}
 		c.deriveLinks(position + 1)
 		if position == len(c.links) {
@@ -214,7 +225,7 @@ func (o *Outbox) takeTransfers(b *batch, c *chain, signer *accountSigner) {
 			o.resendWindow--
 		}
 		b.items = append(b.items, batchItem{c, l, l.entry.UETR, signer, l.isSigned})
-		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildTransfer(l.entry, position)})
+		b.transfers = append(b.transfers, types.SignedTransfer{Transfer: c.buildLinkTransfer(l, position)})
 	}
 }
 

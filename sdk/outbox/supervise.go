@@ -93,6 +93,7 @@ func (o *Outbox) queryStatuses(ctx context.Context, node *sdk.Client, items []ba
 			case isAcknowledgement(answer, item.link):
 				o.applyAcknowledgement(c, position, answer)
 			case answer.Code == sdk.ErrTransferNotFound:
+				o.resetCheck(c)
 				o.rewindChain(c, c.includedCount)
 			default:
 				o.applyRefusal(c, position, answer)

@@ -20,6 +20,9 @@ type Testing struct {
 	// DisableResubmission never sends an acknowledged transfer again, which shows whether nodes lose any.
 	// It is off because a lost node would then lose payments (journal/load-generator.md).
 	DisableResubmission bool
+	// DisableSendCheck sends a payment without first reading the chain as of its release, so that a cut-off node gets load too.
+	// It is off because the outbox would then pay a UETR that another account has paid meanwhile.
+	DisableSendCheck bool
 	// AllowZeroAmounts admits the transfers of nothing that a trace may have.
 	AllowZeroAmounts bool
 	// wrapFile, unless nil, lets this package's tests inject disk faults.

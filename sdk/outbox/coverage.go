@@ -1,0 +1,157 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+)
+
+// outgoingGapError reports transfers of a member that neither the outbox nor any node has.
+type outgoingGapError struct{ error }
+
+func (e outgoingGapError) Unwrap() error { return e.error }
+
+// isGapAccepted reports whether new payments are admitted in spite of the gap that attempt has left.
+func (o *Outbox) isGapAccepted(attempt gapAttempt) bool {
+	return o.options.AllowHistoryGap && attempt.isConfirmed()
+}
+
+// getOutgoingCoverage leaves out the gaps for which isTolerated, which may be nil, returns true.
+func (o *Outbox) getOutgoingCoverage(members []uint64, requestTime time.Time, isTolerated func(gapAttempt) bool) sdk.Coverage {
+	coverage := sdk.Coverage{RequestTime: requestTime, FinalizedSlot: math.MaxUint64}
+	for _, member := range members {
+		state := o.store.getMember(member)
+		coverage.FinalizedSlot = min(coverage.FinalizedSlot, max(state.OutgoingSlot, 1)-1)
+		if !state.OutgoingGap.IsEmpty() && (isTolerated == nil || !isTolerated(o.getGapAttempt(member))) {
+			coverage.Gaps = append(coverage.Gaps, state.OutgoingGap)
+		}
+	}
+	return coverage
+}
+
+// readOutgoingHistory reads the latest blocks and the gaps. A gap that stays is in the coverage, and no error.
+func (o *Outbox) readOutgoingHistory(ctx context.Context) error {
+	if err := o.outgoingTask.run(ctx); err != nil {
+		return err
+	}
+	o.reportGapError(ctx, o.outgoingGapTask.run(ctx))
+	return context.Cause(ctx)
+}
+
+// checkOutgoing reads the chain, and fails unless the outbox then has every transfer that members had finalized at requestTime.
+func (o *Outbox) checkOutgoing(ctx context.Context, members []uint64, requestTime time.Time, isTolerated func(gapAttempt) bool) error {
+	if err := o.readOutgoingHistory(ctx); err != nil {
+		return err
+	}
+	var coverage, unattempted sdk.Coverage
+	err := o.update(ctx, func() {
+		coverage, unattempted = o.getOutgoingCoverage(members, requestTime, isTolerated), o.getOutgoingCoverage(members, requestTime, gapAttempt.isFinal)
+	})
+	if err == nil {
+		err = o.nodes.CheckAbsence(ctx, coverage)
+	}
+	switch {
+	case !errors.Is(err, sdk.ErrHistoryUnavailable):
+		return err
+	case len(unattempted.Gaps) > 0:
+		return fmt.Errorf("%w: the outbox has not yet read all that the nodes keep of the transfers of member=%v; repeat the request", sdk.ErrInconclusive, members)
+	}
+	return outgoingGapError{fmt.Errorf("member=%v has sent transfers whose UETRs this outbox lacks: %w; or accept that such a UETR can be paid again, with --allow-history-gap and --own-nodes (Options.AllowHistoryGap)", members, err)}
+}
+
+// CheckCurrent is CatchUp, and fails unless the outbox has read the chain as of requestTime and admits new payments of Options.Members.
+func (o *Outbox) CheckCurrent(ctx context.Context, requestTime time.Time) error {
+	if err := o.CatchUp(ctx); err != nil || len(o.options.Members) == 0 {
+		return err
+	}
+	return o.checkOutgoing(ctx, o.options.Members, requestTime, o.isGapAccepted)
+}
+
+// sendCheck delays a sender's payments until the outbox has read the chain as of their release. Another account
+// of the member may have paid their UETRs since they were admitted, and previous_hash does not cover that.
+type sendCheck struct {
+	// The payments up to checkedSequence may be sent. Those up to pendingSequence were released by pendingTime.
+	checkedSequence, pendingSequence uint64
+	// releaseTime is that of the last release. pendingTime does not follow it, or a busy sender would never be checked.
+	pendingTime, releaseTime time.Time
+	// isUnchecked is set while the chain is in loopState.unchecked.
+	isUnchecked bool
+}
+
+// resetCheck precedes a resubmission after a failure, which may last any time.
+func (o *Outbox) resetCheck(c *chain) {
+	c.checkedSequence, c.pendingSequence, c.releaseTime = 0, 0, o.commandTime
+	o.requestCheck(c)
+}
+
+// advanceCheck raises c.checkedSequence as far as the blocks that were read allow.
+func (o *Outbox) advanceCheck(c *chain) (hasAdvanced bool) {
+	for c.checkedSequence < c.releasedSequence {
+		if c.pendingSequence == c.checkedSequence || c.pendingTime.Equal(c.releaseTime) {
+			c.pendingSequence, c.pendingTime = c.releasedSequence, c.releaseTime
+		}
+		coverage := o.getOutgoingCoverage([]uint64{o.getChainMember(c)}, c.pendingTime, gapAttempt.isFinal)
+		isChecked := len(coverage.Gaps) == 0 && o.nodes.IsCurrent(coverage.FinalizedSlot, c.pendingTime)
+		if !isChecked && !o.options.Testing.DisableSendCheck {
+			break
+		}
+		c.checkedSequence, hasAdvanced = c.pendingSequence, true
+	}
+	return hasAdvanced
+}
+
+func (o *Outbox) getChainMember(c *chain) uint64 {
+	owner, _ := o.findOwner(c.account.Index)
+	return owner.Member
+}
+
+// requestCheck has c scheduled again when more of its payments may be sent.
+func (o *Outbox) requestCheck(c *chain) {
+	o.advanceCheck(c)
+	if c.checkedSequence < c.releasedSequence && c.queuedCount > 0 && !c.isUnchecked {
+		c.isUnchecked, o.unchecked = true, append(o.unchecked, c)
+		o.checkSignal.notify()
+	}
+}
+
+func (o *Outbox) resumeCheckedChains() {
+	chains := o.unchecked
+	o.unchecked = nil
+	for _, c := range chains {
+		if c.queuedCount > 0 && !o.advanceCheck(c) && c.checkedSequence < c.releasedSequence {
+			o.unchecked = append(o.unchecked, c)
+			continue
+		}
+		c.isUnchecked = false
+		o.scheduleChain(c)
+	}
+}
+
+// checkChains reads the chain for the sender that has waited longest. In a healthy network the next finality proof does the same.
+func (o *Outbox) checkChains(ctx context.Context) error {
+	for {
+		var members memberSet
+		var requestTime time.Time
+		err := o.update(ctx, func() {
+			o.resumeCheckedChains()
+			for _, c := range o.unchecked {
+				members[o.getChainMember(c)] = true
+			}
+			if len(o.unchecked) > 0 {
+				requestTime = slices.MinFunc(o.unchecked, func(a, b *chain) int { return a.pendingTime.Compare(b.pendingTime) }).pendingTime
+			}
+		})
+		if err != nil || members == (memberSet{}) {
+			return err
+		}
+		err = o.nodes.RetryInconclusive(ctx, func() error { return o.checkOutgoing(ctx, members.listMembers(), requestTime, gapAttempt.isFinal) })
+		if err != nil {
+			return err
+		}
+	}
+}
