@@ -2,12 +2,18 @@ package store
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/gofrs/flock"
+
+	"puddlewick.example/puddlewick/clients/coot/internal/pagefile"
+	"puddlewick.example/puddlewick/clients/coot/internal/recordlog"
 )
 
 func TestLockedDirectoryIsNotClaimed(t *testing.T) {
@@ -30,4 +36,24 @@ func TestDirectoryWithoutClientFileIsNotChanged(t *testing.T) {
 	if actual, _ := os.ReadFile(path); err == nil || !bytes.Equal(actual, expected) || len(entries) != 2 {
 		t.Fatalf("NODE-STORE-1: error=%v content=%q entries=%v, expected a refusal that adds only the lock file", err, actual, entries)
 	}
+}
+
+// Format 2 has no manifest, and one copy of the watermark, which may be in a deleted segment.
+func TestFormat2HeldLogIsMigrated(t *testing.T) {
+	f := newHeldSegments(t)
+	f.close()
+	for _, name := range []string{"held/manifest", "held/00000002.log", "chain/watermark"} {
+		mustSucceed(t, os.Remove(filepath.Join(f.directory, name)))
+	}
+	for name, value := range map[string]uint64{"format": 2, "held/watermark": uint64(recordlog.GetSegmentStart(2)) + 1} {
+		mustSucceed(t, pagefile.Create(filepath.Join(f.directory, name), func(writer io.Writer) error { return binary.Write(writer, binary.LittleEndian, value) }))
+	}
+	f.open()
+	segments := f.store.Held.ListSegments()
+	f.close()
+	if !slices.Equal(segments, []uint32{1, 3}) {
+		t.Fatalf("segments=%v, expected [1 3]", segments)
+	}
+	mustSucceed(t, os.Remove(filepath.Join(f.directory, "held", "00000001.log")))
+	expectRefusal(t, f.directory)
 }
