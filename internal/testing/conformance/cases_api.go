@@ -323,8 +323,13 @@ func (h *harness) startTLSNode(flags ...string) {
 	roots.AppendCertsFromPEM(must(os.ReadFile(certificatePath))(h))
 	h.node.transport.base.TLSClientConfig = &tls.Config{RootCAs: roots}
 	h.node.setClient("https", h.newIssuer(0).IssueToken(1))
-	h.node.start(append(flags, "--assume-synced", "--http-members", "1,2", "--http-tls-cert", certificatePath, "--http-tls-key", keyPath)...)
+	h.node.startWithTLS(flags...)
 	h.waitUntilSynced()
+}
+
+func (n *node) startWithTLS(flags ...string) {
+	n.start(append(flags, "--assume-synced", "--http-members", "1,2",
+		"--http-tls-cert", n.getPath(nodeconfig.CertificateFileName), "--http-tls-key", n.getPath(nodeconfig.CertificateKeyFileName))...)
 }
 
 func checkTokens(h *harness) {

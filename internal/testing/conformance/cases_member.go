@@ -135,24 +135,30 @@ func checkFirstPeer(h *harness) {
 
 // checkQuarterOfStake restarts a node whose only peer is as far behind as itself. Neither has stake.
 func checkQuarterOfStake(h *harness) {
+	h.controlsVouchers = true
 	h.nodeMember = unstakedMember
 	h.createNetwork(networkOptions{clockSlot: 143})
 	h.extendBy(3)
-	staked := h.startServer(h.newMemberOptions(1))
+	var entries []types.PeerEntry
+	for _, member := range []uint64{1, 2} {
+		staked := h.startServer(h.newMemberOptions(member)).Address
+		entries = append(entries, types.PeerEntry{PublicKey: staked.PublicKey, Member: member, PeerAddress: []byte(staked.Address), DirectAddress: []byte(staked.Address)})
+	}
 	var isStakedKnown atomic.Bool
-	options, address := h.newMemberOptions(unstakedMember), []byte(staked.Address.Address)
+	options := h.newMemberOptions(unstakedMember)
 	options.Intercept = func(_ context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
 		if request.Kind != testpeer.RequestPeers || !isStakedKnown.Load() {
 			return response
 		}
-		entry := types.PeerEntry{PublicKey: staked.Address.PublicKey, Member: 1, PeerAddress: address, DirectAddress: address}
-		return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: []types.PeerEntry{entry}})}
+		return []testpeer.Frame{testpeer.NewFrame(testpeer.ResponseData, &types.PeerEntries{Entries: entries})}
 	}
 	h.peer = h.startServer(options)
 	h.node = h.newNode(h.peer)
 	h.node.start("--assume-synced")
+	formerPeer := h.connectMember(0)
 	h.waitUntilSynced()
 	h.node.stop()
+	formerPeer.Close()
 	h.node.start("--target-peers", "1")
 	h.expectStaysSyncing("a synced store whose peers have no stake")
 	isStakedKnown.Store(true)
@@ -347,6 +353,7 @@ func checkDeniedMember(h *harness) {
 // checkFalseHorizon restarts a node after an outage of the whole network, so its correct peers are syncing.
 // The only ready member has a quarter of the stake, and announces a horizon that it cannot prove.
 func checkFalseHorizon(h *harness) {
+	h.controlsVouchers = true
 	h.startReadyNodeOn(networkOptions{clockSlot: 23, extraGroupCount: 2})
 	h.node.stop()
 	h.peer.Mute()
@@ -357,13 +364,14 @@ func checkFalseHorizon(h *harness) {
 	for member := range uint64(2) {
 		options := h.newMemberOptions(member)
 		options.EditStatus = func(status *types.Status) { status.IsReady = false }
-		h.connect(h.startPeer(h.chain, options))
+		h.sendSynced(h.connect(h.startPeer(h.chain, options)))
 	}
 	h.waitUntilSynced()
 }
 
 // checkRepeatedBlocks has a peer announce a better head, and answer each request at once with a known block.
 func checkRepeatedBlocks(h *harness) {
+	h.controlsVouchers = true
 	h.startReadyNodeOn(networkOptions{clockSlot: 23})
 	h.node.stop()
 	h.peer.Mute()

@@ -2,15 +2,11 @@ package conformance
 
 import (
 	"context"
-	"fmt"
-	"math"
-	"os"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
 
-	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/internal/testing/testpeer"
 	"puddlewick.example/puddlewick/protocol/ed25519"
 	"puddlewick.example/puddlewick/protocol/rule"
@@ -275,22 +271,9 @@ func checkCredentialRotation(h *harness) {
 	h.peer = h.startServer(h.newMemberOptions(1))
 	h.peer.Mute()
 	h.node = h.newNode(h.peer)
-	path := h.node.getPath(nodeconfig.NodeCredentialFileName)
-	current := h.SignCredential(h.getState(), types.Credential{Role: types.RoleNode, Subject: h.node.peerAddress.PublicKey, ExpiryTime: math.MaxUint32})
-	h.requireNoError(os.WriteFile(path, fmt.Appendf(must(os.ReadFile(path))(h), "%x\n", ssz.MarshalUnchecked(&current)), 0o600), "add a credential")
+	current := h.appendNodeCredential(h.getState())
 	h.node.start()
-	refusedCount := 0
-	h.waitUntil("after a refusal the node presents its next credential", func() bool {
-		hellos := h.peer.Observe().Hellos
-		if len(hellos) > refusedCount && hellos[len(hellos)-1].Credential != current {
-			goodbye := testpeer.NewFrame(testpeer.KindGoodbye, &types.Goodbye{Reason: types.ReasonBadCredential, Message: []byte(string(rule.BadCredentialSignature))})
-			if h.peer.WriteSession(goodbye.Encode()) == nil {
-				refusedCount = len(hellos)
-			}
-			return false
-		}
-		return len(hellos) > refusedCount
-	})
+	h.refuseOtherCredentials(h.peer, current)
 	h.peer.Unmute()
 	h.isPlaying = true
 	h.expectJoined()

@@ -83,6 +83,7 @@ func checkPause(h *harness) {
 // Its socket then holds only statuses with the old head, and the new head is announced after the node resumes.
 // If SIGSTOP is late and the node is already ready, SYNC-RETURN-1 requires the same responses.
 func checkPauseWhileSyncing(h *harness) {
+	h.nodeMember = 1 // With its peer's member, two thirds of the stake then vouch.
 	h.startReadyNode(20)
 	h.node.stop()
 	statusCount := len(h.peer.Observe().Statuses)

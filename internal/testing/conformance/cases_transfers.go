@@ -27,6 +27,8 @@ func getTransferCases() []testCase {
 		{"transfers/bulk_sender", "SUBMIT-9", checkBulkSender},
 		{"transfers/unfinalized_recipient", "SUBMIT-10", checkUnfinalizedRecipient},
 		{"transfers/stale_key", "HOLD-4 SUBMIT-4", checkStaleKey},
+		{"transfers/superseded_stale", "HOLD-3 SUBMIT-9", checkSupersededStale},
+		{"transfers/superseded_predecessor", "HOLD-5 HOLD-3", checkSupersededPredecessor},
 	}
 }
 
@@ -301,4 +303,41 @@ func checkUnfinalizedRecipient(h *harness) {
 	h.expectSubmission("to an account that only the head has", transfers, string(sdk.ErrRecipientNotFinalized))
 	h.finalizeHead()
 	h.expectSubmission("once that account is finalized", transfers, "pending")
+}
+
+// checkSupersededStale fills a member's half of the pool with transfers that become stale and then superseded.
+func checkSupersededStale(h *harness) {
+	const superseded = "rejected/superseded"
+	h.startReadyNode(10, "--pool-transfers", "8")
+	old := h.buildTransfers(1, 4)
+	h.expectSubmission("under the old key", old, slices.Repeat([]string{"pending"}, 4)...)
+	h.extendWithOperation(1, types.RotateAccountKey{Account: 1, PublicKey: h.Keys.NewEdKey()})
+	h.waitUntilSynced()
+	h.extendWith(types.BlockBody{Transfers: []types.SignedTransfer{h.alterTransfer(old[0], raiseAmount)}})
+	h.waitUntilSynced()
+	h.finalizeHead()
+	h.waitForStatuses("HOLD-3", old, slices.Repeat([]string{superseded}, 4)...)
+	others := h.buildTransfers(5, 4)
+	h.expectSubmission("beside superseded transfers", others[:2], "pending", "pending")
+	h.node.stop()
+	h.node.start("--pool-transfers", "8", "--assume-synced")
+	h.waitUntilSynced()
+	h.expectSubmission("beside superseded transfers, after a restart", others[2:], "pending", "pending")
+}
+
+// checkSupersededPredecessor submits a transfer whose predecessors the node has only in a block that is then orphaned.
+func checkSupersededPredecessor(h *harness) {
+	h.startReadyNode(10)
+	parent, transfers := h.chain, h.buildTransfers(1, 4)
+	competing := h.alterTransfer(transfers[0], raiseAmount)
+	h.setChain(parent.Extend(4, types.BlockBody{Transfers: transfers[:3]}))
+	h.waitUntilSynced()
+	h.expectSubmission("after included predecessors", transfers[3:], "pending")
+	h.setChain(parent.Extend(5, types.BlockBody{Transfers: []types.SignedTransfer{competing}}))
+	h.finalizeHead()
+	h.waitForStatuses("HOLD-5", transfers[3:], "rejected/superseded")
+}
+
+func (h *harness) waitForStatuses(description string, transfers []types.SignedTransfer, expected ...string) {
+	h.waitUntilNoError(description, func() error { return compare("statuses", describeStatuses(h.getStatuses(transfers)), expected) })
 }

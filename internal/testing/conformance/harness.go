@@ -42,6 +42,8 @@ type harness struct {
 	peer *testpeer.Peer
 	// nodeMember is the member of each new node.
 	nodeMember uint64
+	// controlsVouchers is true in a case about the stake that vouches, and disables ensureVoucher.
+	controlsVouchers bool
 
 	mutex  sync.Mutex // guards result
 	result Result

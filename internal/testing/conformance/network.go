@@ -174,11 +174,24 @@ func (h *harness) waitUntilSynced() {
 	target := h.chain
 	h.waitUntilNoError("the node follows the chain", func() error {
 		status, err := h.node.GetSyncStatus(h.ctx)
+		if err == nil && status.State == sdk.NodeSyncing {
+			h.ensureVoucher()
+		}
 		if err != nil || status.State != sdk.NodeReady {
 			return errors.Join(err, fmt.Errorf("status=%+v, expected ready", status))
 		}
+		h.node.wasReady = true
 		return errors.Join(h.checkHasReached(sdk.Head, target.GetHead()), h.checkHasReached(sdk.Finalized, target.GetFinalized()))
 	})
+}
+
+// ensureVoucher lets a node that was ready before return although its head is old: its own member
+// has only a third of the stake. The voucher has no blocks, so the node must still get them elsewhere.
+func (h *harness) ensureVoucher() {
+	if h.node.wasReady && !h.node.hasVoucher && !h.controlsVouchers && !h.isPlaying {
+		h.node.hasVoucher = true
+		h.connectVoucher()
+	}
 }
 
 func (h *harness) checkHasReached(id sdk.ID, target consensus.Snapshot) error {

@@ -41,6 +41,8 @@ type node struct {
 	exited  chan struct{}
 	// isExitExpected is false while an exit would be a crash.
 	isExitExpected bool
+	// wasReady is about the store, and hasVoucher about the current process.
+	wasReady, hasVoucher bool
 }
 
 // newNode writes the files of a node, with free loopback ports.
@@ -93,7 +95,7 @@ func (n *node) launch(flags ...string) {
 	command.Stderr = log
 	n.h.requireNoError(command.Start(), "start the node")
 	exited := make(chan struct{})
-	n.command, n.exited = command, exited
+	n.command, n.exited, n.hasVoucher = command, exited, false
 	go func() {
 		_ = command.Wait() // The exit status is read from ProcessState.
 		close(exited)

@@ -21,6 +21,8 @@ type Node interface {
 	HandlePeerDisconnected(peer int)
 	// HandleStatus delivers a peer's Status (NET-STATUS-1).
 	HandleStatus(peer int, status []byte)
+	// HandleSynced delivers a peer's session frame 7, before its next status (NET-STATUS-4).
+	HandleSynced(peer int)
 	// HandleCertificate delivers a peer's Certificate of session frame 6, in order with its statuses (NET-STATUS-3).
 	HandleCertificate(peer int, certificate []byte)
 	// HandleLinkOpened reports a link of the grid, with collector period 1. The simulator links every two

@@ -82,8 +82,8 @@ func (n *nodeProcess) sendStatus(peer int, data []byte) {
 		isEstablished, hasSynced := s.isEstablished, s.isSyncedQueued
 		s.isSyncedQueued = false
 		s.sendOrdered(s.remote.process, func() {
-			if receiver, exists := s.remote.adapter.(interface{ HandleSynced(peer int) }); exists && hasSynced {
-				s.remote.call(func() { receiver.HandleSynced(n.index) })
+			if hasSynced {
+				s.remote.call(func() { s.remote.adapter.HandleSynced(n.index) })
 			}
 			s.remote.recordStatus(n.world.peers[n.index].Member, status, isEstablished)
 			s.remote.call(func() { s.remote.adapter.HandleStatus(n.index, data) })

@@ -18,6 +18,7 @@ const (
 	KindPartRequest
 	KindPart
 	KindCertificate
+	KindSynced
 )
 
 // The frame kinds of a request.

@@ -66,6 +66,8 @@ type Observations struct {
 	Hellos   []types.Hello
 	Statuses []types.Status
 	Goodbyes []types.Goodbye
+	// SyncedCount counts the frames of NET-STATUS-4.
+	SyncedCount int
 	// Certificates are the frames of NET-STATUS-3.
 	Certificates []types.Certificate
 	Requests     []Frame

@@ -81,6 +81,8 @@ func (p *Peer) readSession(stream network.Stream) {
 				err = appendDecoded(&o.Goodbyes, frame)
 			case KindCertificate:
 				err = appendDecoded(&o.Certificates, frame)
+			case KindSynced:
+				o.SyncedCount++
 			case KindHave:
 				err = appendDecoded(&o.Haves, frame)
 			case KindPartRequest:

@@ -1,0 +1,162 @@
+package conformance
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/direct"
+	"puddlewick.example/puddlewick/internal/testing/testpeer"
+	"puddlewick.example/puddlewick/protocol/ssz"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func getReadinessCases() []testCase {
+	return []testCase{
+		{"sync/third_of_stake", "SYNC-ROUND-2", checkThirdOfStake},
+		{"sync/delayed_statuses", "SYNC-ROUND-1 NET-STATUS-5", checkDelayedStatuses},
+		{"sync/joining_peers", "SYNC-ROUND-1 NET-STATUS-4", checkJoiningPeers},
+		{"sync/no_current_peer", "SYNC-RETURN-1 NET-STATUS-5", checkNoCurrentPeer},
+		{"sync/members_ahead", "SYNC-RETURN-1 NET-STATUS-5", checkMembersAhead},
+		{"sync/reached_stake", "API-SYNC-1 NET-STATUS-5 SERVE-1", checkReachedStake},
+		{"sync/pruned_peer", "SYNC-FETCH-2", checkPrunedPeer},
+	}
+}
+
+// restartWithOldHead restarts a node that was ready, in a network without recent blocks. Its only
+// peer is of its own member, which has exactly a third of the stake.
+func (h *harness) restartWithOldHead() {
+	h.controlsVouchers = true
+	h.startReadyNode(20)
+	h.node.stop()
+	h.node.start()
+}
+
+// connectVoucher connects a peer of member 1, with which more than a third of the stake vouches (SYNC-ROUND-2).
+func (h *harness) connectVoucher() { h.connectMember(1) }
+
+func checkThirdOfStake(h *harness) {
+	h.restartWithOldHead()
+	h.expectStaysSyncing("a node for which a third of the stake vouches")
+	h.connectVoucher()
+	h.waitUntilSynced()
+}
+
+func checkDelayedStatuses(h *harness) {
+	h.restartWithOldHead()
+	options := h.newMemberOptions(1)
+	options.ClockOffset = -3 * slotDuration
+	h.connect(h.startServer(options))
+	h.expectStaysSyncing("a node whose foreign peer's statuses are 3 slots old")
+	h.connectVoucher()
+	h.waitUntilSynced()
+}
+
+func (h *harness) connectJoiningPeer(member uint64) *testpeer.Peer {
+	options := h.newMemberOptions(member)
+	options.EditStatus = func(status *types.Status) { status.IsReady = false }
+	return h.connect(h.startPeer(h.newEmptyChain(), options))
+}
+
+func (h *harness) sendSynced(peer *testpeer.Peer) {
+	h.requireNoError(peer.WriteSession(testpeer.Frame{Kind: testpeer.KindSynced}.Encode()), "send Synced")
+}
+
+func checkJoiningPeers(h *harness) {
+	h.restartWithOldHead()
+	joiner := h.connectJoiningPeer(1)
+	h.expect(joiner.Observe().SyncedCount > 0, "NET-STATUS-4: no Synced before the first status of a node that was ready before")
+	h.expectStaysSyncing("a node whose foreign peer is joining")
+	h.sendSynced(joiner)
+	h.waitUntilSynced()
+
+	h.node.stop()
+	h.node = h.newNode(h.peer)
+	h.node.start()
+	expectEqual(h, "NET-STATUS-4: count of Synced frames from a new node", h.connectPeer().Observe().SyncedCount, 0)
+}
+
+func checkNoCurrentPeer(h *harness) {
+	h.startReadyNode(0)
+	options := h.newMemberOptions(1)
+	options.ClockOffset = -6 * slotDuration
+	h.connect(h.startServer(options))
+	h.peer.Mute()
+	h.waitForState("a node whose only live peer's statuses are 6 slots old", sdk.NodeSyncing)
+	h.expectHeadRefused(sdk.ErrSyncing)
+	h.connectVoucher()
+	h.waitUntilSynced()
+}
+
+// checkMembersAhead has members announce ten uncertified blocks that the node cannot fetch.
+func checkMembersAhead(h *harness) {
+	h.startReadyNode(20)
+	ahead, firstSlot := buildBlocks(h.chain, 10, (*testpeer.Chain).Extend), newSlotLimit(math.MaxUint64)
+	connectAhead := func(member uint64) {
+		options := h.newMemberOptions(member)
+		options.Intercept = withholdBlocks(firstSlot)
+		h.connect(h.startPeer(ahead, options))
+	}
+	connectAhead(1)
+	h.waitSlots(4)
+	expectEqual(h, "state while a third of the stake is ahead", must(h.node.GetSyncStatus(h.ctx))(h).State, sdk.NodeReady)
+	connectAhead(2)
+	h.waitForState("two thirds of the stake are ahead", sdk.NodeSyncing)
+	h.expectStaysSyncing("a node that cannot fetch their head")
+	firstSlot.Store(0)
+	h.setChain(ahead)
+	h.waitUntilSynced()
+}
+
+func checkReachedStake(h *harness) {
+	h.startReadyNode(20)
+	memberStake, signer := 2*h.getState().Core.Sets.Active[0].Stake, h.attachSigner(0)
+	expectMemberCounts := func(description string, reachedCount, clockCount uint64) {
+		startMs := uint64(time.Now().UnixMilli())
+		waitForFrame(h, "SERVE-1: NodeClock "+description, signer, func(clock *direct.NodeClock) bool {
+			return clock.ClockMs >= startMs && clock.ClockStake == clockCount*memberStake && clock.TotalStake == 3*memberStake
+		})
+		h.waitUntilNoError("API-SYNC-1: "+description, func() error {
+			var status struct {
+				ReachedStake uint64 `json:"reached_stake,string"`
+				TotalStake   uint64 `json:"total_stake,string"`
+			}
+			h.getData("/eth/v1/node/syncing", &status)
+			return compare("reached_stake and total_stake", []uint64{status.ReachedStake, status.TotalStake}, []uint64{reachedCount * memberStake, 3 * memberStake})
+		})
+	}
+	expectMemberCounts("with only the own member", 1, 1)
+	h.connectJoiningPeer(2)
+	established := h.connectMember(1)
+	expectMemberCounts("with an established and a joining member", 2, 3)
+	established.Mute()
+	expectMemberCounts("after the established member falls silent", 1, 2)
+}
+
+// checkPrunedPeer puts the node on a long branch. Its peer has pruned the older common blocks, so
+// that a locator of doubling distances (slots 44 and 12) misses those that remain (14 to 20).
+func checkPrunedPeer(h *harness) {
+	const earliestSlot, forkSlot, branchLength = 14, 20, 56
+	h.startReadyNode(100)
+	common := buildBlocks(h.chain, forkSlot-3, (*testpeer.Chain).Extend)
+	h.setChain(buildBlocks(common, branchLength, (*testpeer.Chain).Extend))
+	h.waitUntilSynced()
+
+	majority := buildBlocks(common, 3, (*testpeer.Chain).ExtendCertified)
+	options := h.newMemberOptions(1)
+	options.EditStatus = func(status *types.Status) { status.EarliestSlot = earliestSlot }
+	withholdPruned := withholdBlocks(newSlotLimit(earliestSlot))
+	options.Intercept = func(ctx context.Context, request testpeer.Frame, response []testpeer.Frame) []testpeer.Frame {
+		var decoded types.BlocksAfterRequest
+		if request.Kind == testpeer.RequestBlocksAfter && ssz.Unmarshal(request.Payload, &decoded) == nil &&
+			!slices.ContainsFunc(decoded.Locator, func(root types.Root) bool { return majority.FindBlock(root) >= earliestSlot }) {
+			return testpeer.Unavailable()
+		}
+		return withholdPruned(ctx, request, response)
+	}
+	h.chain = majority
+	h.connect(h.startPeer(majority, options))
+	h.waitUntilSynced()
+}

@@ -1,0 +1,120 @@
+package conformance
+
+import (
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func getStoreCases() []testCase {
+	return []testCase{
+		{"program/store_lock", "NODE-STORE-1", checkStoreLock},
+		{"program/unclaimed_directory", "NODE-STORE-1", checkUnclaimedDirectory},
+		{"program/lost_files", "NODE-STORE-3 HOLD-2", checkLostFiles},
+		{"sync/retention_after_stall", "NODE-STORE-5 API-SYNC-1", checkRetentionAfterStall},
+	}
+}
+
+// readDataFiles returns the content of each file in the data directory, except the lock, by relative path.
+func (n *node) readDataFiles() map[string]string {
+	files, directory := map[string]string{}, os.DirFS(n.getDataDirectory())
+	n.h.requireNoError(fs.WalkDir(directory, ".", func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && path != "lock" {
+			files[path] = string(must(fs.ReadFile(directory, path))(n.h))
+		}
+		return err
+	}), "read the data directory")
+	return files
+}
+
+// checkStoreLock holds the lock as another client does that has not written its name yet.
+func checkStoreLock(h *harness) {
+	h.createNetwork(networkOptions{})
+	h.node = h.newNode()
+	h.requireNoError(os.Mkdir(h.node.getDataDirectory(), 0o700), "create the data directory")
+	lock := flock.New(filepath.Join(h.node.getDataDirectory(), "lock"))
+	h.requireNoError(lock.Lock(), "take the lock")
+	h.node.expectFatalError("a locked directory", nil, "lock")
+	expectEqual(h, "file count in the locked directory", len(h.node.readDataFiles()), 0)
+	h.requireNoError(lock.Unlock(), "release the lock")
+	h.node.start()
+}
+
+func checkUnclaimedDirectory(h *harness) {
+	h.createNetwork(networkOptions{})
+	h.node = h.newNode()
+	const path, content = "held/00000000.log", "another client's acknowledged transfers"
+	h.requireNoError(os.MkdirAll(filepath.Join(h.node.getDataDirectory(), "held"), 0o700), "create the data directory")
+	h.requireNoError(os.WriteFile(filepath.Join(h.node.getDataDirectory(), path), []byte(content), 0o600), "write a foreign file")
+	h.node.expectFatalError("a directory with files and no client file", nil, "client")
+	expectEqual(h, "files of the refused directory", h.node.readDataFiles(), map[string]string{path: content})
+}
+
+// checkLostFiles deletes or halves each file of a store in turn. The node may refuse to start, but
+// if it becomes ready, it must still have the acknowledged transfers.
+func checkLostFiles(h *harness) {
+	h.startReadyNode(0)
+	transfers := h.buildTransfers(1, 200)
+	pending := slices.Repeat([]string{"pending"}, len(transfers))
+	h.expectSubmission("before the damage", transfers, pending...)
+	h.node.stop()
+	directory, backup := h.node.getDataDirectory(), h.node.getPath("backup")
+	files := h.node.readDataFiles()
+	h.requireNoError(os.Rename(directory, backup), "move the store")
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		for damage, applyDamage := range map[string]func(string) error{
+			"deleted": os.Remove,
+			"halved":  func(path string) error { return os.Truncate(path, int64(len(files[name])/2)) },
+		} {
+			h.requireNoError(os.RemoveAll(directory), "delete the damaged store")
+			h.requireNoError(os.CopyFS(directory, os.DirFS(backup)), "copy the store")
+			h.requireNoError(applyDamage(filepath.Join(directory, name)), "damage the store")
+			h.node.launch("--assume-synced")
+			h.waitUntil("the node exits or becomes ready with "+name+" "+damage, func() bool {
+				status, err := h.node.GetSyncStatus(h.ctx)
+				return h.node.hasExited() || err == nil && !status.IsSyncing
+			})
+			if h.node.hasExited() {
+				expectEqual(h, "exit status with "+name+" "+damage, h.node.command.ProcessState.ExitCode(), 1)
+				continue
+			}
+			h.expectStatuses("with "+name+" "+damage, transfers, pending...)
+			h.node.kill()
+		}
+	}
+}
+
+// checkRetentionAfterStall finalizes at once many more epochs than the node retains.
+func checkRetentionAfterStall(h *harness) {
+	const retainedSlots = 2 * slotsPerEpoch
+	flags := []string{"--assume-synced", "--retain-epochs", "2"}
+	h.createNetwork(networkOptions{clockSlot: 62})
+	h.joinNetwork(flags...)
+	h.waitUntilSynced()
+	transfers := h.buildTransfers(1, 1)
+	h.extendWith(types.BlockBody{Transfers: transfers})
+	h.waitUntilSynced()
+	// The node may count in whole slots.
+	deadline := time.Now().Add((retainedSlots - 1) * slotDuration)
+	h.extendBy(61)
+	h.isPlaying = true
+	h.waitUntilSynced()
+	h.node.stop()
+	h.node.start(flags...)
+	h.waitUntil("the node deletes the block", func() bool { return h.node.get("/puddlewick/v1/blocks/1").status == http.StatusGone })
+	h.expect(time.Now().After(deadline), "the block was deleted %s before %d slots had passed since its finalization", time.Until(deadline), retainedSlots)
+	var status struct {
+		EarliestSlot uint64 `json:"earliest_slot,string"`
+		BackfillSlot uint64 `json:"backfill_slot,string"`
+	}
+	h.getData("/eth/v1/node/syncing", &status)
+	h.expect(1 < status.EarliestSlot && status.EarliestSlot <= status.BackfillSlot, "API-SYNC-1: status=%+v, expected 1 < earliest_slot <= backfill_slot after pruning", status)
+}
