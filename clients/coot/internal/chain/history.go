@@ -92,10 +92,12 @@ func (e *edit) expireFinalizationTimes() (expiredSlot uint64) {
 	return expiredSlot
 }
 
-// pruneHistory applies --retain-epochs when the finalized epoch has risen, and returns the slot below which blocks are gone.
+// pruneHistory applies --retain-epochs when the finalized epoch or the head's has changed, and returns the slot below which blocks are gone.
 func (e *edit) pruneHistory() (prunedSlot uint64) {
 	c := e.chain
-	if c.options.RetainEpochs == 0 || !c.IsPinEstablished() || c.Network.GetEpoch(e.SourceSlot) == c.Network.GetEpoch(e.update.Old.SourceSlot) {
+	old, getEpoch := e.update.Old, c.Network.GetEpoch
+	isDue := getEpoch(e.SourceSlot) != getEpoch(old.SourceSlot) || getEpoch(e.Head.Header.Slot) != getEpoch(old.Head.Header.Slot)
+	if c.options.RetainEpochs == 0 || !c.IsPinEstablished() || !isDue {
 		return 0
 	}
 	// The finalized state must remain reachable from a durable snapshot.
@@ -117,12 +119,13 @@ func (e *edit) pruneHistory() (prunedSlot uint64) {
 			break
 		}
 		deletedCount++
+		e.needsCommit = true // The rows must be gone before their files.
 		c.index.Delete(makeKey(prefixCanonical, entry.Header.Slot))
 		c.index.Delete(makeEntryKey(entry.Root))
 	}
 	c.index.deleteRowsBelow(prefixRecord, oldest.Header.Slot)
 	if oldest.Header.Slot > e.Earliest.Header.Slot {
-		e.Earliest = oldest
+		e.setEarliest(oldest)
 	}
 	return oldest.Header.Slot
 }

@@ -137,13 +137,15 @@ func (n *Network) dismissExcessPeer(newcomerMember uint64) {
 
 // isAuthenticated reports whether a peer may take part in gossip (NET-SESSION-3).
 func (n *Network) isAuthenticated(id peer.ID) bool {
-	_, isAuthenticated := n.findMember(id)
-	return isAuthenticated
+	current, _ := n.findAuthenticated(id)
+	return current != nil
 }
 
-func (n *Network) findMember(id peer.ID) (member uint64, isAuthenticated bool) {
-	current, member := n.findAuthenticated(id)
-	return member, current != nil
+// hasAuthenticated stays true while the peer is departing, or is being sent a goodbye.
+func (n *Network) hasAuthenticated(id peer.ID) bool {
+	defer n.lock()()
+	current := n.peers[id]
+	return current != nil && current.member < types.MaxMembers
 }
 
 // findAuthenticated returns nil unless the peer is authenticated.

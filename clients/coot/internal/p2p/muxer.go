@@ -39,7 +39,7 @@ func (c *inboundConnection) Read(buffer []byte) (int, error) {
 	if c.readBytes > maxUnauthenticatedBytes {
 		return count, err
 	}
-	if c.readBytes+count > maxUnauthenticatedBytes && !c.peers.isAuthenticated(c.Peer()) {
+	if c.readBytes+count > maxUnauthenticatedBytes && !c.peers.hasAuthenticated(c.Peer()) {
 		return 0, fmt.Errorf("more than %d bytes before authentication", maxUnauthenticatedBytes)
 	}
 	c.readBytes += count

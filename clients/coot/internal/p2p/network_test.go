@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"testing"
 	"time"
 
@@ -170,4 +171,30 @@ func TestUnreachedBootNodeIsDialledBesideALivePeer(t *testing.T) {
 	genesis.Clock.Set(genesis.GetSlotStart(2))
 	joiner.DialSignal.Notify()
 	waitUntil(t, "the second boot node is live (NET-PEERS-2)", func() bool { return len(joiner.ListStatuses()) == 2 })
+}
+
+// endlessConnection fills every buffer that it is read into.
+type endlessConnection struct{ net.Conn }
+
+func (endlessConnection) Read(buffer []byte) (int, error) { return len(buffer), nil }
+
+type fixedPeerScope struct {
+	network.PeerScope
+	id peer.ID
+}
+
+func (s fixedPeerScope) Peer() peer.ID { return s.id }
+
+// A read error would close the connection before the goodbye of a ban is written.
+func TestByteLimitDoesNotApplyToAPeerThatWasAuthenticated(t *testing.T) {
+	peers := &Network{peers: map[peer.ID]*remote{
+		"banned":  {state: sessionClosing, member: 1},
+		"pending": {member: wire.GetUnverifiedMember(types.EdKey{})},
+	}}
+	for id, isRefused := range map[peer.ID]bool{"banned": false, "pending": true, "unknown": true} {
+		connection := &inboundConnection{Conn: endlessConnection{}, PeerScope: fixedPeerScope{id: id}, peers: peers}
+		if _, err := connection.Read(make([]byte, maxUnauthenticatedBytes+1)); (err != nil) != isRefused {
+			t.Errorf("peer=%s error=%v, expected is_refused=%t", string(id), err, isRefused)
+		}
+	}
 }
