@@ -50,9 +50,10 @@ func newRequestLimits(options *Options) *requestLimits {
 		}
 		return limits.NewBudget[uint64](totalLimit, memberLimit)
 	}
+	requestLimit, streamLimit := limits.FitToDescriptors(maxRunningRequests), limits.FitToDescriptors(maxEventStreams)
 	created := &requestLimits{
-		connections: limits.NewIdleSet[net.Conn](maxConnections),
-		requests:    newBudget(maxRunningRequests, maxRunningRequests*3/4), eventStreams: newBudget(maxEventStreams, maxEventStreams*3/4),
+		connections: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxConnections)),
+		requests:    newBudget(requestLimit, requestLimit*3/4), eventStreams: newBudget(streamLimit, streamLimit*3/4),
 		bodies: newBudget(maxTotalBodyBytes, maxMemberBodyBytes), responses: newBudget(maxResponseBytes, maxResponseBytes*3/4),
 		workerSlots: make(chan struct{}, maxWorkers), stateSlots: make(chan struct{}, maxStateStreams), submissions: semaphore.NewWeighted(maxSubmittedTransfers),
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"syscall"
 	"testing"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/chain"
@@ -116,5 +118,15 @@ func TestMalformedRequestsPrecedeOtherErrors(t *testing.T) {
 		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/puddlewick/v1/transfers/status", strings.NewReader(body))
 		request.Header.Set("Content-Type", mediaJSON)
 		expectStatus(t, server, request, expected)
+	}
+}
+
+func TestConnectionLimitFitsALowDescriptorLimit(t *testing.T) {
+	var original syscall.Rlimit
+	getErr := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &original)
+	setErr := syscall.Setrlimit(syscall.RLIMIT_NOFILE, &syscall.Rlimit{Cur: 1024, Max: original.Max})
+	connectionLimit := newRequestLimits(new(Options)).connections.GetUsage("", 1).LimitBytes
+	if err := errors.Join(getErr, setErr, syscall.Setrlimit(syscall.RLIMIT_NOFILE, &original)); err != nil || connectionLimit > 256 {
+		t.Fatalf("NET-TRANSPORT-1: connection_limit=%d error=%v, expected at most 256 of 1024 descriptors", connectionLimit, err)
 	}
 }

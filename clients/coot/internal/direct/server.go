@@ -54,7 +54,7 @@ type Server struct {
 func NewServer(endpoint *Endpoint, book *addressbook.Book, handler Handler) *Server {
 	return &Server{
 		endpoint: endpoint, identity: endpoint.identity, book: book, handler: handler, byMember: map[uint64][]*Conn{},
-		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(batchReadSlots)), unauthenticated: limits.NewIdleSet[net.Conn](maxUnauthenticated),
+		gate: newBatchGate(endpoint.identity.Chain.Network.GetDuration(batchReadSlots)), unauthenticated: limits.NewIdleSet[net.Conn](limits.FitToDescriptors(maxUnauthenticated)),
 	}
 }
 
@@ -217,7 +217,7 @@ func (s *Server) addConnection(connection *Conn) {
 				largest = other
 			}
 		}
-		isFull = foreignCount >= maxForeignConnections || len(s.byMember[member]) >= maxConnectionsPerForeignMember
+		isFull = foreignCount >= limits.FitToDescriptors(maxForeignConnections) || len(s.byMember[member]) >= maxConnectionsPerForeignMember
 	}
 	if isFull {
 		idlest := slices.MinFunc(s.byMember[largest], func(left, right *Conn) int { return cmp.Compare(left.lastReadAt.Load(), right.lastReadAt.Load()) })
@@ -251,6 +251,6 @@ func (s *Server) CheckConnections() {
 func (s *Server) GetUsage() []limits.Usage {
 	return []limits.Usage{s.unauthenticated.GetUsage("direct_handshakes", ConnectionBytes), {
 		Name: "direct_connections", Bytes: len(s.listConnections()) * ConnectionBytes,
-		LimitBytes: (maxOwnConnections + maxForeignConnections) * (ConnectionBytes + getFrameLimit(KindTransferBatch)),
+		LimitBytes: (maxOwnConnections + limits.FitToDescriptors(maxForeignConnections)) * (ConnectionBytes + getFrameLimit(KindTransferBatch)),
 	}}
 }

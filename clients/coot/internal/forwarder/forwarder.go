@@ -103,7 +103,7 @@ func (f *Forwarder) GetUsage() limits.Usage {
 // Step sends what is due, and returns the time after which to call it again.
 func (f *Forwarder) Step() time.Duration {
 	now, elapsed := f.options.Clock.Now(), f.options.Clock.Elapsed()
-	slot, hasQueue := f.config.GetNonNegativeSlot(now), f.options.Pool.CountQueued() > 0
+	slot, hasQueue := f.config.GetNonNegativeSlot(now), f.options.Pool.CountQueued() > 0 || f.options.Chain.IsHalted() && f.options.Pool.HasLogEntries()
 	acceptedAt := time.Duration(f.acceptedAt.Load())
 	f.updateTargets(slot, hasQueue || acceptedAt > 0 && elapsed < acceptedAt+f.config.GetDuration(recentAcceptanceSlots))
 	if f.window.Slot != slot+1 {

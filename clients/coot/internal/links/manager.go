@@ -61,6 +61,8 @@ type Manager struct {
 	backoffs *lru.Cache[dialKey, backoff]
 	bans     map[types.EdKey]ban
 	banCount int
+	// clients has the client of each recently connected node, because a ban can follow the end of its link.
+	clients *lru.Cache[types.EdKey, string]
 	// nextSilenceAt is the monotonic time from which another silent link may be replaced.
 	nextSilenceAt time.Duration
 	members       [types.MaxMembers]memberState
@@ -83,6 +85,7 @@ type connection struct {
 
 type ban struct {
 	member uint64
+	client string
 	until  time.Duration
 }
 
@@ -102,7 +105,7 @@ func New(identity *wire.Identity, endpoint *direct.Endpoint, book *addressbook.B
 	return &Manager{
 		identity: identity, config: &identity.Chain.Network.Config, endpoint: endpoint, book: book, handler: handler, signal: signal,
 		announced: announcement{period: 1}, links: map[types.EdKey]*link{}, dialing: map[types.EdKey]bool{},
-		backoffs: limits.NewCache[dialKey, backoff](maxBackoffs), bans: map[types.EdKey]ban{},
+		backoffs: limits.NewCache[dialKey, backoff](maxBackoffs), bans: map[types.EdKey]ban{}, clients: limits.NewCache[types.EdKey, string](maxBackoffs),
 	}
 }
 
@@ -127,7 +130,8 @@ func (m *Manager) Ban(origin grid.Origin, cause error) {
 	defer m.mutex.Unlock()
 	m.identity.Logger.Warn("banning a link (GRID-BAN-1)", "key", origin.Key, "member", origin.Member, "error", cause)
 	m.banCount++
-	m.bans[origin.Key] = ban{origin.Member, m.getTime() + m.config.GetDuration(banSlots)}
+	client, _ := m.clients.Peek(origin.Key)
+	m.bans[origin.Key] = ban{origin.Member, client, m.getTime() + m.config.GetDuration(banSlots)}
 	if current := m.links[origin.Key]; current != nil {
 		for _, open := range current.connections {
 			open.CloseWithGoodbye(wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
@@ -138,17 +142,18 @@ func (m *Manager) Ban(origin grid.Origin, cause error) {
 // isAdmissible applies the bans to a new link. The caller holds mutex.
 func (m *Manager) isAdmissible(key types.EdKey, member uint64) bool {
 	now := m.getTime()
-	return now >= m.bans[key].until && (now >= m.members[member].nextAdmissionAt || !m.isRestricted(member))
+	return now >= m.bans[key].until && (now >= m.members[member].nextAdmissionAt || !m.isRestricted(key, member))
 }
 
-func (m *Manager) isRestricted(member uint64) bool {
-	banCount := 0
+func (m *Manager) isRestricted(key types.EdKey, member uint64) bool {
+	var bannedClients []string
 	for _, banned := range m.bans {
 		if banned.member == member {
-			banCount++
+			bannedClients = append(bannedClients, banned.client)
 		}
 	}
-	return banCount >= minRestrictingBans && member != m.identity.GetMember()
+	client, _ := m.clients.Peek(key)
+	return wire.IsPenaltyExtended(bannedClients, minRestrictingBans, client) && member != m.identity.GetMember()
 }
 
 // Serve serves an accepted connection, whose first frame was linkState, until it fails.
@@ -160,6 +165,7 @@ func isLinkKind(kind uint8) bool { return kind >= grid.KindLinkState && kind <= 
 
 func (m *Manager) runConnection(current connection, linkState []byte) (err error) {
 	origin := grid.Origin{Key: current.Key, Member: current.GetMember()}
+	m.clients.Add(current.Key, wire.GetClientName(current.Hello))
 	current.ClearReadTimeout()
 	current.SetAcknowledgementTimeout(max(m.config.GetDuration(2), 5*time.Second))
 	err = m.openConnection(current, origin, linkState)
@@ -264,7 +270,7 @@ func (m *Manager) addConnection(added connection) (hadFailed bool) {
 	if current == nil {
 		current = new(link)
 		m.links[added.Key] = current
-		if m.isRestricted(member) {
+		if m.isRestricted(added.Key, member) {
 			m.members[member].nextAdmissionAt = m.getTime() + m.config.GetDuration(float64(m.config.SlotsPerEpoch))
 		}
 	}

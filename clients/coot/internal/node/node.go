@@ -80,7 +80,11 @@ func Run(ctx context.Context, options Options) error {
 	if err := n.createPorts(networkFile); err != nil {
 		return err
 	}
-	if err := n.applyBundle(); err != nil {
+	err = n.applyBundle()
+	if errors.Is(ctx.Err(), context.Canceled) {
+		return nil // A signal during the download is no failure.
+	}
+	if err != nil {
 		return fmt.Errorf("--checkpoint-bundle=%s: %w", config.RedactLocation(n.settings.CheckpointBundle), err)
 	}
 	if err := n.core.chain.CheckPin(); err != nil {
@@ -97,7 +101,8 @@ func Run(ctx context.Context, options Options) error {
 	<-ctx.Done()
 	logger.Info("stopping")
 	n.links.CloseAll(wire.NewGoodbye(types.GoodbyeShutdown, "shutdown"))
-	return n.peers.Close()
+	n.peers.Stop()
+	return nil
 }
 
 func (n *node) openCore(networkFile *config.NetworkFile) error {

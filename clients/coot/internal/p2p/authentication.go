@@ -29,6 +29,7 @@ func (n *Network) handleHello(current *remote, payload []byte) error {
 		return nil
 	}
 	current.hello, current.holder = hello, verify.CredentialHolder{Signed: hello.Credential, Role: types.RoleNode, Subject: current.key}
+	current.client = wire.GetClientName(hello)
 	n.checkCredential(current, isSyncing)
 	return nil
 }
@@ -42,7 +43,7 @@ func (n *Network) checkCredential(current *remote, isSyncing bool) {
 	switch code := types.GetCode(err); {
 	case err == nil && current.state != sessionAuthenticated:
 		n.admit(current)
-	case code == types.CodeUnknownMember && n.isDeparting(current.holder):
+	case code == types.CodeUnknownMember && n.isDeparting(current):
 		current.member = current.holder.Signed.Credential.Member
 		n.setSessionState(current, sessionDeparting)
 		n.cancelAuthenticationTimeouts(current)
@@ -78,16 +79,17 @@ func (n *Network) updateDepartures() {
 }
 
 // isDeparting reports whether a credential fails only because of its member's recent removal (CRED-6).
-func (n *Network) isDeparting(holder verify.CredentialHolder) bool {
+func (n *Network) isDeparting(current *remote) bool {
 	n.updateDepartures()
+	holder := current.holder
 	member := holder.Signed.Credential.Member
 	holder.AllowsInactive = true
-	return member < types.MaxMembers && n.getElapsed() < n.servedUntil[member] && !n.refusesMember(member) && n.Identity.CheckCredential(&holder) == nil
+	return member < types.MaxMembers && n.getElapsed() < n.servedUntil[member] && !n.refusesMember(member, current.client) && n.Identity.CheckCredential(&holder) == nil
 }
 
 func (n *Network) admit(current *remote) {
 	member := current.hello.Credential.Credential.Member
-	if n.refusesMember(member) {
+	if n.refusesMember(member, current.client) {
 		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, fmt.Sprintf("NET-SCORE-1: %d keys of member=%d are banned", maxBannedKeys, member)))
 		return
 	}

@@ -71,7 +71,7 @@ func (n *Network) canDial(entry *types.PeerEntry, includesFull bool) bool {
 // sampleEntry returns a random entry of a member that may be dialled now, by preference a confirmed one, or nil.
 func (n *Network) sampleEntry(member uint64, includesFull bool) (chosen *addressbook.Entry) {
 	entries := n.Book.ListMember(member)
-	if len(entries) == 0 || n.Identity.IsDenied(member) || n.refusesMember(member) {
+	if len(entries) == 0 || n.Identity.IsDenied(member) || n.refusesMember(member, "") {
 		return nil
 	}
 	for _, index := range rand.Perm(len(entries)) {

@@ -130,7 +130,7 @@ func New(options Options) (*Network, error) {
 		serveSlots: make(chan struct{}, maxServedRequests), serveLimiter: rate.NewLimiter(rate.Limit(options.ServeBytesPerSecond), writePieceBytes),
 		statusSignal: limits.NewSignal(), nextBootWarningAt: map[types.EdKey]time.Duration{},
 		discovery:       discoveryState{dialing: map[types.EdKey]dialTarget{}, redials: map[types.EdKey]dialTarget{}, unreachedBootNodes: map[types.EdKey]bool{}},
-		unauthenticated: limits.NewIdleSet[string](maxPendingPeers), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
+		unauthenticated: limits.NewIdleSet[string](limits.FitToDescriptors(maxPendingPeers)), backoffs: limits.NewCache[backoffKey, time.Duration](maxBackoffs),
 	}
 	n.scores = newScoreBoard(options.Identity.Clock, n.config.GetDuration(1))
 	n.BootNodes = slices.DeleteFunc(slices.Clone(n.BootNodes), func(entry types.PeerEntry) bool { return entry.PublicKey == n.Identity.GetPublicKey() })
@@ -182,7 +182,7 @@ func newResourceManager(maxPeerCount int) (network.ResourceManager, error) {
 		rcmgr.WithLimitPerSubnet([]rcmgr.ConnLimitPerSubnet{}, []rcmgr.ConnLimitPerSubnet{}), rcmgr.WithConnRateLimiters(&libp2prate.Limiter{}))
 }
 
-// Start listens, and dials until Close.
+// Start listens, and dials until Stop.
 func (n *Network) Start() error {
 	n.host.SetStreamHandler(sessionProtocol, n.readSession)
 	n.host.SetStreamHandler(requestProtocol, n.serveRequest)
@@ -203,8 +203,9 @@ func (n *Network) Start() error {
 	return nil
 }
 
-// Close says goodbye to all peers, saves the address book and closes the host.
-func (n *Network) Close() error {
+// Stop says goodbye to all peers and saves the address book. It leaves the host to the end of the process,
+// because libp2p's dial worker panics if the host closes while a dial starts.
+func (n *Network) Stop() {
 	unlock := n.lock()
 	n.discovery.isStopped = true
 	for _, current := range n.peers {
@@ -216,7 +217,6 @@ func (n *Network) Close() error {
 	}
 	n.saveBook()
 	n.stop()
-	return n.host.Close()
 }
 
 func (n *Network) lock() (unlock func()) {

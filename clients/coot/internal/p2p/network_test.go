@@ -87,7 +87,10 @@ func startNode(t testing.TB, genesis *testchain.Network, keyNumber uint64, bootN
 	node.network, err = New(options)
 	check(err)
 	check(node.network.Start())
-	t.Cleanup(func() { check(node.network.Close()) })
+	t.Cleanup(func() {
+		node.network.Stop()
+		check(node.network.host.Close())
+	})
 	return node
 }
 

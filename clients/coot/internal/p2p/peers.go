@@ -39,6 +39,7 @@ type remote struct {
 	presented    types.SignedCredential
 	goodbye      *types.Goodbye
 	hello        *types.Hello
+	client       string
 	holder       verify.CredentialHolder
 	helloStreams int
 	helloTimer   *time.Timer

@@ -39,6 +39,7 @@ func (c *slotCounter) increment(slot int64) int {
 
 type score struct {
 	member  uint64
+	client  string
 	penalty int
 	// decayedAt and bannedUntil are monotonic times.
 	decayedAt, bannedUntil time.Duration
@@ -57,12 +58,12 @@ func newScoreBoard(timeSource clock.Clock, slot time.Duration) *scoreBoard {
 }
 
 // add reports whether the penalty starts a ban.
-func (b *scoreBoard) add(key types.EdKey, member uint64, points int) (isNewBan bool) {
+func (b *scoreBoard) add(key types.EdKey, member uint64, client string, points int) (isNewBan bool) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	now := b.clock.Elapsed()
 	current, _ := b.scores.Get(key)
-	current.member = member
+	current.member, current.client = member, client
 	slotCount := (now - current.decayedAt) / b.slot
 	current.penalty, current.decayedAt = current.penalty-int(slotCount), current.decayedAt+slotCount*b.slot
 	if current.penalty <= 0 {
@@ -82,16 +83,16 @@ func (b *scoreBoard) isBanned(key types.EdKey) bool {
 	return current.bannedUntil > b.clock.Elapsed()
 }
 
-// refusesMember reports whether a foreign member has too many banned keys to be given a new peer.
-func (n *Network) refusesMember(member uint64) bool {
-	bannedCount, now := 0, n.getElapsed()
+// refusesMember reports whether a foreign member has too many banned keys to be given a new peer that runs client, which is empty if unknown.
+func (n *Network) refusesMember(member uint64, client string) bool {
+	var bannedClients []string
+	now := n.getElapsed()
 	for _, current := range n.scores.scores.Values() {
 		if current.member == member && current.bannedUntil > now {
-			bannedCount++
+			bannedClients = append(bannedClients, current.client)
 		}
-
 	}
-	return bannedCount >= maxBannedKeys && member != n.Identity.GetMember()
+	return wire.IsPenaltyExtended(bannedClients, maxBannedKeys, client) && member != n.Identity.GetMember()
 }
 
 // penalize adds to a peer's penalty. The caller does not hold the lock.
@@ -103,7 +104,7 @@ func (n *Network) penalize(current *remote, points int, cause error) {
 		n.closeWithGoodbye(current, wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))
 		return
 	}
-	if n.scores.add(current.key, current.member, points) {
+	if n.scores.add(current.key, current.member, current.client, points) {
 		n.Logger.Warn("banning a peer (NET-SCORE-1)", "peer", current.key, "error", cause)
 		n.Node.CountBan()
 		n.closeWithGoodbye(cmp.Or(n.peers[current.id], current), wire.NewGoodbye(types.GoodbyeProtocolViolation, cause.Error()))

@@ -74,7 +74,7 @@ func (n *Network) handleSynced(current *remote) {
 }
 
 func (r *remote) getStatus() wire.PeerStatus {
-	return wire.PeerStatus{Status: *r.status, Key: r.key, ReceivedAt: r.statusAt, Member: r.member, IsEstablished: r.isEstablished}
+	return wire.PeerStatus{Status: *r.status, Key: r.key, ReceivedAt: r.statusAt, Member: r.member, Client: r.client, IsEstablished: r.isEstablished}
 }
 
 func (n *Network) hasRecentStatus(current *remote) bool {

@@ -55,11 +55,8 @@ func (p *Pool) CountNewlyQueued() int {
 
 func (p *Pool) advancePass(window ForwardingWindow) {
 	pass, firstSlot := &p.forwarding, window.Slot
-	if !window.IsResendDue && !window.IsHalted {
+	if !window.IsResendDue {
 		firstSlot = max(1, window.Slot-1)
-	}
-	if window.IsHalted && pass.firstSlot > 0 && pass.firstSlot <= window.Slot && (len(pass.unsent) > 0 || pass.slot == window.Slot) {
-		firstSlot = pass.firstSlot
 	}
 	if firstSlot != pass.firstSlot || window.Slot < pass.slot {
 		for sender := range p.queues.lists {
@@ -80,18 +77,15 @@ func (p *Pool) advancePass(window ForwardingWindow) {
 func (p *Pool) TakeUnsent(window ForwardingWindow) []types.SignedTransfer {
 	defer p.lockAndFollowHead()()
 	p.advancePass(window)
-	if window.IsHalted && p.queues.overflowCount > 0 {
+	if window.IsHalted {
 		return p.takeLogPage()
 	}
 	limit := p.getForwardingLimit()
-	if window.IsHalted {
-		limit = p.queues.blockLength
-	}
 	reserved := limit / 4
 	if window.IsLate {
 		reserved = limit / 32
 	}
-	if !window.IsResendDue && !window.IsHalted {
+	if !window.IsResendDue {
 		// If the awaited block does not come, its transfers need this room, or the proposer would have only nonce gaps.
 		limit -= p.forwarding.previousSentCount
 	}
@@ -138,7 +132,7 @@ func (p *Pool) appendUnsent(transfers []types.SignedTransfer, totalLimit, sender
 }
 
 // takeLogPage returns the log's next block's worth once in a slot, and wraps around. The head of a halted node does not
-// advance, so the queues in memory would never make room for those on disk.
+// advance, so the queues in memory would never make room for those on disk. It may be orphaned, so pages start at the finalized nonces.
 func (p *Pool) takeLogPage() (transfers []types.SignedTransfer) {
 	pass := &p.forwarding
 	if pass.logPageSlot == pass.slot {
@@ -146,21 +140,39 @@ func (p *Pool) takeLogPage() (transfers []types.SignedTransfer) {
 	}
 	defer p.log.lock()()
 	position, start, hasMore := 0, pass.logPosition, false
-	p.log.scanUnpassedLocked(func(entry *LogEntry) {
+	superseded := newSupersededFilter(p.view.FinalizedState)
+	p.log.scanSegments(p.log.ListSegments(), func(entry *LogEntry) bool {
 		position++
-		account := p.view.HeadState.Accounts.Get(entry.Signed.Transfer.Sender)
 		switch {
-		case position <= start || account == nil || entry.Signed.Transfer.Nonce < account.Nonce || !entry.isVerifiedBy(account):
+		case superseded.isSuperseded(entry) || position <= start || !p.isUnfinalizedAndValid(entry):
 		case pass.sentCount < p.queues.blockLength:
 			transfers, pass.logPosition = append(transfers, entry.Signed), position
 			pass.sentCount++
 		default:
 			hasMore = true
 		}
+		return !hasMore
 	})
 	pass.logPageSlot = pass.slot
 	if !hasMore {
 		pass.logPosition = 0
 	}
 	return transfers
+}
+
+// isUnfinalizedAndValid also accepts the finalized key for a transfer that the head includes, since a later rotation may be orphaned too.
+func (p *Pool) isUnfinalizedAndValid(entry *LogEntry) bool {
+	sender, nonce := entry.Signed.Transfer.Sender, entry.Signed.Transfer.Nonce
+	head, finalized := p.view.HeadState.Accounts.Get(sender), p.view.FinalizedState.Accounts.Get(sender)
+	if head == nil || isPassed(p.view.FinalizedState, sender, nonce) {
+		return false
+	}
+	return entry.isVerifiedBy(head) || nonce < head.Nonce && finalized != nil && entry.isVerifiedBy(finalized)
+}
+
+// HasLogEntries reports whether the node may hold a transfer, queued or not.
+func (p *Pool) HasLogEntries() bool {
+	return slices.ContainsFunc(p.log.ListSegments(), func(segment uint32) bool {
+		return !p.log.Scan(segment, func(*LogEntry) bool { return false })
+	})
 }

@@ -63,3 +63,14 @@ func TestEverySenderIsServedUnderABacklog(t *testing.T) {
 		}
 	}
 }
+
+func TestHaltedNodeForwardsWhatItsHeadIncludes(t *testing.T) {
+	f := newFixture(t, 100)
+	own := signMany(f.NewSender(0), 3)
+	f.expectSubmission("pending pending pending", own...)
+	next := f.ExtendCertified(f.importBlock(f.Genesis, 1, own[0]), own[1:]...)
+	f.Import(f.chain, next, f.ExtendCertified(next))
+	if actual := f.pool.TakeUnsent(pool.ForwardingWindow{Slot: 4, IsHalted: true}); !slices.Equal(actual, own[1:]) {
+		t.Fatalf("FORWARD-3: transfer_count=%d, expected the 2 unfinalized ones", len(actual))
+	}
+}

@@ -52,11 +52,12 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if view.Waiting != nil || !s.Chain.IsPinEstablished() || isConfigured && !slices.ContainsFunc(finished.peers, s.completesPass) {
 		return "", false
 	}
-	if isConfigured && s.findIsolation(survey) != "" || survey.aheadStake > survey.TotalStake/3 {
+	if isConfigured && s.findIsolation(survey) != "" || survey.isThirdAhead {
 		return "", true
 	}
 	isFinalizing := !s.Chain.Network.IsOlderThan(view.Head.Header.JustifiedSlot, maxHorizonAgeSlots, now)
-	if s.isMostStakeUnusable(live, committee) || isFinalizing && isMostReadyStakeAhead(live, committee, view.Horizon) {
+	isHorizonAhead := func(peers []wire.PeerStatus) bool { return isMostReadyStakeAhead(peers, committee, view.Horizon) }
+	if s.isMostStakeUnusable(live, committee) || isFinalizing && holdsWithoutEachClient(live, committee, isHorizonAhead) {
 		return "", true
 	}
 	isRecent := !s.Chain.Network.IsOlderThan(view.Head.Header.Slot, maxHeadAgeSlots, now)
@@ -66,10 +67,14 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 
 	// No recent certificate vouches for the head, so members must.
 	vouching := s.listVouchingMembers(finished, live)
-	hasVouchingStake := func() bool {
-		return !isConfigured || committee.SumMemberStakes(vouching) > committee.GetTotalStake()/3 || s.isVouchingWaived()
+	lacksVouchingStake := func(peers []wire.PeerStatus) bool {
+		undisputed := maps.Clone(vouching)
+		for member := range selectMembers(peers, s.needsFetch) {
+			delete(undisputed, member)
+		}
+		return isConfigured && committee.SumMemberStakes(undisputed) <= committee.GetTotalStake()/3 && !s.isVouchingWaived()
 	}
-	if !hasVouchingStake() {
+	if lacksVouchingStake(nil) {
 		return "", true
 	}
 	if isConfigured && finished.startedAt < s.passes.firstStatusAt+s.getDuration(1) {
@@ -78,16 +83,17 @@ func (s *Syncer) findExit(finished *pass, hasImported bool) (cause string, lacks
 	if isRecent {
 		return "the head is recent", false
 	}
-	better := s.listMembersAhead(authenticated)
-	maps.DeleteFunc(vouching, func(member uint64, _ bool) bool { return better[member] })
-	if !hasVouchingStake() {
+	if holdsWithoutEachClient(authenticated, committee, lacksVouchingStake) {
 		return "", true
 	}
 	if !s.HasSyncedMarker() || hasImported || slices.ContainsFunc(s.fetches, s.delaysExit) {
 		return "", false
 	}
 
-	if 3*committee.SumMemberStakes(better) >= committee.GetTotalStake() {
+	isThirdBetter := func(peers []wire.PeerStatus) bool {
+		return 3*committee.SumMemberStakes(selectMembers(peers, s.needsFetch)) >= committee.GetTotalStake()
+	}
+	if holdsWithoutEachClient(authenticated, committee, isThirdBetter) {
 		return "", true
 	}
 	return "no members with a third of the stake have a better head", false
@@ -120,24 +126,16 @@ func isMostReadyStakeAhead(live []wire.PeerStatus, committee *state.Committee, h
 	return 2*committee.SumMemberStakes(ahead) > committee.SumMemberStakes(ready)
 }
 
-// listMembersAhead returns the members with a peer whose status calls for a fetch.
-func (s *Syncer) listMembersAhead(peers []wire.PeerStatus) map[uint64]bool {
-	members := map[uint64]bool{}
-	for _, peer := range peers {
-		if s.needsFetch(&peer) {
-			members[peer.Member] = true
-		}
-	}
-	return members
-}
-
 // endSyncing writes syncedFlag and makes the node ready, unless the pass's period has ended (SYNC-ROUND-4).
 // The write may wait for the disk, so it runs without the mutex and the check is repeated after it.
 func (s *Syncer) endSyncing(cause string) {
+	isAfterGenesis := s.getClockSlot() >= 0
 	if s.getPeriodStart() != s.passes.periodStart {
 		return
 	}
-	s.writeSyncedMarker()
+	if isAfterGenesis {
+		s.writeSyncedMarker()
+	}
 	defer s.lock()()
 	s.refreshState()
 	if s.state == Syncing && s.periodStart == s.passes.periodStart {

@@ -86,6 +86,8 @@ type Syncer struct {
 	lacksStake atomic.Bool
 	// hasMarker is syncedFlag, for readers that must not wait for the store.
 	hasMarker atomic.Bool
+	// earlyOrigin is the system time at monotonic time zero if the process started before genesis. A forward clock step makes it nil.
+	earlyOrigin atomic.Pointer[time.Time]
 	// awaited is a status for which Step is scheduled already, or nil. In each slot, most peers announce the same one.
 	awaited atomic.Pointer[types.Status]
 	// nextUnusableFetchAt is the monotonic time before which no chain with a failed block or an unknown version is read again.
@@ -130,9 +132,13 @@ func New(options Options) *Syncer {
 		exclusions: map[types.EdKey]exclusion{}, surplusUntil: map[uint64]time.Duration{}, slowUntil: map[uint64]time.Duration{},
 		hints: map[types.EdKey]hint{}, progress: progress{phase: "connecting"}, resumePoints: limits.NewCache[types.EdKey, resumePoint](maxResumePoints),
 	}
+	origin := s.getClockOrigin()
 	s.lastTickSlot = s.getClockSlot()
 	s.hasMarker.Store(s.Chain.HasFlag(syncedFlag))
-	if s.lastTickSlot < 0 || options.AssumeSynced {
+	if s.lastTickSlot < 0 {
+		s.earlyOrigin.Store(&origin)
+	}
+	if options.AssumeSynced {
 		s.writeSyncedMarker()
 	}
 	return s
@@ -143,8 +149,15 @@ func (s *Syncer) writeSyncedMarker() {
 	s.hasMarker.Store(true)
 }
 
-// HasSyncedMarker reports whether the store has the marker of SYNC-ROUND-2.
-func (s *Syncer) HasSyncedMarker() bool { return s.hasMarker.Load() }
+func (s *Syncer) getClockOrigin() time.Time { return s.Clock.Now().Add(-s.Clock.Elapsed()) }
+
+// HasSyncedMarker reports whether the store has the marker of SYNC-ROUND-2, or the process acts as if it had.
+func (s *Syncer) HasSyncedMarker() bool {
+	if origin := s.earlyOrigin.Load(); origin != nil && s.getClockOrigin().Sub(*origin) > s.getDuration(maxTickDistanceSlots) {
+		s.earlyOrigin.Store(nil)
+	}
+	return s.hasMarker.Load() || s.earlyOrigin.Load() != nil
+}
 
 func (s *Syncer) getDuration(slots float64) time.Duration { return s.Chain.Network.GetDuration(slots) }
 
@@ -169,8 +182,13 @@ func (s *Syncer) getClockSlot() int64 { return s.Chain.Network.GetSlotAt(s.Clock
 // Step starts the fetches that are due, and returns the time after which it should run again. It never waits for a peer.
 func (s *Syncer) Step(ctx context.Context) time.Duration {
 	s.awaited.Store(nil)
-	if s.GetState() == Syncing {
+	// The clock is read first, so that a step across the genesis ends readiness before it can write the marker.
+	isAfterGenesis, current := s.getClockSlot() >= 0, s.GetState()
+	if current == Syncing {
 		return s.stepPasses(ctx)
+	}
+	if current == Ready && isAfterGenesis && !s.hasMarker.Load() {
+		s.writeSyncedMarker()
 	}
 	s.lacksStake.Store(false)
 	return s.followPeers(ctx)

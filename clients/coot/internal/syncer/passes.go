@@ -99,7 +99,7 @@ func (s *Syncer) visitPeer(ctx context.Context, current *pass, peer *wire.PeerSt
 	}
 	*peer = usable[index]
 	needsChain := s.needsBlocks(peer) || s.needsCertifiedBlock(s.listHints(usable)[peer.Key])
-	if !needsChain && !s.needsFetch(peer) {
+	if !needsChain && !s.needsFetch(peer) || s.isExcluded(peer.Key) && current.summarize().hasImported {
 		return
 	}
 	started := s.startFetch(ctx, *peer, func(f *fetch) {

@@ -104,3 +104,49 @@ func TestExcludedPeerIsUsedIfNoOtherHasTheWaitingSource(t *testing.T) {
 		t.Fatalf("SYNC-ROUND-3: peer_count=%d, expected 2", peerCount)
 	}
 }
+
+func TestOneClientsFalseHeadsStopNoNode(t *testing.T) {
+	f := newReadinessFixture(t)
+	// Peers 1 to 3 are correct. Peers 5 to 7 belong to the same members.
+	distort := func(peer *wire.PeerStatus) {
+		if peer.Member >= testchain.MemberCount {
+			peer.Member, peer.Client, peer.Head = peer.Member-testchain.MemberCount, "faulty", types.BlockHeader{Slot: 9, Height: 9}
+		}
+	}
+	f.runSlots(2, distort, 1, 2, 3, 5, 6, 7)
+	for range 4 {
+		f.runSlots(1, distort, 1, 2, 3, 5, 6, 7)
+		f.expectState(Ready)
+	}
+}
+
+func TestExclusionExtendsToOtherClientsOnlyFromTwo(t *testing.T) {
+	for secondClient, expectedCount := range map[string]int{"faulty": 1, "other": 0} {
+		f := newReadinessFixture(t)
+		for index, client := range []string{"faulty", secondClient, "faulty", "correct"} {
+			f.receiveStatus(wire.PeerStatus{Key: types.EdKey{byte(index)}, Member: 1, Client: client})
+		}
+		f.syncer.excludePeer(&f.statuses[0], true, wire.ErrInvalid)
+		f.syncer.excludePeer(&f.statuses[1], true, wire.ErrInvalid)
+		if usableCount := len(f.syncer.listPeers()); usableCount != expectedCount {
+			t.Errorf("NET-MEMBER-2: usable_count=%d with second_client=%s, expected %d", usableCount, secondClient, expectedCount)
+		}
+	}
+}
+
+func TestMarkerIsWrittenOnlyIfReadyAfterGenesis(t *testing.T) {
+	for _, isClockStepped := range []bool{false, true} {
+		f := readinessFixture{newPauseFixture(t, false)}
+		f.clock.offset = -f.syncer.getDuration(pauseSlots + 3)
+		f.syncer = New(f.syncer.Options)
+		f.runSlots(1, keepStatus, 1)
+		f.expectState(Ready)
+		if isClockStepped {
+			f.clock.offset = 0
+		}
+		f.runSlots(4, keepStatus, 1, 2)
+		if hasMarker := f.syncer.Chain.HasFlag(syncedFlag); hasMarker == isClockStepped {
+			t.Errorf("SYNC-ROUND-2: has_marker=%t with is_clock_stepped=%t, expected the opposite", hasMarker, isClockStepped)
+		}
+	}
+}

@@ -128,7 +128,7 @@ func (s *Syncer) checkPeers() {
 			*since = 0
 		}
 	}
-	trackSince(&s.thirdAheadSince, survey.aheadStake > survey.TotalStake/3)
+	trackSince(&s.thirdAheadSince, survey.isThirdAhead)
 	trackSince(&s.majorityAheadSince, survey.aheadStake > survey.sampledStake/2)
 	if cause := s.findIsolation(survey); s.isConfigured && cause != "" {
 		s.setState(Syncing, cause)

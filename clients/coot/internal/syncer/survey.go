@@ -3,6 +3,7 @@ package syncer
 import (
 	"slices"
 
+	"puddlewick.example/puddlewick/clients/coot/internal/state"
 	"puddlewick.example/puddlewick/clients/coot/internal/types"
 	"puddlewick.example/puddlewick/clients/coot/internal/wire"
 )
@@ -21,7 +22,9 @@ type PeerSurvey struct {
 	// ReachedPeers maps the peers that count toward ReachedStake to their members.
 	ReachedPeers map[types.EdKey]uint64
 
-	hasCurrentPeer           bool
+	hasCurrentPeer bool
+	// isThirdAhead is the test of SYNC-RETURN-1 (d).
+	isThirdAhead             bool
 	sampledStake, aheadStake uint64
 }
 
@@ -39,23 +42,26 @@ func (s *Syncer) SurveyPeers() *PeerSurvey {
 	now, committee := s.Clock.Now(), s.Chain.GetView().HeadState.Committee
 	survey := &PeerSurvey{ReachedPeers: map[types.EdKey]uint64{}}
 	current, reached := map[uint64]bool{s.OwnMember: true}, map[uint64]bool{s.OwnMember: true}
-	sampled, ahead := map[uint64]bool{}, map[uint64]bool{}
+	sampled, ahead := map[uint64]bool{}, map[types.EdKey]bool{}
 	for index := range statuses {
 		peer := &statuses[index]
-		isAhead := s.isAhead(peer)
-		ahead[peer.Member] = ahead[peer.Member] || isAhead
+		ahead[peer.Key] = s.isAhead(peer)
 		sampled[peer.Member] = sampled[peer.Member] || peer.IsLive()
 		if !peer.IsLive() || peer.GetAge(now) > s.getDuration(maxCurrentAgeSlots) {
 			continue
 		}
 		current[peer.Member], survey.hasCurrentPeer = true, true
-		if peer.IsEstablished && !isAhead {
+		if peer.IsEstablished && !ahead[peer.Key] {
 			reached[peer.Member], survey.ReachedPeers[peer.Key] = true, peer.Member
 		}
 	}
 	survey.NodeClock = types.NodeClock{ClockMs: uint64(now.UnixMilli()), ClockStake: committee.SumMemberStakes(current), TotalStake: committee.GetTotalStake()}
 	survey.ReachedStake = committee.SumMemberStakes(reached)
-	survey.sampledStake, survey.aheadStake = committee.SumMemberStakes(sampled), committee.SumMemberStakes(ahead)
+	sumAheadStake := func(peers []wire.PeerStatus) uint64 {
+		return committee.SumMemberStakes(selectMembers(peers, func(peer *wire.PeerStatus) bool { return ahead[peer.Key] }))
+	}
+	survey.sampledStake, survey.aheadStake = committee.SumMemberStakes(sampled), sumAheadStake(statuses)
+	survey.isThirdAhead = holdsWithoutEachClient(statuses, committee, func(peers []wire.PeerStatus) bool { return sumAheadStake(peers) > survey.TotalStake/3 })
 	return survey
 }
 
@@ -67,4 +73,36 @@ func (s *Syncer) listAuthenticatedPeers() []wire.PeerStatus {
 
 func (s *Syncer) isFresh(peer *wire.PeerStatus) bool {
 	return peer.GetAge(s.Clock.Now()) <= s.getDuration(maxFreshAgeSlots)
+}
+
+// selectMembers returns the members with a peer that matches.
+func selectMembers(peers []wire.PeerStatus, matches func(*wire.PeerStatus) bool) map[uint64]bool {
+	members := map[uint64]bool{}
+	for index := range peers {
+		if matches(&peers[index]) {
+			members[peers[index].Member] = true
+		}
+	}
+	return members
+}
+
+// holdsWithoutEachClient reports whether test holds for peers, and also with any one client disregarded (SYNC-ROUND-5).
+func holdsWithoutEachClient(peers []wire.PeerStatus, committee *state.Committee, test func([]wire.PeerStatus) bool) bool {
+	if !test(peers) {
+		return false
+	}
+	clients := map[string]bool{}
+	for _, peer := range peers {
+		clients[peer.Client] = true
+	}
+	for client := range clients {
+		others := slices.DeleteFunc(slices.Clone(peers), func(peer wire.PeerStatus) bool { return peer.Client == client })
+		canDisregard := slices.ContainsFunc(others, func(peer wire.PeerStatus) bool {
+			return peer.IsLive() && peer.IsEstablished && committee.GetMemberStake(peer.Member) > 0
+		})
+		if canDisregard && !test(others) {
+			return false
+		}
+	}
+	return true
 }

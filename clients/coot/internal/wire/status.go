@@ -25,6 +25,8 @@ type PeerStatus struct {
 	Key types.EdKey
 	// Member is GetUnverifiedMember(Key) for an unverified peer.
 	Member uint64
+	// Client is the result of GetClientName.
+	Client string
 	// ReceivedAt is a monotonic time.
 	ReceivedAt time.Duration
 	// IsEstablished says that the peer has sent Synced or a ready status since it connected (NET-STATUS-4).
