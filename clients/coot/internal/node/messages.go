@@ -11,7 +11,7 @@ import (
 
 func (n *core) GetState() syncer.State { return n.syncer.GetState() }
 
-func (n *core) IsSyncing() bool { return n.GetState() == syncer.Syncing }
+func (n *core) IsSyncing() bool { return n.syncer.IsCatchingUp() }
 
 func (n *core) IsReady() bool { return n.GetState() == syncer.Ready }
 

@@ -56,6 +56,7 @@ const (
 // Node is what the network needs from the rest of the node. Its methods are called without the network's lock.
 type Node interface {
 	GetStatus() *types.Status
+	// IsSyncing is also true while an upgrade is required (FC-UPGRADE-1).
 	IsSyncing() bool
 	HasSyncedMarker() bool
 	// HandleStatus is called after a status has arrived. It must not block.

@@ -43,7 +43,9 @@ func TestDialRefusesAnotherKey(t *testing.T) {
 	genesis := testchain.New(t, 1, 1)
 	address, err := manet.ToNetAddr(startNode(t, genesis, 0).network.host.Network().ListenAddresses()[0])
 	if err == nil {
-		err = startNode(t, genesis, 1).network.dialPeer(&types.PeerEntry{PublicKey: testchain.GetPublicKey(2), PeerAddress: []byte(address.String())})
+		dialer := startNode(t, genesis, 1).network
+		dialer.Identity.DirectAddress = "127.0.0.1:1" // Otherwise it dials no loopback address.
+		err = dialer.dialPeer(&types.PeerEntry{PublicKey: testchain.GetPublicKey(2), PeerAddress: []byte(address.String())})
 	}
 	if err == nil || !strings.Contains(err.Error(), "peer id mismatch") {
 		t.Fatalf("error=%v, expected a peer id mismatch", err)

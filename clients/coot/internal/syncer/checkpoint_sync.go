@@ -2,6 +2,7 @@ package syncer
 
 import (
 	"errors"
+	"fmt"
 
 	"puddlewick.example/puddlewick/clients/coot/internal/proof"
 	"puddlewick.example/puddlewick/clients/coot/internal/state"
@@ -96,7 +97,10 @@ func (f *fetch) fetchAnchor() (anchor *types.CheckpointAnchor, err error) {
 
 func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	current := &checkpointSync{anchor: anchor, chunks: f.Chunks}
-	if f.GetState() != Syncing || !f.checkpointSync.CompareAndSwap(nil, current) {
+	if version := anchor.Manifest.Core.GetUpgrade().GetVersion(anchor.GetAnchorHeader().Slot); version > types.HighestVersion && f.GetState() == UpgradeRequired {
+		return fmt.Errorf("the anchor has version=%d, expected at most %d", version, types.HighestVersion)
+	}
+	if !f.IsCatchingUp() || !f.checkpointSync.CompareAndSwap(nil, current) {
 		return errors.New("the node is no longer syncing, or is downloading another state")
 	}
 	defer f.checkpointSync.Store(nil)
@@ -105,7 +109,7 @@ func (f *fetch) syncToAnchor(anchor *types.CheckpointAnchor) error {
 	if err != nil {
 		return err
 	}
-	if f.Chain.IsHalted() {
+	if f.Chain.Failures.GetDivergence() != nil {
 		return errors.New("the node can no longer follow the chain")
 	}
 	if err := f.Chain.ApplyAnchor(anchor, block, &checkpointSync{anchor, f.Chunks, true}); err != nil {

@@ -124,6 +124,10 @@ func (s *Syncer) followPeers(ctx context.Context) (wait time.Duration) {
 			s.startFetch(ctx, peer, func(f *fetch) {
 				f.fetchRecord()
 				f.fetchChains()
+				// A block that the peer has pruned may have postponed the upgrade (FC-UPGRADE-1).
+				if f.lacksHistory && f.GetState() == UpgradeRequired {
+					f.syncCheckpointIfDue(checkpointSyncAlways)
+				}
 			})
 			dueAt = now + 3*delay
 		}

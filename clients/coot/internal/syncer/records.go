@@ -129,7 +129,12 @@ func (s *Syncer) ApplyBundle(bundle *proof.Bundle) error {
 			s.deferredBundle.Store(bundle)
 			return nil
 		}
-		if err := bundle.Sets.CheckPinnedBlock(&s.Chain.Network.Config, pinned, record); err != nil {
+		err := bundle.Sets.CheckPinnedBlock(&s.Chain.Network.Config, pinned, record)
+		if epoch := s.Chain.Network.GetEpoch(record.Proof.Data.Source.Slot); err != nil && epoch < pin.Epoch {
+			s.Logger.Warn("ignoring a checkpoint bundle that is older than --wss-checkpoint", "bundle_epoch", epoch, "error", err)
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 	}

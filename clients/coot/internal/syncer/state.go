@@ -143,6 +143,12 @@ func (s *Syncer) GetState() State {
 	return current
 }
 
+// IsCatchingUp reports whether the node is syncing, or acts so because a block that it lacks may have moved an upgrade (FC-UPGRADE-1).
+func (s *Syncer) IsCatchingUp() bool {
+	current := s.GetState()
+	return current == Syncing || current == UpgradeRequired
+}
+
 // GetPeriod returns the state, and a value that changes whenever the node returns to syncing.
 func (s *Syncer) GetPeriod() (current State, periodStart time.Duration) {
 	defer s.lock()()
