@@ -93,3 +93,15 @@ func TestStalledBundleDownloadTimesOut(t *testing.T) {
 		t.Fatalf("SYNC-BUNDLE-1: error=%v, expected the idle timeout", err)
 	}
 }
+
+func TestTLSKeyWithLooseModeIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tls.key")
+	for mode, isRefused := range map[os.FileMode]bool{0o600: false, 0o644: true, 0o620: true} {
+		if err := errors.Join(os.WriteFile(path, nil, 0o600), os.Chmod(path, mode)); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := ReadTLSCertificate(path, path); err == nil || strings.Contains(err.Error(), "chmod 600") != isRefused {
+			t.Errorf("mode=%#o error=%v, expected is_mode_refused=%t", mode, err, isRefused)
+		}
+	}
+}

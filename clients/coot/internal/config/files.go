@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -108,25 +109,39 @@ func (n *NetworkFile) ComputeGenesis(computeStateRoot func(*state.State) types.R
 	return genesis, err
 }
 
-// ReadNodeKey refuses a file that its group or others can read.
-func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+// readSecretFile refuses a file that its group or others can read or write. flagName is for the error.
+func readSecretFile(flagName, path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
-	mode := info.Mode().Perm()
-	if mode&0o044 != 0 {
-		return nil, fmt.Errorf("node-key=%s has mode %#o, expected no read permission for its group or others (chmod 600)", path, mode)
+	if mode := info.Mode().Perm(); mode&0o066 != 0 {
+		return nil, fmt.Errorf("%s=%s has mode %#o, expected no read or write permission for its group or others (chmod 600)", flagName, path, mode)
+	}
+	return os.ReadFile(path)
+}
+
+// ReadNodeKey refuses a file that its group or others can read or write.
+func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+	content, err := readSecretFile("node-key", path)
+	if err != nil {
+		return nil, err
 	}
 	seed := make([]byte, ed25519.SeedSize)
-	content, err := os.ReadFile(path)
-	if err == nil {
-		err = parseLooseHex(seed, string(content))
-	}
-	if err != nil {
+	if err := parseLooseHex(seed, string(content)); err != nil {
 		return nil, fmt.Errorf("node-key=%s: %w", path, err)
 	}
 	return ed25519.NewKeyFromSeed(seed), nil
+}
+
+// ReadTLSCertificate refuses a key file that its group or others can read or write.
+func ReadTLSCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
+	key, keyErr := readSecretFile("http-tls-key", keyPath)
+	certificate, certificateErr := os.ReadFile(certificatePath)
+	if err := errors.Join(keyErr, certificateErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
 }
 
 // ReadCredentials returns at least one credential, or an error.

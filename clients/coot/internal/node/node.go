@@ -220,7 +220,7 @@ func (n *node) startListeners() error {
 	}
 	httpListener = rawsocket.Listener{Listener: httpListener}
 	if settings.TLSCertificateFile != "" {
-		certificate, err := tls.LoadX509KeyPair(settings.TLSCertificateFile, settings.TLSKeyFile)
+		certificate, err := config.ReadTLSCertificate(settings.TLSCertificateFile, settings.TLSKeyFile)
 		if err != nil {
 			return fmt.Errorf("--http-tls-cert and --http-tls-key: %w", err)
 		}
