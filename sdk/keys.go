@@ -4,8 +4,10 @@ import (
 	"crypto"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 
@@ -22,6 +24,13 @@ type Keys interface {
 	// GetKey returns an Ed25519 signer for publicKey, which is the key of account, or ErrKeyNotFound.
 	// The signer is called concurrently. An ed25519.PrivateKey is one.
 	GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error)
+}
+
+// KeyLister is an optional interface of Keys. With it an outbox can confirm business
+// details under a key that an account had between two rotations.
+type KeyLister interface {
+	// ListKeys returns the signers of all accounts, retired ones included.
+	ListKeys() []crypto.Signer
 }
 
 // KeyFiles finds keys by their public half, so an old and a new key may coexist during a rotation.
@@ -79,6 +88,13 @@ func (f *KeyFiles) HasKey(publicKey types.EdKey) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return f.keys[publicKey] != nil
+}
+
+// ListKeys implements KeyLister with the files read so far.
+func (f *KeyFiles) ListKeys() []crypto.Signer {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Collect(maps.Values(f.keys))
 }
 
 // GetKey implements Keys.

@@ -164,12 +164,13 @@ func (c *connection) getOutboxPath() string {
 // newOutboxOptions uses the nodes of the member that owns account, and writes warnings to log.
 func (c *connection) newOutboxOptions(account uint64, log io.Writer) (options outbox.Options, err error) {
 	options = outbox.Options{Config: c.network.Config, AllowHistoryGap: c.allowHistoryGap, Logger: slog.New(slog.NewTextHandler(log, nil))}
-	options.Keys, err = sdk.OpenKeyFiles(c.keyPaths...)
+	files, err := sdk.OpenKeyFiles(c.keyPaths...)
 	if err != nil {
 		return options, err
 	}
+	options.Keys = files
 	if c.devnet != nil {
-		options.Keys = devnetKeys{c.devnet.Seed, options.Keys}
+		options.Keys = devnetKeys{c.devnet.Seed, files}
 	}
 	options.Nodes, _, err = c.openAccountPool(account)
 	return options, err
@@ -200,7 +201,7 @@ func (c *connection) formatMoney(minorUnits uint64) string {
 // devnetKeys derives the genesis accounts' keys, and takes rotated or new ones from --key.
 type devnetKeys struct {
 	seed  devnetdir.Seed
-	files sdk.Keys
+	files *sdk.KeyFiles
 }
 
 func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer, error) {
@@ -209,3 +210,5 @@ func (k devnetKeys) GetKey(account uint64, publicKey types.EdKey) (crypto.Signer
 	}
 	return k.files.GetKey(account, publicKey)
 }
+
+func (k devnetKeys) ListKeys() []crypto.Signer { return k.files.ListKeys() }

@@ -34,8 +34,13 @@ func (s *store) findClaim(payment Payment) (*record, error) {
 	if !payment.hasTimeLimit() {
 		return nil, nil
 	}
-	records, err := s.findRecords(payment.deriveClaimUETR())
-	index := slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })
+	return s.findSenderRecord(payment.deriveClaimUETR(), payment.Sender)
+}
+
+// findSenderRecord returns nil if sender has no record with uetr.
+func (s *store) findSenderRecord(uetr UETR, sender uint64) (*record, error) {
+	records, err := s.findRecords(uetr)
+	index := slices.IndexFunc(records, func(r record) bool { return r.Sender == sender })
 	if index < 0 {
 		return nil, err
 	}

@@ -47,6 +47,7 @@ type entry struct {
 	result     uint8 // At StageFinalized.
 	// isConflict is set if link is another payment with its UETR.
 	isConflict   bool
+	hasPaidTerms bool // At StageFinalized, link has its accounts and amount.
 	isUnverified bool // At StageFinalized, the details of link are unknown.
 	isWaiting    bool // It is in chain.waiting.
 	isCancelled  bool // It is in metadata.Cancelled.
@@ -57,13 +58,25 @@ func (e *entry) getStatus() sdk.TransferStatus {
 	case e.stage == StageFinalized && e.isConflict:
 		return conflictStatus
 	case e.stage == StageFinalized:
-		return qualifyStatus(newFinalStatus(e.link.id, *e.link.block, uint64(e.link.index), e.result), e.isUnverified)
+		return qualifyStatus(e.getChainStatus(), e.isUnverified)
 	case e.stage == StageIncluded:
 		return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusIncluded, BlockSlot: e.link.block.Slot, BlockRoot: e.link.block.Root, Index: new(uint64(e.link.index))}
 	case e.link == nil || e.isConflict:
 		return sdk.TransferStatus{Status: sdk.StatusPending}
 	}
 	return sdk.TransferStatus{ID: e.link.id, Status: sdk.StatusPending}
+}
+
+func (e *entry) getChainStatus() sdk.TransferStatus {
+	return newFinalStatus(e.link.id, *e.link.block, uint64(e.link.index), e.result)
+}
+
+// getCallerStatus is getStatus for a caller that waits with payment. The entry's business details may be another caller's.
+func (e *entry) getCallerStatus(payment Payment) sdk.TransferStatus {
+	if e.hasPaidTerms && !payment.hasDigest() {
+		return e.getChainStatus()
+	}
+	return qualifyStatus(e.getStatus(), payment.isUnverifiedBy(e.Payment))
 }
 
 // updateStage follows a change of link. e may be nil, as for a foreign link.
@@ -90,6 +103,7 @@ func (e *entry) setResult(r *record) {
 	}
 	e.link.block, e.link.index = r.block, uint32(r.index)
 	e.result, e.isConflict, e.isUnverified = r.result, r.hasConflictingClaim || e.conflictsWith(r.Payment), e.isUnverifiedBy(r.Payment)
+	e.hasPaidTerms = e.hasSameTerms(r.Payment)
 	e.setStage(StageFinalized)
 }
 
@@ -123,6 +137,8 @@ type delivery struct {
 	statuses   []sdk.TransferStatus // Nil if every payment is finalized.
 	progress   Progress
 	err        error
+	// resolvedStatuses replace unverified ones, by index in batch.
+	resolvedStatuses map[uint64]sdk.TransferStatus
 }
 
 // deliveryList is immutable, so that the entries of a large batch can share one.
@@ -157,22 +173,25 @@ func (d *delivery) finish(err error) {
 	if d.progress.Finalized < len(d.batch) {
 		d.statuses = make([]sdk.TransferStatus, len(d.entries))
 		for index, e := range d.entries {
-			d.statuses[index] = e.getStatus()
+			d.statuses[index] = e.getCallerStatus(d.batch[index])
 		}
 	}
 	d.outbox.wakeCaller(d)
 }
 
+func (d *delivery) getStatus(index int) sdk.TransferStatus {
+	if status, exists := d.resolvedStatuses[uint64(index)]; exists {
+		return status
+	}
+	if d.statuses != nil {
+		return d.statuses[index]
+	}
+	return d.entries[index].getCallerStatus(d.batch[index])
+}
+
 func (d *delivery) yieldResults(yield func(int, Result) bool) {
 	for index, payment := range d.batch {
-		result := Result{Payment: payment}
-		if d.statuses == nil {
-			result.TransferStatus = d.entries[index].getStatus()
-		} else {
-			result.TransferStatus = d.statuses[index]
-		}
-		result.TransferStatus = qualifyStatus(result.TransferStatus, payment.isUnverifiedBy(d.entries[index].Payment))
-		if !yield(index, result) {
+		if !yield(index, Result{Payment: payment, TransferStatus: d.getStatus(index)}) {
 			return
 		}
 	}
@@ -256,6 +275,7 @@ func (o *Outbox) waitForStage(ctx context.Context, batch []Payment, stage Stage,
 			if onProgress != nil {
 				onProgress(d.progress)
 			}
+			d.resolveUnverified(ctx)
 			return d.yieldResults, d.err
 		case <-ticks:
 			var progress Progress

@@ -1,12 +1,15 @@
 package outbox
 
 import (
+	"context"
 	"crypto"
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+
+	"github.com/google/uuid"
 
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -77,6 +80,30 @@ func qualifyStatus(status sdk.TransferStatus, isUnverified bool) sdk.TransferSta
 		status.Status = StatusUnverified
 	}
 	return status
+}
+
+// deriveMatchUETR is the key of a match record: a copy of a tagged transfer's record with the first digest of BindDigests,
+// if no key could compare that. It is apart from the transfer's own record, because Enqueue must not take it for the sender's.
+func (p Payment) deriveMatchUETR() UETR {
+	return UETR(uuid.NewHash(sha256.New(), uuid.UUID(p.UETR), []byte("puddlewick/1/match"), 8))
+}
+
+// resolveUnverified runs on the caller's goroutine after d has finished. It compares the payments that another
+// outbox's transfers have finalized, for which the loop had no key. If that fails, they stay unverified.
+func (d *delivery) resolveUnverified(ctx context.Context) {
+	var indices []int
+	comparison := &admission{Outbox: d.outbox}
+	for index, payment := range d.batch {
+		if payment.hasDigest() && d.getStatus(index).Status == StatusUnverified {
+			indices, comparison.batch = append(indices, index), append(comparison.batch, payment)
+		}
+	}
+	_, _ = comparison.collectResults(ctx) // A conflict is among the results too.
+	for position, result := range comparison.results {
+		if result.Finalized {
+			d.resolvedStatuses = setElement(d.resolvedStatuses, uint64(indices[position]), result.TransferStatus)
+		}
+	}
 }
 
 // findTagKey returns nil if the bank lacks the sender's key, or if it has noted a need for it.

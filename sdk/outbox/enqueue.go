@@ -65,6 +65,7 @@ type admission struct {
 	hasOwners      bool
 	checkedMembers map[uint64]bool
 	keys           map[uint64]*accountQuery
+	tagKeys        tagKeySearch
 	// gapError, unless nil, is why no payment can be shown to be new.
 	gapError error
 
@@ -75,6 +76,8 @@ type admission struct {
 	refusals  PaymentErrors
 	// digests has the indices of finalized payments whose records take their digest.
 	digests []int
+	// matchIndices has those among them whose digest is stored in a match record instead.
+	matchIndices map[uint64]bool
 	// claimedIndices has the new payments whose claims are finalized already.
 	claimedIndices map[uint64]bool
 	// synced, unless nil, is closed when the payments are durable.
@@ -82,7 +85,7 @@ type admission struct {
 }
 
 func (a *admission) hasNeeds() bool {
-	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0
+	return a.needsOwners || len(a.staleMembers) > 0 || len(a.missingKeys) > 0 || len(a.tagKeys.requestedKeys) > 0
 }
 
 func (a *admission) isBlockedByGap() bool { return a.gapError != nil && slices.Contains(a.isNew, true) }
@@ -124,6 +127,7 @@ func (a *admission) admitPayments(ctx context.Context) error {
 func (a *admission) decideBatch() error {
 	a.needsOwners, a.staleMembers, a.missingKeys, a.refusals, a.digests = false, nil, nil, nil, nil
 	a.isNew, a.hasQueued = make([]bool, len(a.batch)), false
+	a.tagKeys.requestedKeys, a.matchIndices = nil, nil
 	firstIndexByUETR := make(map[UETR]int32, len(a.batch))
 	for index, payment := range a.batch {
 		firstIndex, isRepeated := firstIndexByUETR[payment.UETR]
@@ -198,7 +202,17 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 	isConfirmed := a.isKnownOnly
 	// A payment within the member is incoming too, and its stored digest also answers Enqueue.
 	owner, _ := a.findOwner(payment.Sender)
-	isCompared := isFirstDigest && (!a.isKnownOnly || slices.Contains(a.options.Members, owner.Member))
+	isOwn := slices.Contains(a.options.Members, owner.Member)
+	isCompared := isFirstDigest && payment.hasSameTerms(known.Payment) && (!a.isKnownOnly || isOwn)
+	if a.isKnownOnly && isOwn {
+		match, err := a.store.findSenderRecord(payment.deriveMatchUETR(), payment.Sender)
+		if err != nil {
+			return err
+		}
+		if match != nil {
+			known.Digest, isFirstDigest, isCompared = match.Digest, false, false
+		}
+	}
 	if isCompared {
 		claim, err := a.store.findClaim(known.Payment)
 		if err != nil {
@@ -208,19 +222,21 @@ func (a *admission) decideKnownPayment(index int, known Result) error {
 			known.ExpirySlot = claim.ExpirySlot
 		}
 	}
+	isConflict := payment.conflictsWith(known.Payment)
 	if isCompared && known.hasTag() {
-		if key := a.findTagKey(payment.Sender); key != nil {
-			payment.ExpirySlot = key.computeTag(payment)
-			isConfirmed = payment.ExpirySlot == known.ExpirySlot
-		}
+		isConfirmed, isConflict = a.compareTag(payment, known.ExpirySlot)
 	}
-	if payment.conflictsWith(known.Payment) {
+	if isConflict {
 		a.refusals.addError(index, payment, describeConflict(payment, known.Payment))
+		a.setResult(index, conflictStatus, false)
 		return nil
 	}
-	if isFirstDigest && isConfirmed {
+	if isFirstDigest && (isConfirmed || a.isKnownOnly) {
 		known.Digest = payment.Digest
 		a.digests = append(a.digests, index)
+		if !isConfirmed {
+			a.matchIndices = setElement(a.matchIndices, uint64(index), true)
+		}
 	}
 	a.setResult(index, qualifyStatus(known.TransferStatus, payment.isUnverifiedBy(known.Payment)), false)
 	return nil
@@ -321,6 +337,9 @@ func (a *admission) storeBatch() error {
 		}
 		r := records[slices.IndexFunc(records, func(r record) bool { return r.Sender == payment.Sender })]
 		r.Digest, r.movesTip = payment.Digest, false
+		if a.matchIndices[uint64(index)] {
+			r.UETR = payment.deriveMatchUETR()
+		}
 		writer.putRecord(r)
 	}
 	writer.flush()

@@ -26,6 +26,9 @@ func (a *admission) fetchNeeds(ctx context.Context) error {
 		if err := a.fetchKeys(ctx); err != nil {
 			return err
 		}
+		if err := a.fetchTagKeys(ctx); err != nil {
+			return err
+		}
 		return a.deriveTagKeys()
 	}
 	if !a.isStored {

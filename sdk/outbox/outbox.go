@@ -87,6 +87,8 @@ type Outbox struct {
 	publishedStatistics    atomic.Pointer[Statistics]
 	views                  viewCache
 	warnings               warningLog
+	// tagKeyCache maps a types.EdKey to its *tagKey.
+	tagKeyCache sync.Map
 
 	loopState
 }
