@@ -15,7 +15,7 @@ func newAuditCommand() *cobra.Command {
 		Use:   "audit",
 		Short: "Replay a node's finalized history with the reference implementation",
 		Long: "Verify a node's latest finality proof, and every signature, result and state root from the genesis on.\n" +
-			"The node is the first one that is not syncing and has the whole history. The exit status is 0 only if everything is right.",
+			"The node is the first one that is ready and has the whole history. The exit status is 0 only if everything is right.",
 		Args: cobra.NoArgs,
 	}
 	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
@@ -45,8 +45,8 @@ func (c *connection) runAudit(command *cobra.Command) (audit.Summary, error) {
 	}
 	client, err := sdk.Call(command.Context(), nodes, func(client *sdk.Client) (*sdk.Client, error) {
 		status, err := client.GetSyncStatus(command.Context())
-		if err == nil && status.State == sdk.NodeSyncing { // Its history may be empty or old, and would pass.
-			err = fmt.Errorf("%s: %w: finalized_slot=%d, expected a node that has caught up", client.URL(), sdk.ErrSyncing, status.FinalizedSlot)
+		if err == nil && status.State != sdk.NodeReady { // Its history may be empty or old, and would pass.
+			err = fmt.Errorf("%s: %w: state=%s and finalized_slot=%d, expected a node that has caught up", client.URL(), sdk.ErrSyncing, status.State, status.FinalizedSlot)
 		}
 		if err == nil && status.EarliestSlot > 1 {
 			err = fmt.Errorf("%s: %w: earliest_slot=%d, expected a node that has every block since the genesis", client.URL(), sdk.ErrHistoryUnavailable, status.EarliestSlot)

@@ -107,6 +107,11 @@ func newFeedCommand() *cobra.Command {
 			if err != nil || *cursorPath == "" || page.NextCursor == position.Cursor {
 				return err
 			}
+			if len(page.Items) > 0 {
+				if err := syncOutput(command.OutOrStdout()); err != nil {
+					return err
+				}
+			}
 			position.Cursor, position.Pin = page.NextCursor, verifier.GetPin()
 			return position.storeCursor(*cursorPath)
 		}
@@ -121,6 +126,22 @@ func newFeedCommand() *cobra.Command {
 		return err
 	}
 	return command
+}
+
+// syncOutput makes output durable if it is a regular file, so that a power loss cannot leave the cursor ahead of it.
+func syncOutput(output io.Writer) error {
+	file, isFile := output.(interface {
+		Stat() (fs.FileInfo, error)
+		Sync() error
+	})
+	if !isFile {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || !info.Mode().IsRegular() {
+		return err
+	}
+	return file.Sync()
 }
 
 func (c *connection) printFeedPage(output io.Writer, page sdk.FeedPage, isJSON bool) error {

@@ -156,8 +156,14 @@ func newReceiptPinCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		_, err = sdk.Call(command.Context(), nodes, func(client *sdk.Client) (types.BlockHeader, error) {
-			return verifier.GetFinalizedHeader(command.Context(), client)
+		ctx, requestTime := command.Context(), time.Now()
+		err = nodes.RetryInconclusive(ctx, func() error {
+			header, err := sdk.Call(ctx, nodes, func(client *sdk.Client) (types.BlockHeader, error) { return verifier.GetFinalizedHeader(ctx, client) })
+			if err != nil {
+				return err
+			}
+			// An old proof omits every later change of the set.
+			return nodes.CheckAbsence(ctx, sdk.Coverage{RequestTime: requestTime, FinalizedSlot: header.Slot})
 		})
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"io"
+	"sort"
 	"time"
 	_ "time/tzdata" // For hosts without a time zone database.
 
@@ -103,13 +104,25 @@ func getDayPeriod(config types.Config, date, timeZone string) (statement.Period,
 	if err != nil {
 		return statement.Period{}, fmt.Errorf("--time-zone=%q, expected an IANA name such as Europe/Berlin", timeZone)
 	}
-	start, err := time.ParseInLocation(time.DateOnly, date, location)
+	day, err := time.Parse(time.DateOnly, date)
 	if err != nil {
 		return statement.Period{}, fmt.Errorf("--date=%q, expected YYYY-MM-DD", date)
 	}
-	firstSlot, lastSlot := config.SlotAt(start.UnixMilli()-1)+1, config.SlotAt(start.AddDate(0, 0, 1).UnixMilli()-1)
+	start, end := findDayStart(day, location), findDayStart(day.AddDate(0, 0, 1), location)
+	firstSlot, lastSlot := config.SlotAt(start.UnixMilli()-1)+1, config.SlotAt(end.UnixMilli()-1)
 	if lastSlot < 0 {
 		return statement.Period{}, fmt.Errorf("--date=%s, expected %s, the day of the genesis, or later", date, statement.GetSlotTime(config, 0).Format(time.DateOnly))
 	}
 	return statement.Period{FromSlot: uint64(max(firstSlot, 0)), ToSlot: uint64(lastSlot)}, nil
+}
+
+// findDayStart returns the first instant at which location has the date of utcMidnight. A change of the clocks can skip or repeat 00:00.
+func findDayStart(utcMidnight time.Time, location *time.Location) time.Time {
+	const maxOffsetSeconds = 24 * 60 * 60
+	earliest := utcMidnight.Unix() - maxOffsetSeconds
+	seconds := sort.Search(2*maxOffsetSeconds, func(seconds int) bool {
+		_, offsetSeconds := time.Unix(earliest+int64(seconds), 0).In(location).Zone()
+		return seconds+offsetSeconds >= maxOffsetSeconds
+	})
+	return time.Unix(earliest+int64(seconds), 0)
 }

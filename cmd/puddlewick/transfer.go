@@ -116,12 +116,18 @@ func sendPayment(ctx context.Context, box *outbox.Outbox, payment outbox.Payment
 	return results[0], nil
 }
 
-// checkNotRejected gives the exit status for a final result that moved no money.
+// checkNotRejected gives the exit status for a final result other than settled. Only one that moved no money gets exitRejected.
 func checkNotRejected(status sdk.TransferStatus) error {
-	if status.Finalized && status.Status != sdk.StatusSettled {
-		return exitError{exitRejected, fmt.Errorf("the payment is %s", describeStatus(status))}
+	err := fmt.Errorf("the payment is %s", describeStatus(status))
+	switch {
+	case !status.Finalized || status.Status == sdk.StatusSettled:
+		return nil
+	case status.Status == sdk.StatusRejected || status.Status == sdk.StatusExpired:
+		return exitError{exitRejected, err}
+	case status.Status == outbox.StatusUnverified:
+		return exitError{exitUnverified, err}
 	}
-	return nil
+	return err
 }
 
 func (c *connection) printPayment(command *cobra.Command, payment outbox.Payment) error {

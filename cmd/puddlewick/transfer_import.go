@@ -176,12 +176,16 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	}
 	ctx, cancel := f.applyTimeout()
 	defer cancel()
+	// A run that ends without results must not leave those of an earlier file in --output.
+	failRun := func(cause error) error {
+		return errors.Join(cause, f.commitResults(output, c, batch, listUnknownResults(batch.Payments)))
+	}
 	summary, err := f.admitBatch(ctx, c, box, batch, isDryRun)
 	if errors.Is(err, outbox.ErrPossiblyQueued) {
-		return fmt.Errorf("%w\nrun the command again to continue", err)
+		return failRun(fmt.Errorf("%w\nrun the command again to continue", err))
 	}
 	if err != nil {
-		return fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", err)
+		return failRun(fmt.Errorf("this run sent nothing, but an earlier one may have:\n%w", err))
 	}
 	if isDryRun {
 		return f.printSummary(command, summary)
@@ -196,19 +200,14 @@ func (f *batchFlags) runBatch(command *cobra.Command, c *connection, box *outbox
 	if deliveryError != nil {
 		deliveryError = fmt.Errorf("%w\nthe payments are in the outbox and may still settle; run the command again to continue", deliveryError)
 		if results == nil {
-			return deliveryError
+			return failRun(deliveryError)
 		}
 	}
 	summary.Statuses = map[sdk.Status]int{}
 	for _, result := range results {
 		summary.Statuses[result.Status]++
 	}
-	if output != nil {
-		err = f.writeResults(output, c, batch, results)
-		if err == nil {
-			err = output.commit()
-		}
-	}
+	err = f.commitResults(output, c, batch, results)
 	err = errors.Join(f.printSummary(command, summary), deliveryError, err)
 	if count := summary.Statuses[outbox.StatusUnverified]; err == nil && count > 0 {
 		return exitError{exitUnverified, fmt.Errorf("%d of %d payments are unverified: %s\ndo not pay them again; import the file with the outbox that sent them, or find each UETR in your records",
@@ -237,6 +236,27 @@ func (f *batchFlags) admitBatch(ctx context.Context, c *connection, box *outbox.
 	counts, err := admit(ctx, box)
 	summary.NewCount, summary.KnownCount, summary.LateCount = counts.NewCount, summary.PaymentCount-counts.NewCount, counts.LateCount
 	return summary, err
+}
+
+func listUnknownResults(payments []outbox.Payment) iter.Seq2[int, outbox.Result] {
+	return func(yield func(int, outbox.Result) bool) {
+		for index, payment := range payments {
+			if !yield(index, outbox.Result{Payment: payment, TransferStatus: sdk.TransferStatus{Status: sdk.Status(paymentfile.StatusUnknown)}}) {
+				return
+			}
+		}
+	}
+}
+
+// commitResults does nothing if output is nil.
+func (f *batchFlags) commitResults(output *outputFile, c *connection, batch *paymentbatch.Batch, results iter.Seq2[int, outbox.Result]) error {
+	if output == nil {
+		return nil
+	}
+	if err := f.writeResults(output, c, batch, results); err != nil {
+		return err
+	}
+	return output.commit()
 }
 
 func (f *batchFlags) writeResults(output io.Writer, c *connection, batch *paymentbatch.Batch, results iter.Seq2[int, outbox.Result]) error {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Status is the state of a transfer. All but pending and included are final.
+// Status is the state of a transfer. All but unknown, pending and included are final.
 type Status string
 
 // The statuses of a transfer.
@@ -18,6 +18,8 @@ const (
 	StatusExpired  Status = "expired"
 	// StatusUnverified is described by UnverifiedExplanation.
 	StatusUnverified Status = "unverified"
+	// StatusUnknown is that of a run that ended without the payment's status. It may have settled, or not even be stored.
+	StatusUnknown Status = "unknown"
 )
 
 // UnverifiedExplanation tells the reader of a report what StatusUnverified means. It fits one AddtlInf.
@@ -27,7 +29,7 @@ const UnverifiedExplanation = "a transfer with this UETR, accounts and amount se
 // (ACSP), because its block may be reverted or may reject it. An unverified
 // payment is pending too, because RJCT would invite a second payment.
 var isoStatusCodes = map[Status]string{
-	StatusPending: "PDNG", StatusIncluded: "PDNG", StatusSettled: "ACSC", StatusRejected: "RJCT", StatusExpired: "RJCT", StatusUnverified: "PDNG",
+	StatusPending: "PDNG", StatusIncluded: "PDNG", StatusSettled: "ACSC", StatusRejected: "RJCT", StatusExpired: "RJCT", StatusUnverified: "PDNG", StatusUnknown: "PDNG",
 }
 
 // Result is the outcome of one payment.
@@ -43,7 +45,7 @@ type Result struct {
 func validateResults(results iter.Seq[Result], currency Currency) error {
 	for result := range results {
 		if isoStatusCodes[result.Status] == "" {
-			return fmt.Errorf("result uetr=%s has status=%q, expected pending, included, settled, rejected, expired or unverified", result.UETR, result.Status)
+			return fmt.Errorf("result uetr=%s has status=%q, expected unknown, pending, included, settled, rejected, expired or unverified", result.UETR, result.Status)
 		}
 	}
 	return currency.Validate()
