@@ -8,8 +8,14 @@ import (
 	"time"
 )
 
-// inconclusiveRetrySlots covers the finalization of the current slot or, if that has no block, of the next.
-const inconclusiveRetrySlots = 2
+const (
+	// inconclusiveRetrySlots covers the finalization of the current slot or, if that has no block, of the next.
+	inconclusiveRetrySlots = 2
+	// minInconclusiveRetry applies to short slots, with which finalization can take several.
+	minInconclusiveRetry = 5 * time.Second
+)
+
+var errStallPending = fmt.Errorf("repeat the request after the next proof, or %d slots after that one, when an own node can confirm a stall", StallSlots)
 
 // ErrStaleProof accompanies ErrInconclusive if a node proves a block after those that were searched.
 var ErrStaleProof = errors.New("another node proves a later block")
@@ -58,14 +64,18 @@ func (p *Pool) CheckAbsence(ctx context.Context, coverage Coverage) error {
 	case sample.HasOwnNode:
 		return nil
 	}
-	cure := "no own node is ready and reports reached_stake above a third of total_stake; restore one's connections, or upgrade it"
-	if !p.nodes[0].isOwn {
-		cure = "only a node of your own member can confirm that none is later; list such nodes first, and give their count as --own-nodes or Options.OwnNodeCount"
+	var cure error
+	switch {
+	case sample.isStallPending:
+		cure = errStallPending
+	case int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()):
+		cure = errors.New("this machine's clock is behind the chain; correct it")
+	case p.nodes[0].isOwn:
+		cure = errors.New("no own node is ready and reports reached_stake above a third of total_stake; restore one's connections, or upgrade it")
+	default:
+		cure = errors.New("only a node of your own member can confirm that none is later; wait for a node that is current, or list your own nodes first and give their count as --own-nodes (Options.OwnNodeCount)")
 	}
-	if int64(coverage.FinalizedSlot) > p.getSlotAt(time.Now()) {
-		cure = "this machine's clock is behind the chain; correct it"
-	}
-	return fmt.Errorf("%w: the latest finality proof has slot=%d, expected the request's slot=%d, and %s", ErrInconclusive, coverage.FinalizedSlot, p.getSlotAt(coverage.RequestTime), cure)
+	return fmt.Errorf("%w: the latest finality proof has slot=%d, expected the request's slot=%d; %w", ErrInconclusive, coverage.FinalizedSlot, p.getSlotAt(coverage.RequestTime), cure)
 }
 
 // IsCurrent reports, without a request, whether the clock or an earlier CheckAbsence has
@@ -85,15 +95,15 @@ func (p *Pool) getSlotAt(instant time.Time) int64 {
 	return p.options.Verifier.chain.Config.SlotAt(instant.UnixMilli())
 }
 
-// RetryInconclusive repeats search, for up to two slots, while it returns ErrInconclusive. A healthy
-// network needs that long to prove the slot of a request. Any other outcome is returned at once.
+// RetryInconclusive repeats search while it returns ErrInconclusive: for two slots and at least 5 s, in which a healthy
+// network proves the slot of a request, and then while an own node is about to confirm a stall.
 func (p *Pool) RetryInconclusive(ctx context.Context, search func() error) error {
 	if p.options.Verifier == nil {
 		return ErrNoVerifier
 	}
-	deadline := time.Now().Add(inconclusiveRetrySlots * time.Duration(p.options.Verifier.chain.Config.SlotDurationMs) * time.Millisecond)
+	deadline := time.Now().Add(max(inconclusiveRetrySlots*time.Duration(p.options.Verifier.chain.Config.SlotDurationMs)*time.Millisecond, minInconclusiveRetry))
 	err := search()
-	for errors.Is(err, ErrInconclusive) && time.Now().Before(deadline) && Sleep(ctx, PollInterval) == nil {
+	for errors.Is(err, ErrInconclusive) && (time.Now().Before(deadline) || errors.Is(err, errStallPending)) && Sleep(ctx, PollInterval) == nil {
 		previous := err
 		err = search()
 		if err != nil && ctx.Err() != nil {

@@ -22,6 +22,7 @@ func TestCheckAbsence(t *testing.T) {
 	gaps := []sdk.SlotRange{{FromSlot: 1, EndSlot: 5}}
 	for name, test := range map[string]struct {
 		behavior             sdktest.Behavior
+		hasBlockProof        bool
 		ownNodeCount         int
 		clockSlot, slotsLate uint64
 		gaps                 []sdk.SlotRange
@@ -32,6 +33,9 @@ func TestCheckAbsence(t *testing.T) {
 		"old_proof":            {clockSlot: 21, expected: sdk.ErrInconclusive, expectedCure: "--own-nodes"},
 		"future_proof":         {clockSlot: 19, expected: sdk.ErrInconclusive, expectedCure: "clock"},
 		"stall":                {clockSlot: 99, ownNodeCount: 1},
+		"recent_block_proof":   {clockSlot: 27, ownNodeCount: 1, hasBlockProof: true, expected: sdk.ErrInconclusive, expectedCure: "next proof"},
+		"old_block_proof":      {clockSlot: 28, ownNodeCount: 1, hasBlockProof: true},
+		"recent_epoch_proof":   {clockSlot: 27, ownNodeCount: 1},
 		"later_proof":          {clockSlot: 99, ownNodeCount: 1, slotsLate: 1, expected: sdk.ErrStaleProof},
 		"syncing_own_node":     {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsSyncing: true}, expected: sdk.ErrInconclusive},
 		"partitioned_own_node": {clockSlot: 99, ownNodeCount: 1, behavior: sdktest.Behavior{IsPartitioned: true}, expected: sdk.ErrInconclusive, expectedCure: "connections"},
@@ -45,7 +49,12 @@ func TestCheckAbsence(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				network := sdktest.NewNetwork(1, 1)
-				advanceSlots(network, finalizedSlot+1)
+				advanceSlots(network, finalizedSlot)
+				if test.hasBlockProof {
+					network.FinalizeHead()
+				} else {
+					network.Advance()
+				}
 				time.Sleep(time.Until(time.UnixMilli(network.Config.SlotStartMs(test.clockSlot))))
 				network.Nodes[0].SetBehavior(test.behavior)
 				options := sdk.Options{Transport: network, Verifier: network.NewPool(0, network).GetVerifier(), OwnNodeCount: test.ownNodeCount}

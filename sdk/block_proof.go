@@ -98,21 +98,26 @@ func (v *Verifier) visitFinalizedBlocks(ctx context.Context, client *Client, fin
 
 // GetFinalizedHeader returns the proved header of the node's finalized block, or a zero header if that is the genesis block.
 func (v *Verifier) GetFinalizedHeader(ctx context.Context, client *Client) (types.BlockHeader, error) {
+	record, err := v.getFinalizedRecord(ctx, client)
+	return record.SourceHeader, err
+}
+
+func (v *Verifier) getFinalizedRecord(ctx context.Context, client *Client) (types.FinalizedRecord, error) {
 	record, err := client.GetLatestFinalityProof(ctx)
 	if errors.Is(err, ErrNotFound) {
-		return types.BlockHeader{}, nil
+		return types.FinalizedRecord{}, nil
 	}
 	if err != nil {
-		return types.BlockHeader{}, err
+		return types.FinalizedRecord{}, err
 	}
 	isLatestSet, err := v.verifySource(ctx, client, record)
 	if err == nil && !isLatestSet {
 		err = fmt.Errorf("%s: %w: its latest finality proof has set_number=%d, expected at least %d", client.URL(), ErrRetiredSet, record.SetNumber, v.GetPin().SetNumber)
 	}
 	if err != nil {
-		return types.BlockHeader{}, err
+		return types.FinalizedRecord{}, err
 	}
-	return record.SourceHeader, nil
+	return *record, nil
 }
 
 // ListFinalizedBlocks returns up to 256 consecutive ancestors of finalized, itself included, starting with the

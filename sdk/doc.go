@@ -5,5 +5,6 @@
 // and results against finality proofs, and a Pool uses it for feeds and statuses.
 //
 // A payment system should send through package outbox, which assigns nonces,
-// resubmits and never pays one UETR twice. docs/bank/sdk.md is the guide.
+// resubmits and never pays one UETR twice from one account, nor from another once its
+// first transfer is final. docs/bank/sdk.md is the guide.
 package sdk

@@ -5,7 +5,13 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"puddlewick.example/puddlewick/protocol/types"
 )
+
+// StallSlots after the last block proof, an own node can confirm a stall. Until then it may have been
+// cut off without knowing: its reached_stake counts statuses of up to six slots ago (NET-STATUS-5, API-SYNC-1).
+const StallSlots = 8
 
 // FinalitySample is what several nodes of a pool prove about finality.
 type FinalitySample struct {
@@ -13,6 +19,8 @@ type FinalitySample struct {
 	// HasOwnNode is set if one of them is a ready node of the bank's own member that reaches more than a third of the
 	// stake. Without one, all may be withholding later proofs, or be cut off from the members that finalize.
 	HasOwnNode bool
+	// isStallPending is set in its place if that node has a block proof from the last StallSlots.
+	isStallPending bool
 }
 
 type timedSample struct {
@@ -69,8 +77,8 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 	}
 	for range sample {
 		answer := <-answers
-		result = FinalitySample{max(result.HighestSlot, answer.HighestSlot), result.HasOwnNode || answer.HasOwnNode}
-		if answer.HasOwnNode {
+		result = FinalitySample{max(result.HighestSlot, answer.HighestSlot), result.HasOwnNode || answer.HasOwnNode, result.isStallPending || answer.isStallPending}
+		if answer.HasOwnNode || answer.isStallPending {
 			time.AfterFunc(preferenceDelay, cancel)
 		}
 	}
@@ -80,6 +88,11 @@ func (p *Pool) SampleFinality(ctx context.Context) (result FinalitySample, err e
 func (p *Pool) readFinality(ctx context.Context, node *poolNode) FinalitySample {
 	// The state is read first, because a proof from before the node was ready may be old.
 	isBelieved := node.isOwn && p.probeNode(ctx, node).hasQuorumOverlap()
-	header, err := p.options.Verifier.GetFinalizedHeader(ctx, node.client) // An error comes with slot 0.
-	return FinalitySample{header.Slot, isBelieved && err == nil}
+	record, err := p.options.Verifier.getFinalizedRecord(ctx, node.client)
+	if err != nil {
+		return FinalitySample{}
+	}
+	ageSlots := p.getSlotAt(time.Now()) - int64(record.SourceHeader.Slot)
+	isRecent := record.SourceHeader.Slot > 0 && record.Proof.GetKind() == types.BlockProof && 0 <= ageSlots && ageSlots < StallSlots
+	return FinalitySample{record.SourceHeader.Slot, isBelieved && !isRecent, isBelieved && isRecent}
 }

@@ -30,7 +30,7 @@ func newGatewayCommand() *cobra.Command {
 		Use:   "gateway --caller-token-file FILE",
 		Short: "Serve the outbox and the member's incoming payments over HTTP",
 		Long: "Serve the outbox and the member's incoming payments over HTTP, for a bank's systems in any language.\n" +
-			"A UETR is paid once, also if it is sent to several gateways for the same accounts.",
+			"A UETR is paid once, also if it is sent to several gateways with the same sending account.",
 		Example: "  puddlewick gateway --devnet DIR --listen 127.0.0.1:5080 --caller-token-file caller.token",
 		Args:    cobra.NoArgs,
 	}

@@ -1,6 +1,10 @@
 package gateway
 
-import "time"
+import (
+	"time"
+
+	"puddlewick.example/puddlewick/sdk"
+)
 
 // Limits bounds the work that callers can start.
 type Limits struct {
@@ -25,8 +29,8 @@ const (
 	maxFeedReaderCount = 64
 	defaultPageSize    = 1000
 
-	// maxLagSlots without a finality proof do not fail the health check or an empty page of credits, so that a missed slot does not.
-	maxLagSlots = 4
+	// maxLagSlots without a finality proof do not fail the health check or an empty page of credits, so that the start of a stall does not.
+	maxLagSlots = sdk.StallSlots
 
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 2 * time.Minute

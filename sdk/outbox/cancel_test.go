@@ -93,3 +93,19 @@ func TestSecondPaymentOfAUETRIsReportedByBothOutboxes(t *testing.T) {
 		}
 	})
 }
+
+// It is expected to fail: the chain does not order the transfers of two accounts (docs/bank/payments.md).
+func TestSimultaneousPaymentsFromTwoAccountsSettleOnce(t *testing.T) {
+	var count int
+	runFixture(t, func(f *fixture) {
+		f.acknowledge(f.open(f.newPath(), 0), outgoingPayments)
+		_, err := f.trySend(f.open(f.newPath(), 1), repeatedPayments, outbox.StageAcknowledged)
+		f.t.Logf("the second outbox gave error=%v", err)
+		f.advanceSlots(5)
+		count = f.countTransfers(outgoingPayments[0].UETR)
+	})
+	if count != 2 {
+		t.Fatalf("%d transfers, expected the known 2; if there is 1, make this an ordinary test", count)
+	}
+	t.Skip("expected failure: 2 transfers with one UETR, expected 1")
+}

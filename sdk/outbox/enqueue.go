@@ -16,7 +16,7 @@ import (
 const maxBatchPayments = 25_000_000
 
 // Check does everything that Enqueue does, except storing the payments. It fails at once if no node answers,
-// and after two slots if none can show that a payment is new.
+// and with sdk.ErrInconclusive if none shows soon that a payment is new.
 func (o *Outbox) Check(ctx context.Context, batch []Payment) ([]Result, error) {
 	return (&admission{Outbox: o, batch: batch}).collectResults(ctx)
 }

@@ -11,6 +11,9 @@
 // crash, a restore from a backup or a start of two copies, payments may be delayed,
 // but no account pays one UETR twice (journal/outbox.md).
 //
+// Between a member's accounts there is no such link. There the outbox reads the chain
+// before it sends (coverage.go), and cancels what another account has paid (cancel.go).
+//
 // One goroutine, the loop, owns the file and all state. Callers, and the goroutines
 // that talk to nodes, pass it functions through Outbox.execute.
 package outbox
