@@ -16,6 +16,7 @@ import (
 
 	"puddlewick.example/puddlewick/clients/heron/internal/bounded"
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/config"
 	"puddlewick.example/puddlewick/clients/heron/internal/core"
 	"puddlewick.example/puddlewick/clients/heron/internal/identity"
 	"puddlewick.example/puddlewick/clients/heron/internal/p2p"
@@ -174,7 +175,7 @@ func (s *Server) Start(onError func(error)) error {
 	}
 	s.Logger.Info("serving the API", "address", listener.Addr().String())
 	if s.CertificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(s.CertificatePath, s.KeyPath)
+		certificate, err := config.ReadTLSCertificate(s.CertificatePath, s.KeyPath)
 		if err != nil {
 			return fmt.Errorf("--http-tls-cert and --http-tls-key: %w", err)
 		}

@@ -4,8 +4,11 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -201,6 +204,18 @@ func TestMalformedItemsCountTowardTheBudgetUntilTheResponseEnds(t *testing.T) {
 		s.mux.ServeHTTP(writer, s.newRequest("POST", target, "member", "["+strings.Repeat("1,", maxBatchItems-1)+"1]"))
 		if remainingBytes := s.budgets.bodies[0].usedBytes.Load(); usedBytes < 300*maxBatchItems || remainingBytes != 0 {
 			t.Errorf("%s: %d bytes during the response and %d after it, expected at least %d and 0", target, usedBytes, remainingBytes, 300*maxBatchItems)
+		}
+	}
+}
+
+func TestTLSKeyMustBePrivate(t *testing.T) {
+	s, path := newTestServer(t), filepath.Join(t.TempDir(), "key")
+	s.Logger, s.ListenAddress, s.CertificatePath, s.KeyPath = slog.New(slog.DiscardHandler), "127.0.0.1:0", path, path
+	fixture.Check(t, os.WriteFile(path, nil, 0o600))
+	for _, mode := range []os.FileMode{0o600, 0o640, 0o602} {
+		fixture.Check(t, os.Chmod(path, mode))
+		if err := s.Start(nil); strings.Contains(fmt.Sprint(err), "chmod 600") != (mode != 0o600) {
+			t.Errorf("mode=%#o: error=%v, expected one about the permissions unless they are 0600", mode, err)
 		}
 	}
 }

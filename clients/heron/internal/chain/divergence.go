@@ -93,6 +93,9 @@ func (f *FailureTracker) IsFailedOrDescendant(root types.Root) bool { return f.f
 // IsDiverged reports whether a quorum has certified a chain that fails this node's transition (FC-DIVERGE-2).
 func (f *FailureTracker) IsDiverged() bool { return f.getDivergence() != nil }
 
+// IsHeadFrozen reports whether the node cannot follow the chain, so that its head knows neither proposers nor inclusions.
+func (c *Chain) IsHeadFrozen() bool { return c.Failures.IsDiverged() || c.IsUpgradeRequired() }
+
 func (c *Chain) recordFailure(block *types.Block, cause error) {
 	if c.Failures.IsFailedOrDescendant(block.Root) {
 		return

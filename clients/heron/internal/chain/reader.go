@@ -170,6 +170,21 @@ func (r *Reader) BuildLocator(earliestSlot uint64, anchorRoot *types.Root) (root
 	return roots
 }
 
+// BuildDenseLocator lists blocks of the head's chain in firstSlot..firstSlot+spanSlots, newest first and
+// stepSlots apart, and the finalized block.
+func (r *Reader) BuildDenseLocator(firstSlot, spanSlots uint64) (roots []types.Root, stepSlots uint64) {
+	stepSlots = spanSlots/maxLocatorRoots + 1
+	r.Read(func(view *View) {
+		roots = append(roots, view.Finalized.Root)
+		for slot := firstSlot; slot <= firstSlot+spanSlots; slot += stepSlots {
+			entry, _ := r.Store.FindCanonical(max(slot, view.Finalized.Header.Slot))
+			roots = append(roots, entry.Root)
+		}
+	})
+	slices.Reverse(roots)
+	return slices.Compact(roots), stepSlots
+}
+
 // ListCheckpoints returns the two latest finalized epoch checkpoints that the node has, newest first.
 func (r *Reader) ListCheckpoints(view *View) []*store.Entry {
 	checkpoints := []*store.Entry{view.Checkpoint}

@@ -1,7 +1,9 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/tls"
 	"encoding/hex"
 	"fmt"
 	"net"
@@ -62,18 +64,37 @@ func DecodeHex(text string, expectedBytes int) ([]byte, error) {
 	return data, nil
 }
 
-// ReadNodeKey reads a key file that only its owner can read.
-func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+// readSecretFile reads the file of a flag, unless others than its owner can read or write it.
+func readSecretFile(flagName, path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
-		return nil, fmt.Errorf("--node-key: %w", err)
+		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
-	if mode := info.Mode().Perm(); mode&0o044 != 0 {
-		return nil, fmt.Errorf("--node-key %s has permissions %#o, expected that its group and others cannot read it (chmod 600)", path, mode)
+	if mode := info.Mode().Perm(); mode&0o066 != 0 {
+		return nil, fmt.Errorf("%s %s has permissions %#o, expected that its group and others cannot read or write it (chmod 600)", flagName, path, mode)
 	}
-	text, err := os.ReadFile(path)
+	content, err := os.ReadFile(path)
 	if err != nil {
-		return nil, fmt.Errorf("--node-key: %w", err)
+		return nil, fmt.Errorf("%s: %w", flagName, err)
+	}
+	return content, nil
+}
+
+// ReadTLSCertificate reads the API's certificate and its private key file.
+func ReadTLSCertificate(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateErr := os.ReadFile(certificatePath)
+	key, err := readSecretFile("--http-tls-key", keyPath)
+	if err := cmp.Or(certificateErr, err); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
+
+// ReadNodeKey reads a key file that only its owner can read.
+func ReadNodeKey(path string) (ed25519.PrivateKey, error) {
+	text, err := readSecretFile("--node-key", path)
+	if err != nil {
+		return nil, err
 	}
 	seed, err := DecodeHex(string(text), ed25519.SeedSize)
 	if err != nil {

@@ -125,8 +125,8 @@ func New(options Options) *Core {
 		OnChange: c.handleChainChange, OnProof: c.Sync.RecordProof, OnDequeue: c.Signals.Jobs.Notify, OnFailure: c.Environment.OnFailedBlock,
 		OnCertificate: c.Sync.RecordVerifiedCertificate, OnDivergence: c.Sync.UpdateDivergence, ListUnverified: c.Previews.listUnverified,
 	}
-	if c.Chain.GetClockSlot() < 0 || c.IsSyncAssumed {
-		c.Chain.Store.MarkSynced() // Before genesis there is nothing to miss (SYNC-ROUND-2).
+	if c.IsSyncAssumed {
+		c.Chain.Store.MarkSynced()
 	}
 	return c
 }
@@ -177,6 +177,9 @@ func (c *Core) FollowHead() {
 func (c *Core) RunSlotDuties() {
 	c.Chain.RetryFailedBlock()
 	c.FollowHead()
+	if c.Chain.GetClockSlot() >= 0 && c.IsReady() { // The node may have become ready before genesis.
+		c.Chain.Store.MarkSynced()
+	}
 	if c.IsReady() {
 		for _, operation := range c.Gossip.Operations.TakeDueForRepublication() {
 			c.Environment.Publish(gossip.TopicOperation, ssz.Marshal(operation))

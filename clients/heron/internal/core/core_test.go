@@ -367,3 +367,35 @@ func TestSlowAnchorBlockIsRequestedFromOnePeerOnly(t *testing.T) {
 	}
 	joiner.check(t, syncer.Ready, blocks[20])
 }
+
+func TestFetchFindsTheForkWithoutDownloadingTheKnownBlocks(t *testing.T) {
+	network := fixture.NewNetwork(t, fixture.NewConfig(), 2)
+	common := network.Extend(network.Genesis, 30, false)
+	better := network.Extend(common[29], 34, false)
+	own := network.Extend(common[29], 33, false, network.MakeTransfers(1, nil, 1, 5)...)
+	n := newTestNode(t, network, chain.Options{}, slices.Concat(common, own), newTestNode(t, network, chain.Options{}, slices.Concat(common, better)))
+	frameCount := 0
+	n.onResponseFrame = func() { frameCount++ }
+	n.runSlots(1)
+	n.check(t, syncer.Syncing, better[33])
+	if frameCount > len(better)+2 {
+		t.Fatalf("frame count=%d, expected the %d new blocks and at most 2 of the 30 known ones", frameCount, len(better))
+	}
+}
+
+func TestStartBeforeGenesisMarksTheStoreOnlyIfTheClockWasRight(t *testing.T) {
+	for _, isClockRight := range []bool{true, false} {
+		network := fixture.NewNetwork(t, fixture.NewConfig(), 1)
+		network.Clock.UnixMs = network.Rules.Config.SlotStartMs(-2)
+		n := newTestNode(t, network, chain.Options{}, nil)
+		n.runSlots(1)
+		n.check(t, syncer.Ready, network.Genesis)
+		if !isClockRight {
+			network.Clock.UnixMs = network.Rules.Config.SlotStartMs(100)
+		}
+		n.runSlots(4)
+		if n.Chain.Store.WasSynced() != isClockRight || n.IsReady() != isClockRight {
+			t.Fatalf("WasSynced=%t and IsReady=%t, expected %t for both", n.Chain.Store.WasSynced(), n.IsReady(), isClockRight)
+		}
+	}
+}

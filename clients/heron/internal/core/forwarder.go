@@ -33,7 +33,7 @@ func (c *Core) PlanForwarding(previous ForwardPlan) ForwardPlan {
 	if plan.Slot == previous.Slot {
 		plan.Transfers = previous.Transfers
 	}
-	isActive, isHeadFrozen := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.isHeadFrozen()
+	isActive, isHeadFrozen := c.Sync.RefreshState() != syncer.Syncing && c.Pool.IsActive(), c.Chain.IsHeadFrozen()
 	proposerRoute, hasRoute := c.Gossip.Routes.FindProposerRoute(plan.Slot), false
 	for _, signed := range c.Gossip.Routes.List() {
 		route := &signed.Route

@@ -25,15 +25,10 @@ func (c *Core) ValidateGossip(peer types.EdKey, topic string, data []byte) (goss
 	case code == rule.CodeUnknownParent && topic == gossip.TopicBlock && !c.Chain.Failures.IsFailedOrDescendant(message.Block.Header.ParentRoot):
 		c.bufferOrphan(peer, message.Block)
 		c.Signals.SyncTasks.Notify()
-	case code == rule.CodeWrongProposer && topic == gossip.TopicRoute && c.isHeadFrozen():
+	case code == rule.CodeWrongProposer && topic == gossip.TopicRoute && c.Chain.IsHeadFrozen():
 		_ = ssz.DecodeThen(data, c.Gossip.Routes.AddWithoutProposerCheck) // The message is ignored either way.
 	}
 	return message, err
-}
-
-// isHeadFrozen reports whether the node cannot follow the chain, so that its head knows neither proposers nor inclusions.
-func (c *Core) isHeadFrozen() bool {
-	return c.Chain.Failures.IsDiverged() || c.Chain.IsUpgradeRequired()
 }
 
 // AddFetchedRoute validates an answer to a routes request (FORWARD-1).

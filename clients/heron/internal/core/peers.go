@@ -51,7 +51,7 @@ func (c *Core) BuildStatus() *wire.Status {
 
 // NeedsSyncedFrame reports whether a Synced frame precedes status (NET-STATUS-4).
 func (c *Core) NeedsSyncedFrame(status *wire.Status) bool {
-	return !status.IsReady && c.Chain.Store.WasSynced()
+	return !status.IsReady && c.Sync.HasSyncedMarker()
 }
 
 // FindStatusCertificate returns the certificate that follows each status, or nil. Signers may be

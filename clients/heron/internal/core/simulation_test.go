@@ -245,7 +245,7 @@ func (n *simulatedNode) HandleSynced(peer int) { n.Sync.RecordSynced(n.Peers[pee
 
 func (n *simulatedNode) HandleStatus(peer int, encoding []byte) {
 	n.failOn(ssz.DecodeThen(encoding, func(status *wire.Status) error {
-		n.Sync.RecordStatus(syncer.Peer{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member}, status)
+		n.Sync.RecordStatus(syncer.Peer{Key: n.Peers[peer].PublicKey, Member: n.Peers[peer].Member, Client: n.Peers[peer].Client}, status)
 		return nil
 	}))
 	n.runLoops()

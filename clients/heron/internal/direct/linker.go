@@ -140,7 +140,7 @@ func (t *LinkTable) replaceSilentLink() {
 
 // startDial runs under t.mutex.
 func (t *LinkTable) startDial(ctx context.Context, entry *wire.PeerEntry) {
-	if t.dialing[getEntryOrigin(entry)] || t.policy.isThrottled(entry.Member, time.Now()) {
+	if t.dialing[getEntryOrigin(entry)] || t.policy.isThrottled(entry.Member, string(entry.Client), time.Now()) {
 		return
 	}
 	t.dialing[getEntryOrigin(entry)] = true

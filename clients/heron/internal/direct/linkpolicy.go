@@ -36,6 +36,7 @@ type backoff struct {
 
 type linkBan struct {
 	member uint64
+	client string
 	until  time.Time
 }
 
@@ -97,9 +98,9 @@ func (p *linkPolicy) hasRefused(entry *wire.PeerEntry, now time.Time) bool {
 	return p.isBackingOff(entry, now) && p.backoffs[getEntryOrigin(entry)].isRefusal
 }
 
-func (p *linkPolicy) ban(node grid.Origin, now time.Time) {
+func (p *linkPolicy) ban(node grid.Origin, client string, now time.Time) {
 	evictIfFull(p.bans)
-	p.bans[node.Key] = linkBan{node.Member, now.Add(p.config.Slots(linkBanSlots))}
+	p.bans[node.Key] = linkBan{node.Member, client, now.Add(p.config.Slots(linkBanSlots))}
 }
 
 func (p *linkPolicy) isBanned(key types.EdKey, now time.Time) bool {
@@ -107,14 +108,14 @@ func (p *linkPolicy) isBanned(key types.EdKey, now time.Time) bool {
 }
 
 // isThrottled keeps a member from replacing each banned key with a new one at once.
-func (p *linkPolicy) isThrottled(member uint64, now time.Time) bool {
-	bannedCount := 0
+func (p *linkPolicy) isThrottled(member uint64, client string, now time.Time) bool {
+	var bannedClients []string
 	for _, ban := range p.bans {
 		if ban.member == member && now.Before(ban.until) {
-			bannedCount++
+			bannedClients = append(bannedClients, ban.client)
 		}
 	}
-	return member != p.ownMember && bannedCount >= throttlingBanCount && now.Sub(p.lastLinkAt[member]) < p.config.Slots(int(p.config.SlotsPerEpoch))
+	return member != p.ownMember && wire.ExtendsPenalty(bannedClients, throttlingBanCount, client) && now.Sub(p.lastLinkAt[member]) < p.config.Slots(int(p.config.SlotsPerEpoch))
 }
 
 // dropExpired forgets the nodes that have not been tried for a long time.

@@ -31,8 +31,8 @@ func TestMemberWithTwoBannedKeysGetsOneLinkAnEpoch(t *testing.T) {
 	for index, isExpected := range []bool{false, true} {
 		node := grid.Origin{Key: types.EdKey{byte(index)}, Member: 1}
 		policy.recordLink(node, now)
-		policy.ban(node, now)
-		if policy.isThrottled(1, now.Add(7*time.Second)) != isExpected || policy.isThrottled(1, now.Add(8*time.Second)) || policy.isThrottled(2, now) {
+		policy.ban(node, "faulty", now)
+		if policy.isThrottled(1, "faulty", now.Add(7*time.Second)) != isExpected || policy.isThrottled(1, "faulty", now.Add(8*time.Second)) || policy.isThrottled(2, "faulty", now) {
 			t.Fatalf("after %d bans, expected is_throttled=%t for that member and that epoch only", index+1, isExpected)
 		}
 	}
@@ -45,6 +45,18 @@ func TestNodeThatRefusedIsLeftAloneFor32Slots(t *testing.T) {
 		policy.recordFailure(getEntryOrigin(entry), isRefusal(&goodbyeError{Reason: reason}), now)
 		if policy.hasRefused(entry, now.Add(31*time.Second)) != isExpected || policy.hasRefused(entry, now.Add(32*time.Second)) {
 			t.Errorf("reason=%d, expected has_refused=%t until slot 32 and false from then on", reason, isExpected)
+		}
+	}
+}
+
+func TestBansOfOneClientSpareTheMembersOtherClients(t *testing.T) {
+	policy, now := newLinkPolicy(&types.Config{SlotDurationMs: 1000, SlotsPerEpoch: 8}, 0), time.Unix(1000, 0)
+	for index, client := range []string{"first", "first", "second"} {
+		node := grid.Origin{Key: types.EdKey{byte(index)}, Member: 1}
+		policy.recordLink(node, now)
+		policy.ban(node, client, now)
+		if isThrottled := policy.isThrottled(1, "third", now); isThrottled != (client == "second") {
+			t.Fatalf("is_throttled=%t after %d bans, expected true only once they name two clients", isThrottled, index+1)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package direct
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -156,7 +157,7 @@ func (t *LinkTable) admitLink(c *connection) uint8 {
 	case t.links[c.key] != nil && t.links[c.key].member != c.member:
 		return wire.ReasonBadCredential
 	case t.links[c.key] != nil || c.member == t.server.Identity.Member:
-	case !c.isOutbound && acceptedCount >= grid.MaxLinksPerMember || t.policy.isThrottled(c.member, now):
+	case !c.isOutbound && acceptedCount >= grid.MaxLinksPerMember || t.policy.isThrottled(c.member, string(c.hello.ToEntry(c.key).Client), now):
 		return wire.ReasonTooManyPeers
 	case !c.isOutbound:
 		isAdmitted := t.policy.admitNewLink(c.member, now)
@@ -273,6 +274,10 @@ func isAnyConnection(*connection) bool { return true }
 func (t *LinkTable) ban(origin grid.Origin, goodbye *wire.Goodbye) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.policy.ban(origin, time.Now())
+	entry := cmp.Or(t.server.Book.FindConfirmed(origin.Key), new(wire.PeerEntry))
+	if l := t.links[origin.Key]; l != nil {
+		entry = new(l.connections[0].hello.ToEntry(origin.Key))
+	}
+	t.policy.ban(origin, string(entry.Client), time.Now())
 	t.closeConnections(origin.Key, goodbye, isAnyConnection)
 }

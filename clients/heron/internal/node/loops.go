@@ -37,8 +37,11 @@ func (n *node) startLoops(ctx context.Context) {
 
 // followSyncState logs a syncing node's progress (SYNC-STATE-1), and ends its rotation of credentials afterwards.
 func (n *node) followSyncState() time.Duration {
-	if n.core.Sync.RefreshState() != syncer.Syncing {
+	state := n.core.Sync.RefreshState()
+	if !state.RunsPasses() {
 		n.identity.EndRotation()
+	}
+	if state != syncer.Syncing {
 		return 0
 	}
 	logSyncProgress(n.logger, n.core.Chain, n.core.Fetcher.GetProgress(), len(n.ListPeers()))

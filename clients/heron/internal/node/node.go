@@ -3,6 +3,7 @@ package node
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math"
@@ -76,12 +77,12 @@ func Run(ctx context.Context, options Options) error {
 	}
 	if err == nil && flags.CheckpointBundle != "" {
 		err = applyBundle(ctx, n.core, flags.CheckpointBundle)
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // A signal has interrupted the download.
-		}
 	}
 	if err == nil {
 		err = n.Listen(ctx)
+	}
+	if ctx.Err() != nil && (errors.Is(err, ctx.Err()) || errors.Is(err, context.Cause(ctx))) { // A signal has interrupted the start.
+		return nil
 	}
 	if err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
-	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 	"puddlewick.example/puddlewick/clients/heron/internal/wire"
 )
@@ -26,6 +25,7 @@ func (n *Network) handleHello(s *session, hello *wire.Hello) {
 	}
 	s.credential = &wire.CredentialChecker{Signed: hello.Credential, Role: wire.RoleNode, Subject: s.key}
 	s.entry = hello.ToEntry(s.key)
+	s.info.clientName = string(s.entry.Client)
 	s.info.member, s.info.client, s.info.highestVersion = s.entry.Member, string(hello.Client), hello.HighestVersion
 	s.mutex.Unlock()
 	n.checkCredential(s)
@@ -39,7 +39,7 @@ func (n *Network) refuse(s *session, cause error) {
 
 // checkCredential sets a peer's trust from its credential and the head state.
 func (n *Network) checkCredential(s *session) {
-	isSyncing := n.Core.Sync.RefreshState() == syncer.Syncing
+	isSyncing := n.Core.Sync.RefreshState().RunsPasses()
 	s.mutex.Lock()
 	if s.credential == nil || s.info.trust == trustClosing {
 		s.mutex.Unlock()
@@ -47,7 +47,7 @@ func (n *Network) checkCredential(s *session) {
 	}
 	err := n.Identity.Check(s.credential)
 	code, wasAuthenticated := rule.GetCode(err), s.info.trust == trustAuthenticated
-	if err == nil && !wasAuthenticated && s.info.member != n.Identity.Member && n.scores.isMemberRefused(s.info.member, time.Now()) {
+	if err == nil && !wasAuthenticated && s.info.member != n.Identity.Member && n.scores.isMemberRefused(s.info.member, s.info.clientName, time.Now()) {
 		s.mutex.Unlock()
 		go n.sendGoodbye(s, &wire.Goodbye{Reason: wire.ReasonViolation, Message: []byte("four keys of this member are banned")})
 		return
@@ -139,7 +139,7 @@ func (n *Network) checkSessions() time.Duration {
 
 // handleRefusal follows a Goodbye for a bad credential. The node may have missed a rotation of its member's key, so it tries the next one.
 func (n *Network) handleRefusal(s *session) {
-	if n.Core.Sync.RefreshState() == syncer.Syncing {
+	if n.Core.Sync.RefreshState().RunsPasses() {
 		n.Identity.RotateCredential(s.startedAt)
 	}
 	refused := s.presented.Swap(nil)

@@ -1,7 +1,6 @@
 package p2p
 
 import (
-	"context"
 	"crypto/ed25519"
 	"fmt"
 	"io"
@@ -20,11 +19,9 @@ import (
 	"github.com/libp2p/go-libp2p/p2p/muxer/yamux"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
 	"github.com/libp2p/go-libp2p/p2p/net/upgrader"
-	libp2ptls "github.com/libp2p/go-libp2p/p2p/security/tls"
 	"github.com/libp2p/go-libp2p/p2p/transport/tcp"
 	"github.com/multiformats/go-multiaddr"
 
-	"puddlewick.example/puddlewick/clients/heron/internal/socket"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
 )
 
@@ -61,11 +58,11 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	multiplexer.MaxIncomingStreams, multiplexer.MaxStreamWindowSize = maxStreamsPerConnection, maxStreamWindowBytes
 	multiplexer.MeasureRTTInterval = roundTripInterval
 	multiplexers := []upgrader.StreamMuxer{{ID: yamux.ID, Muxer: &multiplexer}}
-	security, err := libp2ptls.New(libp2ptls.ID, key, multiplexers)
+	security, err := newSecurity(key, id)
 	if err != nil {
 		return nil, err
 	}
-	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{rawSocketSecurity{security}}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
+	connectionUpgrader, err := upgrader.New([]sec.SecureTransport{security}, multiplexers, nil, nil, gate, upgrader.WithAcceptTimeout(handshakeTimeout))
 	if err != nil {
 		return nil, err
 	}
@@ -87,17 +84,6 @@ func newHost(nodeKey ed25519.PrivateKey, client string, gate gater) (host.Host, 
 	}
 	basicHost.Start()
 	return basicHost, nil
-}
-
-// rawSocketSecurity secures connections that use socket.UseRawCalls.
-type rawSocketSecurity struct{ sec.SecureTransport }
-
-func (s rawSocketSecurity) SecureInbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return s.SecureTransport.SecureInbound(ctx, socket.UseRawCalls(connection), id)
-}
-
-func (s rawSocketSecurity) SecureOutbound(ctx context.Context, connection net.Conn, id peer.ID) (sec.SecureConn, error) {
-	return s.SecureTransport.SecureOutbound(ctx, socket.UseRawCalls(connection), id)
 }
 
 // gater refuses banned keys, keys that are not Ed25519 and forbidden addresses, and bounds the handshakes.

@@ -104,7 +104,7 @@ func (n *Network) handleStatus(s *session, status *wire.Status) {
 	s.mutex.Lock()
 	isFlood := s.statuses.Increment(clockSlot) == maxReceivedStatuses+1
 	if s.info.trust == trustAuthenticated || s.info.trust == trustUnverified {
-		hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, IsUnverified: s.info.trust == trustUnverified}, status)
+		hasWork := n.Core.Sync.RecordStatus(syncer.Peer{Key: s.key, Member: s.info.member, Client: s.info.clientName, IsUnverified: s.info.trust == trustUnverified}, status)
 		if hasWork {
 			n.Core.Signals.SyncTasks.Notify()
 		}

@@ -26,6 +26,7 @@ const (
 
 type score struct {
 	member  uint64
+	client  string
 	penalty int
 	// decayedAt is the time up to which the penalty has been lowered.
 	decayedAt   time.Time
@@ -40,7 +41,7 @@ type scoreTable struct {
 }
 
 // add reports whether the penalty starts a ban.
-func (t *scoreTable) add(key types.EdKey, member uint64, penalty int, now time.Time) bool {
+func (t *scoreTable) add(key types.EdKey, member uint64, client string, penalty int, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.DeleteFunc(t.entries, func(_ types.EdKey, entry *score) bool {
@@ -53,7 +54,7 @@ func (t *scoreTable) add(key types.EdKey, member uint64, penalty int, now time.T
 		return false
 	}
 	if entry == nil {
-		entry = &score{member: member, decayedAt: now}
+		entry = &score{member: member, client: client, decayedAt: now}
 		t.entries[key] = entry
 	}
 	if now.Before(entry.bannedUntil) {
@@ -79,16 +80,16 @@ func (t *scoreTable) isBanned(key types.EdKey, now time.Time) bool {
 	return entry != nil && now.Before(entry.bannedUntil)
 }
 
-func (t *scoreTable) isMemberRefused(member uint64, now time.Time) bool {
+func (t *scoreTable) isMemberRefused(member uint64, client string, now time.Time) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	bannedCount := 0
+	var bannedClients []string
 	for _, entry := range t.entries {
 		if entry.member == member && now.Before(entry.bannedUntil) {
-			bannedCount++
+			bannedClients = append(bannedClients, entry.client)
 		}
 	}
-	return bannedCount >= maxBannedKeys
+	return wire.ExtendsPenalty(bannedClients, maxBannedKeys, client)
 }
 
 func (n *Network) isRefused(key types.EdKey) bool {
@@ -97,11 +98,11 @@ func (n *Network) isRefused(key types.EdKey) bool {
 
 func (n *Network) penalize(key types.EdKey, penalty int, cause error) {
 	n.Logger.Debug("penalizing a peer", "peer", types.FormatHex(key[:]), "penalty", penalty, "error", cause)
-	member := uint64(unknownMember)
+	member, client := uint64(unknownMember), ""
 	if s := n.findSession(key); s != nil && s.getInfo().trust == trustAuthenticated {
-		member = s.getInfo().member
+		member, client = s.getInfo().member, s.getInfo().clientName
 	}
-	isNewlyBanned := n.scores.add(key, member, penalty, time.Now())
+	isNewlyBanned := n.scores.add(key, member, client, penalty, time.Now())
 	if !isNewlyBanned {
 		return
 	}

@@ -51,9 +51,11 @@ func (t trust) isServed() bool { return t == trustAuthenticated || t == trustDep
 
 // sessionInfo is the part of a session that other goroutines read.
 type sessionInfo struct {
-	trust          trust
-	member         uint64
-	client         string
+	trust  trust
+	member uint64
+	client string
+	// clientName is client without the version.
+	clientName     string
 	highestVersion uint64
 	remoteAddress  string
 	isOutbound     bool

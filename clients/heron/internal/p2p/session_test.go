@@ -68,4 +68,9 @@ func TestReadyNodePresentsItsNextCredentialOnlyToThePeerThatRefused(t *testing.T
 	if !c.IsReady() || own.BuildHelloFor(refusing.key).Credential != next || own.BuildHelloFor(types.EdKey{2}).Credential != current {
 		t.Fatalf("is_ready=%t, expected a ready node that presents the next credential to the refusing peer only", c.IsReady())
 	}
+	refusing.presented.Store(&next)
+	(&Network{Options: Options{Core: c, Identity: own}}).handleRefusal(refusing)
+	if own.BuildHelloFor(refusing.key).Credential != current {
+		t.Fatal("the file's last credential was refused, expected its first one next")
+	}
 }

@@ -63,6 +63,8 @@ type Pool struct {
 	view                    *chain.View
 	queues                  map[uint64]*queue
 	queuedCount, staleCount int
+	// isHeadFrozen is set while the queues start at the finalized nonces, since the head may be orphaned (FORWARD-3).
+	isHeadFrozen bool
 	// memberCounts counts each member's queued and stale transfers.
 	memberCounts [types.MaxMembers]int
 	// acceptedCount counts the transfers that were ever accepted.
@@ -93,8 +95,10 @@ func (p *Pool) runLocked(use func(view *chain.View)) {
 	p.chain.Read(func(view *chain.View) {
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.view == nil || view.ReorgCount != p.view.ReorgCount {
-			p.view = view
+		isHeadFrozen := p.chain.IsHeadFrozen()
+		if p.view == nil || view.ReorgCount != p.view.ReorgCount || isHeadFrozen != p.isHeadFrozen ||
+			isHeadFrozen && (view.Head.Root != p.view.Head.Root || view.Finalized.Root != p.view.Finalized.Root) {
+			p.view, p.isHeadFrozen = view, isHeadFrozen
 			clear(p.inclusions[:])
 			p.reloadQueues()
 			p.isProgressLost = true
@@ -133,7 +137,8 @@ func (p *Pool) IsActive() (isActive bool) {
 
 // isVerified reports whether the pool has verified these bytes under key.
 func (p *Pool) isVerified(transfer *types.SignedTransfer, key *types.EdKey) bool {
-	if q := p.queues[transfer.Transfer.Sender]; q != nil && q.key == *key {
+	// With a frozen head, a queue may begin with transfers that an earlier key signed.
+	if q := p.queues[transfer.Transfer.Sender]; q != nil && q.key == *key && !p.isHeadFrozen {
 		if index := q.findIndex(transfer.Transfer.Nonce); index >= 0 && index < len(q.transfers) && q.transfers[index] == *transfer {
 			return true
 		}

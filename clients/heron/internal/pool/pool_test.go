@@ -11,6 +11,7 @@ import (
 	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
 	"puddlewick.example/puddlewick/clients/heron/internal/rule"
 	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/state"
 	"puddlewick.example/puddlewick/clients/heron/internal/store"
 	"puddlewick.example/puddlewick/clients/heron/internal/transition"
 	"puddlewick.example/puddlewick/clients/heron/internal/types"
@@ -383,5 +384,22 @@ func TestBacklogServesEverySenderSoon(t *testing.T) {
 	}
 	if len(isServed) != senderCount {
 		t.Fatalf("%d senders were served in %d slots, expected %d", len(isServed), slotCount, senderCount)
+	}
+}
+
+func TestDivergedNodeForwardsWhatItsOrphanedHeadIncludes(t *testing.T) {
+	p := newTestPool(t, 100)
+	own := p.MakeTransfers(1, nil, 3, 5)
+	p.Submit(own)
+	p.importBlocks(p.Extend(p.Genesis, 1, false, own[:2]...)...)
+	rejected := p.Extend(p.Genesis, 1, false)[0]
+	p.chain.Rules.DistortStateRoot = func(*state.State, types.Root) types.Root { return types.Root{1} }
+	err := p.chain.Import(rejected.Block)
+	p.chain.AddCertificate(p.MakeCertificate(rejected), rejected.State.Committee)
+	if !p.chain.Failures.IsDiverged() {
+		t.Fatalf("import error=%v without a divergence, expected one", err)
+	}
+	if sent := p.AppendUnsent(nil, ForwardRequest{Slot: 2, IsResendDue: true, IsHeadFrozen: true}); !slices.Equal(sent, own) {
+		t.Fatalf("sent %d transfers, expected all 3", len(sent))
 	}
 }

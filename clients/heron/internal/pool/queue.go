@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -118,6 +119,7 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 	// chainNodeIndices maps the position after each reachable transfer of the last two nonces to its chainNode.
 	chainNodeIndices := map[position]int{end: -1}
 	lastNonce, room := end.nonce, uint64(max(0, p.getCapacity()-p.queuedCount))
+	headNonce := p.view.HeadState.GetAccount(q.sender).Nonce
 	q.isTruncated = false
 	for held := cursor.Seek(types.TransferID{Sender: q.sender, Nonce: end.nonce}); held != nil && held.Transfer.Sender == q.sender; held = cursor.Next() {
 		if held.Transfer.Nonce > lastNonce {
@@ -128,7 +130,7 @@ func (p *Pool) extendQueue(q *queue, cursor *store.HeldCursor) {
 			continue
 		}
 		parent, isReachable := chainNodeIndices[getTransferPosition(&held.Transfer)]
-		if !isReachable || p.isStale(held, &q.key) {
+		if !isReachable || held.Transfer.Nonce >= headNonce && p.isStale(held, &q.key) {
 			q.hasOthers = true
 			continue
 		}
@@ -161,6 +163,9 @@ func (p *Pool) loadQueue(sender uint64, cursor *store.HeldCursor) {
 		return
 	}
 	q := newQueue(sender, account)
+	if p.isHeadFrozen {
+		q.start = getAccountPosition(cmp.Or(p.view.FinalizedState.GetAccount(sender), new(types.Account)))
+	}
 	p.extendQueue(q, cursor)
 	if q.hasOthers {
 		p.recountStale(q, cursor)

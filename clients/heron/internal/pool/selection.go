@@ -76,6 +76,9 @@ func (p *Pool) SelectTransfers(prefix *Prefix, slot uint64, limit int, isExclude
 		p.receiving.Unlock()
 	}
 	p.runLocked(func(*chain.View) {
+		if p.isHeadFrozen {
+			return
+		}
 		runs := p.listAvailableRuns(prefix, limit, isExcluded)
 		shareFairly(runs, limit, slot, len(prefix.parent.Core.Members))
 		transfers = make([]types.SignedTransfer, 0, sumCounts(runs))

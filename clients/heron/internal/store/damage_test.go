@@ -95,3 +95,21 @@ func TestFailedFsyncOfTheIndexDirectoryCallsFatal(t *testing.T) {
 	_, err := Open(Options{FS: fileSystem, Directory: "/store", Fatal: func(err error) { panic(fatalError{err}) }})
 	panic(err)
 }
+
+// The first memtable is small, so Pebble starts a second log long before its first flush.
+func TestLossOfTheOlderOfTwoUnflushedLogsIsReported(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	s := openInMemory(t, fileSystem)
+	var logs []string
+	for nonce := uint64(0); len(logs) < 2; nonce++ {
+		appendNonce(s, nonce)
+		releaseBelow(s, 0)
+		logs = slices.DeleteFunc(s.listDirectory(databaseDirectory), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	}
+	appendNonce(s, 0)
+	releaseBelow(s, 0)
+	damaged := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	check(t, damaged.Remove(s.getPath(databaseDirectory, slices.Min(logs))))
+	reopened, err := Open(Options{FS: damaged, Directory: s.Directory, Fatal: s.Fatal})
+	checkDamageIsReported(t, reopened, err)
+}

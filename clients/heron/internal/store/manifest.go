@@ -3,6 +3,7 @@ package store
 import (
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -14,7 +15,8 @@ import (
 
 const manifestPrefix = "MANIFEST-"
 
-type manifestPosition struct {
+// filePrefix describes the first ByteCount bytes of one of Pebble's files.
+type filePrefix struct {
 	FileNumber, ByteCount uint64
 	Checksum              uint32
 }
@@ -25,27 +27,34 @@ func parseManifestName(name string) (fileNumber uint64, isManifest bool) {
 	return fileNumber, hasPrefix && err == nil
 }
 
-// checkManifest runs before Pebble opens its directory. A later manifest may have replaced the synced one.
-func (s *Store) checkManifest(synced manifestPosition) error {
-	isIntact := synced.ByteCount == 0
-	for _, name := range s.listDirectory(databaseDirectory) {
+func (p *filePrefix) appendBytes(data []byte) {
+	p.ByteCount, p.Checksum = p.ByteCount+uint64(len(data)), crc32.Update(p.Checksum, checksumTable, data)
+}
+
+func (s *Store) checkPrefix(name string, synced filePrefix) error {
+	data, err := s.readFile(s.getPath(databaseDirectory, name), int64(synced.ByteCount))
+	if err == nil && (uint64(len(data)) != synced.ByteCount || computeChecksum(data) != synced.Checksum) {
+		return s.newDamageError(fmt.Errorf("%s/%s lacks the %d bytes that were fsynced", databaseDirectory, name, synced.ByteCount))
+	}
+	return err
+}
+
+// checkDatabaseFiles opens the markers of the manifest and the logs, and checks those files before Pebble opens them.
+func (s *Store) checkDatabaseFiles() (err error) {
+	var synced filePrefix
+	s.manifestMarker, err = s.openMarker(s.getPath("synced-manifest"), &synced)
+	if err != nil {
+		return err
+	}
+	// A crash before its first fsync, or a release without these markers, leaves a later manifest.
+	isOutdated := slices.ContainsFunc(s.listDirectory(databaseDirectory), func(name string) bool {
 		fileNumber, isManifest := parseManifestName(name)
-		if isManifest && fileNumber > synced.FileNumber {
-			isIntact = true
-		}
-		if isManifest && fileNumber == synced.FileNumber {
-			data, err := s.readFile(s.getPath(databaseDirectory, name), int64(synced.ByteCount))
-			if err != nil {
-				return err
-			}
-			isIntact = uint64(len(data)) == synced.ByteCount && computeChecksum(data) == synced.Checksum
-			break
-		}
+		return isManifest && fileNumber > synced.FileNumber
+	})
+	if err := s.logs.openMarker(s, isOutdated); err != nil || isOutdated {
+		return err
 	}
-	if !isIntact {
-		return s.newDamageError(fmt.Errorf("%s/%s%06d lacks the %d bytes that were fsynced", databaseDirectory, manifestPrefix, synced.FileNumber, synced.ByteCount))
-	}
-	return nil
+	return s.checkPrefix(fmt.Sprintf("%s%06d", manifestPrefix, synced.FileNumber), synced)
 }
 
 // databaseFS is Pebble's view of the file system.
@@ -61,9 +70,23 @@ func (d databaseFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	}
 	checked := checkedFile{file, d.store}
 	if fileNumber, isManifest := parseManifestName(d.PathBase(path)); isManifest {
-		return &manifestFile{checked, manifestPosition{FileNumber: fileNumber}}, nil
+		return &manifestFile{checked, filePrefix{FileNumber: fileNumber}}, nil
 	}
-	return checked, nil
+	return d.store.logs.wrapIfLog(checked, path), nil
+}
+
+func (d databaseFS) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	d.store.logs.forgetLog(oldPath)
+	file, err := d.FS.ReuseForWrite(oldPath, newPath, category)
+	if err != nil {
+		return nil, err
+	}
+	return d.store.logs.wrapIfLog(checkedFile{file, d.store}, newPath), nil
+}
+
+func (d databaseFS) Remove(path string) error {
+	d.store.logs.forgetLog(path)
+	return d.FS.Remove(path)
 }
 
 func (d databaseFS) OpenDir(path string) (vfs.File, error) {
@@ -93,12 +116,11 @@ func (f checkedFile) SyncData() error {
 // manifestFile updates the marker after each fsync. Pebble serializes the calls.
 type manifestFile struct {
 	checkedFile
-	written manifestPosition
+	written filePrefix
 }
 
 func (f *manifestFile) Write(data []byte) (int, error) {
-	f.written.ByteCount += uint64(len(data))
-	f.written.Checksum = crc32.Update(f.written.Checksum, checksumTable, data)
+	f.written.appendBytes(data)
 	count, err := f.File.Write(data)
 	f.store.check("write the manifest", err)
 	return count, nil

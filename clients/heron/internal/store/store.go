@@ -89,6 +89,7 @@ type Store struct {
 	generationSlots uint64
 	damaged         damageList
 	manifestMarker  vfs.File
+	logs            closedLogs
 	// closers lists what Open has opened, in that order.
 	closers []io.Closer
 }
@@ -122,12 +123,7 @@ func (s *Store) openDatabase() (err error) {
 			return err
 		}
 	}
-	var synced manifestPosition
-	s.manifestMarker, err = s.openMarker(s.getPath("synced-manifest"), &synced)
-	if err == nil {
-		err = s.checkManifest(synced)
-	}
-	if err != nil {
+	if err := s.checkDatabaseFiles(); err != nil {
 		return err
 	}
 	hasData := slices.ContainsFunc([]string{segmentDirectory, snapshotDirectory, heldDirectory}, func(name string) bool { return len(s.listDirectory(name)) > 0 })

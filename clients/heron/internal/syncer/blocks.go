@@ -1,6 +1,7 @@
 package syncer
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -19,7 +20,9 @@ const (
 // fetchBlocks makes one request of SYNC-FETCH-2 or SYNC-FETCH-4, and reports whether another may be useful.
 func (s *server) fetchBlocks(kind byte, result *Result) bool {
 	request := &wire.BlocksAfterRequest{Count: wire.MaxBlocksPerRequest, Locator: s.chain.BuildLocator(s.task.status.EarliestSlot, s.knownAnchor.Load())}
-	if result.lastRoot != (types.Root{}) {
+	if s.denseLocator != nil {
+		request.Locator, s.denseLocator = s.denseLocator, nil
+	} else if result.lastRoot != (types.Root{}) {
 		request.Locator = slices.Insert(request.Locator, 0, result.lastRoot)
 	}
 	parents, previousSlot := request.Locator, result.lastSlot
@@ -30,10 +33,30 @@ func (s *server) fetchBlocks(kind byte, result *Result) bool {
 		parents, result.lastRoot, result.lastSlot = []types.Root{block.Root}, block.Root, block.Header.Slot
 		s.setProgress(PhaseBlocks, block.Header.Slot, s.task.status.Head.Slot)
 		s.fetchNewlyAnnouncedRecord(result)
-		return s.importFetched(block, result)
+		if err := s.importFetched(block, result); err != nil {
+			return err
+		}
+		return s.narrowForkSearch(block)
 	})
 	result.isUnavailable = errors.Is(err, wire.ErrUnavailable) && kind == wire.RequestBlocksAfter
-	return err == nil && result.lastSlot > previousSlot
+	return s.denseLocator != nil || err == nil && result.lastSlot > previousSlot
+}
+
+// narrowForkSearch stops a response that repeats the head's chain far below the head. The locator's
+// doubling distances leave up to a branch's length of known blocks before the fork, and each dense
+// locator divides that span by its own length.
+func (s *server) narrowForkSearch(block *types.Block) error {
+	const minSpanSlots = 8
+	slot, headSlot := block.Header.Slot, s.chain.GetView().Head.Header.Slot
+	if !s.wasLastBlockKnown || headSlot <= slot || !s.chain.Store.IsCanonical(block.Root, slot) {
+		return nil
+	}
+	spanSlots := cmp.Or(s.forkSpanSlots, headSlot-slot)
+	if spanSlots < minSpanSlots {
+		return nil
+	}
+	s.denseLocator, s.forkSpanSlots = s.chain.BuildDenseLocator(slot, spanSlots)
+	return errStop
 }
 
 // fetchCertifiedChain fetches the block of the peer's loose certificate, which its head may not descend from.
@@ -42,7 +65,7 @@ func (s *server) fetchCertifiedChain(result *Result) {
 	if certificate == nil {
 		return
 	}
-	result.lastRoot, result.lastSlot = types.Root{}, 0
+	result.lastRoot, result.lastSlot, s.denseLocator = types.Root{}, 0, nil
 	for hasProgress := !result.isUnavailable; hasProgress && needsCertifiedBlock(s.chain, certificate); {
 		hasProgress = s.fetchBlocks(wire.RequestCertifiedBlocksAfter, result)
 	}

@@ -72,7 +72,13 @@ func (f *Fetcher) adoptBundle(bundle *Bundle) error {
 		return err
 	}
 	if f.chain.IsPinUnfinalized(view) {
-		if err := bundle.extension.CheckAgainstPin(bundle.record, f.findPinnedHeader(nil)); err != nil {
+		err := bundle.extension.CheckAgainstPin(bundle.record, f.findPinnedHeader(nil))
+		if epoch := f.chain.Rules.Config.Epoch(bundle.record.Proof.Data.Source.Slot); err != nil && epoch < f.chain.Pin.Epoch {
+			f.chain.Logger.Warn("ignoring --checkpoint-bundle: it is older than --wss-checkpoint, and the validator set may have changed in between",
+				"bundle_epoch", epoch, "pin_epoch", f.chain.Pin.Epoch, "error", err)
+			return nil
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -41,7 +41,7 @@ func (f *Fetcher) FindDownload(stateRoot types.Root) *state.Chunks {
 // shouldSyncCheckpoint reports whether a syncing node should download a checkpoint's state instead of importing blocks (SYNC-JUMP-1).
 func (f *Fetcher) shouldSyncCheckpoint(task *Task) bool {
 	waiting := f.chain.GetView().Waiting
-	if waiting == nil || f.machine.RefreshState() != Syncing {
+	if waiting == nil || f.isUpgradeFinalized.Load() || !f.machine.RefreshState().RunsPasses() {
 		return false
 	}
 	view, epochStart := f.chain.GetView(), f.chain.Rules.Config.EpochStart(waiting.Proof.Data.Source.Slot)
@@ -62,6 +62,9 @@ func (s *server) syncCheckpoint() bool {
 			return true
 		}
 		s.chain.Logger.Info("checkpoint sync from a peer failed", "peer", types.FormatHex(peer.Key[:]), "error", err)
+		if rule.GetCode(err) == rule.CodeUnsupportedVersion {
+			s.isUpgradeFinalized.Store(true)
+		}
 		if !s.shouldSyncCheckpoint(s.task) {
 			break
 		}
@@ -80,6 +83,10 @@ func (s *server) syncToAnchor() error {
 	header, chunks, err := proof.VerifyAnchor(&s.chain.Rules.Config, anchor)
 	if err != nil {
 		return s.reject(err)
+	}
+	parameters := state.Parameters{UpgradeVersion: anchor.Manifest.Core.UpgradeVersion, UpgradeSlot: anchor.Manifest.Core.UpgradeSlot}
+	if version := parameters.GetVersion(header.Slot); version > types.HighestVersion {
+		return rule.NewError("FC-UPGRADE-1", rule.CodeUnsupportedVersion, "the anchor has version=%d, expected at most %d", version, types.HighestVersion)
 	}
 	if entry := s.chain.FindInTree(header.Root()); entry != nil {
 		s.knownAnchor.Store(&entry.Root)

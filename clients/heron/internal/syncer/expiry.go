@@ -97,7 +97,10 @@ func (m *Machine) expireReadiness() {
 
 func (m *Machine) isThirdAhead() bool {
 	committee := m.Chain.GetView().HeadState.Committee
-	return IsAboveOneThird(m.findMembers(m.isAhead).sumStakes(committee), committee.GetTotalStake())
+	return m.holdsWithoutAnyClient(func(isCounted peerFilter) bool {
+		ahead := m.findMembers(func(peer *peerState) bool { return isCounted(peer) && m.isAhead(peer) })
+		return IsAboveOneThird(ahead.sumStakes(committee), committee.GetTotalStake())
+	})
 }
 
 // isIsolated implements SYNC-RETURN-1 (b).

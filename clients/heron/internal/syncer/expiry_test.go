@@ -97,3 +97,21 @@ func TestDeadlineOfAProofOrCertificateExpiresWithoutATick(t *testing.T) {
 		f.checkState(Syncing)
 	}
 }
+
+func TestOneClientAloneNeitherKeepsNorMakesTheNodeSyncing(t *testing.T) {
+	f := newExitFixture(t)
+	for _, step := range []struct {
+		aheadClients []string
+		expected     State
+	}{{[]string{"first"}, Ready}, {[]string{"first", "second"}, Syncing}} {
+		f.runSlots(6, func() []*wire.Status {
+			for clientIndex, client := range step.aheadClients {
+				for member := range uint64(4) {
+					f.machine.RecordStatus(Peer{Key: types.EdKey{byte(member), byte(clientIndex + 1)}, Member: member, Client: client}, f.buildStatus(8, 0))
+				}
+			}
+			return []*wire.Status{f.buildStatus(5, 0), f.buildStatus(5, 0)}
+		})
+		f.checkState(step.expected)
+	}
+}

@@ -37,6 +37,8 @@ type Fetcher struct {
 	pinnedHeader atomic.Pointer[types.BlockHeader]
 	// knownAnchor is the latest verified anchor block that was already in the tree (SYNC-JUMP-2).
 	knownAnchor atomic.Pointer[types.Root]
+	// isUpgradeFinalized is set once a verified anchor has had a version that this program lacks. So has every later one.
+	isUpgradeFinalized atomic.Bool
 	// bundle is a verified bundle that waits for pinnedHeader.
 	bundle atomic.Pointer[Bundle]
 }

@@ -7,6 +7,7 @@ package syncer
 import (
 	"maps"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"puddlewick.example/puddlewick/clients/heron/internal/chain"
@@ -23,6 +24,10 @@ const (
 	Diverged
 	UpgradeRequired
 )
+
+// RunsPasses reports whether the node may lack later blocks, and uses every means to get them. In
+// upgrade_required, one of those may have moved the upgrade (FC-UPGRADE-1).
+func (s State) RunsPasses() bool { return s == Syncing || s == UpgradeRequired }
 
 func (s State) String() string {
 	return [...]string{"syncing", "ready", "diverged", "upgrade_required"}[s]
@@ -60,6 +65,9 @@ type Options struct {
 type Machine struct {
 	Options
 	config *types.Config
+	// isMarkerAssumed is set for a process that started before genesis, until its clock steps forward from startOffsetMs.
+	isMarkerAssumed atomic.Bool
+	startOffsetMs   int64
 
 	mutex      sync.Mutex
 	state      State
@@ -86,10 +94,25 @@ type Machine struct {
 
 // NewMachine returns a machine in the syncing state.
 func NewMachine(options Options) *Machine {
-	return &Machine{
+	m := &Machine{
 		Options: options, config: &options.Chain.Rules.Config, lastTickSlot: options.Chain.GetClockSlot(), isEstablished: map[types.EdKey]bool{},
 		peers: map[types.EdKey]*peerState{}, exclusions: map[types.EdKey]exclusion{}, surplusLimitedUntil: map[Peer]time.Duration{}, slowUntil: map[Peer]time.Duration{},
 	}
+	m.startOffsetMs = m.getClockOffsetMs()
+	m.isMarkerAssumed.Store(m.Chain.GetClockSlot() < 0)
+	return m
+}
+
+// getClockOffsetMs returns the system clock minus the monotonic clock.
+func (m *Machine) getClockOffsetMs() int64 { return m.Chain.Clock.NowMs() - m.getNow().Milliseconds() }
+
+// HasSyncedMarker reports whether the store has the synced marker, or the process acts as if it had.
+// Before genesis there is nothing to miss, but that is only the word of the node's clock (SYNC-ROUND-2).
+func (m *Machine) HasSyncedMarker() bool {
+	if m.isMarkerAssumed.Load() && m.getClockOffsetMs()-m.startOffsetMs > m.config.Slots(maxTickGapSlots).Milliseconds() {
+		m.isMarkerAssumed.Store(false)
+	}
+	return m.isMarkerAssumed.Load() || m.Chain.Store.WasSynced()
 }
 
 func (m *Machine) getNow() time.Duration { return m.Chain.Clock.Monotonic() }

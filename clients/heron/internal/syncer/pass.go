@@ -65,10 +65,11 @@ func (m *Machine) detectInterruption(current *pass) bool {
 func (m *Machine) finishPass(finished *pass) {
 	// findExit reads the clock, so the comparison must follow it.
 	cause, isStakeUnmet := m.findExit(finished)
+	isAfterGenesis := m.Chain.GetClockSlot() >= 0
 	if m.detectInterruption(finished) {
 		return
 	}
-	if cause != "" && !m.Chain.Store.WasSynced() {
+	if cause != "" && isAfterGenesis && !m.Chain.Store.WasSynced() {
 		// The fsync must not block RefreshState. The marker stays valid however long that takes,
 		// but the evidence for the exit may expire.
 		m.mutex.Unlock()
@@ -106,7 +107,7 @@ func (m *Machine) finishPass(finished *pass) {
 func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	const maxCertificateLagSlots = 4
 	view, hasPeers := m.Chain.GetView(), m.ArePeersConfigured()
-	if view.Waiting != nil || view.IsPinPending || hasPeers && len(finished.completed) == 0 || m.isThirdAhead() {
+	if m.state != Syncing || view.Waiting != nil || view.IsPinPending || hasPeers && len(finished.completed) == 0 || m.isThirdAhead() {
 		return "", false
 	}
 	live := m.listLivePeers()
@@ -123,18 +124,23 @@ func (m *Machine) findExit(finished *pass) (cause string, isStakeUnmet bool) {
 	}
 
 	// No recent certificate vouches for the head, so members must.
-	wasSynced := m.Chain.Store.WasSynced()
+	wasSynced := m.HasSyncedMarker()
 	committee := view.HeadState.Committee
-	var betterMembers memberSet
-	if !isRecent {
-		betterMembers = m.findMembers(func(peer *peerState) bool { return m.requiresFetch(&peer.announcement) })
+	findBetterMembers := func(isCounted peerFilter) memberSet {
+		return m.findMembers(func(peer *peerState) bool { return !isRecent && isCounted(peer) && m.requiresFetch(&peer.announcement) })
+	}
+	isThirdBetter := func(isCounted peerFilter) bool {
+		return 3*findBetterMembers(isCounted).sumStakes(committee) >= committee.GetTotalStake()
+	}
+	lacksVouchers := func(isCounted peerFilter) bool {
+		return !IsAboveOneThird(m.findVouchers(finished, wasSynced, findBetterMembers(isCounted)).sumStakes(committee), committee.GetTotalStake())
 	}
 	switch {
 	case !isRecent && (!wasSynced || finished.hasImported || slices.ContainsFunc(m.running, m.isDelayingExit)):
 		return "", false
-	case 3*betterMembers.sumStakes(committee) >= committee.GetTotalStake(): // They cannot all be faulty.
+	case m.holdsWithoutAnyClient(isThirdBetter): // They cannot all be faulty.
 		return "", true
-	case hasPeers && !m.IsSyncAssumed && !IsAboveOneThird(m.findVouchers(finished, wasSynced, betterMembers).sumStakes(committee), committee.GetTotalStake()):
+	case hasPeers && !m.IsSyncAssumed && m.holdsWithoutAnyClient(lacksVouchers):
 		return "", true
 	case hasPeers && (!m.period.hasStatus || finished.startedAt < m.period.firstStatusAt+m.config.Slots(1)):
 		return "", false
@@ -163,7 +169,7 @@ func (p *syncingPeriod) recordBlockFetch(task *Task) {
 
 // nextPassTask runs passes until one has a task, the next has to wait, or syncing ends.
 func (m *Machine) nextPassTask() (*Task, time.Duration) {
-	for m.state == Syncing {
+	for m.state.RunsPasses() {
 		if m.period.pass == nil {
 			if wait := m.startPass(); wait > 0 {
 				return nil, wait
@@ -231,7 +237,11 @@ func (m *Machine) isHigherHorizonAnnounced(live []*peerState) bool {
 		return false
 	}
 	horizon := view.Horizon
-	readyStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady })
-	aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool { return peer.status.IsReady && peer.status.FinalizedHorizon > horizon })
-	return 2*aheadStake > readyStake
+	return m.holdsWithoutAnyClient(func(isCounted peerFilter) bool {
+		readyStake := m.sumMemberStakes(live, func(peer *peerState) bool { return isCounted(peer) && peer.status.IsReady })
+		aheadStake := m.sumMemberStakes(live, func(peer *peerState) bool {
+			return isCounted(peer) && peer.status.IsReady && peer.status.FinalizedHorizon > horizon
+		})
+		return 2*aheadStake > readyStake
+	})
 }

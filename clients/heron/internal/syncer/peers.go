@@ -15,6 +15,8 @@ import (
 type Peer struct {
 	Key    types.EdKey
 	Member uint64
+	// Client is the name in the peer's Hello, without the version.
+	Client string
 	// IsUnverified is set if the head state is too old to check the peer's credential (NET-SESSION-4).
 	IsUnverified bool
 }
@@ -56,6 +58,7 @@ type peerState struct {
 
 type exclusion struct {
 	quotaID        Peer
+	client         string
 	until          time.Duration
 	hasInvalidData bool
 }
@@ -97,7 +100,7 @@ func (m *Machine) RecordStatus(sender Peer, status *wire.Status) bool {
 	if !m.period.hasStatus {
 		m.period.hasStatus, m.period.firstStatusAt = true, now
 	}
-	return m.state == Syncing || m.requiresFetch(&peer.announcement) || needsHandoffs(m.Chain)
+	return m.state.RunsPasses() || m.requiresFetch(&peer.announcement) || needsHandoffs(m.Chain)
 }
 
 // RecordSynced handles a peer's Synced frame (NET-STATUS-4).
@@ -149,21 +152,21 @@ func (m *Machine) excludePeer(peer Peer, cause error) {
 	if !wasExcluded {
 		m.Chain.Logger.Warn("excluding a peer from sync", "rule", "SYNC-ROUND-3", "peer", types.FormatHex(peer.Key[:]), "member", peer.Member, "error", cause)
 	}
-	m.exclusions[peer.Key] = exclusion{peer.getQuotaID(), m.getNow() + m.config.Slots(exclusionSlots), previous.hasInvalidData || errors.Is(cause, rule.ErrReject)}
+	m.exclusions[peer.Key] = exclusion{peer.getQuotaID(), peer.Client, m.getNow() + m.config.Slots(exclusionSlots), previous.hasInvalidData || errors.Is(cause, rule.ErrReject)}
 }
 
 // isExcluded also covers the other peers of a member with two excluded ones, since it can issue new keys.
 func (m *Machine) isExcluded(peer *peerState) bool {
-	memberCount := 0
+	var excludedClients []string
 	for key, excluded := range m.exclusions {
 		if key == peer.Key {
 			return true
 		}
 		if excluded.quotaID == peer.getQuotaID() {
-			memberCount++
+			excludedClients = append(excludedClients, excluded.client)
 		}
 	}
-	return memberCount >= 2
+	return wire.ExtendsPenalty(excludedClients, 2, peer.Client)
 }
 
 func (m *Machine) isRecent(peer *peerState) bool {
@@ -193,6 +196,9 @@ func (m *Machine) listUsablePeers() []*peerState {
 	}
 	// Other joiners with nothing to offer do not count as peers that are left.
 	hasServer := slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.IsReady || m.requiresFetch(&peer.announcement) })
+	if horizon, isWaiting := getWaitingHorizon(m.Chain); isWaiting {
+		hasServer = slices.ContainsFunc(usable, func(peer *peerState) bool { return peer.status.FinalizedHorizon >= horizon })
+	}
 	if !hasServer || m.period.isStakeUnmet {
 		usable = append(usable, reusable...)
 	}

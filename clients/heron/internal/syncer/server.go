@@ -19,6 +19,9 @@ type server struct {
 	task *Task
 	// wasLastBlockKnown keeps the wait for a frame running, since a known block is no progress (SYNC-FETCH-2).
 	wasLastBlockKnown bool
+	// denseLocator, if set, is the next request's. forkSpanSlots is the distance between the roots of the latest one, or 0.
+	denseLocator  []types.Root
+	forkSpanSlots uint64
 }
 
 func (s *server) setWaiting(isWaiting bool) {

@@ -87,3 +87,31 @@ func (m *Machine) surveyStakes(omittedKeys []types.EdKey) StakeSurvey {
 		ReachedStake: reached.sumStakes(committee), IsReached: reached,
 	}
 }
+
+// peerFilter selects the peers whose announcements count.
+type peerFilter func(*peerState) bool
+
+// holdsWithoutAnyClient reports whether test is true of all peers, and also with any one client
+// disregarded. Every member runs every client, so one client's bug speaks for all stake (SYNC-ROUND-5).
+func (m *Machine) holdsWithoutAnyClient(test func(peerFilter) bool) bool {
+	if !test(func(*peerState) bool { return true }) {
+		return false
+	}
+	committee, isWitness := m.Chain.GetView().HeadState.Committee, map[string]bool{}
+	witnessCount := 0
+	for key, peer := range m.peers {
+		if !isWitness[peer.Client] {
+			isWitness[peer.Client] = !peer.IsUnverified && m.isRecent(peer) && m.isEstablished[key] && committee.GetMemberStake(peer.Member) > 0
+			if isWitness[peer.Client] {
+				witnessCount++
+			}
+		}
+	}
+	for client := range isWitness {
+		hasOtherWitness := witnessCount > 1 || witnessCount == 1 && !isWitness[client]
+		if hasOtherWitness && !test(func(peer *peerState) bool { return peer.Client != client }) {
+			return false
+		}
+	}
+	return true
+}

@@ -70,10 +70,10 @@ func (m *Machine) NextTask() (task *Task, wait time.Duration) {
 			return nil, wait
 		}
 	}
-	if m.state == Syncing {
+	if m.state.RunsPasses() {
 		task, wait = m.nextPassTask()
 	}
-	if m.state != Syncing {
+	if !m.state.RunsPasses() {
 		task, wait = m.nextReadyTask()
 	}
 	if task != nil {

@@ -1,0 +1,31 @@
+package core
+
+import (
+	"testing"
+
+	"puddlewick.example/puddlewick/clients/heron/internal/chain"
+	"puddlewick.example/puddlewick/clients/heron/internal/fixture"
+	"puddlewick.example/puddlewick/clients/heron/internal/ssz"
+	"puddlewick.example/puddlewick/clients/heron/internal/syncer"
+	"puddlewick.example/puddlewick/clients/heron/internal/transition"
+	"puddlewick.example/puddlewick/clients/heron/internal/types"
+)
+
+func TestNodeThatMissedThePostponementOfAnUpgradeSyncsFromACheckpoint(t *testing.T) {
+	network := newVersion2Network(t, 16)
+	var blocks []*fixture.Node
+	parent := network.Genesis
+	for nonce, epoch := range []uint64{2, 100} {
+		operation := types.Operation{Kind: types.KindScheduleUpgrade, Nonce: uint64(nonce), ExpirySlot: 9, Payload: ssz.Marshal(&types.ScheduleUpgrade{Version: 3, Epoch: epoch})}
+		parent = network.Propose(parent, uint64(nonce+1), transition.Proposal{Operations: []*types.SignedOperation{signOperation(network, operation, "member", 0, 1)}})
+		blocks = append(blocks, parent)
+	}
+	blocks = append(blocks, network.Extend(parent, 40, true)...)
+	peer := newTestNode(t, network, chain.Options{RetainEpochs: 2}, blocks)
+	network.Clock.Advance(peer.Config.Slots(16))
+	peer.Chain.Archive.MaintainStorage()
+	n := newTestNode(t, network, chain.Options{}, blocks[:1], peer)
+	n.check(t, syncer.UpgradeRequired, blocks[0])
+	n.runSlots(3)
+	n.check(t, syncer.Syncing, blocks[41])
+}
