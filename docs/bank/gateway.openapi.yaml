@@ -133,7 +133,7 @@ paths:
   /v1/health:
     get:
       operationId: getHealth
-      summary: Succeed if a node is ready and the outbox has caught up with it.
+      summary: Succeed if a node is ready, and the outbox is current and accepts new payments.
       responses:
         "200":
           description: The gateway can take payments.
@@ -234,7 +234,7 @@ components:
       properties:
         data: {type: array, items: {$ref: "#/components/schemas/Credit"}}
         next_cursor: {$ref: "#/components/schemas/Cursor"}
-        is_complete: {type: boolean, description: The page reaches the end of the finalized chain.}
+        is_complete: {type: boolean, description: The page reaches the end of the finalized chain as of at most 8 slots ago.}
     Match:
       type: object
       required: [match, uetr]

@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -17,8 +18,18 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/sdk"
 )
+
+func readKeyPair(certificatePath, keyPath string) (tls.Certificate, error) {
+	certificate, certificateError := os.ReadFile(certificatePath)
+	key, keyError := keys.ReadSecretFile(keyPath)
+	if err := errors.Join(certificateError, keyError); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(certificate, key)
+}
 
 // Listen binds address, with TLS if a certificate is given. It refuses plain HTTP off loopback.
 func Listen(address, certificatePath, keyPath string, limits Limits) (net.Listener, error) {
@@ -28,7 +39,7 @@ func Listen(address, certificatePath, keyPath string, limits Limits) (net.Listen
 	}
 	var tlsConfig *tls.Config
 	if certificatePath != "" {
-		certificate, err := tls.LoadX509KeyPair(certificatePath, keyPath)
+		certificate, err := readKeyPair(certificatePath, keyPath)
 		if err != nil {
 			return nil, fmt.Errorf("read --tls-cert and --tls-key: %w", err)
 		}

@@ -121,3 +121,11 @@ func TestTokenExpiryMetricExistsOnlyWithToken(t *testing.T) {
 	f.Gateway = New(f.Options)
 	f.checkResponse("GET /metrics", "", 200, name+" 1.9e+09")
 }
+
+func TestListenRefusesAReadableTLSKey(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "tls.key")
+	requireNoError(t, errors.Join(os.WriteFile(path, []byte("key"), 0o600), os.Chmod(path, 0o644)))
+	if _, err := Listen("127.0.0.1:0", path, path, DefaultLimits); err == nil || !strings.Contains(err.Error(), "mode") {
+		t.Errorf("error=%v, expected a refusal of the file's mode", err)
+	}
+}

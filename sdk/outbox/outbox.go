@@ -48,8 +48,8 @@ type Options struct {
 	// The member of a sending account is followed without being listed.
 	Members []uint64
 	// AllowHistoryGap admits new payments although every node, an own one among them, has pruned transfers of the member that
-	// the outbox has not read. It is off because another account then pays such a UETR again.
-	// Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
+	// the outbox has not read. It is off because another account then pays such a UETR again
+	// (journal/bug-103-pruned-uetr.md). Turn it on only if no node and no backup has that history, and the bank's own systems never repeat a UETR.
 	AllowHistoryGap bool
 	// OnStatus, unless nil, is called when a queued payment is included in a block, and when it is
 	// finalized. Results that the file has at Open are not reported. After a crash, the latest may be reported again.

@@ -1,0 +1,37 @@
+# Bug 105: two outboxes paid one UETR from different accounts
+
+Found by an independent test of the outbox and the gateway (model-labelled). It is fixed if one transfer is final before the other is submitted, and **open** otherwise.
+
+## How it showed
+
+A gateway stored a payment while its node was down. The other gateway had paid that UETR from another account, and the first paid it again when its node returned. Two simultaneous requests both paid too.
+
+## Cause
+
+`previous_hash` orders only one account's transfers. Other accounts were compared once, at admission, with whatever the outbox had read by then.
+
+## Fix
+
+1. A payment is submitted only once the outbox has read the finalized chain as of its release. A failed submission, a change of node and a node that has lost the transfer each renew that check. A queued payment also waits for a gap that a node may still fill, because a long outage ends in a checkpoint sync, and the other transfer is then in that gap.
+2. A queued payment whose UETR another account has finalized is replaced by a cancellation. Dropping it would be wrong: the file does not say whether some process has signed it, so a node may hold it, and "rejected" could turn out false. The cancellation competes for the nonce, and the chain's result is reported.
+3. Every outbox that reads a second settled transfer of a UETR logs an error, and counts it.
+
+## Test
+
+`TestQueuedPaymentIsCancelledOnceAnotherAccountHasPaid` (a restart, a lost node and a partition) and `TestSecondPaymentOfAUETRIsReportedByBothOutboxes` in `sdk/outbox` fail without the fix. The script passes with `--late`, and still shows the bug without. `TestSimultaneousPaymentsFromTwoAccountsSettleOnce` is the expected failure.
+
+## Cost
+
+A payment that is released before its slot's block is final is acknowledged only after that. It still makes the next block; `TestConcurrentCallsShareRequestsAndLearnResultsAtOnce` does not measure this wait. By the design, a slot without a block costs its payments one more slot, finality that lags by up to 7 slots adds that lag, and the first 8 slots of a stall acknowledge nothing. The load generator turns the check off, so that cut-off nodes get load, and its figures leave this cost out. A transfer that the outbox did not queue costs one index lookup.
+
+## The attempt at the simultaneous case
+
+A claim from one designated account needs that account's key in every outbox, which banks do not have today. So the prototype sent an intent from the paying account itself: a transfer of 0 under a UETR derived from the payment's. The member's first intent on the chain wins. Two outboxes, on the test network with 1 s slots and finality after 0.2 s, in simulated time:
+
+| Design | Paid | Transfers | Latency | In a stall |
+|---|---|---|---|---|
+| No intent | Twice | 2 | 1.2 s | Acknowledged |
+| Pay once the intent is acknowledged | Twice | 4 | 1.2 s | Not run |
+| Pay once the intent is final | Once | 3 | 2.2 s | Not submitted in 20 slots |
+
+The last is correct, but was not made the default. Every payment would take two transfers and two rounds of finality. No node would hold a payment during a stall, and `--wait acknowledged` would wait for finality, which takes epochs on version 1. No outbox can do better: two that cannot reach each other must each either submit or wait for a shared order, and a submitted transfer cannot depend on another account. A fix without that cost needs a new protocol version in which the state transition rejects a member's repeated reference.
