@@ -85,15 +85,15 @@ func (f *lookupFlags) newPaymentFinder(command *cobra.Command, c *connection) da
 		return nil
 	}
 	lookups := semaphore.NewWeighted(1) // A lookup in an outbox opens it and computes the genesis state.
-	return func(ctx context.Context, uetr sdk.UETR) (outbox.Result, error) {
+	return func(ctx context.Context, uetr sdk.UETR) ([]outbox.Result, error) {
 		if err := lookups.Acquire(ctx, 1); err != nil {
-			return outbox.Result{}, err
+			return nil, err
 		}
 		defer lookups.Release(1)
-		result, err := f.findPayment(ctx, command, c, uetr, "")
+		results, err := f.findPayments(ctx, command, c, uetr, "")
 		if errors.Is(err, outbox.ErrUnknownUETR) || errors.Is(err, gatewayapi.ErrPaymentNotFound) {
 			err = dashboard.ErrUnknownUETR
 		}
-		return result, err
+		return results, err
 	}
 }

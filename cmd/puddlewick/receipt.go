@@ -35,6 +35,7 @@ func newReceiptGetCommand() *cobra.Command {
 	outputPath := command.Flags().String("output", "", "receipt `file` to write")
 	requireFlags(command, "output")
 	flags, isJSON := addLookupFlags(command), addJSONFlag(command)
+	flags.addSenderFlag(command)
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		c, err := flags.openConnection()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -19,13 +20,23 @@ import (
 type lookupFlags struct {
 	*connectionFlags
 	gateway *gatewayFlags
+	// sender is nil without --sender.
+	sender *uint64
 }
 
 func addLookupFlags(command *cobra.Command) *lookupFlags {
-	flags := &lookupFlags{addConnectionFlags(command), addGatewayFlags(command)}
+	flags := &lookupFlags{connectionFlags: addConnectionFlags(command), gateway: addGatewayFlags(command)}
 	command.Flags().StringVar(&flags.outboxPath, "outbox", "", "outbox `file`, to look up UETRs")
 	command.MarkFlagsMutuallyExclusive("outbox", "gateway")
 	return flags
+}
+
+func (f *lookupFlags) addSenderFlag(command *cobra.Command) {
+	command.Flags().Func("sender", "`index` of the account that sent the UETR; needed for an incoming payment", func(text string) error {
+		sender, err := strconv.ParseUint(text, 10, 64)
+		f.sender = &sender
+		return err
+	})
 }
 
 // parseIDOrUETR returns one of the two, and the other as zero.
@@ -50,55 +61,98 @@ func explainAbsence(err error) error {
 	return err
 }
 
-// findPayment never pays. Of several payments with uetr, it returns an outgoing one. wait is a value of --wait, or empty.
+// findPayment returns the payment of --sender, or else the only outgoing one. Any member can put any UETR on
+// a transfer, and a bank that passes a payment on keeps its UETR, so an incoming one never stands in for it.
 func (f *lookupFlags) findPayment(ctx context.Context, command *cobra.Command, c *connection, uetr sdk.UETR, wait string) (outbox.Result, error) {
-	gateway, err := f.gateway.openGatewayClient()
+	results, err := f.findPayments(ctx, command, c, uetr, wait)
 	if err != nil {
 		return outbox.Result{}, err
 	}
-	if gateway == nil {
-		return c.findOutboxPayment(ctx, command, uetr, wait)
+	if f.isFirstSelected(results) {
+		return results[0], nil
 	}
-	payments, err := gateway.FindPayments(ctx, uetr, gatewayapi.Wait(wait))
-	if err != nil {
-		return outbox.Result{}, err
+	var descriptions []string
+	for _, result := range results {
+		descriptions = append(descriptions, fmt.Sprintf("--sender %d: %s to account %d", result.Sender, c.formatMoney(result.Amount), result.Recipient))
 	}
-	first := payments[0]
-	return outbox.Result{Payment: outbox.Payment{UETR: uetr, Sender: first.Sender, Recipient: first.Recipient, Amount: first.Amount}, TransferStatus: first.GetStatus()}, nil
+	return outbox.Result{}, fmt.Errorf("uetr=%s does not identify one outgoing payment, although one may still be on its way; select a transfer:\n%s", uetr, strings.Join(descriptions, "\n"))
 }
 
-func (c *connection) findOutboxPayment(ctx context.Context, command *cobra.Command, uetr sdk.UETR, wait string) (outbox.Result, error) {
+func (f *lookupFlags) isFirstSelected(results []outbox.Result) bool {
+	return f.sender != nil || results[0].IsOutgoing && (len(results) == 1 || !results[1].IsOutgoing)
+}
+
+// findPayments never pays. It returns at least one payment, outgoing ones first. wait is a value of --wait, or empty.
+func (f *lookupFlags) findPayments(ctx context.Context, command *cobra.Command, c *connection, uetr sdk.UETR, wait string) ([]outbox.Result, error) {
+	gateway, err := f.gateway.openGatewayClient()
+	if err != nil {
+		return nil, err
+	}
+	if gateway == nil {
+		return f.findOutboxPayments(ctx, command, c, uetr, wait)
+	}
+	return f.findGatewayPayments(ctx, gateway, uetr, gatewayapi.Wait(wait))
+}
+
+func (f *lookupFlags) findGatewayPayments(ctx context.Context, gateway *gatewayapi.Client, uetr sdk.UETR, wait gatewayapi.Wait) (results []outbox.Result, err error) {
+	payments := make([]gatewayapi.Payment, 1)
+	if f.sender == nil {
+		payments[0], err = gateway.GetPayment(ctx, uetr, wait)
+	} else {
+		payments[0], err = gateway.GetSenderPayment(ctx, uetr, *f.sender, wait)
+	}
+	isIncoming := errors.Is(err, gatewayapi.ErrPaymentNotFound)
+	if isIncoming {
+		payments, err = gateway.GetIncomingPayments(ctx, uetr)
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, found := range payments {
+		if f.sender == nil || found.Sender == *f.sender {
+			payment := outbox.Payment{UETR: uetr, Sender: found.Sender, Recipient: found.Recipient, Amount: found.Amount}
+			results = append(results, outbox.Result{Payment: payment, TransferStatus: found.GetStatus(), IsOutgoing: !isIncoming, IsIncoming: isIncoming})
+		}
+	}
+	if len(results) == 0 {
+		return nil, fmt.Errorf("the gateway lists only other senders' transfers with uetr=%s; this does not show that the payment was not made", uetr)
+	}
+	return results, nil
+}
+
+func (f *lookupFlags) findOutboxPayments(ctx context.Context, command *cobra.Command, c *connection, uetr sdk.UETR, wait string) ([]outbox.Result, error) {
 	if c.getOutboxPath() == "" {
-		return outbox.Result{}, errors.New("a UETR needs --outbox FILE or --gateway URL, because nodes find only transfer ids")
+		return nil, errors.New("a UETR needs --outbox FILE or --gateway URL, because nodes find only transfer ids")
 	}
 	if _, err := os.Stat(c.getOutboxPath()); err != nil { // A new outbox would know nothing.
-		return outbox.Result{}, err
+		return nil, err
 	}
 	options, err := c.newOutboxOptions(0, command.ErrOrStderr())
 	if err != nil {
-		return outbox.Result{}, err
+		return nil, err
 	}
 	box, err := outbox.Open(c.getOutboxPath(), options)
 	if err != nil {
-		return outbox.Result{}, err
+		return nil, err
 	}
 	defer box.Close()
 	var results []outbox.Result
 	lookUp := func() (err error) {
-		results, err = box.Lookup(ctx, uetr)
+		results, err = box.LookupFiltered(ctx, uetr, outbox.Filter{Sender: f.sender})
 		return err
 	}
 	err = lookUp()
 	if err != nil && wait != "" && !errors.Is(err, outbox.ErrUnknownUETR) && !errors.Is(err, outbox.ErrDamaged) {
 		err = options.Nodes.Retry(ctx, nil, lookUp)
 	}
-	if err == nil && wait != "" {
-		results, err = box.WaitFor(ctx, []outbox.Payment{results[0].Payment}, stageByName[wait])
+	if err != nil || wait == "" || !f.isFirstSelected(results) {
+		return results, err
 	}
-	if err != nil {
-		return outbox.Result{}, err
+	results, err = box.WaitFor(ctx, []outbox.Payment{results[0].Payment}, stageByName[wait])
+	if err == nil && (results[0].Reason == outbox.ReasonConflict || results[0].Status == outbox.StatusUnverified) {
+		err = lookUp() // The question is about the UETR, not about the queued order that another transfer has replaced.
 	}
-	return results[0], nil
+	return results, err
 }
 
 // resolveFinalizedID returns the id that text is, or that of the finalized payment whose UETR it is.

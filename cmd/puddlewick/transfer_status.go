@@ -20,6 +20,7 @@ func newTransferStatusCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 	}
 	flags, applyTimeout, isJSON := addLookupFlags(command), addTimeoutFlag(command), addJSONFlag(command)
+	flags.addSenderFlag(command)
 	wait := addChoiceFlag(command, "wait", "", "wait for a block or for finality", "included", "finalized")
 
 	command.RunE = func(command *cobra.Command, arguments []string) error {

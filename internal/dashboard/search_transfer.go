@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -23,7 +24,8 @@ const (
 var ErrUnknownUETR = errors.New("unknown UETR")
 
 // PaymentFinder looks a UETR up in an outbox or a gateway, because nodes do not index UETRs. It never pays.
-type PaymentFinder func(context.Context, sdk.UETR) (outbox.Result, error)
+// It returns one payment for each sending account, and at least one.
+type PaymentFinder func(context.Context, sdk.UETR) ([]outbox.Result, error)
 
 func (s searcher) findTransfer(id types.TransferID) card {
 	return s.queryNodes("Transfer", "These nodes know no transfer with this id. "+repeatWarning, func(ctx context.Context, client *sdk.Client) (card, error) {
@@ -63,15 +65,23 @@ func (s searcher) findUETR(uetr sdk.UETR) card {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, lookupTimeout)
 	defer cancel()
-	payment, err := s.findPayment(ctx, uetr)
+	payments, err := s.findPayment(ctx, uetr)
 	if errors.Is(err, ErrUnknownUETR) {
 		return card{Title: title, Notice: "The dashboard's outbox or gateway knows no payment with this UETR. " + repeatWarning}
 	}
 	if err != nil {
 		return card{Title: title, Notice: fmt.Sprintf("The outbox or gateway cannot answer (%.240s). %s", err, repeatWarning)}
 	}
-	result := s.describeStatus(title, payment.TransferStatus)
-	result.Fields = append(result.Fields, s.describePayment(payment.Payment)...)
+	result := card{Title: title}
+	for _, payment := range payments {
+		status := s.describeStatus(title, payment.TransferStatus)
+		result.Fields = slices.Concat(result.Fields, status.Fields, s.describePayment(payment.Payment))
+		result.Notice, result.canChange = status.Notice, result.canChange || status.canChange
+	}
+	if len(payments) > 1 || !payments[0].IsOutgoing {
+		result.Notice = "Any account can use a UETR, so each status concerns only the transfer of its sender. Another may be on its way. " + repeatWarning
+		result.canChange = true
+	}
 	return result
 }
 

@@ -77,6 +77,7 @@ func (g *Gateway) getPayment(writer http.ResponseWriter, request *http.Request) 
 		return gatewayapi.NewError(gatewayapi.ErrConflict, "uetr=%s was used by sender=%d and sender=%d; add the parameter sender", uetr, results[0].Sender, results[1].Sender)
 	}
 	if p.query.Has("wait") && !results[0].Finalized {
+		results[0].Digest = outbox.Digest{} // The request has no business details, so it has no conflict of them.
 		results, err = g.waitForStage(request.Context(), []outbox.Payment{results[0].Payment}, stage)
 	}
 	if err != nil {

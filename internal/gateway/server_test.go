@@ -89,7 +89,7 @@ func TestClientPaysOverSocketUntilShutdown(t *testing.T) {
 	requireNoError(t, err)
 
 	uetr, order := sdk.NewUETR(), gatewayapi.Order{Sender: 0, Recipient: 1, Amount: 5}
-	_, err = client.FindPayments(t.Context(), uetr, "")
+	_, err = client.GetPayment(t.Context(), uetr, "")
 	if !errors.Is(err, gatewayapi.ErrPaymentNotFound) {
 		t.Fatalf("error=%v, expected payment_not_found", err)
 	}

@@ -14,6 +14,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"puddlewick.example/puddlewick/sdk"
 	"puddlewick.example/puddlewick/sdk/outbox"
 	"puddlewick.example/puddlewick/sdk/sdktest"
 )
@@ -169,15 +170,34 @@ func TestFormat1IsMigratedWhole(t *testing.T) {
 	})
 }
 
+func (f *fixture) restoreFormat1WithoutRecord() (path string, finalized []outbox.Payment) {
+	path, finalized, _ = f.restoreFormat1()
+	database, err := bbolt.Open(path, 0o600, nil)
+	f.requireNoError(err)
+	err = database.Update(func(tx *bbolt.Tx) error {
+		return tx.Bucket([]byte("records")).Delete(append(finalized[7].UETR[:], make([]byte, 8)...))
+	})
+	f.requireNoError(errors.Join(err, database.Close()))
+	return path, finalized
+}
+
+func TestFormat1KeepsTipThatPrunedNodesCannotRestore(t *testing.T) {
+	runFixture(t, func(f *fixture) {
+		path, _ := f.restoreFormat1WithoutRecord()
+		f.advanceSlots(40)
+		f.setEveryBehavior(sdktest.Behavior{EarliestSlot: 10})
+		content := f.readFile(path)
+		if err := f.checkKnown(path, nil); !errors.Is(err, sdk.ErrHistoryUnavailable) || !bytes.Equal(f.readFile(path), content) {
+			f.t.Fatalf("error=%v, expected ErrHistoryUnavailable and an unchanged file", err)
+		}
+		f.finalize(f.openWith(path, outbox.Options{AllowHistoryGap: true}), newPayments(0, 200, 1))
+		f.finalize(f.open(path, 0), newPayments(0, 201, 1))
+	})
+}
+
 func TestFormat1WithoutARecordDoesNotPayItAgain(t *testing.T) {
 	runFixture(t, func(f *fixture) {
-		path, finalized, _ := f.restoreFormat1()
-		database, err := bbolt.Open(path, 0o600, nil)
-		f.requireNoError(err)
-		err = database.Update(func(tx *bbolt.Tx) error {
-			return tx.Bucket([]byte("records")).Delete(append(finalized[7].UETR[:], make([]byte, 8)...))
-		})
-		f.requireNoError(errors.Join(err, database.Close()))
+		path, finalized := f.restoreFormat1WithoutRecord()
 		f.requireNoError(f.checkKnown(path, finalized))
 		f.finalize(f.open(path, 0), finalized)
 	})

@@ -3,6 +3,7 @@ package outbox
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"sync"
 
 	"github.com/google/renameio/v2"
 	"go.etcd.io/bbolt"
@@ -71,13 +73,15 @@ type migration struct {
 	target *store
 	// By sender, the number of finalized records and the nonce after their highest.
 	recordCounts, nextNonces map[uint64]uint64
+	// canReadHistory is checkFullHistory. It is called only for an account that lacks records.
+	canReadHistory func() (bool, error)
 }
 
 func (*migration) handleQueued(*entry)             {}
 func (*migration) handleFinalized(*record, *entry) {}
 
 // migrateFile replaces a version 1 file atomically. After an error, that file is unchanged.
-func migrateFile(path string, genesisRoot types.Root) error {
+func migrateFile(ctx context.Context, path string, options Options) error {
 	path, err := filepath.EvalSymlinks(path)
 	if err != nil {
 		return err
@@ -108,8 +112,19 @@ func migrateFile(path string, genesisRoot types.Root) error {
 	}
 	return database.View(func(source *bbolt.Tx) error {
 		m := &migration{source: source, recordCounts: map[uint64]uint64{}, nextNonces: map[uint64]uint64{}}
-		return m.replaceFile(path, genesisRoot)
+		m.canReadHistory = sync.OnceValues(func() (bool, error) { return checkFullHistory(ctx, options) })
+		return m.replaceFile(path, options.Nodes.GetGenesisRoot())
 	})
+}
+
+// checkFullHistory reports whether a node has every block. It fails if none has, unless options allow that.
+func checkFullHistory(ctx context.Context, options Options) (bool, error) {
+	isAvailable := options.Nodes.GetHistory(ctx).EarliestSlot <= 1
+	if isAvailable || options.AllowHistoryGap {
+		return isAvailable, nil
+	}
+	return false, fmt.Errorf("%w; the file is unchanged: open it once with a node that keeps all history or, if your own software has repeated a reference, "+
+		"with --allow-history-gap (Options.AllowHistoryGap), after which the UETR of a lost record could be paid again", sdk.ErrHistoryUnavailable)
 }
 
 func hasCurrentFormat(path string) bool {
@@ -256,14 +271,20 @@ func (m *migration) copyRecords() error {
 }
 
 // copyAccounts keeps a tip only if it has a record for every nonce below it. Version 1 could lose records
-// unnoticed, so any other account starts again from its opening and is read from the chain. A member's
+// unnoticed, so any other account starts again from its opening and is read from the chain, if a node has that. A member's
 // cursor may have skipped history, so it is dropped, and the next read compares the tips with a checkpoint's nonces.
 func (m *migration) copyAccounts() error {
 	var change metadata
 	err := visitBucket(m.source, "accounts", 8, func(key []byte, old accountV1) error {
 		account := accountState{binary.BigEndian.Uint64(key), old.Nonce, old.PreviousHash, old.Cursor.Slot, old.IsSender, old.Member, old.PublicKey}
 		if m.recordCounts[account.Index] != old.Nonce || m.nextNonces[account.Index] != old.Nonce {
-			account.Nonce, account.PreviousHash, account.Slot = 0, [8]byte{}, 0
+			canRead, err := m.canReadHistory()
+			if err != nil {
+				return fmt.Errorf("account=%d has %d records for nonce=%d, so a reference was used twice or a record is lost: %w", account.Index, m.recordCounts[account.Index], old.Nonce, err)
+			}
+			if canRead {
+				account.Nonce, account.PreviousHash, account.Slot = 0, [8]byte{}, 0
+			}
 		}
 		change.Accounts = append(change.Accounts, account)
 		return nil

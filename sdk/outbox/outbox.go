@@ -111,7 +111,7 @@ func Open(path string, options Options) (*Outbox, error) {
 	o := newOutbox(path, options)
 	o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
 	if errors.Is(err, errUnknownFormat) {
-		err = migrateFile(path, o.nodes.GetGenesisRoot())
+		err = migrateFile(o.ctx, path, options)
 		if err == nil {
 			o.store, err = openStore(path, o.nodes.GetGenesisRoot(), o)
 		}

@@ -68,16 +68,13 @@ func (c *Client) GetIncomingPayments(ctx context.Context, uetr sdk.UETR) ([]Paym
 	return fetchData[[]Payment](ctx, c, http.MethodGet, "/v1/incoming/"+uetr.String(), nil)
 }
 
-// FindPayments returns the outgoing payment with uetr or, if there is none, the incoming ones.
-func (c *Client) FindPayments(ctx context.Context, uetr sdk.UETR, wait Wait) ([]Payment, error) {
-	payment, err := c.GetPayment(ctx, uetr, wait)
-	if errors.Is(err, ErrPaymentNotFound) {
-		return c.GetIncomingPayments(ctx, uetr)
+// GetSenderPayment is GetPayment for one sending account.
+func (c *Client) GetSenderPayment(ctx context.Context, uetr sdk.UETR, sender uint64, wait Wait) (Payment, error) {
+	path := fmt.Sprintf("%s?sender=%d", formatPaymentPath(uetr, ""), sender)
+	if wait != "" {
+		path += "&wait=" + url.QueryEscape(string(wait))
 	}
-	if err != nil {
-		return nil, err
-	}
-	return []Payment{payment}, nil
+	return fetchData[Payment](ctx, c, http.MethodGet, path, nil)
 }
 
 func formatPaymentPath(uetr sdk.UETR, wait Wait) string {

@@ -1,0 +1,38 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/gateway/gatewayapi"
+	"puddlewick.example/puddlewick/sdk"
+)
+
+func TestStatusOfIncomingTransferNeedsItsSender(t *testing.T) {
+	f := newBankFixture(t)
+	gateway := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		var body any = gatewayapi.Response[[]gatewayapi.Payment]{Data: []gatewayapi.Payment{
+			{Sender: 1, TransferStatus: sdk.TransferStatus{Status: sdk.StatusRejected, Finalized: true}},
+			{Sender: 2, TransferStatus: sdk.TransferStatus{Status: sdk.StatusSettled, Finalized: true}},
+		}}
+		if strings.HasPrefix(request.URL.Path, "/v1/payments/") {
+			writer.WriteHeader(http.StatusNotFound)
+			body = gatewayapi.NewError(gatewayapi.ErrPaymentNotFound, "no outgoing payment")
+		}
+		_ = json.NewEncoder(writer).Encode(body)
+	}))
+	defer gateway.Close()
+	line := "transfer status 11111111-1111-4111-8111-111111111111 --gateway " + gateway.URL + " --caller-token-file " + f.writeFile(strings.Repeat("a", 32))
+	for option, expected := range map[string]int{"": exitFailure, " --sender 1": exitRejected, " --sender 3": exitFailure} {
+		if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+option); err == nil || getExitStatus(err) != expected {
+			t.Errorf("option=%q gave error=%v, expected exit status %d", option, err, expected)
+		}
+	}
+	if err := f.executeLine(t.Context(), &bytes.Buffer{}, line+" --sender 2"); err != nil {
+		t.Error(err)
+	}
+}
