@@ -211,7 +211,7 @@ func (d *businessDay) checkReceiver(url string) {
 			d.Fatalf("message %d: match=%+v, expected %s for uetr=%s", index, match, expected, job.UETR)
 		}
 	}
-	lookup := fmt.Sprintf("%s %s --gateway %s --caller-token-file %s/caller.token --gateway-ca-file %s", d.jobs[1].UETR, d.receiver.GetOnlineFlags(), url, d.receiver.Name, d.receiver.CAPath)
+	lookup := fmt.Sprintf("%s %s --sender 0 --gateway %s --caller-token-file %s/caller.token --gateway-ca-file %s", d.jobs[1].UETR, d.receiver.GetOnlineFlags(), url, d.receiver.Name, d.receiver.CAPath)
 	d.Run("receipt get --output payment.receipt " + lookup)
 	for _, line := range []string{"transfer status " + lookup, "receipt verify payment.receipt --network-dir " + consortium.NetworkPath} {
 		if output := d.Run(line); !strings.Contains(output, "settled") || !strings.Contains(output, d.jobs[1].UETR) {
