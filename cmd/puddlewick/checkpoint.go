@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"puddlewick.example/puddlewick/internal/checkpoint"
+	"puddlewick.example/puddlewick/internal/governance"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
@@ -18,7 +19,7 @@ func newCheckpointCommand() *cobra.Command {
 
 func newCheckpointExportCommand() *cobra.Command {
 	command := &cobra.Command{Use: "export", Short: "Download and verify the latest epoch checkpoint, for a node's --checkpoint-bundle", Args: cobra.NoArgs}
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
 	outputPath := command.Flags().String("output", "", "the bundle `file` to write")
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -30,14 +31,14 @@ func newCheckpointExportCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		pool, err := c.openPool(0)
+		pool, err := c.openOperatorPool()
 		if err != nil {
 			return err
 		}
 		defer pool.Close()
 		var summary checkpoint.Summary
 		err = writeOutput(command, *outputPath, func(output io.Writer) error {
-			bundle, err := sdk.Call(command.Context(), pool, func(client *sdk.Client) (bundle *types.CheckpointBundle, err error) {
+			bundle, err := governance.CallCurrentNode(command.Context(), pool, func(client *sdk.Client) (bundle *types.CheckpointBundle, err error) {
 				bundle, summary, err = verifier.Download(command.Context(), client)
 				return bundle, err
 			})

@@ -100,7 +100,7 @@ With --devnet and no member, it approves as every member of the devnet.
 		if err := opened.printOperation(command.OutOrStdout(), false, file, opened.state); err != nil {
 			return err
 		}
-		if err := file.CheckKeys(opened.network.Config); err != nil {
+		if err := errors.Join(file.CheckKeys(opened.network.Config), file.CheckAdmission(&opened.state.Core)); err != nil {
 			return err
 		}
 		if err := signer.approveOperation(opened.connection, &opened.state.Core, file); err != nil {

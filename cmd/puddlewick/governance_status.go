@@ -35,19 +35,21 @@ func newGovernanceStatusCommand() *cobra.Command {
 It also lists the nodes that lack the latest version, among those of --node and their peers.`,
 		Args: cobra.NoArgs,
 	}
-	flags, isJSON := addConnectionFlags(command), addJSONFlag(command)
+	flags, isJSON := addOperatorFlags(command), addJSONFlag(command)
 	state := addChoiceFlag(command, "state", "finalized", "the state to read", "finalized", "head")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		c, err := flags.openConnection()
 		if err != nil {
 			return err
 		}
-		pool, err := c.openPool(0)
+		pool, err := c.openOperatorPool()
 		if err != nil {
 			return err
 		}
 		defer pool.Close()
-		manifest, err := governance.GetManifest(command.Context(), pool, sdk.ID(*state))
+		manifest, err := governance.CallCurrentNode(command.Context(), pool, func(client *sdk.Client) (*types.StateManifest, error) {
+			return client.GetManifest(command.Context(), sdk.ID(*state))
+		})
 		if err != nil {
 			return err
 		}

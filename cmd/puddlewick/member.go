@@ -104,7 +104,8 @@ func newMemberConfigureCommand() *cobra.Command {
 		Short: "Write credentials and configuration files for the member's nodes and signers",
 		Long: `Make each directory under DIR/nodes self-contained and runnable. Existing configuration files stay,
 except a signer.yaml that lists other members' nodes or requires only one of several clients.
-Credentials that expire within 30 days are renewed.
+Credentials that expire within 30 days are renewed. After a rotation of the member key, the
+contribution is signed again.
 ` + registrySourceHelp,
 		Args: cobra.NoArgs,
 	}
@@ -154,7 +155,7 @@ func readConfigureOptions(command *cobra.Command, flags *registryFlags, lifetime
 	if len(flags.nodeURLs) == 0 {
 		return options, nil
 	}
-	head, err := c.fetchState(command.Context(), sdk.Head)
+	head, err := c.fetchCurrentState(command.Context(), sdk.Head)
 	if err != nil {
 		printWarning(command, "only finalized key groups are configured, because the head state is unavailable: %v", err)
 		return options, nil

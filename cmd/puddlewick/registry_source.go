@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -22,7 +23,7 @@ type registryFlags struct {
 }
 
 func addRegistryFlags(command *cobra.Command) *registryFlags {
-	flags := &registryFlags{connectionFlags: addConnectionFlags(command)}
+	flags := &registryFlags{connectionFlags: addOperatorFlags(command)}
 	command.Flags().Lookup("node").Usage = "API `URL` of a node from which to read the registry (default: the genesis)"
 	command.Flags().StringVar(&flags.bundlePath, "checkpoint-bundle", "", "`file` from \"checkpoint export\" from which to read the registry")
 	command.MarkFlagsMutuallyExclusive("node", "checkpoint-bundle")
@@ -31,7 +32,7 @@ func addRegistryFlags(command *cobra.Command) *registryFlags {
 
 func (f *registryFlags) usesGenesis() bool { return len(f.nodeURLs) == 0 && f.bundlePath == "" }
 
-// openRegistry returns the finalized state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
+// openRegistry returns the current finalized state of --node, the verified state of --checkpoint-bundle, or else the genesis state.
 func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state *types.State, err error) {
 	c, err = f.openConnection()
 	switch {
@@ -42,7 +43,7 @@ func (f *registryFlags) openRegistry(ctx context.Context) (c *connection, state 
 	case f.bundlePath != "":
 		state, _, err = checkpoint.ReadFile(f.bundlePath, c.network)
 	default:
-		state, err = c.fetchState(ctx, sdk.Finalized)
+		state, err = c.fetchCurrentState(ctx, sdk.Finalized)
 	}
 	return c, state, err
 }
@@ -54,6 +55,38 @@ func (c *connection) fetchState(ctx context.Context, id sdk.ID) (*types.State, e
 	}
 	defer pool.Close()
 	return governance.GetState(ctx, pool, id)
+}
+
+// openOperatorPool opens a pool for governance.CallCurrentNode. Unless --own-nodes says otherwise, each
+// node may confirm a stall: an operator's commands take the whole state on its word anyway.
+func (c *connection) openOperatorPool() (*sdk.Pool, error) {
+	nodeURLs, _, err := c.selectNodes(0)
+	if err != nil {
+		return nil, err
+	}
+	c.ownNodeCount = cmp.Or(c.ownNodeCount, len(nodeURLs))
+	pool, _, err := c.openVerifyingPool(0)
+	return pool, err
+}
+
+// addOperatorFlags is addConnectionFlags for a command that uses openOperatorPool.
+func addOperatorFlags(command *cobra.Command) *connectionFlags {
+	flags := addConnectionFlags(command)
+	command.Flags().Lookup("own-nodes").Usage = "`count` of nodes at the start of --node that may confirm a stall (default: all)"
+	return flags
+}
+
+// fetchCurrentState is fetchState from a node that has every finalized block.
+func (c *connection) fetchCurrentState(ctx context.Context, id sdk.ID) (*types.State, error) {
+	pool, err := c.openOperatorPool()
+	if err != nil {
+		return nil, err
+	}
+	defer pool.Close()
+	return governance.CallCurrentNode(ctx, pool, func(client *sdk.Client) (*types.State, error) {
+		state, _, err := client.GetState(ctx, id)
+		return state, err
+	})
 }
 
 func addContributionFlag(command *cobra.Command) *[]string {

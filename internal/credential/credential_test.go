@@ -30,8 +30,8 @@ func TestInstallRenewsItsOwnCredentialAndKeepsTheOtherKeys(t *testing.T) {
 		t.Error("Install replaced the credential of another subject or role, expected an error")
 	}
 	credentials, err := ReadFile(path)
-	if err != nil || len(credentials) != 2 || !next.HasSigned(credentials[0]) || credentials[1].Credential.ExpiryTime != 200 {
-		t.Errorf("credentials=%+v and error=%v, expected the next key's and the renewed one", credentials, err)
+	if err != nil || len(credentials) != 2 || !next.HasSigned(credentials[1]) || credentials[0].Credential.ExpiryTime != 200 {
+		t.Errorf("credentials=%+v and error=%v, expected the renewed one and the next key's", credentials, err)
 	}
 }
 

@@ -36,6 +36,7 @@ func (i Issuer) WriteToken(path string) error {
 // Install issues a credential into a node's or signer's credential file, which it
 // creates if need be. It replaces the issuer's earlier credentials there and keeps those signed by
 // another key, so that one under the member's next key can be installed before the rotation.
+// Each key keeps its line, because the order is all that tells an operator which key is the older.
 func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 	signed, err := i.signCredential(role, subject, i.deriveSerial(subject))
 	if err != nil {
@@ -45,17 +46,21 @@ func (i Issuer) Install(path string, role uint8, subject [32]byte) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	var content []byte
 	for _, earlier := range existing {
 		if earlier.Credential.Role != role || earlier.Credential.Subject != subject {
 			return fmt.Errorf("%s holds a credential with role=%d and subject=%#x, expected %d and %#x; it is not replaced",
 				path, earlier.Credential.Role, earlier.Credential.Subject, role, subject)
 		}
-		if !i.HasSigned(earlier) {
-			content = fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(earlier))
-		}
 	}
-	return durable.WriteFile(path, fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(signed)), 0o600)
+	index := slices.IndexFunc(existing, i.HasSigned)
+	if index < 0 {
+		index = len(existing)
+	}
+	var content []byte
+	for _, line := range slices.Insert(slices.DeleteFunc(existing, i.HasSigned), index, signed) {
+		content = fmt.Appendf(content, "%x\n", ssz.MarshalUnchecked(line))
+	}
+	return durable.WriteFile(path, content, 0o600)
 }
 
 // ReadFile returns the credentials in a credential file or a token file, without a token's secret.

@@ -1,6 +1,7 @@
 package credential
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -97,6 +98,10 @@ func (i Issuer) renewToken(path string) (writtenPath string, err error) {
 	}
 	token, err := i.signToken(serial)
 	if err != nil {
+		return "", err
+	}
+	// The replacement inherits the mode of an existing file.
+	if err := os.Chmod(path, 0o600); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return "", err
 	}
 	return path, durable.WriteFile(path, []byte(token+"\n"), 0o600)

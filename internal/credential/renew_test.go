@@ -146,3 +146,30 @@ func TestSerialChecksumDetectsMistakes(t *testing.T) {
 		}
 	}
 }
+
+func TestRenewalDuringARotationKeepsTheOrderOfLines(t *testing.T) {
+	current, next := newTestIssuer(1), newTestIssuer(2)
+	paths, core := writeMemberFiles(t, current)
+	current.ExpiryTime = 200
+	for _, issuer := range []Issuer{next, current} {
+		_, err := issuer.Renew(paths, core)
+		must(t, err)
+	}
+	lines := readCredentials(t, paths[1])
+	if len(lines) != 2 || !current.HasSigned(lines[0]) || lines[0].Credential.ExpiryTime != 200 || !next.HasSigned(lines[1]) {
+		t.Errorf("credentials=%+v, expected the renewed one and then the next key's", lines)
+	}
+}
+
+func TestRenewedTokenIsReadableOnlyByItsOwner(t *testing.T) {
+	issuer := newTestIssuer(1)
+	paths, core := writeMemberFiles(t, issuer)
+	must(t, os.Chmod(paths[0], 0o644))
+	_, err := issuer.Renew(paths, core)
+	must(t, err)
+	info, err := os.Stat(paths[0])
+	must(t, err)
+	if info.Mode().Perm() != 0o600 {
+		t.Errorf("mode=%04o, expected 0600", info.Mode().Perm())
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/paymentfile"
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -132,7 +133,7 @@ func (a *Assembly) Write(path string) (*networkdir.Network, error) {
 
 func writeContributions(networkPath string, contributions []*Contribution) error {
 	directory := filepath.Join(networkPath, contributionsDirectoryName)
-	if err := os.Mkdir(directory, 0o755); err != nil {
+	if err := os.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
 	for member, contribution := range contributions {
@@ -140,7 +141,7 @@ func writeContributions(networkPath string, contributions []*Contribution) error
 			return err
 		}
 	}
-	return nil
+	return keys.SyncDirectory(networkPath)
 }
 
 // CopyNetwork copies a network directory to path. It includes the contributions, which are the only
@@ -149,11 +150,11 @@ func CopyNetwork(network *networkdir.Network, path string) error {
 	if err := network.CopyTo(path); err != nil {
 		return err
 	}
-	err := os.CopyFS(filepath.Join(path, contributionsDirectoryName), os.DirFS(filepath.Join(network.Path, contributionsDirectoryName)))
-	if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) { // They were copied before, or the source has none.
-		return nil
+	contributions, err := ReadFoundingContributions(network)
+	if err != nil || len(contributions) == 0 {
+		return err
 	}
-	return err
+	return writeContributions(path, contributions)
 }
 
 // ReadContributions reads the files at paths.

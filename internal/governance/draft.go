@@ -29,8 +29,24 @@ func (f *File) CheckKeys(config types.Config) error {
 	return nil
 }
 
+// CheckAdmission fails if the operation would admit a second active member with one name, which the
+// chain allows. A contribution from before a key rotation would thus give the retired key a vote.
+func (f *File) CheckAdmission(core *types.StateCore) error {
+	payload, err := consensus.DecodePayload(f.Operation)
+	admission, isAdmission := payload.(*types.AdmitMember)
+	if err != nil || !isAdmission {
+		return err
+	}
+	if member, isFound := findMemberByName(core, genesis.DecodeName(admission.Name)); isFound {
+		return fmt.Errorf("at slot %d the active member %d already has name=%q, expected a new name; `change-set --add` adds a member's groups, and `rotate-member-key` replaces its key. If it was removed since, give a later state with --node or --checkpoint-bundle",
+			core.Slot, member, GetMemberName(core, member))
+	}
+	return nil
+}
+
 // CheckDraft fails if the block after head could not include the operation, whatever its approvals.
-// It also refuses an account that is not finalized, because a reorg can give its index to another member.
+// It also refuses an account that is not finalized, because a reorg can give its index to another member,
+// and applies CheckAdmission.
 func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalizedAccountCount uint64) error {
 	if err := transition.CheckDraftedOperation(chain, head, head.Core.Slot+1, f.Operation); err != nil {
 		return fmt.Errorf("no block could include this operation: %w", err)
@@ -48,7 +64,7 @@ func (f *File) CheckDraft(chain consensus.Chain, head *types.State, finalizedAcc
 	case *types.RotateAccountKey:
 		account = payload.Account
 	default:
-		return nil
+		return f.CheckAdmission(&head.Core)
 	}
 	if account >= finalizedAccountCount {
 		return fmt.Errorf("account=%d is not finalized yet, expected an index below %d", account, finalizedAccountCount)

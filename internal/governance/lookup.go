@@ -3,6 +3,7 @@ package governance
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/protocol/types"
@@ -19,6 +20,14 @@ func CheckActiveMember(core *types.StateCore, member uint64) error {
 // FindMember returns the index of the active member that has publicKey.
 func FindMember(core *types.StateCore, publicKey types.EdKey) (member uint64, isFound bool) {
 	index := slices.IndexFunc(core.Members, func(member types.Member) bool { return member.IsActive && member.PublicKey == publicKey })
+	return uint64(index), index >= 0
+}
+
+// findMemberByName returns the index of the active member that has name, in any letter case.
+func findMemberByName(core *types.StateCore, name string) (member uint64, isFound bool) {
+	index := slices.IndexFunc(core.Members, func(member types.Member) bool {
+		return member.IsActive && strings.EqualFold(genesis.DecodeName(member.Name), name)
+	})
 	return uint64(index), index >= 0
 }
 

@@ -100,6 +100,9 @@ func (d *Directory) Configure(options ConfigureOptions) (Configuration, error) {
 		}
 		configuration.Nodes = append(configuration.Nodes, result)
 	}
+	if d.Contribution.PublicKey != publicKey { // The member's key was rotated.
+		return configuration, d.writeContribution()
+	}
 	return configuration, nil
 }
 
@@ -122,13 +125,13 @@ func (c *configurator) configureNode(result *ConfiguredNode, spec NodeSpec) erro
 		return err
 	}
 	err = c.ensureCredential(result, nodeconfig.NodeCredentialFileName, types.RoleNode, keys.GetPublicKey(nodeKey))
-	if err != nil || isPresent(filepath.Join(result.Path, nodeconfig.NodeFileName)) {
+	if err != nil || hasContent(filepath.Join(result.Path, nodeconfig.NodeFileName)) {
 		return err
 	}
 	config := nodeconfig.NewNode(networkDirectoryName, "node-data")
 	config.ListenAddress, config.AdvertiseAddress = nodeconfig.ChooseListenAddress(spec.Host), spec.Host
 	config.PeerPort, config.DirectPort, config.HTTPPort = spec.PeerPort, spec.PeerPort+1, spec.PeerPort+2
-	return nodeconfig.WriteNode(result.Path, config)
+	return nodeconfig.WriteDurableFile(filepath.Join(result.Path, nodeconfig.NodeFileName), config)
 }
 
 // ensureCredential only warns of a revoked key, so that the member's other nodes are still configured.
@@ -156,4 +159,13 @@ func (c *configurator) ensureCredential(result *ConfiguredNode, fileName string,
 func isPresent(path string) bool {
 	_, err := os.Lstat(path)
 	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// hasContent is isPresent, but false for an empty file, which a power loss can leave.
+func hasContent(path string) bool {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return !errors.Is(err, fs.ErrNotExist)
+	}
+	return info.Size() > 0
 }

@@ -54,14 +54,14 @@ func (c *configurator) configureSigner(result *ConfiguredNode, nodeIndex int, va
 	config.MetricsPort = chooseMetricsPort(c.specs[nodeIndex].PeerPort)
 	path := filepath.Join(result.Path, nodeconfig.SignerFileName)
 	switch {
-	case isPresent(path):
+	case hasContent(path):
 		return c.updateSignerFile(result, path, config)
 	case result.IsSignerKeyMissing:
 		return nil
 	case c.nodeKeys.unknownKeyErr != nil:
 		return c.nodeKeys.unknownKeyErr
 	}
-	return nodeconfig.WriteSigner(result.Path, config)
+	return nodeconfig.WriteDurableFile(path, config)
 }
 
 func (c *configurator) ensureSignerCredential(result *ConfiguredNode) error {

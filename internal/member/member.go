@@ -206,6 +206,11 @@ func (d *Directory) AddNodes(options NodeOptions) error {
 		}
 		d.Contribution.Nodes = append(d.Contribution.Nodes, node)
 	}
+	return d.writeContribution()
+}
+
+// writeContribution signs the contribution with the current member key.
+func (d *Directory) writeContribution() error {
 	if err := d.Contribution.Sign(d.Key); err != nil {
 		return err
 	}

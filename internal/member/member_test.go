@@ -336,3 +336,35 @@ func FuzzParseNodeSpec(f *testing.F) {
 		}
 	})
 }
+
+func TestConfigureSignsTheContributionWithARotatedKey(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	alder.Key = ed25519.NewKeyFromSeed(generateSeed())
+	core.Members[0].PublicKey = keys.GetPublicKey(alder.Key)
+	_, err := alder.Configure(newConfigureOptions(network, core, 0))
+	must(t, err)
+	contribution, err := genesis.ReadContribution(alder.GetContributionPath())
+	must(t, err)
+	if contribution.PublicKey != core.Members[0].PublicKey {
+		t.Errorf("public_key=%s, expected the current %s", contribution.PublicKey, core.Members[0].PublicKey)
+	}
+}
+
+func TestConfigureRewritesFilesThatAPowerLossLeftEmpty(t *testing.T) {
+	alder := createMember(t, "alder", "heron")
+	network, core := assembleNetwork(t, alder)
+	_, err := alder.Configure(newConfigureOptions(network, core, 0))
+	must(t, err)
+	for _, name := range []string{nodeconfig.NodeFileName, "network/contributions/000.json", nodeconfig.SignerFileName} {
+		path := filepath.Join(alder.GetNodePath(0), name)
+		expected, err := os.ReadFile(path)
+		must(t, err)
+		must(t, os.Truncate(path, 0))
+		_, err = alder.Configure(newConfigureOptions(network, core, 0))
+		must(t, err)
+		if content, err := os.ReadFile(path); err != nil || !slices.Equal(content, expected) {
+			t.Errorf("%s has %d bytes and error=%v, expected its %d bytes", name, len(content), err, len(expected))
+		}
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"puddlewick.example/puddlewick/internal/durable"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
 	"puddlewick.example/puddlewick/protocol/networkdir"
 )
@@ -63,20 +64,25 @@ func NewSigner(networkPath, dataPath string, groupID uint64, nodes []signerconfi
 	}
 }
 
-// WriteNode writes node.yaml in nodePath.
+// WriteNode writes node.yaml in nodePath without an fsync, for a network that can be generated again.
 func WriteNode(nodePath string, config Node) error {
-	return writeYAML(filepath.Join(nodePath, NodeFileName), config)
+	return writeYAML(filepath.Join(nodePath, NodeFileName), config, os.WriteFile)
 }
 
-// WriteSigner writes signer.yaml in nodePath.
+// WriteSigner writes signer.yaml in nodePath, like WriteNode.
 func WriteSigner(nodePath string, config signerconfig.File) error {
-	return writeYAML(filepath.Join(nodePath, SignerFileName), config)
+	return writeYAML(filepath.Join(nodePath, SignerFileName), config, os.WriteFile)
 }
 
-func writeYAML(path string, value any) error {
+// WriteDurableFile atomically writes a configuration file that survives a power loss.
+func WriteDurableFile[Config Node | signerconfig.File](path string, config Config) error {
+	return writeYAML(path, config, durable.WriteFile)
+}
+
+func writeYAML(path string, value any, writeFile func(string, []byte, os.FileMode) error) error {
 	content, err := yaml.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, content, 0o644)
+	return writeFile(path, content, 0o644)
 }

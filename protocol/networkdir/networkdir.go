@@ -16,6 +16,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"puddlewick.example/puddlewick/protocol/consensus"
+	"puddlewick.example/puddlewick/protocol/keys"
 	"puddlewick.example/puddlewick/protocol/ssz"
 	"puddlewick.example/puddlewick/protocol/types"
 )
@@ -107,7 +108,7 @@ func Create(path string, genesis *types.Genesis, bootNodes []NodeAddress) (*Netw
 	if err := os.MkdirAll(path, 0o755); err != nil {
 		return nil, err
 	}
-	if err := renameio.WriteFile(network.getGenesisPath(), ssz.MarshalUnchecked(genesis), 0o644); err != nil {
+	if err := writeFile(path, GenesisFileName, ssz.MarshalUnchecked(genesis)); err != nil {
 		return nil, err
 	}
 	if genesis.IsExtended {
@@ -121,7 +122,15 @@ func (n *Network) writePinFile(formatVersion int) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(filepath.Join(n.Path, PinFileName), content, 0o644)
+	return writeFile(n.Path, PinFileName, content)
+}
+
+// writeFile atomically replaces a file. It also makes directory durable, which may have just been created.
+func writeFile(directory, name string, content []byte) error {
+	if err := renameio.WriteFile(filepath.Join(directory, name), content, 0o644, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return errors.Join(keys.SyncDirectory(directory), keys.SyncDirectory(filepath.Join(directory, "..")))
 }
 
 // CopyTo copies genesis.ssz and network.yaml into the directory path, which it creates if need be.
@@ -134,7 +143,7 @@ func (n *Network) CopyTo(path string) error {
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(filepath.Join(path, name), content, 0o644); err != nil {
+		if err := writeFile(path, name, content); err != nil {
 			return err
 		}
 	}

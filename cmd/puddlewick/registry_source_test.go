@@ -1,0 +1,100 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"puddlewick.example/puddlewick/internal/governance"
+	"puddlewick.example/puddlewick/internal/member"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+	"puddlewick.example/puddlewick/sdk/sdktest"
+)
+
+// operatorFixture runs commands with the manual's $ONLINE. Its chain has stalled, so no proof is from the clock's slot.
+type operatorFixture struct {
+	sdktest.Bank
+	t         *testing.T
+	network   *sdktest.Network
+	core      *types.StateCore
+	directory string
+}
+
+func newOperatorFixture(t *testing.T) *operatorFixture {
+	t.Parallel()
+	network := sdktest.NewNetwork(1, 1)
+	for range 2 * network.Config.SlotsPerEpoch {
+		network.Advance()
+	}
+	f := &operatorFixture{network.ServeBank(t), t, network, &network.GetFinalizedChain()[0].State.Core, t.TempDir()}
+	key, err := member.GenerateKeyFile(filepath.Join(f.directory, "member.key"))
+	f.requireNoError(err)
+	network.ApplyOperation(0, types.AdmitMember{PublicKey: keys.GetPublicKey(key), Name: [32]byte{'e', 'l', 'm'}})
+	network.Advance()
+	return f
+}
+
+func (f *operatorFixture) requireNoError(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+// tryCommand replaces DIR in line by the fixture's directory.
+func (f *operatorFixture) tryCommand(line string) error {
+	root := newRootCommand()
+	root.SetArgs(append(strings.Fields(strings.ReplaceAll(line, "DIR", f.directory)), "--network-dir", f.NetworkPath, "--node", f.NodeURLs[0]))
+	root.SetOut(io.Discard)
+	root.SetErr(io.Discard)
+	return root.ExecuteContext(f.t.Context())
+}
+
+func (f *operatorFixture) expectFailure(line, expected string) {
+	f.t.Helper()
+	if err := f.tryCommand(line); err == nil || !strings.Contains(err.Error(), expected) {
+		f.t.Errorf("%s: error=%v, expected %q", line, err, expected)
+	}
+}
+
+func TestOperatorCommandsRefuseAStateThatMayBeOld(t *testing.T) {
+	for name, line := range map[string]string{
+		"issue":  "credential issue token --member-key DIR/member.key --output DIR/output",
+		"export": "checkpoint export --output DIR/output",
+		"status": "governance status",
+	} {
+		for _, isSyncing := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%s/syncing=%t", name, isSyncing), func(t *testing.T) {
+				f := newOperatorFixture(t)
+				f.network.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: isSyncing, IsPartitioned: !isSyncing})
+				f.expectFailure(line, "may be outdated")
+				if _, err := os.Stat(filepath.Join(f.directory, "output")); err == nil {
+					t.Fatal("the output file exists, expected none")
+				}
+				f.network.Nodes[0].SetBehavior(sdktest.Behavior{})
+				f.requireNoError(f.tryCommand(line))
+			})
+		}
+	}
+}
+
+func TestContributionOfAFormerKeyIsNotAdmitted(t *testing.T) {
+	f := newOperatorFixture(t)
+	former, err := member.Create(filepath.Join(f.directory, "elm"), member.Options{Name: "Elm", Nodes: member.NodeOptions{Stake: 1}})
+	f.requireNoError(err)
+	f.expectFailure("governance create change-set --add DIR/elm/contribution.json --output DIR/change.json", "`member configure`")
+	f.expectFailure("governance create admit-member DIR/elm/contribution.json --output DIR/draft.json", "member 4 already has")
+
+	file, err := governance.NewFile(f.network.GenesisRoot, f.core, types.AdmitMember{PublicKey: former.Contribution.PublicKey, Name: [32]byte{'E', 'l', 'm'}}, 0, 1000)
+	f.requireNoError(err)
+	f.requireNoError(file.Write(filepath.Join(f.directory, "admit.json")))
+	f.expectFailure("governance sign DIR/admit.json --yes --member-key DIR/member.key", "member 4 already has")
+
+	f.network.ApplyOperation(0, types.RemoveMember{Member: 4})
+	f.network.Advance()
+	f.requireNoError(f.tryCommand("governance sign DIR/admit.json --yes --member-key DIR/member.key --member 0"))
+}
