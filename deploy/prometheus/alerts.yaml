@@ -54,8 +54,9 @@ groups:
         annotations:
           summary: "The signer {{ $labels.instance }} does not answer"
       - alert: PuddlewickSignerNotVoting
-        expr: puddlewick_signer_healthy == 0
-        for: 10s # A signer that has just started has no agreed head.
+        # A signer is unhealthy until its first vote. The range allows for one restart's fence, and spans repeated restarts.
+        expr: (puddlewick_signer_healthy == 0 unless puddlewick_signer_votes_total == 0) or max_over_time(puddlewick_signer_healthy[24s]) == 0
+        for: 10s
         labels: {severity: critical}
         annotations:
           summary: "The signer {{ $labels.instance }} of group {{ $labels.group_id }} is not voting; its /health says why"

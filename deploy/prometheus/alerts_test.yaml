@@ -1,5 +1,6 @@
 # Each alert fires for the instance "bad" and not for "good".
 rule_files: [alerts.yaml]
+evaluation_interval: 2s
 tests:
   - input_series:
       - {series: 'up{instance="bad",job="puddlewick"}', values: '0x10'}
@@ -227,3 +228,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "Finality has stalled; see the stall runbook", absent_members: ""}
+  # "good" restarts once. "bad" exits at each first signature.
+  - input_series:
+      - {series: 'puddlewick_signer_healthy{instance="bad",group_id="7"}', values: '1 stale 0x7 stale 0x7 stale 0x7'}
+      - {series: 'puddlewick_signer_votes_total{instance="bad",group_id="7"}', values: '9 stale 0x7 stale 0x7 stale 0x7'}
+      - {series: 'puddlewick_signer_healthy{instance="good",group_id="8"}', values: '1x8 stale 0x9 1x7'}
+      - {series: 'puddlewick_signer_votes_total{instance="good",group_id="8"}', values: '9x8 stale 0x9 1x7'}
+    interval: 2s
+    alert_rule_test:
+      - eval_time: 38s
+        alertname: PuddlewickSignerNotVoting
+        exp_alerts:
+          - exp_labels: {severity: critical, instance: bad, group_id: "7"}
+            exp_annotations: {summary: "The signer bad of group 7 is not voting; its /health says why"}

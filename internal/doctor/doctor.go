@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"puddlewick.example/puddlewick/internal/genesis"
@@ -57,7 +58,8 @@ type observation struct {
 	localClockMs int64
 	node         health.NodeVersion
 	peers        health.Survey
-	// core is the head state, or the finalized state of a node that is not ready.
+	// core is the head state, or the finalized state of a node that is not ready. With TLS such a
+	// node serves neither. Then core is nil, and only the length of peers is known.
 	core *types.StateCore
 	// votingErr says why a ready node did not report Voting.
 	votingErr error
@@ -87,12 +89,18 @@ func Examine(ctx context.Context, options Options) (findings []Finding) {
 
 func describeAPIError(err error) Finding {
 	if errors.Is(err, sdk.ErrUnauthorized) {
-		return newFinding("api", Failure, "Pass --token-file with a valid token of the node's member. A syncing node may not know a rotated member key yet: see its log.", "%v", err)
+		return newFinding("api", Failure, "Pass --token-file with a valid token of the node's member.", "%v", err)
+	}
+	if isNotReady(err) {
+		return newFinding("api", Failure, "The node is not ready, and may not know this token's member or key yet. Its log shows the progress.", "%v", err)
 	}
 	return newFinding("api", Failure, "Start the node, or read its log. With TLS, pass --token-file and --ca-file.", "%v", err)
 }
 
 func examineNode(observed observation, contributions []*genesis.Contribution) []Finding {
+	if observed.core == nil {
+		return []Finding{checkSync(observed), checkFinality(observed), checkClock(observed), checkPeers(observed)}
+	}
 	member := observed.node.Member
 	if member < uint64(len(observed.core.Members)) && !observed.core.Members[member].IsActive {
 		return []Finding{newFinding("membership", Failure, "Fetch the closing statements from this node, and stop it. No peer accepts it any more.",
@@ -129,24 +137,39 @@ func observeNode(ctx context.Context, network *networkdir.Network, client *sdk.C
 		Observation: health.Observation{Chain: network.GetChain(), ClockSlot: network.Config.SlotAt(status.ClockMs), FinalizedSlot: status.FinalizedSlot},
 		status:      status, localClockMs: start.Add(time.Since(start) / 2).UnixMilli(),
 	}
+	err = observed.fetchPeersAndState(ctx, client)
+	if isNotReady(err) && status.State != sdk.NodeReady {
+		peerCount, err := client.GetPeerCount(ctx)
+		observed.peers = make(health.Survey, min(peerCount, math.MaxUint16))
+		return observed, err
+	}
+	return observed, err
+}
+
+// isNotReady reports whether err is the refusal of a node that is not ready (API-AUTH-2).
+func isNotReady(err error) bool {
+	return errors.Is(err, sdk.ErrSyncing) || errors.Is(err, sdk.ErrDiverged) || errors.Is(err, sdk.ErrUpgradeRequired)
+}
+
+func (o *observation) fetchPeersAndState(ctx context.Context, client *sdk.Client) error {
 	survey, err := health.SurveyNode(ctx, client)
 	if err != nil {
-		return observation{}, err
+		return err
 	}
-	observed.node, observed.peers = survey[0], survey[1:]
+	o.node, o.peers = survey[0], survey[1:]
 	state := sdk.Finalized
-	if status.State == sdk.NodeReady {
+	if o.status.State == sdk.NodeReady {
 		state = sdk.Head
 	}
 	manifest, err := client.GetManifest(ctx, state)
 	if err != nil {
-		return observation{}, err
+		return err
 	}
-	observed.core = &manifest.Core
+	o.core = &manifest.Core
 	if state == sdk.Head {
 		participation, err := client.GetParticipation(ctx)
-		observed.Head = observed.core
-		observed.Voting, observed.votingErr = health.Voting(participation), err
+		o.Head = o.core
+		o.Voting, o.votingErr = health.Voting(participation), err
 	}
-	return observed, nil
+	return nil
 }

@@ -2,6 +2,8 @@ package doctor
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"slices"
@@ -10,12 +12,14 @@ import (
 	"time"
 
 	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/devnet/devnetdir"
 	"puddlewick.example/puddlewick/internal/genesis"
 	"puddlewick.example/puddlewick/internal/health"
 	"puddlewick.example/puddlewick/internal/nodeconfig"
 	"puddlewick.example/puddlewick/protocol/consensus"
 	"puddlewick.example/puddlewick/protocol/types"
 	"puddlewick.example/puddlewick/sdk"
+	"puddlewick.example/puddlewick/sdk/sdktest"
 )
 
 // listProblems returns "check:severity" for each finding that did not pass, apart from the test machine's disk.
@@ -63,6 +67,7 @@ func TestNodeChecks(t *testing.T) {
 	}{
 		{"", "none of the 12 groups is absent", func(*observation) {}},
 		{"sync:warning", "syncing", func(o *observation) { o.status.State = sdk.NodeSyncing }},
+		{"sync:warning finality:warning", "12 slots ago", func(o *observation) { o.status.State, o.Head, o.FinalizedSlot = sdk.NodeSyncing, nil, 88 }},
 		{"sync:failure", "diverged", func(o *observation) { o.status.State = sdk.NodeDiverged }},
 		{"sync:failure", "upgrade required", func(o *observation) { o.status.State = sdk.NodeUpgradeRequired }},
 		{"finality:failure votes:warning", "100 slots ago", func(o *observation) { o.FinalizedSlot = 0 }},
@@ -92,6 +97,32 @@ func TestNodeChecks(t *testing.T) {
 	}
 }
 
+// API-AUTH-2: with TLS, a node that is not ready serves neither its peers nor a state.
+func TestSyncingNodeThatServesOnlyItsStatus(t *testing.T) {
+	network := sdktest.NewNetwork(1, 1)
+	network.Nodes[0].SetBehavior(sdktest.Behavior{IsSyncing: true})
+	router := http.NewServeMux()
+	router.Handle("/eth/v1/node/syncing", network.Nodes[0])
+	router.Handle("/eth/v1/beacon/genesis", network.Nodes[0])
+	router.HandleFunc("/eth/v1/node/peer_count", func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"data":{"connected":"2"}}`)
+	})
+	router.HandleFunc("/", func(writer http.ResponseWriter, _ *http.Request) {
+		http.Error(writer, `{"code":503,"error":"syncing","message":"not ready"}`, http.StatusServiceUnavailable)
+	})
+	server := httptest.NewServer(router)
+	defer server.Close()
+	directory, directoryErr := network.WriteDirectory(t.TempDir())
+	client, err := sdk.NewClient(server.URL, sdk.Options{})
+	if err != nil || directoryErr != nil {
+		t.Fatal(err, directoryErr)
+	}
+	findings := Examine(t.Context(), Options{Network: directory, Client: client})
+	if problems := listProblems(t, findings...); len(problems) == 0 || problems[0] != "sync:warning" || findings[1].Check != "finality" {
+		t.Errorf("findings=%v, expected the sync and finality checks", findings)
+	}
+}
+
 func TestMemberClientsCombineContributionsAndPeers(t *testing.T) {
 	contributions := []*genesis.Contribution{{Name: "B", Nodes: []genesis.Node{{Client: "teal"}}}, {Name: "C", Nodes: []genesis.Node{{Client: "teal"}, {Client: "coot"}}}}
 	finding := checkMemberClients(newObservation(), contributions)
@@ -108,7 +139,7 @@ func TestFreeSpaceThresholds(t *testing.T) {
 	}
 }
 
-func TestFileChecks(t *testing.T) {
+func createDevnet(t *testing.T) *devnetdir.Directory {
 	binDirectory, options := t.TempDir(), devnet.NewOptions()
 	options.NodeCount, options.ValidatorCount, options.AccountCount = 3, 3, 0
 	for _, name := range append(options.Clients, "puddlewick-signer") {
@@ -120,7 +151,11 @@ func TestFileChecks(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	directory, now := network.GetDirectory(), time.Unix(0, 0)
+	return network.GetDirectory()
+}
+
+func TestFileChecks(t *testing.T) {
+	directory, now := createDevnet(t), time.Unix(0, 0)
 	_, origin, err := directory.Network.BuildGenesis()
 	if err != nil {
 		t.Fatal(err)

@@ -35,7 +35,7 @@ const (
 // fileExaminer checks one node directory against the state core.
 type fileExaminer struct {
 	network *networkdir.Network
-	// core is nil if no node answered. If the node is not ready, it may be older than the files' keys.
+	// core is nil if no node served a state. If the node is not ready, it may be older than the files' keys.
 	core        *types.StateCore
 	isNodeReady bool
 	voting      health.Voting
@@ -102,14 +102,13 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 	if err != nil {
 		return newFinding(check, Failure, advice, "%v", err)
 	}
+	if e.core == nil {
+		return e.checkExpiryWithoutState(check, credentials)
+	}
 	holder := credentialrules.Holder{Role: role, Subject: ed25519.GetPublicKey(key)}
 	var lastErr error // That of the last credential, which a node presents if none passes.
 	for _, signed := range slices.Backward(credentials) {
 		finding := e.checkExpiry(check, renewalAdvice, credential.GetExpiryTime(signed.Credential))
-		if e.core == nil {
-			finding.Message += "; without a node, nothing else was checked"
-			return finding
-		}
 		err := credentialrules.Verify(signed, holder, uint64(e.now.UnixMilli()), e.core, e.network.GenesisRoot)
 		if err == nil {
 			return finding
@@ -125,6 +124,20 @@ func (e fileExaminer) checkIdentity(check string, role uint8, keyPath, credentia
 		return newFinding(check, Failure, "Replace the key (docs/operator/runbooks.md, \"A compromised key\"). A new credential would admit the revoked one again.", "%s: %v", credentialPath, lastErr)
 	}
 	return newFinding(check, Failure, advice, "%s: %v", credentialPath, lastErr)
+}
+
+// checkExpiryWithoutState cannot tell which line is by the member's current key, so it passes only if each does.
+func (e fileExaminer) checkExpiryWithoutState(check string, credentials []types.SignedCredential) Finding {
+	var expiryTimes []time.Time
+	for _, signed := range credentials {
+		expiryTimes = append(expiryTimes, credential.GetExpiryTime(signed.Credential))
+	}
+	finding := e.checkExpiry(check, renewalAdvice, slices.MinFunc(expiryTimes, time.Time.Compare))
+	if latest := e.checkExpiry(check, renewalAdvice, slices.MaxFunc(expiryTimes, time.Time.Compare)); latest.Severity != finding.Severity {
+		finding = newFinding(check, Warning, "Renew it, unless it is by a retired member key; --node checks that.", "one of its %d lines %s", len(credentials), finding.Message)
+	}
+	finding.Message += "; without a node's state, nothing else was checked"
+	return finding
 }
 
 func (e fileExaminer) checkExpiry(check, advice string, expiryTime time.Time) Finding {

@@ -20,9 +20,12 @@ func checkFinality(observed observation) Finding {
 	if proposers := observed.ListMissingProposers(); len(proposers) > 0 {
 		message += "; no block came from " + health.FormatMembers(observed.core, proposers...)
 	}
+	const syncAdvice = "The node is not ready, so the network may be further. See the sync check."
 	switch {
+	case finality == health.Unknown:
+		return newFinding("finality", Warning, syncAdvice, "%s", message)
 	case observed.Head == nil:
-		return newFinding("finality", Failure, "The node is not ready, so the network may be further. See the sync check.", "%s", message)
+		return newFinding("finality", Failure, syncAdvice, "%s", message)
 	case finality == health.Late:
 		return newFinding("finality", Warning, "Transfers take longer than a slot. If that lasts, check the votes, the clocks and the links between the sites.", "late: %s", message)
 	}

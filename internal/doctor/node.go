@@ -49,7 +49,10 @@ func checkClock(observed observation) Finding {
 
 func checkPeers(observed observation) Finding {
 	const advice = "Open the peer port in the firewall, check advertise-address and the boot nodes, and look for a refused credential in the log."
-	expectedCount := min(minPeerCount, len(observed.core.Sets.Active)-1)
+	expectedCount := 1
+	if observed.core != nil {
+		expectedCount = min(minPeerCount, len(observed.core.Sets.Active)-1)
+	}
 	switch count := len(observed.peers); {
 	case count == 0 && expectedCount > 0:
 		return newFinding("peers", Failure, advice, "no peer")

@@ -26,11 +26,13 @@ func (e fileExaminer) examineSigner(ctx context.Context, signer *signerconfig.Fi
 	if err := cmp.Or(signer.Validate(), signer.CheckTrust(e.network.Config.IsDevelopment)); err != nil {
 		return []Finding{newFinding("configuration", Failure, "Correct the signer's file.", "%v", err)}
 	}
-	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer), checkFailover(signer)}
-	switch {
-	case signer.MetricsPort != 0:
-		return append(findings, checkSignerHealth(ctx, signer))
-	case e.network.Config.IsDevelopment:
+	findings := []Finding{e.checkIdentity("signer credential", types.RoleSigner, signer.SignerKey, signer.Credential), e.checkGroup(signer)}
+	if signer.MetricsPort != 0 {
+		failover, process := e.examineSignerProcess(ctx, signer)
+		return append(findings, failover, process)
+	}
+	findings = append(findings, checkFailover(signer))
+	if e.network.Config.IsDevelopment {
 		return findings
 	}
 	return append(findings, newFinding("signer", Warning, "Set metrics-port in signer.yaml, and restart the signer.", "it has no health endpoint and no metrics"))
@@ -70,24 +72,32 @@ func checkFailover(signer *signerconfig.File) Finding {
 	return newFinding("failover", Passed, "", "the signer requires %d of %d clients, on %d nodes", signer.RequiredClients, clientCount, len(signer.Nodes))
 }
 
-// signerHealth is the body of a signer's /health.
-type signerHealth struct {
-	Status string `json:"status"`
-	Reason string `json:"reason"`
-}
-
-func checkSignerHealth(ctx context.Context, signer *signerconfig.File) Finding {
+// examineSignerProcess returns the failover and signer checks, by what the running signer reports.
+func (e fileExaminer) examineSignerProcess(ctx context.Context, signer *signerconfig.File) (failover, process Finding) {
+	failover = checkFailover(signer)
 	reported, err := fetchSignerHealth(ctx, "http://"+nodeconfig.GetLocalAddress(signer.MetricsAddress, signer.MetricsPort)+"/health")
-	switch {
-	case err != nil:
-		return newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
-	case reported.Status != "ok":
-		return newFinding("signer", Failure, "Look the reason up in the signer's manual.", "it is not voting: %.300s", reported.Reason)
+	if err != nil {
+		return failover, newFinding("signer", Failure, "Start the signer, or read its log. This check works only on the signer's host.", "%v", err)
 	}
-	return newFinding("signer", Passed, "", "it runs and reports no problem")
+	isIdentified := reported.GroupID != nil
+	if isIdentified && (*reported.GroupID != *signer.GroupID || reported.GenesisRoot != e.network.GenesisRoot) {
+		return failover, newFinding("signer", Failure, "Give this signer a metrics-port of its own, and start it.", "metrics-port=%d belongs to the signer of group %d on genesis_root=%s, expected group %d on %s",
+			signer.MetricsPort, *reported.GroupID, reported.GenesisRoot, *signer.GroupID, e.network.GenesisRoot)
+	}
+	if isIdentified && failover.Severity == Passed && reported.UsableClients <= reported.RequiredClients {
+		failover = newFinding("failover", Warning, "Its log names each node that it cannot use. Start that node, or correct signer.yaml and restart the signer.",
+			"the signer requires %d clients and can use only %d, so it has no spare one", reported.RequiredClients, reported.UsableClients)
+	}
+	switch {
+	case reported.Status != "ok":
+		return failover, newFinding("signer", Failure, "After a start, wait for its first vote. Otherwise look the reason up in the signer's manual.", "it is not voting: %.300s", reported.Reason)
+	case !isIdentified:
+		return failover, newFinding("signer", Warning, "Upgrade the signer.", "a signer answers, but names neither its group nor its usable clients")
+	}
+	return failover, newFinding("signer", Passed, "", "it runs and reports no problem")
 }
 
-func fetchSignerHealth(ctx context.Context, url string) (reported signerHealth, err error) {
+func fetchSignerHealth(ctx context.Context, url string) (reported signerconfig.Health, err error) {
 	ctx, cancel := context.WithTimeout(ctx, signerHealthTimeout)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)

@@ -26,6 +26,8 @@ const (
 	Late
 	// Stalled means that epoch finality has stopped too.
 	Stalled
+	// Unknown means that the finalized block is not recent, and no node is ready to show whether that is normal.
+	Unknown
 )
 
 // Observation is a network's progress at one time.
@@ -51,8 +53,10 @@ func (o Observation) EvaluateFinality() Finality {
 	switch {
 	case !o.Voting.HasQuorum() || o.GetDelaySlots() > GetMaxFinalityDelaySlots(o.Chain.Config):
 		return Stalled
-	case o.Head == nil || o.GetDelaySlots() <= maxTimelyDelaySlots:
+	case o.GetDelaySlots() <= maxTimelyDelaySlots:
 		return Timely
+	case o.Head == nil:
+		return Unknown
 	case o.ClockSlot-int64(o.Head.Justified.Slot) > maxCertificateAgeSlots:
 		return Stalled
 	case o.Head.GetVersion(uint64(o.ClockSlot)-maxTimelyDelaySlots) >= types.Version2:

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 
 	"puddlewick.example/puddlewick/internal/direct"
@@ -26,7 +27,8 @@ type dialer struct {
 	credentialPath string
 	member         uint64
 	// refusalCount selects a line of the credential file: the last, and after each refusal the next in rotation.
-	refusalCount atomic.Uint64
+	refusalCount   atomic.Uint64
+	lastAcceptance atomic.Pointer[acceptance]
 }
 
 func newDialer(config *signerconfig.File, network *networkdir.Network, client string) (*dialer, error) {
@@ -51,16 +53,6 @@ func newDialer(config *signerconfig.File, network *networkdir.Network, client st
 	}
 	identity, err := direct.NewIdentity(key, direct.Hello{GenesisRoot: network.GenesisRoot, Config: network.Config, Client: []byte(client), HighestVersion: types.LatestVersion})
 	return &dialer{identity: identity, credentialPath: config.Credential, member: credentials[0].Credential.Member}, err
-}
-
-// readCredential reads the file each time, so that a renewed credential needs no restart.
-func (d *dialer) readCredential() (credential types.SignedCredential, refusalCount uint64, err error) {
-	credentials, err := keys.ReadCredentialFile(d.credentialPath)
-	if err != nil {
-		return credential, 0, err
-	}
-	refusalCount, count := d.refusalCount.Load(), uint64(len(credentials))
-	return credentials[(count-1+refusalCount)%count], refusalCount, nil
 }
 
 // link is one attempt to connect to a node, and the resulting connection.
@@ -117,10 +109,14 @@ func (p *process) closeLink(node int) {
 
 // runLink connects and then reads messages until the connection fails or ctx ends.
 func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, postEvent func(linkEvent)) error {
-	credential, refusalCount, err := d.readCredential()
+	// The file is read each time, so that a renewed credential needs no restart.
+	credentials, err := keys.ReadCredentialFile(d.credentialPath)
 	if err != nil {
 		return err
 	}
+	refusalCount, count := d.refusalCount.Load(), uint64(len(credentials))
+	credential := credentials[(count-1+refusalCount)%count]
+	recordAcceptance := sync.OnceFunc(func() { d.lastAcceptance.Store(&acceptance{credential, credentials}) })
 	conn, err := d.identity.WithCredential(credential).Dial(ctx, node.Address, node.PublicKey)
 	if err == nil {
 		context.AfterFunc(ctx, conn.Close)
@@ -130,6 +126,9 @@ func (d *dialer) runLink(ctx context.Context, l *link, node signerconfig.Node, p
 	for err == nil {
 		var message direct.Message
 		message, err = conn.Receive()
+		if status, isStatus := message.(*direct.NodeStatus); err == nil && isStatus && status.State == direct.StateReady {
+			recordAcceptance()
+		}
 		if err == nil {
 			postEvent(linkEvent{message: message})
 		}

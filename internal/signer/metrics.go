@@ -39,5 +39,5 @@ func (s sample) Collect(metrics chan<- prometheus.Metric) {
 	addMetric(counter, "votes_total", "Block votes that this process has signed.", float64(s.Votes.Count))
 	addMetric(counter, "finalize_votes_total", "Finalize votes that this process has signed.", float64(s.FinalizeVotes.Count))
 	addMetric(counter, "blocks_total", "Blocks that this process has signed.", float64(s.Blocks.Count))
-	addMetric(gauge, "credential_expiry_timestamp_seconds", "The expiry of the credential for the next connection, or 0 if the file cannot be read.", float64(s.credentialExpiryTime))
+	addMetric(gauge, "credential_expiry_timestamp_seconds", "The expiry of the credential that a node last accepted or of its renewal, or 0 if the file cannot be read.", float64(s.credentialExpiryTime))
 }

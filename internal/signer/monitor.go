@@ -15,6 +15,7 @@ import (
 
 	"puddlewick.example/puddlewick/internal/signer/core"
 	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 const (
@@ -27,8 +28,9 @@ const (
 
 // monitor serves /metrics and /health.
 type monitor struct {
-	config *signerconfig.File
-	dialer *dialer
+	config      *signerconfig.File
+	genesisRoot types.Root
+	dialer      *dialer
 	// statusRequests goes to the event loop, which answers on each channel without blocking.
 	statusRequests chan<- chan core.Status
 }
@@ -41,7 +43,7 @@ func (m *monitor) startServer() (*http.Server, error) {
 	}
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", m.newHandler(m.writeMetrics))
-	routes.Handle("GET /health", m.newHandler(writeHealth))
+	routes.Handle("GET /health", m.newHandler(m.writeHealth))
 	server := &http.Server{Handler: routes, ReadTimeout: monitorIOTimeout, WriteTimeout: monitorIOTimeout, MaxHeaderBytes: maxMonitorHeaderBytes}
 	go func() { _ = server.Serve(netutil.LimitListener(listener, maxMonitorConnections)) }() // It ends with Close.
 	return server, nil
@@ -55,26 +57,28 @@ func (m *monitor) newHandler(respond func(http.ResponseWriter, *http.Request, co
 		case m.statusRequests <- answer:
 			respond(writer, request, <-answer)
 		case <-time.After(statusTimeout):
-			writeHealth(writer, request, core.Status{Problem: fmt.Sprintf("the event loop has been blocked for %s; check the disk", statusTimeout)})
+			m.writeHealth(writer, request, core.Status{Problem: fmt.Sprintf("the event loop has been blocked for %s; check the disk", statusTimeout)})
 		}
 	}
 }
 
-func writeHealth(writer http.ResponseWriter, _ *http.Request, status core.Status) {
+func (m *monitor) writeHealth(writer http.ResponseWriter, _ *http.Request, status core.Status) {
 	writer.Header().Set("Content-Type", "application/json")
-	body := map[string]string{"status": "ok"}
+	body := signerconfig.Health{
+		Status: "ok", Reason: status.Problem, GenesisRoot: m.genesisRoot, GroupID: m.config.GroupID,
+		UsableClients: status.UsableClientCount, RequiredClients: m.config.RequiredClients,
+	}
 	if status.Problem != "" {
-		body = map[string]string{"status": "not_voting", "reason": status.Problem}
+		body.Status = "not_voting"
 		writer.WriteHeader(http.StatusServiceUnavailable)
 	}
 	_ = json.NewEncoder(writer).Encode(body) // It fails only if the client has gone.
 }
 
 func (m *monitor) writeMetrics(writer http.ResponseWriter, request *http.Request, status core.Status) {
-	credential, _, _ := m.dialer.readCredential() // An unreadable file gives expiry 0, which raises the alert.
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(sample{
-		Status: status, requiredClientCount: m.config.RequiredClients, credentialExpiryTime: credential.Credential.ExpiryTime,
+		Status: status, requiredClientCount: m.config.RequiredClients, credentialExpiryTime: m.dialer.readExpiryTime(),
 		labels: prometheus.Labels{"group_id": fmt.Sprint(*m.config.GroupID), "member": fmt.Sprint(m.dialer.member)},
 	})
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(writer, request)

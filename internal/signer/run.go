@@ -82,7 +82,7 @@ func Run(ctx context.Context, options Options) (err error) {
 		defer func() { err = errors.Join(err, p.signatureLog.Close()) }()
 	}
 	if config.MetricsPort != 0 {
-		server, err := (&monitor{config: config, dialer: p.dialer, statusRequests: p.statusRequests}).startServer()
+		server, err := (&monitor{config: config, genesisRoot: group.network.GenesisRoot, dialer: p.dialer, statusRequests: p.statusRequests}).startServer()
 		if err != nil {
 			return err
 		}
@@ -131,10 +131,8 @@ func (p *process) runEventLoop(ctx context.Context) error {
 				actions = p.core.HandleTimer(p.readTime())
 			}
 		}
-		for _, action := range actions {
-			if err := p.executeAction(ctx, action); err != nil {
-				return err
-			}
+		if err := p.executeActions(ctx, actions); err != nil {
+			return err
 		}
 		if len(actions) > 0 {
 			runtime.Gosched() // The links write their queued frames first, because the process has one processor.
@@ -162,6 +160,23 @@ func (p *process) handleLinkEvent(event linkEvent) []core.Action {
 		delete(p.lastFailures, node)
 		return p.core.HandleMessage(p.readTime(), node, event.message)
 	}
+}
+
+// executeActions also tells the core how long the writes among them took. No other action blocks.
+func (p *process) executeActions(ctx context.Context, actions []core.Action) error {
+	startTime, hasWritten := time.Now(), false
+	for _, action := range actions {
+		if err := p.executeAction(ctx, action); err != nil {
+			return err
+		}
+		if _, isPersist := action.(core.Persist); isPersist {
+			hasWritten = true
+		}
+	}
+	if hasWritten {
+		p.core.RecordWriteDuration(p.readTime(), time.Since(startTime).Milliseconds())
+	}
+	return nil
 }
 
 func (p *process) executeAction(ctx context.Context, action core.Action) error {

@@ -25,7 +25,7 @@ func ExportRecord(config *signerconfig.File, path string) (record protection.Rec
 	if _, err := os.Stat(filepath.Join(config.DataDirectory, store.RecordFileName)); err != nil {
 		return record, fmt.Errorf("no record to export: %w", err)
 	}
-	recordStore, err := store.Open(config.DataDirectory, group.owner)
+	recordStore, err := store.OpenReadOnly(config.DataDirectory, group.owner)
 	if err != nil {
 		return record, err
 	}

@@ -45,6 +45,11 @@ func (c *Core) isClockConfirmed() bool {
 	return c.getClockOffsetMs() <= c.confirmedOffsetMs+protection.MaxClockDifferenceSlots*c.slotMs
 }
 
+// findFenceCertifiedSlot returns J of SIGNER-FENCE-1. It needs an agreed head.
+func (c *Core) findFenceCertifiedSlot(usable []*connection) uint64 {
+	return max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable))
+}
+
 // applyFence raises the record above all that an earlier process may have signed, in case the
 // stored one is old or missing (SIGNER-FENCE-1).
 func (c *Core) applyFence() {
@@ -54,7 +59,10 @@ func (c *Core) applyFence() {
 	usable := c.listUsableConnections()
 	input := protection.FenceInput{
 		Stored: c.protection.Record, ClockSlot: c.clockSlot, PeerSlot: c.getPeerSlot(usable[0]), HeadSlot: c.agreedHead.Slot,
-		CertifiedSlot: max(c.agreedHead.JustifiedSlot, c.findReachedCertifiedSlot(usable)),
+		CertifiedSlot: c.findFenceCertifiedSlot(usable),
+	}
+	if !protection.IsCertificatePlausible(input.CertifiedSlot, c.clockSlot) {
+		return // Either the certificate or the clock is wrong. Signing nothing is safe in both cases.
 	}
 	for _, conn := range usable {
 		input.ClockSlot, input.PeerSlot = max(input.ClockSlot, c.getNodeSlot(conn)), max(input.PeerSlot, c.getPeerSlot(conn))

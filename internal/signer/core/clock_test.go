@@ -4,7 +4,10 @@ import (
 	"strings"
 	"testing"
 
+	"puddlewick.example/puddlewick/internal/direct"
 	"puddlewick.example/puddlewick/internal/signer/protection"
+	"puddlewick.example/puddlewick/internal/signer/signertest"
+	"puddlewick.example/puddlewick/protocol/types"
 )
 
 // SIGNER-FENCE-1: a link's delay puts peer_slot behind, so it confirms a clock that is behind too.
@@ -103,4 +106,31 @@ func TestSignerLeavesNodeWithWrongOwnClock(t *testing.T) {
 	h.nodes[0].clockOffsetMs, h.nodes[0].peerDelayMs = 5*testSlotMs, 5*testSlotMs
 	h.produceBlocks(3)
 	h.requireCurrentNodes(3, 1, 2)
+}
+
+// SIGNER-FENCE-1: with one required client, nothing contradicts a node's wrong certificate.
+func TestFenceWaitsWhileACertificateIsFarAhead(t *testing.T) {
+	const farSlot = 1 << 30
+	for _, isInHeader := range []bool{true, false} {
+		h := newVotingHarness(t, 1, 1)
+		record, node := h.disk, h.nodes[0]
+		node.state = direct.StateSyncing
+		h.restartSigner()
+		if isInHeader {
+			node.head = &signertest.Block{Header: types.BlockHeader{Slot: farSlot + 1, JustifiedSlot: farSlot}}
+		} else {
+			h.sendMessage(0, &direct.Certified{Slot: farSlot})
+		}
+		node.state = direct.StateReady
+		h.advanceTime(5 * testSlotMs)
+		if problem := h.core.GetStatus().Problem; h.disk != record || h.core.isFenced || !strings.Contains(problem, "SIGNER-FENCE-1") {
+			t.Fatalf("record=%+v and problem=%q, expected %+v and no fence", h.disk, problem, record)
+		}
+		h.killNode(0)
+		node.isDown, node.head = false, h.head
+		h.produceBlocks(5)
+		if status := h.core.GetStatus(); status.Votes.LastSlot != h.getSlot() {
+			t.Fatalf("status=%+v, expected votes through the restarted node", status)
+		}
+	}
 }

@@ -136,6 +136,9 @@ func (c *Core) handleStatus(conn *connection, status *direct.NodeStatus) error {
 	if status.State == direct.StateReady {
 		c.addReport(conn, &status.Head)
 	}
+	if c.isReadingBacklog() {
+		return nil // The wait in the socket would be logged as a clock difference.
+	}
 	problem := c.findProblem(conn)
 	if problem != "" && problem != conn.loggedProblem {
 		c.warnAboutNode(conn, "SIGNER-NODES-1: node is not usable", "reason", problem, "clock_slot", c.clockSlot, "peer_slot", c.getPeerSlot(conn))

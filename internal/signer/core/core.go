@@ -70,7 +70,8 @@ type Core struct {
 	lastProposalSlot  uint64    // the slot of the latest proposal that was started
 	publication       publication
 
-	activity Activity
+	lastWrite diskWrite
+	activity  Activity
 	// lastVoteTimeMs is the monotonic time of the latest block vote, or else of the first event.
 	lastVoteTimeMs int64
 	warningTimesMs map[warningKey]int64

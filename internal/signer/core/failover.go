@@ -19,7 +19,9 @@ const (
 	minTimeoutMs = 1000
 	// maxSilenceSlots without a status close a connection, which may be half-open.
 	maxSilenceSlots = 4
-	distantPastMs   = math.MinInt64 / 2
+	// maxCertificateAgeSlots without a certificate are normal, because proposers miss slots.
+	maxCertificateAgeSlots = 4
+	distantPastMs          = math.MinInt64 / 2
 )
 
 // health orders connections by how well they serve the signer.
@@ -103,6 +105,12 @@ func (c *Core) getHealth(conn *connection) health {
 	}
 }
 
+// isIsolated reports whether a usable node sees no certificates and reaches too little stake to form one.
+// Nodes that are cut off together agree with each other, so getHealth does not show it.
+func (c *Core) isIsolated(conn *connection) bool {
+	return c.isUsable(conn) && conn.clock != nil && !hasClockQuorum(conn) && c.clockSlot > int64(conn.status.Head.JustifiedSlot)+maxCertificateAgeSlots
+}
+
 func (c *Core) advanceFailover(l *failoverList) {
 	if l.current != nil && c.hasReached(l.current.getLastActivityMs()+maxSilenceSlots*max(c.slotMs, minTimeoutMs)) {
 		c.logger.Warn("SIGNER-NODES-1: closing a silent connection", "node", c.describeNode(l.current))
@@ -114,7 +122,7 @@ func (c *Core) advanceFailover(l *failoverList) {
 	// isSearching also sets the timer, so it runs even while a candidate is being tried.
 	isSearching := c.isSearching(l)
 	if l.candidate == nil {
-		if isSearching {
+		if isSearching || c.isIsolated(l.current) && c.hasReached(l.searchBudget.getNextTokenTimeMs()) {
 			c.dialSearchCandidate(l)
 		} else if l.current.entryIndex > 0 && c.hasReached(l.lastDialTimeMs+c.slotMs) {
 			c.dialCandidate(l, l.current.entryIndex) // A probe of the earlier entries.
@@ -184,9 +192,17 @@ func (c *Core) getCandidateDeadlineMs(candidate *connection) int64 {
 	return candidate.startTimeMs + c.slotMs
 }
 
+// isCutOffFrom reports whether conn is isolated while other is not, and has at least its certificate.
+func (c *Core) isCutOffFrom(conn, other *connection) bool {
+	return c.isIsolated(conn) && c.isUsable(other) && !c.isIsolated(other) && other.status.Head.JustifiedSlot >= conn.status.Head.JustifiedSlot
+}
+
 func (c *Core) isCandidateBetter(l *failoverList) bool {
-	if l.current == nil {
+	if l.current == nil || c.isCutOffFrom(l.current, l.candidate) {
 		return true
+	}
+	if c.isCutOffFrom(l.candidate, l.current) {
+		return false
 	}
 	candidateHealth, currentHealth := c.getHealth(l.candidate), c.getHealth(l.current)
 	if l.candidate.entryIndex < l.current.entryIndex {

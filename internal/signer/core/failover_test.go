@@ -185,3 +185,42 @@ func TestSearchAmongLaggingNodesBacksOff(t *testing.T) {
 	h.produceBlocks(33)
 	h.requireCurrentNodes(0, 1, 8)
 }
+
+// The preferred nodes agree with each other, so comparing them shows no problem.
+func TestIsolatedNodesAreReplaced(t *testing.T) {
+	for _, hasOwnBranch := range []bool{false, true} {
+		h := newVotingHarness(t, 6, 3)
+		branch := h.head
+		for _, node := range h.nodes[:3] {
+			node.isStuck, node.clockStake = true, testTotalStake/2
+		}
+		for range 30 {
+			h.produceBlocks(1)
+			if hasOwnBranch {
+				branch = branch.Extend(h.getSlot(), 12, 7)
+				h.importBlock(branch, 0, 1, 2)
+			}
+			if h.getSlot() >= 20 {
+				h.requireCurrentNodes(3, 4, 5)
+				if votes := h.listVotes(); votes[len(votes)-1].Vote.Data.BlockRoot != h.head.Header.Root() {
+					t.Fatalf("no vote for the main chain's block in slot %d", h.getSlot())
+				}
+			}
+		}
+		for _, node := range h.nodes[:3] {
+			node.isStuck, node.clockStake = false, testTotalStake
+		}
+		h.produceBlocks(2)
+		h.requireCurrentNodes(0, 1, 2)
+	}
+}
+
+func TestSearchAmongIsolatedNodesBacksOff(t *testing.T) {
+	h := newVotingHarness(t, 6, 3)
+	h.setAllClocks(0, testTotalStake/2)
+	h.advanceTime(80 * testSlotMs)
+	h.requireCurrentNodes(0, 1, 2)
+	if dialCount := h.nodes[3].dialCount; dialCount == 0 || dialCount > 14 {
+		t.Errorf("dial count=%d in 80 slots, expected 4 and then one in 8 slots", dialCount)
+	}
+}

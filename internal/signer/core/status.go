@@ -37,7 +37,11 @@ func (c *Core) GetStatus() Status {
 	if c.agreedHead != nil {
 		status.AgreedHeadSlot = c.agreedHead.Slot
 	}
-	if c.agreedHead == nil || c.isVoteOverdue() {
+	isFirstVotePending := c.activity.Votes.Count == 0 && c.clockSlot >= maxVoteGapSlots
+	switch {
+	case c.isDiskSlow():
+		status.Problem = c.describeSlowDisk()
+	case c.agreedHead == nil || isFirstVotePending || c.isVoteOverdue():
 		status.Problem = c.explainMissingVote()
 	}
 	return status
@@ -68,6 +72,8 @@ func (c *Core) explainMissingVote() string {
 	switch {
 	case !c.isClockConfirmed():
 		return fmt.Sprintf("SIGNER-CLOCK-2: clock_slot=%d is far past the head's slot=%d, and members with two thirds of the stake have not confirmed it; check the clock, or wait for more members", c.clockSlot, head.Slot)
+	case !c.isFenced:
+		return fmt.Sprintf("SIGNER-FENCE-1: the nodes report a certificate for slot=%d, far past clock_slot=%d; check the clocks, or restart the nodes (%s)", c.findFenceCertifiedSlot(usable), c.clockSlot, c.describeClients())
 	case c.clockSlot <= int64(c.inheritedVoteSlot):
 		return fmt.Sprintf("the fence or the record forbids votes up to slot %d", c.inheritedVoteSlot)
 	case refusal == protection.SlotNotAboveLastVote:

@@ -41,3 +41,50 @@ func TestLogAndStatusNameTheReasonForNotVoting(t *testing.T) {
 		})
 	}
 }
+
+// A process that exits at each first signature, or is still inside its fence, must not look healthy.
+func TestSignerIsUnhealthyUntilItsFirstVote(t *testing.T) {
+	h := newVotingHarness(t, 3, 3)
+	h.restartSigner()
+	for range 3 {
+		if problem := h.core.GetStatus().Problem; !strings.Contains(problem, "forbids votes up to slot 15") {
+			t.Fatalf("problem=%q in slot %d, expected the fence", problem, h.getSlot())
+		}
+		h.produceBlocks(1)
+	}
+	beforeGenesis := newHarness(t, 3, 3, func(h *harness) { h.timeMs -= 12 * testSlotMs })
+	for _, status := range []Status{h.core.GetStatus(), beforeGenesis.core.GetStatus()} {
+		if status.Problem != "" {
+			t.Errorf("status=%+v, expected no problem", status)
+		}
+	}
+}
+
+func TestSlowDiskIsReportedAndItsBacklogSkipped(t *testing.T) {
+	var log strings.Builder
+	h := newHarness(t, 3, 3, func(h *harness) { h.config.Logger = slog.New(slog.NewTextHandler(&log, nil)) })
+	h.produceBlocks(3)
+	// These frames wait in the sockets during a write of three slots. A link's delay adds three.
+	var backlog []direct.Message
+	for range 3 {
+		h.timeMs += testSlotMs
+		h.head = h.head.ExtendCertified(h.getSlot(), 0)
+		backlog = append(backlog, h.newStatus(&mockNode{state: direct.StateReady, head: h.head, peerDelayMs: 3 * testSlotMs}), h.head.NewOffer())
+	}
+	h.core.RecordWriteDuration(h.readTime(), 3*testSlotMs)
+	for _, message := range backlog {
+		for index, node := range h.nodes {
+			node.head = h.head
+			h.sendMessage(index, message)
+		}
+	}
+	h.advanceTime(testSlotMs / 2)
+	h.requireVoteSlots(13, 16)
+	if problem := h.core.GetStatus().Problem; !strings.Contains(problem, "disk") || !strings.Contains(log.String(), "disk") || strings.Contains(log.String(), "not usable") {
+		t.Fatalf("problem=%q, expected it and the log to name only the disk:\n%s", problem, &log)
+	}
+	h.core.RecordWriteDuration(h.readTime(), 1)
+	if problem := h.core.GetStatus().Problem; problem != "" {
+		t.Fatalf("problem=%q after a fast write, expected none", problem)
+	}
+}

@@ -18,7 +18,7 @@ type signedVote struct {
 // castVotes signs and submits every vote that is due. A finalize vote is possible only while the
 // lock is at its slot, so it is tested before and after each change of the lock.
 func (c *Core) castVotes() {
-	if !c.isFenced {
+	if !c.isFenced || c.isReadingBacklog() {
 		return
 	}
 	usable := c.listUsableConnections()
@@ -36,8 +36,16 @@ func (c *Core) castVotes() {
 	c.lockEarly(usable)
 }
 
-// findNextOffer returns the agreed offer with the lowest slot that the rules allow a vote for, so
-// that a vote for a later block does not forfeit it. Within a slot it prefers the better rank.
+// isOfferPreferred puts the lower slot first, so that a vote for a later block does not forfeit it, and
+// within a slot the better rank. A slow disk leaves time for only one vote, which goes to the best rank.
+func (c *Core) isOfferPreferred(header, other *types.BlockHeader) bool {
+	if header.Slot == other.Slot || c.isDiskSlow() {
+		return header.Outranks(*other)
+	}
+	return header.Slot < other.Slot
+}
+
+// findNextOffer returns the preferred one of the agreed offers that the rules allow a vote for.
 func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitnesses []*connection) {
 	for _, conn := range usable {
 		for _, reported := range conn.reports {
@@ -45,7 +53,7 @@ func (c *Core) findNextOffer(usable []*connection) (next *direct.Offer, nextWitn
 			if offer == nil || !protection.IsSlotSignable(header.Slot, c.clockSlot) || c.protection.CheckVote(header.Rank()) != protection.Allowed {
 				continue
 			}
-			if next != nil && (header.Slot > next.Header.Slot || header.Slot == next.Header.Slot && !header.Outranks(next.Header)) {
+			if next != nil && !c.isOfferPreferred(header, &next.Header) {
 				continue
 			}
 			witnesses := filterConnections(usable, func(other *connection) bool { return other.findOffer(&offer.Data) != nil })

@@ -6,6 +6,8 @@ const (
 	fenceMarginSlots        = 2
 	// maxHeadAgeSlots bounds how far a wrong clock that a minority shares can move a record.
 	maxHeadAgeSlots = 16
+	// maxCertificateLeadSlots bounds how far a wrong report of a certificate can move a record.
+	maxCertificateLeadSlots = 32
 )
 
 // IsClockPlausible reports whether a node's peer_slot confirms the signer's clock (SIGNER-NODES-1).
@@ -26,6 +28,11 @@ func IsNodeClockPlausible(nodeSlot, clockSlot, peerSlot int64) bool {
 // IsHeadRecent reports whether the agreed head confirms the clock (SIGNER-CLOCK-2).
 func IsHeadRecent(headSlot uint64, clockSlot int64) bool {
 	return clockSlot <= int64(headSlot)+maxHeadAgeSlots
+}
+
+// IsCertificatePlausible reports whether a certificate's slot may enter the record (SIGNER-FENCE-1).
+func IsCertificatePlausible(certifiedSlot uint64, clockSlot int64) bool {
+	return int64(certifiedSlot) <= max(clockSlot, 0)+maxCertificateLeadSlots
 }
 
 // IsClockQuorum reports whether clockStake, which is at most totalStake, is two thirds of it (SIGNER-CLOCK-2).

@@ -41,6 +41,15 @@ func Open(directory string, owner Owner) (*Store, error) {
 	if err := durable.EnsureDirectory(directory); err != nil {
 		return nil, fmt.Errorf("create datadir: %w", err)
 	}
+	return lockAndOpen(directory, owner, (*Store).openRecord)
+}
+
+// OpenReadOnly locks directory and reads its existing record, also on a file system that refuses writes. Save fails.
+func OpenReadOnly(directory string, owner Owner) (*Store, error) {
+	return lockAndOpen(directory, owner, func(store *Store, path string) error { return store.readRecord(path, os.O_RDONLY) })
+}
+
+func lockAndOpen(directory string, owner Owner, openRecord func(store *Store, path string) error) (*Store, error) {
 	store := &Store{owner: owner, lock: flock.New(filepath.Join(directory, lockFileName))}
 	isLocked, err := store.lock.TryLock()
 	if err != nil {
@@ -50,17 +59,31 @@ func Open(directory string, owner Owner) (*Store, error) {
 		return nil, fmt.Errorf("SIGNER-RECORD-1: lock datadir %s: %w", directory, ErrLocked)
 	}
 	path := filepath.Join(directory, RecordFileName)
-	if err := store.openRecord(path); err != nil {
+	if err := openRecord(store, path); err != nil {
 		return nil, errors.Join(fmt.Errorf("SIGNER-RECORD-1: %s: %w", path, err), store.Close())
 	}
 	return store, nil
 }
 
-func (s *Store) openRecord(path string) (err error) {
-	s.file, err = os.OpenFile(path, os.O_RDWR, 0)
-	if errors.Is(err, fs.ErrNotExist) {
-		s.file, err = createRecordFile(path, encodeRecord(s.owner, protection.Record{}))
+func (s *Store) openRecord(path string) error {
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		file, err := createRecordFile(path, encodeRecord(s.owner, protection.Record{}))
+		if err != nil {
+			return err
+		}
+		if err := file.Close(); err != nil { // Its errors would have the temporary name.
+			return err
+		}
 	}
+	if err := s.readRecord(path, os.O_RDWR); err != nil {
+		return err
+	}
+	// This also covers a file that was restored, or whose creator crashed before this step.
+	return errors.Join(s.file.Sync(), keys.SyncDirectory(filepath.Dir(path)))
+}
+
+func (s *Store) readRecord(path string, openFlag int) (err error) {
+	s.file, err = os.OpenFile(path, openFlag, 0)
 	if err != nil {
 		return err
 	}
@@ -69,11 +92,7 @@ func (s *Store) openRecord(path string) (err error) {
 		return err
 	}
 	s.record, err = decodeRecord(content, s.owner)
-	if err != nil {
-		return err
-	}
-	// This also covers a file that was restored, or whose creator crashed before this step.
-	return errors.Join(s.file.Sync(), keys.SyncDirectory(filepath.Dir(path)))
+	return err
 }
 
 // createRecordFile renames a complete file into place, so that a crash leaves a record or none.

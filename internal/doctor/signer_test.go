@@ -1,0 +1,64 @@
+package doctor
+
+import (
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"puddlewick.example/puddlewick/internal/devnet"
+	"puddlewick.example/puddlewick/internal/nodeconfig"
+	"puddlewick.example/puddlewick/internal/signer/signerconfig"
+	"puddlewick.example/puddlewick/protocol/keys"
+	"puddlewick.example/puddlewick/protocol/types"
+)
+
+func TestSignerChecksUseItsOwnHealth(t *testing.T) {
+	directory := createDevnet(t)
+	signer, err := signerconfig.ReadFile(filepath.Join(directory.GetNodePath(1), nodeconfig.SignerFileName))
+	if err != nil {
+		t.Fatal(err)
+	}
+	formatHealth := func(root types.Root, groupID, usableCount int) string {
+		return fmt.Sprintf(`{"status":"ok","genesis_root":%q,"group_id":"%d","usable_clients":%d,"required_clients":2}`, root, groupID, usableCount)
+	}
+	root := directory.Network.GenesisRoot
+	for body, expected := range map[string]string{
+		formatHealth(root, 1, 3):          "",
+		formatHealth(root, 1, 2):          "failover:warning",
+		formatHealth(root, 0, 2):          "signer:failure",
+		formatHealth(types.Root{1}, 1, 3): "signer:failure",
+		`{"status":"ok"}`:                 "signer:warning",
+		`{"status":"not_voting"}`:         "signer:failure",
+	} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
+		signer.MetricsPort = server.Listener.Addr().(*net.TCPAddr).Port
+		findings := fileExaminer{network: directory.Network}.examineSigner(t.Context(), signer)
+		server.Close()
+		if problems := strings.Join(listProblems(t, findings...), " "); problems != expected {
+			t.Errorf("health=%s: problems=%q, expected %q", body, problems, expected)
+		}
+	}
+}
+
+func TestNextKeyDoesNotHideAnExpiringCredential(t *testing.T) {
+	directory := createDevnet(t)
+	keyPath, path := filepath.Join(directory.GetNodePath(0), nodeconfig.SignerKeyFileName), filepath.Join(directory.GetNodePath(0), nodeconfig.SignerCredentialFileName)
+	credentials, err := keys.ReadCredentialFile(path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	current, next := credentials[0].Credential, devnet.NewIssuer(directory, 1)
+	next.Member, next.ExpiryTime = current.Member, 2*current.ExpiryTime
+	if err := next.Install(path, types.RoleSigner, current.Subject); err != nil {
+		t.Fatal(err)
+	}
+	examiner := fileExaminer{network: directory.Network, now: time.Unix(int64(current.ExpiryTime)-60, 0)}
+	if finding := examiner.checkIdentity("signer credential", types.RoleSigner, keyPath, path); finding.Severity != Warning {
+		t.Errorf("finding=%+v, expected a warning", finding)
+	}
+}
